@@ -1,0 +1,77 @@
+// One machine's progress engine, and what it needs from whoever starts it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/fd.hpp"
+#include "base/job.hpp"
+#include "engine/poller.hpp"
+#include "protocol/observation.hpp"
+
+namespace tidelock::engine {
+
+struct Setup {
+  Job job;
+  MachineId self = 0;
+  Key session_key{};  // from the roll call; differs between jobs that share a key file
+  Fd listener;        // TCP, bound and listening
+  Fd datagrams;       // UDP, bound
+  // Ranks and engines that share this host's cores, stand-in machines included.
+  std::size_t host_processes = 0;
+};
+
+// The running engine, as its supervisor sees it.
+class Engine {
+ public:
+  virtual Poller& poller() = 0;
+
+  // A rank must inherit these descriptors, and get these NAME=VALUE settings.
+  virtual std::vector<int> rank_descriptors() const = 0;
+  virtual std::vector<std::string> rank_environment(Rank rank) const = 0;
+
+  virtual void rank_stopped(Rank rank) = 0;
+  virtual void rank_continued(Rank rank) = 0;
+  virtual void rank_ended(Rank rank, int wait_status) = 0;
+
+  virtual void abort_job(const protocol::Verdict& verdict) = 0;
+  virtual protocol::Snapshot snapshot() = 0;
+
+ protected:
+  ~Engine() = default;
+};
+
+// Starts and watches the machine's ranks, and speaks to the user. All calls come from the engine's
+// thread, and none may block.
+class Supervisor {
+ public:
+  virtual void start(Engine& engine) = 0;
+  virtual void tick() = 0;  // about every 20 ms
+
+  // The rank has called MPI_Init in process `pid`, which a wrapper script may have started.
+  virtual void rank_attached(Rank rank, pid_t pid) = 0;
+  // The rank wrote nonsense to its queue, and must be ended.
+  virtual void rank_corrupted(Rank rank) = 0;
+
+  // News of the whole job, which every machine hears.
+  virtual void machine_changed(MachineId machine, protocol::MachineState state) = 0;
+  virtual void rank_failed(const protocol::RankEnd& end) = 0;
+  // News of this machine's own targets.
+  virtual void lock_event(const protocol::LockEvent& event) = 0;
+
+  // Takes over a connection whose first four bytes, still unread, are kAdminGreeting.
+  virtual void admin_connected(Fd connection) = 0;
+
+ protected:
+  ~Supervisor() = default;
+};
+
+inline constexpr std::string_view kAdminGreeting = "TLad";
+
+// Serves until the job ends. Ranks may still be running then, and the caller must end them.
+protocol::Verdict run(Setup setup, Supervisor& supervisor);
+
+}  // namespace tidelock::engine

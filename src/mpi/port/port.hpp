@@ -1,0 +1,101 @@
+// A rank's connection to its machine's engine: messages out, messages and news in, and waiting.
+// Everything here is called with the library lock held.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tidelock::mpi::port {
+
+// Joins the job that the environment describes. Throws std::runtime_error if it cannot.
+void attach();
+// Says that this rank has finalized, and makes progress until every rank has finalized or failed.
+void finalize();
+// Ends the whole job. The launcher prints `reason` and exits with `status`.
+[[noreturn]] void abort_job(int status, std::string_view reason);
+
+Rank my_rank();
+Rank world_size();
+MachineId machine_count();
+MachineId machine_of(Rank rank);
+std::string machine_name();
+
+// Messages. Those from one rank to another arrive once and in order, whatever happens to the
+// network, until either fails. The engine queues without limit, so senders must bound what they
+// have outstanding. A rank may send to itself.
+inline constexpr std::size_t kMaxMessageBytes = 64 * 1024 + 128;
+
+// Returns 8-byte aligned space to fill. Never calls the listener, so a listener may send.
+MutableBytes begin_message(Rank destination, std::size_t bytes);
+void end_message();
+
+class Listener {
+ public:
+  // `payload` is 8-byte aligned and valid during the call. No method may wait.
+  virtual void on_message(Rank source, Bytes payload) = 0;
+  // failed_ranks(), cut_off(), expelled() or revoked() has changed.
+  virtual void on_news() = 0;
+  // Called after each batch of input, to advance whatever it unblocked.
+  virtual void on_batch_end() = 0;
+
+ protected:
+  ~Listener() = default;
+};
+void set_listener(Listener& listener);
+
+// Handles the input that has arrived. Returns whether there was any.
+bool poll();
+// For test and probe calls: polls, and lets others use the core if there was nothing.
+void poll_politely();
+// Handles input, after waiting up to half a second for some. Other threads may enter the library
+// meanwhile.
+void wait();
+// Makes other threads' wait() return, after this one completed something without input.
+void wake_threads();
+
+template <class Done>
+void wait_until(Done done) {
+  while (!done()) wait();
+}
+
+// What this rank has heard so far. Failure is final and never mistaken.
+bool failed(Rank rank);
+const std::vector<Rank>& failed_ranks();  // in the order heard
+// The rank's machine has been silent for --expel-after, and this side has no majority to expel it.
+bool cut_off(Rank rank);
+// This rank's own machine has been expelled.
+bool expelled();
+
+// Revokes a context here at once, and at every rank of the job even if this one then dies.
+void revoke(ContextId context);
+bool revoked(ContextId context);
+
+// What the job's fate and exit status depend on.
+void note_error_handler_set();  // the program chose a handler other than the fatal default
+void note_failure_noticed();    // the program got an MPIX_ error or called an MPIX_ function
+
+// The library lock. Does nothing until enable_threads(), and nests, for callbacks.
+void enable_threads();
+class Entry {
+ public:
+  Entry() {
+    if (threaded) enter();
+  }
+  ~Entry() {
+    if (threaded) leave();
+  }
+  Entry(const Entry&) = delete;
+  Entry& operator=(const Entry&) = delete;
+
+  static inline bool threaded = false;
+
+ private:
+  static void enter();
+  static void leave();
+};
+
+}  // namespace tidelock::mpi::port

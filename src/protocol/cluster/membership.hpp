@@ -1,0 +1,92 @@
+// What one machine knows about the others and about the job as a whole. No I/O: it takes
+// datagrams and time, and calls its host.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/job.hpp"
+
+namespace tidelock::protocol {
+
+enum class MachineState : std::uint8_t {
+  kLive,
+  kUnreachable,  // silent for too long; may return
+  kCutOff,       // silent for --expel-after, and this side has no majority; may return
+  kCrashed,      // final: its own kernel said so
+  kExpelled,     // final: a majority said so. May be said of this machine itself
+};
+
+inline bool is_final(MachineState state) { return state >= MachineState::kCrashed; }
+
+// How a rank's process ended, if it had not finalized.
+struct RankEnd {
+  Rank rank = 0;
+  std::int32_t wait_status = 0;  // as from waitpid
+};
+
+// The state of this machine's ranks. Every field only ever moves away from its default.
+struct LocalProgress {
+  bool initialized = false;    // some rank has called MPI_Init
+  bool tolerant = false;       // some rank has set an error handler
+  bool noticed = false;        // some rank has had an MPIX_ error or called an MPIX_ function
+  bool all_finalized = false;  // every rank has finalized or ended
+  bool all_ended = false;      // every rank's process has ended
+  bool any_survivor = false;   // some rank has finalized
+  std::int32_t exit_code = 0;  // the first non-zero code with which a rank exited by itself
+};
+
+struct Verdict {
+  int status = 0;      // for the launcher to exit with
+  std::string reason;  // empty if the status is 0
+};
+
+class Membership {
+ public:
+  class Host {
+   public:
+    // Unreliable. The host authenticates datagrams and drops replayed ones.
+    virtual void send_datagram(MachineId to, Bytes payload) = 0;
+    // A final state means that all the machine's ranks have failed; rank_failed is not called.
+    virtual void machine_changed(MachineId machine, MachineState state) = 0;
+    // Each of these is called at most once for a value, on the announcing machine too.
+    virtual void rank_failed(const RankEnd& end) = 0;
+    virtual void context_revoked(ContextId context) = 0;
+    // Every rank of the job has finalized or failed, or no majority is left to say so.
+    virtual void all_finalized() = 0;
+    // The engine must now end its ranks and exit. Others no longer depend on it.
+    virtual void job_ended(const Verdict& verdict) = 0;
+
+   protected:
+    ~Host() = default;
+  };
+
+  // Every `now` is running time, which leaves out the time that this engine was itself stopped.
+  Membership(const Job& job, MachineId self, Host& host, Time now);
+  ~Membership();
+
+  void receive(MachineId from, Bytes payload, Time now);
+  void tick(Time now);  // about every 20 ms
+
+  MachineState state(MachineId machine) const;
+  // A few machines to keep an idle connection to, so that their kernels can confirm a crash.
+  std::vector<MachineId> lifelines() const;
+
+  // Evidence from the stream to one machine.
+  void round_trip_completed(MachineId machine, Time now);        // just now; ends a stall
+  void stream_stalled(MachineId machine, Time since, Time now);  // repeated while it lasts
+  void crash_confirmed(MachineId machine, Time now);
+
+  // News from this machine's ranks, for every machine.
+  void announce_rank_failed(const RankEnd& end, Time now);
+  void announce_revoked(ContextId context, Time now);
+  void announce_abort(const Verdict& verdict, Time now);
+  void announce_progress(const LocalProgress& progress, Time now);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidelock::protocol

@@ -1,0 +1,69 @@
+// What an engine can tell the people who watch a job: events as they happen, and its state.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.hpp"
+#include "protocol/cluster/membership.hpp"
+
+namespace tidelock::protocol {
+
+// Why a lock was reclaimed. The values are those of MPIX_RECLAIM_*.
+enum class Cause : std::uint8_t { kFailed = 1, kPaused = 2, kUnreachable = 3, kHeldTooLong = 4 };
+
+struct LockEvent {
+  enum class Kind : std::uint8_t {
+    kReclaimed,      // a holder lost its lock, and left a report
+    kWaiterDropped,  // a waiter lost its place
+    kRefused,        // a former holder tried to go on
+    kHeldLong,       // held for 30 s while others wait
+  };
+  Kind kind{};
+  Cause cause{};  // for kReclaimed and kWaiterDropped
+  ContextId window = 0;
+  Rank target = 0;
+  Rank origin = 0;
+  Time idle{};  // since the origin last used the lock
+  std::size_t waiters = 0;
+  std::uint64_t bytes = 0;  // in the report
+};
+
+struct LockUser {
+  Rank origin = 0;
+  bool exclusive = false;
+  Time duration{};  // held or waited
+};
+
+struct ReportSummary {
+  Rank origin = 0;
+  Cause cause{};
+  std::uint64_t ranges = 0;
+  std::uint64_t bytes = 0;
+};
+
+// A local target that has waiters or open reports.
+struct TargetSnapshot {
+  ContextId window = 0;
+  Rank target = 0;
+  std::vector<LockUser> holders;
+  std::vector<LockUser> waiters;
+  std::vector<ReportSummary> reports;
+};
+
+// Totals since the engine started, for its own targets.
+struct Counters {
+  std::uint64_t operations = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t epochs = 0;
+  std::uint64_t reclaims = 0;
+  std::uint64_t refusals = 0;
+};
+
+struct Snapshot {
+  std::vector<MachineState> machines;
+  std::vector<Rank> failed_ranks;  // whose windows are lost
+  std::vector<TargetSnapshot> targets;
+  Counters counters;
+};
+
+}  // namespace tidelock::protocol
