@@ -1,0 +1,39 @@
+#!/usr/bin/env bash
+# Runs every formatter check and linter, and fails if any of them does.
+# Usage: lint.sh BUILD [PATH...]   BUILD is a built folder; PATHs narrow the files to check.
+set -uo pipefail
+
+build=$1
+shift
+mapfile -t files < <(git ls-files --cached --others --exclude-standard -- "$@")
+status=0
+
+# Runs a command on the files whose paths match an extended regular expression.
+check() {
+  local pattern=$1 selected
+  shift
+  mapfile -t selected < <(printf '%s\n' "${files[@]}" | grep -E "$pattern")
+  ((${#selected[@]})) || return 0
+  echo "$1: ${#selected[@]} files"
+  "$@" "${selected[@]}" || status=1
+}
+
+# shellcheck disable=SC2317  # called through check
+clang_tidy() {
+  printf '%s\0' "$@" | xargs -0 -n 1 -P "${JOBS:-$(nproc)}" clang-tidy -p "$build" --quiet 2>&1 |
+    sed '/warnings\? generated\.$/d'
+}
+
+# shellcheck disable=SC2317  # called through check
+mypy_outside_tests() {
+  printf '%s\n' "$@" | sed '/^tests\//d' |
+    xargs -r /usr/bin/python3 -m mypy --strict --cache-dir "$build/mypy"
+}
+
+check '\.(c|h|cpp|hpp)$' clang-format --dry-run --Werror
+check '\.py$' /usr/bin/python3 -m black --check --quiet --diff
+check '\.py$' /usr/bin/python3 -m flake8
+check '\.py$' mypy_outside_tests
+check '\.sh$|^\.ci/run$' shellcheck --external-sources
+check '\.(c|cpp)$' clang_tidy
+exit $status

@@ -1,0 +1,39 @@
+# One GoogleTest binary for unit/, and one MPI program for each C or C++ file in any other folder.
+# A folder with its own CMakeLists.txt builds itself, and may call add_mpi_test_program.
+find_package(GTest)
+if(NOT GTest_FOUND)
+  return()
+endif()
+find_package(Threads REQUIRED)
+
+# Builds the sources into <build>/tests/<area>/<name>, as the target <area>.<name>.
+function(add_mpi_test_program area name)
+  add_executable(${area}.${name} ${ARGN})
+  target_include_directories(${area}.${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${area}.${name} PRIVATE mpi_abi Threads::Threads m)
+  set_target_properties(${area}.${name} PROPERTIES
+    OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/${area})
+endfunction()
+
+file(GLOB unit_sources CONFIGURE_DEPENDS unit/*.cpp)
+if(unit_sources)
+  add_executable(unit_tests ${unit_sources})
+  target_include_directories(unit_tests PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(unit_tests PRIVATE tidelock_engine GTest::gtest_main Threads::Threads)
+  set_target_properties(unit_tests PROPERTIES
+    RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/unit)
+endif()
+
+file(GLOB areas CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
+list(REMOVE_ITEM areas unit __pycache__)
+foreach(area IN LISTS areas)
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${area}/CMakeLists.txt)
+    add_subdirectory(${area})
+  elseif(TARGET mpi_abi)
+    file(GLOB programs CONFIGURE_DEPENDS ${area}/*.c ${area}/*.cpp)
+    foreach(program IN LISTS programs)
+      cmake_path(GET program STEM name)
+      add_mpi_test_program(${area} ${name} ${program})
+    endforeach()
+  endif()
+endforeach()

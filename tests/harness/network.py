@@ -1,0 +1,113 @@
+"""Hosts in network namespaces on a private bridge, with cuts that drop packets silently."""
+
+import secrets
+import subprocess
+import tempfile
+from pathlib import Path
+
+
+def _run(*command, script=""):
+    done = subprocess.run(command, input=script, text=True, capture_output=True)
+    assert done.returncode == 0, f"{command}: {done.stderr}"
+    return done.stdout
+
+
+# Packets are dropped where they arrive, so that a sender sees only silence.
+_FILTER = """
+table ip faults {
+  set unheard { type ipv4_addr; }
+  chain loss { }
+  chain input { type filter hook input priority 0; ip saddr @unheard drop; iifname eth0 jump loss; }
+}
+"""
+
+
+class Network:
+    """A context manager; needs root. Hosts are numbered from 0 and named by their addresses."""
+
+    def __init__(self, count, mtu=1500):
+        self._name = f"tidelock-{secrets.token_hex(4)}"
+        self._mtu = mtu
+        self._made = []
+        self._folder = tempfile.TemporaryDirectory(prefix=self._name)
+        self.hosts = range(count)
+        self.addresses = [f"10.213.{host // 250}.{host % 250 + 1}" for host in self.hosts]
+        self.hostfile = Path(self._folder.name) / "hosts"
+        self.hostfile.write_text("".join(f"{address}\n" for address in self.addresses))
+        self.key_file = Path(self._folder.name) / "key"
+        self.key_file.touch(mode=0o600)
+        self.key_file.write_text(secrets.token_hex(32))
+
+    def __enter__(self):
+        try:
+            self._add_namespace(self._name, "link add switch up type bridge")
+            for host in self.hosts:
+                self._add_host(host)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        _run("ip", "-batch", "-", script="".join(f"netns del {name}\n" for name in self._made))
+        self._folder.cleanup()
+
+    def _add_namespace(self, name, *steps):
+        _run("ip", "netns", "add", name)
+        self._made.append(name)
+        _run("ip", "-n", name, "-batch", "-", script="\n".join(["link set lo up", *steps, ""]))
+
+    def _add_host(self, host):
+        self._add_namespace(
+            self.namespace(host),
+            f"link add eth0 mtu {self._mtu} type veth"
+            f" peer name port{host} mtu {self._mtu} netns {self._name}",
+            f"address add {self.addresses[host]}/16 dev eth0",
+            "link set eth0 up",
+        )
+        _run("ip", "-n", self._name, "link", "set", f"port{host}", "master", "switch", "up")
+        self.nft(host, _FILTER)
+
+    def namespace(self, host):
+        return f"{self._name}-{host}"
+
+    def prefix(self, host):
+        """Put before a command to run it on the host."""
+        return ["ip", "netns", "exec", self.namespace(host)]
+
+    def nft(self, host, script):
+        _run(*self.prefix(host), "nft", "-f", "-", script=script)
+
+    def cut(self, these, those, one_way=False):
+        """Loses what `these` hosts send to `those`, and the reverse unless `one_way`."""
+        unheard = ", ".join(self.addresses[host] for host in these)
+        for host in those:
+            self.nft(host, f"add element ip faults unheard {{ {unheard} }}")
+        if not one_way:
+            self.cut(those, these, one_way=True)
+
+    def isolate(self, *hosts):
+        self.cut(hosts, [host for host in self.hosts if host not in hosts])
+
+    def lose(self, percent):
+        """Loses this share of all packets between hosts, until heal()."""
+        for host in self.hosts:
+            self.nft(host, f"add rule ip faults loss numgen random mod 100 < {percent} drop")
+
+    def heal(self):
+        for host in self.hosts:
+            self.nft(host, "flush set ip faults unheard; flush chain ip faults loss")
+
+    def start_host(self, launcher, host, program, *arguments, options=(), **settings):
+        """Starts one host's share of a job. The settings are those of Launcher.start."""
+        share = ["--hostfile", self.hostfile, "--self", self.addresses[host]]
+        options = [*share, "--key-file", self.key_file, *options]
+        return launcher.start(
+            program, *arguments, options=options, prefix=self.prefix(host), **settings
+        )
+
+    def start(self, launcher, program, *arguments, **settings):
+        """Starts a job on every host, and returns each host's process."""
+        return [
+            self.start_host(launcher, host, program, *arguments, **settings) for host in self.hosts
+        ]
