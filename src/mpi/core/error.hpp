@@ -1,0 +1,63 @@
+// The exception that every failed MPI call throws. The binding turns it into an error code.
+#pragma once
+
+#include <fmt/format.h>
+#include <mpi.h>
+
+#include <exception>
+#include <string>
+#include <utility>
+
+namespace tidelock::mpi {
+
+class Error : public std::exception {
+ public:
+  template <class... Args>
+  [[gnu::cold, gnu::noinline]] Error(int error_class, fmt::format_string<Args...> format,
+                                     Args&&... args)
+      : error_class_(error_class), message_(fmt::format(format, std::forward<Args>(args)...)) {}
+
+  int error_class() const { return error_class_; }
+  const std::string& message() const { return message_; }
+  const char* what() const noexcept override { return message_.c_str(); }
+
+  // Names the object whose handler must run, where the call's own arguments do not show it:
+  // `throw Error(...).on(comm)`.
+  Error& on(MPI_Comm comm) {
+    comm_ = comm;
+    return *this;
+  }
+  Error& on(MPI_Win win) {
+    win_ = win;
+    return *this;
+  }
+  MPI_Comm comm() const { return comm_; }  // MPI_COMM_NULL unless named
+  MPI_Win win() const { return win_; }     // MPI_WIN_NULL unless named
+
+  // The MPI function that failed, such as "MPI_Send". The binding fills it in.
+  Error& in(const char* function) {
+    function_ = function;
+    return *this;
+  }
+  const char* function() const { return function_; }
+
+ private:
+  int error_class_;
+  std::string message_;
+  const char* function_ = "MPI";
+  MPI_Comm comm_ = MPI_COMM_NULL;
+  MPI_Win win_ = MPI_WIN_NULL;
+};
+
+// Returns what an argument points to: `deref(size, "size") = 4`.
+template <class T>
+T& deref(T* pointer, const char* name) {
+  if (pointer == nullptr) throw Error(MPI_ERR_ARG, "{} is a null pointer", name);
+  return *pointer;
+}
+
+inline void check_count(MPI_Count count) {
+  if (count < 0) throw Error(MPI_ERR_COUNT, "count {} is negative", count);
+}
+
+}  // namespace tidelock::mpi

@@ -1,0 +1,22 @@
+// Where this process stands between MPI_Init and MPI_Finalize.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace tidelock::mpi {
+
+enum class Phase : std::uint8_t { kBeforeInit, kRunning, kFinalized };
+
+// Atomic because MPI_Initialized and MPI_Finalized may be called from any thread at any time.
+inline std::atomic<Phase> phase = Phase::kBeforeInit;
+
+[[noreturn]] void throw_not_running();
+
+inline void require_running() {
+  if (phase.load(std::memory_order_relaxed) != Phase::kRunning) [[unlikely]] {
+    throw_not_running();
+  }
+}
+
+}  // namespace tidelock::mpi

@@ -1,0 +1,76 @@
+// Walks the bytes of `count` items of a datatype in type-map order, a piece at a time.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <cstring>
+
+#include "base/ids.hpp"
+#include "data/strided.hpp"
+#include "mpi/datatype/datatype.hpp"
+
+namespace tidelock::mpi {
+
+// The type must outlive the cursor. Offsets count from the buffer's address, and may be negative.
+class Cursor {
+ public:
+  Cursor() = default;
+  // `count` has passed Datatype::bytes().
+  Cursor(const Datatype& type, std::int64_t count)
+      : type_(&type), remaining_(count * type.size), run_{type.true_lb, remaining_} {
+    if (!type.dense && remaining_ > 0) start(count);
+  }
+
+  std::int64_t remaining() const { return remaining_; }  // packed bytes
+  bool done() const { return remaining_ == 0; }
+
+  // The next blocks: at least one byte and at most `max_bytes`. Needs !done() and max_bytes > 0.
+  // A block is split only if it is longer than `max_bytes`, and then exactly there. So a multiple
+  // of the element size never splits an element, but for MPI_SHORT_INT, which is two blocks.
+  Run next(std::int64_t max_bytes) {
+    if (!type_->dense) return next_scattered(max_bytes);
+    const Run piece{run_.offset, std::min(max_bytes, remaining_)};
+    run_.offset += piece.length;
+    remaining_ -= piece.length;
+    return piece;
+  }
+
+  // These copy until the span or the data ends, and return the number of bytes copied.
+  std::size_t pack(const void* base, MutableBytes out) {
+    return walk(out.size(), [&](const Run& run, std::size_t at) { gather(&out[at], base, run); });
+  }
+  std::size_t unpack(void* base, Bytes in) {
+    return walk(in.size(), [&](const Run& run, std::size_t at) { scatter(base, run, &in[at]); });
+  }
+
+ private:
+  template <class Visit>
+  std::size_t walk(std::size_t limit, Visit visit) {
+    const std::int64_t total = std::min(static_cast<std::int64_t>(limit), remaining_);
+    for (std::int64_t at = 0; at < total;) {
+      const Run run = next(total - at);
+      visit(run, static_cast<std::size_t>(at));
+      at += run.bytes();
+    }
+    return static_cast<std::size_t>(total);
+  }
+
+  void start(std::int64_t count);
+  void load_next_run();
+  Run next_scattered(std::int64_t max_bytes);
+
+  const Datatype* type_ = nullptr;
+  std::int64_t remaining_ = 0;
+  Run run_;                 // the blocks of the current run that are not finished
+  std::int64_t taken_ = 0;  // bytes already taken from the first of them
+  // Where the run after it comes from.
+  std::int64_t item_ = 0;
+  std::int64_t repeat_ = 0;
+  std::size_t index_ = 0;
+};
+
+// Copies between two typed buffers until either ends. Returns the number of bytes copied.
+std::int64_t copy_typed(void* to, const Datatype& to_type, std::int64_t to_count, const void* from,
+                        const Datatype& from_type, std::int64_t from_count);
+
+}  // namespace tidelock::mpi

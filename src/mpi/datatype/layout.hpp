@@ -1,0 +1,38 @@
+// Where a datatype's bytes lie, in type-map order.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "data/run.hpp"
+
+namespace tidelock::mpi {
+
+// `repeats` copies of `runs`, each `period` bytes after the one before. So a vector of anything
+// takes no memory for each block. No run is empty, and none has blocks that touch end to start.
+struct Layout {
+  std::vector<Run> runs;
+  std::int64_t repeats = 1;
+  std::int64_t period = 0;
+
+  bool single_run() const { return runs.size() == 1 && repeats == 1; }
+
+  // `count` copies of this layout, each `stride` bytes after the one before.
+  Layout repeated(std::int64_t count, std::int64_t stride) const;
+  // Adds `other`, moved by `shift` bytes, at the end.
+  void append(const Layout& other, std::int64_t shift);
+};
+
+// `count` copies of `run`, `stride` bytes apart, as one run, if there is such a run.
+inline std::optional<Run> fold(const Run& run, std::int64_t count, std::int64_t stride) {
+  if (count == 1) return run;
+  if (run.count == 1) {
+    if (stride == run.length) return Run{run.offset, run.length * count};
+    return Run{run.offset, run.length, count, stride};
+  }
+  if (stride != run.count * run.stride) return std::nullopt;
+  return Run{run.offset, run.length, run.count * count, run.stride};
+}
+
+}  // namespace tidelock::mpi
