@@ -1,0 +1,129 @@
+// The envelope of every record, in a rank's queues and on the streams between engines alike.
+#pragma once
+
+#include <cstring>
+#include <optional>
+#include <type_traits>
+
+#include "base/ids.hpp"
+
+namespace tidelock::wire {
+
+enum class Kind : std::uint8_t {
+  kPadding,  // fills the end of a queue
+  kMessage,  // rank to rank; the body is the library's own
+  // Origin to target.
+  kLock,
+  kOperation,
+  kSync,
+  kConfirm,
+  kRepair,
+  kQuery,
+  // Target to origin.
+  kData,
+  kAck,
+  kOver,
+  kGeometry,
+  kReport,
+  // Engine to engine.
+  kRevoke,
+  kRevokeDone,
+  kOriginState,
+  // Rank to its own engine.
+  kAttach,
+  kExpose,
+  kRegion,
+  kWithdraw,
+  kNudge,
+  kNote,
+  kRevokeContext,  // also the other way
+  kAbort,
+  // Engine to its own rank.
+  kDone,
+  kRevoked,
+  kRankFailed,
+  kMachineChanged,
+  kAllFinalized,
+};
+
+constexpr bool is_request(Kind kind) { return kind >= Kind::kLock && kind <= Kind::kQuery; }
+constexpr bool is_reply(Kind kind) { return kind >= Kind::kData && kind <= Kind::kReport; }
+
+struct Header {
+  std::uint32_t body_bytes = 0;
+  Kind kind{};
+  std::uint8_t unused[3] = {};
+  Rank source = 0;
+  Rank destination = 0;
+};
+static_assert(sizeof(Header) == 16);
+
+inline constexpr std::size_t kMaxBodyBytes = 72 * 1024;
+
+// Records start on 8-byte boundaries.
+constexpr std::size_t record_bytes(std::size_t body_bytes) {
+  return sizeof(Header) + ((body_bytes + 7) & ~std::size_t{7});
+}
+
+template <class T>
+concept Plain = std::is_trivially_copyable_v<T> && std::has_unique_object_representations_v<T>;
+
+template <Plain T>
+Bytes bytes_of(const T& value) {
+  return std::as_bytes(std::span(&value, 1));
+}
+
+// Copies a T off the front of `bytes`. The copy matters: a rank can rewrite its queue at any time.
+template <Plain T>
+std::optional<T> take(Bytes& bytes) {
+  if (bytes.size() < sizeof(T)) return std::nullopt;
+  T value;
+  std::memcpy(&value, bytes.data(), sizeof(T));
+  bytes = bytes.subspan(sizeof(T));
+  return value;
+}
+
+// Writes `value` at `place`, and returns what follows it.
+template <Plain T>
+std::byte* put(std::byte* place, const T& value) {
+  std::memcpy(place, &value, sizeof(T));
+  return place + sizeof(T);
+}
+
+struct Record {
+  Header header;
+  Bytes body;
+
+  template <Plain T>
+  std::optional<T> as() const {
+    Bytes rest = body;
+    return take<T>(rest);
+  }
+};
+
+// Takes the first record off `bytes`, unless it is malformed.
+inline std::optional<Record> take_record(Bytes& bytes) {
+  Bytes rest = bytes;
+  const auto header = take<Header>(rest);
+  if (!header || header->body_bytes > kMaxBodyBytes) return std::nullopt;
+  const std::size_t size = record_bytes(header->body_bytes);
+  if (size > bytes.size()) return std::nullopt;
+  bytes = bytes.subspan(size);
+  return Record{*header, rest.first(header->body_bytes)};
+}
+
+// Starts a record in record_bytes(header.body_bytes) of space, and returns the space for its body.
+inline std::byte* start_record(std::byte* place, const Header& header) {
+  put(place + record_bytes(header.body_bytes) - 8, std::uint64_t{0});  // the padding
+  return put(place, header);
+}
+
+template <Plain Body>
+Header header_for(Rank source, Rank destination, std::size_t tail_bytes = 0) {
+  return {.body_bytes = static_cast<std::uint32_t>(sizeof(Body) + tail_bytes),
+          .kind = Body::kKind,
+          .source = source,
+          .destination = destination};
+}
+
+}  // namespace tidelock::wire

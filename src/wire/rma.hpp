@@ -1,0 +1,171 @@
+// The bodies of the records that make up an epoch. Each starts with the epoch's id.
+#pragma once
+
+#include "data/reduce.hpp"
+#include "data/run.hpp"
+#include "wire/record.hpp"
+
+namespace tidelock::wire {
+
+using EpochId = std::uint64_t;   // counts up from 1 at each origin
+using ReportId = std::uint64_t;  // counts up from 1 at each target
+// How many bytes the origin had sent or asked for in an epoch. It orders the epoch's syncs, and
+// its acknowledgment is the origin's credit.
+using Ticket = std::uint64_t;
+
+// What an origin may send before it knows of its grant. The target parks that much.
+inline constexpr Ticket kEagerCredit = 160 * 1024;
+// The most that one Operation record touches.
+inline constexpr std::int64_t kFragmentBytes = 64 * 1024;
+inline constexpr std::size_t kFragmentRuns = 240;
+
+enum class Mode : std::uint8_t {
+  kExclusive,
+  kShared,
+  kSharedAll,  // from MPI_Win_lock_all: joins shared holders ahead of waiting writers
+  kActive,     // fence or post/start: no lock, never reclaimed, no report
+};
+
+struct Lock {
+  static constexpr Kind kKind = Kind::kLock;
+  EpochId epoch = 0;
+  ContextId window = 0;
+  ReportId seen = 0;      // the newest report there that the origin has been told of
+  std::uint32_t era = 0;  // the last that the origin heard of, for the target's machine
+  Mode mode{};
+  std::uint8_t direct = 0;  // the origin can store to the window without asking
+  std::uint16_t unused = 0;
+};
+
+enum class Action : std::uint8_t { kPut, kGet, kAccumulate, kGetAccumulate, kCompareSwap };
+
+// Followed by `runs` Runs, then the packed operand. A get and a no-op have none. A compare-and-swap
+// has the new value, then the one to compare with. Each reading action is answered by one Data.
+struct Operation {
+  static constexpr Kind kKind = Kind::kOperation;
+  EpochId epoch = 0;
+  std::uint32_t runs = 0;
+  Action action{};
+  Element element{};
+  Operator op{};
+  std::uint8_t continued = 0;  // a later fragment of the same call
+};
+
+constexpr bool reads(Action action) {
+  return action != Action::kPut && action != Action::kAccumulate;
+}
+
+enum class Purpose : std::uint64_t {
+  kProgress,  // acknowledged once granted and reached; saves nothing
+  kFlush,
+  kUnlock,
+  kRelease,  // ends the epoch in any state, with no answer and no report
+};
+
+struct Sync {
+  static constexpr Kind kKind = Kind::kSync;
+  EpochId epoch = 0;
+  Ticket ticket = 0;
+  Purpose purpose{};
+};
+
+// The flush with this ticket is returning success.
+struct Confirm {
+  static constexpr Kind kKind = Kind::kConfirm;
+  EpochId epoch = 0;
+  Ticket ticket = 0;
+};
+
+struct Repair {
+  static constexpr Kind kKind = Kind::kRepair;
+  EpochId epoch = 0;
+  ReportId through = 0;
+};
+
+enum class Topic : std::uint64_t { kGeometry, kReports };
+
+// Waits for the grant of `epoch`, if the target has that epoch.
+struct Query {
+  static constexpr Kind kKind = Kind::kQuery;
+  EpochId epoch = 0;
+  std::uint64_t query = 0;
+  ContextId window = 0;
+  Topic topic{};
+};
+
+// Followed by the packed bytes, which mean nothing unless `valid`.
+struct Data {
+  static constexpr Kind kKind = Kind::kData;
+  EpochId epoch = 0;
+  std::uint64_t valid = 0;
+};
+
+struct Ack {
+  static constexpr Kind kKind = Kind::kAck;
+  EpochId epoch = 0;
+  Ticket ticket = 0;
+  std::uint64_t rejected = 0;  // operations since the last Ack that fell outside the window
+};
+
+enum class Ending : std::uint64_t { kTargetFailed = 1, kUnreachable, kLockLost, kUnseenReport };
+
+// The target has ended the epoch, and ignores the rest of it.
+struct Over {
+  static constexpr Kind kKind = Kind::kOver;
+  EpochId epoch = 0;
+  Ending ending{};
+  ReportId newest = 0;  // with kUnseenReport
+};
+
+struct Geometry {
+  static constexpr Kind kKind = Kind::kGeometry;
+  std::uint64_t query = 0;
+  std::int64_t size = 0;  // negative if the window is lost, in answer to either topic
+  std::int64_t unit = 0;
+};
+
+enum RangeFlag : std::uint64_t { kInDoubt = 1, kRewritten = 2, kDirect = 4 };
+
+struct Range {
+  std::int64_t offset = 0;
+  std::int64_t length = 0;
+  std::uint64_t flags = 0;
+};
+
+// Followed by Ranges. A long report takes several records. One whose `report` is 0 ends the answer.
+struct Report {
+  static constexpr Kind kKind = Kind::kReport;
+  std::uint64_t query = 0;
+  ReportId report = 0;
+  Rank origin = 0;
+  std::uint32_t cause = 0;
+};
+
+// Asks the origin's engine to stop the origin from taking any more acknowledgments of the epoch.
+struct Revoke {
+  static constexpr Kind kKind = Kind::kRevoke;
+  EpochId epoch = 0;
+};
+
+// Follows every Confirm that counts.
+struct RevokeDone {
+  static constexpr Kind kKind = Kind::kRevokeDone;
+  EpochId epoch = 0;
+};
+
+// Tells the origin which of its Confirms counted: those up to `cut` in its queue.
+struct Revoked {
+  static constexpr Kind kKind = Kind::kRevoked;
+  EpochId epoch = 0;
+  std::uint64_t cut = 0;
+};
+
+enum class Condition : std::uint64_t { kRunning, kPaused, kEnded };
+
+// Of the record's source. It follows everything that the rank had sent by then.
+struct OriginState {
+  static constexpr Kind kKind = Kind::kOriginState;
+  Condition condition{};
+};
+
+}  // namespace tidelock::wire
