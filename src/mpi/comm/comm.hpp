@@ -1,0 +1,91 @@
+// Communicators, and the lookup from their handles.
+#pragma once
+
+#include <mpi.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "mpi/core/attributes.hpp"
+#include "mpi/core/errhandler.hpp"
+#include "mpi/core/group.hpp"
+#include "mpi/core/handles.hpp"
+#include "mpi/core/info.hpp"
+
+namespace tidelock::mpi {
+
+struct Topology;
+struct CollectiveState;
+struct SendBuffer;
+
+struct Comm : std::enable_shared_from_this<Comm> {
+  // `remote` is null unless it is an intercommunicator.
+  Comm(ContextId id, GroupPtr local, GroupPtr remote = nullptr);
+  ~Comm();
+  Comm(const Comm&) = delete;
+  Comm& operator=(const Comm&) = delete;
+
+  int rank() const { return group->my_rank(); }
+  int size() const { return group->size(); }
+  bool inter() const { return remote_group != nullptr; }
+  // The group that the ranks in a send or receive refer to.
+  const Group& peers() const { return inter() ? *remote_group : *group; }
+
+  // World ranks of the members of either group that are known to have failed, in the order heard.
+  const std::vector<Rank>& failed() const;
+
+  const ContextId context;
+  const GroupPtr group;
+  const GroupPtr remote_group;
+  // Both groups, in an order that is the same at every member.
+  const GroupPtr everyone;
+
+  MPI_Comm handle = MPI_COMM_NULL;  // null for one that the library keeps to itself
+  ErrhandlerSlot errhandler;
+  Attributes attributes;
+  std::string name;
+  Info hints;
+  std::size_t acknowledged = 0;  // how many of failed() the program has acknowledged
+
+  std::shared_ptr<const Topology> topology;  // a duplicate shares it
+  std::shared_ptr<CollectiveState> collectives;
+  std::uint64_t collective_sequence = 0;
+  std::shared_ptr<SendBuffer> send_buffer;
+
+ private:
+  mutable std::vector<Rank> failed_;
+  mutable std::size_t failures_examined_ = 0;
+};
+
+using CommPtr = std::shared_ptr<Comm>;
+
+namespace detail {
+// Never destroyed, because ending a communicator sends messages.
+inline auto& comms = *new HandleTable<MPI_Comm, Comm>(MPI_COMM_NULL, MPI_ERR_COMM, "communicator");
+}  // namespace detail
+
+// These throw MPI_ERR_COMM for a bad handle, the second for an intercommunicator too.
+inline Comm& comm_of(MPI_Comm handle) { return detail::comms.get(handle); }
+Comm& intracomm_of(MPI_Comm handle);
+
+// Gives a communicator to the program. MPI_COMM_NULL for a null pointer.
+MPI_Comm new_handle(CommPtr comm);
+
+// Throws `error` for the handler of `comm`, even if the program has freed its handle.
+[[noreturn]] void throw_on(Comm& comm, Error error);
+
+// Returns the first of `count` consecutive contexts that nobody in the job has used, or will.
+ContextId fresh_contexts(std::uint32_t count);
+
+// The constructors below are collective over `parent` and wait. They succeed at all survivors or
+// throw MPIX_ERR_PROC_FAILED at all, unless `parent` is revoked meanwhile. The result has the
+// parent's error handler, and no handle, attribute or topology.
+CommPtr duplicate(Comm& parent);
+// Ranks pass the same group or disjoint ones. Null for a rank outside the group that it passed.
+CommPtr create_from_group(Comm& parent, GroupPtr group);
+// Null where `color` is MPI_UNDEFINED.
+CommPtr split(Comm& parent, int color, int key);
+
+}  // namespace tidelock::mpi

@@ -1,0 +1,32 @@
+// Connects messages, agreements and background work to the port's input.
+#pragma once
+
+#include <boost/intrusive/list_hook.hpp>
+
+namespace tidelock::mpi::message {
+
+// For MPI_Init, after port::attach(): creates MPI_COMM_WORLD and MPI_COMM_SELF, and listens.
+void start();
+// For MPI_Finalize, before port::finalize() and while MPI calls still work: runs the delete
+// callbacks of the attributes of MPI_COMM_SELF, and then of MPI_COMM_WORLD.
+void finish();
+
+// Fails whatever the port's latest news has doomed.
+void react_to_news();
+
+// Work that goes on while the program is in any MPI call, such as a nonblocking collective.
+class Task : public boost::intrusive::list_base_hook<
+                 boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  // Called after each batch of input or news, between schedule() and unschedule() or destruction.
+  // It may send and receive, and end any task, but must not wait or throw.
+  virtual void advance() = 0;
+
+  void schedule();
+  void unschedule() { unlink(); }
+
+ protected:
+  ~Task() = default;
+};
+
+}  // namespace tidelock::mpi::message

@@ -1,0 +1,82 @@
+// An operation that completes later. Messages, collectives and windows each subclass it.
+#pragma once
+
+#include <mpi.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "mpi/comm/comm.hpp"
+#include "mpi/core/error.hpp"
+#include "mpi/message/status.hpp"
+
+namespace tidelock::mpi {
+
+class Request {
+ public:
+  Request() = default;
+  virtual ~Request() = default;
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+
+  // After either of these the operation must never touch the program's buffers again.
+  void complete() { done_ = true; }
+  void fail(Error error);  // the first error stands
+  // Makes it a fresh, unfinished operation.
+  void reset() {
+    done_ = false;
+    error_.reset();
+    status = kEmptyStatus;
+  }
+
+  bool done() const { return done_; }
+  const Error* error() const { return error_.get(); }  // null unless it failed
+  // Makes progress until it is done, and throws its error if it failed.
+  void wait();
+
+  // MPI_Start on a persistent request, after reset().
+  virtual void restart() {}
+  // MPI_Cancel on an unfinished request.
+  virtual void cancel() {
+    throw Error(MPI_ERR_REQUEST, "this kind of request cannot be cancelled");
+  }
+  // Called whenever the program tests or waits for it and it is not done. It may complete it.
+  virtual void refresh() {}
+  // An error that ends a wait although the request stays pending.
+  virtual std::optional<Error> interruption() { return std::nullopt; }
+  // Called in the program's own call, before it reads the status of a finished request.
+  virtual void prepare_status() {}
+  // Called once, in the call that ends the program's handle. It may fail the request.
+  virtual void on_free() {}
+
+  MPI_Status status = kEmptyStatus;
+  // Whose handler gets the error. Set one of them before new_handle().
+  CommPtr comm;
+  MPI_Win win = MPI_WIN_NULL;
+  // Of a persistent request: set `persistent`, and clear `active` until the first MPI_Start.
+  bool persistent = false;
+  bool active = true;
+
+  // Counts failed requests, so that a wait on many need not look at each in turn.
+  static inline std::uint64_t failures = 0;
+
+ private:
+  bool done_ = false;
+  std::unique_ptr<Error> error_;
+};
+
+using RequestPtr = std::shared_ptr<Request>;
+
+// Gives a request to the program. One that is freed early is kept until it is done.
+MPI_Request new_handle(RequestPtr request);
+
+// Null for MPI_REQUEST_NULL. Throws MPI_ERR_REQUEST for a bad handle.
+Request* request_of(MPI_Request handle);
+// Ends a handle, and sets it to MPI_REQUEST_NULL.
+RequestPtr take_request(MPI_Request& handle);
+
+// Throws `error` for the handler that `request` names.
+[[noreturn]] void throw_on(const Request& request, Error error);
+
+}  // namespace tidelock::mpi

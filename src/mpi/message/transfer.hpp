@@ -1,0 +1,107 @@
+// One send or one receive. Each can live on the stack or inside another object, allocates nothing
+// for a small message, and can be started again once it is done.
+//
+// A transfer fails only if its own peer has failed or is cut off, its context is revoked, or this
+// rank is expelled. start() never throws, waits or polls, and the transfer may be done on return.
+// Destroying an unfinished transfer abandons it.
+#pragma once
+
+#include <boost/intrusive/list_hook.hpp>
+#include <cstdint>
+#include <optional>
+
+#include "mpi/datatype/cursor.hpp"
+#include "mpi/message/envelope_queue.hpp"
+#include "mpi/message/request.hpp"
+#include "mpi/port/port.hpp"
+
+namespace tidelock::mpi::message {
+
+inline constexpr Rank kAnyPeer = ~Rank{0};
+inline constexpr std::uint64_t kAnyTag = ~std::uint64_t{0};
+
+struct Route {
+  Envelope envelope;
+  Rank peer;  // world rank
+};
+
+// Routes on a communicator's collective channel. `peer` is the world rank of a member of either
+// group, and `tag` is anything but kAnyTag.
+inline Route collective_to(const Comm& comm, Rank peer, std::uint64_t tag) {
+  return {{comm.context, tag, static_cast<std::int32_t>(port::my_rank()), 1}, peer};
+}
+inline Route collective_from(const Comm& comm, Rank peer, std::uint64_t tag) {
+  return {{comm.context, tag, static_cast<std::int32_t>(peer), 1}, peer};
+}
+// Drops every message that has arrived on the channel, or ever will.
+void close_collective_channel(const Comm& comm);
+
+// Why nothing can be exchanged on `context` with `peer` (which may be kAnyPeer), if that is so.
+std::optional<Error> obstacle(ContextId context, Rank peer);
+// The same for MPI_ANY_SOURCE, where a failed member counts until it is acknowledged.
+std::optional<Error> wildcard_obstacle(const Comm& comm);
+
+class Transfer : public Request {
+ public:
+  // Fails an unfinished transfer. Its buffer is never touched again.
+  void abort(Error error);
+  const Route& route() const { return route_; }
+
+ protected:
+  virtual void withdraw() = 0;
+  void prepare(const Route& route, std::int64_t count, const Datatype& type);
+
+  Route route_{};
+  Cursor cursor_;
+  DatatypePtr type_;
+  std::uint64_t id_ = 0;  // while it takes part in a rendezvous
+};
+
+class Send : public Transfer, public boost::intrusive::list_base_hook<> {
+ public:
+  enum class Mode : std::uint8_t { kStandard, kSynchronous };
+
+  ~Send() override { Send::withdraw(); }
+
+  void start(const Route& route, const void* buffer, std::int64_t count, const Datatype& type,
+             Mode mode = Mode::kStandard);
+  void start(const Route& route, Bytes bytes);
+  void cancel() override;
+
+ private:
+  friend class Sender;
+  void withdraw() final;
+
+  const void* buffer_ = nullptr;
+  std::uint64_t receive_id_ = 0;
+  std::int64_t wanted_ = 0;  // bytes that the receiver still expects
+};
+
+struct Arrival;
+
+// `status` gives the number of bytes received. A longer message fails with MPI_ERR_TRUNCATE.
+class Receive : public Transfer {
+ public:
+  ~Receive() override { Receive::withdraw(); }
+
+  // With kAnyPeer, `comm` must be set.
+  void start(const Route& route, void* buffer, std::int64_t count, const Datatype& type);
+  void start(const Route& route, MutableBytes bytes);
+  // Receives a message that a matched probe has taken.
+  void start(const Arrival& arrival, void* buffer, std::int64_t count, const Datatype& type);
+  void cancel() override;
+  std::optional<Error> interruption() override;
+
+ private:
+  friend class Receiver;
+  friend class Matcher;
+  void withdraw() final;
+
+  void* buffer_ = nullptr;
+  EnvelopeQueue<Receive>::Link link_;  // while it is posted
+  std::uint64_t order_ = 0;            // of posting
+  std::int64_t message_bytes_ = 0;
+  std::int64_t expected_ = 0;  // bytes of a rendezvous that are still to come
+};
+
+}  // namespace tidelock::mpi::message

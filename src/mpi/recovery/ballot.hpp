@@ -1,0 +1,37 @@
+// What members put into an agreement, and what they all get out of it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tidelock::mpi {
+
+using Member = std::uint32_t;  // index among those who agree: for a communicator, the rank in it
+
+// Merging is commutative and idempotent, so a vote may be counted twice or by two paths.
+struct Ballot {
+  struct Entry {
+    Member member;
+    std::int32_t first;
+    std::int32_t second;
+  };
+
+  std::uint64_t flags = ~std::uint64_t{0};  // merged by AND
+  std::vector<Member> failed;               // sorted; merged by union
+  // Sorted; merged by intersection. Unset stands for everybody.
+  std::optional<std::vector<Member>> acknowledged;
+  std::vector<Entry> entries;  // at most one for each member, sorted; merged by union
+  // In a decision: the first of as many unused contexts as there are members.
+  ContextId context = 0;
+
+  void merge(const Ballot& other);
+  void add_failed(const std::vector<Member>& sorted);
+
+  void append_to(std::vector<std::byte>& out) const;
+  static Ballot parse(Bytes bytes);
+};
+
+}  // namespace tidelock::mpi

@@ -1,0 +1,124 @@
+// The rules of one member in a series of agreements.
+#include "mpi/recovery/consensus.hpp"
+
+#include <algorithm>
+
+namespace tidelock::mpi {
+namespace {
+
+using Kind = ConsensusMessage::Kind;
+
+bool contains(const std::vector<Member>& members, Member member) {
+  return std::ranges::find(members, member) != members.end();
+}
+
+}  // namespace
+
+void Consensus::vote(Member me, Member size, const Ballot& ballot) {
+  me_ = me;
+  size_ = size;
+  voting_ = true;
+  tallies_[round_].merged.merge(ballot);
+  place_in_tree();
+  advance();
+}
+
+void Consensus::receive(Member from, const ConsensusMessage& message) {
+  if (message.round < round_) {
+    if (message.round + 1 == round_ && message.kind != Kind::kDecision) {
+      host_.send(from, {Kind::kDecision, message.round, decision_});
+    }
+    return;
+  }
+  Tally& tally = tallies_[message.round];
+  switch (message.kind) {
+    case Kind::kVote:
+      tally.merged.merge(message.ballot);
+      tally.voters.push_back(from);
+      if (voting_) advance();
+      break;
+    case Kind::kAsk:
+      tally.askers.push_back(from);
+      break;
+    case Kind::kDecision:
+      decide(message.ballot);
+      break;
+  }
+}
+
+void Consensus::on_failures() {
+  if (!voting_) return;
+  place_in_tree();
+  advance();
+}
+
+void Consensus::advance() {
+  Tally& tally = tallies_[round_];
+  bool heard_all = true;
+  for (const Member child : children_) {
+    if (contains(tally.voters, child)) continue;
+    heard_all = false;
+    // Until this member has voted nothing can be decided, so every child will vote unasked.
+    if (voted_to_ && !contains(asked_, child)) {
+      asked_.push_back(child);
+      host_.send(child, {Kind::kAsk, round_, Ballot{}});
+    }
+  }
+  if (!heard_all || (parent_ && parent_ == voted_to_)) return;
+  tally.merged.add_failed(skipped_);
+  if (parent_) {
+    voted_to_ = parent_;
+    host_.send(*parent_, {Kind::kVote, round_, tally.merged});
+  } else {
+    host_.seal(tally.merged);
+    decide(std::move(tally.merged));
+  }
+}
+
+void Consensus::decide(Ballot decision) {
+  decision_ = std::move(decision);
+  const Tally tally = std::move(tallies_.extract(round_).mapped());
+  for (const auto* waiting : {&tally.voters, &tally.askers}) {
+    for (const Member member : *waiting) host_.send(member, {Kind::kDecision, round_, decision_});
+  }
+  ++round_;
+  voting_ = false;
+  voted_to_.reset();
+  asked_.clear();
+}
+
+void Consensus::place_in_tree() {
+  parent_.reset();
+  children_.clear();
+  skipped_.clear();
+  for (Member ancestor = me_; ancestor != 0 && !parent_;) {
+    ancestor = (ancestor - 1) / kFanOut;
+    if (!host_.failed(ancestor)) parent_ = ancestor;
+  }
+  for (Member lower = 0; lower < me_ && !parent_; ++lower) {
+    if (!host_.failed(lower)) parent_ = lower;
+  }
+  if (parent_ || me_ == 0) {
+    adopt_below(me_);
+  } else {
+    skipped_.push_back(0);
+    adopt_below(0);
+  }
+  std::ranges::sort(skipped_);
+}
+
+void Consensus::adopt_below(Member member) {
+  const Member first = member * kFanOut + 1;
+  for (Member child = first; child < std::min(first + kFanOut, size_); ++child) {
+    if (child == me_) {
+      adopt_below(child);
+    } else if (host_.failed(child)) {
+      skipped_.push_back(child);
+      adopt_below(child);
+    } else {
+      children_.push_back(child);
+    }
+  }
+}
+
+}  // namespace tidelock::mpi
