@@ -1,0 +1,35 @@
+"""Generates the C binding into a build folder: generate.py FOLDER."""
+
+import sys
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from string import Template
+
+from generator import c_headers, c_wrappers
+from generator.model import Description
+from generator.parse import read_description
+
+API = Path(__file__).parent
+
+
+def write(path: Path, template: str, parts: Mapping[str, Iterable[str]]) -> None:
+    """Fills in a template. An unchanged file keeps its date, so that nothing is rebuilt."""
+    lists = {name: "\n".join(lines) for name, lines in parts.items()}
+    text = Template((API / "templates" / f"{template}.in").read_text()).substitute(lists)
+    if not path.exists() or path.read_text() != text:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+
+
+def generate_c(description: Description, build: Path) -> None:
+    for name, extension in ("mpi.h", False), ("mpi-ext.h", True):
+        write(build / "include" / name, name, c_headers.header_parts(description, extension))
+    binding = build / "generated/mpi/binding"
+    write(binding / "api.hpp", "api.hpp", {"declarations": c_wrappers.declarations(description)})
+    for chapter in description.chapters:
+        parts = {"wrappers": c_wrappers.wrappers(chapter)}
+        write(binding / f"{chapter.name}.cpp", "wrappers.cpp", parts)
+
+
+if __name__ == "__main__":
+    generate_c(read_description(API), Path(sys.argv[1]))

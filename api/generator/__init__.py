@@ -1,0 +1,1 @@
+"""Turns the description in api/ into headers, wrappers and Fortran modules."""

@@ -1,0 +1,103 @@
+"""Writes the C entry points, and the declarations of the implementations that they call."""
+
+from collections.abc import Iterator
+
+from .model import WIDENED, Chapter, Description, Parameter, Routine, is_callback
+
+
+def implementation_parameter(parameter: Parameter) -> str:
+    if parameter.kind in WIDENED and parameter.is_array:
+        return f"IntArray {parameter.name}"
+    return parameter.c_declaration(large=True)
+
+
+def declarations(description: Description) -> Iterator[str]:
+    """One declaration for each implementation, taken from the routine that it is named after."""
+    own = {routine.stem for routine in description.routines if "calls" not in routine.marks}
+    for chapter in description.chapters:
+        yield f"\n// {chapter.title}"
+        for routine in chapter.routines:
+            name = routine.implementation
+            if routine.marks.keys() & {"unsupported", "cast"} or routine.marks.get("calls") in own:
+                continue
+            own.add(name)
+            result = routine.result if "returns" in routine.marks else "void"
+            yield f"{result} {name}({', '.join(map(implementation_parameter, routine.parameters))});"
+
+
+def error_owner(routine: Routine) -> str:
+    """The object whose error handler is told when the routine fails."""
+    for parameter in routine.parameters:
+        if parameter.kind in ("Comm", "Win") and parameter.direction == "in":
+            return parameter.name
+        if parameter.kind in ("Comm", "Win") and parameter.direction == "inout":
+            return f"{parameter.name} ? *{parameter.name} : MPI_{parameter.kind.upper()}_NULL"
+    return "MPI_COMM_NULL"
+
+
+def pointer_check(routine: Routine, parameter: Parameter) -> Iterator[str]:
+    check = f'require_pointer({parameter.name}, "{parameter.name}");'
+    if parameter.optional or parameter.kind == "buffer" or is_callback(parameter.kind):
+        return
+    if parameter.is_array:
+        inputs = [other.name for other in routine.parameters if not other.is_output]
+        if parameter.length in inputs or str(parameter.length).startswith("MPI_"):
+            yield f"if ({parameter.length} > 0) {check}"
+    elif parameter.kind == "Status":
+        if parameter.direction != "out":  # an output may be MPI_STATUS_IGNORE
+            yield check
+    elif parameter.is_output or parameter.kind == "string":
+        yield check
+
+
+def argument(parameter: Parameter, large: bool) -> str:
+    single_output = parameter.is_output and not parameter.is_array
+    if single_output and parameter.kind in ("count", "disp") and not large:
+        return f"Widened({parameter.name}).get()"
+    return parameter.name
+
+
+def body(routine: Routine, large: bool) -> Iterator[str]:
+    name = routine.c_name(large)
+    arguments = ", ".join(argument(parameter, large) for parameter in routine.parameters)
+    call = f"api::{routine.implementation}({arguments});"
+    if "unsupported" in routine.marks:
+        # Files have error handlers of their own, which return by default.
+        owner = error_owner(routine)
+        handled = owner != "MPI_COMM_NULL" and not name.startswith("MPI_File")
+        yield f'return unsupported("{name}"{f", {owner}" if handled else ""});'
+        return
+    if "cast" in routine.marks:
+        yield f"return convert_handle<{routine.result}>({arguments});"
+        return
+    if "returns" in routine.marks:
+        yield f"return {call}"
+        return
+    if "unlocked" not in routine.marks:
+        yield "const port::Entry entry;"
+    yield f"const auto owner = {error_owner(routine)};"
+    yield "try {"
+    if "anytime" not in routine.marks:
+        yield "  require_running();"
+    if name.startswith("MPIX_"):
+        yield "  port::note_failure_noticed();"
+    for parameter in routine.parameters:
+        yield from (f"  {check}" for check in pointer_check(routine, parameter))
+    if "tells_form" in routine.marks:
+        yield f"  api::large_count_form = {str(large).lower()};"
+    yield f"  {call}"
+    yield "  return MPI_SUCCESS;"
+    yield "} catch (const std::exception& error) {"
+    yield f'  return fail("{name}", owner, error);'
+    yield "}"
+
+
+def wrappers(chapter: Chapter) -> Iterator[str]:
+    for routine in chapter.routines:
+        for large in routine.forms:
+            name = routine.c_name(large)
+            signature = f"{name}({routine.c_parameters(large)})"
+            yield f"\n{routine.result} P{signature} {{"
+            yield from (f"  {line}" for line in body(routine, large))
+            yield "}"
+            yield f'[[gnu::weak, gnu::alias("P{name}")]] {routine.result} {signature};'
