@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <string_view>
 
 namespace tidelock::mpi {
 
@@ -10,6 +11,9 @@ enum class Phase : std::uint8_t { kBeforeInit, kRunning, kFinalized };
 
 // Atomic because MPI_Initialized and MPI_Finalized may be called from any thread at any time.
 inline std::atomic<Phase> phase = Phase::kBeforeInit;
+
+// Ends the job with a message that names this rank, its machine and the cause.
+[[noreturn]] void end_job(int status, std::string_view cause);
 
 [[noreturn]] void throw_not_running();
 

@@ -1,0 +1,167 @@
+// Keyvals, the order of their callbacks, and the predefined attributes of communicators.
+#include "mpi/core/attributes.hpp"
+
+#include <algorithm>
+#include <climits>
+#include <map>
+
+#include "mpi/binding/api.hpp"
+#include "mpi/core/error_codes.hpp"
+#include "mpi/port/port.hpp"
+
+namespace tidelock::mpi {
+
+struct Keyval {
+  int id;
+  ObjectKind kind;
+  CopyAttribute on_copy;
+  DeleteAttribute on_delete;
+  bool freed = false;
+};
+
+namespace {
+
+// A freed keyval stays here, and stays usable, until its last attribute is gone.
+std::map<int, std::shared_ptr<Keyval>> keyvals;
+int next_keyval = 0x1000;
+
+std::shared_ptr<Keyval> keyval_of(int id, ObjectKind kind) {
+  const auto found = keyvals.find(id);
+  if (found == keyvals.end()) {
+    throw Error(MPI_ERR_KEYVAL, "keyval {} is predefined, freed or never created", id);
+  }
+  if (found->second->kind != kind) {
+    throw Error(MPI_ERR_KEYVAL, "keyval {} was created for another kind of object", id);
+  }
+  return found->second;
+}
+
+void let_go(std::shared_ptr<Keyval> key) {
+  if (key->freed && key.use_count() == 2) keyvals.erase(key->id);
+}
+
+void free_keyval(int* id, ObjectKind kind) {
+  auto key = keyval_of(*id, kind);
+  key->freed = true;
+  let_go(std::move(key));
+  *id = MPI_KEYVAL_INVALID;
+}
+
+void check_callback(int code, const char* which, int id) {
+  if (code != MPI_SUCCESS) throw Error(code, "the {} callback of keyval {} failed", which, id);
+}
+
+int* predefined_attribute(int id) {
+  static std::map<int, int> values = {
+      {MPI_TAG_UB, INT_MAX},     {MPI_IO, MPI_ANY_SOURCE},
+      {MPI_HOST, MPI_PROC_NULL}, {MPI_WTIME_IS_GLOBAL, 0},
+      {MPI_APPNUM, 0},           {MPI_UNIVERSE_SIZE, static_cast<int>(port::world_size())}};
+  if (id == MPI_LASTUSEDCODE) return last_used_code();
+  const auto found = values.find(id);
+  return found == values.end() ? nullptr : &found->second;
+}
+
+template <class Handle>
+void create_c_keyval(int (*copy)(Handle, int, void*, void*, void*, int*),
+                     int (*destroy)(Handle, int, void*, void*), int* id, void* state) {
+  CopyAttribute on_copy;
+  DeleteAttribute on_delete;
+  if (value_of(copy) == value_of(MPI_COMM_DUP_FN)) {  // the same for all three kinds
+    on_copy = [](std::uintptr_t, int, void* value, void** result, int* keep) {
+      *result = value;
+      *keep = 1;
+      return MPI_SUCCESS;
+    };
+  } else if (copy != nullptr) {
+    on_copy = [=](std::uintptr_t owner, int key, void* value, void** result, int* keep) {
+      return copy(handle_from<Handle>(owner), key, state, value, static_cast<void*>(result), keep);
+    };
+  }
+  if (destroy != nullptr) {
+    on_delete = [=](std::uintptr_t owner, int key, void* value) {
+      return destroy(handle_from<Handle>(owner), key, value, state);
+    };
+  }
+  *id = create_keyval(AttributeOwner(Handle{}).kind, on_copy, on_delete);
+}
+
+}  // namespace
+
+int create_keyval(ObjectKind kind, CopyAttribute on_copy, DeleteAttribute on_delete) {
+  if (next_keyval == INT_MAX) throw Error(MPI_ERR_NO_MEM, "every keyval has been used");
+  const int id = next_keyval++;
+  keyvals[id] = std::make_shared<Keyval>(id, kind, std::move(on_copy), std::move(on_delete));
+  return id;
+}
+
+void Attributes::set(AttributeOwner owner, int keyval, void* value) {
+  auto key = keyval_of(keyval, owner.kind);
+  erase(owner, keyval);
+  entries_.push_back({std::move(key), value});
+}
+
+void Attributes::get(AttributeOwner owner, int keyval, void* value_out, int* flag) const {
+  void*& value = deref(static_cast<void**>(value_out), "attribute_val");
+  *flag = 1;
+  if (int* predefined = owner.kind == ObjectKind::kComm ? predefined_attribute(keyval) : nullptr) {
+    value = predefined;
+    return;
+  }
+  const auto found = std::ranges::find(entries_, keyval_of(keyval, owner.kind), &Entry::key);
+  *flag = found != entries_.end();
+  if (*flag != 0) value = found->value;
+}
+
+void Attributes::erase(AttributeOwner owner, int keyval) {
+  auto key = keyval_of(keyval, owner.kind);
+  const auto found = std::ranges::find(entries_, key, &Entry::key);
+  if (found == entries_.end()) return;
+  if (key->on_delete) {
+    check_callback(key->on_delete(owner.handle, keyval, found->value), "delete", keyval);
+  }
+  // Searches again, because the callback may have set or deleted other attributes.
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.key == key; });
+  let_go(std::move(key));
+}
+
+void Attributes::copy_to(AttributeOwner owner, Attributes& duplicate) const {
+  for (const auto& [key, value] : std::vector(entries_)) {
+    if (!key->on_copy) continue;
+    void* copy = nullptr;
+    int keep = 0;
+    check_callback(key->on_copy(owner.handle, key->id, value, &copy, &keep), "copy", key->id);
+    if (keep != 0) duplicate.entries_.push_back({key, copy});
+  }
+}
+
+void Attributes::clear(AttributeOwner owner) {
+  while (!entries_.empty()) erase(owner, entries_.back().key->id);
+}
+
+}  // namespace tidelock::mpi
+
+namespace tidelock::api {
+using namespace mpi;
+
+void Comm_create_keyval(MPI_Comm_copy_attr_function* copy, MPI_Comm_delete_attr_function* destroy,
+                        int* keyval, void* extra_state) {
+  create_c_keyval(copy, destroy, keyval, extra_state);
+}
+
+void Type_create_keyval(MPI_Type_copy_attr_function* copy, MPI_Type_delete_attr_function* destroy,
+                        int* keyval, void* extra_state) {
+  create_c_keyval(copy, destroy, keyval, extra_state);
+}
+
+void Win_create_keyval(MPI_Win_copy_attr_function* copy, MPI_Win_delete_attr_function* destroy,
+                       int* keyval, void* extra_state) {
+  create_c_keyval(copy, destroy, keyval, extra_state);
+}
+
+void Comm_free_keyval(int* keyval) { free_keyval(keyval, ObjectKind::kComm); }
+
+void Type_free_keyval(int* keyval) { free_keyval(keyval, ObjectKind::kType); }
+
+void Win_free_keyval(int* keyval) { free_keyval(keyval, ObjectKind::kWin); }
+
+}  // namespace tidelock::api

@@ -1,0 +1,138 @@
+// Error handler objects, and the path from an error to its handler.
+#include "mpi/core/errhandler.hpp"
+
+#include <cstdlib>
+
+#include "mpi/binding/api.hpp"
+#include "mpi/core/error_codes.hpp"
+#include "mpi/core/handles.hpp"
+#include "mpi/core/lifecycle.hpp"
+#include "mpi/port/port.hpp"
+
+namespace tidelock::mpi {
+
+struct Errhandler {
+  // Both are null for a predefined handler.
+  MPI_Comm_errhandler_function* on_comm = nullptr;
+  MPI_Win_errhandler_function* on_win = nullptr;
+  MPI_Errhandler handle = MPI_ERRHANDLER_NULL;
+  int handle_references = 0;
+
+  bool predefined() const { return on_comm == nullptr && on_win == nullptr; }
+  bool fatal() const { return predefined() && handle != MPI_ERRORS_RETURN; }
+};
+
+namespace {
+
+using Handlers = HandleTable<MPI_Errhandler, Errhandler>;
+
+Handlers& handlers() {
+  static Handlers& table = *[] {
+    auto* made = new Handlers(MPI_ERRHANDLER_NULL, MPI_ERR_ERRHANDLER, "error handler");
+    for (MPI_Errhandler handle : {MPI_ERRORS_ARE_FATAL, MPI_ERRORS_ABORT, MPI_ERRORS_RETURN}) {
+      made->predefine(handle, std::make_shared<Errhandler>(Errhandler{.handle = handle}));
+    }
+    return made;
+  }();
+  return table;
+}
+
+bool self_handler_set = false;
+
+// A program sees one handle for a handler for as long as it holds any.
+MPI_Errhandler new_handle(const std::shared_ptr<Errhandler>& handler) {
+  if (!handler->predefined() && handler->handle_references++ == 0) {
+    handler->handle = handlers().insert(handler);
+  }
+  return handler->handle;
+}
+
+std::shared_ptr<Errhandler> choose(MPI_Errhandler handle, bool for_window) {
+  std::shared_ptr<Errhandler> handler = handlers().share(handle);
+  if (for_window ? handler->on_comm != nullptr : handler->on_win != nullptr) {
+    throw Error(MPI_ERR_ERRHANDLER, "the error handler was created for another kind of object");
+  }
+  if (!handler->fatal()) port::note_error_handler_set();
+  return handler;
+}
+
+[[noreturn]] void die(int code, const std::string& cause) {
+  end_job(code > 0 && code < 126 ? code : EXIT_FAILURE, cause);
+}
+
+template <class Handle, class Function>
+int run(const Errhandler* handler, Function* Errhandler::*function, Handle owner, int code,
+        const std::string& cause) {
+  if (handler == nullptr || handler->fatal()) die(code, cause);
+  if (int argument = code; handler->*function != nullptr) (handler->*function)(&owner, &argument);
+  return code;
+}
+
+std::string raised_by_program(int code) {
+  return fmt::format("the program raised error {} ({})", code, error_string(code));
+}
+
+}  // namespace
+
+int record(const Error& error) {
+  remember(error);
+  if (is_fault_class(error.error_class())) port::note_failure_noticed();
+  return error.error_class();
+}
+
+int raise_unattached(const Error& error) {
+  if (phase != Phase::kRunning) die(error.error_class(), describe(error));
+  return raise(self_handler_set ? MPI_COMM_SELF : MPI_COMM_WORLD, error);
+}
+
+void ErrhandlerSlot::set(MPI_Comm owner, MPI_Errhandler handler) {
+  handler_ = choose(handler, false);
+  if (owner == MPI_COMM_SELF) self_handler_set = true;
+}
+
+void ErrhandlerSlot::set(MPI_Win /*owner*/, MPI_Errhandler handler) {
+  handler_ = choose(handler, true);
+}
+
+MPI_Errhandler ErrhandlerSlot::get() const {
+  return handler_ ? new_handle(handler_) : MPI_ERRORS_ARE_FATAL;
+}
+
+int ErrhandlerSlot::raise(MPI_Comm owner, const Error& error) const {
+  return run(handler_.get(), &Errhandler::on_comm, owner, record(error), describe(error));
+}
+
+int ErrhandlerSlot::raise(MPI_Win owner, const Error& error) const {
+  return run(handler_.get(), &Errhandler::on_win, owner, record(error), describe(error));
+}
+
+void ErrhandlerSlot::call(MPI_Comm owner, int code) const {
+  run(handler_.get(), &Errhandler::on_comm, owner, code, raised_by_program(code));
+}
+
+void ErrhandlerSlot::call(MPI_Win owner, int code) const {
+  run(handler_.get(), &Errhandler::on_win, owner, code, raised_by_program(code));
+}
+
+}  // namespace tidelock::mpi
+
+namespace tidelock::api {
+using namespace mpi;
+
+void Comm_create_errhandler(MPI_Comm_errhandler_function* function, MPI_Errhandler* errhandler) {
+  const Errhandler handler{.on_comm = &deref(function, "the handler function")};
+  *errhandler = new_handle(std::make_shared<Errhandler>(handler));
+}
+
+void Win_create_errhandler(MPI_Win_errhandler_function* function, MPI_Errhandler* errhandler) {
+  const Errhandler handler{.on_win = &deref(function, "the handler function")};
+  *errhandler = new_handle(std::make_shared<Errhandler>(handler));
+}
+
+void Errhandler_free(MPI_Errhandler* errhandler) {
+  Errhandler& handler = handlers().get(*errhandler);
+  if (!handler.predefined() && --handler.handle_references == 0) handlers().erase(*errhandler);
+  *errhandler = MPI_ERRHANDLER_NULL;
+}
+
+}  // namespace tidelock::api

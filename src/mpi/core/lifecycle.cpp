@@ -1,0 +1,153 @@
+// Starting and ending MPI in this process, and what a program can ask about its surroundings.
+#include "mpi/core/lifecycle.hpp"
+
+#include <cstdio>
+#include <cstdlib>
+#include <ctime>
+#include <filesystem>
+#include <thread>
+
+#include "mpi/binding/api.hpp"
+#include "mpi/core/error.hpp"
+#include "mpi/core/info.hpp"
+#include "mpi/core/strings.hpp"
+#include "mpi/datatype/predefined.hpp"
+#include "mpi/message/progress.hpp"
+#include "mpi/port/port.hpp"
+#include "mpi/rma/finish.hpp"
+
+namespace tidelock::mpi {
+namespace {
+
+int thread_level = MPI_THREAD_SINGLE;
+std::thread::id main_thread;
+
+const char* name_of_thread_level(int level) {
+  switch (level) {
+    case MPI_THREAD_SINGLE:
+      return "MPI_THREAD_SINGLE";
+    case MPI_THREAD_FUNNELED:
+      return "MPI_THREAD_FUNNELED";
+    case MPI_THREAD_SERIALIZED:
+      return "MPI_THREAD_SERIALIZED";
+    case MPI_THREAD_MULTIPLE:
+      return "MPI_THREAD_MULTIPLE";
+    default:
+      throw Error(MPI_ERR_ARG, "{} is not a level of thread support", level);
+  }
+}
+
+Info describe_environment(int argc, char** argv) {
+  Info info;
+  const auto set = [&](const char* key, const std::string& value) {
+    info.set(key, value.substr(0, MPI_MAX_INFO_VAL - 1));
+  };
+  if (argv != nullptr && argc > 0) set("command", argv[0]);
+  if (argv != nullptr && argc > 1) {
+    set("argv", fmt::to_string(fmt::join(argv + 1, argv + argc, " ")));
+  }
+  std::error_code removed;
+  set("wdir", std::filesystem::current_path(removed));
+  if (phase == Phase::kRunning) {
+    set("maxprocs", std::to_string(port::world_size()));
+    set("host", port::machine_name());
+    set("thread_level", name_of_thread_level(thread_level));
+  }
+  return info;
+}
+
+double seconds(int (*read_clock)(clockid_t, timespec*)) {
+  timespec time{};
+  read_clock(CLOCK_MONOTONIC, &time);
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
+}  // namespace
+
+void throw_not_running() {
+  throw Error(MPI_ERR_OTHER, "called {}",
+              phase == Phase::kBeforeInit ? "before MPI_Init" : "after MPI_Finalize");
+}
+
+void end_job(int status, std::string_view cause) {
+  std::fflush(nullptr);
+  if (phase == Phase::kRunning) {
+    port::abort_job(status,
+                    fmt::format("rank {} on {}: {}", port::my_rank(), port::machine_name(), cause));
+  }
+  fmt::print(stderr, "tidelock: {}\n", cause);
+  std::_Exit(status);
+}
+
+}  // namespace tidelock::mpi
+
+namespace tidelock::api {
+using namespace mpi;
+
+void Init_thread(int* argc, char*** argv, int required, int* provided) {
+  if (phase != Phase::kBeforeInit) throw Error(MPI_ERR_OTHER, "MPI can be initialized only once");
+  name_of_thread_level(required);
+  port::attach();
+  define_predefined_types();
+  message::start();
+  if (required == MPI_THREAD_MULTIPLE) port::enable_threads();
+  *provided = thread_level = required;
+  main_thread = std::this_thread::get_id();
+  phase = Phase::kRunning;
+  const bool has_arguments = argc != nullptr && argv != nullptr;
+  set_environment_info(has_arguments ? describe_environment(*argc, *argv)
+                                     : describe_environment(0, nullptr));
+}
+
+void Init(int* argc, char*** argv) {
+  int provided = 0;
+  Init_thread(argc, argv, MPI_THREAD_SINGLE, &provided);
+}
+
+void Finalize() {
+  // Delete callbacks come first, because they may still use windows.
+  message::finish();
+  rma::finish();
+  port::finalize();
+  phase = Phase::kFinalized;
+}
+
+void Abort(MPI_Comm /*comm*/, int errorcode) {
+  // An aborted job never looks successful, whatever the code's low byte is.
+  const int status = errorcode & 0xff;
+  end_job(status != 0 ? status : EXIT_FAILURE, fmt::format("MPI_Abort with code {}", errorcode));
+}
+
+void Initialized(int* flag) { *flag = phase != Phase::kBeforeInit; }
+
+void Finalized(int* flag) { *flag = phase == Phase::kFinalized; }
+
+void Query_thread(int* provided) { *provided = thread_level; }
+
+void Is_thread_main(int* flag) { *flag = std::this_thread::get_id() == main_thread; }
+
+void Info_create_env(int argc, char** argv, MPI_Info* info) {
+  *info = new_handle(describe_environment(argc, argv));
+}
+
+// Tidelock names no kinds of hardware resource, which the standard allows.
+void Get_hw_resource_info(MPI_Info* hw_info) { *hw_info = new_handle(Info()); }
+
+void Get_processor_name(char* name, int* resultlen) {
+  *resultlen = copy_string(port::machine_name(), name, MPI_MAX_PROCESSOR_NAME);
+}
+
+void Get_version(int* version, int* subversion) {
+  *version = MPI_VERSION;
+  *subversion = MPI_SUBVERSION;
+}
+
+void Get_library_version(char* version, int* resultlen) {
+  *resultlen = copy_string("Tidelock " TIDELOCK_VERSION, version, MPI_MAX_LIBRARY_VERSION_STRING);
+}
+
+double Wtime() { return seconds(clock_gettime); }
+
+double Wtick() { return seconds(clock_getres); }
+
+}  // namespace tidelock::api
