@@ -9,6 +9,7 @@
 
 #include "base/fd.hpp"
 #include "base/job.hpp"
+#include "engine/net/session.hpp"
 #include "engine/poller.hpp"
 #include "protocol/observation.hpp"
 
@@ -17,9 +18,9 @@ namespace tidelock::engine {
 struct Setup {
   Job job;
   MachineId self = 0;
-  Key session_key{};  // from the roll call; differs between jobs that share a key file
-  Fd listener;        // TCP, bound and listening
-  Fd datagrams;       // UDP, bound
+  Session session;  // from the roll call; differs between jobs that share a key file
+  Fd listener;      // TCP, bound and listening
+  Fd datagrams;     // UDP, bound
   // Ranks and engines that share this host's cores, stand-in machines included.
   std::size_t host_processes = 0;
 };

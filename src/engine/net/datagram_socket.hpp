@@ -5,18 +5,19 @@
 #include <memory>
 
 #include "base/fd.hpp"
-#include "base/job.hpp"
+#include "engine/net/session.hpp"
 
 namespace tidelock::engine {
 
 class DatagramSocket {
  public:
-  DatagramSocket(Fd socket, const Job& job, MachineId self, const Key& session_key);
+  DatagramSocket(Fd socket, const Job& job, MachineId self, const Session& session);
   ~DatagramSocket();
 
   int fd() const;
   void send(MachineId to, Bytes payload);
   // Reads a bounded number of waiting datagrams without blocking, and passes on the genuine ones.
+  // Also answers machines that are still in the roll call.
   void receive(const std::function<void(MachineId from, Bytes payload)>& handler);
 
  private:

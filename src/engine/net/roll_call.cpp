@@ -1,0 +1,269 @@
+// Each machine calls its parent and children in a tree. Counts of absent machines travel up, and
+// once the root's is zero the session key travels down.
+#include "engine/net/roll_call.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sodium.h>
+#include <sys/socket.h>
+
+#include <stdexcept>
+
+#include "base/clock.hpp"
+#include "base/tree.hpp"
+#include "engine/net/roll_call_message.hpp"
+
+namespace tidelock::engine {
+namespace {
+
+using Message = RollCallMessage;
+using Kind = Message::Kind;
+
+constexpr auto kCallInterval = 200ms;
+// A refusal of our key cannot be checked, so it counts only if no proper answer comes in this time.
+constexpr Time kBadKeyPatience = 2s;
+// A machine that answered and then stops for this long has died.
+constexpr Time kSilenceLimit = 10s;
+constexpr int kFailureCopies = 3;  // nobody stays to repeat a failure that was lost
+
+Key digest_of(const Job& job) {
+  // Addresses are left out, because a host's name may resolve differently on the host itself.
+  std::string text = fmt::format("{} {} {}", job.expel_after.count(), job.hold_limit.count(),
+                                 fmt::join(job.machine_of, ","));
+  for (const MachineEntry& machine : job.machines) {
+    text += fmt::format("\n{} {}", machine.name, machine.address.sin_port);
+  }
+  Key digest;
+  crypto_generichash(digest.data(), digest.size(),
+                     reinterpret_cast<const unsigned char*>(text.data()), text.size(), nullptr, 0);
+  return digest;
+}
+
+class RollCall {
+ public:
+  RollCall(int socket, const Job& job, MachineId self, const Key& job_key)
+      : socket_(socket), job_(job), self_(self), digest_(digest_of(job)) {
+    session_.job_key = job_key;
+    randombytes_buf(session_.nonce.data(), session_.nonce.size());
+    if (self != 0) relatives_[tree_parent(self)];
+    const auto [first, end] = tree_children(self, job.machines.size());
+    for (MachineId child = first; child < end; ++child) relatives_[child];
+  }
+
+  Session run(Time limit) {
+    Time next_call{};
+    while (!started_) {
+      if (self_ == 0 && absent_below().count == 0) {
+        randombytes_buf(session_.key.data(), session_.key.size());
+        break;
+      }
+      if (now_ >= next_call) {
+        check_patience(limit);
+        for (const auto& [machine, relative] : relatives_) call(machine);
+        next_call = now_ + kCallInterval;
+      }
+      wait_and_receive(next_call - now_);
+    }
+    start_children();
+    return session_;
+  }
+
+ private:
+  struct Absent {
+    std::uint32_t count = 0;
+    std::string names;
+  };
+
+  struct Relative {
+    std::optional<Nonce> nonce;  // once it has echoed ours
+    Time heard{};
+    Absent absent;
+    std::optional<Time> other_key_since;
+  };
+
+  bool is_parent(MachineId machine) const { return self_ != 0 && machine == tree_parent(self_); }
+  const std::string& name(MachineId machine) const { return job_.machines[machine].name; }
+
+  void add_absent(Absent& total, MachineId machine, const Relative& relative) const {
+    Absent part = relative.absent;
+    if (!relative.nonce) {
+      part = {1, name(machine) + (relative.other_key_since ? " (its key differs)" : "")};
+    }
+    if (part.count == 0) return;
+    total.names += (total.count == 0 ? "" : ", ") + part.names;
+    total.count += part.count;
+  }
+
+  Absent absent_below() const {
+    Absent total;
+    for (const auto& [machine, relative] : relatives_) {
+      if (!is_parent(machine)) add_absent(total, machine, relative);
+    }
+    return total;
+  }
+
+  // A parent's list covers the whole job.
+  Absent absent_anywhere() const {
+    Absent total;
+    if (self_ != 0) add_absent(total, tree_parent(self_), relatives_.at(tree_parent(self_)));
+    return total.count == 0 ? absent_below() : total;
+  }
+
+  Message message_to(MachineId machine, Kind kind, const Nonce& echo) const {
+    Message message{.kind = kind, .from = self_, .to = machine, .nonce = session_.nonce};
+    message.echo = echo;
+    message.job_digest = digest_;
+    set_text(message.version, TIDELOCK_VERSION);
+    if (kind == Kind::kCall) {
+      const Absent absent = is_parent(machine) ? absent_below() : absent_anywhere();
+      message.absent = absent.count;
+      set_text(message.text, absent.names);
+    }
+    return message;
+  }
+
+  void send(const Message& message, const sockaddr_in& to) const {
+    prove_and_send(socket_, message, to, session_.job_key);
+  }
+
+  void call(MachineId machine) const {
+    send(message_to(machine, Kind::kCall, relatives_.at(machine).nonce.value_or(Nonce{})),
+         job_.machines[machine].address);
+  }
+
+  void start_children() {
+    for (const auto& [machine, relative] : relatives_) {
+      session_.relatives[machine] = relative.nonce.value_or(Nonce{});
+      if (is_parent(machine)) continue;
+      Message start = message_to(machine, Kind::kStart, session_.relatives[machine]);
+      start.masked_key = toggle_mask(session_.key, start, session_.job_key);
+      send(start, job_.machines[machine].address);
+    }
+  }
+
+  void send_failure(MachineId machine, const Nonce& echo, const sockaddr_in& to,
+                    const std::string& reason) const {
+    Message failure = message_to(machine, Kind::kFailure, echo);
+    set_text(failure.text, reason);
+    for (int copy = 0; copy < kFailureCopies; ++copy) send(failure, to);
+  }
+
+  [[noreturn]] void fail(const std::string& reason) const {
+    for (const auto& [machine, relative] : relatives_) {
+      if (!relative.nonce) continue;
+      send_failure(machine, *relative.nonce, job_.machines[machine].address, reason);
+    }
+    throw std::runtime_error(reason);
+  }
+
+  void check_patience(Time limit) const {
+    for (const auto& [machine, relative] : relatives_) {
+      if (relative.nonce && now_ - relative.heard > kSilenceLimit) {
+        fail(fmt::format("{} stopped answering while the job was starting", name(machine)));
+      }
+      // Only the child gives up, so that a stranger with another key cannot end the whole job.
+      if (is_parent(machine) && !relative.nonce && relative.other_key_since &&
+          now_ - *relative.other_key_since > kBadKeyPatience) {
+        fail(fmt::format("{} and {} have different keys: give every host the same key file",
+                         name(self_), name(machine)));
+      }
+    }
+    if (now_ < limit) return;
+    const Absent absent = absent_anywhere();
+    fail(fmt::format("the job did not form within {:g} s: no answer from {}",
+                     std::chrono::duration<double>(limit).count(),
+                     absent.count == 0 ? name(tree_parent(self_)) : absent.names));
+  }
+
+  void wait_and_receive(Time wait) {
+    const Time before = read_clock();
+    pollfd readable{.fd = socket_, .events = POLLIN};
+    poll(&readable, 1,
+         static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count()));
+    std::array<std::byte, sizeof(Message) + 1> buffer;
+    sockaddr_in source{};
+    socklen_t source_size = sizeof source;
+    const ssize_t size = recvfrom(socket_, buffer.data(), buffer.size(), MSG_DONTWAIT,
+                                  reinterpret_cast<sockaddr*>(&source), &source_size);
+    if (size > 0) {
+      const auto message = parse_roll_call_message(Bytes(buffer).first(size));
+      if (message) receive(*message, source);
+    }
+    // Time for which this process was stopped is not held against the others.
+    now_ += std::min<Time>(read_clock() - before, 2 * kCallInterval);
+  }
+
+  void receive(const Message& message, const sockaddr_in& source) {
+    if (!is_proved(message, session_.job_key)) return receive_unproved(message, source);
+    if (message.echo != session_.nonce) {
+      if (message.kind != Kind::kCall) return;
+      return send(message_to(message.from, Kind::kCall, message.nonce), source);
+    }
+    if (message.kind == Kind::kFailure) fail(text_of(message.text));
+    if (message.kind == Kind::kCall) check_same_job(message, source);
+    const auto relative = relatives_.find(message.from);
+    if (message.to != self_ || relative == relatives_.end()) return;
+    if (message.kind == Kind::kCall) {
+      receive_call(message, relative->second);
+    } else if (message.kind == Kind::kStart && is_parent(message.from)) {
+      relative->second.nonce = message.nonce;
+      session_.key = toggle_mask(message.masked_key, message, session_.job_key);
+      started_ = true;
+    }
+  }
+
+  void receive_unproved(const Message& message, const sockaddr_in& source) {
+    if (message.kind == Kind::kCall) {
+      send(Message{.kind = Kind::kBadKey, .from = self_, .to = message.from, .echo = message.nonce},
+           source);
+    }
+    const auto relative = relatives_.find(message.from);
+    if (relative == relatives_.end() || relative->second.other_key_since) return;
+    const bool answers_us = message.kind == Kind::kBadKey && message.echo == session_.nonce;
+    if (answers_us || !is_parent(message.from)) relative->second.other_key_since = now_;
+  }
+
+  void check_same_job(const Message& message, const sockaddr_in& source) const {
+    const std::string other = message.from < job_.machines.size() ? name(message.from) : "a host";
+    std::string reason;
+    if (text_of(message.version) != TIDELOCK_VERSION) {
+      reason = fmt::format("{} runs Tidelock version {}, but {} runs version {}", other,
+                           text_of(message.version), name(self_), TIDELOCK_VERSION);
+    } else if (message.job_digest != digest_) {
+      reason = fmt::format(
+          "{} and {} were given different jobs: hosts, ranks and time limits must be the same",
+          other, name(self_));
+    } else {
+      return;
+    }
+    send_failure(message.from, message.nonce, source, reason);
+    fail(reason);
+  }
+
+  void receive_call(const Message& message, Relative& relative) {
+    const bool was_complete = absent_below().count == 0;
+    const bool is_new = relative.nonce != message.nonce;
+    relative = {message.nonce, now_, {message.absent, text_of(message.text)}};
+    if (is_new) call(message.from);
+    if (self_ != 0 && !was_complete && absent_below().count == 0) call(tree_parent(self_));
+  }
+
+  const int socket_;
+  const Job& job_;
+  const MachineId self_;
+  const Key digest_;
+  std::map<MachineId, Relative> relatives_;
+  Session session_;
+  Time now_{};
+  bool started_ = false;
+};
+
+}  // namespace
+
+Session roll_call(int datagram_socket, const Job& job, MachineId self, const Key& job_key,
+                  Time limit) {
+  if (sodium_init() < 0) throw std::runtime_error("cannot initialise libsodium");
+  return RollCall(datagram_socket, job, self, job_key).run(limit);
+}
+
+}  // namespace tidelock::engine

@@ -1,0 +1,73 @@
+// Proving, sending and answering the datagrams of the roll call.
+#include "engine/net/roll_call_message.hpp"
+
+#include <sodium.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "base/tree.hpp"
+
+namespace tidelock::engine {
+namespace {
+
+Key keyed_hash(const void* data, std::size_t size, const Key& key) {
+  Key hash;
+  crypto_generichash(hash.data(), hash.size(), static_cast<const unsigned char*>(data), size,
+                     key.data(), key.size());
+  return hash;
+}
+
+Key proof_of(const RollCallMessage& message, const Key& job_key) {
+  return keyed_hash(&message, offsetof(RollCallMessage, proof), job_key);
+}
+
+}  // namespace
+
+std::optional<RollCallMessage> parse_roll_call_message(Bytes datagram) {
+  RollCallMessage message;
+  if (datagram.size() != sizeof message ||
+      std::memcmp(datagram.data(), message.magic.data(), message.magic.size()) != 0) {
+    return std::nullopt;
+  }
+  std::memcpy(&message, datagram.data(), sizeof message);
+  return message;
+}
+
+bool is_proved(const RollCallMessage& message, const Key& job_key) {
+  return crypto_verify_32(proof_of(message, job_key).data(), message.proof.data()) == 0;
+}
+
+void prove_and_send(int socket, RollCallMessage message, const sockaddr_in& to,
+                    const Key& job_key) {
+  message.proof = proof_of(message, job_key);
+  // A datagram that cannot be sent counts as lost: calls are repeated.
+  sendto(socket, &message, sizeof message, MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&to),
+         sizeof to);
+}
+
+Key toggle_mask(const Key& key, const RollCallMessage& message, const Key& job_key) {
+  const std::array nonces{message.nonce, message.echo};
+  Key result = keyed_hash(&nonces, sizeof nonces, job_key);
+  for (std::size_t i = 0; i < result.size(); ++i) result[i] ^= key[i];
+  return result;
+}
+
+std::optional<RollCallMessage> answer_latecomer(const RollCallMessage& call, MachineId self,
+                                                const Session& session) {
+  using Kind = RollCallMessage::Kind;
+  if (call.kind != Kind::kCall || call.to != self) return std::nullopt;
+  RollCallMessage answer{.from = self, .to = call.from, .nonce = session.nonce, .echo = call.nonce};
+  const auto relative = session.relatives.find(call.from);
+  if (relative == session.relatives.end() || relative->second != call.nonce) {
+    answer.kind = Kind::kFailure;
+    set_text(answer.text, "the job is already running, and a machine cannot join or rejoin it");
+    return answer;
+  }
+  if (self != 0 && call.from == tree_parent(self)) return std::nullopt;
+  answer.kind = Kind::kStart;
+  answer.masked_key = toggle_mask(session.key, answer, session.job_key);
+  return answer;
+}
+
+}  // namespace tidelock::engine
