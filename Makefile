@@ -15,7 +15,7 @@ COMPILE = $(CONFIGURE) && cmake --build $(BUILD) --parallel $(JOBS) --target
 
 all:
 	$(INSTALL)
-	$(COMPILE) src/mpi/all src/launch/all examples/all
+	$(COMPILE) src/mpi/all src/fortran/all src/launch/all examples/all
 
 everything:
 	$(INSTALL) packages/test.txt

@@ -1,11 +1,11 @@
-"""Generates the C binding into a build folder: generate.py FOLDER."""
+"""Generates the C and Fortran bindings into a build folder: generate.py FOLDER."""
 
 import sys
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from string import Template
 
-from generator import c_headers, c_wrappers
+from generator import c_headers, c_wrappers, fortran_entries, fortran_modules
 from generator.model import Description
 from generator.parse import read_description
 
@@ -31,5 +31,17 @@ def generate_c(description: Description, build: Path) -> None:
         write(binding / f"{chapter.name}.cpp", "wrappers.cpp", parts)
 
 
+def generate_fortran(description: Description, build: Path) -> None:
+    parts = fortran_modules.module_parts(description)
+    for fragment in "shared", "no_status":
+        parts[fragment] = (API / f"templates/{fragment}.f.in").read_text().splitlines()
+    write(build / "include/mpif.h", "mpif.h", parts)
+    write(build / "include/mpif-ext.h", "mpif-ext.h", parts)
+    write(build / "generated/fortran/modules.f90", "modules.f90", parts)
+    entries = {"entries": fortran_entries.entries(description)}
+    write(build / "generated/fortran/entries.cpp", "entries.cpp", entries)
+
+
 if __name__ == "__main__":
-    generate_c(read_description(API), Path(sys.argv[1]))
+    for generate in generate_c, generate_fortran:
+        generate(read_description(API), Path(sys.argv[1]))

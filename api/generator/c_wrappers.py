@@ -22,7 +22,8 @@ def declarations(description: Description) -> Iterator[str]:
                 continue
             own.add(name)
             result = routine.result if "returns" in routine.marks else "void"
-            yield f"{result} {name}({', '.join(map(implementation_parameter, routine.parameters))});"
+            parameters = ", ".join(map(implementation_parameter, routine.parameters))
+            yield f"{result} {name}({parameters});"
 
 
 def error_owner(routine: Routine) -> str:
@@ -37,7 +38,7 @@ def error_owner(routine: Routine) -> str:
 
 def pointer_check(routine: Routine, parameter: Parameter) -> Iterator[str]:
     check = f'require_pointer({parameter.name}, "{parameter.name}");'
-    if parameter.optional or parameter.kind == "buffer" or is_callback(parameter.kind):
+    if parameter.optional or parameter.is_buffer or is_callback(parameter.kind):
         return
     if parameter.is_array:
         inputs = [other.name for other in routine.parameters if not other.is_output]

@@ -3,10 +3,8 @@
 from dataclasses import dataclass
 
 HANDLES = "Comm Datatype Errhandler File Group Info Message Op Request Session Win".split()
-TOOL_HANDLES = [
-    f"T_{name}"
-    for name in "enum cvar_handle pvar_handle pvar_session event_registration event_instance".split()
-]
+TOOL_HANDLES = """T_enum T_cvar_handle T_pvar_handle T_pvar_session T_event_registration
+    T_event_instance""".split()
 
 # Kinds whose C type differs between a routine's plain and large-count forms.
 WIDENED = {
@@ -67,15 +65,19 @@ class Parameter:
         return self.length is not None and self.kind != "string"
 
     @property
+    def is_buffer(self) -> bool:
+        return self.kind in ("buffer", "location")
+
+    @property
     def is_output(self) -> bool:
         return self.direction != "in"
 
     def c_declaration(self, large: bool) -> str:
         const = "" if self.is_output else "const "
-        if self.kind in ("pointer", "attribute", "old_attribute"):
+        if self.kind in ("pointer", "detached", "attribute", "old_attribute"):
             return f"void* {self.name}"
-        if self.kind in ("buffer", "string"):
-            return f"{const}{'void' if self.kind == 'buffer' else 'char'}* {self.name}"
+        if self.is_buffer or self.kind == "string":
+            return f"{const}{'void' if self.is_buffer else 'char'}* {self.name}"
         element = c_type(self.kind, large)
         if self.kind == "triple":
             return f"{element} {self.name}[][3]"

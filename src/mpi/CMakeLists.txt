@@ -9,24 +9,30 @@ execute_process(
   COMMAND_ERROR_IS_FATAL ANY)
 file(GLOB wrappers ${CMAKE_BINARY_DIR}/generated/mpi/binding/*.cpp)
 
+# Makes a shared library export only what a version script names, and cheap to load.
+function(make_lean_library target exports)
+  set_target_properties(${target} PROPERTIES
+    SOVERSION 1 LINK_DEPENDS ${exports} BUILD_RPATH_USE_ORIGIN ON INSTALL_RPATH $ORIGIN)
+  target_link_options(${target} PRIVATE LINKER:--version-script=${exports},--gc-sections,-O1)
+  if(NOT TIDELOCK_SANITIZE)
+    # Loading the shared C++ runtime would cost every rank start-up time and private memory.
+    target_link_options(${target} PRIVATE -static-libstdc++)
+  endif()
+endfunction()
+
 sources_in(mpi_sources .)
 add_library(mpi_abi SHARED ${mpi_sources} ${wrappers})
-set(exports ${CMAKE_CURRENT_SOURCE_DIR}/binding/exports.map)
-set_target_properties(mpi_abi PROPERTIES SOVERSION 1 LINK_DEPENDS ${exports})
 target_include_directories(mpi_abi
   PUBLIC ${CMAKE_BINARY_DIR}/include
   PRIVATE ${CMAKE_BINARY_DIR}/generated)
 target_link_libraries(mpi_abi PRIVATE tidelock_common)
-target_link_options(mpi_abi PRIVATE LINKER:--version-script=${exports},--gc-sections,-O1)
+make_lean_library(mpi_abi ${CMAKE_CURRENT_SOURCE_DIR}/binding/exports.map)
 # Bring-up only: routines may still lack their implementation.
 target_link_options(mpi_abi INTERFACE LINKER:--allow-shlib-undefined)
-if(NOT TIDELOCK_SANITIZE)
-  # Loading the shared C++ runtime would cost every rank start-up time and private memory.
-  target_link_options(mpi_abi PRIVATE -static-libstdc++)
-endif()
 
 # The compiler wrappers find the headers and libraries from where they are, so the tree can move.
 function(add_compiler_wrapper name compiler variable libraries)
+  set(options "${ARGN}")
   if(TIDELOCK_SANITIZE)
     string(APPEND libraries " -fsanitize=${TIDELOCK_SANITIZE}")
   endif()
