@@ -3,8 +3,10 @@
 
 #include <mpi.h>
 
+#include <map>
 #include <memory>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -15,6 +17,8 @@
 #include "mpi/core/info.hpp"
 
 namespace tidelock::mpi {
+
+inline constexpr ContextId kNoContext = 0;
 
 struct Topology;
 struct CollectiveState;
@@ -33,14 +37,23 @@ struct Comm : std::enable_shared_from_this<Comm> {
   // The group that the ranks in a send or receive refer to.
   const Group& peers() const { return inter() ? *remote_group : *group; }
 
+  // Whether `everyone` starts with the local group.
+  bool local_first() const {
+    return !inter() || remote_group->size() == 0 ||
+           group->world_rank(0) < remote_group->world_rank(0);
+  }
+
   // World ranks of the members of either group that are known to have failed, in the order heard.
   const std::vector<Rank>& failed() const;
 
-  const ContextId context;
-  const GroupPtr group;
-  const GroupPtr remote_group;
+  void set_groups(GroupPtr local, GroupPtr remote);
+
+  // These four never change, once the call that creates the communicator has completed.
+  ContextId context;
+  GroupPtr group;
+  GroupPtr remote_group;
   // Both groups, in an order that is the same at every member.
-  const GroupPtr everyone;
+  GroupPtr everyone;
 
   MPI_Comm handle = MPI_COMM_NULL;  // null for one that the library keeps to itself
   ErrhandlerSlot errhandler;
@@ -53,6 +66,8 @@ struct Comm : std::enable_shared_from_this<Comm> {
   std::shared_ptr<CollectiveState> collectives;
   std::uint64_t collective_sequence = 0;
   std::shared_ptr<SendBuffer> send_buffer;
+  // How many partitioned requests there have been, by direction, rank and tag.
+  std::map<std::tuple<bool, int, int>, std::uint32_t> partitioned_counts;
 
  private:
   mutable std::vector<Rank> failed_;
@@ -66,12 +81,21 @@ namespace detail {
 inline auto& comms = *new HandleTable<MPI_Comm, Comm>(MPI_COMM_NULL, MPI_ERR_COMM, "communicator");
 }  // namespace detail
 
-// These throw MPI_ERR_COMM for a bad handle, the second for an intercommunicator too.
+// These throw MPI_ERR_COMM for a bad handle, or one of the wrong kind.
 inline Comm& comm_of(MPI_Comm handle) { return detail::comms.get(handle); }
 Comm& intracomm_of(MPI_Comm handle);
+Comm& intercomm_of(MPI_Comm handle);
+
+void create_predefined_comms();
+
+// The members of two disjoint groups.
+GroupPtr concatenate(const Group& first, const Group& second);
 
 // Gives a communicator to the program. MPI_COMM_NULL for a null pointer.
 MPI_Comm new_handle(CommPtr comm);
+
+// Runs the delete callbacks of a communicator's attributes, and ends its handle.
+void free_handle(MPI_Comm handle);
 
 // Throws `error` for the handler of `comm`, even if the program has freed its handle.
 [[noreturn]] void throw_on(Comm& comm, Error error);

@@ -9,12 +9,15 @@
 
 namespace tidelock::mpi {
 
+// Keeps a communicator's kinds of traffic apart.
+enum class Channel : std::uint32_t { kProgram, kCollective, kPartitioned, kLeaders };
+
 // What a message is matched by. In a receive, `source` and `tag` may be wildcards.
 struct Envelope {
   ContextId context = 0;
   std::uint64_t tag = 0;
-  std::int32_t source = 0;       // rank in the sender's group
-  std::uint32_t collective = 0;  // 1 on the channel that the program's own receives never see
+  std::int32_t source = 0;  // rank in the sender's group
+  Channel channel = Channel::kProgram;
 
   bool operator==(const Envelope&) const = default;
 };
@@ -63,7 +66,8 @@ class EnvelopeQueue {
   using Bucket = boost::intrusive::list<Link, boost::intrusive::constant_time_size<false>>;
 
   Bucket& bucket(const Envelope& key) {
-    std::uint64_t hash = (key.context ^ key.collective) * 0x9e3779b97f4a7c15;
+    std::uint64_t hash =
+        (key.context + static_cast<std::uint64_t>(key.channel)) * 0x9e3779b97f4a7c15;
     hash = (hash + key.tag) * 0xff51afd7ed558ccd;
     hash = ((hash ^ hash >> 32) + static_cast<std::uint32_t>(key.source)) * 0x9e3779b97f4a7c15;
     return buckets_[(hash >> 32) & (buckets_.size() - 1)];

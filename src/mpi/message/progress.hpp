@@ -2,6 +2,10 @@
 #pragma once
 
 #include <boost/intrusive/list_hook.hpp>
+#include <cstdint>
+#include <optional>
+
+#include "mpi/core/group.hpp"
 
 namespace tidelock::mpi::message {
 
@@ -11,8 +15,11 @@ void start();
 // callbacks of the attributes of MPI_COMM_SELF, and then of MPI_COMM_WORLD.
 void finish();
 
-// Fails whatever the port's latest news has doomed.
-void react_to_news();
+// Counts the port's news, so that a wait on many requests can tell when to look at them all again.
+inline std::uint64_t news_count = 0;
+
+// The world rank of a member that is cut off and has not failed. Takes no time if nobody is.
+std::optional<Rank> first_cut_off(const Group& group);
 
 // Work that goes on while the program is in any MPI call, such as a nonblocking collective.
 class Task : public boost::intrusive::list_base_hook<

@@ -31,6 +31,11 @@ class Request {
   }
 
   bool done() const { return done_; }
+  // The same, after giving it the chance to refresh().
+  bool check() {
+    if (!done_) refresh();
+    return done_;
+  }
   const Error* error() const { return error_.get(); }  // null unless it failed
   // Makes progress until it is done, and throws its error if it failed.
   void wait();
@@ -73,10 +78,21 @@ MPI_Request new_handle(RequestPtr request);
 
 // Null for MPI_REQUEST_NULL. Throws MPI_ERR_REQUEST for a bad handle.
 Request* request_of(MPI_Request handle);
+Request& existing_request(MPI_Request handle);  // throws for MPI_REQUEST_NULL too
 // Ends a handle, and sets it to MPI_REQUEST_NULL.
 RequestPtr take_request(MPI_Request& handle);
 
 // Throws `error` for the handler that `request` names.
 [[noreturn]] void throw_on(const Request& request, Error error);
+
+// Runs `action`, whose errors go to the request's own handler.
+template <class Action>
+void on_behalf_of(const Request& request, Action action) {
+  try {
+    action();
+  } catch (const Error& error) {
+    throw_on(request, error);
+  }
+}
 
 }  // namespace tidelock::mpi

@@ -28,10 +28,11 @@ struct Route {
 // Routes on a communicator's collective channel. `peer` is the world rank of a member of either
 // group, and `tag` is anything but kAnyTag.
 inline Route collective_to(const Comm& comm, Rank peer, std::uint64_t tag) {
-  return {{comm.context, tag, static_cast<std::int32_t>(port::my_rank()), 1}, peer};
+  return {{comm.context, tag, static_cast<std::int32_t>(port::my_rank()), Channel::kCollective},
+          peer};
 }
 inline Route collective_from(const Comm& comm, Rank peer, std::uint64_t tag) {
-  return {{comm.context, tag, static_cast<std::int32_t>(peer), 1}, peer};
+  return {{comm.context, tag, static_cast<std::int32_t>(peer), Channel::kCollective}, peer};
 }
 // Drops every message that has arrived on the channel, or ever will.
 void close_collective_channel(const Comm& comm);
@@ -73,7 +74,6 @@ class Send : public Transfer, public boost::intrusive::list_base_hook<> {
   void withdraw() final;
 
   const void* buffer_ = nullptr;
-  std::uint64_t receive_id_ = 0;
   std::int64_t wanted_ = 0;  // bytes that the receiver still expects
 };
 

@@ -1,0 +1,115 @@
+// The life of a communicator: its context, its handle and its errors.
+#include "mpi/comm/comm.hpp"
+
+#include "mpi/message/receiver.hpp"
+#include "mpi/port/port.hpp"
+#include "mpi/recovery/agreement.hpp"
+
+namespace tidelock::mpi {
+namespace {
+
+// A context is its creator's world rank plus one, then a count. The top bit stays clear.
+constexpr int kCountBits = 43;
+constexpr ContextId kWorldContext = 1;
+
+// The communicator of the latest error from a request, which may have outlived its handle.
+CommPtr& blamed = *new CommPtr;
+
+void predefine(MPI_Comm handle, const char* name, ContextId context, GroupPtr group) {
+  auto comm = std::make_shared<Comm>(context, std::move(group));
+  comm->handle = handle;
+  comm->name = name;
+  detail::comms.predefine(handle, std::move(comm));
+}
+
+}  // namespace
+
+Comm::Comm(ContextId id, GroupPtr local, GroupPtr remote) : context(id) {
+  set_groups(std::move(local), std::move(remote));
+}
+
+Comm::~Comm() {
+  collectives.reset();
+  message::receiver.close(context, !failed().empty());
+  recovery::retire(context);
+}
+
+void Comm::set_groups(GroupPtr local, GroupPtr remote) {
+  group = std::move(local);
+  remote_group = std::move(remote);
+  everyone = group;
+  failed_.clear();
+  failures_examined_ = 0;
+  if (!inter()) return;
+  everyone =
+      local_first() ? concatenate(*group, *remote_group) : concatenate(*remote_group, *group);
+}
+
+const std::vector<Rank>& Comm::failed() const {
+  const std::vector<Rank>& all = port::failed_ranks();
+  for (; failures_examined_ < all.size(); ++failures_examined_) {
+    if (everyone->contains(all[failures_examined_])) failed_.push_back(all[failures_examined_]);
+  }
+  return failed_;
+}
+
+GroupPtr concatenate(const Group& first, const Group& second) {
+  std::vector<Rank> members = first.members();
+  const std::vector<Rank> more = second.members();
+  members.insert(members.end(), more.begin(), more.end());
+  return Group::of(std::move(members));
+}
+
+Comm& intracomm_of(MPI_Comm handle) {
+  Comm& comm = comm_of(handle);
+  if (comm.inter()) throw Error(MPI_ERR_COMM, "this call does not take an intercommunicator");
+  return comm;
+}
+
+Comm& intercomm_of(MPI_Comm handle) {
+  Comm& comm = comm_of(handle);
+  if (!comm.inter()) throw Error(MPI_ERR_COMM, "this call needs an intercommunicator");
+  return comm;
+}
+
+void create_predefined_comms() {
+  predefine(MPI_COMM_WORLD, "MPI_COMM_WORLD", kWorldContext, Group::world());
+  predefine(MPI_COMM_SELF, "MPI_COMM_SELF", fresh_contexts(1), Group::strided(port::my_rank(), 1));
+}
+
+MPI_Comm new_handle(CommPtr comm) {
+  if (!comm) return MPI_COMM_NULL;
+  Comm& object = *comm;
+  object.handle = detail::comms.insert(std::move(comm));
+  return object.handle;
+}
+
+void free_handle(MPI_Comm handle) {
+  Comm& comm = comm_of(handle);
+  if (handle != MPI_COMM_WORLD && handle != MPI_COMM_SELF) comm.attributes.clear(handle);
+  detail::comms.erase(handle);
+}
+
+void throw_on(Comm& comm, Error error) {
+  blamed = comm.shared_from_this();
+  throw error.on(comm.handle);
+}
+
+int raise(MPI_Comm handle, const Error& error) {
+  const CommPtr owner = std::move(blamed);
+  const Comm* comm = owner && owner->handle == handle && handle != MPI_COMM_NULL
+                         ? owner.get()
+                         : detail::comms.find(handle);
+  if (comm != nullptr) return comm->errhandler.raise(handle, error);
+  // Before MPI_Init even these two do not exist.
+  if (handle == MPI_COMM_WORLD || handle == MPI_COMM_SELF)
+    return ErrhandlerSlot().raise(handle, error);
+  return raise_unattached(error);
+}
+
+ContextId fresh_contexts(std::uint32_t count) {
+  static ContextId used = 0;
+  return (ContextId{port::my_rank() + 1} << kCountBits) + std::exchange(used, used + count);
+}
+
+}  // namespace tidelock::mpi

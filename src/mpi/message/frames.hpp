@@ -1,0 +1,81 @@
+// What one rank's library sends to another's, and the limits on how much may be under way.
+//
+// A small message is sent eagerly while the sender has credit. Any other is offered, and its bytes
+// are streamed once a receive has accepted the offer. Offers keep the order of eager messages.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+
+#include "mpi/message/envelope_queue.hpp"
+#include "mpi/port/port.hpp"
+
+namespace tidelock::mpi::message {
+
+inline constexpr std::int64_t kMaxPayload = 64 << 10;
+// For each pair of ranks: bytes of eager messages that no receive has taken yet.
+inline constexpr std::int64_t kEagerCredit = 2 << 20;
+inline constexpr std::int64_t kEagerOverhead = 128;  // charged for each, so empty ones count
+// For each pair of ranks: streamed bytes that the receiving library has not handled yet.
+inline constexpr std::int64_t kStreamCredit = 2 << 20;
+// Credit goes back in lumps of this size.
+inline constexpr std::int64_t kCreditLump = 256 << 10;
+
+enum class FrameKind : std::uint64_t {
+  kEager,         // EagerFrame, then the message
+  kOffer,         // OfferFrame
+  kCancel,        // OfferFrame: take back this offer unless it has been matched
+  kCancelled,     // StreamFrame
+  kAccept,        // StreamFrame: send this many bytes
+  kData,          // StreamFrame, then that many bytes
+  kWithdrawn,     // StreamFrame: the sender gave up while it was cut off
+  kEagerCredit,   // StreamFrame, with bytes alone
+  kStreamCredit,  // StreamFrame, with bytes alone
+  kAgreement,     // see recovery/agreement.cpp
+};
+
+struct EagerFrame {
+  FrameKind kind;
+  Envelope envelope;
+};
+
+struct OfferFrame {
+  FrameKind kind;
+  Envelope envelope;
+  std::uint64_t id;  // unique in the job, and never zero
+  std::int64_t bytes;
+};
+
+struct StreamFrame {
+  FrameKind kind;
+  std::uint64_t id;
+  std::int64_t bytes;
+};
+
+static_assert(sizeof(EagerFrame) == 32 && sizeof(OfferFrame) == 48 && sizeof(StreamFrame) == 24);
+static_assert(kMaxPayload + sizeof(OfferFrame) <= port::kMaxMessageBytes);
+
+// Sends `frame` and then `payload_bytes` that fill(MutableBytes) writes.
+template <class Frame, class Fill>
+void send_frame(Rank peer, const Frame& frame, std::size_t payload_bytes, Fill fill) {
+  const MutableBytes space = port::begin_message(peer, sizeof frame + payload_bytes);
+  std::memcpy(space.data(), &frame, sizeof frame);
+  fill(space.subspan(sizeof frame, payload_bytes));
+  port::end_message();
+}
+
+template <class Frame>
+void send_frame(Rank peer, const Frame& frame) {
+  send_frame(peer, frame, 0, [](MutableBytes) {});
+}
+
+// Takes a frame off the front of `bytes`.
+template <class Frame>
+Frame take_frame(Bytes& bytes) {
+  Frame frame;
+  std::memcpy(&frame, bytes.data(), sizeof frame);
+  bytes = bytes.subspan(sizeof frame);
+  return frame;
+}
+
+}  // namespace tidelock::mpi::message

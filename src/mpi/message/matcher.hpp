@@ -1,0 +1,61 @@
+// Pairs messages with receives in the order that MPI requires, in constant time.
+#pragma once
+
+#include <array>
+#include <boost/intrusive/list.hpp>
+#include <memory>
+#include <vector>
+
+#include "mpi/message/envelope_queue.hpp"
+#include "mpi/message/transfer.hpp"
+
+namespace tidelock::mpi::message {
+
+// A receive has one of four patterns: bit 0 is set for any source, and bit 1 for any tag.
+inline constexpr unsigned kPatterns = 4;
+
+// A message, or the offer of one, that came before its receive.
+struct Arrival : boost::intrusive::list_base_hook<> {
+  Route route{};
+  std::int64_t bytes = 0;
+  std::uint64_t offer = 0;  // zero if the message itself is here
+  std::unique_ptr<std::byte[]> payload;
+  std::array<EnvelopeQueue<Arrival>::Link, kPatterns> links;
+};
+
+class Matcher {
+ public:
+  void post(Receive& receive);
+  void unpost(Receive& receive);
+  // Removes and returns the oldest receive that a message with this envelope matches.
+  Receive* take_posted(const Envelope& envelope);
+  std::vector<Receive*> all_posted();
+
+  void keep(std::unique_ptr<Arrival> arrival);
+  // The oldest arrival that a receive with this envelope matches.
+  Arrival* find_arrival(const Envelope& wanted);
+  std::unique_ptr<Arrival> take(Arrival& arrival);
+
+  template <class Predicate>
+  std::vector<std::unique_ptr<Arrival>> take_if(Predicate predicate) {
+    std::vector<std::unique_ptr<Arrival>> taken;
+    for (auto next = arrivals_.begin(); next != arrivals_.end();) {
+      Arrival& arrival = *next++;
+      if (predicate(arrival)) taken.push_back(take(arrival));
+    }
+    return taken;
+  }
+
+ private:
+  void index(Arrival& arrival, unsigned pattern);
+
+  std::array<EnvelopeQueue<Receive>, kPatterns> posted_;
+  std::uint64_t posts_ = 0;
+
+  boost::intrusive::list<Arrival> arrivals_;  // owns them, oldest first
+  // An index is built when a receive first has its pattern, so unused wildcards cost nothing.
+  std::array<EnvelopeQueue<Arrival>, kPatterns> indexes_;
+  std::array<bool, kPatterns> indexed_{};
+};
+
+}  // namespace tidelock::mpi::message

@@ -1,0 +1,235 @@
+// The program's sends and receives: blocking, nonblocking, persistent and combined.
+#include "mpi/binding/api.hpp"
+#include "mpi/message/operands.hpp"
+#include "mpi/rma/grants.hpp"
+
+namespace tidelock::mpi::message {
+namespace {
+
+using Mode = Send::Mode;
+
+class PersistentSend final : public Send {
+ public:
+  PersistentSend(Outgoing message, Mode mode) : message_(std::move(message)), mode_(mode) {}
+  void restart() override { message_.start(*this, mode_); }
+
+ private:
+  Outgoing message_;
+  Mode mode_;
+};
+
+class PersistentReceive final : public Receive {
+ public:
+  explicit PersistentReceive(Incoming message) : message_(std::move(message)) {}
+  void restart() override { message_.start(*this); }
+
+ private:
+  Incoming message_;
+};
+
+// A blocking call leaves no request that could stay pending, so an interruption is its failure.
+void await(Receive& receive) {
+  if (receive.done()) return;
+  port::poll();
+  port::wait_until([&] {
+    if (const std::optional<Error> error = receive.interruption()) {
+      receive.abort(Error(MPIX_ERR_PROC_FAILED, "{}", error->message()));
+    }
+    return receive.done();
+  });
+}
+
+// A send and a receive. Each half runs to its own end, so a live partner is never left waiting.
+class Exchange final : public Request {
+ public:
+  void start(Comm& on, const Outgoing& out, const Incoming& in) {
+    rma::await_grants();
+    const bool replacing = out.buffer == in.buffer && out.bytes > 0;
+    if (replacing) copy_ = packed_copy(out);
+    if (in.route.peer == kAnyPeer) receive_.comm = on.shared_from_this();
+    in.start(receive_);
+    if (replacing) {
+      send_.start(out.route, copy_);
+    } else {
+      out.start(send_);
+    }
+  }
+
+  void finish(MPI_Status* out) {
+    await(receive_);
+    port::wait_until([this] { return check(); });
+    copy_status(out, status);
+    wait();
+  }
+
+  void refresh() override {
+    if (!send_.done() || !receive_.done()) return;
+    status = receive_.status;
+    if (receive_.error() != nullptr) fail(*receive_.error());
+    if (send_.error() != nullptr) fail(*send_.error());
+    complete();
+  }
+
+  std::optional<Error> interruption() override { return receive_.interruption(); }
+  void cancel() override { receive_.cancel(); }
+
+ private:
+  std::vector<std::byte> copy_;
+  Send send_;
+  Receive receive_;
+};
+
+// A rank that only sends must still hear of returned credit, failures and revocations.
+void prepare_to_send() {
+  rma::await_grants();
+  port::poll();
+}
+
+void send_now(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int tag,
+              MPI_Comm comm, Mode mode) {
+  const Outgoing message(route_to(comm_of(comm), dest, tag), buf, count, datatype);
+  prepare_to_send();
+  Send send;
+  message.start(send, mode);
+  send.wait();
+}
+
+MPI_Request start_send(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int tag,
+                       MPI_Comm comm, Mode mode) {
+  Comm& on = comm_of(comm);
+  const Outgoing message(route_to(on, dest, tag), buf, count, datatype);
+  auto send = make_request<Send>(on);
+  MPI_Request handle = new_handle(send);
+  prepare_to_send();
+  message.start(*send, mode);
+  return handle;
+}
+
+MPI_Request persistent_send(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest,
+                            int tag, MPI_Comm comm, Mode mode) {
+  Comm& on = comm_of(comm);
+  return new_persistent_handle(make_request<PersistentSend>(
+      on, Outgoing(route_to(on, dest, tag), buf, count, datatype), mode));
+}
+
+}  // namespace
+}  // namespace tidelock::mpi::message
+
+namespace tidelock::api {
+
+using namespace mpi;
+using message::Incoming;
+using message::make_request;
+using message::Mode;
+using message::Outgoing;
+using message::route_from;
+using message::route_to;
+
+void Send(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int tag,
+          MPI_Comm comm) {
+  message::send_now(buf, count, datatype, dest, tag, comm, Mode::kStandard);
+}
+
+void Isend(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int tag,
+           MPI_Comm comm, MPI_Request* request) {
+  *request = message::start_send(buf, count, datatype, dest, tag, comm, Mode::kStandard);
+}
+
+void Send_init(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int tag,
+               MPI_Comm comm, MPI_Request* request) {
+  *request = message::persistent_send(buf, count, datatype, dest, tag, comm, Mode::kStandard);
+}
+
+void Ssend(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int tag,
+           MPI_Comm comm) {
+  message::send_now(buf, count, datatype, dest, tag, comm, Mode::kSynchronous);
+}
+
+void Issend(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int tag,
+            MPI_Comm comm, MPI_Request* request) {
+  *request = message::start_send(buf, count, datatype, dest, tag, comm, Mode::kSynchronous);
+}
+
+void Ssend_init(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int tag,
+                MPI_Comm comm, MPI_Request* request) {
+  *request = message::persistent_send(buf, count, datatype, dest, tag, comm, Mode::kSynchronous);
+}
+
+void Rsend(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int tag,
+           MPI_Comm comm) {
+  message::send_now(buf, count, datatype, dest, tag, comm, Mode::kStandard);
+}
+
+void Irsend(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int tag,
+            MPI_Comm comm, MPI_Request* request) {
+  *request = message::start_send(buf, count, datatype, dest, tag, comm, Mode::kStandard);
+}
+
+void Rsend_init(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int tag,
+                MPI_Comm comm, MPI_Request* request) {
+  *request = message::persistent_send(buf, count, datatype, dest, tag, comm, Mode::kStandard);
+}
+
+void Recv(void* buf, MPI_Count count, MPI_Datatype datatype, int source, int tag, MPI_Comm comm,
+          MPI_Status* status) {
+  Comm& on = comm_of(comm);
+  const Incoming incoming(route_from(on, source, tag), buf, count, datatype);
+  rma::await_grants();
+  message::Receive receive;
+  receive.comm = on.shared_from_this();
+  incoming.start(receive);
+  message::await(receive);
+  copy_status(status, receive.status);
+  receive.wait();
+}
+
+void Irecv(void* buf, MPI_Count count, MPI_Datatype datatype, int source, int tag, MPI_Comm comm,
+           MPI_Request* request) {
+  Comm& on = comm_of(comm);
+  const Incoming incoming(route_from(on, source, tag), buf, count, datatype);
+  auto receive = make_request<message::Receive>(on);
+  *request = new_handle(receive);
+  rma::await_grants();
+  incoming.start(*receive);
+}
+
+void Recv_init(void* buf, MPI_Count count, MPI_Datatype datatype, int source, int tag,
+               MPI_Comm comm, MPI_Request* request) {
+  Comm& on = comm_of(comm);
+  *request = message::new_persistent_handle(make_request<message::PersistentReceive>(
+      on, Incoming(route_from(on, source, tag), buf, count, datatype)));
+}
+
+void Sendrecv(const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, int dest,
+              int sendtag, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, int source,
+              int recvtag, MPI_Comm comm, MPI_Status* status) {
+  Comm& on = comm_of(comm);
+  message::Exchange exchange;
+  exchange.start(on, {route_to(on, dest, sendtag), sendbuf, sendcount, sendtype},
+                 {route_from(on, source, recvtag), recvbuf, recvcount, recvtype});
+  exchange.finish(status);
+}
+
+void Isendrecv(const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, int dest,
+               int sendtag, void* recvbuf, MPI_Count recvcount, MPI_Datatype recvtype, int source,
+               int recvtag, MPI_Comm comm, MPI_Request* request) {
+  Comm& on = comm_of(comm);
+  auto exchange = make_request<message::Exchange>(on);
+  exchange->start(on, {route_to(on, dest, sendtag), sendbuf, sendcount, sendtype},
+                  {route_from(on, source, recvtag), recvbuf, recvcount, recvtype});
+  *request = new_handle(std::move(exchange));
+}
+
+void Sendrecv_replace(void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int sendtag,
+                      int source, int recvtag, MPI_Comm comm, MPI_Status* status) {
+  Sendrecv(buf, count, datatype, dest, sendtag, buf, count, datatype, source, recvtag, comm,
+           status);
+}
+
+void Isendrecv_replace(void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int sendtag,
+                       int source, int recvtag, MPI_Comm comm, MPI_Request* request) {
+  Isendrecv(buf, count, datatype, dest, sendtag, buf, count, datatype, source, recvtag, comm,
+            request);
+}
+
+}  // namespace tidelock::api

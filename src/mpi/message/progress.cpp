@@ -1,0 +1,99 @@
+// Hands the port's input to the sender, the receiver, the agreements and the tasks.
+#include "mpi/message/progress.hpp"
+
+#include <boost/intrusive/list.hpp>
+#include <vector>
+
+#include "mpi/message/receiver.hpp"
+#include "mpi/message/sender.hpp"
+#include "mpi/recovery/agreement.hpp"
+
+namespace tidelock::mpi::message {
+namespace {
+
+using TaskList = boost::intrusive::list<Task, boost::intrusive::constant_time_size<false>>;
+
+TaskList tasks;
+std::vector<Rank> cut_off_ranks;
+
+class Dispatcher final : public port::Listener {
+ public:
+  void on_message(Rank source, Bytes payload) override {
+    // Errors have been returned in place of whatever a failed rank had not delivered by then.
+    if (port::failed(source)) return;
+    Bytes peek = payload;
+    switch (take_frame<FrameKind>(peek)) {
+      case FrameKind::kEager: {
+        const auto frame = take_frame<EagerFrame>(payload);
+        return receiver.on_eager(source, frame, payload);
+      }
+      case FrameKind::kOffer:
+        return receiver.on_offer(source, take_frame<OfferFrame>(payload));
+      case FrameKind::kCancel:
+        return receiver.on_cancel(source, take_frame<OfferFrame>(payload));
+      case FrameKind::kCancelled:
+        return sender.on_cancelled(take_frame<StreamFrame>(payload));
+      case FrameKind::kAccept:
+        return sender.on_accept(source, take_frame<StreamFrame>(payload));
+      case FrameKind::kData: {
+        const auto frame = take_frame<StreamFrame>(payload);
+        return receiver.on_data(source, frame, payload);
+      }
+      case FrameKind::kWithdrawn:
+        return receiver.on_withdrawn(take_frame<StreamFrame>(payload));
+      case FrameKind::kEagerCredit:
+      case FrameKind::kStreamCredit:
+        return sender.on_credit(source, take_frame<StreamFrame>(payload));
+      case FrameKind::kAgreement:
+        return recovery::on_frame(source, payload);
+    }
+  }
+
+  void on_news() override {
+    ++news_count;
+    cut_off_ranks.clear();
+    for (Rank rank = 0; rank < port::world_size(); ++rank) {
+      if (port::cut_off(rank) && !port::failed(rank)) cut_off_ranks.push_back(rank);
+    }
+    sender.on_news();
+    receiver.on_news();
+    recovery::on_news();
+  }
+
+  void on_batch_end() override {
+    TaskList due;
+    due.swap(tasks);
+    while (!due.empty()) {
+      Task& task = due.front();
+      due.pop_front();
+      tasks.push_back(task);
+      task.advance();
+    }
+  }
+};
+
+Dispatcher dispatcher;
+
+}  // namespace
+
+void start() {
+  create_predefined_comms();
+  port::set_listener(dispatcher);
+}
+
+void finish() {
+  for (MPI_Comm handle : {MPI_COMM_SELF, MPI_COMM_WORLD}) comm_of(handle).attributes.clear(handle);
+}
+
+std::optional<Rank> first_cut_off(const Group& group) {
+  for (const Rank rank : cut_off_ranks) {
+    if (group.contains(rank)) return rank;
+  }
+  return std::nullopt;
+}
+
+void Task::schedule() {
+  if (!is_linked()) tasks.push_back(*this);
+}
+
+}  // namespace tidelock::mpi::message

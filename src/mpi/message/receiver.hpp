@@ -1,0 +1,61 @@
+// The receiving half of the message protocol: delivery, accepting offers and returning credit.
+#pragma once
+
+#include <unordered_map>
+#include <unordered_set>
+
+#include "mpi/message/frames.hpp"
+#include "mpi/message/matcher.hpp"
+
+namespace tidelock::mpi::message {
+
+inline MPI_Status status_of(const Envelope& envelope, std::int64_t bytes) {
+  MPI_Status status{envelope.source, static_cast<int>(envelope.tag), MPI_SUCCESS, {}};
+  set_status_bytes(status, bytes);
+  return status;
+}
+
+class Receiver {
+ public:
+  void start(Receive& receive);
+  void deliver(Receive& receive, const Arrival& arrival);
+  void forget(Receive& receive);
+  Matcher& matcher() { return matcher_; }
+
+  void close_collective_channel(ContextId context);
+  // Drops the messages of a communicator that has ended, and later ones if `stragglers`.
+  void close(ContextId context, bool stragglers);
+
+  void on_eager(Rank source, const EagerFrame& frame, Bytes payload);
+  void on_offer(Rank source, const OfferFrame& frame);
+  void on_cancel(Rank source, const OfferFrame& frame);
+  void on_data(Rank source, const StreamFrame& frame, Bytes payload);
+  void on_withdrawn(const StreamFrame& frame);
+  void on_news();
+
+ private:
+  struct Debt {
+    std::int64_t eager = 0;
+    std::int64_t stream = 0;
+  };
+
+  static void match(Receive& receive, const Route& route, std::int64_t bytes);
+  static void finish(Receive& receive);
+  void fill(Receive& receive, const Route& route, Bytes payload);
+  void accept(Receive& receive, const Route& route, std::uint64_t offer, std::int64_t bytes);
+  bool unwanted(const Envelope& envelope) const;
+  template <class Predicate>
+  void drop_arrivals(Predicate predicate);
+  void repay(Rank peer, FrameKind kind, std::int64_t bytes);
+
+  Matcher matcher_;
+  std::unordered_map<std::uint64_t, Receive*> streams_;  // by offer
+  std::unordered_map<Rank, Debt> debts_;                 // credit not yet returned
+  std::unordered_set<ContextId> closed_;
+  std::unordered_set<ContextId> closed_to_collectives_;
+};
+
+// Never destroyed, because transfers may outlive any static object.
+inline Receiver& receiver = *new Receiver;
+
+}  // namespace tidelock::mpi::message

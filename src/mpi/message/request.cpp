@@ -1,0 +1,62 @@
+// The handles of requests, and waiting for one.
+#include "mpi/message/request.hpp"
+
+#include <vector>
+
+#include "mpi/port/port.hpp"
+
+namespace tidelock::mpi {
+namespace {
+
+// Never destroyed, because ending a request can send messages.
+auto& requests =
+    *new HandleTable<MPI_Request, Request>(MPI_REQUEST_NULL, MPI_ERR_REQUEST, "request");
+auto& orphans = *new std::vector<RequestPtr>;  // freed by the program before they were done
+
+void adopt(RequestPtr request) {
+  // Sweeping only when the vector would grow keeps the cost constant for each request.
+  if (orphans.size() == orphans.capacity()) {
+    std::erase_if(orphans, [](const RequestPtr& orphan) { return orphan->check(); });
+    orphans.reserve(2 * orphans.size());
+  }
+  orphans.push_back(std::move(request));
+}
+
+}  // namespace
+
+void Request::fail(Error error) {
+  if (!error_) error_ = std::make_unique<Error>(std::move(error));
+  done_ = true;
+  ++failures;
+}
+
+void Request::wait() {
+  port::wait_until([this] { return check(); });
+  if (error_) throw Error(*error_);
+}
+
+MPI_Request new_handle(RequestPtr request) { return requests.insert(std::move(request)); }
+
+Request* request_of(MPI_Request handle) {
+  return handle == MPI_REQUEST_NULL ? nullptr : &requests.get(handle);
+}
+
+Request& existing_request(MPI_Request handle) { return requests.get(handle); }
+
+RequestPtr take_request(MPI_Request& handle) {
+  RequestPtr request = requests.erase(handle);
+  handle = MPI_REQUEST_NULL;
+  if (request->active && !request->done()) adopt(request);
+  return request;
+}
+
+void throw_on(const Request& request, Error error) {
+  if (request.win != MPI_WIN_NULL) {
+    error.on(request.win);
+  } else if (request.comm) {
+    throw_on(*request.comm, std::move(error));
+  }
+  throw error;
+}
+
+}  // namespace tidelock::mpi

@@ -1,0 +1,112 @@
+// Starting and ending sends and receives, and what stands in their way.
+#include "mpi/message/transfer.hpp"
+
+#include <mpi-ext.h>
+
+#include "mpi/message/progress.hpp"
+#include "mpi/message/receiver.hpp"
+#include "mpi/message/sender.hpp"
+
+namespace tidelock::mpi::message {
+
+void close_collective_channel(const Comm& comm) { receiver.close_collective_channel(comm.context); }
+
+std::optional<Error> obstacle(ContextId context, Rank peer) {
+  if (port::expelled()) {
+    return Error(MPIX_ERR_PROC_FAILED, "this rank's machine has been expelled from the job");
+  }
+  if (port::revoked(context)) return Error(MPIX_ERR_REVOKED, "the communicator has been revoked");
+  if (peer == kAnyPeer) return std::nullopt;
+  if (port::failed(peer)) return Error(MPIX_ERR_PROC_FAILED, "world rank {} has failed", peer);
+  if (port::cut_off(peer)) {
+    return Error(MPIX_ERR_UNREACHABLE, "world rank {} is cut off, and no majority can expel it",
+                 peer);
+  }
+  return std::nullopt;
+}
+
+std::optional<Error> wildcard_obstacle(const Comm& comm) {
+  if (std::optional<Error> error = obstacle(comm.context, kAnyPeer)) return error;
+  for (const Rank rank : std::span(comm.failed()).subspan(comm.acknowledged)) {
+    if (!comm.peers().contains(rank)) continue;
+    return Error(MPIX_ERR_PROC_FAILED,
+                 "world rank {}, a possible sender, has failed and is not acknowledged", rank);
+  }
+  if (const std::optional<Rank> rank = first_cut_off(comm.peers())) {
+    return obstacle(comm.context, *rank);
+  }
+  return std::nullopt;
+}
+
+void Transfer::abort(Error error) {
+  if (done()) return;
+  withdraw();
+  fail(std::move(error));
+}
+
+void Transfer::prepare(const Route& route, std::int64_t count, const Datatype& type) {
+  reset();
+  route_ = route;
+  type_ = type.share();
+  cursor_ = Cursor(type, count);
+}
+
+void Send::start(const Route& route, const void* buffer, std::int64_t count, const Datatype& type,
+                 Mode mode) {
+  prepare(route, count, type);
+  buffer_ = buffer;
+  if (std::optional<Error> error = obstacle(route.envelope.context, route.peer)) {
+    fail(std::move(*error));
+  } else {
+    sender.start(*this, mode);
+  }
+}
+
+void Send::start(const Route& route, Bytes bytes) {
+  start(route, bytes.data(), std::ssize(bytes), datatype_of(MPI_BYTE));
+}
+
+void Send::cancel() { sender.cancel(*this); }
+
+void Send::withdraw() {
+  if (id_ != 0) sender.forget(*this);
+}
+
+void Receive::start(const Route& route, void* buffer, std::int64_t count, const Datatype& type) {
+  prepare(route, count, type);
+  buffer_ = buffer;
+  receiver.start(*this);
+}
+
+void Receive::start(const Route& route, MutableBytes bytes) {
+  start(route, bytes.data(), std::ssize(bytes), datatype_of(MPI_BYTE));
+}
+
+void Receive::start(const Arrival& arrival, void* buffer, std::int64_t count,
+                    const Datatype& type) {
+  prepare(arrival.route, count, type);
+  buffer_ = buffer;
+  receiver.deliver(*this, arrival);
+}
+
+void Receive::cancel() {
+  if (!link_.is_linked()) return;
+  withdraw();
+  set_status_cancelled(status, true);
+  complete();
+}
+
+std::optional<Error> Receive::interruption() {
+  if (route_.peer != kAnyPeer) return std::nullopt;
+  std::optional<Error> error = wildcard_obstacle(*comm);
+  if (!error) return std::nullopt;
+  if (error->error_class() == MPIX_ERR_PROC_FAILED) {
+    return Error(MPIX_ERR_PROC_FAILED_PENDING, "{}", error->message());
+  }
+  abort(std::move(*error));
+  return std::nullopt;
+}
+
+void Receive::withdraw() { receiver.forget(*this); }
+
+}  // namespace tidelock::mpi::message
