@@ -3,7 +3,6 @@
 // As with any collective, a failure may show at some ranks and not at others.
 #pragma once
 
-#include <cstring>
 #include <functional>
 #include <type_traits>
 #include <vector>
@@ -29,9 +28,6 @@ using Combine = std::function<void(MutableBytes inout, Bytes in)>;
 
 // Replaces `value` with the combination of every rank's. `combine` must be associative.
 void allreduce(Comm& comm, MutableBytes value, const Combine& combine);
-
-// On an intercommunicator: gives every rank, in `theirs`, the `ours` of the other group's rank 0.
-void swap_with_remote(Comm& comm, Bytes ours, MutableBytes theirs);
 
 template <class T>
 concept Plain = std::is_trivially_copyable_v<T>;

@@ -1,0 +1,37 @@
+// The sizes at which the collectives change algorithm. journal/collective-algorithms.md has the
+// measurements behind them.
+#pragma once
+
+#include <cstddef>
+
+#include "mpi/collective/shape/tree.hpp"
+
+namespace tidelock::mpi::collective {
+
+// Small messages are worth more of them for fewer rounds. Large ones are not.
+inline Radix radix_for(std::size_t message_bytes) {
+  if (message_bytes <= 2048) return {.between = 8, .within = 16};
+  if (message_bytes <= 16384) return {.between = 4, .within = 8};
+  return {.between = 2, .within = 4};
+}
+
+// For algorithms that move the same number of bytes whatever the radix.
+inline constexpr Radix kWideRadix{.between = 8, .within = 16};
+
+// From here on, a reduction or broadcast is cut into slices that take different ways.
+inline constexpr std::size_t kSlicedBytes = 32 * 1024;
+inline constexpr std::size_t kLeastSliceBytes = 8 * 1024;
+
+// A larger block of a gather or scatter goes straight between its rank and the root.
+inline constexpr std::size_t kLargestRelayedBlock = 2048;
+// Up to this many ranks, so does every block of uneven size, and every block of an all-to-all.
+inline constexpr int kFewRanks = 16;
+// A larger block of an all-to-all goes straight to its rank.
+inline constexpr std::size_t kLargestRoutedBlock = 256;
+// The most that one rank relays for its machine in an all-to-all.
+inline constexpr std::size_t kMostRoutedBytes = 16 << 20;
+
+// How many peers a rank serves at once, where it must serve them all.
+inline constexpr int kPeersAtOnce = 32;
+
+}  // namespace tidelock::mpi::collective

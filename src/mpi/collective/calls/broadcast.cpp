@@ -1,0 +1,60 @@
+// MPI_Barrier and MPI_Bcast.
+#include "mpi/binding/api.hpp"
+#include "mpi/collective/algorithm/whole_group.hpp"
+#include "mpi/collective/calls/root.hpp"
+#include "mpi/collective/forms.hpp"
+
+namespace tidelock::mpi::collective {
+namespace {
+
+Routine meet_remote_group(Exchange& exchange, const Fold& nothing) {
+  co_await whole_group::reduce(exchange, nothing, {}, {}, 0);
+  co_await whole_group::swap_at_first(exchange, {}, {});
+  co_await whole_group::bcast(exchange, {}, 0);
+}
+
+Routine meet(Exchange& exchange) {
+  static const Fold nothing;
+  return exchange.comm().inter() ? meet_remote_group(exchange, nothing)
+                                 : whole_group::allreduce(exchange, nothing, {}, {});
+}
+
+Routine broadcast(Exchange& exchange, const Data& data, Root root) {
+  const Packed packed(data);
+  if (root.here) packed.load();
+  if (!exchange.comm().inter()) {
+    co_await whole_group::bcast(exchange, packed.bytes(), root.rank);
+  } else if (root.here) {
+    exchange.send(exchange.remote(0), packed.bytes());
+    co_await exchange.round();
+  } else if (root.member) {
+    if (exchange.rank() == 0) exchange.receive(exchange.remote(root.rank), packed.bytes());
+    co_await exchange.round();
+    co_await whole_group::bcast(exchange, packed.bytes(), 0);
+  }
+  if (!root.here) packed.store();
+}
+
+auto plan_broadcast(Root root, void* buffer, MPI_Count count, MPI_Datatype type) {
+  return [root, data = root.involved() ? Data(buffer, count, type) : Data()](Exchange& exchange) {
+    return broadcast(exchange, data, root);
+  };
+}
+
+}  // namespace
+
+void barrier(Comm& comm) { run(comm, meet); }
+
+}  // namespace tidelock::mpi::collective
+
+namespace tidelock::api {
+
+using mpi::collective::meet;
+using mpi::collective::plan_broadcast;
+
+TIDELOCK_COLLECTIVE(Barrier, Ibarrier, meet)
+
+TIDELOCK_COLLECTIVE(Bcast, Ibcast, plan_broadcast({comm, root}, buffer, count, datatype),
+                    void* buffer, MPI_Count count, MPI_Datatype datatype, int root)
+
+}  // namespace tidelock::api

@@ -1,0 +1,240 @@
+// The gathers, scatters and allgathers.
+#include <vector>
+
+#include "mpi/binding/api.hpp"
+#include "mpi/collective/algorithm/tree_walks.hpp"
+#include "mpi/collective/algorithm/tuning.hpp"
+#include "mpi/collective/algorithm/whole_group.hpp"
+#include "mpi/collective/calls/root.hpp"
+#include "mpi/collective/forms.hpp"
+
+namespace tidelock::mpi::collective {
+namespace {
+
+enum class Sizes { kEqual, kUneven };
+
+// This rank's own block, and at the root the slots for everyone's.
+struct Blocks {
+  Data mine;
+  Slots slots;
+  Sizes sizes;
+};
+
+// On an intercommunicator the root stands above rank 0 of the other group.
+Tree tree_below(const Exchange& exchange, Root root) {
+  const Comm& comm = exchange.comm();
+  if (!comm.inter()) return tree_of(exchange.islands(), root.rank, kWideRadix);
+  if (root.here) {
+    const int members = comm.peers().size();
+    return {.me = -1, .last = members, .children = {{exchange.remote(0), 0, members}}};
+  }
+  Tree tree = tree_of(exchange.islands(), 0, kWideRadix);
+  if (tree.is_root()) tree.parent = exchange.remote(root.rank);
+  return tree;
+}
+
+// Small blocks travel along a tree in one bundle, and large ones straight to or from the root.
+// Where only the root knows every size, the sizes travel along the tree first.
+class Relay {
+ public:
+  Relay(const Exchange& exchange, Root root, const Blocks& blocks)
+      : tree(tree_below(exchange, root)), sizes_(tree.last - tree.first, blocks.mine.size) {
+    for (int rank = 0; rank < blocks.slots.count(); ++rank) sizes_[rank] = blocks.slots.size(rank);
+    if (blocks.sizes == Sizes::kUneven) {
+      announces_sizes = (root.here ? tree.last : exchange.comm().size()) > kFewRanks;
+      if (!announces_sizes) largest_ = 0;
+    }
+  }
+
+  MutableBytes size_table() { return std::as_writable_bytes(std::span(sizes_)); }
+  std::size_t size(int rank) const { return sizes_[rank - tree.first]; }
+  bool bundled(int rank) const { return size(rank) <= largest_; }
+
+  // Once the sizes are known. Returns the offsets in the bundle.
+  Offsets lay_out() {
+    starts_.assign(sizes_.size() + 1, 0);
+    for (std::size_t i = 0; i < sizes_.size(); ++i) {
+      starts_[i + 1] = starts_[i] + (sizes_[i] <= largest_ ? sizes_[i] : 0);
+    }
+    bundle_ = Scratch(starts_.back());
+    return [this](int rank) { return starts_[rank - tree.first]; };
+  }
+  MutableBytes bundle() const { return bundle_.bytes(); }
+  MutableBytes block(int rank) const {
+    return bundle().subspan(starts_[rank - tree.first], size(rank));
+  }
+
+  Tree tree;
+  bool announces_sizes = false;
+
+ private:
+  std::size_t largest_ = kLargestRelayedBlock;
+  std::vector<std::size_t> sizes_;
+  std::vector<std::size_t> starts_;
+  Scratch bundle_{0};
+};
+
+Routine gather(Exchange& exchange, Root root, const Blocks& blocks) {
+  if (!root.involved()) co_return;
+  Relay relay(exchange, root, blocks);
+  const Tree& tree = relay.tree;
+  if (relay.announces_sizes) {
+    const Offsets entries = equal_blocks(sizeof(std::size_t));
+    co_await gather_up(exchange, tree, entries, relay.size_table());
+  }
+  const Offsets offsets = relay.lay_out();
+  if (!root.here && relay.bundled(tree.me)) blocks.mine.pack(relay.block(tree.me));
+  co_await gather_up(exchange, tree, offsets, relay.bundle());
+  if (!root.here && !relay.bundled(tree.me)) {
+    exchange.send_some(exchange.remote(root.rank), blocks.mine);
+  }
+
+  for (int rank = 0; rank < blocks.slots.count(); ++rank) {
+    if (rank == tree.me) continue;
+    if (!relay.bundled(rank)) {
+      exchange.receive_some(exchange.remote(rank), blocks.slots[rank]);
+    } else if (exchange.check_size(relay.size(rank), blocks.slots.size(rank))) {
+      blocks.slots[rank].unpack(relay.block(rank));
+    }
+    if ((rank + 1) % kPeersAtOnce == 0) co_await exchange.round();
+  }
+  if (root.here && root.member) exchange.copy(blocks.slots[tree.me], blocks.mine);
+  co_await exchange.round();
+}
+
+Routine scatter(Exchange& exchange, Root root, const Blocks& blocks) {
+  if (!root.involved()) co_return;
+  Relay relay(exchange, root, blocks);
+  const Tree& tree = relay.tree;
+  if (relay.announces_sizes) {
+    const Offsets entries = equal_blocks(sizeof(std::size_t));
+    co_await scatter_down(exchange, tree, entries, relay.size_table());
+  }
+  const Offsets offsets = relay.lay_out();
+  for (int rank = 0; rank < blocks.slots.count(); ++rank) {
+    if (relay.bundled(rank)) blocks.slots[rank].pack(relay.block(rank));
+  }
+  co_await scatter_down(exchange, tree, offsets, relay.bundle());
+
+  for (int rank = 0; rank < blocks.slots.count(); ++rank) {
+    if (rank != tree.me && !relay.bundled(rank)) {
+      exchange.send_some(exchange.remote(rank), blocks.slots[rank]);
+    }
+    if ((rank + 1) % kPeersAtOnce == 0) co_await exchange.round();
+  }
+  if (root.here) {
+    if (root.member) exchange.copy(blocks.mine, blocks.slots[tree.me]);
+  } else if (!relay.bundled(tree.me)) {
+    exchange.receive_some(exchange.remote(root.rank), blocks.mine);
+  } else if (exchange.check_size(relay.size(tree.me), blocks.mine.size)) {
+    blocks.mine.unpack(relay.block(tree.me));
+  }
+  co_await exchange.round();
+}
+
+// Each group gathers to the other's rank 0, which broadcasts.
+Routine allgather_across(Exchange& exchange, const Blocks& blocks) {
+  const Comm& comm = exchange.comm();
+  const Blocks ours{blocks.mine, {}, blocks.sizes};
+  const bool we_go_first = comm.everyone->world_rank(0) == comm.group->world_rank(0);
+  if (we_go_first) co_await gather(exchange, Root(comm, 0), ours);
+  if (comm.rank() == 0) co_await gather(exchange, Root(comm, MPI_ROOT), blocks);
+  if (!we_go_first) co_await gather(exchange, Root(comm, 0), ours);
+
+  const Packed all(blocks.slots);
+  if (comm.rank() == 0) all.load();
+  co_await whole_group::bcast(exchange, all.bytes(), 0);
+  if (comm.rank() != 0) all.store();
+}
+
+Routine allgather_within(Exchange& exchange, const Blocks& blocks) {
+  const Packed all(blocks.slots);
+  const Offsets offsets = blocks.slots.offsets();
+  const MutableBytes block = blocks_in(all.bytes(), offsets, exchange.rank(), exchange.rank() + 1);
+  if (exchange.check_size(blocks.mine.size, block.size())) blocks.mine.pack(block);
+  co_await whole_group::allgather(exchange, offsets, all.bytes());
+  all.store();
+}
+
+// A rank's own block, as a call gives it.
+struct Own {
+  const void* buffer;
+  MPI_Count count;
+  MPI_Datatype type;
+};
+
+// `counts` is one count, or arrays of counts and displacements.
+template <class... Counts>
+Blocks blocks_of(const Comm& comm, bool has_own, Own own, bool has_slots, const void* buffer,
+                 MPI_Datatype type, Counts... counts) {
+  Blocks blocks{.sizes = sizeof...(counts) == 1 ? Sizes::kEqual : Sizes::kUneven};
+  if (has_slots) blocks.slots = Slots(comm.peers().size(), buffer, counts..., type);
+  if (has_slots && own.buffer == MPI_IN_PLACE && !comm.inter()) {
+    blocks.mine = blocks.slots[comm.rank()];
+  } else if (has_own) {
+    blocks.mine = Data(own.buffer, own.count, own.type);
+  }
+  return blocks;
+}
+
+template <class... SlotArguments>
+auto plan_rooted(Routine (*routine)(Exchange&, Root, const Blocks&), const Comm& comm,
+                 int root_rank, Own own, SlotArguments... slots) {
+  const Root root(comm, root_rank);
+  return [routine, root, blocks = blocks_of(comm, root.member, own, root.here, slots...)](
+             Exchange& exchange) { return routine(exchange, root, blocks); };
+}
+
+template <class... SlotArguments>
+auto plan_allgather(const Comm& comm, Own own, SlotArguments... slots) {
+  return [blocks = blocks_of(comm, true, own, true, slots...)](Exchange& exchange) {
+    return exchange.comm().inter() ? allgather_across(exchange, blocks)
+                                   : allgather_within(exchange, blocks);
+  };
+}
+
+}  // namespace
+}  // namespace tidelock::mpi::collective
+
+namespace tidelock::api {
+
+using namespace mpi::collective;
+
+TIDELOCK_COLLECTIVE(Gather, Igather,
+                    plan_rooted(gather, comm, root, {sendbuf, sendcount, sendtype}, recvbuf,
+                                recvtype, recvcount),
+                    const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
+                    MPI_Count recvcount, MPI_Datatype recvtype, int root)
+
+TIDELOCK_COLLECTIVE(Gatherv, Igatherv,
+                    plan_rooted(gather, comm, root, {sendbuf, sendcount, sendtype}, recvbuf,
+                                recvtype, recvcounts, displs),
+                    const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
+                    IntArray recvcounts, IntArray displs, MPI_Datatype recvtype, int root)
+
+TIDELOCK_COLLECTIVE(Scatter, Iscatter,
+                    plan_rooted(scatter, comm, root, {recvbuf, recvcount, recvtype}, sendbuf,
+                                sendtype, sendcount),
+                    const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
+                    MPI_Count recvcount, MPI_Datatype recvtype, int root)
+
+TIDELOCK_COLLECTIVE(Scatterv, Iscatterv,
+                    plan_rooted(scatter, comm, root, {recvbuf, recvcount, recvtype}, sendbuf,
+                                sendtype, sendcounts, displs),
+                    const void* sendbuf, IntArray sendcounts, IntArray displs,
+                    MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount,
+                    MPI_Datatype recvtype, int root)
+
+TIDELOCK_COLLECTIVE(Allgather, Iallgather,
+                    plan_allgather(comm, {sendbuf, sendcount, sendtype}, recvbuf, recvtype,
+                                   recvcount),
+                    const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
+                    MPI_Count recvcount, MPI_Datatype recvtype)
+
+TIDELOCK_COLLECTIVE(Allgatherv, Iallgatherv,
+                    plan_allgather(comm, {sendbuf, sendcount, sendtype}, recvbuf, recvtype,
+                                   recvcounts, displs),
+                    const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
+                    IntArray recvcounts, IntArray displs, MPI_Datatype recvtype)
+
+}  // namespace tidelock::api

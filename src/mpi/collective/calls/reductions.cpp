@@ -1,0 +1,195 @@
+// MPI_Reduce, MPI_Allreduce, the scans and the reduce-scatters.
+#include "mpi/binding/api.hpp"
+#include "mpi/collective/algorithm/tree_walks.hpp"
+#include "mpi/collective/algorithm/tuning.hpp"
+#include "mpi/collective/algorithm/whole_group.hpp"
+#include "mpi/collective/calls/root.hpp"
+#include "mpi/collective/forms.hpp"
+#include "mpi/datatype/op.hpp"
+
+namespace tidelock::mpi::collective {
+namespace {
+
+// An operator and the size of the items that it works on.
+struct Combiner {
+  Combiner() = default;
+  Combiner(MPI_Op op, MPI_Datatype type)
+      : reduction(op, datatype_of(type)), item_bytes(datatype_of(type).size) {}
+
+  Fold fold() const {
+    const auto combine = [this](MutableBytes inout, Bytes in) {
+      reduction.apply(inout.data(), in.data(), static_cast<std::int64_t>(in.size() / item_bytes));
+    };
+    return {combine, item_bytes, reduction.commutative()};
+  }
+
+  Reduction reduction;
+  std::size_t item_bytes = 0;
+};
+
+struct Operands {
+  Combiner combiner;
+  Data input;
+  Data output;
+};
+
+// Where the input of a rank that also has an output is.
+const void* input_buffer(const Comm& comm, const void* send, void* receive, bool empty) {
+  if (send == receive && send != MPI_BOTTOM && !empty) {
+    throw Error(MPI_ERR_BUFFER, "the send buffer is the receive buffer: use MPI_IN_PLACE");
+  }
+  return send == MPI_IN_PLACE && !comm.inter() ? receive : send;
+}
+
+Operands operands_of(const Comm& comm, const void* send, void* receive, MPI_Count count,
+                     MPI_Datatype type, MPI_Op op) {
+  return {{op, type},
+          {input_buffer(comm, send, receive, count == 0), count, type},
+          {receive, count, type}};
+}
+
+// Gives rank 0 the fold of the remote group's input.
+Routine reduce_across(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes theirs) {
+  const Scratch ours(exchange.rank() == 0 ? mine.size() : 0);
+  co_await whole_group::reduce(exchange, fold, mine, ours.bytes(), 0);
+  co_await whole_group::swap_at_first(exchange, ours.bytes(), theirs);
+}
+
+Routine reduce(Exchange& exchange, const Operands& operands, Root root) {
+  const Fold fold = operands.combiner.fold();
+  const Packed input(operands.input);
+  const Packed output(operands.output);
+  if (!exchange.comm().inter()) {
+    co_await whole_group::reduce(exchange, fold, input.load(), output.bytes(), root.rank);
+  } else if (root.here) {
+    exchange.receive(exchange.remote(0), output.bytes());
+    co_await exchange.round();
+  } else if (root.member) {
+    const Scratch ours(exchange.rank() == 0 ? operands.input.size : 0);
+    co_await whole_group::reduce(exchange, fold, input.load(), ours.bytes(), 0);
+    if (exchange.rank() == 0) exchange.send(exchange.remote(root.rank), ours.bytes());
+    co_await exchange.round();
+  }
+  output.store();
+}
+
+auto plan_reduce(const Comm& comm, const void* send, void* receive, MPI_Count count,
+                 MPI_Datatype type, MPI_Op op, int root_rank) {
+  const Root root(comm, root_rank);
+  Operands operands;
+  if (root.here && root.member) {
+    operands = operands_of(comm, send, receive, count, type, op);
+  } else if (root.here) {
+    operands.output = {receive, count, type};
+  } else if (root.member) {
+    operands = {{op, type}, {send, count, type}};
+  }
+  return [operands = std::move(operands), root](Exchange& exchange) {
+    return reduce(exchange, operands, root);
+  };
+}
+
+Routine reduce_for_all(Exchange& exchange, const Operands& operands) {
+  const Fold fold = operands.combiner.fold();
+  const Packed input(operands.input);
+  const Packed output(operands.output);
+  if (exchange.comm().inter()) {
+    co_await reduce_across(exchange, fold, input.load(), output.bytes());
+    co_await whole_group::bcast(exchange, output.bytes(), 0);
+  } else {
+    co_await whole_group::allreduce(exchange, fold, input.load(), output.bytes());
+  }
+  output.store();
+}
+
+auto plan_allreduce(Operands operands) {
+  return [operands = std::move(operands)](Exchange& exchange) {
+    return reduce_for_all(exchange, operands);
+  };
+}
+
+Routine scan(Exchange& exchange, const Operands& operands, Prefix prefix) {
+  const Fold fold = operands.combiner.fold();
+  const Packed input(operands.input);
+  const Packed output(operands.output);
+  const Islands& islands = exchange.islands();
+  const Tree tree = tree_of(islands, 0, radix_for(operands.input.size));
+  co_await sweep(exchange, tree, islands.ranks(), fold, prefix, input.load(), output.bytes());
+  output.store();
+}
+
+auto plan_scan(const Comm& comm, Prefix prefix, const void* send, void* receive, MPI_Count count,
+               MPI_Datatype type, MPI_Op op) {
+  if (comm.inter()) throw Error(MPI_ERR_COMM, "a scan needs an intracommunicator");
+  const bool has_output = prefix == Prefix::kInclusive || comm.rank() > 0;
+  Operands operands =
+      has_output ? operands_of(comm, send, receive, count, type, op)
+                 : Operands{{op, type}, {send == MPI_IN_PLACE ? receive : send, count, type}};
+  return [operands = std::move(operands), prefix](Exchange& exchange) {
+    return scan(exchange, operands, prefix);
+  };
+}
+
+Routine reduce_scatter(Exchange& exchange, const Combiner& combiner, const Slots& slots,
+                       const Data& output) {
+  const Fold fold = combiner.fold();
+  const Offsets offsets = slots.offsets();
+  const Packed input(slots);
+  const Scratch work(input.bytes().size());
+  if (exchange.comm().inter()) {
+    co_await reduce_across(exchange, fold, input.load(), work.bytes());
+    co_await whole_group::scatter(exchange, offsets, work.bytes(), 0);
+  } else {
+    co_await whole_group::reduce_scatter(exchange, fold, offsets, input.load(), work.bytes());
+  }
+  output.unpack(blocks_in(work.bytes(), offsets, exchange.rank(), exchange.rank() + 1));
+}
+
+// `counts` is one count, or an array of them.
+template <class Counts>
+auto plan_reduce_scatter(const Comm& comm, const void* send, void* receive, Counts counts,
+                         MPI_Datatype type, MPI_Op op) {
+  Slots slots(comm.size(), send == MPI_IN_PLACE && !comm.inter() ? receive : send, counts, type);
+  Data output(receive, slots[comm.rank()].count, type);
+  input_buffer(comm, send, receive, output.size == 0);
+  return [combiner = Combiner(op, type), slots = std::move(slots), output = std::move(output)](
+             Exchange& exchange) { return reduce_scatter(exchange, combiner, slots, output); };
+}
+
+}  // namespace
+}  // namespace tidelock::mpi::collective
+
+namespace tidelock::api {
+
+using namespace mpi::collective;
+
+TIDELOCK_COLLECTIVE(Reduce, Ireduce, plan_reduce(comm, sendbuf, recvbuf, count, datatype, op, root),
+                    const void* sendbuf, void* recvbuf, MPI_Count count, MPI_Datatype datatype,
+                    MPI_Op op, int root)
+
+TIDELOCK_COLLECTIVE(Allreduce, Iallreduce,
+                    plan_allreduce(operands_of(comm, sendbuf, recvbuf, count, datatype, op)),
+                    const void* sendbuf, void* recvbuf, MPI_Count count, MPI_Datatype datatype,
+                    MPI_Op op)
+
+TIDELOCK_COLLECTIVE(Scan, Iscan,
+                    plan_scan(comm, Prefix::kInclusive, sendbuf, recvbuf, count, datatype, op),
+                    const void* sendbuf, void* recvbuf, MPI_Count count, MPI_Datatype datatype,
+                    MPI_Op op)
+
+TIDELOCK_COLLECTIVE(Exscan, Iexscan,
+                    plan_scan(comm, Prefix::kExclusive, sendbuf, recvbuf, count, datatype, op),
+                    const void* sendbuf, void* recvbuf, MPI_Count count, MPI_Datatype datatype,
+                    MPI_Op op)
+
+TIDELOCK_COLLECTIVE(Reduce_scatter, Ireduce_scatter,
+                    plan_reduce_scatter(comm, sendbuf, recvbuf, recvcounts, datatype, op),
+                    const void* sendbuf, void* recvbuf, IntArray recvcounts, MPI_Datatype datatype,
+                    MPI_Op op)
+
+TIDELOCK_COLLECTIVE(Reduce_scatter_block, Ireduce_scatter_block,
+                    plan_reduce_scatter(comm, sendbuf, recvbuf, recvcount, datatype, op),
+                    const void* sendbuf, void* recvbuf, MPI_Count recvcount, MPI_Datatype datatype,
+                    MPI_Op op)
+
+}  // namespace tidelock::api

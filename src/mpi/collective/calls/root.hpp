@@ -1,0 +1,24 @@
+// What the `root` argument of a collective means for this rank.
+#pragma once
+
+#include "mpi/comm/comm.hpp"
+
+namespace tidelock::mpi::collective {
+
+struct Root {
+  Root(const Comm& comm, int root)
+      : rank(root), here(root == (comm.inter() ? MPI_ROOT : comm.rank())), member(root >= 0) {
+    if (comm.inter() && (root == MPI_ROOT || root == MPI_PROC_NULL)) return;
+    if (root < 0 || root >= comm.peers().size()) {
+      throw Error(MPI_ERR_ROOT, "root {} is outside the group of {}", root, comm.peers().size());
+    }
+  }
+
+  bool involved() const { return here || member; }
+
+  int rank;
+  bool here;    // this rank is the root
+  bool member;  // this rank is in the group that the root serves, as is an intracommunicator's root
+};
+
+}  // namespace tidelock::mpi::collective

@@ -1,0 +1,92 @@
+// Runs one collective at one rank: starts the transfers that its routine asks for, and resumes the
+// routine when they are done.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <memory>
+#include <optional>
+
+#include "mpi/collective/data.hpp"
+#include "mpi/collective/routine.hpp"
+#include "mpi/collective/watch.hpp"
+#include "mpi/message/transfer.hpp"
+
+namespace tidelock::mpi::collective {
+
+// A peer is a rank of the local group, or remote(rank). Messages between two peers match in the
+// order in which each side asks for them.
+class Exchange {
+ public:
+  // Takes the communicator's next place in the order of collectives.
+  explicit Exchange(Comm& comm);
+
+  // For whoever drives the collective. It can be run again once it is finished.
+  void begin(Routine routine);
+  // Goes as far as it can without waiting. Returns whether the collective is finished.
+  bool advance() noexcept;
+  const std::optional<Error>& error() const { return error_; }
+
+  // For the routine.
+  const Comm& comm() const { return comm_; }
+  const Islands& islands() const { return comm_.collectives->islands; }
+  int rank() const { return islands().my_rank(); }
+  // The peer that a rank of the remote group is. On an intracommunicator, the rank itself.
+  int remote(int rank) const { return comm_.inter() ? comm_.size() + rank : rank; }
+
+  void send(int peer, Bytes bytes);
+  void receive(int peer, MutableBytes bytes);
+  // These do nothing if there is no data, which both sides know.
+  void send_some(int peer, Bytes bytes);
+  void receive_some(int peer, MutableBytes bytes);
+  void send_some(int peer, const Data& data);
+  void receive_some(int peer, const Data& data);
+  // A transfer from this rank to itself, done at once.
+  void copy(const Data& to, const Data& from);
+
+  // Returns whether an amount of data is as expected. If not, the call will end with an error, but
+  // first goes on with empty messages, which pass the error to every rank that depends on this one.
+  bool check_size(std::size_t actual, std::size_t expected);
+
+  struct Round {
+    bool await_ready() const { return exchange.collect(); }
+    void await_suspend(std::coroutine_handle<> routine) const { exchange.resume_at_ = routine; }
+    void await_resume() const {}
+    Exchange& exchange;
+  };
+  // `co_await round()` waits for every transfer so far. It never returns if one fails.
+  Round round() {
+    awaits_sends_ = true;
+    return {*this};
+  }
+  // The same for the receives alone. A round must follow before the sends' buffers end.
+  Round receipts() {
+    awaits_sends_ = false;
+    return {*this};
+  }
+
+ private:
+  struct Incoming {
+    std::unique_ptr<message::Receive> transfer;
+    std::size_t expected;
+  };
+
+  Rank world_rank(int peer) const;
+  message::Send& next_send();
+  message::Receive& next_receive(std::size_t expected);
+  bool collect();
+  void give_up(const Error& error);
+
+  Comm& comm_;
+  std::uint64_t sequence_;
+  Watch watch_;
+  std::optional<Error> error_;
+  bool doomed_ = false;  // `error_` is more than a wrong size
+  bool awaits_sends_ = true;
+  std::coroutine_handle<> resume_at_;
+  Routine routine_;
+  // After the routine, so that they end before the buffers that it owns.
+  boost::container::small_vector<std::unique_ptr<message::Send>, 16> sends_;
+  boost::container::small_vector<Incoming, 16> receives_;
+};
+
+}  // namespace tidelock::mpi::collective

@@ -1,0 +1,66 @@
+// Runs a collective in its blocking, nonblocking or persistent form.
+#include "mpi/collective/forms.hpp"
+
+#include "mpi/message/progress.hpp"
+
+namespace tidelock::mpi::collective {
+namespace {
+
+// Every run of a persistent collective has the same place in the order of collectives, so ranks may
+// start several in different orders.
+class CollectiveRequest final : public Request, message::Task {
+ public:
+  CollectiveRequest(Comm& owner, Plan plan) : plan_(std::move(plan)), exchange_(owner) {
+    comm = owner.shared_from_this();
+  }
+
+  void restart() override {
+    exchange_.begin(plan_(exchange_));
+    schedule();
+    advance();
+  }
+
+  // Time passes without input too.
+  void refresh() override { advance(); }
+
+ private:
+  void advance() override {
+    // A user's operator may call MPI, and so come back here.
+    if (std::exchange(advancing_, true)) return;
+    const bool finished = exchange_.advance();
+    advancing_ = false;
+    if (!finished) return;
+    unschedule();
+    exchange_.error() ? fail(*exchange_.error()) : complete();
+    port::wake_threads();
+  }
+
+  Plan plan_;
+  Exchange exchange_;
+  bool advancing_ = false;
+};
+
+}  // namespace
+
+void run_to_end(Exchange& exchange, Routine routine) {
+  exchange.begin(std::move(routine));
+  port::wait_until([&] { return exchange.advance(); });
+  if (exchange.error()) throw Error(*exchange.error());
+}
+
+MPI_Request start(Comm& comm, Plan plan) {
+  rma::await_grants();
+  auto request = std::make_shared<CollectiveRequest>(comm, std::move(plan));
+  request->restart();
+  return new_handle(std::move(request));
+}
+
+MPI_Request prepare(Comm& comm, Plan plan, MPI_Info info) {
+  info_of(info);  // no key has a meaning, but the handle must be good
+  auto request = std::make_shared<CollectiveRequest>(comm, std::move(plan));
+  request->persistent = true;
+  request->active = false;
+  return new_handle(std::move(request));
+}
+
+}  // namespace tidelock::mpi::collective

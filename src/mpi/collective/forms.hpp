@@ -1,0 +1,47 @@
+// Runs a collective in its blocking, nonblocking or persistent form.
+#pragma once
+
+#include <mpi.h>
+
+#include <functional>
+
+#include "mpi/collective/exchange.hpp"
+#include "mpi/rma/grants.hpp"
+
+namespace tidelock::mpi::collective {
+
+// A plan holds a call's checked arguments, and makes a routine from them for each run. The routine
+// may refer to the plan.
+using Plan = std::function<Routine(Exchange&)>;
+
+void run_to_end(Exchange& exchange, Routine routine);
+
+// A template, so that a blocking call need not allocate its plan.
+template <class AnyPlan>
+void run(Comm& comm, const AnyPlan& plan) {
+  rma::await_grants();
+  Exchange exchange(comm);
+  run_to_end(exchange, plan(exchange));
+}
+
+MPI_Request start(Comm& comm, Plan plan);
+MPI_Request prepare(Comm& comm, Plan plan, MPI_Info info);
+
+// Defines MPI_Name, MPI_Iname and MPI_Name_init. Their parameters before the communicator follow
+// `plan`, an expression that checks them and `comm`.
+#define TIDELOCK_COLLECTIVE(Name, Iname, plan, ...)                              \
+  void Name(__VA_ARGS__ __VA_OPT__(, ) MPI_Comm handle) {                        \
+    mpi::Comm& comm = mpi::comm_of(handle);                                      \
+    mpi::collective::run(comm, plan);                                            \
+  }                                                                              \
+  void Iname(__VA_ARGS__ __VA_OPT__(, ) MPI_Comm handle, MPI_Request* request) { \
+    mpi::Comm& comm = mpi::comm_of(handle);                                      \
+    *request = mpi::collective::start(comm, plan);                               \
+  }                                                                              \
+  void Name##_init(__VA_ARGS__ __VA_OPT__(, ) MPI_Comm handle, MPI_Info info,    \
+                   MPI_Request* request) {                                       \
+    mpi::Comm& comm = mpi::comm_of(handle);                                      \
+    *request = mpi::collective::prepare(comm, plan, info);                       \
+  }
+
+}  // namespace tidelock::mpi::collective

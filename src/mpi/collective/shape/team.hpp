@@ -1,0 +1,69 @@
+// Which ranks of a group share a machine, and the subsets of ranks that algorithms run on.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+namespace tidelock::mpi::collective {
+
+// Some of a group's ranks, in ascending order. Algorithms number them from 0 as "members".
+struct Team {
+  int size = 0;
+  int me = 0;
+  const int* bases = nullptr;  // member i is rank bases[i] + offset, or i + offset if null
+  int offset = 0;
+  int replaced = -1;  // this member is `replacement` instead
+  int replacement = 0;
+
+  int rank(int member) const {
+    if (member == replaced) return replacement;
+    return offset + (bases != nullptr ? bases[member] : member);
+  }
+};
+
+// A group's ranks, cut into islands: runs of consecutive ranks on one machine. A machine whose
+// ranks are not consecutive counts as several islands, so that islands keep the order of ranks,
+// which gathers and operators that do not commute depend on.
+class Islands {
+ public:
+  // `machine_of(rank)` gives any value that can be compared.
+  template <class MachineOf>
+  Islands(int ranks, int my_rank, MachineOf machine_of) : my_rank_(my_rank) {
+    for (int rank = 0; rank < ranks; ++rank) {
+      if (rank == 0 || machine_of(rank) != machine_of(rank - 1)) starts_.push_back(rank);
+    }
+    starts_.push_back(ranks);
+    measure();
+  }
+
+  int ranks() const { return starts_.back(); }
+  int my_rank() const { return my_rank_; }
+  int count() const { return static_cast<int>(starts_.size()) - 1; }
+  int mine() const { return mine_; }
+  int smallest() const { return smallest_; }
+  // The first rank of an island. first(count()) is ranks().
+  int first(int island) const { return starts_[island]; }
+  int island_of(int rank) const;
+
+  Team everyone() const { return {ranks(), my_rank_}; }
+  // My island.
+  Team neighbours() const {
+    return {first(mine_ + 1) - first(mine_), my_rank_ - first(mine_), nullptr, first(mine_)};
+  }
+  // The rank at the same place on each island. `place` is below smallest().
+  Team lane(int place) const { return {count(), mine_, starts_.data(), place}; }
+  // One rank of each island: `root` on its own, and the first on the others.
+  Team leaders(int root) const {
+    return {count(), mine_, starts_.data(), 0, island_of(root), root};
+  }
+
+ private:
+  void measure();
+
+  std::vector<int> starts_;
+  int my_rank_;
+  int mine_ = 0;
+  int smallest_ = 0;
+};
+
+}  // namespace tidelock::mpi::collective

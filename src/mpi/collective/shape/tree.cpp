@@ -1,0 +1,57 @@
+// Builds trees from the splits of a team.
+#include "mpi/collective/shape/tree.hpp"
+
+#include <algorithm>
+
+#include "mpi/collective/shape/split.hpp"
+
+namespace tidelock::mpi::collective {
+namespace {
+
+// Hangs `team` into the tree. `position(member)` numbers a member as the tree does.
+template <class Position>
+void grow(Tree& tree, const Team& team, int root, int radix, Position position) {
+  int top = root;
+  for (const Split& split : splits_of(team, radix)) {
+    const auto subtree = [&](int part) {
+      return Subtree{team.rank(split.start(part)), position(split.start(part)),
+                     position(split.start(part + 1))};
+    };
+    if (top == team.me) {
+      for (int part = 0; part < split.parts; ++part) {
+        if (part != split.my_part) tree.children.push_back(subtree(part));
+      }
+    } else if (split.part_of(top) != split.my_part) {
+      const Subtree mine = subtree(split.my_part);
+      tree.parent = team.rank(top);
+      tree.first = mine.first;
+      tree.last = mine.last;
+      top = split.start(split.my_part);
+    }
+  }
+  std::ranges::sort(tree.children, {}, &Subtree::first);
+}
+
+}  // namespace
+
+Tree tree_of(const Team& team, int root, int radix) {
+  Tree tree{.me = team.me, .last = team.size};
+  grow(tree, team, root, radix, [](int member) { return member; });
+  return tree;
+}
+
+Tree tree_of(const Islands& islands, int root, Radix radix) {
+  Tree tree{.me = islands.my_rank(), .last = islands.ranks()};
+  const Team leaders = islands.leaders(root);
+  const Team neighbours = islands.neighbours();
+  const int leader = leaders.rank(leaders.me);
+  if (leader == islands.my_rank()) {
+    grow(tree, leaders, leaders.replaced, radix.between,
+         [&](int island) { return islands.first(island); });
+  }
+  grow(tree, neighbours, leader - neighbours.offset, radix.within,
+       [&](int member) { return neighbours.rank(member); });
+  return tree;
+}
+
+}  // namespace tidelock::mpi::collective

@@ -1,0 +1,47 @@
+// Decides when a collective must give up, although none of its own transfers has failed.
+//
+// A rank that dies after doing its part should not fail the collective for slower ranks, so a death
+// alone does not end it. It ends when some rank misses the dead one and says so, or, in case that
+// rank never makes the call, when it has waited two more seconds. After one collective has failed
+// the ranks are out of step, so all later ones on the communicator fail at once.
+#pragma once
+
+#include <optional>
+
+#include "base/ids.hpp"
+#include "mpi/collective/shape/team.hpp"
+#include "mpi/comm/comm.hpp"
+
+namespace tidelock::mpi {
+
+struct CollectiveState {
+  collective::Islands islands;
+  std::optional<Error> broken;  // why a collective failed here
+};
+
+namespace collective {
+
+// Watches one run of the collective with the given sequence number.
+class Watch {
+ public:
+  Watch(Comm& comm, std::uint64_t sequence) : comm_(&comm), sequence_(sequence) {}
+
+  // What rules the collective out.
+  std::optional<Error> obstacle() const;
+  // The same for one that is waiting, which must ask at least twice a second.
+  std::optional<Error> reason_to_stop_waiting();
+  // Tells the other ranks that this one has left, and drops whatever they send it from now on.
+  void give_up(const Error& error) const;
+
+ private:
+  std::optional<Error> word_from_others() const;
+  Error member_failed() const;
+
+  Comm* comm_;
+  std::uint64_t sequence_;
+  std::optional<Time> next_look_;
+  int looks_since_failure_ = 0;
+};
+
+}  // namespace collective
+}  // namespace tidelock::mpi
