@@ -18,6 +18,7 @@ void grow(Tree& tree, const Team& team, int root, int radix, Position position) 
                      position(split.start(part + 1))};
     };
     if (top == team.me) {
+      tree.children.reserve(tree.children.size() + split.parts - 1);
       for (int part = 0; part < split.parts; ++part) {
         if (part != split.my_part) tree.children.push_back(subtree(part));
       }

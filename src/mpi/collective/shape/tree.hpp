@@ -2,7 +2,7 @@
 // root.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
+#include <vector>
 
 #include "mpi/collective/shape/team.hpp"
 
@@ -22,7 +22,7 @@ struct Tree {
   int me = 0;              // a member, as are `first` and `last`
   int first = 0;           // my subtree
   int last = 0;
-  boost::container::small_vector<Subtree, 16> children;  // in order of members
+  std::vector<Subtree> children;  // in order of members
 
   bool is_root() const { return parent == kNoParent; }
 };
