@@ -37,6 +37,7 @@ const char* name_of_thread_level(int level) {
   }
 }
 
+// The same before, during and after MPI.
 Info describe_environment(int argc, char** argv) {
   Info info;
   const auto set = [&](const char* key, const std::string& value) {
@@ -48,11 +49,6 @@ Info describe_environment(int argc, char** argv) {
   }
   std::error_code removed;
   set("wdir", std::filesystem::current_path(removed));
-  if (phase == Phase::kRunning) {
-    set("maxprocs", std::to_string(port::world_size()));
-    set("host", port::machine_name());
-    set("thread_level", name_of_thread_level(thread_level));
-  }
   return info;
 }
 
@@ -86,7 +82,7 @@ using namespace mpi;
 
 void Init_thread(int* argc, char*** argv, int required, int* provided) {
   if (phase != Phase::kBeforeInit) throw Error(MPI_ERR_OTHER, "MPI can be initialized only once");
-  name_of_thread_level(required);
+  const char* level = name_of_thread_level(required);
   port::attach();
   define_predefined_types();
   message::start();
@@ -95,8 +91,11 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   main_thread = std::this_thread::get_id();
   phase = Phase::kRunning;
   const bool has_arguments = argc != nullptr && argv != nullptr;
-  set_environment_info(has_arguments ? describe_environment(*argc, *argv)
-                                     : describe_environment(0, nullptr));
+  Info info = has_arguments ? describe_environment(*argc, *argv) : describe_environment(0, nullptr);
+  info.set("maxprocs", std::to_string(port::world_size()));
+  info.set("host", port::machine_name());
+  info.set("thread_level", level);
+  set_environment_info(std::move(info));
 }
 
 void Init(int* argc, char*** argv) {

@@ -65,7 +65,7 @@ const Scalar kScalars[] = {
     {MPI_REAL4, "MPI_REAL4", kFloat, kReal},
     {MPI_REAL8, "MPI_REAL8", kDouble, kReal},
     {MPI_REAL16, "MPI_REAL16", kFloat128, kReal},
-    {MPI_C_FLOAT_COMPLEX, "MPI_C_FLOAT_COMPLEX", kComplexFloat, kComplex},
+    {MPI_C_COMPLEX, "MPI_C_COMPLEX", kComplexFloat, kComplex},
     {MPI_C_DOUBLE_COMPLEX, "MPI_C_DOUBLE_COMPLEX", kComplexDouble, kComplex},
     {MPI_C_LONG_DOUBLE_COMPLEX, "MPI_C_LONG_DOUBLE_COMPLEX", kComplexLongDouble, kComplex},
     {MPI_CXX_FLOAT_COMPLEX, "MPI_CXX_FLOAT_COMPLEX", kComplexFloat, kComplex},
