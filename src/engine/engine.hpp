@@ -37,6 +37,7 @@ class Engine {
   virtual void rank_stopped(Rank rank) = 0;
   virtual void rank_continued(Rank rank) = 0;
   virtual void rank_ended(Rank rank, int wait_status) = 0;
+  virtual bool rank_finalized(Rank rank) const = 0;
 
   virtual void abort_job(const protocol::Verdict& verdict) = 0;
   virtual protocol::Snapshot snapshot() = 0;

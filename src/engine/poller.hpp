@@ -26,6 +26,8 @@ class Poller {
   bool wait(Time timeout);
   // Runs the handlers of those that wait() found.
   void dispatch();
+  // Readable while wait() would find something, so that one poller can watch another.
+  int fd() const { return epoll_.get(); }
 
  private:
   struct Ready {

@@ -1,0 +1,92 @@
+#include "launch/agent/engine_process.hpp"
+
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "launch/system/process.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+constexpr Time kGrace = 4s;
+
+}  // namespace
+
+EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Poller& poller,
+                             const RunningClock& clock,
+                             std::function<void(const std::string&, const Json&)> on_message)
+    : clock_(clock), on_message_(std::move(on_message)) {
+  auto [own_end, engine_end] = socket_pair();
+  parts.agent = std::move(engine_end);
+  // The parts are closed here on return, so that the engine's death closes its port.
+  pid_ = fork_group(parts.descriptors(), [&] {
+    run_machine(plan, std::move(parts));
+    return 0;
+  });
+  channel_.emplace(poller, std::move(own_end),
+                   Channel::Handlers{[this](const auto& type, const auto& message) {
+                     this->on_message(type, message);
+                   }});
+}
+
+void EngineProcess::on_message(const std::string& type, const Json& message) {
+  if (type == "outcome") {
+    outcome_ = message;
+  } else if (type == "error") {
+    outcome_ = {{"lost", message.at("reason")}, {"started", running_}};
+  } else if (type == "abort") {
+    abort_job(message);
+  } else if (type == "fault") {
+    signal_machine(message.at("kill") ? SIGKILL : SIGSTOP);
+    resume_at_.reset();
+    if (const double seconds = message.at("seconds"); seconds > 0) {
+      resume_at_ = clock_.now() + from_seconds(seconds);
+    }
+  } else {
+    running_ = running_ || type == "running";
+    on_message_(type, message);
+  }
+}
+
+void EngineProcess::child_changed(pid_t pid, int wait_status) {
+  if (pid != pid_ || ended_) return;
+  stopped_ = WIFSTOPPED(wait_status);
+  if (!stopped_ && !WIFCONTINUED(wait_status)) on_exit(wait_status);
+}
+
+void EngineProcess::on_exit(int wait_status) {
+  kill_group(pid_);
+  ended_ = true;
+  channel_->drain();
+  if (!outcome_.is_null()) return;
+  // SIGKILL is how machines crash, which the other machines report. Anything else is news.
+  const bool plain = running_ && WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL;
+  const std::string why = plain ? "" : "its engine " + describe_wait_status(wait_status);
+  outcome_ = {{"lost", why}, {"started", running_}};
+}
+
+void EngineProcess::tick() {
+  if (kill_at_ && (clock_.now() >= *kill_at_ || stopped_ || !running_)) signal_machine(SIGKILL);
+  if (resume_at_ && clock_.now() >= *resume_at_) {
+    signal_machine(SIGCONT);
+    resume_at_.reset();
+  }
+}
+
+void EngineProcess::abort_job(const Json& verdict) {
+  channel_->send("abort", verdict);
+  finish();
+}
+
+void EngineProcess::finish() {
+  if (!kill_at_) kill_at_ = clock_.now() + kGrace;
+}
+
+void EngineProcess::signal_ranks(int signal) { channel_->send("signal", {{"signal", signal}}); }
+
+void EngineProcess::signal_machine(int signal) const {
+  if (!ended_) kill(-pid_, signal);
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,48 @@
+// The agent's child: one machine's engine, which leads the process group of the machine.
+#pragma once
+
+#include "launch/link/channel.hpp"
+#include "launch/link/pulse.hpp"
+#include "launch/machine/supervisor.hpp"
+
+namespace tidelock::launch {
+
+class EngineProcess {
+ public:
+  // `on_message` gets those of the supervisor's messages that are not handled here.
+  EngineProcess(const Plan& plan, MachineParts parts, engine::Poller& poller,
+                const RunningClock& clock,
+                std::function<void(const std::string&, const Json&)> on_message);
+
+  void child_changed(pid_t pid, int wait_status);
+  void tick();
+
+  // Asks the engine to end the whole job, and kills the machine if that takes too long.
+  void abort_job(const Json& verdict);
+  // The job has ended elsewhere, so the machine gets only a moment to end by itself.
+  void finish();
+  void signal_ranks(int signal);
+  void signal_machine(int signal) const;
+
+  bool stopped() const { return stopped_; }
+  bool ended() const { return ended_; }
+  // Once ended: the engine's own account, or "lost" and why if it gave none.
+  const Json& outcome() const { return outcome_; }
+
+ private:
+  void on_message(const std::string& type, const Json& message);
+  void on_exit(int wait_status);
+
+  const RunningClock& clock_;
+  std::function<void(const std::string&, const Json&)> on_message_;
+  pid_t pid_ = 0;
+  std::optional<Channel> channel_;
+  bool running_ = false;  // the roll call is over
+  bool stopped_ = false;
+  bool ended_ = false;
+  std::optional<Time> kill_at_;
+  std::optional<Time> resume_at_;
+  Json outcome_;
+};
+
+}  // namespace tidelock::launch

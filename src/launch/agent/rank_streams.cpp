@@ -1,0 +1,134 @@
+#include "launch/agent/rank_streams.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/epoll.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <cstring>
+#include <filesystem>
+
+#include "base/clock.hpp"
+#include "launch/system/files.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+constexpr std::size_t kLongestWholeLine = 1 << 20;
+constexpr Time kPromptDelay = 100ms;
+
+Fd open_rank_file(std::string path, Rank rank, const std::string& host) {
+  boost::replace_all(path, "%r", std::to_string(rank));
+  boost::replace_all(path, "%h", host);
+  std::error_code ignored;  // open() gives the better message
+  std::filesystem::create_directories(std::filesystem::path(path).parent_path(), ignored);
+  Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0666));
+  if (!file) throw UserError(fmt::format("cannot write {}: {}", path, std::strerror(errno)), 1);
+  return file;
+}
+
+}  // namespace
+
+RankStreams::RankStreams(const Plan& plan, std::vector<RankSpec>& ranks, engine::Poller& poller,
+                         Sink sink)
+    : plan_(plan), poller_(poller), sink_(std::move(sink)) {
+  for (RankSpec& spec : ranks) {
+    spec.output = open_stream(spec.rank, STDOUT_FILENO);
+    spec.errors = open_stream(spec.rank, STDERR_FILENO);
+    if (spec.rank != 0 || !plan.reads_stdin) continue;
+    if (plan.inherits_stdin()) {
+      spec.input = Fd(checked(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
+    } else {
+      Pipe pipe = make_pipe();
+      spec.input = std::move(pipe.read);
+      input_ = std::move(pipe.write);
+      set_nonblocking(input_.get());
+    }
+  }
+}
+
+Fd RankStreams::open_stream(Rank rank, int stream) {
+  const std::string& pattern =
+      stream == STDOUT_FILENO ? plan_.output.stdout_pattern : plan_.output.stderr_pattern;
+  if (!pattern.empty()) {
+    return open_rank_file(pattern, rank, plan_.hosts[plan_.machine_of[rank]].name);
+  }
+  Pipe pipe = make_pipe();
+  set_nonblocking(pipe.read.get());
+  watch(sources_.emplace_back(Source{rank, stream, std::move(pipe.read)}));
+  return std::move(pipe.write);
+}
+
+void RankStreams::watch(Source& source) {
+  poller_.watch(source.pipe.get(), EPOLLIN, [this, &source](std::uint32_t) {
+    if (!sink_.has_room()) {
+      poller_.forget(source.pipe.get());
+      parked_.push_back(&source);
+    } else if (!read_some(source) && errno != EAGAIN) {
+      pass_on(source, source.unfinished_line.size());
+      poller_.forget(source.pipe.get());
+      source.pipe.reset();
+    }
+  });
+}
+
+// When this returns false, errno is EAGAIN unless the stream has ended.
+bool RankStreams::read_some(Source& source) {
+  std::array<char, 65536> buffer;
+  errno = 0;
+  const ssize_t count = read(source.pipe.get(), buffer.data(), buffer.size());
+  if (count <= 0) return false;
+  source.last_read = read_clock();
+  std::string& text = source.unfinished_line;
+  text.append(buffer.data(), count);
+  const std::size_t whole = text.rfind('\n') + 1;
+  pass_on(source, text.size() - whole > kLongestWholeLine ? text.size() : whole);
+  return true;
+}
+
+void RankStreams::pass_on(Source& source, std::size_t length) {
+  if (length == 0) return;
+  sink_.output(source.rank, source.stream, source.unfinished_line.substr(0, length));
+  source.unfinished_line = source.unfinished_line.substr(length);
+}
+
+void RankStreams::tick(Time now) {
+  if (!parked_.empty() && sink_.has_room()) {
+    for (Source* source : std::exchange(parked_, {})) watch(*source);
+  }
+  // Somebody at a terminal must see rank 0's prompt, which has no newline.
+  for (Source& source : sources_) {
+    if (source.rank != 0 || !plan_.interactive) break;
+    if (now - source.last_read > kPromptDelay) pass_on(source, source.unfinished_line.size());
+  }
+}
+
+void RankStreams::drain() {
+  for (Source& source : sources_) {
+    while (source.pipe && read_some(source)) {
+    }
+    pass_on(source, source.unfinished_line.size());
+  }
+}
+
+void RankStreams::give_input(std::string text) {
+  if (!input_) return;
+  if (!unwritten_input_.empty()) poller_.forget(input_.get());
+  unwritten_input_ = std::move(text);
+  if (unwritten_input_.empty()) return input_.reset();
+  poller_.watch(input_.get(), EPOLLOUT, [this](std::uint32_t) { write_input(); });
+}
+
+void RankStreams::write_input() {
+  const ssize_t count = write(input_.get(), unwritten_input_.data(), unwritten_input_.size());
+  if (count < 0) {
+    if (errno != EAGAIN) give_input({});
+    return;
+  }
+  unwritten_input_.erase(0, count);
+  if (!unwritten_input_.empty()) return;
+  poller_.forget(input_.get());
+  sink_.input_wanted();
+}
+
+}  // namespace tidelock::launch

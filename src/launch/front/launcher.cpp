@@ -1,0 +1,250 @@
+#include "launch/front/launcher.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+
+#include "base/clock.hpp"
+#include "launch/front/ending.hpp"
+#include "launch/front/roster.hpp"
+#include "launch/front/stdin_feed.hpp"
+#include "launch/system/process.hpp"
+#include "launch/watch/registry.hpp"
+#include "launch/watch/transcript.hpp"
+#include "launch/watch/words.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+using Member = Roster::Member;
+
+// How long the rest may take once the result is known. Agents use force sooner than this.
+constexpr Time kFarewell = 6s;
+
+class Launcher {
+ public:
+  explicit Launcher(Plan plan)
+      : plan_(std::move(plan)),
+        events_file_(open_events_file(plan_.output.events_file)),
+        signals_(poller_, {SIGCHLD, SIGINT, SIGTERM, SIGQUIT, SIGTSTP, SIGUSR1, SIGUSR2},
+                 [this](int signal) { on_signal(signal); }),
+        roster_(plan_, poller_, clock_,
+                {[this](Member& member, const auto& type, const auto& message) {
+                   on_message(member, type, message);
+                 },
+                 [this](Member& member) { on_agent_lost(member); },
+                 [this](const std::string& reason) {
+                   if (!started_) end_job(1, reason);
+                 }}),
+        transcript_(plan_, std::move(events_file_)),
+        ending_(roster_.members().size()),
+        stdin_(poller_, [this](std::string text) {
+          Roster::send(roster_.members().at(plan_.machine_of[0]), "input", {{"text", text}});
+        }) {}
+
+  int run() {
+    while (!is_over()) turn();
+    const Json result = ending_.result();
+    transcript_.show_outcome(result);
+    const bool may_go_on = !ending_.settled() && count(unended) > 0;
+    if (may_go_on && registration_) registration_->abandon();
+    roster_.dismiss(!may_go_on);
+    registration_.reset();
+    return finish_output(result.at("status"));
+  }
+
+ private:
+  static bool unended(const Member& member) { return !member.ended; }
+
+  template <class Predicate>
+  std::size_t count(Predicate predicate) {
+    return std::ranges::count_if(roster_.members(),
+                                 [&](const auto& entry) { return predicate(entry.second); });
+  }
+
+  void turn() {
+    const bool ready = poller_.wait(transcript_.console().has_room() ? 50ms : 2ms);
+    clock_.advance(read_clock());
+    if (ready) poller_.dispatch();
+    roster_.tick(transcript_.console().has_room());
+    transcript_.tick(read_clock());
+    stdin_.tick();
+    if (!started_ && clock_.now() > from_seconds(plan_.limits.start_timeout_s)) give_up_starting();
+    if (transcript_.console().error() == EPIPE) on_reader_gone();
+  }
+
+  bool is_over() {
+    if (count(unended) == 0) return true;
+    const std::size_t silent = count([&](auto& one) { return !one.ended && roster_.silent(one); });
+    if (ending_.settled()) {
+      if (!farewell_at_) {
+        farewell_at_ = clock_.now() + kFarewell;
+        roster_.broadcast("finish");
+      }
+      return count(unended) == silent || (clock_.now() > *farewell_at_ && !hears_leftovers());
+    }
+    const auto frozen = [&](auto& one) {
+      return !one.ended && one.stopped && !roster_.silent(one);
+    };
+    if (!started_ || !ending_.nothing_runs(count(frozen), silent)) {
+      last_running_ = clock_.now();
+      return false;
+    }
+    if (count(frozen) > 0) {
+      for (auto& [id, member] : roster_.members()) {
+        if (frozen(member)) Roster::send(member, "finish");
+      }
+      return false;
+    }
+    // This host may be the one that is cut off, and the cut may heal.
+    return ending_.has_verdict() ||
+           clock_.now() - last_running_ > from_seconds(plan_.limits.expel_after_s);
+  }
+
+  // Freeing large windows takes time, and an agent that is doing so still has output to send.
+  bool hears_leftovers() {
+    return clock_.now() < *farewell_at_ + 10 * kFarewell &&
+           count([&](auto& one) { return !one.ended && !roster_.silent(one); }) > 0;
+  }
+
+  void on_message(Member& member, const std::string& type, const Json& message) {
+    if (type == "output" || type == "events") {
+      transcript_.show(type, message);
+      ++member.shown;
+    } else if (type == "ready") {
+      on_ready(member, message.at("address"));
+    } else if (type == "failed") {
+      const bool own = message.contains("machine") && !plan_.stand_ins;
+      end_job(message.at("status"),
+              (own ? "on " + name(member) + ": " : "") + message.at("reason").get<std::string>());
+    } else if (type == "done") {
+      on_ended(member, message.at("outcome"));
+      Roster::send(member, "release");
+    } else if (type == "stopped") {
+      member.stopped = message.at("stopped");
+    } else if (type == "input_wanted") {
+      stdin_.want();
+    } else if (type == "resumed" && !plan_.hosts[member.machine].local) {
+      transcript_.console().say(
+          fmt::format("{0} could not reach mpiexec for a while; its output from then is there, in "
+                      "tidelock-{1}.{0}.out",
+                      name(member), plan_.job_id()));
+    }
+  }
+
+  void on_ready(Member& member, Address address) {
+    plan_.hosts[member.machine].address = address;
+    member.ready = true;
+    if (ending_.settled()) return Roster::send(member, "finish");
+    if (count([](const Member& one) { return !one.ready; }) > 0) return;
+    started_ = true;
+    roster_.stop_listening();
+    registration_.emplace(plan_, std::ranges::all_of(plan_.hosts, &Host::local) || plan_.self,
+                          true);
+    if (!registration_->problem().empty()) {
+      transcript_.console().say("tidelock jobs will not list this job: " +
+                                registration_->problem());
+    }
+    Json addresses = Json::array();
+    for (const Host& host : plan_.hosts) addresses.push_back(host.address);
+    roster_.broadcast("start", {{"addresses", addresses}});
+  }
+
+  void on_ended(Member& member, const Json& outcome) {
+    if (std::exchange(member.ended, true)) return;
+    ending_.add(outcome);
+    const std::string why = outcome.value("lost", "");
+    if (why.empty() || ending_.settled()) return;
+    const std::string line = fmt::format("on {}: {}", name(member), why);
+    if (outcome.at("started")) {
+      transcript_.console().say(line);
+    } else {
+      end_job(1, line);
+    }
+  }
+
+  // A connection to another host can break while its machine runs on.
+  void on_agent_lost(Member& member) {
+    if (started_ && !plan_.hosts[member.machine].local) return;
+    on_ended(member, {{"lost", "its agent ended"}, {"started", started_}});
+  }
+
+  void give_up_starting() {
+    Strings missing;
+    for (const auto& [id, member] : roster_.members()) {
+      if (!member.ready) missing.push_back(name(member));
+    }
+    end_job(1, fmt::format("{} did not come up within {} s (--start-timeout)", list_names(missing),
+                           plan_.limits.start_timeout_s));
+  }
+
+  void end_job(int status, const std::string& reason) {
+    if (ending_.settled()) return;
+    ending_.impose(status, reason);
+    roster_.broadcast("abort", {{"status", status}, {"reason", reason}});
+  }
+
+  // As after `| head`. A job on several hosts takes it as the loss of its launcher, and goes on.
+  void on_reader_gone() {
+    if (!plan_.stand_ins && !ending_.settled()) _exit(128 + SIGPIPE);
+    end_job(128 + SIGPIPE, "the reader of the job's output has gone");
+  }
+
+  void on_signal(int signal) {
+    if (signal == SIGCHLD) {
+      roster_.reap();
+    } else if (signal == SIGUSR1 || signal == SIGUSR2) {
+      if (started_) roster_.broadcast("signal_ranks", {{"signal", signal}});
+    } else if (signal == SIGTSTP) {
+      if (started_) roster_.broadcast("signal_machine", {{"signal", SIGSTOP}});
+      raise(SIGSTOP);
+      if (started_) roster_.broadcast("signal_machine", {{"signal", SIGCONT}});
+    } else {
+      interrupted_ = true;
+      end_job(128 + signal, fmt::format("the job was ended by signal {} ({}) to mpiexec", signal,
+                                        strsignal(signal)));
+    }
+  }
+
+  // Waits for a slow reader, though not against the user's wish.
+  int finish_output(int status) {
+    const Time patience = read_clock() + 1s;
+    while (!transcript_.console().idle()) {
+      if (interrupted_ && read_clock() > patience) _exit(status);
+      if (poller_.wait(1ms)) poller_.dispatch();
+    }
+    const int error = transcript_.console().error();
+    if (error == 0 || error == EPIPE) return status;
+    transcript_.console().say(fmt::format("some output was lost: {}", std::strerror(error)));
+    return status != 0 ? status : 1;
+  }
+
+  const std::string& name(const Member& member) const { return plan_.hosts[member.machine].name; }
+
+  Plan plan_;
+  Fd events_file_;
+  engine::Poller poller_;
+  RunningClock clock_;
+  Signals signals_;
+  Roster roster_;
+  Transcript transcript_;
+  Ending ending_;
+  StdinFeed stdin_;
+  std::optional<Registration> registration_;
+  bool started_ = false;
+  bool interrupted_ = false;
+  Time last_running_{};
+  std::optional<Time> farewell_at_;
+};
+
+}  // namespace
+
+int run_launcher(Plan plan) {
+  block_signals({SIGPIPE});
+  adopt_orphans();
+  return Launcher(std::move(plan)).run();
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,33 @@
+#include "launch/front/stdin_feed.hpp"
+
+#include <poll.h>
+#include <sys/epoll.h>
+
+namespace tidelock::launch {
+
+void StdinFeed::tick() {
+  // In the background, what is typed is meant for the shell.
+  if (!wanted_ || watching_ ||
+      (isatty(STDIN_FILENO) != 0 && tcgetpgrp(STDIN_FILENO) != getpgrp())) {
+    return;
+  }
+  // Files, which epoll does not take, are always ready.
+  pollfd readable{.fd = STDIN_FILENO, .events = POLLIN};
+  if (poll(&readable, 1, 0) > 0) return read_piece();
+  watching_ = true;
+  poller_.watch(STDIN_FILENO, EPOLLIN, [this](std::uint32_t) {
+    poller_.forget(STDIN_FILENO);
+    watching_ = false;
+  });
+}
+
+void StdinFeed::read_piece() {
+  std::string text(65536, '\0');
+  const ssize_t count = read(STDIN_FILENO, text.data(), text.size());
+  if (count < 0 && errno == EAGAIN) return;
+  text.resize(std::max<ssize_t>(count, 0));
+  wanted_ = false;
+  deliver_(std::move(text));
+}
+
+}  // namespace tidelock::launch

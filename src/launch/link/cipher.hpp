@@ -1,0 +1,41 @@
+// Protects one connection with the job's key. Each side sends a greeting with a fresh random
+// number, and both numbers go into the connection's keys, so a recording is of no use later.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/job.hpp"
+
+namespace tidelock::launch {
+
+class Cipher {
+ public:
+  enum class Side : std::uint8_t { kCaller, kAnswerer };
+  static constexpr std::size_t kGreetingBytes = 52;  // "TLad", version [16], random [32]
+
+  Cipher(const Key& job_key, Side side);
+
+  const std::string& greeting() const { return greeting_; }
+  bool ready() const { return ready_; }
+
+  // These two throw std::runtime_error, with a message for the user.
+  void accept_greeting(std::string_view theirs);
+  std::string open(std::string_view sealed);
+  std::string seal(std::string_view plain);
+
+ private:
+  struct Direction {
+    Key key{};
+    std::array<unsigned char, 12> nonce{};
+  };
+
+  Key job_key_;
+  Side side_;
+  std::string greeting_;
+  bool ready_ = false;
+  Direction out_;
+  Direction in_;
+};
+
+}  // namespace tidelock::launch

@@ -1,0 +1,29 @@
+// JSON values, which the launcher's processes and the tool exchange, and the plan's form as one.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "launch/plan/plan.hpp"
+
+namespace tidelock::launch {
+
+using Json = nlohmann::json;
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, ip, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, login, address, local)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, command, ranks, environment, directory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputOptions, label, stdout_pattern, stderr_pattern,
+                                   events_file)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Limits, expel_after_s, hold_limit_s, start_timeout_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteStart, by_srun, shell, fanout, mpiexec, launcher)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, key, hosts, machine_of, programs, environment, output,
+                                   limits, remote, bind_to, interface, stand_ins, reads_stdin,
+                                   interactive)
+
+// MessagePack, whose strings may hold any bytes.
+std::string pack(const Json& value);
+Json unpack(std::string_view bytes);
+// For people and other programs. An indent of -1 gives one line.
+std::string to_text(const Json& value, int indent = -1);
+
+}  // namespace tidelock::launch

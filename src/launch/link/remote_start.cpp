@@ -1,0 +1,147 @@
+#include "launch/link/remote_start.hpp"
+
+#include <fmt/format.h>
+#include <sys/epoll.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <csignal>
+
+#include "launch/link/json.hpp"
+#include "launch/plan/text.hpp"
+#include "launch/system/files.hpp"
+#include "launch/system/process.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+constexpr std::size_t kMostSaidBytes = 1000;
+constexpr std::string_view kBySlurmName = "slurm";
+
+std::vector<MachineId> remote_machines(const Plan& plan) {
+  std::vector<MachineId> machines;
+  for (MachineId id = 0; id < plan.hosts.size(); ++id) {
+    if (!plan.hosts[id].local && !plan.self) machines.push_back(id);
+  }
+  return machines;
+}
+
+Strings ssh_command(const Plan& plan, MachineId machine) {
+  Strings command = plan.remote.shell;
+  if (command[0] == "ssh" || command[0].ends_with("/ssh")) {
+    command.insert(command.end(), {"-x", "-T", "-o", "BatchMode=yes"});  // nobody is there to ask
+  }
+  const std::string quoted = boost::replace_all_copy(plan.remote.mpiexec, "'", "'\\''");
+  command.push_back(plan.hosts[machine].login);
+  command.push_back(fmt::format("exec '{}' {} {}", quoted, kAgentOption, machine));
+  return command;
+}
+
+// Whatever the site's defaults, neither a dead node nor a task that ends may end the other tasks.
+// Each task is a whole machine, so it gets all that the allocation has on its node.
+Strings srun_command(const Plan& plan, const std::vector<MachineId>& machines) {
+  Strings names;
+  for (const MachineId machine : machines) names.push_back(plan.hosts[machine].name);
+  return {"srun",
+          "--no-kill",
+          "--kill-on-bad-exit=0",
+          "--wait=0",
+          "--mpi=none",
+          "--overlap",
+          "--whole",
+          "--cpu-bind=none",
+          "--input=all",
+          "--ntasks-per-node=1",
+          "--job-name=tidelock",
+          fmt::format("--nodes={}", names.size()),
+          fmt::format("--ntasks={}", names.size()),
+          fmt::format("--nodelist={}", fmt::join(names, ",")),
+          plan.remote.mpiexec,
+          std::string(kAgentOption),
+          std::string(kBySlurmName)};
+}
+
+}  // namespace
+
+RemoteStarter::RemoteStarter(const Plan& plan, std::optional<MachineId> parent,
+                             engine::Poller& poller, Failure on_exit)
+    : poller_(poller), on_exit_(std::move(on_exit)) {
+  const std::vector<MachineId> machines = remote_machines(plan);
+  if (machines.empty() || (parent && (plan.remote.by_srun || plan.hosts[*parent].local))) return;
+  const std::string invitation = pack({{"version", TIDELOCK_VERSION}, {"plan", plan}});
+  if (plan.remote.by_srun) {
+    start(srun_command(plan, machines), "the other hosts with srun", invitation);
+    return;
+  }
+  const std::size_t place =
+      parent ? std::ranges::find(machines, *parent) - machines.begin() + 1 : 0;
+  const std::size_t first = place * plan.remote.fanout;
+  for (std::size_t i = first; i < std::min(first + plan.remote.fanout, machines.size()); ++i) {
+    start(ssh_command(plan, machines[i]), plan.hosts[machines[i]].name, invitation);
+  }
+}
+
+void RemoteStarter::start(const Strings& command, std::string what, const std::string& invitation) {
+  Pipe errors = make_pipe();
+  set_nonblocking(errors.read.get());
+  const pid_t pid =
+      spawn(command, file_holding(invitation).get(), open_null().get(), errors.write.get());
+  Command& started = commands_.emplace_back(Command{std::move(what), pid, std::move(errors.read)});
+  poller_.watch(started.errors.get(), EPOLLIN,
+                [this, &started](std::uint32_t) { listen_to(started); });
+}
+
+bool RemoteStarter::listen_to(Command& command) {
+  std::array<char, 4096> buffer;
+  const ssize_t count = read(command.errors.get(), buffer.data(), buffer.size());
+  if (count == 0) {
+    poller_.forget(command.errors.get());
+    command.errors.reset();
+  }
+  if (count <= 0) return false;
+  command.said.append(buffer.data(), count);
+  command.said.erase(0, command.said.size() - std::min(command.said.size(), kMostSaidBytes));
+  return true;
+}
+
+void RemoteStarter::child_changed(pid_t pid, int wait_status) {
+  const auto command = std::ranges::find(commands_, pid, &Command::pid);
+  if (command == commands_.end() || WIFSTOPPED(wait_status) || WIFCONTINUED(wait_status)) return;
+  command->pid = 0;
+  while (command->errors && listen_to(*command)) {
+  }
+  if (wait_status == 0) return;
+  Strings said = split(command->said, "\r\n");
+  if (said.empty()) said.push_back("the command " + describe_wait_status(wait_status));
+  on_exit_(fmt::format("cannot start {}: {}", command->what, fmt::join(said, "; ")));
+}
+
+bool RemoteStarter::any_running() const {
+  return std::ranges::any_of(commands_, [](const Command& command) { return command.pid != 0; });
+}
+
+void RemoteStarter::terminate() {
+  for (const Command& command : commands_) {
+    if (command.pid != 0) kill(-command.pid, SIGTERM);
+  }
+}
+
+std::pair<Plan, MachineId> read_invitation(const std::string& which) {
+  const Json invitation = Json::from_msgpack(read_to_end(STDIN_FILENO), true, false);
+  if (!invitation.is_object()) throw UserError("--agent is for mpiexec's own use");
+  if (const std::string version = invitation.at("version"); version != TIDELOCK_VERSION) {
+    throw UserError(fmt::format("this host has Tidelock {}, but the launcher has {}",
+                                TIDELOCK_VERSION, version));
+  }
+  const Plan plan = invitation.at("plan");
+  if (which != kBySlurmName) {
+    return {plan, parse_integer(which, kAgentOption, 0, std::ssize(plan.hosts) - 1)};
+  }
+  const char* node = std::getenv("SLURMD_NODENAME");
+  const auto host = std::ranges::find(plan.hosts, node != nullptr ? node : "", &Host::name);
+  if (host == plan.hosts.end()) throw UserError("the hosts must be named as Slurm names its nodes");
+  return {plan, host - plan.hosts.begin()};
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,35 @@
+// Puts questions to several engines at once, over their ports, with the job's key.
+#pragma once
+
+#include <list>
+
+#include "launch/link/channel.hpp"
+
+namespace tidelock::launch {
+
+class Survey {
+ public:
+  struct Respondent {
+    Address address;
+    std::vector<Json> answers;
+    std::string failure;   // why the connection ended, if it has
+    bool refused = false;  // nothing listens there
+    std::optional<Channel> channel;
+  };
+
+  Survey(engine::Poller& poller, const Key& key, const std::vector<Address>& addresses);
+
+  void ask(std::string_view type, const Json& question = Json::object());
+  // Runs the poller until all have answered or failed, `enough` have answered, or time is up.
+  void wait(Time limit, std::size_t enough = SIZE_MAX);
+
+  // In the order of the addresses.
+  const std::list<Respondent>& respondents() const { return respondents_; }
+
+ private:
+  engine::Poller& poller_;
+  std::list<Respondent> respondents_;
+  std::size_t questions_ = 0;
+};
+
+}  // namespace tidelock::launch

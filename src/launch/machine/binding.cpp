@@ -1,0 +1,45 @@
+#include "launch/machine/binding.hpp"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <map>
+
+#include "base/fd.hpp"
+#include "launch/plan/text.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+// Text that is the same for all processors of one unit.
+std::string unit_of(int processor, const std::string& unit) {
+  const std::string folder = fmt::format("/sys/devices/system/cpu/cpu{}", processor);
+  if (unit == "hwthread") return folder;
+  if (unit == "numa") {
+    for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+      if (entry.path().filename().string().starts_with("node")) return entry.path().filename();
+    }
+    return {};
+  }
+  const char* list = unit == "core" ? "thread_siblings_list" : "core_siblings_list";
+  return read_file(fmt::format("{}/topology/{}", folder, list), "processor topology");
+}
+
+}  // namespace
+
+std::vector<cpu_set_t> processor_groups(const std::string& unit) {
+  if (unit == "none") return {};
+  cpu_set_t allowed;
+  checked(sched_getaffinity(0, sizeof allowed, &allowed), "sched_getaffinity");
+  std::vector<cpu_set_t> groups;
+  std::map<std::string, std::size_t> places;
+  for (int processor = 0; processor < CPU_SETSIZE; ++processor) {
+    if (!CPU_ISSET(processor, &allowed)) continue;
+    const auto [place, is_new] = places.try_emplace(unit_of(processor, unit), groups.size());
+    if (is_new) groups.emplace_back();
+    CPU_SET(processor, &groups[place->second]);
+  }
+  return groups;
+}
+
+}  // namespace tidelock::launch

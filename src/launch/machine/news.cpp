@@ -1,0 +1,95 @@
+#include "launch/machine/news.hpp"
+
+#include <algorithm>
+
+#include "launch/system/process.hpp"
+#include "launch/watch/words.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+using protocol::MachineState;
+
+// The first live machine may have been silent this long before another takes over from it.
+constexpr Time kHandover = 5s;
+
+double rounded_seconds(Time time) {
+  return to_seconds(std::chrono::round<std::chrono::milliseconds>(time));
+}
+
+}  // namespace
+
+News::News(const Plan& plan, MachineId self)
+    : plan_(plan), self_(self), states_(plan.hosts.size()), suspected_at_(plan.hosts.size()) {}
+
+Json News::record(std::string_view event, MachineId subject) const {
+  return {{"time", rounded_seconds(std::chrono::system_clock::now().time_since_epoch())},
+          {"event", event},
+          {"host", plan_.hosts[subject].name},
+          {"seen_by", plan_.hosts[self_].name}};
+}
+
+bool News::is_first_live() const {
+  return std::ranges::find(states_, MachineState::kLive) == states_.begin() + self_;
+}
+
+void News::machine_changed(MachineId machine, MachineState state, Time now) {
+  Json change = record("machine_" + name_of(state), machine);
+  change["ranks"] = plan_.ranks_on(machine);
+  if (std::exchange(states_[machine], state) == MachineState::kLive) {
+    suspected_at_[machine] = now;
+  } else {
+    change["seconds"] = rounded_seconds(now - suspected_at_[machine]);
+  }
+  left_to_others_.push_back({now, std::move(change)});
+  while (now - left_to_others_.front().at > kHandover) left_to_others_.pop_front();
+  if (!is_first_live()) return;
+  for (Heard& heard : std::exchange(left_to_others_, {})) fresh_.push_back(std::move(heard.record));
+}
+
+void News::rank_failed(const protocol::RankEnd& end) {
+  failed_ranks_.emplace_back(end.rank, end.wait_status);
+  if (plan_.machine_of[end.rank] != self_) return;
+  Json failure = record("rank_failed", self_);
+  failure["rank"] = end.rank;
+  failure["cause"] = describe_wait_status(end.wait_status);
+  fresh_.push_back(std::move(failure));
+}
+
+void News::lock_event(const protocol::LockEvent& event) {
+  using Kind = protocol::LockEvent::Kind;
+  constexpr std::array kNames{"lock_reclaimed", "waiter_dropped", "operation_refused",
+                              "lock_held_long"};
+  Json entry =
+      record(kNames.at(static_cast<std::size_t>(event.kind)), plan_.machine_of[event.origin]);
+  entry.update({{"rank", event.origin},
+                {"target", event.target},
+                {"window", name_of_window(event.window)},
+                {"seconds", rounded_seconds(event.idle)},
+                {"waiters", event.waiters}});
+  if (event.kind == Kind::kReclaimed || event.kind == Kind::kWaiterDropped) {
+    entry["cause"] = name_of(event.cause);
+  }
+  if (event.kind == Kind::kReclaimed) entry["bytes"] = event.bytes;
+  fresh_.push_back(std::move(entry));
+}
+
+Json News::take() { return std::exchange(fresh_, Json::array()); }
+
+Json News::outcome(const protocol::Verdict& verdict) const {
+  Json lost_machines = Json::array();
+  std::size_t voters = 0;
+  for (MachineId machine = 0; machine < states_.size(); ++machine) {
+    if (states_[machine] != MachineState::kLive)
+      lost_machines.push_back({machine, states_[machine]});
+    if (!is_final(states_[machine])) ++voters;
+  }
+  const std::size_t live = states_.size() - lost_machines.size();
+  const bool expelled = is_final(states_[self_]);
+  return {{"status", verdict.status},      {"reason", verdict.reason},
+          {"expelled", expelled},          {"majority", !expelled && 2 * live > voters},
+          {"first_live", is_first_live()}, {"failed_ranks", failed_ranks_},
+          {"lost_machines", lost_machines}};
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,92 @@
+#include "launch/machine/singleton.hpp"
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "engine/engine.hpp"
+#include "engine/net/roll_call.hpp"
+#include "launch/plan/key.hpp"
+#include "launch/system/files.hpp"
+#include "launch/system/network.hpp"
+#include "launch/system/process.hpp"
+#include "mpi/port/singleton.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+void send_offer(const engine::Engine& engine) {
+  const std::vector<int> descriptors = engine.rank_descriptors();
+  mpi::port::Offer offer{getpid(), static_cast<std::uint32_t>(descriptors.size())};
+  if (descriptors.size() > std::size(offer.descriptors)) throw std::length_error("descriptors");
+  std::ranges::copy(descriptors, offer.descriptors);
+  std::string settings;
+  for (const std::string& setting : engine.rank_environment(0)) settings += setting + '\0';
+
+  const std::size_t descriptor_bytes = descriptors.size() * sizeof(int);
+  std::array<iovec, 2> parts{{{&offer, sizeof offer}, {settings.data(), settings.size()}}};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof offer.descriptors)> control{};
+  const cmsghdr header{CMSG_LEN(descriptor_bytes), SOL_SOCKET, SCM_RIGHTS};
+  std::memcpy(control.data(), &header, sizeof header);
+  std::memcpy(control.data() + CMSG_LEN(0), descriptors.data(), descriptor_bytes);
+  const msghdr packet{.msg_iov = parts.data(),
+                      .msg_iovlen = parts.size(),
+                      .msg_control = control.data(),
+                      .msg_controllen = CMSG_SPACE(descriptor_bytes)};
+  checked(sendmsg(STDIN_FILENO, &packet, MSG_NOSIGNAL), "sendmsg");
+}
+
+// With one rank there is nobody to tell of anything.
+class SingletonSupervisor final : public engine::Supervisor {
+ public:
+  explicit SingletonSupervisor(pid_t rank) : rank_(rank), watch_(watch_process(rank)) {}
+
+  void start(engine::Engine& engine) override {
+    engine.poller().watch(watch_.get(), EPOLLIN, [](std::uint32_t) { _exit(0); });
+    send_offer(engine);
+    // Whoever reads the program's output must not have to wait for this process.
+    const Fd null = open_null();
+    for (int fd = 0; fd <= STDERR_FILENO; ++fd) dup2(null.get(), fd);
+  }
+  void rank_corrupted(Rank /*rank*/) override { kill(rank_, SIGKILL); }
+
+  void tick() override {}
+  void rank_attached(Rank /*rank*/, pid_t /*pid*/) override {}
+  void machine_changed(MachineId /*machine*/, protocol::MachineState /*state*/) override {}
+  void rank_failed(const protocol::RankEnd& /*end*/) override {}
+  void lock_event(const protocol::LockEvent& /*event*/) override {}
+  void admin_connected(Fd /*connection*/) override {}
+
+ private:
+  pid_t rank_;
+  Fd watch_;
+};
+
+}  // namespace
+
+int serve_singleton(pid_t rank, int descriptor_floor) {
+  fork_group({}, [&] {
+    prctl(PR_SET_NAME, "tidelock-engine");
+    block_signals({SIGPIPE, SIGHUP, SIGTTOU});
+    closefrom(STDERR_FILENO + 1);
+    while (open_null().release() < descriptor_floor) {
+    }
+    EnginePort port = bind_engine_port({INADDR_LOOPBACK, 0}, 0);
+    const Plan plan{.hosts = {{.name = host_name(), .address = local_address(port.listener)}},
+                    .machine_of = {0}};
+    engine::Setup setup{.job = plan.job(),
+                        .listener = std::move(port.listener),
+                        .datagrams = std::move(port.datagrams),
+                        .host_processes = 2};
+    setup.session = engine::roll_call(setup.datagrams.get(), setup.job, 0, random_key(), 10s);
+    SingletonSupervisor supervisor(rank);
+    return engine::run(std::move(setup), supervisor).status;
+  });
+  return 0;
+}
+
+}  // namespace tidelock::launch

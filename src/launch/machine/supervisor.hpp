@@ -1,0 +1,21 @@
+// The life of an engine's process: the roll call, then the engine with its ranks under it.
+#pragma once
+
+#include "launch/machine/rank_spec.hpp"
+#include "launch/system/network.hpp"
+
+namespace tidelock::launch {
+
+struct MachineParts {
+  MachineId self = 0;
+  EnginePort port;
+  Fd agent;  // a socket to the parent
+  std::vector<RankSpec> ranks;
+
+  std::vector<int> descriptors() const;
+};
+
+// Returns when the job has ended here, and the agent has been told how.
+void run_machine(const Plan& plan, MachineParts parts);
+
+}  // namespace tidelock::launch

@@ -1,0 +1,91 @@
+#include "launch/plan/command_line.hpp"
+
+#include <fmt/format.h>
+
+#include <deque>
+
+#include "launch/plan/options.hpp"
+#include "launch/plan/text.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+using Words = std::deque<std::string>;
+
+std::string take(Words& words) {
+  std::string word = std::move(words.front());
+  words.pop_front();
+  return word;
+}
+
+std::string_view without_dashes(std::string_view name) {
+  return name.substr(name.starts_with("--") ? 2 : 1);
+}
+
+const Option& find_option(const std::string& typed) {
+  for (const Option& option : options()) {
+    for (const std::string& name : split(option.names, " ")) {
+      if (without_dashes(name) == without_dashes(typed)) return option;
+    }
+  }
+  throw UserError(fmt::format("unknown option {}; mpiexec --help lists them", typed));
+}
+
+// Moves what follows the first '=' in `word` back to the front of `words`.
+bool detach_value(std::string& word, Words& words) {
+  const auto equals = word.find('=');
+  if (equals == std::string::npos) return false;
+  words.push_front(word.substr(equals + 1));
+  word.erase(equals);
+  return true;
+}
+
+void parse_option(Words& words, Request& request, Program& program) {
+  Use use{request, program, take(words)};
+  const bool attached = detach_value(use.name, words);
+  const Option& option = find_option(use.name);
+  const std::size_t wanted = split(option.values, " ").size();
+  if (attached && wanted == 0) throw UserError(use.name + " takes no value");
+  while (use.values.size() < wanted) {
+    if (words.empty()) throw UserError(fmt::format("{} needs {}", use.name, option.values));
+    use.values.push_back(take(words));
+    // MPICH takes both "-genv NAME VALUE" and "-genv NAME=VALUE".
+    if (wanted == 2 && use.values.size() == 1) detach_value(use.values[0], words);
+  }
+  option.apply(use);
+}
+
+}  // namespace
+
+Request parse_command_line(const Strings& arguments) {
+  Request request;
+  Words words(arguments.begin(), arguments.end());
+  while (true) {
+    Program program;
+    while (!words.empty() && words.front().starts_with('-') && words.front() != "--") {
+      parse_option(words, request, program);
+      if (request.action != Request::Action::kRun) return request;
+    }
+    if (!words.empty() && words.front() == "--") words.pop_front();
+    while (!words.empty() && words.front() != ":") program.command.push_back(take(words));
+    if (program.command.empty()) throw UserError("no program to run; see mpiexec --help");
+    program.directory = request.directory;
+    request.plan.programs.push_back(std::move(program));
+    if (words.empty()) return request;
+    words.pop_front();
+  }
+}
+
+std::string usage() {
+  std::string text =
+      "Usage: mpiexec [OPTIONS] PROGRAM [ARGUMENTS] [: [OPTIONS] PROGRAM [ARGUMENTS]]...\n"
+      "Runs an MPI job that goes on when ranks and machines die.\n\n"
+      "Options may start with one dash or two.\n";
+  for (const Option& option : options()) {
+    text += fmt::format("  {}{}{}\n      {}\n", fmt::join(split(option.names, " "), ", "),
+                        option.values.empty() ? "" : " ", option.values, option.help);
+  }
+  return text;
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,27 @@
+// mpiexec's command line, in the spellings of the MPI standard, MPICH and Open MPI.
+#pragma once
+
+#include "launch/plan/placement.hpp"
+
+namespace tidelock::launch {
+
+struct Request {
+  enum class Action : std::uint8_t { kRun, kHelp, kVersion };
+  Action action = Action::kRun;
+  Plan plan;  // those parts that options set directly
+  Mapping mapping;
+  MachineId machines = 0;
+  std::vector<HostEntry> hosts;
+  std::string self;
+  std::string key_file;
+  std::string launcher;
+  std::uint16_t port = 0;
+  Strings environment;  // NAME=VALUE for every program
+  std::string directory;
+};
+
+// Throws UserError.
+Request parse_command_line(const Strings& arguments);
+std::string usage();
+
+}  // namespace tidelock::launch

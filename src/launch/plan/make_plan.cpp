@@ -1,0 +1,158 @@
+#include "launch/plan/make_plan.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <filesystem>
+
+#include "launch/plan/allocation.hpp"
+#include "launch/plan/key.hpp"
+#include "launch/plan/text.hpp"
+#include "launch/system/network.hpp"
+#include "launch/system/process.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+void check_combination(const Request& request) {
+  if (request.machines != 0 && !request.hosts.empty()) {
+    throw UserError("--machines makes stand-ins on this host, so it cannot go with a host list");
+  }
+  if (request.plan.remote.shell.empty()) throw UserError("--launcher-exec needs a command");
+  if (request.launcher == "slurm" && !in_slurm_allocation()) {
+    throw UserError("--launcher slurm works only inside an allocation; use salloc or sbatch");
+  }
+  if (request.self.empty()) return;
+  if (request.key_file.empty()) {
+    throw UserError("--self needs --key-file, with the same contents on every host");
+  }
+  if (!request.plan.interface.empty()) {
+    throw UserError("--iface cannot go with --self; put that network's addresses in the hostfile");
+  }
+}
+
+std::vector<HostEntry> stand_ins(MachineId count) {
+  const std::string name = host_name();
+  if (count == 1) return {{.name = name}};
+  std::vector<HostEntry> hosts;
+  for (MachineId i = 0; i < count; ++i) hosts.push_back({.name = fmt::format("{}-m{}", name, i)});
+  return hosts;
+}
+
+Rank count_ranks(Request& request) {
+  std::uint64_t total = 0;
+  for (Program& program : request.plan.programs) {
+    if (program.ranks == 0) {
+      const bool alone = request.plan.programs.size() == 1;
+      program.ranks = alone ? count_slots(request.hosts, request.mapping) : 1;
+    }
+    total += program.ranks;
+  }
+  if (total > kMaxRanks) throw UserError(fmt::format("a job has at most {} ranks", kMaxRanks));
+  return total;
+}
+
+std::string machine_name(const HostEntry& entry) {
+  return entry.port == 0 ? entry.name : fmt::format("{}:{}", entry.name, entry.port);
+}
+
+MachineId find_self(const Request& request) {
+  const auto short_name = [](const std::string& name) { return name.substr(0, name.find('.')); };
+  std::vector<MachineId> near;
+  for (MachineId id = 0; id < request.hosts.size(); ++id) {
+    const HostEntry& entry = request.hosts[id];
+    if (boost::iequals(machine_name(entry), request.self)) return id;
+    if (boost::iequals(entry.name, request.self) ||
+        boost::iequals(short_name(entry.name), request.self) ||
+        boost::iequals(entry.name, short_name(request.self))) {
+      near.push_back(id);
+    }
+  }
+  if (near.size() == 1) return near[0];
+  throw UserError(fmt::format("--self {} matches {} host in the list, which starts with {}",
+                              request.self, near.empty() ? "no" : "more than one",
+                              machine_name(request.hosts[0])));
+}
+
+Host locate(const Request& request, MachineId id) {
+  const HostEntry& entry = request.hosts[id];
+  const Plan& plan = request.plan;
+  Host host{.name = machine_name(entry),
+            .login = entry.user.empty() ? entry.name : entry.user + "@" + entry.name};
+  host.address.port = entry.port != 0 ? entry.port : request.port;
+  if (plan.stand_ins) {
+    if (request.port != 0) host.address.port += id;
+    host.address.ip = INADDR_LOOPBACK;
+    host.local = true;
+    return host;
+  }
+  host.address.ip = resolve(entry.name);
+  if (plan.self) {
+    if (host.address.port == 0) host.address.port = kDefaultPort;
+    host.local = id == *plan.self;
+  } else {
+    host.local = request.launcher.empty() && is_own_address(host.address.ip);
+  }
+  return host;
+}
+
+// Many systems map their own name to a loopback address, which means another host elsewhere.
+void make_addresses_meaningful(Plan& plan) {
+  if (plan.hosts.size() == 1 && plan.hosts[0].local && !is_loopback(plan.hosts[0].address.ip)) {
+    plan.hosts[0].address.ip = INADDR_LOOPBACK;
+  }
+  const auto far = std::ranges::find_if(
+      plan.hosts, [](const Host& host) { return !host.local && !is_loopback(host.address.ip); });
+  plan.remote.launcher.ip = INADDR_LOOPBACK;
+  if (far == plan.hosts.end() || plan.self) return;
+  plan.remote.launcher.ip =
+      plan.interface.empty() ? source_address_for(*far) : interface_address(plan.interface);
+  for (Host& host : plan.hosts) {
+    if (is_loopback(host.address.ip)) host.address.ip = plan.remote.launcher.ip;
+  }
+}
+
+void describe_surroundings(Request& request) {
+  Plan& plan = request.plan;
+  plan.environment = own_environment();
+  for (Program& program : plan.programs) {
+    program.environment.insert(program.environment.begin(), request.environment.begin(),
+                               request.environment.end());
+    if (program.directory.empty()) program.directory = std::filesystem::current_path();
+  }
+  plan.interactive = isatty(STDIN_FILENO) != 0;
+  plan.remote.by_srun =
+      request.launcher == "slurm" || (request.launcher.empty() && in_slurm_allocation());
+  plan.remote.mpiexec = std::filesystem::read_symlink("/proc/self/exe");
+}
+
+}  // namespace
+
+Plan make_plan(Request request) {
+  check_combination(request);
+  Plan& plan = request.plan;
+  if (request.hosts.empty() && request.machines == 0) request.hosts = allocated_hosts();
+  if (request.hosts.empty()) {
+    if (!request.self.empty()) throw UserError("--self needs --hostfile");
+    request.hosts = stand_ins(std::max<MachineId>(request.machines, 1));
+    plan.stand_ins = true;
+  }
+  if (!request.self.empty()) plan.self = find_self(request);
+  plan.key = request.key_file.empty() ? random_key() : read_key_file(request.key_file);
+  plan.machine_of = place_ranks(request.hosts, request.mapping, count_ranks(request));
+
+  const MachineId used = std::ranges::max(plan.machine_of) + 1;
+  if (plan.self >= used) {
+    throw UserError(fmt::format("the ranks fit on the first {} hosts, so {} has nothing to run",
+                                used, request.self),
+                    0);
+  }
+  for (MachineId id = 0; id < used; ++id) plan.hosts.push_back(locate(request, id));
+  make_addresses_meaningful(plan);
+  describe_surroundings(request);
+  return std::move(plan);
+}
+
+}  // namespace tidelock::launch

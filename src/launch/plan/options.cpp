@@ -1,0 +1,160 @@
+#include "launch/plan/options.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <filesystem>
+
+#include "launch/plan/text.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+Rank count(const Use& use) { return parse_integer(use.values[0], use.name, 1, kMaxRanks); }
+
+std::string one_of(const Use& use, const std::string& value, std::string_view choices) {
+  const Strings allowed = split(choices, ", ");
+  if (std::ranges::find(allowed, value) != allowed.end()) return value;
+  throw UserError(fmt::format("{} takes one of {}; not '{}'", use.name, choices, use.values[0]));
+}
+
+Strings fields(const Use& use) {
+  Strings parts = split(boost::to_lower_copy(use.values[0]), ":,");
+  if (parts.empty()) throw UserError(use.name + " needs a value");
+  return parts;
+}
+
+void map_by(Use& use) {
+  const Strings parts = fields(use);
+  if (parts[0] == "ppr" && parts.size() >= 3 && parts[2] == "node") {
+    use.request.mapping.per_host = parse_integer(parts[1], use.name, 1, kMaxRanks);
+    return;
+  }
+  // Within a host, ranks take the units of --bind-to in turn whichever of these is named.
+  const std::string& unit = parts[0];
+  const auto choices = "node, slot, core, hwthread, socket, package, numa, ppr:N:node";
+  if (unit != "oversubscribe")
+    use.request.mapping.round_robin = one_of(use, unit, choices) == "node";
+}
+
+void bind_to(Use& use) {
+  std::string unit = fields(use)[0];
+  if (unit.ends_with('s')) unit.pop_back();
+  if (unit == "thread") unit = "hwthread";
+  if (unit == "package") unit = "socket";
+  if (unit == "ldom") unit = "numa";
+  use.request.plan.bind_to = one_of(use, unit, "none, hwthread, core, socket, numa");
+}
+
+std::string setting(const Use& use) { return use.values[0] + "=" + use.values[1]; }
+
+void export_variable(Use& use) {
+  // A bare name needs nothing, since the whole environment is forwarded.
+  if (use.values[0].find('=') != std::string::npos) {
+    use.request.environment.push_back(use.values[0]);
+  }
+}
+
+std::string rank_pattern(const Use& use) {
+  if (use.values[0].find("%r") == std::string::npos) {
+    throw UserError(use.name + " needs %r, for the rank; for one file, redirect the output");
+  }
+  return std::filesystem::absolute(use.values[0]);
+}
+
+void output_filename(Use& use) {
+  const std::string stem = std::filesystem::absolute(use.values[0]);
+  use.request.plan.output.stdout_pattern = stem + ".%r.out";
+  use.request.plan.output.stderr_pattern = stem + ".%r.err";
+}
+
+void add_hosts(Use& use, std::string_view text, std::string_view source) {
+  if (!use.request.hosts.empty()) {
+    throw UserError(use.name + " comes after another list of hosts; give one for the whole job");
+  }
+  use.request.hosts = parse_hosts(text, source);
+}
+
+void ignore(Use& /*use*/) {}
+
+const std::vector<Option> kOptions = {
+    {"-n -np -c", "N", "start N ranks (default: one for each slot of the hosts)",
+     [](Use& use) { use.program.ranks = count(use); }},
+    {"-ppn -N --npernode", "N", "put N ranks on each host",
+     [](Use& use) { use.request.mapping.per_host = count(use); }},
+    {"--machines", "M", "run M stand-in machines on this host, with ranks in equal blocks",
+     [](Use& use) { use.request.machines = parse_integer(use.values[0], use.name, 1, 16384); }},
+    {"-f --hostfile --machinefile", "FILE",
+     "read the hosts from FILE (default: the Slurm or PBS allocation, or this host)",
+     [](Use& use) { add_hosts(use, read_file(use.values[0], "hostfile"), use.values[0]); }},
+    {"-H --host --hosts", "A[:SLOTS],B...", "name the hosts here",
+     [](Use& use) { add_hosts(use, use.values[0], use.name); }},
+    {"--self", "HOST", "start only this host's share; a scheduler runs the command on every host",
+     [](Use& use) { use.request.self = use.values[0]; }},
+    {"--key-file", "FILE", "read the job's secret from FILE (needed with --self; default: random)",
+     [](Use& use) { use.request.key_file = use.values[0]; }},
+    {"--port", "PORT", "TCP and UDP port of each host's engine (default: 7460, or the next free)",
+     [](Use& use) { use.request.port = parse_integer(use.values[0], use.name, 1, 65535); }},
+    {"--iface", "NAME", "use each host's address on this network interface",
+     [](Use& use) { use.request.plan.interface = use.values[0]; }},
+    {"--launcher", "ssh|slurm", "start every host this way, this one included",
+     [](Use& use) { use.request.launcher = one_of(use, use.values[0], "ssh, slurm"); }},
+    {"--launcher-exec", "COMMAND", "use COMMAND, which may have options, in place of ssh",
+     [](Use& use) { use.request.plan.remote.shell = split(use.values[0], " "); }},
+    {"--fanout", "N", "each host starts up to N others over ssh (default: 16)",
+     [](Use& use) { use.request.plan.remote.fanout = count(use); }},
+    {"--start-timeout", "SECONDS", "give up if the hosts are not all up by then (default: 60)",
+     [](Use& use) {
+       use.request.plan.limits.start_timeout_s = parse_seconds(use.values[0], use.name, 1);
+     }},
+    {"--expel-after", "SECONDS", "expel a machine that is silent this long (default: 30, least 5)",
+     [](Use& use) {
+       use.request.plan.limits.expel_after_s = parse_seconds(use.values[0], use.name, 5);
+     }},
+    {"--hold-limit", "SECONDS",
+     "reclaim a lock left unused this long while others wait (default: 600; 0 for never)",
+     [](Use& use) {
+       use.request.plan.limits.hold_limit_s = parse_seconds(use.values[0], use.name, 0);
+     }},
+    {"-x", "NAME[=VALUE]", "set a variable for every rank (all variables are forwarded anyway)",
+     export_variable},
+    {"-genv", "NAME VALUE", "the same",
+     [](Use& use) { use.request.environment.push_back(setting(use)); }},
+    {"-env", "NAME VALUE", "set a variable for the ranks of this program",
+     [](Use& use) { use.program.environment.push_back(setting(use)); }},
+    {"-wdir -wd", "DIRECTORY", "run this program, and those after it, in DIRECTORY",
+     [](Use& use) { use.request.directory = std::filesystem::absolute(use.values[0]); }},
+    {"--map-by", "slot|node|ppr:N:node", "fill each host, or deal ranks to the hosts in turn",
+     map_by},
+    {"--bind-to --cpu-bind", "UNIT", "none (the default), hwthread, core, socket or numa", bind_to},
+    {"-l --prepend-rank --tag-output --label", "", "start each line of output with [RANK]",
+     [](Use& use) { use.request.plan.output.label = true; }},
+    {"--outfile-pattern", "PATTERN",
+     "send each rank's output to a file; %r is the rank, %h the host",
+     [](Use& use) { use.request.plan.output.stdout_pattern = rank_pattern(use); }},
+    {"--errfile-pattern", "PATTERN", "the same for standard error",
+     [](Use& use) { use.request.plan.output.stderr_pattern = rank_pattern(use); }},
+    {"--output-filename", "STEM", "both: STEM.RANK.out and STEM.RANK.err", output_filename},
+    {"--events", "FILE", "append each failure, reclaim and refusal to FILE as JSON Lines",
+     [](Use& use) {
+       use.request.plan.output.events_file = std::filesystem::absolute(use.values[0]);
+     }},
+    {"--stdin", "0|none", "give standard input to rank 0 (the default) or to nobody",
+     [](Use& use) { use.request.plan.reads_stdin = one_of(use, use.values[0], "0, none") == "0"; }},
+    {"-disable-auto-cleanup --enable-recovery --oversubscribe --allow-run-as-root "
+     "--use-hwthread-cpus -envall -genvall",
+     "", "accepted; this is how Tidelock always works", ignore},
+    {"--with-ft -envlist -genvlist", "VALUE", "likewise", ignore},
+    {"--mca --gmca --omca --prtemca --pmixmca", "NAME VALUE", "Open MPI's tuning; ignored", ignore},
+    {"-h --help", "", "print this text",
+     [](Use& use) { use.request.action = Request::Action::kHelp; }},
+    {"-V --version", "", "print the version",
+     [](Use& use) { use.request.action = Request::Action::kVersion; }},
+};
+
+}  // namespace
+
+const std::vector<Option>& options() { return kOptions; }
+
+}  // namespace tidelock::launch

@@ -1,0 +1,54 @@
+#include "launch/plan/plan.hpp"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <algorithm>
+
+#include "launch/system/network.hpp"
+
+namespace tidelock::launch {
+
+std::vector<Rank> Plan::ranks_on(MachineId machine) const {
+  std::vector<Rank> ranks;
+  for (Rank rank = 0; rank < machine_of.size(); ++rank) {
+    if (machine_of[rank] == machine) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+std::size_t Plan::program_of(Rank rank) const {
+  std::size_t index = 0;
+  while (rank >= programs[index].ranks) rank -= programs[index++].ranks;
+  return index;
+}
+
+bool Plan::on_loopback() const {
+  return std::ranges::all_of(hosts, [](const Host& host) { return is_loopback(host.address.ip); });
+}
+
+Job Plan::job() const {
+  Job job{.machine_of = machine_of,
+          .expel_after = from_seconds(limits.expel_after_s),
+          .hold_limit = from_seconds(limits.hold_limit_s)};
+  for (const Host& host : hosts) job.machines.push_back({host.name, to_sockaddr(host.address)});
+  return job;
+}
+
+// Launchers that a scheduler started never meet, so each must work out the same name by itself.
+std::string Plan::job_id() const {
+  std::string text = "job id";
+  for (const Host& host : hosts) text += fmt::format(" {}:{}", host.name, host.address.port);
+  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
+                     text.size(), key.data(), key.size());
+  return fmt::format("{:02x}", fmt::join(hash.begin(), hash.begin() + 4, ""));
+}
+
+Time from_seconds(double seconds) {
+  return std::chrono::duration_cast<Time>(std::chrono::duration<double>(seconds));
+}
+
+double to_seconds(Time time) { return std::chrono::duration<double>(time).count(); }
+
+}  // namespace tidelock::launch

@@ -1,0 +1,96 @@
+// Everything that any host needs to know to start its share of a job.
+#pragma once
+
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "base/job.hpp"
+
+namespace tidelock::launch {
+
+using Strings = std::vector<std::string>;
+
+inline constexpr std::uint16_t kDefaultPort = 7460;
+
+// A mistake in what the user asked for, with the status to exit with.
+struct UserError : std::runtime_error {
+  explicit UserError(const std::string& message, int exit_status = 2)
+      : std::runtime_error(message), status(exit_status) {}
+  int status;
+};
+
+struct Address {
+  std::uint32_t ip = 0;  // in host byte order
+  std::uint16_t port = 0;
+};
+
+struct Host {
+  std::string name;   // unique within the job
+  std::string login;  // what the remote shell is given
+  Address address;    // port 0 until its agent has picked one
+  bool local = false;
+};
+
+struct Program {
+  Strings command;
+  Rank ranks = 0;
+  Strings environment;  // NAME=VALUE, on top of the job's
+  std::string directory;
+};
+
+struct OutputOptions {
+  bool label = false;
+  std::string stdout_pattern;  // a file for each rank, if not empty
+  std::string stderr_pattern;
+  std::string events_file;
+};
+
+struct Limits {
+  double expel_after_s = 30;
+  double hold_limit_s = 600;
+  double start_timeout_s = 60;
+};
+
+// How hosts other than the launcher's are started, and how they call back.
+struct RemoteStart {
+  bool by_srun = false;
+  Strings shell{"ssh"};
+  std::size_t fanout = 16;
+  std::string mpiexec;  // its path, which is the same on every host
+  Address launcher;
+};
+
+struct Plan {
+  Key key{};
+  std::vector<Host> hosts;
+  std::vector<MachineId> machine_of;  // by rank
+  std::vector<Program> programs;      // in order of rank
+  Strings environment;
+  OutputOptions output;
+  Limits limits;
+  RemoteStart remote;
+  std::string bind_to = "none";
+  std::string interface;
+  bool stand_ins = false;
+  bool reads_stdin = true;
+  bool interactive = false;  // the launcher's input is a terminal
+
+  // Set if a scheduler starts every host, so that this launcher has only that one. Never sent.
+  std::optional<MachineId> self;
+
+  std::vector<Rank> ranks_on(MachineId machine) const;
+  std::size_t program_of(Rank rank) const;
+  bool on_loopback() const;
+  // Rank 0 reads the launcher's own descriptor where it can. A terminal would stop its machine.
+  bool inherits_stdin() const { return reads_stdin && !interactive && hosts[machine_of[0]].local; }
+  // These need every port.
+  Job job() const;
+  std::string job_id() const;
+};
+
+Time from_seconds(double seconds);
+double to_seconds(Time time);
+
+}  // namespace tidelock::launch

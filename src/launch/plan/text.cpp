@@ -1,0 +1,53 @@
+#include "launch/plan/text.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+#include <cstring>
+
+#include "launch/system/files.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+template <class Number>
+bool parse_whole(std::string_view text, Number& value) {
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  return error == std::errc() && end == text.data() + text.size();
+}
+
+}  // namespace
+
+std::string read_file(const std::string& path, std::string_view what) {
+  try {
+    return read_to_end(Fd(checked(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open")).get());
+  } catch (const std::system_error& error) {
+    throw UserError(fmt::format("cannot read the {} {}: {}", what, path, error.code().message()));
+  }
+}
+
+long parse_integer(std::string_view text, std::string_view what, long least, long most) {
+  long value = 0;
+  if (parse_whole(text, value) && value >= least && value <= most) return value;
+  throw UserError(
+      fmt::format("{} needs a whole number from {} to {}, not '{}'", what, least, most, text));
+}
+
+double parse_seconds(std::string_view text, std::string_view what, double least) {
+  constexpr double kMost = 1e9;  // so that nanoseconds fit in 64 bits
+  double value = 0;
+  if (parse_whole(text, value) && value >= least && value <= kMost) return value;
+  throw UserError(
+      fmt::format("{} needs a number of seconds, at least {}, not '{}'", what, least, text));
+}
+
+Strings split(std::string_view text, std::string_view separators) {
+  Strings pieces;
+  boost::split(pieces, text, boost::is_any_of(separators));
+  std::erase(pieces, "");
+  return pieces;
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,34 @@
+// Blocking reads and writes, pipes, and the limit on descriptors.
+#pragma once
+
+#include <sys/resource.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/fd.hpp"
+
+namespace tidelock::launch {
+
+struct Pipe {
+  Fd read;
+  Fd write;
+};
+
+Pipe make_pipe();
+void set_nonblocking(int fd);
+std::string read_to_end(int fd);
+// Returns 0, or the errno that stopped it.
+int write_all(int fd, std::string_view text);
+// An unnamed file that holds `text`, for another process to read at its own pace.
+Fd file_holding(std::string_view text);
+Fd open_null();
+// Opens /dev/null on whichever of the standard descriptors is closed, so that nothing else does.
+void fill_standard_descriptors();
+
+// Raises the soft limit to the hard one.
+void raise_descriptor_limit();
+// For a child: puts back the limit that this program was started with.
+void restore_descriptor_limit();
+
+}  // namespace tidelock::launch

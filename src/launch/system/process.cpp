@@ -1,0 +1,172 @@
+#include "launch/system/process.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/epoll.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <filesystem>
+
+#include "launch/system/files.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+sigset_t signal_set(std::initializer_list<int> signals) {
+  sigset_t set;
+  sigemptyset(&set);
+  for (const int signal : signals) sigaddset(&set, signal);
+  return set;
+}
+
+// This program opens everything close-on-exec, which tells its own descriptors from the user's.
+void close_own_descriptors(const std::vector<int>& keep) {
+  std::vector<int> open;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    open.push_back(std::stoi(entry.path().filename()));
+  }
+  for (const int fd : open) {
+    if (fcntl(fd, F_GETFD) == FD_CLOEXEC && std::ranges::find(keep, fd) == keep.end()) close(fd);
+  }
+}
+
+std::vector<pid_t> list_children() {
+  std::vector<pid_t> children;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    const auto pid = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
+    const auto state = process_state(pid);
+    if (state && state->parent == getpid()) children.push_back(pid);
+  }
+  return children;
+}
+
+}  // namespace
+
+Strings own_environment() {
+  Strings settings;
+  for (char** entry = environ; *entry != nullptr; ++entry) settings.emplace_back(*entry);
+  return settings;
+}
+
+std::vector<char*> c_strings(const Strings& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+std::string describe_wait_status(int wait_status) {
+  if (!WIFSIGNALED(wait_status)) {
+    return fmt::format("exited with status {}", WEXITSTATUS(wait_status));
+  }
+  const int signal = WTERMSIG(wait_status);
+  return fmt::format("was killed by signal {} ({})", signal, strsignal(signal));
+}
+
+pid_t fork_group(const std::vector<int>& keep, const std::function<int()>& body) {
+  const pid_t child = checked(fork(), "fork");
+  setpgid(child, child);  // on both sides, so that neither has to wait for the other
+  if (child != 0) return child;
+  int status = 1;
+  try {
+    close_own_descriptors(keep);
+    status = body();
+  } catch (const std::exception& error) {
+    write_all(STDERR_FILENO, fmt::format("tidelock: {}\n", error.what()));
+  }
+  _exit(status);
+}
+
+pid_t spawn(const Strings& command, int input, int output, int errors) {
+  const std::vector<char*> arguments = c_strings(command);
+  return fork_group({input, output, errors}, [&] {
+    const std::array<int, 3> sources{input, output, errors};
+    for (int fd = 0; fd <= STDERR_FILENO; ++fd) {
+      if (sources[fd] >= 0) dup2(sources[fd], fd);
+    }
+    unblock_all_signals();
+    execvp(arguments[0], arguments.data());
+    write_all(STDERR_FILENO, fmt::format("cannot run {}: {}\n", command[0], std::strerror(errno)));
+    return 127;
+  });
+}
+
+std::string output_of(const Strings& command) {
+  Pipe pipe = make_pipe();
+  const pid_t child = spawn(command, open_null().get(), pipe.write.get(), pipe.write.get());
+  pipe.write.reset();
+  std::string output = read_to_end(pipe.read.get());
+  int status = 0;
+  waitpid(child, &status, 0);
+  if (status == 0) return output;
+  output.erase(output.find_last_not_of('\n') + 1);
+  throw UserError(fmt::format("'{}' failed: {}", fmt::join(command, " "), output), 1);
+}
+
+void reap_children(const std::function<void(pid_t, int)>& handler) {
+  int status = 0;
+  pid_t child = 0;
+  while ((child = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED)) > 0) {
+    handler(child, status);
+  }
+}
+
+void adopt_orphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
+
+void kill_group(pid_t leader) {
+  kill(-leader, SIGKILL);
+  while (waitpid(-leader, nullptr, 0) > 0) {
+  }
+}
+
+void kill_descendants() {
+  for (pid_t reaped = 0; reaped >= 0; reaped = waitpid(-1, nullptr, WNOHANG)) {
+    siginfo_t ignored{};
+    if (reaped > 0 || waitid(P_ALL, 0, &ignored, WEXITED | WNOHANG | WNOWAIT) < 0) continue;
+    const std::vector<pid_t> children = list_children();
+    if (children.empty()) return;
+    for (const pid_t child : children) kill(child, SIGKILL);
+    for (const pid_t child : children) waitpid(child, nullptr, 0);
+  }
+}
+
+std::optional<ProcessState> process_state(pid_t pid) {
+  const Fd file(open(fmt::format("/proc/{}/stat", pid).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 128> line{};
+  if (!file || read(file.get(), line.data(), line.size() - 1) <= 0) return std::nullopt;
+  const char* rest = std::strrchr(line.data(), ')');  // the name before it may hold anything
+  if (rest == nullptr) return std::nullopt;
+  return ProcessState{rest[2] == 'T', static_cast<pid_t>(std::strtol(rest + 3, nullptr, 10))};
+}
+
+Fd watch_process(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
+
+Signals::Signals(engine::Poller& poller, std::initializer_list<int> signals,
+                 std::function<void(int)> handler) {
+  block_signals(signals);
+  const sigset_t set = signal_set(signals);
+  fd_ = Fd(checked(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
+  poller.watch(fd_.get(), EPOLLIN, [fd = fd_.get(), handler = std::move(handler)](std::uint32_t) {
+    signalfd_siginfo info{};
+    if (read(fd, &info, sizeof info) == sizeof info) handler(static_cast<int>(info.ssi_signo));
+  });
+}
+
+void block_signals(std::initializer_list<int> signals) {
+  const sigset_t set = signal_set(signals);
+  sigprocmask(SIG_BLOCK, &set, nullptr);
+}
+
+void unblock_all_signals() {
+  const sigset_t none = signal_set({});
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,56 @@
+// Starting, watching and ending processes.
+#pragma once
+
+#include <functional>
+#include <initializer_list>
+
+#include "engine/poller.hpp"
+#include "launch/plan/plan.hpp"
+
+namespace tidelock::launch {
+
+Strings own_environment();
+// The null-terminated array that exec takes.
+std::vector<char*> c_strings(const Strings& strings);
+// "was killed by signal 9 (Killed)" or "exited with status 3".
+std::string describe_wait_status(int wait_status);
+
+// Runs `body` in a child that exits with its result. The child keeps the standard descriptors,
+// those inherited from outside this program, and `keep`; and it leads a new process group.
+pid_t fork_group(const std::vector<int>& keep, const std::function<int()>& body);
+// Starts a command from PATH in a new process group. A descriptor of -1 is inherited.
+pid_t spawn(const Strings& command, int input, int output, int errors);
+// Runs a command to its end. Throws UserError if it fails.
+std::string output_of(const Strings& command);
+
+// Calls `handler` for each child that has ended, stopped or continued.
+void reap_children(const std::function<void(pid_t, int wait_status)>& handler);
+// Makes this process the parent of descendants that lose their own.
+void adopt_orphans();
+// Kills a child's process group, and reaps those of it that are or become children.
+void kill_group(pid_t leader);
+// Kills and reaps every child, and every descendant that this process then adopts.
+void kill_descendants();
+
+struct ProcessState {
+  bool stopped = false;
+  pid_t parent = 0;
+};
+std::optional<ProcessState> process_state(pid_t pid);
+// A descriptor that becomes readable when the process ends. Empty if it is gone already.
+Fd watch_process(pid_t pid);
+
+// Blocks the given signals, and delivers them through a poller instead.
+class Signals {
+ public:
+  Signals(engine::Poller& poller, std::initializer_list<int> signals,
+          std::function<void(int signal)> handler);
+
+ private:
+  Fd fd_;
+};
+
+void block_signals(std::initializer_list<int> signals);
+void unblock_all_signals();
+
+}  // namespace tidelock::launch

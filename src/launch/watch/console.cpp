@@ -1,0 +1,110 @@
+#include "launch/watch/console.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <climits>
+
+#include "launch/system/files.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+constexpr std::size_t kRoomBytes = 4 << 20;
+
+bool same_file(int first, int second) {
+  struct stat a {};
+  struct stat b {};
+  return fstat(first, &a) == 0 && fstat(second, &b) == 0 && a.st_dev == b.st_dev &&
+         a.st_ino == b.st_ino;
+}
+
+// Other processes may share the descriptor, and a pipe keeps only short writes in one piece.
+std::size_t atomic_prefix(std::string_view text) {
+  if (text.size() <= PIPE_BUF) return text.size();
+  std::size_t end = text.rfind('\n', PIPE_BUF - 1);
+  if (end == std::string_view::npos) end = text.find('\n');
+  return end == std::string_view::npos ? text.size() : end + 1;
+}
+
+}  // namespace
+
+Console::Console(bool label, Strings spool_paths)
+    : label_(label),
+      spool_paths_(std::move(spool_paths)),
+      streams_merged_(same_file(STDOUT_FILENO, STDERR_FILENO)),
+      writer_([this] { write_pieces(); }) {}
+
+Console::~Console() {
+  {
+    const std::lock_guard lock(mutex_);
+    closing_ = true;
+  }
+  changed_.notify_one();
+  writer_.join();
+}
+
+void Console::rank_output(Rank rank, int stream, std::string_view text) {
+  put(stream, rank, label_ ? fmt::format("[{}] ", rank) : "", text);
+}
+
+void Console::say(std::string_view line) {
+  put(STDERR_FILENO, std::nullopt, "tidelock: ", fmt::format("{}\n", line));
+}
+
+bool Console::has_room() const { return queued_bytes_ < kRoomBytes; }
+
+void Console::put(int stream, std::optional<Rank> author, std::string_view label,
+                  std::string_view text) {
+  std::optional<Rank>& unfinished = unfinished_line_.at(streams_merged_ ? STDOUT_FILENO : stream);
+  std::string shown;
+  if (unfinished && unfinished != author) {
+    shown += '\n';
+    unfinished.reset();
+  }
+  while (!text.empty()) {
+    const std::size_t length = std::min(text.find('\n'), text.size() - 1) + 1;
+    if (!unfinished) shown += label;
+    shown += text.substr(0, length);
+    text.remove_prefix(length);
+    unfinished = shown.back() == '\n' ? std::nullopt : author;
+  }
+  queued_bytes_ += shown.size();
+  const std::lock_guard lock(mutex_);
+  queue_.push_back({stream, std::move(shown)});
+  changed_.notify_one();
+}
+
+void Console::write_pieces() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [this] { return closing_ || !queue_.empty(); });
+    if (queue_.empty()) return;
+    const Piece piece = std::move(queue_.front());
+    queue_.pop_front();
+    lock.unlock();
+    write_piece(piece);
+    queued_bytes_ -= piece.text.size();
+  }
+}
+
+void Console::write_piece(const Piece& piece) {
+  std::string_view rest = piece.text;
+  while (!rest.empty()) {
+    const std::size_t length = atomic_prefix(rest);
+    if (const int error = write_all(piece.stream, rest.substr(0, length))) {
+      error_ = error;
+      break;
+    }
+    rest.remove_prefix(length);
+  }
+  if (rest.empty()) return;
+  for (const std::string& path : spool_paths_) {
+    constexpr int kFlags = O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC;
+    if (!spool_) spool_ = Fd(open(path.c_str(), kFlags, 0666));
+  }
+  if (spool_) write_all(spool_.get(), rest);
+}
+
+}  // namespace tidelock::launch

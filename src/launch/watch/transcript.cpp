@@ -1,0 +1,70 @@
+#include "launch/watch/transcript.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "base/clock.hpp"
+#include "launch/system/files.hpp"
+#include "launch/watch/narrator.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+// Events this close together are summarised in one line.
+constexpr Time kGatherFor = 250ms;
+
+}  // namespace
+
+Fd open_events_file(const std::string& path) {
+  if (path.empty()) return {};
+  Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+  if (!file) throw UserError(fmt::format("cannot write {}: {}", path, std::strerror(errno)));
+  return file;
+}
+
+Transcript::Transcript(const Plan& plan, Fd events_file, Strings spool_paths)
+    : plan_(plan),
+      console_(plan.output.label, std::move(spool_paths)),
+      events_file_(std::move(events_file)) {}
+
+void Transcript::show(const std::string& type, const Json& message) {
+  if (type == "output") {
+    console_.rank_output(message.at("rank"), message.at("stream"),
+                         message.at("text").get_ref<const std::string&>());
+    return;
+  }
+  for (const Json& record : message.at("records")) add_record(record);
+}
+
+void Transcript::add_record(const Json& record) {
+  const std::string event = record.at("event");
+  if (event.starts_with("machine_")) {
+    // A machine that takes over the telling repeats what its predecessor may not have told.
+    std::string& latest = machine_events_[record.at("host")];
+    if (latest == event || latest == "machine_crashed" || latest == "machine_expelled") return;
+    latest = event;
+  }
+  if (events_file_) write_all(events_file_.get(), to_text(record) + "\n");
+  if (untold_.empty()) tell_at_ = read_clock() + kGatherFor;
+  untold_.push_back(record);
+}
+
+void Transcript::tick(Time now) {
+  if (now >= tell_at_) flush();
+}
+
+void Transcript::flush() {
+  for (const std::string& line : narrate(std::exchange(untold_, {}))) console_.say(line);
+}
+
+void Transcript::show_outcome(const Json& outcome) {
+  flush();
+  if (outcome.contains("lost_machines")) {
+    for (const std::string& line : narrate_losses(plan_, outcome)) console_.say(line);
+  }
+  if (const std::string reason = outcome.at("reason"); !reason.empty()) console_.say(reason);
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,39 @@
+// All that the user is shown of a job: ranks' output, events as lines and as records, and its end.
+#pragma once
+
+#include <map>
+
+#include "launch/link/json.hpp"
+#include "launch/watch/console.hpp"
+
+namespace tidelock::launch {
+
+// Throws UserError.
+Fd open_events_file(const std::string& path);
+
+class Transcript {
+ public:
+  // `events_file` may be empty.
+  Transcript(const Plan& plan, Fd events_file, Strings spool_paths = {});
+  ~Transcript() { flush(); }
+
+  // Takes an agent's "output" or "events" message.
+  void show(const std::string& type, const Json& message);
+  void show_outcome(const Json& outcome);
+  void tick(Time now);
+  void flush();
+
+  Console& console() { return console_; }
+
+ private:
+  void add_record(const Json& record);
+
+  const Plan& plan_;
+  Console console_;
+  Fd events_file_;
+  std::vector<Json> untold_;
+  Time tell_at_{};
+  std::map<std::string, std::string> machine_events_;  // the latest for each host
+};
+
+}  // namespace tidelock::launch

@@ -1,0 +1,49 @@
+#include "launch/watch/words.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tidelock::launch {
+
+std::string name_of(protocol::MachineState state) {
+  constexpr std::array kNames{"live", "unreachable", "cut_off", "crashed", "expelled"};
+  return kNames.at(static_cast<std::size_t>(state));
+}
+
+std::string name_of(protocol::Cause cause) {
+  constexpr std::array kNames{"none", "failed", "paused", "unreachable", "held_too_long"};
+  return kNames.at(static_cast<std::size_t>(cause));
+}
+
+std::string name_of_window(ContextId window) { return fmt::format("{:x}", window); }
+
+std::string list_ranks(std::vector<Rank> ranks, std::size_t most_runs) {
+  std::ranges::sort(ranks);
+  ranks.erase(std::unique(ranks.begin(), ranks.end()), ranks.end());
+  if (ranks.size() == 1) return fmt::format("rank {}", ranks[0]);
+  Strings runs;
+  std::size_t next = 0;
+  while (next < ranks.size() && runs.size() < most_runs) {
+    const Rank first = ranks[next++];
+    while (next < ranks.size() && ranks[next] == ranks[next - 1] + 1) ++next;
+    const Rank last = ranks[next - 1];
+    runs.push_back(first == last ? fmt::format("{}", first) : fmt::format("{}-{}", first, last));
+  }
+  const std::string rest =
+      next < ranks.size() ? fmt::format(" and {} more", ranks.size() - next) : "";
+  return fmt::format("{} ranks ({}{})", ranks.size(), fmt::join(runs, ", "), rest);
+}
+
+std::string list_names(const Strings& names) {
+  constexpr std::ptrdiff_t kMost = 6;
+  if (std::ssize(names) <= kMost) return fmt::format("{}", fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(names.begin(), names.begin() + kMost, ", "),
+                     names.size() - kMost);
+}
+
+std::string counted(std::size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+}  // namespace tidelock::launch

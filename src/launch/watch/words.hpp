@@ -1,0 +1,20 @@
+// The words that messages and records use for a job's states and things.
+#pragma once
+
+#include "launch/plan/plan.hpp"
+#include "protocol/observation.hpp"
+
+namespace tidelock::launch {
+
+std::string name_of(protocol::MachineState state);
+std::string name_of(protocol::Cause cause);
+std::string name_of_window(ContextId window);
+
+// "rank 3" or "6 ranks (0-3, 8, 10)". Past `most_runs` runs, the rest are only counted.
+std::string list_ranks(std::vector<Rank> ranks, std::size_t most_runs = 12);
+// "a, b, c and 5 more".
+std::string list_names(const Strings& names);
+// "1 lock" or "2 locks".
+std::string counted(std::size_t count, std::string_view noun);
+
+}  // namespace tidelock::launch

@@ -1,0 +1,102 @@
+#include "mpi/port/singleton.hpp"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cstring>
+#include <filesystem>
+
+#include "base/fd.hpp"
+
+namespace tidelock::mpi::port {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Going on would silently make several jobs of one rank each.
+void refuse_other_launchers() {
+  for (const char* name : {"SLURM_STEP_NUM_TASKS", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE"}) {
+    const char* value = std::getenv(name);
+    if (value == nullptr || std::strtol(value, nullptr, 10) <= 1) continue;
+    throw std::runtime_error(fmt::format(
+        "srun or another MPI's launcher started this as one of {0} tasks ({1}), and they cannot "
+        "find each other. Use Tidelock's own `mpiexec -n {0} PROGRAM`, which also works inside a "
+        "Slurm allocation",
+        value, name));
+  }
+}
+
+std::string find_mpiexec() {
+  Dl_info library{};
+  dladdr(reinterpret_cast<void*>(&find_mpiexec), &library);
+  return fs::canonical(library.dli_fname).parent_path().parent_path() / "bin" / "mpiexec";
+}
+
+// Leaves room below it for the descriptors as they first arrive.
+int first_number_to_use() {
+  int highest = 0;
+  for (const auto& entry : fs::directory_iterator("/proc/self/fd")) {
+    highest = std::max(highest, std::stoi(entry.path().filename()));
+  }
+  return highest + 1 + static_cast<int>(Offer::kMostDescriptors);
+}
+
+void run_mpiexec(const Fd& socket) {
+  std::array<std::string, 4> words{find_mpiexec(), std::string(kOwnEngineOption),
+                                   std::to_string(getpid()), std::to_string(first_number_to_use())};
+  const std::array<char*, 5> arguments{words[0].data(), words[1].data(), words[2].data(),
+                                       words[3].data(), nullptr};
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, socket.get(), STDIN_FILENO);
+  pid_t child = 0;
+  const int error = posix_spawn(&child, arguments[0], &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot run " + words[0]);
+  // It exits at once and leaves the engine behind, so the program has no child it did not start.
+  while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) {
+  }
+}
+
+void take_offer(const Fd& socket) {
+  Offer offer;
+  std::array<char, 4096> settings{};
+  std::array<iovec, 2> parts{{{&offer, sizeof offer}, {settings.data(), settings.size() - 2}}};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof offer.descriptors)> control{};
+  msghdr packet{.msg_iov = parts.data(),
+                .msg_iovlen = parts.size(),
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+  if (TEMP_FAILURE_RETRY(recvmsg(socket.get(), &packet, MSG_CMSG_CLOEXEC)) <= 0) {
+    throw std::runtime_error("the engine for this process did not start");
+  }
+  std::array<int, Offer::kMostDescriptors> arrived{};
+  std::memcpy(arrived.data(), control.data() + CMSG_LEN(0), sizeof arrived);
+  for (std::size_t i = 0; i < offer.descriptor_count; ++i) {
+    checked(dup3(Fd(arrived.at(i)).get(), offer.descriptors[i], O_CLOEXEC), "dup3");
+  }
+  for (char* setting = settings.data(); *setting != '\0'; setting += std::strlen(setting) + 1) {
+    const char* equals = std::strchr(setting, '=');
+    setenv(std::string(setting, equals - setting).c_str(), equals + 1, 1);
+  }
+  prctl(PR_SET_PTRACER, offer.engine_pid);  // so that it may serve windows in this process's memory
+}
+
+}  // namespace
+
+void start_own_engine() {
+  refuse_other_launchers();
+  std::array<int, 2> ends{};
+  checked(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  const Fd own_end(ends[0]);
+  run_mpiexec(Fd(ends[1]));
+  take_offer(own_end);
+}
+
+}  // namespace tidelock::mpi::port

@@ -1,0 +1,28 @@
+// An engine for a program that was started with no launcher, and runs as one rank.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+namespace tidelock::mpi::port {
+
+// Leaves this process with the descriptors and environment that mpiexec would have given it. The
+// engine says nothing and ends with the process. Throws std::runtime_error, with advice, if this
+// process is one of several that another launcher started.
+void start_own_engine();
+
+// That runs `mpiexec --own-engine PID FLOOR`, with a socket as its standard input. The answer is
+// one packet: an Offer, then NAME=VALUE settings that each end in a null, with the descriptors
+// attached. The settings name descriptors by number, so the engine's are all FLOOR or more, which
+// are free.
+inline constexpr std::string_view kOwnEngineOption = "--own-engine";
+
+struct Offer {
+  static constexpr std::size_t kMostDescriptors = 16;
+  std::int32_t engine_pid = 0;
+  std::uint32_t descriptor_count = 0;
+  std::int32_t descriptors[kMostDescriptors] = {};
+};
+
+}  // namespace tidelock::mpi::port
