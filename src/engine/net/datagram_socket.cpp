@@ -102,15 +102,13 @@ int DatagramSocket::fd() const { return state_->socket.get(); }
 void DatagramSocket::send(MachineId to, Bytes payload) {
   State::Peer& peer = state_->peers[to];
   std::vector<std::byte>& datagram = state_->outgoing;
-  const auto append = [&](Bytes part) {
-    datagram.insert(datagram.end(), part.begin(), part.end());
-  };
   const Header header{state_->self, to, ++peer.sent};
-  datagram.clear();
-  append(std::as_bytes(std::span(&header, 1)));
-  append(payload);
-  const Proof proof = proof_of(datagram, state_->session.key);
-  append(std::as_bytes(std::span(proof)));
+  const std::size_t proved = sizeof header + payload.size();
+  datagram.resize(proved + sizeof(Proof));
+  std::memcpy(datagram.data(), &header, sizeof header);
+  std::copy(payload.begin(), payload.end(), datagram.begin() + sizeof header);
+  const Proof proof = proof_of(Bytes(datagram).first(proved), state_->session.key);
+  std::memcpy(datagram.data() + proved, &proof, sizeof proof);
   // Failing to send is one more way to lose a datagram, which the protocol expects.
   sendto(fd(), datagram.data(), datagram.size(), MSG_DONTWAIT,
          reinterpret_cast<const sockaddr*>(&peer.address), sizeof peer.address);

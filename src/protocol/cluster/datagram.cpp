@@ -1,0 +1,182 @@
+// The encoding of datagrams. Each section lists its fields once, for both directions.
+#include "protocol/cluster/datagram.hpp"
+
+#include <algorithm>
+#include <concepts>
+#include <cstring>
+#include <limits>
+
+namespace tidelock::protocol::cluster {
+namespace {
+
+template <class T, class Section>
+concept Is = std::same_as<std::remove_const_t<T>, Section>;
+
+template <class T>
+concept Scalar = std::is_integral_v<T> || std::is_enum_v<T>;
+
+void fields(auto& io, Is<Heartbeat> auto& s) {
+  io(s.clock_ns, s.echo, s.wants_reply, s.view, s.news_received, s.news_digest, s.ages);
+}
+void fields(auto& io, Is<Ballot> auto& s) {
+  io(s.view, s.number, s.accepting, s.prior, s.crashed, s.voters, s.value);
+}
+void fields(auto& io, Is<View> auto& s) { io(s.number, s.removed, s.crashed); }
+void fields(auto& io, Is<NewsItem> auto& s) { io(s.kind, s.subject, s.detail); }
+void fields(auto& io, Is<NewsBatch> auto& s) { io(s.first, s.items); }
+void fields(auto& io, Is<Tally> auto& s) {
+  io(s.initialized, s.tolerant, s.noticed, s.any_survivor, s.exit_machine, s.exit_code, s.any_lost,
+     s.lost_rank, s.lost_status, s.finalized, s.ended);
+}
+void fields(auto& io, Is<Ending> auto& s) {
+  io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason);
+}
+void fields(auto& io, Is<Datagram> auto& s) {
+  io(s.heartbeat, s.ballot, s.view, s.news, s.tally, s.ending);
+}
+
+using Count = std::uint16_t;
+
+std::size_t bitmap_bytes(std::size_t machines) { return (machines + 7) / 8; }
+
+class Writer {
+ public:
+  void operator()(const auto&... values) { (put(values), ...); }
+  std::vector<std::byte> take() { return std::move(bytes_); }
+
+ private:
+  void put_raw(const void* data, std::size_t size) {
+    if (size == 0) return;
+    bytes_.resize(bytes_.size() + size);
+    std::memcpy(bytes_.data() + bytes_.size() - size, data, size);
+  }
+  void put(Scalar auto value) { put_raw(&value, sizeof value); }
+
+  template <class Section>
+  void put(const std::optional<Section>& section) {
+    put(section.has_value());
+    if (section) fields(*this, *section);
+  }
+
+  void put(const std::ranges::contiguous_range auto& sequence) {
+    put(static_cast<Count>(sequence.size()));
+    if constexpr (sizeof(sequence[0]) == 1) {
+      put_raw(sequence.data(), sequence.size());
+    } else {
+      for (const auto& item : sequence) fields(*this, item);
+    }
+  }
+
+  // Most sets are empty, and then take one byte.
+  void put(const MachineSet& set) {
+    put(set.any());
+    if (set.none()) return;
+    std::vector<MachineSet::block_type> blocks(set.num_blocks());
+    boost::to_block_range(set, blocks.begin());
+    put_raw(blocks.data(), bitmap_bytes(set.size()));
+  }
+
+  std::vector<std::byte> bytes_;
+};
+
+class Reader {
+ public:
+  Reader(Bytes bytes, std::size_t machines) : rest_(bytes), machines_(machines) {}
+  void operator()(auto&... values) { (get(values), ...); }
+  bool read_exactly() const { return !overrun_ && rest_.empty(); }
+
+ private:
+  void get_raw(void* data, std::size_t size) {
+    overrun_ |= size > rest_.size();
+    if (overrun_ || size == 0) return;
+    std::memcpy(data, rest_.data(), size);
+    rest_ = rest_.subspan(size);
+  }
+  void get(Scalar auto& value) { get_raw(&value, sizeof value); }
+  void get(bool& value) { value = next<std::uint8_t>() != 0; }
+
+  template <class T>
+  T next() {
+    T value{};
+    get(value);
+    return value;
+  }
+
+  template <class Section>
+  void get(std::optional<Section>& section) {
+    if (next<bool>()) fields(*this, section.emplace());
+  }
+
+  void get(std::ranges::contiguous_range auto& sequence) {
+    const auto count = next<Count>();
+    overrun_ |= count > rest_.size();
+    if (overrun_) return;
+    sequence.resize(count);
+    if constexpr (sizeof(sequence[0]) == 1) {
+      get_raw(sequence.data(), count);
+    } else {
+      for (auto& item : sequence) fields(*this, item);
+    }
+  }
+
+  void get(MachineSet& set) {
+    if (next<bool>()) {
+      std::vector<MachineSet::block_type> blocks((bitmap_bytes(machines_) + 7) / 8);
+      get_raw(blocks.data(), bitmap_bytes(machines_));
+      set.append(blocks.begin(), blocks.end());
+    }
+    set.resize(machines_);
+  }
+
+  Bytes rest_;
+  const std::size_t machines_;
+  bool overrun_ = false;
+};
+
+bool is_valid(const NewsItem& item, std::size_t machines, std::size_t ranks) {
+  switch (item.kind) {
+    case NewsItem::Kind::kCrashed:
+      return item.subject < machines;
+    case NewsItem::Kind::kRankFailed:
+      return item.subject < ranks;
+    case NewsItem::Kind::kRevoked:
+      return true;
+    case NewsItem::Kind::kStall:
+      return item.subject < machines && (item.detail >> 32) < machines;
+  }
+  return false;
+}
+
+bool is_valid(const Heartbeat& heartbeat, std::size_t machines) {
+  constexpr Time kLatestClock = kBeat * (std::numeric_limits<Beat>::max() / 2);  // eight months
+  return heartbeat.ages.size() == machines && heartbeat.echo >= 0 && heartbeat.clock_ns >= 0 &&
+         heartbeat.clock_ns < kLatestClock.count();
+}
+
+bool is_valid(const Datagram& datagram, std::size_t machines, std::size_t ranks) {
+  const auto& [heartbeat, ballot, view, news, tally, ending] = datagram;
+  const auto valid_item = [&](const NewsItem& item) { return is_valid(item, machines, ranks); };
+  return (!heartbeat || is_valid(*heartbeat, machines)) &&
+         (!ballot || static_cast<MachineId>(ballot->number) < machines) &&
+         (!news || std::all_of(news->items.begin(), news->items.end(), valid_item)) &&
+         (!tally || (tally->exit_machine < machines && tally->lost_rank < ranks)) &&
+         (!ending || ending->reason.size() <= Ending::kLongestReason);
+}
+
+}  // namespace
+
+std::vector<std::byte> encode(const Datagram& datagram) {
+  Writer writer;
+  fields(writer, datagram);
+  return writer.take();
+}
+
+std::optional<Datagram> decode(Bytes bytes, std::size_t machines, std::size_t ranks) {
+  Reader reader(bytes, machines);
+  Datagram datagram;
+  fields(reader, datagram);
+  if (!reader.read_exactly() || !is_valid(datagram, machines, ranks)) return std::nullopt;
+  return datagram;
+}
+
+}  // namespace tidelock::protocol::cluster

@@ -1,0 +1,120 @@
+// What machines tell each other by datagram. One datagram holds any choice of these sections.
+#pragma once
+
+#include <boost/dynamic_bitset.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tidelock::protocol::cluster {
+
+// One bit for each machine of the job.
+using MachineSet = boost::dynamic_bitset<std::uint64_t>;
+
+template <class Visit>
+void for_each_machine(const MachineSet& set, Visit visit) {
+  for (auto m = set.find_first(); m != MachineSet::npos; m = set.find_next(m)) {
+    visit(static_cast<MachineId>(m));
+  }
+}
+
+// An instant on the clock that the job's machines share, in steps of kBeat. Zero is never.
+using Beat = std::int32_t;
+inline constexpr Time kBeat = 20ms;
+
+struct Heartbeat {
+  static constexpr std::uint8_t kTooOld = 255;
+
+  std::int64_t clock_ns = 0;  // the shared clock
+  Beat echo = 0;              // the latest clock that the sender has had straight from the receiver
+  bool wants_reply = false;
+  std::uint32_t view = 0;
+  std::uint32_t news_received = 0;  // how much of the receiver's log the sender has
+  std::uint64_t news_digest = 0;
+  std::vector<std::uint8_t> ages;  // for each machine, the beats since it was last known to work
+};
+
+// One attempt to decide the next view, with the votes that the sender knows of.
+struct Ballot {
+  std::uint32_t view = 0;    // the one that this would end
+  std::uint64_t number = 0;  // a round above the proposer's id
+  bool accepting = false;    // in the second phase
+  std::uint64_t prior = 0;   // the highest ballot that a voter had accepted
+  MachineSet crashed;        // members that had crashed before the ballot began
+  MachineSet voters;
+  // Whom to remove. In a first phase without a prior ballot, whom all the voters would expel.
+  MachineSet value;
+};
+
+struct View {
+  std::uint32_t number = 0;
+  MachineSet removed;  // by this view and all before it
+  MachineSet crashed;  // as far as the sender knows
+};
+
+struct NewsItem {
+  enum class Kind : std::uint8_t {
+    kCrashed,     // subject: the machine
+    kRankFailed,  // subject: the rank; detail: its wait status
+    kRevoked,     // detail: the context
+    kStall,       // subject: the complainant; detail: the other machine above a version
+  };
+  Kind kind{};
+  std::uint32_t subject = 0;
+  std::uint64_t detail = 0;
+
+  friend auto operator<=>(const NewsItem&, const NewsItem&) = default;
+};
+
+struct NewsBatch {
+  std::uint32_t first = 0;  // position in the sender's log
+  std::vector<NewsItem> items;
+};
+
+// The progress of the whole job. Two tallies merge to the same result in either order.
+struct Tally {
+  bool initialized = false;
+  bool tolerant = false;
+  bool noticed = false;
+  bool any_survivor = false;
+  MachineId exit_machine = 0;  // the lowest on which a rank exited with a non-zero code
+  std::int32_t exit_code = 0;
+  bool any_lost = false;  // a rank ended without finalizing; the most telling one follows
+  Rank lost_rank = 0;
+  std::int32_t lost_status = 0;
+  MachineSet finalized;
+  MachineSet ended;
+
+  friend bool operator==(const Tally&, const Tally&) = default;
+};
+
+struct Ending {
+  static constexpr std::size_t kLongestReason = 1000;
+
+  std::int64_t clock_ns = 0;  // of rival endings, the earliest wins
+  MachineId origin = 0;
+  bool aborted = false;
+  bool wants_reply = false;
+  std::int32_t status = 0;
+  std::string reason;
+};
+
+struct Datagram {
+  std::optional<Heartbeat> heartbeat;
+  std::optional<Ballot> ballot;
+  std::optional<View> view;
+  std::optional<NewsBatch> news;
+  std::optional<Tally> tally;
+  std::optional<Ending> ending;
+};
+
+// What an MTU of 1,500 leaves after the headers of IP, UDP and DatagramSocket.
+inline constexpr std::size_t kLargestPayload = 1500 - 20 - 8 - 32;
+
+std::vector<std::byte> encode(const Datagram& datagram);
+// Returns nothing unless the bytes are well formed, and name only machines and ranks of the job.
+std::optional<Datagram> decode(Bytes bytes, std::size_t machines, std::size_t ranks);
+
+}  // namespace tidelock::protocol::cluster

@@ -1,0 +1,129 @@
+// Merging gossiped stamps, and judging their age.
+#include "protocol/cluster/detector.hpp"
+
+#include <algorithm>
+
+namespace tidelock::protocol::cluster {
+namespace {
+
+constexpr Beat beats(Time duration) { return static_cast<Beat>(duration / kBeat); }
+
+// Late enough that a stamp of zero is too old from the start.
+constexpr Time kClockOrigin = kBeat * (Heartbeat::kTooOld + 1);
+// Well under the limit, so that a straggling old stamp cannot revive a dead machine for a moment.
+constexpr Time kRevivingAge = 2400ms;
+constexpr Time kLinkLimit = 1100ms;
+// A large job opens thousands of links at once, and their first packets can take seconds.
+constexpr std::size_t kLargeJob = 64;
+constexpr Time kLargeJobGrace = 8s;
+constexpr Time kSmallestJump = 5ms;
+constexpr Time kLongestHold = 2s;
+
+}  // namespace
+
+Detector::Detector(std::size_t machines, MachineId self, Time now)
+    : self_(self),
+      offset_(kClockOrigin - now),
+      excused_until_(beats(kClockOrigin + (machines > kLargeJob ? kLargeJobGrace : 0s))),
+      hold_until_(now),
+      stamps_(machines),
+      direct_(machines),
+      their_clock_(machines),
+      our_clock_(machines),
+      since_(machines, now),
+      silent_(machines),
+      forgotten_(machines) {
+  forgotten_.set(self);
+}
+
+void Detector::describe(Heartbeat& heartbeat, MachineId to, Time now) const {
+  heartbeat.clock_ns = shared_clock(now).count();
+  heartbeat.echo = their_clock_[to];
+  heartbeat.ages.resize(stamps_.size());
+  const Beat current = beat(now);
+  std::transform(stamps_.begin(), stamps_.end(), heartbeat.ages.begin(), [current](Beat stamp) {
+    return static_cast<std::uint8_t>(std::min<Beat>(current - stamp, Heartbeat::kTooOld));
+  });
+  heartbeat.ages[self_] = 0;
+}
+
+void Detector::receive(MachineId from, const Heartbeat& heartbeat, Time now) {
+  catch_up(Time(heartbeat.clock_ns), now);
+  const Beat sent = beats(Time(heartbeat.clock_ns));
+  // A link vouches for nothing later than its own last round trip. So machines that can be heard
+  // but cannot hear fall silent, however well they hear each other.
+  const Beat limit = std::min(heartbeat.echo, sent);
+  their_clock_[from] = std::max(their_clock_[from], sent);
+  our_clock_[from] = std::max(our_clock_[from], limit);
+  std::transform(stamps_.begin(), stamps_.end(), heartbeat.ages.begin(), stamps_.begin(),
+                 [sent, limit](Beat known, Beat age) {
+                   const Beat stamp = age == Heartbeat::kTooOld ? 0 : std::min(sent - age, limit);
+                   return std::max(known, stamp);
+                 });
+}
+
+// A jump means that this machine was stopped while others ran. It ages every stamp at once, so
+// fresh ones get time to arrive before anybody is judged.
+void Detector::catch_up(Time clock, Time now) {
+  const Time jump = clock - shared_clock(now);
+  if (jump <= 0s) return;
+  offset_ += jump;
+  if (jump < kSmallestJump) return;
+  hold_until_ = std::min(std::max(hold_until_, now) + jump / 3, now + kLongestHold);
+}
+
+bool Detector::heard_directly(MachineId machine, Time now) {
+  direct_[machine] = beat(now);
+  if (stamps_[machine] == 0) {  // ends its start-up grace everywhere
+    stamps_[machine] = beat(now);
+    next_scan_ = 0;
+  }
+  if (!silent_[machine]) return false;
+  set_silent(machine, false, now);
+  return true;
+}
+
+bool Detector::tick(Time now) {
+  const Beat current = beat(now);
+  bool changed = false;
+  for_each_machine(silent_, [&](MachineId machine) {
+    if (current - last_heard(machine) > beats(kRevivingAge)) return;
+    set_silent(machine, false, now);
+    changed = true;
+  });
+  if (current < next_scan_ || now < hold_until_) return changed;
+
+  Beat oldest = current - beats(kRevivingAge);  // a revived machine is no older
+  for (MachineId machine = 0; machine < stamps_.size(); ++machine) {
+    const Beat heard = last_heard(machine);
+    if (heard >= oldest || silent_[machine] || forgotten_[machine]) continue;
+    if (current - heard > beats(kSilenceLimit)) {
+      set_silent(machine, true, now);
+      changed = true;
+    } else {
+      oldest = heard;
+    }
+  }
+  next_scan_ = oldest + beats(kSilenceLimit);
+  return changed;
+}
+
+void Detector::forget(MachineId machine) {
+  forgotten_.set(machine);
+  silent_.reset(machine);
+}
+
+bool Detector::link_works(MachineId machine, Time now) const {
+  return beat(now) - our_clock_[machine] <= beats(kLinkLimit);
+}
+
+Beat Detector::last_heard(MachineId machine) const {
+  return stamps_[machine] == 0 ? excused_until_ : std::max(stamps_[machine], direct_[machine]);
+}
+
+void Detector::set_silent(MachineId machine, bool silent, Time now) {
+  silent_[machine] = silent;
+  since_[machine] = silent ? now - kSilenceLimit : now;
+}
+
+}  // namespace tidelock::protocol::cluster

@@ -1,0 +1,57 @@
+// Which machines have gone silent. Every machine gossips, for every machine, the last instant at
+// which it is known to have completed a round trip, so no verdict depends on chosen observers.
+#pragma once
+
+#include "protocol/cluster/datagram.hpp"
+
+namespace tidelock::protocol::cluster {
+
+class Detector {
+ public:
+  // Leaves 1.6 s for the gossip to recover from a 2-second pause, and 1.4 s of the promised 5.
+  static constexpr Time kSilenceLimit = 3600ms;
+
+  Detector(std::size_t machines, MachineId self, Time now);
+
+  // Fills in the clock, the echo and the ages.
+  void describe(Heartbeat& heartbeat, MachineId to, Time now) const;
+  void receive(MachineId from, const Heartbeat& heartbeat, Time now);
+
+  // These return whether silent() changed.
+  bool heard_directly(MachineId machine, Time now);
+  bool tick(Time now);
+  void forget(MachineId machine);  // it is final
+
+  const MachineSet& silent() const { return silent_; }
+  // When the machine's present silence began, or its last one ended.
+  Time since(MachineId machine) const { return since_[machine]; }
+  // Whether datagrams have lately gone there and back.
+  bool link_works(MachineId machine, Time now) const;
+  // The instant on the shared clock as of which this machine has had the other's gossip.
+  Time known_until(MachineId machine) const { return stamps_[machine] * kBeat; }
+  // Follows whichever machine's clock is furthest ahead.
+  Time shared_clock(Time now) const { return now + offset_; }
+
+ private:
+  Beat beat(Time now) const { return static_cast<Beat>(shared_clock(now) / kBeat); }
+  Beat last_heard(MachineId machine) const;
+  void catch_up(Time clock, Time now);
+  void set_silent(MachineId machine, bool silent, Time now);
+
+  const MachineId self_;
+  Time offset_;
+  const Beat excused_until_;  // for a machine that nobody has heard from yet
+  Time hold_until_;           // no new suspicion before this
+  Beat next_scan_ = 0;
+
+  std::vector<Beat> stamps_;  // gossiped
+  // Not gossiped: what a stream reports may have waited in a buffer while this machine was paused.
+  std::vector<Beat> direct_;
+  std::vector<Beat> their_clock_;  // the latest that each has sent here
+  std::vector<Beat> our_clock_;    // the latest that each has echoed
+  std::vector<Time> since_;
+  MachineSet silent_;
+  MachineSet forgotten_;
+};
+
+}  // namespace tidelock::protocol::cluster

@@ -1,0 +1,110 @@
+// Proposing, voting and deciding.
+#include "protocol/cluster/expulsion.hpp"
+
+namespace tidelock::protocol::cluster {
+
+Expulsion::Expulsion(std::size_t machines, MachineId self)
+    : self_(self), patience_(machines <= 32 ? 1s : 4s), members_(~MachineSet(machines)) {}
+
+// A majority of the members that have not crashed is not enough: the crashed ones may have formed
+// a majority with a machine that is now silent. Two smaller quorums are safe.
+// - Exactly half, if some member had crashed before the ballot began. Two such halves cannot be
+//   disjoint, for each would hold a machine that voted after one of the other's voters had died.
+// - Every member that has not crashed. None of them knows another decision, and none will learn
+//   one, because they have stopped listening to the dead.
+bool Expulsion::is_quorum(const MachineSet& voters, const MachineSet& crashed) const {
+  const std::size_t votes = (voters & members_).count();
+  return 2 * votes > members_.count() ||
+         (2 * votes == members_.count() && crashed.intersects(members_)) ||
+         (members_ - crashed).is_subset_of(voters);
+}
+
+bool Expulsion::receive(const Ballot& ballot, const MachineSet& suspects, Time now) {
+  if (ballot.view != view_) return false;
+  const auto stage = [](const Ballot& b) { return std::pair(b.number, b.accepting); };
+  if (!ballot_ || stage(ballot) > stage(*ballot_)) {
+    vote(ballot, suspects, now);
+    advance(now);
+    return true;
+  }
+  if (stage(ballot) < stage(*ballot_)) return false;
+  ballot_->voters |= ballot.voters;
+  if (!ballot.accepting) merge(ballot.prior, ballot.value);
+  return advance(now);
+}
+
+bool Expulsion::receive(const View& view) {
+  if (view.number <= view_) return false;
+  enter(view.number, members_ - view.removed);
+  return true;
+}
+
+bool Expulsion::tick(const Opinion& opinion, Time now) {
+  // The lowest live machine proposes. Rival proposers cost time, never safety.
+  if (opinion.live.find_first() != self_ || !is_quorum(opinion.live, opinion.crashed)) return false;
+  if (ballot_) {
+    const bool can_finish =
+        opinion.live[proposer(*ballot_)] && is_quorum(opinion.live, ballot_->crashed);
+    if (can_finish && now - voted_at_ < patience_) return false;
+  } else if (!opinion.crashed.intersects(members_) &&
+             (opinion.overdue.none() || now < rest_until_)) {
+    return false;
+  }
+  const std::uint64_t round = ballot_ ? (ballot_->number >> 32) + 1 : 1;
+  vote({.view = view_,
+        .number = round << 32 | self_,
+        .crashed = opinion.crashed & members_,
+        .voters = MachineSet(members_.size()),
+        .value = opinion.overdue},
+       opinion.suspects, now);
+  advance(now);
+  return true;
+}
+
+void Expulsion::vote(Ballot ballot, const MachineSet& suspects, Time now) {
+  ballot_ = std::move(ballot);
+  ballot_->voters.set(self_);
+  voted_at_ = now;
+  if (ballot_->accepting) {
+    accepted_ = ballot_->number;
+    accepted_value_ = ballot_->value;
+  } else {
+    merge(accepted_, accepted_ == 0 ? suspects : accepted_value_);
+  }
+}
+
+// A value that may have been decided comes first. Otherwise any voter can spare a machine.
+void Expulsion::merge(std::uint64_t prior, const MachineSet& value) {
+  if (prior > ballot_->prior) {
+    ballot_->prior = prior;
+    ballot_->value = value;
+  } else if (ballot_->prior == 0) {
+    ballot_->value &= value;
+  }
+}
+
+bool Expulsion::advance(Time now) {
+  if (!is_quorum(ballot_->voters, ballot_->crashed)) return false;
+  if (ballot_->accepting) {
+    if (ballot_->value.none()) rest_until_ = now + patience_;
+    enter(view_ + 1, members_ - ballot_->value);
+    return true;
+  }
+  if (proposer(*ballot_) != self_) return false;
+  Ballot second = *ballot_;
+  second.accepting = true;
+  second.voters.reset();
+  if (second.prior == 0) second.value |= second.crashed;
+  vote(std::move(second), {}, now);
+  advance(now);
+  return true;
+}
+
+void Expulsion::enter(std::uint32_t view, MachineSet members) {
+  view_ = view;
+  members_ = std::move(members);
+  ballot_.reset();
+  accepted_ = 0;
+}
+
+}  // namespace tidelock::protocol::cluster

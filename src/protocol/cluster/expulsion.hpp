@@ -1,0 +1,51 @@
+// Agreement on an ordered series of views, each of which removes machines from the last. Each view
+// is one instance of Paxos among the members of the one before. Votes travel as sets that merge,
+// so they spread by gossip and no machine has to hear from all the others.
+#pragma once
+
+#include "protocol/cluster/datagram.hpp"
+
+namespace tidelock::protocol::cluster {
+
+class Expulsion {
+ public:
+  // What this machine believes at the moment.
+  struct Opinion {
+    MachineSet crashed;
+    MachineSet live;
+    MachineSet suspects;  // whose expulsion it would vote for
+    MachineSet overdue;   // whose expulsion it would propose
+  };
+
+  Expulsion(std::size_t machines, MachineId self);
+
+  // The caller must have stopped listening to the machines in ballot.crashed. These return whether
+  // this machine has cast a vote or entered a view, which is worth passing on at once.
+  bool receive(const Ballot& ballot, const MachineSet& suspects, Time now);
+  bool receive(const View& view);
+  bool tick(const Opinion& opinion, Time now);
+
+  bool is_quorum(const MachineSet& voters, const MachineSet& crashed) const;
+  std::uint32_t view() const { return view_; }
+  const MachineSet& members() const { return members_; }
+  const std::optional<Ballot>& ballot() const { return ballot_; }
+
+ private:
+  static MachineId proposer(const Ballot& ballot) { return static_cast<MachineId>(ballot.number); }
+  void vote(Ballot ballot, const MachineSet& suspects, Time now);
+  void merge(std::uint64_t prior, const MachineSet& value);
+  bool advance(Time now);
+  void enter(std::uint32_t view, MachineSet members);
+
+  const MachineId self_;
+  const Time patience_;  // with one phase of a ballot
+  std::uint32_t view_ = 0;
+  MachineSet members_;
+  std::optional<Ballot> ballot_;  // the highest seen, for which this machine has voted
+  Time voted_at_{};
+  std::uint64_t accepted_ = 0;
+  MachineSet accepted_value_;
+  Time rest_until_ = Time::min();
+};
+
+}  // namespace tidelock::protocol::cluster

@@ -1,0 +1,36 @@
+// The last moments of a job on one machine: it passes the verdict on, and stays until its
+// neighbours have it, so that none is left waiting for machines that have gone.
+#pragma once
+
+#include <functional>
+
+#include "protocol/cluster/datagram.hpp"
+
+namespace tidelock::protocol::cluster {
+
+class Farewell {
+ public:
+  using Send = std::function<void(MachineId to, const Datagram& datagram)>;
+
+  // `awaited` is the part of `audience` that should answer.
+  Farewell(Ending ending, MachineSet audience, MachineSet awaited, Send send, Time now);
+
+  void receive(MachineId from, const Datagram& datagram);
+  void gone(MachineId machine) { awaited_.reset(machine); }
+  void tick(Time now);
+
+  bool is_over(Time now) const;
+  const Ending& ending() const { return ending_; }
+
+ private:
+  void tell(MachineId machine, bool wants_reply);
+
+  Ending ending_;
+  MachineSet audience_;  // has been told
+  MachineSet awaited_;
+  const Send send_;
+  const Time began_;
+  Time repeated_;
+};
+
+}  // namespace tidelock::protocol::cluster

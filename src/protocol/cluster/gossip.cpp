@@ -1,0 +1,158 @@
+// Routes each section of a datagram to its part, and sends what the parts have to say.
+#include "protocol/cluster/gossip.hpp"
+
+#include <algorithm>
+
+namespace tidelock::protocol::cluster {
+namespace {
+
+// The first news leaves at once. What follows closely waits for the tick, and leaves in batches.
+constexpr int kFlushesPerTick = 3;
+constexpr int kBatchesAtOnce = 4;
+
+}  // namespace
+
+Gossip::Gossip(const Job& job, MachineId self, Owner owner, Time now)
+    : self_(self),
+      owner_(std::move(owner)),
+      detector_(job.machines.size(), self, now),
+      overlay_(job.machines.size(), self, detector_, now),
+      stalls_(self, detector_),
+      expulsion_(job.machines.size(), self),
+      roster_(job, detector_, stalls_, expulsion_, owner_.machine_changed),
+      news_(job.machines.size()),
+      random_(self + 1) {}
+
+void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
+  if (roster_.final()[from]) return receive_from_final(from, datagram, now);
+  if (datagram.news) receive_news(from, *datagram.news, now);
+  if (datagram.heartbeat) receive_heartbeat(from, *datagram.heartbeat, now);
+  if (datagram.view) {
+    learn_crashes(datagram.view->crashed, now);
+    if (!is_expelled() && expulsion_.receive(*datagram.view)) follow_expulsion(now);
+  }
+  if (datagram.ballot) {
+    learn_crashes(datagram.ballot->crashed, now);
+    if (!is_expelled() && expulsion_.receive(*datagram.ballot, roster_.suspects(now), now)) {
+      follow_expulsion(now);
+    }
+  }
+}
+
+void Gossip::receive_from_final(MachineId from, const Datagram& datagram, Time now) {
+  if (datagram.heartbeat) send(from, {.view = view()});
+  if (roster_.state(from) == MachineState::kExpelled) return;
+  // A closing connection can overtake a crashed machine's last datagrams. Its news still counts,
+  // but not its votes and views (see Expulsion::is_quorum), except to make this machine stop.
+  if (datagram.news) receive_news(from, *datagram.news, now);
+  if (datagram.view && datagram.view->removed[self_]) {
+    roster_.make_final(self_, MachineState::kExpelled);
+  }
+}
+
+void Gossip::receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now) {
+  detector_.receive(from, heartbeat, now);
+  if (heartbeat.wants_reply) overlay_.owe_reply(from);
+  if (!detector_.link_works(from, now)) return;
+  if (heartbeat.view < expulsion_.view()) send(from, {.view = view()});
+  news_.compare(from, heartbeat);
+  send_news(from);
+}
+
+void Gossip::receive_news(MachineId from, const NewsBatch& batch, Time now) {
+  news_.note_received(from, batch);
+  for (const NewsItem& item : batch.items) learn(item, now);
+}
+
+void Gossip::learn(const NewsItem& item, Time now) {
+  if (is_expelled() || !news_.add(item)) return;
+  if (item.kind == NewsItem::Kind::kCrashed) {
+    // If the others believe that this machine has crashed, it is as good as expelled.
+    roster_.make_final(item.subject,
+                       item.subject == self_ ? MachineState::kExpelled : MachineState::kCrashed);
+    overlay_.relink(roster_.final());
+  } else if (item.kind == NewsItem::Kind::kStall) {
+    stalls_.apply(item, now);
+    roster_.review(now);
+  } else {
+    owner_.heard(item);
+  }
+}
+
+void Gossip::learn_crashes(const MachineSet& crashed, Time now) {
+  for_each_machine(crashed - roster_.crashed(), [&](MachineId machine) {
+    learn({NewsItem::Kind::kCrashed, machine}, now);
+  });
+}
+
+void Gossip::follow_expulsion(Time now) {
+  if (expulsion_.view() == followed_view_) return flood({.ballot = expulsion_.ballot()});
+  followed_view_ = expulsion_.view();
+  flood({.view = view()});  // on the old links, which may lead to the machines that it removes
+  for_each_machine(~(expulsion_.members() | roster_.final()), [&](MachineId machine) {
+    roster_.make_final(machine, MachineState::kExpelled);
+  });
+  review(now);
+}
+
+void Gossip::review(Time now) {
+  overlay_.relink(roster_.final());
+  if (!is_expelled()) roster_.review(now);
+}
+
+void Gossip::tick(Time now) {
+  flushes_ = 0;
+  if (detector_.tick(now)) overlay_.relink(roster_.final());
+  roster_.review(now);
+  const bool is_calm = !expulsion_.ballot() && roster_.live() == expulsion_.members() &&
+                       stalls_.involved(roster_.final(), now).none();
+  if (!is_calm && expulsion_.tick(roster_.opinion(now), now)) follow_expulsion(now);
+  if (!is_expelled()) send_heartbeat(now);
+}
+
+void Gossip::round_trip_completed(MachineId machine, Time now) {
+  if (detector_.heard_directly(machine, now)) review(now);
+  if (const auto item = stalls_.recovered(machine)) learn(*item, now);
+}
+
+void Gossip::stream_stalled(MachineId machine, Time since, Time now) {
+  if (const auto item = stalls_.stalled(machine, since, now)) learn(*item, now);
+}
+
+void Gossip::send_heartbeat(Time now) {
+  const std::optional<Overlay::Turn> turn = overlay_.next_turn(now);
+  if (!turn) return;
+  Datagram datagram{
+      .heartbeat = Heartbeat{.wants_reply = turn->wants_reply, .view = followed_view_},
+      .ballot = expulsion_.ballot(),
+      .tally = owner_.tally};
+  detector_.describe(*datagram.heartbeat, turn->to, now);
+  news_.describe(*datagram.heartbeat, turn->to);
+  std::vector<std::byte> payload = encode(datagram);
+  if (payload.size() > kLargestPayload && datagram.ballot) {
+    random_() % 2 == 0 ? datagram.ballot.reset() : datagram.tally.reset();
+    payload = encode(datagram);
+  }
+  owner_.send(turn->to, payload);
+}
+
+void Gossip::send_news(MachineId to) {
+  for (int batch = 0; batch < kBatchesAtOnce && news_.has_unsent(to); ++batch) {
+    send(to, {.news = news_.next_batch(to)});
+  }
+}
+
+void Gossip::flush_news() {
+  const std::vector<MachineId>& links = overlay_.links();
+  const auto has_unsent = [&](MachineId to) { return news_.has_unsent(to); };
+  if (flushes_ == kFlushesPerTick || std::none_of(links.begin(), links.end(), has_unsent)) return;
+  ++flushes_;
+  for (const MachineId to : links) send_news(to);
+}
+
+void Gossip::flood(const Datagram& datagram) const {
+  const std::vector<std::byte> payload = encode(datagram);
+  for (const MachineId to : overlay_.links()) owner_.send(to, payload);
+}
+
+}  // namespace tidelock::protocol::cluster

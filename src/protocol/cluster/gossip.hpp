@@ -1,0 +1,62 @@
+// Everything that keeps a running job's machines informed of each other: heartbeats, news and
+// ballots. The end of the job is left to its owner.
+#pragma once
+
+#include "protocol/cluster/news.hpp"
+#include "protocol/cluster/overlay.hpp"
+#include "protocol/cluster/roster.hpp"
+
+namespace tidelock::protocol::cluster {
+
+class Gossip {
+ public:
+  struct Owner {
+    std::function<void(MachineId to, Bytes payload)> send;
+    Roster::Report machine_changed;
+    std::function<void(const NewsItem& item)> heard;  // of a rank or a context; once for each
+    const Tally& tally;                               // rides on heartbeats
+  };
+
+  Gossip(const Job& job, MachineId self, Owner owner, Time now);
+
+  void receive(MachineId from, const Datagram& datagram, Time now);
+  void tick(Time now);
+  void learn(const NewsItem& item, Time now);
+  void round_trip_completed(MachineId machine, Time now);
+  void stream_stalled(MachineId machine, Time since, Time now);
+  // Sends the news that is waiting, unless a burst has used up this tick's allowance.
+  void flush_news();
+
+  void send(MachineId to, const Datagram& datagram) const { owner_.send(to, encode(datagram)); }
+  void flood(const Datagram& datagram) const;
+
+  const Roster& roster() const { return roster_; }
+  const Detector& detector() const { return detector_; }
+  const Overlay& overlay() const { return overlay_; }
+  bool is_expelled() const { return roster_.final()[self_]; }
+
+ private:
+  void receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now);
+  void receive_from_final(MachineId from, const Datagram& datagram, Time now);
+  void receive_news(MachineId from, const NewsBatch& batch, Time now);
+  void learn_crashes(const MachineSet& crashed, Time now);
+  void follow_expulsion(Time now);
+  void review(Time now);
+  void send_heartbeat(Time now);
+  void send_news(MachineId to);
+  View view() const { return {expulsion_.view(), ~expulsion_.members(), roster_.crashed()}; }
+
+  const MachineId self_;
+  const Owner owner_;
+  Detector detector_;
+  Overlay overlay_;
+  Stalls stalls_;
+  Expulsion expulsion_;
+  Roster roster_;
+  News news_;
+  std::uint32_t followed_view_ = 0;
+  int flushes_ = 0;  // since the last tick
+  std::minstd_rand random_;
+};
+
+}  // namespace tidelock::protocol::cluster

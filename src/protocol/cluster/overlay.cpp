@@ -1,0 +1,137 @@
+// The rings, and the choice of each heartbeat's destination.
+#include "protocol/cluster/overlay.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace tidelock::protocol::cluster {
+namespace {
+
+constexpr std::size_t kRings = 4;
+constexpr std::size_t kMostLinks = 2 * kRings;
+constexpr std::size_t kMostReplies = 4;
+constexpr std::size_t kMostSubstitutes = 3;
+// Plain turns between two special ones: when those are urgent, and when they only look for
+// machines that may have returned.
+constexpr int kUrgentGap = 2;
+constexpr int kSearchGap = 5;
+
+// Gossip needs more rounds to cross a larger job.
+Time turn_interval(std::size_t machines) {
+  if (machines <= 4) return 100ms;
+  return machines <= 32 ? 60ms : 40ms;
+}
+
+// Written out, because std::shuffle may differ between the builds on two hosts.
+std::vector<MachineId> ring_after(MachineId self, std::size_t machines, std::mt19937& random) {
+  std::vector<MachineId> ring(machines);
+  std::iota(ring.begin(), ring.end(), 0);
+  for (std::size_t i = machines; i > 1; --i) std::swap(ring[i - 1], ring[random() % i]);
+  std::rotate(ring.begin(), std::find(ring.begin(), ring.end(), self), ring.end());
+  ring.erase(ring.begin());
+  return ring;
+}
+
+bool contains(const auto& machines, MachineId machine) {
+  return std::find(machines.begin(), machines.end(), machine) != machines.end();
+}
+
+}  // namespace
+
+Overlay::Overlay(std::size_t machines, MachineId self, const Detector& detector, Time now)
+    : self_(self),
+      detector_(detector),
+      interval_(turn_interval(machines)),
+      random_(self + 1),
+      next_turn_(now),
+      next_link_(self) {
+  std::mt19937 common(machines);
+  for (std::size_t i = 0; i < kRings; ++i) rings_.push_back(ring_after(self, machines, common));
+  relink(MachineSet(machines));
+}
+
+std::vector<MachineId> Overlay::nearest(const MachineSet& eligible) const {
+  std::vector<MachineId> found;
+  const auto add = [&](MachineId machine) {
+    if (!contains(found, machine)) found.push_back(machine);
+  };
+  if (eligible.count() <= kMostLinks) {
+    for_each_machine(eligible, add);
+    return found;
+  }
+  const auto is_eligible = [&](MachineId machine) { return eligible[machine]; };
+  for (const auto& ring : rings_) {
+    add(*std::find_if(ring.begin(), ring.end(), is_eligible));
+    add(*std::find_if(ring.rbegin(), ring.rend(), is_eligible));
+  }
+  return found;
+}
+
+void Overlay::relink(const MachineSet& final) {
+  others_ = ~final;
+  others_.reset(self_);
+  neighbours_ = nearest(others_);
+  links_ = nearest(others_ - detector_.silent());
+  if (links_.empty()) links_ = neighbours_;
+}
+
+void Overlay::owe_reply(MachineId machine) {
+  if (contains(replies_, machine)) return;
+  replies_.push_back(machine);
+  if (replies_.size() > kMostReplies) replies_.pop_front();
+}
+
+std::optional<Overlay::Turn> Overlay::next_turn(Time now) {
+  if (now < next_turn_ || links_.empty()) return std::nullopt;
+  next_turn_ = std::max(next_turn_ + interval_, now);
+  std::optional<Turn> turn = special_turn(now);
+  if (turn) {
+    plain_turns_ = 0;
+  } else {
+    plain_turns_ = std::min(plain_turns_ + 1, kSearchGap);
+    const MachineId to = links_[next_link_++ % links_.size()];
+    turn = Turn{to, !detector_.link_works(to, now)};
+  }
+  std::erase(replies_, turn->to);
+  return turn;
+}
+
+std::optional<Overlay::Turn> Overlay::special_turn(Time now) {
+  if (plain_turns_ < kUrgentGap) return std::nullopt;
+  if (!replies_.empty()) return Turn{replies_.back(), !detector_.link_works(replies_.back(), now)};
+  const auto works = [&](MachineId machine) { return detector_.link_works(machine, now); };
+  const std::size_t working = std::count_if(links_.begin(), links_.end(), works);
+  if (2 * working <= links_.size() && others_.count() > links_.size()) {
+    return Turn{substitute(now), true};
+  }
+  if (plain_turns_ < kSearchGap) return std::nullopt;
+  const std::optional<MachineId> silent = silent_machine();
+  return silent ? std::optional(Turn{*silent, true}) : std::nullopt;
+}
+
+// Keeps to the substitutes that have answered, and tries a stranger in place of one that has not.
+MachineId Overlay::substitute(Time now) {
+  std::optional<MachineId> machine;
+  if (substitutes_.size() == kMostSubstitutes) {
+    if (detector_.link_works(substitutes_.front(), now)) machine = substitutes_.front();
+    substitutes_.pop_front();
+  }
+  while (!machine || !others_[*machine] || contains(links_, *machine)) machine = anybody();
+  substitutes_.push_back(*machine);
+  return *machine;
+}
+
+// Silent neighbours in rotation, which keeps their links warm. Now and then any other silent
+// machine, in case two parts of the job have no neighbours left in common.
+std::optional<MachineId> Overlay::silent_machine() {
+  const MachineSet& silent = detector_.silent();
+  if (silent.none()) return std::nullopt;
+  for (std::size_t tries = 0; tries < neighbours_.size(); ++tries) {
+    const std::size_t place = probes_++ % (neighbours_.size() + 1);
+    const MachineId machine = place < neighbours_.size() ? neighbours_[place] : anybody();
+    if (silent[machine]) return machine;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tidelock::protocol::cluster

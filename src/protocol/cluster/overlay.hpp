@@ -1,0 +1,55 @@
+// Which machines talk to which, and whose turn it is to get a heartbeat.
+#pragma once
+
+#include <deque>
+#include <random>
+
+#include "protocol/cluster/detector.hpp"
+
+namespace tidelock::protocol::cluster {
+
+// Every machine shuffles the job into the same few rings, and links to its nearest live machine on
+// either side in each. Links are therefore mutual, and close over any number of failures.
+class Overlay {
+ public:
+  struct Turn {
+    MachineId to;
+    bool wants_reply;
+  };
+
+  Overlay(std::size_t machines, MachineId self, const Detector& detector, Time now);
+
+  // Call when a machine has become final, silent or live.
+  void relink(const MachineSet& final);
+  const std::vector<MachineId>& links() const { return links_; }
+  // The links that there would be if nobody were silent.
+  const std::vector<MachineId>& neighbours() const { return neighbours_; }
+
+  void owe_reply(MachineId machine);
+  // Turns come at a fixed rate. Replies and probes displace other heartbeats, never add to them.
+  std::optional<Turn> next_turn(Time now);
+
+ private:
+  std::vector<MachineId> nearest(const MachineSet& eligible) const;
+  std::optional<Turn> special_turn(Time now);
+  MachineId substitute(Time now);
+  std::optional<MachineId> silent_machine();
+  MachineId anybody() { return rings_[0][random_() % rings_[0].size()]; }
+
+  const MachineId self_;
+  const Detector& detector_;
+  const Time interval_;
+  std::vector<std::vector<MachineId>> rings_;  // each from after this machine round to before it
+  MachineSet others_;                          // not final
+  std::vector<MachineId> links_;
+  std::vector<MachineId> neighbours_;
+  std::deque<MachineId> replies_;
+  std::deque<MachineId> substitutes_;  // tried lately, for lack of links that work
+  std::minstd_rand random_;
+  Time next_turn_;
+  std::size_t next_link_ = 0;
+  std::size_t probes_ = 0;
+  int plain_turns_ = 0;  // since the last special one
+};
+
+}  // namespace tidelock::protocol::cluster

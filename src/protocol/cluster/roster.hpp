@@ -1,0 +1,50 @@
+// The state of every machine, from the detector, stalled streams, crashes and agreed views.
+#pragma once
+
+#include <functional>
+
+#include "protocol/cluster/expulsion.hpp"
+#include "protocol/cluster/membership.hpp"
+#include "protocol/cluster/stalls.hpp"
+
+namespace tidelock::protocol::cluster {
+
+class Roster {
+ public:
+  using Report = std::function<void(MachineId machine, MachineState state)>;
+
+  Roster(const Job& job, Detector& detector, const Stalls& stalls, const Expulsion& expulsion,
+         Report report);
+
+  MachineState state(MachineId machine) const { return states_[machine]; }
+  const MachineSet& final() const { return final_; }
+  const MachineSet& crashed() const { return crashed_; }
+  const MachineSet& cut_off() const { return cut_off_; }
+  MachineSet live() const { return ~(final_ | detector_.silent()); }
+  bool has_majority() const { return majority_since_.has_value(); }
+
+  void make_final(MachineId machine, MachineState state);
+  // Brings the states that are not final up to date.
+  void review(Time now);
+
+  MachineSet suspects(Time now) const;
+  Expulsion::Opinion opinion(Time now) const;
+
+ private:
+  MachineSet long_silent(Time now) const;
+  void set_state(MachineId machine, MachineState state);
+
+  const Time expel_after_;
+  Detector& detector_;
+  const Stalls& stalls_;
+  const Expulsion& expulsion_;
+  const Report report_;
+  std::vector<MachineState> states_;
+  MachineSet final_;
+  MachineSet crashed_;
+  MachineSet unreachable_;  // includes those cut off
+  MachineSet cut_off_;
+  std::optional<Time> majority_since_ = Time::min();
+};
+
+}  // namespace tidelock::protocol::cluster

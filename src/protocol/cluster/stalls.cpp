@@ -1,0 +1,73 @@
+// Complaints about stuck streams, and whom they condemn.
+#include "protocol/cluster/stalls.hpp"
+
+#include <algorithm>
+
+namespace tidelock::protocol::cluster {
+
+std::uint32_t Stalls::own_version(MachineId machine) const {
+  const auto found = complaints_.find({self_, machine});
+  return found == complaints_.end() ? 0 : found->second.version;
+}
+
+NewsItem Stalls::next_version(MachineId machine) const {
+  return {NewsItem::Kind::kStall, self_, std::uint64_t{machine} << 32 | (own_version(machine) + 1)};
+}
+
+std::optional<NewsItem> Stalls::stalled(MachineId machine, Time since, Time now) const {
+  // Time for which the machine was silent altogether says nothing about this pair.
+  if (detector_.silent()[machine] || now - std::max(since, detector_.since(machine)) < kLimit ||
+      own_version(machine) % 2 == 1) {
+    return std::nullopt;
+  }
+  return next_version(machine);
+}
+
+std::optional<NewsItem> Stalls::recovered(MachineId machine) const {
+  return own_version(machine) % 2 == 1 ? std::optional(next_version(machine)) : std::nullopt;
+}
+
+void Stalls::apply(const NewsItem& item, Time now) {
+  Complaint& complaint = complaints_[{item.subject, item.detail >> 32}];
+  const auto version = static_cast<std::uint32_t>(item.detail);
+  if (version > complaint.version) complaint = {version, now};
+}
+
+std::vector<Stalls::Pair> Stalls::pairs(const MachineSet& absent, Time age, Time now) const {
+  std::vector<Pair> found;
+  for (const auto& [pair, complaint] : complaints_) {
+    const auto [a, b] = pair;
+    if (complaint.version % 2 == 0 || absent[a] || absent[b]) continue;
+    const Time since = std::max({complaint.since - kLimit, detector_.since(a), detector_.since(b)});
+    if (now - since >= age) found.push_back(pair);
+  }
+  return found;
+}
+
+MachineSet Stalls::partners(const MachineSet& absent, Time age, Time now) const {
+  MachineSet found(absent.size());
+  for (const auto& [a, b] : pairs(absent, age, now)) {
+    if (a == self_ || b == self_) found.set(a == self_ ? b : a);
+  }
+  return found;
+}
+
+MachineSet Stalls::involved(const MachineSet& absent, Time now) const {
+  MachineSet found(absent.size());
+  for (const auto& [a, b] : pairs(absent, 0s, now)) found.set(a).set(b);
+  return found;
+}
+
+MachineSet Stalls::culprits(const MachineSet& absent, Time age, Time now) const {
+  // Younger complaints count too: they show which end of an older one is at fault.
+  std::map<MachineId, int> mentions;
+  for (const auto& [a, b] : pairs(absent, 0s, now)) ++mentions[a], ++mentions[b];
+  MachineSet found(absent.size());
+  for (const auto& [a, b] : pairs(absent, age, now)) {
+    if (found[a] || found[b]) continue;
+    found.set(std::pair(mentions[a], a) > std::pair(mentions[b], b) ? a : b);
+  }
+  return found;
+}
+
+}  // namespace tidelock::protocol::cluster

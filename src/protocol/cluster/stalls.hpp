@@ -1,0 +1,47 @@
+// Pairs of machines whose stream is stuck although both are heard by the rest of the job. The one
+// that notices complains to everybody, and withdraws the complaint if the stream recovers.
+#pragma once
+
+#include <map>
+
+#include "protocol/cluster/detector.hpp"
+
+namespace tidelock::protocol::cluster {
+
+class Stalls {
+ public:
+  static constexpr Time kLimit = 10s;
+
+  Stalls(MachineId self, const Detector& detector) : self_(self), detector_(detector) {}
+
+  // These return the news to announce, if any.
+  std::optional<NewsItem> stalled(MachineId machine, Time since, Time now) const;
+  std::optional<NewsItem> recovered(MachineId machine) const;
+
+  void apply(const NewsItem& item, Time now);
+
+  // The rest leave out pairs with a machine in `absent`, and those stuck for less than `age`.
+  // The machines with which this one forms a pair.
+  MachineSet partners(const MachineSet& absent, Time age, Time now) const;
+  // Both machines of every pair.
+  MachineSet involved(const MachineSet& absent, Time now) const;
+  // One machine of every pair, and few in all.
+  MachineSet culprits(const MachineSet& absent, Time age, Time now) const;
+
+ private:
+  using Pair = std::pair<MachineId, MachineId>;  // the complainant first
+  struct Complaint {
+    std::uint32_t version = 0;  // odd while it stands
+    Time since{};
+  };
+
+  std::uint32_t own_version(MachineId machine) const;
+  NewsItem next_version(MachineId machine) const;
+  std::vector<Pair> pairs(const MachineSet& absent, Time age, Time now) const;
+
+  const MachineId self_;
+  const Detector& detector_;
+  std::map<Pair, Complaint> complaints_;
+};
+
+}  // namespace tidelock::protocol::cluster
