@@ -1,0 +1,8 @@
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+add_executable(ensemble ${sources})
+set_target_properties(ensemble PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_include_directories(ensemble PRIVATE .)
+# Without fused multiply-add, a cell gets the same bits in a vector loop as in its scalar remainder.
+target_compile_options(ensemble PRIVATE -ffp-contract=off -fno-math-errno -fno-trapping-math)
+find_package(fmt REQUIRED)
+target_link_libraries(ensemble PRIVATE mpi_abi fmt::fmt-header-only)

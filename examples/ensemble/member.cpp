@@ -1,0 +1,91 @@
+// The time loop: write strips into the neighbours, read theirs, advance. It handles no failure:
+// the crew's calls throw when the member has to start again.
+#include "member.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "faults.hpp"
+
+namespace ensemble {
+namespace {
+
+constexpr std::size_t kResultDoubles = sizeof(Result) / sizeof(double);
+
+struct Neighbours {
+  std::vector<Side> sides;
+  std::vector<int> seats;
+};
+
+Neighbours neighbours_of(const Crew& crew, const Tiling& tiling, int index) {
+  Neighbours neighbours;
+  for (const Side side : kSides) {
+    const int other = tiling.neighbour(index, side);
+    if (other < 0) continue;
+    neighbours.sides.push_back(side);
+    neighbours.seats.push_back(crew.seats()[other]);
+  }
+  return neighbours;
+}
+
+Result combine_at_captain(Crew& crew, int seat, int step, Result result) {
+  if (seat != crew.captain()) {
+    Letter letter;
+    letter.resize(kResultDoubles);
+    std::memcpy(letter.payload(), &result, sizeof result);
+    crew.send(crew.captain(), step, {&letter, 1});
+    return result;
+  }
+  const auto others = std::span(crew.seats()).subspan(1);
+  std::vector<Result> parts(others.size());
+  crew.receive(others, step, 1, [&](std::size_t n, int, const double* payload) {
+    std::memcpy(static_cast<void*>(&parts[n]), payload, sizeof(Result));
+  });
+  for (const Result& part : parts) result.add(part);
+  return result;
+}
+
+}  // namespace
+
+std::vector<std::size_t> letter_capacities(const Coast& coast) {
+  const std::size_t edge = std::max(coast.width, coast.height);
+  std::vector<std::size_t> capacities;
+  for (const int layers : coast.layers) capacities.push_back(edge * layers);
+  capacities[0] = std::max(capacities[0], kResultDoubles);
+  return capacities;
+}
+
+Result compute_member(const Options& options, const Coast& coast, int seat, Crew& crew,
+                      Logbook& logbook) {
+  const Tiling tiling(static_cast<int>(crew.seats().size()));
+  const auto index = static_cast<int>(std::ranges::find(crew.seats(), seat) - crew.seats().begin());
+  const Neighbours neighbours = neighbours_of(crew, tiling, index);
+  const auto fields = static_cast<int>(coast.layers.size());
+  Tile tile(coast, Storm(coast, options.seed, crew.member()), tiling, index);
+  std::vector<Letter> strips(fields);
+
+  for (int step = 0; step < coast.steps; ++step) {
+    faults::at(faults::kStep);
+    for (std::size_t n = 0; n < neighbours.seats.size(); ++n) {
+      for (int field = 0; field < fields; ++field) {
+        strips[field].resize(tile.strip_length(neighbours.sides[n], field));
+        tile.copy_edge(neighbours.sides[n], field, strips[field].payload());
+      }
+      for (int first = 0; first < fields; first += options.strips_per_epoch) {
+        const std::span batch(&strips[first], std::min(options.strips_per_epoch, fields - first));
+        const double started = now();
+        crew.send(neighbours.seats[n], step, batch, first);
+        logbook.count_epoch(crew.rank_at(neighbours.seats[n]), batch, started);
+      }
+    }
+    crew.receive(neighbours.seats, step, fields,
+                 [&](std::size_t n, int field, const double* strip) {
+                   tile.fill_halo(neighbours.sides[n], field, strip);
+                 });
+    tile.advance(step);
+    logbook.mark(true);
+  }
+  return combine_at_captain(crew, seat, coast.steps, tile.result());
+}
+
+}  // namespace ensemble

@@ -1,0 +1,20 @@
+// Computes one member on the ranks of a crew.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "model/tile.hpp"
+#include "recovery/crew.hpp"
+#include "report/logbook.hpp"
+
+namespace ensemble {
+
+// The most doubles that each letter of a step can hold, however few ranks are left.
+std::vector<std::size_t> letter_capacities(const Coast& coast);
+
+// Runs this rank's tile of the crew's member. Only the captain gets the whole result.
+Result compute_member(const Options& options, const Coast& coast, int seat, Crew& crew,
+                      Logbook& logbook);
+
+}  // namespace ensemble

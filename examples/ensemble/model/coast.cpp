@@ -1,0 +1,52 @@
+// Shapes the sea floor and the storms with arithmetic alone, so that no libm can change a bit.
+#include "model/coast.hpp"
+
+namespace ensemble {
+
+Tiling::Tiling(int count) : columns(count), rows(1) {
+  for (int divisor = 2; divisor * divisor <= count; ++divisor) {
+    if (count % divisor == 0) rows = divisor;
+  }
+  columns = count / rows;
+}
+
+int Tiling::neighbour(int tile, Side side) const {
+  const int column = tile % columns + (side == kEast) - (side == kWest);
+  const int row = tile / columns + (side == kNorth) - (side == kSouth);
+  return column < 0 || column >= columns || row < 0 || row >= rows ? -1 : row * columns + column;
+}
+
+Coast::Coast(const Options& options)
+    : width(options.tile * Tiling(options.group).columns),
+      height(options.tile * Tiling(options.group).rows),
+      steps(options.steps),
+      layers{1, 1, 1} {
+  layers.insert(layers.end(), options.layers.begin(), options.layers.end());
+}
+
+double Coast::depth(int x, int y) const {
+  if (x < 0 || x >= width || y < 0 || y >= height) return 0;
+  const double east = (x + 0.5) / width;
+  const double north = (y + 0.5) / height;
+  const double from_bay = (east - 0.58) / 0.08;
+  const double shore = 0.70 + 0.08 * east + 0.21 / (1 + from_bay * from_bay);
+  return north > shore ? 0 : 6 + 34 * (shore - north) / shore;
+}
+
+Storm::Storm(const Coast& coast, std::uint64_t seed, int member) {
+  std::uint64_t state = mix(mix(seed) + member);
+  const auto between = [&](double low, double high) {
+    state = mix(state);
+    return low + (high - low) * static_cast<double>(state >> 11) * 0x1p-53;
+  };
+  const double cells_per_step = between(5, 9) * kStepSeconds / kCellMetres;
+  landfall_x = between(0.3, 0.7) * coast.width;
+  landfall_y = 0.78 * coast.height;
+  landfall_step = 0.7 * coast.steps;
+  drift_x = between(-0.4, 0.4) * cells_per_step;
+  drift_y = cells_per_step;
+  radius = between(25e3, 50e3) / kCellMetres;
+  peak_wind = between(35, 52);
+}
+
+}  // namespace ensemble

@@ -1,0 +1,215 @@
+// A finite-volume scheme with Rusanov fluxes. What leaves a cell enters its neighbour, so volume is
+// conserved, and a cell depends only on the four around it, so the tiling changes no bit.
+#include "model/tile.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+namespace ensemble {
+namespace {
+
+enum Field { kElevation, kEastward, kNorthward, kFirstTracer };
+
+constexpr double kGravity = 9.81;
+constexpr double kCoriolis = 7e-5;
+constexpr double kWindDrag = 3e-6;  // the drag coefficient times the ratio of air to water density
+constexpr double kBottomDrag = 2.5e-3;
+constexpr double kLeastDepth = 1;
+constexpr double kCourant = kStepSeconds / kCellMetres;
+
+int cut(int cells, int parts, int part) { return cells * part / parts; }
+
+}  // namespace
+
+void Result::add(const Result& part) {
+  checksum += part.checksum;
+  volume += part.volume;
+  for (int gauge = 0; gauge < kGauges; ++gauge)
+    peak[gauge] = std::max(peak[gauge], part.peak[gauge]);
+}
+
+Tile::Tile(const Coast& coast, const Storm& storm, const Tiling& tiling, int index)
+    : coast_(coast),
+      storm_(storm),
+      left_(cut(coast.width, tiling.columns, index % tiling.columns)),
+      bottom_(cut(coast.height, tiling.rows, index / tiling.columns)),
+      width_(cut(coast.width, tiling.columns, index % tiling.columns + 1) - left_),
+      height_(cut(coast.height, tiling.rows, index / tiling.columns + 1) - bottom_) {
+  const Plane zero(at(width_, height_) + 1);
+  depth_ = wet_ = peak_ = total_depth_ = u_ = v_ = wave_speed_ = spare_ = zero;
+  eastward_ = northward_ = {zero, zero, zero};
+  inflow_.fill(zero);
+  for (int y = -1; y <= height_; ++y) {
+    for (int x = -1; x <= width_; ++x) {
+      depth_[at(x, y)] = coast.depth(left_ + x, bottom_ + y);
+      wet_[at(x, y)] = depth_[at(x, y)] > 0;
+    }
+  }
+  // Tracers start out proportional to depth, like salinity off a river coast.
+  for (const int layers : coast.layers) {
+    fields_.emplace_back(layers, fields_.size() < kFirstTracer ? zero : depth_);
+  }
+}
+
+Tile::Line Tile::line(Side side, int outwards) const {
+  if (side == kWest) return {at(-outwards, 0), width_ + 2, height_};
+  if (side == kEast) return {at(width_ - 1 + outwards, 0), width_ + 2, height_};
+  return {at(0, side == kSouth ? -outwards : height_ - 1 + outwards), 1, width_};
+}
+
+std::size_t Tile::strip_length(Side side, int field) const {
+  return line(side, 0).length * fields_[field].size();
+}
+
+void Tile::copy_edge(Side side, int field, double* strip) const {
+  const Line edge = line(side, 0);
+  for (const Plane& plane : fields_[field]) {
+    for (int i = 0; i < edge.length; ++i) *strip++ = plane[edge.first + i * edge.stride];
+  }
+}
+
+void Tile::fill_halo(Side side, int field, const double* strip) {
+  const Line halo = line(side, 1);
+  for (Plane& plane : fields_[field]) {
+    for (int i = 0; i < halo.length; ++i) plane[halo.first + i * halo.stride] = *strip++;
+  }
+}
+
+void Tile::advance(int step) {
+  const Plane& east = fields_[kEastward][0];
+  const Plane& north = fields_[kNorthward][0];
+  find_velocities();
+  find_fluxes(1, u_, east, north, eastward_);
+  find_fluxes(width_ + 2, v_, north, east, northward_);
+  move_water(step);
+  find_inflows();
+  for (std::size_t field = kFirstTracer; field < fields_.size(); ++field) {
+    const auto layers = static_cast<double>(fields_[field].size());
+    for (int layer = 0; layer < layers; ++layer) {
+      carry_tracer(fields_[field][layer], 0.5 + (layer + 0.5) / layers);
+    }
+  }
+}
+
+void Tile::find_velocities() {
+  const Plane& elevation = fields_[kElevation][0];
+  const Plane& east = fields_[kEastward][0];
+  const Plane& north = fields_[kNorthward][0];
+#pragma GCC ivdep
+  for (std::size_t i = 0; i < depth_.size(); ++i) {
+    total_depth_[i] = std::max(depth_[i] + elevation[i], double{kLeastDepth});
+    u_[i] = east[i] / total_depth_[i];
+    v_[i] = north[i] / total_depth_[i];
+    wave_speed_[i] = std::sqrt(kGravity * total_depth_[i]);
+  }
+}
+
+// The flux from each cell i to cell i + stride. No water crosses a face that touches land.
+void Tile::find_fluxes(int stride, const Plane& speed, const Plane& along, const Plane& across,
+                       Fluxes& fluxes) const {
+  const Plane& elevation = fields_[kElevation][0];
+  const int faces = static_cast<int>(depth_.size()) - stride;
+#pragma GCC ivdep
+  for (int i = 0; i < faces; ++i) {
+    const int j = i + stride;
+    const double open = 0.5 * wet_[i] * wet_[j];
+    const double fastest =
+        std::max(wave_speed_[i] + std::abs(speed[i]), wave_speed_[j] + std::abs(speed[j]));
+    fluxes.water[i] = open * (along[i] + along[j] - fastest * (elevation[j] - elevation[i]));
+    fluxes.along[i] =
+        open * (along[i] * speed[i] + along[j] * speed[j]) - 0.5 * fastest * (along[j] - along[i]);
+    fluxes.across[i] =
+        open * (across[i] * speed[i] + across[j] * speed[j] - fastest * (across[j] - across[i]));
+  }
+}
+
+void Tile::move_water(int step) {
+  Plane& elevation = fields_[kElevation][0];
+  Plane& east = fields_[kEastward][0];
+  Plane& north = fields_[kNorthward][0];
+  const int row = width_ + 2;
+  const double eye_x = storm_.landfall_x + storm_.drift_x * (step - storm_.landfall_step);
+  const double eye_y = storm_.landfall_y + storm_.drift_y * (step - storm_.landfall_step);
+  const double per_radius = 1 / storm_.radius;
+  const double stress = kWindDrag * storm_.peak_wind * storm_.peak_wind;
+  for (int y = 0; y < height_; ++y) {
+    const int first = at(0, y);
+    const double dy = (bottom_ + y - eye_y) * per_radius;
+#pragma GCC ivdep
+    for (int x = 0; x < width_; ++x) {
+      const int i = first + x;
+      // The wind blows anticlockwise and a little inwards, at 2r / (1 + r^2) of its peak.
+      const double dx = (left_ + x - eye_x) * per_radius;
+      const double r2 = dx * dx + dy * dy;
+      const double wind = stress * 4 * std::sqrt(r2) / ((1 + r2) * (1 + r2));
+      const double drag = kBottomDrag * std::sqrt(u_[i] * u_[i] + v_[i] * v_[i]);
+      const auto rise = [&](int j) { return wet_[j] * (elevation[j] - elevation[i]); };
+      const double weight = kGravity * total_depth_[i] / (2 * kCellMetres);
+      const double push_x = wind * (-0.94 * dy - 0.34 * dx) - drag * u_[i] + kCoriolis * north[i] -
+                            weight * (rise(i + 1) - rise(i - 1));
+      const double push_y = wind * (0.94 * dx - 0.34 * dy) - drag * v_[i] - kCoriolis * east[i] -
+                            weight * (rise(i + row) - rise(i - row));
+      const auto outflow = [&](const Plane& eastward, const Plane& northward) {
+        return kCourant * ((eastward[i] - eastward[i - 1]) + (northward[i] - northward[i - row]));
+      };
+      east[i] += wet_[i] * (kStepSeconds * push_x - outflow(eastward_.along, northward_.across));
+      north[i] += wet_[i] * (kStepSeconds * push_y - outflow(eastward_.across, northward_.along));
+      spare_[i] = elevation[i] - outflow(eastward_.water, northward_.water);
+      peak_[i] = std::max(peak_[i], double{spare_[i]});
+    }
+  }
+  elevation.swap(spare_);
+}
+
+// The share of each neighbour's water that flows into a cell in one step.
+void Tile::find_inflows() {
+  const int row = width_ + 2;
+  const int end = at(width_, height_ - 1);
+#pragma GCC ivdep
+  for (int i = at(0, 0); i < end; ++i) {
+    const auto inflow = [](double speed) { return 0.5 * kCourant * (std::abs(speed) + speed); };
+    inflow_[kWest][i] = wet_[i - 1] * inflow(u_[i]);
+    inflow_[kEast][i] = wet_[i + 1] * inflow(-u_[i]);
+    inflow_[kSouth][i] = wet_[i - row] * inflow(v_[i]);
+    inflow_[kNorth][i] = wet_[i + row] * inflow(-v_[i]);
+  }
+}
+
+// First-order upwind advection, by the mean current times the layer's shear.
+void Tile::carry_tracer(Plane& tracer, double shear) {
+  const int row = width_ + 2;
+  for (int y = 0; y < height_; ++y) {
+    const int first = at(0, y);
+#pragma GCC ivdep
+    for (int i = first; i < first + width_; ++i) {
+      const auto from = [&](Side side, int j) {
+        return inflow_[side][i] * (tracer[j] - tracer[i]);
+      };
+      spare_[i] = tracer[i] + shear * ((from(kWest, i - 1) + from(kEast, i + 1)) +
+                                       (from(kSouth, i - row) + from(kNorth, i + row)));
+    }
+  }
+  tracer.swap(spare_);
+}
+
+Result Tile::result() const {
+  Result result;
+  for (int y = 0; y < height_; ++y) {
+    for (int x = 0; x < width_; ++x) {
+      const int i = at(x, y);
+      if (wet_[i] == 0) continue;
+      std::uint64_t hash = std::uint64_t{1} * (bottom_ + y) * coast_.width + left_ + x;
+      for (const auto& field : fields_) {
+        for (const Plane& plane : field) hash = mix(hash ^ std::bit_cast<std::uint64_t>(plane[i]));
+      }
+      result.checksum += hash;
+      result.volume += std::llround(fields_[kElevation][0][i] / Result::kVolumeUnit);
+      float& gauge = result.peak[(left_ + x) * kGauges / coast_.width];
+      gauge = std::max(gauge, static_cast<float>(peak_[i]));
+    }
+  }
+  return result;
+}
+
+}  // namespace ensemble

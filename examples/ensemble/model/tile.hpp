@@ -1,0 +1,68 @@
+// One rank's part of one member: the nonlinear shallow-water equations with layered tracers.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "model/coast.hpp"
+
+namespace ensemble {
+
+inline constexpr int kGauges = 32;
+
+// What is kept of a member. Parts add up to the same bits however the domain was cut.
+struct Result {
+  void add(const Result& part);
+  bool operator==(const Result&) const = default;
+
+  static constexpr double kVolumeUnit = 0x1p-32;  // metres of water over one cell
+
+  std::uint64_t checksum = 0;         // of every bit of the final state
+  std::int64_t volume = 0;            // gained since the start
+  std::array<float, kGauges> peak{};  // the highest water in each stretch of the coast, metres
+};
+
+class Tile {
+ public:
+  Tile(const Coast& coast, const Storm& storm, const Tiling& tiling, int index);
+
+  // A strip is the outermost cells of one field on one side, in every layer.
+  std::size_t strip_length(Side side, int field) const;
+  void copy_edge(Side side, int field, double* strip) const;
+  void fill_halo(Side side, int field, const double* strip);
+
+  void advance(int step);  // needs the halo on each side that has a neighbour
+  Result result() const;
+  double peak(int x, int y) const { return peak_[at(x, y)]; }
+
+ private:
+  using Plane = std::vector<double>;  // the tile and one ring of halo cells, by rows
+  struct Line {
+    int first, stride, length;
+  };
+  struct Fluxes {
+    Plane water, along, across;
+  };
+
+  int at(int x, int y) const { return (y + 1) * (width_ + 2) + x + 1; }
+  Line line(Side side, int outwards) const;
+  void find_velocities();
+  void find_fluxes(int stride, const Plane& speed, const Plane& along, const Plane& across,
+                   Fluxes& fluxes) const;
+  void move_water(int step);
+  void find_inflows();
+  void carry_tracer(Plane& tracer, double shear);
+
+  const Coast& coast_;
+  Storm storm_;
+  int left_, bottom_, width_, height_;
+  std::vector<std::vector<Plane>> fields_;
+  Plane depth_, wet_, peak_;
+  Plane total_depth_, u_, v_, wave_speed_, spare_;
+  Fluxes eastward_, northward_;
+  std::array<Plane, 4> inflow_;  // by Side
+};
+
+}  // namespace ensemble

@@ -1,0 +1,43 @@
+// Words and files for what a run did.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "report/answer.hpp"
+#include "report/report.hpp"
+
+namespace ensemble {
+
+class Summary {
+ public:
+  Summary(const Options& options, const Placement& placement, std::size_t window_bytes,
+          const Measurements& measured, const Answer& answer);
+
+  void print() const;
+  bool write_files() const;  // false, with a message, if it cannot
+
+ private:
+  void add_ranks();
+  std::string answer_lines() const;
+  std::string speed_lines() const;
+  std::string fault_lines() const;
+  std::string timeline() const;
+  std::string json() const;
+
+  const Options& options_;
+  const Placement& placement_;
+  std::size_t window_bytes_;
+  const Measurements& measured_;
+  const Answer& answer_;
+
+  Row total_;
+  Totals extremes_;
+  std::vector<double> tick_rates_;  // sorted; whole ticks while fresh members were drawn
+  double worst_rank_share_ = 0;
+  std::vector<int> lost_;
+  int logbooks_lost_ = 0;
+  std::vector<events::Event> events_;  // by time, one for each thing that happened
+};
+
+}  // namespace ensemble
