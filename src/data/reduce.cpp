@@ -97,8 +97,16 @@ T combine(T a, T b) {
   }
 }
 
+// The loader picks the wider vectors if the processor has them. It would do so before
+// ThreadSanitizer's runtime is ready.
+#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
+#define WIDEST_VECTORS [[gnu::target_clones("avx2", "default")]]
+#else
+#define WIDEST_VECTORS
+#endif
+
 template <Operator op, class T>
-void reduce(std::byte* inout, const std::byte* in, std::size_t count) {
+WIDEST_VECTORS void reduce(std::byte* inout, const std::byte* in, std::size_t count) {
 #pragma GCC unroll 4
   for (std::size_t i = 0; i < count; ++i) {
     T a;

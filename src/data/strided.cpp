@@ -3,8 +3,8 @@
 
 namespace tidelock {
 
-void copy_blocks(std::byte* to, std::int64_t to_stride, const std::byte* from,
-                 std::int64_t from_stride, std::int64_t length, std::int64_t count) {
+void copy_many_blocks(std::byte* to, std::int64_t to_stride, const std::byte* from,
+                      std::int64_t from_stride, std::int64_t length, std::int64_t count) {
   const auto copy = [=](std::size_t bytes) __attribute__((always_inline)) {
 #pragma GCC unroll 4
     for (std::int64_t i = 0; i < count; ++i) {

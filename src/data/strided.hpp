@@ -15,27 +15,43 @@ inline std::byte* byte_at(const void* base, std::int64_t offset) {
   return reinterpret_cast<std::byte*>(reinterpret_cast<std::uintptr_t>(base) + offset);
 }
 
-void copy_blocks(std::byte* to, std::int64_t to_stride, const std::byte* from,
-                 std::int64_t from_stride, std::int64_t length, std::int64_t count);
+// memcpy, but a short block is two moves that may overlap, which cost far less than the call.
+[[gnu::always_inline]] inline void copy_block(std::byte* to, const std::byte* from,
+                                              std::int64_t length) {
+  const auto both_ends = [=](std::int64_t width) __attribute__((always_inline)) {
+    std::memcpy(to, from, width);
+    std::memcpy(to + length - width, from + length - width, width);
+  };
+  if (length < 4 || length > 32) {
+    std::memcpy(to, from, static_cast<std::size_t>(length));
+  } else if (length >= 16) {
+    both_ends(16);
+  } else if (length >= 8) {
+    both_ends(8);
+  } else {
+    both_ends(4);
+  }
+}
+
+void copy_many_blocks(std::byte* to, std::int64_t to_stride, const std::byte* from,
+                      std::int64_t from_stride, std::int64_t length, std::int64_t count);
+
+[[gnu::always_inline]] inline void copy_blocks(std::byte* to, std::int64_t to_stride,
+                                               const std::byte* from, std::int64_t from_stride,
+                                               std::int64_t length, std::int64_t count) {
+  if (count > 4) return copy_many_blocks(to, to_stride, from, from_stride, length, count);
+  for (std::int64_t i = 0; i < count; ++i)
+    copy_block(to + i * to_stride, from + i * from_stride, length);
+}
 
 // Copies the run's blocks, whose offsets count from `base`, to run.bytes() bytes at `packed`.
 inline void gather(std::byte* packed, const void* base, const Run& run) {
-  const std::byte* first = byte_at(base, run.offset);
-  if (run.count == 1) {
-    std::memcpy(packed, first, static_cast<std::size_t>(run.length));
-  } else {
-    copy_blocks(packed, run.length, first, run.stride, run.length, run.count);
-  }
+  copy_blocks(packed, run.length, byte_at(base, run.offset), run.stride, run.length, run.count);
 }
 
 // The reverse of gather().
 inline void scatter(void* base, const Run& run, const std::byte* packed) {
-  std::byte* first = byte_at(base, run.offset);
-  if (run.count == 1) {
-    std::memcpy(first, packed, static_cast<std::size_t>(run.length));
-  } else {
-    copy_blocks(first, run.stride, packed, run.length, run.length, run.count);
-  }
+  copy_blocks(byte_at(base, run.offset), run.stride, packed, run.length, run.length, run.count);
 }
 
 }  // namespace tidelock

@@ -16,15 +16,20 @@ void Cursor::start(std::int64_t count) {
   load_next_run();
 }
 
+inline void Cursor::Position::advance(const Datatype& type) {
+  if (++index < type.layout.runs.size()) return;
+  index = 0;
+  if (++repeat == type.layout.repeats) {
+    repeat = 0;
+    ++item;
+  }
+  shift = item * type.extent + repeat * type.layout.period;
+}
+
 void Cursor::load_next_run() {
-  const Layout& layout = type_->layout;
-  run_ = layout.runs[index_];
-  run_.offset += item_ * type_->extent + repeat_ * layout.period;
-  if (++index_ < layout.runs.size()) return;
-  index_ = 0;
-  if (++repeat_ < layout.repeats) return;
-  repeat_ = 0;
-  ++item_;
+  run_ = type_->layout.runs[position_.index];
+  run_.offset += position_.shift;
+  position_.advance(*type_);
 }
 
 Run Cursor::next_scattered(std::int64_t max_bytes) {
@@ -46,6 +51,42 @@ Run Cursor::next_scattered(std::int64_t max_bytes) {
   run_.count -= finished;
   remaining_ -= piece.bytes();
   return piece;
+}
+
+template <class Copy>
+std::size_t Cursor::walk(std::int64_t limit, Copy copy) {
+  const std::int64_t total = std::min(limit, remaining_);
+  const std::int64_t remaining_after = remaining_ - total;
+  const Datatype& type = *type_;
+  const Run* const runs = type.layout.runs.data();
+  for (std::int64_t at = 0; at < total;) {
+    const Run piece = next_scattered(total - at);
+    copy(piece, 0, at);
+    at += piece.bytes();
+    if (run_.count != 0) continue;
+    // Whole runs need no splitting, and a local position stays in registers across the copies.
+    Position position = position_;
+    for (std::int64_t bytes = 0; (bytes = runs[position.index].bytes()) <= total - at;
+         at += bytes) {
+      copy(runs[position.index], position.shift, at);
+      position.advance(type);
+    }
+    position_ = position;
+  }
+  remaining_ = remaining_after;
+  return static_cast<std::size_t>(total);
+}
+
+std::size_t Cursor::pack_scattered(const void* base, MutableBytes out) {
+  return walk(std::ssize(out), [=](const Run& run, std::int64_t shift, std::int64_t at) {
+    gather(out.data() + at, byte_at(base, shift), run);
+  });
+}
+
+std::size_t Cursor::unpack_scattered(void* base, Bytes in) {
+  return walk(std::ssize(in), [=](const Run& run, std::int64_t shift, std::int64_t at) {
+    scatter(byte_at(base, shift), run, in.data() + at);
+  });
 }
 
 std::int64_t copy_typed(void* to, const Datatype& to_type, std::int64_t to_count, const void* from,

@@ -37,24 +37,35 @@ class Cursor {
 
   // These copy until the span or the data ends, and return the number of bytes copied.
   std::size_t pack(const void* base, MutableBytes out) {
-    return walk(out.size(), [&](const Run& run, std::size_t at) { gather(&out[at], base, run); });
+    if (done() || out.empty()) return 0;
+    if (!type_->dense) return pack_scattered(base, out);
+    const Run run = next(std::ssize(out));
+    gather(out.data(), base, run);
+    return static_cast<std::size_t>(run.length);
   }
   std::size_t unpack(void* base, Bytes in) {
-    return walk(in.size(), [&](const Run& run, std::size_t at) { scatter(base, run, &in[at]); });
+    if (done() || in.empty()) return 0;
+    if (!type_->dense) return unpack_scattered(base, in);
+    const Run run = next(std::ssize(in));
+    scatter(base, run, in.data());
+    return static_cast<std::size_t>(run.length);
   }
 
  private:
-  template <class Visit>
-  std::size_t walk(std::size_t limit, Visit visit) {
-    const std::int64_t total = std::min(static_cast<std::int64_t>(limit), remaining_);
-    for (std::int64_t at = 0; at < total;) {
-      const Run run = next(total - at);
-      visit(run, static_cast<std::size_t>(at));
-      at += run.bytes();
-    }
-    return static_cast<std::size_t>(total);
-  }
+  // A run of the layout, in one of its repeats, in one of the items.
+  struct Position {
+    std::int64_t item = 0;
+    std::int64_t repeat = 0;
+    std::size_t index = 0;
+    std::int64_t shift = 0;  // what the item and the repeat add to the run's offset
 
+    void advance(const Datatype& type);
+  };
+
+  std::size_t pack_scattered(const void* base, MutableBytes out);
+  std::size_t unpack_scattered(void* base, Bytes in);
+  template <class Copy>
+  std::size_t walk(std::int64_t limit, Copy copy);
   void start(std::int64_t count);
   void load_next_run();
   Run next_scattered(std::int64_t max_bytes);
@@ -63,10 +74,7 @@ class Cursor {
   std::int64_t remaining_ = 0;
   Run run_;                 // the blocks of the current run that are not finished
   std::int64_t taken_ = 0;  // bytes already taken from the first of them
-  // Where the run after it comes from.
-  std::int64_t item_ = 0;
-  std::int64_t repeat_ = 0;
-  std::size_t index_ = 0;
+  Position position_;       // of the run after it
 };
 
 // Copies between two typed buffers until either ends. Returns the number of bytes copied.
