@@ -1,0 +1,4 @@
+if(TARGET mpi_abi)
+  sources_in(sources .)
+  add_mpi_test_program(contract cases ${sources})
+endif()
