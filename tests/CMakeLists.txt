@@ -10,6 +10,8 @@ find_package(Threads REQUIRED)
 function(add_mpi_test_program area name)
   add_executable(${area}.${name} ${ARGN})
   target_include_directories(${area}.${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  # GCC 12 warns falsely about adding a literal to a std::string.
+  target_compile_options(${area}.${name} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
   target_link_libraries(${area}.${name} PRIVATE mpi_abi Threads::Threads m)
   set_target_properties(${area}.${name} PROPERTIES
     OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/${area})
