@@ -1,0 +1,74 @@
+"""Messages, communicators and recovery, with real processes."""
+
+import re
+import time
+
+import pytest
+
+LAYOUTS = pytest.mark.parametrize("machines", [1, 4])
+
+
+def passed(result):
+    return len(re.findall(r"^rank \d+ passed$", result.stdout, re.M))
+
+
+@LAYOUTS
+@pytest.mark.parametrize("program", ["messages", "threads"])
+def test_live_ranks(mpi, program, machines):
+    assert passed(mpi.run(f"messaging/{program}", ranks=4, machines=machines)) == 4
+
+
+@pytest.mark.parametrize("ranks, machines", [(4, 1), (11, 4)])
+def test_communicators(mpi, ranks, machines):
+    assert passed(mpi.run("messaging/communicators", ranks=ranks, machines=machines)) == ranks
+
+
+@LAYOUTS
+@pytest.mark.parametrize(
+    "case, survivors",
+    [
+        ("calls_on_a_dead_peer_fail", 3),
+        ("the_receiver_of_a_stream_dies", 3),
+        ("the_sender_of_a_stream_dies", 3),
+        ("wildcards_wait_for_an_acknowledgment", 3),
+        ("waitall_returns_at_the_first_failure", 3),
+        ("a_revocation_outlives_its_rank", 3),
+        ("a_failed_receive_leaves_its_buffer_alone", 4),
+        ("agreement_reports_a_death_until_all_acknowledge", 3),
+    ],
+)
+def test_deaths(mpi, case, survivors, machines):
+    assert passed(mpi.run("messaging/deaths", case, ranks=4, machines=machines)) == survivors
+
+
+@pytest.mark.parametrize("seed, ranks, machines", [(1, 12, 1), (2, 12, 6), (3, 24, 4), (4, 84, 7)])
+def test_survivors_are_told_the_same(mpi, seed, ranks, machines):
+    case = "recovery_survives_deaths_midway"
+    result = mpi.run("messaging/deaths", case, seed, ranks=ranks, machines=machines)
+    digests = re.findall(r"^digest (\w+)$", result.stdout, re.M)
+    assert len(digests) == ranks // 3
+    assert len(set(digests)) == 1
+
+
+def test_a_cut_that_heals_is_ridden_out(mpi, network, tmp_path):
+    net = network(2)
+    healed = tmp_path / "healed"
+    hosts = net.start(mpi, "messaging/cuts", "a_cut_that_heals_is_ridden_out", healed, ranks=2)
+    for host in hosts:
+        host.wait_for("ready")
+    net.isolate(1)
+    time.sleep(7)
+    net.heal()
+    healed.touch()
+    assert [passed(host.wait()) for host in hosts] == [1, 1]
+
+
+def test_the_majority_goes_on_and_the_minority_is_told(mpi, network):
+    net = network(3)
+    case = "the_majority_goes_on_and_the_minority_is_told"
+    hosts = net.start(mpi, "messaging/cuts", case, ranks=3, options=["--expel-after", 5])
+    for host in hosts:
+        host.wait_for("ready")
+    net.isolate(2)
+    hosts[2].wait_for("told")
+    assert [passed(host.wait()) for host in hosts[:2]] == [1, 1]

@@ -1,0 +1,74 @@
+// Messages and communicators under MPI_THREAD_MULTIPLE.
+#include <atomic>
+#include <thread>
+
+#include "messaging/cases.hpp"
+
+namespace {
+
+constexpr int kThreads = 4;
+
+template <class Work>
+void in_threads(Work work) {
+  std::vector<std::jthread> threads;
+  for (int thread = 0; thread < kThreads; ++thread) threads.emplace_back(work, thread);
+}
+
+void threads_create_and_use_communicators_at_once() {
+  MPI_Comm parents[kThreads];
+  for (MPI_Comm& parent : parents) CHECK_MPI(MPI_Comm_dup(world, &parent));
+  in_threads([&](int thread) {
+    for (int round = 0; round < 30; ++round) {
+      MPI_Comm comm;
+      CHECK_MPI(MPI_Comm_dup(parents[thread], &comm));
+      const int bytes = round % 3 == 0 ? 200'000 : 100;
+      const int before = (me + ranks - 1) % ranks;
+      auto data = pattern(bytes, me * kThreads + thread);
+      CHECK_MPI(MPI_Sendrecv_replace(data.data(), bytes, MPI_BYTE, (me + 1) % ranks, 0, before, 0,
+                                     comm, MPI_STATUS_IGNORE));
+      CHECK(data == pattern(bytes, before * kThreads + thread));
+      CHECK_MPI(MPI_Comm_free(&comm));
+    }
+    CHECK_MPI(MPI_Comm_free(&parents[thread]));
+  });
+}
+
+void each_probed_message_goes_to_one_thread() {
+  constexpr int kEach = 200;
+  std::atomic<int> sum = 0;
+  in_threads([&](int thread) {
+    for (int i = 0; i < kEach; ++i) {
+      int value = thread * kEach + i;
+      MPI_Message message;
+      CHECK_MPI(MPI_Send(&value, 1, MPI_INT, (me + 1) % ranks, 0, world));
+      CHECK_MPI(MPI_Mprobe(MPI_ANY_SOURCE, 0, world, &message, MPI_STATUS_IGNORE));
+      CHECK_MPI(MPI_Mrecv(&value, 1, MPI_INT, &message, MPI_STATUS_IGNORE));
+      sum += value;
+    }
+  });
+  CHECK_EQ(sum, kThreads * kEach * (kThreads * kEach - 1) / 2);
+}
+
+void a_revocation_wakes_the_other_threads() {
+  MPI_Comm comm;
+  CHECK_MPI(MPI_Comm_dup(MPI_COMM_SELF, &comm));
+  in_threads([&](int thread) {
+    if (thread == 0) {
+      usleep(50'000);
+      CHECK_MPI(MPIX_Comm_revoke(comm));
+    } else {
+      CHECK_CLASS(MPI_Recv(nullptr, 0, MPI_INT, 0, 0, comm, MPI_STATUS_IGNORE), MPIX_ERR_REVOKED);
+    }
+  });
+  CHECK_MPI(MPI_Comm_free(&comm));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return run_cases(
+      argc, argv,
+      {CASE(threads_create_and_use_communicators_at_once),
+       CASE(each_probed_message_goes_to_one_thread), CASE(a_revocation_wakes_the_other_threads)},
+      MPI_THREAD_MULTIPLE);
+}

@@ -1,0 +1,153 @@
+// The agreement protocol under seeded schedules of delays, deaths and late failure reports.
+#include "mpi/recovery/consensus.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <random>
+
+namespace tidelock::mpi {
+namespace {
+
+constexpr std::uint64_t kRounds = 3;
+
+class Simulation {
+ public:
+  Simulation(Member size, unsigned seed) : size_(size), random_(seed) {
+    for (Member member = 0; member < size; ++member) {
+      nodes_.emplace_back(*this, member);
+      events_.push_back({Event::kVote, member, member});
+    }
+  }
+
+  // Low members die most often, since they are the ones that decide.
+  void run(Member deaths) {
+    while (!events_.empty()) {
+      if (deaths > 0 && random_() % (size_ + 4) == 0) {
+        --deaths;
+        kill(random_() % (1 + random_() % size_));
+      }
+      std::swap(events_[random_() % events_.size()], events_.back());
+      const Event event = events_.back();
+      events_.pop_back();
+      handle(event);
+    }
+  }
+
+  void expect_agreement() const {
+    const auto first = std::ranges::find(nodes_, false, &Node::dead);
+    for (const Node& node : nodes_) {
+      if (node.dead) continue;
+      ASSERT_EQ(node.decisions.size(), kRounds) << "member " << node.me << " is stuck";
+      for (std::uint64_t round = 0; round < kRounds; ++round) {
+        ASSERT_EQ(node.decisions[round].context, first->decisions[round].context);
+      }
+    }
+    if (first == nodes_.end()) return;
+    for (const Ballot& decision : first->decisions) expect_valid(decision);
+  }
+
+  std::size_t messages = 0;
+  std::size_t asks = 0;
+
+ private:
+  struct Letter {
+    ConsensusMessage::Kind kind;
+    std::uint64_t round;
+    std::vector<std::byte> ballot;
+  };
+  struct Event {
+    enum { kVote, kDeliver, kReport } kind;
+    Member from;
+    Member to;
+  };
+
+  struct Node final : Consensus::Host {
+    Node(Simulation& in, Member member) : world(in), me(member), heard_failed(in.size_) {}
+    bool failed(Member member) const override { return heard_failed[member]; }
+    void seal(Ballot& decision) override { decision.context = ++world.decisions_made_; }
+    void send(Member to, const ConsensusMessage& message) override {
+      ++world.messages;
+      world.asks += message.kind == ConsensusMessage::Kind::kAsk ? 1 : 0;
+      Letter& letter = world.links_[{me, to}].emplace_back(Letter{message.kind, message.round});
+      message.ballot.append_to(letter.ballot);
+      world.events_.push_back({Event::kDeliver, me, to});
+    }
+
+    Simulation& world;
+    Member me;
+    std::vector<bool> heard_failed;
+    bool dead = false;
+    Consensus consensus{*this};
+    std::vector<Ballot> decisions;
+  };
+
+  void kill(Member victim) {
+    if (std::exchange(nodes_[victim].dead, true)) return;
+    for (Member member = 0; member < size_; ++member) {
+      events_.push_back({Event::kReport, victim, member});
+    }
+  }
+
+  void handle(const Event& event) {
+    Node& node = nodes_[event.to];
+    if (node.dead) return;
+    if (event.kind == Event::kVote) {
+      node.consensus.vote(node.me, size_, {.entries = {{node.me, 0, 0}}});
+    } else if (event.kind == Event::kReport) {
+      node.heard_failed[event.from] = true;
+      node.consensus.on_failures();
+    } else {
+      std::deque<Letter>& link = links_[{event.from, event.to}];
+      const Letter letter = std::move(link.front());
+      link.pop_front();
+      if (node.heard_failed[event.from]) return;
+      node.consensus.receive(event.from, {letter.kind, letter.round, Ballot::parse(letter.ballot)});
+    }
+    if (node.consensus.rounds_decided() == node.decisions.size()) return;
+    node.decisions.push_back(node.consensus.decision());
+    if (node.decisions.size() < kRounds) events_.push_back({Event::kVote, node.me, node.me});
+  }
+
+  // Each member either voted or is listed as failed, and only the dead are listed.
+  void expect_valid(const Ballot& decision) const {
+    for (const Node& node : nodes_) {
+      const bool listed = std::ranges::binary_search(decision.failed, node.me);
+      const bool voted =
+          std::ranges::binary_search(decision.entries, node.me, {}, &Ballot::Entry::member);
+      ASSERT_TRUE(listed ? node.dead : voted) << "member " << node.me;
+    }
+  }
+
+  Member size_;
+  std::mt19937 random_;
+  std::deque<Node> nodes_;
+  std::map<std::pair<Member, Member>, std::deque<Letter>> links_;
+  std::vector<Event> events_;
+  ContextId decisions_made_ = 0;
+};
+
+TEST(Consensus, TakesTwoMessagesForEachMemberWithoutFailures) {
+  Simulation simulation(4096, 1);
+  simulation.run(0);
+  simulation.expect_agreement();
+  EXPECT_EQ(simulation.messages, kRounds * 2 * 4095);
+}
+
+TEST(Consensus, SurvivorsDecideAlikeWhoeverDies) {
+  std::size_t asks = 0;
+  for (unsigned seed = 0; seed < 10'000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    const Member size = seed % 20 == 0 ? 100 : 1 + seed % 23;
+    Simulation simulation(size, seed);
+    simulation.run(1 + seed / 23 % size);
+    simulation.expect_agreement();
+    asks += simulation.asks;
+  }
+  EXPECT_GT(asks, 1000U) << "the schedules no longer reach the search for an earlier decision";
+}
+
+}  // namespace
+}  // namespace tidelock::mpi
