@@ -25,7 +25,7 @@ add_library(mpi_abi SHARED ${mpi_sources} ${wrappers})
 target_include_directories(mpi_abi
   PUBLIC ${CMAKE_BINARY_DIR}/include
   PRIVATE ${CMAKE_BINARY_DIR}/generated)
-target_link_libraries(mpi_abi PRIVATE tidelock_common)
+target_link_libraries(mpi_abi PRIVATE tidelock_protocol)
 make_lean_library(mpi_abi ${CMAKE_CURRENT_SOURCE_DIR}/binding/exports.map)
 # Bring-up only: routines may still lack their implementation.
 target_link_options(mpi_abi INTERFACE LINKER:--allow-shlib-undefined)

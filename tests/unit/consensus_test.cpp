@@ -1,5 +1,5 @@
 // The agreement protocol under seeded schedules of delays, deaths and late failure reports.
-#include "mpi/recovery/consensus.hpp"
+#include "protocol/agreement/consensus.hpp"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@
 #include <map>
 #include <random>
 
-namespace tidelock::mpi {
+namespace tidelock::protocol {
 namespace {
 
 constexpr std::uint64_t kRounds = 3;
@@ -150,4 +150,4 @@ TEST(Consensus, SurvivorsDecideAlikeWhoeverDies) {
 }
 
 }  // namespace
-}  // namespace tidelock::mpi
+}  // namespace tidelock::protocol

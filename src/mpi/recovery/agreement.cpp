@@ -9,11 +9,13 @@
 #include "mpi/message/frames.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
-#include "mpi/recovery/consensus.hpp"
+#include "protocol/agreement/consensus.hpp"
 
 namespace tidelock::mpi {
 namespace {
 
+using protocol::Consensus;
+using protocol::ConsensusMessage;
 using Kind = ConsensusMessage::Kind;
 using SeriesKey = std::pair<ContextId, std::uint64_t>;
 

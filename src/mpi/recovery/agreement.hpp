@@ -6,9 +6,12 @@
 
 #include "mpi/comm/comm.hpp"
 #include "mpi/message/request.hpp"
-#include "mpi/recovery/ballot.hpp"
+#include "protocol/agreement/ballot.hpp"
 
 namespace tidelock::mpi {
+
+using protocol::Ballot;
+using protocol::Member;
 
 // Collective, and works on a revoked communicator. In the result, `flags` is the AND over the
 // survivors (and perhaps some who failed), and `failed` lists, as ranks of `comm.everyone`, at

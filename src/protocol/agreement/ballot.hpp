@@ -7,7 +7,7 @@
 
 #include "base/ids.hpp"
 
-namespace tidelock::mpi {
+namespace tidelock::protocol {
 
 using Member = std::uint32_t;  // index among those who agree: for a communicator, the rank in it
 
@@ -34,4 +34,4 @@ struct Ballot {
   static Ballot parse(Bytes bytes);
 };
 
-}  // namespace tidelock::mpi
+}  // namespace tidelock::protocol

@@ -12,9 +12,9 @@
 #include <optional>
 #include <vector>
 
-#include "mpi/recovery/ballot.hpp"
+#include "protocol/agreement/ballot.hpp"
 
-namespace tidelock::mpi {
+namespace tidelock::protocol {
 
 struct ConsensusMessage {
   enum class Kind : std::uint32_t { kVote, kAsk, kDecision };
@@ -78,4 +78,4 @@ class Consensus {
   Ballot decision_;
 };
 
-}  // namespace tidelock::mpi
+}  // namespace tidelock::protocol

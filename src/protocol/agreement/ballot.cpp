@@ -1,12 +1,12 @@
 // Merging ballots, and their form in a message.
-#include "mpi/recovery/ballot.hpp"
+#include "protocol/agreement/ballot.hpp"
 
 #include <algorithm>
 #include <cstring>
 #include <functional>
 #include <iterator>
 
-namespace tidelock::mpi {
+namespace tidelock::protocol {
 namespace {
 
 struct Head {
@@ -83,4 +83,4 @@ Ballot Ballot::parse(Bytes bytes) {
   return ballot;
 }
 
-}  // namespace tidelock::mpi
+}  // namespace tidelock::protocol

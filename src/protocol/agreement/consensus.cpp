@@ -1,9 +1,9 @@
 // The rules of one member in a series of agreements.
-#include "mpi/recovery/consensus.hpp"
+#include "protocol/agreement/consensus.hpp"
 
 #include <algorithm>
 
-namespace tidelock::mpi {
+namespace tidelock::protocol {
 namespace {
 
 using Kind = ConsensusMessage::Kind;
@@ -121,4 +121,4 @@ void Consensus::adopt_below(Member member) {
   }
 }
 
-}  // namespace tidelock::mpi
+}  // namespace tidelock::protocol
