@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "base/futex.hpp"
 #include "wire/queue.hpp"
 
 namespace tidelock::wire {
@@ -17,7 +18,9 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr std::uint32_t kArenaVersion = 1;
 
 inline constexpr std::uint64_t kSliceBytes = std::uint64_t{1} << 48;
-inline constexpr std::uint64_t kHeapStart = 2 << 20;  // within a slice
+// Within a slice. What a rank allocates for others too must outlive it, so that has its own half.
+inline constexpr std::uint64_t kHeapStart = 2 << 20;
+inline constexpr std::uint64_t kSharedHeapStart = kSliceBytes / 2;
 
 // Of the rank that is number `index` among its machine's.
 constexpr std::uint64_t slice_start(std::size_t index) { return (index + 1) * kSliceBytes; }
@@ -39,6 +42,9 @@ struct MachinePage {
 };
 
 struct Mailbox {
+  static constexpr std::uint32_t kForInput = 1;  // bits of `asleep`
+  static constexpr std::uint32_t kForSpace = 2;
+
   // The engine reads the outbox at once up to here, and the rest at its next tick. So a short epoch
   // leaves in one piece, and one that stays open leaves all the same.
   alignas(kCacheLine) std::atomic<std::uint64_t> urgent;
@@ -49,6 +55,14 @@ struct Mailbox {
 
   Queue outbox;
   Queue inbox;
+
+  // Call after making true what the sleepers wait for.
+  void wake(std::uint32_t reasons) {
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    if ((asleep.load(std::memory_order_relaxed) & reasons) != 0 && asleep.exchange(0) != 0) {
+      futex_wake_all(asleep);
+    }
+  }
 };
 static_assert(sizeof(Mailbox) <= kHeapStart);
 

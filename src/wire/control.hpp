@@ -12,8 +12,7 @@ struct Attach {
 
 enum class Backing : std::uint64_t {
   kArena,    // `place` is an offset in the machine's shared memory
-  kProcess,  // `place` is an address in the rank
-  kDynamic,  // offsets are addresses in the rank, within attached regions
+  kProcess,  // `place` is an address in the rank; 0, with size 0, for a dynamic window
 };
 
 // Expose, Region and Withdraw are each answered by one Done.

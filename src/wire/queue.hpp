@@ -29,13 +29,16 @@ class QueueWriter {
 
   // Space for one record of `bytes`, or null while the queue is too full.
   std::byte* reserve(std::size_t bytes) {
-    if (position_ + bytes > limit_) {
-      limit_ = queue_->consumed.load(std::memory_order_acquire) + Queue::kBytes;
-      if (position_ + bytes > limit_) return nullptr;
-    }
+    if (!has_room(bytes)) return nullptr;
     std::byte* place = queue_->at(position_);
     position_ += bytes;
     return place;
+  }
+
+  bool has_room(std::size_t bytes) {
+    if (position_ + bytes <= limit_) return true;
+    limit_ = queue_->consumed.load(std::memory_order_acquire) + Queue::kBytes;
+    return position_ + bytes <= limit_;
   }
 
   void publish() { queue_->published.store(position_, std::memory_order_release); }

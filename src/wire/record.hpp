@@ -10,8 +10,7 @@
 namespace tidelock::wire {
 
 enum class Kind : std::uint8_t {
-  kPadding,  // fills the end of a queue
-  kMessage,  // rank to rank; the body is the library's own
+  kMessage = 1,  // rank to rank; the body is the library's own
   // Origin to target.
   kLock,
   kOperation,

@@ -37,7 +37,14 @@ struct Lock {
   std::uint16_t unused = 0;
 };
 
-enum class Action : std::uint8_t { kPut, kGet, kAccumulate, kGetAccumulate, kCompareSwap };
+enum class Action : std::uint8_t {
+  kPut,
+  kGet,
+  kAccumulate,
+  kGetAccumulate,
+  kCompareSwap,
+  kCheck,  // only tests the bounds
+};
 
 // Followed by `runs` Runs, then the packed operand. A get and a no-op have none. A compare-and-swap
 // has the new value, then the one to compare with. Each reading action is answered by one Data.
@@ -52,7 +59,8 @@ struct Operation {
 };
 
 constexpr bool reads(Action action) {
-  return action != Action::kPut && action != Action::kAccumulate;
+  return action == Action::kGet || action == Action::kGetAccumulate ||
+         action == Action::kCompareSwap;
 }
 
 enum class Purpose : std::uint64_t {
@@ -160,7 +168,7 @@ struct Revoked {
   std::uint64_t cut = 0;
 };
 
-enum class Condition : std::uint64_t { kRunning, kPaused, kEnded };
+enum class Condition : std::uint64_t { kRunning, kPaused, kFailed };
 
 // Of the record's source. It follows everything that the rank had sent by then.
 struct OriginState {

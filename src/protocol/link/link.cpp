@@ -1,0 +1,94 @@
+#include "protocol/link/link.hpp"
+
+#include <algorithm>
+
+namespace tidelock::protocol {
+namespace {
+
+constexpr std::size_t kAcknowledgeEvery = 512 * 1024;
+constexpr Time kIdleAfter = 2s;
+
+}  // namespace
+
+void Link::flush(Now now) {
+  if (out.has_open_frame() || frame_due()) seal(now);
+}
+
+void Link::seal(Now now) {
+  if (!withholding_) promised_until_ = peer_stamp_at_ + kPromise;
+  if (probe_due_) probed_at_ = now.real;
+  out.seal({.era = era_,
+            .acked = in.delivered(),
+            .stamp = now.real.count(),
+            .echo = peer_stamp_.count(),
+            .promise = !withholding_,
+            .probe = probe_due_},
+           now.running);
+  unacknowledged_ = 0;
+  probe_due_ = answer_due_ = false;
+}
+
+bool Link::received(std::size_t bytes, Now now) {
+  const Time echo_before = echo_;
+  const bool was_holding = in.holding();
+  in.filled(bytes);
+  while (const auto header = in.next_header()) read(*header, now);
+  if (in.holding() && !leased(now)) probe(now);
+  answer_due_ |= was_holding && leased(now);
+  return echo_ > echo_before && now.real - echo_ < kLease;
+}
+
+void Link::read(const FrameHeader& header, Now now) {
+  out.acknowledge(header.acked);
+  peer_era_ = std::max(peer_era_, header.era);
+  if (Time(header.stamp) > peer_stamp_) {
+    peer_stamp_ = Time(header.stamp);
+    peer_stamp_at_ = now.real;
+  }
+  const Time echo = std::clamp(Time(header.echo), kLongAgo, now.real);
+  if (header.promise != 0) lease_until_ = std::max(lease_until_, echo + kLease);
+  if (echo > echo_) {
+    echo_ = echo;
+    // An older echo shows a stream that is slow, but moving.
+    if (stalled_since_) stalled_since_ = now.running;
+  }
+  if (echo >= probed_at_ && !probe_due_) stalled_since_.reset();
+  unacknowledged_ += sizeof(FrameHeader) + header.payload_bytes;
+  answer_due_ |= header.probe != 0 || unacknowledged_ >= kAcknowledgeEvery;
+}
+
+void Link::restart() {
+  in.restart();
+  out.restart();
+}
+
+void Link::probe_at_once(Now now) {
+  probe_due_ = true;
+  if (!stalled_since_) stalled_since_ = now.running;
+}
+
+void Link::probe(Now now) {
+  if (now.real - probed_at_ >= kProbeEvery) probe_at_once(now);
+}
+
+void Link::check(Now now) {
+  if (now.real - echo_ >= kProbeEvery) probe(now);
+}
+
+void Link::tick(Now now) {
+  const auto waiting = out.waiting_since();
+  const bool overdue = waiting && now.running - *waiting >= kProbeEvery;
+  if (stalled_since_ || overdue || in.holding()) probe(now);
+  if (now.real - peer_stamp_at_ > kIdleAfter) {
+    in.trim();
+    out.trim();
+  }
+}
+
+void Link::start_era(std::uint32_t era, Now now) {
+  era_ = era;
+  withholding_ = false;
+  probe_at_once(now);  // carries the news when contact returns
+}
+
+}  // namespace tidelock::protocol

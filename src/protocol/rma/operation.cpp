@@ -1,0 +1,111 @@
+#include "protocol/rma/operation.hpp"
+
+#include "data/strided.hpp"
+
+namespace tidelock::protocol {
+namespace {
+
+using Result = Memory::Result;
+using wire::Action;
+
+// Small enough that no sum over a fragment's blocks can overflow.
+bool is_sane(const Run& run) {
+  constexpr std::int64_t kFar = std::int64_t{1} << 60;
+  std::int64_t reach = 0;
+  return run.length > 0 && run.length <= wire::kFragmentBytes && run.count > 0 &&
+         run.count <= wire::kFragmentBytes && run.offset > -kFar && run.offset < kFar &&
+         !__builtin_mul_overflow(run.count - 1, run.stride, &reach) && reach > -kFar &&
+         reach < kFar;
+}
+
+}  // namespace
+
+bool Operation::decode_runs(Bytes& body) {
+  if (header_.runs == 0 || header_.runs > runs_.size()) return false;
+  bytes_ = 0;
+  for (Run& run : std::span(runs_).first(header_.runs)) {
+    const auto taken = wire::take<Run>(body);
+    if (!taken || !is_sane(*taken)) return false;
+    run = *taken;
+    bytes_ += run.bytes();
+  }
+  return bytes_ <= wire::kFragmentBytes;
+}
+
+bool Operation::decode(Bytes body) {
+  const auto header = wire::take<wire::Operation>(body);
+  if (!header) return false;
+  header_ = *header;
+  if (!decode_runs(body)) return false;
+  operand_ = body.data();
+  switch (header_.action) {
+    case Action::kPut:
+      return body.size() == bytes_;
+    case Action::kGet:
+    case Action::kCheck:
+      return body.empty();
+    case Action::kCompareSwap:
+      return body.size() == 2 * bytes_;
+    case Action::kAccumulate:
+    case Action::kGetAccumulate:
+      reducer_ = find_reducer(header_.op, header_.element);
+      if (reducer_ == nullptr) return false;
+      element_bytes_ = size_of(header_.element);
+      return bytes_ % element_bytes_ == 0 &&
+             body.size() == (header_.op == Operator::kNoOp ? 0 : bytes_);
+  }
+  return false;
+}
+
+Result Operation::read(Memory& memory, std::byte* packed) const {
+  if (memory.base() == nullptr) return memory.read(runs(), packed);
+  for (const Run& run : runs()) {
+    gather(packed, memory.base(), run);
+    packed += run.bytes();
+  }
+  return Result::kDone;
+}
+
+Operation::Outcome Operation::write(Memory& memory, const std::byte* packed) const {
+  if (memory.base() == nullptr) return {memory.write(runs(), packed), true};
+  for (const Run& run : runs()) {
+    scatter(memory.base(), run, packed);
+    packed += run.bytes();
+  }
+  return {Result::kDone, true};
+}
+
+Operation::Outcome Operation::accumulate(Memory& memory) {
+  if (header_.op == Operator::kNoOp) return {};
+  if (header_.op == Operator::kReplace) return write(memory, operand_);
+  const std::size_t elements = bytes_ / element_bytes_;
+  if (memory.base() != nullptr && header_.runs == 1 && runs_[0].count == 1) {
+    reducer_(memory.base() + runs_[0].offset, operand_, elements);
+    return {Result::kDone, true};
+  }
+  if (const Result result = read(memory, scratch_.data()); result != Result::kDone) return {result};
+  reducer_(scratch_.data(), operand_, elements);
+  return write(memory, scratch_.data());
+}
+
+Operation::Outcome Operation::apply(Memory& memory, std::byte* fetched) {
+  if (reads()) {
+    if (const Result result = read(memory, fetched); result != Result::kDone) return {result};
+  }
+  switch (header_.action) {
+    case Action::kPut:
+      return write(memory, operand_);
+    case Action::kCompareSwap:
+      if (std::memcmp(fetched, operand_ + bytes_, bytes_) != 0) return {};
+      return write(memory, operand_);
+    case Action::kAccumulate:
+    case Action::kGetAccumulate:
+      return accumulate(memory);
+    case Action::kGet:
+    case Action::kCheck:
+      break;
+  }
+  return {};
+}
+
+}  // namespace tidelock::protocol
