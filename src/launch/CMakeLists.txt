@@ -10,6 +10,5 @@ target_compile_options(tidelock_launch PRIVATE $<$<CONFIG:Release>:-O1>)
 
 add_executable(mpiexec mpiexec.cpp)
 target_link_libraries(mpiexec PRIVATE tidelock_launch)
-target_link_options(mpiexec PRIVATE LINKER:--warn-unresolved-symbols)
 add_custom_command(TARGET mpiexec POST_BUILD
   COMMAND ${CMAKE_COMMAND} -E create_symlink mpiexec $<TARGET_FILE_DIR:mpiexec>/mpirun)

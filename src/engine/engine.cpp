@@ -1,0 +1,218 @@
+// The engine's loop: it joins the machine's protocol to real ranks, sockets and time.
+#include "engine/engine.hpp"
+
+#include <fmt/format.h>
+#include <malloc.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include "base/patience.hpp"
+#include "engine/local/arena.hpp"
+#include "engine/local/rank_port.hpp"
+#include "engine/local/window_memory.hpp"
+#include "engine/net/datagram_socket.hpp"
+#include "engine/net/streams.hpp"
+
+namespace tidelock::engine {
+namespace {
+
+using protocol::Machine;
+using protocol::MachineState;
+using protocol::Verdict;
+
+bool is_crowded(std::size_t host_processes) {
+  cpu_set_t cores;
+  checked(sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
+  return host_processes > static_cast<std::size_t>(CPU_COUNT(&cores));
+}
+
+class Loop final : public Engine, Machine::Host {
+ public:
+  Loop(Setup setup, Supervisor& supervisor);
+  Verdict run();
+
+  Poller& poller() override { return poller_; }
+  std::vector<int> rank_descriptors() const override { return {arena_.fd(), bell_.get()}; }
+  std::vector<std::string> rank_environment(Rank rank) const override {
+    return {fmt::format("{}={}", wire::kRankVariable, rank),
+            fmt::format("{}={}", wire::kArenaVariable, arena_.fd()),
+            fmt::format("{}={}", wire::kBellVariable, bell_.get())};
+  }
+  void rank_stopped(Rank rank) override { machine_.rank_stopped(rank); }
+  void rank_continued(Rank rank) override { machine_.rank_continued(rank); }
+  void rank_ended(Rank rank, int wait_status) override;
+  bool rank_finalized(Rank rank) const override { return machine_.rank_finalized(rank); }
+  void abort_job(const Verdict& verdict) override { machine_.abort_job(verdict); }
+  protocol::Snapshot snapshot() override { return machine_.snapshot(); }
+
+ private:
+  struct Local {
+    RankPort port;
+    pid_t pid = 0;
+    bool has_mail = false;
+    bool denounced = false;
+  };
+
+  std::byte* deliver(Rank rank, std::size_t bytes) override;
+  std::uint64_t cut(Rank rank) override { return local(rank).port.cut(machine_); }
+  std::unique_ptr<protocol::Memory> open_memory(Rank rank, const wire::Expose& window) override;
+  void send_datagram(MachineId to, Bytes payload) override { datagrams_.send(to, payload); }
+  void link_ready(MachineId peer) override { streams_.write(peer); }
+  void rank_attached(Rank rank, std::int64_t pid) override;
+  void machine_changed(MachineId machine, MachineState state) override;
+  void rank_failed(const protocol::RankEnd& end) override { supervisor_.rank_failed(end); }
+  void lock_event(const protocol::LockEvent& event) override { supervisor_.lock_event(event); }
+  void job_ended(const Verdict& verdict) override { verdict_ = verdict; }
+
+  Local& local(Rank rank) { return locals_[index_of_[rank]]; }
+  bool drain_ranks();
+  void send_all();
+  bool doze(Time limit);
+  void tick();
+
+  Job job_;
+  Supervisor& supervisor_;
+  bool crowded_;
+  Poller poller_;
+  Arena arena_;
+  Fd bell_;
+  std::vector<Local> locals_;
+  std::vector<std::uint32_t> index_of_;  // by rank
+  std::vector<Local*> with_mail_;
+  std::optional<Verdict> verdict_;
+  DatagramSocket datagrams_;
+  Machine machine_;
+  Streams streams_;
+};
+
+Loop::Loop(Setup setup, Supervisor& supervisor)
+    : job_(std::move(setup.job)),
+      supervisor_(supervisor),
+      crowded_(is_crowded(setup.host_processes)),
+      arena_(job_, setup.self, crowded_),
+      bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
+      index_of_(job_.machine_of.size()),
+      datagrams_(std::move(setup.datagrams), job_, setup.self, setup.session),
+      machine_(job_, setup.self, *this, read_clock()),
+      streams_(poller_, std::move(setup.listener), job_, setup.self, setup.session.key, machine_,
+               [this](Fd socket) { supervisor_.admin_connected(std::move(socket)); }) {
+  for (Rank rank = 0; rank < job_.machine_of.size(); ++rank) {
+    if (job_.machine_of[rank] != setup.self) continue;
+    index_of_[rank] = static_cast<std::uint32_t>(locals_.size());
+    locals_.push_back(
+        {{rank, arena_.map(wire::slice_start(locals_.size()), sizeof(wire::Mailbox))}});
+  }
+  poller_.watch(bell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
+  poller_.watch(datagrams_.fd(), EPOLLIN, [this](std::uint32_t) {
+    datagrams_.receive([this](MachineId from, Bytes payload) { machine_.datagram(from, payload); });
+  });
+}
+
+Verdict Loop::run() {
+  streams_.tick();
+  supervisor_.start(*this);
+  Patience patience(crowded_);
+  bool polling = false;
+  Time next_tick = read_clock();
+  while (!verdict_) {
+    const bool ready = polling ? poller_.wait(0s) : doze(next_tick - read_clock());
+    machine_.set_clock(read_clock());
+    if (ready) poller_.dispatch();
+    const bool ranks_active = drain_ranks();
+    if (machine_.now().real >= next_tick) {
+      next_tick = machine_.now().real + Machine::kTick;
+      tick();
+    }
+    send_all();
+    if (streams_.take_activity() || ranks_active) {
+      patience.reset();
+      polling = true;
+    } else if (polling) {
+      polling = patience.linger();
+    }
+  }
+  return *verdict_;
+}
+
+bool Loop::drain_ranks() {
+  bool active = false;
+  for (Local& each : locals_) {
+    if (each.port.urgent() || each.port.congested()) {
+      active |= each.port.drain(machine_, RankPort::Reach::kUntilCongested);
+    }
+  }
+  return active ||
+         std::ranges::any_of(with_mail_, [](Local* each) { return each->port.can_publish(); });
+}
+
+void Loop::send_all() {
+  machine_.flush();
+  std::erase_if(with_mail_, [](Local* each) { return !(each->has_mail = each->port.publish()); });
+}
+
+// Sleeps until a descriptor is ready or a rank rings. Returns whether a descriptor is ready.
+bool Loop::doze(Time limit) {
+  std::atomic<std::uint32_t>& asleep = arena_.page().engine_asleep;
+  asleep.store(1);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  const bool called = std::ranges::any_of(
+      locals_, [](Local& each) { return each.port.urgent() || each.port.can_publish(); });
+  const bool ready = poller_.wait(called ? 0s : std::max<Time>(limit, 0s));
+  asleep.store(0, std::memory_order_relaxed);
+  return ready;
+}
+
+void Loop::tick() {
+  for (Local& each : locals_) {
+    each.port.drain(machine_, RankPort::Reach::kUntilCongested);
+    if (each.port.corrupted() && !std::exchange(each.denounced, true)) {
+      supervisor_.rank_corrupted(each.port.rank());
+    }
+  }
+  machine_.tick();
+  streams_.tick();
+  arena_.tick();
+  supervisor_.tick();
+}
+
+std::byte* Loop::deliver(Rank rank, std::size_t bytes) {
+  Local& to = local(rank);
+  if (!std::exchange(to.has_mail, true)) with_mail_.push_back(&to);
+  return to.port.deliver(bytes);
+}
+
+std::unique_ptr<protocol::Memory> Loop::open_memory(Rank rank, const wire::Expose& window) {
+  if (window.backing == wire::Backing::kArena) {
+    return std::make_unique<MappedMemory>(arena_.map(window.place, window.size));
+  }
+  return std::make_unique<ProcessMemory>(local(rank).pid, window.place, window.size);
+}
+
+void Loop::rank_attached(Rank rank, std::int64_t pid) {
+  local(rank).pid = static_cast<pid_t>(pid);
+  supervisor_.rank_attached(rank, local(rank).pid);
+}
+
+void Loop::rank_ended(Rank rank, int wait_status) {
+  RankPort& port = local(rank).port;
+  port.drain(machine_, RankPort::Reach::kEverything);
+  port.close();
+  machine_.rank_ended(rank, wait_status);
+  arena_.scrap(index_of_[rank]);
+}
+
+void Loop::machine_changed(MachineId machine, MachineState state) {
+  if (is_final(state)) streams_.drop(machine);
+  supervisor_.machine_changed(machine, state);
+}
+
+}  // namespace
+
+Verdict run(Setup setup, Supervisor& supervisor) {
+  // Frames come and go by the megabyte. Giving their memory back each time costs page faults.
+  mallopt(M_MMAP_THRESHOLD, 4 << 20);
+  mallopt(M_TRIM_THRESHOLD, 16 << 20);
+  return Loop(std::move(setup), supervisor).run();
+}
+
+}  // namespace tidelock::engine

@@ -1,0 +1,171 @@
+#include "engine/net/streams.hpp"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include "base/clock.hpp"
+
+namespace tidelock::engine {
+namespace {
+
+// TCP backs off for as long as a cut lasted, so a new connection resumes sooner than an old one.
+constexpr Time kRedialEvery = 2s;
+constexpr Time kFirstDialGap = 500ms;
+
+}  // namespace
+
+Streams::Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
+                 protocol::Machine& machine, std::function<void(Fd)> admin)
+    : poller_(poller),
+      self_(self),
+      machine_(machine),
+      connector_(poller, std::move(listener), job, self, key,
+                 {[this](Fd socket, const Hello& hello) { established(std::move(socket), hello); },
+                  std::move(admin)}),
+      peers_(job.machines.size()) {}
+
+// A silent machine that woke to find orderly closes would take the job's end for everyone's crash.
+Streams::~Streams() {
+  for (MachineId id = 0; id < peers_.size(); ++id) {
+    if (id != self_ && machine_.membership().state(id) != protocol::MachineState::kLive) drop(id);
+  }
+}
+
+void Streams::established(Fd socket, const Hello& hello) {
+  const bool ours = hello.from == self_;
+  const MachineId id = ours ? hello.to : hello.from;
+  const protocol::Membership& membership = machine_.membership();
+  if (id >= peers_.size() || is_final(membership.state(id)) || is_final(membership.state(self_))) {
+    reset_connection(socket);
+  } else if (hello.use == Use::kLifeline) {
+    adopt_lifeline(id, std::move(socket), ours);
+  } else {
+    adopt_stream(id, std::move(socket), hello);
+  }
+}
+
+void Streams::adopt_stream(MachineId id, Fd socket, const Hello& hello) {
+  Peer& peer = peers_[id];
+  const std::pair priority(hello.generation, hello.from);
+  peer.newest_generation = std::max(peer.newest_generation, hello.generation);
+  if (peer.stream && priority < peer.priority) return reset_connection(socket);
+  disconnect(peer.stream);
+  peer.stream = std::move(socket);
+  peer.priority = priority;
+  peer.blocked = false;
+  peer.dialed_at = machine_.now().running;
+  // If both ends dialled, this one may be reset in favour of one that is about to arrive.
+  peer.dial_gap = 2 * protocol::Machine::kTick;
+  poller_.watch(peer.stream.get(), EPOLLIN, [this, id](std::uint32_t events) {
+    if ((events & ~EPOLLOUT) != 0) read(id);
+    if ((events & EPOLLOUT) != 0 && peers_[id].stream) {
+      peers_[id].blocked = false;
+      poller_.change(peers_[id].stream.get(), EPOLLIN);
+      write(id);
+    }
+  });
+  machine_.link(id)->restart();
+  write(id);
+}
+
+void Streams::adopt_lifeline(MachineId id, Fd socket, bool ours) {
+  Fd& lifeline = peers_[id].lifelines[ours ? 1 : 0];
+  disconnect(lifeline);
+  lifeline = std::move(socket);
+  poller_.watch(lifeline.get(), EPOLLIN, [this, id, &lifeline](std::uint32_t) {
+    char byte = 0;
+    const ssize_t count = recv(lifeline.get(), &byte, 1, 0);
+    if (count < 0 && errno == EAGAIN) return;
+    disconnect(lifeline);
+    if (count != 0) return;
+    if (peers_[id].stream) read(id);  // its last words
+    machine_.crash_confirmed(id);
+  });
+}
+
+void Streams::read(MachineId id) {
+  Peer& peer = peers_[id];
+  const MutableBytes space = machine_.link(id)->in.space();
+  const ssize_t count = recv(peer.stream.get(), space.data(), space.size(), 0);
+  if (count < 0 && errno == EAGAIN) return;
+  if (count > 0) {
+    active_ = true;
+    machine_.set_clock(read_clock());
+    if (machine_.received(id, static_cast<std::size_t>(count))) return;
+  }
+  disconnect(peer.stream);
+  if (count == 0) machine_.crash_confirmed(id);
+}
+
+void Streams::write(MachineId id) {
+  Peer& peer = peers_[id];
+  if (!std::exchange(peer.wanted, true)) wanted_.push_back(id);
+  if (!peer.stream) return dial_if_due(id);
+  protocol::Outbound& out = machine_.link(id)->out;
+  while (!peer.blocked && out.has_unsent()) {
+    std::array<Bytes, 16> pieces;
+    std::array<iovec, 16> vectors;
+    msghdr message{.msg_iov = vectors.data(), .msg_iovlen = out.unsent(pieces)};
+    for (std::size_t i = 0; i < message.msg_iovlen; ++i) {
+      vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
+    }
+    const ssize_t count = sendmsg(peer.stream.get(), &message, MSG_NOSIGNAL);
+    if (count >= 0) {
+      out.sent(static_cast<std::size_t>(count));
+    } else if (errno == EAGAIN) {
+      peer.blocked = true;
+      poller_.change(peer.stream.get(), EPOLLIN | EPOLLOUT);
+    } else if (errno == EPIPE) {
+      return;  // the peer closed in order first, and read() has yet to see it
+    } else {
+      // This call has used up the error, so read() would mistake the reset for an orderly close.
+      return disconnect(peer.stream);
+    }
+  }
+}
+
+void Streams::dial_if_due(MachineId id) {
+  Peer& peer = peers_[id];
+  const protocol::Link* link = machine_.link(id);
+  if (link == nullptr) return;
+  const Time now = machine_.now().running;
+  if (peer.stream) {
+    const auto stalled = link->stalled_since();
+    if (!stalled || now - std::max(*stalled, peer.dialed_at) < kRedialEvery) return;
+  } else if (now - peer.dialed_at < peer.dial_gap ||
+             (!link->out.has_unsent() && !link->out.waiting_since())) {
+    return;
+  }
+  peer.dialed_at = now;
+  peer.dial_gap = std::clamp(2 * peer.dial_gap, kFirstDialGap, kRedialEvery);
+  connector_.dial(id, Use::kStream, ++peer.newest_generation);
+}
+
+void Streams::tick() {
+  const Time now = machine_.now().running;
+  connector_.tick(now);
+  for (const MachineId id : wanted_) dial_if_due(id);
+  if (now - lifelines_checked_at_ < kRedialEvery) return;
+  lifelines_checked_at_ = now;
+  if (is_final(machine_.membership().state(self_))) return;
+  for (const MachineId id : machine_.membership().lifelines()) {
+    if (!peers_[id].lifelines[1]) connector_.dial(id, Use::kLifeline, 0);
+  }
+}
+
+void Streams::drop(MachineId machine) {
+  for (MachineId id = 0; id < peers_.size(); ++id) {
+    if (id != machine && machine != self_) continue;
+    disconnect(peers_[id].stream);
+    for (Fd& lifeline : peers_[id].lifelines) disconnect(lifeline);
+  }
+  lifelines_checked_at_ = protocol::kLongAgo;
+}
+
+void Streams::disconnect(Fd& socket) {
+  if (!socket) return;
+  poller_.forget(socket.get());
+  reset_connection(socket);
+}
+
+}  // namespace tidelock::engine
