@@ -1,18 +1,19 @@
 // Makes a lazy MPI_Win_lock look as if it had blocked.
 #pragma once
 
-#include <cstddef>
+#include <cstdint>
 
 namespace tidelock::mpi::rma {
 
-// Locks, of all threads, that have returned and have not been waited for.
-inline std::size_t ungranted_locks = 0;
+// The epoch of this thread's last lock, until the thread has waited for its grant. Otherwise 0.
+[[gnu::tls_model("initial-exec")]] inline thread_local std::uint64_t ungranted_epoch = 0;
 
 void await_pending_grant();
 
-// Waits until this thread's last lock is granted or has failed. A failure is kept for its epoch.
-inline void await_grants() {
-  if (ungranted_locks != 0) [[unlikely]] {
+// Waits until this thread's last lock is granted or has failed, unless that lock opened `except`.
+// A failure is kept for its epoch.
+inline void await_grants(std::uint64_t except = 0) {
+  if (ungranted_epoch != 0 && ungranted_epoch != except) [[unlikely]] {
     await_pending_grant();
   }
 }

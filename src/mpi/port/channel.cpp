@@ -1,0 +1,129 @@
+// Joins the job, and writes to the outbox.
+#include "mpi/port/channel.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/eventfd.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "mpi/port/singleton.hpp"
+
+namespace tidelock::mpi::port {
+namespace {
+
+bool launched = false;  // by mpiexec, which then speaks for the job
+
+int number_in(const char* variable) {
+  const char* text = std::getenv(variable);
+  if (text == nullptr) throw std::runtime_error(fmt::format("{} is not set", variable));
+  return std::stoi(text);
+}
+
+// Keeps the descriptor from programs that the rank starts.
+int descriptor_in(const char* variable) {
+  const int fd = number_in(variable);
+  checked(fcntl(fd, F_SETFD, FD_CLOEXEC),
+          "a program between mpiexec and this one closed the descriptors of the job");
+  return fd;
+}
+
+// The mapping lasts as long as the process.
+template <class T>
+T* map_for_good(std::uint64_t offset, std::size_t bytes) {
+  static auto& kept = *new std::vector<Mapping>;
+  return kept.emplace_back(channel.arena, offset, bytes).as<T>();
+}
+
+void note_once(bool& noted, wire::Milestone milestone) {
+  if (channel.mailbox != nullptr && !std::exchange(noted, true)) tell_engine(wire::Note{milestone});
+}
+
+}  // namespace
+
+void attach() {
+  launched = std::getenv(wire::kRankVariable) != nullptr;
+  if (!launched) start_own_engine();
+  channel.rank = number_in(wire::kRankVariable);
+  channel.arena = descriptor_in(wire::kArenaVariable);
+  channel.bell = descriptor_in(wire::kBellVariable);
+  unsetenv(wire::kRankVariable);
+
+  const Mapping head(channel.arena, 0, sizeof(wire::MachinePage));
+  if (head.as<wire::MachinePage>()->version != wire::kArenaVersion) {
+    throw std::runtime_error("this MPI library and mpiexec come from different Tidelock versions");
+  }
+  channel.page = map_for_good<wire::MachinePage>(
+      0, wire::MachinePage::bytes_for(head.as<wire::MachinePage>()->ranks));
+  const MachineId* machines = channel.page->machine_of();
+  channel.slice =
+      wire::slice_start(std::count(machines, machines + channel.rank, machines[channel.rank]));
+  auto* mailbox = map_for_good<wire::Mailbox>(channel.slice, sizeof(wire::Mailbox));
+  if (mailbox->outbox.published.load() != 0) {
+    throw std::runtime_error(fmt::format("rank {} has already run an MPI program", channel.rank));
+  }
+  channel.mailbox = mailbox;
+  channel.outbox = wire::QueueWriter(&mailbox->outbox);
+  channel.inbox = wire::QueueReader(&mailbox->inbox);
+  tell_engine(wire::Attach{getpid()});
+}
+
+Rank my_rank() { return channel.rank; }
+Rank world_size() { return channel.page->ranks; }
+MachineId machine_count() { return channel.page->machines; }
+MachineId machine_of(Rank rank) { return channel.page->machine_of()[rank]; }
+std::string machine_name() { return channel.page->name.data(); }
+
+void ring() {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  std::atomic<std::uint32_t>& asleep = channel.page->engine_asleep;
+  if (asleep.load(std::memory_order_relaxed) != 0 && asleep.exchange(0) != 0) {
+    eventfd_write(channel.bell, 1);
+  }
+}
+
+void hurry() {
+  if (std::exchange(channel.hurried, channel.outbox.position()) == channel.outbox.position())
+    return;
+  channel.mailbox->urgent.store(channel.hurried, std::memory_order_release);
+  ring();
+}
+
+MutableBytes begin_message(Rank destination, std::size_t bytes) {
+  static_assert(kMaxMessageBytes <= wire::kMaxBodyBytes);
+  return {begin_record({.body_bytes = static_cast<std::uint32_t>(bytes),
+                        .kind = wire::Kind::kMessage,
+                        .destination = destination}),
+          bytes};
+}
+
+void end_message() {
+  channel.outbox.publish();
+  hurry();
+}
+
+void abort_job(int status, std::string_view reason) {
+  std::fflush(nullptr);
+  if (!launched || channel.mailbox == nullptr) {
+    fmt::print(stderr, "{}\n", reason);
+  } else {
+    reason = reason.substr(0, 1024);
+    std::byte* body = begin_record(wire::header_for<wire::Abort>(0, channel.rank, reason.size()));
+    std::memcpy(wire::put(body, wire::Abort{status}), reason.data(), reason.size());
+    end_message();
+  }
+  _exit(status);
+}
+
+void note_error_handler_set() {
+  static bool noted = false;
+  note_once(noted, wire::Milestone::kTolerant);
+}
+
+void note_failure_noticed() {
+  static bool noted = false;
+  note_once(noted, wire::Milestone::kNoticed);
+}
+
+}  // namespace tidelock::mpi::port

@@ -1,0 +1,72 @@
+// The rank's side of its mailbox: records to and from the engine.
+#pragma once
+
+#include "base/mapping.hpp"
+#include "mpi/port/port.hpp"
+#include "wire/arena.hpp"
+#include "wire/control.hpp"
+
+namespace tidelock::mpi::port {
+
+struct Channel {
+  Rank rank = 0;
+  int arena = -1;
+  int bell = -1;
+  std::uint64_t slice = 0;  // where this rank's part of the arena starts
+  wire::MachinePage* page = nullptr;
+  wire::Mailbox* mailbox = nullptr;
+  wire::QueueWriter outbox;
+  wire::QueueReader inbox;
+  std::uint64_t hurried = 0;  // the last value given to mailbox->urgent
+};
+
+inline Channel channel;
+
+void wait_for_space(std::size_t bytes);
+// Makes the engine read all that is published now, and not at its next tick.
+void hurry();
+// Wakes the engine if it sleeps.
+void ring();
+
+// Returns the space for the record's body. It never handles input.
+inline std::byte* begin_record(const wire::Header& header) {
+  const std::size_t bytes = wire::record_bytes(header.body_bytes);
+  if (!channel.outbox.has_room(bytes)) [[unlikely]] {
+    wait_for_space(bytes);
+  }
+  return wire::start_record(channel.outbox.reserve(bytes), header);
+}
+
+inline void end_record() {
+  constexpr std::uint64_t kWorthSending = 64 * 1024;
+  channel.outbox.publish();
+  if (channel.outbox.position() - channel.hurried >= kWorthSending) hurry();
+}
+
+template <wire::Plain Body>
+void post(Rank destination, const Body& body) {
+  wire::put(begin_record(wire::header_for<Body>(channel.rank, destination)), body);
+  end_record();
+}
+
+template <wire::Plain Body>
+void tell_engine(const Body& body) {
+  post(channel.rank, body);
+  hurry();
+}
+
+// Waits for the Done that answers the last record. Returns its errno value.
+int await_done();
+
+// Receives what concerns windows. Neither method may wait.
+class WindowListener {
+ public:
+  virtual void on_reply(const wire::Record& record) = 0;
+  virtual void on_news() = 0;
+
+ protected:
+  ~WindowListener() = default;
+};
+void set_window_listener(WindowListener& listener);
+
+}  // namespace tidelock::mpi::port

@@ -1,0 +1,18 @@
+// The parts of the library to which the port hands its input.
+#pragma once
+
+#include "mpi/port/channel.hpp"
+
+namespace tidelock::mpi::port {
+
+struct Listeners {
+  Listener* messages = nullptr;
+  WindowListener* windows = nullptr;
+};
+
+inline Listeners listeners;
+
+// Spreads news that this rank made itself: now, or at the end of the batch that is being handled.
+void news_made_here();
+
+}  // namespace tidelock::mpi::port

@@ -1,0 +1,23 @@
+// What this rank has heard of other ranks and machines, beyond what port.hpp offers.
+#pragma once
+
+#include "wire/control.hpp"
+
+namespace tidelock::mpi::port {
+
+struct Standing {
+  wire::Reach reach = wire::Reach::kLive;
+  std::uint32_t era = 0;
+};
+
+// Of the rank's machine.
+Standing standing_of(Rank rank);
+
+// Takes in a record of news from the engine.
+void hear(const wire::Record& record);
+// For a failure that a reply has shown before the news of it came.
+void hear_failed(Rank rank);
+// Calls the listeners if anything has been heard since the last time. Returns whether it had.
+bool spread_news();
+
+}  // namespace tidelock::mpi::port

@@ -1,0 +1,139 @@
+// This rank's dealings with one target of one window: its epoch there, as the origin sees it.
+#pragma once
+
+#include "base/fifo.hpp"
+#include "mpi/datatype/cursor.hpp"
+#include "mpi/message/request.hpp"
+#include "mpi/port/channel.hpp"
+#include "wire/rma.hpp"
+
+namespace tidelock::mpi::rma {
+
+struct CountedReport {
+  wire::ReportId id = 0;
+  Rank origin = 0;
+  int cause = 0;
+  std::vector<wire::Range> ranges;
+};
+
+// Where the bytes of one Data record go.
+struct Destination {
+  void* base = nullptr;
+  DatatypePtr type;
+  Cursor cursor;
+};
+
+class Access {
+ public:
+  Access(ContextId window, int target, Rank peer);
+  ~Access();
+  Access(const Access&) = delete;
+  Access& operator=(const Access&) = delete;
+
+  // Null unless that epoch is open.
+  static Access* of(wire::EpochId epoch);
+  // Hands a reply to its epoch, and news to every epoch.
+  static void route(const wire::Record& record);
+  static void route_news();
+
+  // Asks for the lock, without hurry. The epoch is over at once if the target cannot be used.
+  void open(wire::Mode mode, bool direct);
+  // Leaves the epoch, and keeps its error. Tells the target, unless an unlock or an error has.
+  void close();
+  bool is_open() const { return open_; }
+  wire::EpochId id() const { return id_; }
+  wire::Mode mode() const { return mode_; }
+  bool granted() const { return acked_ > 0; }
+  bool quiet() const { return acked_ == issued_; }
+
+  // The class of the error that ended the epoch, or MPI_SUCCESS.
+  int error() const { return error_; }
+  void forget_error() { error_ = MPI_SUCCESS; }
+  void check() {
+    if (error_ != MPI_SUCCESS) [[unlikely]] {
+      throw told();
+    }
+  }
+  // The error, for the program, which has then been told of the report that caused it.
+  Error told();
+
+  // Waits until `bytes` more may be sent or asked for, of `planned` in this call, and counts them.
+  void spend(std::size_t bytes, std::size_t planned) {
+    if (issued_ + planned > ask_at_) [[unlikely]] {
+      earn(bytes, planned);
+    }
+    issued_ += bytes;
+  }
+  void wrote() { unconfirmed_ = true; }
+  void expect(Destination destination) { reads_.push(std::move(destination)); }
+  // Completes the request once all that was issued so far has been applied.
+  void watch(RequestPtr request);
+
+  // Sends a sync, without hurry, unless the epoch is over.
+  wire::Ticket sync(wire::Purpose purpose);
+  // Returns once the sync is acknowledged or the epoch is over.
+  void await(wire::Ticket ticket) {
+    await_that([&] { return acked_ >= ticket || error_ != MPI_SUCCESS; });
+  }
+  template <class Done>
+  void await_that(Done done) {
+    port::hurry();
+    if (!done()) port::wait();
+    for (Time nudged{}; !done(); port::wait()) nudge(nudged);
+  }
+  // After await(): the sync's error, if any. Success of a flush is final, and its writes are saved.
+  std::optional<Error> conclude(wire::Ticket ticket, wire::Purpose purpose);
+  // All three steps. Throws the error.
+  void complete(wire::Purpose purpose);
+
+  // Returns the class of the error that a new epoch would meet at once.
+  int obstacle(wire::Mode mode) const;
+  Error describe(int error_class) const;
+
+  const ContextId window;
+  const int target;
+  const Rank peer;
+
+  bool used = false;  // since the last flush_all
+  wire::ReportId seen = 0;
+  wire::ReportId counted = 0;  // in this epoch
+  std::vector<CountedReport> reports;
+  std::optional<wire::Geometry> geometry;
+
+ private:
+  struct Watcher {
+    wire::Ticket ticket;
+    RequestPtr request;
+  };
+
+  void earn(std::size_t bytes, std::size_t planned);
+  void nudge(Time& nudged) const;
+  bool confirm(wire::Ticket ticket);
+  void on_reply(const wire::Record& record);
+  void on_news();
+  void on_ack(const wire::Ack& ack);
+  void on_over(const wire::Over& over);
+  void end(int error_class);
+  Error rejection();
+
+  wire::EpochId id_;
+  wire::Mode mode_{};
+  std::uint32_t era_ = 0;
+  bool open_ = false;
+  bool direct_ = false;
+  bool at_target_ = false;  // the target may still have the epoch, and nothing will end it there
+  bool unconfirmed_ = false;
+  int error_ = MPI_SUCCESS;
+  wire::ReportId unseen_ = 0;
+  std::uint64_t rejected_ = 0;
+  std::optional<std::uint64_t> cut_;  // of a revocation
+
+  wire::Ticket issued_ = 0;
+  wire::Ticket synced_ = 0;
+  wire::Ticket acked_ = 0;
+  wire::Ticket ask_at_ = 0;  // up to here, spending needs no thought
+  Fifo<Destination> reads_;
+  Fifo<Watcher> watchers_;
+};
+
+}  // namespace tidelock::mpi::rma

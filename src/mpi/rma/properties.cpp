@@ -1,0 +1,114 @@
+// What a program can ask of a window, or set on it, without communication.
+#include "mpi/binding/api.hpp"
+#include "mpi/core/strings.hpp"
+#include "mpi/rma/window.hpp"
+
+namespace tidelock::mpi::rma {
+
+void adopt_hints(Window& window, const Info& hints) {
+  static constexpr std::pair<std::string_view, std::string_view> kDefaults[] = {
+      {"no_locks", "false"},
+      {"accumulate_ordering", "rar,raw,war,waw"},
+      {"accumulate_ops", "same_op_no_op"},
+      {"mpi_accumulate_granularity", "0"},
+      {"same_size", "false"},
+      {"same_disp_unit", "false"},
+      {"alloc_shared_noncontig", "false"}};
+  for (const auto& [key, initial] : kDefaults) {
+    const std::string value(hints.get(key).value_or(window.hints.get(key).value_or(initial)));
+    window.hints.set(key, value);
+  }
+}
+
+}  // namespace tidelock::mpi::rma
+
+namespace tidelock::api {
+
+using mpi::rma::Segment;
+using mpi::rma::Window;
+using mpi::rma::windows;
+
+void Win_shared_query(MPI_Win win, int rank, MPI_Aint* size, MPI_Aint* disp_unit, void* baseptr) {
+  Window& window = windows.get(win);
+  if (window.flavor == MPI_WIN_FLAVOR_DYNAMIC) {
+    throw mpi::Error(MPI_ERR_RMA_FLAVOR, "a dynamic window has no memory to share");
+  }
+  if (rank != MPI_PROC_NULL) window.access(rank);
+  const auto give = [&](void* base, std::int64_t bytes, std::int64_t unit) {
+    *static_cast<void**>(baseptr) = base;
+    *size = bytes;
+    *disp_unit = unit;
+  };
+  if (!window.block || window.flavor != MPI_WIN_FLAVOR_SHARED) {
+    // Stores to another rank's memory could not be fenced, so only one's own is on offer.
+    const bool own = rank == window.comm->rank() || rank == MPI_PROC_NULL;
+    return own ? give(window.base, window.size, window.unit) : give(nullptr, 0, window.unit);
+  }
+  const auto first_used = std::ranges::find_if(window.segments, &Segment::size);
+  const Segment& segment = rank != MPI_PROC_NULL                 ? window.segments[rank]
+                           : first_used != window.segments.end() ? *first_used
+                                                                 : window.segments[0];
+  give(byte_at(window.block->data(), segment.offset), segment.size, segment.unit);
+}
+
+void Win_get_group(MPI_Win win, MPI_Group* group) {
+  *group = mpi::new_handle(windows.get(win).comm->group);
+}
+
+void Win_set_info(MPI_Win win, MPI_Info info) { adopt_hints(windows.get(win), mpi::info_of(info)); }
+
+void Win_get_info(MPI_Win win, MPI_Info* info_used) {
+  *info_used = mpi::new_handle(windows.get(win).hints);
+}
+
+void Win_set_name(MPI_Win win, const char* win_name) {
+  windows.get(win).name = mpi::object_name(win_name);
+}
+
+void Win_get_name(MPI_Win win, char* win_name, int* resultlen) {
+  *resultlen = mpi::copy_string(windows.get(win).name, win_name, MPI_MAX_OBJECT_NAME);
+}
+
+void Win_set_attr(MPI_Win win, int win_keyval, void* attribute_val) {
+  windows.get(win).attributes.set(win, win_keyval, attribute_val);
+}
+
+void Win_get_attr(MPI_Win win, int win_keyval, void* attribute_val, int* flag) {
+  Window& window = windows.get(win);
+  const auto give = [&](void* value) {
+    *static_cast<void**>(attribute_val) = value;
+    *flag = 1;
+  };
+  switch (win_keyval) {
+    case MPI_WIN_BASE:
+      return give(window.base);
+    case MPI_WIN_SIZE:
+      return give(&window.size);
+    case MPI_WIN_DISP_UNIT:
+      return give(&window.unit);
+    case MPI_WIN_CREATE_FLAVOR:
+      return give(&window.flavor);
+    case MPI_WIN_MODEL:
+      return give(&window.model);
+    default:
+      return window.attributes.get(win, win_keyval, attribute_val, flag);
+  }
+}
+
+void Win_delete_attr(MPI_Win win, int win_keyval) {
+  windows.get(win).attributes.erase(win, win_keyval);
+}
+
+void Win_set_errhandler(MPI_Win win, MPI_Errhandler errhandler) {
+  windows.get(win).errhandler.set(win, errhandler);
+}
+
+void Win_get_errhandler(MPI_Win win, MPI_Errhandler* errhandler) {
+  *errhandler = windows.get(win).errhandler.get();
+}
+
+void Win_call_errhandler(MPI_Win win, int errorcode) {
+  windows.get(win).errhandler.call(win, errorcode);
+}
+
+}  // namespace tidelock::api

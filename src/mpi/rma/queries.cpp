@@ -1,0 +1,96 @@
+#include "mpi/rma/queries.hpp"
+
+#include <mpi-ext.h>
+
+#include <list>
+
+#include "mpi/port/news.hpp"
+
+namespace tidelock::mpi::rma {
+namespace {
+
+struct Question {
+  std::uint64_t id = 0;
+  const Access* access = nullptr;
+  wire::Mode mode{};
+  bool answered = false;
+  int error = MPI_SUCCESS;
+  wire::Geometry geometry;
+  std::vector<CountedReport> reports;
+};
+
+auto& questions = *new std::list<Question>;
+std::uint64_t questions_asked = 0;
+
+void take_report(Question& question, Bytes body) {
+  const wire::Report head = wire::take<wire::Report>(body).value();
+  question.answered = head.report == 0;
+  if (question.answered) return;
+  if (question.reports.empty() || question.reports.back().id != head.report) {
+    question.reports.push_back({head.report, head.origin, static_cast<int>(head.cause)});
+  }
+  while (const auto range = wire::take<wire::Range>(body)) {
+    question.reports.back().ranges.push_back(*range);
+  }
+}
+
+class Replies final : public port::WindowListener {
+  void on_reply(const wire::Record& record) override {
+    const wire::Kind kind = record.header.kind;
+    if (kind != wire::Kind::kGeometry && kind != wire::Kind::kReport) return Access::route(record);
+    const auto question = std::ranges::find(questions, record.as<std::uint64_t>(), &Question::id);
+    if (question == questions.end()) return;
+    if (kind == wire::Kind::kReport) return take_report(*question, record.body);
+    question->geometry = record.as<wire::Geometry>().value();
+    question->answered = question->geometry.size >= 0;
+    if (!question->answered) port::hear_failed(record.header.source);
+  }
+
+  void on_news() override {
+    Access::route_news();
+    for (Question& question : questions) {
+      if (question.error == MPI_SUCCESS) question.error = question.access->obstacle(question.mode);
+    }
+  }
+};
+
+Question ask(Access& access, wire::Mode mode, wire::Topic topic) {
+  const auto place = questions.insert(
+      questions.end(), {++questions_asked, &access, mode, false, access.obstacle(mode)});
+  // Reports are asked for behind the epoch's own records, and so wait for its grant.
+  const bool in_epoch = topic == wire::Topic::kReports && access.is_open();
+  const bool needs_grant = in_epoch && !access.granted() && access.error() == MPI_SUCCESS;
+  const auto grant_failed = [&] {
+    return needs_grant && !access.granted() && access.error() != MPI_SUCCESS &&
+           access.error() != MPIX_ERR_LOCK_RECLAIMED;
+  };
+  if (place->error == MPI_SUCCESS) {
+    if (needs_grant) access.sync(wire::Purpose::kProgress);
+    const bool waits = in_epoch && access.error() == MPI_SUCCESS;
+    port::post(access.peer, wire::Query{waits ? access.id() : 0, place->id, access.window, topic});
+    access.await_that(
+        [&] { return place->answered || place->error != MPI_SUCCESS || grant_failed(); });
+  }
+  Question question = std::move(*place);
+  questions.erase(place);
+  if (grant_failed()) access.check();
+  if (!question.answered) throw access.describe(question.error);
+  return question;
+}
+
+}  // namespace
+
+void listen() {
+  static Replies replies;
+  port::set_window_listener(replies);
+}
+
+wire::Geometry ask_geometry(Access& access, wire::Mode mode) {
+  return ask(access, mode, wire::Topic::kGeometry).geometry;
+}
+
+std::vector<CountedReport> ask_reports(Access& access) {
+  return ask(access, wire::Mode::kShared, wire::Topic::kReports).reports;
+}
+
+}  // namespace tidelock::mpi::rma

@@ -1,0 +1,15 @@
+// Questions to a target, which need no epoch.
+#pragma once
+
+#include "mpi/rma/access.hpp"
+
+namespace tidelock::mpi::rma {
+
+// Starts receiving the port's input for windows.
+void listen();
+
+// These wait for the answer, and throw if the target cannot give one.
+wire::Geometry ask_geometry(Access& access, wire::Mode mode);
+std::vector<CountedReport> ask_reports(Access& access);
+
+}  // namespace tidelock::mpi::rma

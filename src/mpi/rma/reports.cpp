@@ -1,0 +1,79 @@
+// The MPIX_ calls by which a program learns what failures did to a window.
+#include "mpi/binding/api.hpp"
+#include "mpi/rma/grants.hpp"
+#include "mpi/rma/queries.hpp"
+#include "mpi/rma/window.hpp"
+
+namespace tidelock::api {
+namespace {
+
+using mpi::Error;
+using namespace mpi::rma;  // NOLINT(google-build-using-namespace)
+
+const CountedReport& counted_report(MPI_Win win, int target, int index) {
+  const std::vector<CountedReport>& reports = windows.get(win).access(target).reports;
+  if (index < 0 || index >= std::ssize(reports)) {
+    throw Error(MPI_ERR_ARG, "there is no report {}: MPIX_Win_reclaim_count counted {} at rank {}",
+                index, reports.size(), target);
+  }
+  return reports[index];
+}
+
+}  // namespace
+
+void Win_reclaim_count(MPI_Win win, int target, int* count) {
+  Access& access = windows.get(win).access(target);
+  await_grants(access.id());
+  mpi::port::poll();
+  access.reports = ask_reports(access);
+  if (!access.reports.empty()) {
+    access.counted = access.reports.back().id;
+    access.seen = std::max(access.seen, access.counted);
+  }
+  *count = static_cast<int>(access.reports.size());
+}
+
+void Win_reclaim_info(MPI_Win win, int target, int index, int* origin, int* cause,
+                      MPI_Count* nranges) {
+  const CountedReport& report = counted_report(win, target, index);
+  *origin = windows.get(win).comm->group->rank_of(report.origin);
+  *cause = report.cause;
+  *nranges = std::ssize(report.ranges);
+}
+
+void Win_reclaim_ranges(MPI_Win win, int target, int index, MPI_Count max, MPI_Aint* offsets,
+                        MPI_Aint* lengths, int* flags) {
+  const std::vector<wire::Range>& ranges = counted_report(win, target, index).ranges;
+  mpi::check_count(max);
+  for (MPI_Count i = 0; i < std::min<MPI_Count>(max, std::ssize(ranges)); ++i) {
+    offsets[i] = ranges[i].offset;
+    lengths[i] = ranges[i].length;
+    flags[i] = static_cast<int>(ranges[i].flags);
+  }
+}
+
+void Win_repaired(MPI_Win win, int target) {
+  Access& access = windows.get(win).access(target);
+  if (!access.is_open() || access.mode() != wire::Mode::kExclusive) {
+    throw Error(MPI_ERR_RMA_SYNC, "this rank has no exclusive lock on rank {}", target);
+  }
+  await_grants(access.id());
+  access.complete(wire::Purpose::kFlush);  // the repairs are saved before their report goes
+  if (access.counted == 0) return;
+  mpi::port::post(access.peer, wire::Repair{access.id(), access.counted});
+  access.complete(wire::Purpose::kFlush);
+}
+
+void Win_target_error(MPI_Win win, int target, int* error_class) {
+  *error_class = windows.get(win).access(target).error();
+}
+
+void Win_get_failed(MPI_Win win, MPI_Group* failedgrp) {
+  const Window& window = windows.get(win);
+  mpi::port::poll();
+  *failedgrp = mpi::new_handle(mpi::Group::of(window.comm->failed()));
+}
+
+void Win_revoke(MPI_Win win) { mpi::port::revoke(windows.get(win).comm->context); }
+
+}  // namespace tidelock::api
