@@ -4,6 +4,7 @@
 #include <mpi-ext.h>
 
 #include "base/clock.hpp"
+#include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/port/port.hpp"
 
@@ -66,20 +67,15 @@ std::optional<Error> Watch::word_from_others() const {
 
 std::optional<Error> Watch::reason_to_stop_waiting() {
   if (auto error = obstacle()) return error;
-  const Time time = read_clock();
-  if (!next_look_) next_look_ = time + kLookInterval;
-  if (time < *next_look_) return std::nullopt;
-  next_look_ = time + kLookInterval;
-
-  if (!comm_->failed().empty()) {
-    if (++looks_since_failure_ > kPatienceInLooks) return member_failed();
-    return std::nullopt;
+  if (const std::optional<Rank> member = message::first_cut_off(*comm_->everyone)) {
+    return message::obstacle(comm_->context, *member);
   }
-  const Group& everyone = *comm_->everyone;
-  for (int rank = 0; rank < everyone.size(); ++rank) {
-    const Rank member = everyone.world_rank(rank);
-    if (port::cut_off(member)) return message::obstacle(comm_->context, member);
+  if (comm_->failed().empty()) return std::nullopt;
+  if (const Time time = read_clock(); time >= next_look_) {
+    next_look_ = time + kLookInterval;
+    ++looks_;
   }
+  if (looks_ > kPatienceInLooks) return member_failed();
   return std::nullopt;
 }
 

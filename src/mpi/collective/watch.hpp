@@ -39,8 +39,9 @@ class Watch {
 
   Comm* comm_;
   std::uint64_t sequence_;
-  std::optional<Time> next_look_;
-  int looks_since_failure_ = 0;
+  // Of the wait since a member failed.
+  int looks_ = 0;
+  Time next_look_{};
 };
 
 }  // namespace collective

@@ -1,0 +1,31 @@
+// Times one MPI call, or one small pattern of calls, at every rank together.
+#pragma once
+
+#include <mpi.h>
+
+#include <functional>
+#include <regex>
+#include <string>
+
+class Timer {
+ public:
+  // Only names that match `wanted` are timed, each for about `seconds`.
+  Timer(const std::string& wanted, double seconds);
+
+  // Collective. Rank 0 prints the name and the microseconds that one `step` takes at the slowest
+  // rank, as the median of five batches. A step is given its number in the batch.
+  void time(const std::string& name, int bytes, const std::function<void(int)>& step) const;
+
+  int rank = 0;
+  int size = 0;
+  // The first and last ranks, which are as far apart as any, are each other's partners.
+  int partner = MPI_PROC_NULL;
+
+ private:
+  std::regex wanted_;
+  double seconds_;
+};
+
+void time_collectives(const Timer& timer);
+void time_messages(const Timer& timer);
+void time_windows(const Timer& timer);

@@ -1,0 +1,116 @@
+"""Collectives and topologies, on real ranks."""
+
+import re
+import time
+
+import pytest
+
+PROC_FAILED = 101
+UNREACHABLE = 104
+
+
+# More than 16 ranks on a machine, or more than 8 machines, gives the trees a second level.
+@pytest.mark.parametrize(
+    "ranks, machines, communicators, most_items",
+    [
+        (1, 1, 2, 100_000),
+        (2, 2, 4, 100_000),
+        (5, 1, 8, 100_000),
+        (7, 3, 12, 100_000),
+        (11, 11, 8, 20_000),
+        (19, 1, 4, 10_000),
+        (27, 9, 4, 10_000),
+        (37, 2, 4, 10_000),
+    ],
+)
+def test_results_match_the_model(mpi, ranks, machines, communicators, most_items):
+    arguments = (ranks, communicators, most_items)
+    result = mpi.run("collectives/models", *arguments, ranks=ranks, machines=machines)
+    assert f"{48 * communicators} calls agreed" in result.stdout
+
+
+@pytest.mark.parametrize("machines", [1, 3])
+@pytest.mark.parametrize(
+    "scenario", ["barrier", "overlap", "persistent", "threads", "bad_arguments", "disagreement"]
+)
+def test_semantics(mpi, scenario, machines):
+    result = mpi.run("collectives/semantics", scenario, ranks=6, machines=machines)
+    assert result.stdout.count("done") == 6
+
+
+def test_a_sum_has_the_same_bits_on_every_rank_and_run(mpi):
+    runs = [mpi.run("collectives/semantics", "equal_bits", ranks=11, machines=3) for _ in range(3)]
+    assert len({re.search(r"digest \w+", run.stdout)[0] for run in runs}) == 1
+
+
+@pytest.mark.unsanitized
+def test_more_than_two_billion_items(mpi):
+    result = mpi.run("collectives/semantics", "huge", ranks=2, machines=2, timeout=120)
+    assert result.stdout.count("done") == 2
+
+
+@pytest.mark.parametrize("machines", [1, 4])
+def test_topologies(mpi, machines):
+    result = mpi.run("collectives/topologies", ranks=13, machines=machines)
+    assert result.stdout.count("done") == 13
+
+
+def survivors(mpi, *arguments, **layout):
+    return mpi.run("collectives/faults", *arguments, **layout).stdout.count("survived")
+
+
+@pytest.mark.parametrize("seed, ranks, machines", [(1, 7, 1), (2, 9, 3), (3, 10, 10), (4, 22, 2)])
+def test_deaths_in_random_collectives(mpi, seed, ranks, machines):
+    assert survivors(mpi, "random_deaths", seed, ranks=ranks, machines=machines) == ranks - 4
+
+
+@pytest.mark.parametrize("form", [0, 1, 2])
+def test_nobody_waits_for_a_rank_that_has_moved_on(mpi, form):
+    assert survivors(mpi, "absent_neighbour", form, ranks=6, machines=2) == 5
+
+
+@pytest.mark.parametrize("machines", [1, 4])
+def test_a_death_just_after_a_collective_does_not_fail_it(mpi, machines):
+    assert survivors(mpi, "death_afterwards", ranks=8, machines=machines) == 1
+
+
+def test_revocation_ends_a_collective(mpi):
+    assert survivors(mpi, "revoked", ranks=6, machines=2) == 6
+
+
+@pytest.mark.unsanitized
+def test_failed_collectives_leak_nothing(mpi):
+    assert survivors(mpi, "stubborn", ranks=6, machines=2) == 5
+
+
+def start_on(hosts, mpi, rounds, expel_after):
+    options = ["--expel-after", expel_after]
+    ranks = 2 * len(hosts.hosts)
+    jobs = hosts.start(
+        mpi, "collectives/faults", "until_error", rounds, ranks=ranks, options=options
+    )
+    jobs[0].wait_for("running")
+    return jobs
+
+
+def endings(job):
+    pattern = r"ended with class (\d+)"
+    return [int(group) for group in job.wait_for(f"(?s){pattern}.*{pattern}").groups()]
+
+
+def test_collectives_ride_out_a_cut(mpi, network):
+    hosts = network(3)
+    jobs = start_on(hosts, mpi, rounds=200, expel_after=30)
+    hosts.isolate(2)
+    time.sleep(6)
+    hosts.heal()
+    for job in jobs:
+        job.wait()
+        assert endings(job) == [0, 0]
+
+
+def test_a_lasting_cut_fails_both_sides(mpi, network):
+    hosts = network(3)
+    jobs = start_on(hosts, mpi, rounds=10**6, expel_after=5)
+    hosts.isolate(2)
+    assert [endings(job) for job in jobs] == [[PROC_FAILED] * 2] * 2 + [[UNREACHABLE] * 2]
