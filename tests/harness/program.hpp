@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mpi.h>
+#include <unistd.h>
 
 #include <chrono>
 #include <fstream>
@@ -32,6 +33,11 @@ inline double now() {
   return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
 
+// Seconds on a clock that hosts share, as far as they agree.
+inline double wall_clock() {
+  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
 inline void sleep_for(double seconds) {
   std::this_thread::sleep_for(std::chrono::duration<double>(seconds));
 }
@@ -47,6 +53,23 @@ inline long memory_kib(int pid, const std::string& field) {
 }
 
 inline void barrier() { CHECK_MPI(MPI_Barrier(MPI_COMM_WORLD)); }
+
+inline std::string machine_name() {
+  char name[MPI_MAX_PROCESSOR_NAME] = "";
+  int length = 0;
+  CHECK_MPI(MPI_Get_processor_name(name, &length));
+  return name;
+}
+
+// Tells whoever injects faults where this rank runs. Collective; rank 0 then prints "ready".
+inline void announce_ready() {
+  printf("rank %d is process %d in group %d on %s\n", me, getpid(), getpgrp(),
+         machine_name().c_str());
+  barrier();
+  if (me != 0) return;
+  sleep_for(0.2);  // so that no fault finds another rank still in the barrier
+  printf("ready\n");
+}
 
 inline void join_job(int argc, char** argv) {
   for (int i = 1; i < argc; ++i) {
