@@ -108,7 +108,7 @@ void intercommunicators_join_and_merge() {
   CHECK_EQ(flag, odd ? 0b110 : 0b011);
   CHECK_MPI(MPI_Intercomm_merge(copy, !odd, &merged));
   auto members = world_ranks_where([](int) { return true; });
-  std::ranges::stable_partition(members, [](int rank) { return rank % 2 == 1; });
+  std::stable_partition(members.begin(), members.end(), [](int rank) { return rank % 2 == 1; });
   use_and_free(merged, members);
   for (MPI_Comm* comm : {&copy, &inter, &half}) CHECK_MPI(MPI_Comm_free(comm));
 }

@@ -188,7 +188,7 @@ void cancelled_operations_move_nothing() {
 }
 
 void persistent_and_partitioned_requests_restart() {
-  int out[4];
+  int out[4] = {};
   int in[4];
   MPI_Request requests[4];
   CHECK_MPI(MPI_Send_init(out, 2, MPI_INT, partner(), 0, world, &requests[0]));

@@ -10,8 +10,8 @@ constexpr int kThreads = 4;
 
 template <class Work>
 void in_threads(Work work) {
-  std::vector<std::jthread> threads;
-  for (int thread = 0; thread < kThreads; ++thread) threads.emplace_back(work, thread);
+  std::jthread threads[kThreads];
+  for (int thread = 0; thread < kThreads; ++thread) threads[thread] = std::jthread(work, thread);
 }
 
 void threads_create_and_use_communicators_at_once() {

@@ -24,7 +24,6 @@ class PartitionedSend final : public Send {
     missing_ = ready_.size();
     if (missing_ == 0) message_.start(*this);
   }
-  void cancel() override { Request::cancel(); }
 
   void mark_ready(int partition) {
     if (!active) throw Error(MPI_ERR_REQUEST, "the request has not been started");

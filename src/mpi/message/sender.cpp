@@ -27,7 +27,7 @@ void Sender::start(Send& send, Send::Mode mode) {
 }
 
 void Sender::cancel(const Send& send) {
-  if (send.is_linked()) return;
+  if (send.id_ == 0 || send.is_linked()) return;  // not offered yet, or already matched
   send_frame(send.route_.peer, OfferFrame{FrameKind::kCancel, send.route_.envelope, send.id_});
 }
 
