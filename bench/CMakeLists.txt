@@ -1,0 +1,9 @@
+foreach(part workloads calls)
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${part}/CMakeLists.txt)
+    add_subdirectory(${part})
+  endif()
+endforeach()
+
+add_executable(tcp_stream tcp_stream.cpp)
+set_target_properties(tcp_stream PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(tcp_stream PRIVATE tidelock_common)

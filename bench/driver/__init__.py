@@ -1,0 +1,1 @@
+"""Runs the benchmark's rows on each runtime and prints the table."""

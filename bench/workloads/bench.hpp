@@ -1,0 +1,170 @@
+// What the workloads share: settings, a window, random targets, and the timed loop.
+#pragma once
+
+#define OMPI_SKIP_MPICXX
+#define MPICH_SKIP_MPICXX
+#include <mpi.h>
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <random>
+#include <string>
+#include <vector>
+
+namespace bench {
+
+struct Settings {
+  int machine_of(int any_rank) const { return any_rank / ranks_per_machine; }
+  bool one_machine() const { return ranks_per_machine >= size; }
+  // Whether this rank counts as an origin for `target`: it must be on another machine, if any.
+  bool is_remote(int target) const {
+    return one_machine() ? target != rank : machine_of(target) != machine_of(rank);
+  }
+
+  int rank = 0;
+  int size = 0;
+  int ranks_per_machine = 0;
+  double seconds = 1;
+  std::uint64_t seed = 0;
+  bool create = false;  // MPI_Win_create on ordinary memory, not MPI_Win_allocate
+  double work_us = 0;
+  bool target_computes = false;
+};
+
+inline double now() {
+  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
+// Uses this much processor time, however often the process is preempted, and makes no MPI call.
+void compute(double seconds);
+
+// A value that any rank can predict, so that every transfer can be checked.
+inline std::uint64_t pattern(std::uint64_t seed, std::uint64_t a, std::uint64_t b = 0) {
+  const std::uint64_t x = (seed ^ (a << 40) ^ b) * 0x9e3779b97f4a7c15;
+  return x ^ (x >> 29);
+}
+
+// Each rank's popularity as a target: Zipf's law, over an order that the seed shuffles.
+std::vector<double> popularity(const Settings& settings);
+
+// A window of 64-bit words. Construction and destruction are collective.
+class Window {
+ public:
+  Window(const Settings& settings, std::size_t words);
+  ~Window() { MPI_Win_free(&win_); }
+  Window(const Window&) = delete;
+  Window& operator=(const Window&) = delete;
+
+  MPI_Win operator*() const { return win_; }
+
+  // Collective: runs `use` on this rank's own words while no other rank is at work.
+  template <class Use>
+  void visit(Use use) {
+    MPI_Barrier(MPI_COMM_WORLD);
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, rank_, 0, win_);
+    use(base_);
+    MPI_Win_unlock(rank_, win_);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+
+ private:
+  int rank_;
+  std::vector<std::uint64_t> ordinary_;
+  std::uint64_t* base_ = nullptr;
+  MPI_Win win_ = MPI_WIN_NULL;
+};
+
+class Meter {
+ public:
+  explicit Meter(const Settings& settings) : settings_(settings) {}
+
+  // Collective. Origins repeat `epoch` for a warm-up and then for the measured time. The other
+  // ranks wait in a barrier, where any MPI serves their windows, or else they compute.
+  template <class Epoch>
+  void run(bool is_origin, Epoch epoch) {
+    for (const double seconds : phases()) {
+      const double start = begin_phase();
+      if (is_origin) repeat(start + seconds, epoch);
+      if (!is_origin && settings_.target_computes) compute(seconds);
+      end_phase(is_origin, start);
+    }
+  }
+
+  // The same for a `round` that every rank must repeat equally often.
+  template <class Round>
+  void run_in_step(Round round) {
+    constexpr int kRoundsPerVote = 100;
+    for (const double seconds : phases()) {
+      const double start = begin_phase();
+      for (int more = 1; more != 0; MPI_Bcast(&more, 1, MPI_INT, 0, MPI_COMM_WORLD)) {
+        for (int i = 0; i < kRoundsPerVote; ++i) repeat(0, round);
+        more = now() < start + seconds;
+      }
+      end_phase(settings_.rank == 0, start);
+    }
+  }
+
+  // Counts one put, get or atomic call.
+  void count(int target, std::int64_t bytes) {
+    ++tally_.operations;
+    tally_.crossing +=
+        target < machine_begin_ || target >= machine_begin_ + settings_.ranks_per_machine;
+    tally_.bytes += bytes;
+    smallest_ = std::min(smallest_, bytes);
+    largest_ = std::max(largest_, bytes);
+  }
+  void check(bool right) { wrong_ += !right; }
+
+  // Collective. Rank 0 prints one line of JSON. True if every check held on every rank.
+  bool report(const std::string& workload) const;
+
+ private:
+  static constexpr int kBucketsPerDoubling = 16;
+  static constexpr int kBuckets = 36 * kBucketsPerDoubling;  // from 1 ns
+  struct Tally {
+    std::int64_t operations, crossing, bytes, epochs, origins;
+    std::array<std::int64_t, kBuckets> latency;
+  };
+
+  // Reading the clock would dominate the fastest epochs, so those are timed in batches.
+  template <class Epoch>
+  void repeat(double deadline, Epoch& epoch) {
+    constexpr int kBatch = 32;
+    constexpr double kFast = 0.5e-6;
+    int batch = 1;
+    for (double start = now();;) {
+      for (int i = 0; i < batch; ++i) epoch();
+      const double end = now();
+      const double each = (end - start) / batch;
+      record(each, batch);
+      if (end >= deadline) return;
+      batch = each < kFast ? kBatch : 1;
+      start = settings_.work_us > 0 ? work() : end;
+    }
+  }
+
+  std::array<double, 2> phases() const { return {settings_.seconds / 4, settings_.seconds}; }
+  double begin_phase();
+  void end_phase(bool is_origin, double start);
+  void record(double seconds, int epochs);
+  double work();
+
+  const Settings& settings_;
+  const int machine_begin_ = settings_.machine_of(settings_.rank) * settings_.ranks_per_machine;
+  std::mt19937_64 random_{settings_.seed + settings_.rank};
+  Tally tally_{};
+  std::int64_t smallest_ = INT64_MAX;
+  std::int64_t largest_ = 0;
+  std::int64_t wrong_ = 0;
+  std::int64_t packets_ = 0;
+  double elapsed_ = 0;
+};
+
+using Workload = void(const Settings&, Meter&);
+Workload halo, reads, queue_atomic, queue_get_put, queue_counter;
+Workload lock_put, small_puts, small_accumulates, bulk_puts, bulk_gets;
+Workload messages, barrier, allreduce;
+
+}  // namespace bench
