@@ -28,7 +28,7 @@ function(sources_in variable)
 endfunction()
 
 add_subdirectory(src)
-foreach(part src/mpi src/fortran src/launch examples bench tests)
+foreach(part src/mpi src/fortran src/launch examples bench tests packaging)
   if(EXISTS ${CMAKE_SOURCE_DIR}/${part}/CMakeLists.txt)
     add_subdirectory(${part})
   endif()

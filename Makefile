@@ -10,12 +10,16 @@ INSTALL = scripts/install-packages.sh packages/build.txt
 CONFIGURE = cmake -S . -B $(BUILD) -G Ninja -DTIDELOCK_SANITIZE=$(SANITIZE)
 COMPILE = $(CONFIGURE) && cmake --build $(BUILD) --parallel $(JOBS) --target
 
-.PHONY: all everything test demo bench lint clean
+.PHONY: all package everything test demo bench lint clean
 .NOTPARALLEL:
 
 all:
 	$(INSTALL)
 	$(COMPILE) src/mpi/all src/fortran/all src/launch/all examples/all
+
+package: all
+	$(INSTALL) packages/package.txt
+	cd $(BUILD) && cpack
 
 everything:
 	$(INSTALL) packages/test.txt

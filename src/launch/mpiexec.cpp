@@ -1,15 +1,12 @@
 // mpiexec, which is also the program that it starts on other hosts.
 #include <fmt/format.h>
-#include <sodium.h>
-
-#include <csignal>
 
 #include "launch/agent/agent.hpp"
 #include "launch/front/launcher.hpp"
 #include "launch/link/remote_start.hpp"
 #include "launch/machine/singleton.hpp"
 #include "launch/plan/make_plan.hpp"
-#include "launch/system/files.hpp"
+#include "launch/system/command.hpp"
 #include "launch/system/network.hpp"
 #include "mpi/port/singleton.hpp"
 
@@ -17,10 +14,6 @@ namespace tidelock::launch {
 namespace {
 
 int run(const Strings& arguments) {
-  fill_standard_descriptors();
-  raise_descriptor_limit();
-  std::signal(SIGCHLD, SIG_DFL);  // if it came ignored, the kernel would discard exit statuses
-  if (sodium_init() < 0) throw std::runtime_error("cannot initialize libsodium");
   if (arguments.size() == 2 && arguments[0] == kAgentOption) {
     auto [plan, self] = read_invitation(arguments[1]);
     Fd launcher = start_connecting(plan.remote.launcher);
@@ -40,12 +33,7 @@ int run(const Strings& arguments) {
 }  // namespace tidelock::launch
 
 int main(int argc, char** argv) {
-  using tidelock::launch::UserError;
-  try {
+  return tidelock::launch::run_command([&] {
     return tidelock::launch::run({argv + 1, argv + argc});
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "tidelock: %s\n", error.what());
-    const auto* mistake = dynamic_cast<const UserError*>(&error);
-    return mistake != nullptr ? mistake->status : 1;
-  }
+  });
 }

@@ -1,5 +1,7 @@
 #include "launch/link/survey.hpp"
 
+#include <algorithm>
+
 #include "base/clock.hpp"
 #include "launch/system/network.hpp"
 
@@ -34,21 +36,37 @@ void Survey::ask(std::string_view type, const Json& question) {
   }
 }
 
-void Survey::wait(Time limit, std::size_t enough) {
+void Survey::run_until(Time limit, const std::function<bool()>& done) {
   const Time deadline = read_clock() + limit;
-  for (Time now = read_clock(); now < deadline; now = read_clock()) {
-    std::size_t answered = 0;
-    std::size_t pending = 0;
-    for (const Respondent& respondent : respondents_) {
-      if (respondent.answers.size() >= questions_) {
-        ++answered;
-      } else if (respondent.failure.empty()) {
-        ++pending;
-      }
-    }
-    if (pending == 0 || answered >= enough) return;
+  for (Time now = read_clock(); now < deadline && !done(); now = read_clock()) {
     if (poller_.wait(deadline - now)) poller_.dispatch();
   }
+}
+
+void Survey::wait(Time limit, std::size_t enough) {
+  const auto pending = [this](const Respondent& respondent) {
+    return respondent.answers.size() < questions_ && respondent.failure.empty();
+  };
+  run_until(limit,
+            [&] { return answered() >= enough || std::ranges::none_of(respondents_, pending); });
+}
+
+void Survey::wait_for_hangups(Time limit) {
+  const auto connected = [](const Respondent& respondent) {
+    return !respondent.answers.empty() && respondent.failure.empty();
+  };
+  run_until(limit, [&] { return std::ranges::none_of(respondents_, connected); });
+}
+
+std::size_t Survey::answered() const {
+  return std::ranges::count_if(respondents_, [this](const Respondent& respondent) {
+    return respondent.answers.size() >= questions_;
+  });
+}
+
+bool Survey::job_is_gone() const {
+  const std::size_t closed = std::ranges::count(respondents_, true, &Respondent::refused);
+  return answered() == 0 && 2 * closed > respondents_.size();
 }
 
 }  // namespace tidelock::launch

@@ -72,6 +72,8 @@ void AdminDesk::admit(Fd connection) {
 }
 
 void AdminDesk::tick(Time now) {
+  // Only the agent can resume a machine. It is told after the tool has had its answer.
+  if (machine_fault_) agent_.send("fault", *std::exchange(machine_fault_, std::nullopt));
   visitors_.remove_if([&](const Visitor& visitor) {
     return !visitor.channel->is_open() || now - visitor.arrived > kLongestVisit;
   });
@@ -126,7 +128,7 @@ Json AdminDesk::describe_machine() const {
 
 Json AdminDesk::fault(const Json& request) {
   if (!request.contains("rank")) {
-    agent_.send("fault", request);  // only the agent can resume a machine
+    machine_fault_ = request;
     return Json::object();
   }
   const Rank rank = request.at("rank");

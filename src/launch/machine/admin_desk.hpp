@@ -36,6 +36,7 @@ class AdminDesk {
   Time started_;
   std::list<Visitor> visitors_;
   std::map<Rank, Time> resume_at_;
+  std::optional<Json> machine_fault_;
 };
 
 }  // namespace tidelock::launch

@@ -1,0 +1,42 @@
+# What `cmake --install` and the Debian package contain. Everything in the tree finds the rest by a
+# relative path, so the tree can be moved.
+if(CMAKE_INSTALL_PREFIX_INITIALIZED_TO_DEFAULT)
+  set_property(CACHE CMAKE_INSTALL_PREFIX PROPERTY VALUE /opt/tidelock)
+endif()
+
+install(SCRIPT refuse_other_mpi.cmake)
+install(TARGETS tidelock mpiexec RUNTIME DESTINATION bin)
+install(TARGETS mpi_abi tidelock_fortran LIBRARY DESTINATION lib)
+install(FILES ${CMAKE_BINARY_DIR}/bin/mpirun DESTINATION bin)
+foreach(wrapper mpicc mpicxx mpifort mpif90 mpif77)
+  install(PROGRAMS ${CMAKE_BINARY_DIR}/bin/${wrapper} DESTINATION bin)
+endforeach()
+install(DIRECTORY ${CMAKE_BINARY_DIR}/include DESTINATION .)
+install(DIRECTORY ../python ../examples DESTINATION share/tidelock
+  USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ../docs DESTINATION share/doc/tidelock OPTIONAL)
+install(FILES ../LICENSE ../README.md DESTINATION share/doc/tidelock OPTIONAL)
+
+function(install_pkg_config names libraries)
+  set(options "${ARGN}")
+  foreach(name IN LISTS names)
+    configure_file(tidelock.pc.in ${name}.pc @ONLY)
+    install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${name}.pc DESTINATION lib/pkgconfig)
+  endforeach()
+endfunction()
+# The mpi names are those that Debian's MPIs go by, and that FindMPI asks pkg-config for.
+install_pkg_config("tidelock;mpi;mpi-c;mpi-cxx" -lmpi_abi)
+install_pkg_config("tidelock-fort;mpi-fort" "-ltidelock_fortran -lmpi_abi" -fallow-argument-mismatch)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_NAME tidelock)
+set(CPACK_PACKAGE_CONTACT "The Tidelock authors")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "MPI runtime whose windows survive the crash of a lock holder")
+set(CPACK_PACKAGE_DESCRIPTION "Installs under /opt/tidelock, beside any other MPI.")
+set(CPACK_PACKAGING_INSTALL_PREFIX /opt/tidelock)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION science)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "g++, gfortran, openssh-client")
+include(CPack)

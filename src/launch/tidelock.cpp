@@ -1,0 +1,99 @@
+// The `tidelock` command, which finds, watches, stops and injects faults into running jobs.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "launch/system/command.hpp"
+#include "launch/tool/actions.hpp"
+#include "launch/tool/status.hpp"
+#include "launch/watch/words.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+CLI::App* add_job_command(CLI::App& app, Choice& choice, const char* name, const char* purpose) {
+  CLI::App* command = app.add_subcommand(name, purpose);
+  auto* job =
+      command->add_option("--job", choice.job, "From `tidelock jobs` (default: your only job)");
+  command->add_option("--host", choice.host, "The machine to ask (default: any that answers)");
+  auto* key = command->add_option("--key-file", choice.key_file,
+                                  "The job's key, to ask --host from anywhere");
+  command->add_option("--port", choice.port, "The port of --host (default: 7460)")->needs(key);
+  key->excludes(job);
+  return command;
+}
+
+void list_jobs(bool as_json) {
+  Json jobs = Json::array();
+  std::string table = fmt::format("{:<10}{:>7}  {:<24}{}\n", "JOB", "RANKS", "PROGRAM", "MACHINES");
+  for (const JobNote& note : running_jobs()) {
+    Strings names;
+    for (const Host& host : note.hosts) names.push_back(host.name);
+    jobs.push_back(
+        {{"job", note.id}, {"ranks", note.ranks}, {"program", note.program}, {"machines", names}});
+    table += fmt::format("{:<10}{:>7}  {:<22}  {}\n", note.id, note.ranks, note.program,
+                         list_names(names));
+  }
+  fmt::print("{}", as_json ? to_text(jobs, 2) + "\n" : table);
+}
+
+int run(int argc, char** argv) {
+  CLI::App app(
+      "Finds, watches and stops your running Tidelock jobs, and rehearses faults in them.");
+  app.set_version_flag("-V,--version", "tidelock " TIDELOCK_VERSION);
+  app.require_subcommand(1);
+  Choice choice;
+  bool as_json = false;
+
+  CLI::App* jobs =
+      app.add_subcommand("jobs", "List your jobs that run on, or started from, this host");
+  jobs->add_flag("--json", as_json, "Print JSON");
+  jobs->callback([&] { list_jobs(as_json); });
+
+  bool for_prometheus = false;
+  double interval_s = 0.5;
+  CLI::App* status = add_job_command(
+      app, choice, "status", "Show machines, lost windows, contended locks, reports and rates");
+  auto* json = status->add_flag("--json", as_json, "Print JSON");
+  status->add_flag("--prometheus", for_prometheus, "Print Prometheus's text format")
+      ->excludes(json);
+  status->add_option("--interval", interval_s, "Seconds over which to measure rates (default: 0.5)")
+      ->check(CLI::Range(0.0, 5.0));
+  status->callback([&] {
+    const Json state = gather_status(contact_job(choice), from_seconds(interval_s));
+    fmt::print("{}", as_json          ? to_text(state, 2) + "\n"
+                     : for_prometheus ? status_for_prometheus(state)
+                                      : status_as_text(state));
+  });
+
+  add_job_command(app, choice, "stop", "End a job on every machine, with or without its mpiexec")
+      ->callback([&] { fmt::print("{}\n", stop_job(contact_job(choice))); });
+
+  Fault fault;
+  CLI::App* inject =
+      add_job_command(app, choice, "fault", "Kill, pause or silence a rank or a machine");
+  inject->add_option("kind", fault.kind, "A pause ends after 10 s; silence lasts")
+      ->required()
+      ->check(CLI::IsMember({"kill", "pause", "silence"}));
+  auto* victim = inject->add_option_group("victim");
+  victim->add_option("--rank", fault.rank, "A rank of MPI_COMM_WORLD");
+  victim->add_option("--machine", fault.machine, "A machine's name, or its number from 0");
+  victim->require_option(1);
+  inject->add_option("--for", fault.seconds, "Seconds until a pause or silence ends; 0 for never")
+      ->check(CLI::Range(0.0, 1e6));
+  inject->callback([&] { fmt::print("{}\n", inject_fault(contact_job(choice), fault)); });
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace tidelock::launch
+
+int main(int argc, char** argv) {
+  return tidelock::launch::run_command([&] { return tidelock::launch::run(argc, argv); });
+}

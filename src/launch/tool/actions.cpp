@@ -1,0 +1,80 @@
+#include "launch/tool/actions.hpp"
+
+#include <fmt/format.h>
+
+#include "launch/link/survey.hpp"
+#include "launch/watch/words.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+constexpr Time kStopWithin = 10s;
+constexpr double kDefaultPauseSeconds = 10;
+
+MachineId find_machine(const Json& job, const Fault& fault) {
+  if (fault.rank) {
+    const Json& machine_of = job.at("machine_of");
+    if (*fault.rank < machine_of.size()) return machine_of[*fault.rank];
+    throw UserError(fmt::format("the job's ranks are 0 to {}", machine_of.size() - 1));
+  }
+  Strings names;
+  for (const Json& machine : job.at("machines")) {
+    if (machine.at("name") == fault.machine || std::to_string(names.size()) == fault.machine) {
+      return names.size();
+    }
+    names.push_back(machine.at("name"));
+  }
+  throw UserError(fmt::format("the job has no machine {}; it has {}, numbered from 0",
+                              fault.machine, list_names(names)));
+}
+
+}  // namespace
+
+// Every machine is told directly, since a cut may keep them from telling each other.
+std::string stop_job(const Contact& contact) {
+  const std::vector<MachineId> machines = contact.machines_in({"live", "unreachable", "cut_off"});
+  engine::Poller poller;
+  Survey survey(poller, contact.key, contact.addresses(machines));
+  survey.ask("stop");
+  survey.wait(kAnswerWithin);
+  survey.wait_for_hangups(kStopWithin);
+
+  Strings unheard;
+  auto machine = machines.begin();
+  for (const Survey::Respondent& respondent : survey.respondents()) {
+    const std::string name = contact.job.at("machines").at(*machine++).at("name");
+    if (respondent.answers.empty() && respondent.failure.empty()) unheard.push_back(name);
+  }
+  const std::string job = contact.job.at("job");
+  if (unheard.size() == machines.size()) throw UserError("no machine took the order to stop", 1);
+  if (unheard.empty()) return fmt::format("stopped job {}", job);
+  return fmt::format("stopped job {}; no answer from {}", job, list_names(unheard));
+}
+
+std::string inject_fault(const Contact& contact, const Fault& fault) {
+  const bool kill = fault.kind == "kill";
+  if (kill && fault.seconds) throw UserError("--for goes with pause and silence; a kill is final");
+  const double seconds = fault.seconds.value_or(fault.kind == "pause" ? kDefaultPauseSeconds : 0);
+  const MachineId machine = find_machine(contact.job, fault);
+  const std::string name = contact.job.at("machines").at(machine).at("name");
+
+  Json request{{"kill", kill}, {"seconds", seconds}};
+  if (fault.rank) request["rank"] = *fault.rank;
+  engine::Poller poller;
+  Survey survey(poller, contact.key, contact.addresses({machine}));
+  survey.ask("fault", request);
+  survey.wait(kAnswerWithin);
+  const Survey::Respondent& respondent = survey.respondents().front();
+  if (respondent.answers.empty()) {
+    throw UserError(fmt::format("cannot ask {}: {}", name, respondent.trouble()), 1);
+  }
+  if (respondent.answers[0].contains("error")) throw UserError(respondent.answers[0]["error"], 1);
+
+  const std::string who =
+      fault.rank ? fmt::format("rank {} on {}", *fault.rank, name) : "machine " + name;
+  if (kill) return "killed " + who;
+  return fmt::format("{} {}{}", fault.kind == "pause" ? "paused" : "silenced", who,
+                     seconds > 0 ? fmt::format(" for {} s", seconds) : "");
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,18 @@
+// The commands that change a job. They throw UserError, and return a line for the user.
+#pragma once
+
+#include "launch/tool/contact.hpp"
+
+namespace tidelock::launch {
+
+struct Fault {
+  std::string kind;  // kill, pause or silence
+  std::optional<Rank> rank;
+  std::string machine;            // a name or a number, if no rank is given
+  std::optional<double> seconds;  // 0 for ever
+};
+
+std::string stop_job(const Contact& contact);
+std::string inject_fault(const Contact& contact, const Fault& fault);
+
+}  // namespace tidelock::launch

@@ -1,0 +1,80 @@
+// A job's status in Prometheus's text format.
+#include <fmt/format.h>
+
+#include <map>
+
+#include "launch/tool/status.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+// The format wants each metric's samples together, whatever the order in which they are found.
+class Metrics {
+ public:
+  explicit Metrics(const Json& job) : job_label_("job_id=" + to_text(job)) {}
+
+  void add(const std::string& name, std::string_view help, const std::string& labels,
+           const Json& value) {
+    std::string& lines = metrics_[name];
+    if (lines.empty()) {
+      lines = fmt::format("# HELP tidelock_{0} {1}\n# TYPE tidelock_{0} {2}\n", name, help,
+                          name.ends_with("_total") ? "counter" : "gauge");
+    }
+    lines += fmt::format("tidelock_{}{{{}{}}} {}\n", name, job_label_, labels, to_text(value));
+  }
+
+  std::string text() const {
+    std::string all;
+    for (const auto& [name, lines] : metrics_) all += lines;
+    return all;
+  }
+
+ private:
+  std::string job_label_;
+  std::map<std::string, std::string> metrics_;
+};
+
+void add_machine(Metrics& metrics, const Json& machine) {
+  const std::string host = ",host=" + to_text(machine.at("name"));
+  metrics.add("machine_state", "1 for the state that each machine is in.",
+              host + ",state=" + to_text(machine.at("state")), 1);
+  if (!machine.at("answered")) return;
+  for (const auto& [name, total] : machine.at("totals").items()) {
+    metrics.add(name + "_total", fmt::format("The {} at this machine's windows.", name), host,
+                total);
+  }
+}
+
+void add_lock(Metrics& metrics, const Json& lock) {
+  const std::string place = fmt::format(",window={},target=\"{}\"", to_text(lock.at("window")),
+                                        to_text(lock.at("target")));
+  const auto longest = [](const Json& users) {
+    double seconds = 0;
+    for (const Json& user : users) seconds = std::max<double>(seconds, user.at("seconds"));
+    return seconds;
+  };
+  metrics.add("lock_waiters", "Ranks that wait for the lock.", place, lock.at("waiters").size());
+  metrics.add("lock_held_seconds", "The longest that a present holder has had the lock.", place,
+              longest(lock.at("holders")));
+  metrics.add("lock_wait_seconds", "The longest that a present waiter has waited.", place,
+              longest(lock.at("waiters")));
+  metrics.add("open_reports", "Reclaim reports that no holder has retired.", place,
+              lock.at("reports").size());
+}
+
+}  // namespace
+
+std::string status_for_prometheus(const Json& status) {
+  Metrics metrics(status.at("job"));
+  metrics.add("ranks", "Ranks that the job started with.", "", status.at("ranks"));
+  metrics.add("failed_ranks", "Ranks whose windows are lost.", "",
+              status.at("lost_windows").size());
+  metrics.add("running_seconds", "Time since the job started.", "", status.at("seconds"));
+  metrics.add("operations_per_second", "Over the whole job.", "",
+              status.at("per_second").value("operations", 0.0));
+  for (const Json& machine : status.at("machines")) add_machine(metrics, machine);
+  for (const Json& lock : status.at("locks")) add_lock(metrics, lock);
+  return metrics.text();
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,93 @@
+// A job's status for people.
+#include <fmt/format.h>
+
+#include <map>
+
+#include "launch/tool/status.hpp"
+#include "launch/watch/words.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+constexpr std::size_t kMostListed = 5;
+
+std::string text(const Json& value) { return value; }
+
+std::string machine_lines(const Json& machines) {
+  std::map<std::string, std::pair<Strings, std::vector<Rank>>> by_state;
+  for (const Json& machine : machines) {
+    std::string state = machine.at("state");
+    if (state == "live" && !machine.at("answered")) state = "live, but did not answer";
+    auto& [names, ranks] = by_state[state];
+    names.push_back(machine.at("name"));
+    for (const Rank rank : machine.at("ranks")) ranks.push_back(rank);
+  }
+  std::string lines;
+  for (const auto& [state, members] : by_state) {
+    const auto& [names, ranks] = members;
+    const std::string listed =
+        state == "live" ? list_names(names) : fmt::format("{}", fmt::join(names, ", "));
+    lines += fmt::format("  {} {}: {}, with {}\n", names.size(), state, listed, list_ranks(ranks));
+  }
+  return lines;
+}
+
+std::string list_users(const Json& users) {
+  if (users.empty()) return "nobody";
+  Strings items;
+  for (const Json& user : users) {
+    if (items.size() == kMostListed) break;
+    items.push_back(fmt::format("rank {} ({}, {:.1f} s)", user.at("rank").get<Rank>(),
+                                user.at("exclusive") ? "exclusive" : "shared",
+                                user.at("seconds").get<double>()));
+  }
+  if (users.size() > items.size())
+    items.push_back(fmt::format("{} more", users.size() - items.size()));
+  return fmt::format("{}", fmt::join(items, ", "));
+}
+
+}  // namespace
+
+std::string status_as_text(const Json& status) {
+  std::string contended;
+  std::string reports;
+  for (const Json& lock : status.at("locks")) {
+    const std::string place =
+        fmt::format("  rank {} on {}, window {}", lock.at("target").get<Rank>(),
+                    text(lock.at("host")), text(lock.at("window")));
+    if (!lock.at("waiters").empty()) {
+      contended += fmt::format("{}\n    held by {}\n    awaited by {}\n", place,
+                               list_users(lock.at("holders")), list_users(lock.at("waiters")));
+    }
+    for (const Json& report : lock.at("reports")) {
+      reports +=
+          fmt::format("{}: rank {} ({}) left {} in {}\n", place, report.at("rank").get<Rank>(),
+                      text(report.at("cause")), counted(report.at("bytes"), "byte"),
+                      counted(report.at("ranges"), "range"));
+    }
+  }
+  const Json& lost = status.at("lost_windows");
+  const Json& rates = status.at("per_second");
+  const Json& totals = status.at("totals");
+  const auto section = [](const std::string& lines) {
+    return lines.empty() ? " none\n" : "\n" + lines;
+  };
+  return fmt::format(
+      "Job {}: {}, {}, running for {:.0f} s, as seen by {}\n"
+      "Machines:\n{}"
+      "Lost windows: {}\n"
+      "Contended locks:{}"
+      "Open reports:{}"
+      "Per second: {:.0f} operations, {:.0f} epochs, {:.1f} MB\n"
+      "So far: {}, {}, {}\n",
+      text(status.at("job")), text(status.at("program")), counted(status.at("ranks"), "rank"),
+      status.at("seconds").get<double>(), text(status.at("seen_by")),
+      machine_lines(status.at("machines")), lost.empty() ? "none" : "those of " + list_ranks(lost),
+      section(contended), section(reports), rates.value("operations", 0.0),
+      rates.value("epochs", 0.0), rates.value("bytes", 0.0) / 1e6,
+      counted(totals.value("operations", 0UL), "operation"),
+      counted(totals.value("reclaims", 0UL), "reclaim"),
+      counted(totals.value("refusals", 0UL), "refusal"));
+}
+
+}  // namespace tidelock::launch

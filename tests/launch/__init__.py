@@ -1,0 +1,1 @@
+"""Tests of mpiexec, the tidelock command and installation."""

@@ -1,0 +1,67 @@
+"""What the launcher's tests share."""
+
+import json
+import re
+import time
+from pathlib import Path
+
+SUBJECT = "launch/subject"
+
+
+def reports(output, word):
+    """The subject's lines that start with `word`, as {rank: {"host", "pid", "group", "size"}}."""
+    pattern = rf"^{word} rank (\d+) of (\d+) on (\S+) pid (\d+) group (\d+)$"
+    return {
+        int(rank): {"size": int(size), "host": host, "pid": int(pid), "group": int(group)}
+        for rank, size, host, pid, group in re.findall(pattern, output, re.MULTILINE)
+    }
+
+
+def hosts_by_rank(output):
+    return [report["host"] for _, report in sorted(reports(output, "done").items())]
+
+
+def eventually(probe, timeout=60):
+    """Returns the first result of `probe` that is true."""
+    deadline = time.monotonic() + timeout
+    while not (result := probe()):
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+    return result
+
+
+def ready(job, count):
+    """Waits until `count` of the subject's ranks are ready, and returns their reports."""
+    eventually(lambda: len(reports(job.output, "ready")) >= count or not job.running())
+    found = reports(job.output, "ready")
+    assert len(found) >= count, job.output
+    return found
+
+
+def state(pid):
+    """The letter for a process's state. A process that is gone counts as a zombie."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+    except OSError:
+        return "Z"
+
+
+def only_message(result):
+    """Checks that a command failed with one line, and returns that."""
+    lines = result.stderr.splitlines()
+    assert result.returncode != 0 and len(lines) == 1, str(result)
+    return lines[0]
+
+
+class Tool:
+    """Runs the tidelock command."""
+
+    def __init__(self, mpi):
+        self._mpi = mpi
+
+    def __call__(self, *arguments, prefix=(), check=True, **settings):
+        command = [*prefix, self._mpi.build / "bin/tidelock", *arguments]
+        return self._mpi.spawn(*command, **settings).wait(check=check)
+
+    def json(self, *arguments, **settings):
+        return json.loads(self(*arguments, "--json", **settings).stdout)

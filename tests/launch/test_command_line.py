@@ -1,0 +1,138 @@
+"""The spellings that people type, hostfiles as they write them, and the messages for mistakes."""
+
+import os
+import socket
+
+import pytest
+
+from launch.support import SUBJECT, hosts_by_rank, only_message, reports
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "-np 3",
+        "--np=3 --oversubscribe --allow-run-as-root",
+        "-n 3 -disable-auto-cleanup -envall",
+        "-n 3 --with-ft ulfm --mca btl self,tcp",
+        "-n 3 --with-ft=mpi --map-by :OVERSUBSCRIBE --bind-to none",
+        "-ppn 3",
+        "-N 3 --cpu-bind=cores -iface lo --",
+        "--map-by ppr:3:node",
+        "--host localhost:3",
+        "-hosts localhost,localhost,localhost",
+    ],
+)
+def test_spellings(mpi, options):
+    result = mpi.spawn(mpi.build / "bin/mpirun", *options.split(), mpi.program(SUBJECT)).wait()
+    assert [report["size"] for report in reports(result.stdout, "done").values()] == [3] * 3
+    assert result.stderr == ""
+
+
+def test_stand_ins_get_equal_blocks_and_process_groups_of_their_own(mpi):
+    job = mpi.start(SUBJECT, ranks=7, machines=3)
+    ranks = [report for _, report in sorted(reports(job.wait().stdout, "done").items())]
+    for field in "host", "group":
+        names = list(dict.fromkeys(report[field] for report in ranks))
+        assert [names.index(report[field]) for report in ranks] == [0, 0, 0, 1, 1, 2, 2]
+    assert job.pid not in {report["group"] for report in ranks}
+    assert not job.pids()
+
+
+def test_several_programs_form_one_job_with_their_own_variables_and_directories(mpi, mpiexec):
+    os.mkdir("other")
+    script = ["sh", "-c", f'echo "$A $B $C $D ${{PWD##*/}}"; exec {mpi.program(SUBJECT)}']
+    first = ["-genv", "A", "a", "-x", "B=b=b", "-x", "D", "-n", 2, "-env", "C", "one", *script]
+    second = ["-env", "C=two", "-wdir", "other", *script]
+    result = mpiexec(*first, ":", *second, env={"D": "d"})
+    lines = sorted(line for line in result.stdout.splitlines() if line.startswith("a "))
+    here = os.path.basename(os.getcwd())
+    assert lines == [f"a b=b one d {here}"] * 2 + ["a b=b two d other"]
+    assert len(reports(result.stdout, "done")) == 3
+
+
+@pytest.mark.parametrize(
+    "text, options, expected",
+    [
+        ("A\nB\n", "-n 4", "AABB"),
+        ("A slots=1\nB slots=3 max_slots=8\n", "", "ABBB"),
+        ("A:3\nB:1\n", "", "AAAB"),
+        ("A\nB\nA\nB\nB", "", "AABBB"),
+        ("\ufeff# hosts\r\n\r\n  A\tslots = 2 # big\r\nme@B : 1\r\n", "", "AAB"),
+        ("A:0\nB:2\nC:4\nD:4\n", "-n 3", "BBC"),
+        ("A:1\nB:2\n", "-n 6", "AABBBB"),
+        ("A:4\nB:4\n", "-n 4 -ppn 2", "AABB"),
+        ("A:2\nB:2\n", "--map-by node", "ABAB"),
+    ],
+)
+def test_hostfiles(mpi, mpiexec, tmp_path, loopback, text, options, expected):
+    names = dict(zip("ABCD", loopback))
+    (tmp_path / "hosts").write_bytes(text.translate(str.maketrans(names)).encode())
+    result = mpiexec("-machinefile", "hosts", *options.split(), mpi.program(SUBJECT))
+    assert hosts_by_rank(result.stdout) == [names[letter] for letter in expected]
+
+
+def test_a_pbs_allocation_gives_the_hosts(mpi, mpiexec, tmp_path, loopback):
+    nodes = [loopback[0]] * 2 + [loopback[1]] * 3
+    (tmp_path / "nodes").write_text("\n".join(nodes) + "\n")
+    result = mpiexec(mpi.program(SUBJECT), env={"PBS_NODEFILE": str(tmp_path / "nodes")})
+    assert hosts_by_rank(result.stdout) == nodes
+
+
+def test_binding_gives_ranks_different_processors(mpiexec):
+    result = mpiexec("-n", 2, "--bind-to", "hwthread", "grep", "allowed_list", "/proc/self/status")
+    lists = {line.split()[1] for line in result.stdout.splitlines() if line.startswith("Cpus")}
+    assert lists == {str(cpu) for cpu in sorted(os.sched_getaffinity(0))[:2]}
+
+
+@pytest.mark.parametrize(
+    "arguments, status, message",
+    [
+        ("-n 2", 2, "no program"),
+        ("-n 0 true", 2, "-n needs a whole number"),
+        ("-n 2x true", 2, "not '2x'"),
+        ("-n", 2, "-n needs N"),
+        ("--frobnicate true", 2, "unknown option --frobnicate"),
+        ("--expel-after 4 true", 2, "at least 5"),
+        ("--hold-limit nan true", 2, "number of seconds"),
+        ("--bind-to moon true", 2, "takes one of"),
+        ("-f absent true", 2, "cannot read the hostfile absent"),
+        ("-f bad true", 2, "bad, line 2: a slot count"),
+        ("-f /dev/null true", 2, "names no host"),
+        ("--host=-oProxyCommand true", 2, "not a host name"),
+        ("--host localhost --machines 2 true", 2, "cannot go with"),
+        ("--host localhost --self localhost true", 2, "needs --key-file"),
+        ("--host localhost --self other --key-file bad true", 2, "matches no host"),
+        ("--key-file /dev/null true", 2, "is empty"),
+        ("--events absent/events true", 2, "cannot write"),
+        ("-n 8 --machines 4 absent", 127, "cannot run absent: no such program"),
+        ("-n 8 --machines 4 ./bad", 126, "not executable"),
+        ("-n 8 --machines 4 ./script", 126, "interpreter"),
+        ("-n 2 -wdir absent true", 1, "working directory"),
+    ],
+)
+def test_a_mistake_gets_one_message(mpiexec, tmp_path, arguments, status, message):
+    (tmp_path / "bad").write_text("localhost\nlocalhost slots=many\n")
+    (tmp_path / "script").write_text("#!/absent/shell\n")
+    (tmp_path / "script").chmod(0o755)
+    result = mpiexec(*arguments.split(), check=False)
+    assert message in only_message(result)
+    assert result.returncode == status
+
+
+def test_a_port_in_use_is_named_if_asked_for_and_skipped_otherwise(mpi, mpiexec, loopback):
+    with socket.create_server((loopback[0], 7460)):
+        hosts = ["--host", ",".join(loopback[:2])]
+        result = mpiexec(*hosts, "--port", 7460, mpi.program(SUBJECT), check=False)
+        assert f"{loopback[0]}:7460: Address already in use" in only_message(result)
+        assert hosts_by_rank(mpiexec(*hosts, mpi.program(SUBJECT)).stdout) == loopback[:2]
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["mpiexec", "mpirun", "tidelock"]
+    + [f"tidelock {verb}" for verb in ("jobs", "status", "stop", "fault")],
+)
+def test_help(mpi, command):
+    name, *verb = command.split()
+    assert "Usage:" in mpi.spawn(mpi.build / "bin" / name, *verb, "--help").wait().stdout

@@ -1,0 +1,209 @@
+"""How jobs start and end: statuses, signals, wrappers, lost launchers, and what is left behind."""
+
+import os
+import re
+import signal
+from pathlib import Path
+
+import pytest
+
+from launch.support import SUBJECT, eventually, hosts_by_rank, only_message, ready, reports, state
+
+
+def test_a_program_that_never_calls_mpi_init_just_runs(mpiexec):
+    assert mpiexec("-n", 4, "--machines", 2, "echo", "hi").output == "hi\n" * 4
+    assert mpiexec("-n", 2, "sh", "-c", "exit 7", check=False).returncode == 7
+
+
+def test_a_program_without_a_launcher_is_one_rank(mpi):
+    job = mpi.spawn(mpi.program(SUBJECT))
+    assert reports(job.wait().stdout, "done")[0]["size"] == 1
+    eventually(lambda: not job.pids())
+    assert mpi.spawn(mpi.program(SUBJECT), "abort", 0, 9).wait(check=False).returncode == 9
+
+
+@pytest.mark.parametrize("how", ["abort", "exit"])
+def test_a_ranks_status_becomes_the_jobs(mpi, run_dir, how):
+    job = mpi.start(SUBJECT, how, 3, 42, ranks=6, machines=3)
+    assert job.wait(check=False).returncode == 42
+    assert not job.pids() and not list(run_dir.iterdir())
+
+
+def test_a_death_under_the_default_handler_ends_the_job_and_is_named(mpi):
+    job = mpi.start(SUBJECT, "die", 3, int(signal.SIGKILL), ranks=6, machines=3)
+    result = job.wait(check=False)
+    assert result.returncode != 0 and not job.pids()
+    assert re.search(r"lost rank 3 on \S+-m1: was killed by signal 9", result.stderr), result
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_a_signal_ends_everything_even_what_is_stopped(mpi, go, run_dir, number):
+    job = mpi.start(SUBJECT, "wait", go, ranks=6, machines=3)
+    ranks = ready(job, 6)
+    os.killpg(ranks[0]["group"], signal.SIGSTOP)
+    os.kill(ranks[3]["pid"], signal.SIGSTOP)
+    os.kill(job.pid, number)
+    assert job.wait(check=False).returncode == 128 + number
+    assert not job.pids() and not list(run_dir.iterdir())
+
+
+def test_ranks_may_tidy_up_but_not_linger_and_their_daemons_end_too(mpi):
+    script = (
+        'trap "echo tidy" TERM; (setsid sleep 600 & echo "daemon $!"); while :; do sleep .1; done'
+    )
+    job = mpi.spawn(mpi.mpiexec, "sh", "-c", script)
+    daemon = int(job.wait_for(r"daemon (\d+)")[1])
+    os.kill(job.pid, signal.SIGTERM)
+    assert "tidy" in job.wait(check=False).stdout
+    assert not job.pids() and state(daemon) == "Z"
+
+
+def test_user_signals_reach_the_ranks(mpi):
+    script = 'trap "echo got; exit" USR1; echo "set $TIDELOCK_RANK"; while :; do sleep .1; done'
+    job = mpi.spawn(mpi.mpiexec, "-n", 2, "--machines", 2, "sh", "-c", script)
+    eventually(lambda: job.output.count("set") == 2)
+    os.kill(job.pid, signal.SIGUSR1)
+    assert job.wait().stdout.count("got") == 2
+
+
+def test_ctrl_z_suspends_the_whole_job(mpi, go):
+    job = mpi.start(SUBJECT, "wait", go, ranks=4, machines=2)
+    pids = [job.pid] + [report["pid"] for report in ready(job, 4).values()]
+    os.kill(job.pid, signal.SIGTSTP)
+    eventually(lambda: {state(pid) for pid in pids} == {"T"})
+    go.touch()
+    os.kill(job.pid, signal.SIGCONT)
+    result = job.wait()
+    assert len(reports(result.stdout, "done")) == 4 and result.stderr == ""
+
+
+def test_a_frozen_machine_is_left_alone_until_the_job_ends(mpi, go):
+    job = mpi.start(SUBJECT, "wait", go, ranks=6, machines=3, options=["--expel-after", 5])
+    frozen = ready(job, 6)[0]
+    os.killpg(frozen["group"], signal.SIGSTOP)
+    job.wait_for("was expelled")
+    assert state(frozen["pid"]) == "T"
+    go.touch()
+    result = job.wait()
+    assert [result.stderr.count(text) for text in ("is unreachable", "was expelled, ")] == [1, 1]
+    assert f"lost 2 ranks (0-1) on {frozen['host']}: machine was expelled" in result.stderr
+    assert not job.pids()
+
+
+def test_the_launcher_exits_when_no_majority_is_left(mpi, go):
+    job = mpi.start(SUBJECT, "wait", go, ranks=2, machines=2, options=["--expel-after", 5])
+    os.killpg(ready(job, 2)[1]["group"], signal.SIGSTOP)
+    go.touch()
+    assert "no majority" in job.wait(check=False).stderr
+    assert not job.pids()
+
+
+WRAPPER = ["sh", "-c", '"$@"; status=$?; sleep "$LINGER"; echo after; exit $status', "wrapper"]
+
+
+@pytest.mark.parametrize("number", [signal.SIGSTOP, signal.SIGKILL])
+def test_a_holder_under_a_wrapper_script_loses_its_lock(mpi, go, number):
+    command = [*WRAPPER, mpi.program(SUBJECT), "contend", go]
+    job = mpi.spawn(mpi.mpiexec, "-n", 4, "--machines", 2, *command, env={"LINGER": "1"})
+    holder = ready(job, 3)[1]["pid"]
+    os.kill(holder, number)
+    job.wait_for("served rank 2")
+    if number == signal.SIGSTOP:
+        os.kill(holder, signal.SIGCONT)
+    go.touch()
+    result = job.wait()
+    assert ("refused rank 1" if number == signal.SIGSTOP else "lost rank 1") in result.output
+    assert result.stdout.count("after") >= 3
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGHUP])
+def test_a_job_outlives_its_launcher(mpi, go, run_dir, number):
+    job = mpi.start(SUBJECT, "wait", go, ranks=4, machines=2)
+    ready(job, 4)
+    os.kill(job.pid, number)
+    job.wait(check=False)
+    go.touch()
+    eventually(lambda: not job.pids())
+    assert len(reports(job.output, "done")) == 4
+    assert not list(run_dir.iterdir())
+
+
+def test_a_job_without_its_launcher_can_be_found_and_stopped(mpi, tool, go):
+    job = mpi.start(SUBJECT, "wait", go, ranks=3, machines=3)
+    frozen = ready(job, 3)[0]
+    os.kill(job.pid, signal.SIGKILL)
+    os.killpg(frozen["group"], signal.SIGSTOP)
+    (listed,) = tool.json("jobs")
+    assert listed["ranks"] == 3 and listed["program"].endswith("subject")
+    assert f"no answer from {frozen['host']}" in tool("stop", "--job", listed["job"]).stdout
+    eventually(lambda: not job.pids())
+    assert tool.json("jobs") == []
+
+
+def test_a_job_on_one_machine_ends_with_its_launcher(mpi, go):
+    job = mpi.start(SUBJECT, "wait", go)
+    ready(job, 2)
+    os.kill(job.pid, signal.SIGKILL)
+    eventually(lambda: not job.pids())
+
+
+def start_share(mpi, hosts, host, key_file, *arguments, options=()):
+    if not Path("hosts").exists():
+        Path("hosts").write_text("\n".join(hosts))
+    options = ["--hostfile", "hosts", "--self", host, "--key-file", key_file, *options]
+    return mpi.start(SUBJECT, *arguments, ranks=2 * len(hosts), options=options)
+
+
+def test_shares_on_one_address_differ_by_port(mpi, key_file, loopback):
+    hosts = [f"{loopback[0]} port={port}" for port in (7001, 7002)]
+    names = [f"{loopback[0]}:{port}" for port in (7001, 7002)]
+    shares = [start_share(mpi, hosts, name, key_file) for name in names]
+    assert [hosts_by_rank(share.wait().stdout) for share in shares] == [
+        [name] * 2 for name in names
+    ]
+
+
+def test_a_frozen_share_ends_with_the_job_and_events_are_told_once(mpi, key_file, loopback, go):
+    hosts, options = loopback[:3], ["--expel-after", 5]
+    shares = [start_share(mpi, hosts, h, key_file, "wait", go, options=options) for h in hosts]
+    for share in shares:
+        ready(share, 2)
+    os.killpg(ready(shares[0], 2)[0]["group"], signal.SIGSTOP)
+    go.touch()
+    assert "".join(share.wait().stderr for share in shares[1:]).count("was expelled, ") == 1
+    assert shares[0].wait(check=False).returncode == 1
+    assert not shares[0].pids()
+
+
+def test_a_share_with_the_wrong_key_or_none_gets_one_message(mpi, key_file, loopback, tmp_path):
+    (tmp_path / "other").write_text("another secret")
+    options = ["--start-timeout", 3]
+    right = start_share(mpi, loopback[:2], loopback[0], key_file, options=options)
+    wrong = start_share(mpi, loopback[:2], loopback[1], "other", options=options)
+    alone = start_share(
+        mpi, loopback[:2], loopback[0], key_file, options=[*options, "--port", 7003]
+    )
+    for share in right, wrong:
+        assert "key" in only_message(share.wait(check=False))
+    assert loopback[1] in only_message(alone.wait(check=False))
+
+
+def test_one_host_listens_on_loopback_only_and_the_key_is_not_on_show(mpi, key_file, go, run_dir):
+    job = mpi.start(SUBJECT, "wait", go, machines=2, options=["--key-file", key_file])
+    ready(job, 2)
+    sockets = mpi.spawn("ss", "-Hlntup").wait().stdout.splitlines()
+    pids = job.pids()
+    own = [line.split()[4] for line in sockets if any(f"pid={pid}," in line for pid in pids)]
+    assert len(own) == 4 and all(address.startswith("127.0.0.1:") for address in own)
+    for pid in pids:
+        for part in "cmdline", "environ":
+            assert key_file.read_bytes().strip() not in Path(f"/proc/{pid}/{part}").read_bytes()
+    assert [path.stat().st_mode & 0o777 for path in (run_dir, *run_dir.iterdir())] == [0o700, 0o600]
+
+
+@pytest.mark.unsanitized
+def test_16_machines_of_64_ranks_all_talk_under_a_limit_of_1024_descriptors(mpi):
+    result = mpi.run(
+        SUBJECT, ranks=1024, machines=16, prefix=["prlimit", "--nofile=1024"], timeout=240
+    )
+    assert len(reports(result.stdout, "done")) == 1024

@@ -1,0 +1,105 @@
+"""Standard input, output and error."""
+
+import collections
+import os
+import pty
+import select
+import signal
+import subprocess
+import sys
+
+from launch.support import eventually
+
+PIECEMEAL = """
+import os, sys, time
+rank = os.environ["TIDELOCK_RANK"]
+for line in range(5):
+    for piece in range(4):
+        os.write(1, rank.encode() * 30000)
+        time.sleep(0.002)
+    os.write(1, b"\\n")
+"""
+
+
+def test_long_lines_written_in_pieces_stay_whole(mpiexec):
+    result = mpiexec("-n", 6, "--machines", 3, sys.executable, "-c", PIECEMEAL)
+    assert collections.Counter(result.stdout.splitlines()) == {str(r) * 120000: 5 for r in range(6)}
+
+
+def test_labels_and_last_lines_without_a_newline(mpiexec):
+    result = mpiexec("-n", 2, "-l", "sh", "-c", "echo one; printf two; echo three > /dev/stderr")
+    assert sorted(result.stdout.splitlines()) == ["[0] one", "[0] two", "[1] one", "[1] two"]
+    assert sorted(result.stderr.splitlines()) == ["[0] three", "[1] three"]
+
+
+def test_a_file_for_each_rank(mpiexec, tmp_path):
+    patterns = ["-outfile-pattern", "logs/out.%r", "-errfile-pattern", "logs/err.%r"]
+    script = 'echo "o$TIDELOCK_RANK"; echo "e$TIDELOCK_RANK" >&2'
+    assert mpiexec("-n", 2, "--machines", 2, *patterns, "sh", "-c", script).output == ""
+    files = {path.name: path.read_text() for path in (tmp_path / "logs").iterdir()}
+    assert files == {"out.0": "o0\n", "out.1": "o1\n", "err.0": "e0\n", "err.1": "e1\n"}
+
+
+def test_only_rank_0_gets_the_input(mpiexec):
+    result = mpiexec("-n", 3, "--machines", 2, "-l", "wc", "-c", stdin="x" * 300000)
+    assert sorted(result.stdout.splitlines()) == ["[0] 300000", "[1] 0", "[2] 0"]
+    assert mpiexec("--stdin", "none", "wc", "-c", stdin="xyz").stdout == "0\n"
+
+
+def test_bytes_pass_unchanged_to_a_slow_reader(mpi, tmp_path):
+    data = os.urandom(20 << 20)
+    (tmp_path / "in").write_bytes(data)
+    mpi.spawn("sh", "-c", f"{mpi.mpiexec} cat in | (sleep 1; cat > out)").wait()
+    assert (tmp_path / "out").read_bytes() == data
+
+
+def test_a_crashing_machine_keeps_its_last_words(mpiexec):
+    result = mpiexec("-n", 2, "--machines", 2, "sh", "-c", "echo last; kill -9 0", check=False)
+    assert result.stdout == "last\nlast\n"
+    assert result.returncode == 1 and "every machine crashed" in result.stderr
+
+
+def test_a_reader_that_never_reads_cannot_stop_a_signal(mpi, tmp_path):
+    os.mkfifo("pipe")
+    reader = os.open("pipe", os.O_RDONLY | os.O_NONBLOCK)
+    job = mpi.spawn("sh", "-c", f"exec {mpi.mpiexec} -n 2 --machines 2 yes > pipe")
+    assert select.select([reader], [], [], 60)[0]
+    os.kill(job.pid, signal.SIGTERM)
+    assert job.wait(check=False).returncode == 143
+    assert not job.pids()
+    os.close(reader)
+
+
+def test_the_job_ends_when_its_reader_does(mpi):
+    job = mpi.spawn("sh", "-c", f"{mpi.mpiexec} -n 2 --machines 2 yes | head -1")
+    assert job.wait().stdout == "y\n"
+    assert not job.pids()
+
+
+def test_output_that_cannot_be_written_fails_the_job(mpi):
+    result = mpi.spawn("sh", "-c", f"{mpi.mpiexec} echo hello > /dev/full").wait(check=False)
+    assert result.returncode == 1 and "No space left" in result.stderr
+
+
+def test_a_terminal_shows_prompts_and_takes_input_and_ctrl_c(mpi):
+    script = '[ "$TIDELOCK_RANK" = 0 ] && printf "name? " && read x && echo "hello $x"; sleep 60'
+    command = ["setsid", "--ctty", mpi.mpiexec, "-n", "2", "--machines", "2", "sh", "-c", script]
+    master, slave = pty.openpty()
+    job = subprocess.Popen(command, stdin=slave, stdout=slave, stderr=slave)
+    seen = bytearray()
+
+    def shows(text):
+        while select.select([master], [], [], 0)[0]:
+            seen.extend(os.read(master, 4096))
+        return text in seen
+
+    try:
+        eventually(lambda: shows(b"name? "))
+        os.write(master, b"tide\n")
+        eventually(lambda: shows(b"hello tide"))
+        os.write(master, b"\x03")
+        assert job.wait(60) == 130
+    finally:
+        job.terminate()
+        os.close(master)
+        os.close(slave)
