@@ -78,11 +78,13 @@ int serve_singleton(pid_t rank, int descriptor_floor) {
     EnginePort port = bind_engine_port({INADDR_LOOPBACK, 0}, 0);
     const Plan plan{.hosts = {{.name = host_name(), .address = local_address(port.listener)}},
                     .machine_of = {0}};
-    engine::Setup setup{.job = plan.job(),
-                        .listener = std::move(port.listener),
-                        .datagrams = std::move(port.datagrams),
-                        .host_processes = 2};
-    setup.session = engine::roll_call(setup.datagrams.get(), setup.job, 0, random_key(), 10s);
+    const Job job = plan.job();
+    engine::Setup setup{
+        .job = job,
+        .session = engine::roll_call(port.datagrams.get(), job, 0, random_key(), 10s),
+        .listener = std::move(port.listener),
+        .datagrams = std::move(port.datagrams),
+        .host_processes = 2};
     SingletonSupervisor supervisor(rank);
     return engine::run(std::move(setup), supervisor).status;
   });

@@ -125,13 +125,15 @@ void run_machine(const Plan& plan, MachineParts parts) {
 
   MachineSupervisor supervisor(plan, parts);
   try {
-    engine::Setup setup{.job = plan.job(),
-                        .self = parts.self,
-                        .listener = std::move(parts.port.listener),
-                        .datagrams = std::move(parts.port.datagrams),
-                        .host_processes = count_host_processes(plan, parts.self)};
-    setup.session = engine::roll_call(setup.datagrams.get(), setup.job, setup.self, plan.key,
-                                      from_seconds(plan.limits.start_timeout_s));
+    const Job job = plan.job();
+    engine::Setup setup{
+        .job = job,
+        .self = parts.self,
+        .session = engine::roll_call(parts.port.datagrams.get(), job, parts.self, plan.key,
+                                     from_seconds(plan.limits.start_timeout_s)),
+        .listener = std::move(parts.port.listener),
+        .datagrams = std::move(parts.port.datagrams),
+        .host_processes = count_host_processes(plan, parts.self)};
     supervisor.finish(engine::run(std::move(setup), supervisor));
   } catch (const std::exception& error) {
     supervisor.tell_last("error", {{"reason", error.what()}});
