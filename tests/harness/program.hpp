@@ -71,12 +71,16 @@ inline void announce_ready() {
   printf("ready\n");
 }
 
-inline void join_job(int argc, char** argv) {
+inline void read_options(int argc, char** argv) {
   for (int i = 1; i < argc; ++i) {
     const std::string word = argv[i];
     const auto equals = word.find('=');
     if (equals != std::string::npos) options[word.substr(0, equals)] = word.substr(equals + 1);
   }
+}
+
+inline void join_job(int argc, char** argv) {
+  read_options(argc, argv);
   setvbuf(stdout, nullptr, _IOLBF, 0);
   int provided = 0;
   const int level = number("threads", 0) != 0 ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;

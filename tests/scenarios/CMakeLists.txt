@@ -1,0 +1,10 @@
+if(TARGET mpi_abi)
+  add_mpi_test_program(scenarios scenario
+    main.cpp queue.cpp flush.cpp load.cpp sleeper.cpp partition.cpp instruction.cpp)
+  add_mpi_test_program(scenarios lifecycle lifecycle.cpp)
+endif()
+
+add_executable(scenarios.observers observers.cpp)
+target_link_libraries(scenarios.observers PRIVATE tidelock_protocol)
+set_target_properties(scenarios.observers PROPERTIES OUTPUT_NAME observers
+  RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,0 +1,111 @@
+"""Scenarios in which ranks or machines go away and come back."""
+
+import random
+import re
+import signal
+import time
+
+from harness.faults import hosts_if
+from harness.network import Network
+from scenarios.common import PROGRAM, QUICK_EXPULSION, figures_of, start
+
+
+def short_pauses(launcher, rounds=34, network=False, seed=1):
+    """In each round, one machine and two ranks on others are away for two seconds."""
+    choose = random.Random(seed)
+    with hosts_if(network, 4) as net:
+        job = start(launcher, "load", ranks=12, machines=4, net=net, seconds=2.5 * rounds + 1)
+        began = time.monotonic()
+        for index in range(rounds):
+            time.sleep(max(0, began + 2.5 * index + 0.3 - time.monotonic()))
+            kinds = ["pause", "pause", "isolate" if network else "freeze"]
+            victims = [choose.choice(job.ranks_on(each)) for each in choose.sample(range(4), 3)]
+            faults = list(zip(kinds, victims))
+            struck = time.monotonic()
+            for fault in faults:
+                job.strike(*fault)
+            time.sleep(max(0, struck + 2 - time.monotonic()))
+            for fault in faults:
+                job.wake(*fault)
+        figures = figures_of(job.wait(timeout=60), "load")
+    assert figures["longest_s"] > 1.5, f"the pauses held nobody up: {figures}"
+    return {"trials": 3 * rounds, **figures}
+
+
+def sleeper(launcher, kind, machines=3, seconds=10):
+    job = start(launcher, "sleeper", ranks=3, machines=machines)
+    time.sleep(random.uniform(0.2, 0.4))
+    job.strike(kind, 2)
+    time.sleep(seconds)
+    job.wake(kind, 2)
+    return figures_of(job.wait(timeout=60), "sleeper")
+
+
+def suspension(launcher, seconds=60):
+    job = start(launcher, "load", ranks=8, machines=4, options=QUICK_EXPULSION, seconds=seconds + 5)
+    time.sleep(0.5)
+    job.processes[0].signal_all(signal.SIGSTOP)
+    time.sleep(seconds)
+    job.processes[0].signal_all(signal.SIGCONT)
+    return figures_of(job.wait(timeout=60), "load")
+
+
+def _listed_as_failed(output):
+    lists = re.findall(r"^rank \d+ lists as failed:(.*)$", output, re.MULTILINE)
+    return {int(word) for line in lists for word in line.split()}
+
+
+def partition(launcher, direction, heal, expel_after=10):
+    """Hosts 0 and 1 of five are cut off. `heal` is before, after or never, as to expulsion."""
+    few, many = [0, 1], [2, 3, 4]
+    length = {"before": 6, "after": expel_after + 4, "never": expel_after + 4}[heal]
+    with Network(5) as net:
+        options = ["--expel-after", expel_after]
+        job = start(
+            launcher,
+            "partition",
+            ranks=10,
+            machines=5,
+            net=net,
+            options=options,
+            seconds=length + 4,
+        )
+        time.sleep(0.5)
+        sides = (many, few) if direction == "inward" else (few, many)
+        net.cut(*sides, one_way=direction != "both")
+        time.sleep(length)
+        if heal != "never":
+            net.heal()
+        job.wait(timeout=90, lost=[] if heal == "before" else few)
+        for host in few if heal != "before" else []:
+            assert job.processes[host].wait(timeout=90, check=False).returncode != 0, job.output
+    figures = figures_of(job.output, "majority")
+    expelled = set() if heal == "before" else {0, 1, 2, 3}
+    assert _listed_as_failed(job.output) == expelled and figures["failed"] == len(
+        expelled
+    ), job.output
+    assert heal == "before" or "verdict minority PASS" in job.output, job.output
+    return figures
+
+
+def restart(launcher, cut_another):
+    """Host 2 loses power and starts the job again. With `cut_another`, host 1 is away meanwhile,
+    and only the new host's vote could expel it."""
+    with Network(3) as net:
+        shape = {"ranks": 3, "options": QUICK_EXPULSION}
+        job = start(launcher, "partition", **shape, machines=3, net=net, seconds=16)
+        net.isolate(2)
+        job.processes[2].kill()
+        again = net.start_host(launcher, 2, PROGRAM, "partition", **shape)
+        net.heal()
+        if cut_another:
+            net.cut([1], [0, 2])
+        time.sleep(9)
+        net.heal()
+        output = job.wait(timeout=90, lost=[2])
+        refusal = again.wait(timeout=90, check=False)
+    assert refusal.returncode != 0 and "is process" not in refusal.stdout, refusal
+    assert _listed_as_failed(output) <= {2}, output
+    figures = figures_of(output, "majority")
+    assert figures["failed"] == 1, output
+    return figures

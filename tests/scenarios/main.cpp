@@ -1,0 +1,32 @@
+// The scenarios' entry point: `scenario NAME setting=value ...`.
+#include <sstream>
+
+#include "scenario.hpp"
+
+namespace test {
+
+static bool all_passed = true;
+
+void verdict(const std::string& name, bool passed, const std::map<std::string, double>& figures) {
+  std::ostringstream line;
+  line.precision(9);
+  line << "verdict " << name << (passed ? " PASS" : " FAIL");
+  for (const auto& [figure, value] : figures) line << ' ' << figure << '=' << value;
+  puts(line.str().c_str());
+  all_passed = all_passed && passed;
+}
+
+}  // namespace test
+
+// Nothing but heartbeats for `seconds=`.
+CASE(idle) {
+  test::announce_ready();
+  test::sleep_for(test::number("seconds", 10));
+}
+
+int main(int argc, char** argv) {
+  test::join_job(argc, argv);
+  test::run_case(argc, argv);
+  CHECK_MPI(MPI_Finalize());
+  return test::all_passed ? 0 : 1;
+}

@@ -1,0 +1,85 @@
+"""Runs the failure scenarios at full size, and prints the median and worst of each figure.
+
+    PYTHONPATH=tests python3 -m scenarios.run [--repeats 5] [NAME ...]
+
+A name selects the scenarios that start with it. The soak runs only when named. Needs root.
+"""
+
+import argparse
+import statistics
+import sys
+from functools import partial
+
+from harness.launcher import Launcher
+from scenarios import absences, deaths, soak, traffic
+
+CHOICES = ["random", "neighbours", "observers"]
+PHASES = ["start", "create", "allocate", "free", "shrink", "finalize"]
+
+
+def scenarios(repeats):
+    """Yields each name with its runs."""
+    for kind, limit in (("kill", 0.25), ("crash", 0.25), ("freeze", 5)):
+        for choice in CHOICES:
+            queue = partial(deaths.queue, kind=kind, choice=choice, limit=limit)
+            yield f"queue-{kind}-{choice}", [partial(queue, seed=seed) for seed in range(repeats)]
+    for kind in ("kill", "crash", "freeze"):
+        yield f"flush-{kind}", [partial(deaths.flush, kind=kind)] * repeats
+    yield "pauses-freeze", [absences.short_pauses]
+    yield "pauses-cut", [partial(absences.short_pauses, network=True)]
+    for kind, machines in (("pause", 1), ("pause", 3), ("freeze", 3)):
+        sleeper = partial(absences.sleeper, kind=kind, machines=machines)
+        yield f"sleeper-{kind}-{machines}", [sleeper] * repeats
+    yield "heartbeats-1000", [traffic.heartbeats]
+    yield "heartbeats-64x16", [partial(traffic.heartbeats, machines=64, ranks_each=16)]
+    for direction in ("both", "inward", "outward"):
+        for heal in ("before", "after", "never"):
+            partition = partial(absences.partition, direction=direction, heal=heal)
+            yield f"partition-{direction}-{heal}", [partition]
+    yield "suspension", [absences.suspension]
+    yield "restart", [partial(absences.restart, cut_another=cut) for cut in (False, True)]
+    yield "instruction-kill", [deaths.random_instruction]
+    yield "instruction-stop", [partial(deaths.random_instruction, signal="stop", jobs=16)]
+    for phase in PHASES:
+        lifecycle = partial(deaths.lifecycle, phase=phase)
+        yield f"lifecycle-{phase}", [partial(lifecycle, seed=seed) for seed in range(40 * repeats)]
+    yield "strangers", [traffic.strangers]
+    yield "soak", [soak.soak]
+
+
+def run_and_print(name, runs, build):
+    results, failures = [], 0
+    for run in runs:
+        with Launcher(build) as launcher:
+            try:
+                results.append(run(launcher))
+            except AssertionError as failure:
+                failures += 1
+                print(f"{name} failed: {failure}", file=sys.stderr)
+    print(f"{name}: {len(results)} passed, {failures} failed")
+    for figure in results[0] if results else ():
+        values = [result[figure] for result in results]
+        print(f"  {figure:30} median {statistics.median(values):<12.6g} largest {max(values):.6g}")
+    sys.stdout.flush()
+    return failures
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*")
+    parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--build")
+    arguments = parser.parse_args()
+    names = tuple(arguments.names)
+    chosen = [
+        (name, runs)
+        for name, runs in scenarios(arguments.repeats)
+        if (name.startswith(names) if names else name != "soak")
+    ]
+    if not chosen:
+        parser.error(f"the names are {', '.join(name for name, _ in scenarios(1))}")
+    return int(sum(run_and_print(name, runs, arguments.build) for name, runs in chosen) > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

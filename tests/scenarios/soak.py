@@ -1,0 +1,76 @@
+"""A long run with steady faults, in which memory and descriptors must level off."""
+
+import random
+import re
+import time
+
+from scenarios.common import figures_of, footprint, start
+
+RANKS, MACHINES, KILLS = 24, 4, 6
+ROUND = 5  # seconds
+
+
+def _totals(job):
+    """Operations and repaired reports so far, from each rank's latest tally."""
+    latest = {
+        rank: rest for rank, *rest in re.findall(r"^tally (\d+) (\d+) (\d+)$", job.output, re.M)
+    }
+    return [sum(int(tally[column]) for tally in latest.values()) for column in (0, 1)]
+
+
+def _sample(job, living):
+    return {
+        "engines": [footprint(group) for group in job.groups],
+        "ranks": [footprint(job.pids[rank]) for rank in living],
+        "totals": _totals(job),
+    }
+
+
+def _growth(early, late, seconds):
+    operations, reclaims = (
+        after - before for before, after in zip(early["totals"], late["totals"])
+    )
+    figures = {"operations": operations, "reclaims": reclaims}
+    for who in ("engines", "ranks"):
+        pairs = list(zip(early[who], late[who]))
+        kib = [after[0] - before[0] for before, after in pairs]
+        figures[f"{who}_largest_kib"] = max(after[0] for _, after in pairs)
+        figures[f"{who}_most_growth_kib"] = max(kib)
+        figures[f"{who}_more_descriptors"] = max(after[1] - before[1] for before, after in pairs)
+        # Each of these charges all the growth to one cause, so each is an upper bound.
+        figures[f"{who}_bytes_per_operation"] = 1024 * sum(kib) / operations
+        figures[f"{who}_bytes_per_reclaim"] = 1024 * sum(kib) / max(reclaims, 1)
+        figures[f"{who}_mib_in_18_hours"] = max(kib) / 1024 * 18 * 3600 / seconds
+    return figures
+
+
+def soak(launcher, seconds=1800, seed=1):
+    """Every round pauses four ranks or freezes a machine past the limit, and six ranks are killed
+    along the way. Growth is measured over the last two thirds."""
+    choose = random.Random(seed)
+    shape = {"ranks": RANKS, "machines": MACHINES}
+    job = start(launcher, "load", **shape, seconds=seconds + 8, tolerant=1, rest=0.0002, tally=1)
+    doomed = choose.sample(range(1, RANKS), KILLS)
+    living = [rank for rank in job.ranks if rank not in doomed]
+    rounds = seconds // ROUND
+    kills = {(index + 1) * rounds // (KILLS + 1): rank for index, rank in enumerate(doomed)}
+    began = time.monotonic()
+    samples = []
+    for index in range(rounds):
+        if index in kills:
+            job.strike("kill", kills[index])
+        faults = [("pause", rank) for rank in choose.sample(living, 4)]
+        faults = [("freeze", choose.choice(living))] if index % 3 == 2 else faults
+        for fault in faults:
+            job.strike(*fault)
+        time.sleep(3.7)
+        for fault in faults:
+            job.wake(*fault)
+        time.sleep(max(0, began + ROUND * (index + 1) - time.monotonic()))
+        samples.append(_sample(job, living))
+    assert figures_of(job.wait(timeout=60), "load")["lost"] == len(kills)
+    figures = _growth(samples[rounds // 3], samples[-1], ROUND * (rounds - 1 - rounds // 3))
+    for who in ("engines", "ranks"):
+        assert figures[f"{who}_more_descriptors"] <= 2, figures
+        assert launcher.sanitizers or figures[f"{who}_most_growth_kib"] < 4096, figures
+    return figures

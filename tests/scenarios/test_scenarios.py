@@ -1,0 +1,77 @@
+"""Small versions of the scenarios, held to the contract's bounds. run.py has the full ones."""
+
+import os
+
+import pytest
+
+from scenarios import absences, deaths, soak, traffic
+from scenarios.run import CHOICES, PHASES
+
+each = pytest.mark.parametrize
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+
+@each("choice", CHOICES)
+@each("kind", ["kill", "crash", "freeze"])
+def test_queue_stalls_for_one_detection(mpi, kind, choice):
+    deaths.queue(mpi, kind, choice, origins=41, machines=21, dead=9)
+
+
+@each("kind", ["kill", "crash", "freeze"])
+def test_origins_blocked_in_flush_fail(mpi, kind):
+    deaths.flush(mpi, kind, origins=18, machines=10)
+
+
+@each("network", [False, pytest.param(True, marks=needs_root)])
+def test_two_second_pauses_at_peak_load(mpi, network):
+    absences.short_pauses(mpi, rounds=3, network=network)
+
+
+@each("kind, machines", [("pause", 1), ("pause", 3), ("freeze", 3)])
+def test_holder_wakes_mid_write(mpi, kind, machines):
+    absences.sleeper(mpi, kind, machines, seconds=6)
+
+
+@needs_root
+@each("ranks_each", [1, 3])
+def test_heartbeats(mpi, ranks_each):
+    traffic.heartbeats(mpi, machines=16, ranks_each=ranks_each, seconds=5)
+
+
+@needs_root
+@each(
+    "direction, heal",
+    [("both", "before"), ("both", "never"), ("inward", "after"), ("outward", "after")],
+)
+def test_partition(mpi, direction, heal):
+    absences.partition(mpi, direction, heal)
+
+
+def test_suspension(mpi):
+    absences.suspension(mpi, seconds=7)
+
+
+@needs_root
+@each("cut_another", [False, True])
+def test_restarted_machine_is_a_stranger(mpi, cut_another):
+    absences.restart(mpi, cut_another)
+
+
+@each("signal, jobs", [("kill", 8), ("stop", 2)])
+def test_fault_at_a_random_instruction(mpi, signal, jobs):
+    assert deaths.random_instruction(mpi, signal, jobs, pairs=25)["reports"] > 0
+
+
+@each("phase", PHASES)
+def test_death_during_a_collective_phase(mpi, phase):
+    for seed in range(16):
+        deaths.lifecycle(mpi, phase, seed)
+
+
+@needs_root
+def test_strangers_change_nothing(mpi):
+    traffic.strangers(mpi, seconds=4)
+
+
+def test_soak(mpi):
+    soak.soak(mpi, seconds=20)
