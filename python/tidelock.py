@@ -14,7 +14,7 @@ import enum
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from mpi4py import MPI  # type: ignore[import, unused-ignore]
+from mpi4py import MPI  # type: ignore[import]
 
 ERR_PROC_FAILED = 101
 ERR_PROC_FAILED_PENDING = 102
@@ -89,7 +89,7 @@ def _report(win: MPI.Win, target: int, index: int) -> Report:
 
 
 def reports(win: MPI.Win, target: int) -> list[Report]:
-    """The reports at a target, oldest first. Called straight after Lock, it keeps the epoch open."""
+    """The reports at a target, oldest first. Ask straight after Lock to keep the epoch."""
     return [_report(win, target, index) for index in range(_integer("reclaim_count", win, target))]
 
 

@@ -3,7 +3,7 @@
 from array import array
 from collections.abc import Callable
 
-from mpi4py import MPI  # type: ignore[import, unused-ignore]
+from mpi4py import MPI  # type: ignore[import]
 
 LARGE, ROUNDS = 131072, 7
 Cells = memoryview
