@@ -15,6 +15,8 @@ function(make_lean_library target exports)
     SOVERSION 1 LINK_DEPENDS ${exports} BUILD_RPATH_USE_ORIGIN ON INSTALL_RPATH $ORIGIN)
   target_link_options(${target} PRIVATE LINKER:--version-script=${exports},--gc-sections,-O1)
   if(NOT TIDELOCK_SANITIZE)
+    # A routine without an implementation fails here, not in a user's link.
+    target_link_options(${target} PRIVATE LINKER:-z,defs)
     # Loading the shared C++ runtime would cost every rank start-up time and private memory.
     target_link_options(${target} PRIVATE -static-libstdc++)
   endif()
@@ -27,8 +29,6 @@ target_include_directories(mpi_abi
   PRIVATE ${CMAKE_BINARY_DIR}/generated)
 target_link_libraries(mpi_abi PRIVATE tidelock_protocol)
 make_lean_library(mpi_abi ${CMAKE_CURRENT_SOURCE_DIR}/binding/exports.map)
-# Bring-up only: routines may still lack their implementation.
-target_link_options(mpi_abi INTERFACE LINKER:--allow-shlib-undefined)
 
 # The compiler wrappers find the headers and libraries from where they are, so the tree can move.
 function(add_compiler_wrapper name compiler variable libraries)

@@ -4,7 +4,7 @@ set(check ${CMAKE_CURRENT_SOURCE_DIR}/support/check.f90)
 foreach(program IN LISTS programs)
   cmake_path(GET program STEM name)
   add_custom_command(OUTPUT ${name}
-    COMMAND ${CMAKE_BINARY_DIR}/bin/mpifort -O2 ${program} ${check} -o ${name}
+    COMMAND ${CMAKE_BINARY_DIR}/bin/mpifort -O2 -w ${program} ${check} -o ${name}
     DEPENDS ${program} ${check} tidelock_fortran)
   list(APPEND built ${name})
 endforeach()
