@@ -110,7 +110,6 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   server_.owner_ended(rank);
   if (!ended.finalized) {
     tell_targets(ended, Condition::kFailed);
-    origin_failed(rank);
     unannounced_.push_back({{rank, wait_status}, now_.running});
   }
   announce_ends();
@@ -132,10 +131,10 @@ void Machine::tick_ranks() {
     rank.paused = now_.running - *rank.stopped_since >= kPauseLimit;
     if (rank.paused) tell_targets(rank, Condition::kPaused);
   }
-  if (!unannounced_.empty()) announce_ends();
 }
 
-// Gossip could overtake a dead rank's last messages, and fail receives that they would complete.
+// The news must not overtake a dead rank's last records. So whoever hears it has received the
+// rank's last messages, and finds the reports of all its locks.
 bool Machine::last_words_delivered(const PendingEnd& pending) {
   if (now_.running - pending.since >= kLastWordsLimit) return true;
   const LocalRank& rank = local(pending.end.rank);

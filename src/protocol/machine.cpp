@@ -145,7 +145,6 @@ void Machine::deliver_held(MachineId peer, Link& link) {
         if (on(record->header.destination, self_)) accept(*record, link.peer_era());
       } else if (const auto state = record->as<wire::OriginState>()) {
         server_.origin_changed(record->header.source, state->condition);
-        if (state->condition == wire::Condition::kFailed) origin_failed(record->header.source);
       }
     }
   }
@@ -187,6 +186,7 @@ void Machine::run_loopback() {
 
 void Machine::flush() {
   run_loopback();
+  if (!unannounced_.empty()) announce_ends();
   while (!dirty_.empty()) {
     const MachineId machine = dirty_.back();
     dirty_.pop_back();

@@ -124,7 +124,6 @@ class Machine : Membership::Host, Server::Host {
   void give_up_when_allowed(MachineId machine);
   void reclaim_machine(MachineId machine, Cause cause);
   void tell_reach(MachineId machine);
-  void origin_failed(Rank rank);
 
   void send_datagram(MachineId to, Bytes payload) override { host_.send_datagram(to, payload); }
   void context_revoked(ContextId context) override { tell_all(wire::RevokeContext{context}); }
@@ -158,7 +157,7 @@ class Machine : Membership::Host, Server::Host {
   LocalProgress progress_;
   std::vector<PendingEnd> unannounced_;
   std::vector<bool> failed_;                     // by rank, as local ranks have been told
-  std::vector<std::pair<Rank, Time>> rumoured_;  // failed, by gossip alone so far
+  std::vector<std::pair<Rank, Time>> rumoured_;  // failed; their last words may be stuck
 
   Buffer loopback_;  // engine-to-engine records for this machine itself
   Buffer void_;      // takes records that have nowhere to go

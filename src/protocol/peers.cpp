@@ -69,15 +69,10 @@ void Machine::tell_reach(MachineId machine) {
 }
 
 void Machine::rank_failed(const RankEnd& end) {
-  if (!failed_[end.rank]) rumoured_.emplace_back(end.rank, now_.running);
-  origin_failed(end.rank);
+  failed_[end.rank] = true;
+  rumoured_.emplace_back(end.rank, now_.running);
+  tell_all(wire::RankFailed{end.rank});
   host_.rank_failed(end);
-}
-
-void Machine::origin_failed(Rank rank) {
-  if (failed_[rank]) return;
-  failed_[rank] = true;
-  tell_all(wire::RankFailed{rank});
 }
 
 bool Machine::leased(Rank origin) {

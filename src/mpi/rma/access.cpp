@@ -82,7 +82,7 @@ void Access::open(wire::Mode mode, bool direct) {
   era_ = port::standing_of(peer).era;
   open_ = true;
   direct_ = direct;
-  unconfirmed_ = false;
+  unconfirmed_ = unlocking_ = untold_silence_ = false;
   unseen_ = counted = rejected_ = 0;
   cut_.reset();
   issued_ = wire::record_bytes(sizeof(wire::Lock));
@@ -118,6 +118,7 @@ void Access::earn(std::size_t bytes, std::size_t planned) {
 
 Ticket Access::sync(Purpose purpose) {
   synced_ = issued_ += kSyncBytes;
+  unlocking_ |= purpose == Purpose::kUnlock;
   if (error_ == MPI_SUCCESS) port::post(peer, wire::Sync{id_, synced_, purpose});
   return synced_;
 }
@@ -212,13 +213,20 @@ void Access::on_over(const wire::Over& over) {
 }
 
 void Access::on_news() {
-  if (error_ != MPI_SUCCESS) return;
   const bool locks = mode_ != wire::Mode::kActive;
+  // If the silence came and went before the program looked, what it needs to know is the outcome.
+  if (untold_silence_ && (port::expelled() || obstacle(mode_) == MPI_SUCCESS)) {
+    error_ = MPIX_ERR_LOCK_LOST;
+  } else if (untold_silence_) {
+    error_ = obstacle(mode_);
+  }
+  if (error_ != MPI_SUCCESS) return;
   if (locks && port::expelled()) return end(MPIX_ERR_LOCK_LOST);
   const int error_class = obstacle(mode_);
   const bool abandoned = locks && era_ != port::standing_of(peer).era;
   // An abandoned epoch must be reclaimed, with a report, and not released.
   if (abandoned || error_class == MPIX_ERR_PROC_FAILED) at_target_ = false;
+  untold_silence_ = abandoned && !unlocking_;
   if (error_class != MPI_SUCCESS) return end(error_class);
   if (abandoned) end(MPIX_ERR_UNREACHABLE);
 }
@@ -231,6 +239,7 @@ void Access::end(int error_class) {
 }
 
 Error Access::told() {
+  untold_silence_ = false;
   seen = std::max(seen, unseen_);
   return describe(error_);
 }

@@ -123,6 +123,8 @@ class Access {
   bool direct_ = false;
   bool at_target_ = false;  // the target may still have the epoch, and nothing will end it there
   bool unconfirmed_ = false;
+  bool unlocking_ = false;
+  bool untold_silence_ = false;
   int error_ = MPI_SUCCESS;
   wire::ReportId unseen_ = 0;
   std::uint64_t rejected_ = 0;
