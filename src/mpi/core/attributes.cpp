@@ -1,6 +1,8 @@
 // Keyvals, the order of their callbacks, and the predefined attributes of communicators.
 #include "mpi/core/attributes.hpp"
 
+#include <mpi-ext.h>
+
 #include <algorithm>
 #include <climits>
 #include <map>
@@ -52,10 +54,13 @@ void check_callback(int code, const char* which, int id) {
 }
 
 int* predefined_attribute(int id) {
-  static std::map<int, int> values = {
-      {MPI_TAG_UB, INT_MAX},     {MPI_IO, MPI_ANY_SOURCE},
-      {MPI_HOST, MPI_PROC_NULL}, {MPI_WTIME_IS_GLOBAL, 0},
-      {MPI_APPNUM, 0},           {MPI_UNIVERSE_SIZE, static_cast<int>(port::world_size())}};
+  static std::map<int, int> values = {{MPI_TAG_UB, INT_MAX},
+                                      {MPI_IO, MPI_ANY_SOURCE},
+                                      {MPI_HOST, MPI_PROC_NULL},
+                                      {MPI_WTIME_IS_GLOBAL, 0},
+                                      {MPIX_FT, 1},
+                                      {MPI_APPNUM, 0},
+                                      {MPI_UNIVERSE_SIZE, static_cast<int>(port::world_size())}};
   if (id == MPI_LASTUSEDCODE) return last_used_code();
   const auto found = values.find(id);
   return found == values.end() ? nullptr : &found->second;
