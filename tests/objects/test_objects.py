@@ -37,3 +37,9 @@ def test_a_fatal_error_ends_the_job_and_says_why(mpi, way, message):
 
 def test_abort_sets_the_exit_status(mpi):
     assert mpi.run("objects/fatal", "abort", ranks=3, machines=3, check=False).returncode == 42
+
+
+def test_a_killed_rank_loses_no_finished_line(mpi):
+    result = mpi.run("objects/fatal", "killed", ranks=2, check=False)
+    assert result.returncode != 0
+    assert "last words\n" in result.stdout

@@ -38,14 +38,15 @@ std::shared_ptr<Keyval> keyval_of(int id, ObjectKind kind) {
   return found->second;
 }
 
-void let_go(std::shared_ptr<Keyval> key) {
+// Forgets a freed keyval that only the map and the caller still hold.
+void let_go(const std::shared_ptr<Keyval>& key) {
   if (key->freed && key.use_count() == 2) keyvals.erase(key->id);
 }
 
 void free_keyval(int* id, ObjectKind kind) {
   auto key = keyval_of(*id, kind);
   key->freed = true;
-  let_go(std::move(key));
+  let_go(key);
   *id = MPI_KEYVAL_INVALID;
 }
 
@@ -95,7 +96,8 @@ void create_c_keyval(int (*copy)(Handle, int, void*, void*, void*, int*),
 int create_keyval(ObjectKind kind, CopyAttribute on_copy, DeleteAttribute on_delete) {
   if (next_keyval == INT_MAX) throw Error(MPI_ERR_NO_MEM, "every keyval has been used");
   const int id = next_keyval++;
-  keyvals[id] = std::make_shared<Keyval>(id, kind, std::move(on_copy), std::move(on_delete));
+  keyvals[id] =
+      std::make_shared<Keyval>(Keyval{id, kind, std::move(on_copy), std::move(on_delete)});
   return id;
 }
 
@@ -126,7 +128,7 @@ void Attributes::erase(AttributeOwner owner, int keyval) {
   }
   // Searches again, because the callback may have set or deleted other attributes.
   std::erase_if(entries_, [&](const Entry& entry) { return entry.key == key; });
-  let_go(std::move(key));
+  let_go(key);
 }
 
 void Attributes::copy_to(AttributeOwner owner, Attributes& duplicate) const {

@@ -1,6 +1,8 @@
 // Starting and ending MPI in this process, and what a program can ask about its surroundings.
 #include "mpi/core/lifecycle.hpp"
 
+#include <stdio_ext.h>
+
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
@@ -52,6 +54,13 @@ Info describe_environment(int argc, char** argv) {
   return info;
 }
 
+// Standard output is a pipe, so a rank that is killed would lose whatever it had buffered.
+void flush_output_by_line() {
+  const bool unbuffered = __fbufsize(stdout) == 1;
+  if (!unbuffered) std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  std::fflush(stdout);
+}
+
 double seconds(int (*read_clock)(clockid_t, timespec*)) {
   timespec time{};
   read_clock(CLOCK_MONOTONIC, &time);
@@ -83,6 +92,7 @@ using namespace mpi;
 void Init_thread(int* argc, char*** argv, int required, int* provided) {
   if (phase != Phase::kBeforeInit) throw Error(MPI_ERR_OTHER, "MPI can be initialized only once");
   const char* level = name_of_thread_level(required);
+  flush_output_by_line();
   port::attach();
   define_predefined_types();
   message::start();
