@@ -1,0 +1,111 @@
+"""One mpiexec starts every host through a real sshd."""
+
+import os
+import re
+import signal
+import sys
+
+import pytest
+
+from launch.sites import SshSite
+from launch.support import SUBJECT, eventually, hosts_by_rank, only_message, ready, reports
+
+
+@pytest.fixture
+def site(mpi, network, tmp_path):
+    with SshSite(mpi, network(5), tmp_path) as site:
+        site.start()
+        yield site
+
+
+def launch(site, *arguments, hosts=range(5), **settings):
+    """From host 0. With a fanout of 2, node1 starts node3 and node4."""
+    names = ",".join(site.names[host] for host in hosts)
+    options = [*site.options, "--fanout", 2, "--expel-after", 5, "--host", names]
+    return site.mpi.spawn(*site.on(0), site.mpi.mpiexec, *options, *arguments, **settings)
+
+
+def test_hosts_start_as_a_tree_despite_a_bridge_with_the_same_address_on_each(mpi, site):
+    for host in site.net.hosts:
+        steps = "link add docker0 up type bridge\naddress add 172.17.0.1/16 dev docker0\n"
+        mpi.spawn("ip", "-n", site.net.namespace(host), "-batch", "-", stdin=steps).wait()
+    result = launch(site, "-n", 10, mpi.program(SUBJECT)).wait()
+    assert hosts_by_rank(result.stdout) == sorted(site.names * 2) and result.stderr == ""
+    callers = [re.findall(r"Accepted .* from (\S+)", daemon.output) for daemon in site.daemons]
+    first, second = site.net.addresses[:2]
+    assert callers == [[], [first], [first], [second], [second]]
+    eventually(lambda: not site.tidelock_pids(site.net.hosts))
+    assert hosts_by_rank(launch(site, "-iface", "eth0", mpi.program(SUBJECT)).wait().stdout)
+
+
+def test_environment_directory_arguments_and_input_are_forwarded(site, tmp_path):
+    script = 'echo "$(hostname) $TIDE $(pwd) $1 $(wc -c)"'
+    arguments = ["sh", "-c", script, "sh", "it's $odd"]
+    job = launch(site, *arguments, hosts=[1, 2], env={"TIDE": "a b"}, stdin="x" * 1000000)
+    assert sorted(job.wait().stdout.splitlines()) == [
+        f"node1 a b {tmp_path} it's $odd 1000000",
+        f"node2 a b {tmp_path} it's $odd 0",
+    ]
+
+
+def test_a_signal_or_an_abort_ends_every_host(mpi, site, go):
+    job = launch(site, mpi.program(SUBJECT), "wait", go)
+    ready(job, 5)
+    os.kill(job.pid, signal.SIGINT)
+    assert job.wait(check=False).returncode == 130
+    assert launch(site, mpi.program(SUBJECT), "abort", 4, 5).wait(check=False).returncode == 5
+    eventually(lambda: not site.tidelock_pids(site.net.hosts))
+    assert not [note for host in site.net.hosts for note in site.notes(host).iterdir()]
+
+
+def test_losing_an_inner_host_of_the_tree_loses_no_other_hosts_output(mpi, site, go):
+    job = launch(site, mpi.program(SUBJECT), "wait", go)
+    ready(job, 5)
+    site.cut_power(1)
+    go.touch()
+    result = job.wait()
+    assert sorted(reports(result.stdout, "done")) == [0, 2, 3, 4]
+    assert "lost rank 1 on node1" in result.stderr
+    eventually(lambda: not site.tidelock_pids(site.net.hosts))
+
+
+def test_losing_the_launchers_host_neither_ends_the_job_nor_loses_output(mpi, site, tool, tmp_path):
+    job = launch(site, mpi.program(SUBJECT), "wait", tmp_path / "never")
+    ready(job, 5)
+    job.wait_for("^tick 4 8$")
+    site.cut_power(0)
+    (listed,) = tool.json("jobs", prefix=site.on(3))
+    spool = tmp_path / f"tidelock-{listed['job']}.node4.out"
+    eventually(lambda: spool.exists() and "tick 4 70" in spool.read_text())
+    ticks = set(map(int, re.findall(r"tick 4 (\d+)\n", job.output + spool.read_text())))
+    assert ticks >= set(range(70))
+    assert tool.json("status", prefix=site.on(2))["lost_windows"] == [0]
+    tool("stop", prefix=site.on(3))
+    eventually(lambda: not site.tidelock_pids(site.net.hosts))
+
+
+def test_a_host_that_does_not_come_up_gets_one_message(mpi, site):
+    site.net.isolate(2)
+    result = launch(site, "--start-timeout", 8, "true", hosts=[0, 1, 2]).wait(check=False)
+    assert "node2 did not come up within 8" in only_message(result)
+    site.net.heal()
+    site.kill_all(4)
+    message = only_message(launch(site, "true").wait(check=False))
+    assert "cannot start node4" in message and "Connection refused" in message
+    message = only_message(launch(site, "absent", hosts=[1, 2]).wait(check=False))
+    assert re.search(r"on node\d: cannot run absent", message)
+    eventually(lambda: not site.tidelock_pids(site.net.hosts))
+
+
+OTHER_VERSION = """
+import re, subprocess, sys
+other = re.sub(rb"(?<=version.)\\d", b"9", sys.stdin.buffer.read(), flags=re.DOTALL)
+sys.exit(subprocess.run(sys.argv[2], shell=True, input=other).returncode)
+"""
+
+
+def test_a_version_mismatch_gets_one_message(mpiexec, tmp_path):
+    (tmp_path / "shell.py").write_text(OTHER_VERSION)
+    shell = ["--launcher", "ssh", "--launcher-exec", f"{sys.executable} shell.py"]
+    result = mpiexec(*shell, "--host", "localhost", "true", check=False)
+    assert re.search("this host has Tidelock .*, but the launcher has 9", only_message(result))
