@@ -97,6 +97,7 @@ SlurmdSpoolDir={folder}/spool-%n
 ProctrackType=proctrack/linuxproc
 TaskPlugin=task/none
 SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU
 SlurmdParameters=config_overrides
 MailProg=/bin/true
 KillOnBadExit=1
@@ -116,6 +117,8 @@ class SlurmSite(Site):
         folder = self.folder
         text = SLURM_CONF.format(folder=folder, last=len(self.names) - 1)
         (folder / "slurm.conf").write_text(text)
+        # Naming a version stops slurmd from looking at this machine's control groups.
+        (folder / "cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
         (folder / "munge.key").touch(mode=0o600)
         (folder / "munge.key").write_bytes(os.urandom(128))
         files = [f"--{name}-file={folder}/munge.{name}" for name in ("key", "pid", "seed")]
