@@ -12,6 +12,8 @@ constexpr Beat beats(Time duration) { return static_cast<Beat>(duration / kBeat)
 constexpr Time kClockOrigin = kBeat * (Heartbeat::kTooOld + 1);
 // Well under the limit, so that a straggling old stamp cannot revive a dead machine for a moment.
 constexpr Time kRevivingAge = 2400ms;
+// A stream's round trip may have begun this long ago, before a cut in one direction.
+constexpr Time kLongestRoundTrip = 900ms;
 constexpr Time kLinkLimit = 1100ms;
 // A large job opens thousands of links at once, and their first packets can take seconds.
 constexpr std::size_t kLargeJob = 64;
@@ -78,7 +80,7 @@ void Detector::catch_up(Time clock, Time now) {
 }
 
 bool Detector::heard_directly(MachineId machine, Time now) {
-  direct_[machine] = beat(now);
+  direct_[machine] = std::max(direct_[machine], beat(now - kLongestRoundTrip));
   if (stamps_[machine] == 0) {  // ends its start-up grace everywhere
     stamps_[machine] = beat(now);
     next_scan_ = 0;

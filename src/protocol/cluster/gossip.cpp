@@ -89,6 +89,7 @@ void Gossip::follow_expulsion(Time now) {
   if (expulsion_.view() == followed_view_) return flood({.ballot = expulsion_.ballot()});
   followed_view_ = expulsion_.view();
   flood({.view = view()});  // on the old links, which may lead to the machines that it removes
+  if (!expulsion_.members()[self_]) return roster_.make_final(self_, MachineState::kExpelled);
   for_each_machine(~(expulsion_.members() | roster_.final()), [&](MachineId machine) {
     roster_.make_final(machine, MachineState::kExpelled);
   });
@@ -97,7 +98,7 @@ void Gossip::follow_expulsion(Time now) {
 
 void Gossip::review(Time now) {
   overlay_.relink(roster_.final());
-  if (!is_expelled()) roster_.review(now);
+  roster_.review(now);
 }
 
 void Gossip::tick(Time now) {

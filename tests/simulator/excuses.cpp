@@ -1,0 +1,136 @@
+// The contract's allowances, in terms of the plan's faults.
+#include "simulator/excuses.hpp"
+
+#include "simulator/world.hpp"
+
+namespace tidelock::simulator {
+namespace {
+
+using Kind = Fault::Kind;
+
+constexpr Time kBound = 5s;  // for noticing a fault, and for recovering from one
+constexpr Time kPairBound = 10s;
+
+bool stops(const Fault& fault, MachineId machine) {
+  return (fault.kind == Kind::kPause || fault.kind == Kind::kSuspend) && fault.machines[machine];
+}
+
+bool touches(const Fault& fault, MachineId a, MachineId b) {
+  if (fault.hits_ranks()) return false;
+  if (fault.is_weather()) return true;
+  if (fault.is_cut()) return fault.machines[a] != fault.machines[b];
+  return fault.machines[a] || fault.machines[b] || fault.others[a] || fault.others[b];
+}
+
+}  // namespace
+
+std::vector<const Fault*> Excuses::recent(Time since, MachineId a, MachineId b) const {
+  const std::vector<Fault>& faults = world_.plan.faults;
+  const Time now = world_.scheduler.now();
+  // A machine recovers from nothing while it is stopped.
+  Time start = since - kBound;
+  for (auto fault = faults.rbegin(); fault != faults.rend(); ++fault) {
+    if ((stops(*fault, a) || stops(*fault, b)) && fault->at <= now && fault->end() >= start) {
+      start = std::min(start, fault->at) - (fault->at > start ? fault->duration : kBound);
+    }
+  }
+  std::vector<const Fault*> found;
+  for (const Fault& fault : faults) {
+    if (fault.at <= now && fault.end() >= start) found.push_back(&fault);
+  }
+  return found;
+}
+
+// Machines that are left with a small part of a large job need luck to find each other.
+bool Excuses::is_stranded(const std::vector<const Fault*>& faults, MachineId observer) const {
+  const std::size_t machines = world_.nodes.size();
+  if (machines <= 9) return false;
+  MachineSet hidden = world_.plan.nobody();
+  for (const Fault* fault : faults) {
+    for (MachineId other = 0; other < machines; ++other) {
+      if (fault->hides(other, observer)) hidden.set(other);
+    }
+  }
+  // On cold links, strangers answer too late to stand in for all of a machine's neighbours.
+  return hidden.count() > (world_.plan.cold_links ? 7 : machines / 2);
+}
+
+bool Excuses::for_losing_contact(MachineId observer, MachineId subject, Time since) const {
+  const MachineSet& expelled = world_.membership.expelled();
+  if (world_.nodes[subject].is_gone() || expelled[subject] || expelled[observer]) return true;
+  const std::vector<const Fault*> faults = recent(since, observer, subject);
+  std::vector<const Fault*> lesser;
+  for (const Fault* fault : faults) {
+    if (!touches(*fault, observer, subject)) continue;
+    const bool breaks_pair = fault->hits_links() && (fault->blocks(observer, subject, true) ||
+                                                     fault->blocks(subject, observer, true));
+    if (!fault->is_mild() && (fault->hides(subject, observer) || breaks_pair)) return true;
+    if (!fault->is_mild() && fault->is_weather()) return true;
+    if (fault->kind != Kind::kReset) lesser.push_back(fault);
+  }
+  // Two short faults make one long one, unless there is time to recover between them.
+  for (std::size_t i = 0; i < lesser.size(); ++i) {
+    for (std::size_t j = 0; j < i; ++j) {
+      if (lesser[i]->at < lesser[j]->end() + 2s) return true;
+    }
+  }
+  return is_stranded(faults, observer);
+}
+
+bool Excuses::path_was_disturbed(MachineId a, MachineId b, Time since) const {
+  return for_losing_contact(b, a, since) ||
+         std::ranges::any_of(recent(since, a, b),
+                             [&](const Fault* fault) { return touches(*fault, a, b); });
+}
+
+bool Excuses::rank_was_halted(Rank rank, Time since) const {
+  const MachineId machine = world_.plan.job.machine_of[rank];
+  Time halted{};
+  for (const Fault* fault : recent(since, machine, machine)) {
+    if (std::ranges::count(fault->ranks, rank) > 0) halted += fault->end() - fault->at;
+    // The hold limit runs on at the target while the holder's machine or its path is stopped.
+    if (fault->is_mild() && !fault->hits_ranks() && world_.plan.job.hold_limit < 10s) {
+      halted += std::min<Time>(fault->end() - fault->at, 2s);
+    }
+  }
+  return halted > 2s;
+}
+
+bool Excuses::was_stopped(MachineId machine, Time since) const {
+  return std::ranges::any_of(world_.plan.faults, [&](const Fault& fault) {
+    return stops(fault, machine) && fault.at <= world_.scheduler.now() &&
+           fault.end() + World::kSuspensionSkew >= since;
+  });
+}
+
+bool Excuses::is_calm(Time since, const Fault* fault) const {
+  return std::ranges::none_of(world_.plan.faults, [&](const Fault& other) {
+    const Time end = other.end() == kForever ? other.at : other.end();
+    return &other != fault && other.at <= world_.scheduler.now() && end >= since;
+  });
+}
+
+// Each fault, and each return from one, can hold a queue up once more.
+Time Excuses::deadline_for_call(Time called) const {
+  const Time now = world_.scheduler.now();
+  const Plan& plan = world_.plan;
+  Time start = called;
+  for (const Fault& fault : plan.faults) {
+    if (fault.at <= now) start = std::max(start, fault.end() <= now ? fault.end() : fault.at);
+  }
+  Time allowance = kBound + (plan.cold_links ? 2s : 0s);
+  for (const Fault& fault : plan.faults) {
+    if (fault.at > now || fault.end() < called) continue;
+    const Time lasts = std::max<Time>(std::min(fault.end(), now) - start, 0s);
+    // A stuck stream is found when somebody waits on it, so each origin may take its turn.
+    const Time turns = static_cast<int>(plan.origins.size()) * (kPairBound + 2s);
+    if (fault.hits_links()) allowance += std::min(lasts, turns);
+    if (fault.kind == Kind::kRankHang) {
+      allowance += std::min(lasts, static_cast<int>(fault.ranks.size()) * plan.job.hold_limit);
+    }
+    if (fault.is_weather() || fault.kind == Kind::kSuspend) allowance += lasts;
+  }
+  return start + allowance;
+}
+
+}  // namespace tidelock::simulator

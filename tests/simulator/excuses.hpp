@@ -1,0 +1,33 @@
+// What the contract allows, given the faults so far. Anything else that goes wrong is a violation.
+#pragma once
+
+#include "simulator/plan.hpp"
+
+namespace tidelock::simulator {
+
+class World;
+
+class Excuses {
+ public:
+  explicit Excuses(const World& world) : world_(world) {}
+
+  // Whether `observer` may have taken `subject` for unreachable at some time from `since` on.
+  bool for_losing_contact(MachineId observer, MachineId subject, Time since) const;
+  // Whether anything at all may have delayed the stream between the two.
+  bool path_was_disturbed(MachineId a, MachineId b, Time since) const;
+  bool rank_was_halted(Rank rank, Time since) const;
+  // Whether the machine was stopped, or its clock jumped, at some time from `since` on.
+  bool was_stopped(MachineId machine, Time since) const;
+  // No fault has begun, ended or lasted from `since` on, other than `fault` and older deaths.
+  bool is_calm(Time since, const Fault* fault = nullptr) const;
+  Time deadline_for_call(Time called) const;
+
+ private:
+  // The faults that may still have had an effect at `since`, or have begun later.
+  std::vector<const Fault*> recent(Time since, MachineId a, MachineId b) const;
+  bool is_stranded(const std::vector<const Fault*>& faults, MachineId observer) const;
+
+  const World& world_;
+};
+
+}  // namespace tidelock::simulator

@@ -1,0 +1,248 @@
+// Exclusion, saved writes, errors and waiting.
+#include "simulator/lock_checker.hpp"
+
+#include "simulator/world.hpp"
+
+namespace tidelock::simulator {
+
+using wire::Action;
+
+namespace {
+
+std::string name(const EpochRecord& epoch) {
+  return fmt::format("epoch {} of rank {} on rank {}", epoch.id, epoch.origin, epoch.target);
+}
+
+// Its unlock may have arrived, whether or not the answer got back.
+bool may_have_left_quietly(const EpochRecord& epoch) {
+  return epoch.unlock_sent && epoch.applied == epoch.operations.size();
+}
+
+}  // namespace
+
+std::vector<std::size_t> OperationRecord::cells() const {
+  std::vector<std::size_t> found;
+  for (const Run& run : runs) {
+    for (std::int64_t block = 0; block < run.count; ++block) {
+      for (std::int64_t byte = 0; byte < run.length; byte += kCellBytes) {
+        found.push_back((run.offset + block * run.stride + byte) / kCellBytes);
+      }
+    }
+  }
+  return found;
+}
+
+std::vector<std::uint64_t> OperationRecord::operand() const {
+  std::vector<std::uint64_t> words(action == Action::kGet ? 0 : cells().size(), value);
+  if (action == Action::kCompareSwap) words.resize(2 * words.size(), expected);
+  return words;
+}
+
+class LockChecker::Window final : public protocol::Memory {
+ public:
+  Window(LockChecker& checker, Rank rank) : Memory(nullptr), checker_(checker), rank_(rank) {}
+
+  Result read(std::span<const Run> runs, std::byte* packed) override {
+    for (const std::uint64_t cell : checker_.touch(rank_, runs).before) {
+      packed = wire::put(packed, cell);
+    }
+    return Result::kDone;
+  }
+
+  Result write(std::span<const Run> runs, const std::byte* packed) override {
+    checker_.write(rank_, runs, packed);
+    return Result::kDone;
+  }
+
+ private:
+  LockChecker& checker_;
+  const Rank rank_;
+};
+
+std::unique_ptr<protocol::Memory> LockChecker::open_memory(Rank rank) {
+  return std::make_unique<Window>(*this, rank);
+}
+
+EpochRecord& LockChecker::begin_epoch(Rank origin, Rank target, wire::Mode mode) {
+  const EpochRecord& epoch = epochs_.emplace_back(EpochRecord{epochs_.size() + 1, origin, target,
+                                                              mode == wire::Mode::kExclusive,
+                                                              world_.scheduler.now(), ++moment_});
+  world_.scheduler.trace("{} begins", name(epoch));
+  return epochs_.back();
+}
+
+const OperationRecord& LockChecker::draw_operation(EpochRecord& epoch) {
+  Random& random = world_.random;
+  const auto cells = [&](std::int64_t low, std::int64_t high) {
+    return (low + static_cast<std::int64_t>(random.below(high - low + 1))) * kCellBytes;
+  };
+  const Run block{cells(0, 19), cells(1, 4), 1, static_cast<std::int64_t>(operations_.size())};
+  const Run column{cells(24, 33), cells(1, 2), cells(1, 3) / kCellBytes, cells(3, 5)};
+  OperationRecord& operation = operations_.emplace_back(OperationRecord{
+      .epoch = &epoch,
+      .action = random.pick({Action::kPut, Action::kPut, Action::kAccumulate, Action::kGet,
+                             Action::kGetAccumulate, Action::kCompareSwap}),
+      .runs = {block, column},
+      .value = random.below(~std::uint64_t{0})});
+  operation.expected = targets_[epoch.target].cells[operation.cells()[0]];
+  epoch.operations.push_back(&operation);
+  return operation;
+}
+
+// Called for each access to memory. An operation that reads and then writes comes here twice.
+OperationRecord& LockChecker::touch(Rank rank, std::span<const Run> runs) {
+  OperationRecord& operation = operations_.at(runs[0].stride);
+  EpochRecord& epoch = *operation.epoch;
+  if (operation.applied == moment_ && !operation.wrote) return operation;
+  require(operation.applied == 0, "an operation of {} was applied twice", name(epoch));
+  require(epoch.target == rank && epoch.operations[epoch.applied++] == &operation,
+          "an operation of {} was applied out of place", name(epoch));
+  require(std::ranges::equal(std::as_bytes(runs), wire::bytes_of(operation.runs)),
+          "an operation of {} touched other bytes than it named", name(epoch));
+  Target& target = targets_[rank];
+  check_may_act(epoch, target);
+  operation.applied = ++moment_;
+  for (const std::size_t cell : operation.cells()) operation.before.push_back(target.cells[cell]);
+  if (std::ranges::count(target.acting, &epoch) == 0) target.acting.push_back(&epoch);
+  target.newest_start = std::max(target.newest_start, epoch.began);
+  world_.scheduler.trace("{} applies operation {}", name(epoch), epoch.applied);
+  return operation;
+}
+
+void LockChecker::check_may_act(const EpochRecord& epoch, Target& target) {
+  require(!target.lost, "{} acted on a dead rank's window", name(epoch));
+  require(!epoch.reclaimed && !epoch.superseded, "{} acted after losing its lock", name(epoch));
+  require(epoch.outcome != Outcome::kReclaimed, "{} acted although it was refused", name(epoch));
+  require(epoch.failed == 0 || target.newest_start < epoch.failed,
+          "{} acted after an epoch that began after it had failed", name(epoch));
+  std::erase_if(target.acting, [&](EpochRecord* other) {
+    if (other == &epoch) return false;
+    if (!epoch.exclusive && !other->exclusive && other->origin != epoch.origin) return false;
+    require(other->reclaimed || may_have_left_quietly(*other), "{} acted while {} held the lock",
+            name(epoch), name(*other));
+    return other->superseded = true;
+  });
+  // A shared holder is not interrupted by the reclaim of another shared one.
+  for (wire::ReportId id = std::max(target.repaired, target.told[epoch.origin]);
+       id < target.reports.size(); ++id) {
+    const EpochRecord* lost = target.reports[id].epoch;
+    require(!epoch.exclusive && (lost == nullptr || !lost->exclusive),
+            "{} acted without being told of report {}", name(epoch), id + 1);
+  }
+}
+
+void LockChecker::write(Rank rank, std::span<const Run> runs, const std::byte* packed) {
+  OperationRecord& operation = touch(rank, runs);
+  Target& target = targets_[rank];
+  const bool adds =
+      operation.action == Action::kAccumulate || operation.action == Action::kGetAccumulate;
+  const std::vector<std::size_t> cells = operation.cells();
+  Bytes bytes(packed, cells.size() * kCellBytes);
+  for (const std::size_t cell : cells) {
+    require(operation.action != Action::kGet && (operation.action != Action::kCompareSwap ||
+                                                 target.cells[cell] == operation.expected),
+            "{} wrote where it should only have read", name(*operation.epoch));
+    target.cells[cell] = operation.value + (adds ? target.cells[cell] : 0);
+    require(wire::take<std::uint64_t>(bytes) == target.cells[cell],
+            "an element of {} was not applied whole", name(*operation.epoch));
+    target.writers[cell].push_back(&operation);
+  }
+  operation.wrote = true;
+}
+
+void LockChecker::fetched(const EpochRecord& epoch, std::size_t read, Bytes data) {
+  for (const OperationRecord* operation : epoch.operations) {
+    if (!wire::reads(operation->action) || read-- != 0) continue;
+    return require(std::ranges::equal(data, std::as_bytes(std::span(operation->before))),
+                   "{} fetched bytes that the window did not hold", name(epoch));
+  }
+  require(false, "{} fetched more than it asked for", name(epoch));
+}
+
+void LockChecker::saved(EpochRecord& epoch, std::size_t reads_answered) {
+  epoch.saved = epoch.operations.size();
+  world_.scheduler.trace("{} has saved {} operations", name(epoch), epoch.saved);
+  require(epoch.applied == epoch.saved, "{} was told of success before its writes were applied",
+          name(epoch));
+  for (const OperationRecord* operation : epoch.operations) {
+    reads_answered -= wire::reads(operation->action) ? 1 : 0;
+    require(operation->wrote || operation->action == Action::kGet ||
+                operation->action == Action::kCompareSwap,
+            "{} was told of success for a write that never landed", name(epoch));
+  }
+  require(reads_answered == 0, "{} was told of success before its reads had returned", name(epoch));
+  require(epoch.saved <= epoch.saveable.value_or(epoch.saved),
+          "{} saved writes that a report had given up", name(epoch));
+}
+
+bool LockChecker::has_excuse(Rank origin, Rank target, Time since) const {
+  const std::vector<MachineId>& home = world_.plan.job.machine_of;
+  return world_.excuses.rank_was_halted(origin, since) ||
+         world_.excuses.for_losing_contact(home[origin], home[target], since) ||
+         world_.excuses.for_losing_contact(home[target], home[origin], since);
+}
+
+void LockChecker::failed(EpochRecord& epoch, Outcome outcome) {
+  constexpr std::array kNames{"success", "PROC_FAILED", "UNREACHABLE", "LOCK_LOST",
+                              "LOCK_RECLAIMED"};
+  const char* error = kNames[static_cast<int>(outcome)];
+  epoch.outcome = outcome;
+  epoch.failed = ++moment_;
+  world_.scheduler.trace("{} fails with {}", name(epoch), error);
+  world_.statistics.count(error);
+  const auto is_out = [&](Rank rank) {
+    return world_.ranks[rank].has_ended() ||
+           world_.membership.expelled()[world_.plan.job.machine_of[rank]];
+  };
+  if (outcome == Outcome::kTargetFailed) {
+    require(is_out(epoch.target) || is_out(epoch.origin), "{} was told that a live rank had failed",
+            name(epoch));
+  } else if (outcome == Outcome::kReclaimed) {
+    require(epoch.applied == 0, "{} was refused after it had acted", name(epoch));
+    require(!targets_[epoch.target].reports.empty(), "{} was told of no report", name(epoch));
+  } else {
+    require(has_excuse(epoch.origin, epoch.target, epoch.began_at),
+            "{} failed with {} for no reason", name(epoch), error);
+  }
+}
+
+void LockChecker::lock_event(const protocol::LockEvent& event) {
+  if (event.kind != protocol::LockEvent::Kind::kReclaimed) return;
+  world_.scheduler.trace("rank {} reclaims its lock from rank {}: cause {}, {} bytes", event.target,
+                         event.origin, static_cast<int>(event.cause), event.bytes);
+  world_.statistics.count("reclaims");
+  const Time now = world_.scheduler.now();
+  const bool has_died = world_.ranks[event.origin].has_ended();
+  require(has_died || has_excuse(event.origin, event.target, now - event.idle),
+          "rank {} lost its lock on rank {} for no reason", event.origin, event.target);
+
+  Target& target = targets_[event.target];
+  const std::vector<MachineId>& home = world_.plan.job.machine_of;
+  const bool process_alone =
+      event.cause == protocol::Cause::kPaused || event.cause == protocol::Cause::kHeldTooLong ||
+      (event.cause == protocol::Cause::kFailed &&
+       !world_.excuses.path_was_disturbed(home[event.origin], home[event.target], now));
+  Report report{event.origin, event.cause, nullptr, ++moment_, !process_alone};
+  // The event names no epoch: it is the origin's last to have acted, unless that had left.
+  for (EpochRecord* epoch : target.acting) {
+    if (epoch->origin != event.origin || epoch->reclaimed) continue;
+    if (event.bytes == 0 && may_have_left_quietly(*epoch)) continue;
+    report.epoch = epoch;
+    epoch->reclaimed = true;
+  }
+  require(report.epoch != nullptr || event.bytes == 0,
+          "a report on rank {} has bytes that rank {} never wrote", event.target, event.origin);
+  target.reports.push_back(report);
+}
+
+void LockChecker::check_waits() {
+  const Time now = world_.scheduler.now();
+  for (const Rank origin : world_.plan.origins) {
+    const ModelRank& rank = world_.ranks[origin];
+    if (!rank.is_running() || !rank.blocked_since()) continue;
+    require(now <= world_.excuses.deadline_for_call(*rank.blocked_since()),
+            "rank {} has been blocked since {:.3f}", origin, seconds(*rank.blocked_since()));
+  }
+}
+
+}  // namespace tidelock::simulator

@@ -1,0 +1,90 @@
+// The simulator's command line. Exits 1 if any seed breaks a promise.
+#include <CLI/CLI.hpp>
+
+#include "simulator/world.hpp"
+
+namespace tidelock::simulator {
+namespace {
+
+struct Options {
+  std::string scenario = "random";
+  std::uint64_t first = 1;
+  std::uint64_t seeds = 1;
+  std::size_t machines = 0;
+  std::size_t victims = 1;
+  int trials = 10;
+  double pause = 2;
+  bool verbose = false;
+};
+
+const std::map<std::string, Fault::Kind> kOutages{
+    {"kill", Fault::Kind::kKill},    {"power-loss", Fault::Kind::kPowerLoss},
+    {"freeze", Fault::Kind::kPause}, {"cut", Fault::Kind::kCut},
+    {"cut-in", Fault::Kind::kCutIn}, {"cut-out", Fault::Kind::kCutOut}};
+
+Plan draw_plan(const Options& options, Random& random, Statistics& statistics) {
+  if (options.scenario == "random") return random_plan(random, options.machines);
+  if (options.scenario == "pauses") {
+    const std::chrono::duration<double> length(options.pause);
+    return pause_plan(random, options.machines, options.trials, duration_cast<Time>(length));
+  }
+  if (options.scenario != "quiet") {
+    return outage_plan(random, options.machines, options.victims, kOutages.at(options.scenario));
+  }
+  Plan plan = quiet_plan(options.machines);
+  statistics.watch_datagrams(options.machines, 2s, plan.finish);
+  return plan;
+}
+
+int simulate(const Options& options) {
+  Statistics statistics;
+  std::uint64_t failures = 0;
+  std::uint64_t fingerprint = 0;
+  for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
+    Random random(seed);
+    const Plan plan = draw_plan(options, random, statistics);
+    World world(plan, random, statistics, options.verbose);
+    try {
+      world.run();
+    } catch (const Violation& violation) {
+      ++failures;
+      fmt::print("FAILED seed {} ({} machines, {} faults) at {:.3f} s: {}\n", seed,
+                 world.nodes.size(), plan.faults.size(), seconds(world.scheduler.now()),
+                 violation.what());
+      std::fflush(stdout);
+    }
+    statistics.note("machines", static_cast<double>(world.nodes.size()));
+    fingerprint += world.scheduler.fingerprint();
+  }
+  statistics.print();
+  fmt::print("seeds: {}\nfailures: {}\nfingerprint: {}\n", options.seeds, failures, fingerprint);
+  return failures == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace tidelock::simulator
+
+int main(int argc, char** argv) try {
+  tidelock::simulator::Options options;
+  std::vector<std::string> scenarios{"random", "quiet", "pauses"};
+  for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
+
+  CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");
+  app.add_option("scenario", options.scenario)->check(CLI::IsMember(scenarios));
+  app.add_option("--seed", options.first, "The first seed");
+  app.add_option("--seeds", options.seeds, "How many seeds to run");
+  app.add_option("--machines", options.machines, "Optional only for the random scenario")
+      ->check(CLI::Range(2, 5000));
+  app.add_option("--victims", options.victims, "How many machines an outage hits");
+  app.add_option("--trials", options.trials, "Pauses and cuts for each seed");
+  app.add_option("--pause", options.pause, "Their length in seconds");
+  app.add_flag("--verbose", options.verbose, "Print every step that matters");
+  CLI11_PARSE(app, argc, argv);
+  if (options.scenario != "random" && options.victims >= options.machines) {
+    throw std::invalid_argument("this scenario needs --machines, and fewer --victims than that");
+  }
+  return tidelock::simulator::simulate(options);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "simulator: {}\n", error.what());
+  return 2;
+}

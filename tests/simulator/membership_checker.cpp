@@ -1,0 +1,268 @@
+// Safety is checked at each change of state, and the time bounds when they fall due.
+#include "simulator/membership_checker.hpp"
+
+#include "simulator/world.hpp"
+
+namespace tidelock::simulator {
+
+using protocol::MachineState;
+using Kind = Fault::Kind;
+
+namespace {
+
+constexpr Time kDetectionBound = 3800ms;
+
+// From the end of --expel-after until every machine has the new view.
+Time agreement_bound(std::size_t machines) { return machines <= 32 ? 3s : 6s; }
+
+}  // namespace
+
+MembershipChecker::MembershipChecker(World& world)
+    : world_(world),
+      expelled_(world.plan.nobody()),
+      expelled_by_(expelled_.size(), expelled_),
+      final_at_(expelled_by_) {}
+
+void MembershipChecker::start() {
+  Scheduler& scheduler = world_.scheduler;
+  const Plan& plan = world_.plan;
+  const Time settled = plan.job.expel_after + agreement_bound(expelled_.size());
+  for (const Fault& fault : plan.faults) {
+    const auto during = [&](Time delay, void (MembershipChecker::*check)(const Fault&)) {
+      if (fault.at + delay >= fault.end()) return;
+      scheduler.at(fault.at + delay, [=, this, &fault] {
+        if (!may_be_ending()) (this->*check)(fault);
+      });
+    };
+    during(kDetectionBound, &MembershipChecker::check_noticed);
+    during(settled, &MembershipChecker::check_settled);
+    during(std::max<Time>(settled, 13s) + 3s, &MembershipChecker::check_pair_resolved);
+    if (fault.end() != kForever) scheduler.at(fault.end() + 5001ms, [this] { check_recovered(); });
+  }
+  scheduler.at(plan.finish - 1ms, [this] { check_recovered(); });
+}
+
+bool MembershipChecker::is_member(MachineId machine) const {
+  return world_.nodes[machine].is_running() && !expelled_[machine];
+}
+
+// Machines that have the verdict fall silent, and stop judging others.
+bool MembershipChecker::may_be_ending() const {
+  const bool has_loss =
+      !lost_ranks_.empty() || expelled_.any() || std::ranges::any_of(world_.nodes, &Node::is_gone);
+  return aborted_ || world_.scheduler.now() >= world_.plan.finish ||
+         (world_.plan.program != Plan::Program::kTolerant && has_loss);
+}
+
+void MembershipChecker::machine_changed(MachineId observer, MachineId subject, MachineState state) {
+  constexpr std::array kNames{"live", "unreachable", "cut off", "crashed", "expelled"};
+  const Time now = world_.scheduler.now();
+  world_.scheduler.trace("m{} sees m{} as {}", observer, subject, kNames[static_cast<int>(state)]);
+  require(!final_at_[observer][subject], "m{} changed the final state of m{}", observer, subject);
+  final_at_[observer][subject] = is_final(state);
+  any_cut_off_ |= state == MachineState::kCutOff;
+  measure(observer, subject, state);
+  if (state == MachineState::kExpelled) {
+    check_expulsion(observer, subject);
+  } else if (state == MachineState::kCrashed) {
+    require(world_.nodes[subject].is_gone(), "m{} says that m{} has crashed", observer, subject);
+    const auto verdict = verdicts_.find(subject);
+    require(verdict == verdicts_.end() || any_cut_off_ || expelled_[subject] ||
+                !world_.excuses.is_calm(now - 10s),
+            "m{} took the exit of m{} for a crash", observer, subject);
+  } else if (state != MachineState::kLive && !may_be_ending()) {
+    require(world_.excuses.for_losing_contact(observer, subject, now),
+            "m{} suspects m{} for no reason", observer, subject);
+  }
+}
+
+void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
+  if (!expelled_[subject] && !world_.nodes[subject].is_gone()) {
+    // Its faults must add up to --expel-after, less the time to notice that one has ended.
+    Time trouble{};
+    const Time now = world_.scheduler.now();
+    for (const Fault& fault : world_.plan.faults) {
+      if (fault.at > now || fault.hits_ranks() || fault.kind == Kind::kSuspend) continue;
+      trouble += std::min(fault.end(), now) - fault.at + 2s;
+    }
+    require(trouble >= world_.plan.job.expel_after, "m{} expelled m{} too soon", observer, subject);
+    world_.statistics.count("live machines expelled");
+  }
+  expelled_.set(subject);
+  if (observer == subject) return;
+  // Views come in one order, so nobody expels a machine that has expelled it or will.
+  require(!expelled_by_[subject][observer], "m{} and m{} have expelled each other", observer,
+          subject);
+  expelled_by_[observer].set(subject);
+}
+
+void MembershipChecker::measure(MachineId observer, MachineId subject, MachineState state) {
+  const Plan& plan = world_.plan;
+  if (plan.faults.size() != 1 || may_be_ending()) return;
+  const Fault& fault = plan.faults[0];
+  const Time now = world_.scheduler.now();
+  Statistics& statistics = world_.statistics;
+  if (!fault.hides(subject, observer)) {
+    if (state == MachineState::kUnreachable && !fault.hits_links() && !fault.machines[observer]) {
+      statistics.count("bystanders suspected");
+    }
+  } else if (state == MachineState::kLive) {
+    statistics.note("return seen after, s", seconds(now - fault.end()));
+  } else if (state == MachineState::kCrashed) {
+    statistics.note("crash seen after, s", seconds(now - fault.at));
+  } else if (state == MachineState::kUnreachable && !fault.machines[observer]) {
+    statistics.note("silence seen after, s", seconds(now - fault.at));
+  } else if (state == MachineState::kExpelled && fault.is_fatal()) {
+    statistics.note("expulsion seen after --expel-after and, s",
+                    seconds(now - fault.at - plan.job.expel_after));
+  }
+}
+
+void MembershipChecker::check_noticed(const Fault& fault) {
+  for (MachineId observer = 0; observer < expelled_.size(); ++observer) {
+    if (!is_member(observer) || world_.excuses.was_stopped(observer, fault.at - 2s)) continue;
+    for (MachineId subject = 0; subject < expelled_.size(); ++subject) {
+      require(subject == observer || !fault.hides(subject, observer) ||
+                  world_.nodes[observer].state_of(subject) != MachineState::kLive,
+              "m{} has not noticed the silence of m{}", observer, subject);
+    }
+  }
+}
+
+// Every hidden machine is final by now, or else reported as cut off for want of a majority.
+void MembershipChecker::check_settled(const Fault& fault) {
+  if (!world_.excuses.is_calm(fault.at - 5s, &fault)) return;
+  for (MachineId observer = 0; observer < expelled_.size(); ++observer) {
+    if (!is_member(observer)) continue;
+    const Node& node = world_.nodes[observer];
+    std::size_t reachable = 0;
+    for (MachineId other = 0; other < expelled_.size(); ++other) {
+      reachable += is_member(other) && !fault.hides(other, observer) ? 1 : 0;
+    }
+    const bool has_majority = 2 * reachable > expelled_.size();
+    for (MachineId subject = 0; subject < expelled_.size(); ++subject) {
+      if (subject == observer || !fault.hides(subject, observer)) continue;
+      const MachineState state = node.state_of(subject);
+      require(is_final(state) || (state == MachineState::kCutOff && !has_majority),
+              "m{} is still undecided about m{}", observer, subject);
+      require(state != MachineState::kExpelled || has_majority || &fault != &world_.plan.faults[0],
+              "m{} expelled m{} without a majority", observer, subject);
+    }
+  }
+}
+
+// Once one of a pair that cannot talk has said so, exactly one of them goes.
+void MembershipChecker::check_pair_resolved(const Fault& fault) {
+  if (!fault.hits_links() || world_.plan.faults.size() != 1 || expelled_.size() < 3) return;
+  const MachineSet pair = fault.machines | fault.others;
+  if (pair.count() != 2) return;
+  require(expelled_.count() <= 1 && expelled_.is_subset_of(pair),
+          "more than one of a pair was expelled");
+  if (expelled_.any()) world_.statistics.count("stuck pairs resolved");
+}
+
+void MembershipChecker::check_recovered() {
+  if (may_be_ending()) return;
+  const Time now = world_.scheduler.now();
+  const bool is_calm = world_.excuses.is_calm(now - 5s);
+  for (MachineId observer = 0; observer < expelled_.size(); ++observer) {
+    if (!is_member(observer)) continue;
+    for (MachineId subject = 0; subject < expelled_.size(); ++subject) {
+      require(world_.nodes[observer].state_of(subject) == MachineState::kLive ||
+                  world_.excuses.for_losing_contact(observer, subject, now),
+              "m{} has not seen m{} return", observer, subject);
+    }
+  }
+  if (is_calm) check_news();
+}
+
+// What one rank in contact with the others has known for a while, all know.
+void MembershipChecker::check_news() {
+  std::set<ContextId> revoked;
+  std::set<Rank> failed;
+  for (const ModelRank& rank : world_.ranks) {
+    if (!rank.is_running() || !is_member(world_.plan.job.machine_of[rank.rank])) continue;
+    revoked.insert(rank.revoked().begin(), rank.revoked().end());
+    for (const Rank lost : lost_ranks_) {
+      if (rank.knows_failed(lost)) failed.insert(lost);
+    }
+  }
+  world_.scheduler.after(2s, [=, this] {
+    if (may_be_ending() || !world_.excuses.is_calm(world_.scheduler.now() - 7s)) return;
+    for (const ModelRank& rank : world_.ranks) {
+      if (!rank.is_running() || !is_member(world_.plan.job.machine_of[rank.rank])) continue;
+      const auto knows = [&](Rank lost) { return rank.knows_failed(lost); };
+      require(std::ranges::includes(rank.revoked(), revoked) && std::ranges::all_of(failed, knows),
+              "rank {} has missed some news", rank.rank);
+    }
+  });
+}
+
+void MembershipChecker::rank_failed(MachineId observer, Rank rank) {
+  require(lost_ranks_.contains(rank), "m{} says that rank {} has failed", observer, rank);
+  require(failures_heard_.emplace(observer, rank).second, "m{} reported rank {} twice", observer,
+          rank);
+}
+
+void MembershipChecker::rank_ended(Rank rank, int wait_status, bool finalized) {
+  if (wait_status != 0 && !finalized) lost_ranks_.insert(rank);
+}
+
+void MembershipChecker::rank_finalizing(Rank rank) {
+  finalizing_.insert(rank);
+  last_finalize_ = world_.scheduler.now();
+}
+
+void MembershipChecker::finalize_returned(Rank rank) {
+  const std::vector<MachineId>& home = world_.plan.job.machine_of;
+  if (any_cut_off_ || expelled_[home[rank]]) return;
+  for (const ModelRank& other : world_.ranks) {
+    require(finalizing_.contains(other.rank) || other.has_ended() || expelled_[home[other.rank]],
+            "rank {} left MPI_Finalize before rank {} entered it", rank, other.rank);
+  }
+}
+
+void MembershipChecker::job_ended(MachineId machine, const protocol::Verdict& verdict) {
+  const Plan& plan = world_.plan;
+  const Time now = world_.scheduler.now();
+  world_.scheduler.trace("m{} exits with {}: {}", machine, verdict.status, verdict.reason);
+  require((verdict.status == 0) == verdict.reason.empty(), "m{} gave no reason", machine);
+  if (plan.faults.empty())
+    world_.statistics.note("job ended after, s", seconds(now - last_finalize_));
+  if (world_.nodes[machine].state_of(machine) == MachineState::kExpelled) {
+    return require(verdict.status != 0, "m{} was expelled, but exits with 0", machine);
+  }
+  require(verdict.status != 0 || !expelled_[machine], "m{} never learned that it is out", machine);
+  const bool has_nothing_left =
+      std::ranges::all_of(world_.nodes[machine].ranks, &ModelRank::has_ended);
+  require(may_be_ending() || (any_cut_off_ && has_nothing_left) ||
+              std::ranges::all_of(world_.ranks,
+                                  [&](const ModelRank& rank) {
+                                    return rank.has_ended() ||
+                                           expelled_[plan.job.machine_of[rank.rank]];
+                                  }),
+          "m{} ended the job for no reason", machine);
+  const bool is_fatal = plan.program != Plan::Program::kTolerant && !lost_ranks_.empty();
+  require(verdict.status != 0 || !is_fatal || !world_.excuses.is_calm(now - 5s),
+          "m{} exits with 0 after a fatal loss", machine);
+  const bool all_mild = std::ranges::all_of(plan.faults, &Fault::is_mild);
+  const bool has_survivor = std::ranges::any_of(finalizing_, [&](Rank rank) {
+    return !lost_ranks_.contains(rank) && !expelled_[plan.job.machine_of[rank]] &&
+           (verdicts_.contains(plan.job.machine_of[rank]) ||
+            !world_.nodes[plan.job.machine_of[rank]].is_gone());
+  });
+  if (!any_cut_off_ && !aborted_ &&
+      (plan.program == Plan::Program::kTolerant ? has_survivor : all_mild && expelled_.none())) {
+    require(verdict.status == 0, "m{} failed a job that survived: {}", machine, verdict.reason);
+  }
+  for (const auto& [other, theirs] : verdicts_) {
+    require(theirs.reason == verdict.reason || any_cut_off_ || expelled_[other] ||
+                expelled_[machine] ||
+                (verdict.status != 0 && theirs.status != 0 && !world_.excuses.is_calm(now - 5s)),
+            "m{} and m{} disagree on the verdict", machine, other);
+    if (expelled_.size() > 32) break;
+  }
+  verdicts_[machine] = verdict;
+}
+
+}  // namespace tidelock::simulator

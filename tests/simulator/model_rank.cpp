@@ -1,0 +1,209 @@
+// A model rank's process: its queues, its steps, and its start and end.
+#include "simulator/model_rank.hpp"
+
+#include <csignal>
+
+#include "simulator/world.hpp"
+
+namespace tidelock::simulator {
+namespace {
+
+constexpr Time kNudgeEvery = 500ms;
+
+}  // namespace
+
+ModelRank::ModelRank(World& world, Rank rank_id)
+    : rank(rank_id), world_(world), node_(world.nodes[world.plan.job.machine_of[rank]]) {
+  node_.ranks.push_back(this);
+}
+
+void ModelRank::start() {
+  if (world_.plan.program == Plan::Program::kWithoutMpi) {
+    return next(&ModelRank::exit, world_.plan.finish + world_.random.between(0s, 10ms));
+  }
+  post(rank, wire::Attach{});
+  post(rank, wire::Expose{.window = kWindow, .size = kWindowBytes});
+  if (world_.plan.program == Plan::Program::kTolerant) {
+    post(rank, wire::Note{wire::Milestone::kTolerant});
+    post(rank, wire::Note{wire::Milestone::kNoticed});
+  }
+  node_.run([this] { drain(node_.machine()); });
+  next(&ModelRank::idle);
+}
+
+bool ModelRank::is_running() const { return !ended_ && halts_ == 0 && node_.is_running(); }
+
+bool ModelRank::knows_failed(Rank other) const {
+  const auto machine = machines_.find(world_.plan.job.machine_of[other]);
+  return failed_.contains(other) ||
+         (machine != machines_.end() && machine->second.reach == wire::Reach::kFailed);
+}
+
+void ModelRank::kill() { end_process(SIGKILL); }
+
+void ModelRank::end_process(int wait_status) {
+  if (std::exchange(ended_, true)) return;
+  world_.scheduler.after(world_.random.between(0s, 1ms), [=, this] {
+    node_.run([=, this] {
+      drain(node_.machine());
+      world_.locks.owner_ended(rank);
+      world_.membership.rank_ended(rank, wait_status, node_.machine().rank_finalized(rank));
+      node_.machine().rank_ended(rank, wait_status);
+    });
+  });
+}
+
+void ModelRank::stop(bool visibly) {
+  ++halts_;
+  if (!visibly) return;
+  ++stops_;
+  node_.run([this] {
+    if (stops_ > 0) node_.machine().rank_stopped(rank);
+  });
+}
+
+void ModelRank::resume(bool visibly) {
+  --halts_;
+  wake_after(0s);
+  if (!visibly) return;
+  --stops_;
+  // The rank may well act before its engine hears.
+  world_.scheduler.after(world_.random.between(0s, 1ms), [this] {
+    node_.run([this] {
+      if (stops_ == 0) node_.machine().rank_continued(rank);
+    });
+  });
+}
+
+void ModelRank::post_record(const wire::Header& header, Bytes body, Bytes tail) {
+  std::byte* place =
+      wire::start_record(outbox_.extend(wire::record_bytes(header.body_bytes)), header);
+  std::ranges::copy(tail, std::ranges::copy(body, place).out);
+  ++posted_;
+}
+
+void ModelRank::hurry() {
+  world_.scheduler.after(20us, [this] { node_.run([this] { drain(node_.machine()); }); });
+}
+
+void ModelRank::drain(protocol::Machine& machine) {
+  if (outbox_.empty()) return;
+  const Buffer records = std::exchange(outbox_, {});
+  Bytes rest = records.view();
+  while (const auto record = wire::take_record(rest)) {
+    require(machine.from_rank(rank, *record), "the engine refused a record of rank {}", rank);
+    ++drained_;
+  }
+}
+
+std::uint64_t ModelRank::cut(protocol::Machine& machine) {
+  ++revocations_;
+  drain(machine);
+  return drained_;
+}
+
+std::byte* ModelRank::deliver(std::size_t bytes) {
+  if (ended_) inbox_.clear();
+  if (inbox_.empty() && (awaited_ || access_.record == nullptr)) wake_after(20us);
+  return inbox_.extend(bytes);
+}
+
+void ModelRank::next(Step step, Time delay) {
+  step_ = step;
+  step_at_ = world_.scheduler.now() + delay;
+  wake_after(delay);
+}
+
+// Some steps are slow, so that faults land between any two.
+void ModelRank::next(Step step) {
+  next(step, world_.random.between(0s, world_.random.chance(0.3) ? 12ms : 20us));
+}
+
+void ModelRank::await(std::function<bool()> done, Step step) {
+  hurry();
+  awaited_ = std::move(done);
+  if (access_.record != nullptr) blocked_since_ = world_.scheduler.now();
+  next(step, 0s);
+}
+
+void ModelRank::wake_after(Time delay) {
+  world_.scheduler.after(delay, [this, alarm = ++alarms_] {
+    if (alarm == alarms_) node_.when_running([this] { wake(); });
+  });
+}
+
+void ModelRank::wake() {
+  if (ended_ || halts_ > 0) return;
+  const Time now = world_.scheduler.now();
+  if (awaited_ || access_.record == nullptr) poll();
+  if (awaited_ && !awaited_()) {
+    if (!blocked_since_) return;
+    if (now - step_at_ >= kNudgeEvery) {
+      step_at_ = now;
+      post(access_.record->target, wire::Nudge{});
+    }
+    return wake_after(kNudgeEvery);
+  }
+  if (now < step_at_) return wake_after(step_at_ - now);
+  if (blocked_since_) world_.statistics.note("longest call, s", seconds(now - *blocked_since_));
+  awaited_ = nullptr;
+  blocked_since_.reset();
+  (this->*step_)();
+}
+
+void ModelRank::poll() {
+  const Buffer records = std::exchange(inbox_, {});
+  Bytes rest = records.view();
+  while (const auto record = wire::take_record(rest)) hear(*record);
+}
+
+void ModelRank::hear(const wire::Record& record) {
+  using wire::Kind;
+  const Kind kind = record.header.kind;
+  if (wire::is_reply(kind) || kind == Kind::kRevoked) return hear_reply(record);
+  if (kind == Kind::kMessage) {
+    require(record.as<std::uint64_t>() == ++messages_received_[record.header.source],
+            "a message from rank {} to {} was lost, repeated or reordered", record.header.source,
+            rank);
+  } else if (kind == Kind::kRankFailed) {
+    failed_.insert(record.as<wire::RankFailed>().value().rank);
+  } else if (kind == Kind::kMachineChanged) {
+    const auto change = record.as<wire::MachineChanged>().value();
+    machines_[change.machine] = change;
+  } else if (kind == Kind::kRevokeContext) {
+    require(revoked_.insert(record.as<wire::RevokeContext>().value().context).second,
+            "rank {} heard of a revocation twice", rank);
+  } else if (kind == Kind::kAllFinalized) {
+    all_finalized_ = true;
+  }
+  follow_news();
+}
+
+void ModelRank::idle() {
+  const Plan& plan = world_.plan;
+  const Time now = world_.scheduler.now();
+  if (now >= plan.finish) return finalize();
+  if (std::ranges::count(plan.origins, rank) == 0) return next(&ModelRank::idle, plan.finish - now);
+  // Busy around each fault's start and end, and mostly asleep otherwise, to keep runs short.
+  Time rest = world_.random.between(0s, plan.always_busy ? 20ms : 3s);
+  for (const Fault& fault : plan.faults) {
+    for (const Time edge : {fault.at, fault.end()}) {
+      if (now < edge + 60ms) rest = std::min(rest, std::max<Time>(edge - 120ms - now, 0s));
+    }
+  }
+  if (now + rest >= plan.finish) return next(&ModelRank::idle, plan.finish - now);
+  next(&ModelRank::lock, rest + world_.random.between(0s, 10ms));
+}
+
+void ModelRank::finalize() {
+  post(rank, wire::Note{wire::Milestone::kFinalized});
+  world_.membership.rank_finalizing(rank);
+  await([this] { return all_finalized_ || knows_failed(rank); }, &ModelRank::exit);
+}
+
+void ModelRank::exit() {
+  if (all_finalized_) world_.membership.finalize_returned(rank);
+  end_process(0);
+}
+
+}  // namespace tidelock::simulator

@@ -1,0 +1,55 @@
+// How long a packet takes, and whether it arrives.
+#pragma once
+
+#include <unordered_map>
+
+#include "simulator/plan.hpp"
+
+namespace tidelock::simulator {
+
+class Network {
+ public:
+  Network(const Plan& plan, const Scheduler& scheduler, Random& random)
+      : plan_(plan), scheduler_(scheduler), random_(random) {}
+
+  void begin(const Fault& fault) { faults_.push_back(&fault); }
+  void end(const Fault& fault) { std::erase(faults_, &fault); }
+
+  // Nothing if the packet is lost.
+  std::optional<Time> transit(MachineId from, MachineId to, bool is_stream) {
+    Time delay = random_.between(400us, 900us) + lateness();
+    for (const Fault* fault : faults_) {
+      if (fault->blocks(from, to, is_stream)) return std::nullopt;
+      if (fault->kind == Fault::Kind::kLoss && random_.chance(0.2)) return std::nullopt;
+      if (fault->kind == Fault::Kind::kDelay) delay += random_.between(0s, 400ms);
+    }
+    if (random_.chance(plan_.loss)) return std::nullopt;
+    return plan_.cold_links ? delay + warm_up(from, to) : delay;
+  }
+
+  // What a busy core adds.
+  Time lateness() {
+    return plan_.loaded && random_.chance(0.01) ? random_.between(30ms, 70ms) : 0s;
+  }
+
+ private:
+  struct Link {
+    Time used = -kForever;
+    Time ready{};
+  };
+
+  Time warm_up(MachineId from, MachineId to) {
+    const Time now = scheduler_.now();
+    Link& link = links_[std::uint64_t{std::min(from, to)} << 32 | std::max(from, to)];
+    if (now - std::exchange(link.used, now) > 30s) link.ready = now + random_.between(0s, 2s);
+    return std::max<Time>(link.ready - now, 0s);
+  }
+
+  const Plan& plan_;
+  const Scheduler& scheduler_;
+  Random& random_;
+  std::vector<const Fault*> faults_;
+  std::unordered_map<std::uint64_t, Link> links_;
+};
+
+}  // namespace tidelock::simulator

@@ -1,0 +1,124 @@
+// The engine's turn, and what faults do to it.
+#include "simulator/node.hpp"
+
+#include "simulator/world.hpp"
+
+namespace tidelock::simulator {
+namespace {
+
+constexpr std::size_t kDatagramBuffer = 92;  // what Linux holds of 1,100-byte datagrams
+
+}  // namespace
+
+Node::Node(World& world, MachineId machine_id)
+    : id(machine_id),
+      world_(world),
+      clock_offset_(world.random.between(1s, 1000h)),
+      clock_drift_(static_cast<std::int64_t>(world.random.below(201)) - 100),
+      connections_(world, *this),
+      machine_(world.plan.job, id, *this, clock()) {}
+
+Time Node::clock() const {
+  const Time now = world_.scheduler.now();
+  return clock_offset_ + now + now * clock_drift_ / 1'000'000;
+}
+
+void Node::start() {
+  run([this] { connections_.tick(); });
+  world_.scheduler.after(world_.random.between(0s, protocol::Machine::kTick), [this] { tick(); });
+}
+
+void Node::tick() {
+  run([this] {
+    for (ModelRank* rank : ranks) rank->drain(machine_);
+    machine_.tick();
+    connections_.tick();
+    // The real loop sleeps in whole milliseconds, and never catches up.
+    const Time gap = protocol::Machine::kTick + world_.random.between(0s, 1ms);
+    world_.scheduler.after(gap + world_.network.lateness(), [this] { tick(); });
+  });
+}
+
+void Node::run(Scheduler::Task task) {
+  if (gone_) return;
+  if (in_engine_) return world_.scheduler.after(0s, [=, this] { run(task); });
+  if (pauses_ > 0) return waiting_.emplace_back([=, this] { run(task); }), void();
+  in_engine_ = true;
+  machine_.set_clock(clock());
+  task();
+  machine_.flush();
+  in_engine_ = false;
+  if (verdict_) exit();
+}
+
+void Node::when_running(Scheduler::Task task) {
+  if (pauses_ > 0) {
+    waiting_.emplace_back([=, this] { when_running(task); });
+  } else if (!gone_) {
+    task();
+  }
+}
+
+// A woken machine finds everything at once, and takes it in any order.
+void Node::resume() {
+  if (--pauses_ > 0) return;
+  for (Scheduler::Task& task : std::exchange(waiting_, {})) {
+    world_.scheduler.after(world_.random.between(0s, 2ms), std::move(task));
+  }
+}
+
+void Node::crash(bool kernel_survives) {
+  if (std::exchange(gone_, true)) return;
+  connections_.each_socket(kernel_survives ? &Socket::close : &Socket::lose_power);
+  for (ModelRank* rank : ranks) rank->vanish();
+}
+
+void Node::exit() {
+  world_.membership.job_ended(id, *verdict_);
+  for (MachineId other = 0; other < world_.nodes.size(); ++other) {
+    if (other != id && state_of(other) != protocol::MachineState::kLive) connections_.drop(other);
+  }
+  crash(true);
+}
+
+void Node::send_datagram(MachineId to, Bytes payload) {
+  world_.statistics.note_datagram(id, to, payload.size(), world_.scheduler.now());
+  const auto delay = world_.network.transit(id, to, false);
+  if (!delay) return;
+  world_.scheduler.after(*delay, [&node = world_.nodes[to], from = id,
+                                  bytes = std::vector(payload.begin(), payload.end())]() mutable {
+    node.take_datagram(from, std::move(bytes));
+  });
+}
+
+void Node::take_datagram(MachineId from, std::vector<std::byte> payload) {
+  if (gone_ || datagrams_.size() == kDatagramBuffer) return;
+  datagrams_.emplace_back(from, std::move(payload));
+  if (datagrams_.size() > 1) return;
+  run([this] {
+    for (; !datagrams_.empty(); datagrams_.pop_front()) {
+      machine_.datagram(datagrams_.front().first, datagrams_.front().second);
+    }
+  });
+}
+
+std::byte* Node::deliver(Rank rank, std::size_t bytes) { return world_.ranks[rank].deliver(bytes); }
+
+std::uint64_t Node::cut(Rank rank) { return world_.ranks[rank].cut(machine_); }
+
+std::unique_ptr<protocol::Memory> Node::open_memory(Rank rank, const wire::Expose& /*window*/) {
+  return world_.locks.open_memory(rank);
+}
+
+void Node::machine_changed(MachineId machine, protocol::MachineState state) {
+  if (is_final(state)) connections_.drop(machine);
+  world_.membership.machine_changed(id, machine, state);
+}
+
+void Node::rank_failed(const protocol::RankEnd& end) {
+  world_.membership.rank_failed(id, end.rank);
+}
+
+void Node::lock_event(const protocol::LockEvent& event) { world_.locks.lock_event(event); }
+
+}  // namespace tidelock::simulator

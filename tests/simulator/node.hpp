@@ -1,0 +1,66 @@
+// One simulated machine: the real protocol::Machine, in a loop like that of engine/engine.cpp.
+#pragma once
+
+#include "simulator/connections.hpp"
+
+namespace tidelock::simulator {
+
+class ModelRank;
+
+class Node final : protocol::Machine::Host {
+ public:
+  Node(World& world, MachineId machine_id);
+
+  void start();
+  // Runs `task` in the engine: now, or when it wakes, or never.
+  void run(Scheduler::Task task);
+  // The same for a rank of this machine, which needs no engine to run.
+  void when_running(Scheduler::Task task);
+
+  void pause() { ++pauses_; }
+  void resume();
+  void crash(bool kernel_survives);
+  void jump_clock(Time step) { clock_offset_ += step; }
+
+  bool is_gone() const { return gone_; }
+  bool is_running() const { return !gone_ && pauses_ == 0; }
+  protocol::Machine& machine() { return machine_; }
+  protocol::MachineState state_of(MachineId other) const {
+    return machine_.membership().state(other);
+  }
+  Connections& connections() { return connections_; }
+
+  const MachineId id;
+  std::vector<ModelRank*> ranks;
+
+ private:
+  std::byte* deliver(Rank rank, std::size_t bytes) override;
+  std::uint64_t cut(Rank rank) override;
+  std::unique_ptr<protocol::Memory> open_memory(Rank rank, const wire::Expose& window) override;
+  void send_datagram(MachineId to, Bytes payload) override;
+  void link_ready(MachineId peer) override { connections_.write(peer); }
+  void rank_attached(Rank /*rank*/, std::int64_t /*pid*/) override {}
+  void machine_changed(MachineId machine, protocol::MachineState state) override;
+  void rank_failed(const protocol::RankEnd& end) override;
+  void lock_event(const protocol::LockEvent& event) override;
+  void job_ended(const protocol::Verdict& verdict) override { verdict_ = verdict; }
+
+  Time clock() const;
+  void tick();
+  void take_datagram(MachineId from, std::vector<std::byte> payload);
+  void exit();
+
+  World& world_;
+  Time clock_offset_;
+  const std::int64_t clock_drift_;  // in parts per million
+  int pauses_ = 0;
+  bool gone_ = false;
+  bool in_engine_ = false;
+  std::vector<Scheduler::Task> waiting_;
+  std::deque<std::pair<MachineId, std::vector<std::byte>>> datagrams_;
+  std::optional<protocol::Verdict> verdict_;
+  Connections connections_;
+  protocol::Machine machine_;
+};
+
+}  // namespace tidelock::simulator

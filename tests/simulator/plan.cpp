@@ -1,0 +1,226 @@
+// What each fault does, and how plans are drawn.
+#include "simulator/plan.hpp"
+
+#include "protocol/cluster/overlay.hpp"
+
+namespace tidelock::simulator {
+
+using Kind = Fault::Kind;
+
+Time Fault::end() const {
+  if (is_fatal() || kind == Kind::kRankKill) return kForever;
+  return kind == Kind::kClockJump || kind == Kind::kReset ? at : at + duration;
+}
+
+bool Fault::is_mild() const { return kind == Kind::kSuspend || end() - at <= 2s; }
+
+bool Fault::blocks(MachineId from, MachineId to, bool is_stream) const {
+  if (hits_links()) {
+    return (is_stream || kind == Kind::kLinkCut) &&
+           ((machines[from] && others[to]) || (!one_way && machines[to] && others[from]));
+  }
+  return is_cut() && machines[from] != machines[to] &&
+         (kind == Kind::kCut || machines[kind == Kind::kCutIn ? to : from]);
+}
+
+bool Fault::hides(MachineId subject, MachineId observer) const {
+  if (is_cut()) return machines[subject] != machines[observer];
+  return (is_fatal() || kind == Kind::kPause) && machines[subject];
+}
+
+std::string Fault::describe() const {
+  constexpr std::array kNames{"rank kill",  "rank pause", "rank hang",   "kill",
+                              "power loss", "pause",      "suspension",  "clock jump",
+                              "cut",        "inward cut", "outward cut", "link cut",
+                              "stream cut", "reset",      "loss",        "delay"};
+  const auto list = [](const MachineSet& set) {
+    std::vector<MachineId> members;
+    for_each_machine(set, [&](MachineId machine) { members.push_back(machine); });
+    return fmt::format("{}", fmt::join(members, " "));
+  };
+  return fmt::format("{}{} for {:.3f} s: machines [{}] others [{}] ranks [{}]",
+                     one_way ? "one-way " : "", kNames[static_cast<int>(kind)], seconds(duration),
+                     list(machines), list(others), fmt::join(ranks, " "));
+}
+
+namespace {
+
+// Large jobs need this long to warm their links.
+Time earliest_fault(const Plan& plan) { return plan.job.machines.size() > 64 ? 6s : 0s; }
+
+MachineId any_machine(Random& random, const Plan& plan) {
+  // Faults matter most where the locks are.
+  const std::vector<Rank>& ranks = random.chance(0.7) ? plan.origins : plan.targets;
+  if (ranks.empty() || random.chance(0.3)) return random.below(plan.job.machines.size());
+  return plan.job.machine_of[ranks[random.below(ranks.size())]];
+}
+
+MachineSet scattered(Random& random, const Plan& plan, std::size_t count) {
+  MachineSet set = plan.nobody();
+  while (set.count() < count) set.set(any_machine(random, plan));
+  return set;
+}
+
+// All the neighbours of one machine, then theirs, and so on. That machine itself is spared if
+// `spare_centre`, and otherwise has nobody left to watch it.
+MachineSet neighbourhood(Random& random, const Plan& plan, std::size_t count, bool spare_centre) {
+  const std::size_t machines = plan.job.machines.size();
+  std::vector<MachineId> found{any_machine(random, plan)};
+  for (std::size_t next = 0; found.size() <= count; ++next) {
+    const protocol::cluster::Detector detector(machines, found[next], 0s);
+    const protocol::cluster::Overlay overlay(machines, found[next], detector, 0s);
+    for (const MachineId machine : overlay.neighbours()) {
+      if (std::ranges::count(found, machine) == 0) found.push_back(machine);
+    }
+  }
+  MachineSet set = plan.nobody();
+  for (std::size_t i = 0; i < count; ++i) set.set(found[i + (spare_centre ? 1 : 0)]);
+  return set;
+}
+
+MachineSet random_victims(Random& random, const Plan& plan) {
+  const std::size_t machines = plan.job.machines.size();
+  const std::size_t most = machines <= 9 ? machines - 1 : machines / 2;
+  const std::size_t count = random.chance(0.55) ? 1 : 1 + random.below(most);
+  return random.chance(0.5) ? scattered(random, plan, count)
+                            : neighbourhood(random, plan, count, random.chance(0.5));
+}
+
+Time random_duration(Random& random, const Plan& plan) {
+  const Time expel_after = plan.job.expel_after;
+  const auto [low, high] = random.pick<std::pair<Time, Time>>({{100ms, 2s},
+                                                               {2s, 2s},
+                                                               {2s, 5s},
+                                                               {3400ms, 4200ms},
+                                                               {5s, 14s},
+                                                               {expel_after - 1s, expel_after + 2s},
+                                                               {expel_after, expel_after + 12s}});
+  return random.chance(0.02) ? random.between(20s, 60s) : random.between(low, high);
+}
+
+Fault random_fault(Random& random, const Plan& plan, Time at) {
+  Fault fault{.kind = static_cast<Kind>(random.below(static_cast<int>(Kind::kDelay) + 1)),
+              .at = at,
+              .duration = random_duration(random, plan),
+              .machines = plan.nobody(),
+              .others = plan.nobody()};
+  if (fault.hits_ranks()) {
+    do {
+      const std::vector<Rank>& ranks = random.chance(0.8) ? plan.origins : plan.targets;
+      fault.ranks.push_back(ranks[random.below(ranks.size())]);
+    } while (random.chance(0.5));
+  } else if (fault.hits_links()) {
+    fault.machines = scattered(random, plan, 1);
+    while (fault.others.none()) fault.others = scattered(random, plan, 1) - fault.machines;
+    if (fault.kind == Kind::kStreamCut && random.chance(0.2)) fault.others = ~fault.machines;
+    fault.one_way = random.chance(0.3);
+    fault.duration += random.pick<Time>({0s, 10s});
+  } else if (fault.kind == Kind::kSuspend) {
+    fault.machines.set();
+  } else if (!fault.is_weather()) {
+    fault.machines = random_victims(random, plan);
+  }
+  return fault;
+}
+
+std::size_t random_size(Random& random) {
+  if (random.chance(0.0004)) return random.pick<std::size_t>({256, 500, 1000});
+  if (random.chance(0.008)) return 41 + random.below(90);
+  if (random.chance(0.1)) return 9 + random.below(32);
+  return random.chance(0.05) ? 2 : 3 + random.below(6);
+}
+
+void add_locks(Random& random, Plan& plan) {
+  const std::size_t ranks = plan.job.machine_of.size();
+  for (int i = 0; i < 10; ++i) plan.origins.push_back(random.below(ranks));
+  for (std::size_t i = 1 + random.below(3); i > 0; --i) plan.targets.push_back(random.below(ranks));
+}
+
+void make_network_poor(Plan& plan) {
+  plan.loss = 0.01;
+  plan.loaded = true;
+  plan.cold_links = plan.job.machines.size() > 256;
+}
+
+}  // namespace
+
+Plan quiet_plan(std::size_t machines) {
+  Plan plan;
+  for (MachineId machine = 0; machine < machines; ++machine) {
+    plan.job.machines.push_back({fmt::format("m{}", machine)});
+    plan.job.machine_of.push_back(machine);
+  }
+  plan.finish = 10s;
+  return plan;
+}
+
+Plan random_plan(Random& random, std::size_t machines) {
+  if (machines == 0) machines = random_size(random);
+  Plan plan = quiet_plan(machines);
+  plan.job.machine_of.resize(machines - random.below(2));  // the last may have no ranks
+  for (std::size_t i = random.below(8); i > 0; --i) {
+    plan.job.machine_of.push_back(random.below(machines));
+  }
+  plan.job.expel_after = random.pick<Time>({5s, 5s, 5s, 8s, 12s, 30s});
+  plan.job.hold_limit = random.pick<Time>({600s, 4s, 7s});
+  if (random.chance(0.12)) {
+    plan.program = random.chance(0.7) ? Plan::Program::kFatalErrors : Plan::Program::kWithoutMpi;
+  }
+  add_locks(random, plan);
+  if (random.chance(0.5)) make_network_poor(plan);
+
+  Time at = earliest_fault(plan) + random.between(0s, 1500ms);
+  Time calm = at;
+  for (int left = random.pick({1, 1, 2, 2, 3, 4, 6}); left > 0; --left) {
+    const Fault& fault = plan.faults.emplace_back(random_fault(random, plan, at));
+    const Time over = at + (fault.end() == kForever ? plan.job.expel_after : fault.end() - at);
+    calm = std::max(calm, over);
+    // The next strikes together with this one, during the recovery from it, or afterwards.
+    at = random.pick<Time>({at, at + 3600ms, at + plan.job.expel_after, over, over + 6s}) +
+         random.between(0s, random.pick<Time>({5ms, 400ms, 2s}));
+  }
+  plan.finish =
+      random.chance(0.25) ? plan.faults.back().at + random.between(-20ms, 20ms) : calm + 7s;
+  return plan;
+}
+
+Plan pause_plan(Random& random, std::size_t machines, int trials, Time length) {
+  Plan plan = quiet_plan(machines);
+  add_locks(random, plan);
+  make_network_poor(plan);
+  plan.always_busy = true;
+  plan.finish = earliest_fault(plan) + 1s;
+  for (int trial = 0; trial < trials; ++trial) {
+    Fault fault{.kind = random.pick({Kind::kRankPause, Kind::kPause, Kind::kPause, Kind::kCut,
+                                     Kind::kCutIn, Kind::kCutOut, Kind::kLinkCut}),
+                .at = plan.finish + random.between(0s, 400ms),
+                .duration = length,
+                .machines = random_victims(random, plan),
+                .others = plan.nobody()};
+    if (fault.kind == Kind::kRankPause) fault.ranks = {plan.origins[trial % plan.origins.size()]};
+    if (fault.kind == Kind::kLinkCut) {  // the whole network
+      fault.machines.set();
+      fault.others.set();
+    }
+    plan.finish = fault.end() + 2500ms;
+    plan.faults.push_back(std::move(fault));
+  }
+  return plan;
+}
+
+Plan outage_plan(Random& random, std::size_t machines, std::size_t victims, Kind kind) {
+  Plan plan = quiet_plan(machines);
+  add_locks(random, plan);
+  plan.job.expel_after = 10s;
+  if (kind != Kind::kKill) make_network_poor(plan);
+  const Fault& fault = plan.faults.emplace_back(
+      Fault{.kind = kind,
+            .at = earliest_fault(plan) + random.between(1s, 2s),
+            .duration = 7s,
+            .machines = neighbourhood(random, plan, victims, random.chance(0.5)),
+            .others = plan.nobody()});
+  plan.finish = fault.at + (kind == Kind::kPowerLoss ? 18s : 10s);
+  return plan;
+}
+
+}  // namespace tidelock::simulator

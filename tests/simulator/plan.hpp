@@ -1,0 +1,82 @@
+// One run's job, network and faults, all fixed before it starts.
+#pragma once
+
+#include "base/job.hpp"
+#include "protocol/cluster/datagram.hpp"
+#include "simulator/scheduler.hpp"
+
+namespace tidelock::simulator {
+
+using protocol::cluster::for_each_machine;
+using protocol::cluster::MachineSet;
+
+struct Fault {
+  enum class Kind : std::uint8_t {
+    kRankKill,
+    kRankPause,
+    kRankHang,   // it runs, but makes no call
+    kKill,       // the kernel closes the machine's connections
+    kPowerLoss,  // nothing does
+    kPause,
+    kSuspend,    // of the whole job, with a little skew
+    kClockJump,  // forward by `duration`
+    kCut,        // between `machines` and the rest
+    kCutIn,      // `machines` can be heard, but cannot hear
+    kCutOut,
+    kLinkCut,    // from `machines` to `others`, and back unless `one_way`
+    kStreamCut,  // the same for streams alone
+    kReset,      // of every connection of `machines`
+    kLoss,       // of a fifth of all packets
+    kDelay,      // of every packet, by up to 400 ms
+  };
+
+  Kind kind{};
+  Time at{};
+  Time duration{};
+  MachineSet machines;
+  MachineSet others;
+  bool one_way = false;
+  std::vector<Rank> ranks;
+
+  Time end() const;
+  bool hits_ranks() const { return kind <= Kind::kRankHang; }
+  bool is_fatal() const { return kind == Kind::kKill || kind == Kind::kPowerLoss; }
+  bool is_cut() const { return kind >= Kind::kCut && kind <= Kind::kCutOut; }
+  bool hits_links() const { return kind == Kind::kLinkCut || kind == Kind::kStreamCut; }
+  bool is_weather() const { return kind >= Kind::kLoss; }
+  // The contract says that a program must not notice it.
+  bool is_mild() const;
+  bool blocks(MachineId from, MachineId to, bool is_stream) const;
+  // Whether it keeps `observer` from hearing of any round trip by `subject`.
+  bool hides(MachineId subject, MachineId observer) const;
+  std::string describe() const;
+};
+
+struct Plan {
+  enum class Program : std::uint8_t { kTolerant, kFatalErrors, kWithoutMpi };
+
+  Job job;
+  Program program = Program::kTolerant;
+  MachineSet nobody() const { return MachineSet(job.machines.size()); }
+  std::vector<Rank> origins;  // the ranks that take locks; the rest only serve and finalize
+  std::vector<Rank> targets;
+  bool always_busy = false;  // or else only around the start and end of each fault
+
+  double loss = 0;
+  bool loaded = false;      // one packet or tick in a hundred is 30 to 70 ms late
+  bool cold_links = false;  // the first packet after 30 idle seconds is up to 2 s late
+
+  std::vector<Fault> faults;
+  Time finish{};  // when the ranks finalize
+};
+
+// A job of that many machines, with one rank on each, no locks and no faults.
+Plan quiet_plan(std::size_t machines);
+// Zero machines means a random number of them.
+Plan random_plan(Random& random, std::size_t machines);
+// A busy job on a poor network, with one pause or cut of `length` after another.
+Plan pause_plan(Random& random, std::size_t machines, int trials, Time length);
+// `victims` machines suffer one fault together. They are neighbours, which is the hardest case.
+Plan outage_plan(Random& random, std::size_t machines, std::size_t victims, Fault::Kind kind);
+
+}  // namespace tidelock::simulator

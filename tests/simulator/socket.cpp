@@ -1,0 +1,80 @@
+// Delivery, retransmission and the ways in which a connection ends.
+#include "simulator/socket.hpp"
+
+namespace tidelock::simulator {
+namespace {
+
+constexpr Time kFirstBackoff = 200ms;
+
+}  // namespace
+
+void Socket::join(const std::shared_ptr<Socket>& a, const std::shared_ptr<Socket>& b) {
+  a->peer_ = b;
+  b->peer_ = a;
+}
+
+void Socket::send(Bytes bytes) {
+  if (is_open()) push({Segment::Kind::kData, {bytes.begin(), bytes.end()}});
+}
+
+void Socket::close() {
+  if (!is_open()) return;
+  if (!received.empty()) return reset();  // as Linux does with unread bytes
+  state_ = State::kClosed;
+  push({Segment::Kind::kClose});
+}
+
+void Socket::reset() {
+  if (state_ == State::kDead) return;
+  state_ = State::kClosed;
+  unsent_.clear();
+  received.clear();
+  const auto peer = peer_.lock();
+  if (const auto delay = network_.transit(owner_, peer->owner_, true)) {  // sent only once
+    scheduler_.after(*delay, [peer] { peer->arrive({Segment::Kind::kReset}); });
+  }
+}
+
+void Socket::sever() {
+  for (const auto& end : {shared_from_this(), peer_.lock()}) end->arrive({Segment::Kind::kReset});
+}
+
+void Socket::push(Segment segment) {
+  unsent_.push_back(std::move(segment));
+  if (!transmitting_) transmit(kFirstBackoff);
+}
+
+void Socket::transmit(Time backoff) {
+  transmitting_ = false;
+  const auto peer = peer_.lock();
+  for (; !unsent_.empty() && state_ != State::kDead; unsent_.pop_front()) {
+    const auto delay = network_.transit(owner_, peer->owner_, true);
+    if (!delay) {
+      transmitting_ = true;
+      scheduler_.after(backoff, [self = shared_from_this(), backoff] {
+        self->transmit(std::min<Time>(2 * backoff, 120s));
+      });
+      return;
+    }
+    backoff = kFirstBackoff;
+    last_arrival_ = std::max(last_arrival_, scheduler_.now() + *delay);
+    scheduler_.at(last_arrival_, [peer, segment = std::move(unsent_.front())]() mutable {
+      peer->arrive(std::move(segment));
+    });
+  }
+}
+
+void Socket::arrive(Segment segment) {
+  if (!is_open()) {
+    if (segment.kind == Segment::Kind::kData) reset();
+    return;
+  }
+  if (segment.kind == Segment::Kind::kReset) {
+    state_ = State::kClosed;
+    unsent_.clear();
+  }
+  received.push_back(std::move(segment));
+  if (on_readable) on_readable();
+}
+
+}  // namespace tidelock::simulator

@@ -1,0 +1,53 @@
+// One end of a TCP connection, as its kernel runs it: in order, with retransmission and back-off,
+// whether or not its process is stopped.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "simulator/network.hpp"
+
+namespace tidelock::simulator {
+
+class Socket : public std::enable_shared_from_this<Socket> {
+ public:
+  struct Segment {
+    enum class Kind : std::uint8_t { kData, kClose, kReset };
+    Kind kind{};
+    std::vector<std::byte> bytes;
+  };
+
+  Socket(MachineId owner, Network& network, Scheduler& scheduler)
+      : owner_(owner), network_(network), scheduler_(scheduler) {}
+
+  static void join(const std::shared_ptr<Socket>& a, const std::shared_ptr<Socket>& b);
+
+  void send(Bytes bytes);
+  void close();
+  void reset();
+  // As a firewall would: both ends see a reset, and whatever was in flight is lost.
+  void sever();
+  void lose_power() { state_ = State::kDead; }
+  bool is_open() const { return state_ == State::kOpen; }
+
+  std::deque<Segment> received;
+  std::function<void()> on_readable;
+
+ private:
+  enum class State : std::uint8_t { kOpen, kClosed, kDead };
+
+  void push(Segment segment);
+  void transmit(Time backoff);
+  void arrive(Segment segment);
+
+  const MachineId owner_;
+  Network& network_;
+  Scheduler& scheduler_;
+  std::weak_ptr<Socket> peer_;
+  State state_ = State::kOpen;
+  std::deque<Segment> unsent_;
+  bool transmitting_ = false;
+  Time last_arrival_{};
+};
+
+}  // namespace tidelock::simulator

@@ -1,0 +1,85 @@
+// Starting the machines, injecting the faults, and waiting for the end.
+#include "simulator/world.hpp"
+
+namespace tidelock::simulator {
+
+using Kind = Fault::Kind;
+
+World::World(const Plan& run_plan, Random& chance, Statistics& totals, bool verbose)
+    : plan(run_plan),
+      random(chance),
+      statistics(totals),
+      scheduler(verbose),
+      network(plan, scheduler, random),
+      excuses(*this),
+      locks(*this),
+      membership(*this) {
+  for (MachineId id = 0; id < plan.job.machines.size(); ++id) nodes.emplace_back(*this, id);
+  for (Rank rank = 0; rank < plan.job.machine_of.size(); ++rank) ranks.emplace_back(*this, rank);
+}
+
+void World::run() {
+  scheduler.trace(
+      "{} machines, ranks on [{}], expel after {} s, hold limit {} s, program {}, "
+      "loss {}, finish at {:.3f}",
+      nodes.size(), fmt::join(plan.job.machine_of, " "), seconds(plan.job.expel_after),
+      seconds(plan.job.hold_limit), static_cast<int>(plan.program), plan.loss,
+      seconds(plan.finish));
+  for (Node& node : nodes) node.start();
+  for (ModelRank& rank : ranks) rank.start();
+  Time last = plan.finish;
+  for (const Fault& fault : plan.faults) {
+    scheduler.at(fault.at, [&] { begin(fault); });
+    last = std::max(last, fault.end() == kForever ? fault.at : fault.end());
+  }
+  membership.start();
+  patrol();
+  // The slowest way out: to be cut off from one machine, and then from those that left because of
+  // it.
+  const Time limit = last + 2 * plan.job.expel_after + 30s;
+  while (!over_ && scheduler.step(limit)) {
+  }
+  for (const Node& node : nodes) require(node.is_gone(), "m{} never exits", node.id);
+  statistics.end_run();
+}
+
+void World::patrol() {
+  locks.check_waits();
+  over_ = std::ranges::all_of(nodes, &Node::is_gone);
+  scheduler.after(50ms, [this] { patrol(); });
+}
+
+void World::begin(const Fault& fault) {
+  scheduler.trace("FAULT {}", fault.describe());
+  statistics.count("faults");
+  network.begin(fault);
+  for (const Rank rank : fault.ranks) strike_rank(fault, ranks[rank]);
+  for_each_machine(fault.machines, [&](MachineId id) { strike_machine(fault, nodes[id]); });
+  scheduler.at(fault.end(), [&] {
+    scheduler.trace("END of {}", fault.describe());
+    network.end(fault);
+  });
+}
+
+void World::strike_machine(const Fault& fault, Node& node) {
+  if (fault.is_fatal()) {
+    node.crash(fault.kind == Kind::kKill);
+  } else if (fault.kind == Kind::kPause || fault.kind == Kind::kSuspend) {
+    const Time skew = fault.kind == Kind::kSuspend ? std::min(kSuspensionSkew, fault.duration) : 0s;
+    scheduler.after(random.between(0s, skew), [&] { node.pause(); });
+    scheduler.at(fault.end() + random.between(0s, skew), [&] { node.resume(); });
+  } else if (fault.kind == Kind::kClockJump) {
+    node.jump_clock(fault.duration);
+  } else if (fault.kind == Kind::kReset) {
+    node.connections().each_socket(&Socket::sever);
+  }
+}
+
+void World::strike_rank(const Fault& fault, ModelRank& rank) {
+  if (fault.kind == Kind::kRankKill) return rank.kill();
+  const bool visibly = fault.kind == Kind::kRankPause;
+  rank.stop(visibly);
+  scheduler.at(fault.end(), [&rank, visibly] { rank.resume(visibly); });
+}
+
+}  // namespace tidelock::simulator

@@ -1,0 +1,41 @@
+// One run: a plan, carried out on simulated machines under the eyes of the checkers.
+#pragma once
+
+#include "simulator/excuses.hpp"
+#include "simulator/membership_checker.hpp"
+#include "simulator/model_rank.hpp"
+#include "simulator/node.hpp"
+#include "simulator/statistics.hpp"
+
+namespace tidelock::simulator {
+
+class World {
+ public:
+  static constexpr Time kSuspensionSkew = 300ms;
+
+  World(const Plan& run_plan, Random& chance, Statistics& totals, bool verbose);
+
+  // Returns when every machine has exited or died. Throws a Violation.
+  void run();
+
+  const Plan& plan;
+  Random& random;
+  Statistics& statistics;
+  Scheduler scheduler;
+  Network network;
+  Excuses excuses;
+  LockChecker locks;
+  MembershipChecker membership;
+  std::deque<Node> nodes;
+  std::deque<ModelRank> ranks;
+
+ private:
+  void begin(const Fault& fault);
+  void strike_machine(const Fault& fault, Node& node);
+  void strike_rank(const Fault& fault, ModelRank& rank);
+  void patrol();
+
+  bool over_ = false;
+};
+
+}  // namespace tidelock::simulator
