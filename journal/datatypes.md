@@ -52,4 +52,5 @@ We left the gaps in type creation and in scattered single elements.
 
 A resized type's bounds override those of its neighbours in a struct, as the standard says. Only
 `MPI_Type_create_struct` pads the extent for alignment. `tests/objects/random_types.cpp` checks nested
-types against a model that lists every element. It passed on its first run, and passes 100,000 seeds.
+types against a model that lists every element. It passed on its first run, and packing passed 100,000 seeds.
+With the type at the target of a put and a get, 30,000 seeds passed on each kind of window memory.

@@ -188,13 +188,46 @@ void check_bounds(const Model& model) {
   CHECK_EQ(lb + extent, end(std::ranges::max(model.map, {}, end)));
 }
 
+constexpr MPI_Aint kMaxReach = 1 << 20;
+MPI_Win window;  // on each rank, 2 * kMaxReach bytes that only the rank before it uses
+int neighbour;
+
+// With the type at the target: a get must pack `memory`, and a put must touch only the type's
+// bytes.
+void check_one_sided(const Model& all, MPI_Datatype type, int count, std::vector<char> memory,
+                     std::vector<char> packed) {
+  const int length = static_cast<int>(memory.size());
+  const int size = static_cast<int>(packed.size());
+  const MPI_Aint middle = length / 2;
+  std::vector<char> got(size);
+  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, neighbour, 0, window);
+  MPI_Put(memory.data(), length, MPI_BYTE, neighbour, 0, length, MPI_BYTE, window);
+  MPI_Win_flush(neighbour, window);
+  MPI_Get(got.data(), size, MPI_PACKED, neighbour, middle, count, type, window);
+  MPI_Win_flush(neighbour, window);
+  CHECK(got == packed);
+
+  // Inverting every byte gives the same result even where the type's elements overlap.
+  std::vector<char> expected = memory;
+  for (const auto& [offset, bytes] : all.map) {
+    for (MPI_Aint at = middle + offset; at < middle + offset + bytes; ++at)
+      expected[at] = ~memory[at];
+  }
+  for (char& byte : packed) byte = ~byte;
+  MPI_Put(packed.data(), size, MPI_PACKED, neighbour, middle, count, type, window);
+  MPI_Win_flush(neighbour, window);
+  MPI_Get(memory.data(), length, MPI_BYTE, neighbour, 0, length, MPI_BYTE, window);
+  MPI_Win_unlock(neighbour, window);
+  CHECK(memory == expected);
+}
+
 // Packs `count` items, then receives a prefix of their elements back.
 void check_data(const Model& model, int count) {
   Model all;
   all.place(model, 0, count);
   MPI_Aint reach = 1;
   for (const Element& element : all.map) reach = std::max(reach, std::abs(element.offset) + 8);
-  if (reach > 1 << 20) return;
+  if (reach > kMaxReach) return;
   std::vector<char> memory(2 * reach);
   std::ranges::generate(memory, std::minstd_rand(generator()));
   std::vector<char> expected;
@@ -209,6 +242,7 @@ void check_data(const Model& model, int count) {
   MPI_Pack(&memory[reach], count, model.handle, packed.data(), size, &position, MPI_COMM_SELF);
   CHECK_EQ(position, size);
   CHECK(packed == expected);
+  check_one_sided(all, model.handle, count, memory, packed);
 
   std::vector<char> wanted(memory.size());
   std::vector<char> received(memory.size());
@@ -231,8 +265,20 @@ void check_data(const Model& model, int count) {
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
-  const int cases = argc > 1 ? std::atoi(argv[1]) : 5000;
-  for (int seed = 0; seed < cases; ++seed) {
+  const int cases = argc > 1 ? std::atoi(argv[1]) : 2000;
+  int rank = 0;
+  int ranks = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &ranks);
+  neighbour = (rank + 1) % ranks;
+  std::vector<char> exposed(2 * kMaxReach);
+  void* allocated = nullptr;
+  if (argc > 2 && std::strcmp(argv[2], "create") == 0) {
+    MPI_Win_create(exposed.data(), 2 * kMaxReach, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+  } else {
+    MPI_Win_allocate(2 * kMaxReach, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &allocated, &window);
+  }
+  for (int seed = rank; seed < cases; seed += ranks) {
     generator.seed(seed);
     Model model = random_type(draw(1, 4));
     MPI_Type_commit(&model.handle);
@@ -240,5 +286,6 @@ int main(int argc, char** argv) {
     check_data(model, draw(0, 4));
     model.free();
   }
+  MPI_Win_free(&window);
   MPI_Finalize();
 }

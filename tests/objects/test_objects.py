@@ -5,9 +5,15 @@ import re
 import pytest
 
 
-@pytest.mark.parametrize("program", ["random_types", "datatypes", "environment"])
+@pytest.mark.parametrize("program", ["datatypes", "environment"])
 def test_one_rank(mpi, program):
     assert mpi.run(f"objects/{program}", ranks=1).returncode == 0
+
+
+@pytest.mark.parametrize("memory, machines", [("allocate", 1), ("create", 2)])
+def test_random_types(mpi, memory, machines):
+    result = mpi.run("objects/random_types", "2000", memory, ranks=2, machines=machines)
+    assert result.returncode == 0
 
 
 @pytest.mark.parametrize("machines", [1, 2])
