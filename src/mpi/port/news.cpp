@@ -12,6 +12,7 @@ struct Heard {
   std::vector<bool> failed;  // by rank; empty until the first failure
   std::vector<Rank> failed_in_order;
   std::unordered_map<MachineId, Standing> machines;
+  std::unordered_set<MachineId> newly_cut_off;  // in this batch, which may yet bring them back
   std::unordered_set<ContextId> revoked;
   bool expelled = false;
   bool fresh = false;
@@ -25,7 +26,10 @@ void hear_machine(const wire::MachineChanged& change) {
     heard.expelled = true;
     return;
   }
-  heard.machines[change.machine] = {change.reach, change.era};
+  const bool cut_off = change.reach == wire::Reach::kCutOff;
+  heard.machines[change.machine] = {cut_off ? wire::Reach::kUnreachable : change.reach, change.era};
+  heard.newly_cut_off.erase(change.machine);
+  if (cut_off) heard.newly_cut_off.insert(change.machine);
   if (change.reach != wire::Reach::kFailed) return;
   for (Rank rank = 0; rank < world_size(); ++rank) {
     if (machine_of(rank) == change.machine) hear_failed(rank);
@@ -50,6 +54,15 @@ void hear_failed(Rank rank) {
   heard.failed.resize(world_size());
   heard.failed[rank] = true;
   heard.failed_in_order.push_back(rank);
+  heard.fresh = true;
+}
+
+void settle_news() {
+  if (heard.newly_cut_off.empty()) return;
+  for (const MachineId machine : heard.newly_cut_off) {
+    heard.machines[machine].reach = wire::Reach::kCutOff;
+  }
+  heard.newly_cut_off.clear();
   heard.fresh = true;
 }
 
