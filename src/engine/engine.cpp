@@ -79,6 +79,7 @@ class Loop final : public Engine, Machine::Host {
   std::vector<Local> locals_;
   std::vector<std::uint32_t> index_of_;  // by rank
   std::vector<Local*> with_mail_;
+  bool bereaved_ = false;
   std::optional<Verdict> verdict_;
   DatagramSocket datagrams_;
   Machine machine_;
@@ -173,6 +174,8 @@ void Loop::tick() {
   streams_.tick();
   arena_.tick();
   supervisor_.tick();
+  // What was queued for the dead has been freed by now, but the allocator would keep it.
+  if (std::exchange(bereaved_, false)) malloc_trim(0);
 }
 
 std::byte* Loop::deliver(Rank rank, std::size_t bytes) {
@@ -199,10 +202,12 @@ void Loop::rank_ended(Rank rank, int wait_status) {
   port.close();
   machine_.rank_ended(rank, wait_status);
   arena_.scrap(index_of_[rank]);
+  bereaved_ = true;
 }
 
 void Loop::machine_changed(MachineId machine, MachineState state) {
   if (is_final(state)) streams_.drop(machine);
+  bereaved_ |= is_final(state);
   supervisor_.machine_changed(machine, state);
 }
 
