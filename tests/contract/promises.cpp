@@ -12,7 +12,7 @@ CASE(lost_holders_lock_passes_on) {
     window.hold(kTarget);
     cue("held");
     await("woken");
-    CHECK_CLASS(window.unlock(kTarget), MPIX_ERR_LOCK_LOST);
+    CHECK_LOCK_LOST(window.unlock(kTarget));
   } else if (me == next) {
     await("held");
     cue("waiting");
@@ -82,7 +82,7 @@ static void try_every_operation(const Window& window, Cell* results) {
         MPI_Compare_and_swap(&stale, &current, &results[2], MPI_INT64_T, kTarget, at, win),
         MPI_Get_accumulate(&stale, 1, MPI_INT64_T, &results[3], 1, MPI_INT64_T, kTarget, at, 1,
                            MPI_INT64_T, MPI_REPLACE, win)}) {
-    if (code != MPI_SUCCESS) CHECK_CLASS(code, MPIX_ERR_LOCK_LOST);
+    if (code != MPI_SUCCESS) CHECK_LOCK_LOST(code);
   }
 }
 
@@ -98,9 +98,9 @@ CASE(woken_holder_is_fenced) {
     await("woken");
     Cell results[4] = {kUntouched, kUntouched, kUntouched, kUntouched};
     try_every_operation(window, results);
-    CHECK_CLASS(window.flush(kTarget), MPIX_ERR_LOCK_LOST);
-    CHECK_CLASS(window.put(kTarget, 0, 666), MPIX_ERR_LOCK_LOST);
-    CHECK_CLASS(close_epoch(window), MPIX_ERR_LOCK_LOST);
+    CHECK_LOCK_LOST(window.flush(kTarget));
+    CHECK_LOCK_LOST(window.put(kTarget, 0, 666));
+    CHECK_LOCK_LOST(close_epoch(window));
     CHECK_EQ(std::ranges::count(results, kUntouched), 4);
     cue("refused");
   } else if (me == next) {
@@ -183,7 +183,7 @@ CASE(report_names_exactly_the_unacknowledged_bytes) {
     CHECK_MPI(window.flush(kTarget));
     write_a_mixture(window);
     await("woken");
-    CHECK_CLASS(close_epoch(window), MPIX_ERR_LOCK_LOST);
+    CHECK_LOCK_LOST(close_epoch(window));
   } else if (me == kTarget) {
     await_cell(window, 40, 5);
     sleep_for(kSettle);

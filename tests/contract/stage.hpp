@@ -63,6 +63,13 @@ void leave_report(Window& window);
 
 #define CHECK_WITHIN(seconds, since) \
   CHECK_MSG(test::now() - (since) < (seconds), "took %.3f s", test::now() - (since))
+// A holder that is cut off keeps running, and may first find that its target does not answer.
+#define CHECK_LOCK_LOST(call)                                                        \
+  do {                                                                               \
+    const int code_ = (call);                                                        \
+    if (test::fault() != "isolate" || error_class_of(code_) != MPIX_ERR_UNREACHABLE) \
+      check_class(__FILE__, __LINE__, #call, code_, MPIX_ERR_LOCK_LOST);             \
+  } while (false)
 #define CHECK_RANGES(actual, ...)                                              \
   CHECK_MSG((actual) == (test::Ranges{__VA_ARGS__}), "ranges %s, expected %s", \
             test::describe(actual).c_str(), test::describe(test::Ranges{__VA_ARGS__}).c_str())

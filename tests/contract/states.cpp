@@ -126,7 +126,7 @@ CASE(lost_waiter_loses_its_place) {
     CHECK_MPI(window.put(kTarget, 0, 666));
     cue("first");
     await("woken");
-    CHECK_CLASS(window.unlock(kTarget), MPIX_ERR_LOCK_LOST);
+    CHECK_LOCK_LOST(window.unlock(kTarget));
     cue("told");
   } else if (me == kBystander) {
     await("first");
@@ -207,10 +207,14 @@ CASE(side_without_a_majority_expels_nobody) {
     CHECK(window.failed().empty());
     wake(kBystander, "freeze");
     sleep_for(wake(holder, "freeze") + kBound - now());
+    CHECK_MPI(MPI_Send(nullptr, 0, MPI_BYTE, holder, 1, MPI_COMM_WORLD));
     for (const int rank : {holder, kBystander}) CHECK_MPI(window.write_epoch(rank, 0, 1));
   }
   meet("together");
-  barrier();
+  if (me == holder) {
+    CHECK_MPI(MPI_Recv(nullptr, 0, MPI_BYTE, next, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE));
+  }
+  barrier();  // the target's first call since the others were cut off and came back
   CHECK(window.failed().empty());
 }
 
@@ -222,8 +226,8 @@ CASE(expelled_machine_wakes_to_no_effect) {
     cue("held");
     await("woken");
     window.put(kTarget, 0, 666);
-    CHECK_CLASS(window.flush(kTarget), MPIX_ERR_LOCK_LOST);
-    CHECK_CLASS(window.unlock(kTarget), MPIX_ERR_LOCK_LOST);
+    CHECK_LOCK_LOST(window.flush(kTarget));
+    CHECK_LOCK_LOST(window.unlock(kTarget));
     CHECK(MPI_Ssend(nullptr, 0, MPI_BYTE, next, 0, MPI_COMM_WORLD) != MPI_SUCCESS);
     CHECK(MPI_Barrier(MPI_COMM_WORLD) != MPI_SUCCESS);
     CHECK(window.write_epoch(kTarget, 0, 666) != MPI_SUCCESS);

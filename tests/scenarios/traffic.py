@@ -12,7 +12,7 @@ from harness.network import Network
 from scenarios.common import PROGRAM, figures_of, footprint, start
 
 COUNTERS = """
-table ip counters {
+table ip tally {
   set sent { type inet_service; flags dynamic; size 65535; }
   set received { type inet_service; flags dynamic; size 65535; }
   counter stream { }
@@ -34,9 +34,9 @@ def heartbeats(launcher, machines=1000, ranks_each=1, seconds=10):
         began = time.monotonic()
         net.nft(0, COUNTERS)
         time.sleep(seconds)
-        net.nft(0, "flush chain ip counters count")
+        net.nft(0, "flush chain ip tally count")
         elapsed = time.monotonic() - began
-        listing = subprocess.check_output([*net.prefix(0), "nft", "-j", "list table ip counters"])
+        listing = subprocess.check_output([*net.prefix(0), "nft", "-j", "list table ip tally"])
         job.wait(timeout=120)
     items = [next(iter(item.values())) for item in json.loads(listing)["nftables"]]
     named = {item.get("name"): item for item in items}
