@@ -9,7 +9,8 @@ namespace tidelock::fortran::by_hand {
 
 int Comm_get_attr(MPI_Comm comm, int keyval, MPI_Aint* value, int* flag) {
   const int code = PMPI_Comm_get_attr(comm, keyval, value, flag);
-  const bool predefined = keyval >= MPI_TAG_UB && keyval <= MPI_UNIVERSE_SIZE;
+  const bool predefined =
+      (keyval >= MPI_TAG_UB && keyval <= MPI_UNIVERSE_SIZE) || keyval == MPIX_FT;
   if (code == MPI_SUCCESS && *flag != 0 && predefined) *value = *to_c<int*>(*value);
   return code;
 }

@@ -88,6 +88,27 @@ void groups_become_communicators() {
   MPI_Group_free(&everyone);
 }
 
+void groups_alone_are_enough() {
+  MPI_Group everyone;
+  MPI_Group halves[2];
+  MPI_Comm_group(world, &everyone);
+  for (int odd = 0; odd < 2; ++odd) {
+    int range[1][3] = {{odd, ranks - 1, 2}};
+    MPI_Group_range_incl(everyone, 1, range, &halves[odd]);
+  }
+  MPI_Comm comm;
+  CHECK_MPI(
+      MPI_Comm_create_from_group(halves[me % 2], "half", MPI_INFO_NULL, MPI_ERRORS_RETURN, &comm));
+  use_and_free(comm, world_ranks_where([](int rank) { return rank % 2 == me % 2; }));
+  CHECK_MPI(MPI_Intercomm_create_from_groups(halves[me % 2], 0, halves[1 - me % 2], 0, "both",
+                                             MPI_INFO_NULL, MPI_ERRORS_RETURN, &comm));
+  int flag = me % 2;
+  CHECK_MPI(MPIX_Comm_agree(comm, &flag));
+  CHECK_EQ(flag, 1 - me % 2);
+  CHECK_MPI(MPI_Comm_free(&comm));
+  for (MPI_Group* group : {&everyone, &halves[0], &halves[1]}) MPI_Group_free(group);
+}
+
 void intercommunicators_join_and_merge() {
   const bool odd = me % 2 == 1;
   MPI_Comm half;
@@ -152,6 +173,6 @@ int main(int argc, char** argv) {
       argc, argv,
       {CASE(duplicates_keep_their_messages_apart), CASE(a_split_orders_by_key),
        CASE(a_shared_split_follows_machines), CASE(groups_become_communicators),
-       CASE(intercommunicators_join_and_merge), CASE(a_request_outlives_its_communicator),
-       CASE(freed_communicators_leave_no_memory)});
+       CASE(groups_alone_are_enough), CASE(intercommunicators_join_and_merge),
+       CASE(a_request_outlives_its_communicator), CASE(freed_communicators_leave_no_memory)});
 }

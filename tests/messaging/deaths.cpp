@@ -145,6 +145,25 @@ void a_revocation_outlives_its_rank() {
   CHECK_MPI(MPI_Barrier(other));
 }
 
+void calls_that_keep_failing_still_hear_of_a_revocation() {
+  MPI_Comm comm;
+  CHECK_MPI(MPI_Comm_dup(world, &comm));
+  lose_victim();
+  const auto receive = [&] {
+    return MPI_Recv(nullptr, 0, MPI_INT, kVictim, 0, comm, MPI_STATUS_IGNORE);
+  };
+  CHECK_CLASS(receive(), MPIX_ERR_PROC_FAILED);
+  if (me == 0) {
+    hear(1);
+    hear(2);
+    CHECK_MPI(MPIX_Comm_revoke(comm));
+  } else {
+    tell(0);
+  }
+  while (receive() == MPIX_ERR_PROC_FAILED) usleep(100);
+  CHECK_CLASS(receive(), MPIX_ERR_REVOKED);
+}
+
 // Rank 1's bytes are on their way when rank 0's receive fails.
 void a_failed_receive_leaves_its_buffer_alone() {
   MPI_Comm comm;
@@ -219,6 +238,7 @@ int main(int argc, char** argv) {
       {CASE(calls_on_a_dead_peer_fail), CASE(the_receiver_of_a_stream_dies),
        CASE(the_sender_of_a_stream_dies), CASE(wildcards_wait_for_an_acknowledgment),
        CASE(waitall_returns_at_the_first_failure), CASE(a_revocation_outlives_its_rank),
+       CASE(calls_that_keep_failing_still_hear_of_a_revocation),
        CASE(a_failed_receive_leaves_its_buffer_alone),
        CASE(agreement_reports_a_death_until_all_acknowledge),
        CASE(recovery_survives_deaths_midway)});

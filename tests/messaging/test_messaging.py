@@ -18,6 +18,12 @@ def test_live_ranks(mpi, program, machines):
     assert passed(mpi.run(f"messaging/{program}", ranks=4, machines=machines)) == 4
 
 
+def test_the_launcher_chooses_the_initial_error_handler(mpi):
+    options = ["--initial-errhandler", "mpi_errors_return"]
+    assert mpi.run("messaging/initial_handler", options=options).stdout == "returned\n" * 2
+    assert mpi.run("messaging/initial_handler", check=False).returncode != 0
+
+
 @pytest.mark.parametrize("ranks, machines", [(4, 1), (11, 4)])
 def test_communicators(mpi, ranks, machines):
     assert passed(mpi.run("messaging/communicators", ranks=ranks, machines=machines)) == ranks
@@ -33,6 +39,7 @@ def test_communicators(mpi, ranks, machines):
         ("wildcards_wait_for_an_acknowledgment", 3),
         ("waitall_returns_at_the_first_failure", 3),
         ("a_revocation_outlives_its_rank", 3),
+        ("calls_that_keep_failing_still_hear_of_a_revocation", 3),
         ("a_failed_receive_leaves_its_buffer_alone", 4),
         ("agreement_reports_a_death_until_all_acknowledge", 3),
     ],

@@ -117,6 +117,14 @@ const std::vector<Option> kOptions = {
      [](Use& use) {
        use.request.plan.limits.hold_limit_s = parse_seconds(use.values[0], use.name, 0);
      }},
+    {"--initial-errhandler", "NAME",
+     "start with mpi_errors_are_fatal (the default), mpi_errors_abort or mpi_errors_return",
+     [](Use& use) {
+       use.request.environment.push_back(
+           "TIDELOCK_INITIAL_ERRHANDLER=" +
+           one_of(use, boost::to_lower_copy(use.values[0]),
+                  "mpi_errors_are_fatal, mpi_errors_abort, mpi_errors_return"));
+     }},
     {"-x", "NAME[=VALUE]", "set a variable for every rank (all variables are forwarded anyway)",
      export_variable},
     {"-genv", "NAME VALUE", "the same",

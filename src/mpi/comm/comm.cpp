@@ -1,6 +1,8 @@
 // The life of a communicator: its context, its handle and its errors.
 #include "mpi/comm/comm.hpp"
 
+#include "mpi/core/error_codes.hpp"
+#include "mpi/core/lifecycle.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/recovery/agreement.hpp"
@@ -10,7 +12,6 @@ namespace {
 
 // A context is its creator's world rank plus one, then a count. The top bit stays clear.
 constexpr int kCountBits = 43;
-constexpr ContextId kWorldContext = 1;
 
 // The communicator of the latest error from a request, which may have outlived its handle.
 CommPtr& blamed = *new CommPtr;
@@ -97,14 +98,12 @@ void throw_on(Comm& comm, Error error) {
 
 int raise(MPI_Comm handle, const Error& error) {
   const CommPtr owner = std::move(blamed);
+  // A call that fails at once takes no input, and the program may repeat it until it is revoked.
+  if (phase == Phase::kRunning && is_fault_class(error.error_class())) port::poll();
   const Comm* comm = owner && owner->handle == handle && handle != MPI_COMM_NULL
                          ? owner.get()
                          : detail::comms.find(handle);
-  if (comm != nullptr) return comm->errhandler.raise(handle, error);
-  // Before MPI_Init even these two do not exist.
-  if (handle == MPI_COMM_WORLD || handle == MPI_COMM_SELF)
-    return ErrhandlerSlot().raise(handle, error);
-  return raise_unattached(error);
+  return comm != nullptr ? comm->errhandler.raise(handle, error) : raise_unattached(error);
 }
 
 ContextId fresh_contexts(std::uint32_t count) {

@@ -11,6 +11,9 @@
 namespace tidelock::mpi {
 namespace {
 
+constexpr const char* kResourceKey = "mpi_hw_resource_type";
+constexpr const char* kMachineResource = "mpi_shared_memory";
+
 class PendingDuplicate final : public PendingCreation {
  public:
   using PendingCreation::PendingCreation;
@@ -64,7 +67,7 @@ bool splits_by_machine(const Comm& comm, int split_type, const Info& info) {
       return true;
     case MPI_COMM_TYPE_HW_GUIDED:
     case MPI_COMM_TYPE_RESOURCE_GUIDED:
-      return info.get("mpi_hw_resource_type") == "mpi_shared_memory";
+      return info.get(kResourceKey) == kMachineResource;
     case MPI_COMM_TYPE_HW_UNGUIDED:
       return !on_one_machine(*comm.everyone);
     case MPI_UNDEFINED:
@@ -90,6 +93,13 @@ Ballot agree_to_create(Comm& parent, Ballot ballot, GroupPtr members, std::uint6
   agreement.wait();
   if (std::optional<Error> error = absence(agreement.decision, *members)) throw Error(*error);
   return std::move(agreement.decision);
+}
+
+Ballot agree_within(Comm& parent, const GroupPtr& members, const std::string& tag, Ballot ballot) {
+  std::size_t series = boost::hash_value(members->members());
+  boost::hash_combine(series, tag);
+  series |= std::size_t{1} << 63;  // apart from the series that everyone joins
+  return agree_to_create(parent, std::move(ballot), members, series);
 }
 
 CommPtr child_of(const Comm& parent, ContextId context, GroupPtr local, GroupPtr remote) {
@@ -190,11 +200,8 @@ void Comm_create_group(MPI_Comm comm, MPI_Group group, int tag, MPI_Comm* newcom
   if (tag < 0) throw Error(MPI_ERR_TAG, "tag {} is negative", tag);
   *newcomm = MPI_COMM_NULL;
   if (members->my_rank() == MPI_UNDEFINED) return;
-  std::size_t series = boost::hash_value(members->members());
-  boost::hash_combine(series, tag);
-  series |= std::size_t{1} << 63;  // apart from the series that everyone joins
-  *newcomm =
-      new_handle(child_of(parent, agree_to_create(parent, {}, members, series).context, members));
+  const ContextId context = agree_within(parent, members, std::to_string(tag)).context;
+  *newcomm = new_handle(child_of(parent, context, members));
 }
 
 void Comm_split(MPI_Comm comm, int color, int key, MPI_Comm* newcomm) {
@@ -208,7 +215,11 @@ void Comm_split_type(MPI_Comm comm, int split_type, int key, MPI_Info info, MPI_
   const bool joins = splits_by_machine(comm_of(comm), split_type, info_of(info));
   const auto machine = static_cast<int>(port::machine_of(port::my_rank()));
   Comm_split(comm, joins ? machine : MPI_UNDEFINED, key, newcomm);
-  if (*newcomm != MPI_COMM_NULL) apply_hints(comm_of(*newcomm), info_of(info));
+  if (*newcomm == MPI_COMM_NULL) return;
+  apply_hints(comm_of(*newcomm), info_of(info));
+  if (split_type == MPI_COMM_TYPE_HW_UNGUIDED && info != MPI_INFO_NULL) {
+    Info_set(info, kResourceKey, kMachineResource);
+  }
 }
 
 }  // namespace tidelock::api

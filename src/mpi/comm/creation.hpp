@@ -14,6 +14,15 @@ std::optional<Error> absence(const Ballot& decision, const Group& members);
 Ballot agree_to_create(Comm& parent, Ballot ballot = {}, GroupPtr members = nullptr,
                        std::uint64_t series = kCreationSeries);
 
+// A round that only `members` join, with the same tag.
+Ballot agree_within(Comm& parent, const GroupPtr& members, const std::string& tag,
+                    Ballot ballot = {});
+
+void check_leader(const Group& local, int leader);
+// How a leader tells its group of the remote group. The second throws if the two overlap.
+std::vector<Ballot::Entry> as_entries(const std::vector<Rank>& remote);
+GroupPtr remote_group_in(const Ballot& decision, const Group& local);
+
 // A communicator with the parent's error handler.
 CommPtr child_of(const Comm& parent, ContextId context, GroupPtr local, GroupPtr remote = nullptr);
 

@@ -28,11 +28,9 @@ Ballot meet_remote_leader(const Group& local, const Comm& bridge, int remote_lea
   receive.wait();
   send.wait();
 
-  Ballot ballot{.flags = std::min(mine[0], theirs[0])};
-  for (Member i = 1; i < status_bytes(receive.status) / sizeof(theirs[0]); ++i) {
-    ballot.entries.push_back({i, static_cast<std::int32_t>(theirs[i]), 0});
-  }
-  return ballot;
+  theirs.resize(status_bytes(receive.status) / sizeof(theirs[0]));
+  return {.flags = std::min(mine[0], theirs[0]),
+          .entries = as_entries({theirs.begin() + 1, theirs.end()})};
 }
 
 // A leader that fails to meet the other passes on the class of its error, in place of the group.
@@ -46,6 +44,22 @@ Ballot lead(const Group& local, MPI_Comm bridge, int remote_leader, int tag,
   }
 }
 
+}  // namespace
+
+void check_leader(const Group& local, int leader) {
+  if (leader < 0 || leader >= local.size()) {
+    throw Error(MPI_ERR_RANK, "leader {} is outside the group of {}", leader, local.size());
+  }
+}
+
+std::vector<Ballot::Entry> as_entries(const std::vector<Rank>& remote) {
+  std::vector<Ballot::Entry> entries;
+  entries.reserve(remote.size());
+  for (Member i = 0; i < remote.size(); ++i)
+    entries.push_back({i, static_cast<std::int32_t>(remote[i]), 0});
+  return entries;
+}
+
 GroupPtr remote_group_in(const Ballot& decision, const Group& local) {
   std::vector<Rank> members;
   for (const Ballot::Entry& entry : decision.entries) {
@@ -56,7 +70,6 @@ GroupPtr remote_group_in(const Ballot& decision, const Group& local) {
   return Group::of(std::move(members));
 }
 
-}  // namespace
 }  // namespace tidelock::mpi
 
 namespace tidelock::api {
@@ -66,9 +79,7 @@ using namespace mpi;
 void Intercomm_create(MPI_Comm local_comm, int local_leader, MPI_Comm peer_comm, int remote_leader,
                       int tag, MPI_Comm* newintercomm) {
   Comm& local = intracomm_of(local_comm);
-  if (local_leader < 0 || local_leader >= local.size()) {
-    throw Error(MPI_ERR_RANK, "leader {} is outside the group of {}", local_leader, local.size());
-  }
+  check_leader(*local.group, local_leader);
   *newintercomm = MPI_COMM_NULL;
   rma::await_grants();
   std::optional<Error> failure;

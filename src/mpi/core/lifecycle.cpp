@@ -67,6 +67,18 @@ double seconds(int (*read_clock)(clockid_t, timespec*)) {
   return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
 }
 
+// Follows mpiexec's --initial-errhandler.
+void set_initial_errhandler(Info& info) {
+  const char* chosen = std::getenv("TIDELOCK_INITIAL_ERRHANDLER");
+  const std::string_view name = chosen != nullptr ? chosen : "mpi_errors_are_fatal";
+  info.set("mpi_initial_errhandler", name);
+  if (name != "mpi_errors_return" && name != "mpi_errors_abort") return;
+  for (MPI_Comm comm : {MPI_COMM_WORLD, MPI_COMM_SELF}) {
+    api::Comm_set_errhandler(comm,
+                             name == "mpi_errors_return" ? MPI_ERRORS_RETURN : MPI_ERRORS_ABORT);
+  }
+}
+
 }  // namespace
 
 void throw_not_running() {
@@ -105,6 +117,7 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   info.set("maxprocs", std::to_string(port::world_size()));
   info.set("host", port::machine_name());
   info.set("thread_level", level);
+  set_initial_errhandler(info);
   set_environment_info(std::move(info));
 }
 

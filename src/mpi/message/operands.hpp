@@ -32,10 +32,15 @@ inline Route route_from(const Comm& comm, int source, int tag) {
           source == MPI_ANY_SOURCE ? kAnyPeer : peer_of(comm, source)};
 }
 
+// Programs pass MPI_DATATYPE_NULL with an empty message, and other MPIs let them.
+inline DatatypePtr type_for(MPI_Count count, MPI_Datatype datatype) {
+  return datatype_of(count == 0 && datatype == MPI_DATATYPE_NULL ? MPI_BYTE : datatype).share();
+}
+
 template <class Pointer>
 struct Operands {
   Operands(const Route& way, Pointer address, MPI_Count items, MPI_Datatype datatype)
-      : route(way), buffer(address), count(items), type(datatype_of(datatype).share()) {
+      : route(way), buffer(address), count(items), type(type_for(items, datatype)) {
     check_count(count);
     if (route.peer != kNoPeer) bytes = type->checked_bytes(buffer, count);
   }

@@ -119,12 +119,15 @@ void Receiver::match(Receive& receive, const Route& route, std::int64_t bytes) {
 }
 
 void Receiver::finish(Receive& receive) {
-  if (status_bytes(receive.status) == receive.message_bytes_) {
-    receive.complete();
-  } else {
-    receive.fail(Error(MPI_ERR_TRUNCATE, "a message of {} bytes does not fit a buffer of {}",
-                       receive.message_bytes_, status_bytes(receive.status)));
+  const std::int64_t bytes = receive.message_bytes_;
+  if (status_bytes(receive.status) != bytes) {
+    receive.fail(Error(MPI_ERR_TRUNCATE, "a message of {} bytes does not fit a buffer of {}", bytes,
+                       status_bytes(receive.status)));
+  } else if (!receive.type_->dense && !receive.cursor_.done() &&
+             elements_in(*receive.type_, bytes) == MPI_UNDEFINED) {
+    receive.fail(Error(MPI_ERR_TYPE, "a message of {} bytes ends inside an element", bytes));
   }
+  receive.complete();
 }
 
 void Receiver::fill(Receive& receive, const Route& route, Bytes payload) {
