@@ -1,5 +1,5 @@
 ! The calls of calls.c from Fortran: from mpi_f08 if F08 is defined, otherwise from the mpi module.
-program calls
+module timed
   use, intrinsic :: iso_c_binding, only: c_ptr
 #ifdef F08
 #define HANDLE(kind) type(kind)
@@ -14,21 +14,6 @@ program calls
   HANDLE(MPI_Win) :: win
   type(c_ptr) :: base
   integer :: rank, e
-
-  call MPI_Init(e)
-  call MPI_Comm_rank(MPI_COMM_WORLD, rank, e)
-  source = 1
-  call MPI_Win_allocate(8_MPI_ADDRESS_KIND*large, 8, MPI_INFO_NULL, MPI_COMM_WORLD, base, win, e)
-  call measure('comm_rank', comm_rank, 0, 200000, .false.)
-  call measure('put_8B', put, 1, 50000, .false.)
-  call measure('epoch_8B', epoch, 1, 2000, .false.)
-  call measure('epoch_1MiB', epoch, large, 30, .false.)
-  call measure('exchange_8B', exchange, 1, 2000, .true.)
-  call measure('exchange_1MiB', exchange, large, 30, .true.)
-  call measure('allreduce_8B', allreduce, 1, 2000, .true.)
-  call measure('allreduce_1MiB', allreduce, large, 30, .true.)
-  call MPI_Win_free(win, e)
-  call MPI_Finalize(e)
 
 contains
 
@@ -83,4 +68,24 @@ contains
     call MPI_Barrier(MPI_COMM_WORLD, e)
     if (rank == 0) print '(a, 1x, f0.1)', name, best/repeats*1d9
   end subroutine
+end module
+
+program calls
+  use timed
+  implicit none
+
+  call MPI_Init(e)
+  call MPI_Comm_rank(MPI_COMM_WORLD, rank, e)
+  source = 1
+  call MPI_Win_allocate(8_MPI_ADDRESS_KIND*large, 8, MPI_INFO_NULL, MPI_COMM_WORLD, base, win, e)
+  call measure('comm_rank', comm_rank, 0, 200000, .false.)
+  call measure('put_8B', put, 1, 50000, .false.)
+  call measure('epoch_8B', epoch, 1, 2000, .false.)
+  call measure('epoch_1MiB', epoch, large, 30, .false.)
+  call measure('exchange_8B', exchange, 1, 2000, .true.)
+  call measure('exchange_1MiB', exchange, large, 30, .true.)
+  call measure('allreduce_8B', allreduce, 1, 2000, .true.)
+  call measure('allreduce_1MiB', allreduce, large, 30, .true.)
+  call MPI_Win_free(win, e)
+  call MPI_Finalize(e)
 end program
