@@ -14,7 +14,7 @@ COMPILE = $(CONFIGURE) && cmake --build $(BUILD) --parallel $(JOBS) --target
 .NOTPARALLEL:
 
 all:
-	$(INSTALL)
+	$(INSTALL) packages/fortran.txt
 	$(COMPILE) src/mpi/all src/fortran/all src/launch/all examples/all
 
 package: all
@@ -22,7 +22,7 @@ package: all
 	cd $(BUILD) && cpack
 
 everything:
-	$(INSTALL) packages/test.txt
+	$(INSTALL) packages/fortran.txt packages/test.txt
 	$(COMPILE) all
 
 test: everything
