@@ -29,7 +29,7 @@ test: everything
 	/usr/bin/python3 -m pytest --build=$(BUILD) -n $(TEST_JOBS) -q $(PYTEST_FLAGS)
 
 demo:
-	$(INSTALL)
+	$(INSTALL) packages/demo.txt
 	$(COMPILE) mpiexec examples/all
 	examples/ensemble/demo.sh $(BUILD)
 

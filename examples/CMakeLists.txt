@@ -1,4 +1,4 @@
-foreach(example ensemble guide fortran)
+foreach(example ensemble fortran)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${example}/CMakeLists.txt)
     add_subdirectory(${example})
   endif()

@@ -1,0 +1,44 @@
+#!/usr/bin/env bash
+# Runs the ensemble through three faults, then without them, and compares the answers.
+# Usage: demo.sh BUILD
+set -euo pipefail
+
+build=$1
+out=$build/demo
+rm -rf "$out"
+
+ensemble() {
+  "$build/bin/mpiexec" -n 16 --machines 8 --expel-after 6 \
+    "$build/examples/ensemble/ensemble" --group 4 --layers 1,1,2,4,8 --window 16 "$@"
+}
+
+# Prints one value from a run's summary.json.
+figure() {
+  /usr/bin/python3 -c 'import json, sys; print(json.load(sys.stdin)[sys.argv[1]])' "$2" \
+    <"$out/$1/summary.json"
+}
+
+cat <<'TEXT'
+A storm-surge ensemble runs for 28 s on 16 ranks and 8 stand-in machines.
+  After  3 s, rank 8 is killed while it holds the queue's lock.
+  After  8 s, rank 11 is stopped for 6 s while it holds a neighbour's lock.
+  After 17 s, the machine of rank 0, which hosts the queue, goes silent for good.
+
+TEXT
+ensemble --seconds 28 --output "$out/faults" \
+  --fault kill:8:queue-lock:3s --fault pause:11:halo-lock:8s:6 --fault silence:0:step:17s
+
+members=$(figure faults members)
+printf '\nThe same %s members again, without faults.\n\n' "$members"
+ensemble --members "$members" --output "$out/calm"
+
+gnuplot -c "$(dirname "$0")/plot.gp" "$out/faults"
+echo
+echo "Pictures:       $out/faults/surge.png and timeline.png"
+echo "With faults:    $(figure faults answer)"
+echo "Without faults: $(figure calm answer)"
+if [[ $(figure faults answer) != "$(figure calm answer)" ]]; then
+  echo "The answers DIFFER." >&2
+  exit 1
+fi
+echo "The answers are bit-identical."

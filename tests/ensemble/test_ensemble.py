@@ -1,0 +1,168 @@
+"""The ensemble gives the bits of a one-rank run, whoever dies, stops or is cut off."""
+
+import json
+import re
+
+import pytest
+
+MEMBERS = 12
+MODEL = ["--tile", 12, "--layers", "1,3", "--steps", 100, "--members", MEMBERS]
+
+
+@pytest.fixture
+def program(mpi):
+    return mpi.build / "examples/ensemble/ensemble"
+
+
+@pytest.fixture
+def ensemble(mpi, program, tmp_path):
+    """Runs it and returns its summary, after comparing the answer with a one-rank run's.
+
+    By default the groups are ranks 0 2 4 6 and 1 3 5 7, and the first of each is its captain.
+    """
+
+    def summary_of(name, *arguments, **settings):
+        result = mpi.run(program, *arguments, "--output", tmp_path / name, **settings)
+        summary = json.loads((tmp_path / name / "summary.json").read_text())
+        assert summary["right"], str(result)
+        return summary | {"output": result.output}
+
+    def run(*faults, model=MODEL, extra=(), ranks=8, machines=4, expel_after=30):
+        scripts = [word for fault in faults for word in ("--fault", fault)]
+        layout = {"ranks": ranks, "machines": machines, "options": ["--expel-after", expel_after]}
+        summary = summary_of("job", *model, *extra, *scripts, **layout)
+        same_members = [*model[:-1], summary["members"]]
+        assert summary["answer"] == summary_of("serial", *same_members, ranks=1)["answer"]
+        assert summary["members"] == model[-1] or "--seconds" in extra
+        for fault in faults:
+            action, _, place = fault.split(":")[:3]
+            assert re.search(rf"fault: {action} at rank \d+, {place}", summary["output"]), fault
+        return summary
+
+    return run
+
+
+def happened(summary, pattern):
+    return any(re.search(pattern, event) for event in summary["events"])
+
+
+@pytest.mark.parametrize(
+    "ranks, machines, extra",
+    [(8, 4, []), (4, 1, []), (7, 7, ["--strips-per-epoch", 1]), (8, 2, ["--block", "--window", 8])],
+)
+def test_without_faults(ensemble, ranks, machines, extra):
+    summary = ensemble(ranks=ranks, machines=machines, extra=extra)
+    assert summary["members_computed"] == MEMBERS
+    assert summary["lost_ranks"] == summary["events"] == []
+    assert summary["operations_per_epoch"] == (1 if "--strips-per-epoch" in extra else 5)
+    assert summary["crossing_share"] == (0 if machines < 4 else 1)
+
+
+def test_a_storm_raises_a_plausible_surge_and_conserves_volume(ensemble):
+    summary = ensemble(model=["--tile", 32, "--layers", 1, "--steps", 400, "--members", 2])
+    assert 0.5 < summary["highest_surge_m"] < 8
+    assert summary["volume_drift"] < 1e-12
+
+
+def test_the_seed_changes_the_answer(ensemble):
+    assert ensemble()["answer"] != ensemble(model=["--seed", 2, *MODEL])["answer"]
+
+
+def test_a_time_budget_leaves_no_gap_in_the_members(ensemble):
+    summary = ensemble("kill:0:step:20", model=[*MODEL[:-1], 4096], extra=["--seconds", 0.6])
+    assert 0 < summary["members"] < 4096
+
+
+# Each fault's lost ranks, and an event that shows which recovery ran.
+DEATHS = {
+    "halo lock holder": (["kill:3:halo-lock:50"], [3], r"halo lock from rank 3 .* erased [1-9]"),
+    "queue lock holder": (["kill:1:queue-lock:1"], [1], r"queue lock from rank 1 .* erased 4 "),
+    "half a hand-in": (["kill:1:hand-in:1"], [1], r"queue lock from rank 1 .* erased 1 "),
+    "a task just drawn": (["kill:1:drawn:1"], [1], "rank 1's group goes on"),
+    "half an assignment": (["kill:1:assign:2"], [1], "rank 1's group goes on"),
+    "rank 0, the queue's host": (["kill:0:step:150"], [0], "queue is now on rank 1"),
+    "two hosts in turn": (["kill:0:step:50", "kill:1:step:250"], [0, 1], "now on rank 2"),
+    "the first machine": (["crash:0:step:150"], [0, 1], "queue is now on rank 2"),
+    "all but one": (["kill:0-6:halo-lock:20"], list(range(7)), "queue is now on rank 7"),
+    "during a repair": (["kill:3:halo-lock:1", "kill:7:repair:1"], [3, 7], "rank 7's group"),
+    "during a regrouping": (["kill:1:drawn:1", "kill:3:regroup:2"], [1, 3], "rank 3's group"),
+}
+
+
+@pytest.mark.parametrize("case", DEATHS)
+def test_death(ensemble, case):
+    faults, lost, event = DEATHS[case]
+    summary = ensemble(*faults)
+    assert summary["lost_ranks"] == lost
+    assert happened(summary, event), summary["output"]
+
+
+def test_a_whole_group_dies_with_the_queue(ensemble):
+    summary = ensemble("crash:2:step:50", extra=["--block"], machines=2)
+    assert summary["lost_ranks"] == [0, 1, 2, 3]
+
+
+def test_the_claim_of_a_dead_group_is_released(ensemble):
+    summary = ensemble("crash:5:step:50", extra=["--block"], machines=2)
+    assert summary["lost_ranks"] == [4, 5, 6, 7]
+
+
+@pytest.mark.parametrize("fault", ["kill:5:gather:1", "kill:0:gather:1", "kill:0:report:1"])
+def test_death_in_the_final_gathering(ensemble, fault):
+    assert ensemble(fault)["lost_ranks"] == [int(fault.split(":")[1])]
+
+
+def test_a_short_pause_disturbs_nothing(ensemble):
+    summary = ensemble("pause:3:halo-lock:50:1.5")
+    assert summary["lost_ranks"] == summary["events"] == []
+
+
+@pytest.mark.parametrize("fault", ["pause:3:halo-lock:50:7", "pause:1:hand-in:1:7"])
+def test_a_holder_that_wakes_after_losing_its_lock(ensemble, fault):
+    summary = ensemble(fault)
+    assert summary["lost_ranks"] == []
+    assert happened(summary, r"\(paused\); erased [1-9]")
+
+
+def test_the_queue_s_machine_goes_silent_and_returns(ensemble):
+    summary = ensemble("silence:0:step:150:7")
+    assert summary["lost_ranks"] == []
+    assert happened(summary, "queue is now on rank 2")
+
+
+@pytest.mark.parametrize("fault", ["silence:3:halo-lock:50", "silence:3:halo-lock:50:9"])
+def test_a_silent_machine_is_expelled(ensemble, fault):
+    summary = ensemble(fault, expel_after=5)
+    assert summary["lost_ranks"] == [2, 3]
+    assert happened(summary, r"from rank 3 \(unreachable\)")
+    assert summary["longest_stall_seconds"] < 5
+
+
+def test_both_sides_of_a_healed_partition_agree(mpi, program, network):
+    model = [*MODEL[:-1], 60]
+    serial = mpi.run(program, *model, ranks=1).stdout
+    hosts = network(4)
+    jobs = hosts.start(mpi, program, *model, ranks=8)
+    jobs[0].wait_for("member . is done")
+    hosts.isolate(0)
+    jobs[0].wait_for("goes on without it")
+    jobs[1].wait_for("goes on without it")
+    hosts.heal()
+    output = "".join(job.wait().stdout for job in jobs)
+    assert re.findall("Answer.*", output) == re.findall("Answer.*", serial)
+    assert "Lost ranks    none" in output
+
+
+@pytest.mark.parametrize(
+    "arguments, complaint",
+    [
+        (["--group", 33], "--group"),
+        (["--fault", "kill:9:step:1"], "there is no rank 9"),
+        (["--fault", "kill:0:nowhere:1"], "PLACE is one of"),
+        (["--fault", "pause:0:step:1"], "needs its SECONDS"),
+    ],
+)
+def test_a_bad_command_line_is_refused(mpi, program, arguments, complaint):
+    result = mpi.run(program, *arguments, check=False)
+    assert result.returncode != 0
+    assert complaint in result.stderr

@@ -1,0 +1,39 @@
+"""The programs in docs/guide.md compile, and print what the page says that they print."""
+
+import re
+import shlex
+
+import pytest
+
+from harness.launcher import ROOT
+
+GUIDE = (ROOT / "docs/guide.md").read_text()
+SESSIONS = re.findall(r"```console\n\$ (.*)\n\$ (.*)\n([^`]*)```", GUIDE)
+
+
+@pytest.fixture
+def shell(mpi, tmp_path):
+    for source, name in re.findall(r"```c\n(/\* (\S+) \*/\n[^`]*)```", GUIDE):
+        (tmp_path / name).write_text(source)
+
+    def run(line, check=True):
+        tool, *arguments = shlex.split(line)
+        return mpi.spawn(mpi.build / "bin" / tool, *arguments, cwd=tmp_path).wait(check=check)
+
+    return run
+
+
+@pytest.mark.parametrize("session", range(2))
+def test_the_page_s_output(shell, session):
+    build, launch, output = SESSIONS[session]
+    shell(build + " -Wall -Werror")
+    assert sorted(shell(launch).stdout.splitlines()) == sorted(output.splitlines())
+
+
+def test_the_ordinary_program_ends_at_a_death(shell):
+    build, launch, _ = SESSIONS[0]
+    shell(build)
+    result = shell(launch + " die", check=False)
+    assert result.returncode != 0
+    assert "rank 2" in result.stderr
+    assert "stations" not in result.stdout
