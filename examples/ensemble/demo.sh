@@ -20,13 +20,13 @@ figure() {
 
 cat <<'TEXT'
 A storm-surge ensemble runs for 28 s on 16 ranks and 8 stand-in machines.
-  After  3 s, rank 8 is killed while it holds the queue's lock.
-  After  8 s, rank 11 is stopped for 6 s while it holds a neighbour's lock.
-  After 17 s, the machine of rank 0, which hosts the queue, goes silent for good.
+  After  3 s, rank 0 is killed while it holds the queue's lock.
+  After  8 s, rank 3 is stopped for 6 s while it holds a neighbour's lock.
+  After 17 s, the machine of rank 15, which hosts the queue, goes silent for good.
 
 TEXT
 ensemble --seconds 28 --output "$out/faults" \
-  --fault kill:8:queue-lock:3s --fault pause:11:halo-lock:8s:6 --fault silence:0:step:17s
+  --fault kill:0:queue-lock:3s --fault pause:3:halo-lock:8s:6 --fault silence:15:step:17s
 
 members=$(figure faults members)
 printf '\nThe same %s members again, without faults.\n\n' "$members"

@@ -24,7 +24,7 @@ struct Options {
 
   bool spread = true;
   int ranks_per_machine = 0;  // 0: ask MPI
-  double patience = 4.25;  // longer than a rank is kept waiting by a silent machine
+  double patience = 4.25;     // longer than a rank is kept waiting by a silent machine
   int nap_us = 100;
 
   std::vector<std::string> faults;

@@ -15,7 +15,8 @@ set ylabel "km north"
 set palette maxcolors 32 defined (0 "#0b2a5b", 1 "#2a7fb8", 2 "#8fd3c7", 3 "#fee08b", 4 "#d7301f")
 set object 1 rectangle from graph 0,0 to graph 1,1 behind fillcolor "#cbbf9f" fillstyle solid
 plot [0:width_km] [0:STATS_size_y * km_per_cell] "surge.csv" matrix \
-  using (($1 + 0.5) * km_per_cell):(($2 + 0.5) * km_per_cell):3 with image notitle
+  using (($1 + 0.5) * km_per_cell):(($2 + 0.5) * km_per_cell):($3 < 0 ? NaN : $3) \
+  with image notitle
 unset object 1
 set title "Highest water along the coast"
 set ylabel "m"
@@ -43,5 +44,6 @@ plot [0:*] [0:*] "timeline.csv" skip 1 using 1:2 with steps lw 2 lc "#2a7fb8" no
 set xlabel "seconds"
 set ylabel "slowest 1% (ms)"
 set format y "%g"
-plot [0:*] [0:*] "timeline.csv" skip 1 using 1:4 with steps lw 2 lc "#2a7fb8" notitle
+plot [0:*] [0:*] "timeline.csv" skip 1 using 1:($2 > 0 ? $4 : NaN) \
+  with steps lw 2 lc "#2a7fb8" notitle
 unset multiplot

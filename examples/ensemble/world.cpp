@@ -46,12 +46,18 @@ int world_size() {
 }
 
 void start_clock() {
+  MPI_Barrier(MPI_COMM_WORLD);  // wakes cold links, so that the second lets everyone go together
   MPI_Barrier(MPI_COMM_WORLD);
   clock_start = std::chrono::steady_clock::now();
 }
 
 double now() {
   return std::chrono::duration<double>(std::chrono::steady_clock::now() - clock_start).count();
+}
+
+void catch_up(double time) {
+  const std::chrono::duration<double> behind(std::max(time - now(), 0.0));
+  clock_start -= std::chrono::duration_cast<std::chrono::nanoseconds>(behind);
 }
 
 // A spread group takes one rank from each of `group` consecutive machines. All ranks of a machine

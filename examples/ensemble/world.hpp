@@ -20,6 +20,8 @@ int world_size();
 // Collective. Afterwards now() gives the seconds since, on every rank.
 void start_clock();
 double now();
+// Moves this rank's clock forward to a time that another rank has already seen.
+void catch_up(double time);
 
 // Divides the ranks into groups. A rank's index in its group is its seat.
 class Placement {

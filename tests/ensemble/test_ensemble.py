@@ -19,6 +19,7 @@ def ensemble(mpi, program, tmp_path):
     """Runs it and returns its summary, after comparing the answer with a one-rank run's.
 
     By default the groups are ranks 0 2 4 6 and 1 3 5 7, and the first of each is its captain.
+    The queue starts on rank 7.
     """
 
     def summary_of(name, *arguments, **settings):
@@ -69,7 +70,7 @@ def test_the_seed_changes_the_answer(ensemble):
 
 
 def test_a_time_budget_leaves_no_gap_in_the_members(ensemble):
-    summary = ensemble("kill:0:step:20", model=[*MODEL[:-1], 4096], extra=["--seconds", 0.6])
+    summary = ensemble("kill:7:step:20", model=[*MODEL[:-1], 4096], extra=["--seconds", 0.6])
     assert 0 < summary["members"] < 4096
 
 
@@ -80,12 +81,13 @@ DEATHS = {
     "half a hand-in": (["kill:1:hand-in:1"], [1], r"queue lock from rank 1 .* erased 1 "),
     "a task just drawn": (["kill:1:drawn:1"], [1], "rank 1's group goes on"),
     "half an assignment": (["kill:1:assign:2"], [1], "rank 1's group goes on"),
-    "rank 0, the queue's host": (["kill:0:step:150"], [0], "queue is now on rank 1"),
-    "two hosts in turn": (["kill:0:step:50", "kill:1:step:250"], [0, 1], "now on rank 2"),
-    "the first machine": (["crash:0:step:150"], [0, 1], "queue is now on rank 2"),
-    "all but one": (["kill:0-6:halo-lock:20"], list(range(7)), "queue is now on rank 7"),
-    "during a repair": (["kill:3:halo-lock:1", "kill:7:repair:1"], [3, 7], "rank 7's group"),
-    "during a regrouping": (["kill:1:drawn:1", "kill:3:regroup:2"], [1, 3], "rank 3's group"),
+    "rank 0": (["kill:0:step:150"], [0], "rank 0's group goes on"),
+    "the queue's host": (["kill:7:step:150"], [7], "queue is now on rank 6"),
+    "two hosts in turn": (["kill:7:step:50", "kill:6:step:250"], [6, 7], "now on rank 5"),
+    "both copies of a result": (["kill:0:step:150", "kill:7:step:150"], [0, 7], "now on rank 6"),
+    "the first machine": (["crash:0:step:150"], [0, 1], "rank 1's group goes on"),
+    "the queue's machine": (["crash:7:step:150"], [6, 7], "queue is now on rank 5"),
+    "all but one": (["kill:1-7:step:20"], list(range(1, 8)), "queue is now on rank 0"),
 }
 
 
@@ -97,17 +99,27 @@ def test_death(ensemble, case):
     assert happened(summary, event), summary["output"]
 
 
-def test_a_whole_group_dies_with_the_queue(ensemble):
+@pytest.mark.parametrize(
+    "first, second",
+    [("kill:3:halo-lock:1", "kill:1-5:repair:1"), ("kill:3:step:20", "kill:1-7:regroup:2")],
+)
+def test_death_during_recovery(ensemble, first, second):
+    """Which rank starts the recovery is a race, so each candidate dies if it does."""
+    lost = ensemble(first, second)["lost_ranks"]
+    assert {3} < set(lost) <= {1, 3, 5, 7}
+
+
+def test_the_claim_of_a_dead_group_is_released(ensemble):
     summary = ensemble("crash:2:step:50", extra=["--block"], machines=2)
     assert summary["lost_ranks"] == [0, 1, 2, 3]
 
 
-def test_the_claim_of_a_dead_group_is_released(ensemble):
+def test_a_whole_group_dies_with_the_queue(ensemble):
     summary = ensemble("crash:5:step:50", extra=["--block"], machines=2)
     assert summary["lost_ranks"] == [4, 5, 6, 7]
 
 
-@pytest.mark.parametrize("fault", ["kill:5:gather:1", "kill:0:gather:1", "kill:0:report:1"])
+@pytest.mark.parametrize("fault", ["kill:5:gather:1", "kill:7:gather:1", "kill:7:report:1"])
 def test_death_in_the_final_gathering(ensemble, fault):
     assert ensemble(fault)["lost_ranks"] == [int(fault.split(":")[1])]
 
@@ -125,9 +137,9 @@ def test_a_holder_that_wakes_after_losing_its_lock(ensemble, fault):
 
 
 def test_the_queue_s_machine_goes_silent_and_returns(ensemble):
-    summary = ensemble("silence:0:step:150:7")
+    summary = ensemble("silence:7:step:150:7")
     assert summary["lost_ranks"] == []
-    assert happened(summary, "queue is now on rank 2")
+    assert happened(summary, "queue is now on rank 5")
 
 
 @pytest.mark.parametrize("fault", ["silence:3:halo-lock:50", "silence:3:halo-lock:50:9"])
@@ -144,9 +156,9 @@ def test_both_sides_of_a_healed_partition_agree(mpi, program, network):
     hosts = network(4)
     jobs = hosts.start(mpi, program, *model, ranks=8)
     jobs[0].wait_for("member . is done")
-    hosts.isolate(0)
-    jobs[0].wait_for("goes on without it")
-    jobs[1].wait_for("goes on without it")
+    hosts.isolate(3)
+    jobs[0].wait_for("is unreachable")
+    jobs[3].wait_for("goes on without it")
     hosts.heal()
     output = "".join(job.wait().stdout for job in jobs)
     assert re.findall("Answer.*", output) == re.findall("Answer.*", serial)

@@ -92,6 +92,7 @@ std::optional<std::int64_t> Crew::exchange(int rank, std::int64_t word) {
     window_.get(&pulse, sizeof pulse, kPulse);
   });
   if (!answered || (rank != world_rank() && asked - pulse > options_.patience)) return {};
+  catch_up(pulse);  // or a rank whose clock lags would look stopped for ever
   return theirs;
 }
 

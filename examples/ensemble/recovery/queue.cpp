@@ -1,4 +1,4 @@
-// The queue lives on the lowest rank that answers, and holds nothing that cannot be made again.
+// The queue lives on the highest rank that answers, and holds nothing that cannot be made again.
 // Captains keep their results and hand them in again to a new host. A member that is neither done
 // nor claimed by a living group is computed again. A result has one slot, and the same bits whoever
 // computes it, so a member is counted once even if two hosts serve for a while.
@@ -29,7 +29,9 @@ Queue::Queue(const Options& options, const Placement& placement, std::function<b
       suspect_(placement.group()) {}
 
 int Queue::draw() {
-  for (int host = 0;; ++host) {  // ends at this rank, at the latest
+  // Captains are the lowest ranks of their groups. Counting down keeps the two copies of a result
+  // on different machines.
+  for (int host = world_size() - 1;; --host) {  // ends at this rank, at the latest
     if (!hand_in(host)) continue;
     const std::optional<int> member = draw_from(host);
     if (!member) continue;

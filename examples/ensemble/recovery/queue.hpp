@@ -49,7 +49,7 @@ class Queue {
   Window window_;
   std::vector<std::pair<int, Result>> results_;
   std::map<int, std::size_t> handed_in_;  // how many of results_ each host has
-  int last_host_ = 0;
+  int last_host_ = world_size() - 1;
   int dry_host_ = -1;  // the host that has no fresh member left
   int suspect_ = 0;
   std::int32_t claim_ = 0;  // the buffer of a put in flight

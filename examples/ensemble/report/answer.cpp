@@ -26,7 +26,7 @@ std::vector<std::vector<double>> map_of(const Coast& coast, const Tile& tile) {
   std::vector<std::vector<double>> map(coast.height);
   for (int y = 0; y < coast.height; ++y) {
     for (int x = 0; x < coast.width; ++x)
-      map[y].push_back(coast.depth(x, y) > 0 ? tile.peak(x, y) : NAN);
+      map[y].push_back(coast.depth(x, y) > 0 ? tile.peak(x, y) : -1);
   }
   return map;
 }

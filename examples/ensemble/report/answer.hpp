@@ -23,7 +23,7 @@ struct Answer {
   double volume_drift = 0;  // the largest of any member, as a share of all the water
   int serial_runs = 0;
   int serial_matches = 0;
-  std::vector<std::vector<double>> surge_map;  // the worst member's peaks by rows; NaN on land
+  std::vector<std::vector<double>> surge_map;  // the worst member's peaks by rows; -1 on land
 };
 
 }  // namespace ensemble
