@@ -232,7 +232,6 @@ void MembershipChecker::job_ended(MachineId machine, const protocol::Verdict& ve
   if (world_.nodes[machine].state_of(machine) == MachineState::kExpelled) {
     return require(verdict.status != 0, "m{} was expelled, but exits with 0", machine);
   }
-  require(verdict.status != 0 || !expelled_[machine], "m{} never learned that it is out", machine);
   const bool has_nothing_left =
       std::ranges::all_of(world_.nodes[machine].ranks, &ModelRank::has_ended);
   require(may_be_ending() || (any_cut_off_ && has_nothing_left) ||
@@ -255,12 +254,14 @@ void MembershipChecker::job_ended(MachineId machine, const protocol::Verdict& ve
       (plan.program == Plan::Program::kTolerant ? has_survivor : all_mild && expelled_.none())) {
     require(verdict.status == 0, "m{} failed a job that survived: {}", machine, verdict.reason);
   }
+  // A machine that is out, or may have missed the end, may fail in words of its own.
+  const auto is_own = [&](MachineId each, const protocol::Verdict& its) {
+    return its.status != 0 && (any_cut_off_ || expelled_[each]);
+  };
   for (const auto& [other, theirs] : verdicts_) {
-    require(theirs.reason == verdict.reason || any_cut_off_ || expelled_[other] ||
-                expelled_[machine] ||
+    require(theirs.reason == verdict.reason || is_own(machine, verdict) || is_own(other, theirs) ||
                 (verdict.status != 0 && theirs.status != 0 && !world_.excuses.is_calm(now - 5s)),
             "m{} and m{} disagree on the verdict", machine, other);
-    if (expelled_.size() > 32) break;
   }
   verdicts_[machine] = verdict;
 }

@@ -56,9 +56,8 @@ void Detector::receive(MachineId from, const Heartbeat& heartbeat, Time now) {
   // but cannot hear fall silent, however well they hear each other.
   const Beat limit = std::min(heartbeat.echo, sent);
   // If the echo is old only because this machine was stopped, the sender is not to blame.
-  if (now < hold_until_ && heartbeat.echo >= stopped_at_ - beats(kLinkLimit)) {
-    direct_[from] = std::max(direct_[from], sent);
-  }
+  if (now < hold_until_)
+    direct_[from] = std::max(direct_[from], std::min(sent, limit + beats(missed_)));
   their_clock_[from] = std::max(their_clock_[from], sent);
   our_clock_[from] = std::max(our_clock_[from], limit);
   std::transform(stamps_.begin(), stamps_.end(), heartbeat.ages.begin(), stamps_.begin(),
@@ -73,9 +72,9 @@ void Detector::receive(MachineId from, const Heartbeat& heartbeat, Time now) {
 void Detector::catch_up(Time clock, Time now) {
   const Time jump = clock - shared_clock(now);
   if (jump <= 0s) return;
-  if (now >= hold_until_) stopped_at_ = beat(now);
   offset_ += jump;
   if (jump < kSmallestJump) return;
+  missed_ = now < hold_until_ ? missed_ + jump : jump;
   hold_until_ = std::min(std::max(hold_until_, now) + jump / 3, now + kLongestHold);
 }
 

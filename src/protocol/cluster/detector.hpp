@@ -42,7 +42,7 @@ class Detector {
   Time offset_;
   const Beat excused_until_;  // for a machine that nobody has heard from yet
   Time hold_until_;           // no new suspicion before this
-  Beat stopped_at_ = 0;       // where the jumps that led to the hold began
+  Time missed_{};             // the sum of the jumps that led to the hold
   Beat next_scan_ = 0;
 
   std::vector<Beat> stamps_;  // gossiped

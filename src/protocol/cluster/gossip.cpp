@@ -101,10 +101,14 @@ void Gossip::review(Time now) {
   roster_.review(now);
 }
 
-void Gossip::tick(Time now) {
-  flushes_ = 0;
+void Gossip::watch(Time now) {
   if (detector_.tick(now)) overlay_.relink(roster_.final());
   roster_.review(now);
+}
+
+void Gossip::tick(Time now) {
+  flushes_ = 0;
+  watch(now);
   const bool is_calm = !expulsion_.ballot() && roster_.live() == expulsion_.members() &&
                        stalls_.involved(roster_.final(), now).none();
   if (!is_calm && expulsion_.tick(roster_.opinion(now), now)) follow_expulsion(now);

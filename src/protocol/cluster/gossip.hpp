@@ -21,6 +21,8 @@ class Gossip {
 
   void receive(MachineId from, const Datagram& datagram, Time now);
   void tick(Time now);
+  // The part of a tick that only judges who is silent.
+  void watch(Time now);
   void learn(const NewsItem& item, Time now);
   void round_trip_completed(MachineId machine, Time now);
   void stream_stalled(MachineId machine, Time since, Time now);

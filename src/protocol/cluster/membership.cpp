@@ -43,6 +43,7 @@ struct Membership::Parts {
 
   void machine_changed(MachineId machine, MachineState state) {
     calls.emplace_back([=, this] { host.machine_changed(machine, state); });
+    if (farewell) farewell->gone(machine);
     progressed = true;
   }
 
@@ -70,7 +71,10 @@ struct Membership::Parts {
   }
 
   void tick(Time now) {
-    if (farewell) farewell->tick(now);
+    if (farewell && !has_ended) {
+      gossip.watch(now);
+      farewell->tick(now);
+    }
     if (!is_running()) return;
     for (; !closes.empty() && now - closes.front().second >= kVerdictWait; closes.pop_front()) {
       gossip.learn({NewsItem::Kind::kCrashed, closes.front().first}, now);

@@ -19,7 +19,7 @@ constexpr int kSearchGap = 5;
 // Gossip needs more rounds to cross a larger job.
 Time turn_interval(std::size_t machines) {
   if (machines <= 4) return 100ms;
-  return machines <= 32 ? 60ms : 40ms;
+  return machines <= 6 ? 60ms : 40ms;
 }
 
 // Written out, because std::shuffle may differ between the builds on two hosts.
@@ -98,12 +98,12 @@ std::optional<Overlay::Turn> Overlay::next_turn(Time now) {
 
 std::optional<Overlay::Turn> Overlay::special_turn(Time now) {
   if (plain_turns_ < kUrgentGap) return std::nullopt;
-  if (!replies_.empty()) return Turn{replies_.back(), !detector_.link_works(replies_.back(), now)};
   const auto works = [&](MachineId machine) { return detector_.link_works(machine, now); };
   const std::size_t working = std::count_if(links_.begin(), links_.end(), works);
-  if (2 * working <= links_.size() && others_.count() > links_.size()) {
-    return Turn{substitute(now), true};
-  }
+  const bool is_lonely = 2 * working <= links_.size() && others_.count() > links_.size();
+  // Neighbours that cannot hear keep asking for replies, which must not crowd out the search.
+  if (is_lonely && (replies_.empty() || random_() % 2 == 0)) return Turn{substitute(now), true};
+  if (!replies_.empty()) return Turn{replies_.back(), !works(replies_.back())};
   if (plain_turns_ < kSearchGap) return std::nullopt;
   const std::optional<MachineId> silent = silent_machine();
   return silent ? std::optional(Turn{*silent, true}) : std::nullopt;
