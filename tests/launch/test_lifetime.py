@@ -128,6 +128,18 @@ def test_a_job_outlives_its_launcher(mpi, go, run_dir, number):
     assert not list(run_dir.iterdir())
 
 
+def test_a_stopped_launcher_neither_blocks_nor_repeats_output(mpi, go):
+    script = 'echo set; until [ -e go ]; do sleep .1; done; seq 500000; touch "end$TIDELOCK_RANK"'
+    job = mpi.spawn(mpi.mpiexec, "-n", 2, "--machines", 2, "sh", "-c", script)
+    eventually(lambda: job.output.count("set") == 2)
+    os.kill(job.pid, signal.SIGSTOP)
+    go.touch()
+    eventually(lambda: Path("end0").exists() and Path("end1").exists())
+    os.kill(job.pid, signal.SIGCONT)
+    numbers = sorted(int(line) for line in job.wait().stdout.splitlines() if line != "set")
+    assert numbers == sorted([*range(1, 500001)] * 2)
+
+
 def test_a_job_without_its_launcher_can_be_found_and_stopped(mpi, tool, go):
     job = mpi.start(SUBJECT, "wait", go, ranks=3, machines=3)
     frozen = ready(job, 3)[0]

@@ -26,6 +26,8 @@ def test_tasks_of_a_plain_srun_fail_with_advice(mpi, site):
     result = site.run("srun", "-n4", "--mpi=none", mpi.program(SUBJECT), check=False)
     assert result.returncode != 0 and not reports(result.stdout, "done")
     assert "mpiexec -n 4 PROGRAM" in result.stderr
+    result = site.run("srun", "-n4", "--mpi=none", mpi.mpiexec, "echo", "ran", check=False)
+    assert result.stdout == "" and "run mpiexec without srun" in result.stderr
 
 
 def test_the_job_outlives_a_killed_task_and_a_node_that_slurm_marks_down(mpi, site, go):

@@ -35,7 +35,7 @@ class Agent {
     uplink_.send("hello", {{"machine", self_}});
     try {
       prepare();
-      while (!engine_ && !called_off_ && uplink_.attended()) turn();
+      while (!engine_ && !called_off_ && uplink_.may_answer()) turn();
       if (engine_) serve();
     } catch (const UserError& error) {
       give_up(error.what(), error.status);
@@ -75,7 +75,7 @@ class Agent {
 
   void give_up(const std::string& reason, int status) {
     uplink_.send("failed", {{"reason", reason}, {"status", status}, {"machine", self_}});
-    while (!called_off_ && uplink_.attended()) turn();
+    while (!called_off_ && uplink_.may_answer()) turn();
   }
 
   void start(const Json& addresses) {
@@ -98,7 +98,7 @@ class Agent {
     streams_->drain();
     registration_.reset();
     uplink_.send("done", {{"outcome", engine_->outcome()}});
-    while (!released_ && uplink_.attended()) turn();
+    while (!released_ && uplink_.may_answer()) turn();
     if (!released_) uplink_.conclude_alone(engine_->outcome());
   }
 

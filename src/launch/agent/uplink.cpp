@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/clock.hpp"
+#include "launch/system/process.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -52,7 +53,7 @@ bool Uplink::has_room() {
 
 void Uplink::on_message(const std::string& type, const Json& message) {
   last_heard_ = clock_.now();
-  if (std::exchange(silent_, false) && transcript_) channel_.send("resumed");
+  if (std::exchange(silent_, false) && transcript_ && !is_local()) channel_.send("resumed");
   if (type != "beat") return handlers_.message(type, message);
   const std::uint64_t outstanding = published_ - message.at("shown").get<std::uint64_t>();
   for (; unacknowledged_.size() > outstanding; unacknowledged_.pop_front()) {
@@ -60,9 +61,16 @@ void Uplink::on_message(const std::string& type, const Json& message) {
   }
 }
 
+bool Uplink::launcher_is_silent() const {
+  if (!channel_.is_open() || clock_.now() - last_heard_ <= kSilentAfter) return false;
+  if (!is_local()) return true;
+  const auto state = process_state(parent_);  // on a crowded host it may merely be slow
+  return state && state->stopped;
+}
+
 void Uplink::tick() {
   const Time now = clock_.now();
-  silent_ = now - last_heard_ > kSilentAfter;
+  silent_ = launcher_is_silent();
   if (now >= next_beat_ && channel_.unsent_bytes() == 0) {
     channel_.send("beat");
     next_beat_ = now + kBeatInterval;
@@ -73,6 +81,7 @@ void Uplink::tick() {
 
 // The launcher may have shown some of it, and a line twice is better than a line lost.
 void Uplink::write_unacknowledged() {
+  if (may_answer()) return;
   for (; !unacknowledged_.empty(); unacknowledged_.pop_front()) {
     own_transcript().show(unacknowledged_.front().type, unacknowledged_.front().message);
   }
@@ -89,7 +98,7 @@ Transcript& Uplink::own_transcript() {
   if (transcript_) return *transcript_;
   // On another host the standard descriptors lead back to the launcher. Here they cannot be
   // written, which sends everything to the spool file.
-  if (!plan_.hosts[self_].local) {
+  if (!is_local()) {
     const Fd unwritable(open("/dev/null", O_RDONLY | O_CLOEXEC));
     for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) dup2(unwritable.get(), stream);
   }

@@ -22,6 +22,8 @@ class Uplink {
   void tick();
 
   bool attended() const { return channel_.is_open() && !silent_; }
+  // A launcher on this host is worth waiting for however long it is silent: it is only stopped.
+  bool may_answer() const { return attended() || (is_local() && channel_.is_open()); }
   // Writes here what the launcher has not acknowledged, and the outcome if this machine tells it.
   void conclude_alone(const Json& outcome);
 
@@ -33,6 +35,8 @@ class Uplink {
   };
 
   void on_message(const std::string& type, const Json& message);
+  bool is_local() const { return plan_.hosts[self_].local; }
+  bool launcher_is_silent() const;
   void write_unacknowledged();
   Transcript& own_transcript();
 
@@ -44,6 +48,7 @@ class Uplink {
   std::deque<Published> unacknowledged_;
   std::size_t unacknowledged_bytes_ = 0;
   std::uint64_t published_ = 0;
+  pid_t parent_ = getppid();
   Time last_heard_{};
   Time next_beat_{};
   bool silent_ = false;

@@ -81,6 +81,7 @@ class Launcher {
     if (ending_.settled()) {
       if (!farewell_at_) {
         farewell_at_ = clock_.now() + kFarewell;
+        roster_.wake_agents();
         roster_.broadcast("finish");
       }
       return count(unended) == silent || (clock_.now() > *farewell_at_ && !hears_leftovers());
@@ -126,7 +127,7 @@ class Launcher {
       member.stopped = message.at("stopped");
     } else if (type == "input_wanted") {
       stdin_.want();
-    } else if (type == "resumed" && !plan_.hosts[member.machine].local) {
+    } else if (type == "resumed") {
       transcript_.console().say(
           fmt::format("{0} could not reach mpiexec for a while; its output from then is there, in "
                       "tidelock-{1}.{0}.out",

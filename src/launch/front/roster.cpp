@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "base/clock.hpp"
 #include "launch/agent/agent.hpp"
@@ -93,6 +94,10 @@ bool Roster::silent(const Member& member) const {
 void Roster::stop_listening() {
   if (listener_) poller_.forget(listener_.get());
   listener_.reset();
+}
+
+void Roster::wake_agents() const {
+  for (const pid_t agent : local_agents_) kill(agent, SIGCONT);
 }
 
 void Roster::tick(bool has_room) {

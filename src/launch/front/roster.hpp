@@ -38,6 +38,8 @@ class Roster {
   bool silent(const Member& member) const;
 
   void stop_listening();
+  // In case they were stopped along with the whole job, which now has to end.
+  void wake_agents() const;
   // Output is acknowledged only if there is room for more.
   void tick(bool has_room);
   void reap();

@@ -92,9 +92,12 @@ void RankProcesses::on_child(pid_t pid, int wait_status) {
   process.child = 0;
   on_start_failure();  // it explains the exit, so it goes first
   // Failure is final, so a rank must not outlive its wrapper.
-  if (process.inner_watch) kill(process.inner, SIGKILL);
+  if (process.inner_running) kill(process.inner, SIGKILL);
   forget_inner(process);
-  set_ended(process, process.inner != 0 ? unwrap(wait_status) : wait_status);
+  if (process.inner != 0 && !engine_->rank_finalized(process.spec.rank)) {
+    wait_status = wait_status_of(process.inner_watch).value_or(unwrap(wait_status));
+  }
+  set_ended(process, wait_status);
 }
 
 void RankProcesses::attached(Rank rank, pid_t pid) {
@@ -106,6 +109,7 @@ void RankProcesses::attached(Rank rank, pid_t pid) {
     process.inner_ended_at = read_clock();
     return;
   }
+  process.inner_running = true;
   engine_->poller().watch(process.inner_watch.get(), EPOLLIN, [this, &process](std::uint32_t) {
     forget_inner(process);
     process.inner_ended_at = read_clock();
@@ -113,21 +117,23 @@ void RankProcesses::attached(Rank rank, pid_t pid) {
 }
 
 void RankProcesses::forget_inner(Process& process) {
-  if (process.inner_watch) engine_->poller().forget(process.inner_watch.get());
-  process.inner_watch.reset();
+  if (std::exchange(process.inner_running, false)) {
+    engine_->poller().forget(process.inner_watch.get());
+  }
 }
 
 void RankProcesses::tick(Time now) {
   const bool poll = now >= next_poll_;
   if (poll) next_poll_ = now + kPollInterval;
   for (auto& [rank, process] : processes_) {
-    if (poll && process.inner_watch) {
+    if (poll && process.inner_running) {
       if (const auto state = process_state(process.inner)) set_stopped(process, state->stopped);
     }
     if (process.inner_ended_at && now - *process.inner_ended_at >= kWrapperGrace) {
       process.inner_ended_at.reset();
       // After MPI_Finalize the wrapper may have work of its own, which the job waits for.
-      if (!engine_->rank_finalized(rank)) set_ended(process, W_EXITCODE(0, SIGKILL));
+      if (engine_->rank_finalized(rank)) continue;
+      set_ended(process, wait_status_of(process.inner_watch).value_or(W_EXITCODE(0, SIGKILL)));
     }
   }
 }
@@ -149,7 +155,7 @@ bool RankProcesses::signal(Rank rank, int signal) {
   const auto found = processes_.find(rank);
   if (found == processes_.end() || found->second.ended) return false;
   const Process& process = found->second;
-  const pid_t pid = process.inner_watch ? process.inner : process.child;
+  const pid_t pid = process.inner_running ? process.inner : process.child;
   return pid != 0 && kill(pid, signal) == 0;
 }
 

@@ -31,6 +31,7 @@ class RankProcesses {
     // The process that called MPI_Init, if the child is only a wrapper around it.
     pid_t inner = 0;
     Fd inner_watch;
+    bool inner_running = false;
     std::optional<Time> inner_ended_at;
     bool stopped = false;
     bool ended = false;

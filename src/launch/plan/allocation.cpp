@@ -24,6 +24,12 @@ std::vector<Rank> expand_counts(std::string_view text) {
 }
 
 std::vector<HostEntry> slurm_hosts() {
+  const char* copies = std::getenv("SLURM_STEP_NUM_TASKS");
+  if (copies != nullptr && std::strtol(copies, nullptr, 10) > 1) {
+    throw UserError(
+        "srun started several copies of mpiexec, and each would run the whole job; "
+        "run mpiexec without srun, or give it --hostfile, --self and --key-file");
+  }
   std::vector<HostEntry> hosts =
       parse_hosts(output_of({"scontrol", "show", "hostnames"}), "Slurm's node list");
   if (const char* tasks = std::getenv("SLURM_TASKS_PER_NODE")) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/syscall.h>
@@ -147,6 +148,20 @@ std::optional<ProcessState> process_state(pid_t pid) {
 }
 
 Fd watch_process(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
+
+std::optional<int> wait_status_of(const Fd& watch) {
+  constexpr std::uint64_t kExitInfo = 1 << 3;
+  struct {  // the kernel's pidfd_info, which Debian 12's headers lack
+    std::uint64_t mask = kExitInfo;
+    std::array<std::uint32_t, 13> identities{};
+    std::int32_t wait_status = 0;
+  } info;
+  static_assert(sizeof info == 64);
+  if (ioctl(watch.get(), _IOWR(0xFF, 11, info), &info) < 0 || (info.mask & kExitInfo) == 0) {
+    return std::nullopt;
+  }
+  return info.wait_status;
+}
 
 Signals::Signals(engine::Poller& poller, std::initializer_list<int> signals,
                  std::function<void(int)> handler) {

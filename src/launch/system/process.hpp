@@ -39,6 +39,8 @@ struct ProcessState {
 std::optional<ProcessState> process_state(pid_t pid);
 // A descriptor that becomes readable when the process ends. Empty if it is gone already.
 Fd watch_process(pid_t pid);
+// The wait status of a watched process that its parent has reaped. Linux tells since 6.15.
+std::optional<int> wait_status_of(const Fd& watch);
 
 // Blocks the given signals, and delivers them through a poller instead.
 class Signals {
