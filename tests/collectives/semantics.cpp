@@ -148,6 +148,7 @@ void bad_arguments() {
   CHECK_CLASS(MPI_Allreduce(a, b, 1, MPI_FLOAT, MPI_BAND, world), MPI_ERR_OP);
   CHECK_CLASS(MPI_Allreduce(b, b, 1, MPI_INT, MPI_SUM, world), MPI_ERR_BUFFER);
   CHECK_CLASS(MPI_Allreduce(a, MPI_IN_PLACE, 1, MPI_INT, MPI_SUM, world), MPI_ERR_BUFFER);
+  CHECK_CLASS(MPI_Allgather(b + rank, 1, MPI_INT, b, 1, MPI_INT, world), MPI_ERR_BUFFER);
   CHECK_CLASS(MPI_Alltoall(b, 1, MPI_INT, b, 1, MPI_INT, world), MPI_ERR_BUFFER);
   CHECK_CLASS(MPI_Alltoall(a, 1, MPI_INT, MPI_IN_PLACE, 1, MPI_INT, world), MPI_ERR_BUFFER);
   CHECK_CLASS(MPI_Allgatherv(a, 1, MPI_INT, b, nullptr, a, MPI_INT, world), MPI_ERR_ARG);

@@ -55,6 +55,13 @@ void Data::unpack(Bytes packed) const {
   }
 }
 
+void check_apart(const Data& sent, const Data& received) {
+  if (sent.size > 0 && received.size > 0 && sent.base == received.base &&
+      sent.type == received.type) {
+    throw Error(MPI_ERR_BUFFER, "the send buffer is the receive buffer: use MPI_IN_PLACE");
+  }
+}
+
 Slots::Slots(int slots, const void* buffer, MPI_Count count, MPI_Datatype type) : count_(slots) {
   check_count(count);
   whole_ = Data(buffer, product(count, slots), type);

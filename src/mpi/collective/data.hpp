@@ -34,6 +34,9 @@ struct Data {
   DatatypePtr type;
 };
 
+// Throws if the two start at the same byte, which is how programs forget MPI_IN_PLACE.
+void check_apart(const Data& sent, const Data& received);
+
 // A buffer with one slot for each peer.
 class Slots {
  public:

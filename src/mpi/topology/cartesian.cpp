@@ -70,6 +70,7 @@ using namespace mpi::topology;
 
 void Cart_create(MPI_Comm comm_old, int ndims, const int* dims, const int* periods, int /*reorder*/,
                  MPI_Comm* comm_cart) {
+  *comm_cart = MPI_COMM_NULL;
   Comm& parent = intracomm_of(comm_old);
   const int ranks = ranks_in(dims_of(dims, ndims), parent);
   Topology grid{.dims = {dims, dims + ndims}};

@@ -9,8 +9,8 @@
 namespace tidelock::mpi::topology {
 namespace {
 
-// Finds the descending factors whose largest and smallest differ least. Among those, the first
-// found has the smallest large factors.
+// Finds the descending factors whose largest and smallest differ least. Among those it takes the
+// one whose smallest is largest, as MPICH does, so that programs get the grids that they know.
 class Factoring {
  public:
   Factoring(int product, std::size_t count) : count_(count) {
@@ -37,8 +37,9 @@ class Factoring {
   void search(int rest) {  // NOLINT(misc-no-recursion): one level for each factor above 1
     if (rest == 1) {
       const int smallest = chosen_.size() < count_ ? 1 : chosen_.back();
-      if (!chosen_.empty() && chosen_.front() - smallest < best_spread_) {
-        best_spread_ = chosen_.front() - smallest;
+      if (chosen_.empty()) return;
+      if (const std::pair score(chosen_.front() - smallest, -smallest); score < best_score_) {
+        best_score_ = score;
         best_ = chosen_;
       }
       return;
@@ -46,7 +47,7 @@ class Factoring {
     for (const int factor : divisors_) {
       if (factor > rest || (!chosen_.empty() && factor > chosen_.back())) break;
       if (factor == 1 || rest % factor != 0) continue;
-      if (!chosen_.empty() && chosen_.front() - factor >= best_spread_) continue;
+      if (!chosen_.empty() && chosen_.front() - factor > best_score_.first) continue;
       if (!reaches(factor, count_ - chosen_.size(), rest)) continue;
       chosen_.push_back(factor);
       search(rest / factor);
@@ -58,7 +59,7 @@ class Factoring {
   std::vector<int> divisors_;
   std::vector<int> chosen_;
   std::vector<int> best_;
-  int best_spread_ = std::numeric_limits<int>::max();
+  std::pair<int, int> best_score_{std::numeric_limits<int>::max(), 0};  // spread, -smallest
 };
 
 }  // namespace

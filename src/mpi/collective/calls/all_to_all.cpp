@@ -78,10 +78,7 @@ auto plan_all_to_all(Trade trade) {
   if (trade.incoming.count() == 0) {
     throw Error(MPI_ERR_BUFFER, "MPI_IN_PLACE is not allowed as the receive buffer");
   }
-  if (trade.equal && !trade.in_place() && trade.incoming.size(0) > 0 &&
-      trade.outgoing[0].base == trade.incoming[0].base && trade.incoming[0].base != MPI_BOTTOM) {
-    throw Error(MPI_ERR_BUFFER, "the send buffer is the receive buffer: use MPI_IN_PLACE");
-  }
+  if (!trade.in_place()) check_apart(trade.outgoing[0], trade.incoming[0]);
   return [trade = std::move(trade)](Exchange& exchange) {
     const std::size_t block = trade.incoming.size(0);
     const bool routed = trade.equal && !exchange.comm().inter() && block > 0 &&

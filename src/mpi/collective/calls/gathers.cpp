@@ -173,6 +173,7 @@ Blocks blocks_of(const Comm& comm, bool has_own, Own own, bool has_slots, const 
     blocks.mine = blocks.slots[comm.rank()];
   } else if (has_own) {
     blocks.mine = Data(own.buffer, own.count, own.type);
+    if (has_slots && !comm.inter()) check_apart(blocks.mine, blocks.slots[comm.rank()]);
   }
   return blocks;
 }

@@ -33,19 +33,14 @@ struct Operands {
   Data output;
 };
 
-// Where the input of a rank that also has an output is.
-const void* input_buffer(const Comm& comm, const void* send, void* receive, bool empty) {
-  if (send == receive && send != MPI_BOTTOM && !empty) {
-    throw Error(MPI_ERR_BUFFER, "the send buffer is the receive buffer: use MPI_IN_PLACE");
-  }
-  return send == MPI_IN_PLACE && !comm.inter() ? receive : send;
-}
+bool in_place(const Comm& comm, const void* send) { return send == MPI_IN_PLACE && !comm.inter(); }
 
 Operands operands_of(const Comm& comm, const void* send, void* receive, MPI_Count count,
                      MPI_Datatype type, MPI_Op op) {
-  return {{op, type},
-          {input_buffer(comm, send, receive, count == 0), count, type},
-          {receive, count, type}};
+  Operands operands{
+      {op, type}, {in_place(comm, send) ? receive : send, count, type}, {receive, count, type}};
+  if (!in_place(comm, send)) check_apart(operands.input, operands.output);
+  return operands;
 }
 
 // Gives rank 0 the fold of the remote group's input.
@@ -124,7 +119,7 @@ auto plan_scan(const Comm& comm, Prefix prefix, const void* send, void* receive,
   const bool has_output = prefix == Prefix::kInclusive || comm.rank() > 0;
   Operands operands =
       has_output ? operands_of(comm, send, receive, count, type, op)
-                 : Operands{{op, type}, {send == MPI_IN_PLACE ? receive : send, count, type}};
+                 : Operands{{op, type}, {in_place(comm, send) ? receive : send, count, type}};
   return [operands = std::move(operands), prefix](Exchange& exchange) {
     return scan(exchange, operands, prefix);
   };
@@ -149,9 +144,9 @@ Routine reduce_scatter(Exchange& exchange, const Combiner& combiner, const Slots
 template <class Counts>
 auto plan_reduce_scatter(const Comm& comm, const void* send, void* receive, Counts counts,
                          MPI_Datatype type, MPI_Op op) {
-  Slots slots(comm.size(), send == MPI_IN_PLACE && !comm.inter() ? receive : send, counts, type);
+  Slots slots(comm.size(), in_place(comm, send) ? receive : send, counts, type);
   Data output(receive, slots[comm.rank()].count, type);
-  input_buffer(comm, send, receive, output.size == 0);
+  if (!in_place(comm, send)) check_apart(slots.pieces().front(), output);
   return [combiner = Combiner(op, type), slots = std::move(slots), output = std::move(output)](
              Exchange& exchange) { return reduce_scatter(exchange, combiner, slots, output); };
 }
