@@ -4,12 +4,11 @@
 #include "timer.hpp"
 
 #include <algorithm>
-#include <array>
 #include <cstdio>
 
 namespace {
 
-constexpr int kBatches = 5;
+constexpr int kBatches = 10;
 
 double time_batch(int steps, const std::function<void(int)>& step) {
   MPI_Barrier(MPI_COMM_WORLD);
@@ -31,14 +30,14 @@ Timer::Timer(const std::string& wanted, double seconds) : wanted_(wanted), secon
 void Timer::time(const std::string& name, int bytes, const std::function<void(int)>& step) const {
   const std::string label = name + "/" + std::to_string(bytes);
   if (!std::regex_match(label, wanted_)) return;
-  time_batch(size, step);  // opens connections and touches memory
-  int steps = 1;
-  while (time_batch(steps, step) < seconds_ / kBatches / 2) steps *= 2;
-  steps = std::max(steps, size);
-  std::array<double, kBatches> batches{};
-  for (double& seconds : batches) seconds = time_batch(steps, step);
-  std::ranges::sort(batches);
-  if (rank == 0) std::printf("%s %.3f\n", label.c_str(), batches[kBatches / 2] / steps * 1e6);
+  // Each batch is sized by the best so far, so that one that was disturbed does not shrink the
+  // rest.
+  double best = time_batch(size, step) / size;  // also opens connections and touches memory
+  for (int batch = 0; batch < kBatches; ++batch) {
+    const int turns = static_cast<int>(std::min(seconds_ / kBatches / best / size, 1e5)) + 1;
+    best = std::min(best, time_batch(turns * size, step) / (turns * size));
+  }
+  if (rank == 0) std::printf("%s %.3f\n", label.c_str(), best * 1e6);
   std::fflush(stdout);
 }
 

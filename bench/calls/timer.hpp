@@ -13,7 +13,7 @@ class Timer {
   Timer(const std::string& wanted, double seconds);
 
   // Collective. Rank 0 prints the name and the microseconds that one `step` takes at the slowest
-  // rank, as the median of five batches. A step is given its number in the batch.
+  // rank, in the fastest of ten batches. A step is given its number in the batch.
   void time(const std::string& name, int bytes, const std::function<void(int)>& step) const;
 
   int rank = 0;

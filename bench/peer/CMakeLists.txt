@@ -13,3 +13,4 @@ set_target_properties(mpi_abi PROPERTIES
 
 add_subdirectory(../../examples/ensemble examples/ensemble)
 add_subdirectory(../workloads bench/workloads)
+add_subdirectory(../calls bench/calls)

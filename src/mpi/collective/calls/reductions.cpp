@@ -116,10 +116,12 @@ Routine scan(Exchange& exchange, const Operands& operands, Prefix prefix) {
 auto plan_scan(const Comm& comm, Prefix prefix, const void* send, void* receive, MPI_Count count,
                MPI_Datatype type, MPI_Op op) {
   if (comm.inter()) throw Error(MPI_ERR_COMM, "a scan needs an intracommunicator");
-  const bool has_output = prefix == Prefix::kInclusive || comm.rank() > 0;
-  Operands operands =
-      has_output ? operands_of(comm, send, receive, count, type, op)
-                 : Operands{{op, type}, {in_place(comm, send) ? receive : send, count, type}};
+  // Rank 0 of an exclusive scan has no result, and need not give a buffer for one.
+  const bool has_result = prefix == Prefix::kInclusive || comm.rank() > 0;
+  Operands operands = has_result || receive != nullptr || in_place(comm, send)
+                          ? operands_of(comm, send, receive, count, type, op)
+                          : Operands{{op, type}, {send, count, type}};
+  if (!has_result) operands.output = {};
   return [operands = std::move(operands), prefix](Exchange& exchange) {
     return scan(exchange, operands, prefix);
   };
