@@ -46,12 +46,12 @@ concept Integer = requires(T a) {
   a& a;
 };
 template <class T>
-concept Ordered = requires(T a) {
-  a < a;
+concept Ordered = requires(T a, T b) {
+  a < b;
 };
 template <class T>
-concept Number = requires(T a) {
-  a + a;
+concept Number = requires(T a, T b) {
+  a + b;
 };
 
 // Integer sums and products wrap, so they are computed unsigned, and wide enough not to be

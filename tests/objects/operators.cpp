@@ -114,6 +114,7 @@ int main(int argc, char** argv) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   check_integer<std::int8_t>(MPI_CHAR);
   check_integer<std::uint8_t>(MPI_UNSIGNED_CHAR);
+  check_integer<std::uint8_t>(MPI_BYTE);
   check_integer<short>(MPI_SHORT);
   check_integer<unsigned short>(MPI_UNSIGNED_SHORT);
   check_integer<int>(MPI_INT);

@@ -31,20 +31,22 @@ struct Builtin {
 // By handle, from MPI_OP_NULL.
 const std::array<Builtin, 32> kBuiltins = [] {
   using enum TypeFamily;
+  // Beyond the standard, bytes count as integers, because other MPIs let programs add them.
+  constexpr unsigned integers = mask(kInteger, kByte);
   std::array<Builtin, 32> table;
   const auto define = [&](MPI_Op handle, const char* name, Operator op, unsigned families) {
     table.at(value_of(handle) - value_of(MPI_OP_NULL)) = {name, op, families};
   };
-  define(MPI_SUM, "MPI_SUM", Operator::kSum, mask(kInteger, kFloat, kComplex));
-  define(MPI_PROD, "MPI_PROD", Operator::kProd, mask(kInteger, kFloat, kComplex));
-  define(MPI_MIN, "MPI_MIN", Operator::kMin, mask(kInteger, kFloat));
-  define(MPI_MAX, "MPI_MAX", Operator::kMax, mask(kInteger, kFloat));
-  define(MPI_BAND, "MPI_BAND", Operator::kBitAnd, mask(kInteger, kByte));
-  define(MPI_BOR, "MPI_BOR", Operator::kBitOr, mask(kInteger, kByte));
-  define(MPI_BXOR, "MPI_BXOR", Operator::kBitXor, mask(kInteger, kByte));
-  define(MPI_LAND, "MPI_LAND", Operator::kAnd, mask(kInteger, kLogical));
-  define(MPI_LOR, "MPI_LOR", Operator::kOr, mask(kInteger, kLogical));
-  define(MPI_LXOR, "MPI_LXOR", Operator::kXor, mask(kInteger, kLogical));
+  define(MPI_SUM, "MPI_SUM", Operator::kSum, integers | mask(kFloat, kComplex));
+  define(MPI_PROD, "MPI_PROD", Operator::kProd, integers | mask(kFloat, kComplex));
+  define(MPI_MIN, "MPI_MIN", Operator::kMin, integers | mask(kFloat));
+  define(MPI_MAX, "MPI_MAX", Operator::kMax, integers | mask(kFloat));
+  define(MPI_BAND, "MPI_BAND", Operator::kBitAnd, integers);
+  define(MPI_BOR, "MPI_BOR", Operator::kBitOr, integers);
+  define(MPI_BXOR, "MPI_BXOR", Operator::kBitXor, integers);
+  define(MPI_LAND, "MPI_LAND", Operator::kAnd, integers | mask(kLogical));
+  define(MPI_LOR, "MPI_LOR", Operator::kOr, integers | mask(kLogical));
+  define(MPI_LXOR, "MPI_LXOR", Operator::kXor, integers | mask(kLogical));
   define(MPI_MINLOC, "MPI_MINLOC", Operator::kMinLoc, mask(kPair));
   define(MPI_MAXLOC, "MPI_MAXLOC", Operator::kMaxLoc, mask(kPair));
   define(MPI_REPLACE, "MPI_REPLACE", Operator::kReplace, ~0U);

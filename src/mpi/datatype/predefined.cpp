@@ -177,9 +177,9 @@ std::vector<MPI_Datatype> sized_types(int typeclass) {
     case MPI_TYPECLASS_INTEGER:
       return {MPI_INTEGER1, MPI_INTEGER2, MPI_INTEGER4, MPI_INTEGER8, MPI_INTEGER16};
     case MPI_TYPECLASS_REAL:
-      return {MPI_REAL4, MPI_REAL8, MPI_REAL16};
+      return {MPI_REAL2, MPI_REAL4, MPI_REAL8, MPI_REAL16};
     case MPI_TYPECLASS_COMPLEX:
-      return {MPI_COMPLEX8, MPI_COMPLEX16, MPI_COMPLEX32};
+      return {MPI_COMPLEX4, MPI_COMPLEX8, MPI_COMPLEX16, MPI_COMPLEX32};
     default:
       throw Error(MPI_ERR_ARG, "{} is not a type class", typeclass);
   }
