@@ -23,7 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/run.sh", description=__doc__)
     add = parser.add_argument
     add("build", type=Path, help="Tidelock's build folder")
-    add("--rows", default=".*", type=re.compile, help="a pattern that whole row names must match")
+    add("--rows", default=".*", help="a pattern that whole row names must match")
     add("--list", action="store_true", help="print the rows and stop")
     add("--runtimes", nargs="+", choices=["tidelock", "mpich", "openmpi"], help="default: all")
     add("--cores", type=core_list, default=sorted(os.sched_getaffinity(0))[:8], help="such as 0-7")
@@ -86,7 +86,7 @@ class Benchmark:
 
 def main() -> int:
     options = parse_arguments()
-    rows = [row for row in all_rows(len(options.cores)) if options.rows.fullmatch(row.name)]
+    rows = [row for row in all_rows(len(options.cores)) if re.fullmatch(options.rows, row.name)]
     if not rows:
         raise SystemExit("no row matches; --list names them")
     if options.list:

@@ -1,6 +1,7 @@
 """How to start each MPI, in each configuration that suits a layout."""
 
 import subprocess
+import sys
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -108,7 +109,7 @@ class Peer:
     def _install(self) -> None:
         command = ["micromamba", "create", "-q", "-y", "-p", str(self.prefix), "-c", "conda-forge"]
         try:
-            subprocess.run([*command, PACKAGES[self.name], "ucx"], check=True)
+            subprocess.run([*command, PACKAGES[self.name], "ucx"], check=True, stdout=sys.stderr)
         except (OSError, subprocess.CalledProcessError) as error:
             raise SystemExit(
                 f"cannot install {self.name}: {error}\n"

@@ -62,8 +62,8 @@ void small_puts(const Settings& s, Meter& meter) { put_words(s, meter, kSmallPer
 
 void small_accumulates(const Settings& s, Meter& meter) {
   const std::vector<int> slots = shuffled_slots(s, kSmallPerEpoch);
-  std::vector<std::uint64_t> addends;
-  for (int slot = 0; slot < kSmallPerEpoch; ++slot) addends.push_back(pattern(s.seed, slot));
+  std::vector<std::uint64_t> addends(kSmallPerEpoch);
+  for (const int slot : slots) addends[slot] = pattern(s.seed, slot);
   const auto body = [&](int target, MPI_Win win, std::uint64_t) {
     for (const int slot : slots) {
       MPI_Accumulate(&addends[slot], 1, MPI_UINT64_T, target, slot, 1, MPI_UINT64_T, MPI_SUM, win);
