@@ -36,8 +36,14 @@ void MembershipChecker::start() {
     };
     during(kDetectionBound, &MembershipChecker::check_noticed);
     during(settled, &MembershipChecker::check_settled);
-    during(std::max<Time>(settled, 13s) + 3s, &MembershipChecker::check_pair_resolved);
-    if (fault.end() != kForever) scheduler.at(fault.end() + 5001ms, [this] { check_recovered(); });
+    if (fault.end() == kForever) {
+      scheduler.at(fault.at + 4s, [this, &fault] { check_fatal(fault); });
+    } else {
+      scheduler.at(fault.end(), [this, &fault] {
+        world_.scheduler.after(1500ms, [this, &fault, out = expelled_] { check_told(fault, out); });
+      });
+      scheduler.at(fault.end() + 5001ms, [this] { check_recovered(); });
+    }
   }
   scheduler.at(plan.finish - 1ms, [this] { check_recovered(); });
 }
@@ -73,6 +79,7 @@ void MembershipChecker::machine_changed(MachineId observer, MachineId subject, M
   } else if (state != MachineState::kLive && !may_be_ending()) {
     require(world_.excuses.for_losing_contact(observer, subject, now),
             "m{} suspects m{} for no reason", observer, subject);
+    follow_pair(observer, subject);
   }
 }
 
@@ -110,7 +117,7 @@ void MembershipChecker::measure(MachineId observer, MachineId subject, MachineSt
     statistics.note("return seen after, s", seconds(now - fault.end()));
   } else if (state == MachineState::kCrashed) {
     statistics.note("crash seen after, s", seconds(now - fault.at));
-  } else if (state == MachineState::kUnreachable && !fault.machines[observer]) {
+  } else if (state == MachineState::kUnreachable && !fault.machines[observer] && !any_cut_off_) {
     statistics.note("silence seen after, s", seconds(now - fault.at));
   } else if (state == MachineState::kExpelled && fault.is_fatal()) {
     statistics.note("expulsion seen after --expel-after and, s",
@@ -145,20 +152,58 @@ void MembershipChecker::check_settled(const Fault& fault) {
       const MachineState state = node.state_of(subject);
       require(is_final(state) || (state == MachineState::kCutOff && !has_majority),
               "m{} is still undecided about m{}", observer, subject);
-      require(state != MachineState::kExpelled || has_majority || &fault != &world_.plan.faults[0],
-              "m{} expelled m{} without a majority", observer, subject);
+      require(
+          state != MachineState::kExpelled || has_majority || &fault != world_.plan.faults.data(),
+          "m{} expelled m{} without a majority", observer, subject);
     }
   }
 }
 
-// Once one of a pair that cannot talk has said so, exactly one of them goes.
-void MembershipChecker::check_pair_resolved(const Fault& fault) {
-  if (!fault.hits_links() || world_.plan.faults.size() != 1 || expelled_.size() < 3) return;
-  const MachineSet pair = fault.machines | fault.others;
-  if (pair.count() != 2) return;
-  require(expelled_.count() <= 1 && expelled_.is_subset_of(pair),
-          "more than one of a pair was expelled");
-  if (expelled_.any()) world_.statistics.count("stuck pairs resolved");
+// Once one of a pair that cannot talk has said so, the other agrees, and then exactly one goes.
+void MembershipChecker::follow_pair(MachineId a, MachineId b) {
+  const Plan& plan = world_.plan;
+  if (plan.faults.size() != 1 || !plan.faults[0].hits_links() || expelled_.size() < 3 ||
+      plan.faults[0].others.count() != 1) {
+    return;
+  }
+  const auto later = [&](Time delay, const Scheduler::Task& check) {
+    if (world_.scheduler.now() + delay >= plan.faults[0].end()) return;
+    world_.scheduler.after(delay, [=, this] {
+      if (!may_be_ending()) check();
+    });
+  };
+  later(1s, [=, this] {
+    require(expelled_.any() || world_.nodes[b].state_of(a) != MachineState::kLive,
+            "m{} still takes m{} for reachable", b, a);
+  });
+  later(std::max<Time>(plan.job.expel_after - 10s, 0s) + agreement_bound(expelled_.size()),
+        [=, this] {
+          require(expelled_.count() == 1 && (expelled_[a] || expelled_[b]),
+                  "not exactly one of m{} and m{} was expelled", a, b);
+          world_.statistics.count("stuck pairs resolved");
+        });
+}
+
+// A confirmed loss ends a program that has no error handler.
+void MembershipChecker::check_fatal(const Fault& fault) {
+  const Plan& plan = world_.plan;
+  if (plan.program == Plan::Program::kTolerant || plan.faults.size() != 1 ||
+      fault.kind != Kind::kRankKill || lost_ranks_.empty()) {
+    return;
+  }
+  require(std::ranges::all_of(world_.nodes, &Node::is_gone), "the job outlived a fatal loss");
+}
+
+void MembershipChecker::check_told(const Fault& fault, const MachineSet& out) {
+  if (may_be_ending() || !world_.excuses.is_calm(fault.at - 5s, &fault) ||
+      std::ranges::any_of(world_.nodes, &Node::is_gone)) {
+    return;
+  }
+  for_each_machine(out, [&](MachineId machine) {
+    require(world_.nodes[machine].state_of(machine) == MachineState::kExpelled,
+            "m{} has not learned that it was expelled", machine);
+    world_.statistics.count("expelled machines told");
+  });
 }
 
 void MembershipChecker::check_recovered() {

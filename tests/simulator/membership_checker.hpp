@@ -35,7 +35,9 @@ class MembershipChecker {
   void measure(MachineId observer, MachineId subject, protocol::MachineState state);
   void check_noticed(const Fault& fault);
   void check_settled(const Fault& fault);
-  void check_pair_resolved(const Fault& fault);
+  void follow_pair(MachineId a, MachineId b);
+  void check_fatal(const Fault& fault);
+  void check_told(const Fault& fault, const MachineSet& out);
   void check_recovered();
   void check_news();
 

@@ -14,6 +14,8 @@ constexpr Time kClockOrigin = kBeat * (Heartbeat::kTooOld + 1);
 constexpr Time kRevivingAge = 2400ms;
 // A stream's round trip may have begun this long ago, before a cut in one direction.
 constexpr Time kLongestRoundTrip = 900ms;
+// A machine's last stamp precedes its fault by up to this, and nobody is to be expelled early.
+constexpr Time kStampLag = 600ms;
 constexpr Time kLinkLimit = 1100ms;
 // A large job opens thousands of links at once, and their first packets can take seconds.
 constexpr std::size_t kLargeJob = 64;
@@ -50,14 +52,13 @@ void Detector::describe(Heartbeat& heartbeat, MachineId to, Time now) const {
 }
 
 void Detector::receive(MachineId from, const Heartbeat& heartbeat, Time now) {
-  catch_up(Time(heartbeat.clock_ns), now);
+  const bool has_jumped = catch_up(Time(heartbeat.clock_ns), now);
   const Beat sent = beats(Time(heartbeat.clock_ns));
   // A link vouches for nothing later than its own last round trip. So machines that can be heard
   // but cannot hear fall silent, however well they hear each other.
   const Beat limit = std::min(heartbeat.echo, sent);
   // If the echo is old only because this machine was stopped, the sender is not to blame.
-  if (now < hold_until_)
-    direct_[from] = std::max(direct_[from], std::min(sent, limit + beats(missed_)));
+  if (has_jumped) direct_[from] = std::max(direct_[from], std::min(sent, limit + beats(missed_)));
   their_clock_[from] = std::max(their_clock_[from], sent);
   our_clock_[from] = std::max(our_clock_[from], limit);
   std::transform(stamps_.begin(), stamps_.end(), heartbeat.ages.begin(), stamps_.begin(),
@@ -69,13 +70,14 @@ void Detector::receive(MachineId from, const Heartbeat& heartbeat, Time now) {
 
 // A jump means that this machine was stopped while others ran. It ages every stamp at once, so
 // fresh ones get time to arrive before anybody is judged.
-void Detector::catch_up(Time clock, Time now) {
+bool Detector::catch_up(Time clock, Time now) {
   const Time jump = clock - shared_clock(now);
-  if (jump <= 0s) return;
+  if (jump <= 0s) return false;
   offset_ += jump;
-  if (jump < kSmallestJump) return;
+  if (jump < kSmallestJump) return false;
   missed_ = now < hold_until_ ? missed_ + jump : jump;
   hold_until_ = std::min(std::max(hold_until_, now) + jump / 3, now + kLongestHold);
+  return true;
 }
 
 bool Detector::heard_directly(MachineId machine, Time now) {
@@ -129,7 +131,7 @@ Beat Detector::last_heard(MachineId machine) const {
 
 void Detector::set_silent(MachineId machine, bool silent, Time now) {
   silent_[machine] = silent;
-  since_[machine] = silent ? now - kSilenceLimit : now;
+  since_[machine] = silent ? now - kSilenceLimit + kStampLag : now;
 }
 
 }  // namespace tidelock::protocol::cluster

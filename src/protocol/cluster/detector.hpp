@@ -35,7 +35,7 @@ class Detector {
  private:
   Beat beat(Time now) const { return static_cast<Beat>(shared_clock(now) / kBeat); }
   Beat last_heard(MachineId machine) const;
-  void catch_up(Time clock, Time now);
+  bool catch_up(Time clock, Time now);
   void set_silent(MachineId machine, bool silent, Time now);
 
   const MachineId self_;

@@ -101,12 +101,14 @@ std::optional<Overlay::Turn> Overlay::special_turn(Time now) {
   const auto works = [&](MachineId machine) { return detector_.link_works(machine, now); };
   const std::size_t working = std::count_if(links_.begin(), links_.end(), works);
   const bool is_lonely = 2 * working <= links_.size() && others_.count() > links_.size();
-  // Neighbours that cannot hear keep asking for replies, which must not crowd out the search.
-  if (is_lonely && (replies_.empty() || random_() % 2 == 0)) return Turn{substitute(now), true};
-  if (!replies_.empty()) return Turn{replies_.back(), !works(replies_.back())};
-  if (plain_turns_ < kSearchGap) return std::nullopt;
-  const std::optional<MachineId> silent = silent_machine();
-  return silent ? std::optional(Turn{*silent, true}) : std::nullopt;
+  // Machines that cannot hear keep asking for replies, which must not crowd out the searches.
+  if (replies_.empty() || random_() % 2 == 0) {
+    if (is_lonely) return Turn{substitute(now), true};
+    if (replies_.empty() && plain_turns_ < kSearchGap) return std::nullopt;
+    if (const auto silent = silent_machine()) return Turn{*silent, true};
+  }
+  if (replies_.empty()) return std::nullopt;
+  return Turn{replies_.back(), !works(replies_.back())};
 }
 
 // Keeps to the substitutes that have answered, and tries a stranger in place of one that has not.

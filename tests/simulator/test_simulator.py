@@ -1,0 +1,78 @@
+"""A quick, fixed set of the simulator's seeds and scenarios."""
+
+import re
+
+import pytest
+
+
+def simulate(mpi, *arguments):
+    """Returns the output of a run in which no seed broke a promise."""
+    return mpi.spawn(mpi.program("simulator/simulator"), *arguments).wait(timeout=900).stdout
+
+
+def figure(output, name, which=""):
+    """A count, or the least, mean or most of a measurement."""
+    line = re.search(rf"^{re.escape(name)}: (.*)$", output, re.MULTILINE)
+    assert line, f"no {name!r} in:\n{output}"
+    return float(line[1].partition(which)[2].split()[0] if which else line[1])
+
+
+@pytest.mark.parametrize("first", [1, 251, 501, 751])
+def test_random_faults_break_no_promise(mpi, first):
+    output = simulate(mpi, "--seed", first, "--seeds", 250)
+    for branch in [
+        "reclaims",
+        "reports with ranges checked",
+        "reports in doubt",
+        "LOCK_LOST",
+        "LOCK_RECLAIMED",
+        "UNREACHABLE",
+        "PROC_FAILED",
+        "live machines expelled",
+        "expelled machines told",
+    ]:
+        assert figure(output, branch) > 0
+
+
+def test_a_seed_replays_exactly(mpi):
+    def trace(seed):
+        return simulate(mpi, "--seed", seed, "--seeds", 10, "--verbose")
+
+    assert trace(7) == trace(7) != trace(8)
+
+
+@pytest.mark.parametrize("machines, seeds", [(2, 3), (3, 3), (20, 3), (100, 1)])
+def test_two_second_pauses_and_cuts_go_unnoticed(mpi, machines, seeds):
+    output = simulate(mpi, "pauses", "--machines", machines, "--seeds", seeds)
+    assert figure(output, "faults") == 10 * seeds
+    assert not re.search("reclaims|UNREACHABLE|LOCK_LOST", output)
+
+
+@pytest.mark.unsanitized
+def test_heartbeats_at_1000_machines_are_few_even_and_small(mpi):
+    output = simulate(mpi, "quiet", "--machines", 1000)
+    assert figure(output, "datagrams sent by a machine in a second", "least") >= 24
+    assert figure(output, "datagrams sent by a machine in a second", "most") <= 26
+    assert figure(output, "datagrams sent to a machine in a second", "most") <= 30
+    assert figure(output, "largest payload of a datagram, bytes", "most") <= 1440
+    assert figure(output, "job ended after, s", "most") < 0.02
+
+
+@pytest.mark.unsanitized
+def test_30_neighbours_of_1000_cost_one_detection(mpi):
+    output = simulate(mpi, "power-loss", "--machines", 1000, "--victims", 30)
+    assert figure(output, "silence seen after, s", "most") < 3.8
+    assert figure(output, "expulsion seen after --expel-after and, s", "least") > 0
+    assert figure(output, "largest payload of a datagram, bytes", "most") <= 1440
+
+
+@pytest.mark.parametrize("fault", ["freeze", "cut", "cut-in", "cut-out"])
+def test_an_outage_is_seen_everywhere_and_so_is_its_end(mpi, fault):
+    output = simulate(mpi, fault, "--machines", 64, "--victims", 20)
+    assert figure(output, "silence seen after, s", "most") < 3.8
+    assert figure(output, "return seen after, s", "most") < 2
+
+
+def test_confirmed_crashes_are_known_everywhere_within_100_ms(mpi):
+    output = simulate(mpi, "kill", "--machines", 256, "--victims", 8)
+    assert figure(output, "crash seen after, s", "most") < 0.1

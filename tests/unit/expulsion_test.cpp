@@ -1,0 +1,124 @@
+// Agreement on views, under worse conditions than the simulator's detectors would ever produce:
+// arbitrary opinions, rival proposers, and messages that arrive late, twice or never.
+#include "protocol/cluster/expulsion.hpp"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+#include <random>
+
+namespace tidelock::protocol::cluster {
+namespace {
+
+MachineSet set_of(std::size_t machines, std::initializer_list<MachineId> members) {
+  MachineSet set(machines);
+  for (const MachineId member : members) set.set(member);
+  return set;
+}
+
+TEST(Expulsion, QuorumsShrinkOnlyAsFarAsIsSafe) {
+  const Expulsion four(4, 0);
+  EXPECT_TRUE(four.is_quorum(set_of(4, {0, 1, 2}), set_of(4, {})));
+  EXPECT_FALSE(four.is_quorum(set_of(4, {0, 1}), set_of(4, {})));
+  EXPECT_TRUE(four.is_quorum(set_of(4, {0, 1}), set_of(4, {3})));
+  const Expulsion five(5, 0);
+  // Machines 2, 3 and 4 may have expelled 0 and 1 before two of them crashed.
+  EXPECT_FALSE(five.is_quorum(set_of(5, {0, 1}), set_of(5, {3, 4})));
+  EXPECT_TRUE(five.is_quorum(set_of(5, {0, 1}), set_of(5, {2, 3, 4})));
+}
+
+class Chaos {
+ public:
+  explicit Chaos(unsigned seed) : random_(seed), size_(2 + random_() % 5), dead_(size_) {
+    for (MachineId id = 0; id < size_; ++id) machines_.push_back({{size_, id}, dead_});
+  }
+
+  void step() {
+    const MachineId id = random_() % size_;
+    Machine& machine = machines_[id];
+    if (dead_[id]) return;
+    now_ += 300ms;
+    const unsigned choice = random_() % 100;
+    if (choice < 2) {
+      dead_.set(id);
+    } else if (choice < 10) {
+      machine.crashed |= dead_ & any_set();
+    } else if (!machine.expulsion.members()[id]) {
+      return;
+    } else if (choice < 25) {
+      MachineSet live = (any_set() | any_set()) - machine.crashed;
+      const MachineSet suspects = ~live.set(id);
+      machine.expulsion.tick({machine.crashed, live, suspects, suspects}, now_);
+    } else if (!sent_.empty()) {
+      const std::size_t age = random_() % (choice < 85 ? 4 : sent_.size());
+      deliver(machine, sent_[sent_.size() - 1 - age % sent_.size()]);
+    }
+    const Expulsion& state = machine.expulsion;
+    sent_.push_back({id, state.ballot(), {state.view(), ~state.members(), machine.crashed}});
+    machine.views[state.view()] = state.members();
+  }
+
+  // Returns the number of the newest view, or nothing if two living machines differ on any view.
+  std::optional<std::uint32_t> agreed_view() const {
+    std::map<std::uint32_t, MachineSet> views{{0, ~MachineSet(size_)}};
+    for (MachineId id = 0; id < size_; ++id) {
+      if (dead_[id]) continue;
+      for (const auto& [number, members] : machines_[id].views) {
+        if (views.emplace(number, members).first->second != members) return std::nullopt;
+      }
+    }
+    return views.rbegin()->first;
+  }
+
+ private:
+  struct Machine {
+    Expulsion expulsion;
+    MachineSet crashed;
+    std::map<std::uint32_t, MachineSet> views;
+  };
+  struct Message {
+    MachineId from;
+    std::optional<Ballot> ballot;
+    View view;
+  };
+
+  MachineSet any_set() { return MachineSet(size_, random_()); }
+
+  void deliver(Machine& machine, const Message& message) {
+    if (machine.crashed[message.from] || !machine.expulsion.members()[message.from]) return;
+    if (message.ballot) {
+      machine.crashed |= message.ballot->crashed;
+      machine.expulsion.receive(*message.ballot, any_set() | any_set(), now_);
+    } else {
+      machine.crashed |= message.view.crashed;
+      machine.expulsion.receive(message.view);
+    }
+  }
+
+  std::mt19937 random_;
+  const std::size_t size_;
+  MachineSet dead_;
+  std::deque<Machine> machines_;
+  std::vector<Message> sent_;
+  Time now_{};
+};
+
+TEST(Expulsion, LivingMachinesNeverHoldTwoVersionsOfAView) {
+  int decided = 0;
+  for (unsigned seed = 0; seed < 20'000; ++seed) {
+    Chaos chaos(seed);
+    std::optional<std::uint32_t> view;
+    for (int step = 1; step <= 200; ++step) {
+      chaos.step();
+      if (step % 5 != 0) continue;
+      view = chaos.agreed_view();
+      ASSERT_TRUE(view) << "seed " << seed << ", step " << step;
+    }
+    decided += *view > 0 ? 1 : 0;
+  }
+  EXPECT_GT(decided, 5000);
+}
+
+}  // namespace
+}  // namespace tidelock::protocol::cluster

@@ -1,0 +1,203 @@
+// Stories of a job's outcome and news, on a perfect network that a test can cut.
+#include "protocol/cluster/membership.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+
+#include <deque>
+#include <set>
+
+namespace tidelock::protocol {
+namespace {
+
+constexpr LocalProgress kRunning{.initialized = true};
+constexpr LocalProgress kTolerant{.initialized = true, .tolerant = true};
+
+LocalProgress finished(LocalProgress progress) {
+  progress.any_survivor = progress.initialized;
+  progress.all_finalized = progress.all_ended = true;
+  return progress;
+}
+
+class MembershipTest : public testing::Test {
+ protected:
+  struct Machine final : Membership::Host {
+    Machine(MembershipTest& owner, MachineId self)
+        : test(owner), id(self), membership(owner.job_, self, *this, 0s) {}
+
+    void send_datagram(MachineId to, Bytes payload) override {
+      ++sent;
+      test.packets_.push_back({id, to, {payload.begin(), payload.end()}});
+    }
+    void machine_changed(MachineId /*machine*/, MachineState /*state*/) override { ++changes; }
+    void rank_failed(const RankEnd& end) override { failed.push_back(end.rank); }
+    void context_revoked(ContextId context) override { revoked.push_back(context); }
+    void all_finalized() override { finalized = true; }
+    void job_ended(const Verdict& result) override { verdict = result; }
+
+    MembershipTest& test;
+    MachineId id;
+    Membership membership;
+    int sent = 0;
+    int changes = 0;
+    std::vector<Rank> failed;
+    std::vector<ContextId> revoked;
+    bool finalized = false;
+    std::optional<Verdict> verdict;
+  };
+
+  void start(MachineId machines, Rank ranks_each, const LocalProgress& progress) {
+    job_.expel_after = 5s;
+    for (MachineId id = 0; id < machines; ++id) {
+      job_.machines.push_back({fmt::format("m{}", id)});
+      job_.machine_of.insert(job_.machine_of.end(), ranks_each, id);
+    }
+    for (MachineId id = 0; id < machines; ++id) machines_.emplace_back(*this, id);
+    announce_everywhere(progress);
+    run(500ms);
+  }
+
+  Membership& at(MachineId id) { return machines_[id].membership; }
+
+  void announce_everywhere(const LocalProgress& progress) {
+    for (Machine& machine : machines_) machine.membership.announce_progress(progress, now_);
+    deliver();
+  }
+
+  // Takes no time, so whatever it achieves needed no tick.
+  void deliver() {
+    for (; !packets_.empty(); packets_.pop_front()) {
+      const auto& [from, to, bytes] = packets_.front();
+      if (isolated_.contains(from) || isolated_.contains(to) || machines_[to].verdict) continue;
+      at(to).receive(from, bytes, now_);
+    }
+  }
+
+  void run(Time duration) {
+    for (const Time end = now_ + duration; now_ < end; deliver()) {
+      now_ += 20ms;
+      for (Machine& machine : machines_) machine.membership.tick(now_);
+    }
+  }
+
+  void expect_verdict(int status, const std::string& reason) {
+    for (const Machine& machine : machines_) {
+      if (isolated_.contains(machine.id)) continue;
+      ASSERT_TRUE(machine.verdict) << "m" << machine.id;
+      EXPECT_EQ(machine.verdict->status, status);
+      EXPECT_EQ(machine.verdict->reason, reason);
+    }
+  }
+
+  Job job_;
+  Time now_{};
+  std::deque<Machine> machines_;
+  std::deque<std::tuple<MachineId, MachineId, std::vector<std::byte>>> packets_;
+  std::set<MachineId> isolated_;
+};
+
+TEST_F(MembershipTest, AHealthyJobEndsWithoutWaitingForATick) {
+  start(40, 1, kRunning);
+  announce_everywhere(finished(kRunning));
+  expect_verdict(0, "");
+}
+
+TEST_F(MembershipTest, AProgramWithoutMpiGivesItsExitCodeAndLosesNoRank) {
+  start(3, 1, {});
+  at(1).announce_rank_failed({1, W_EXITCODE(3, 0)}, now_);
+  at(1).announce_progress(finished({.exit_code = 3}), now_);
+  run(5s);
+  EXPECT_FALSE(machines_[0].verdict);
+  announce_everywhere(finished({}));
+  expect_verdict(3, "a rank on m1 exited with status 3");
+  for (const Machine& machine : machines_) EXPECT_TRUE(machine.failed.empty());
+}
+
+TEST_F(MembershipTest, AnEarlyExitBecomesAFailureOnceAnotherRankCallsInit) {
+  start(2, 1, {});
+  at(1).announce_rank_failed({1, 0}, now_);
+  at(0).announce_progress(kRunning, now_);
+  run(2s);
+  expect_verdict(1,
+                 "rank 1 on m1 exited with status 0 without calling MPI_Finalize, and the program "
+                 "has set no error handler");
+}
+
+TEST_F(MembershipTest, AHandlerSetBehindAShortCutSavesTheJob) {
+  start(3, 2, kRunning);
+  isolated_ = {2};
+  at(0).announce_rank_failed({1, SIGKILL}, now_);
+  run(500ms);
+  at(2).announce_progress(kTolerant, now_);
+  run(1500ms);
+  isolated_.clear();
+  run(5s);
+  EXPECT_EQ(machines_[2].failed, std::vector<Rank>{1});
+  announce_everywhere(finished(kRunning));
+  expect_verdict(137,
+                 "rank 1 on m0 was killed by signal 9 (Killed), and no survivor noticed: the "
+                 "results may be incomplete");
+}
+
+TEST_F(MembershipTest, TheSurvivorOfTwoCarriesOnAfterAConfirmedCrash) {
+  start(2, 1, kTolerant);
+  isolated_ = {0};
+  at(1).crash_confirmed(0, now_);
+  EXPECT_EQ(at(1).state(0), MachineState::kCrashed);
+  run(20s);
+  at(1).announce_progress(finished({.initialized = true, .noticed = true}), now_);
+  expect_verdict(0, "");
+}
+
+TEST_F(MembershipTest, CrashesShrinkTheMajorityThatCanExpel) {
+  start(7, 1, kTolerant);
+  isolated_ = {0, 1, 2, 3};
+  for (const MachineId dead : isolated_) at(4).crash_confirmed(dead, now_);
+  run(1s);
+  isolated_.insert(4);
+  run(4900ms);
+  EXPECT_EQ(at(5).state(4), MachineState::kUnreachable);
+  run(2s);
+  EXPECT_EQ(at(5).state(4), MachineState::kExpelled);
+  EXPECT_EQ(at(4).state(5), MachineState::kCutOff);
+
+  isolated_.erase(4);
+  run(500ms);
+  EXPECT_EQ(at(4).state(4), MachineState::kExpelled);
+  run(9s);
+  EXPECT_FALSE(machines_[4].verdict);
+  run(1s);
+  EXPECT_EQ(machines_[4].verdict.value().status, 1);
+  EXPECT_FALSE(machines_[5].verdict);
+}
+
+TEST_F(MembershipTest, NewsIsBatchedAndOutlivesItsAnnouncer) {
+  start(20, 128, kTolerant);
+  isolated_ = {7};
+  const int before = machines_[0].sent;
+  for (Rank rank = 1; rank < 128; ++rank) at(0).announce_rank_failed({rank, SIGKILL}, now_);
+  at(0).announce_revoked(99, now_);
+  run(100ms);
+  EXPECT_LE(machines_[0].sent - before, 50);
+  isolated_ = {0};
+  run(1s);
+  for (const Machine& machine : machines_) {
+    EXPECT_EQ(machine.failed.size(), 127U);
+    EXPECT_EQ(machine.revoked, std::vector<ContextId>{99});
+  }
+}
+
+TEST_F(MembershipTest, RivalAbortsEndInOneVerdictAndNoCrash) {
+  start(20, 1, kRunning);
+  at(3).announce_abort({3, "three"}, now_);
+  at(17).announce_abort({17, "seventeen"}, now_);
+  deliver();
+  at(5).crash_confirmed(3, now_);
+  run(200ms);
+  expect_verdict(3, "three");
+  EXPECT_EQ(machines_[5].changes, 0);
+}
+
+}  // namespace
+}  // namespace tidelock::protocol
