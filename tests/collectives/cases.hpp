@@ -113,6 +113,12 @@ class Case {
     root_ = draw(root_side_ == side ? size_ : peers_);
   }
 
+  // Sets the length of a broadcast or reduction.
+  Case& with_count(int count) {
+    count_ = count;
+    return *this;
+  }
+
   // Returns the call's error code. A call that succeeds must give what the model says.
   int run(std::size_t index) {
     name_ = kNames[index];

@@ -117,6 +117,17 @@ void threads() {
   }
 }
 
+// Long enough to be reduced a piece at a time.
+void long_vectors() {
+  for (std::size_t index = 0; index < Case::kNames.size(); ++index) {
+    const std::string_view name = Case::kNames[index];
+    if (!name.ends_with("reduce") && !name.ends_with("scan")) continue;
+    for (int seed = 0; seed < 3; ++seed) {
+      CHECK_MPI(Case(MPI_COMM_WORLD, 0, 3 * index + seed, 0).with_count(530001).run(index));
+    }
+  }
+}
+
 // More than 2^31 items.
 void huge() {
   constexpr MPI_Count kCount = (MPI_Count{1} << 31) + 12345;
@@ -187,11 +198,15 @@ int main(int argc, char** argv) {
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
   }
-  const std::map<std::string, void (*)()> scenarios = {
-      {"barrier", barrier},           {"equal_bits", equal_bits},
-      {"overlap", overlap},           {"persistent", persistent},
-      {"threads", threads},           {"huge", huge},
-      {"disagreement", disagreement}, {"bad_arguments", bad_arguments}};
+  const std::map<std::string, void (*)()> scenarios = {{"barrier", barrier},
+                                                       {"equal_bits", equal_bits},
+                                                       {"overlap", overlap},
+                                                       {"persistent", persistent},
+                                                       {"threads", threads},
+                                                       {"huge", huge},
+                                                       {"long_vectors", long_vectors},
+                                                       {"disagreement", disagreement},
+                                                       {"bad_arguments", bad_arguments}};
   scenarios.at(scenario)();
   puts("done");
   MPI_Finalize();

@@ -21,6 +21,7 @@ UNREACHABLE = 104
         (19, 1, 4, 10_000),
         (27, 9, 4, 10_000),
         (37, 2, 4, 10_000),
+        (37, 37, 1, 10_000),
     ],
 )
 def test_results_match_the_model(mpi, ranks, machines, communicators, most_items):
@@ -41,6 +42,11 @@ def test_semantics(mpi, scenario, machines):
 def test_a_sum_has_the_same_bits_on_every_rank_and_run(mpi):
     runs = [mpi.run("collectives/semantics", "equal_bits", ranks=11, machines=3) for _ in range(3)]
     assert len({re.search(r"digest \w+", run.stdout)[0] for run in runs}) == 1
+
+
+def test_reductions_of_several_pieces(mpi):
+    result = mpi.run("collectives/semantics", "long_vectors", ranks=5, machines=2)
+    assert result.stdout.count("done") == 5
 
 
 @pytest.mark.unsanitized

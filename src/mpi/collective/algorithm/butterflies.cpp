@@ -16,22 +16,21 @@ int other_part(const Split& split, int step) { return (split.my_part + step) % s
 
 }  // namespace
 
-Routine fold_all(Exchange& exchange, Team team, int radix, const Fold& fold, MutableBytes value) {
-  const Splits splits = splits_of(team, radix);
-  for (std::size_t level = splits.size(); level-- > 0;) {
-    const Split& split = splits[level];
-    const Scratch values(split.parts * value.size());
-    const auto value_of = [&](int part) { return values.piece(part, value.size()); };
-    for (int step = 1; step < split.parts; ++step) {
-      const int part = other_part(split, step);
-      for (const int member : split.choosers_in(part)) exchange.send(team.rank(member), value);
-      exchange.receive(team.rank(split.chosen_in(part)), value_of(part));
-    }
-    copy_bytes(value_of(split.my_part), value);
-    co_await exchange.round();
-    copy_bytes(value, value_of(split.parts - 1));
-    for (int part = split.parts - 1; part-- > 0;) fold(value, value_of(part));
+Routine fold_all(Exchange& exchange, Team team, const Fold& fold, MutableBytes value) {
+  if (team.size == 1) co_return;
+  const Scratch values(team.size * value.size());
+  const auto value_of = [&](int member) { return values.piece(member, value.size()); };
+  // All the sends first: the engine is already carrying them while the receives are posted.
+  for (int step = 1; step < team.size; ++step) {
+    exchange.send(team.rank((team.me + step) % team.size), value);
   }
+  for (int member = 0; member < team.size; ++member) {
+    if (member != team.me) exchange.receive(team.rank(member), value_of(member));
+  }
+  copy_bytes(value_of(team.me), value);
+  co_await exchange.round();
+  copy_bytes(value, value_of(team.size - 1));
+  for (int member = team.size - 1; member-- > 0;) fold(value, value_of(member));
 }
 
 Routine spread(Exchange& exchange, Team team, int radix, const Offsets& offsets,

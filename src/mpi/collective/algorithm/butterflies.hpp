@@ -7,8 +7,9 @@
 
 namespace tidelock::mpi::collective {
 
-// Replaces `value` with the fold of everyone's. All members fold the same bits in the same order.
-Routine fold_all(Exchange& exchange, Team team, int radix, const Fold& fold, MutableBytes value);
+// Replaces `value` with the fold of everyone's, in one round, so the team must be small. All
+// members fold the same bits in the same order.
+Routine fold_all(Exchange& exchange, Team team, const Fold& fold, MutableBytes value);
 
 // Each member starts with its own block of `blocks`, and ends with all. The member `source`, if
 // there is one, has them all from the start, and its memory is only read.

@@ -21,6 +21,8 @@ inline constexpr Radix kWideRadix{.between = 8, .within = 16};
 // From here on, a reduction or broadcast is cut into slices that take different ways.
 inline constexpr std::size_t kSlicedBytes = 32 * 1024;
 inline constexpr std::size_t kLeastSliceBytes = 8 * 1024;
+// A longer reduction is done a piece at a time.
+inline constexpr std::size_t kPieceBytes = 4 << 20;
 
 // A larger block of a gather or scatter goes straight between its rank and the root.
 inline constexpr std::size_t kLargestRelayedBlock = 2048;

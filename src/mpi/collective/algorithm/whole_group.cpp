@@ -2,7 +2,6 @@
 #include "mpi/collective/algorithm/whole_group.hpp"
 
 #include "mpi/collective/algorithm/butterflies.hpp"
-#include "mpi/collective/algorithm/tree_walks.hpp"
 #include "mpi/collective/algorithm/tuning.hpp"
 
 namespace tidelock::mpi::collective::whole_group {
@@ -68,6 +67,74 @@ MutableBytes island_in(MutableBytes blocks, const Offsets& by_rank, const Island
                    islands.first(islands.mine() + 1));
 }
 
+Routine reduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result,
+                     int root) {
+  const Islands& islands = exchange.islands();
+  if (!worth_slicing(fold, mine.size())) {
+    const Tree tree = tree_of(islands, root, radix_for(mine.size()));
+    co_await fan_in(exchange, tree, fold, mine, result);
+    co_return;
+  }
+  const Scratch scratch(exchange.rank() == root ? 0 : mine.size());
+  const MutableBytes work = exchange.rank() == root ? result : scratch.bytes();
+  const Slicing slicing(islands, fold, work);
+  co_await fold_shares(exchange, slicing, fold, mine, work);
+  if (slicing.in_lane) {
+    const Tree tree = tree_of(slicing.lane, islands.island_of(root), kWideRadix.between);
+    co_await gather_up(exchange, tree, slicing.shares,
+                       subtree_in(slicing.slice, slicing.shares, tree));
+  }
+  if (islands.mine() == islands.island_of(root)) {
+    const Team neighbours = slicing.neighbours;
+    const Tree tree = tree_of(neighbours, root - neighbours.offset, kWideRadix.within);
+    co_await gather_up(exchange, tree, slicing.slices, subtree_in(work, slicing.slices, tree));
+  }
+}
+
+Routine allreduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
+  const Islands& islands = exchange.islands();
+  if (worth_slicing(fold, mine.size())) {
+    const Slicing slicing(islands, fold, result);
+    co_await fold_shares(exchange, slicing, fold, mine, result);
+    if (slicing.in_lane) {
+      co_await spread(exchange, slicing.lane, kWideRadix.between, slicing.shares, slicing.slice);
+    }
+    co_await spread(exchange, slicing.neighbours, kWideRadix.within, slicing.slices, result);
+    co_return;
+  }
+  const Grove grove(islands, radix_for(mine.size()));
+  co_await fan_in(exchange, grove.tree(), fold, mine, result);
+  if (grove.tree().is_root()) co_await fold_all(exchange, grove.roots(), fold, result);
+  co_await fan_out(exchange, grove.tree(), result);
+}
+
+Routine scan_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result,
+                   Prefix prefix) {
+  const Islands& islands = exchange.islands();
+  const Tree tree = tree_of(islands, 0, radix_for(mine.size()));
+  co_await sweep(exchange, tree, islands.ranks(), fold, prefix, mine, result);
+}
+
+// Runs a reduction on one piece of the data after another, which bounds its working memory.
+template <auto kReduce, class... More>
+Routine piece_by_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result,
+                       More... more) {
+  const std::size_t most =
+      std::max<std::size_t>(kPieceBytes / fold.item_bytes, 1) * fold.item_bytes;
+  for (std::size_t done = 0; done < mine.size(); done += most) {
+    const std::size_t size = std::min(most, mine.size() - done);
+    const MutableBytes piece = result.empty() ? result : result.subspan(done, size);
+    co_await kReduce(exchange, fold, mine.subspan(done, size), piece, more...);
+  }
+}
+
+template <auto kReduce, class... More>
+Routine in_pieces(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result,
+                  More... more) {
+  if (mine.size() <= kPieceBytes) return kReduce(exchange, fold, mine, result, more...);
+  return piece_by_piece<kReduce>(exchange, fold, mine, result, more...);
+}
+
 }  // namespace
 
 Routine bcast(Exchange& exchange, MutableBytes data, int root) {
@@ -93,44 +160,15 @@ Routine bcast(Exchange& exchange, MutableBytes data, int root) {
 }
 
 Routine reduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result, int root) {
-  const Islands& islands = exchange.islands();
-  if (!worth_slicing(fold, mine.size())) {
-    const Tree tree = tree_of(islands, root, radix_for(mine.size()));
-    co_await fan_in(exchange, tree, fold, mine, result);
-    co_return;
-  }
-  const Scratch scratch(exchange.rank() == root ? 0 : mine.size());
-  const MutableBytes work = exchange.rank() == root ? result : scratch.bytes();
-  const Slicing slicing(islands, fold, work);
-  co_await fold_shares(exchange, slicing, fold, mine, work);
-  if (slicing.in_lane) {
-    const Tree tree = tree_of(slicing.lane, islands.island_of(root), kWideRadix.between);
-    co_await gather_up(exchange, tree, slicing.shares,
-                       subtree_in(slicing.slice, slicing.shares, tree));
-  }
-  if (islands.mine() == islands.island_of(root)) {
-    const Team neighbours = slicing.neighbours;
-    const Tree tree = tree_of(neighbours, root - neighbours.offset, kWideRadix.within);
-    co_await gather_up(exchange, tree, slicing.slices, subtree_in(work, slicing.slices, tree));
-  }
+  return in_pieces<reduce_piece>(exchange, fold, mine, result, root);
 }
 
 Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
-  const Islands& islands = exchange.islands();
-  if (worth_slicing(fold, mine.size())) {
-    const Slicing slicing(islands, fold, result);
-    co_await fold_shares(exchange, slicing, fold, mine, result);
-    if (slicing.in_lane) {
-      co_await spread(exchange, slicing.lane, kWideRadix.between, slicing.shares, slicing.slice);
-    }
-    co_await spread(exchange, slicing.neighbours, kWideRadix.within, slicing.slices, result);
-    co_return;
-  }
-  const Radix radix = radix_for(mine.size());
-  const Tree tree = tree_of(islands.neighbours(), 0, radix.within);
-  co_await fan_in(exchange, tree, fold, mine, result);
-  if (tree.is_root()) co_await fold_all(exchange, islands.lane(0), radix.between, fold, result);
-  co_await fan_out(exchange, tree, result);
+  return in_pieces<allreduce_piece>(exchange, fold, mine, result);
+}
+
+Routine scan(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result, Prefix prefix) {
+  return in_pieces<scan_piece>(exchange, fold, mine, result, prefix);
 }
 
 Routine reduce_scatter(Exchange& exchange, const Fold& fold, const Offsets& offsets, Bytes mine,
@@ -163,7 +201,18 @@ Routine reduce_scatter(Exchange& exchange, const Fold& fold, const Offsets& offs
 
 Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes blocks) {
   const Islands& islands = exchange.islands();
-  if (islands.count() == 1 && blocks.size() >= kSlicedBytes) {
+  if (blocks.size() < kSlicedBytes) {
+    const Grove grove(islands, radix_for(blocks.size()));
+    const Tree& tree = grove.tree();
+    const Offsets by_tree = [&](int index) { return offsets(grove.first(index)); };
+    co_await gather_up(exchange, tree, offsets, subtree_in(blocks, offsets, tree));
+    if (tree.is_root()) {
+      co_await spread(exchange, grove.roots(), Grove::kMostTrees, by_tree, blocks);
+    }
+    co_await fan_out(exchange, tree, blocks);
+    co_return;
+  }
+  if (islands.count() == 1) {
     co_await spread(exchange, islands.everyone(), kWideRadix.within, offsets, blocks);
     co_return;
   }

@@ -2,18 +2,19 @@
 // amount of data and the machines' boundaries, and so alike at every rank.
 #pragma once
 
-#include "mpi/collective/algorithm/operands.hpp"
-#include "mpi/collective/exchange.hpp"
+#include "mpi/collective/algorithm/tree_walks.hpp"
 
 namespace tidelock::mpi::collective::whole_group {
 
 Routine bcast(Exchange& exchange, MutableBytes data, int root);
 
-// `result` matters only at the root. Here and below it may be `mine`.
+// `result` matters only at the root, and may be empty elsewhere. Here and below it may be `mine`.
 Routine reduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result, int root);
 
 // Without any data, it is a barrier.
 Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result);
+
+Routine scan(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result, Prefix prefix);
 
 // Leaves my block of the fold in my block of `work`, and spoils the rest of it.
 Routine reduce_scatter(Exchange& exchange, const Fold& fold, const Offsets& offsets, Bytes mine,

@@ -1,7 +1,5 @@
 // MPI_Reduce, MPI_Allreduce, the scans and the reduce-scatters.
 #include "mpi/binding/api.hpp"
-#include "mpi/collective/algorithm/tree_walks.hpp"
-#include "mpi/collective/algorithm/tuning.hpp"
 #include "mpi/collective/algorithm/whole_group.hpp"
 #include "mpi/collective/calls/root.hpp"
 #include "mpi/collective/forms.hpp"
@@ -107,9 +105,7 @@ Routine scan(Exchange& exchange, const Operands& operands, Prefix prefix) {
   const Fold fold = operands.combiner.fold();
   const Packed input(operands.input);
   const Packed output(operands.output);
-  const Islands& islands = exchange.islands();
-  const Tree tree = tree_of(islands, 0, radix_for(operands.input.size));
-  co_await sweep(exchange, tree, islands.ranks(), fold, prefix, input.load(), output.bytes());
+  co_await whole_group::scan(exchange, fold, input.load(), output.bytes(), prefix);
   output.store();
 }
 

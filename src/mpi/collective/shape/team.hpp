@@ -52,10 +52,11 @@ class Islands {
   }
   // The rank at the same place on each island. `place` is below smallest().
   Team lane(int place) const { return {count(), mine_, starts_.data(), place}; }
-  // One rank of each island: `root` on its own, and the first on the others.
-  Team leaders(int root) const {
-    return {count(), mine_, starts_.data(), 0, island_of(root), root};
+  // One rank of each of the islands [from, to): `root` on its own, and the first on the others.
+  Team leaders(int root, int from, int to) const {
+    return {to - from, mine_ - from, &starts_[from], 0, island_of(root) - from, root};
   }
+  Team leaders(int root) const { return leaders(root, 0, count()); }
 
  private:
   void measure();

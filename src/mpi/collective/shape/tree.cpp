@@ -2,6 +2,7 @@
 #include "mpi/collective/shape/tree.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "mpi/collective/shape/split.hpp"
 
@@ -33,6 +34,21 @@ void grow(Tree& tree, const Team& team, int root, int radix, Position position) 
   std::ranges::sort(tree.children, {}, &Subtree::first);
 }
 
+// Over the islands [from, to).
+Tree tree_over(const Islands& islands, int from, int to, int root, Radix radix) {
+  Tree tree{.me = islands.my_rank(), .first = islands.first(from), .last = islands.first(to)};
+  const Team leaders = islands.leaders(root, from, to);
+  const Team neighbours = islands.neighbours();
+  const int leader = leaders.rank(leaders.me);
+  if (leader == islands.my_rank()) {
+    grow(tree, leaders, leaders.replaced, radix.between,
+         [&](int member) { return islands.first(from + member); });
+  }
+  grow(tree, neighbours, leader - neighbours.offset, radix.within,
+       [&](int member) { return neighbours.rank(member); });
+  return tree;
+}
+
 }  // namespace
 
 Tree tree_of(const Team& team, int root, int radix) {
@@ -42,17 +58,23 @@ Tree tree_of(const Team& team, int root, int radix) {
 }
 
 Tree tree_of(const Islands& islands, int root, Radix radix) {
-  Tree tree{.me = islands.my_rank(), .last = islands.ranks()};
-  const Team leaders = islands.leaders(root);
-  const Team neighbours = islands.neighbours();
-  const int leader = leaders.rank(leaders.me);
-  if (leader == islands.my_rank()) {
-    grow(tree, leaders, leaders.replaced, radix.between,
-         [&](int island) { return islands.first(island); });
+  return tree_over(islands, 0, islands.count(), root, radix);
+}
+
+Grove::Grove(const Islands& islands, Radix radix) {
+  const int most = std::min(kMostTrees, radix.between);
+  if (islands.ranks() <= most) {
+    count_ = islands.ranks();
+    mine_ = islands.my_rank();
+    std::iota(firsts_.begin(), firsts_.end(), 0);
+    tree_ = {.me = mine_, .first = mine_, .last = mine_ + 1};
+    return;
   }
-  grow(tree, neighbours, leader - neighbours.offset, radix.within,
-       [&](int member) { return neighbours.rank(member); });
-  return tree;
+  count_ = std::min(most, islands.count());
+  const Split split{.first = 0, .size = islands.count(), .parts = count_};
+  mine_ = split.part_of(islands.mine());
+  for (int part = 0; part <= count_; ++part) firsts_[part] = islands.first(split.start(part));
+  tree_ = tree_over(islands, split.start(mine_), split.start(mine_ + 1), first(mine_), radix);
 }
 
 }  // namespace tidelock::mpi::collective

@@ -2,6 +2,7 @@
 // root.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "mpi/collective/shape/team.hpp"
@@ -37,5 +38,25 @@ struct Radix {
 
 // A tree over the whole group that enters each island once. Its members are the ranks.
 Tree tree_of(const Islands& islands, int root, Radix radix);
+
+// A few such trees side by side, whose roots trade with each other. What everybody needs from
+// everybody then takes about two packets for each machine, and one hop fewer than with one tree.
+class Grove {
+ public:
+  Grove(const Islands& islands, Radix radix);
+
+  const Tree& tree() const { return tree_; }
+  Team roots() const { return {count_, mine_, firsts_.data()}; }
+  // The first rank of a tree, which is its root. first(roots().size) is the size of the group.
+  int first(int tree) const { return firsts_[tree]; }
+
+  static constexpr int kMostTrees = 4;
+
+ private:
+  int count_ = 0;
+  int mine_ = 0;
+  std::array<int, kMostTrees + 1> firsts_{};
+  Tree tree_;
+};
 
 }  // namespace tidelock::mpi::collective
