@@ -11,6 +11,14 @@ namespace {
 constexpr int kVictim = 3;
 constexpr int kHuge = 32 << 20;  // far more than may be in flight
 
+// Half of kHuge bytes, with a gap, so that they are streamed within a machine too.
+MPI_Datatype gappy() {
+  MPI_Datatype type;
+  MPI_Type_vector(2, kHuge / 4, kHuge / 2, MPI_BYTE, &type);
+  MPI_Type_commit(&type);
+  return type;
+}
+
 // The victim dies once every other rank has called this.
 void lose_victim() {
   if (me != kVictim) return tell(kVictim);
@@ -61,11 +69,11 @@ void a_death_ends_a_stream(bool to_victim) {
   if (me != 0 && me != kVictim) return;
   const int peer = kVictim - me;
   if ((me == 0) == to_victim) {
-    CHECK_MPI(MPI_Isend(data.data(), kHuge, MPI_BYTE, peer, 0, world, &request));
+    CHECK_MPI(MPI_Isend(data.data(), 1, gappy(), peer, 0, world, &request));
     if (me == kVictim) hear(peer);  // comes after the acceptance, so the stream has begun
   } else {
     CHECK_MPI(MPI_Probe(peer, 0, world, MPI_STATUS_IGNORE));
-    CHECK_MPI(MPI_Irecv(data.data(), kHuge, MPI_BYTE, peer, 0, world, &request));
+    CHECK_MPI(MPI_Irecv(data.data(), 1, gappy(), peer, 0, world, &request));
     if (me == 0) tell(peer);
   }
   if (me == kVictim) raise(SIGKILL);
@@ -139,6 +147,7 @@ void a_revocation_outlives_its_rank() {
   CHECK_MPI(MPIX_Comm_is_revoked(comm, &flag));
   CHECK(flag);
   CHECK_CLASS(MPI_Send(&flag, 1, MPI_INT, 1, 0, comm), MPIX_ERR_REVOKED);
+  CHECK_CLASS(MPI_Send(&flag, 1, MPI_INT, MPI_PROC_NULL, 0, comm), MPIX_ERR_REVOKED);
   CHECK_CLASS(MPI_Comm_split(comm, 0, 0, &other), MPIX_ERR_REVOKED);
   CHECK_MPI(MPIX_Comm_shrink(comm, &other));
   CHECK((members_of(other) == std::vector{1, 2, 3}));
@@ -170,7 +179,7 @@ void a_failed_receive_leaves_its_buffer_alone() {
   CHECK_MPI(MPI_Comm_dup(world, &comm));
   std::vector<std::uint8_t> data(kHuge, me);
   if (me == 1) {
-    CHECK_CLASS(MPI_Send(data.data(), kHuge, MPI_BYTE, 0, 0, comm), MPIX_ERR_REVOKED);
+    CHECK_CLASS(MPI_Send(data.data(), 1, gappy(), 0, 0, comm), MPIX_ERR_REVOKED);
     tell(0);
   } else if (me == 0) {
     MPI_Request request;
@@ -181,6 +190,34 @@ void a_failed_receive_leaves_its_buffer_alone() {
     std::ranges::fill(data, 9);
     hear(1);
     CHECK_EQ(std::ranges::count(data, 9), kHuge);
+  }
+}
+
+// Rank 0 has not heard of the revocation when it takes a message whose buffer has been reused.
+void a_failed_send_gives_no_later_bytes_away() {
+  MPI_Comm comm;
+  CHECK_MPI(MPI_Comm_dup(world, &comm));
+  std::vector<std::uint8_t> data(kHuge, 1);
+  MPI_Request request;
+  int pid = getpid();
+  if (me == 1) {
+    CHECK_MPI(MPI_Isend(data.data(), kHuge, MPI_BYTE, 0, 0, comm, &request));
+    CHECK_MPI(MPI_Recv(&pid, 1, MPI_INT, 0, 0, world, MPI_STATUS_IGNORE));
+    CHECK_MPI(MPIX_Comm_revoke(comm));
+    CHECK_CLASS(MPI_Wait(&request, MPI_STATUS_IGNORE), MPIX_ERR_REVOKED);
+    std::ranges::fill(data, 9);
+    kill(pid, SIGUSR1);
+    hear(0);
+  } else if (me == 0) {
+    static volatile sig_atomic_t reused = 0;
+    signal(SIGUSR1, [](int) { reused = 1; });
+    CHECK_MPI(MPI_Probe(1, 0, comm, MPI_STATUS_IGNORE));
+    CHECK_MPI(MPI_Send(&pid, 1, MPI_INT, 1, 0, world));
+    while (reused == 0) usleep(1000);
+    CHECK_CLASS(MPI_Recv(data.data(), kHuge, MPI_BYTE, 1, 0, comm, MPI_STATUS_IGNORE),
+                MPIX_ERR_REVOKED);
+    CHECK_EQ(std::ranges::count(data, 9), 0);
+    tell(1);
   }
 }
 
@@ -240,6 +277,7 @@ int main(int argc, char** argv) {
        CASE(waitall_returns_at_the_first_failure), CASE(a_revocation_outlives_its_rank),
        CASE(calls_that_keep_failing_still_hear_of_a_revocation),
        CASE(a_failed_receive_leaves_its_buffer_alone),
+       CASE(a_failed_send_gives_no_later_bytes_away),
        CASE(agreement_reports_a_death_until_all_acknowledge),
        CASE(recovery_survives_deaths_midway)});
 }

@@ -187,6 +187,18 @@ void cancelled_operations_move_nothing() {
   }
 }
 
+void a_send_to_oneself_is_cancelled_at_once() {
+  MPI_Request request;
+  MPI_Status status;
+  int flag = 0;
+  CHECK_MPI(MPI_Issend(&me, 1, MPI_INT, me, 0, world, &request));
+  CHECK_MPI(MPI_Cancel(&request));
+  CHECK_MPI(MPI_Test(&request, &flag, &status));
+  CHECK(flag);
+  MPI_Test_cancelled(&status, &flag);
+  CHECK(flag);
+}
+
 void persistent_and_partitioned_requests_restart() {
   int out[4] = {};
   int in[4];
@@ -316,7 +328,8 @@ int main(int argc, char** argv) {
        CASE(matching_follows_the_order_of_sending_and_posting), CASE(long_queues_match_in_reverse),
        CASE(a_long_message_is_truncated_with_an_error),
        CASE(a_synchronous_send_waits_for_its_receive), CASE(a_matched_probe_hides_its_message),
-       CASE(cancelled_operations_move_nothing), CASE(persistent_and_partitioned_requests_restart),
+       CASE(cancelled_operations_move_nothing), CASE(a_send_to_oneself_is_cancelled_at_once),
+       CASE(persistent_and_partitioned_requests_restart),
        CASE(buffered_sends_need_room_and_no_receiver), CASE(a_freed_send_still_arrives),
        CASE(a_generalized_request_runs_its_callbacks), CASE(bad_arguments_are_refused),
        CASE(credit_is_generous_and_bounded)});

@@ -41,6 +41,7 @@ def test_communicators(mpi, ranks, machines):
         ("a_revocation_outlives_its_rank", 3),
         ("calls_that_keep_failing_still_hear_of_a_revocation", 3),
         ("a_failed_receive_leaves_its_buffer_alone", 4),
+        ("a_failed_send_gives_no_later_bytes_away", 4),
         ("agreement_reports_a_death_until_all_acknowledge", 3),
     ],
 )

@@ -51,7 +51,7 @@ void reap(bool all) {
 // Completes `request`, or fails it if the peer is already known to be lost.
 void send_buffered(Request& request, const Comm& comm, const Outgoing& message) {
   rma::await_grants();
-  if (message.route.peer == kNoPeer) return request.complete();
+  if (message.route.peer == kNoPeer) return complete_without_peer(request, message.route);
   const BufferPtr& buffer = comm.send_buffer ? comm.send_buffer : process_buffer;
   if (!buffer) throw Error(MPI_ERR_BUFFER, "no buffer is attached for buffered sends");
   const std::int64_t needed = message.bytes + kParcelOverhead;

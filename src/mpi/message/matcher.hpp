@@ -14,12 +14,22 @@ namespace tidelock::mpi::message {
 // A receive has one of four patterns: bit 0 is set for any source, and bit 1 for any tag.
 inline constexpr unsigned kPatterns = 4;
 
-// A message, or the offer of one, that came before its receive.
-struct Arrival : boost::intrusive::list_base_hook<> {
+// A message, or the offer of one.
+struct Notice {
   Route route{};
   std::int64_t bytes = 0;
-  std::uint64_t offer = 0;  // zero if the message itself is here
-  std::unique_ptr<std::byte[]> payload;
+  Bytes early;              // those that came with it
+  std::uint64_t offer = 0;  // zero if the sender needs no answer
+  Loan loan;
+};
+
+// A notice that came before its receive.
+struct Arrival : Notice, boost::intrusive::list_base_hook<> {
+  explicit Arrival(const Notice& notice) : Notice(notice), copy(early.begin(), early.end()) {
+    early = copy;
+  }
+
+  std::vector<std::byte> copy;
   std::array<EnvelopeQueue<Arrival>::Link, kPatterns> links;
 };
 

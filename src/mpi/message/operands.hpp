@@ -37,6 +37,14 @@ inline DatatypePtr type_for(MPI_Count count, MPI_Datatype datatype) {
   return datatype_of(count == 0 && datatype == MPI_DATATYPE_NULL ? MPI_BYTE : datatype).share();
 }
 
+inline void complete_without_peer(Request& request, const Route& route) {
+  request.status = kProcNullStatus;
+  if (std::optional<Error> error = obstacle(route.envelope.context, kAnyPeer)) {
+    request.fail(std::move(*error));
+  }
+  request.complete();
+}
+
 template <class Pointer>
 struct Operands {
   Operands(const Route& way, Pointer address, MPI_Count items, MPI_Datatype datatype)
@@ -49,8 +57,7 @@ struct Operands {
   template <class SendOrReceive, class... Mode>
   void start(SendOrReceive& transfer, Mode... mode) const {
     if (route.peer != kNoPeer) return transfer.start(route, buffer, count, *type, mode...);
-    transfer.status = kProcNullStatus;
-    transfer.complete();
+    complete_without_peer(transfer, route);
   }
 
   Route route;

@@ -31,6 +31,7 @@ bool probe(int source, int tag, MPI_Comm comm, bool blocking, MPI_Message* handl
   const Route wanted = route_from(*on, source, tag);
   rma::await_grants();
   if (wanted.peer == kNoPeer) {
+    if (const std::optional<Error> error = obstacle(on->context, kAnyPeer)) throw Error(*error);
     copy_status(status, kProcNullStatus);
     if (handle != nullptr) *handle = MPI_MESSAGE_NO_PROC;
     return true;

@@ -25,12 +25,15 @@ class Dispatcher final : public port::Listener {
     switch (take_frame<FrameKind>(peek)) {
       case FrameKind::kEager: {
         const auto frame = take_frame<EagerFrame>(payload);
-        return receiver.on_eager(source, frame, payload);
+        return receiver.on_notice({{frame.envelope, source}, std::ssize(payload), payload});
       }
-      case FrameKind::kOffer:
-        return receiver.on_offer(source, take_frame<OfferFrame>(payload));
+      case FrameKind::kOffer: {
+        const auto frame = take_frame<OfferFrame>(payload);
+        return receiver.on_notice(
+            {{frame.envelope, source}, frame.bytes, payload, frame.id, frame.loan});
+      }
       case FrameKind::kCancel:
-        return receiver.on_cancel(source, take_frame<OfferFrame>(payload));
+        return receiver.on_cancel(source, take_frame<StreamFrame>(payload));
       case FrameKind::kCancelled:
         return sender.on_cancelled(take_frame<StreamFrame>(payload));
       case FrameKind::kAccept:

@@ -19,11 +19,18 @@ void Receiver::start(Receive& receive) {
   }
 }
 
-void Receiver::deliver(Receive& receive, const Arrival& arrival) {
-  if (arrival.offer == 0) {
-    fill(receive, arrival.route, Bytes(arrival.payload.get(), arrival.bytes));
+void Receiver::deliver(Receive& receive, const Notice& notice) {
+  receive.route_ = notice.route;
+  receive.message_bytes_ = notice.bytes;
+  receive.expected_ = std::min(notice.bytes, receive.cursor_.remaining());
+  receive.status = status_of(notice.route.envelope, receive.expected_);
+  receive.expected_ -=
+      static_cast<std::int64_t>(receive.cursor_.unpack(receive.buffer_, notice.early));
+  repay(notice);
+  if (notice.offer == 0) {
+    finish(receive);
   } else {
-    accept(receive, arrival.route, arrival.offer, arrival.bytes);
+    accept(receive, notice);
   }
 }
 
@@ -43,40 +50,20 @@ void Receiver::close(ContextId context, bool stragglers) {
   drop_arrivals([&](const Arrival& arrival) { return arrival.route.envelope.context == context; });
 }
 
-void Receiver::on_eager(Rank source, const EagerFrame& frame, Bytes payload) {
-  const Route route{frame.envelope, source};
-  if (Receive* receive = matcher_.take_posted(frame.envelope)) {
-    fill(*receive, route, payload);
-  } else if (unwanted(frame.envelope)) {
-    repay(source, FrameKind::kEagerCredit, std::ssize(payload) + kEagerOverhead);
+void Receiver::on_notice(const Notice& notice) {
+  if (Receive* receive = matcher_.take_posted(notice.route.envelope)) {
+    deliver(*receive, notice);
+  } else if (unwanted(notice.route.envelope)) {
+    repay(notice);
   } else {
-    auto arrival = std::make_unique<Arrival>();
-    arrival->route = route;
-    arrival->bytes = std::ssize(payload);
-    arrival->payload = std::make_unique_for_overwrite<std::byte[]>(payload.size());
-    std::ranges::copy(payload, arrival->payload.get());
-    matcher_.keep(std::move(arrival));
+    matcher_.keep(std::make_unique<Arrival>(notice));
   }
 }
 
-void Receiver::on_offer(Rank source, const OfferFrame& frame) {
-  const Route route{frame.envelope, source};
-  if (Receive* receive = matcher_.take_posted(frame.envelope)) {
-    accept(*receive, route, frame.id, frame.bytes);
-  } else if (!unwanted(frame.envelope)) {
-    auto arrival = std::make_unique<Arrival>();
-    arrival->route = route;
-    arrival->bytes = frame.bytes;
-    arrival->offer = frame.id;
-    matcher_.keep(std::move(arrival));
-  }
-}
-
-void Receiver::on_cancel(Rank source, const OfferFrame& frame) {
-  if (!matcher_.take_if([&](const Arrival& arrival) { return arrival.offer == frame.id; })
-           .empty()) {
-    send_frame(source, StreamFrame{FrameKind::kCancelled, frame.id});
-  }
+void Receiver::on_cancel(Rank source, const StreamFrame& frame) {
+  const auto found =
+      drop_arrivals([&](const Arrival& arrival) { return arrival.offer == frame.id; });
+  send_frame(source, StreamFrame{FrameKind::kCancelled, frame.id, found});
 }
 
 void Receiver::on_data(Rank source, const StreamFrame& frame, Bytes payload) {
@@ -112,12 +99,6 @@ void Receiver::on_news() {
   drop_arrivals([this](const Arrival& arrival) { return unwanted(arrival.route.envelope); });
 }
 
-void Receiver::match(Receive& receive, const Route& route, std::int64_t bytes) {
-  receive.route_ = route;
-  receive.message_bytes_ = bytes;
-  receive.status = status_of(route.envelope, std::min(bytes, receive.cursor_.remaining()));
-}
-
 void Receiver::finish(Receive& receive) {
   const std::int64_t bytes = receive.message_bytes_;
   if (status_bytes(receive.status) != bytes) {
@@ -130,28 +111,19 @@ void Receiver::finish(Receive& receive) {
   receive.complete();
 }
 
-void Receiver::fill(Receive& receive, const Route& route, Bytes payload) {
-  match(receive, route, std::ssize(payload));
-  receive.cursor_.unpack(receive.buffer_, payload);
-  finish(receive);
-  repay(route.peer, FrameKind::kEagerCredit, std::ssize(payload) + kEagerOverhead);
-}
-
-void Receiver::accept(Receive& receive, const Route& route, std::uint64_t offer,
-                      std::int64_t bytes) {
-  match(receive, route, bytes);
-  if (std::optional<Error> error = obstacle(route.envelope.context, route.peer)) {
-    receive.fail(std::move(*error));
-    return;
+void Receiver::accept(Receive& receive, const Notice& notice) {
+  if (std::optional<Error> error = obstacle(notice.route.envelope.context, notice.route.peer)) {
+    return receive.fail(std::move(*error));
   }
-  receive.expected_ = status_bytes(receive.status);
-  send_frame(route.peer, StreamFrame{FrameKind::kAccept, offer, receive.expected_});
-  if (receive.expected_ == 0) {
-    finish(receive);
-  } else {
-    receive.id_ = offer;
-    streams_.emplace(offer, &receive);
+  if (receive.type_->dense &&
+      copy_loan(notice.loan, MutableBytes(byte_at(receive.buffer_, receive.type_->true_lb),
+                                          receive.expected_))) {
+    receive.expected_ = 0;
   }
+  send_frame(notice.route.peer, StreamFrame{FrameKind::kAccept, notice.offer, receive.expected_});
+  if (receive.expected_ == 0) return finish(receive);
+  receive.id_ = notice.offer;
+  streams_.emplace(notice.offer, &receive);
 }
 
 bool Receiver::unwanted(const Envelope& envelope) const {
@@ -162,11 +134,15 @@ bool Receiver::unwanted(const Envelope& envelope) const {
 }
 
 template <class Predicate>
-void Receiver::drop_arrivals(Predicate predicate) {
-  for (const auto& arrival : matcher_.take_if(predicate)) {
-    if (arrival->offer != 0) continue;
-    repay(arrival->route.peer, FrameKind::kEagerCredit, arrival->bytes + kEagerOverhead);
-  }
+std::int64_t Receiver::drop_arrivals(Predicate predicate) {
+  const auto dropped = matcher_.take_if(predicate);
+  for (const auto& arrival : dropped) repay(*arrival);
+  return std::ssize(dropped);
+}
+
+void Receiver::repay(const Notice& notice) {
+  if (notice.offer != 0 && notice.early.empty()) return;
+  repay(notice.route.peer, FrameKind::kEagerCredit, eager_cost(std::ssize(notice.early)));
 }
 
 void Receiver::repay(Rank peer, FrameKind kind, std::int64_t bytes) {

@@ -18,7 +18,7 @@ inline MPI_Status status_of(const Envelope& envelope, std::int64_t bytes) {
 class Receiver {
  public:
   void start(Receive& receive);
-  void deliver(Receive& receive, const Arrival& arrival);
+  void deliver(Receive& receive, const Notice& notice);
   void forget(Receive& receive);
   Matcher& matcher() { return matcher_; }
 
@@ -26,9 +26,8 @@ class Receiver {
   // Drops the messages of a communicator that has ended, and later ones if `stragglers`.
   void close(ContextId context, bool stragglers);
 
-  void on_eager(Rank source, const EagerFrame& frame, Bytes payload);
-  void on_offer(Rank source, const OfferFrame& frame);
-  void on_cancel(Rank source, const OfferFrame& frame);
+  void on_notice(const Notice& notice);
+  void on_cancel(Rank source, const StreamFrame& frame);
   void on_data(Rank source, const StreamFrame& frame, Bytes payload);
   void on_withdrawn(const StreamFrame& frame);
   void on_news();
@@ -39,13 +38,12 @@ class Receiver {
     std::int64_t stream = 0;
   };
 
-  static void match(Receive& receive, const Route& route, std::int64_t bytes);
   static void finish(Receive& receive);
-  void fill(Receive& receive, const Route& route, Bytes payload);
-  void accept(Receive& receive, const Route& route, std::uint64_t offer, std::int64_t bytes);
+  void accept(Receive& receive, const Notice& notice);
   bool unwanted(const Envelope& envelope) const;
   template <class Predicate>
-  void drop_arrivals(Predicate predicate);
+  std::int64_t drop_arrivals(Predicate predicate);
+  void repay(const Notice& notice);
   void repay(Rank peer, FrameKind kind, std::int64_t bytes);
 
   Matcher matcher_;

@@ -11,24 +11,32 @@ namespace tidelock::mpi::message {
 void Sender::start(Send& send, Send::Mode mode) {
   const Route& route = send.route_;
   const std::int64_t bytes = send.cursor_.remaining();
-  if (bytes <= kMaxPayload && mode == Send::Mode::kStandard) {
-    Peer& peer = peers_[route.peer];
-    if (peer.eager_credit >= bytes + kEagerOverhead) {
-      peer.eager_credit -= bytes + kEagerOverhead;
-      send_frame(route.peer, EagerFrame{FrameKind::kEager, route.envelope}, bytes,
-                 [&](MutableBytes out) { send.cursor_.pack(send.buffer_, out); });
-      send.complete();
-      return;
-    }
+  const auto pack = [&](MutableBytes out) { send.cursor_.pack(send.buffer_, out); };
+  const bool lent = bytes > kLongestUnlent && send.type_->dense &&
+                    port::machine_of(route.peer) == port::machine_of(port::my_rank());
+  std::int64_t& credit = peers_[route.peer].eager_credit;
+  if (!lent && bytes <= kMaxPayload && mode == Send::Mode::kStandard &&
+      credit >= eager_cost(bytes)) {
+    credit -= eager_cost(bytes);
+    send_frame(route.peer, EagerFrame{FrameKind::kEager, route.envelope}, bytes, pack);
+    return send.complete();
   }
+  // Early bytes only save time, so they leave half of the credit to eager messages.
+  const std::int64_t early = lent || credit < kEagerCredit / 2 ? 0 : std::min(bytes, kMaxPayload);
+  if (early > 0) credit -= eager_cost(early);
   send.id_ = ++offers_made_ * port::world_size() + port::my_rank();
   offers_.emplace(send.id_, &send);
-  send_frame(route.peer, OfferFrame{FrameKind::kOffer, route.envelope, send.id_, bytes});
+  OfferFrame offer{FrameKind::kOffer, route.envelope, send.id_, bytes};
+  if (lent) offer.loan = send.lender_.lend(byte_at(send.buffer_, send.type_->true_lb));
+  send_frame(route.peer, offer, early, pack);
 }
 
-void Sender::cancel(const Send& send) {
+void Sender::cancel(Send& send) {
   if (send.id_ == 0 || send.is_linked()) return;  // not offered yet, or already matched
-  send_frame(send.route_.peer, OfferFrame{FrameKind::kCancel, send.route_.envelope, send.id_});
+  send_frame(send.route_.peer, StreamFrame{FrameKind::kCancel, send.id_});
+  // A program that sends to itself expects to know at once whether it must still receive.
+  send.cancelling_ = send.route_.peer == port::my_rank();
+  port::wait_until([&] { return !send.cancelling_ || send.done(); });
 }
 
 void Sender::forget(Send& send) {
@@ -36,6 +44,7 @@ void Sender::forget(Send& send) {
     auto& accepted = peers_[send.route_.peer].accepted;
     accepted.erase(accepted.iterator_to(send));
   }
+  send.lender_.take_back();
   offers_.erase(std::exchange(send.id_, 0));
 }
 
@@ -47,19 +56,21 @@ void Sender::on_accept(Rank source, const StreamFrame& frame) {
     }
     return;
   }
+  Send& send = *offer->second;
+  if (frame.bytes == 0) return finish(send);
   Peer& peer = peers_[source];
-  offer->second->wanted_ = frame.bytes;
-  peer.accepted.push_back(*offer->second);
+  send.wanted_ = frame.bytes;
+  peer.accepted.push_back(send);
   stream(peer);
 }
 
 void Sender::on_cancelled(const StreamFrame& frame) {
   const auto offer = offers_.find(frame.id);
   if (offer == offers_.end()) return;
-  Send& send = *offer->second;
-  forget(send);
-  set_status_cancelled(send.status, true);
-  send.complete();
+  offer->second->cancelling_ = false;
+  if (frame.bytes == 0) return;
+  set_status_cancelled(offer->second->status, true);
+  finish(*offer->second);
 }
 
 void Sender::on_credit(Rank source, const StreamFrame& frame) {
@@ -71,17 +82,18 @@ void Sender::on_credit(Rank source, const StreamFrame& frame) {
 void Sender::stream(Peer& peer) {
   while (!peer.accepted.empty() && peer.stream_credit >= kMaxPayload) {
     Send& send = peer.accepted.front();
-    if (const std::int64_t bytes = std::min(send.wanted_, kMaxPayload); bytes > 0) {
-      send_frame(send.route_.peer, StreamFrame{FrameKind::kData, send.id_, bytes}, bytes,
-                 [&](MutableBytes out) { send.cursor_.pack(send.buffer_, out); });
-      peer.stream_credit -= bytes;
-      send.wanted_ -= bytes;
-    }
-    if (send.wanted_ == 0) {
-      forget(send);
-      send.complete();
-    }
+    const std::int64_t bytes = std::min(send.wanted_, kMaxPayload);
+    send_frame(send.route_.peer, StreamFrame{FrameKind::kData, send.id_, bytes}, bytes,
+               [&](MutableBytes out) { send.cursor_.pack(send.buffer_, out); });
+    peer.stream_credit -= bytes;
+    send.wanted_ -= bytes;
+    if (send.wanted_ == 0) finish(send);
   }
+}
+
+void Sender::finish(Send& send) {
+  forget(send);
+  send.complete();
 }
 
 void Sender::on_news() {

@@ -13,7 +13,7 @@ namespace tidelock::mpi::message {
 class Sender {
  public:
   void start(Send& send, Send::Mode mode);
-  void cancel(const Send& send);
+  void cancel(Send& send);
   void forget(Send& send);
 
   void on_accept(Rank source, const StreamFrame& frame);
@@ -29,6 +29,7 @@ class Sender {
   };
 
   void stream(Peer& peer);
+  void finish(Send& send);
 
   std::unordered_map<Rank, Peer> peers_;
   std::unordered_map<std::uint64_t, Send*> offers_;  // until their last byte has left

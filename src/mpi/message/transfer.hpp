@@ -12,6 +12,7 @@
 
 #include "mpi/datatype/cursor.hpp"
 #include "mpi/message/envelope_queue.hpp"
+#include "mpi/message/loan.hpp"
 #include "mpi/message/request.hpp"
 #include "mpi/port/port.hpp"
 
@@ -74,6 +75,8 @@ class Send : public Transfer, public boost::intrusive::list_base_hook<> {
   void withdraw() final;
 
   const void* buffer_ = nullptr;
+  Lender lender_;
+  bool cancelling_ = false;
   std::int64_t wanted_ = 0;  // bytes that the receiver still expects
 };
 
