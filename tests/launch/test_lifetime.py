@@ -141,7 +141,7 @@ def test_a_stopped_launcher_neither_blocks_nor_repeats_output(mpi, go):
 
 
 def test_a_job_without_its_launcher_can_be_found_and_stopped(mpi, tool, go):
-    job = mpi.start(SUBJECT, "wait", go, ranks=3, machines=3)
+    job = mpi.start(SUBJECT, "wait", go, ranks=3, machines=3, options=["--expel-after", 5])
     frozen = ready(job, 3)[0]
     os.kill(job.pid, signal.SIGKILL)
     os.killpg(frozen["group"], signal.SIGSTOP)

@@ -84,6 +84,21 @@ def test_losing_the_launchers_host_neither_ends_the_job_nor_loses_output(mpi, si
     eventually(lambda: not site.tidelock_pids(site.net.hosts))
 
 
+def test_a_launcher_that_was_cut_off_and_returns_gives_the_majoritys_verdict(
+    mpi, site, tmp_path, go
+):
+    job = launch(site, mpi.program(SUBJECT), "wait", go)
+    ready(job, 5)
+    site.net.isolate(0)
+    eventually(lambda: len(list(tmp_path.glob("tidelock-*.out"))) == 4)
+    site.net.heal()
+    eventually(lambda: job.output.count("could not reach mpiexec") == 4)
+    go.touch()
+    result = job.wait()
+    assert set(reports(result.stdout, "done")) >= {1, 2, 3, 4}
+    assert "lost rank 0 on node0: machine was expelled" in result.stderr
+
+
 def test_a_host_that_does_not_come_up_gets_one_message(mpi, site):
     site.net.isolate(2)
     result = launch(site, "--start-timeout", 8, "true", hosts=[0, 1, 2]).wait(check=False)

@@ -35,8 +35,11 @@ class Agent {
     uplink_.send("hello", {{"machine", self_}});
     try {
       prepare();
-      while (!engine_ && !called_off_ && uplink_.may_answer()) turn();
-      if (engine_) serve();
+      while (!told_to_start_ && !called_off_ && uplink_.may_answer()) turn();
+      if (told_to_start_ && !called_off_) {
+        start();
+        serve();
+      }
     } catch (const UserError& error) {
       give_up(error.what(), error.status);
     } catch (const std::system_error& error) {
@@ -78,10 +81,7 @@ class Agent {
     while (!called_off_ && uplink_.may_answer()) turn();
   }
 
-  void start(const Json& addresses) {
-    for (MachineId id = 0; id < plan_.hosts.size(); ++id) {
-      plan_.hosts[id].address = addresses.at(id);
-    }
+  void start() {
     engine_.emplace(plan_, std::move(parts_), poller_, clock_,
                     [this](const auto& type, const auto& message) { on_report(type, message); });
     registration_.emplace(plan_, true, !plan_.hosts[self_].local);
@@ -123,10 +123,15 @@ class Agent {
 
   void on_order(const std::string& type, const Json& message) {
     heard_launcher_ = true;
-    if (type == "start") return start(message.at("addresses"));
-    if (type == "release") released_ = true;
-    if (!engine_) {
-      called_off_ = true;
+    if (type == "start") {
+      for (MachineId id = 0; id < plan_.hosts.size(); ++id) {
+        plan_.hosts[id].address = message.at("addresses").at(id);
+      }
+      told_to_start_ = true;
+    } else if (type == "release") {
+      released_ = true;
+    } else if (!engine_) {
+      called_off_ = called_off_ || type == "abort" || type == "finish";
     } else if (type == "input") {
       streams_->give_input(message.at("text"));
     } else if (type == "abort") {
@@ -181,6 +186,7 @@ class Agent {
   std::optional<Registration> registration_;
   std::string launcher_trouble_ = "it does not answer";
   bool heard_launcher_ = false;
+  bool told_to_start_ = false;
   bool called_off_ = false;
   bool released_ = false;
   bool told_stopped_ = false;

@@ -9,7 +9,9 @@ constexpr std::size_t kMostAsked = 16;
 }  // namespace
 
 bool Lookout::job_has_ended(Time now) {
-  if (survey_ && now < judge_at_) return false;
+  // Until it could have been expelled, a stopped machine may yet wake as the job's last survivor.
+  if (!judge_at_) judge_at_ = now + from_seconds(plan_.limits.expel_after_s);
+  if (now < *judge_at_) return false;
   if (survey_ && survey_->job_is_gone()) return true;
   // Spread over the job, because neighbours tend to fail together.
   std::vector<Address> others;

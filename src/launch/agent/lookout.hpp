@@ -17,14 +17,17 @@ class Lookout {
   void machine_gone(MachineId machine) { gone_.insert(machine); }
   // To be called often, while the engine is stopped.
   bool job_has_ended(Time now);
-  void rest() { survey_.reset(); }
+  void rest() {
+    survey_.reset();
+    judge_at_.reset();
+  }
 
  private:
   const Plan& plan_;
   std::set<MachineId> gone_;
   engine::Poller& poller_;
   std::optional<Survey> survey_;
-  Time judge_at_{};
+  std::optional<Time> judge_at_;
 };
 
 }  // namespace tidelock::launch

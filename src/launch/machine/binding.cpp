@@ -13,7 +13,7 @@ namespace {
 
 // Text that is the same for all processors of one unit.
 std::string unit_of(int processor, const std::string& unit) {
-  const std::string folder = fmt::format("/sys/devices/system/cpu/cpu{}", processor);
+  std::string folder = fmt::format("/sys/devices/system/cpu/cpu{}", processor);
   if (unit == "hwthread") return folder;
   if (unit == "numa") {
     for (const auto& entry : std::filesystem::directory_iterator(folder)) {

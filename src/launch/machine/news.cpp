@@ -14,7 +14,7 @@ using protocol::MachineState;
 constexpr Time kHandover = 5s;
 
 double rounded_seconds(Time time) {
-  return to_seconds(std::chrono::round<std::chrono::milliseconds>(time));
+  return static_cast<double>(std::chrono::round<std::chrono::milliseconds>(time).count()) / 1000;
 }
 
 }  // namespace

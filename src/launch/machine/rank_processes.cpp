@@ -42,7 +42,7 @@ void RankProcesses::start(engine::Engine& engine) {
   engine_ = &engine;
   engine::Poller& poller = engine.poller();
   adopt_orphans();
-  child_signals_.emplace(poller, std::initializer_list{SIGCHLD}, [this](int) {
+  child_signals_.emplace(poller, std::initializer_list<int>{SIGCHLD}, [this](int) {
     reap_children([this](pid_t pid, int status) { on_child(pid, status); });
   });
   start_failures_ = make_pipe();

@@ -24,7 +24,9 @@ HostEntry parse_name(std::string word) {
   }
   const auto colon = word.find(':');
   entry.name = word.substr(0, colon);
-  const auto allowed = boost::is_alnum() || boost::is_any_of(".-_");
+  const auto allowed = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_';
+  };
   if (entry.name.empty() || entry.name[0] == '-' || !boost::all(entry.name, allowed)) {
     throw UserError(fmt::format("'{}' is not a host name or an IPv4 address", word));
   }
@@ -52,8 +54,7 @@ void apply_setting(HostEntry& entry, const std::string& word, bool has_slots) {
 std::vector<HostEntry> parse_line(std::string line) {
   line.erase(std::min(line.find('#'), line.size()));
   for (const char* sign : {"=", ":"}) {
-    Strings parts;
-    boost::split(parts, line, boost::is_any_of(sign));
+    Strings parts = split_keeping_empty(line, sign);
     for (std::string& part : parts) boost::trim(part);
     line = boost::join(parts, sign);
   }
@@ -79,9 +80,8 @@ std::vector<HostEntry> parse_hosts(std::string_view text, std::string_view sourc
   if (text.find('\0') != std::string_view::npos) {
     throw UserError(fmt::format("{} is not plain text; save it as UTF-8", source));
   }
-  Strings lines;
   const std::string unix_text = boost::replace_all_copy(std::string(text), "\r\n", "\n");
-  boost::split(lines, unix_text, boost::is_any_of("\r\n"));
+  const Strings lines = split_keeping_empty(unix_text, "\r\n");
 
   std::vector<HostEntry> hosts;
   std::map<std::pair<std::string, std::uint16_t>, std::size_t> seen;

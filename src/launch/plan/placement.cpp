@@ -38,6 +38,7 @@ Rank count_slots(const std::vector<HostEntry>& hosts, const Mapping& mapping) {
 std::vector<MachineId> place_ranks(const std::vector<HostEntry>& hosts, const Mapping& mapping,
                                    Rank ranks) {
   const std::uint64_t slot_count = count_slots(hosts, mapping);
+  if (slot_count == 0) throw UserError("the hosts have no slots");
   const std::vector<MachineId> slots = list_slots(hosts, mapping);
   // Extra ranks stretch every block alike, so that neighbouring ranks still share a host.
   const bool stretch = ranks > slot_count && !mapping.round_robin && mapping.per_host == 0;

@@ -43,9 +43,14 @@ double parse_seconds(std::string_view text, std::string_view what, double least)
       fmt::format("{} needs a number of seconds, at least {}, not '{}'", what, least, text));
 }
 
-Strings split(std::string_view text, std::string_view separators) {
+Strings split_keeping_empty(std::string_view text, std::string_view separators) {
   Strings pieces;
-  boost::split(pieces, text, boost::is_any_of(separators));
+  boost::split(pieces, text, [&](char c) { return separators.find(c) != std::string_view::npos; });
+  return pieces;
+}
+
+Strings split(std::string_view text, std::string_view separators) {
+  Strings pieces = split_keeping_empty(text, separators);
   std::erase(pieces, "");
   return pieces;
 }

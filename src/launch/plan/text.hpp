@@ -12,7 +12,7 @@ inline constexpr long kMaxRanks = 1 << 20;
 std::string read_file(const std::string& path, std::string_view what);
 long parse_integer(std::string_view text, std::string_view what, long least, long most);
 double parse_seconds(std::string_view text, std::string_view what, double least);
-// Leaves out empty pieces.
+Strings split_keeping_empty(std::string_view text, std::string_view separators);
 Strings split(std::string_view text, std::string_view separators);
 
 }  // namespace tidelock::launch

@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 // Not under XDG_RUNTIME_DIR or TMPDIR, which end with a login and differ between sessions.
 fs::path private_folder() {
   const char* chosen = std::getenv("TIDELOCK_RUN_DIR");
-  const fs::path folder = chosen != nullptr ? chosen : fmt::format("/tmp/tidelock-{}", geteuid());
+  fs::path folder = chosen != nullptr ? chosen : fmt::format("/tmp/tidelock-{}", geteuid());
   mkdir(folder.c_str(), 0700);
   struct stat about {};
   checked(lstat(folder.c_str(), &about), folder.c_str());
