@@ -132,7 +132,8 @@ class Reports:
             repair = next((batch for batch in epoch.batches if batch.by == "repair"), None)
             if repair:
                 if repair.saved and described:
-                    still = any(map(lists_it, later[index + 1 :]))
+                    # Under lock_all, a count comes before the target is first used and so locked.
+                    still = any(lists_it(e) for e in later[index + 1 :] if e.kind != "all")
                     expect(not still, "told", f"the report of {lost} outlived", repair)
                 return
 
