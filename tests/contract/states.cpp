@@ -230,7 +230,7 @@ CASE(expelled_machine_wakes_to_no_effect) {
     CHECK_LOCK_LOST(window.unlock(kTarget));
     CHECK(MPI_Ssend(nullptr, 0, MPI_BYTE, next, 0, MPI_COMM_WORLD) != MPI_SUCCESS);
     CHECK(MPI_Barrier(MPI_COMM_WORLD) != MPI_SUCCESS);
-    CHECK(window.write_epoch(kTarget, 0, 666) != MPI_SUCCESS);
+    CHECK_CLASS(window.write_epoch(kTarget, 0, 666), MPIX_ERR_UNREACHABLE);  // for it lives
     CHECK_EQ(window.peek(0), 42);
     cue("told");
     await("never");

@@ -68,7 +68,7 @@ void Access::route_news() {
 }
 
 int Access::obstacle(wire::Mode mode) const {
-  if (port::expelled()) return MPIX_ERR_PROC_FAILED;
+  if (port::expelled()) return MPIX_ERR_UNREACHABLE;  // the target may well be alive
   if (port::revoked(window)) return MPIX_ERR_REVOKED;
   if (port::failed(peer)) return MPIX_ERR_PROC_FAILED;
   const wire::Reach reach = port::standing_of(peer).reach;
