@@ -20,6 +20,9 @@ using protocol::Machine;
 using protocol::MachineState;
 using protocol::Verdict;
 
+// By then, streams that a death has left idle have let go of their buffers.
+constexpr Time kTrimAfterDeath = 3s;
+
 bool is_crowded(std::size_t host_processes) {
   cpu_set_t cores;
   checked(sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
@@ -79,7 +82,7 @@ class Loop final : public Engine, Machine::Host {
   std::vector<Local> locals_;
   std::vector<std::uint32_t> index_of_;  // by rank
   std::vector<Local*> with_mail_;
-  bool bereaved_ = false;
+  std::optional<Time> trim_at_;
   std::optional<Verdict> verdict_;
   DatagramSocket datagrams_;
   Machine machine_;
@@ -174,8 +177,11 @@ void Loop::tick() {
   streams_.tick();
   arena_.tick();
   supervisor_.tick();
-  // What was queued for the dead has been freed by now, but the allocator would keep it.
-  if (std::exchange(bereaved_, false)) malloc_trim(0);
+  // What was queued for the dead has been freed, but the allocator would keep it.
+  if (trim_at_ && machine_.now().real >= *trim_at_) {
+    trim_at_.reset();
+    malloc_trim(0);
+  }
 }
 
 std::byte* Loop::deliver(Rank rank, std::size_t bytes) {
@@ -202,12 +208,12 @@ void Loop::rank_ended(Rank rank, int wait_status) {
   port.close();
   machine_.rank_ended(rank, wait_status);
   arena_.scrap(index_of_[rank]);
-  bereaved_ = true;
+  trim_at_ = machine_.now().real + kTrimAfterDeath;
 }
 
 void Loop::machine_changed(MachineId machine, MachineState state) {
   if (is_final(state)) streams_.drop(machine);
-  bereaved_ |= is_final(state);
+  if (is_final(state)) trim_at_ = machine_.now().real + kTrimAfterDeath;
   supervisor_.machine_changed(machine, state);
 }
 

@@ -71,7 +71,7 @@ CASE(flush) {
   const Survivors survivors;
   const std::vector<double> failures = survivors.gather(blocked.failed_at);
   const double later_call = survivors.reduce(blocked.later_call, MPI_MAX);
-  sleep_for(0.5);  // engines give memory back on a timer
+  sleep_for(kBound - 1);  // engines give memory back on a timer
   const double kept = survivors.reduce(private_mib() - before, MPI_MAX);
   if (me != 0) return;
   const double worst = failures.back() - struck;
