@@ -111,6 +111,9 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   if (!ended.finalized) {
     tell_targets(ended, Condition::kFailed);
     unannounced_.push_back({{rank, wait_status}, now_.running});
+  } else {
+    // MPI_Finalize releases every lock, but that is only the rank's word.
+    server_.origins_lost([&](Rank each) { return each == rank; }, Cause::kFailed);
   }
   announce_ends();
 }

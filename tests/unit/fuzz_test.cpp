@@ -1,0 +1,163 @@
+// Feeds an engine's protocol nonsense, through a rank's queue and through a peer's stream. No byte
+// outside the window may change, and once the sender is gone an honest rank must be served.
+// FUZZ_SEEDS sets how many runs each test makes.
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <csignal>
+#include <system_error>
+
+#include "base/clock.hpp"
+#include "base/fd.hpp"
+#include "engine/local/rank_port.hpp"
+#include "unit/nonsense.hpp"
+
+namespace tidelock::fuzz {
+namespace {
+
+using protocol::Machine;
+
+constexpr Rank kHonest = 0;
+constexpr Rank kSuspect = 1;  // on the same machine; ranks 2 and 3 are on the other
+constexpr std::int64_t kWindowBytes = 4096;
+constexpr std::byte kGuard{0xa5};
+
+struct PlainMemory : protocol::Memory {
+  explicit PlainMemory(std::byte* base) : Memory(base) {}
+};
+
+class Bench final : Machine::Host {
+ public:
+  Bench() { send(wire::Expose{.window = 1, .size = kWindowBytes}); }
+
+  // What a rank would have to do to its own mailbox.
+  void scribble(Nonsense& nonsense) {
+    const Blob record = nonsense.record(kSuspect);
+    if (std::byte* place = writer_.reserve(record.size())) std::ranges::copy(record, place);
+    writer_.publish();
+    if (nonsense.one_in(1000)) mailbox_->outbox.published = nonsense.number(1 << 20);
+    if (nonsense.one_in(100)) mailbox_->inbox.consumed = nonsense.number(1 << 20);
+    port_.drain(machine_, engine::RankPort::Reach::kEverything);
+    step(nonsense);
+  }
+
+  void stream(Nonsense& nonsense) {
+    Blob payload;
+    for (auto count = nonsense.below(6); count > 0; --count) {
+      const Blob record = nonsense.record(2 + nonsense.below(2));
+      if (payload.size() + record.size() > protocol::kMaxFramePayload) break;
+      payload.insert(payload.end(), record.begin(), record.end());
+    }
+    Blob frame;
+    append(frame, protocol::FrameHeader{.payload_bytes = static_cast<std::uint32_t>(payload.size()),
+                                        .sequence = ++sequence_,
+                                        .echo = machine_.now().real.count(),
+                                        .promise = 1});
+    if (nonsense.one_in(100)) nonsense.flip_a_bit(frame);
+    frame.insert(frame.end(), payload.begin(), payload.end());
+    for (Bytes rest = frame; !rest.empty() && machine_.link(1) != nullptr;) {
+      const MutableBytes space = machine_.link(1)->in.space();
+      const std::size_t count = std::min({rest.size(), space.size(), 1 + nonsense.below(2000)});
+      std::ranges::copy(rest.first(count), space.begin());
+      rest = rest.subspan(count);
+      if (machine_.received(1, count)) continue;
+      machine_.link(1)->restart();  // as after a new connection
+      sequence_ = machine_.link(1)->in.delivered();
+      break;
+    }
+    step(nonsense);
+  }
+
+  // Returns how many operations the nonsense got applied.
+  std::uint64_t check_recovery() {
+    const std::uint64_t applied = machine_.snapshot().counters.operations;
+    port_.close();
+    machine_.rank_ended(kSuspect, SIGKILL);
+    machine_.crash_confirmed(1);
+    machine_.flush();
+    send(wire::Lock{.epoch = 1, .window = 1, .seen = ~wire::ReportId{0}});
+    send(wire::Sync{.epoch = 1, .ticket = 77, .purpose = wire::Purpose::kUnlock});
+    Bytes last = delivered_;
+    const auto ack = wire::take_record(last).value();
+    EXPECT_TRUE(ack.header.kind == wire::Kind::kAck && ack.as<wire::Ack>()->ticket == 77);
+    const auto guard_bytes = std::count(memory_.begin(), memory_.begin() + kWindowBytes, kGuard) +
+                             std::count(memory_.end() - kWindowBytes, memory_.end(), kGuard);
+    EXPECT_EQ(guard_bytes, 2 * kWindowBytes);
+    return applied;
+  }
+
+ private:
+  static Fd mailbox_file() {
+    Fd file(checked(memfd_create("mailbox", 0), "memfd_create"));
+    checked(ftruncate(file.get(), sizeof(wire::Mailbox)), "ftruncate");
+    return file;
+  }
+
+  template <class Body>
+  void send(const Body& body) {
+    machine_.from_rank(kHonest, {wire::header_for<Body>(kHonest, kHonest), wire::bytes_of(body)});
+  }
+
+  void step(Nonsense& nonsense) {
+    if (nonsense.one_in(10)) {
+      machine_.set_clock(machine_.now().real + Machine::kTick);
+      machine_.tick();
+    }
+    machine_.flush();
+    port_.publish();
+  }
+
+  std::byte* deliver(Rank rank, std::size_t bytes) override {
+    if (rank == kSuspect) return port_.deliver(bytes);
+    delivered_.resize(bytes);
+    return delivered_.data();
+  }
+  std::uint64_t cut(Rank rank) override { return rank == kSuspect ? port_.cut(machine_) : 0; }
+  std::unique_ptr<protocol::Memory> open_memory(Rank rank, const wire::Expose&) override {
+    if (rank != kHonest) throw std::system_error(EINVAL, std::generic_category());
+    return std::make_unique<PlainMemory>(memory_.data() + kWindowBytes);
+  }
+  void send_datagram(MachineId, Bytes) override {}
+  void link_ready(MachineId peer) override {
+    std::array<Bytes, 1> piece;
+    protocol::Outbound& out = machine_.link(peer)->out;
+    while (out.unsent(piece) > 0) out.sent(piece[0].size());
+  }
+  void rank_attached(Rank, std::int64_t) override {}
+  void machine_changed(MachineId, protocol::MachineState) override {}
+  void rank_failed(const protocol::RankEnd&) override {}
+  void lock_event(const protocol::LockEvent&) override {}
+  void job_ended(const protocol::Verdict&) override {}
+
+  const Job job_{
+      .machines = {{"here"}, {"there"}}, .machine_of = {0, 0, 1, 1}, .hold_limit = 100ms};
+  Blob memory_ = Blob(3 * kWindowBytes, kGuard);
+  Blob delivered_;  // the honest rank's last record
+  Fd file_ = mailbox_file();
+  Mapping ranks_view_{file_.get(), 0, sizeof(wire::Mailbox)};
+  wire::Mailbox* mailbox_ = ranks_view_.as<wire::Mailbox>();
+  wire::QueueWriter writer_{&mailbox_->outbox};
+  engine::RankPort port_{kSuspect, Mapping(file_.get(), 0, sizeof(wire::Mailbox))};
+  Machine machine_{job_, 0, *this, read_clock()};
+  std::uint64_t sequence_ = 0;
+};
+
+void fuzz(void (Bench::*feed)(Nonsense&)) {
+  const char* wanted = std::getenv("FUZZ_SEEDS");
+  const std::uint64_t seeds = wanted != nullptr ? std::stoull(wanted) : 400;
+  std::uint64_t applied = 0;
+  for (std::uint64_t seed = 0; seed < seeds && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Nonsense nonsense(seed);
+    Bench bench;
+    for (int i = 0; i < 300; ++i) (bench.*feed)(nonsense);
+    applied += bench.check_recovery();
+  }
+  EXPECT_GT(applied, seeds) << "the nonsense no longer reaches the window";
+}
+
+TEST(Fuzz, RanksMailbox) { fuzz(&Bench::scribble); }
+TEST(Fuzz, PeersStream) { fuzz(&Bench::stream); }
+
+}  // namespace
+}  // namespace tidelock::fuzz
