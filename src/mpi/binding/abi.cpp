@@ -37,12 +37,9 @@ void Abi_get_fortran_info(MPI_Info* info) {
   types.set("mpi_double_precision_size", "8");
   for (const std::string name :
        {"logical1", "logical2", "logical4", "logical8", "logical16", "integer1", "integer2",
-        "integer4", "integer8", "integer16", "real4", "real8", "real16", "complex8", "complex16",
-        "complex32", "double_complex"}) {
+        "integer4", "integer8", "integer16", "real2", "real4", "real8", "real16", "complex4",
+        "complex8", "complex16", "complex32", "double_complex"}) {
     types.set("mpi_" + name + "_supported", "true");
-  }
-  for (const std::string name : {"real2", "complex4"}) {
-    types.set("mpi_" + name + "_supported", "false");
   }
   *info = mpi::new_handle(std::move(types));
 }
