@@ -155,8 +155,8 @@ class Case {
   }
   // For the blocks between each peer and `rank`.
   Slots slots_for(int rank) const {
-    std::vector<int> counts;
-    for (int peer = 0; peer < peers_; ++peer) counts.push_back(length(peer, rank));
+    std::vector<int> counts(peers_);
+    for (int peer = 0; peer < peers_; ++peer) counts[peer] = length(peer, rank);
     return {counts, scattered_};
   }
 

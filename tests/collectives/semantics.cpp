@@ -108,6 +108,7 @@ void threads() {
   std::array<MPI_Comm, 3> comms{};
   for (MPI_Comm& comm : comms) MPI_Comm_dup(MPI_COMM_WORLD, &comm);
   std::vector<std::jthread> workers;
+  workers.reserve(comms.size());
   for (MPI_Comm comm : comms) {
     workers.emplace_back([comm, seed = workers.size() * 1000] {
       for (std::size_t i = 0; i < 6 * Case::kNames.size(); ++i) {

@@ -129,7 +129,10 @@ Rank Exchange::world_rank(int peer) const {
 message::Send& Exchange::next_send() { return *sends_.emplace_back(spare_sends.take()); }
 
 message::Receive& Exchange::next_receive(std::size_t expected) {
-  return *receives_.emplace_back(Incoming{spare_receives.take(), expected}).transfer;
+  Incoming& incoming = receives_.emplace_back();
+  incoming.transfer = spare_receives.take();
+  incoming.expected = expected;
+  return *incoming.transfer;
 }
 
 void Exchange::send(int peer, Bytes bytes) {

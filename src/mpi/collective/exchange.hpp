@@ -67,7 +67,7 @@ class Exchange {
  private:
   struct Incoming {
     std::unique_ptr<message::Receive> transfer;
-    std::size_t expected;
+    std::size_t expected = 0;
   };
 
   Rank world_rank(int peer) const;
