@@ -5,6 +5,7 @@
 #include <malloc.h>
 #include <mpi-ext.h>
 #include <signal.h>
+#include <sys/resource.h>
 #include <sys/time.h>
 #include <unistd.h>
 
@@ -125,6 +126,23 @@ void stubborn(int /*unused*/) {
   CHECK(mallinfo2().uordblks < used + 100000);
 }
 
+// Rank 1 cannot get its working memory, and nobody waits for it.
+void short_of_memory(int /*unused*/) {
+  constexpr int kEach = 1 << 20;
+  std::vector<int> values(static_cast<std::size_t>(size) * kEach);
+  rlimit limit{};
+  getrlimit(RLIMIT_DATA, &limit);
+  const rlimit tight{values.size() * sizeof(int) * 3 / 2, limit.rlim_max};
+  if (rank == 1) setrlimit(RLIMIT_DATA, &tight);
+  CHECK_CLASS(MPI_Reduce_scatter_block(MPI_IN_PLACE, values.data(), kEach, MPI_INT, MPI_SUM,
+                                       MPI_COMM_WORLD),
+              rank == 1 ? MPI_ERR_NO_MEM : MPI_ERR_OTHER);
+  setrlimit(RLIMIT_DATA, &limit);
+  MPI_Comm fresh;
+  CHECK_MPI(MPIX_Comm_shrink(MPI_COMM_WORLD, &fresh));
+  CHECK_MPI(Case(fresh, 0, 1, 1000).run(2));
+}
+
 // Runs collectives while the test cuts the network, and stops at the first error.
 // Prints how each rank ended.
 void until_error(int rounds_of_10ms) {
@@ -155,7 +173,8 @@ int main(int argc, char** argv) {
                                                           {"death_afterwards", death_afterwards},
                                                           {"revoked", revoked},
                                                           {"stubborn", stubborn},
-                                                          {"until_error", until_error}};
+                                                          {"until_error", until_error},
+                                                          {"short_of_memory", short_of_memory}};
   scenarios.at(argv[1])(argc > 2 ? std::stoi(argv[2]) : 0);
   puts("survived");
   MPI_Finalize();

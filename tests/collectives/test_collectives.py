@@ -89,6 +89,11 @@ def test_failed_collectives_leak_nothing(mpi):
     assert survivors(mpi, "stubborn", ranks=6, machines=2) == 5
 
 
+@pytest.mark.unsanitized
+def test_one_rank_runs_out_of_memory(mpi):
+    assert survivors(mpi, "short_of_memory", ranks=4, machines=2) == 4
+
+
 def start_on(hosts, mpi, rounds, expel_after):
     options = ["--expel-after", expel_after]
     ranks = 2 * len(hosts.hosts)

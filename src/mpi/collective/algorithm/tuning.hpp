@@ -18,6 +18,11 @@ inline Radix radix_for(std::size_t message_bytes) {
 // For algorithms that move the same number of bytes whatever the radix.
 inline constexpr Radix kWideRadix{.between = 8, .within = 16};
 
+// Ranks on one machine fetch large data themselves, side by side, so a wide tree suits any size.
+inline Radix radix_down(std::size_t message_bytes) {
+  return {radix_for(message_bytes).between, kWideRadix.within};
+}
+
 // From here on, a reduction or broadcast is cut into slices that take different ways.
 inline constexpr std::size_t kSlicedBytes = 32 * 1024;
 inline constexpr std::size_t kLeastSliceBytes = 8 * 1024;

@@ -139,7 +139,7 @@ Routine in_pieces(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes
 
 Routine bcast(Exchange& exchange, MutableBytes data, int root) {
   const Islands& islands = exchange.islands();
-  const Radix radix = radix_for(data.size());
+  const Radix radix = radix_down(data.size());
   if (data.size() < kSlicedBytes || islands.count() <= 2) {
     const Tree tree = tree_of(islands, root, radix);
     co_await fan_out(exchange, tree, data);
@@ -216,7 +216,7 @@ Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes block
     co_await spread(exchange, islands.everyone(), kWideRadix.within, offsets, blocks);
     co_return;
   }
-  const Tree tree = tree_of(islands.neighbours(), 0, radix_for(blocks.size()).within);
+  const Tree tree = tree_of(islands.neighbours(), 0, kWideRadix.within);
   const Offsets ours = by_neighbour(islands, offsets);
   co_await gather_up(exchange, tree, ours,
                      subtree_in(island_in(blocks, offsets, islands), ours, tree));

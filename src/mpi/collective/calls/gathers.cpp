@@ -41,36 +41,44 @@ class Relay {
       : tree(tree_below(exchange, root)), sizes_(tree.last - tree.first, blocks.mine.size) {
     for (int rank = 0; rank < blocks.slots.count(); ++rank) sizes_[rank] = blocks.slots.size(rank);
     if (blocks.sizes == Sizes::kUneven) {
-      announces_sizes = (root.here ? tree.last : exchange.comm().size()) > kFewRanks;
-      if (!announces_sizes) largest_ = 0;
+      announces_sizes_ = (root.here ? tree.last : exchange.comm().size()) > kFewRanks;
+      if (!announces_sizes_) largest_ = 0;
     }
   }
 
-  MutableBytes size_table() { return std::as_writable_bytes(std::span(sizes_)); }
   std::size_t size(int rank) const { return sizes_[rank - tree.first]; }
   bool bundled(int rank) const { return size(rank) <= largest_; }
 
-  // Once the sizes are known. Returns the offsets in the bundle.
-  Offsets lay_out() {
+  // A walk is gather_up or scatter_down.
+  using Walk = Routine(Exchange&, const Tree&, const Offsets&, MutableBytes);
+
+  // Learns the sizes, and makes room for the bundle.
+  Routine prepare(Exchange& exchange, Walk* walk) {
+    if (announces_sizes_) {
+      const Offsets entries = equal_blocks(sizeof(std::size_t));
+      co_await walk(exchange, tree, entries, std::as_writable_bytes(std::span(sizes_)));
+    }
     starts_.assign(sizes_.size() + 1, 0);
     for (std::size_t i = 0; i < sizes_.size(); ++i) {
       starts_[i + 1] = starts_[i] + (sizes_[i] <= largest_ ? sizes_[i] : 0);
     }
     bundle_ = Scratch(starts_.back());
-    return [this](int rank) { return starts_[rank - tree.first]; };
   }
-  MutableBytes bundle() const { return bundle_.bytes(); }
+  Routine move_bundle(Exchange& exchange, Walk* walk) const {
+    return walk(exchange, tree, offsets_, bundle_.bytes());
+  }
   MutableBytes block(int rank) const {
-    return bundle().subspan(starts_[rank - tree.first], size(rank));
+    return bundle_.bytes().subspan(starts_[rank - tree.first], size(rank));
   }
 
   Tree tree;
-  bool announces_sizes = false;
 
  private:
+  bool announces_sizes_ = false;
   std::size_t largest_ = kLargestRelayedBlock;
   std::vector<std::size_t> sizes_;
   std::vector<std::size_t> starts_;
+  Offsets offsets_ = [this](int rank) { return starts_[rank - tree.first]; };
   Scratch bundle_{0};
 };
 
@@ -78,13 +86,9 @@ Routine gather(Exchange& exchange, Root root, const Blocks& blocks) {
   if (!root.involved()) co_return;
   Relay relay(exchange, root, blocks);
   const Tree& tree = relay.tree;
-  if (relay.announces_sizes) {
-    const Offsets entries = equal_blocks(sizeof(std::size_t));
-    co_await gather_up(exchange, tree, entries, relay.size_table());
-  }
-  const Offsets offsets = relay.lay_out();
+  co_await relay.prepare(exchange, gather_up);
   if (!root.here && relay.bundled(tree.me)) blocks.mine.pack(relay.block(tree.me));
-  co_await gather_up(exchange, tree, offsets, relay.bundle());
+  co_await relay.move_bundle(exchange, gather_up);
   if (!root.here && !relay.bundled(tree.me)) {
     exchange.send_some(exchange.remote(root.rank), blocks.mine);
   }
@@ -106,15 +110,11 @@ Routine scatter(Exchange& exchange, Root root, const Blocks& blocks) {
   if (!root.involved()) co_return;
   Relay relay(exchange, root, blocks);
   const Tree& tree = relay.tree;
-  if (relay.announces_sizes) {
-    const Offsets entries = equal_blocks(sizeof(std::size_t));
-    co_await scatter_down(exchange, tree, entries, relay.size_table());
-  }
-  const Offsets offsets = relay.lay_out();
+  co_await relay.prepare(exchange, scatter_down);
   for (int rank = 0; rank < blocks.slots.count(); ++rank) {
     if (relay.bundled(rank)) blocks.slots[rank].pack(relay.block(rank));
   }
-  co_await scatter_down(exchange, tree, offsets, relay.bundle());
+  co_await relay.move_bundle(exchange, scatter_down);
 
   for (int rank = 0; rank < blocks.slots.count(); ++rank) {
     if (rank != tree.me && !relay.bundled(rank)) {
