@@ -9,7 +9,7 @@ namespace ensemble::faults {
 enum Place {
   kStep,       // between two time steps
   kHaloLock,   // holding a neighbour's lock, with strips written but not acknowledged
-  kQueueLock,  // holding the queue's lock, with a ticket taken and its claim not acknowledged
+  kQueueLock,  // holding the queue's lock, with a ticket taken but not acknowledged
   kDrawn,      // with a member drawn that nobody else has heard of
   kAssign,     // part of the way through telling the group its next member
   kHandIn,     // holding the queue's lock, with a member marked done and its result not written

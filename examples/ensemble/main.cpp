@@ -15,10 +15,7 @@ constexpr double kIdleSeconds = 0.5;
   for (;; crew.rest(kIdleSeconds)) {
     const int member = queue.draw();
     if (member == Queue::kAllDone) crew.finish();
-    if (member != Queue::kNothingYet) {
-      faults::at(faults::kDrawn);
-      crew.assign(member);
-    }
+    if (member != Queue::kNothingYet) crew.assign(member);
     if (crew.member() != Order::kIdle) crew.assign(Order::kIdle);
     logbook.mark(false);
   }

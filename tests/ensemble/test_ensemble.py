@@ -109,8 +109,9 @@ def test_death_during_recovery(ensemble, first, second):
     assert {3} < set(lost) <= {1, 3, 5, 7}
 
 
-def test_the_claim_of_a_dead_group_is_released(ensemble):
-    summary = ensemble("crash:2:step:50", extra=["--block"], machines=2)
+@pytest.mark.parametrize("fault", ["crash:2:step:50", "crash:0:drawn:1"])
+def test_the_claim_of_a_dead_group_is_released(ensemble, fault):
+    summary = ensemble(fault, extra=["--block"], machines=2)
     assert summary["lost_ranks"] == [0, 1, 2, 3]
 
 

@@ -17,6 +17,8 @@ constexpr std::size_t kNext = 0;
 constexpr std::size_t kCount = 8;
 constexpr std::size_t kResults = 64;
 
+constexpr int kDrawing = -3;  // claimed from the taking of a ticket until its member is recorded
+
 }  // namespace
 
 Queue::Queue(const Options& options, const Placement& placement, std::function<bool(int)> has_life)
@@ -26,7 +28,7 @@ Queue::Queue(const Options& options, const Placement& placement, std::function<b
       claims_offset_(kResults + options.members * sizeof(Result)),
       done_offset_(claims_offset_ + placement.groups() * sizeof(std::int32_t)),
       window_("queue", done_offset_ + options.members, claims_offset_),
-      suspect_(placement.group()) {}
+      turn_(placement.group()) {}
 
 int Queue::draw() {
   // Captains are the lowest ranks of their groups. Counting down keeps the two copies of a result
@@ -59,57 +61,63 @@ bool Queue::hand_in(int host) {
   return true;
 }
 
+// No epoch here waits for a reply. Each arrives whole, so hundreds of captains never queue up
+// behind a lock that is held across the network.
 std::optional<int> Queue::draw_from(int host) {
+  const int group = placement_.group();
   const std::int64_t take =
       host != dry_host_ && (options_.seconds == 0 || now() < options_.seconds);
   std::int64_t ticket = 0;
-  const auto is_fresh = [&] { return take == 1 && ticket < options_.members; };
   const bool answered = window_.epoch(host, [&] {
     window_.fetch_and_op(&take, &ticket, kNext, MPI_SUM);
-    if (take == 1 && window_.flush() && is_fresh()) claim(placement_.group(), int(ticket));
+    if (take == 1) claim(group, kDrawing);
     faults::at(faults::kQueueLock);
   });
   if (!answered) return {};
-  if (is_fresh()) return ticket;
+  if (take == 1 && ticket < options_.members) {
+    faults::at(faults::kDrawn);
+    if (!window_.epoch(host, [&] { claim(group, static_cast<int>(ticket)); })) return {};
+    return ticket;
+  }
   dry_host_ = host;
   return sweep(host, std::clamp<std::int64_t>(ticket, 1, options_.members));
 }
 
-// No fresh member is left. Looks for one below `count` that was lost on the way.
+// No fresh member is left. Looks for one below `count` that was lost on the way. A claim is made
+// in the same epoch that reads the others, so of two rivals only the first finds none.
 std::optional<int> Queue::sweep(int host, std::int64_t count) {
   Survey survey{std::vector<std::int32_t>(placement_.groups()), std::vector<char>(count)};
-  do {
-    if (!window_.epoch(host, [&] { read(survey); })) return {};
+  for (int wanted = kNothingYet;;) {
+    if (!window_.epoch(host, [&] { claim_and_read(wanted, survey); })) return {};
     if (std::ranges::count(survey.done, 0) == 0) {
       if (!window_.epoch(host, [&] { window_.put(&count, sizeof count, kCount); })) return {};
       return kAllDone;
     }
-  } while (find_orphan(survey) == kNothingYet && release_if_dead(host, survey));
-
-  // Only now hold the lock across a round trip, so that idle groups do not crowd it.
-  int member = find_orphan(survey);
-  if (member == kNothingYet) return member;
-  const bool answered = window_.epoch(host, [&] {
-    read(survey);
-    member = window_.flush() ? find_orphan(survey) : kNothingYet;
-    claim(placement_.group(), member);
-  });
-  return answered ? std::optional(member) : std::nullopt;
+    const std::vector<int> orphans = survey.orphans();
+    if (std::ranges::count(orphans, wanted) > 0) return wanted;
+    if (orphans.empty() && wanted == kNothingYet && !release_if_dead(host, survey)) return wanted;
+    wanted = orphans.empty() ? kNothingYet : orphans[turn_++ % orphans.size()];
+  }
 }
 
-void Queue::read(Survey& survey) {
-  window_.get(survey.claims.data(), survey.claims.size() * sizeof(std::int32_t), claims_offset_);
+void Queue::claim_and_read(int member, Survey& survey) {
+  const auto read_claims = [&](int first, int end) {
+    window_.get(survey.claims.data() + first, (end - first) * sizeof claim_,
+                claims_offset_ + first * sizeof claim_);
+  };
+  claim(placement_.group(), member);
+  read_claims(0, placement_.group());
+  read_claims(placement_.group() + 1, placement_.groups());
   window_.get(survey.done.data(), survey.done.size(), done_offset_);
 }
 
-// The first member that is not done and that no other group has claimed.
-int Queue::find_orphan(const Survey& survey) const {
-  std::vector<std::int32_t> others = survey.claims;
-  others[placement_.group()] = 0;
-  for (int member = 0; member < std::ssize(survey.done); ++member) {
-    if (!survey.done[member] && std::ranges::count(others, member + 1) == 0) return member;
+std::vector<int> Queue::Survey::orphans() const {
+  std::vector<int> found;
+  if (std::ranges::count(claims, kDrawing + 1) > 0) return found;  // it may hold any of them
+  for (int member = 0; member < std::ssize(done); ++member) {
+    if (!done[member] && std::ranges::count(claims, member + 1) == 0) found.push_back(member);
   }
-  return kNothingYet;
+  return found;
 }
 
 // Checks on one busy group, a different one each time. One living rank is enough for a group.
@@ -118,9 +126,9 @@ bool Queue::release_if_dead(int host, const Survey& survey) {
   for (int group = 0; group < placement_.groups(); ++group) {
     const int member = survey.claims[group] - 1;
     const bool open = member >= 0 && member < std::ssize(survey.done) && !survey.done[member];
-    if (open) busy.push_back(group);
+    if (open || member == kDrawing) busy.push_back(group);
   }
-  const int group = busy[suspect_++ % busy.size()];
+  const int group = busy[turn_++ % busy.size()];
   return !has_life_(group) && window_.epoch(host, [&] { claim(group, kNothingYet); });
 }
 

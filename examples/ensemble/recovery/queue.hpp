@@ -29,15 +29,16 @@ class Queue {
 
  private:
   struct Survey {
-    std::vector<std::int32_t> claims;  // for each group, its member plus one
+    std::vector<int> orphans() const;  // members that are neither done nor claimed
+
+    std::vector<std::int32_t> claims;  // for each other group, its member plus one
     std::vector<char> done;
   };
 
   bool hand_in(int host);
   std::optional<int> draw_from(int host);
   std::optional<int> sweep(int host, std::int64_t count);
-  void read(Survey& survey);
-  int find_orphan(const Survey& survey) const;
+  void claim_and_read(int member, Survey& survey);
   bool release_if_dead(int host, const Survey& survey);
   void claim(int group, int member);
 
@@ -50,8 +51,8 @@ class Queue {
   std::vector<std::pair<int, Result>> results_;
   std::map<int, std::size_t> handed_in_;  // how many of results_ each host has
   int last_host_ = world_size() - 1;
-  int dry_host_ = -1;  // the host that has no fresh member left
-  int suspect_ = 0;
+  int dry_host_ = -1;       // the host that has no fresh member left
+  int turn_ = 0;            // spreads the groups over the orphans and over each other
   std::int32_t claim_ = 0;  // the buffer of a put in flight
 };
 
