@@ -34,6 +34,30 @@ void a_cut_that_heals_is_ridden_out() {
   CHECK_MPI(MPIX_Comm_agree(world, &flag));
 }
 
+// Two ranks, neither a majority. The test creates the file well after the network is whole again.
+void a_long_cut_loses_only_what_was_given_up() {
+  auto data = pattern(kBytes, me);
+  MPI_Request request;
+  if (me == 0) {
+    CHECK_MPI(MPI_Isend(data.data(), kBytes, MPI_BYTE, 1, 0, world, &request));
+    announce("ready");
+    CHECK_CLASS(MPI_Wait(&request, MPI_STATUS_IGNORE), MPIX_ERR_UNREACHABLE);
+  } else {
+    CHECK_MPI(MPI_Probe(0, 0, world, MPI_STATUS_IGNORE));
+    announce("ready");
+    CHECK_CLASS(MPI_Probe(0, 1, world, MPI_STATUS_IGNORE), MPIX_ERR_UNREACHABLE);
+  }
+  announce("told");
+  while (access(arguments[0], F_OK) != 0) usleep(10'000);
+  CHECK_MPI(MPI_Sendrecv_replace(data.data(), kBytes, MPI_BYTE, 1 - me, 2, 1 - me, 2, world,
+                                 MPI_STATUS_IGNORE));
+  CHECK(data == pattern(kBytes, 1 - me));
+  if (me == 1) {
+    CHECK_CLASS(MPI_Recv(data.data(), kBytes, MPI_BYTE, 0, 0, world, MPI_STATUS_IGNORE),
+                MPIX_ERR_UNREACHABLE);
+  }
+}
+
 // Three ranks, of which the last is cut off for good.
 void the_majority_goes_on_and_the_minority_is_told() {
   const int expected = me == 2 ? MPIX_ERR_UNREACHABLE : MPIX_ERR_PROC_FAILED;
@@ -60,5 +84,6 @@ int main(int argc, char** argv) {
   CHECK(argc > 1);
   return run_cases(
       argc, argv,
-      {CASE(a_cut_that_heals_is_ridden_out), CASE(the_majority_goes_on_and_the_minority_is_told)});
+      {CASE(a_cut_that_heals_is_ridden_out), CASE(a_long_cut_loses_only_what_was_given_up),
+       CASE(the_majority_goes_on_and_the_minority_is_told)});
 }

@@ -71,6 +71,22 @@ def test_a_cut_that_heals_is_ridden_out(mpi, network, tmp_path):
     assert [passed(host.wait()) for host in hosts] == [1, 1]
 
 
+def test_a_long_cut_loses_only_what_was_given_up(mpi, network, tmp_path):
+    net = network(2)
+    healed = tmp_path / "healed"
+    case = "a_long_cut_loses_only_what_was_given_up"
+    hosts = net.start(mpi, "messaging/cuts", case, healed, ranks=2, options=["--expel-after", 5])
+    for host in hosts:
+        host.wait_for("ready")
+    net.isolate(1)
+    for host in hosts:
+        host.wait_for("told")
+    net.heal()
+    time.sleep(5)  # the contract's bound for a machine that returns
+    healed.touch()
+    assert [passed(host.wait()) for host in hosts] == [1, 1]
+
+
 def test_the_majority_goes_on_and_the_minority_is_told(mpi, network):
     net = network(3)
     case = "the_majority_goes_on_and_the_minority_is_told"

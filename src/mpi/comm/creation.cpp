@@ -5,8 +5,8 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/message/progress.hpp"
 #include "mpi/port/port.hpp"
-#include "mpi/rma/grants.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -87,7 +87,7 @@ std::optional<Error> absence(const Ballot& decision, const Group& members) {
 
 Ballot agree_to_create(Comm& parent, Ballot ballot, GroupPtr members, std::uint64_t series) {
   if (!members) members = parent.everyone;
-  rma::await_grants();
+  message::begin_call();
   Agreement agreement;
   agreement.start(parent, series, members, std::move(ballot));
   agreement.wait();
@@ -179,7 +179,7 @@ void Comm_idup_with_info(MPI_Comm comm, MPI_Info info, MPI_Comm* newcomm, MPI_Re
   Comm& parent = comm_of(comm);
   const Info& hints = info_of(info);
   *newcomm = MPI_COMM_NULL;
-  rma::await_grants();
+  message::begin_call();
   auto pending = std::make_shared<PendingDuplicate>(parent);
   // Joining comes first, so that a failed copy callback here leaves nobody waiting.
   pending->start(parent, kCreationSeries, parent.everyone, {});

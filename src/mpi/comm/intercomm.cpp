@@ -4,7 +4,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/comm/creation.hpp"
 #include "mpi/message/operands.hpp"
-#include "mpi/rma/grants.hpp"
+#include "mpi/message/progress.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -81,7 +81,7 @@ void Intercomm_create(MPI_Comm local_comm, int local_leader, MPI_Comm peer_comm,
   Comm& local = intracomm_of(local_comm);
   check_leader(*local.group, local_leader);
   *newintercomm = MPI_COMM_NULL;
-  rma::await_grants();
+  message::begin_call();
   std::optional<Error> failure;
   Ballot ballot;
   if (local.rank() == local_leader)

@@ -3,7 +3,7 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/message/operands.hpp"
-#include "mpi/rma/grants.hpp"
+#include "mpi/message/progress.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -81,9 +81,9 @@ MPI_Count total_count(int partitions, MPI_Count count) {
 
 template <class Kind, class Action>
 void with_partitioned(MPI_Request handle, Action action) {
-  auto* request = dynamic_cast<Kind*>(&existing_request(handle));
+  auto* request = dynamic_cast<Kind*>(existing_request(handle).get());
   if (request == nullptr) throw Error(MPI_ERR_REQUEST, "the request is of the wrong kind");
-  rma::await_grants();
+  begin_call();
   on_behalf_of(*request, [&] { action(*request); });
 }
 

@@ -1,7 +1,7 @@
 // The program's sends and receives: blocking, nonblocking, persistent and combined.
 #include "mpi/binding/api.hpp"
 #include "mpi/message/operands.hpp"
-#include "mpi/rma/grants.hpp"
+#include "mpi/message/progress.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -43,7 +43,7 @@ void await(Receive& receive) {
 class Exchange final : public Request {
  public:
   void start(Comm& on, const Outgoing& out, const Incoming& in) {
-    rma::await_grants();
+    begin_call();
     const bool replacing = out.buffer == in.buffer && out.bytes > 0;
     if (replacing) copy_ = packed_copy(out);
     if (in.route.peer == kAnyPeer) receive_.comm = on.shared_from_this();
@@ -81,7 +81,7 @@ class Exchange final : public Request {
 
 // A rank that only sends must still hear of returned credit, failures and revocations.
 void prepare_to_send() {
-  rma::await_grants();
+  begin_call();
   port::poll();
 }
 
@@ -174,7 +174,7 @@ void Recv(void* buf, MPI_Count count, MPI_Datatype datatype, int source, int tag
           MPI_Status* status) {
   Comm& on = comm_of(comm);
   const Incoming incoming(route_from(on, source, tag), buf, count, datatype);
-  rma::await_grants();
+  message::begin_call();
   message::Receive receive;
   receive.comm = on.shared_from_this();
   incoming.start(receive);
@@ -189,7 +189,7 @@ void Irecv(void* buf, MPI_Count count, MPI_Datatype datatype, int source, int ta
   const Incoming incoming(route_from(on, source, tag), buf, count, datatype);
   auto receive = make_request<message::Receive>(on);
   *request = new_handle(receive);
-  rma::await_grants();
+  message::begin_call();
   incoming.start(*receive);
 }
 

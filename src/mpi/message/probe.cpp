@@ -1,8 +1,8 @@
 // Probes, matched probes, and receives of the messages that those take.
 #include "mpi/binding/api.hpp"
 #include "mpi/message/operands.hpp"
+#include "mpi/message/progress.hpp"
 #include "mpi/message/receiver.hpp"
-#include "mpi/rma/grants.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -29,7 +29,7 @@ bool probe(int source, int tag, MPI_Comm comm, bool blocking, MPI_Message* handl
            MPI_Status* status) {
   const CommPtr on = comm_of(comm).shared_from_this();
   const Route wanted = route_from(*on, source, tag);
-  rma::await_grants();
+  begin_call();
   if (wanted.peer == kNoPeer) {
     if (const std::optional<Error> error = obstacle(on->context, kAnyPeer)) throw Error(*error);
     copy_status(status, kProcNullStatus);
@@ -53,7 +53,7 @@ bool probe(int source, int tag, MPI_Comm comm, bool blocking, MPI_Message* handl
 
 void start_matched(Receive& receive, void* buffer, MPI_Count count, MPI_Datatype datatype,
                    MPI_Message& handle) {
-  rma::await_grants();
+  begin_call();
   if (handle == MPI_MESSAGE_NO_PROC) {
     Incoming({{}, kNoPeer}, buffer, count, datatype).start(receive);
   } else {

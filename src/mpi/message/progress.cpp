@@ -2,7 +2,6 @@
 #include "mpi/message/progress.hpp"
 
 #include <boost/intrusive/list.hpp>
-#include <vector>
 
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
@@ -14,7 +13,6 @@ namespace {
 using TaskList = boost::intrusive::list<Task, boost::intrusive::constant_time_size<false>>;
 
 TaskList tasks;
-std::vector<Rank> cut_off_ranks;
 
 class Dispatcher final : public port::Listener {
  public:
@@ -54,9 +52,9 @@ class Dispatcher final : public port::Listener {
 
   void on_news() override {
     ++news_count;
-    cut_off_ranks.clear();
+    detail::cut_off_ranks.clear();
     for (Rank rank = 0; rank < port::world_size(); ++rank) {
-      if (port::cut_off(rank) && !port::failed(rank)) cut_off_ranks.push_back(rank);
+      if (port::cut_off(rank) && !port::failed(rank)) detail::cut_off_ranks.push_back(rank);
     }
     sender.on_news();
     receiver.on_news();
@@ -89,7 +87,7 @@ void finish() {
 }
 
 std::optional<Rank> first_cut_off(const Group& group) {
-  for (const Rank rank : cut_off_ranks) {
+  for (const Rank rank : detail::cut_off_ranks) {
     if (group.contains(rank)) return rank;
   }
   return std::nullopt;

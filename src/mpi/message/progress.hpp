@@ -4,8 +4,11 @@
 #include <boost/intrusive/list_hook.hpp>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "mpi/core/group.hpp"
+#include "mpi/port/port.hpp"
+#include "mpi/rma/grants.hpp"
 
 namespace tidelock::mpi::message {
 
@@ -17,6 +20,16 @@ void finish();
 
 // Counts the port's news, so that a wait on many requests can tell when to look at them all again.
 inline std::uint64_t news_count = 0;
+
+namespace detail {
+inline std::vector<Rank> cut_off_ranks;
+}  // namespace detail
+
+// Begins a call that communicates. Unlike a failure, a cut may have healed since the last input.
+inline void begin_call() {
+  rma::await_grants();
+  if (!detail::cut_off_ranks.empty()) port::poll();
+}
 
 // The world rank of a member that is cut off and has not failed. Takes no time if nobody is.
 std::optional<Rank> first_cut_off(const Group& group);

@@ -41,7 +41,7 @@ Request* request_of(MPI_Request handle) {
   return handle == MPI_REQUEST_NULL ? nullptr : &requests.get(handle);
 }
 
-Request& existing_request(MPI_Request handle) { return requests.get(handle); }
+const RequestPtr& existing_request(MPI_Request handle) { return requests.share(handle); }
 
 RequestPtr take_request(MPI_Request& handle) {
   RequestPtr request = requests.erase(handle);

@@ -78,7 +78,7 @@ MPI_Request new_handle(RequestPtr request);
 
 // Null for MPI_REQUEST_NULL. Throws MPI_ERR_REQUEST for a bad handle.
 Request* request_of(MPI_Request handle);
-Request& existing_request(MPI_Request handle);  // throws for MPI_REQUEST_NULL too
+const RequestPtr& existing_request(MPI_Request handle);  // throws for MPI_REQUEST_NULL too
 // Ends a handle, and sets it to MPI_REQUEST_NULL.
 RequestPtr take_request(MPI_Request& handle);
 

@@ -46,7 +46,7 @@ void Startall(int count, MPI_Request* handles) {
   rma::await_grants();
   port::poll();
   for (MPI_Request handle : std::span(handles, count)) {
-    Request& request = existing_request(handle);
+    Request& request = *existing_request(handle);
     on_behalf_of(request, [&] {
       if (!request.persistent) throw Error(MPI_ERR_REQUEST, "the request is not persistent");
       if (request.active) throw Error(MPI_ERR_REQUEST, "the request is already active");
@@ -58,7 +58,9 @@ void Startall(int count, MPI_Request* handles) {
 }
 
 void Cancel(MPI_Request* handle) {
-  Request& request = existing_request(*handle);
+  // Another thread may end the handle while this one waits for the answer.
+  const RequestPtr kept = existing_request(*handle);
+  Request& request = *kept;
   on_behalf_of(request, [&] {
     if (!request.active) throw Error(MPI_ERR_REQUEST, "the persistent request is not active");
     if (!request.done() || as_generalized(request) != nullptr) request.cancel();
@@ -67,7 +69,7 @@ void Cancel(MPI_Request* handle) {
 }
 
 void Request_free(MPI_Request* handle) {
-  GeneralizedRequest* generalized = as_generalized(existing_request(*handle));
+  GeneralizedRequest* generalized = as_generalized(*existing_request(*handle));
   if (generalized != nullptr && !generalized->done()) {
     generalized->freed = true;
     *handle = MPI_REQUEST_NULL;
@@ -90,7 +92,7 @@ void Grequest_start(MPI_Grequest_query_function* query_fn, MPI_Grequest_free_fun
 }
 
 void Grequest_complete(MPI_Request handle) {
-  GeneralizedRequest* request = as_generalized(existing_request(handle));
+  GeneralizedRequest* request = as_generalized(*existing_request(handle));
   if (request == nullptr) throw Error(MPI_ERR_REQUEST, "the request is not a generalized one");
   request->complete();
   port::wake_threads();

@@ -13,7 +13,7 @@ void close_collective_channel(const Comm& comm) { receiver.close_collective_chan
 
 std::optional<Error> obstacle(ContextId context, Rank peer) {
   if (port::expelled()) {
-    return Error(MPIX_ERR_PROC_FAILED, "this rank's machine has been expelled from the job");
+    return Error(MPIX_ERR_UNREACHABLE, "this rank's machine has been expelled from the job");
   }
   if (port::revoked(context)) return Error(MPIX_ERR_REVOKED, "the communicator has been revoked");
   if (peer == kAnyPeer) return std::nullopt;
