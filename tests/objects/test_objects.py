@@ -21,6 +21,10 @@ def test_operators(mpi, machines):
     assert mpi.run("objects/operators", ranks=2, machines=machines).returncode == 0
 
 
+def test_window_queries(mpi):
+    assert mpi.run("objects/window_queries", ranks=2).returncode == 0
+
+
 def test_groups(mpi):
     assert mpi.run("objects/groups", ranks=7, machines=2).returncode == 0
 

@@ -41,14 +41,17 @@ void Win_shared_query(MPI_Win win, int rank, MPI_Aint* size, MPI_Aint* disp_unit
   };
   if (!window.block || window.flavor != MPI_WIN_FLAVOR_SHARED) {
     // Stores to another rank's memory could not be fenced, so only one's own is on offer.
-    const bool own = rank == window.comm->rank() || rank == MPI_PROC_NULL;
+    const bool own = window.comm->rank() == (rank == MPI_PROC_NULL ? 0 : rank);
     return own ? give(window.base, window.size, window.unit) : give(nullptr, 0, window.unit);
   }
   const auto first_used = std::ranges::find_if(window.segments, &Segment::size);
   const Segment& segment = rank != MPI_PROC_NULL                 ? window.segments[rank]
                            : first_used != window.segments.end() ? *first_used
                                                                  : window.segments[0];
-  give(byte_at(window.block->data(), segment.offset), segment.size, segment.unit);
+  // Programs find the start of contiguous memory from an empty first segment, so that has a place.
+  const bool nowhere = segment.size == 0 && window.hints.is_true("alloc_shared_noncontig");
+  give(nowhere ? nullptr : byte_at(window.block->data(), segment.offset), segment.size,
+       segment.unit);
 }
 
 void Win_get_group(MPI_Win win, MPI_Group* group) {
@@ -66,7 +69,8 @@ void Win_set_name(MPI_Win win, const char* win_name) {
 }
 
 void Win_get_name(MPI_Win win, char* win_name, int* resultlen) {
-  *resultlen = mpi::copy_string(windows.get(win).name, win_name, MPI_MAX_OBJECT_NAME);
+  const std::string name = win == MPI_WIN_NULL ? "MPI_WIN_NULL" : windows.get(win).name;
+  *resultlen = mpi::copy_string(name, win_name, MPI_MAX_OBJECT_NAME);
 }
 
 void Win_set_attr(MPI_Win win, int win_keyval, void* attribute_val) {
