@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <span>
 
 #include "data/run.hpp"
 
@@ -47,6 +48,13 @@ void copy_many_blocks(std::byte* to, std::int64_t to_stride, const std::byte* fr
 // Copies the run's blocks, whose offsets count from `base`, to run.bytes() bytes at `packed`.
 inline void gather(std::byte* packed, const void* base, const Run& run) {
   copy_blocks(packed, run.length, byte_at(base, run.offset), run.stride, run.length, run.count);
+}
+
+inline void gather(std::byte* packed, const void* base, std::span<const Run> runs) {
+  for (const Run& run : runs) {
+    gather(packed, base, run);
+    packed += run.bytes();
+  }
 }
 
 // The reverse of gather().

@@ -29,6 +29,15 @@ bool is_crowded(std::size_t host_processes) {
   return host_processes > static_cast<std::size_t>(CPU_COUNT(&cores));
 }
 
+std::vector<RankPort> open_ports(const Job& job, MachineId self, const Arena& arena) {
+  std::vector<RankPort> ports;
+  for (Rank rank = 0; rank < job.machine_of.size(); ++rank) {
+    if (job.machine_of[rank] != self) continue;
+    ports.emplace_back(rank, arena.map(wire::slice_start(ports.size()), sizeof(wire::Mailbox)));
+  }
+  return ports;
+}
+
 class Loop final : public Engine, Machine::Host {
  public:
   Loop(Setup setup, Supervisor& supervisor);
@@ -49,15 +58,8 @@ class Loop final : public Engine, Machine::Host {
   protocol::Snapshot snapshot() override { return machine_.snapshot(); }
 
  private:
-  struct Local {
-    RankPort port;
-    pid_t pid = 0;
-    bool has_mail = false;
-    bool denounced = false;
-  };
-
   std::byte* deliver(Rank rank, std::size_t bytes) override;
-  std::uint64_t cut(Rank rank) override { return local(rank).port.cut(machine_); }
+  std::uint64_t cut(Rank rank) override { return local(rank).cut(machine_); }
   std::unique_ptr<protocol::Memory> open_memory(Rank rank, const wire::Expose& window) override;
   void send_datagram(MachineId to, Bytes payload) override { datagrams_.send(to, payload); }
   void link_ready(MachineId peer) override { streams_.write(peer); }
@@ -67,7 +69,7 @@ class Loop final : public Engine, Machine::Host {
   void lock_event(const protocol::LockEvent& event) override { supervisor_.lock_event(event); }
   void job_ended(const Verdict& verdict) override { verdict_ = verdict; }
 
-  Local& local(Rank rank) { return locals_[index_of_[rank]]; }
+  RankPort& local(Rank rank) { return locals_[index_of_[rank]]; }
   bool drain_ranks();
   void send_all();
   bool doze(Time limit);
@@ -79,12 +81,13 @@ class Loop final : public Engine, Machine::Host {
   Poller poller_;
   Arena arena_;
   Fd bell_;
-  std::vector<Local> locals_;
+  std::vector<RankPort> locals_;
   std::vector<std::uint32_t> index_of_;  // by rank
-  std::vector<Local*> with_mail_;
+  std::vector<RankPort*> with_mail_;
   std::optional<Time> trim_at_;
   std::optional<Verdict> verdict_;
   DatagramSocket datagrams_;
+  Gatekeeper gatekeeper_;  // outlives the gates, which the machine owns
   Machine machine_;
   Streams streams_;
 };
@@ -95,17 +98,15 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
       crowded_(is_crowded(setup.host_processes)),
       arena_(job_, setup.self, crowded_),
       bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
+      locals_(open_ports(job_, setup.self, arena_)),
       index_of_(job_.machine_of.size()),
       datagrams_(std::move(setup.datagrams), job_, setup.self, setup.session),
+      gatekeeper_(Mapping(arena_.fd(), wire::kGatesStart, wire::kGates * sizeof(wire::Gate)),
+                  locals_, machine_),
       machine_(job_, setup.self, *this, read_clock()),
       streams_(poller_, std::move(setup.listener), job_, setup.self, setup.session.key, machine_,
                [this](Fd socket) { supervisor_.admin_connected(std::move(socket)); }) {
-  for (Rank rank = 0; rank < job_.machine_of.size(); ++rank) {
-    if (job_.machine_of[rank] != setup.self) continue;
-    index_of_[rank] = static_cast<std::uint32_t>(locals_.size());
-    locals_.push_back(
-        {{rank, arena_.map(wire::slice_start(locals_.size()), sizeof(wire::Mailbox))}});
-  }
+  for (std::uint32_t i = 0; i < locals_.size(); ++i) index_of_[locals_[i].rank()] = i;
   poller_.watch(bell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
   poller_.watch(datagrams_.fd(), EPOLLIN, [this](std::uint32_t) {
     datagrams_.receive([this](MachineId from, Bytes payload) { machine_.datagram(from, payload); });
@@ -140,18 +141,19 @@ Verdict Loop::run() {
 
 bool Loop::drain_ranks() {
   bool active = false;
-  for (Local& each : locals_) {
-    if (each.port.urgent() || each.port.congested()) {
-      active |= each.port.drain(machine_, RankPort::Reach::kUntilCongested);
+  for (RankPort& each : locals_) {
+    if (each.urgent() || each.congested()) {
+      active |= each.drain(machine_, RankPort::Reach::kUntilCongested);
     }
   }
+  active |= gatekeeper_.collect();
   return active ||
-         std::ranges::any_of(with_mail_, [](Local* each) { return each->port.can_publish(); });
+         std::ranges::any_of(with_mail_, [](RankPort* each) { return each->can_publish(); });
 }
 
 void Loop::send_all() {
   machine_.flush();
-  std::erase_if(with_mail_, [](Local* each) { return !(each->has_mail = each->port.publish()); });
+  std::erase_if(with_mail_, [](RankPort* each) { return !(each->has_mail = each->publish()); });
 }
 
 // Sleeps until a descriptor is ready or a rank rings. Returns whether a descriptor is ready.
@@ -160,19 +162,20 @@ bool Loop::doze(Time limit) {
   asleep.store(1);
   std::atomic_thread_fence(std::memory_order_seq_cst);
   const bool called = std::ranges::any_of(
-      locals_, [](Local& each) { return each.port.urgent() || each.port.can_publish(); });
+      locals_, [](RankPort& each) { return each.urgent() || each.can_publish(); });
   const bool ready = poller_.wait(called ? 0s : std::max<Time>(limit, 0s));
   asleep.store(0, std::memory_order_relaxed);
   return ready;
 }
 
 void Loop::tick() {
-  for (Local& each : locals_) {
-    each.port.drain(machine_, RankPort::Reach::kUntilCongested);
-    if (each.port.corrupted() && !std::exchange(each.denounced, true)) {
-      supervisor_.rank_corrupted(each.port.rank());
+  for (RankPort& each : locals_) {
+    each.drain(machine_, RankPort::Reach::kUntilCongested);
+    if (each.corrupted() && !std::exchange(each.denounced, true)) {
+      supervisor_.rank_corrupted(each.rank());
     }
   }
+  gatekeeper_.tick();
   machine_.tick();
   streams_.tick();
   arena_.tick();
@@ -185,16 +188,17 @@ void Loop::tick() {
 }
 
 std::byte* Loop::deliver(Rank rank, std::size_t bytes) {
-  Local& to = local(rank);
+  RankPort& to = local(rank);
   if (!std::exchange(to.has_mail, true)) with_mail_.push_back(&to);
-  return to.port.deliver(bytes);
+  return to.deliver(bytes);
 }
 
 std::unique_ptr<protocol::Memory> Loop::open_memory(Rank rank, const wire::Expose& window) {
   if (window.backing == wire::Backing::kArena) {
-    return std::make_unique<MappedMemory>(arena_.map(window.place, window.size));
+    return std::make_unique<MappedMemory>(gatekeeper_, arena_.map(window.place, window.size),
+                                          window.place);
   }
-  return std::make_unique<ProcessMemory>(local(rank).pid, window.place, window.size);
+  return std::make_unique<ProcessMemory>(gatekeeper_, local(rank).pid, window.place, window.size);
 }
 
 void Loop::rank_attached(Rank rank, std::int64_t pid) {
@@ -203,7 +207,8 @@ void Loop::rank_attached(Rank rank, std::int64_t pid) {
 }
 
 void Loop::rank_ended(Rank rank, int wait_status) {
-  RankPort& port = local(rank).port;
+  RankPort& port = local(rank);
+  gatekeeper_.evict(port);
   port.drain(machine_, RankPort::Reach::kEverything);
   port.close();
   machine_.rank_ended(rank, wait_status);

@@ -126,7 +126,7 @@ bool Machine::received(MachineId machine, std::size_t bytes) {
   }
   if (!peer.link) return true;
   if (peer.state == MachineState::kLive && peer.link->leased(now_)) {
-    if (server_.awaits_lease()) server_.retry();
+    if (server_.has_deferred()) server_.retry();
     deliver_held(machine, *peer.link);
   }
   if (peer.link->frame_due()) mark_dirty(machine);

@@ -63,6 +63,9 @@ class Machine : Membership::Host, Server::Host {
   // Whether records for this rank's machine should wait in their queue, to bound memory.
   bool congested(Rank destination) const;
 
+  // A gate that would not shut has done so.
+  void retry_grants() { server_.retry(); }
+
   void tick();
   // Ends a batch of input: whatever is ready for one machine leaves in one frame.
   void flush();

@@ -6,7 +6,7 @@
 #include <array>
 
 #include "base/futex.hpp"
-#include "wire/queue.hpp"
+#include "wire/gate.hpp"
 
 namespace tidelock::wire {
 
@@ -15,12 +15,14 @@ inline constexpr const char* kArenaVariable = "TIDELOCK_ARENA_FD";
 inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd: wakes the engine
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 1;
+inline constexpr std::uint32_t kArenaVersion = 2;
 
 inline constexpr std::uint64_t kSliceBytes = std::uint64_t{1} << 48;
 // Within a slice. What a rank allocates for others too must outlive it, so that has its own half.
 inline constexpr std::uint64_t kHeapStart = 2 << 20;
 inline constexpr std::uint64_t kSharedHeapStart = kSliceBytes / 2;
+
+inline constexpr std::uint64_t kGatesStart = kSliceBytes / 2;  // in the first slice
 
 // Of the rank that is number `index` among its machine's.
 constexpr std::uint64_t slice_start(std::size_t index) { return (index + 1) * kSliceBytes; }
@@ -45,14 +47,15 @@ struct Mailbox {
   static constexpr std::uint32_t kForInput = 1;  // bits of `asleep`
   static constexpr std::uint32_t kForSpace = 2;
 
-  // The engine reads the outbox at once up to here, and the rest at its next tick. So a short epoch
-  // leaves in one piece, and one that stays open leaves all the same.
+  // The engine reads the outbox when this changes, and at each tick. So a short epoch leaves in one
+  // piece, and one that stays open leaves all the same.
   alignas(kCacheLine) std::atomic<std::uint64_t> urgent;
   // Counts Revoked records, from before the engine takes their cut.
   alignas(kCacheLine) std::atomic<std::uint64_t> revocations;
   alignas(kCacheLine) std::atomic<std::uint32_t> asleep;  // a futex: whoever clears it wakes all
   std::atomic<std::uint32_t> backlog;  // the engine has records that the inbox had no room for
 
+  Journal journal;
   Queue outbox;
   Queue inbox;
 

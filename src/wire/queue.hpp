@@ -21,6 +21,13 @@ struct Queue {
   alignas(kCacheLine) std::byte data[kBytes + record_bytes(kMaxBodyBytes)];
 
   std::byte* at(std::uint64_t position) { return data + position % kBytes; }
+
+  // The record at `position`, which lies before `end`, unless it is nonsense.
+  std::optional<Record> record_at(std::uint64_t position, std::uint64_t end) {
+    if (end - position > kBytes || position % 8 != 0) return std::nullopt;
+    Bytes rest(at(position), std::min(end - position, record_bytes(kMaxBodyBytes)));
+    return take_record(rest);
+  }
 };
 
 class QueueWriter {
@@ -36,10 +43,15 @@ class QueueWriter {
   }
 
   bool has_room(std::size_t bytes) {
-    if (position_ + bytes <= limit_) return true;
-    limit_ = queue_->consumed.load(std::memory_order_acquire) + Queue::kBytes;
-    return position_ + bytes <= limit_;
+    return position_ + bytes <= Queue::kBytes || is_read_up_to(position_ + bytes - Queue::kBytes);
   }
+
+  bool is_read_up_to(std::uint64_t position) {
+    if (read_ < position) read_ = std::max(read_, queue_->consumed.load(std::memory_order_acquire));
+    return read_ >= position;
+  }
+  // The reader is done with, or will pass over, all that has been written.
+  void assume_read() { read_ = position_; }
 
   void publish() { queue_->published.store(position_, std::memory_order_release); }
   std::uint64_t position() const { return position_; }
@@ -47,7 +59,7 @@ class QueueWriter {
  private:
   Queue* queue_;
   std::uint64_t position_ = 0;
-  std::uint64_t limit_ = 0;
+  std::uint64_t read_ = 0;
 };
 
 class QueueReader {
@@ -59,14 +71,16 @@ class QueueReader {
     end_ = queue_->published.load(std::memory_order_acquire);
     return !empty();
   }
+  // Reads [position, end) next, whatever has been published.
+  void seek(std::uint64_t position, std::uint64_t end) {
+    position_ = position;
+    end_ = end;
+  }
+  std::uint64_t end() const { return end_; }
   bool empty() const { return position_ == end_; }
 
   // The oldest unread record of a queue that is not empty, unless the writer wrote nonsense.
-  std::optional<Record> front() const {
-    if (end_ - position_ > Queue::kBytes) return std::nullopt;
-    Bytes rest(queue_->at(position_), std::min(end_ - position_, record_bytes(kMaxBodyBytes)));
-    return take_record(rest);
-  }
+  std::optional<Record> front() const { return queue_->record_at(position_, end_); }
   void pop(const Record& record) { position_ += record_bytes(record.header.body_bytes); }
 
   // Lets the writer reuse the space of all popped records.

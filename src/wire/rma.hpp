@@ -90,7 +90,11 @@ struct Repair {
   ReportId through = 0;
 };
 
-enum class Topic : std::uint64_t { kGeometry, kReports };
+enum class Topic : std::uint64_t {
+  kGeometry,
+  kReports,
+  kDoor,  // the geometry, with a Door
+};
 
 // Waits for the grant of `epoch`, if the target has that epoch.
 struct Query {
@@ -125,11 +129,19 @@ struct Over {
   ReportId newest = 0;  // with kUnseenReport
 };
 
+// How a rank on the target's machine can get there without the engine.
+struct Door {
+  std::uint64_t gate = 0;
+  std::uint64_t token = 0;  // 0 if it cannot
+  std::uint64_t place = 0;  // of the window in the arena, or 0 if it is elsewhere
+};
+
 struct Geometry {
   static constexpr Kind kKind = Kind::kGeometry;
   std::uint64_t query = 0;
   std::int64_t size = 0;  // negative if the window is lost, in answer to either topic
   std::int64_t unit = 0;
+  Door door;
 };
 
 enum RangeFlag : std::uint64_t { kInDoubt = 1, kRewritten = 2, kDirect = 4 };

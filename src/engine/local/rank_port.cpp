@@ -17,10 +17,24 @@ RankPort::RankPort(Rank rank, Mapping mailbox)
       outbox_(&mailbox_->outbox),
       inbox_(&mailbox_->inbox) {}
 
+// Takes the published records, unless the rank is running them itself. It runs only what follows
+// records that were read, so any that it has run are skipped only when none is pending here.
+void RankPort::claim() {
+  std::atomic<std::uint64_t>& turn = mailbox_->journal.turn;
+  std::uint64_t from = turn.load();
+  std::uint64_t end = 0;
+  do {
+    end = mailbox_->outbox.published.load();
+    if (from % wire::Journal::kStates != wire::Journal::kIdle || from == end) return;
+  } while (!turn.compare_exchange_strong(from, end));
+  outbox_.seek(outbox_.empty() ? from : outbox_.position(), end);
+}
+
 bool RankPort::drain(protocol::Machine& machine, Reach reach) {
   if (closed_) return false;
   urgent_seen_ = mailbox_->urgent.load();
-  if (!outbox_.refresh()) return false;
+  claim();
+  if (outbox_.empty()) return false;
   machine.set_clock(read_clock());
   const std::uint64_t start = outbox_.position();
   std::uint64_t released = start;
@@ -31,8 +45,7 @@ bool RankPort::drain(protocol::Machine& machine, Reach reach) {
       break;
     }
     if (!record || !machine.from_rank(rank_, *record)) {
-      corrupted_ = true;
-      close();
+      condemn();
       return true;
     }
     outbox_.pop(*record);
@@ -54,6 +67,50 @@ std::uint64_t RankPort::cut(protocol::Machine& machine) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   drain(machine, Reach::kEverything);
   return outbox_.position();
+}
+
+std::optional<std::uint64_t> RankPort::interrupted_turn() const {
+  const std::uint64_t turn = mailbox_->journal.turn.load();
+  if (closed_ || turn % wire::Journal::kStates == wire::Journal::kIdle) return std::nullopt;
+  return turn;
+}
+
+void RankPort::finish_epoch(protocol::Machine& machine, std::uint64_t turn) {
+  wire::Journal& journal = mailbox_->journal;
+  const std::uint64_t state = turn % wire::Journal::kStates;
+  const std::uint64_t end = mailbox_->outbox.published.load();
+  outbox_.seek(turn - state, end);
+  const auto lock = mailbox_->outbox.record_at(journal.lock.load(), end);
+  if (!lock || !machine.from_rank(rank_, *lock)) return condemn();
+  if (state == wire::Journal::kStaged) {
+    const auto operation = outbox_.front();
+    if (!operation || !pass_staged(machine, *operation)) return condemn();
+    outbox_.pop(*operation);
+  }
+  journal.turn.store(end);
+  drain(machine, Reach::kEverything);
+}
+
+// Turns an operation that may be half applied into a put of its logged result.
+bool RankPort::pass_staged(protocol::Machine& machine, const wire::Record& operation) {
+  Bytes body = operation.body;
+  auto head = wire::take<wire::Operation>(body);
+  const std::uint64_t bytes = mailbox_->journal.staged_bytes.load();
+  if (!head || head->runs * sizeof(Run) > body.size() || bytes > wire::kFragmentBytes) return false;
+  head->action = wire::Action::kPut;
+  Buffer put;
+  for (const Bytes part : {wire::bytes_of(*head), body.first(head->runs * sizeof(Run)),
+                           Bytes(mailbox_->journal.staged, bytes)}) {
+    std::ranges::copy(part, put.extend(part.size()));
+  }
+  wire::Header header = operation.header;
+  header.body_bytes = static_cast<std::uint32_t>(put.size());
+  return put.size() <= wire::kMaxBodyBytes && machine.from_rank(rank_, {header, put.view()});
+}
+
+void RankPort::condemn() {
+  corrupted_ = true;
+  close();
 }
 
 std::byte* RankPort::deliver(std::size_t bytes) {

@@ -30,6 +30,12 @@ class RankPort {
   // As Machine::Host::cut.
   std::uint64_t cut(protocol::Machine& machine);
 
+  // The turn word, if the rank is in the middle of an epoch that it runs by itself.
+  std::optional<std::uint64_t> interrupted_turn() const;
+  // Passes on what is left of that epoch. The rank must have stopped touching it.
+  void finish_epoch(protocol::Machine& machine, std::uint64_t turn);
+  std::int64_t thread() const { return mailbox_->journal.thread.load(); }
+
   // Space for a record to the rank, valid until the next call.
   std::byte* deliver(std::size_t bytes);
   // Shows the rank what was delivered. Returns whether some of it is still waiting for room.
@@ -38,7 +44,14 @@ class RankPort {
 
   void close();
 
+  pid_t pid = 0;
+  bool has_mail = false;
+  bool denounced = false;
+
  private:
+  void claim();
+  bool pass_staged(protocol::Machine& machine, const wire::Record& operation);
+  void condemn();
   void move_backlog();
 
   Rank rank_;

@@ -9,8 +9,9 @@
 
 namespace tidelock::engine {
 
-ProcessMemory::ProcessMemory(pid_t pid, std::uint64_t address, std::int64_t size)
-    : Memory(nullptr), pid_(pid), address_(address) {
+ProcessMemory::ProcessMemory(Gatekeeper& gatekeeper, pid_t pid, std::uint64_t address,
+                             std::int64_t size)
+    : Memory(nullptr), gatekeeper_(gatekeeper), pid_(pid), address_(address) {
   if (size == 0) return;
   const Run ends{.offset = 0, .length = 1, .count = 2, .stride = size - 1};
   std::array<std::byte, 2> bytes{};

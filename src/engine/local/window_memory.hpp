@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include "base/mapping.hpp"
+#include "engine/local/gatekeeper.hpp"
 #include "protocol/rma/memory.hpp"
 
 namespace tidelock::engine {
@@ -11,9 +12,17 @@ namespace tidelock::engine {
 // Memory from MPI_Win_allocate or MPI_Alloc_mem, which the engine maps too.
 class MappedMemory : public protocol::Memory {
  public:
-  explicit MappedMemory(Mapping mapping) : Memory(mapping.data()), mapping_(std::move(mapping)) {}
+  MappedMemory(Gatekeeper& gatekeeper, Mapping mapping, std::uint64_t place)
+      : Memory(mapping.data()),
+        gatekeeper_(gatekeeper),
+        place_(place),
+        mapping_(std::move(mapping)) {}
+
+  std::unique_ptr<protocol::Gate> make_gate() override { return gatekeeper_.make_gate(place_); }
 
  private:
+  Gatekeeper& gatekeeper_;
+  std::uint64_t place_;
   Mapping mapping_;
 };
 
@@ -21,15 +30,17 @@ class MappedMemory : public protocol::Memory {
 class ProcessMemory : public protocol::Memory {
  public:
   // Throws std::system_error if the first or last of `size` bytes cannot be read.
-  ProcessMemory(pid_t pid, std::uint64_t address, std::int64_t size);
+  ProcessMemory(Gatekeeper& gatekeeper, pid_t pid, std::uint64_t address, std::int64_t size);
 
   Result read(std::span<const Run> runs, std::byte* packed) override;
   Result write(std::span<const Run> runs, const std::byte* packed) override;
+  std::unique_ptr<protocol::Gate> make_gate() override { return gatekeeper_.make_gate(0); }
 
  private:
   template <class Call>
   Result transfer(Call call, std::span<const Run> runs, std::byte* packed) const;
 
+  Gatekeeper& gatekeeper_;
   pid_t pid_;
   std::uint64_t address_;
 };

@@ -57,8 +57,9 @@ void attach() {
   channel.page = map_for_good<wire::MachinePage>(
       0, wire::MachinePage::bytes_for(head.as<wire::MachinePage>()->ranks));
   const MachineId* machines = channel.page->machine_of();
-  channel.slice =
-      wire::slice_start(std::count(machines, machines + channel.rank, machines[channel.rank]));
+  channel.index = std::count(machines, machines + channel.rank, machines[channel.rank]);
+  channel.slice = wire::slice_start(channel.index);
+  channel.gates = map_for_good<wire::Gate>(wire::kGatesStart, wire::kGates * sizeof(wire::Gate));
   auto* mailbox = map_for_good<wire::Mailbox>(channel.slice, sizeof(wire::Mailbox));
   if (mailbox->outbox.published.load() != 0) {
     throw std::runtime_error(fmt::format("rank {} has already run an MPI program", channel.rank));
@@ -83,11 +84,14 @@ void ring() {
   }
 }
 
-void hurry() {
-  if (std::exchange(channel.hurried, channel.outbox.position()) == channel.outbox.position())
-    return;
-  channel.mailbox->urgent.store(channel.hurried, std::memory_order_release);
+void call_engine() {
+  channel.hurried = channel.outbox.position();
+  channel.mailbox->urgent.store(++channel.calls, std::memory_order_release);
   ring();
+}
+
+void hurry() {
+  if (channel.hurried != channel.outbox.position()) call_engine();
 }
 
 MutableBytes begin_message(Rank destination, std::size_t bytes) {

@@ -14,10 +14,13 @@ struct Channel {
   int bell = -1;
   std::uint64_t slice = 0;  // where this rank's part of the arena starts
   wire::MachinePage* page = nullptr;
+  std::size_t index = 0;  // among its machine's ranks
+  wire::Gate* gates = nullptr;
   wire::Mailbox* mailbox = nullptr;
   wire::QueueWriter outbox;
   wire::QueueReader inbox;
-  std::uint64_t hurried = 0;  // the last value given to mailbox->urgent
+  std::uint64_t hurried = 0;  // the engine need not be called for what lies before this
+  std::uint64_t calls = 0;
 };
 
 inline Channel channel;
@@ -25,6 +28,12 @@ inline Channel channel;
 void wait_for_space(std::size_t bytes);
 // Makes the engine read all that is published now, and not at its next tick.
 void hurry();
+void call_engine();
+// This rank has dealt with the unread records itself.
+inline void skip_outbox() {
+  channel.outbox.assume_read();
+  channel.hurried = channel.outbox.position();
+}
 // Wakes the engine if it sleeps.
 void ring();
 
@@ -37,16 +46,16 @@ inline std::byte* begin_record(const wire::Header& header) {
   return wire::start_record(channel.outbox.reserve(bytes), header);
 }
 
-inline void end_record() {
+inline void end_record(bool keep_back = false) {
   constexpr std::uint64_t kWorthSending = 64 * 1024;
   channel.outbox.publish();
-  if (channel.outbox.position() - channel.hurried >= kWorthSending) hurry();
+  if (channel.outbox.position() - channel.hurried >= kWorthSending && !keep_back) hurry();
 }
 
 template <wire::Plain Body>
 void post(Rank destination, const Body& body) {
   wire::put(begin_record(wire::header_for<Body>(channel.rank, destination)), body);
-  end_record();
+  channel.outbox.publish();
 }
 
 template <wire::Plain Body>

@@ -86,7 +86,9 @@ void Access::open(wire::Mode mode, bool direct) {
   unseen_ = counted = rejected_ = 0;
   cut_.reset();
   issued_ = wire::record_bytes(sizeof(wire::Lock));
-  synced_ = acked_ = 0;
+  asked_ = synced_ = acked_ = 0;
+  lock_position_ = port::channel.outbox.position();
+  holding_unaided_ = false;
   ask_at_ = wire::kEagerCredit;
   error_ = obstacle(mode);
   at_target_ = error_ == MPI_SUCCESS;
@@ -96,11 +98,31 @@ void Access::open(wire::Mode mode, bool direct) {
 void Access::close() {
   if (!std::exchange(open_, false)) return;
   used = false;
+  let_go_unaided();
   if (std::exchange(at_target_, false)) {
     port::post(peer, wire::Sync{id_, issued_, Purpose::kRelease});
     port::hurry();
   }
   if (!watchers_.empty() || !reads_.empty()) end(MPI_ERR_RMA_SYNC);
+}
+
+bool Access::hold_unaided() {
+  holding_unaided_ = shortcut && error_ == MPI_SUCCESS && shortcut->hold(lock_position_);
+  if (holding_unaided_) synced_ = acked_ = issued_;
+  return holding_unaided_;
+}
+
+bool Access::let_go_unaided() {
+  if (!std::exchange(holding_unaided_, false) || !shortcut->let_go(lock_position_)) return false;
+  at_target_ = false;
+  return true;
+}
+
+bool Access::run_unaided(Ticket unlock) {
+  const bool alone = port::channel.outbox.position() - lock_position_ == unlock - asked_;
+  if (!alone || error_ != MPI_SUCCESS || !shortcut->run(lock_position_, *this)) return false;
+  acked_ = unlock;
+  return true;
 }
 
 void Access::earn(std::size_t bytes, std::size_t planned) {
@@ -177,10 +199,12 @@ void Access::on_reply(const wire::Record& record) {
   if (kind == wire::Kind::kAck) return on_ack(record.as<wire::Ack>().value());
   if (kind == wire::Kind::kOver) return on_over(record.as<wire::Over>().value());
   Bytes data = record.body;
-  Destination& destination = reads_.front();
-  if (wire::take<wire::Data>(data).value().valid != 0) {
-    destination.cursor.unpack(destination.base, data);
-  }
+  const bool valid = wire::take<wire::Data>(data).value().valid != 0;
+  fetched(valid ? data : Bytes());
+}
+
+void Access::fetched(Bytes packed) {
+  reads_.front().cursor.unpack(reads_.front().base, packed);
   reads_.pop_front();
 }
 

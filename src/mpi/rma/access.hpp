@@ -5,7 +5,7 @@
 #include "mpi/datatype/cursor.hpp"
 #include "mpi/message/request.hpp"
 #include "mpi/port/channel.hpp"
-#include "wire/rma.hpp"
+#include "mpi/rma/shortcut.hpp"
 
 namespace tidelock::mpi::rma {
 
@@ -23,7 +23,7 @@ struct Destination {
   Cursor cursor;
 };
 
-class Access {
+class Access final : Shortcut::Reader {
  public:
   Access(ContextId window, int target, Rank peer);
   ~Access();
@@ -57,12 +57,16 @@ class Access {
   // The error, for the program, which has then been told of the report that caused it.
   Error told();
 
-  // Waits until `bytes` more may be sent or asked for, of `planned` in this call, and counts them.
-  void spend(std::size_t bytes, std::size_t planned) {
+  // Waits until a record may be sent that asks for `asked` bytes, and counts both. The call has
+  // `later` bytes to go after that.
+  void spend(std::size_t record, std::size_t asked, std::size_t later) {
+    const std::size_t bytes = record + asked;
+    const std::size_t planned = bytes + later;
     if (issued_ + planned > ask_at_) [[unlikely]] {
       earn(bytes, planned);
     }
     issued_ += bytes;
+    asked_ += asked;
   }
   void wrote() { unconfirmed_ = true; }
   void expect(Destination destination) { reads_.push(std::move(destination)); }
@@ -83,6 +87,12 @@ class Access {
   }
   // After await(): the sync's error, if any. Success of a flush is final, and its writes are saved.
   std::optional<Error> conclude(wire::Ticket ticket, wire::Purpose purpose);
+  // Each tries to do without the engine, and returns whether it did.
+  bool hold_unaided();
+  bool let_go_unaided();
+  bool run_unaided(wire::Ticket unlock);
+  bool may_run_unaided() const { return shortcut && shortcut->can_run() && synced_ == 0; }
+
   // All three steps. Throws the error.
   void complete(wire::Purpose purpose);
 
@@ -99,6 +109,8 @@ class Access {
   wire::ReportId counted = 0;  // in this epoch
   std::vector<CountedReport> reports;
   std::optional<wire::Geometry> geometry;
+  std::optional<Shortcut> shortcut;
+  bool shortcut_sought = false;
 
  private:
   struct Watcher {
@@ -111,6 +123,7 @@ class Access {
   bool confirm(wire::Ticket ticket);
   void on_reply(const wire::Record& record);
   void on_news();
+  void fetched(Bytes packed) override;
   void on_ack(const wire::Ack& ack);
   void on_over(const wire::Over& over);
   void end(int error_class);
@@ -130,6 +143,10 @@ class Access {
   std::uint64_t rejected_ = 0;
   std::optional<std::uint64_t> cut_;  // of a revocation
 
+  std::uint64_t lock_position_ = 0;  // in the outbox
+  bool holding_unaided_ = false;
+
+  wire::Ticket asked_ = 0;  // the part of issued_ that comes back
   wire::Ticket issued_ = 0;
   wire::Ticket synced_ = 0;
   wire::Ticket acked_ = 0;

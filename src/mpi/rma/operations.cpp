@@ -75,7 +75,7 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
                               : ask_geometry(access, access.mode());
     access.check();
   }
-  const auto& [query, size, unit] = *access.geometry;
+  const auto& [query, size, unit, door] = *access.geometry;
   if (const auto offset = offset_within(size, unit, displacement, span)) return *offset;
   throw Error(MPI_ERR_RMA_RANGE,
               "bytes {} to {} from displacement {} (unit {}) are outside rank {}'s {} bytes",

@@ -1,6 +1,7 @@
 // Passive-target synchronization: locks, flushes and unlocks.
 #include "mpi/binding/api.hpp"
 #include "mpi/rma/grants.hpp"
+#include "mpi/rma/queries.hpp"
 #include "mpi/rma/window.hpp"
 
 namespace tidelock::mpi::rma {
@@ -65,6 +66,7 @@ void flush_all(MPI_Win win, Purpose purpose) {
 
 // Loads and stores may follow at once, so these locks cannot be lazy.
 void await_direct_lock(Window& window, Access& access) {
+  if (access.hold_unaided()) return;
   // A flush reports an unseen report. Of another rank, the program may still ask for the count.
   const bool own = access.target == window.comm->rank();
   access.await(access.sync(own ? Purpose::kFlush : Purpose::kProgress));
@@ -91,6 +93,7 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
     throw Error(MPI_ERR_RMA_SYNC, "the window already has an epoch of another kind");
   }
   if (access.is_open()) throw Error(MPI_ERR_RMA_SYNC, "rank {} is already locked", rank);
+  if (!access.shortcut_sought) seek_shortcut(access, window.is_direct(rank));
   mpi::port::poll();
   window.phase = Phase::kLocks;
   window.open(access, lock_type == MPI_LOCK_EXCLUSIVE ? Mode::kExclusive : Mode::kShared);
@@ -113,14 +116,15 @@ void Win_unlock(int rank, MPI_Win win) {
   }
   await_grants(access.id());
   ungranted_epoch = 0;
-  if (rank == window.comm->rank() && access.quiet()) {
-    // A lock on one's own window is never reclaimed, so there is nothing to confirm.
+  if (access.let_go_unaided() || (rank == window.comm->rank() && access.quiet())) {
+    // A lock that permits direct stores is never reclaimed, so there is nothing to confirm.
     mpi::port::poll();
     window.close(access);
     return access.check();
   }
+  const bool whole = access.may_run_unaided();
   const wire::Ticket ticket = access.sync(Purpose::kUnlock);
-  access.await(ticket);
+  if (!whole || !access.run_unaided(ticket)) access.await(ticket);
   auto error = access.conclude(ticket, Purpose::kUnlock);
   window.close(access);
   if (error) throw *std::move(error);

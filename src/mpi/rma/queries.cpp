@@ -89,6 +89,17 @@ wire::Geometry ask_geometry(Access& access, wire::Mode mode) {
   return ask(access, mode, wire::Topic::kGeometry).geometry;
 }
 
+void seek_shortcut(Access& access, bool direct) {
+  access.shortcut_sought = true;
+  if (port::machine_of(access.peer) != port::machine_of(port::my_rank())) return;
+  try {
+    const wire::Geometry answer = ask(access, wire::Mode::kShared, wire::Topic::kDoor).geometry;
+    if (answer.door.token != 0) access.shortcut.emplace(answer.door, direct ? 0 : answer.size);
+  } catch (const std::exception&) {
+    // The engine serves the epoch then, or says what is wrong with the target.
+  }
+}
+
 std::vector<CountedReport> ask_reports(Access& access) {
   return ask(access, wire::Mode::kShared, wire::Topic::kReports).reports;
 }

@@ -12,4 +12,7 @@ void listen();
 wire::Geometry ask_geometry(Access& access, wire::Mode mode);
 std::vector<CountedReport> ask_reports(Access& access);
 
+// Gives `access` a shortcut, if its target is on this machine and has one.
+void seek_shortcut(Access& access, bool direct);
+
 }  // namespace tidelock::mpi::rma

@@ -22,8 +22,8 @@ Cursor cursor_over(const TypedBuffer& buffer) {
   const std::size_t operand_bytes = transfer.operand.type != nullptr ? copies * fragment.bytes : 0;
   const wire::Header header =
       wire::header_for<wire::Operation>(0, access.peer, fragment.runs.size_bytes() + operand_bytes);
-  const std::size_t cost = wire::record_bytes(header.body_bytes) + (reads ? fragment.bytes : 0);
-  access.spend(cost, cost + (left - fragment.bytes));
+  access.spend(wire::record_bytes(header.body_bytes), reads ? fragment.bytes : 0,
+               left - fragment.bytes);
 
   std::byte* place =
       wire::put(port::begin_record(header),
@@ -36,7 +36,7 @@ Cursor cursor_over(const TypedBuffer& buffer) {
     access.wrote();
   }
   if (reads) access.expect({transfer.result.address, transfer.result.type->share(), result});
-  port::end_record();
+  port::end_record(access.may_run_unaided());
 }
 
 // Fragments end on element boundaries, so an element is applied wholly or not at all.

@@ -1,8 +1,9 @@
 // The bytes of one window, as its target's engine reaches them.
 #pragma once
 
-#include "base/ids.hpp"
-#include "data/run.hpp"
+#include <memory>
+
+#include "protocol/rma/gate.hpp"
 
 namespace tidelock::protocol {
 
@@ -26,6 +27,9 @@ class Memory {
   virtual Result write(std::span<const Run> /*runs*/, const std::byte* /*packed*/) {
     return Result::kFault;
   }
+
+  // Null if local ranks cannot get there by themselves.
+  virtual std::unique_ptr<Gate> make_gate() { return nullptr; }
 
  protected:
   explicit Memory(std::byte* base) : base_(base) {}

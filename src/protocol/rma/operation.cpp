@@ -59,10 +59,7 @@ bool Operation::decode(Bytes body) {
 
 Result Operation::read(Memory& memory, std::byte* packed) const {
   if (memory.base() == nullptr) return memory.read(runs(), packed);
-  for (const Run& run : runs()) {
-    gather(packed, memory.base(), run);
-    packed += run.bytes();
-  }
+  gather(packed, memory.base(), runs());
   return Result::kDone;
 }
 

@@ -22,6 +22,7 @@ class Operation {
   std::span<const Run> runs() const { return std::span(runs_).first(header_.runs); }
   std::size_t bytes() const { return bytes_; }
   bool reads() const { return wire::reads(header_.action); }
+  bool repeatable() const { return header_.action == wire::Action::kPut; }
   bool continued() const { return header_.continued != 0; }
 
   // If the operation reads, `fetched` gets the bytes() that were there before.

@@ -24,8 +24,14 @@ void Server::answer(const wire::Record& request, Epoch* epoch) {
   Target* target = find_target(rank, query->window);
   if (target == nullptr) {
     reply(rank, origin, wire::Geometry{query->query, -1});
-  } else if (query->topic == wire::Topic::kGeometry) {
-    reply(rank, origin, wire::Geometry{query->query, target->bounds.size(), target->unit});
+  } else if (query->topic != wire::Topic::kReports) {
+    if (query->topic == wire::Topic::kDoor && !target->gate) {
+      target->gate = target->memory->make_gate();
+      deferred_.emplace(rank, query->window);  // which opens it
+    }
+    reply(rank, origin,
+          wire::Geometry{query->query, target->bounds.size(), target->unit,
+                         target->gate ? target->gate->door() : wire::Door{}});
   } else {
     for (const Report& report : target->ledger.reports()) {
       send_report(request.header, query->query, report);

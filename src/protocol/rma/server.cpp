@@ -85,6 +85,10 @@ void Server::open(const wire::Record& request, std::uint32_t era) {
     return;
   }
   target->lock.enqueue(epoch);
+  if (target->gate_open && target->gate->take_over_from(origin)) {
+    target->gate_open = false;
+    grant(epoch);  // it has had the lock all along
+  }
   advance(*target);
 }
 
@@ -105,9 +109,14 @@ void Server::advance(Target& target) {
   const auto ready = [&](const Epoch& epoch) {
     if (!paused_.empty() && paused_.contains(epoch.origin)) return false;
     if (host_.leased(epoch.origin)) return true;
-    unleased_.emplace(target.rank, target.window);
+    deferred_.emplace(target.rank, target.window);
     return false;
   };
+  if (target.gate_open && !target.gate->shut()) {
+    deferred_.emplace(target.rank, target.window);
+    return;
+  }
+  target.gate_open = false;
   while (!target.lock.waiters().empty()) {
     if (!paused_.empty()) drop_paused_waiters(target);
     Epoch* next = target.lock.next(ready);
@@ -116,6 +125,8 @@ void Server::advance(Target& target) {
   }
   if (target.lock.waiters().empty()) {
     target.contended_since.reset();
+    target.gate_open = target.gate && target.lock.holders().empty() && target.ledger.newest() == 0;
+    if (target.gate_open) target.gate->open();
     return;
   }
   if (!target.contended_since) {
@@ -126,7 +137,7 @@ void Server::advance(Target& target) {
 }
 
 void Server::retry() {
-  for (const auto& [rank, window] : std::exchange(unleased_, {})) {
+  for (const auto& [rank, window] : std::exchange(deferred_, {})) {
     if (Target* target = find_target(rank, window)) advance(*target);
   }
 }

@@ -48,7 +48,7 @@ class Server {
   // Ends the epochs of every origin that `lost` picks, with no last word from their engines.
   void origins_lost(const std::function<bool(Rank)>& lost, Cause cause);
 
-  bool awaits_lease() const { return !unleased_.empty(); }
+  bool has_deferred() const { return !deferred_.empty(); }
   void retry();
   void tick();
 
@@ -100,7 +100,7 @@ class Server {
   Table<Epoch> epochs_;
   Epoch* recent_ = nullptr;  // records of one epoch come in a row
   std::set<Key> contended_;  // targets
-  std::set<Key> unleased_;   // targets whose next grant waits for a lease
+  std::set<Key> deferred_;   // targets whose next grant waits for a lease, or for their gate
   std::unordered_set<Rank> paused_;
   std::unordered_set<Rank> ended_;
   std::unordered_map<Rank, LockEvent> fenced_;  // each origin's last loss, until it tries to go on

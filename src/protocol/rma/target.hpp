@@ -17,6 +17,9 @@ struct Target {
   std::unique_ptr<Memory> memory;
   bool owner_gone = false;  // found out by touching its memory, before the news came
 
+  std::unique_ptr<Gate> gate;  // once a local rank has asked for it
+  bool gate_open = false;
+
   LockQueue lock;
   Ledger ledger;
   std::optional<Time> contended_since;
