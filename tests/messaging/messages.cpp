@@ -13,7 +13,8 @@ int partner() { return me ^ 1; }
 bool sending() { return me % 2 == 0; }
 
 void every_size_arrives_whole() {
-  for (const int bytes : {0, 1, 7, 4096, 65535, 65536, 65537, 131072, 2 << 20, (9 << 20) + 3}) {
+  for (const int bytes :
+       {0, 1, 7, 4096, 16384, 16385, 65536, 65537, 262144, 262145, 2 << 20, (9 << 20) + 3}) {
     const auto out = pattern(bytes, me);
     std::vector<std::uint8_t> in(bytes + 1, 0xee);
     MPI_Status status;
@@ -28,6 +29,29 @@ void every_size_arrives_whole() {
                                    (me + 1) % ranks, 6, world, &status));
     CHECK(in == out);
   }
+}
+
+// Sizes on both sides of each limit, with receives posted before, during and after the arrival.
+void mixed_sizes_keep_their_order() {
+  constexpr int kMessages = 300;
+  std::mt19937 random(11);
+  std::vector<std::vector<std::uint8_t>> buffers;
+  std::vector<MPI_Request> requests(kMessages);
+  for (int i = 0; i < kMessages; ++i) {
+    const int bytes = static_cast<int>(random() % (1 << (5 + i % 16)));
+    const auto send = random() % 5 == 0 ? MPI_Issend : MPI_Isend;
+    std::uint8_t* data = buffers.emplace_back(pattern(bytes, sending() ? i : 0)).data();
+    int found = 0;
+    if (sending()) {
+      CHECK_MPI(send(data, bytes, MPI_BYTE, partner(), 0, world, &requests[i]));
+    } else {
+      if (i % 7 == 0) CHECK_MPI(MPI_Probe(partner(), 0, world, MPI_STATUS_IGNORE));
+      if (i % 2 == 0) CHECK_MPI(MPI_Iprobe(partner(), 1, world, &found, MPI_STATUS_IGNORE));
+      CHECK_MPI(MPI_Irecv(data, bytes, MPI_BYTE, partner(), 0, world, &requests[i]));
+    }
+  }
+  CHECK_MPI(MPI_Waitall(kMessages, requests.data(), MPI_STATUSES_IGNORE));
+  for (int i = 0; i < kMessages; ++i) CHECK(buffers[i] == pattern(buffers[i].size(), i));
 }
 
 void strided_types_may_be_freed_at_once() {
@@ -110,7 +134,7 @@ void long_queues_match_in_reverse() {
 }
 
 void a_long_message_is_truncated_with_an_error() {
-  for (const int bytes : {100, kLarge}) {
+  for (const int bytes : {100, 200'000, kLarge, 4 * kLarge}) {
     auto data = pattern(bytes, 1);
     if (sending()) {
       CHECK_MPI(MPI_Send(data.data(), bytes, MPI_BYTE, partner(), 0, world));
@@ -324,7 +348,8 @@ void credit_is_generous_and_bounded() {
 int main(int argc, char** argv) {
   return run_cases(
       argc, argv,
-      {CASE(every_size_arrives_whole), CASE(strided_types_may_be_freed_at_once),
+      {CASE(every_size_arrives_whole), CASE(mixed_sizes_keep_their_order),
+       CASE(strided_types_may_be_freed_at_once),
        CASE(matching_follows_the_order_of_sending_and_posting), CASE(long_queues_match_in_reverse),
        CASE(a_long_message_is_truncated_with_an_error),
        CASE(a_synchronous_send_waits_for_its_receive), CASE(a_matched_probe_hides_its_message),

@@ -1,8 +1,8 @@
 // What one rank's library sends to another's, and the limits on how much may be under way.
 //
-// A small message is sent eagerly while the sender has credit. Any other is offered, with its first
-// bytes if there is credit for them, and the rest is streamed once a receive has accepted the
-// offer. Offers keep the order of eager messages.
+// A small message is one frame, sent eagerly while the sender has credit. Any other is announced by
+// an offer. Its first bytes follow at once if there is credit for them, and the rest is streamed
+// when a receive has accepted it. Offers keep the order of eager messages.
 #pragma once
 
 #include <cstdint>
@@ -15,20 +15,23 @@
 namespace tidelock::mpi::message {
 
 inline constexpr std::int64_t kMaxPayload = 64 << 10;
+// How much of a message may leave before its receive is known to exist.
+inline constexpr std::int64_t kMaxEarly = 256 << 10;
 // Within a machine, a longer contiguous message is copied once, by its receiver.
 inline constexpr std::int64_t kLongestUnlent = 16 << 10;
 // For each pair of ranks: bytes of eager messages that no receive has taken yet.
 inline constexpr std::int64_t kEagerCredit = 2 << 20;
 inline constexpr std::int64_t kEagerOverhead = 128;  // charged for each, so empty ones count
 // For each pair of ranks: streamed bytes that the receiving library has not handled yet.
-inline constexpr std::int64_t kStreamCredit = 2 << 20;
+inline constexpr std::int64_t kStreamCredit = 1 << 20;
 constexpr std::int64_t eager_cost(std::int64_t bytes) { return bytes + kEagerOverhead; }
 // Credit goes back in lumps of this size.
-inline constexpr std::int64_t kCreditLump = 256 << 10;
+inline constexpr std::int64_t kCreditLump = 128 << 10;
 
 enum class FrameKind : std::uint64_t {
   kEager,         // EagerFrame, then the message
-  kOffer,         // OfferFrame, then the first bytes
+  kOffer,         // OfferFrame
+  kEarly,         // StreamFrame, then that many bytes; nothing comes between these and their offer
   kCancel,        // StreamFrame: take back this offer unless it has been matched
   kCancelled,     // StreamFrame: bytes is 1 if it was taken back
   kAccept,        // StreamFrame: send this many more bytes
@@ -49,6 +52,8 @@ struct OfferFrame {
   Envelope envelope;
   std::uint64_t id;  // unique in the job, and never zero
   std::int64_t bytes;
+  std::int32_t early;  // how many of them follow at once
+  std::uint32_t wants_answer;
   Loan loan;
 };
 
@@ -58,8 +63,8 @@ struct StreamFrame {
   std::int64_t bytes;
 };
 
-static_assert(sizeof(EagerFrame) == 32 && sizeof(OfferFrame) == 80 && sizeof(StreamFrame) == 24);
-static_assert(kMaxPayload + sizeof(OfferFrame) <= port::kMaxMessageBytes);
+static_assert(sizeof(EagerFrame) == 32 && sizeof(OfferFrame) == 88 && sizeof(StreamFrame) == 24);
+static_assert(kMaxPayload + sizeof(EagerFrame) <= port::kMaxMessageBytes);
 
 // Sends `frame` and then `payload_bytes` that fill(MutableBytes) writes.
 template <class Frame, class Fill>

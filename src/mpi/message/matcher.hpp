@@ -18,14 +18,22 @@ inline constexpr unsigned kPatterns = 4;
 struct Notice {
   Route route{};
   std::int64_t bytes = 0;
-  Bytes early;              // those that came with it
-  std::uint64_t offer = 0;  // zero if the sender needs no answer
+  Bytes early;              // the first of them, which are here
+  std::uint64_t offer = 0;  // zero for a message of one frame
+  std::int64_t coming = 0;  // how many more are on their way unasked
+  bool wants_answer = false;
   Loan loan;
 };
 
 // A notice that came before its receive.
 struct Arrival : Notice, boost::intrusive::list_base_hook<> {
-  explicit Arrival(const Notice& notice) : Notice(notice), copy(early.begin(), early.end()) {
+  explicit Arrival(const Notice& notice) : Notice(notice) {
+    copy.reserve(early.size() + coming);
+    append(notice.early);
+  }
+
+  void append(Bytes more) {
+    copy.insert(copy.end(), more.begin(), more.end());
     early = copy;
   }
 

@@ -27,8 +27,17 @@ class Dispatcher final : public port::Listener {
       }
       case FrameKind::kOffer: {
         const auto frame = take_frame<OfferFrame>(payload);
-        return receiver.on_notice(
-            {{frame.envelope, source}, frame.bytes, payload, frame.id, frame.loan});
+        return receiver.on_notice({{frame.envelope, source},
+                                   frame.bytes,
+                                   {},
+                                   frame.id,
+                                   frame.early,
+                                   frame.wants_answer != 0,
+                                   frame.loan});
+      }
+      case FrameKind::kEarly: {
+        const auto frame = take_frame<StreamFrame>(payload);
+        return receiver.on_early(source, frame, payload);
       }
       case FrameKind::kCancel:
         return receiver.on_cancel(source, take_frame<StreamFrame>(payload));

@@ -27,10 +27,10 @@ void Receiver::deliver(Receive& receive, const Notice& notice) {
   receive.expected_ -=
       static_cast<std::int64_t>(receive.cursor_.unpack(receive.buffer_, notice.early));
   repay(notice);
-  if (notice.offer == 0) {
-    finish(receive);
-  } else {
+  if (notice.wants_answer || notice.coming > 0) {
     accept(receive, notice);
+  } else {
+    finish(receive);
   }
 }
 
@@ -50,14 +50,32 @@ void Receiver::close(ContextId context, bool stragglers) {
   drop_arrivals([&](const Arrival& arrival) { return arrival.route.envelope.context == context; });
 }
 
-void Receiver::on_notice(const Notice& notice) {
+bool Receiver::dispose_of(const Notice& notice) {
   if (Receive* receive = matcher_.take_posted(notice.route.envelope)) {
     deliver(*receive, notice);
-  } else if (unwanted(notice.route.envelope)) {
-    repay(notice);
+    return true;
+  }
+  if (!unwanted(notice.route.envelope)) return false;
+  repay(notice);
+  return true;
+}
+
+void Receiver::on_notice(const Notice& notice) {
+  if (dispose_of(notice)) return;
+  if (notice.coming > 0) {
+    incomplete_[notice.route.peer] = std::make_unique<Arrival>(notice);
   } else {
     matcher_.keep(std::make_unique<Arrival>(notice));
   }
+}
+
+void Receiver::on_early(Rank source, const StreamFrame& frame, Bytes payload) {
+  const auto found = incomplete_.find(source);
+  if (found == incomplete_.end()) return fill(frame.id, payload);
+  found->second->append(payload);
+  if ((found->second->coming -= frame.bytes) > 0) return;
+  std::unique_ptr<Arrival> arrival = std::move(incomplete_.extract(found).mapped());
+  if (!dispose_of(*arrival)) matcher_.keep(std::move(arrival));
 }
 
 void Receiver::on_cancel(Rank source, const StreamFrame& frame) {
@@ -68,11 +86,14 @@ void Receiver::on_cancel(Rank source, const StreamFrame& frame) {
 
 void Receiver::on_data(Rank source, const StreamFrame& frame, Bytes payload) {
   repay(source, FrameKind::kStreamCredit, frame.bytes);
-  const auto stream = streams_.find(frame.id);
+  fill(frame.id, payload);
+}
+
+void Receiver::fill(std::uint64_t offer, Bytes payload) {
+  const auto stream = streams_.find(offer);
   if (stream == streams_.end()) return;
   Receive& receive = *stream->second;
-  receive.cursor_.unpack(receive.buffer_, payload);
-  receive.expected_ -= frame.bytes;
+  receive.expected_ -= static_cast<std::int64_t>(receive.cursor_.unpack(receive.buffer_, payload));
   if (receive.expected_ == 0) {
     forget(receive);
     finish(receive);
@@ -88,6 +109,7 @@ void Receiver::on_withdrawn(const StreamFrame& frame) {
 }
 
 void Receiver::on_news() {
+  std::erase_if(incomplete_, [](const auto& entry) { return port::failed(entry.first); });
   std::vector<Receive*> receives = matcher_.all_posted();
   for (const auto& [offer, receive] : streams_) receives.push_back(receive);
   for (Receive* receive : receives) {
@@ -120,7 +142,10 @@ void Receiver::accept(Receive& receive, const Notice& notice) {
                                           receive.expected_))) {
     receive.expected_ = 0;
   }
-  send_frame(notice.route.peer, StreamFrame{FrameKind::kAccept, notice.offer, receive.expected_});
+  if (notice.wants_answer) {
+    const std::int64_t rest = std::max<std::int64_t>(receive.expected_ - notice.coming, 0);
+    send_frame(notice.route.peer, StreamFrame{FrameKind::kAccept, notice.offer, rest});
+  }
   if (receive.expected_ == 0) return finish(receive);
   receive.id_ = notice.offer;
   streams_.emplace(notice.offer, &receive);
@@ -141,8 +166,9 @@ std::int64_t Receiver::drop_arrivals(Predicate predicate) {
 }
 
 void Receiver::repay(const Notice& notice) {
-  if (notice.offer != 0 && notice.early.empty()) return;
-  repay(notice.route.peer, FrameKind::kEagerCredit, eager_cost(std::ssize(notice.early)));
+  const std::int64_t unasked = std::ssize(notice.early) + notice.coming;
+  if (notice.offer != 0 && unasked == 0) return;
+  repay(notice.route.peer, FrameKind::kEagerCredit, eager_cost(unasked));
 }
 
 void Receiver::repay(Rank peer, FrameKind kind, std::int64_t bytes) {

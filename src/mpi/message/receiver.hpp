@@ -28,6 +28,7 @@ class Receiver {
 
   void on_notice(const Notice& notice);
   void on_cancel(Rank source, const StreamFrame& frame);
+  void on_early(Rank source, const StreamFrame& frame, Bytes payload);
   void on_data(Rank source, const StreamFrame& frame, Bytes payload);
   void on_withdrawn(const StreamFrame& frame);
   void on_news();
@@ -39,6 +40,9 @@ class Receiver {
   };
 
   static void finish(Receive& receive);
+  // Gives it to a posted receive, or drops it. False if it has to be kept.
+  bool dispose_of(const Notice& notice);
+  void fill(std::uint64_t offer, Bytes payload);
   void accept(Receive& receive, const Notice& notice);
   bool unwanted(const Envelope& envelope) const;
   template <class Predicate>
@@ -48,7 +52,9 @@ class Receiver {
 
   Matcher matcher_;
   std::unordered_map<std::uint64_t, Receive*> streams_;  // by offer
-  std::unordered_map<Rank, Debt> debts_;                 // credit not yet returned
+  // By sender: an offer whose early bytes are still coming. Nothing can overtake it meanwhile.
+  std::unordered_map<Rank, std::unique_ptr<Arrival>> incomplete_;
+  std::unordered_map<Rank, Debt> debts_;  // credit not yet returned
   std::unordered_set<ContextId> closed_;
   std::unordered_set<ContextId> closed_to_collectives_;
 };

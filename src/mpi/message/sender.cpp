@@ -11,24 +11,29 @@ namespace tidelock::mpi::message {
 void Sender::start(Send& send, Send::Mode mode) {
   const Route& route = send.route_;
   const std::int64_t bytes = send.cursor_.remaining();
-  const auto pack = [&](MutableBytes out) { send.cursor_.pack(send.buffer_, out); };
   const bool lent = bytes > kLongestUnlent && send.type_->dense &&
                     port::machine_of(route.peer) == port::machine_of(port::my_rank());
   std::int64_t& credit = peers_[route.peer].eager_credit;
-  if (!lent && bytes <= kMaxPayload && mode == Send::Mode::kStandard &&
-      credit >= eager_cost(bytes)) {
+  const bool eager =
+      mode == Send::Mode::kStandard && !lent && bytes <= kMaxEarly && credit >= eager_cost(bytes);
+  if (eager && bytes <= kMaxPayload) {
     credit -= eager_cost(bytes);
-    send_frame(route.peer, EagerFrame{FrameKind::kEager, route.envelope}, bytes, pack);
+    send_frame(route.peer, EagerFrame{FrameKind::kEager, route.envelope}, bytes,
+               [&](MutableBytes out) { send.cursor_.pack(send.buffer_, out); });
     return send.complete();
   }
-  // Early bytes only save time, so they leave half of the credit to eager messages.
-  const std::int64_t early = lent || credit < kEagerCredit / 2 ? 0 : std::min(bytes, kMaxPayload);
+  // Where early bytes only save time, they leave half of the credit to eager messages.
+  const std::int64_t early =
+      eager || (!lent && credit >= kEagerCredit / 2) ? std::min(bytes, kMaxEarly) : 0;
   if (early > 0) credit -= eager_cost(early);
   send.id_ = ++offers_made_ * port::world_size() + port::my_rank();
   offers_.emplace(send.id_, &send);
-  OfferFrame offer{FrameKind::kOffer, route.envelope, send.id_, bytes};
+  OfferFrame offer{
+      FrameKind::kOffer, route.envelope, send.id_, bytes, static_cast<std::int32_t>(early), !eager};
   if (lent) offer.loan = send.lender_.lend(byte_at(send.buffer_, send.type_->true_lb));
-  send_frame(route.peer, offer, early, pack);
+  send_frame(route.peer, offer);
+  for (send.wanted_ = early; send.wanted_ > 0;) send_piece(send, FrameKind::kEarly);
+  if (eager) finish(send);
 }
 
 void Sender::cancel(Send& send) {
@@ -82,13 +87,17 @@ void Sender::on_credit(Rank source, const StreamFrame& frame) {
 void Sender::stream(Peer& peer) {
   while (!peer.accepted.empty() && peer.stream_credit >= kMaxPayload) {
     Send& send = peer.accepted.front();
-    const std::int64_t bytes = std::min(send.wanted_, kMaxPayload);
-    send_frame(send.route_.peer, StreamFrame{FrameKind::kData, send.id_, bytes}, bytes,
-               [&](MutableBytes out) { send.cursor_.pack(send.buffer_, out); });
-    peer.stream_credit -= bytes;
-    send.wanted_ -= bytes;
+    peer.stream_credit -= send_piece(send, FrameKind::kData);
     if (send.wanted_ == 0) finish(send);
   }
+}
+
+std::int64_t Sender::send_piece(Send& send, FrameKind kind) {
+  const std::int64_t bytes = std::min(send.wanted_, kMaxPayload);
+  send_frame(send.route_.peer, StreamFrame{kind, send.id_, bytes}, bytes,
+             [&](MutableBytes out) { send.cursor_.pack(send.buffer_, out); });
+  send.wanted_ -= bytes;
+  return bytes;
 }
 
 void Sender::finish(Send& send) {

@@ -29,6 +29,7 @@ class Sender {
   };
 
   void stream(Peer& peer);
+  static std::int64_t send_piece(Send& send, FrameKind kind);
   void finish(Send& send);
 
   std::unordered_map<Rank, Peer> peers_;
