@@ -1,5 +1,5 @@
 // The sizes at which the collectives change algorithm. journal/collective-algorithms.md has the
-// measurements behind them.
+// reasons.
 #pragma once
 
 #include <cstddef>
@@ -8,11 +8,18 @@
 
 namespace tidelock::mpi::collective {
 
+inline constexpr std::size_t kSmallBytes = 2048;
+
 // Small messages are worth more of them for fewer rounds. Large ones are not.
 inline Radix radix_for(std::size_t message_bytes) {
-  if (message_bytes <= 2048) return {.between = 8, .within = 16};
+  if (message_bytes <= kSmallBytes) return {.between = 8, .within = 16};
   if (message_bytes <= 16384) return {.between = 4, .within = 8};
   return {.between = 2, .within = 4};
+}
+
+inline Grove grove_for(const Islands& islands, std::size_t message_bytes) {
+  if (message_bytes <= kSmallBytes && islands.ranks() <= Grove::kMostTrees) return Grove(islands);
+  return {islands, radix_for(message_bytes)};
 }
 
 // For algorithms that move the same number of bytes whatever the radix.

@@ -102,7 +102,7 @@ Routine allreduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, Mutabl
     co_await spread(exchange, slicing.neighbours, kWideRadix.within, slicing.slices, result);
     co_return;
   }
-  const Grove grove(islands, radix_for(mine.size()));
+  const Grove grove = grove_for(islands, mine.size());
   co_await fan_in(exchange, grove.tree(), fold, mine, result);
   if (grove.tree().is_root()) co_await fold_all(exchange, grove.roots(), fold, result);
   co_await fan_out(exchange, grove.tree(), result);
@@ -202,7 +202,7 @@ Routine reduce_scatter(Exchange& exchange, const Fold& fold, const Offsets& offs
 Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes blocks) {
   const Islands& islands = exchange.islands();
   if (blocks.size() < kSlicedBytes) {
-    const Grove grove(islands, radix_for(blocks.size()));
+    const Grove grove = grove_for(islands, blocks.size());
     const Tree& tree = grove.tree();
     const Offsets by_tree = [&](int index) { return offsets(grove.first(index)); };
     co_await gather_up(exchange, tree, offsets, subtree_in(blocks, offsets, tree));

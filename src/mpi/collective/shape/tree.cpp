@@ -61,16 +61,15 @@ Tree tree_of(const Islands& islands, int root, Radix radix) {
   return tree_over(islands, 0, islands.count(), root, radix);
 }
 
-Grove::Grove(const Islands& islands, Radix radix) {
-  const int most = std::min(kMostTrees, radix.between);
-  if (islands.ranks() <= most) {
-    count_ = islands.ranks();
-    mine_ = islands.my_rank();
-    std::iota(firsts_.begin(), firsts_.end(), 0);
-    tree_ = {.me = mine_, .first = mine_, .last = mine_ + 1};
-    return;
-  }
-  count_ = std::min(most, islands.count());
+Grove::Grove(const Islands& islands)
+    : count_(islands.ranks()),
+      mine_(islands.my_rank()),
+      tree_{.me = mine_, .first = mine_, .last = mine_ + 1} {
+  std::iota(firsts_.begin(), firsts_.end(), 0);
+}
+
+Grove::Grove(const Islands& islands, Radix radix)
+    : count_(std::min({kMostTrees, radix.between, islands.count()})) {
   const Split split{.first = 0, .size = islands.count(), .parts = count_};
   mine_ = split.part_of(islands.mine());
   for (int part = 0; part <= count_; ++part) firsts_[part] = islands.first(split.start(part));

@@ -44,6 +44,8 @@ Tree tree_of(const Islands& islands, int root, Radix radix);
 class Grove {
  public:
   Grove(const Islands& islands, Radix radix);
+  // Each rank is a tree of its own, so the group has at most kMostTrees.
+  explicit Grove(const Islands& islands);
 
   const Tree& tree() const { return tree_; }
   Team roots() const { return {count_, mine_, firsts_.data()}; }
