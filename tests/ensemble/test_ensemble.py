@@ -115,6 +115,12 @@ def test_the_claim_of_a_dead_group_is_released(ensemble, fault):
     assert summary["lost_ranks"] == [0, 1, 2, 3]
 
 
+def test_a_result_marked_done_but_never_written_is_computed_again(ensemble):
+    """No rank of the group is left to redo it, so only the repair can save the answer."""
+    summary = ensemble("crash:0:hand-in:1", extra=["--block"], machines=2)
+    assert happened(summary, r"queue lock from rank 0 .* erased 1 ")
+
+
 def test_a_whole_group_dies_with_the_queue(ensemble):
     summary = ensemble("crash:5:step:50", extra=["--block"], machines=2)
     assert summary["lost_ranks"] == [4, 5, 6, 7]
