@@ -111,7 +111,12 @@ class Reports:
         described = [batch for batch in lost.batches if batch.reported is not None]
         last = lost.batches[-1]
         closing = last.saved or (last.by == "unlock" and last.position is not None)
-        if closing and not described and lost.error != LOCK_LOST:
+        # An expelled rank is told that it lost every open epoch, and never succeeds again.
+        own = self.audit.records[lost.origin].epochs
+        believed = lost.error == LOCK_LOST and any(
+            e.error == 0 and e.begin > lost.begin for e in own
+        )
+        if closing and not described and not believed:
             return  # its unlock may have arrived
 
         def lists_it(epoch):
