@@ -28,7 +28,7 @@ MUTATIONS = {
                    target.lock.remove(holder);
                    target.ledger.close(holder.writer);
                    holder.mode = wire::Mode::kActive;
-                   unleased_.emplace(target.rank, target.window);
+                   deferred_.emplace(target.rank, target.window);
                    return;""",
             )
         ],

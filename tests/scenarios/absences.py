@@ -32,6 +32,22 @@ def short_pauses(launcher, rounds=34, network=False, seed=1):
     return {"trials": 3 * rounds, **figures}
 
 
+def jostle(launcher, machines, cells, seconds=10):
+    """Stops the first machine's four ranks in turn, for a moment each."""
+    choose = random.Random(cells)
+    shape = {"ranks": 4 * machines, "machines": machines}
+    job = start(launcher, "jostle", **shape, near=4, cells=cells, seconds=seconds)
+    stops, end = 0, time.monotonic() + seconds - 0.5
+    while time.monotonic() < end:
+        victim = choose.randrange(4)
+        job.strike("pause", victim)
+        time.sleep(choose.choice([0, 0.001, 0.001, 0.05]))
+        job.wake("pause", victim)
+        time.sleep(0.002)
+        stops += 1
+    return {"stops": stops, **figures_of(job.wait(timeout=60), "jostle")}
+
+
 def sleeper(launcher, kind, machines=3, seconds=10):
     job = start(launcher, "sleeper", ranks=3, machines=machines)
     time.sleep(random.uniform(0.2, 0.4))

@@ -40,6 +40,8 @@ def scenarios(repeats):
     yield "restart", [partial(absences.restart, cut_another=cut) for cut in (False, True)]
     yield "instruction-kill", [deaths.random_instruction]
     yield "instruction-stop", [partial(deaths.random_instruction, signal="stop", jobs=16)]
+    shapes = [(machines, cells) for machines in (1, 2) for cells in (1, 100, 2000)]
+    yield "jostle", [partial(absences.jostle, machines=m, cells=c) for m, c in shapes]
     for phase in PHASES:
         lifecycle = partial(deaths.lifecycle, phase=phase)
         yield f"lifecycle-{phase}", [partial(lifecycle, seed=seed) for seed in range(40 * repeats)]

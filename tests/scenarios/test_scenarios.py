@@ -62,6 +62,11 @@ def test_fault_at_a_random_instruction(mpi, signal, jobs):
     assert deaths.random_instruction(mpi, signal, jobs, pairs=25)["reports"] > 0
 
 
+@each("machines, cells", [(1, 1), (1, 2000), (2, 100)])
+def test_interrupted_short_epochs_stay_whole(mpi, machines, cells):
+    absences.jostle(mpi, machines, cells, seconds=2)
+
+
 @each("phase", PHASES)
 def test_death_during_a_collective_phase(mpi, phase):
     for seed in range(16):
