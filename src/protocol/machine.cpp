@@ -42,8 +42,8 @@ void Machine::set_clock(Time clock) {
 }
 
 bool Machine::from_rank(Rank rank, const wire::Record& given) {
-  wire::Record record = given;
-  record.header.source = rank;
+  const wire::Record record{
+      {given.header.body_bytes, given.header.kind, rank, given.header.destination}, given.body};
   LocalRank& sender = local(rank);
   const Rank destination = record.header.destination;
   if (destination >= job_.machine_of.size()) return false;
@@ -140,11 +140,11 @@ void Machine::deliver_held(MachineId peer, Link& link) {
   while (link.in.holding()) {
     Bytes payload = link.in.take_payload();
     while (const auto record = wire::take_record(payload)) {
-      if (!on(record->header.source, peer)) continue;
-      if (record->header.kind != Kind::kOriginState) {
-        if (on(record->header.destination, self_)) accept(*record, link.peer_era());
-      } else if (const auto state = record->as<wire::OriginState>()) {
-        server_.origin_changed(record->header.source, state->condition);
+      if (!on(record.header.source, peer)) continue;
+      if (record.header.kind != Kind::kOriginState) {
+        if (on(record.header.destination, self_)) accept(record, link.peer_era());
+      } else if (const auto state = record.as<wire::OriginState>()) {
+        server_.origin_changed(record.header.source, state->condition);
       }
     }
   }
@@ -180,7 +180,7 @@ void Machine::run_loopback() {
   while (!loopback_.empty()) {
     const Buffer records = std::exchange(loopback_, {});
     Bytes rest = records.view();
-    while (const auto record = wire::take_record(rest)) accept(*record, 0);
+    while (const auto record = wire::take_record(rest)) accept(record, 0);
   }
 }
 

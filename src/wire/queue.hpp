@@ -23,8 +23,8 @@ struct Queue {
   std::byte* at(std::uint64_t position) { return data + position % kBytes; }
 
   // The record at `position`, which lies before `end`, unless it is nonsense.
-  std::optional<Record> record_at(std::uint64_t position, std::uint64_t end) {
-    if (end - position > kBytes || position % 8 != 0) return std::nullopt;
+  Record record_at(std::uint64_t position, std::uint64_t end) {
+    if (end - position > kBytes || position % 8 != 0) return {};
     Bytes rest(at(position), std::min(end - position, record_bytes(kMaxBodyBytes)));
     return take_record(rest);
   }
@@ -80,7 +80,7 @@ class QueueReader {
   bool empty() const { return position_ == end_; }
 
   // The oldest unread record of a queue that is not empty, unless the writer wrote nonsense.
-  std::optional<Record> front() const { return queue_->record_at(position_, end_); }
+  Record front() const { return queue_->record_at(position_, end_); }
   void pop(const Record& record) { position_ += record_bytes(record.header.body_bytes); }
 
   // Lets the writer reuse the space of all popped records.

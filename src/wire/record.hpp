@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstring>
+#include <new>
 #include <optional>
 #include <type_traits>
 
@@ -9,8 +10,9 @@
 
 namespace tidelock::wire {
 
-enum class Kind : std::uint8_t {
-  kMessage = 1,  // rank to rank; the body is the library's own
+enum class Kind : std::uint32_t {
+  kNonsense,
+  kMessage,  // rank to rank; the body is the library's own
   // Origin to target.
   kLock,
   kOperation,
@@ -51,7 +53,6 @@ constexpr bool is_reply(Kind kind) { return kind >= Kind::kData && kind <= Kind:
 struct Header {
   std::uint32_t body_bytes = 0;
   Kind kind{};
-  std::uint8_t unused[3] = {};
   Rank source = 0;
   Rank destination = 0;
 };
@@ -74,24 +75,32 @@ Bytes bytes_of(const T& value) {
 
 // Copies a T off the front of `bytes`. The copy matters: a rank can rewrite its queue at any time.
 template <Plain T>
-std::optional<T> take(Bytes& bytes) {
-  if (bytes.size() < sizeof(T)) return std::nullopt;
-  T value;
+bool take_into(T& value, Bytes& bytes) {
+  if (bytes.size() < sizeof(T)) return false;
   std::memcpy(&value, bytes.data(), sizeof(T));
   bytes = bytes.subspan(sizeof(T));
-  return value;
+  return true;
 }
 
-// Writes `value` at `place`, and returns what follows it.
 template <Plain T>
-std::byte* put(std::byte* place, const T& value) {
-  std::memcpy(place, &value, sizeof(T));
+std::optional<T> take(Bytes& bytes) {
+  T value;
+  return take_into(value, bytes) ? std::optional(value) : std::nullopt;
+}
+
+// Writes `value` at `place`, which is 8-byte aligned, and returns what follows it. Unlike memcpy,
+// this stores field by field, and does not stall on a copy that was just assembled on the stack.
+template <Plain T>
+[[gnu::always_inline]] inline std::byte* put(std::byte* place, const T& value) {
+  new (place) T(value);
   return place + sizeof(T);
 }
 
 struct Record {
   Header header;
   Bytes body;
+
+  explicit operator bool() const { return header.kind != Kind::kNonsense; }
 
   template <Plain T>
   std::optional<T> as() const {
@@ -100,19 +109,20 @@ struct Record {
   }
 };
 
-// Takes the first record off `bytes`, unless it is malformed.
-inline std::optional<Record> take_record(Bytes& bytes) {
-  Bytes rest = bytes;
-  const auto header = take<Header>(rest);
-  if (!header || header->body_bytes > kMaxBodyBytes) return std::nullopt;
-  const std::size_t size = record_bytes(header->body_bytes);
-  if (size > bytes.size()) return std::nullopt;
+// Takes the first record off `bytes`. The result is false, and nothing taken, if it is malformed.
+[[gnu::always_inline]] inline Record take_record(Bytes& bytes) {
+  Header header;
+  if (bytes.size() < sizeof header) return {};
+  std::memcpy(&header, bytes.data(), sizeof header);
+  const std::size_t size = record_bytes(header.body_bytes);
+  if (header.body_bytes > kMaxBodyBytes || size > bytes.size()) return {};
+  const Bytes body = bytes.subspan(sizeof header, header.body_bytes);
   bytes = bytes.subspan(size);
-  return Record{*header, rest.first(header->body_bytes)};
+  return {header, body};
 }
 
 // Starts a record in record_bytes(header.body_bytes) of space, and returns the space for its body.
-inline std::byte* start_record(std::byte* place, const Header& header) {
+[[gnu::always_inline]] inline std::byte* start_record(std::byte* place, const Header& header) {
   put(place + record_bytes(header.body_bytes) - 8, std::uint64_t{0});  // the padding
   return put(place, header);
 }

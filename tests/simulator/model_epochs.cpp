@@ -40,7 +40,7 @@ void ModelRank::lock() {
   if (access_.error != Outcome::kSuccess) return next(&ModelRank::fail, 30ms);
 
   const std::uint64_t number = ++messages_sent_[target];
-  post_record({sizeof number, wire::Kind::kMessage, {}, rank, target}, wire::bytes_of(number), {});
+  post_record({sizeof number, wire::Kind::kMessage, rank, target}, wire::bytes_of(number), {});
   if (random.chance(0.02)) post(rank, wire::RevokeContext{kWindow + 1 + random.below(20)});
   post(target, wire::Lock{access_.record->id, kWindow, seen_[target], access_.era, mode});
   next(random.chance(0.25) ? &ModelRank::ask_reports : &ModelRank::work);

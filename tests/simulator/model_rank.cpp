@@ -91,7 +91,7 @@ void ModelRank::drain(protocol::Machine& machine) {
   const Buffer records = std::exchange(outbox_, {});
   Bytes rest = records.view();
   while (const auto record = wire::take_record(rest)) {
-    require(machine.from_rank(rank, *record), "the engine refused a record of rank {}", rank);
+    require(machine.from_rank(rank, record), "the engine refused a record of rank {}", rank);
     ++drained_;
   }
 }
@@ -154,7 +154,7 @@ void ModelRank::wake() {
 void ModelRank::poll() {
   const Buffer records = std::exchange(inbox_, {});
   Bytes rest = records.view();
-  while (const auto record = wire::take_record(rest)) hear(*record);
+  while (const auto record = wire::take_record(rest)) hear(record);
 }
 
 void ModelRank::hear(const wire::Record& record) {

@@ -78,7 +78,7 @@ class Bench final : Machine::Host {
     send(wire::Lock{.epoch = 1, .window = 1, .seen = ~wire::ReportId{0}});
     send(wire::Sync{.epoch = 1, .ticket = 77, .purpose = wire::Purpose::kUnlock});
     Bytes last = delivered_;
-    const auto ack = wire::take_record(last).value();
+    const auto ack = wire::take_record(last);
     EXPECT_TRUE(ack.header.kind == wire::Kind::kAck && ack.as<wire::Ack>()->ticket == 77);
     const auto guard_bytes = std::count(memory_.begin(), memory_.begin() + kWindowBytes, kGuard) +
                              std::count(memory_.end() - kWindowBytes, memory_.end(), kGuard);

@@ -20,7 +20,7 @@ void append(Blob& blob, const T& value) {
 
 inline Blob record_of(wire::Kind kind, Rank source, Rank destination, const Blob& body) {
   Blob record(wire::record_bytes(body.size()));
-  const wire::Header header{static_cast<std::uint32_t>(body.size()), kind, {}, source, destination};
+  const wire::Header header{static_cast<std::uint32_t>(body.size()), kind, source, destination};
   std::ranges::copy(body, wire::start_record(record.data(), header));
   return record;
 }

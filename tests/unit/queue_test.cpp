@@ -29,7 +29,7 @@ TEST(Queue, CarriesRecordsOfEverySizeWholeAndInOrder) {
   QueueReader reader(queue.get());
   for (Rank serial = 0; serial < kRecords; ++serial) {
     while (!reader.refresh()) std::this_thread::yield();
-    const Record record = reader.front().value();
+    const Record record = reader.front();
     EXPECT_EQ(record.header.source, serial);
     EXPECT_EQ(std::ranges::count(record.body, static_cast<std::byte>(serial)),
               size_of_record(serial));

@@ -40,15 +40,14 @@ bool RankPort::drain(protocol::Machine& machine, Reach reach) {
   std::uint64_t released = start;
   while (!outbox_.empty()) {
     const auto record = outbox_.front();
-    if (record && reach == Reach::kUntilCongested &&
-        machine.congested(record->header.destination)) {
+    if (record && reach == Reach::kUntilCongested && machine.congested(record.header.destination)) {
       break;
     }
-    if (!record || !machine.from_rank(rank_, *record)) {
+    if (!record || !machine.from_rank(rank_, record)) {
       condemn();
       return true;
     }
-    outbox_.pop(*record);
+    outbox_.pop(record);
     if (outbox_.position() - released >= kReleaseEvery) {
       outbox_.release();
       released = outbox_.position();
@@ -81,11 +80,11 @@ void RankPort::finish_epoch(protocol::Machine& machine, std::uint64_t turn) {
   const std::uint64_t end = mailbox_->outbox.published.load();
   outbox_.seek(turn - state, end);
   const auto lock = mailbox_->outbox.record_at(journal.lock.load(), end);
-  if (!lock || !machine.from_rank(rank_, *lock)) return condemn();
+  if (!lock || !machine.from_rank(rank_, lock)) return condemn();
   if (state == wire::Journal::kStaged) {
     const auto operation = outbox_.front();
-    if (!operation || !pass_staged(machine, *operation)) return condemn();
-    outbox_.pop(*operation);
+    if (!operation || !pass_staged(machine, operation)) return condemn();
+    outbox_.pop(operation);
   }
   journal.turn.store(end);
   drain(machine, Reach::kEverything);
@@ -127,7 +126,7 @@ std::byte* RankPort::deliver(std::size_t bytes) {
 bool RankPort::can_publish() {
   if (closed_ || backlog_.empty()) return false;
   Bytes rest = backlog_.front().view().subspan(backlog_moved_);
-  return inbox_.has_room(wire::record_bytes(wire::take_record(rest).value().body.size()));
+  return inbox_.has_room(wire::record_bytes(wire::take_record(rest).body.size()));
 }
 
 void RankPort::move_backlog() {

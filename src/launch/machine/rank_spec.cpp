@@ -110,7 +110,10 @@ void set_up_child(const RankSpec& spec, const std::vector<int>& inherited) {
 }  // namespace
 
 std::vector<RankSpec> specify_ranks(const Plan& plan, MachineId machine) {
-  const std::vector<cpu_set_t> groups = processor_groups(plan.bind_to);
+  const bool automatic = plan.bind_to == "auto";
+  const std::vector<cpu_set_t> groups = processor_groups(automatic ? "hwthread" : plan.bind_to);
+  const std::size_t on_host =
+      plan.stand_ins ? plan.machine_of.size() : plan.ranks_on(machine).size();
   std::vector<std::shared_ptr<const Executable>> executables(plan.programs.size());
   std::vector<RankSpec> specs;
   for (const Rank rank : plan.ranks_on(machine)) {
@@ -121,7 +124,13 @@ std::vector<RankSpec> specify_ranks(const Plan& plan, MachineId machine) {
     }
     RankSpec spec{.rank = rank, .executable = executables[program]};
     const std::size_t place_on_host = plan.stand_ins ? rank : specs.size();
-    if (!groups.empty()) spec.processors = groups[place_on_host % groups.size()];
+    if (automatic) {
+      // The kernel cannot tell a rank that polls from one that computes, and stacks them badly.
+      if (on_host >= groups.size())
+        spec.processors = groups[place_on_host * groups.size() / on_host];
+    } else if (!groups.empty()) {
+      spec.processors = groups[place_on_host % groups.size()];
+    }
     specs.push_back(std::move(spec));
   }
   return specs;

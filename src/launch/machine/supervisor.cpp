@@ -24,6 +24,7 @@ class MachineSupervisor final : public engine::Supervisor {
         self_(parts.self),
         agent_(poller_, std::move(parts.agent),
                {[this](const auto& type, const auto& message) { on_order(type, message); }}),
+        home_(plan.stand_ins && !parts.ranks.empty() ? parts.ranks[0].processors : std::nullopt),
         ranks_(std::move(parts.ranks)),
         news_(plan, parts.self) {}
 
@@ -34,6 +35,7 @@ class MachineSupervisor final : public engine::Supervisor {
       if (poller_.wait(0s)) poller_.dispatch();
     });
     agent_.send("running");
+    if (home_) sched_setaffinity(0, sizeof(cpu_set_t), &*home_);
     ranks_.start(engine);
   }
 
@@ -90,6 +92,7 @@ class MachineSupervisor final : public engine::Supervisor {
   engine::Poller poller_;  // for the channels, which outlive the engine
   engine::Engine* engine_ = nullptr;
   Channel agent_;
+  std::optional<cpu_set_t> home_;  // keeps the engines of stand-ins off each other's processors
   RankProcesses ranks_;
   News news_;
   std::optional<AdminDesk> desk_;

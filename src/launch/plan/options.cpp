@@ -44,7 +44,7 @@ void bind_to(Use& use) {
   if (unit == "thread") unit = "hwthread";
   if (unit == "package") unit = "socket";
   if (unit == "ldom") unit = "numa";
-  use.request.plan.bind_to = one_of(use, unit, "none, hwthread, core, socket, numa");
+  use.request.plan.bind_to = one_of(use, unit, "auto, none, hwthread, core, socket, numa");
 }
 
 std::string setting(const Use& use) { return use.values[0] + "=" + use.values[1]; }
@@ -135,7 +135,9 @@ const std::vector<Option> kOptions = {
      [](Use& use) { use.request.directory = std::filesystem::absolute(use.values[0]); }},
     {"--map-by", "slot|node|ppr:N:node", "fill each host, or deal ranks to the hosts in turn",
      map_by},
-    {"--bind-to --cpu-bind", "UNIT", "none (the default), hwthread, core, socket or numa", bind_to},
+    {"--bind-to --cpu-bind", "UNIT",
+     "none, hwthread, core, socket, numa, or auto (the default): bind if ranks fill the host",
+     bind_to},
     {"-l --prepend-rank --tag-output --label", "", "start each line of output with [RANK]",
      [](Use& use) { use.request.plan.output.label = true; }},
     {"--outfile-pattern", "PATTERN",

@@ -71,7 +71,7 @@ struct Plan {
   OutputOptions output;
   Limits limits;
   RemoteStart remote;
-  std::string bind_to = "none";
+  std::string bind_to = "auto";
   std::string interface;
   bool stand_ins = false;
   bool reads_stdin = true;

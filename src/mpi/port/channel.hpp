@@ -38,7 +38,7 @@ inline void skip_outbox() {
 void ring();
 
 // Returns the space for the record's body. It never handles input.
-inline std::byte* begin_record(const wire::Header& header) {
+[[gnu::always_inline]] inline std::byte* begin_record(const wire::Header& header) {
   const std::size_t bytes = wire::record_bytes(header.body_bytes);
   if (!channel.outbox.has_room(bytes)) [[unlikely]] {
     wait_for_space(bytes);
@@ -53,7 +53,7 @@ inline void end_record(bool keep_back = false) {
 }
 
 template <wire::Plain Body>
-void post(Rank destination, const Body& body) {
+[[gnu::always_inline]] inline void post(Rank destination, const Body& body) {
   wire::put(begin_record(wire::header_for<Body>(channel.rank, destination)), body);
   channel.outbox.publish();
 }

@@ -70,7 +70,7 @@ bool poll() {
   if (handling || !channel.inbox.refresh()) return false;
   handling = true;
   while (!channel.inbox.empty()) {
-    const wire::Record record = channel.inbox.front().value();
+    const wire::Record record = channel.inbox.front();
     dispatch(record);
     channel.inbox.pop(record);
     channel.inbox.release();

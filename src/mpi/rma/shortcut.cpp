@@ -121,7 +121,7 @@ bool Shortcut::apply(std::uint64_t first, Reader& reader) {
   const std::uint64_t unlock = end - wire::record_bytes(sizeof(wire::Sync));
   if (first == unlock) return guard.store(turn, end);
   for (std::uint64_t position = first; position != unlock;) {
-    const wire::Record record = channel.mailbox->outbox.record_at(position, end).value();
+    const wire::Record record = channel.mailbox->outbox.record_at(position, end);
     operation.decode(record.body);
     memory.begin(position, operation.repeatable());
     position += wire::record_bytes(record.body.size());

@@ -14,9 +14,10 @@ Cursor cursor_over(const TypedBuffer& buffer) {
 }
 
 // `left` is how many bytes of the transfer are still to go, this fragment included.
+template <class Pack, class Expect>
 [[gnu::always_inline]] inline void send(Access& access, const Transfer& transfer,
-                                        const Fragment& fragment, std::int64_t left,
-                                        Cursor& operand, const Cursor& result) {
+                                        const Fragment& fragment, std::int64_t left, Pack pack,
+                                        Expect expect) {
   const bool reads = wire::reads(transfer.action);
   const std::size_t copies = transfer.action == wire::Action::kCompareSwap ? 2 : 1;
   const std::size_t operand_bytes = transfer.operand.type != nullptr ? copies * fragment.bytes : 0;
@@ -32,10 +33,10 @@ Cursor cursor_over(const TypedBuffer& buffer) {
                                 fragment.continued});
   for (const Run& run : fragment.runs) place = wire::put(place, run);
   if (operand_bytes != 0) {
-    operand.pack(transfer.operand.address, {place, operand_bytes});
+    pack(MutableBytes(place, operand_bytes));
     access.wrote();
   }
-  if (reads) access.expect({transfer.result.address, transfer.result.type->share(), result});
+  if (reads) access.expect({transfer.result.address, transfer.result.type->share(), expect()});
   port::end_record(access.may_run_unaided());
 }
 
@@ -60,7 +61,10 @@ Cursor cursor_over(const TypedBuffer& buffer) {
         limit = std::min(limit, (bytes + element - 1) / element * element);
       }
     }
-    send(access, transfer, {runs, bytes, continued}, left, operand, result);
+    send(
+        access, transfer, {runs, bytes, continued}, left,
+        [&](MutableBytes out) { operand.pack(transfer.operand.address, out); },
+        [&] { return result; });
     left -= bytes;
     while (left > 0 && bytes > 0 && !result.done()) bytes -= result.next(bytes).bytes();
   }
@@ -75,9 +79,13 @@ bool is_one_run(const Transfer& transfer) {
 void issue(Access& access, const Transfer& transfer) {
   if (!is_one_run(transfer)) return send_fragments(access, transfer, false);
   const Run run{transfer.offset + transfer.target.type->true_lb, transfer.bytes};
-  Cursor operand = cursor_over(transfer.operand);
-  send(access, transfer, {{&run, 1}, transfer.bytes}, transfer.bytes, operand,
-       cursor_over(transfer.result));
+  const auto pack = [&](MutableBytes out) {
+    const auto& [address, count, type] = transfer.operand;
+    if (type->dense) return gather(out.data(), address, Run{type->true_lb, std::ssize(out)});
+    Cursor(*type, count).pack(address, out);
+  };
+  send(access, transfer, {{&run, 1}, transfer.bytes}, transfer.bytes, pack,
+       [&] { return cursor_over(transfer.result); });
 }
 
 void issue_unchecked(Access& access, const Transfer& transfer) {

@@ -20,23 +20,18 @@ bool is_sane(const Run& run) {
 
 }  // namespace
 
-bool Operation::decode_runs(Bytes& body) {
+[[gnu::always_inline]] inline bool Operation::decode_runs(Bytes& body) {
   if (header_.runs == 0 || header_.runs > runs_.size()) return false;
   bytes_ = 0;
   for (Run& run : std::span(runs_).first(header_.runs)) {
-    const auto taken = wire::take<Run>(body);
-    if (!taken || !is_sane(*taken)) return false;
-    run = *taken;
+    if (!wire::take_into(run, body) || !is_sane(run)) return false;
     bytes_ += run.bytes();
   }
   return bytes_ <= wire::kFragmentBytes;
 }
 
 bool Operation::decode(Bytes body) {
-  const auto header = wire::take<wire::Operation>(body);
-  if (!header) return false;
-  header_ = *header;
-  if (!decode_runs(body)) return false;
+  if (!wire::take_into(header_, body) || !decode_runs(body)) return false;
   operand_ = body.data();
   switch (header_.action) {
     case Action::kPut:

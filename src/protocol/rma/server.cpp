@@ -154,9 +154,9 @@ void Server::grant(Epoch& epoch) {
   bool open = true;
   while (const auto request = wire::take_record(rest)) {
     if (open) {
-      open = step(epoch, *request);
-    } else if (request->header.kind == Kind::kQuery) {
-      answer(*request, nullptr);
+      open = step(epoch, request);
+    } else if (request.header.kind == Kind::kQuery) {
+      answer(request, nullptr);
     }
   }
 }
