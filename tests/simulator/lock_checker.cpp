@@ -212,15 +212,18 @@ void LockChecker::lock_event(const protocol::LockEvent& event) {
                          event.origin, static_cast<int>(event.cause), event.bytes);
   world_.statistics.count("reclaims");
   const Time now = world_.scheduler.now();
-  const bool has_died = world_.ranks[event.origin].has_ended();
-  require(has_died || has_excuse(event.origin, event.target, now - event.idle),
-          "rank {} lost its lock on rank {} for no reason", event.origin, event.target);
+  // The engine reclaims first, and only then says that it has expelled the holder's machine.
+  world_.scheduler.after(0s, [=, this] {
+    require(world_.ranks[event.origin].has_ended() ||
+                has_excuse(event.origin, event.target, now - event.idle),
+            "rank {} lost its lock on rank {} for no reason", event.origin, event.target);
+  });
 
   Target& target = targets_[event.target];
   const std::vector<MachineId>& home = world_.plan.job.machine_of;
   const bool process_alone =
       event.cause == protocol::Cause::kPaused || event.cause == protocol::Cause::kHeldTooLong ||
-      (event.cause == protocol::Cause::kFailed &&
+      (event.cause == protocol::Cause::kFailed && world_.ranks[event.origin].has_ended() &&
        !world_.excuses.path_was_disturbed(home[event.origin], home[event.target], now));
   Report report{event.origin, event.cause, nullptr, ++moment_, !process_alone};
   // The event names no epoch: it is the origin's last to have acted, unless that had left.

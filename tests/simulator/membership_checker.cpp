@@ -31,13 +31,13 @@ void MembershipChecker::start() {
     const auto during = [&](Time delay, void (MembershipChecker::*check)(const Fault&)) {
       if (fault.at + delay >= fault.end()) return;
       scheduler.at(fault.at + delay, [=, this, &fault] {
-        if (!may_be_ending()) (this->*check)(fault);
+        if (!world_.outcome.may_be_ending()) (this->*check)(fault);
       });
     };
     during(kDetectionBound, &MembershipChecker::check_noticed);
     during(settled, &MembershipChecker::check_settled);
     if (fault.end() == kForever) {
-      scheduler.at(fault.at + 4s, [this, &fault] { check_fatal(fault); });
+      scheduler.at(fault.at + 5001ms, [this] { check_recovered(); });
     } else {
       scheduler.at(fault.end(), [this, &fault] {
         world_.scheduler.after(1500ms, [this, &fault, out = expelled_] { check_told(fault, out); });
@@ -52,14 +52,6 @@ bool MembershipChecker::is_member(MachineId machine) const {
   return world_.nodes[machine].is_running() && !expelled_[machine];
 }
 
-// Machines that have the verdict fall silent, and stop judging others.
-bool MembershipChecker::may_be_ending() const {
-  const bool has_loss =
-      !lost_ranks_.empty() || expelled_.any() || std::ranges::any_of(world_.nodes, &Node::is_gone);
-  return aborted_ || world_.scheduler.now() >= world_.plan.finish ||
-         (world_.plan.program != Plan::Program::kTolerant && has_loss);
-}
-
 void MembershipChecker::machine_changed(MachineId observer, MachineId subject, MachineState state) {
   constexpr std::array kNames{"live", "unreachable", "cut off", "crashed", "expelled"};
   const Time now = world_.scheduler.now();
@@ -67,16 +59,16 @@ void MembershipChecker::machine_changed(MachineId observer, MachineId subject, M
   require(!final_at_[observer][subject], "m{} changed the final state of m{}", observer, subject);
   final_at_[observer][subject] = is_final(state);
   any_cut_off_ |= state == MachineState::kCutOff;
+  if (state == MachineState::kUnreachable) world_.statistics.count("suspicions");
   measure(observer, subject, state);
   if (state == MachineState::kExpelled) {
     check_expulsion(observer, subject);
   } else if (state == MachineState::kCrashed) {
     require(world_.nodes[subject].is_gone(), "m{} says that m{} has crashed", observer, subject);
-    const auto verdict = verdicts_.find(subject);
-    require(verdict == verdicts_.end() || any_cut_off_ || expelled_[subject] ||
+    require(!world_.outcome.has_exited(subject) || any_cut_off_ || expelled_[subject] ||
                 !world_.excuses.is_calm(now - 10s),
             "m{} took the exit of m{} for a crash", observer, subject);
-  } else if (state != MachineState::kLive && !may_be_ending()) {
+  } else if (state != MachineState::kLive && !world_.outcome.may_be_ending()) {
     require(world_.excuses.for_losing_contact(observer, subject, now),
             "m{} suspects m{} for no reason", observer, subject);
     follow_pair(observer, subject);
@@ -105,7 +97,7 @@ void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
 
 void MembershipChecker::measure(MachineId observer, MachineId subject, MachineState state) {
   const Plan& plan = world_.plan;
-  if (plan.faults.size() != 1 || may_be_ending()) return;
+  if (plan.faults.size() != 1 || world_.outcome.may_be_ending()) return;
   const Fault& fault = plan.faults[0];
   const Time now = world_.scheduler.now();
   Statistics& statistics = world_.statistics;
@@ -169,7 +161,7 @@ void MembershipChecker::follow_pair(MachineId a, MachineId b) {
   const auto later = [&](Time delay, const Scheduler::Task& check) {
     if (world_.scheduler.now() + delay >= plan.faults[0].end()) return;
     world_.scheduler.after(delay, [=, this] {
-      if (!may_be_ending()) check();
+      if (!world_.outcome.may_be_ending()) check();
     });
   };
   later(1s, [=, this] {
@@ -184,18 +176,8 @@ void MembershipChecker::follow_pair(MachineId a, MachineId b) {
         });
 }
 
-// A confirmed loss ends a program that has no error handler.
-void MembershipChecker::check_fatal(const Fault& fault) {
-  const Plan& plan = world_.plan;
-  if (plan.program == Plan::Program::kTolerant || plan.faults.size() != 1 ||
-      fault.kind != Kind::kRankKill || lost_ranks_.empty()) {
-    return;
-  }
-  require(std::ranges::all_of(world_.nodes, &Node::is_gone), "the job outlived a fatal loss");
-}
-
 void MembershipChecker::check_told(const Fault& fault, const MachineSet& out) {
-  if (may_be_ending() || !world_.excuses.is_calm(fault.at - 5s, &fault) ||
+  if (world_.outcome.may_be_ending() || !world_.excuses.is_calm(fault.at - 5s, &fault) ||
       std::ranges::any_of(world_.nodes, &Node::is_gone)) {
     return;
   }
@@ -207,7 +189,7 @@ void MembershipChecker::check_told(const Fault& fault, const MachineSet& out) {
 }
 
 void MembershipChecker::check_recovered() {
-  if (may_be_ending()) return;
+  if (world_.outcome.may_be_ending()) return;
   const Time now = world_.scheduler.now();
   const bool is_calm = world_.excuses.is_calm(now - 5s);
   for (MachineId observer = 0; observer < expelled_.size(); ++observer) {
@@ -228,12 +210,14 @@ void MembershipChecker::check_news() {
   for (const ModelRank& rank : world_.ranks) {
     if (!rank.is_running() || !is_member(world_.plan.job.machine_of[rank.rank])) continue;
     revoked.insert(rank.revoked().begin(), rank.revoked().end());
-    for (const Rank lost : lost_ranks_) {
+    for (const Rank lost : world_.outcome.lost_ranks()) {
       if (rank.knows_failed(lost)) failed.insert(lost);
     }
   }
-  world_.scheduler.after(2s, [=, this] {
-    if (may_be_ending() || !world_.excuses.is_calm(world_.scheduler.now() - 7s)) return;
+  world_.scheduler.after(1500ms, [=, this] {
+    if (world_.outcome.may_be_ending() || !world_.excuses.is_calm(world_.scheduler.now() - 6500ms))
+      return;
+    if (!revoked.empty() || !failed.empty()) world_.statistics.count("news checked");
     for (const ModelRank& rank : world_.ranks) {
       if (!rank.is_running() || !is_member(world_.plan.job.machine_of[rank.rank])) continue;
       const auto knows = [&](Rank lost) { return rank.knows_failed(lost); };
@@ -241,74 +225,6 @@ void MembershipChecker::check_news() {
               "rank {} has missed some news", rank.rank);
     }
   });
-}
-
-void MembershipChecker::rank_failed(MachineId observer, Rank rank) {
-  require(lost_ranks_.contains(rank), "m{} says that rank {} has failed", observer, rank);
-  require(failures_heard_.emplace(observer, rank).second, "m{} reported rank {} twice", observer,
-          rank);
-}
-
-void MembershipChecker::rank_ended(Rank rank, int wait_status, bool finalized) {
-  if (wait_status != 0 && !finalized) lost_ranks_.insert(rank);
-}
-
-void MembershipChecker::rank_finalizing(Rank rank) {
-  finalizing_.insert(rank);
-  last_finalize_ = world_.scheduler.now();
-}
-
-void MembershipChecker::finalize_returned(Rank rank) {
-  const std::vector<MachineId>& home = world_.plan.job.machine_of;
-  if (any_cut_off_ || expelled_[home[rank]]) return;
-  for (const ModelRank& other : world_.ranks) {
-    require(finalizing_.contains(other.rank) || other.has_ended() || expelled_[home[other.rank]],
-            "rank {} left MPI_Finalize before rank {} entered it", rank, other.rank);
-  }
-}
-
-void MembershipChecker::job_ended(MachineId machine, const protocol::Verdict& verdict) {
-  const Plan& plan = world_.plan;
-  const Time now = world_.scheduler.now();
-  world_.scheduler.trace("m{} exits with {}: {}", machine, verdict.status, verdict.reason);
-  require((verdict.status == 0) == verdict.reason.empty(), "m{} gave no reason", machine);
-  if (plan.faults.empty())
-    world_.statistics.note("job ended after, s", seconds(now - last_finalize_));
-  if (world_.nodes[machine].state_of(machine) == MachineState::kExpelled) {
-    return require(verdict.status != 0, "m{} was expelled, but exits with 0", machine);
-  }
-  const bool has_nothing_left =
-      std::ranges::all_of(world_.nodes[machine].ranks, &ModelRank::has_ended);
-  require(may_be_ending() || (any_cut_off_ && has_nothing_left) ||
-              std::ranges::all_of(world_.ranks,
-                                  [&](const ModelRank& rank) {
-                                    return rank.has_ended() ||
-                                           expelled_[plan.job.machine_of[rank.rank]];
-                                  }),
-          "m{} ended the job for no reason", machine);
-  const bool is_fatal = plan.program != Plan::Program::kTolerant && !lost_ranks_.empty();
-  require(verdict.status != 0 || !is_fatal || !world_.excuses.is_calm(now - 5s),
-          "m{} exits with 0 after a fatal loss", machine);
-  const bool all_mild = std::ranges::all_of(plan.faults, &Fault::is_mild);
-  const bool has_survivor = std::ranges::any_of(finalizing_, [&](Rank rank) {
-    return !lost_ranks_.contains(rank) && !expelled_[plan.job.machine_of[rank]] &&
-           (verdicts_.contains(plan.job.machine_of[rank]) ||
-            !world_.nodes[plan.job.machine_of[rank]].is_gone());
-  });
-  if (!any_cut_off_ && !aborted_ &&
-      (plan.program == Plan::Program::kTolerant ? has_survivor : all_mild && expelled_.none())) {
-    require(verdict.status == 0, "m{} failed a job that survived: {}", machine, verdict.reason);
-  }
-  // A machine that is out, or may have missed the end, may fail in words of its own.
-  const auto is_own = [&](MachineId each, const protocol::Verdict& its) {
-    return its.status != 0 && (any_cut_off_ || expelled_[each]);
-  };
-  for (const auto& [other, theirs] : verdicts_) {
-    require(theirs.reason == verdict.reason || is_own(machine, verdict) || is_own(other, theirs) ||
-                (verdict.status != 0 && theirs.status != 0 && !world_.excuses.is_calm(now - 5s)),
-            "m{} and m{} disagree on the verdict", machine, other);
-  }
-  verdicts_[machine] = verdict;
 }
 
 }  // namespace tidelock::simulator

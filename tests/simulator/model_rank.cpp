@@ -47,7 +47,7 @@ void ModelRank::end_process(int wait_status) {
     node_.run([=, this] {
       drain(node_.machine());
       world_.locks.owner_ended(rank);
-      world_.membership.rank_ended(rank, wait_status, node_.machine().rank_finalized(rank));
+      world_.outcome.rank_ended(rank, wait_status, node_.machine().rank_finalized(rank));
       node_.machine().rank_ended(rank, wait_status);
     });
   });
@@ -197,12 +197,12 @@ void ModelRank::idle() {
 
 void ModelRank::finalize() {
   post(rank, wire::Note{wire::Milestone::kFinalized});
-  world_.membership.rank_finalizing(rank);
+  world_.outcome.rank_finalizing(rank);
   await([this] { return all_finalized_ || knows_failed(rank); }, &ModelRank::exit);
 }
 
 void ModelRank::exit() {
-  if (all_finalized_) world_.membership.finalize_returned(rank);
+  if (all_finalized_) world_.outcome.finalize_returned(rank);
   end_process(0);
 }
 

@@ -42,7 +42,7 @@ void Node::tick() {
 void Node::run(Scheduler::Task task) {
   if (gone_) return;
   if (in_engine_) return world_.scheduler.after(0s, [=, this] { run(task); });
-  if (pauses_ > 0) return waiting_.emplace_back([=, this] { run(task); }), void();
+  if (pauses_ > 0) return waiting_.push_back([=, this] { run(task); });
   in_engine_ = true;
   machine_.set_clock(clock());
   task();
@@ -74,7 +74,7 @@ void Node::crash(bool kernel_survives) {
 }
 
 void Node::exit() {
-  world_.membership.job_ended(id, *verdict_);
+  world_.outcome.job_ended(id, *verdict_);
   for (MachineId other = 0; other < world_.nodes.size(); ++other) {
     if (other != id && state_of(other) != protocol::MachineState::kLive) connections_.drop(other);
   }
@@ -115,9 +115,7 @@ void Node::machine_changed(MachineId machine, protocol::MachineState state) {
   world_.membership.machine_changed(id, machine, state);
 }
 
-void Node::rank_failed(const protocol::RankEnd& end) {
-  world_.membership.rank_failed(id, end.rank);
-}
+void Node::rank_failed(const protocol::RankEnd& end) { world_.outcome.rank_failed(id, end.rank); }
 
 void Node::lock_event(const protocol::LockEvent& event) { world_.locks.lock_event(event); }
 

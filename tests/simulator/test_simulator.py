@@ -30,6 +30,7 @@ def test_random_faults_break_no_promise(mpi, first):
         "PROC_FAILED",
         "live machines expelled",
         "expelled machines told",
+        "news checked",
     ]:
         assert figure(output, branch) > 0
 
@@ -45,7 +46,7 @@ def test_a_seed_replays_exactly(mpi):
 def test_two_second_pauses_and_cuts_go_unnoticed(mpi, machines, seeds):
     output = simulate(mpi, "pauses", "--machines", machines, "--seeds", seeds)
     assert figure(output, "faults") == 10 * seeds
-    assert not re.search("reclaims|UNREACHABLE|LOCK_LOST", output)
+    assert not re.search("suspicions|reclaims|UNREACHABLE|LOCK_LOST", output)
 
 
 @pytest.mark.unsanitized

@@ -13,7 +13,8 @@ World::World(const Plan& run_plan, Random& chance, Statistics& totals, bool verb
       network(plan, scheduler, random),
       excuses(*this),
       locks(*this),
-      membership(*this) {
+      membership(*this),
+      outcome(*this) {
   for (MachineId id = 0; id < plan.job.machines.size(); ++id) nodes.emplace_back(*this, id);
   for (Rank rank = 0; rank < plan.job.machine_of.size(); ++rank) ranks.emplace_back(*this, rank);
 }

@@ -5,6 +5,7 @@
 #include "simulator/membership_checker.hpp"
 #include "simulator/model_rank.hpp"
 #include "simulator/node.hpp"
+#include "simulator/outcome_checker.hpp"
 #include "simulator/statistics.hpp"
 
 namespace tidelock::simulator {
@@ -26,6 +27,7 @@ class World {
   Excuses excuses;
   LockChecker locks;
   MembershipChecker membership;
+  OutcomeChecker outcome;
   std::deque<Node> nodes;
   std::deque<ModelRank> ranks;
 

@@ -40,19 +40,22 @@ class Chaos {
     if (dead_[id]) return;
     now_ += 300ms;
     const unsigned choice = random_() % 100;
-    if (choice < 2) {
+    if (choice < 1) {
+ side_ = any_set();
+} else if (choice < 3) {
       dead_.set(id);
     } else if (choice < 10) {
-      machine.crashed |= dead_ & any_set();
+      machine.crashed |= dead_ & (any_set() | any_set());
     } else if (!machine.expulsion.members()[id]) {
       return;
     } else if (choice < 25) {
-      MachineSet live = (any_set() | any_set()) - machine.crashed;
+      MachineSet live = (random_() % 2 == 0 ? any_set() : side_[id] ? side_ : ~side_) - machine.crashed;
       const MachineSet suspects = ~live.set(id);
       machine.expulsion.tick({machine.crashed, live, suspects, suspects}, now_);
     } else if (!sent_.empty()) {
-      const std::size_t age = random_() % (choice < 85 ? 4 : sent_.size());
-      deliver(machine, sent_[sent_.size() - 1 - age % sent_.size()]);
+      const std::size_t age = random_() % (choice < 90 ? 4 : sent_.size());
+      const Message& message = sent_[sent_.size() - 1 - age % sent_.size()];
+ if (side_[message.from] == side_[id]) deliver(machine, message);
     }
     const Expulsion& state = machine.expulsion;
     sent_.push_back({id, state.ballot(), {state.view(), ~state.members(), machine.crashed}});
@@ -89,7 +92,7 @@ class Chaos {
     if (machine.crashed[message.from] || !machine.expulsion.members()[message.from]) return;
     if (message.ballot) {
       machine.crashed |= message.ballot->crashed;
-      machine.expulsion.receive(*message.ballot, any_set() | any_set(), now_);
+      machine.expulsion.receive(*message.ballot, any_set() | (side_[message.from] ? ~side_ : side_), now_);
     } else {
       machine.crashed |= message.view.crashed;
       machine.expulsion.receive(message.view);
@@ -99,6 +102,7 @@ class Chaos {
   std::mt19937 random_;
   const std::size_t size_;
   MachineSet dead_;
+  MachineSet side_ = any_set();  // of a partition, which moves now and then
   std::deque<Machine> machines_;
   std::vector<Message> sent_;
   Time now_{};
@@ -109,7 +113,7 @@ TEST(Expulsion, LivingMachinesNeverHoldTwoVersionsOfAView) {
   for (unsigned seed = 0; seed < 20'000; ++seed) {
     Chaos chaos(seed);
     std::optional<std::uint32_t> view;
-    for (int step = 1; step <= 200; ++step) {
+    for (int step = 1; step <= 300; ++step) {
       chaos.step();
       if (step % 5 != 0) continue;
       view = chaos.agreed_view();

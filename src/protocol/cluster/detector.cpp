@@ -83,7 +83,7 @@ bool Detector::catch_up(Time clock, Time now) {
 bool Detector::heard_directly(MachineId machine, Time now) {
   direct_[machine] = std::max(direct_[machine], beat(now - kLongestRoundTrip));
   if (stamps_[machine] == 0) {  // ends its start-up grace everywhere
-    stamps_[machine] = beat(now);
+    stamps_[machine] = std::max(direct_[machine], beats(kClockOrigin));
     next_scan_ = 0;
   }
   if (!silent_[machine]) return false;

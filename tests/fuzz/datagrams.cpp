@@ -1,0 +1,59 @@
+// Fuzzes the datagrams of another engine, after their proof has been checked.
+#include "fuzz/subject.hpp"
+#include "protocol/cluster/datagram.hpp"
+
+namespace tidelock::fuzz {
+namespace {
+
+using namespace protocol::cluster;  // NOLINT(google-build-using-namespace)
+
+Datagram sound_datagram(Input& input, Time running) {
+  const auto machine = [&] { return input.below(Subject::kMachines); };
+  const auto many = [&] { return MachineSet(Subject::kMachines, input.below(1 << 16)); };
+  const auto few = [&] {
+    return input.rarely() ? many() & many() : MachineSet(Subject::kMachines);
+  };
+  const Time clock = running + input.below(12) * 1s;
+  switch (input.below(6)) {
+    case 0:
+      return {.heartbeat =
+                  Heartbeat{clock.count(), static_cast<Beat>(clock / kBeat), input.rarely(),
+                            input.below(3), input.below(4), 0,
+                            std::vector(Subject::kMachines, input.below<std::uint8_t>(256))}};
+    case 1:
+      return {.ballot = Ballot{input.below(3), input.below<std::uint64_t>(3) << 32 | machine(),
+                               input.ConsumeBool(), input.below(3), few(), many(), few()}};
+    case 2:
+      return {.view = View{input.below(3), few(), few()}};
+    case 3:
+      return {.news = NewsBatch{input.below(3),
+                                {{input.below<NewsItem::Kind>(4), machine(),
+                                  std::uint64_t{machine()} << 32 | input.below(4)}}}};
+    case 4:
+      return {.tally = Tally{input.ConsumeBool(), input.rarely(), input.rarely(), input.rarely(),
+                             machine(), input.rarely(), input.rarely(), machine(),
+                             input.below<std::int32_t>(300), many(), many()}};
+    default:
+      return {.ending = Ending{clock.count(), machine(), input.rarely(), input.rarely(), 1, "why"}};
+  }
+}
+
+}  // namespace
+}  // namespace tidelock::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace tidelock::fuzz;
+  Subject subject(data, size);
+  subject.run([&] {
+    std::vector<std::byte> bytes =
+        encode(sound_datagram(subject.input, subject.machine.now().running));
+    subject.input.damage(bytes);
+    const std::size_t ranks = subject.job.machine_of.size();
+    if (const auto datagram = decode(bytes, Subject::kMachines, ranks)) {
+      const std::vector<std::byte> again = encode(*datagram);
+      insist(encode(decode(again, Subject::kMachines, ranks).value()) == again);
+    }
+    subject.machine.datagram(subject.input.below(Subject::kMachines), bytes);
+  });
+  return 0;
+}

@@ -1,0 +1,104 @@
+// A machine for the fuzzers to feed. Its windows are plain allocations, so that the address
+// sanitizer sees any access outside them.
+#pragma once
+
+#include <cstdlib>
+#include <system_error>
+
+#include "fuzz/input.hpp"
+#include "protocol/machine.hpp"
+
+namespace tidelock::fuzz {
+
+inline void insist(bool holds) {
+  if (!holds) std::abort();
+}
+
+class Subject final : protocol::Machine::Host {
+ public:
+  static constexpr MachineId kMachines = 11;  // more than one machine has links
+  static constexpr Rank kLocalRanks = 3;      // the first ones; each other machine has two
+
+  Subject(const std::uint8_t* data, std::size_t size) : input(data, size) {
+    for (Rank rank = 0; rank < kLocalRanks; ++rank) {
+      const wire::Expose window{.window = 0, .size = kWindowBytes};
+      machine.from_rank(rank, {wire::header_for<wire::Expose>(rank, rank), wire::bytes_of(window)});
+    }
+  }
+
+  // Feeds input to `step` until there is none left, with the passage of time and faults between.
+  template <class Step>
+  void run(Step step) {
+    while (input.remaining_bytes() > 0 && !ended_) {
+      const int choice = input.below<int>(32);
+      if (choice < 28) {
+        step();
+      } else if (choice < 30) {
+        for (int ticks = choice == 29 ? 14 : 1; ticks > 0 && ticks_left_ > 0;
+             --ticks, --ticks_left_) {
+          machine.set_clock(machine.now().real + 300ms);
+          machine.tick();
+        }
+      } else if (choice == 30) {
+        machine.rank_stopped(input.below(kLocalRanks));
+      } else {
+        machine.rank_ended(input.below(kLocalRanks), 9);
+      }
+      machine.flush();
+    }
+  }
+
+  Input input;
+  const Job job = make_job();
+  protocol::Machine machine{job, 0, *this, 100s};
+
+ private:
+  static constexpr std::int64_t kWindowBytes = 48;
+
+  struct Window final : protocol::Memory {
+    explicit Window(std::unique_ptr<std::byte[]> owned)
+        : Memory(owned.get()), bytes(std::move(owned)) {}
+    std::unique_ptr<std::byte[]> bytes;
+  };
+
+  static Job make_job() {
+    Job made{std::vector<MachineEntry>(kMachines), std::vector<MachineId>(kLocalRanks), 5s, 2s};
+    for (MachineId id = 1; id < kMachines; ++id)
+      made.machine_of.insert(made.machine_of.end(), 2, id);
+    return made;
+  }
+
+  std::byte* deliver(Rank rank, std::size_t bytes) override {
+    insist(rank < kLocalRanks && bytes <= wire::record_bytes(wire::kMaxBodyBytes));
+    delivered_ = std::vector<std::byte>(bytes);
+    return delivered_.data();
+  }
+  std::uint64_t cut(Rank /*rank*/) override { return 0; }
+  std::unique_ptr<protocol::Memory> open_memory(Rank /*rank*/,
+                                                const wire::Expose& window) override {
+    if (window.size > 1 << 16) throw std::system_error(ENOMEM, std::generic_category());
+    return std::make_unique<Window>(std::make_unique<std::byte[]>(window.size));
+  }
+  void send_datagram(MachineId to, Bytes /*payload*/) override {
+    insist(to != 0 && to < kMachines);
+  }
+  void link_ready(MachineId peer) override {
+    protocol::Outbound& out = machine.link(peer)->out;
+    for (std::array<Bytes, 1> piece; out.unsent(piece) > 0;) out.sent(piece[0].size());
+  }
+  void rank_attached(Rank /*rank*/, std::int64_t /*pid*/) override {}
+  void machine_changed(MachineId id, protocol::MachineState /*state*/) override {
+    insist(id < kMachines);
+  }
+  void rank_failed(const protocol::RankEnd& end) override {
+    insist(end.rank < job.machine_of.size());
+  }
+  void lock_event(const protocol::LockEvent& event) override { insist(event.target < kLocalRanks); }
+  void job_ended(const protocol::Verdict& /*verdict*/) override { ended_ = true; }
+
+  std::vector<std::byte> delivered_;
+  int ticks_left_ = 60;  // enough for every time limit but the longest, and keeps runs quick
+  bool ended_ = false;
+};
+
+}  // namespace tidelock::fuzz

@@ -1,0 +1,46 @@
+// Checks the news of lost ranks, MPI_Finalize, and each machine's verdict on the job.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/cluster/membership.hpp"
+#include "simulator/plan.hpp"
+
+namespace tidelock::simulator {
+
+class World;
+
+class OutcomeChecker {
+ public:
+  explicit OutcomeChecker(World& world) : world_(world) {}
+
+  void rank_ended(Rank rank, int wait_status, bool finalized);
+  void rank_failed(MachineId observer, Rank rank);
+  void rank_aborting() { aborted_ = true; }
+  void rank_finalizing(Rank rank);
+  void finalize_returned(Rank rank);
+  void job_ended(MachineId machine, const protocol::Verdict& verdict);
+
+  // Machines that have the verdict fall silent, so other checks stop once there may be one.
+  bool may_be_ending() const;
+  bool has_exited(MachineId machine) const { return verdicts_.contains(machine); }
+  const std::set<Rank>& lost_ranks() const { return lost_ranks_; }
+
+ private:
+  MachineId home(Rank rank) const;
+  bool is_out(Rank rank) const;            // it has ended, or its machine was expelled
+  bool is_sound(MachineId machine) const;  // it has neither died nor been expelled
+  void check_status(MachineId machine, const protocol::Verdict& verdict) const;
+  void check_agreement(MachineId machine, const protocol::Verdict& verdict) const;
+
+  World& world_;
+  std::set<std::pair<MachineId, Rank>> failures_heard_;
+  std::set<Rank> lost_ranks_;
+  std::set<Rank> finalizing_;
+  Time last_finalize_{};
+  bool aborted_ = false;
+  std::map<MachineId, protocol::Verdict> verdicts_;
+};
+
+}  // namespace tidelock::simulator
