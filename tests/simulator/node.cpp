@@ -7,6 +7,7 @@ namespace tidelock::simulator {
 namespace {
 
 constexpr std::size_t kDatagramBuffer = 92;  // what Linux holds of 1,100-byte datagrams
+constexpr int kStorm = 1000;                 // datagrams from one machine in one tick
 
 }  // namespace
 
@@ -30,6 +31,7 @@ void Node::start() {
 
 void Node::tick() {
   run([this] {
+    world_.statistics.note_burst(std::exchange(sent_since_tick_, 0));
     for (ModelRank* rank : ranks) rank->drain(machine_);
     machine_.tick();
     connections_.tick();
@@ -82,6 +84,7 @@ void Node::exit() {
 }
 
 void Node::send_datagram(MachineId to, Bytes payload) {
+  require(++sent_since_tick_ <= kStorm, "m{} is in a storm of datagrams", id);
   world_.statistics.note_datagram(id, to, payload.size(), world_.scheduler.now());
   const auto delay = world_.network.transit(id, to, false);
   if (!delay) return;

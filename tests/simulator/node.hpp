@@ -54,6 +54,7 @@ class Node final : protocol::Machine::Host {
   Time clock_offset_;
   const std::int64_t clock_drift_;  // in parts per million
   int pauses_ = 0;
+  int sent_since_tick_ = 0;
   bool gone_ = false;
   bool in_engine_ = false;
   std::vector<Scheduler::Task> waiting_;

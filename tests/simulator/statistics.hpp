@@ -34,8 +34,12 @@ class Statistics {
     ++traffic_[second][to].received;
   }
 
+  void note_burst(int datagrams) { largest_burst_ = std::max(largest_burst_, datagrams); }
+
   void end_run() {
-    note("largest payload of a datagram, bytes", static_cast<double>(largest_datagram_));
+    note("most datagrams from a machine in one tick", std::exchange(largest_burst_, 0));
+    note("largest payload of a datagram, bytes",
+         static_cast<double>(std::exchange(largest_datagram_, 0)));
     for (const std::vector<Traffic>& second : std::exchange(traffic_, {})) {
       for (const Traffic& machine : second) {
         note("datagrams sent by a machine in a second", machine.sent);
@@ -75,6 +79,7 @@ class Statistics {
   Table<std::uint64_t> counts_;
   Table<Spread> spreads_;
   std::size_t largest_datagram_ = 0;
+  int largest_burst_ = 0;
   Time watch_start_{};
   std::vector<std::vector<Traffic>> traffic_;
 };

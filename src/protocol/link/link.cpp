@@ -30,11 +30,12 @@ void Link::seal(Now now) {
 
 bool Link::received(std::size_t bytes, Now now) {
   const Time echo_before = echo_;
-  const bool was_holding = in.holding();
+  // Not merely holding: two sides that hold for another reason would answer each other for ever.
+  const bool awaited_lease = in.holding() && !leased(now);
   in.filled(bytes);
   while (const auto header = in.next_header()) read(*header, now);
   if (in.holding() && !leased(now)) probe(now);
-  answer_due_ |= was_holding && leased(now);
+  answer_due_ |= awaited_lease && leased(now);
   return echo_ > echo_before && now.real - echo_ < kLease;
 }
 
