@@ -10,7 +10,8 @@ namespace tidelock::mpi::topology {
 namespace {
 
 // Finds the descending factors whose largest and smallest differ least. Among those it takes the
-// one whose smallest is largest, as MPICH does, so that programs get the grids that they know.
+// one whose small factors are largest, as MPICH does, so that programs get the grids that they
+// know.
 class Factoring {
  public:
   Factoring(int product, std::size_t count) : count_(count) {
@@ -21,7 +22,6 @@ class Factoring {
     }
     std::ranges::sort(divisors_);
     search(product);
-    best_.resize(count, 1);
   }
 
   const std::vector<int>& best() const { return best_; }
@@ -34,20 +34,23 @@ class Factoring {
     return power >= product;
   }
 
-  void search(int rest) {  // NOLINT(misc-no-recursion): one level for each factor above 1
-    if (rest == 1) {
-      const int smallest = chosen_.size() < count_ ? 1 : chosen_.back();
-      if (chosen_.empty()) return;
-      if (const std::pair score(chosen_.front() - smallest, -smallest); score < best_score_) {
-        best_score_ = score;
-        best_ = chosen_;
-      }
-      return;
+  void consider(std::vector<int> factors) {
+    factors.resize(count_, 1);
+    const int spread = factors.front() - factors.back();
+    if (spread < best_spread_ || (spread == best_spread_ &&
+                                  std::lexicographical_compare(best_.rbegin(), best_.rend(),
+                                                               factors.rbegin(), factors.rend()))) {
+      best_spread_ = spread;
+      best_ = std::move(factors);
     }
+  }
+
+  void search(int rest) {  // NOLINT(misc-no-recursion): one level for each factor above 1
+    if (rest == 1) return consider(chosen_);
     for (const int factor : divisors_) {
       if (factor > rest || (!chosen_.empty() && factor > chosen_.back())) break;
       if (factor == 1 || rest % factor != 0) continue;
-      if (!chosen_.empty() && chosen_.front() - factor > best_score_.first) continue;
+      if (!chosen_.empty() && chosen_.front() - factor > best_spread_) continue;
       if (!reaches(factor, count_ - chosen_.size(), rest)) continue;
       chosen_.push_back(factor);
       search(rest / factor);
@@ -59,7 +62,7 @@ class Factoring {
   std::vector<int> divisors_;
   std::vector<int> chosen_;
   std::vector<int> best_;
-  std::pair<int, int> best_score_{std::numeric_limits<int>::max(), 0};  // spread, -smallest
+  int best_spread_ = std::numeric_limits<int>::max();
 };
 
 }  // namespace
