@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "mpi/message/sender.hpp"
+
 namespace tidelock::mpi::message {
 
 void Receiver::start(Receive& receive) {
@@ -144,7 +146,14 @@ void Receiver::accept(Receive& receive, const Notice& notice) {
   }
   if (notice.wants_answer) {
     const std::int64_t rest = std::max<std::int64_t>(receive.expected_ - notice.coming, 0);
-    send_frame(notice.route.peer, StreamFrame{FrameKind::kAccept, notice.offer, rest});
+    const StreamFrame answer{FrameKind::kAccept, notice.offer, rest};
+    // Programs expect their own receive to complete their own send without delay.
+    if (notice.route.peer == port::my_rank()) {
+      sender.on_accept(notice.route.peer, answer);
+      port::wake_threads();
+    } else {
+      send_frame(notice.route.peer, answer);
+    }
   }
   if (receive.expected_ == 0) return finish(receive);
   receive.id_ = notice.offer;
