@@ -58,6 +58,12 @@ def test_ranks_may_tidy_up_but_not_linger_and_their_daemons_end_too(mpi):
     assert not job.pids() and state(daemon) == "Z"
 
 
+def test_a_time_limit_ends_the_job(mpiexec):
+    for options, env in (["--timeout", 0.2], {}), ([], {"MPIEXEC_TIMEOUT": "0.2"}):
+        result = mpiexec(*options, "sleep", 600, env=env, check=False)
+        assert "time limit" in only_message(result) and result.returncode == 124
+
+
 def test_user_signals_reach_the_ranks(mpi):
     script = 'trap "echo got; exit" USR1; echo "set $TIDELOCK_RANK"; while :; do sleep .1; done'
     job = mpi.spawn(mpi.mpiexec, "-n", 2, "--machines", 2, "sh", "-c", script)

@@ -72,6 +72,10 @@ class Launcher {
     transcript_.tick(read_clock());
     stdin_.tick();
     if (!started_ && clock_.now() > from_seconds(plan_.limits.start_timeout_s)) give_up_starting();
+    if (const double limit = plan_.limits.run_timeout_s;
+        limit > 0 && clock_.now() > from_seconds(limit)) {
+      end_job(124, fmt::format("the job reached its time limit of {} s", limit));
+    }
     if (transcript_.console().error() == EPIPE) on_reader_gone();
   }
 

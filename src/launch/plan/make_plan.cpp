@@ -122,6 +122,10 @@ void describe_surroundings(Request& request) {
                                request.environment.end());
     if (program.directory.empty()) program.directory = std::filesystem::current_path();
   }
+  const char* timeout = std::getenv("MPIEXEC_TIMEOUT");
+  if (timeout != nullptr && plan.limits.run_timeout_s == 0) {
+    plan.limits.run_timeout_s = std::max(parse_seconds(timeout, "MPIEXEC_TIMEOUT", -1), 0.0);
+  }
   plan.interactive = isatty(STDIN_FILENO) != 0;
   plan.remote.by_srun =
       request.launcher == "slurm" || (request.launcher.empty() && in_slurm_allocation());

@@ -108,6 +108,10 @@ const std::vector<Option> kOptions = {
      [](Use& use) {
        use.request.plan.limits.start_timeout_s = parse_seconds(use.values[0], use.name, 1);
      }},
+    {"--timeout", "SECONDS", "end the job after this long (default: $MPIEXEC_TIMEOUT, or never)",
+     [](Use& use) {
+       use.request.plan.limits.run_timeout_s = parse_seconds(use.values[0], use.name, 0);
+     }},
     {"--expel-after", "SECONDS", "expel a machine that is silent this long (default: 30, least 5)",
      [](Use& use) {
        use.request.plan.limits.expel_after_s = parse_seconds(use.values[0], use.name, 5);

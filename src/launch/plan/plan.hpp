@@ -51,6 +51,7 @@ struct Limits {
   double expel_after_s = 30;
   double hold_limit_s = 600;
   double start_timeout_s = 60;
+  double run_timeout_s = 0;  // 0 for none; the launcher alone keeps it
 };
 
 // How hosts other than the launcher's are started, and how they call back.
