@@ -3,36 +3,35 @@
 
 #include <sched.h>
 
-#include <cstdlib>
-
 #include "base/clock.hpp"
 
 namespace tidelock {
 
+struct Temper {
+  bool crowded = false;  // somebody else needs this core to produce what we wait for
+  Time poll_for{};
+};
+
 class Patience {
  public:
-  // On a crowded host, somebody else needs this core to produce what we wait for.
-  explicit Patience(bool crowded) : crowded_(crowded) {}
+  explicit Patience(Temper temper) : temper_(temper) {}
 
   void reset() { rounds_ = 0; }
 
   // Lets a moment pass after a poll that found nothing. Returns false when it is time to sleep.
   bool linger() {
-    if (rounds_++ == 0) {
-      until_ = read_clock() + kLimit;
-    } else if ((crowded_ || rounds_ % kRoundsPerYield == 0) && read_clock() > until_) {
-      rounds_ = kRoundsPerYield - 1;
-      return false;
-    }
-    if (crowded_ || rounds_ % kRoundsPerYield == 0) sched_yield();
+    const bool first = rounds_++ == 0;
+    if (first) until_ = read_clock() + temper_.poll_for;
+    if (!temper_.crowded && rounds_ % kRoundsPerYield != 0) return true;
+    if (!first && read_clock() > until_) return false;
+    sched_yield();
     return true;
   }
 
  private:
-  static constexpr Time kLimit = 200us;
   static constexpr unsigned kRoundsPerYield = 256;
 
-  bool crowded_;
+  Temper temper_;
   unsigned rounds_ = 0;
   Time until_{};
 };

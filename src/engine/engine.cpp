@@ -23,10 +23,13 @@ using protocol::Verdict;
 // By then, streams that a death has left idle have let go of their buffers.
 constexpr Time kTrimAfterDeath = 3s;
 
-bool is_crowded(std::size_t host_processes) {
+Temper temper_for(const Job& job, std::size_t host_processes) {
   cpu_set_t cores;
   checked(sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
-  return host_processes > static_cast<std::size_t>(CPU_COUNT(&cores));
+  // On one host a wake-up is the slowest step of a lock's hand-over. Across hosts the network is.
+  const bool one_host = host_processes >= job.machines.size() + job.machine_of.size();
+  return {.crowded = host_processes > static_cast<std::size_t>(CPU_COUNT(&cores)),
+          .poll_for = one_host ? Time(3ms) : Time(200us)};
 }
 
 std::vector<RankPort> open_ports(const Job& job, MachineId self, const Arena& arena) {
@@ -77,7 +80,7 @@ class Loop final : public Engine, Machine::Host {
 
   Job job_;
   Supervisor& supervisor_;
-  bool crowded_;
+  Temper temper_;
   Poller poller_;
   Arena arena_;
   Fd bell_;
@@ -95,8 +98,8 @@ class Loop final : public Engine, Machine::Host {
 Loop::Loop(Setup setup, Supervisor& supervisor)
     : job_(std::move(setup.job)),
       supervisor_(supervisor),
-      crowded_(is_crowded(setup.host_processes)),
-      arena_(job_, setup.self, crowded_),
+      temper_(temper_for(job_, setup.host_processes)),
+      arena_(job_, setup.self, temper_),
       bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       locals_(open_ports(job_, setup.self, arena_)),
       index_of_(job_.machine_of.size()),
@@ -116,7 +119,7 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
 Verdict Loop::run() {
   streams_.tick();
   supervisor_.start(*this);
-  Patience patience(crowded_);
+  Patience patience(temper_);
   bool polling = false;
   Time next_tick = read_clock();
   while (!verdict_) {

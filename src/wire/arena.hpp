@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/futex.hpp"
+#include "base/patience.hpp"
 #include "wire/gate.hpp"
 
 namespace tidelock::wire {
@@ -32,7 +33,7 @@ struct MachinePage {
   std::uint32_t version;
   Rank ranks;
   MachineId machines;
-  std::uint32_t crowded;  // the host has more ranks and engines than cores
+  Temper temper;
   std::array<char, 256> name;
 
   alignas(kCacheLine) std::atomic<std::uint32_t> engine_asleep;

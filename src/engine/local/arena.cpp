@@ -9,7 +9,7 @@ constexpr std::uint64_t kScrapPerTick = 16 << 20;
 
 }  // namespace
 
-Arena::Arena(const Job& job, MachineId self, bool crowded)
+Arena::Arena(const Job& job, MachineId self, Temper temper)
     : file_(checked(memfd_create("tidelock", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create")),
       bytes_(wire::slice_start(std::ranges::count(job.machine_of, self))) {
   checked(ftruncate(fd(), static_cast<off_t>(bytes_)), "sizing the shared memory");
@@ -19,7 +19,7 @@ Arena::Arena(const Job& job, MachineId self, bool crowded)
   page().version = wire::kArenaVersion;
   page().ranks = static_cast<Rank>(job.machine_of.size());
   page().machines = static_cast<MachineId>(job.machines.size());
-  page().crowded = crowded ? 1 : 0;
+  page().temper = temper;
   job.machines[self].name.copy(page().name.data(), page().name.size() - 1);
   std::ranges::copy(job.machine_of, page().machine_of());
 }

@@ -11,7 +11,7 @@ namespace tidelock::engine {
 
 class Arena {
  public:
-  Arena(const Job& job, MachineId self, bool crowded);
+  Arena(const Job& job, MachineId self, Temper temper);
 
   int fd() const { return file_.get(); }
   wire::MachinePage& page() const { return *page_.as<wire::MachinePage>(); }

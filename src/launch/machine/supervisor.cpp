@@ -24,7 +24,8 @@ class MachineSupervisor final : public engine::Supervisor {
         self_(parts.self),
         agent_(poller_, std::move(parts.agent),
                {[this](const auto& type, const auto& message) { on_order(type, message); }}),
-        home_(plan.stand_ins && !parts.ranks.empty() ? parts.ranks[0].processors : std::nullopt),
+        home_(plan.stand_ins && !parts.ranks.empty() ? parts.ranks.back().processors
+                                                     : std::nullopt),
         ranks_(std::move(parts.ranks)),
         news_(plan, parts.self) {}
 

@@ -50,7 +50,7 @@ void end_batch() {
 // Polls, and then sleeps, until `ready` or for kLongestSleep.
 template <class Ready>
 void rest_until(std::uint32_t reason, Ready ready) {
-  Patience patience(channel.page->crowded != 0);
+  Patience patience(channel.page->temper);
   while (!ready()) {
     if (patience.linger()) continue;
     std::atomic<std::uint32_t>& asleep = channel.mailbox->asleep;
@@ -88,7 +88,7 @@ void news_made_here() {
 }
 
 void poll_politely() {
-  if (poll() || (channel.page->crowded == 0 && !Entry::threaded)) return;
+  if (poll() || (!channel.page->temper.crowded && !Entry::threaded)) return;
   const Absence absence;
   sched_yield();
 }
