@@ -68,7 +68,7 @@ void OutcomeChecker::job_ended(MachineId machine, const Verdict& verdict) {
           "m{} ended the job for no reason", machine);
   check_status(machine, verdict);
   check_agreement(machine, verdict);
-  verdicts_[machine] = verdict;
+  verdicts_[machine] = {verdict, world_.scheduler.now()};
 }
 
 void OutcomeChecker::check_status(MachineId machine, const Verdict& verdict) const {
@@ -95,12 +95,11 @@ void OutcomeChecker::check_agreement(MachineId machine, const Verdict& verdict) 
   const auto is_own = [this](MachineId each, const Verdict& its) {
     return its.status != 0 && (world_.membership.any_cut_off() || !is_sound(each));
   };
-  const auto is_disturbed = [this](MachineId a, MachineId b) {
-    return world_.excuses.path_was_disturbed(a, b, world_.scheduler.now());
-  };
-  for (const auto& [other, theirs] : verdicts_) {
+  for (const auto& [other, exit] : verdicts_) {
+    const auto& [theirs, when] = exit;
     require(theirs.reason == verdict.reason || is_own(machine, verdict) || is_own(other, theirs) ||
-                (verdict.status != 0 && theirs.status != 0 && is_disturbed(machine, other)),
+                (verdict.status != 0 && theirs.status != 0 &&
+                 world_.excuses.path_was_disturbed(machine, other, when)),
             "m{} and m{} disagree on the verdict", machine, other);
   }
 }

@@ -40,7 +40,7 @@ class OutcomeChecker {
   std::set<Rank> finalizing_;
   Time last_finalize_{};
   bool aborted_ = false;
-  std::map<MachineId, protocol::Verdict> verdicts_;
+  std::map<MachineId, std::pair<protocol::Verdict, Time>> verdicts_;
 };
 
 }  // namespace tidelock::simulator

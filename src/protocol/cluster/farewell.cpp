@@ -28,6 +28,12 @@ void Farewell::tell(MachineId machine, bool wants_reply) {
   send_(machine, {.ending = ending_});
 }
 
+void Farewell::include(MachineId machine) {
+  if (audience_[machine]) return;
+  awaited_.set(machine);
+  tell(machine, true);
+}
+
 void Farewell::receive(MachineId from, const Datagram& datagram) {
   if (!datagram.ending) {
     if (datagram.heartbeat) tell(from, false);

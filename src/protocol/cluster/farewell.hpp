@@ -16,6 +16,8 @@ class Farewell {
   Farewell(Ending ending, MachineSet audience, MachineSet awaited, Send send, Time now);
 
   void receive(MachineId from, const Datagram& datagram);
+  // A new link, which takes the place of one that fell silent.
+  void include(MachineId machine);
   void gone(MachineId machine) { awaited_.reset(machine); }
   void tick(Time now);
 

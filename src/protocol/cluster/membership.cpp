@@ -73,6 +73,7 @@ struct Membership::Parts {
   void tick(Time now) {
     if (farewell && !has_ended) {
       gossip.watch(now);
+      for (const MachineId machine : gossip.overlay().links()) farewell->include(machine);
       farewell->tick(now);
     }
     if (!is_running()) return;

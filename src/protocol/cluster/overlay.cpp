@@ -13,7 +13,7 @@ constexpr std::size_t kMostReplies = 4;
 constexpr std::size_t kMostSubstitutes = 3;
 // Plain turns between two special ones: when those are urgent, and when they only look for
 // machines that may have returned.
-constexpr int kUrgentGap = 2;
+constexpr int kUrgentGap = 1;
 constexpr int kSearchGap = 5;
 
 // Gossip needs more rounds to cross a larger job.
@@ -77,7 +77,8 @@ void Overlay::relink(const MachineSet& final) {
 
 void Overlay::owe_reply(MachineId machine) {
   if (contains(replies_, machine)) return;
-  replies_.push_back(machine);
+  // A link will get its turn anyway. A stranger that asks may have nobody else.
+  replies_.insert(contains(links_, machine) ? replies_.begin() : replies_.end(), machine);
   if (replies_.size() > kMostReplies) replies_.pop_front();
 }
 
