@@ -9,7 +9,7 @@
 
 namespace tidelock::engine {
 
-// Memory from MPI_Win_allocate or MPI_Alloc_mem, which the engine maps too.
+// Memory that its rank allocated in the arena or moved there, which the engine maps too.
 class MappedMemory : public protocol::Memory {
  public:
   MappedMemory(Gatekeeper& gatekeeper, Mapping mapping, std::uint64_t place)
@@ -38,7 +38,8 @@ class ProcessMemory : public protocol::Memory {
 
  private:
   template <class Call>
-  Result transfer(Call call, std::span<const Run> runs, std::byte* packed) const;
+  Result transfer(Call call, std::size_t widest_gap, std::span<const Run> runs,
+                  std::byte* packed) const;
 
   Gatekeeper& gatekeeper_;
   pid_t pid_;

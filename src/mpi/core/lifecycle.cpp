@@ -16,6 +16,7 @@
 #include "mpi/datatype/predefined.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/port/port.hpp"
+#include "mpi/rma/adoption.hpp"
 #include "mpi/rma/finish.hpp"
 
 namespace tidelock::mpi {
@@ -131,6 +132,7 @@ void Finalize() {
   message::finish();
   rma::finish();
   port::finalize();
+  if (!port::expelled()) rma::unpin_all();  // every rank has stopped using the windows left over
   phase = Phase::kFinalized;
 }
 

@@ -6,6 +6,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/collective.hpp"
 #include "mpi/recovery/agreement.hpp"
+#include "mpi/rma/adoption.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/queries.hpp"
 #include "mpi/rma/window.hpp"
@@ -32,7 +33,9 @@ Tally combine(const Tally& lower, const Tally& higher) {
 }
 
 void expose(const Window& window) {
-  const auto offset = Block::find(window.base, window.size);
+  auto offset = Block::find(window.base, window.size);
+  if (!offset) offset = adopt(window.base, window.size);
+  pin(window.comm->context, window.base, window.size);
   port::tell_engine(wire::Expose{window.comm->context,
                                  offset ? wire::Backing::kArena : wire::Backing::kProcess,
                                  offset.value_or(value_of(window.base)), window.size, window.unit});
@@ -49,6 +52,7 @@ void expose(const Window& window) {
 void withdraw(const Window& window) {
   port::tell_engine(wire::Withdraw{window.comm->context});
   port::await_done();
+  unpin(window.comm->context);
 }
 
 // Every survivor gets a window, or every survivor gets an error, whoever's fault it was.
@@ -132,6 +136,8 @@ void change_region(MPI_Win win, const void* base, MPI_Aint size, int error_class
   port::tell_engine(
       wire::Region{window.comm->context, static_cast<std::int64_t>(value_of(base)), size});
   if (port::await_done() != 0) throw Error(error_class, "the memory at {} {}", base, why);
+  if (size < 0) return unpin(window.comm->context, base);
+  pin(window.comm->context, base, size);
 }
 
 // After a failure a program may have no way to end its epochs properly.

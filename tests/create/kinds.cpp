@@ -1,0 +1,228 @@
+// Which memory moves to the arena, and that it behaves as the program's own before and after.
+#include <linux/aio_abi.h>
+#include <malloc.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <ucontext.h>
+
+#include <algorithm>
+#include <array>
+
+#include "create/pages.hpp"
+
+namespace {
+
+Words allocate(std::size_t words) {
+  return {static_cast<std::uint64_t*>(malloc(words * 8)), words};
+}
+
+long arena_kib() {
+  struct stat file {};
+  for (int fd = 0; fd < 1024; ++fd) {
+    std::array<char, 64> name{};
+    if (readlink(("/proc/self/fd/" + std::to_string(fd)).c_str(), name.data(), 63) > 0 &&
+        std::string_view(name.data()).starts_with("/memfd:tidelock") && fstat(fd, &file) == 0 &&
+        file.st_size > std::int64_t{1} << 40) {
+      return file.st_blocks / 2;
+    }
+  }
+  CHECK(false);
+}
+
+void heap_neighbours_survive() {
+  const std::array arrays = {allocate(300), allocate(3000), allocate(300)};
+  fill(arrays[0], 7);
+  fill(arrays[2], 8);
+  live_through(arrays[1], true);
+  CHECK(holds(arrays[0], 7) && holds(arrays[2], 8));
+  for (const Words array : arrays) free(array.data());
+  malloc_trim(0);
+  live_through(allocate(3000), true);
+}
+
+void a_static_array_moves() {
+  static std::array<std::uint64_t, 8 * kPageWords> array;
+  live_through(Words(array).subspan(2 * kPageWords + 1), true);
+}
+
+void a_thread_local_array_stays() {
+  static thread_local std::array<std::uint64_t, 2 * kPageWords> array;
+  live_through(array, false);
+}
+
+void the_stack_stays() {
+  std::array<std::uint64_t, 8 * kPageWords> array{};
+  live_through(array, false);
+}
+
+void a_stack_on_the_heap_stays() {
+  static ucontext_t caller;
+  ucontext_t coroutine;
+  getcontext(&coroutine);
+  static const Words memory = map_pages(64);
+  coroutine.uc_stack = {memory.data(), 0, memory.size_bytes()};
+  coroutine.uc_link = &caller;
+  const auto body = [] {
+    MPI_Win win = create(memory);
+    CHECK(!is_adopted(memory.data()));
+    CHECK_MPI(MPI_Win_free(&win));
+  };
+  makecontext(&coroutine, body, 0);
+  CHECK_EQ(swapcontext(&caller, &coroutine), 0);
+}
+
+void a_shared_file_gets_the_writes() {
+  const int file = fileno(tmpfile());
+  CHECK_EQ(ftruncate(file, 4 * kPage), 0);
+  live_through(map_pages(4, MAP_SHARED, file), false);
+  CHECK(holds(map_pages(4, MAP_SHARED, file), 2));
+  live_through(map_pages(4, MAP_PRIVATE, file), false);
+  live_through(map_pages(4, MAP_SHARED | MAP_ANONYMOUS), false);
+}
+
+void advised_and_read_only_pages_stay() {
+  const Words advised = map_pages(4);
+  CHECK_EQ(madvise(&advised[3 * kPageWords], kPage, MADV_DONTFORK), 0);
+  live_through(advised, false);
+  const Words constant = map_pages(4);
+  CHECK_EQ(mprotect(constant.data(), kPage, PROT_READ), 0);
+  MPI_Win win = create(constant);
+  CHECK(!is_adopted(&constant.back()));
+  CHECK_MPI(MPI_Win_free(&win));
+}
+
+void locked_pages_stay() {
+  const Words words = map_pages(4);
+  CHECK_EQ(mlock(words.data(), kPage), 0);
+  live_through(words, false);
+}
+
+// Moving back would cut whoever pinned the pages off from the program.
+void pages_pinned_later_wait() {
+  const Words words = map_pages(4);
+  MPI_Win win = create(words);
+  exchange(win, words, 3);
+  aio_context_t context = 0;
+  CHECK_EQ(syscall(SYS_io_setup, 1, &context), 0);
+  live_through(map_pages(4), false);
+  CHECK_MPI(MPI_Win_free(&win));
+  CHECK(is_adopted(words.data()));
+  CHECK_EQ(syscall(SYS_io_destroy, context), 0);
+  live_through(map_pages(4), true);
+  CHECK(!is_adopted(words.data()) && holds(words, 3));
+}
+
+void freed_pages_are_ordinary_again() {
+  const Words words = map_pages(8);
+  MPI_Win win = create(words);
+  exchange(win, words, 4);
+  CHECK_EQ(mprotect(&words[7 * kPageWords], kPage, PROT_READ), 0);
+  CHECK_MPI(MPI_Win_free(&win));
+  CHECK(holds(words, 4));
+  CHECK_EQ(getentropy(&words.back(), 8), -1);  // still read-only
+  CHECK_EQ(madvise(words.data(), kPage, MADV_DONTNEED), 0);
+  CHECK_EQ(words[1], 0);
+  CHECK_EQ(madvise(words.data(), kPage, MADV_FREE), 0);
+  CHECK(mremap(words.data(), 7 * kPage, 70 * kPage, MREMAP_MAYMOVE) != MAP_FAILED);
+}
+
+// The standard forbids this order and the next, but programs do it, and other libraries let them.
+void unmapping_first_spares_the_next_owner() {
+  const Words words = map_pages(8);
+  MPI_Win old = create(words);
+  exchange(old, words, 5);
+  CHECK(mmap(words.data(), 4 * kPage, PROT_READ | PROT_WRITE,
+             MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == words.data());
+  const Words reused = words.first(4 * kPageWords);
+  live_through(reused, false);
+  CHECK_MPI(MPI_Win_free(&old));
+  CHECK(holds(reused, 2) && !is_adopted(&words.back()));
+}
+
+void growing_first_spares_other_windows() {
+  const Words first = allocate(1 << 17);
+  const Words second = allocate(1 << 17);
+  fill(first, 5);
+  fill(second, 6);
+  std::array wins = {create(first), create(second)};
+  CHECK(is_adopted(first.data()) && is_adopted(second.data()));
+  const Words grown(static_cast<std::uint64_t*>(realloc(first.data(), 32 << 20)), 4 << 20);
+  CHECK(holds(grown.first(1 << 17), 5));
+  fill(grown, 7);
+  for (MPI_Win& win : wins) CHECK_MPI(MPI_Win_free(&win));
+  CHECK(holds(second, 6) && holds(grown, 7));
+}
+
+void finalizing_gives_pages_back() {
+  static const Words words = map_pages(4);
+  exchange(create(words), words, 9);
+  CHECK(is_adopted(words.data()));
+  atexit([] { CHECK(!is_adopted(words.data()) && holds(words, 9)); });
+}
+
+// Half of the array is never touched, and must cost nothing.
+void a_large_array_is_never_held_twice() {
+  constexpr long kHalfKib = 64 << 10;
+  constexpr long kSlackKib = 16 << 10;
+  const Words words = map_pages(me == 0 ? kHalfKib / 2 : 1);
+  fill(words.first(words.size() / 2), 3);
+  const long peak = status_kib("VmHWM:");
+  MPI_Win win = create(words);
+  CHECK(me != 0 || (is_adopted(&words.back()) && arena_kib() < kHalfKib + kSlackKib));
+  CHECK_MPI(MPI_Win_free(&win));
+  CHECK(me != 0 || arena_kib() < kSlackKib);
+  CHECK(status_kib("VmHWM:") < peak + kSlackKib);
+  CHECK(holds(words.first(words.size() / 2), 3));
+  CHECK_EQ(std::ranges::count(words, 0), words.size() / 2);
+}
+
+void short_lived_windows_stop_moving() {
+  const Words words = map_pages(4096);
+  fill(words, 1);
+  int moves = 0;
+  for (int round = 0; round < 100; ++round) {
+    MPI_Win win = create(words);
+    moves += is_adopted(words.data()) ? 1 : 0;
+    CHECK_MPI(MPI_Win_free(&win));
+  }
+  CHECK_MSG(moves > 0 && moves < 50, "%d moves", moves);
+}
+
+// The engine joins nearby blocks of memory that stays, and must neither read nor write amiss.
+void strides_on_memory_that_stays() {
+  const Words words = map_pages(256, MAP_SHARED | MAP_ANONYMOUS);
+  MPI_Win win = create(words);
+  for (const int stride : {1, 2, 66, 257, 258, 600, -1, -3}) {
+    const int count = std::min<int>(3000, words.size() / std::abs(stride));
+    const int first = stride > 0 ? 0 : -stride * count;
+    MPI_Datatype column;
+    MPI_Type_vector(count, 1, stride, MPI_UINT64_T, &column);
+    MPI_Type_commit(&column);
+    std::vector<std::uint64_t> old(count);
+    const std::vector<std::uint64_t> ones(count, 1);
+    fill(words, 1);
+    std::vector<std::uint64_t> expected(words.begin(), words.end());
+    CHECK_MPI(MPI_Win_fence(0, win));
+    CHECK_MPI(MPI_Get_accumulate(ones.data(), count, MPI_UINT64_T, old.data(), count, MPI_UINT64_T,
+                                 1 - me, first, 1, column, MPI_SUM, win));
+    CHECK_MPI(MPI_Win_fence(0, win));
+    for (int i = 0; i < count; ++i) CHECK_EQ(old[i], expected[first + i * stride]++);
+    CHECK(std::ranges::equal(words, expected));
+    MPI_Type_free(&column);
+  }
+  CHECK_MPI(MPI_Win_free(&win));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return run_cases(
+      argc, argv,
+      {CASE(heap_neighbours_survive), CASE(a_static_array_moves), CASE(a_thread_local_array_stays),
+       CASE(the_stack_stays), CASE(a_stack_on_the_heap_stays), CASE(a_shared_file_gets_the_writes),
+       CASE(advised_and_read_only_pages_stay), CASE(locked_pages_stay),
+       CASE(pages_pinned_later_wait), CASE(freed_pages_are_ordinary_again),
+       CASE(unmapping_first_spares_the_next_owner), CASE(growing_first_spares_other_windows),
+       CASE(finalizing_gives_pages_back), CASE(a_large_array_is_never_held_twice),
+       CASE(short_lived_windows_stop_moving), CASE(strides_on_memory_that_stays)});
+}

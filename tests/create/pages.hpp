@@ -1,0 +1,90 @@
+// What the tests of MPI_Win_create share: arrays, windows on them, and where their pages are.
+#pragma once
+
+#include <sys/mman.h>
+
+#include <fstream>
+#include <span>
+#include <string>
+
+#include "messaging/cases.hpp"
+
+using Words = std::span<std::uint64_t>;
+inline constexpr std::size_t kPage = 4096;
+inline constexpr std::size_t kPageWords = kPage / 8;
+
+inline Words map_pages(std::size_t pages, int flags = MAP_PRIVATE | MAP_ANONYMOUS, int file = -1) {
+  void* start = mmap(nullptr, pages * kPage, PROT_READ | PROT_WRITE, flags, file, 0);
+  CHECK(start != MAP_FAILED);
+  return {static_cast<std::uint64_t*>(start), pages * kPageWords};
+}
+
+// Whether the page at `place` is shared with the engine.
+inline bool is_adopted(const void* place) {
+  const auto address = reinterpret_cast<std::uintptr_t>(place);
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (address < std::stoull(line.substr(line.find('-') + 1), nullptr, 16)) {
+      return line.find("s ") < line.find(':') && line.find("memfd:tidelock") != std::string::npos;
+    }
+  }
+  return false;
+}
+
+inline long status_kib(const std::string& field) {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != field;) {
+  }
+  long kib = -1;
+  status >> kib;
+  CHECK(kib >= 0);
+  return kib;
+}
+
+inline MPI_Win create(Words words) {
+  MPI_Win win;
+  CHECK_MPI(MPI_Win_create(words.data(), words.size_bytes(), 8, MPI_INFO_NULL, world, &win));
+  return win;
+}
+
+inline void fill(Words words, std::uint64_t seed) {
+  for (std::size_t i = 0; i < words.size(); ++i) words[i] = seed << 32 | i;
+}
+
+inline bool holds(Words words, std::uint64_t seed) {
+  for (std::size_t i = 0; i < words.size(); ++i) {
+    if (words[i] != (seed << 32 | i)) return false;
+  }
+  return true;
+}
+
+// Shows that stores reach the other rank's gets, and its puts reach loads. Leaves `seed` there.
+inline void exchange(MPI_Win win, Words words, std::uint64_t seed) {
+  const int other = 1 - me;
+  const int count = static_cast<int>(words.size());
+  std::vector<std::uint64_t> buffer(count);
+  fill(words, seed + 1000);
+  CHECK_MPI(MPI_Barrier(world));
+  CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, other, 0, win));
+  CHECK_MPI(MPI_Get(buffer.data(), count, MPI_UINT64_T, other, 0, count, MPI_UINT64_T, win));
+  CHECK_MPI(MPI_Win_unlock(other, win));
+  CHECK(holds(buffer, seed + 1000));
+  fill(buffer, seed);
+  CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, other, 0, win));
+  CHECK_MPI(MPI_Put(buffer.data(), count, MPI_UINT64_T, other, 0, count, MPI_UINT64_T, win));
+  CHECK_MPI(MPI_Win_unlock(other, win));
+  CHECK_MPI(MPI_Barrier(world));
+  CHECK(holds(words, seed));
+}
+
+// A window's whole life. The contents must survive both ends of it.
+inline void live_through(Words words, bool adopted) {
+  fill(words, 1);
+  MPI_Win win = create(words);
+  CHECK(holds(words, 1));
+  CHECK_EQ(is_adopted(&words[words.size() / 2]), adopted);
+  exchange(win, words, 2);
+  CHECK_MPI(MPI_Win_free(&win));
+  CHECK(!is_adopted(&words.front()) && !is_adopted(&words.back()));
+  CHECK(holds(words, 2));
+}

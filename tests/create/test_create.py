@@ -1,0 +1,19 @@
+"""Windows on a program's own memory, whose pages may move to the arena and back."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+CASES = [
+    (program, case)
+    for program in ["kinds", "writers"]
+    for case in re.findall(r"CASE\((\w+)\)", Path(__file__).with_name(f"{program}.cpp").read_text())
+]
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize("program, case", CASES)
+def test_case(mpi, program, case, machines):
+    result = mpi.run(f"create/{program}", case, ranks=2, machines=machines)
+    assert result.stdout.count("passed") == 2
