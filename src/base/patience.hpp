@@ -16,24 +16,28 @@ class Patience {
  public:
   explicit Patience(Temper temper) : temper_(temper) {}
 
-  void reset() { rounds_ = 0; }
+  void reset() { waiting_ = false; }
 
   // Lets a moment pass after a poll that found nothing. Returns false when it is time to sleep.
   bool linger() {
-    const bool first = rounds_++ == 0;
-    if (first) until_ = read_clock() + temper_.poll_for;
-    if (!temper_.crowded && rounds_ % kRoundsPerYield != 0) return true;
-    if (!first && read_clock() > until_) return false;
-    sched_yield();
+    const Time now = read_clock();
+    if (!std::exchange(waiting_, true)) started_ = yielded_ = now;
+    if (now - started_ > temper_.poll_for) return false;
+    if (temper_.crowded || now - yielded_ >= kYieldEvery) {
+      yielded_ = now;
+      sched_yield();
+    }
     return true;
   }
 
  private:
-  static constexpr unsigned kRoundsPerYield = 256;
+  // Even a job that fits the host may find it busy with others.
+  static constexpr Time kYieldEvery = 4us;
 
   Temper temper_;
-  unsigned rounds_ = 0;
-  Time until_{};
+  bool waiting_ = false;
+  Time started_{};
+  Time yielded_{};
 };
 
 }  // namespace tidelock

@@ -1,0 +1,18 @@
+# Exact ranges, paid for only at a reclaim
+
+**Problem.** A report must list exactly the bytes that a holder wrote and never saved, with no gap of a strided type, and flag those that another
+operation has written since. Almost no epoch is ever reclaimed, so the cost must not fall on every write. Memory must level off in an epoch of millions of puts.
+
+| Option | Why not, or why |
+|---|---|
+| An interval map for each holder, updated by each write | A tree operation for each block: 3,840 for one 30 KiB column. With 500 `lock_all` holders each write would also have to visit 500 maps to flag rewrites |
+| A bitmap for each holder | 32 MiB for each holder of a 256 MiB window |
+| **One append-only log for each target, of strided runs, folded into maps only when needed** | Chosen |
+
+A write appends 48 bytes, or extends the last entry. A sole holder's confirmed flush, or the last holder's unlock, drops the log unread. Folding replays the log in order,
+puts unconfirmed entries into their holder's map, and builds one "last writer" map, from which all rewrites follow. In a profile of 8-byte puts the append was 0.44% of samples. The other two options were not built.
+
+My first draft folded the whole log at a fixed number of entries. An entry can be 8,192 blocks, so one fold could have held the engine for many seconds and made it look dead.
+A long log now first drops repeated strided runs, and then folds at most 32,768 blocks at a time.
+
+**Left.** A reclaim still folds everything at once, and the report needs a tree node for each range. A holder that dies with millions of separate unflushed blocks stalls its target's engine for that long.
