@@ -7,6 +7,7 @@
 #include <csignal>
 #include <map>
 #include <mutex>
+#include <utility>
 
 #include "base/clock.hpp"
 #include "mpi/core/error.hpp"
@@ -291,12 +292,13 @@ const bool forks_are_handled = pthread_atfork(before_fork, in_parent, in_child) 
 
 std::optional<std::uint64_t> adopt(const void* base, std::int64_t bytes) {
   const Time began = read_clock();
-  if (bytes <= getpagesize() || bytes > kLargest || !forks_are_handled ||
-      paid_until > began + kThrift * kAllowance) {
+  const Span pages = pages_of(address_of(base), bytes);
+  // The mapping of a single page could not be kept from growing.
+  if (bytes < getpagesize() || std::cmp_equal(pages.bytes(), getpagesize()) || bytes > kLargest ||
+      !forks_are_handled || paid_until > began + kThrift * kAllowance) {
     return std::nullopt;
   }
   const std::lock_guard still(stillness);
-  const Span pages = pages_of(address_of(base), bytes);
   const auto space = AddressSpace::survey(port::channel.arena);
   const std::size_t before = areas.size();
   std::optional<std::uint64_t> offset = space ? place(*space, pages, began) : std::nullopt;
