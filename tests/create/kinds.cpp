@@ -146,11 +146,10 @@ void growing_first_spares_other_windows() {
   fill(second, 6);
   std::array wins = {create(first), create(second)};
   CHECK(is_adopted(first.data()) && is_adopted(second.data()));
-  const Words grown(static_cast<std::uint64_t*>(realloc(first.data(), 32 << 20)), 4 << 20);
-  CHECK(holds(grown.first(1 << 17), 5));
-  fill(grown, 7);
+  const Words grown(static_cast<std::uint64_t*>(realloc(first.data(), 256 << 20)), 32 << 20);
+  for (std::size_t i = 1 << 17; i < grown.size(); i += 1 << 15) grown[i] = 7;
   for (MPI_Win& win : wins) CHECK_MPI(MPI_Win_free(&win));
-  CHECK(holds(second, 6) && holds(grown, 7));
+  CHECK(holds(second, 6) && holds(grown.first(1 << 17), 5));
 }
 
 void finalizing_gives_pages_back() {
