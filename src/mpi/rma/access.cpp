@@ -146,6 +146,7 @@ Ticket Access::sync(Purpose purpose) {
 }
 
 void Access::watch(RequestPtr request) {
+  spend(0, 0, kSyncBytes);  // syncs are parked too
   watchers_.push({sync(Purpose::kProgress), std::move(request)});
   if (error_ != MPI_SUCCESS) end(error_);
 }
