@@ -38,7 +38,11 @@ class Input : public FuzzedDataProvider {
     damage(body_);
     if (rarely()) kind = below<wire::Kind>(32);
     const Rank destination = rarely() ? below(32) : below(2);
-    return {{static_cast<std::uint32_t>(body_.size()), kind, {}, source, destination}, body_};
+    return {{.body_bytes = static_cast<std::uint32_t>(body_.size()),
+             .kind = kind,
+             .source = source,
+             .destination = destination},
+            body_};
   }
 
  private:

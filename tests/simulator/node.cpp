@@ -41,7 +41,7 @@ void Node::tick() {
   });
 }
 
-void Node::run(Scheduler::Task task) {
+void Node::run(const Scheduler::Task& task) {
   if (gone_) return;
   if (in_engine_) return world_.scheduler.after(0s, [=, this] { run(task); });
   if (pauses_ > 0) return waiting_.push_back([=, this] { run(task); });
@@ -53,7 +53,7 @@ void Node::run(Scheduler::Task task) {
   if (verdict_) exit();
 }
 
-void Node::when_running(Scheduler::Task task) {
+void Node::when_running(const Scheduler::Task& task) {
   if (pauses_ > 0) {
     waiting_.emplace_back([=, this] { when_running(task); });
   } else if (!gone_) {

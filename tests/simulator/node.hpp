@@ -13,9 +13,9 @@ class Node final : protocol::Machine::Host {
 
   void start();
   // Runs `task` in the engine: now, or when it wakes, or never.
-  void run(Scheduler::Task task);
+  void run(const Scheduler::Task& task);
   // The same for a rank of this machine, which needs no engine to run.
-  void when_running(Scheduler::Task task);
+  void when_running(const Scheduler::Task& task);
 
   void pause() { ++pauses_; }
   void resume();

@@ -41,21 +41,24 @@ class Chaos {
     now_ += 300ms;
     const unsigned choice = random_() % 100;
     if (choice < 1) {
- side_ = any_set();
-} else if (choice < 3) {
+      side_ = any_set();
+    } else if (choice < 3) {
       dead_.set(id);
     } else if (choice < 10) {
       machine.crashed |= dead_ & (any_set() | any_set());
     } else if (!machine.expulsion.members()[id]) {
       return;
     } else if (choice < 25) {
-      MachineSet live = (random_() % 2 == 0 ? any_set() : side_[id] ? side_ : ~side_) - machine.crashed;
+      MachineSet live = (random_() % 2 == 0 ? any_set()
+                         : side_[id]        ? side_
+                                            : ~side_) -
+                        machine.crashed;
       const MachineSet suspects = ~live.set(id);
       machine.expulsion.tick({machine.crashed, live, suspects, suspects}, now_);
     } else if (!sent_.empty()) {
       const std::size_t age = random_() % (choice < 90 ? 4 : sent_.size());
       const Message& message = sent_[sent_.size() - 1 - age % sent_.size()];
- if (side_[message.from] == side_[id]) deliver(machine, message);
+      if (side_[message.from] == side_[id]) deliver(machine, message);
     }
     const Expulsion& state = machine.expulsion;
     sent_.push_back({id, state.ballot(), {state.view(), ~state.members(), machine.crashed}});
@@ -92,7 +95,8 @@ class Chaos {
     if (machine.crashed[message.from] || !machine.expulsion.members()[message.from]) return;
     if (message.ballot) {
       machine.crashed |= message.ballot->crashed;
-      machine.expulsion.receive(*message.ballot, any_set() | (side_[message.from] ? ~side_ : side_), now_);
+      machine.expulsion.receive(*message.ballot, any_set() | (side_[message.from] ? ~side_ : side_),
+                                now_);
     } else {
       machine.crashed |= message.view.crashed;
       machine.expulsion.receive(message.view);

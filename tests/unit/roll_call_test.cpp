@@ -65,11 +65,10 @@ class RollCallTest : public testing::Test {
   }
 
   std::vector<Session> form() {
-    std::vector<std::future<Session>> calls;
-    for (MachineId machine = 0; machine < sockets_.size(); ++machine)
-      calls.push_back(start(machine));
-    std::vector<Session> sessions;
-    for (auto& call : calls) sessions.push_back(call.get());
+    std::vector<std::future<Session>> calls(sockets_.size());
+    for (MachineId id = 0; id < calls.size(); ++id) calls[id] = start(id);
+    std::vector<Session> sessions(calls.size());
+    for (MachineId id = 0; id < calls.size(); ++id) sessions[id] = calls[id].get();
     for (const Fd& socket : sockets_) drain(socket.get());
     return sessions;
   }

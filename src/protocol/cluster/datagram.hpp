@@ -4,6 +4,7 @@
 #include <boost/dynamic_bitset.hpp>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -65,7 +66,9 @@ struct NewsItem {
   std::uint32_t subject = 0;
   std::uint64_t detail = 0;
 
-  friend auto operator<=>(const NewsItem&, const NewsItem&) = default;
+  bool operator<(const NewsItem& other) const {
+    return std::tie(kind, subject, detail) < std::tie(other.kind, other.subject, other.detail);
+  }
 };
 
 struct NewsBatch {

@@ -1,0 +1,40 @@
+# The detector gossips evidence of life, on a shared clock
+
+**Problem.** A 2 s pause must pass unnoticed, and a silent machine must be unreachable everywhere by 3.8 s, whoever dies with it, at
+30 datagrams a second and 1,000 machines. That leaves about 1.6 s for everything that gossip and loss can add.
+
+## Options
+
+The first four were dropped on paper, by the interleaving shown. Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| A few observers per machine, which announce suspicion | A machine that dies with its observers is noticed by nobody until new ones have timed out too: two timeouts |
+| Gossip each machine's *age* | Transit time is not counted, so each hop makes an entry younger. A machine paused for 1.9 s reads old datagrams and makes a dead machine 1.9 s younger for everybody |
+| Gossip counters, and time their last rise locally | A last counter held by a paused neighbour comes out 2 s late and restarts every timer: about 5.6 s |
+| A machine refreshes its own entry while it completes round trips | Two machines that can be heard but cannot hear complete round trips with each other, and look alive for ever |
+| **Gossip instants on a clock that follows the fastest machine. A link vouches for nothing later than the receiver's own clock, as last echoed** | Chosen. A stamp never gets younger, and the echo is the round trip |
+
+The clock runs on running time, so a suspended job's clock stands still. A machine that was paused alone jumps forward at its first datagram,
+and judges nobody for a third of the jump. With the echo rule removed, 125 of 1,000 random seeds fail.
+
+Links are the nearest live machines in four shuffled rings. They are mutual without negotiation, and close over the dead. Replies and probes take
+the place of ordinary heartbeats, so the rate is the same in a storm as in a calm.
+
+**Margin.** At 1,000 machines on the poor network, five trials each: pauses and cuts of 2.3 s caused no suspicion, 2.6 s caused 56, and 2.9 s caused 709,245.
+Current figures are in `docs/membership.md`.
+
+## What the simulator found
+
+| Seen | Cause | Change |
+|---|---|---|
+| A one-way cut unnoticed at 3.8 s | I took a stream's round trip as "alive now". Its echo can be 0.85 s old | Such evidence is dated back 0.9 s |
+| A woken machine 0.9 s late to suspect another, and a call blocked past 5 s | To excuse old echoes after my own pause, I believed *any* heartbeat during the hold, even from a deaf machine | Only the heartbeat that moves the clock is excused, and only by as much |
+| A bystander suspected; two healed halves that never met again | Deaf machines ask for replies all the time, and replies had priority over probes. I fixed this for one kind of probe, and met it again 30,000 seeds later for the other | A coin decides |
+| With 18 of 37 machines deaf, a bystander suspected in 19 of 400 seeds | The same requests pushed a lonely stranger's out of the queue | Strangers first: 1 of 800. Every second turn instead of every third for replies and probes: 0 of 800. I had feared that this would slow recovery from a total cut; 60 trials of 2.5 s at 256 machines passed either way |
+| Expulsion up to 0.23 s *before* `--expel-after` | The last stamp precedes the fault | Silence counts from 0.6 s after it |
+
+## What is left
+
+When most of a large job goes at once, survivors find each other by chance, at about 12 probes a second. Two survivors of 1,000 would need most of a minute. A rate limit and a 3.6 s
+bound cannot both hold there; I kept the rate, because a wrong suspicion costs only a retry. Streams in use count as evidence, so machines that work together still see each other.

@@ -1,0 +1,28 @@
+# The last message of the roll call, and the first close at the end
+
+## Start
+
+The message that starts a child can be lost, and its parent has by then become an engine.
+
+| Option | Why not, or why |
+|---|---|
+| The parent waits for an acknowledgment | Adds a round trip to every launch, and only moves the last message |
+| The engine answers any call with an unproved "running" | A straggler could not tell itself from a restarted machine, and a stranger could forge it |
+| **The engine keeps the nonces with which the job formed.** It repeats the start to those, and tells any other nonce that the job is running | Chosen. It is also what keeps a replaced machine out |
+
+A wrong key cannot be reported in a way that its receiver can check. Failing at once would let any stranger end a job that is starting, so only a child gives up, and only after 2 s without a proper answer.
+The price is that the parent waits out its whole limit.
+
+## End
+
+An exit closes connections, which is exactly what a crash looks like.
+
+- A machine reports "ended" only after it has seen that all have finalized. So whoever can see a finished machine's close already knows that the end is near, and waits 1 s for a verdict before it calls that a crash.
+- An abort has no such warning, so every machine stays 150 ms after one. That also lets the earliest of several aborts win everywhere.
+- Flooding each machine's progress would cost the square of the machines. Progress is two bitmaps that merge; a tree carries them quickly, and heartbeats carry them when the tree has a hole.
+
+The simulator found two faults here. I had stopped the detector once a machine had the verdict, so a rank blocked on a silent machine stayed blocked past 5 s while its engine waited for that same machine's
+acknowledgment. And a machine whose links had all died neither heard nor spread an abort; the verdict now goes to links that appear later too.
+
+It also found one in the streams, by filling 58 GB. After an abort, two engines each held the other's records while seeing it as unreachable, and each answered every frame. The simulator splits frames, so the
+exchange grew exponentially. Those seeds still passed, since no promise was broken; only the memory showed it.
