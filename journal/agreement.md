@@ -65,3 +65,8 @@ that finishes `MPI_Comm_dup` and dies at once would fail the call at slower rank
 a constructor waits for every live member until the communicator is revoked.
 
 A split carries 12 bytes a member down to everybody, as an allgather would: 48 KiB at 4,096 ranks.
+
+With real processes, two ranks in three were killed at random moments of a loop of agree, split and
+shrink. In 151 runs of 12 to 30 ranks on 1 to 6 machines, all survivors were told the same. One run
+of 4,096 ranks on 256 stand-in machines, on 6 cores of a busy host, took 231 ms to agree, 134 ms to
+duplicate, 227 ms to split and 376 ms to shrink away 32 dead ranks, with 210 KiB of heap in a rank.
