@@ -23,7 +23,7 @@ __attribute__((noreturn, format(printf, 3, 4))) static inline void check_failed(
   if (started && !finished) MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   // The harness looks for these words, since an expelled rank cannot end the others' job.
   fprintf(stderr, "CHECK failed on rank %d at %s:%d: %s\n", rank, file, line, why);
-  fflush(NULL);
+  fflush(stdout);
   if (started && !finished) MPI_Abort(MPI_COMM_WORLD, 1);
   _Exit(1);
 }

@@ -79,9 +79,9 @@ class Timeline:
 
     def _check_wait(self, epoch, end):
         """A call may meet several faults in turn, and cannot return while its rank is stopped."""
-        starts = [fault.begin for fault in self.faults]
-        wakes = [fault.end for fault in self._of(epoch.origin, ("pause", "freeze"))]
-        latest = max((time for time in starts + wakes if time < end), default=-math.inf)
+        starts = [fault.begin for fault in self.faults if fault.begin < end]
+        stops = self._of(epoch.origin, ("pause", "freeze"))
+        latest = max([-math.inf, *starts, *(stop.end for stop in stops if stop.begin < end)])
         self.audit.expect(end - latest < BOUND, "bound", f"a call ran until {end:.3f} in", epoch)
 
     def check_in_doubt(self, batch):
