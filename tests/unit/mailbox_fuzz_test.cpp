@@ -1,6 +1,6 @@
-// Feeds an engine's protocol nonsense, through a rank's queue and through a peer's stream. No byte
-// outside the window may change, and once the sender is gone an honest rank must be served.
-// FUZZ_SEEDS sets how many runs each test makes.
+// Feeds an engine nonsense through a rank's real mailbox, positions and all. No byte outside the
+// window may change, and once that rank is gone an honest one must be served. FUZZ_SEEDS sets the
+// number of runs. tests/fuzz has the coverage-guided fuzzers of the decoders.
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
@@ -36,35 +36,9 @@ class Bench final : Machine::Host {
     if (std::byte* place = writer_.reserve(record.size())) std::ranges::copy(record, place);
     writer_.publish();
     if (nonsense.one_in(1000)) mailbox_->outbox.published = nonsense.number(1 << 20);
+    if (nonsense.one_in(1000)) mailbox_->journal.turn = nonsense.number(1 << 20);
     if (nonsense.one_in(100)) mailbox_->inbox.consumed = nonsense.number(1 << 20);
     port_.drain(machine_, engine::RankPort::Reach::kEverything);
-    step(nonsense);
-  }
-
-  void stream(Nonsense& nonsense) {
-    Blob payload;
-    for (auto count = nonsense.below(6); count > 0; --count) {
-      const Blob record = nonsense.record(2 + nonsense.below(2));
-      if (payload.size() + record.size() > protocol::kMaxFramePayload) break;
-      payload.insert(payload.end(), record.begin(), record.end());
-    }
-    Blob frame;
-    append(frame, protocol::FrameHeader{.payload_bytes = static_cast<std::uint32_t>(payload.size()),
-                                        .sequence = ++sequence_,
-                                        .echo = machine_.now().real.count(),
-                                        .promise = 1});
-    if (nonsense.one_in(100)) nonsense.flip_a_bit(frame);
-    frame.insert(frame.end(), payload.begin(), payload.end());
-    for (Bytes rest = frame; !rest.empty() && machine_.link(1) != nullptr;) {
-      const MutableBytes space = machine_.link(1)->in.space();
-      const std::size_t count = std::min({rest.size(), space.size(), 1 + nonsense.below(2000)});
-      std::ranges::copy(rest.first(count), space.begin());
-      rest = rest.subspan(count);
-      if (machine_.received(1, count)) continue;
-      machine_.link(1)->restart();  // as after a new connection
-      sequence_ = machine_.link(1)->in.delivered();
-      break;
-    }
     step(nonsense);
   }
 
@@ -139,10 +113,9 @@ class Bench final : Machine::Host {
   wire::QueueWriter writer_{&mailbox_->outbox};
   engine::RankPort port_{kSuspect, Mapping(file_.get(), 0, sizeof(wire::Mailbox))};
   Machine machine_{job_, 0, *this, read_clock()};
-  std::uint64_t sequence_ = 0;
 };
 
-void fuzz(void (Bench::*feed)(Nonsense&)) {
+TEST(Fuzz, RanksMailbox) {
   const char* wanted = std::getenv("FUZZ_SEEDS");
   const std::uint64_t seeds = wanted != nullptr ? std::stoull(wanted) : 400;
   std::uint64_t applied = 0;
@@ -150,14 +123,11 @@ void fuzz(void (Bench::*feed)(Nonsense&)) {
     SCOPED_TRACE(seed);
     Nonsense nonsense(seed);
     Bench bench;
-    for (int i = 0; i < 300; ++i) (bench.*feed)(nonsense);
+    for (int i = 0; i < 300; ++i) bench.scribble(nonsense);
     applied += bench.check_recovery();
   }
   EXPECT_GT(applied, seeds) << "the nonsense no longer reaches the window";
 }
-
-TEST(Fuzz, RanksMailbox) { fuzz(&Bench::scribble); }
-TEST(Fuzz, PeersStream) { fuzz(&Bench::stream); }
 
 }  // namespace
 }  // namespace tidelock::fuzz
