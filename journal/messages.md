@@ -57,6 +57,24 @@ which ends in the right error. The same covers a dead sender and a system that r
 machine. When the scheduler put an engine and a rank on one core, the engine made 256 `epoll` calls
 before it yielded. Yielding every 8 took the median across machines from 189 µs to 40 under load.
 
+### Where that left it
+
+Medians of 3 alternating runs at a load average near 150, after waiting was changed to yield by the
+clock. Across machines MPICH ran over loopback TCP, with the better of ofi and UCX in each row.
+
+| Work | Two machines | MPICH | One machine | MPICH |
+|---|---|---|---|---|
+| 8 B half trip | 21 | 13 | 2.2 | 2.6 |
+| 32 KiB half trip | 73 | 48 | 15 | 11 |
+| 1 MiB half trip | 1,093 | 693 | 128 | 124 |
+| 8 B in a window | 0.84 | 8.7 | 0.44 | 1.1 |
+| 1 MiB in a window | 1,066 | 252 | 118 | 111 |
+| `MPI_Comm_dup` and free | 26 | 54 | 4.0 | 11 |
+
+So "level across machines" is missed for single messages and for bulk. A message crosses two engines,
+and its bytes are copied six times where MPICH's are copied twice. Closing that needs the engine to
+read and write ranks' buffers itself, which was not tried.
+
 ## Faults that outside suites found
 
 - ulfm-testing's `revoke` repeats a failing barrier until it is revoked. A call that fails at once
