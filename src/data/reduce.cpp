@@ -43,7 +43,7 @@ static_assert(std::tuple_size_v<Types> == kElements);
 
 template <class T>
 concept Integer = requires(T a) {
-  a& a;
+  ~a;
 };
 template <class T>
 concept Ordered = requires(T a, T b) {
