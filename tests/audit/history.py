@@ -1,0 +1,44 @@
+"""All the diaries of one run, indexed for the rules."""
+
+import bisect
+from collections import defaultdict
+
+from audit.record import AGREED, split_stamp
+
+SKEW = 250_000  # microseconds by which hosts' clocks may differ
+
+
+class History:
+    def __init__(self, diaries):
+        self.diaries = diaries
+        self.ranks = next(iter(diaries.values())).ranks
+        self.complete = len(diaries) == self.ranks
+        self.bursts = [burst for diary in diaries.values() for burst in diary.bursts]
+        self.censuses = [burst for burst in self.bursts if burst.snapshot]
+        self.by_pair = defaultdict(list)  # (place, origin): in the order of issue
+        self.by_place = defaultdict(list)
+        for burst in self.bursts:
+            self.by_pair[burst.place, burst.origin].append(burst)
+            self.by_place[burst.place].append(burst)
+        self._by_round = {
+            key: sorted(bursts, key=lambda burst: burst.first_round)
+            for key, bursts in self.by_pair.items()
+        }
+
+    def survived(self, rank):
+        return rank in self.diaries and self.diaries[rank].ending == AGREED
+
+    def share_a_machine(self, one, other):
+        known = one in self.diaries and other in self.diaries
+        return known and self.diaries[one].machine == self.diaries[other].machine
+
+    def fate(self, place, stamp):
+        """How the round with this stamp ended: 0, an error, NOTHING, "lost" or "never sent"."""
+        origin, round_ = split_stamp(stamp)
+        if origin not in self.diaries:
+            return "lost" if 0 <= origin < self.ranks else "never sent"
+        bursts = self._by_round.get((place, origin), [])
+        at = bisect.bisect_right(bursts, round_, key=lambda burst: burst.first_round) - 1
+        if at < 0 or round_ > bursts[at].attempted:
+            return "never sent"
+        return 0 if round_ <= bursts[at].saved else bursts[at].result

@@ -1,0 +1,163 @@
+// Uneven recorded load on two windows, for check.py to judge. Faults come from outside.
+// Usage: workload folder=DIR [seconds=30] [seed=1] [kib=900] [rest=0]
+// `kib` bounds the records of one machine, and `rest` is the least microseconds between epochs.
+#include <filesystem>
+#include <map>
+#include <numeric>
+#include <random>
+
+#include "audit/origin.hpp"
+
+namespace audit {
+namespace {
+
+struct Place {
+  int rank = 0, ranks = 0;
+  std::vector<int> mates;  // the ranks of this machine
+};
+
+Place find_place() {
+  Place place;
+  MPI_Comm_rank(MPI_COMM_WORLD, &place.rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &place.ranks);
+  MPI_Comm machine;
+  int count = 0;
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &machine);
+  MPI_Comm_size(machine, &count);
+  place.mates.resize(count);
+  MPI_Allgather(&place.rank, 1, MPI_INT, place.mates.data(), 1, MPI_INT, machine);
+  MPI_Comm_free(&machine);
+  return place;
+}
+
+class Chooser {
+ public:
+  Chooser(const Place& place, int seed, int rest_us)
+      : place_(place), random_(seed * 100'003 + place.rank), rest_us_(rest_us) {}
+
+  int below(size_t limit) { return static_cast<int>(random_() % limit); }
+
+  // Each machine's first rank is fought over by its mates and by the machine before it.
+  int target() {
+    const int draw = below(100);
+    if (draw < 35) return place_.mates[0];
+    if (draw < 55) return place_.mates[below(place_.mates.size())];
+    if (draw < 75) return (place_.mates.back() + 1) % place_.ranks;
+    if (draw < 80) return place_.ranks / 2;
+    return below(place_.ranks);
+  }
+
+  Plan plan(int target, Word until) {
+    constexpr std::array kKinds{kPlain, kPlain,  kPlain,  kFetching, kFetching,    kStrided,
+                                kLarge, kShared, kShared, kAll,      kSharedLarge, kCensus};
+    Plan plan{kKinds[below(kKinds.size())], {target}, below(4) ? 1 : 3, 0, rest_us_, until};
+    if (target == place_.rank && below(2)) plan.kind = kDirect;
+    if (below(8) == 0) plan.linger_us = 1 + below(2000);
+    if (below(4) == 0) plan.rest_us += below(300 * (1 + place_.rank % 3));
+    return plan;
+  }
+
+ private:
+  const Place& place_;
+  std::mt19937_64 random_;
+  int rest_us_;
+};
+
+void work(const Place& place, Diary& diary, std::deque<Origin>& origins, Chooser& chooser,
+          Word end) {
+  const size_t reserve = 4000 + 40 * place.ranks;  // for the closing censuses
+  for (Word time = now(); time < end && diary.words_left() > reserve; time = now()) {
+    Origin& origin = origins[chooser.below(origins.size())];
+    const int target = chooser.target(), second = chooser.target();
+    // Bursts last as long as it takes for the record to reach the end of the run.
+    const Word slot = std::max<Word>(2000, (end - time) * 50 / (diary.words_left() - reserve));
+    Plan plan = chooser.plan(target, std::min(end, time + slot));
+    if (origin.lost(target) && chooser.below(20)) {
+      usleep(100);
+    } else if (plan.kind == kCensus || origin.needs_census(target)) {
+      origin.census(target, {place.rank, second});
+      if (origin.needs_census(target)) usleep(2000);
+    } else {
+      if (plan.kind == kAll && second != target && !origin.needs_census(second)) {
+        plan.targets.push_back(second);
+      }
+      origin.burst(plan);
+    }
+  }
+  while (now() < end) usleep(10'000);
+}
+
+bool survivors_meet() {
+  int flag = 1;
+  const int first = MPIX_Comm_agree(MPI_COMM_WORLD, &flag);
+  int acknowledged = 0;
+  for (int result = first, tries = 0; tries < 5; tries++) {
+    if (result != MPIX_ERR_PROC_FAILED) return result == MPI_SUCCESS;
+    MPIX_Comm_ack_failed(MPI_COMM_WORLD, 1 << 30, &acknowledged);
+    result = MPIX_Comm_agree(MPI_COMM_WORLD, &flag);
+  }
+  return false;
+}
+
+void run(std::map<std::string, std::string>& settings) {
+  const Place place = find_place();
+  const std::string folder = settings.at("folder");
+  std::error_code made_by_a_mate;
+  std::filesystem::create_directories(folder, made_by_a_mate);
+  Diary diary(folder + "/" + std::to_string(place.rank) + ".audit",
+              std::stoul(settings["kib"]) * 1024 / place.mates.size(), place.rank, place.ranks,
+              place.mates[0]);
+
+  // The second window lies inside a heap block, off any page boundary, between guard words.
+  constexpr int kGuard = 37;
+  const int words = lane_of(place.ranks);
+  std::vector<Word> block(words + 2 * kGuard, kUnit);
+  std::array<Word*, 2> memory{nullptr, block.data() + kGuard};
+  std::array<MPI_Win, 2> windows{};
+  MPI_Win_allocate(words * 8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &memory[0], &windows[0]);
+  MPI_Win_create(memory[1], words * 8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &windows[1]);
+  std::deque<Origin> origins;
+  for (int index : {0, 1}) {
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, place.rank, 0, windows[index]);
+    std::fill_n(memory[index], words, 0);
+    MPI_Win_unlock(place.rank, windows[index]);
+    MPI_Win_set_errhandler(windows[index], MPI_ERRORS_RETURN);
+    origins.emplace_back(diary, index, windows[index], memory[index], place.rank, place.ranks);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  if (place.rank == 0) puts("ready"), fflush(stdout);
+
+  Chooser chooser(place, std::stoi(settings["seed"]), std::stoi(settings["rest"]));
+  work(place, diary, origins, chooser, now() + Word(std::stod(settings["seconds"]) * 1e6));
+
+  const bool met = survivors_meet();
+  std::set<int> everyone;
+  for (int rank = 0; rank < place.ranks; rank++) everyone.insert(rank);
+  for (Origin& origin : origins) {
+    origin.census(place.rank, everyone);
+    if (origin.needs_census(place.rank)) origin.census(place.rank, everyone);
+  }
+  diary.finish(met ? Diary::kAgreed : Diary::kOutcast);
+  const std::vector<Word> before = block;
+  for (MPI_Win& window : windows) CHECK_MPI(MPI_Win_free(&window));
+  CHECK(!met || block == before);
+  for (int i = 0; i < kGuard; i++) CHECK(block[i] == kUnit && block[kGuard + words + i] == kUnit);
+}
+
+}  // namespace
+}  // namespace audit
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  std::map<std::string, std::string> settings{
+      {"folder", "audit"}, {"seconds", "30"}, {"seed", "1"}, {"kib", "900"}, {"rest", "0"}};
+  for (int i = 1; i < argc; i++) {
+    const std::string word = argv[i];
+    const size_t equals = word.find('=');
+    CHECK_MSG(settings.contains(word.substr(0, equals)), "unknown setting %s", argv[i]);
+    settings[word.substr(0, equals)] = word.substr(equals + 1);
+  }
+  audit::run(settings);
+  return MPI_Finalize();
+}
