@@ -71,8 +71,11 @@ class Benchmark:
         setups = []
         if "tidelock" in self.chosen:
             setups.append(tidelock(self.build, row))
-            if row.against in (RAW_TCP, ALLOCATE):
-                setups.append(replace(setups[0], runtime=row.against))
+            if row.against == ALLOCATE:
+                setups.append(replace(setups[0], runtime=ALLOCATE))
+            if row.against == RAW_TCP:
+                streams = [Setup(RAW_TCP, mode, [], self.build) for mode in ("sleeping", "polling")]
+                setups.append(self.best_of(row, streams))
         if row.against != ALLOCATE:
             cores = self.options.cores
             setups += [self.best_of(row, peer.setups(row, cores)) for peer in self.peers]

@@ -26,7 +26,7 @@ class Failure(Exception):
 
 def command_for(setup: Setup, row: Row, seconds: float, output: Path) -> list[str]:
     if setup.runtime == RAW_TCP:
-        return [str(setup.programs / "bench/tcp_stream"), str(seconds)]
+        return [str(setup.programs / "bench/tcp_stream"), str(seconds), setup.label]
     common = ["--seconds", str(seconds), "--seed", str(random.randrange(1, 2**32))]
     common += ["--ranks-per-machine", str(row.ranks // row.machines)]
     arguments = row.arguments.split()
