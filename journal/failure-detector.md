@@ -21,7 +21,8 @@ and judges nobody for a third of the jump. With the echo rule removed, 125 of 1,
 Links are the nearest live machines in four shuffled rings. They are mutual without negotiation, and close over the dead. Replies and probes take
 the place of ordinary heartbeats, so the rate is the same in a storm as in a calm.
 
-**Margin.** At 1,000 machines on the poor network, five trials each: pauses and cuts of 2.3 s caused no suspicion, 2.6 s caused 56, and 2.9 s caused 709,245.
+**Margin.** At 1,000 machines on the poor network, five trials each: pauses and cuts of 2.3 s caused no suspicion, 2.6 s caused 56, and 2.9 s caused 709,245. After the last change of turns below, 2.3 s still
+caused none and 2.6 s caused 1,863, so that change may have cost a little margin.
 Current figures are in `docs/membership.md`.
 
 ## What the simulator found

@@ -22,7 +22,8 @@ An exit closes connections, which is exactly what a crash looks like.
 - Flooding each machine's progress would cost the square of the machines. Progress is two bitmaps that merge; a tree carries them quickly, and heartbeats carry them when the tree has a hole.
 
 The simulator found two faults here. I had stopped the detector once a machine had the verdict, so a rank blocked on a silent machine stayed blocked past 5 s while its engine waited for that same machine's
-acknowledgment. And a machine whose links had all died neither heard nor spread an abort; the verdict now goes to links that appear later too.
+acknowledgment. And a machine whose links had all died neither heard nor spread an abort; the verdict now goes to links that appear later too. That took rival reasons from two seeds in
+100,000 to one (259073), which I have left failing: no flood can reach a machine within 150 ms when all its links have just gone.
 
 It also found one in the streams, by filling 58 GB. After an abort, two engines each held the other's records while seeing it as unreachable, and each answered every frame. The simulator splits frames, so the
 exchange grew exponentially. Those seeds still passed, since no promise was broken; only the memory showed it.
