@@ -15,4 +15,8 @@ puts unconfirmed entries into their holder's map, and builds one "last writer" m
 My first draft folded the whole log at a fixed number of entries. An entry can be 8,192 blocks, so one fold could have held the engine for many seconds and made it look dead.
 A long log now first drops repeated strided runs, and then folds at most 32,768 blocks at a time.
 
-**Left.** A reclaim still folds everything at once, and the report needs a tree node for each range. A holder that dies with millions of separate unflushed blocks stalls its target's engine for that long.
+The reclaim itself still folded everything at once. I wrote that down as a limit, and then measured it: a holder killed after an unflushed put of 16 million separate words (every other word of 256 MB)
+stopped its target's engine for over 3 s, and the live machine was declared unreachable. A report is now filed at once, and remembers which log entries are its own. The log is folded in slices,
+and only a rank that asks for the ranges waits for them. The lock then passed on in 0.05 s, and the 16 million ranges took 7 s, on a loaded host.
+
+**Left.** The report still needs a tree node for each range, about 80 bytes, and its answer is sent in one piece.

@@ -235,6 +235,29 @@ CASE(large_report_is_exact) {
   for (int i = 0; i < kBlocks; ++i) CHECK((reports[0].ranges[i] == Range{2 * kCell * i, kCell}));
 }
 
+// Working out 16 million ranges takes seconds, which must not keep the engine from its other work.
+CASE(huge_report_delays_no_grant) {
+  constexpr int kBlocks = 16 << 20;
+  StagedWindow window(2 * kBlocks);
+  if (me == holder) {
+    const std::vector<char> ones(kBlocks, 1);
+    MPI_Datatype alternate = MPI_DATATYPE_NULL;
+    MPI_Type_vector(kBlocks, 1, 2, MPI_CHAR, &alternate);
+    MPI_Type_commit(&alternate);
+    CHECK_MPI(window.lock(kTarget));
+    CHECK_MPI(MPI_Put(ones.data(), kBlocks, MPI_CHAR, kTarget, 0, 1, alternate, window.win));
+    CHECK_MPI(MPI_Win_flush_local(kTarget, window.win));
+    cue("written");
+    await("never");
+  } else if (me == next) {
+    await("written");
+    const double struck = inject(holder);
+    CHECK_CLASS(window.write_epoch(kTarget, 0, 1), MPIX_ERR_LOCK_RECLAIMED);
+    CHECK_WITHIN(kBound, struck);
+  }
+  await_failure(holder);
+}
+
 // Another shared holder rewrites cell 2 before the reclaim, and cells 3 and 5 after it.
 CASE(rewritten_bytes_are_flagged) {
   StagedWindow window;

@@ -21,6 +21,7 @@ FAULTS = [
         "origin_is_a_rank_of_the_windows_group",
         "offsets_are_bytes_whatever_the_displacement_unit",
         "large_report_is_exact",
+        "huge_report_delays_no_grant",
         "rewritten_bytes_are_flagged",
     ],
 )

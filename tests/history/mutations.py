@@ -23,8 +23,7 @@ MUTATIONS = {
             (
                 "src/protocol/rma/reclaim.cpp",
                 "holder.state = Epoch::State::kRevoking;",
-                """target.ledger.file(holder.origin, holder.cause,
-                                      target.ledger.damage(holder.writer, false));
+                """target.ledger.file(holder.writer, holder.origin, holder.cause, false);
                    target.lock.remove(holder);
                    target.ledger.close(holder.writer);
                    holder.mode = wire::Mode::kActive;
@@ -60,8 +59,8 @@ MUTATIONS = {
         [
             (
                 "src/protocol/rma/ledger.cpp",
-                "assign(start, piece.end,",
-                "assign(start, piece.end + 8,",
+                "owner.ranges->assign(start, end,",
+                "owner.ranges->assign(start, end + 8,",
             )
         ],
     ),

@@ -60,12 +60,13 @@ class LedgerTest : public testing::TestWithParam<int> {
   }
 
   void reclaim(Holder& holder) {
-    const Report& report = ledger_.file(0, Cause::kFailed, ledger_.damage(holder.writer, false));
-    ASSERT_EQ(by_byte(report.ranges), holder.unsaved);
+    ledger_.file(holder.writer, 0, Cause::kFailed, false);
     reports_.push_back(holder.unsaved);
   }
 
   void check_and_retire() {
+    while (!ledger_.settle()) {
+    }
     ASSERT_EQ(ledger_.reports().size(), reports_.size());
     for (std::size_t i = 0; i < reports_.size(); ++i) {
       ASSERT_EQ(by_byte(ledger_.reports()[i].ranges), reports_[i]);

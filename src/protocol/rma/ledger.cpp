@@ -7,8 +7,11 @@
 namespace tidelock::protocol {
 namespace {
 
+constexpr std::uint64_t kNobody = ~std::uint64_t{0};
 constexpr std::size_t kLongLog = 16 * 1024;
 constexpr std::int64_t kBlocksPerFold = 32 * 1024;  // keeps one fold to milliseconds
+
+constexpr std::int64_t kBlocksPerSettle = 256 * 1024;
 
 template <class Visit>
 void for_each_block(const Run& run, Visit visit) {
@@ -34,9 +37,14 @@ void mark_rewritten(RangeMap<Mark>& ranges, std::uint64_t owner,
 
 }  // namespace
 
-ReportSummary Report::summary() const {
-  ReportSummary summary{origin, cause, ranges.pieces().size()};
-  for (const auto& [start, piece] : ranges.pieces()) summary.bytes += piece.end - start;
+ReportSummary Ledger::summary(const Report& report) const {
+  ReportSummary summary{report.origin, report.cause, report.ranges.pieces().size()};
+  for (const auto& [start, piece] : report.ranges.pieces()) summary.bytes += piece.end - start;
+  for (const Entry& entry : log_) {
+    if (entry.writer != report.writer || entry.position < report.confirmed) continue;
+    summary.ranges += entry.run.count;
+    summary.bytes += entry.run.bytes();
+  }
   return summary;
 }
 
@@ -71,38 +79,47 @@ void Ledger::close(Writer& writer) {
   if (writers_.empty() && reports_.empty()) log_.clear();
 }
 
-RangeMap<Mark> Ledger::damage(const Writer& writer, bool in_doubt) {
-  fold(log_.size());
-  RangeMap<Mark> ranges;
+const Report& Ledger::file(const Writer& writer, Rank origin, Cause cause, bool in_doubt) {
+  Report& report = reports_.emplace_back(Report{++report_ids_,
+                                                origin,
+                                                cause,
+                                                {},
+                                                writer.serial,
+                                                writer.confirmed,
+                                                in_doubt ? writer.acknowledged : 0});
   for (const auto& [start, piece] : writer.unsaved.pieces()) {
-    const bool doubtful = in_doubt && piece.value.position < writer.acknowledged;
-    ranges.assign(start, piece.end,
-                  {.flags = piece.value.flags | (doubtful ? std::uint64_t{wire::kInDoubt} : 0)});
+    report.ranges.assign(start, piece.end, report.mark(piece.value.position, piece.value.flags));
   }
-  return ranges;
+  return report;
 }
 
-const Report& Ledger::file(Rank origin, Cause cause, RangeMap<Mark> ranges) {
+const Report& Ledger::file_direct(std::int64_t size, Rank origin, Cause cause) {
   fold(log_.size());  // so that no earlier write counts as a rewrite
-  return reports_.emplace_back(Report{++report_ids_, origin, cause, std::move(ranges)});
+  Report& report = reports_.emplace_back(Report{++report_ids_, origin, cause});
+  if (size > 0) report.ranges.assign(0, size, {.flags = wire::kDirect});
+  return report;
 }
 
 void Ledger::retire(wire::ReportId through) {
   while (!reports_.empty() && reports_.front().id <= through) reports_.pop_front();
 }
 
-const std::deque<Report>& Ledger::reports() {
-  if (!reports_.empty()) fold(log_.size());
-  return reports_;
+bool Ledger::settle() {
+  if (reports_.empty()) return true;
+  fold(slice(log_.size(), kBlocksPerSettle));
+  return log_.empty();
 }
 
 void Ledger::shorten() {
   drop_repeats();
+  if (log_.size() > kLongLog / 2) fold(slice(log_.size() - kLongLog / 2, kBlocksPerFold));
+}
+
+// How many of the oldest entries make up about `most_blocks`.
+std::size_t Ledger::slice(std::size_t most_entries, std::int64_t most_blocks) const {
   std::size_t count = 0;
-  for (std::int64_t blocks = 0; count + kLongLog / 2 < log_.size() && blocks < kBlocksPerFold;) {
-    blocks += log_[count++].run.count;
-  }
-  fold(count);
+  while (count < most_entries && most_blocks > 0) most_blocks -= log_[count++].run.count;
+  return count;
 }
 
 // Of several writes of one strided run by one writer, only the last matters. Folding costs time for
@@ -118,38 +135,46 @@ void Ledger::drop_repeats() {
   log_.erase(log_.begin(), kept.base());
 }
 
-bool Ledger::has_ranges() const {
-  return std::ranges::any_of(reports_, [](const Report& each) { return !each.ranges.empty(); }) ||
-         std::ranges::any_of(writers_, [](const Writer& each) { return !each.unsaved.empty(); });
+bool Ledger::has_ranges(std::uint64_t except) const {
+  return std::ranges::any_of(
+             reports_, [&](auto& each) { return each.writer != except && !each.ranges.empty(); }) ||
+         std::ranges::any_of(
+             writers_, [&](auto& each) { return each.serial != except && !each.unsaved.empty(); });
 }
 
 // Moves the oldest `count` entries out of the log.
 void Ledger::fold(std::size_t count) {
   if (count == 0) return;
-  std::unordered_map<std::uint64_t, Writer*> open;
-  for (Writer& writer : writers_) open.emplace(writer.serial, &writer);
+  struct Owner {
+    RangeMap<Mark>* ranges;
+    wire::Ticket confirmed;
+    const Report* report;
+  };
+  std::unordered_map<std::uint64_t, Owner> owners;
+  for (Writer& each : writers_) owners[each.serial] = {&each.unsaved, each.confirmed, nullptr};
+  for (Report& each : reports_) owners[each.writer] = {&each.ranges, each.confirmed, &each};
 
   // A write can only rewrite ranges that exist by then, and that are somebody else's.
-  const bool alone = writers_.size() == 1 && reports_.empty() &&
-                     std::ranges::all_of(log_, [&](const Entry& entry) {
-                       return entry.writer == writers_.front().serial;
-                     });
-  bool can_rewrite = !alone && has_ranges();
+  const auto entries = std::span(log_).first(count);
+  const std::uint64_t first = entries.front().writer;
+  const bool mixed = std::ranges::any_of(entries, [&](auto& each) { return each.writer != first; });
+  bool can_rewrite = has_ranges(mixed ? kNobody : first);
   RangeMap<std::uint64_t> last_writer;
-  for (const Entry& entry : std::span(log_).first(count)) {
-    const auto found = open.find(entry.writer);
-    if (found != open.end() && entry.position >= found->second->confirmed) {
-      for_each_block(entry.run, [&](auto start, auto end) {
-        found->second->unsaved.assign(start, end, {.position = entry.position});
-      });
-      can_rewrite = !alone;
+  for (const Entry& entry : entries) {
+    const auto found = owners.find(entry.writer);
+    if (found != owners.end() && entry.position >= found->second.confirmed) {
+      const Owner& owner = found->second;
+      const Mark mark = owner.report ? owner.report->mark(entry.position) : Mark{entry.position};
+      for_each_block(entry.run,
+                     [&](auto start, auto end) { owner.ranges->assign(start, end, mark); });
+      can_rewrite |= mixed;
     }
     if (!can_rewrite) continue;
     for_each_block(entry.run,
                    [&](auto start, auto end) { last_writer.assign(start, end, entry.writer); });
   }
-  for (Writer& writer : writers_) mark_rewritten(writer.unsaved, writer.serial, last_writer);
-  for (Report& report : reports_) mark_rewritten(report.ranges, 0, last_writer);
+  for (Writer& each : writers_) mark_rewritten(each.unsaved, each.serial, last_writer);
+  for (Report& each : reports_) mark_rewritten(each.ranges, each.writer, last_writer);
   log_.erase(log_.begin(), log_.begin() + static_cast<std::ptrdiff_t>(count));
 }
 

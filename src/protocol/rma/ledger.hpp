@@ -2,7 +2,8 @@
 // reclaims have left there.
 //
 // A write costs one append to a log, and most logs are thrown away unread at the next flush or
-// unlock. Only a reclaim, or a log that has grown long, is folded into exact ranges.
+// unlock. Only after a reclaim, or once it has grown long, is a log folded into exact ranges, and
+// then a slice at a time: one put can have millions of blocks, and the engine must stay responsive.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -33,9 +34,16 @@ struct Report {
   wire::ReportId id = 0;
   Rank origin = 0;
   Cause cause{};
-  RangeMap<Mark> ranges;
+  RangeMap<Mark> ranges;  // the folded part
 
-  ReportSummary summary() const;
+  // Which entries of the log are still to join it.
+  std::uint64_t writer = 0;
+  wire::Ticket confirmed = 0;
+  wire::Ticket in_doubt_before = 0;
+
+  Mark mark(wire::Ticket position, std::uint64_t flags = 0) const {
+    return {.flags = flags | (position < in_doubt_before ? std::uint64_t{wire::kInDoubt} : 0)};
+  }
 };
 
 class Ledger {
@@ -45,14 +53,19 @@ class Ledger {
   void confirm(Writer& writer, wire::Ticket ticket);
   void close(Writer& writer);
 
-  // The writer's unsaved bytes, flagged. `in_doubt` says that a Confirm may have been lost.
-  RangeMap<Mark> damage(const Writer& writer, bool in_doubt);
-  const Report& file(Rank origin, Cause cause, RangeMap<Mark> ranges);
+  // Reports the writer's unsaved bytes. `in_doubt` says that a Confirm may have been lost.
+  const Report& file(const Writer& writer, Rank origin, Cause cause, bool in_doubt);
+  // Reports all `size` bytes, for a holder that could store directly.
+  const Report& file_direct(std::int64_t size, Rank origin, Cause cause);
   void retire(wire::ReportId through);
 
   // Zero if no report is open.
   wire::ReportId newest() const { return reports_.empty() ? 0 : reports_.back().id; }
-  const std::deque<Report>& reports();
+  // Folds a slice of the log. Returns whether reports() are now complete.
+  bool settle();
+  const std::deque<Report>& reports() const { return reports_; }
+  // An upper bound until the ledger has settled.
+  ReportSummary summary(const Report& report) const;
 
  private:
   struct Entry {
@@ -63,8 +76,9 @@ class Ledger {
 
   void shorten();
   void drop_repeats();
+  std::size_t slice(std::size_t most_entries, std::int64_t most_blocks) const;
   void fold(std::size_t count);
-  bool has_ranges() const;
+  bool has_ranges(std::uint64_t except) const;
 
   boost::intrusive::list<Writer> writers_;
   std::vector<Entry> log_;

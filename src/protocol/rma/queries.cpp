@@ -32,6 +32,8 @@ void Server::answer(const wire::Record& request, Epoch* epoch) {
     reply(rank, origin,
           wire::Geometry{query->query, target->bounds.size(), target->unit,
                          target->gate ? target->gate->door() : wire::Door{}});
+  } else if (!target->ledger.settle()) {
+    unanswered_.emplace_back(request.header, *query);
   } else {
     for (const Report& report : target->ledger.reports()) {
       send_report(request.header, query->query, report);
@@ -65,7 +67,8 @@ void Server::describe(Snapshot& snapshot) {
     TargetSnapshot& entry = snapshot.targets.emplace_back(
         TargetSnapshot{target.window, target.rank, users_of(target.lock.holders(), now_),
                        users_of(target.lock.waiters(), now_)});
-    for (const Report& report : target.ledger.reports()) entry.reports.push_back(report.summary());
+    for (const Report& report : target.ledger.reports())
+      entry.reports.push_back(target.ledger.summary(report));
   }
 }
 

@@ -92,14 +92,13 @@ void Server::revoke_done(Rank origin, wire::EpochId id) {
 
 void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
   Target& target = *epoch.target;
-  RangeMap<Mark> ranges;
-  if (!epoch.direct) {
-    ranges = target.ledger.damage(epoch.writer, in_doubt);
-  } else if (target.bounds.size() > 0) {
-    ranges.assign(0, target.bounds.size(), {.flags = wire::kDirect});
-  }
+  Ledger& ledger = target.ledger;
+  const Report& report = epoch.direct
+                             ? ledger.file_direct(target.bounds.size(), epoch.origin, cause)
+                             : ledger.file(epoch.writer, epoch.origin, cause, in_doubt);
+  ledger.settle();
   LockEvent event = event_for(epoch, LockEvent::Kind::kReclaimed, cause);
-  event.bytes = target.ledger.file(epoch.origin, cause, std::move(ranges)).summary().bytes;
+  event.bytes = ledger.summary(report).bytes;
   host_.lock_event(event);
   if (cause != Cause::kFailed) fenced_[epoch.origin] = event;
   ++counters_.reclaims;
@@ -140,6 +139,9 @@ void Server::judge_holders(Target& target) {
 }
 
 void Server::tick() {
+  for (const auto& [header, query] : std::exchange(unanswered_, {})) {
+    answer({header, wire::bytes_of(query)}, find_epoch(header.source, query.epoch));
+  }
   retry();
   for (auto place = contended_.begin(); place != contended_.end();) {
     Target* target = find_target(place->first, place->second);

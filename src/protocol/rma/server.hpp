@@ -101,6 +101,7 @@ class Server {
   Epoch* recent_ = nullptr;  // records of one epoch come in a row
   std::set<Key> contended_;  // targets
   std::set<Key> deferred_;   // targets whose next grant waits for a lease, or for their gate
+  std::vector<std::pair<wire::Header, wire::Query>> unanswered_;  // until their ledger settles
   std::unordered_set<Rank> paused_;
   std::unordered_set<Rank> ended_;
   std::unordered_map<Rank, LockEvent> fenced_;  // each origin's last loss, until it tries to go on
