@@ -10,7 +10,8 @@ namespace tidelock::protocol::cluster {
 
 class Stalls {
  public:
-  static constexpr Time kLimit = 10s;
+  // Calls must fail 10 s after the cut. Noticing it and waiting out the lease take the rest.
+  static constexpr Time kLimit = 9s;
 
   Stalls(MachineId self, const Detector& detector) : self_(self), detector_(detector) {}
 
