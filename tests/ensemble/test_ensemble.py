@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 
 import pytest
 
@@ -164,8 +165,11 @@ def test_both_sides_of_a_healed_partition_agree(mpi, program, network):
     jobs = hosts.start(mpi, program, *model, ranks=8)
     jobs[0].wait_for("member . is done")
     hosts.isolate(3)
-    jobs[0].wait_for("is unreachable")
     jobs[3].wait_for("goes on without it")
+    deadline = time.monotonic() + 60
+    while not any("goes on without it" in job.output for job in jobs[:3]):
+        assert time.monotonic() < deadline, "the majority never regrouped"
+        time.sleep(0.01)
     hosts.heal()
     output = "".join(job.wait().stdout for job in jobs)
     assert re.findall("Answer.*", output) == re.findall("Answer.*", serial)
