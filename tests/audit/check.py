@@ -40,6 +40,20 @@ def violations(history, longest=5.0, gentle=False):
     return found + list(outcomes(history, longest, gentle))
 
 
+def _finished_for_the_dead(history):
+    """Stamps of unreported rounds that never returned, found at a target on the same machine."""
+    return {
+        (census.place, stamp)
+        for census in history.censuses
+        for stamp in data_rules.stamps_read(census)
+        if history.fate(census.place, stamp) == NOTHING
+        and history.share_a_machine(record.split_stamp(stamp)[0], census.target)
+        and not any(
+            other.snapshot and other.snapshot.reports for other in history.by_place[census.place]
+        )
+    }
+
+
 def counts(history):
     """What the run went through."""
     tally = Counter()
@@ -51,6 +65,7 @@ def counts(history):
             tally["rounds" + label] += burst.rounds_saved
         if burst.result != SUCCESS:
             tally[f"ended {record.RESULTS.get(burst.result, burst.result)}"] += 1
+    tally["dead mates' last epochs applied whole"] = len(_finished_for_the_dead(history))
     tally["censuses"] = len(history.censuses)
     reports = {(c.place, *r[:2], *r.ranges) for c in history.censuses for r in c.snapshot.reports}
     for (_, target), origin, cause, *ranges in reports:

@@ -5,7 +5,7 @@ from itertools import accumulate
 
 from audit import record
 from audit.history import SKEW
-from audit.record import COUNT, LOCK_LOST, LOCK_RECLAIMED, NOTHING, SUCCESS, lane_of, units
+from audit.record import COUNT, LOCK_RECLAIMED, NOTHING, SUCCESS, lane_of, units
 
 
 def exclusion(history):
@@ -16,8 +16,7 @@ def exclusion(history):
                 yield "exclusion", burst, f"round {round_} saw half of another"
             if sight.if_held not in (NOTHING, sight.entered):
                 yield "exclusion", burst, f"another holder came in before round {round_}"
-            repair = record.split_stamp(sight.board_least)[1] >= record.CENSUS_ROUNDS
-            if not repair and history.fate(burst.place, sight.board_least) == LOCK_LOST:
+            if history.lost_its_lock(burst.place, sight.board_least):
                 yield "fencing", burst, "saw a lost holder's write without being told"
 
 

@@ -61,6 +61,11 @@ class Diary {
     CHECK(memory != MAP_FAILED);
     close(file);
     header_ = new (memory) Header{Word(rank), Word(ranks), Word(machine), Word(getpid())};
+  }
+
+  // Starts the thread that notices this process's own pauses.
+  void start_pulse() {
+    beat_ = now();
     pulse_ = std::jthread([this](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
         std::this_thread::sleep_for(std::chrono::milliseconds(50));

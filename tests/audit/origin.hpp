@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <set>
+#include <utility>
 
 #include "audit/round.hpp"
 
@@ -52,6 +53,7 @@ class Origin {
     }
     note_wait(record);
     close(record, result);
+    peers_[target].doubtful |= std::exchange(ignored_, false);
   }
 
  private:
@@ -167,7 +169,8 @@ class Origin {
     append_runs(0, kLanes, entry);
     for (int origin : origins) append_runs(lane_of(origin), lane_of(origin + 1), entry);
     diary_.add_snapshot(entry);
-    if (reports == 0) return MPI_SUCCESS;
+    ignored_ = reports > 0 && censuses_ % 3 == 0;  // so the reports must outlive this holder
+    if (reports == 0 || ignored_) return MPI_SUCCESS;
 
     stamps_.assign(kBulk.words, stamp_of(rank_, record.attempted));
     for (Board board : {kFirst, kSecond, kComb, kBulk})
@@ -212,6 +215,7 @@ class Origin {
   int rank_;
   std::vector<Peer> peers_;
   Word censuses_ = 0, sum_ = 0;
+  bool ignored_ = false;
   std::vector<Word> image_, stamps_;  // a census's buffers, which must last until its unlock
 };
 

@@ -2,7 +2,7 @@
 
 from audit import record
 from audit.data_rules import stamps_read
-from audit.record import COUNT, ENTERED, IN_DOUBT, LEFT, LOCK_LOST, SUCCESS, TOTAL, lane_of, units
+from audit.record import COUNT, ENTERED, IN_DOUBT, LEFT, SUCCESS, TOTAL, lane_of, units
 
 
 def _covered(reports, wanted=lambda flags: True):
@@ -57,7 +57,11 @@ def exact_reports(history):
                 yield "true causes", census, f"{report.origin} did not fail"
             bursts = history.by_pair.get((census.place, report.origin), [])
             untold = all(b.result == SUCCESS and b.kind != "all" for b in bursts)
-            if report.cause == "paused" and report.origin in history.diaries and untold:
+            if (
+                report.cause in ("paused", "held_too_long")
+                and report.origin in history.diaries
+                and untold
+            ):
                 yield "fencing", census, f"{report.origin} was never told that it lost the lock"
 
 
@@ -103,10 +107,7 @@ def lost_writes_are_reported(history):
             reported |= {(census.place, words.get(w)) for w in _covered(census.snapshot.reports)}
     for burst in history.bursts:
         for stamp in stamps_read(burst):
-            lost = history.fate(burst.place, stamp) == LOCK_LOST
-            # A repair can be retired by its own MPIX_Win_repaired before the unlock fails.
-            repair = record.split_stamp(stamp)[1] >= record.CENSUS_ROUNDS
-            if lost and not repair and (burst.place, stamp) not in reported:
+            if history.lost_its_lock(burst.place, stamp) and (burst.place, stamp) not in reported:
                 yield "exact reports", burst, f"{stamp:x} is in no report"
 
 

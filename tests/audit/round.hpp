@@ -12,7 +12,7 @@ namespace audit {
 
 // An exclusive round adds to kEntered first and to kLeft last, and covers one board with its stamp.
 // Every round stamps one half of its origin's lane, and adds to that lane's count and to kTotal.
-constexpr int kEntered = 0, kLeft = 1, kTotal = 2;
+constexpr int kEntered = 0, kLeft = 1, kTotal = 2, kGap = 3;
 struct Board {
   int start, words, stride;
 };
@@ -69,6 +69,9 @@ class Round {
             win_);
     add(lane_of(origin_) + kCount, &count_);
     add(kTotal, nullptr);
+    if (kind_ == kStrided) {  // it always fails, so it must change nothing and be in no report
+      MPI_Compare_and_swap(&kUnit, &kNothing, &unswapped_, MPI_UINT64_T, target_, kGap, win_);
+    }
     MPI_Get(half_.data(), kHalfWords, MPI_UINT64_T, target_, other, kHalfWords, MPI_UINT64_T, win_);
     const bool dense = read().stride == 1;
     MPI_Get(board_.data(), read().words, MPI_UINT64_T, target_, read().start,
@@ -125,7 +128,7 @@ class Round {
   std::array<Word, kBulk.words> stamps_, board_;
   std::array<Word, kHalfWords> half_;
   std::array<Word, 2> doors_;
-  Word count_ = kNothing;
+  Word count_ = kNothing, unswapped_ = 0;
 };
 
 }  // namespace audit

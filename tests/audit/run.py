@@ -9,7 +9,7 @@ import signal
 import sys
 import tempfile
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,23 +24,30 @@ class Trial:
     ranks: int
     machines: int
     seconds: float
-    faults: str  # methods of Job, in order
+    faults: str  # methods of Job, in order; those joined by + overlap
     hosts: bool = False  # a network namespace for each machine
     expel_after: int = 30
     longest: float = 5.0
     gentle: bool = False
+    hold_limit: int = 0  # if set, some holders sleep for longer
 
 
 TRIALS = {
     "gentle": Trial(9, 3, 12, "jostle blink blink flicker flicker", hosts=True, gentle=True),
     "massacre": Trial(16, 1, 3, "massacre"),
     "massacre-spread": Trial(16, 2, 3, "massacre"),
+    "jostles": Trial(6, 1, 9, "jostle jostle jostle", gentle=True),
     "pauses": Trial(8, 1, 19, "pause pause pause"),
     "pauses-spread": Trial(9, 3, 21, "pause freeze pause kill"),
+    "sleepers": Trial(6, 2, 8, "", longest=15, hold_limit=1),
     "machines": Trial(15, 5, 16, "kill crash pause silence", expel_after=5),
     "cuts": Trial(9, 3, 27, "isolate deafen mute kill isolate", hosts=True),
     "expulsions": Trial(10, 5, 21, "replace exile", hosts=True, expel_after=5),
-    "pair": Trial(8, 4, 20, "split_pair", hosts=True, expel_after=5, longest=10.5),
+    "pair": Trial(8, 4, 20, "split_pair", hosts=True, expel_after=5, longest=10),
+    # Each bound runs from its own fault, so a wait may span two of these.
+    "storm": Trial(
+        12, 4, 22, "mute+pause+jostle freeze+deafen+kill isolate+pause+kill", True, longest=10
+    ),
 }
 
 
@@ -53,6 +60,9 @@ class Job:
         words = [f"folder={folder}", f"seconds={trial.seconds}", f"seed={seed}", f"rest={rest}"]
         self.words = ["audit/workload", *words]
         options = ["--expel-after", trial.expel_after, "--bind-to", "none"]
+        if trial.hold_limit:
+            options += ["--hold-limit", trial.hold_limit]
+            self.words.append(f"doze={trial.hold_limit * 1_500_000}")
         self.shape = {"ranks": trial.ranks, "options": options}
         if net:
             self.processes = net.start(launcher, *self.words, **self.shape)
@@ -159,6 +169,15 @@ class Job:
         self.net.start_host(self.launcher, machine, *self.words, **self.shape)
         time.sleep(6)
 
+    def strike(self, faults):
+        with ThreadPoolExecutor() as pool:
+            started = []
+            for fault in faults:
+                time.sleep(self.random.uniform(0, 2) if started else 0)
+                started.append(pool.submit(getattr(self, fault)))
+            for future in started:
+                future.result()
+
     def wait(self, timeout):
         for host, process in enumerate(self.processes):
             if not (self.net and host in self.lost_hosts):
@@ -172,7 +191,7 @@ def run(launcher, trial, seed, folder, rest=0):
         try:
             for fault in trial.faults.split():
                 time.sleep(job.random.uniform(0.4, 0.8))
-                getattr(job, fault)()
+                job.strike(fault.split("+"))
             job.wait(trial.seconds + 40)
         finally:
             (folder / "output").write_text("".join(process.output for process in job.processes))

@@ -1,15 +1,29 @@
-// Uneven recorded load on two windows, for check.py to judge. Faults come from outside.
-// Usage: workload folder=DIR [seconds=30] [seed=1] [kib=900] [rest=0]
+// Uneven recorded load on three windows, for check.py to judge. Faults come from outside.
+// Usage: workload folder=DIR [seconds=30] [seed=1] [kib=900] [rest=0] [bursts=0] [doze=0]
 // `kib` bounds the records of one machine, and `rest` is the least microseconds between epochs.
+// A rank works for `seconds`, and then on until it has made `bursts`.
+// Now and then it sleeps for `doze` microseconds while it holds a lock.
 #include <filesystem>
+#include <fstream>
 #include <map>
-#include <numeric>
 #include <random>
 
 #include "audit/origin.hpp"
 
 namespace audit {
 namespace {
+
+constexpr int kGuard = 37;  // words on each side of a created window
+
+bool is_shared(const void* address) {
+  std::ifstream maps("/proc/self/maps");
+  uintptr_t start = 0, end = 0;
+  char dash = 0;
+  for (std::string rest; maps >> std::hex >> start >> dash >> end && getline(maps, rest);) {
+    if (reinterpret_cast<uintptr_t>(address) - start < end - start) return rest[4] == 's';
+  }
+  return false;
+}
 
 struct Place {
   int rank = 0, ranks = 0;
@@ -32,8 +46,8 @@ Place find_place() {
 
 class Chooser {
  public:
-  Chooser(const Place& place, int seed, int rest_us)
-      : place_(place), random_(seed * 100'003 + place.rank), rest_us_(rest_us) {}
+  Chooser(const Place& place, int seed, int rest_us, int doze_us)
+      : place_(place), random_(seed * 100'003 + place.rank), rest_us_(rest_us), doze_us_(doze_us) {}
 
   int below(size_t limit) { return static_cast<int>(random_() % limit); }
 
@@ -54,24 +68,27 @@ class Chooser {
     if (target == place_.rank && below(2)) plan.kind = kDirect;
     if (below(8) == 0) plan.linger_us = 1 + below(2000);
     if (below(4) == 0) plan.rest_us += below(300 * (1 + place_.rank % 3));
+    if (doze_us_ && below(60) == 0) plan.linger_us = doze_us_;
     return plan;
   }
 
  private:
   const Place& place_;
   std::mt19937_64 random_;
-  int rest_us_;
+  int rest_us_, doze_us_;
 };
 
-void work(const Place& place, Diary& diary, std::deque<Origin>& origins, Chooser& chooser,
-          Word end) {
-  const size_t reserve = 4000 + 40 * place.ranks;  // for the closing censuses
-  for (Word time = now(); time < end && diary.words_left() > reserve; time = now()) {
+void work(const Place& place, Diary& diary, std::deque<Origin>& origins, Chooser& chooser, Word end,
+          int bursts) {
+  const size_t reserve = 4000 + 30 * place.ranks;  // for the closing censuses
+  for (Word time = now(); (--bursts >= 0 || time < end) && diary.words_left() > reserve;
+       time = now()) {
     Origin& origin = origins[chooser.below(origins.size())];
     const int target = chooser.target(), second = chooser.target();
     // Bursts last as long as it takes for the record to reach the end of the run.
-    const Word slot = std::max<Word>(2000, (end - time) * 50 / (diary.words_left() - reserve));
-    Plan plan = chooser.plan(target, std::min(end, time + slot));
+    const Word slot =
+        std::max<Word>(2000, (std::max(end, time) - time) * 50 / (diary.words_left() - reserve));
+    Plan plan = chooser.plan(target, time + slot);
     if (origin.lost(target) && chooser.below(20)) {
       usleep(100);
     } else if (plan.kind == kCensus || origin.needs_census(target)) {
@@ -108,16 +125,21 @@ void run(std::map<std::string, std::string>& settings) {
               std::stoul(settings["kib"]) * 1024 / place.mates.size(), place.rank, place.ranks,
               place.mates[0]);
 
-  // The second window lies inside a heap block, off any page boundary, between guard words.
-  constexpr int kGuard = 37;
+  // A created window is reached in one way if its process had one thread, and else in another.
   const int words = lane_of(place.ranks);
-  std::vector<Word> block(words + 2 * kGuard, kUnit);
-  std::array<Word*, 2> memory{nullptr, block.data() + kGuard};
-  std::array<MPI_Win, 2> windows{};
+  std::array<Word*, 3> memory{};
+  std::array<MPI_Win, 3> windows{};
   MPI_Win_allocate(words * 8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &memory[0], &windows[0]);
-  MPI_Win_create(memory[1], words * 8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &windows[1]);
+  std::array<std::vector<Word>, 2> blocks;
+  for (int index : {1, 2}) {
+    blocks[index - 1].assign(words + 2 * kGuard, kUnit);
+    memory[index] = blocks[index - 1].data() + kGuard;
+    if (index == 2) diary.start_pulse();
+    MPI_Win_create(memory[index], words * 8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &windows[index]);
+  }
+  CHECK(is_shared(memory[1] + words / 2) && !is_shared(memory[2] + words / 2));
   std::deque<Origin> origins;
-  for (int index : {0, 1}) {
+  for (int index : {0, 1, 2}) {
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, place.rank, 0, windows[index]);
     std::fill_n(memory[index], words, 0);
     MPI_Win_unlock(place.rank, windows[index]);
@@ -128,8 +150,10 @@ void run(std::map<std::string, std::string>& settings) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   if (place.rank == 0) puts("ready"), fflush(stdout);
 
-  Chooser chooser(place, std::stoi(settings["seed"]), std::stoi(settings["rest"]));
-  work(place, diary, origins, chooser, now() + Word(std::stod(settings["seconds"]) * 1e6));
+  Chooser chooser(place, std::stoi(settings["seed"]), std::stoi(settings["rest"]),
+                  std::stoi(settings["doze"]));
+  work(place, diary, origins, chooser, now() + Word(std::stod(settings["seconds"]) * 1e6),
+       std::stoi(settings["bursts"]));
 
   const bool met = survivors_meet();
   std::set<int> everyone;
@@ -139,10 +163,12 @@ void run(std::map<std::string, std::string>& settings) {
     if (origin.needs_census(place.rank)) origin.census(place.rank, everyone);
   }
   diary.finish(met ? Diary::kAgreed : Diary::kOutcast);
-  const std::vector<Word> before = block;
+  const auto before = blocks;
   for (MPI_Win& window : windows) CHECK_MPI(MPI_Win_free(&window));
-  CHECK(!met || block == before);
-  for (int i = 0; i < kGuard; i++) CHECK(block[i] == kUnit && block[kGuard + words + i] == kUnit);
+  CHECK(!met || blocks == before);
+  for (const auto& block : blocks) {
+    for (int i = 0; i < kGuard; i++) CHECK(block[i] == kUnit && block[kGuard + words + i] == kUnit);
+  }
 }
 
 }  // namespace
@@ -151,7 +177,8 @@ void run(std::map<std::string, std::string>& settings) {
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   std::map<std::string, std::string> settings{
-      {"folder", "audit"}, {"seconds", "30"}, {"seed", "1"}, {"kib", "900"}, {"rest", "0"}};
+      {"folder", "audit"}, {"seconds", "30"}, {"seed", "1"}, {"kib", "900"},
+      {"rest", "0"},       {"bursts", "0"},   {"doze", "0"}};
   for (int i = 1; i < argc; i++) {
     const std::string word = argv[i];
     const size_t equals = word.find('=');
