@@ -114,6 +114,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   } else {
     // MPI_Finalize releases every lock, but that is only the rank's word.
     server_.origins_lost([&](Rank each) { return each == rank; }, Cause::kFailed);
+    membership_.announce_late_end({rank, wait_status});
   }
   announce_ends();
 }

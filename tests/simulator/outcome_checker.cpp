@@ -26,9 +26,10 @@ bool OutcomeChecker::may_be_ending() const {
 }
 
 void OutcomeChecker::rank_ended(Rank rank, int wait_status, bool finalized) {
-  if (wait_status == 0 || finalized) return;
+  const bool is_tolerant = world_.plan.program == Plan::Program::kTolerant;
+  if (wait_status == 0 || (finalized && is_tolerant)) return;
   lost_ranks_.insert(rank);
-  if (world_.plan.program == Plan::Program::kTolerant || world_.plan.faults.size() != 1) return;
+  if (is_tolerant || world_.plan.faults.size() != 1) return;
   world_.scheduler.after(4s, [this] {
     require(std::ranges::all_of(world_.nodes, &Node::is_gone), "the job outlived a fatal loss");
   });

@@ -124,6 +124,15 @@ TEST_F(MembershipTest, AnEarlyExitBecomesAFailureOnceAnotherRankCallsInit) {
                  "has set no error handler");
 }
 
+TEST_F(MembershipTest, ACrashAfterFinalizingStillFailsAProgramWithoutHandlers) {
+  start(2, 1, kRunning);
+  at(1).announce_late_end({1, SIGSEGV});
+  announce_everywhere(finished(kRunning));
+  expect_verdict(139,
+                 "rank 1 on m1 was killed by signal 11 (Segmentation fault), and the program has "
+                 "set no error handler");
+}
+
 TEST_F(MembershipTest, AHandlerSetBehindAShortCutSavesTheJob) {
   start(3, 2, kRunning);
   isolated_ = {2};

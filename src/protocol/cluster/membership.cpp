@@ -259,6 +259,8 @@ void Membership::announce_rank_failed(const RankEnd& end, Time now) {
   parts_->settle(now);
 }
 
+void Membership::announce_late_end(const RankEnd& end) { parts_->outcome.note_late_end(end); }
+
 void Membership::announce_revoked(ContextId context, Time now) {
   if (parts_->is_running()) parts_->gossip.learn({NewsItem::Kind::kRevoked, 0, context}, now);
   parts_->settle(now);

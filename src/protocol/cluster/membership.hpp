@@ -80,6 +80,8 @@ class Membership {
 
   // News from this machine's ranks, for every machine.
   void announce_rank_failed(const RankEnd& end, Time now);
+  // The rank had finalized, so no other needs to know; but a signal may still fail the job.
+  void announce_late_end(const RankEnd& end);
   void announce_revoked(ContextId context, Time now);
   void announce_abort(const Verdict& verdict, Time now);
   void announce_progress(const LocalProgress& progress, Time now);

@@ -78,6 +78,11 @@ void Outcome::note_rank_end(const RankEnd& end) {
   tally_.lost_status = end.wait_status;
 }
 
+// A program that handles losses is excused this one, which no survivor can notice any more.
+void Outcome::note_late_end(const RankEnd& end) {
+  if (WIFSIGNALED(end.wait_status) && !tally_.tolerant) note_rank_end(end);
+}
+
 bool Outcome::is_failure(const RankEnd& end) const {
   return tally_.initialized || WIFSIGNALED(end.wait_status);
 }

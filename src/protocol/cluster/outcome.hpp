@@ -17,6 +17,7 @@ class Outcome {
   bool merge(const Tally& other);
   void set_local(const LocalProgress& progress);
   void note_rank_end(const RankEnd& end);
+  void note_late_end(const RankEnd& end);
   // Only once this machine knows that all have finalized. So whoever can see a connection close
   // because the job is over already knows that this may happen.
   void note_ended() { tally_.ended.set(self_); }
