@@ -16,11 +16,11 @@ inline constexpr const char* kArenaVariable = "TIDELOCK_ARENA_FD";
 inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd: wakes the engine
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 2;
+inline constexpr std::uint32_t kArenaVersion = 3;
 
 inline constexpr std::uint64_t kSliceBytes = std::uint64_t{1} << 48;
 // Within a slice. What a rank allocates for others too must outlive it, so that has its own half.
-inline constexpr std::uint64_t kHeapStart = 2 << 20;
+inline constexpr std::uint64_t kHeapStart = 4 << 20;
 inline constexpr std::uint64_t kSharedHeapStart = kSliceBytes / 2;
 
 inline constexpr std::uint64_t kGatesStart = kSliceBytes / 2;  // in the first slice
@@ -44,7 +44,18 @@ struct MachinePage {
   MachineId* machine_of() { return reinterpret_cast<MachineId*>(this + 1); }
 };
 
+// Carries messages from one other rank of the machine. The engine never looks at it.
+struct Lane {
+  static constexpr std::size_t kLongest = 16 * 1024 + 128;
+  using Queue = QueueOf<32 * 1024, kLongest>;
+
+  alignas(kCacheLine) std::atomic<Rank> sender;  // plus 1
+  std::atomic<std::uint64_t> detours;  // its messages that have come through the engine instead
+  Queue queue;
+};
+
 struct Mailbox {
+  static constexpr std::size_t kLanes = 32;
   static constexpr std::uint32_t kForInput = 1;  // bits of `asleep`
   static constexpr std::uint32_t kForSpace = 2;
 
@@ -59,6 +70,8 @@ struct Mailbox {
   Journal journal;
   Queue outbox;
   Queue inbox;
+  alignas(kCacheLine) std::atomic<std::uint32_t> lanes_claimed;
+  std::array<Lane, kLanes> lanes;
 
   // Call after making true what the sleepers wait for.
   void wake(std::uint32_t reasons) {

@@ -11,25 +11,29 @@ namespace tidelock::wire {
 
 inline constexpr std::size_t kCacheLine = 64;
 
-struct Queue {
-  static constexpr std::uint64_t kBytes = 256 * 1024;
+template <std::size_t Capacity, std::size_t LongestBody>
+struct QueueOf {
+  static constexpr std::uint64_t kBytes = Capacity;
 
   // Positions count bytes since the start, and never wrap.
   alignas(kCacheLine) std::atomic<std::uint64_t> published;
   alignas(kCacheLine) std::atomic<std::uint64_t> consumed;
   // A record never wraps either: one that starts near the end runs on into the spare space.
-  alignas(kCacheLine) std::byte data[kBytes + record_bytes(kMaxBodyBytes)];
+  alignas(kCacheLine) std::byte data[kBytes + record_bytes(LongestBody)];
 
   std::byte* at(std::uint64_t position) { return data + position % kBytes; }
 
   // The record at `position`, which lies before `end`, unless it is nonsense.
   Record record_at(std::uint64_t position, std::uint64_t end) {
     if (end - position > kBytes || position % 8 != 0) return {};
-    Bytes rest(at(position), std::min(end - position, record_bytes(kMaxBodyBytes)));
+    Bytes rest(at(position), std::min(end - position, record_bytes(LongestBody)));
     return take_record(rest);
   }
 };
 
+using Queue = QueueOf<256 * 1024, kMaxBodyBytes>;
+
+template <class Queue = wire::Queue>
 class QueueWriter {
  public:
   explicit QueueWriter(Queue* queue = nullptr) : queue_(queue) {}
@@ -62,6 +66,7 @@ class QueueWriter {
   std::uint64_t read_ = 0;
 };
 
+template <class Queue = wire::Queue>
 class QueueReader {
  public:
   explicit QueueReader(Queue* queue = nullptr) : queue_(queue) {}
@@ -76,7 +81,6 @@ class QueueReader {
     position_ = position;
     end_ = end;
   }
-  std::uint64_t end() const { return end_; }
   bool empty() const { return position_ == end_; }
 
   // The oldest unread record of a queue that is not empty, unless the writer wrote nonsense.

@@ -110,7 +110,7 @@ class Bench final : Machine::Host {
   Fd file_ = mailbox_file();
   Mapping ranks_view_{file_.get(), 0, sizeof(wire::Mailbox)};
   wire::Mailbox* mailbox_ = ranks_view_.as<wire::Mailbox>();
-  wire::QueueWriter writer_{&mailbox_->outbox};
+  wire::QueueWriter<> writer_{&mailbox_->outbox};
   engine::RankPort port_{kSuspect, Mapping(file_.get(), 0, sizeof(wire::Mailbox))};
   Machine machine_{job_, 0, *this, read_clock()};
 };

@@ -57,8 +57,8 @@ class RankPort {
   Rank rank_;
   Mapping mapping_;
   wire::Mailbox* mailbox_;
-  wire::QueueReader outbox_;
-  wire::QueueWriter inbox_;
+  wire::QueueReader<> outbox_;
+  wire::QueueWriter<> inbox_;
   std::uint64_t urgent_seen_ = 0;
   std::uint64_t published_ = 0;
   std::deque<Buffer> backlog_;     // records, in pieces

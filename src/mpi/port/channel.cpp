@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "mpi/port/lanes.hpp"
 #include "mpi/port/singleton.hpp"
 
 namespace tidelock::mpi::port {
@@ -56,8 +57,7 @@ void attach() {
   }
   channel.page = map_for_good<wire::MachinePage>(
       0, wire::MachinePage::bytes_for(head.as<wire::MachinePage>()->ranks));
-  const MachineId* machines = channel.page->machine_of();
-  channel.index = std::count(machines, machines + channel.rank, machines[channel.rank]);
+  channel.index = index_of(channel.rank);
   channel.slice = wire::slice_start(channel.index);
   channel.gates = map_for_good<wire::Gate>(wire::kGatesStart, wire::kGates * sizeof(wire::Gate));
   auto* mailbox = map_for_good<wire::Mailbox>(channel.slice, sizeof(wire::Mailbox));
@@ -75,6 +75,11 @@ Rank world_size() { return channel.page->ranks; }
 MachineId machine_count() { return channel.page->machines; }
 MachineId machine_of(Rank rank) { return channel.page->machine_of()[rank]; }
 std::string machine_name() { return channel.page->name.data(); }
+
+std::size_t index_of(Rank rank) {
+  const MachineId* machines = channel.page->machine_of();
+  return std::count(machines, machines + rank, machines[rank]);
+}
 
 void ring() {
   std::atomic_thread_fence(std::memory_order_seq_cst);
@@ -96,13 +101,14 @@ void hurry() {
 
 MutableBytes begin_message(Rank destination, std::size_t bytes) {
   static_assert(kMaxMessageBytes <= wire::kMaxBodyBytes);
-  return {begin_record({.body_bytes = static_cast<std::uint32_t>(bytes),
-                        .kind = wire::Kind::kMessage,
-                        .destination = destination}),
-          bytes};
+  const wire::Header header{static_cast<std::uint32_t>(bytes), wire::Kind::kMessage, channel.rank,
+                            destination};
+  std::byte* body = lanes::begin(header);
+  return {body != nullptr ? body : begin_record(header), bytes};
 }
 
 void end_message() {
+  if (lanes::end()) return;
   channel.outbox.publish();
   hurry();
 }

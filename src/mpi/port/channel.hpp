@@ -17,13 +17,16 @@ struct Channel {
   std::size_t index = 0;  // among its machine's ranks
   wire::Gate* gates = nullptr;
   wire::Mailbox* mailbox = nullptr;
-  wire::QueueWriter outbox;
-  wire::QueueReader inbox;
+  wire::QueueWriter<> outbox;
+  wire::QueueReader<> inbox;
   std::uint64_t hurried = 0;  // the engine need not be called for what lies before this
   std::uint64_t calls = 0;
 };
 
 inline Channel channel;
+
+// The rank's number among those of its machine.
+std::size_t index_of(Rank rank);
 
 void wait_for_space(std::size_t bytes);
 // Makes the engine read all that is published now, and not at its next tick.

@@ -1,5 +1,6 @@
 // Reads the inbox, and waits for it.
 #include "base/patience.hpp"
+#include "mpi/port/lanes.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/news.hpp"
 #include "mpi/port/threads.hpp"
@@ -24,6 +25,7 @@ void dispatch(const wire::Record& record) {
   if (kind == Kind::kMessage) {
     spread_news();
     listeners.messages->on_message(record.header.source, record.body);
+    lanes::note_detour(record.header.source);
   } else if (wire::is_reply(kind) || kind == Kind::kRevoked) {
     spread_news();  // no reply may complete an epoch that earlier news has ended
     listeners.windows->on_reply(record);
@@ -67,8 +69,11 @@ void set_listener(Listener& listener) { listeners.messages = &listener; }
 void set_window_listener(WindowListener& listener) { listeners.windows = &listener; }
 
 bool poll() {
-  if (handling || !channel.inbox.refresh()) return false;
+  if (handling) return false;
+  const bool from_engine = channel.inbox.refresh();
+  if (!lanes::refresh() && !from_engine) return false;
   handling = true;
+  lanes::deliver(*listeners.messages);
   while (!channel.inbox.empty()) {
     const wire::Record record = channel.inbox.front();
     dispatch(record);
@@ -95,12 +100,14 @@ void poll_politely() {
 
 void wait() {
   if (poll()) return;
-  const std::uint64_t read = channel.inbox.position();
+  const std::uint64_t read = channel.inbox.position() + lanes::bytes_read();
   const std::uint64_t completions = local_completions.load(std::memory_order_relaxed);
   {
     const Absence absence;
     rest_until(Mailbox::kForInput, [&] {
-      return channel.mailbox->inbox.published.load(std::memory_order_relaxed) != read ||
+      return channel.mailbox->inbox.published.load(std::memory_order_relaxed) +
+                     lanes::bytes_published() !=
+                 read ||
              local_completions.load(std::memory_order_relaxed) != completions;
     });
   }
