@@ -41,7 +41,9 @@ def command_for(setup: Setup, row: Row, seconds: float, output: Path) -> list[st
 def measure(setup: Setup, row: Row, cores: str, seconds: float, verbose: bool) -> Figures:
     limit = LAUNCH_SECONDS if row.workload == "launch" else 3 * seconds + SPARE_SECONDS
     with tempfile.TemporaryDirectory() as folder:
-        command = ["taskset", "-c", cores, *command_for(setup, row, seconds, Path(folder))]
+        # Open MPI names its scratch folder after a pid, and pids repeat across namespaces.
+        command = ["env", f"TMPDIR={folder}", "taskset", "-c", cores]
+        command += command_for(setup, row, seconds, Path(folder))
         if verbose:
             print(shlex.join(command), flush=True)
         start = time.monotonic()
