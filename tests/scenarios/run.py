@@ -58,7 +58,7 @@ def run_and_print(name, runs, build):
             except AssertionError as failure:
                 failures += 1
                 print(f"{name} failed: {failure}", file=sys.stderr)
-    print(f"{name}: {len(results)} passed, {failures} failed")
+    print(f"{name}: {len(results)} passed, {failures} failed. Of those that passed:")
     for figure in results[0] if results else ():
         values = [result[figure] for result in results]
         print(f"  {figure:30} median {statistics.median(values):<12.6g} largest {max(values):.6g}")
