@@ -13,7 +13,7 @@ memory or to a witness, and the last beat is the time of the fault. The error is
 **What a stall is.** The time until the queue has drained mostly measures 470 ordinary turns, and the time to the first grant would miss a second timeout. So the
 stall is the first gap plus every later gap over 25 ms. The price is that it also counts the scheduler's gaps. With 835 processes on a 32-core host that other work
 had driven to a load of about 160, 4 of 15 runs with crashed machines passed 250 ms (258 to 868 ms), and one with silent machines passed 5 s (6.5 s, with the first grant at
-3.4 s). Each had one reclaim. I kept the limits, and the suite holds its small version to the contract's 5 s only.
+3.4 s). Each left one report. At a load of about 50, all 45 runs passed. I kept the limits, and the suite holds its small version to the contract's 5 s only.
 
 **Wrong guesses.**
 
@@ -23,5 +23,5 @@ had driven to a load of about 160, 4 of 15 runs with crashed machines passed 250
 - I expected the direct same-machine path to break under kills, stops and signal handlers at random instructions. It passed them all on the first run.
 
 **Seen and left.** A machine that crashes in the first milliseconds of a job, before it has a connection for its kernel to close, counts as silent, so a collective waits for `--expel-after`.
-With a 2-second cut of some host every 2.5 s there was no error, but one epoch waited 13.7 s and throughput was a seventh of that with freezes. I did not trace it; TCP's retransmission
+With a 2-second cut of some host every 2.5 s there was no error, but in two runs the longest epoch took 13.7 and 12.0 s, against 2.0 s with freezes. I did not trace it; TCP's retransmission
 back-off is the likely cause.
