@@ -29,6 +29,7 @@ class Trial:
     expel_after: int = 30
     longest: float = 5.0
     gentle: bool = False
+    rest: int = 0  # microseconds between epochs
     hold_limit: int = 0  # if set, some holders sleep for longer
 
 
@@ -36,7 +37,7 @@ TRIALS = {
     "gentle": Trial(9, 3, 12, "jostle blink blink flicker flicker", hosts=True, gentle=True),
     "massacre": Trial(16, 1, 3, "massacre"),
     "massacre-spread": Trial(16, 2, 3, "massacre"),
-    "jostles": Trial(6, 1, 9, "jostle jostle jostle", gentle=True),
+    "jostles": Trial(6, 1, 11, "jostle jostle jostle", gentle=True),
     "pauses": Trial(8, 1, 19, "pause pause pause"),
     "pauses-spread": Trial(9, 3, 21, "pause freeze pause kill"),
     "sleepers": Trial(6, 2, 8, "", longest=15, hold_limit=1),
@@ -44,6 +45,7 @@ TRIALS = {
     "cuts": Trial(9, 3, 27, "isolate deafen mute kill isolate", hosts=True),
     "expulsions": Trial(10, 5, 21, "replace exile", hosts=True, expel_after=5),
     "pair": Trial(8, 4, 20, "split_pair", hosts=True, expel_after=5, longest=10),
+    "wide": Trial(96, 32, 36, "pause crash replace mute exile", True, 8, rest=3000),
     # Each bound runs from its own fault, so a wait may span two of these.
     "storm": Trial(
         12, 4, 22, "mute+pause+jostle freeze+deafen+kill isolate+pause+kill", True, longest=10
@@ -54,11 +56,11 @@ TRIALS = {
 class Job:
     """A running workload, and the faults that can strike it."""
 
-    def __init__(self, launcher, net, trial, seed, folder, rest):
+    def __init__(self, launcher, net, trial, seed, folder):
         self.launcher, self.net, self.random = launcher, net, random.Random(seed)
-        self.folder = folder
-        words = [f"folder={folder}", f"seconds={trial.seconds}", f"seed={seed}", f"rest={rest}"]
-        self.words = ["audit/workload", *words]
+        self.folder, self.expel_after = folder, trial.expel_after
+        words = [f"folder={folder}", f"seconds={trial.seconds}", f"seed={seed}"]
+        self.words = ["audit/workload", *words, f"rest={trial.rest}"]
         options = ["--expel-after", trial.expel_after, "--bind-to", "none"]
         if trial.hold_limit:
             options += ["--hold-limit", trial.hold_limit]
@@ -117,7 +119,9 @@ class Job:
 
     def jostle(self):
         for _ in range(100):
-            self._stop([self.pids[rank] for rank in self._some_ranks(2)], 0.02)
+            self._stop(
+                [self.pids[rank] for rank in self._some_ranks(3)], self.random.uniform(0, 0.06)
+            )
 
     def blink(self):
         self._stop([-self.groups[self._a_machine()]], 1.5)
@@ -149,7 +153,12 @@ class Job:
 
     def exile(self):
         machine = self._a_machine(for_good=True)
-        self._cut([machine], self._others(machine), 9, one_way=self.random.random() < 0.5)
+        self._cut(
+            [machine],
+            self._others(machine),
+            self.expel_after + 4,
+            one_way=self.random.random() < 0.5,
+        )
 
     def split_pair(self):
         pair = self.random.sample(self.net.hosts, 2)
@@ -161,6 +170,8 @@ class Job:
         machine = self._a_machine(for_good=True)
         self.net.isolate(machine)
         self.processes[machine].kill()
+        # Otherwise the old kernel would still confirm the crash once the network heals.
+        self.launcher.spawn(*self.net.prefix(machine), "ss", "--kill", "--tcp").wait()
         for rank, home in enumerate(self.machine_of):
             if home == machine:
                 (self.folder / f"{rank}.audit").unlink()
@@ -184,10 +195,10 @@ class Job:
                 process.wait(timeout)
 
 
-def run(launcher, trial, seed, folder, rest=0):
+def run(launcher, trial, seed, folder):
     """Leaves the records in `folder`, and checks that the job exits 0."""
     with Network(trial.machines) if trial.hosts else contextlib.nullcontext() as net:
-        job = Job(launcher, net, trial, seed, folder, rest)
+        job = Job(launcher, net, trial, seed, folder)
         try:
             for fault in trial.faults.split():
                 time.sleep(job.random.uniform(0.4, 0.8))

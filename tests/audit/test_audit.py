@@ -10,7 +10,7 @@ HUNG = 30  # seconds; a busy host must not fail the suite, so audit.run holds th
 
 
 def test_promises_hold_through_deaths_and_pauses(mpi, tmp_path):
-    run(mpi, Trial(8, 2, 10, "kill pause kill"), seed=1, folder=tmp_path, rest=100)
+    run(mpi, Trial(8, 2, 10, "kill pause kill", rest=100), seed=1, folder=tmp_path)
     passed, text = check.judge(tmp_path, longest=HUNG)
     assert passed and ", 6 survivors" in text, text
 
