@@ -32,7 +32,7 @@ class Origin {
     std::deque<Leg> legs;
     for (int target : plan.targets) {
       Burst& record = open(target, plan.kind, plan.rounds_per_epoch, peers_[target].rounds + 1);
-      legs.emplace_back(record, Round(plan.kind, rank_, target, win_));
+      legs.push_back({record, Round(plan.kind, rank_, target, win_)});
     }
     while (epoch(plan, legs) && now() < plan.until) {
       if (plan.rest_us) usleep(plan.rest_us);
