@@ -30,6 +30,9 @@ one-minute history has only 7 to 9 batches in reports. That is why the split ele
 - One: I demanded a report whenever an epoch ended in `MPIX_ERR_LOCK_LOST`. A machine froze just after its unlock was applied, and was expelled. The contract has it
   told `MPIX_ERR_LOCK_LOST`, and it cannot know better.
 
-The last shows a line of the contract that cannot hold in full. The target applies an unlock, the acknowledgment is lost in a cut, and the origin abandons the epoch. The
+A later failure was the injector's: it cut a host off for 5 s and froze it 20 ms after, for 4.4 s, and took the rightful expulsion for a defect. Silences less than a
+second apart now count as one.
+
+The unlock shows a line of the contract that cannot hold in full. The target applies an unlock, the acknowledgment is lost in a cut, and the origin abandons the epoch. The
 target has already granted the lock to others, so there is nothing to reclaim and no report, even if the epoch was a long one. Only holding every lock until the
 acknowledgment is itself acknowledged would change that, at a round trip for each epoch. The nearest safe rule is the one we keep: with no report, the last batch was applied whole or not at all.

@@ -16,7 +16,7 @@ from pathlib import Path
 from harness.faults import Job, hosts_if
 from harness.launcher import Launcher
 from history.check import check
-from history.timing import Fault
+from history.timing import Fault, join_silences
 
 EXPEL_AFTER = 8
 # What the last line of a rank's record holds while it is at a point worth striking.
@@ -86,7 +86,8 @@ class Nemesis:
         self.faults.append(fault)
         if length:
             self.pending.append((fault.begin + length, victim, fault))
-        if not length or length > EXPEL_AFTER:
+        earlier = fault.begin - join_silences(self.faults)[-1].begin
+        if not length or earlier + length > EXPEL_AFTER - 1:
             self.lost.update(fault.ranks)
             if kind != "kill":
                 self.lost_machines.add(self.job.machine_of[victim])

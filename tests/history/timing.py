@@ -1,12 +1,13 @@
 """Checks errors, causes and waits against the faults that were injected."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from history.record import LOCK_LOST, LOCK_RECLAIMED, PROC_FAILED, UNREACHABLE
 
 HARMLESS = 2  # seconds of absence that must go unnoticed
 BOUND = 5
+TIME_TO_RETURN = 1
 SILENCES = ("freeze", "isolate")
 CAUSES = {1: ("kill", "crash", *SILENCES), 2: ("pause",), 3: SILENCES}
 
@@ -19,14 +20,28 @@ class Fault:
     end: float = math.inf
 
 
+def join_silences(faults):
+    """A machine that is struck again before it can be heard from has had one long silence."""
+    joined, latest = [], {}
+    for fault in faults:
+        before = latest.get(fault.ranks[0]) if fault.kind in SILENCES else None
+        if before and fault.begin < before.end + TIME_TO_RETURN:
+            fault = replace(fault, begin=before.begin)
+        if fault.kind in SILENCES:
+            latest[fault.ranks[0]] = fault
+        joined.append(fault)
+    return joined
+
+
 class Timeline:
     def __init__(self, faults, expel_after, audit):
         self.faults = faults
+        self.joined = join_silences(faults)
         self.expel_after = expel_after
         self.audit = audit
 
     def _of(self, rank, kinds):
-        return [fault for fault in self.faults if rank in fault.ranks and fault.kind in kinds]
+        return [fault for fault in self.joined if rank in fault.ranks and fault.kind in kinds]
 
     def _away(self, rank, kinds, begin, end):
         """Whether the rank was away for long enough to matter to a call made in this time."""
