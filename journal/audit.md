@@ -79,7 +79,7 @@ which include one whole pass, ran on `48e49f7`.
 | `PROC_FAILED`, `UNREACHABLE`, `LOCK_LOST`, `LOCK_RECLAIMED` | 28,275; 40,609; 68; 897 |
 | Rounds cut short by their rank's death | 1,222, of which at least 131 were applied whole at a target on the same machine |
 | Reports: failed, unreachable, paused, held too long | 224, 40, 20, 18; 267 had ranges, and 32 were in doubt |
-| Longest wait: any trial but the cut pair; the cut pair | 4.21 s; 9.52 s |
+| Longest wait: any trial but the cut pair; the cut pair | 4.48 s; 9.52 s |
 
 ## What it found
 
