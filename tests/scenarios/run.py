@@ -11,7 +11,7 @@ import sys
 from functools import partial
 
 from harness.launcher import Launcher
-from scenarios import absences, deaths, soak, traffic
+from scenarios import absences, deaths, lossy, soak, traffic
 
 CHOICES = ["random", "neighbours", "observers"]
 PHASES = ["start", "create", "allocate", "free", "shrink", "finalize"]
@@ -36,6 +36,8 @@ def scenarios(repeats):
         for heal in ("before", "after", "never"):
             partition = partial(absences.partition, direction=direction, heal=heal)
             yield f"partition-{direction}-{heal}", [partition]
+    for run in (lossy.queue, lossy.flush, lossy.pauses, lossy.sleeper, lossy.partition):
+        yield f"lossy-{run.__name__}", [run]
     yield "suspension", [absences.suspension]
     yield "restart", [partial(absences.restart, cut_another=cut) for cut in (False, True)]
     yield "instruction-kill", [deaths.random_instruction]

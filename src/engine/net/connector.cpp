@@ -17,6 +17,13 @@ constexpr Time kHandshakeLimit = 8s;
 constexpr std::size_t kSpareAttempts = 128;  // beyond those that the job's own machines need
 constexpr int kAcceptsPerTurn = 64;
 
+// A lost packet that hands over a lock stalls its whole queue until TCP sends it again, by default
+// after 200 ms or more. Linux has the last two options from 6.15, and Debian's headers lack them.
+constexpr int kTcpRtoMaxMs = 44;
+constexpr int kTcpRtoMinUs = 45;
+constexpr std::pair<int, int> kTcpOptions[] = {
+    {TCP_NODELAY, 1}, {kTcpRtoMinUs, 20'000}, {kTcpRtoMaxMs, 1'000}};
+
 // Edge-triggered, because a message stays in the socket until all of it is there.
 constexpr std::uint32_t kHandshakeEvents = EPOLLIN | EPOLLRDHUP | EPOLLET;
 
@@ -86,8 +93,9 @@ void Connector::accept_some() {
 }
 
 void Connector::begin(Attempt attempt, std::uint32_t events) {
-  const int on = 1;
-  setsockopt(attempt.socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  for (const auto& [option, value] : kTcpOptions) {
+    setsockopt(attempt.socket.get(), IPPROTO_TCP, option, &value, sizeof value);
+  }
   const std::uint64_t id = ++attempt_ids_;
   attempt.started = now_;
   poller_.watch(attempt.socket.get(), events, [this, id](std::uint32_t) { resume(id); });
