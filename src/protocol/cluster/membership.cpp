@@ -132,7 +132,9 @@ struct Membership::Parts {
     const MachineSet missing = ~(tally.ended | roster.final());
     if (missing.none() && roster.live().find_first() == self) {
       end_job(outcome.verdict(roster.final(), roster.crashed()), false, now);
-    } else if (missing.any() && missing.is_subset_of(roster.cut_off()) && !exit) {
+    } else if (missing.none() || !missing.is_subset_of(roster.cut_off())) {
+      exit.reset();  // contact came back in time, so this machine still has a vote
+    } else if (!exit) {
       gossip.flood({.tally = tally});
       exit = {now + kCutOffStay, outcome.cut_off_verdict(missing)};
     }

@@ -11,7 +11,7 @@ namespace tidelock::protocol::cluster {
 class Stalls {
  public:
   // Calls must fail 10 s after the cut. Noticing it and waiting out the lease take the rest.
-  static constexpr Time kLimit = 9s;
+  static constexpr Time kLimit = 8s;
 
   Stalls(MachineId self, const Detector& detector) : self_(self), detector_(detector) {}
 
