@@ -10,6 +10,7 @@ using Kind = Fault::Kind;
 
 constexpr Time kBound = 5s;  // for noticing a fault, and for recovering from one
 constexpr Time kPairBound = 10s;
+constexpr Time kLastUse = 1s;  // before a hang, if the holder's packets had to be sent again
 
 bool stops(const Fault& fault, MachineId machine) {
   return (fault.kind == Kind::kPause || fault.kind == Kind::kSuspend) && fault.machines[machine];
@@ -65,7 +66,7 @@ bool Excuses::for_losing_contact(MachineId observer, MachineId subject, Time sin
     const bool breaks_pair = fault->hits_links() && (fault->blocks(observer, subject, true) ||
                                                      fault->blocks(subject, observer, true));
     if (!fault->is_mild() && (fault->hides(subject, observer) || breaks_pair)) return true;
-    if (!fault->is_mild() && fault->is_weather()) return true;
+    if (!fault->is_mild() && fault->kind == Kind::kLoss) return true;
     if (fault->kind != Kind::kReset) lesser.push_back(fault);
   }
   // Two short faults make one long one, unless there is time to recover between them.
@@ -83,17 +84,29 @@ bool Excuses::path_was_disturbed(MachineId a, MachineId b, Time since) const {
                              [&](const Fault* fault) { return touches(*fault, a, b); });
 }
 
+bool Excuses::links_were_disturbed(MachineId machine, Time since) const {
+  return std::ranges::all_of(world_.nodes[machine].lifelines(), [&](MachineId link) {
+    return std::ranges::any_of(recent(since, machine, link),
+                               [&](const Fault* fault) { return touches(*fault, machine, link); });
+  });
+}
+
 bool Excuses::rank_was_halted(Rank rank, Time since) const {
   const MachineId machine = world_.plan.job.machine_of[rank];
-  Time halted{};
+  const Time now = world_.scheduler.now();
+  Time stopped{};
+  Time idle{};
   for (const Fault* fault : recent(since, machine, machine)) {
-    if (std::ranges::count(fault->ranks, rank) > 0) halted += fault->end() - fault->at;
-    // The hold limit runs on at the target while the holder's machine or its path is stopped.
-    if (fault->is_mild() && !fault->hits_ranks() && world_.plan.job.hold_limit < 10s) {
-      halted += std::min<Time>(fault->end() - fault->at, 2s);
+    const Time lasted = std::min(fault->end(), now) - fault->at;
+    if (std::ranges::count(fault->ranks, rank) > 0) {
+      idle += lasted;
+      if (fault->kind != Kind::kRankHang) stopped += lasted;
+    } else if (fault->is_mild() && !fault->hits_ranks()) {
+      // The hold limit runs on at the target while the holder's machine or its path is stopped.
+      idle += std::min<Time>(lasted, 2s);
     }
   }
-  return halted > 2s;
+  return stopped > 2s || idle > world_.plan.job.hold_limit - kLastUse;
 }
 
 bool Excuses::was_stopped(MachineId machine, Time since) const {
@@ -118,12 +131,14 @@ Time Excuses::deadline_for_call(Time called) const {
   for (const Fault& fault : plan.faults) {
     if (fault.at <= now) start = std::max(start, fault.end() <= now ? fault.end() : fault.at);
   }
-  Time allowance = kBound + (plan.cold_links ? 2s : 0s);
+  Time allowance = kBound;
   for (const Fault& fault : plan.faults) {
     if (fault.at > now || fault.end() < called) continue;
     const Time lasts = std::max<Time>(std::min(fault.end(), now) - start, 0s);
-    // A stuck stream is found when somebody waits on it, so each origin may take its turn.
-    const Time turns = static_cast<int>(plan.origins.size()) * (kPairBound + 2s);
+    // A stuck stream is found when somebody waits on it, so each cut pair may take its turn.
+    const std::size_t pairs = std::min(fault.others.count(), plan.origins.size());
+    const Time turns =
+        static_cast<int>(pairs) * kPairBound - (plan.faults.size() == 1 ? kBound : 0s);
     if (fault.hits_links()) allowance += std::min(lasts, turns);
     if (fault.kind == Kind::kRankHang) {
       allowance += std::min(lasts, static_cast<int>(fault.ranks.size()) * plan.job.hold_limit);

@@ -15,6 +15,9 @@ class Excuses {
   bool for_losing_contact(MachineId observer, MachineId subject, Time since) const;
   // Whether anything at all may have delayed the stream between the two.
   bool path_was_disturbed(MachineId a, MachineId b, Time since) const;
+  // The same for every one of the machine's links, which alone bring it the job's verdict.
+  bool links_were_disturbed(MachineId machine, Time since) const;
+  // Whether it was stopped for over 2 s, or idle for the hold limit.
   bool rank_was_halted(Rank rank, Time since) const;
   // Whether the machine was stopped, or its clock jumped, at some time from `since` on.
   bool was_stopped(MachineId machine, Time since) const;

@@ -58,14 +58,14 @@ void MembershipChecker::machine_changed(MachineId observer, MachineId subject, M
   world_.scheduler.trace("m{} sees m{} as {}", observer, subject, kNames[static_cast<int>(state)]);
   require(!final_at_[observer][subject], "m{} changed the final state of m{}", observer, subject);
   final_at_[observer][subject] = is_final(state);
-  any_cut_off_ |= state == MachineState::kCutOff;
+  if (state == MachineState::kCutOff) saw_cut_off_.insert(observer);
   if (state == MachineState::kUnreachable) world_.statistics.count("suspicions");
   measure(observer, subject, state);
   if (state == MachineState::kExpelled) {
     check_expulsion(observer, subject);
   } else if (state == MachineState::kCrashed) {
     require(world_.nodes[subject].is_gone(), "m{} says that m{} has crashed", observer, subject);
-    require(!world_.outcome.has_exited(subject) || any_cut_off_ || expelled_[subject] ||
+    require(!world_.outcome.has_exited(subject) || any_cut_off() || expelled_[subject] ||
                 !world_.excuses.is_calm(now - 10s),
             "m{} took the exit of m{} for a crash", observer, subject);
   } else if (state != MachineState::kLive && !world_.outcome.may_be_ending()) {
@@ -109,7 +109,7 @@ void MembershipChecker::measure(MachineId observer, MachineId subject, MachineSt
     statistics.note("return seen after, s", seconds(now - fault.end()));
   } else if (state == MachineState::kCrashed) {
     statistics.note("crash seen after, s", seconds(now - fault.at));
-  } else if (state == MachineState::kUnreachable && !fault.machines[observer] && !any_cut_off_) {
+  } else if (state == MachineState::kUnreachable && !fault.machines[observer] && !any_cut_off()) {
     statistics.note("silence seen after, s", seconds(now - fault.at));
   } else if (state == MachineState::kExpelled && fault.is_fatal()) {
     statistics.note("expulsion seen after --expel-after and, s",

@@ -1,6 +1,8 @@
 // Checks what machines say about each other, against the faults that happened.
 #pragma once
 
+#include <set>
+
 #include "protocol/cluster/membership.hpp"
 #include "simulator/plan.hpp"
 
@@ -18,7 +20,8 @@ class MembershipChecker {
   void machine_changed(MachineId observer, MachineId subject, protocol::MachineState state);
 
   const MachineSet& expelled() const { return expelled_; }  // by anybody
-  bool any_cut_off() const { return any_cut_off_; }
+  bool any_cut_off() const { return !saw_cut_off_.empty(); }
+  bool has_seen_cut_off(MachineId observer) const { return saw_cut_off_.contains(observer); }
 
  private:
   bool is_member(MachineId machine) const;  // is running and, as far as anybody knows, not expelled
@@ -35,7 +38,7 @@ class MembershipChecker {
   MachineSet expelled_;
   std::vector<MachineSet> expelled_by_;
   std::vector<MachineSet> final_at_;
-  bool any_cut_off_ = false;
+  std::set<MachineId> saw_cut_off_;
 };
 
 }  // namespace tidelock::simulator

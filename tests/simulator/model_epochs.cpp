@@ -146,7 +146,7 @@ void ModelRank::fail() {
   access_ = {};
   if (world_.plan.program != Plan::Program::kFatalErrors) return next(&ModelRank::idle);
   const std::string reason = fmt::format("rank {} met a fatal error", rank);
-  world_.outcome.rank_aborting();
+  world_.outcome.rank_aborting(reason);
   post(rank, wire::Abort{70}, std::as_bytes(std::span(reason)));
   await([] { return false; }, nullptr);
 }

@@ -25,6 +25,7 @@ class Node final : protocol::Machine::Host {
   bool is_gone() const { return gone_; }
   bool is_running() const { return !gone_ && pauses_ == 0; }
   protocol::Machine& machine() { return machine_; }
+  std::vector<MachineId> lifelines() const { return machine_.membership().lifelines(); }
   protocol::MachineState state_of(MachineId other) const {
     return machine_.membership().state(other);
   }

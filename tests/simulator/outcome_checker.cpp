@@ -19,10 +19,19 @@ bool OutcomeChecker::is_sound(MachineId machine) const {
 }
 
 bool OutcomeChecker::may_be_ending() const {
-  if (aborted_ || world_.scheduler.now() >= world_.plan.finish) return true;
+  if (!aborts_.empty() || world_.scheduler.now() >= world_.plan.finish) return true;
   const auto out = [this](const ModelRank& rank) { return is_out(rank.rank); };
   return world_.plan.program == Plan::Program::kTolerant ? std::ranges::all_of(world_.ranks, out)
                                                          : std::ranges::any_of(world_.ranks, out);
+}
+
+bool OutcomeChecker::is_aborting() const {
+  return !aborts_.empty() && world_.scheduler.now() < first_abort_ + 3s;
+}
+
+void OutcomeChecker::rank_aborting(const std::string& reason) {
+  if (aborts_.empty()) first_abort_ = world_.scheduler.now();
+  aborts_.insert(reason);
 }
 
 void OutcomeChecker::rank_ended(Rank rank, int wait_status, bool finalized) {
@@ -64,12 +73,28 @@ void OutcomeChecker::job_ended(MachineId machine, const Verdict& verdict) {
   if (node.state_of(machine) == protocol::MachineState::kExpelled) {
     return require(verdict.status != 0, "m{} was expelled, but exits with 0", machine);
   }
-  const bool is_idle = std::ranges::all_of(node.ranks, &ModelRank::has_ended);
-  require(may_be_ending() || (world_.membership.any_cut_off() && is_idle),
-          "m{} ended the job for no reason", machine);
+  if (verdict.reason.starts_with("lost contact")) {
+    check_cut_off(node);
+    ended_cut_off_.insert(machine);
+  } else {
+    require(may_be_ending(), "m{} ended the job for no reason", machine);
+  }
+  require(!verdict.reason.ends_with("met a fatal error") || aborts_.contains(verdict.reason),
+          "m{} names an abort that never was", machine);
   check_status(machine, verdict);
   check_agreement(machine, verdict);
   verdicts_[machine] = {verdict, world_.scheduler.now()};
+}
+
+// A machine stops voting before the job ends only if no rank runs on its whole side of a cut.
+void OutcomeChecker::check_cut_off(const Node& node) const {
+  require(world_.membership.has_seen_cut_off(node.id), "m{} left, but was never cut off", node.id);
+  for (const Node& other : world_.nodes) {
+    require(node.state_of(other.id) != protocol::MachineState::kLive ||
+                std::ranges::all_of(other.ranks, &ModelRank::has_ended),
+            "m{} left while ranks ran on m{}", node.id, other.id);
+  }
+  world_.statistics.count("cut-off machines that left");
 }
 
 void OutcomeChecker::check_status(MachineId machine, const Verdict& verdict) const {
@@ -87,20 +112,24 @@ void OutcomeChecker::check_status(MachineId machine, const Verdict& verdict) con
           return on_sound_machine(each.rank);
         });
   }
-  require(verdict.status == 0 || !should_succeed || aborted_ || world_.membership.any_cut_off(),
+  require(verdict.status == 0 || !should_succeed || !aborts_.empty() ||
+              ended_cut_off_.contains(machine),
           "m{} failed a job that survived: {}", machine, verdict.reason);
 }
 
 void OutcomeChecker::check_agreement(MachineId machine, const Verdict& verdict) const {
   // A machine that is out, or may have missed the end, may fail in words of its own.
   const auto is_own = [this](MachineId each, const Verdict& its) {
-    return its.status != 0 && (world_.membership.any_cut_off() || !is_sound(each));
+    return its.status != 0 && (ended_cut_off_.contains(each) || !is_sound(each));
   };
+  const Excuses& excuses = world_.excuses;
   for (const auto& [other, exit] : verdicts_) {
     const auto& [theirs, when] = exit;
     require(theirs.reason == verdict.reason || is_own(machine, verdict) || is_own(other, theirs) ||
                 (verdict.status != 0 && theirs.status != 0 &&
-                 world_.excuses.path_was_disturbed(machine, other, when)),
+                 (excuses.path_was_disturbed(machine, other, when) ||
+                  excuses.links_were_disturbed(machine, when) ||
+                  excuses.links_were_disturbed(other, when))),
             "m{} and m{} disagree on the verdict", machine, other);
   }
 }

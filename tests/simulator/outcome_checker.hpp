@@ -9,6 +9,7 @@
 
 namespace tidelock::simulator {
 
+class Node;
 class World;
 
 class OutcomeChecker {
@@ -17,13 +18,15 @@ class OutcomeChecker {
 
   void rank_ended(Rank rank, int wait_status, bool finalized);
   void rank_failed(MachineId observer, Rank rank);
-  void rank_aborting() { aborted_ = true; }
+  void rank_aborting(const std::string& reason);
   void rank_finalizing(Rank rank);
   void finalize_returned(Rank rank);
   void job_ended(MachineId machine, const protocol::Verdict& verdict);
 
   // Machines that have the verdict fall silent, so other checks stop once there may be one.
   bool may_be_ending() const;
+  // The first abort is on its way, and will end every call that is still blocked.
+  bool is_aborting() const;
   bool has_exited(MachineId machine) const { return verdicts_.contains(machine); }
   const std::set<Rank>& lost_ranks() const { return lost_ranks_; }
 
@@ -31,6 +34,7 @@ class OutcomeChecker {
   MachineId home(Rank rank) const;
   bool is_out(Rank rank) const;            // it has ended, or its machine was expelled
   bool is_sound(MachineId machine) const;  // it has neither died nor been expelled
+  void check_cut_off(const Node& node) const;
   void check_status(MachineId machine, const protocol::Verdict& verdict) const;
   void check_agreement(MachineId machine, const protocol::Verdict& verdict) const;
 
@@ -39,7 +43,9 @@ class OutcomeChecker {
   std::set<Rank> lost_ranks_;
   std::set<Rank> finalizing_;
   Time last_finalize_{};
-  bool aborted_ = false;
+  Time first_abort_{};
+  std::set<std::string> aborts_;
+  std::set<MachineId> ended_cut_off_;  // exited for want of a majority
   std::map<MachineId, std::pair<protocol::Verdict, Time>> verdicts_;
 };
 

@@ -35,6 +35,18 @@ def test_random_faults_break_no_promise(mpi, first):
         assert figure(output, branch) > 0
 
 
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(2240, id="one-way cut of a pair fails calls within 10 s"),
+        pytest.param(6834, id="a cut-off machine stays if contact returns"),
+        pytest.param(259073, id="rival aborts behind deaf links"),
+    ],
+)
+def test_seeds_that_once_failed(mpi, seed):
+    assert figure(simulate(mpi, "--seed", seed), "failures") == 0
+
+
 def test_a_seed_replays_exactly(mpi):
     def trace(seed):
         return simulate(mpi, "--seed", seed, "--seeds", 10, "--verbose")
