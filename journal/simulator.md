@@ -13,3 +13,32 @@ excused by the loss itself. The rare branches are now counted, and the test suit
 
 **The fuzzers' first version was worthless.** It ran clean, with 2,400 to 3,200 edges covered, and a list of covered functions showed that it had never decoded one operation or accepted one heartbeat. Starting from sound
 records and damaging them reached both within 40 s.
+
+## A second reader's verdicts on the excuses
+
+Method: take each excuse out, run 2,000 to 15,000 seeds, and read what fails against the contract. It found two faults in the system.
+
+| The four relaxed checks | Verdict |
+|---|---|
+| A cut-off machine with no ranks may exit | **Too lax, and it hid a bug.** Once any machine had ever been cut off, every idle machine could exit and every non-zero status passed. Now only a machine that was itself cut off may, and only if no rank runs on a machine that it takes for live. Seeds 6834 and 6872 then failed: the 200 ms exit timer was never cancelled when contact returned. Fixed. What remains departs from "a machine votes until the job ends": a side whose ranks have ended cannot tell a cut that will heal from a job that is over, so it must leave or stay for ever. |
+| A woken machine may reach the verdict 0 | Sound: its ranks have ended, so there is nobody to tell, and 0 must still agree with the others. That agreement had the same global excuse, now narrowed. |
+| An engine reclaims just before it announces an expulsion | Sound. The check is put off within the same instant. |
+| A machine that aborts alone has its own reason | Sound: the contract asks for a non-zero status and a cause, not the same one. Added: the abort named must have happened. |
+
+| Excuse | Verdict |
+|---|---|
+| A hang of over 2 s excused a reclaim, even with a limit of 600 s | Too lax. Now only a stop of over 2 s does, or idleness within 1 s of the hold limit. No seed failed. |
+| A cut link allowed a wait of 120 s | Too lax. Now 10 s for one pair as the only fault, and otherwise 5 s and 10 s for each pair. One-way cuts then took up to 10.5 s (seed 2240), since the lease is waited out after the stall is found. The stall timer went from 9 s to 8 s. |
+| Cold links allowed 7 s; delay excused any suspicion | Removed. No seed failed. |
+| 20% loss excuses errors | Weaker than the contract, and kept as a stated limit. Without it, 8 of 4,000 seeds fail. |
+| Loss and delay lengthen waits | The same. Without it, 15 and 24 of 2,000 seeds wait over 5 s. |
+| The end of a fault starts the 5 s again | The contract gives a returning machine 5 s. Without it for cuts, 7 of 2,000 seeds fail, all on inward cuts of 3.5 to 4.2 s (5.7 s in seed 175). Still lax: an unrelated fault also starts it again, so only lone faults test the bound exactly. |
+| Two short faults under 2 s apart; machines left with few of their neighbours | Weaker than the contract, and kept as stated limits. I did not try without them. |
+
+I added one excuse. With the 10 s bound, seeds 11438, 13534 and 14605 failed because one end of the pair aborted the job, and the other end's call stayed blocked while its engine spent 2.5 s on its
+farewell to the first. Waits are not checked for 3 s after the first abort.
+
+**Seed 259073: the check asked for too much.** 17 of 38 machines go deaf at 28.649 s, among them every link of m25. Rank 34 aborts at 31.906, and rank 5, which is deaf, at 31.909. The deaf machines cannot hear of the first abort, and
+tell m25 of the second. The machines that know of the first have no link to m25, and its own links have not yet been silent for 3.6 s. So m25 has the same word from all its links, just as in a sound job, and exits
+150 ms later. Only asking every machine, or holding every abort for a whole detection, would show the difference. The rule is now that two machines may name different failures only if the path between them is disturbed, or all the links of one
+of them are; both statuses must be non-zero.
