@@ -135,18 +135,22 @@ void MembershipChecker::check_settled(const Fault& fault) {
     if (!is_member(observer)) continue;
     const Node& node = world_.nodes[observer];
     std::size_t reachable = 0;
+    std::size_t current = 0;
     for (MachineId other = 0; other < expelled_.size(); ++other) {
       reachable += is_member(other) && !fault.hides(other, observer) ? 1 : 0;
+      current += node.state_of(other) != MachineState::kCrashed ? 1 : 0;
     }
     const bool has_majority = 2 * reachable > expelled_.size();
+    // Exactly half may vote confirmed crashes out, and are then a majority of what is left.
+    const bool may_expel =
+        has_majority || (2 * reachable == expelled_.size() && 2 * reachable > current);
     for (MachineId subject = 0; subject < expelled_.size(); ++subject) {
       if (subject == observer || !fault.hides(subject, observer)) continue;
       const MachineState state = node.state_of(subject);
       require(is_final(state) || (state == MachineState::kCutOff && !has_majority),
               "m{} is still undecided about m{}", observer, subject);
-      require(
-          state != MachineState::kExpelled || has_majority || &fault != world_.plan.faults.data(),
-          "m{} expelled m{} without a majority", observer, subject);
+      require(state != MachineState::kExpelled || may_expel || &fault != world_.plan.faults.data(),
+              "m{} expelled m{} without a majority", observer, subject);
     }
   }
 }
