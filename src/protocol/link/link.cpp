@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kAcknowledgeEvery = 512 * 1024;
 constexpr Time kIdleAfter = 2s;
+// The lease, and more than the 300 ms that a jump of the clock adds to the running time.
+constexpr Time kPromiseAcrossGap = Link::kLease + 350ms;
 
 }  // namespace
 
@@ -15,7 +17,7 @@ void Link::flush(Now now) {
 }
 
 void Link::seal(Now now) {
-  if (!withholding_) promised_until_ = peer_stamp_at_ + kPromise;
+  if (!withholding_) promised_at_ = peer_stamp_at_;
   if (probe_due_) probed_at_ = now.real;
   out.seal({.era = era_,
             .acked = in.delivered(),
@@ -44,7 +46,7 @@ void Link::read(const FrameHeader& header, Now now) {
   peer_era_ = std::max(peer_era_, header.era);
   if (Time(header.stamp) > peer_stamp_) {
     peer_stamp_ = Time(header.stamp);
-    peer_stamp_at_ = now.real;
+    peer_stamp_at_ = now;
   }
   const Time echo = std::clamp(Time(header.echo), kLongAgo, now.real);
   if (header.promise != 0) lease_until_ = std::max(lease_until_, echo + kLease);
@@ -80,10 +82,18 @@ void Link::tick(Now now) {
   const auto waiting = out.waiting_since();
   const bool overdue = waiting && now.running - *waiting >= kProbeEvery;
   if (stalled_since_ || overdue || in.holding()) probe(now);
-  if (now.real - peer_stamp_at_ > kIdleAfter) {
+  if (now.real - peer_stamp_at_.real > kIdleAfter) {
     in.trim();
     out.trim();
   }
+}
+
+// A gap in this engine's time may be a jump of its clock, during which the peer's lease stood
+// still.
+bool Link::promised(Now now) const {
+  const Time real = now.real - promised_at_.real;
+  const Time running = now.running - promised_at_.running;
+  return real < kPromise || (real > running && running < kPromiseAcrossGap);
 }
 
 void Link::start_era(std::uint32_t era, Now now) {

@@ -48,7 +48,7 @@ class Link {
 
   // Giving up takes two steps: stop promising, and when the last promise has run out, start an era.
   void withhold_promises(bool withhold) { withholding_ = withhold; }
-  bool promised(Now now) const { return now.real < promised_until_; }
+  bool promised(Now now) const;
   void start_era(std::uint32_t era, Now now);
 
   Inbound in;
@@ -61,9 +61,9 @@ class Link {
   std::uint32_t era_;
   std::uint32_t peer_era_ = 0;
 
-  Time peer_stamp_ = kLongAgo;     // on the peer's clock
-  Time peer_stamp_at_ = kLongAgo;  // when it arrived
-  Time promised_until_ = kLongAgo;
+  Time peer_stamp_ = kLongAgo;             // on the peer's clock
+  Now peer_stamp_at_{kLongAgo, kLongAgo};  // when it arrived
+  Now promised_at_{kLongAgo, kLongAgo};
   bool withholding_ = false;
 
   Time echo_ = kLongAgo;  // the newest of our stamps that has come back
