@@ -21,12 +21,21 @@ On 32 cores, the median of three:
 |---|---|---|---|---|
 | 200 µs, unbound | 387 | 330 | 34 | 229 |
 | 200 µs, bound | 446 | 704 | 27 | 193 |
-| 3 ms, bound | 535 | 669 | 64 | 189 |
-| **3 ms, bound, ranks at niceness 10** | 601 | 827 | 83 | 207 |
+| **3 ms, bound** | 535 | 669 | 64 | 189 |
+| 3 ms, bound, ranks at niceness 10 | 601 | 827 | 83 | 207 |
 | 3 ms, bound, one core kept mostly for the engine | 558 | 889 | 72 | 224 |
 
 **Chosen:** the bold row, whenever the host has a rank for each processor. Keeping a core for the engine was as good, but leaves two ranks on one core, which slows any program that computes in step.
 On ten real one-core machines no policy differed beyond noise, so jobs on several hosts poll for 200 µs only.
+
+**Niceness shipped, and was taken out.** I chose it on throughput alone. The full benchmark then showed that the worst-served rank of `reads-4x` got 1% of the mean: it shared a core with the busiest engine.
+On 8 cores, three runs each, with the worst rank's share of the mean:
+
+| Niceness | Reads, 32 ranks | Halo, 32 ranks | Counter, 32 ranks |
+|---|---|---|---|
+| 10 | 263 to 288; 5 to 15% | 464 to 551; 15 to 43% | 254 to 256; 76% |
+| 3 | 306 to 320; 7 to 17% | 479 to 537; 19 to 34% | 284 to 293; 96% |
+| **0** | 342 to 344; 31 to 54% | 466 to 537; 60 to 65% | 280 to 284; 92 to 94% |
 
 **Wrong guesses.**
 - That the engine should yield less, being the bottleneck. It shares its core with the rank that it is waiting for.

@@ -49,7 +49,7 @@ of them are; both statuses must be non-zero.
 |---|---|---|
 | 1116181, 1121148, 1316468 | The origin's clock jumped forward, which ended its promise while the target's lease still ran. A request that had failed as unreachable then landed after later epochs. | A real fault, fixed: across a gap in the engine's time, a promise must also run out on the running clock. That covers one jump in a promise; several could still shorten it. |
 | 1408829 | 17 of 34 were killed, 15 of them confirmed. The check counted the majority among all 34, and the contract counts the current machines. | The check was wrong. It now allows exactly half when crashes are confirmed. |
-| 1126878, 1224348, 1322559 | A one-way cut of one pair. Traced in 1224348: 7 s into the stall, the first frame in the working direction acknowledged data from before the cut, which counts as "slow, but moving" and restarts the timer. The old 120 s allowance hid this. | Open. Dating the progress from the echo would fix it, but would condemn a slow stream with a deep queue. |
+| 1126878, 1224348, 1322559 | A one-way cut of one pair. Traced in 1224348: 7 s into the stall, the first frame in the working direction acknowledged data from before the cut, which counts as "slow, but moving" and restarts the timer. The old 120 s allowance hid this. | Fixed: the first advance of the echo during a stall no longer counts, since a cut allows only one. Dating the progress from the echo would have condemned a slow stream with a deep queue. |
 | 1224097 | Three machines that could not be heard had the whole tally and exited with 0. The rest never heard them finish, expelled them and exited with 1. | Open. So the second relaxed check is sound, but the system does not always meet it. |
 
 After the fixes, 117,000 more at df7652f (four minutes on six cores) gave one failure: 2006461, another long wait on a one-way cut of one pair, not traced.

@@ -37,7 +37,9 @@ void heap_neighbours_survive() {
   CHECK(holds(arrays[0], 7) && holds(arrays[2], 8));
   for (const Words array : arrays) free(array.data());
   malloc_trim(0);
-  live_through(allocate(3000), true);
+  const Words again = allocate(3000);
+  live_through(again, true);
+  free(again.data());
 }
 
 void a_static_array_moves() {
@@ -93,7 +95,7 @@ void advised_and_read_only_pages_stay() {
 
 void locked_pages_stay() {
   const Words words = map_pages(4);
-  CHECK_EQ(mlock(words.data(), kPage), 0);
+  CHECK_EQ(syscall(SYS_mlock, words.data(), kPage), 0);  // a sanitizer's mlock does nothing
   live_through(words, false);
 }
 
@@ -150,6 +152,8 @@ void growing_first_spares_other_windows() {
   for (std::size_t i = 1 << 17; i < grown.size(); i += 1 << 15) grown[i] = 7;
   for (MPI_Win& win : wins) CHECK_MPI(MPI_Win_free(&win));
   CHECK(holds(second, 6) && holds(grown.first(1 << 17), 5));
+  free(grown.data());
+  free(second.data());
 }
 
 void finalizing_gives_pages_back() {

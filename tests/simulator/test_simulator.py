@@ -41,6 +41,7 @@ def test_random_faults_break_no_promise(mpi, first):
         pytest.param(2240, id="one-way cut of a pair fails calls within 10 s"),
         pytest.param(6834, id="a cut-off machine stays if contact returns"),
         pytest.param(1116181, id="a clock jump does not cut a promise short"),
+        pytest.param(1224348, id="a late acknowledgment does not restart a stall"),
         pytest.param(259073, id="rival aborts behind deaf links"),
     ],
 )

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <csignal>
@@ -17,8 +16,6 @@
 
 namespace tidelock::launch {
 namespace {
-
-constexpr int kDeference = 10;  // in steps of niceness
 
 namespace fs = std::filesystem;
 using Variables = std::map<std::string, std::string>;
@@ -105,7 +102,6 @@ void set_up_child(const RankSpec& spec, const std::vector<int>& inherited) {
   dup2(spec.errors.get(), STDERR_FILENO);
   for (const int fd : inherited) fcntl(fd, F_SETFD, 0);
   if (spec.processors) sched_setaffinity(0, sizeof(cpu_set_t), &*spec.processors);
-  if (spec.defers) setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kDeference);
   restore_descriptor_limit();
   std::signal(SIGPIPE, SIG_DFL);
   unblock_all_signals();
@@ -130,8 +126,9 @@ std::vector<RankSpec> specify_ranks(const Plan& plan, MachineId machine) {
     const std::size_t place_on_host = plan.stand_ins ? rank : specs.size();
     if (automatic) {
       // The kernel cannot tell a rank that polls from one that computes, and stacks them badly.
-      spec.defers = on_host >= groups.size();
-      if (spec.defers) spec.processors = groups[place_on_host * groups.size() / on_host];
+      if (on_host >= groups.size()) {
+        spec.processors = groups[place_on_host * groups.size() / on_host];
+      }
     } else if (!groups.empty()) {
       spec.processors = groups[place_on_host % groups.size()];
     }

@@ -21,8 +21,7 @@ struct RankSpec {
   Rank rank = 0;
   std::shared_ptr<const Executable> executable;
   std::optional<cpu_set_t> processors;
-  bool defers = false;  // to the engine, with which it must share a processor
-  Fd input;             // empty for /dev/null
+  Fd input;  // empty for /dev/null
   Fd output;
   Fd errors;
 };

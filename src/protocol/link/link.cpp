@@ -36,6 +36,11 @@ bool Link::received(std::size_t bytes, Now now) {
   const bool awaited_lease = in.holding() && !leased(now);
   in.filled(bytes);
   while (const auto header = in.next_header()) read(*header, now);
+  // Old echoes that keep advancing show a stream that is slow, but moving. One alone may be a late
+  // word of what arrived before a cut.
+  if (stalled_since_ && echo_ > echo_before && std::exchange(crept_, true)) {
+    stalled_since_ = now.running;
+  }
   if (in.holding() && !leased(now)) probe(now);
   answer_due_ |= awaited_lease && leased(now);
   return echo_ > echo_before && now.real - echo_ < kLease;
@@ -50,11 +55,7 @@ void Link::read(const FrameHeader& header, Now now) {
   }
   const Time echo = std::clamp(Time(header.echo), kLongAgo, now.real);
   if (header.promise != 0) lease_until_ = std::max(lease_until_, echo + kLease);
-  if (echo > echo_) {
-    echo_ = echo;
-    // An older echo shows a stream that is slow, but moving.
-    if (stalled_since_) stalled_since_ = now.running;
-  }
+  echo_ = std::max(echo_, echo);
   if (echo >= probed_at_ && !probe_due_) stalled_since_.reset();
   unacknowledged_ += sizeof(FrameHeader) + header.payload_bytes;
   answer_due_ |= header.probe != 0 || unacknowledged_ >= kAcknowledgeEvery;
@@ -67,7 +68,9 @@ void Link::restart() {
 
 void Link::probe_at_once(Now now) {
   probe_due_ = true;
-  if (!stalled_since_) stalled_since_ = now.running;
+  if (stalled_since_) return;
+  stalled_since_ = now.running;
+  crept_ = false;
 }
 
 void Link::probe(Now now) {

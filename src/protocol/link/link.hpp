@@ -70,6 +70,7 @@ class Link {
   Time lease_until_ = kLongAgo;
   Time probed_at_ = kLongAgo;
   std::optional<Time> stalled_since_;
+  bool crept_ = false;  // the echo has advanced during this stall
 
   std::size_t unacknowledged_ = 0;  // bytes received since our last frame
   bool probe_due_ = false;
