@@ -25,6 +25,10 @@ The first (commit `a8609e4`) gave these ratios, some from fewer than three Open 
 Of these, only `bulk-gets` changed its verdict. Open MPI's hot lock with four ranks per core varies fourfold between runs, and serves some ranks almost nothing, so the
 `queue-atomic-4x` and `queue-get-put-4x` ratios are the least steady: against Open MPI's best runs they would be 12 and 2.4.
 
+**Short reads starve a rank.** The worst rank of `reads-4x` got 1 to 2% of the mean in three sittings. On three fixed seeds (32 ranks, 8 cores) it got 13, 14 and 9% with the default
+binding, and 37, 47 and 34% with `--bind-to none`, which was no slower (248 to 288 thousand a second, against 246 to 262). My guess, untested, is that a bound rank at
+niceness 10 cannot leave the core that the hottest engine occupies. The default stays, because it came in for the ensemble and get-flush-put ([07-waiting.md](07-waiting.md)).
+
 **Rows that did not clearly move since the baseline.** Thousands of operations a second on 8 cores: the median of three, with the worst and the best.
 
 | Row | `baseline` | `83361d1` | Gain |
