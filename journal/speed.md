@@ -27,7 +27,7 @@ Of these, only `bulk-gets` changed its verdict. Open MPI's hot lock with four ra
 
 **Short reads starve a rank.** The worst rank of `reads-4x` got 1 to 2% of the mean in three sittings. On three fixed seeds (32 ranks, 8 cores) it got 13, 14 and 9% with the default
 binding, and 37, 47 and 34% with `--bind-to none`, which was no slower (248 to 288 thousand a second, against 246 to 262). My guess, untested, is that a bound rank at
-niceness 10 cannot leave the core that the hottest engine occupies. The default stays, because it came in for the ensemble and get-flush-put ([07-waiting.md](07-waiting.md)).
+niceness 10 cannot leave the core that the hottest engine occupies. The niceness was then removed, which brought that rank to 51 to 57% and cost `ensemble-4x` 13% ([07-waiting.md](07-waiting.md)).
 
 **Rows that did not clearly move since the baseline.** Thousands of operations a second on 8 cores: the median of three, with the worst and the best.
 
