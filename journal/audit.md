@@ -119,3 +119,8 @@ did not survive, on another machine, in a round that ended with its unlock.
 | Scenario `lifecycle`, with quick expulsion | Looser: it hides that a crash in the first milliseconds counts as silence, which the manual states. |
 | Messages: deaths in a stream use a type with a gap | As strict for streams, which dense data within a machine no longer uses. |
 | Simulator: an expelled machine must not exit 0 | Looser: this is now required only once it has heard of its expulsion. |
+
+## After the last fix
+
+The last change to the system is commit f27502d. On it, on one host: all 13 audit trials passed (seed 1), as did three fresh histories, every scenario but the soak,
+and the test suite with and without sanitizers. The run on real machines is still owed ([10-real-machines.md](10-real-machines.md)).
