@@ -30,7 +30,7 @@ bool Machine::control(LocalRank& sender, const wire::Record& record) {
     case Kind::kAttach:
       return with<wire::Attach>(record, [&](const auto& attach) {
         host_.rank_attached(rank, attach.pid);
-        if (!std::exchange(progress_.initialized, true)) announce_ends();
+        if (!std::exchange(progress_.initialized, true)) announce_progress();
       });
     case Kind::kExpose:
       return with<wire::Expose>(
@@ -77,7 +77,7 @@ void Machine::note(LocalRank& rank, wire::Milestone milestone) {
   bool& flag = milestone == wire::Milestone::kTolerant  ? progress_.tolerant
                : milestone == wire::Milestone::kNoticed ? progress_.noticed
                                                         : rank.finalized;
-  if (!std::exchange(flag, true)) announce_ends();
+  if (!std::exchange(flag, true)) announce_progress();
 }
 
 void Machine::revoke(const wire::Header& request, wire::EpochId epoch) {
@@ -117,6 +117,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
     membership_.announce_late_end({rank, wait_status});
   }
   announce_ends();
+  announce_progress();
 }
 
 void Machine::tell_targets(LocalRank& rank, Condition condition) {
@@ -150,13 +151,16 @@ bool Machine::last_words_delivered(const PendingEnd& pending) {
   });
 }
 
-// Announces the failures that are due, and then the progress that they allow.
 void Machine::announce_ends() {
   std::erase_if(unannounced_, [&](const PendingEnd& pending) {
     if (!last_words_delivered(pending)) return false;
     membership_.announce_rank_failed(pending.end, now_.running);
     return true;
   });
+}
+
+// A rank counts as ended only once its failure is announced, or the job could end without it.
+void Machine::announce_progress() {
   progress_.any_survivor = std::ranges::any_of(locals_, &LocalRank::finalized);
   if (unannounced_.empty()) {
     progress_.all_ended = std::ranges::all_of(locals_, &LocalRank::ended);

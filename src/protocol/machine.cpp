@@ -30,7 +30,7 @@ Machine::Machine(const Job& job, MachineId self, Host& host, Time clock)
     local_index_[rank] = static_cast<std::uint32_t>(locals_.size());
     locals_.push_back({.rank = rank, .touched = std::vector<bool>(peers_.size())});
   }
-  if (locals_.empty()) announce_ends();
+  if (locals_.empty()) announce_progress();
 }
 
 Machine::~Machine() = default;
@@ -186,7 +186,10 @@ void Machine::run_loopback() {
 
 void Machine::flush() {
   run_loopback();
-  if (!unannounced_.empty()) announce_ends();
+  if (!unannounced_.empty()) {
+    announce_ends();
+    announce_progress();
+  }
   while (!dirty_.empty()) {
     const MachineId machine = dirty_.back();
     dirty_.pop_back();

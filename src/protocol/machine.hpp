@@ -116,6 +116,7 @@ class Machine : Membership::Host, Server::Host {
   void tell_targets(LocalRank& rank, wire::Condition condition);
   void tick_ranks();
   void announce_ends();
+  void announce_progress();
   bool last_words_delivered(const PendingEnd& pending);
 
   // peers.cpp

@@ -6,14 +6,13 @@
 namespace tidelock::simulator {
 namespace {
 
-constexpr Time kRedialEvery = 2s;
-constexpr Time kFirstDialGap = 500ms;
 constexpr Time kHandshakeLimit = 8s;
 
 }  // namespace
 
 void Connections::write(MachineId id) {
   Peer& peer = peers_[id];
+  peer.wanted = true;
   if (!peer.stream) return dial_if_due(id);
   protocol::Outbound& out = node_.machine().link(id)->out;
   for (std::array<Bytes, 1> piece; out.unsent(piece) > 0;) {
@@ -30,25 +29,19 @@ void Connections::dial_if_due(MachineId id) {
   const protocol::Link* link = node_.machine().link(id);
   if (link == nullptr) return;
   const Time now = node_.machine().now().running;
-  if (peer.stream) {
-    const auto stalled = link->stalled_since();
-    if (!stalled || now - std::max(*stalled, peer.dialed_at) < kRedialEvery) return;
-  } else if (now - peer.dialed_at < peer.dial_gap ||
-             (!link->out.has_unsent() && !link->out.waiting_since())) {
-    return;
+  if (const auto generation = peer.dialer.dial_if_due(*link, bool(peer.stream), now)) {
+    dial(id, false, *generation);
   }
-  peer.dialed_at = now;
-  peer.dial_gap = std::clamp(2 * peer.dial_gap, kFirstDialGap, kRedialEvery);
-  dial(id, false, ++peer.newest_generation);
 }
 
 void Connections::tick() {
   const protocol::Membership& membership = node_.machine().membership();
   for (const auto& [id, peer] : peers_) {
-    if (peer.dialed_at != protocol::kLongAgo) dial_if_due(id);
+    if (peer.wanted) dial_if_due(id);
   }
   const Time now = node_.machine().now().running;
-  if (now - lifelines_checked_at_ < kRedialEvery || is_final(membership.state(node_.id))) return;
+  if (now - lifelines_checked_at_ < protocol::Dialer::kRedialEvery) return;
+  if (is_final(membership.state(node_.id))) return;
   lifelines_checked_at_ = now;
   for (const MachineId id : membership.lifelines()) {
     if (!peers_[id].lifelines[1]) dial(id, true, 0);
@@ -96,21 +89,18 @@ void Connections::established(const SocketPtr& socket, const Hello& hello) {
   const MachineId id = ours ? hello.to : hello.from;
   const protocol::Membership& membership = node_.machine().membership();
   Peer& peer = peers_[id];
-  const std::pair priority(hello.generation, hello.from);
-  peer.newest_generation = std::max(peer.newest_generation, hello.generation);
-  if (is_final(membership.state(id)) || is_final(membership.state(node_.id)) ||
-      (!hello.lifeline && peer.stream && priority < peer.priority)) {
+  if (is_final(membership.state(id)) || is_final(membership.state(node_.id)))
+    return socket->reset();
+  if (!socket->is_open() && socket->received.empty()) return;  // its handshake ran out of time
+  const Time now = node_.machine().now().running;
+  if (!hello.lifeline && !peer.dialer.adopt(hello.generation, hello.from, bool(peer.stream), now)) {
     return socket->reset();
   }
-  if (!socket->is_open() && socket->received.empty()) return;  // its handshake ran out of time
   SocketPtr& slot = hello.lifeline ? peer.lifelines[ours ? 1 : 0] : peer.stream;
   disconnect(slot);
   slot = socket;
   socket->on_readable = [this, id, &slot] { node_.run([this, id, &slot] { read(id, slot); }); };
   if (!hello.lifeline) {
-    peer.priority = priority;
-    peer.dialed_at = node_.machine().now().running;
-    peer.dial_gap = 2 * protocol::Machine::kTick;
     node_.machine().link(id)->restart();
     write(id);
   }

@@ -1,9 +1,9 @@
-// A simulated engine's streams and lifelines. It dials, replaces and drops them by the same rules
-// as engine/net/streams.cpp, which needs real sockets.
+// A simulated engine's streams and lifelines: what engine/net/streams.cpp does with real sockets.
 #pragma once
 
 #include <map>
 
+#include "protocol/link/dialer.hpp"
 #include "protocol/machine.hpp"
 #include "simulator/socket.hpp"
 
@@ -36,10 +36,8 @@ class Connections {
   struct Peer {
     SocketPtr stream;
     std::array<SocketPtr, 2> lifelines;  // theirs and ours
-    std::pair<std::uint64_t, MachineId> priority;
-    std::uint64_t newest_generation = 0;
-    Time dialed_at = protocol::kLongAgo;
-    Time dial_gap{};
+    protocol::Dialer dialer;
+    bool wanted = false;  // has had something to write
   };
 
   void dial_if_due(MachineId id);

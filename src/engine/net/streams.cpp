@@ -6,13 +6,6 @@
 #include "base/clock.hpp"
 
 namespace tidelock::engine {
-namespace {
-
-// TCP backs off for as long as a cut lasted, so a new connection resumes sooner than an old one.
-constexpr Time kRedialEvery = 2s;
-constexpr Time kFirstDialGap = 500ms;
-
-}  // namespace
 
 Streams::Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
                  protocol::Machine& machine, std::function<void(Fd)> admin)
@@ -46,16 +39,12 @@ void Streams::established(Fd socket, const Hello& hello) {
 
 void Streams::adopt_stream(MachineId id, Fd socket, const Hello& hello) {
   Peer& peer = peers_[id];
-  const std::pair priority(hello.generation, hello.from);
-  peer.newest_generation = std::max(peer.newest_generation, hello.generation);
-  if (peer.stream && priority < peer.priority) return reset_connection(socket);
+  if (!peer.dialer.adopt(hello.generation, hello.from, bool(peer.stream), machine_.now().running)) {
+    return reset_connection(socket);
+  }
   disconnect(peer.stream);
   peer.stream = std::move(socket);
-  peer.priority = priority;
   peer.blocked = false;
-  peer.dialed_at = machine_.now().running;
-  // If both ends dialled, this one may be reset in favour of one that is about to arrive.
-  peer.dial_gap = 2 * protocol::Machine::kTick;
   poller_.watch(peer.stream.get(), EPOLLIN, [this, id](std::uint32_t events) {
     if ((events & ~EPOLLOUT) != 0) read(id);
     if ((events & EPOLLOUT) != 0 && peers_[id].stream) {
@@ -128,24 +117,15 @@ void Streams::dial_if_due(MachineId id) {
   Peer& peer = peers_[id];
   const protocol::Link* link = machine_.link(id);
   if (link == nullptr) return;
-  const Time now = machine_.now().running;
-  if (peer.stream) {
-    const auto stalled = link->stalled_since();
-    if (!stalled || now - std::max(*stalled, peer.dialed_at) < kRedialEvery) return;
-  } else if (now - peer.dialed_at < peer.dial_gap ||
-             (!link->out.has_unsent() && !link->out.waiting_since())) {
-    return;
-  }
-  peer.dialed_at = now;
-  peer.dial_gap = std::clamp(2 * peer.dial_gap, kFirstDialGap, kRedialEvery);
-  connector_.dial(id, Use::kStream, ++peer.newest_generation);
+  const auto generation = peer.dialer.dial_if_due(*link, bool(peer.stream), machine_.now().running);
+  if (generation) connector_.dial(id, Use::kStream, *generation);
 }
 
 void Streams::tick() {
   const Time now = machine_.now().running;
   connector_.tick(now);
   for (const MachineId id : wanted_) dial_if_due(id);
-  if (now - lifelines_checked_at_ < kRedialEvery) return;
+  if (now - lifelines_checked_at_ < protocol::Dialer::kRedialEvery) return;
   lifelines_checked_at_ = now;
   if (is_final(machine_.membership().state(self_))) return;
   for (const MachineId id : machine_.membership().lifelines()) {

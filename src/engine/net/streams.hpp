@@ -3,6 +3,7 @@
 #pragma once
 
 #include "engine/net/connector.hpp"
+#include "protocol/link/dialer.hpp"
 #include "protocol/machine.hpp"
 
 namespace tidelock::engine {
@@ -26,10 +27,7 @@ class Streams {
  private:
   struct Peer {
     Fd stream;
-    std::pair<std::uint64_t, MachineId> priority{};  // the stream's generation and dialer
-    std::uint64_t newest_generation = 0;
-    Time dialed_at = protocol::kLongAgo;
-    Time dial_gap{};       // grows while dialling brings nothing
+    protocol::Dialer dialer;
     bool blocked = false;  // waits for room in the socket
     bool wanted = false;
     std::array<Fd, 2> lifelines;  // theirs, and ours

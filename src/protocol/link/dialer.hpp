@@ -1,0 +1,25 @@
+// When to open a connection for a link, and which of two connections carries it.
+#pragma once
+
+#include "protocol/link/link.hpp"
+
+namespace tidelock::protocol {
+
+class Dialer {
+ public:
+  // TCP backs off for as long as a cut lasted, so a new connection resumes sooner than an old one.
+  static constexpr Time kRedialEvery = 2s;
+
+  // The generation to dial with, if the link needs a new connection. `now` is running time.
+  std::optional<std::uint64_t> dial_if_due(const Link& link, bool connected, Time now);
+  // Whether a new connection, dialled by `from`, is to carry the link. Both ends choose alike.
+  bool adopt(std::uint64_t generation, MachineId from, bool connected, Time now);
+
+ private:
+  std::pair<std::uint64_t, MachineId> adopted_{};  // its generation, and who dialled it
+  std::uint64_t newest_generation_ = 0;
+  Time dialed_at_ = kLongAgo;
+  Time gap_{};  // grows while dialling brings nothing
+};
+
+}  // namespace tidelock::protocol
