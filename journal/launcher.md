@@ -71,6 +71,20 @@ machines' ports. A stopped engine's port still accepts connections and an exited
 tells a suspended job from a finished one. The first version asked at once, and would have killed a
 briefly paused machine whose only peer crashed; it now waits for `--expel-after`.
 
+## A host that calls after the start has failed
+
+The test of hosts that do not come up failed once, left no output, and passed about 145 reruns.
+Reading found the race. When the start fails, `mpiexec` sends its order to end to the agents that
+have called. One that called later was sent away when it said "ready", but an agent whose own
+preparation fails (a missing program, say) says "failed", and got no answer. It waited for the
+launcher, which waited for it as for any leftover that still gives signs of life: 66 s, against the
+test's 60. The gap is the time that the first agent takes to hang up.
+
+With 12 busy loops on the same 4 cores, that one launch over ssh hung on its 8th run. An agent is
+now sent away at its first word, and 437 runs under the same load all ended. A new test holds the
+gap open by stopping a third agent, and fails without the fix. The lost output means that I cannot
+prove that this was the failure first seen.
+
 ## Wrapper scripts
 
 Only a parent hears of a stop, so a rank under `sh -c` is polled in `/proc` every 200 ms. Its exit

@@ -4,11 +4,13 @@ import os
 import re
 import signal
 import sys
+import time
 
 import pytest
 
+from harness.process import send_signal
 from launch.sites import SshSite
-from launch.support import SUBJECT, eventually, hosts_by_rank, only_message, ready, reports
+from launch.support import SUBJECT, eventually, hosts_by_rank, only_message, ready, reports, state
 
 
 @pytest.fixture
@@ -110,6 +112,38 @@ def test_a_host_that_does_not_come_up_gets_one_message(mpi, site):
     message = only_message(launch(site, "absent", hosts=[1, 2]).wait(check=False))
     assert re.search(r"on node\d: cannot run absent", message)
     eventually(lambda: not site.tidelock_pids(site.net.hosts))
+
+
+GATED_SHELL = """
+until [ -e "start-$1" ]; do sleep 0.01; done
+echo $$ > "pid-$1"
+eval "$2"
+"""
+
+
+def test_a_host_that_calls_after_the_start_has_failed_is_sent_away(mpi, tmp_path, loopback):
+    def agent_of(host):
+        """Lets the host's agent start, and returns its pid once it has."""
+        (tmp_path / f"start-{host}").touch()
+        note = tmp_path / f"pid-{host}"
+        return int(note.exists() and note.read_text() or 0)
+
+    def has_ended(pid):
+        return not job.running() or (pid and state(pid) == "Z")
+
+    (tmp_path / "shell.sh").write_text(GATED_SHELL)
+    slow, failing, late = loopback[:3]
+    shell = ["--launcher", "ssh", "--launcher-exec", "sh shell.sh"]
+    programs = ["true", ":", "-n", 2, "absent"]
+    job = mpi.spawn(mpi.mpiexec, *shell, "--host", f"{slow},{failing},{late}", *programs)
+    # A host that has called and does not hang up keeps the launcher listening.
+    slow_agent = eventually(lambda: agent_of(slow))
+    time.sleep(1)
+    os.kill(slow_agent, signal.SIGSTOP)
+    for host in failing, late:
+        eventually(lambda: has_ended(agent_of(host)), timeout=30)
+    send_signal([slow_agent], signal.SIGCONT)
+    assert f"on {failing}: cannot run absent" in only_message(job.wait(check=False))
 
 
 OTHER_VERSION = """

@@ -118,6 +118,9 @@ class Launcher {
     if (type == "output" || type == "events") {
       transcript_.show(type, message);
       ++member.shown;
+    } else if (type == "hello") {
+      // It has missed the order to end, and would wait for one as long as the launcher does for it.
+      if (ending_.settled()) Roster::send(member, "finish");
     } else if (type == "ready") {
       on_ready(member, message.at("address"));
     } else if (type == "failed") {
@@ -142,8 +145,7 @@ class Launcher {
   void on_ready(Member& member, Address address) {
     plan_.hosts[member.machine].address = address;
     member.ready = true;
-    if (ending_.settled()) return Roster::send(member, "finish");
-    if (count([](const Member& one) { return !one.ready; }) > 0) return;
+    if (ending_.settled() || count([](const Member& one) { return !one.ready; }) > 0) return;
     started_ = true;
     roster_.stop_listening();
     registration_.emplace(plan_, std::ranges::all_of(plan_.hosts, &Host::local) || plan_.self,
