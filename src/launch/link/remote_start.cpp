@@ -9,9 +9,9 @@
 #include <csignal>
 
 #include "launch/link/json.hpp"
-#include "launch/plan/text.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
+#include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 namespace {

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "base/fd.hpp"
-#include "launch/plan/text.hpp"
+#include "launch/system/files.hpp"
 
 namespace tidelock::launch {
 namespace {

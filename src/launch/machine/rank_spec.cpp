@@ -10,9 +10,9 @@
 #include <map>
 
 #include "launch/machine/binding.hpp"
-#include "launch/plan/text.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
+#include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 namespace {

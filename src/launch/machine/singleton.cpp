@@ -11,6 +11,7 @@
 #include "engine/engine.hpp"
 #include "engine/net/roll_call.hpp"
 #include "launch/plan/key.hpp"
+#include "launch/plan/plan.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/network.hpp"
 #include "launch/system/process.hpp"

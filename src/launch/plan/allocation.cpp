@@ -2,8 +2,9 @@
 
 #include <cstdlib>
 
-#include "launch/plan/text.hpp"
+#include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
+#include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 namespace {

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "launch/plan/options.hpp"
-#include "launch/plan/text.hpp"
+#include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 namespace {

@@ -6,7 +6,7 @@
 #include <boost/algorithm/string.hpp>
 #include <map>
 
-#include "launch/plan/text.hpp"
+#include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 namespace {

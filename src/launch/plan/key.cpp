@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
-#include "launch/plan/text.hpp"
+#include "launch/system/files.hpp"
+#include "launch/system/user_error.hpp"
 
 namespace tidelock::launch {
 

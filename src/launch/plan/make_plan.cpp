@@ -9,9 +9,9 @@
 
 #include "launch/plan/allocation.hpp"
 #include "launch/plan/key.hpp"
-#include "launch/plan/text.hpp"
 #include "launch/system/network.hpp"
 #include "launch/system/process.hpp"
+#include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -107,8 +107,8 @@ void make_addresses_meaningful(Plan& plan) {
       plan.hosts, [](const Host& host) { return !host.local && !is_loopback(host.address.ip); });
   plan.remote.launcher.ip = INADDR_LOOPBACK;
   if (far == plan.hosts.end() || plan.self) return;
-  plan.remote.launcher.ip =
-      plan.interface.empty() ? source_address_for(*far) : interface_address(plan.interface);
+  plan.remote.launcher.ip = plan.interface.empty() ? source_address_for(far->name, far->address.ip)
+                                                   : interface_address(plan.interface);
   for (Host& host : plan.hosts) {
     if (is_loopback(host.address.ip)) host.address.ip = plan.remote.launcher.ip;
   }

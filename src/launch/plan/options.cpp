@@ -6,7 +6,8 @@
 #include <boost/algorithm/string.hpp>
 #include <filesystem>
 
-#include "launch/plan/text.hpp"
+#include "launch/system/files.hpp"
+#include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 namespace {

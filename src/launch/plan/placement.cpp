@@ -1,8 +1,8 @@
 #include "launch/plan/placement.hpp"
 
-#include <algorithm>
+#include <fmt/format.h>
 
-#include "launch/plan/text.hpp"
+#include <algorithm>
 
 namespace tidelock::launch {
 namespace {
@@ -31,7 +31,9 @@ std::vector<MachineId> list_slots(const std::vector<HostEntry>& hosts, const Map
 Rank count_slots(const std::vector<HostEntry>& hosts, const Mapping& mapping) {
   std::uint64_t total = 0;
   for (const HostEntry& host : hosts) total += slots_of(host, mapping);
-  if (total > kMaxRanks) throw UserError("the hosts have more than 1048576 slots in all");
+  if (total > kMaxRanks) {
+    throw UserError(fmt::format("the hosts have more than {} slots in all", kMaxRanks));
+  }
   return total;
 }
 

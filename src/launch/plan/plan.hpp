@@ -2,29 +2,16 @@
 #pragma once
 
 #include <optional>
-#include <stdexcept>
 #include <string>
 #include <vector>
 
 #include "base/job.hpp"
+#include "launch/system/network.hpp"
+#include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 
-using Strings = std::vector<std::string>;
-
-inline constexpr std::uint16_t kDefaultPort = 7460;
-
-// A mistake in what the user asked for, with the status to exit with.
-struct UserError : std::runtime_error {
-  explicit UserError(const std::string& message, int exit_status = 2)
-      : std::runtime_error(message), status(exit_status) {}
-  int status;
-};
-
-struct Address {
-  std::uint32_t ip = 0;  // in host byte order
-  std::uint16_t port = 0;
-};
+inline constexpr long kMaxRanks = 1 << 20;
 
 struct Host {
   std::string name;   // unique within the job

@@ -5,8 +5,8 @@
 #include <csignal>
 #include <cstdio>
 
-#include "launch/plan/plan.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/user_error.hpp"
 
 namespace tidelock::launch {
 

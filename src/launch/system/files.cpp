@@ -1,10 +1,13 @@
 #include "launch/system/files.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/mman.h>
 
 #include <array>
+
+#include "launch/system/user_error.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -36,6 +39,14 @@ std::string read_to_end(int fd) {
     if (text.size() > kMostBytes) throw std::system_error(EFBIG, std::generic_category(), "read");
   }
   return text;
+}
+
+std::string read_file(const std::string& path, std::string_view what) {
+  try {
+    return read_to_end(Fd(checked(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open")).get());
+  } catch (const std::system_error& error) {
+    throw UserError(fmt::format("cannot read the {} {}: {}", what, path, error.code().message()));
+  }
 }
 
 int write_all(int fd, std::string_view text) {

@@ -18,6 +18,8 @@ struct Pipe {
 Pipe make_pipe();
 void set_nonblocking(int fd);
 std::string read_to_end(int fd);
+// Throws UserError, with a message that calls the file `what`.
+std::string read_file(const std::string& path, std::string_view what);
 // Returns 0, or the errno that stopped it.
 int write_all(int fd, std::string_view text);
 // An unnamed file that holds `text`, for another process to read at its own pace.

@@ -6,9 +6,12 @@
 #include <netdb.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <climits>
 #include <cstring>
 #include <memory>
+
+#include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -87,10 +90,10 @@ std::uint32_t interface_address(const std::string& name) {
                               fmt::join(names, ", ")));
 }
 
-std::uint32_t source_address_for(const Host& host) {
+std::uint32_t source_address_for(const std::string& name, std::uint32_t ip) {
   const Fd probe = make_socket(SOCK_DGRAM);  // connecting it sends nothing
-  if (call_with(connect, probe, {host.address.ip, kDefaultPort}) < 0) {
-    throw UserError(fmt::format("cannot reach {}: {}", host.name, std::strerror(errno)), 1);
+  if (call_with(connect, probe, {ip, kDefaultPort}) < 0) {
+    throw UserError(fmt::format("cannot reach {}: {}", name, std::strerror(errno)), 1);
   }
   return local_address(probe).ip;
 }

@@ -1,10 +1,21 @@
 // Addresses and sockets. Every socket made here is non-blocking and closed on exec.
 #pragma once
 
+#include <netinet/in.h>
+
+#include <cstdint>
+#include <string>
+
 #include "base/fd.hpp"
-#include "launch/plan/plan.hpp"
 
 namespace tidelock::launch {
+
+inline constexpr std::uint16_t kDefaultPort = 7460;
+
+struct Address {
+  std::uint32_t ip = 0;  // in host byte order
+  std::uint16_t port = 0;
+};
 
 std::string host_name();
 bool is_loopback(std::uint32_t ip);
@@ -15,8 +26,8 @@ std::string to_string(Address address);
 // These throw UserError.
 std::uint32_t resolve(const std::string& name);
 std::uint32_t interface_address(const std::string& name);
-// The address of this host that the routing table picks for talking to `host`.
-std::uint32_t source_address_for(const Host& host);
+// The address of this host that the routing table picks for talking to `name` at `ip`.
+std::uint32_t source_address_for(const std::string& name, std::uint32_t ip);
 
 Fd listen_on(Address address);
 Address local_address(const Fd& socket);

@@ -3,9 +3,10 @@
 
 #include <functional>
 #include <initializer_list>
+#include <optional>
 
 #include "engine/poller.hpp"
-#include "launch/plan/plan.hpp"
+#include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 

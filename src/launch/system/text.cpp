@@ -1,13 +1,9 @@
-#include "launch/plan/text.hpp"
+#include "launch/system/text.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
 #include <charconv>
-#include <cstring>
-
-#include "launch/system/files.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -19,14 +15,6 @@ bool parse_whole(std::string_view text, Number& value) {
 }
 
 }  // namespace
-
-std::string read_file(const std::string& path, std::string_view what) {
-  try {
-    return read_to_end(Fd(checked(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open")).get());
-  } catch (const std::system_error& error) {
-    throw UserError(fmt::format("cannot read the {} {}: {}", what, path, error.code().message()));
-  }
-}
 
 long parse_integer(std::string_view text, std::string_view what, long least, long most) {
   long value = 0;
