@@ -34,7 +34,7 @@ demo:
 	examples/ensemble/demo.sh $(BUILD)
 
 bench:
-	$(INSTALL) $(wildcard packages/bench.txt)
+	$(INSTALL) packages/bench.txt
 	$(COMPILE) mpiexec examples/all bench/all
 	bench/run.sh $(BUILD)
 

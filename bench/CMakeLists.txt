@@ -1,8 +1,5 @@
-foreach(part workloads calls)
-  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${part}/CMakeLists.txt)
-    add_subdirectory(${part})
-  endif()
-endforeach()
+add_subdirectory(workloads)
+add_subdirectory(calls)
 
 add_executable(tcp_stream tcp_stream.cpp)
 set_target_properties(tcp_stream PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,5 +1,1 @@
-foreach(example ensemble fortran)
-  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${example}/CMakeLists.txt)
-    add_subdirectory(${example})
-  endif()
-endforeach()
+add_subdirectory(ensemble)

@@ -14,8 +14,8 @@ endforeach()
 install(DIRECTORY ${CMAKE_BINARY_DIR}/include DESTINATION .)
 install(DIRECTORY ../python ../examples DESTINATION share/tidelock
   USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
-install(DIRECTORY ../docs DESTINATION share/doc/tidelock OPTIONAL)
-install(FILES ../LICENSE ../README.md DESTINATION share/doc/tidelock OPTIONAL)
+install(DIRECTORY ../docs DESTINATION share/doc/tidelock)
+install(FILES ../CHANGELOG.md ../LICENSE ../README.md DESTINATION share/doc/tidelock)
 
 function(install_pkg_config names libraries)
   set(options "${ARGN}")

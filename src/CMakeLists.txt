@@ -3,15 +3,13 @@ find_package(fmt REQUIRED)
 find_library(SODIUM libsodium.a REQUIRED)
 
 sources_in(common_sources base data wire)
-add_library(tidelock_common STATIC ${common_sources} base/ids.hpp)
-set_target_properties(tidelock_common PROPERTIES LINKER_LANGUAGE CXX)
+add_library(tidelock_common STATIC ${common_sources})
 target_include_directories(tidelock_common PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(tidelock_common PUBLIC TIDELOCK_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tidelock_common PUBLIC fmt::fmt-header-only)
 
 sources_in(protocol_sources protocol)
-add_library(tidelock_protocol STATIC ${protocol_sources} protocol/observation.hpp)
-set_target_properties(tidelock_protocol PROPERTIES LINKER_LANGUAGE CXX)
+add_library(tidelock_protocol STATIC ${protocol_sources})
 target_link_libraries(tidelock_protocol PUBLIC tidelock_common)
 
 sources_in(engine_sources engine)

@@ -1,4 +1,2 @@
-if(TARGET mpi_abi)
-  add_mpi_test_program(audit workload workload.cpp)
-  add_mpi_test_program(audit sabotaged workload.cpp sabotage.cpp)
-endif()
+add_mpi_test_program(audit workload workload.cpp)
+add_mpi_test_program(audit sabotaged workload.cpp sabotage.cpp)

@@ -1,4 +1,2 @@
-if(TARGET mpi_abi)
-  sources_in(sources .)
-  add_mpi_test_program(contract cases ${sources})
-endif()
+sources_in(sources .)
+add_mpi_test_program(contract cases ${sources})

@@ -1,8 +1,6 @@
-if(TARGET mpi_abi)
-  add_mpi_test_program(scenarios scenario
-    main.cpp queue.cpp flush.cpp load.cpp sleeper.cpp partition.cpp instruction.cpp jostle.cpp)
-  add_mpi_test_program(scenarios lifecycle lifecycle.cpp)
-endif()
+add_mpi_test_program(scenarios scenario
+  main.cpp queue.cpp flush.cpp load.cpp sleeper.cpp partition.cpp instruction.cpp jostle.cpp)
+add_mpi_test_program(scenarios lifecycle lifecycle.cpp)
 
 add_executable(scenarios.observers observers.cpp)
 target_link_libraries(scenarios.observers PRIVATE tidelock_protocol)
