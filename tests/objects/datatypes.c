@@ -73,6 +73,11 @@ static void external32(void) {
   CHECK_CLASS(MPI_Pack_external("external32", &record, 1, type, bytes, 20, &position),
               MPI_ERR_CONVERSION);
   MPI_Type_free(&type);
+
+  // The real part of a complex number stays first.
+  position = 0;
+  CHECK_MPI(MPI_Pack_external("external32", "\1\2\3\4", 1, MPI_COMPLEX4, bytes, 20, &position));
+  CHECK(position == 4 && memcmp(bytes, "\2\1\4\3", 4) == 0);
 }
 
 static void misuse(void) {

@@ -130,7 +130,8 @@ void define(const Scalar& entry, std::shared_ptr<Datatype> type) {
 std::shared_ptr<Datatype> make_scalar(const Scalar& entry) {
   auto type = std::make_shared<Datatype>();
   type->size = type->extent = type->true_extent = static_cast<std::int64_t>(size_of(entry.element));
-  type->alignment = entry.family == kComplex ? type->size / 2 : type->size;
+  const bool complex = entry.family == kComplex || entry.handle == MPI_COMPLEX4;
+  type->alignment = complex ? type->size / 2 : type->size;
   type->dense = true;
   type->elements = 1;
   type->layout.runs = {Run{0, type->size}};
