@@ -10,12 +10,6 @@
 namespace tidelock {
 namespace {
 
-#ifdef __SIZEOF_FLOAT128__
-using Float128 = __float128;
-#else
-using Float128 = long double;
-#endif
-
 // Not std::complex, which is defined for three types only and multiplies through a library call.
 template <class T>
 struct Complex {

@@ -6,6 +6,13 @@
 
 namespace tidelock {
 
+// IEEE quadruple precision.
+#ifdef __SIZEOF_FLOAT128__
+using Float128 = __float128;
+#else
+using Float128 = long double;
+#endif
+
 // How a predefined datatype's value is represented. A pair is packed: value, then index, with no
 // padding.
 enum class Element : std::uint8_t {

@@ -20,7 +20,6 @@ class RankPort {
   RankPort(Rank rank, Mapping mailbox);
 
   Rank rank() const { return rank_; }
-  bool closed() const { return closed_; }
   bool corrupted() const { return corrupted_; }
 
   bool urgent() const { return !closed_ && mailbox_->urgent.load() != urgent_seen_; }

@@ -5,6 +5,7 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/port/port.hpp"
 
@@ -197,7 +198,7 @@ void Comm_create_group(MPI_Comm comm, MPI_Group group, int tag, MPI_Comm* newcom
   Comm& parent = intracomm_of(comm);
   const GroupPtr members = group_of(group);
   check_subgroup(parent, *members);
-  if (tag < 0) throw Error(MPI_ERR_TAG, "tag {} is negative", tag);
+  message::checked_tag(tag);
   *newcomm = MPI_COMM_NULL;
   if (members->my_rank() == MPI_UNDEFINED) return;
   const ContextId context = agree_within(parent, members, std::to_string(tag)).context;

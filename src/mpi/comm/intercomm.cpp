@@ -47,9 +47,7 @@ Ballot lead(const Group& local, MPI_Comm bridge, int remote_leader, int tag,
 }  // namespace
 
 void check_leader(const Group& local, int leader) {
-  if (leader < 0 || leader >= local.size()) {
-    throw Error(MPI_ERR_RANK, "leader {} is outside the group of {}", leader, local.size());
-  }
+  check_rank(leader, local.size(), MPI_ERR_RANK, "leader");
 }
 
 std::vector<Ballot::Entry> as_entries(const std::vector<Rank>& remote) {

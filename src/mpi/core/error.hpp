@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <mpi.h>
 
+#include <cstdint>
 #include <exception>
 #include <string>
 #include <utility>
@@ -58,6 +59,14 @@ T& deref(T* pointer, const char* name) {
 
 inline void check_count(MPI_Count count) {
   if (count < 0) throw Error(MPI_ERR_COUNT, "count {} is negative", count);
+}
+
+// `role` is what the message calls the rank, such as "root".
+inline void check_rank(std::int64_t rank, int size, int error_class = MPI_ERR_RANK,
+                       const char* role = "rank") {
+  if (rank < 0 || rank >= size) [[unlikely]] {
+    throw Error(error_class, "{} {} is outside the group of {}", role, rank, size);
+  }
 }
 
 }  // namespace tidelock::mpi

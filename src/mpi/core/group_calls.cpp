@@ -15,12 +15,6 @@ std::span<T> list(T* items, int n) {
   return {items, static_cast<std::size_t>(n)};
 }
 
-void check_rank(const Group& group, std::int64_t rank) {
-  if (rank < 0 || rank >= group.size()) {
-    throw Error(MPI_ERR_RANK, "rank {} is outside the group of {}", rank, group.size());
-  }
-}
-
 // Distinct ranks of a group, in the order named.
 class Selection {
  public:
@@ -52,7 +46,7 @@ class Selection {
 
  private:
   void add(std::int64_t rank) {
-    check_rank(*group_, rank);
+    check_rank(rank, group_->size());
     if (chosen_[rank]) throw Error(MPI_ERR_RANK, "rank {} is named twice", rank);
     chosen_[rank] = true;
     members_.push_back(group_->world_rank(static_cast<int>(rank)));
@@ -89,7 +83,7 @@ void Group_translate_ranks(MPI_Group group1, int n, const int ranks1[], MPI_Grou
   const GroupPtr from = group_of(group1);
   const GroupPtr to = group_of(group2);
   for (const int rank : list(ranks1, n)) {
-    if (rank != MPI_PROC_NULL) check_rank(*from, rank);
+    if (rank != MPI_PROC_NULL) check_rank(rank, from->size());
   }
   for (int& translated : list(ranks2, n)) {
     const int rank = *ranks1++;

@@ -50,9 +50,7 @@ std::int64_t block_length(int distribution, int argument, std::int64_t size, int
 
 // The process grid is in row-major order, whatever the array's order.
 std::vector<int> grid_coordinates(int size, int rank, int ndims, const int* psizes) {
-  if (rank < 0 || rank >= size) {
-    throw Error(MPI_ERR_RANK, "rank {} is outside the group of {}", rank, size);
-  }
+  check_rank(rank, size);
   std::vector<int> coordinates;
   int rest = size;
   for (int dimension = 0; dimension < ndims; ++dimension) {

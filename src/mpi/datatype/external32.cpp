@@ -39,12 +39,6 @@ void for_each_number(const Datatype& type, std::int64_t count, Visit& visit) {
 
 using Value = std::array<std::byte, 16>;
 
-#ifdef __SIZEOF_FLOAT128__
-using Quadruple = __float128;
-#else
-using Quadruple = long double;
-#endif
-
 template <class From, class To>
 void convert(Value& value) {
   From from;
@@ -83,7 +77,7 @@ void to_external32(const Datatype& type, std::int64_t count, const std::byte* pa
                   "a value does not fit in the {} bytes that external32 gives it",
                   number.external_size);
     }
-    if (number.long_double) convert<long double, Quadruple>(value);
+    if (number.long_double) convert<long double, Float128>(value);
     external = std::reverse_copy(value.begin(), value.begin() + number.external_size, external);
     packed += number.native_size;
   };
@@ -96,7 +90,7 @@ void from_external32(const Datatype& type, std::int64_t count, const std::byte* 
     Value value{};
     std::reverse_copy(external, external + number.external_size, value.begin());
     extend(value, number);
-    if (number.long_double) convert<Quadruple, long double>(value);
+    if (number.long_double) convert<Float128, long double>(value);
     packed = std::copy_n(value.begin(), number.native_size, packed);
     external += number.external_size;
   };

@@ -10,9 +10,7 @@ inline constexpr Rank kNoPeer = kAnyPeer - 1;  // MPI_PROC_NULL
 inline Rank peer_of(const Comm& comm, int rank) {
   if (rank == MPI_PROC_NULL) return kNoPeer;
   const Group& peers = comm.peers();
-  if (rank < 0 || rank >= peers.size()) [[unlikely]] {
-    throw Error(MPI_ERR_RANK, "rank {} is outside the group of {}", rank, peers.size());
-  }
+  check_rank(rank, peers.size());
   return peers.world_rank(rank);
 }
 

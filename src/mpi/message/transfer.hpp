@@ -47,7 +47,6 @@ class Transfer : public Request {
  public:
   // Fails an unfinished transfer. Its buffer is never touched again.
   void abort(Error error);
-  const Route& route() const { return route_; }
 
  protected:
   virtual void withdraw() = 0;

@@ -72,7 +72,6 @@ void attach() {
 
 Rank my_rank() { return channel.rank; }
 Rank world_size() { return channel.page->ranks; }
-MachineId machine_count() { return channel.page->machines; }
 MachineId machine_of(Rank rank) { return channel.page->machine_of()[rank]; }
 std::string machine_name() { return channel.page->name.data(); }
 

@@ -20,7 +20,6 @@ void finalize();
 
 Rank my_rank();
 Rank world_size();
-MachineId machine_count();
 MachineId machine_of(Rank rank);
 std::string machine_name();
 

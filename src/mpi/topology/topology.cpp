@@ -27,12 +27,6 @@ CommPtr first_ranks(Comm& parent, int size) {
   return create_from_group(parent, Group::of(std::move(members)));
 }
 
-void check_rank(int rank, int size, int error_class) {
-  if (rank < 0 || rank >= size) {
-    throw Error(error_class, "rank {} is outside the group of {}", rank, size);
-  }
-}
-
 std::span<const int> array_of(const int* elements, int length, const char* name) {
   if (length < 0) throw Error(MPI_ERR_ARG, "the length of {}, {}, is negative", name, length);
   if (length > 0) deref(elements, name);

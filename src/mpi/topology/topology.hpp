@@ -40,9 +40,6 @@ MPI_Comm new_handle(CommPtr comm, Topology topology);
 // ones already share machines.
 CommPtr first_ranks(Comm& parent, int size);
 
-// Throws `error_class` unless 0 <= rank < size.
-void check_rank(int rank, int size, int error_class = MPI_ERR_RANK);
-
 // An input array. Throws MPI_ERR_ARG if its length is negative or it is missing.
 std::span<const int> array_of(const int* elements, int length, const char* name);
 

@@ -9,9 +9,7 @@ struct Root {
   Root(const Comm& comm, int root)
       : rank(root), here(root == (comm.inter() ? MPI_ROOT : comm.rank())), member(root >= 0) {
     if (comm.inter() && (root == MPI_ROOT || root == MPI_PROC_NULL)) return;
-    if (root < 0 || root >= comm.peers().size()) {
-      throw Error(MPI_ERR_ROOT, "root {} is outside the group of {}", root, comm.peers().size());
-    }
+    check_rank(root, comm.peers().size(), MPI_ERR_ROOT, "root");
   }
 
   bool involved() const { return here || member; }
