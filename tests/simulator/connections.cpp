@@ -30,6 +30,7 @@ void Connections::dial_if_due(MachineId id) {
   if (link == nullptr) return;
   const Time now = node_.machine().now().running;
   if (const auto generation = peer.dialer.dial_if_due(*link, bool(peer.stream), now)) {
+    world_.scheduler.trace("m{} dials m{}, generation {}", node_.id, id, *generation);
     dial(id, false, *generation);
   }
 }
@@ -101,6 +102,8 @@ void Connections::established(const SocketPtr& socket, const Hello& hello) {
   slot = socket;
   socket->on_readable = [this, id, &slot] { node_.run([this, id, &slot] { read(id, slot); }); };
   if (!hello.lifeline) {
+    world_.scheduler.trace("m{} adopts generation {} from m{} for m{}", node_.id, hello.generation,
+                           hello.from, id);
     node_.machine().link(id)->restart();
     write(id);
   }
