@@ -56,7 +56,8 @@ void Link::read(const FrameHeader& header, Now now) {
   const Time echo = std::clamp(Time(header.echo), kLongAgo, now.real);
   if (header.promise != 0) lease_until_ = std::max(lease_until_, echo + kLease);
   echo_ = std::max(echo_, echo);
-  if (echo >= probed_at_ && !probe_due_) stalled_since_.reset();
+  // A stale answer completes no round trip, so it would end the probing but not the suspicion.
+  if (echo >= probed_at_ && !probe_due_ && now.real - echo < kLease) stalled_since_.reset();
   unacknowledged_ += sizeof(FrameHeader) + header.payload_bytes;
   answer_due_ |= header.probe != 0 || unacknowledged_ >= kAcknowledgeEvery;
 }
