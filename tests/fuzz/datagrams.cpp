@@ -32,7 +32,9 @@ Datagram sound_datagram(Input& input, Time running) {
     case 4:
       return {.tally = Tally{input.ConsumeBool(), input.rarely(), input.rarely(), input.rarely(),
                              machine(), input.rarely(), input.rarely(), machine(),
-                             input.below<std::int32_t>(300), many(), many()}};
+                             input.below<std::int32_t>(300), many(), many(),
+                             input.rarely() ? std::optional(LostMachine{machine(), input.rarely()})
+                                            : std::nullopt}};
     default:
       return {.ending = Ending{clock.count(), machine(), input.rarely(), input.rarely(), 1, "why"}};
   }

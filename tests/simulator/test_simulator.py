@@ -43,6 +43,9 @@ def test_random_faults_break_no_promise(mpi, first):
         pytest.param(1116181, id="a clock jump does not cut a promise short"),
         pytest.param(1224348, id="a late acknowledgment does not restart a stall"),
         pytest.param(259073, id="rival aborts behind deaf links"),
+        pytest.param(2006461, id="a late acknowledgment on a cut link restarts no stall"),
+        pytest.param(3309642, id="a stale answer does not end the probing"),
+        pytest.param(1224097, id="unheard machines do not exit with 0 alone"),
     ],
 )
 def test_seeds_that_once_failed(mpi, seed):

@@ -70,6 +70,7 @@ class MembershipTest : public testing::Test {
     for (; !packets_.empty(); packets_.pop_front()) {
       const auto& [from, to, bytes] = packets_.front();
       if (isolated_.contains(from) || isolated_.contains(to) || machines_[to].verdict) continue;
+      if (unheard_.contains(from) && !unheard_.contains(to)) continue;
       at(to).receive(from, bytes, now_);
     }
   }
@@ -90,11 +91,23 @@ class MembershipTest : public testing::Test {
     }
   }
 
+  // The rest expel m4 for lost, and finish. Only m3, which is not yet expelled, hears both sides.
+  void end_while_two_are_unheard(const LocalProgress& rest, const LocalProgress& last) {
+    start(5, 1, rest);
+    for (MachineId id = 0; id < 4; ++id) at(id).announce_progress(finished(rest), now_);
+    unheard_ = {4};
+    run(1s);
+    unheard_ = {3, 4};
+    at(4).announce_progress(finished(last), now_);
+    run(20s);
+  }
+
   Job job_;
   Time now_{};
   std::deque<Machine> machines_;
   std::deque<std::tuple<MachineId, MachineId, std::vector<std::byte>>> packets_;
   std::set<MachineId> isolated_;
+  std::set<MachineId> unheard_;  // they hear everybody, but only they hear each other
 };
 
 TEST_F(MembershipTest, AHealthyJobEndsWithoutWaitingForATick) {
@@ -179,6 +192,16 @@ TEST_F(MembershipTest, CrashesShrinkTheMajorityThatCanExpel) {
   run(1s);
   EXPECT_EQ(machines_[4].verdict.value().status, 1);
   EXPECT_FALSE(machines_[5].verdict);
+}
+
+TEST_F(MembershipTest, MachinesThatAreNotHeardFailAJobThatTheRestFail) {
+  end_while_two_are_unheard(kRunning, kRunning);
+  for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.value().status, 1);
+}
+
+TEST_F(MembershipTest, AfterALossOnlyAMajorityCanCallTheJobASuccess) {
+  end_while_two_are_unheard(kTolerant, {.initialized = true, .tolerant = true, .noticed = true});
+  for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.value().status, 1);
 }
 
 TEST_F(MembershipTest, NewsIsBatchedAndOutlivesItsAnnouncer) {

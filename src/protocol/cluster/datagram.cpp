@@ -24,9 +24,10 @@ void fields(auto& io, Is<Ballot> auto& s) {
 void fields(auto& io, Is<View> auto& s) { io(s.number, s.removed, s.crashed); }
 void fields(auto& io, Is<NewsItem> auto& s) { io(s.kind, s.subject, s.detail); }
 void fields(auto& io, Is<NewsBatch> auto& s) { io(s.first, s.items); }
+void fields(auto& io, Is<LostMachine> auto& s) { io(s.machine, s.expelled); }
 void fields(auto& io, Is<Tally> auto& s) {
   io(s.initialized, s.tolerant, s.noticed, s.any_survivor, s.exit_machine, s.exit_code, s.any_lost,
-     s.lost_rank, s.lost_status, s.finalized, s.ended);
+     s.lost_rank, s.lost_status, s.finalized, s.ended, s.lost_machine);
 }
 void fields(auto& io, Is<Ending> auto& s) {
   io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason);
@@ -153,13 +154,18 @@ bool is_valid(const Heartbeat& heartbeat, std::size_t machines) {
          heartbeat.clock_ns < kLatestClock.count();
 }
 
+bool is_valid(const Tally& tally, std::size_t machines, std::size_t ranks) {
+  return tally.exit_machine < machines && tally.lost_rank < ranks &&
+         (!tally.lost_machine || tally.lost_machine->machine < machines);
+}
+
 bool is_valid(const Datagram& datagram, std::size_t machines, std::size_t ranks) {
   const auto& [heartbeat, ballot, view, news, tally, ending] = datagram;
   const auto valid_item = [&](const NewsItem& item) { return is_valid(item, machines, ranks); };
   return (!heartbeat || is_valid(*heartbeat, machines)) &&
          (!ballot || static_cast<MachineId>(ballot->number) < machines) &&
          (!news || std::all_of(news->items.begin(), news->items.end(), valid_item)) &&
-         (!tally || (tally->exit_machine < machines && tally->lost_rank < ranks)) &&
+         (!tally || is_valid(*tally, machines, ranks)) &&
          (!ending || ending->reason.size() <= Ending::kLongestReason);
 }
 

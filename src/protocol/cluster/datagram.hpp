@@ -76,6 +76,14 @@ struct NewsBatch {
   std::vector<NewsItem> items;
 };
 
+// A machine that became final before its ranks were known to have finalized.
+struct LostMachine {
+  MachineId machine = 0;
+  bool expelled = false;  // or else it crashed
+
+  friend auto operator<=>(const LostMachine&, const LostMachine&) = default;
+};
+
 // The progress of the whole job. Two tallies merge to the same result in either order.
 struct Tally {
   bool initialized = false;
@@ -89,6 +97,7 @@ struct Tally {
   std::int32_t lost_status = 0;
   MachineSet finalized;
   MachineSet ended;
+  std::optional<LostMachine> lost_machine;  // the lowest without which some machine has ended
 
   friend bool operator==(const Tally&, const Tally&) = default;
 };

@@ -126,10 +126,17 @@ struct Membership::Parts {
     }
     const Tally& tally = outcome.tally();
     if ((tally.finalized | roster.final() | roster.cut_off()).all()) report_all_finalized();
-    if (all_finalized && outcome.local().all_ended) outcome.note_ended();
+    if (all_finalized && outcome.local().all_ended) {
+      outcome.note_ended(roster.final(), roster.crashed());
+    }
     share_tally();
 
-    const MachineSet missing = ~(tally.ended | roster.final());
+    MachineSet missing = ~(tally.ended | roster.final());
+    // Once a machine has been given up, what a minority knows of it may never have reached the
+    // rest. Then only their verdict counts.
+    if (missing.none() && tally.lost_machine && !roster.has_majority()) {
+      missing = ~(roster.live() | roster.final());
+    }
     if (missing.none() && roster.live().find_first() == self) {
       end_job(outcome.verdict(roster.final(), roster.crashed()), false, now);
     } else if (missing.none() || !missing.is_subset_of(roster.cut_off())) {

@@ -30,6 +30,10 @@ int exit_status_for(std::int32_t status) {
   return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : std::max(WEXITSTATUS(status), 1);
 }
 
+std::optional<LostMachine> lowest(std::optional<LostMachine> a, std::optional<LostMachine> b) {
+  return a && b ? std::min(a, b) : std::max(a, b);
+}
+
 }  // namespace
 
 Outcome::Outcome(const Job& job, MachineId self)
@@ -47,6 +51,7 @@ bool Outcome::merge(const Tally& other) {
   tally_.any_survivor |= other.any_survivor;
   tally_.finalized |= other.finalized;
   tally_.ended |= other.ended;
+  tally_.lost_machine = lowest(tally_.lost_machine, other.lost_machine);
   note_exit(other.exit_machine, other.exit_code);
   if (other.any_lost) note_rank_end({other.lost_rank, other.lost_status});
   return tally_ != before;
@@ -83,6 +88,12 @@ void Outcome::note_late_end(const RankEnd& end) {
   if (WIFSIGNALED(end.wait_status) && !tally_.tolerant) note_rank_end(end);
 }
 
+// The loss travels with the end that rests on it. Whoever hears of the one must count the other,
+// even if it has also heard the lost machine finalize.
+void Outcome::note_ended(const MachineSet& final, const MachineSet& crashed) {
+  if (!tally_.ended.test_set(self_)) tally_.lost_machine = lost_machine(final, crashed);
+}
+
 bool Outcome::is_failure(const RankEnd& end) const {
   return tally_.initialized || WIFSIGNALED(end.wait_status);
 }
@@ -104,6 +115,14 @@ std::optional<MachineId> Outcome::parent_if_done(const MachineSet& done,
   return tree[tree_parent(place)];
 }
 
+std::optional<LostMachine> Outcome::lost_machine(const MachineSet& final,
+                                                 const MachineSet& crashed) const {
+  const auto machine = ((final & has_ranks_) - tally_.finalized).find_first();
+  if (machine == MachineSet::npos) return tally_.lost_machine;
+  return lowest(tally_.lost_machine,
+                LostMachine{static_cast<MachineId>(machine), !crashed[machine]});
+}
+
 std::optional<Verdict> Outcome::loss(const MachineSet& final, const MachineSet& crashed) const {
   if (tally_.any_lost && is_failure({tally_.lost_rank, tally_.lost_status})) {
     return Verdict{
@@ -111,13 +130,14 @@ std::optional<Verdict> Outcome::loss(const MachineSet& final, const MachineSet& 
         fmt::format("rank {} on {} {}", tally_.lost_rank, name(job_.machine_of[tally_.lost_rank]),
                     describe_end(tally_.lost_status))};
   }
-  const auto machine = ((final & has_ranks_) - tally_.finalized).find_first();
-  if (machine == MachineSet::npos) return std::nullopt;
+  const std::optional<LostMachine> lost = lost_machine(final, crashed);
+  if (!lost) return std::nullopt;
+  const auto [machine, expelled] = *lost;
   const auto& homes = job_.machine_of;
   return Verdict{
       1, fmt::format("rank {} on {} was lost when that machine {}",
                      std::find(homes.begin(), homes.end(), machine) - homes.begin(), name(machine),
-                     crashed[machine] ? "crashed" : "fell silent and was expelled")};
+                     expelled ? "fell silent and was expelled" : "crashed")};
 }
 
 std::optional<Verdict> Outcome::fatal_loss(const MachineSet& final,

@@ -20,7 +20,7 @@ class Outcome {
   void note_late_end(const RankEnd& end);
   // Only once this machine knows that all have finalized. So whoever can see a connection close
   // because the job is over already knows that this may happen.
-  void note_ended() { tally_.ended.set(self_); }
+  void note_ended(const MachineSet& final, const MachineSet& crashed);
 
   // In a program that never calls MPI_Init, a rank that exits has not failed.
   bool is_failure(const RankEnd& end) const;
@@ -37,6 +37,7 @@ class Outcome {
   Verdict expelled_verdict() const;
 
  private:
+  std::optional<LostMachine> lost_machine(const MachineSet& final, const MachineSet& crashed) const;
   std::optional<Verdict> loss(const MachineSet& final, const MachineSet& crashed) const;
   void note_exit(MachineId machine, std::int32_t code);
   const std::string& name(MachineId machine) const { return job_.machines[machine].name; }
