@@ -239,7 +239,6 @@ void LockChecker::lock_event(const protocol::LockEvent& event) {
 }
 
 void LockChecker::check_waits() {
-  if (world_.outcome.is_aborting()) return;
   const Time now = world_.scheduler.now();
   for (const Rank origin : world_.plan.origins) {
     const ModelRank& rank = world_.ranks[origin];

@@ -25,15 +25,6 @@ bool OutcomeChecker::may_be_ending() const {
                                                          : std::ranges::any_of(world_.ranks, out);
 }
 
-bool OutcomeChecker::is_aborting() const {
-  return !aborts_.empty() && world_.scheduler.now() < first_abort_ + 3s;
-}
-
-void OutcomeChecker::rank_aborting(const std::string& reason) {
-  if (aborts_.empty()) first_abort_ = world_.scheduler.now();
-  aborts_.insert(reason);
-}
-
 void OutcomeChecker::rank_ended(Rank rank, int wait_status, bool finalized) {
   const bool is_tolerant = world_.plan.program == Plan::Program::kTolerant;
   if (wait_status == 0 || (finalized && is_tolerant)) return;

@@ -18,15 +18,13 @@ class OutcomeChecker {
 
   void rank_ended(Rank rank, int wait_status, bool finalized);
   void rank_failed(MachineId observer, Rank rank);
-  void rank_aborting(const std::string& reason);
+  void rank_aborting(const std::string& reason) { aborts_.insert(reason); }
   void rank_finalizing(Rank rank);
   void finalize_returned(Rank rank);
   void job_ended(MachineId machine, const protocol::Verdict& verdict);
 
   // Machines that have the verdict fall silent, so other checks stop once there may be one.
   bool may_be_ending() const;
-  // The first abort is on its way, and will end every call that is still blocked.
-  bool is_aborting() const;
   bool has_exited(MachineId machine) const { return verdicts_.contains(machine); }
   const std::set<Rank>& lost_ranks() const { return lost_ranks_; }
 
@@ -43,7 +41,6 @@ class OutcomeChecker {
   std::set<Rank> lost_ranks_;
   std::set<Rank> finalizing_;
   Time last_finalize_{};
-  Time first_abort_{};
   std::set<std::string> aborts_;
   std::set<MachineId> ended_cut_off_;  // exited for want of a majority
   std::map<MachineId, std::pair<protocol::Verdict, Time>> verdicts_;

@@ -39,7 +39,9 @@ struct Membership::Parts {
                 .tally = outcome.tally()},
                now) {}
 
-  bool is_running() const { return !has_ended && !farewell && !gossip.is_expelled(); }
+  // Ranks run on through the farewell, so their calls must still fail in time.
+  bool is_watching() const { return !has_ended && !gossip.is_expelled(); }
+  bool is_running() const { return is_watching() && !farewell; }
 
   void machine_changed(MachineId machine, MachineState state) {
     calls.emplace_back([=, this] { host.machine_changed(machine, state); });
@@ -246,7 +248,7 @@ void Membership::round_trip_completed(MachineId machine, Time now) {
 }
 
 void Membership::stream_stalled(MachineId machine, Time since, Time now) {
-  if (parts_->is_running()) parts_->gossip.stream_stalled(machine, since, now);
+  if (parts_->is_watching()) parts_->gossip.stream_stalled(machine, since, now);
   parts_->settle(now);
 }
 
