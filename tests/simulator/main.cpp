@@ -13,7 +13,7 @@ struct Options {
   std::size_t machines = 0;
   std::size_t victims = 1;
   int trials = 10;
-  double pause = 2;
+  std::optional<double> pause;
   bool verbose = false;
 };
 
@@ -24,12 +24,15 @@ const std::map<std::string, Fault::Kind> kOutages{
 
 Plan draw_plan(const Options& options, Random& random, Statistics& statistics) {
   if (options.scenario == "random") return random_plan(random, options.machines);
+  const auto length_or = [&](double usual) {
+    return duration_cast<Time>(std::chrono::duration<double>(options.pause.value_or(usual)));
+  };
   if (options.scenario == "pauses") {
-    const std::chrono::duration<double> length(options.pause);
-    return pause_plan(random, options.machines, options.trials, duration_cast<Time>(length));
+    return pause_plan(random, options.machines, options.trials, length_or(2));
   }
   if (options.scenario != "quiet") {
-    return outage_plan(random, options.machines, options.victims, kOutages.at(options.scenario));
+    return outage_plan(random, options.machines, options.victims, kOutages.at(options.scenario),
+                       length_or(7));
   }
   Plan plan = quiet_plan(options.machines);
   statistics.watch_datagrams(options.machines, 2s, plan.finish);
@@ -77,7 +80,7 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(2, 5000));
   app.add_option("--victims", options.victims, "How many machines an outage hits");
   app.add_option("--trials", options.trials, "Pauses and cuts for each seed");
-  app.add_option("--pause", options.pause, "Their length in seconds");
+  app.add_option("--pause", options.pause, "Their length in seconds (2), or an outage's (7)");
   app.add_flag("--verbose", options.verbose, "Print every step that matters");
   CLI11_PARSE(app, argc, argv);
   if (options.scenario != "random" && options.victims >= options.machines) {

@@ -208,7 +208,8 @@ Plan pause_plan(Random& random, std::size_t machines, int trials, Time length) {
   return plan;
 }
 
-Plan outage_plan(Random& random, std::size_t machines, std::size_t victims, Kind kind) {
+Plan outage_plan(Random& random, std::size_t machines, std::size_t victims, Kind kind,
+                 Time length) {
   Plan plan = quiet_plan(machines);
   add_locks(random, plan);
   plan.job.expel_after = 10s;
@@ -216,10 +217,10 @@ Plan outage_plan(Random& random, std::size_t machines, std::size_t victims, Kind
   const Fault& fault = plan.faults.emplace_back(
       Fault{.kind = kind,
             .at = earliest_fault(plan) + random.between(1s, 2s),
-            .duration = 7s,
+            .duration = length,
             .machines = neighbourhood(random, plan, victims, random.chance(0.5)),
             .others = plan.nobody()});
-  plan.finish = fault.at + (kind == Kind::kPowerLoss ? 18s : 10s);
+  plan.finish = fault.at + (kind == Kind::kPowerLoss ? 18s : length + 3s);
   return plan;
 }
 

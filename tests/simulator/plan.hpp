@@ -77,6 +77,7 @@ Plan random_plan(Random& random, std::size_t machines);
 // A busy job on a poor network, with one pause or cut of `length` after another.
 Plan pause_plan(Random& random, std::size_t machines, int trials, Time length);
 // `victims` machines suffer one fault together. They are neighbours, which is the hardest case.
-Plan outage_plan(Random& random, std::size_t machines, std::size_t victims, Fault::Kind kind);
+Plan outage_plan(Random& random, std::size_t machines, std::size_t victims, Fault::Kind kind,
+                 Time length);
 
 }  // namespace tidelock::simulator
