@@ -29,7 +29,8 @@ void Connections::dial_if_due(MachineId id) {
   const protocol::Link* link = node_.machine().link(id);
   if (link == nullptr) return;
   const Time now = node_.machine().now().running;
-  if (const auto generation = peer.dialer.dial_if_due(*link, bool(peer.stream), now)) {
+  const bool is_live = node_.state_of(id) == protocol::MachineState::kLive;
+  if (const auto generation = peer.dialer.dial_if_due(*link, bool(peer.stream), is_live, now)) {
     world_.scheduler.trace("m{} dials m{}, generation {}", node_.id, id, *generation);
     dial(id, false, *generation);
   }

@@ -129,7 +129,10 @@ Time Excuses::deadline_for_call(Time called) const {
   const Plan& plan = world_.plan;
   Time start = called;
   for (const Fault& fault : plan.faults) {
-    if (fault.at <= now) start = std::max(start, fault.end() <= now ? fault.end() : fault.at);
+    // The end of a lone cut buys no time, unless lost packets may slow the recovery.
+    const bool is_lone_cut = fault.is_cut() && plan.faults.size() == 1 && plan.loss == 0;
+    if (fault.at > now) continue;
+    start = std::max(start, fault.end() <= now && !is_lone_cut ? fault.end() : fault.at);
   }
   Time allowance = kBound;
   for (const Fault& fault : plan.faults) {

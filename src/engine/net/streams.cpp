@@ -117,7 +117,9 @@ void Streams::dial_if_due(MachineId id) {
   Peer& peer = peers_[id];
   const protocol::Link* link = machine_.link(id);
   if (link == nullptr) return;
-  const auto generation = peer.dialer.dial_if_due(*link, bool(peer.stream), machine_.now().running);
+  const bool is_live = machine_.membership().state(id) == protocol::MachineState::kLive;
+  const auto generation =
+      peer.dialer.dial_if_due(*link, bool(peer.stream), is_live, machine_.now().running);
   if (generation) connector_.dial(id, Use::kStream, *generation);
 }
 

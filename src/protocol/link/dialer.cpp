@@ -6,15 +6,19 @@ namespace tidelock::protocol {
 namespace {
 
 constexpr Time kFirstGap = 500ms;
+// Calls are waiting, a cut may just have healed, and TCP repeats a lost dial only after a second.
+constexpr Time kGapWhileLive = 500ms;
 // If both ends dialled, one connection may be reset in favour of one that is about to arrive.
 constexpr Time kGapAfterAdopting = 40ms;
 
 }  // namespace
 
-std::optional<std::uint64_t> Dialer::dial_if_due(const Link& link, bool connected, Time now) {
+std::optional<std::uint64_t> Dialer::dial_if_due(const Link& link, bool connected, bool peer_live,
+                                                 Time now) {
   if (connected) {
     const auto stalled = link.stalled_since();
-    if (!stalled || now - std::max(*stalled, dialed_at_) < kRedialEvery) return std::nullopt;
+    if (!stalled || now - std::max(*stalled, adopted_at_) < kRedialEvery) return std::nullopt;
+    if (now - dialed_at_ < (peer_live ? kGapWhileLive : kRedialEvery)) return std::nullopt;
   } else if (now - dialed_at_ < gap_ || (!link.out.has_unsent() && !link.out.waiting_since())) {
     return std::nullopt;
   }
@@ -28,7 +32,7 @@ bool Dialer::adopt(std::uint64_t generation, MachineId from, bool connected, Tim
   newest_generation_ = std::max(newest_generation_, generation);
   if (connected && offered < adopted_) return false;
   adopted_ = offered;
-  dialed_at_ = now;
+  adopted_at_ = dialed_at_ = now;
   gap_ = kGapAfterAdopting;
   return true;
 }

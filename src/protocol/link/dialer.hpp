@@ -11,7 +11,8 @@ class Dialer {
   static constexpr Time kRedialEvery = 2s;
 
   // The generation to dial with, if the link needs a new connection. `now` is running time.
-  std::optional<std::uint64_t> dial_if_due(const Link& link, bool connected, Time now);
+  std::optional<std::uint64_t> dial_if_due(const Link& link, bool connected, bool peer_live,
+                                           Time now);
   // Whether a new connection, dialled by `from`, is to carry the link. Both ends choose alike.
   bool adopt(std::uint64_t generation, MachineId from, bool connected, Time now);
 
@@ -19,6 +20,7 @@ class Dialer {
   std::pair<std::uint64_t, MachineId> adopted_{};  // its generation, and who dialled it
   std::uint64_t newest_generation_ = 0;
   Time dialed_at_ = kLongAgo;
+  Time adopted_at_ = kLongAgo;
   Time gap_{};  // grows while dialling brings nothing
 };
 
