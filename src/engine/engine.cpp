@@ -22,6 +22,7 @@ using protocol::Verdict;
 
 // By then, streams that a death has left idle have let go of their buffers.
 constexpr Time kTrimAfterDeath = 3s;
+constexpr Time kLongestLifelineWait = 1s;
 
 Temper temper_for(const Job& job, std::size_t host_processes) {
   cpu_set_t cores;
@@ -73,6 +74,7 @@ class Loop final : public Engine, Machine::Host {
   void job_ended(const Verdict& verdict) override { verdict_ = verdict; }
 
   RankPort& local(Rank rank) { return locals_[index_of_[rank]]; }
+  void start_ranks_if_watched();
   bool drain_ranks();
   void send_all();
   bool doze(Time limit);
@@ -89,6 +91,7 @@ class Loop final : public Engine, Machine::Host {
   std::vector<RankPort*> with_mail_;
   std::optional<Time> trim_at_;
   std::optional<Verdict> verdict_;
+  bool ranks_started_ = false;
   DatagramSocket datagrams_;
   Gatekeeper gatekeeper_;  // outlives the gates, which the machine owns
   Machine machine_;
@@ -123,6 +126,7 @@ Verdict Loop::run() {
   bool polling = false;
   Time next_tick = read_clock();
   while (!verdict_) {
+    if (!ranks_started_) start_ranks_if_watched();
     const bool ready = polling ? poller_.wait(0s) : doze(next_tick - read_clock());
     machine_.set_clock(read_clock());
     if (ready) poller_.dispatch();
@@ -140,6 +144,13 @@ Verdict Loop::run() {
     }
   }
   return *verdict_;
+}
+
+// Until there is a lifeline, a crash of this machine would pass for silence.
+void Loop::start_ranks_if_watched() {
+  ranks_started_ = job_.machines.size() == 1 || streams_.has_had_lifeline() ||
+                   machine_.now().running >= kLongestLifelineWait;
+  if (ranks_started_) supervisor_.start_ranks();
 }
 
 bool Loop::drain_ranks() {

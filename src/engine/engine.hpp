@@ -51,7 +51,8 @@ class Engine {
 class Supervisor {
  public:
   virtual void start(Engine& engine) = 0;
-  virtual void tick() = 0;  // about every 20 ms
+  virtual void start_ranks() = 0;  // once, a moment later
+  virtual void tick() = 0;         // about every 20 ms
 
   // The rank has called MPI_Init in process `pid`, which a wrapper script may have started.
   virtual void rank_attached(Rank rank, pid_t pid) = 0;

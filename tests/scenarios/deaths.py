@@ -69,8 +69,9 @@ def lifecycle(launcher, phase, seed):
     """Eight ranks on four machines. Odd seeds crash the victim's whole machine."""
     victim, whole_machine = seed // 2 % 8, seed % 2
     words = [f"phase={phase}", f"victim={victim}", f"machine={whole_machine}", f"seed={seed}"]
-    shape = {"ranks": 8, "machines": 4, "options": QUICK_EXPULSION}
-    result = launcher.run("scenarios/lifecycle", *words, **shape, check=False)
+    shape = {"ranks": 8, "machines": 4}
+    # Less than --expel-after, which a crash that passed for silence would have to wait out.
+    result = launcher.run("scenarios/lifecycle", *words, **shape, check=False, timeout=25)
     answers = dict(re.findall(r"^rank (\d+) answered, with (\d+) left$", result.stdout, re.M))
     struck = {victim, victim ^ whole_machine}
     if result.returncode == 0:

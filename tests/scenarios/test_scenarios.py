@@ -73,6 +73,13 @@ def test_death_during_a_collective_phase(mpi, phase):
         deaths.lifecycle(mpi, phase, seed)
 
 
+def test_a_crash_as_the_first_rank_starts_is_known_for_a_crash(mpi):
+    script = 'if [ "$TIDELOCK_RANK" = 0 ]; then kill -KILL 0; fi'
+    for _ in range(40):
+        result = mpi.run("/bin/sh", "-c", script, ranks=64, machines=4, check=False)
+        assert "was lost when that machine crashed" in result.stderr, result
+
+
 @needs_root
 def test_strangers_change_nothing(mpi):
     traffic.strangers(mpi, seconds=4)

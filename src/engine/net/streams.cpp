@@ -61,6 +61,7 @@ void Streams::adopt_lifeline(MachineId id, Fd socket, bool ours) {
   Fd& lifeline = peers_[id].lifelines[ours ? 1 : 0];
   disconnect(lifeline);
   lifeline = std::move(socket);
+  has_had_lifeline_ = true;
   poller_.watch(lifeline.get(), EPOLLIN, [this, id, &lifeline](std::uint32_t) {
     char byte = 0;
     const ssize_t count = recv(lifeline.get(), &byte, 1, 0);

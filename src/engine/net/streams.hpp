@@ -21,6 +21,8 @@ class Streams {
   void drop(MachineId machine);
   void tick();
 
+  // Whether another machine would hear from the kernel if this one crashed.
+  bool has_had_lifeline() const { return has_had_lifeline_; }
   // Whether any stream has brought bytes since the last call.
   bool take_activity() { return std::exchange(active_, false); }
 
@@ -47,6 +49,7 @@ class Streams {
   std::vector<Peer> peers_;
   std::vector<MachineId> wanted_;  // peers that have had something to write
   Time lifelines_checked_at_ = protocol::kLongAgo;
+  bool has_had_lifeline_ = false;
   bool active_ = false;
 };
 

@@ -38,7 +38,7 @@ RankProcesses::RankProcesses(std::vector<RankSpec> specs) {
   next_to_start_ = processes_.begin();
 }
 
-void RankProcesses::start(engine::Engine& engine) {
+void RankProcesses::prepare(engine::Engine& engine) {
   engine_ = &engine;
   engine::Poller& poller = engine.poller();
   adopt_orphans();
@@ -48,8 +48,11 @@ void RankProcesses::start(engine::Engine& engine) {
   start_failures_ = make_pipe();
   set_nonblocking(start_failures_.read.get());
   poller.watch(start_failures_.read.get(), EPOLLIN, [this](std::uint32_t) { on_start_failure(); });
+}
+
+void RankProcesses::start() {
   always_ready_ = Fd(checked(eventfd(1, EFD_CLOEXEC), "eventfd"));
-  poller.watch(always_ready_.get(), EPOLLIN, [this](std::uint32_t) { start_some(); });
+  engine_->poller().watch(always_ready_.get(), EPOLLIN, [this](std::uint32_t) { start_some(); });
 }
 
 void RankProcesses::start_some() {

@@ -14,7 +14,8 @@ class RankProcesses {
  public:
   explicit RankProcesses(std::vector<RankSpec> specs);
 
-  void start(engine::Engine& engine);
+  void prepare(engine::Engine& engine);
+  void start();
   void tick(Time now);
   void attached(Rank rank, pid_t pid);
 

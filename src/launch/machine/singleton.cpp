@@ -55,6 +55,7 @@ class SingletonSupervisor final : public engine::Supervisor {
   }
   void rank_corrupted(Rank /*rank*/) override { kill(rank_, SIGKILL); }
 
+  void start_ranks() override {}
   void tick() override {}
   void rank_attached(Rank /*rank*/, pid_t /*pid*/) override {}
   void machine_changed(MachineId /*machine*/, protocol::MachineState /*state*/) override {}

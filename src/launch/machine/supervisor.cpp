@@ -37,8 +37,10 @@ class MachineSupervisor final : public engine::Supervisor {
     });
     agent_.send("running");
     if (home_) sched_setaffinity(0, sizeof(cpu_set_t), &*home_);
-    ranks_.start(engine);
+    ranks_.prepare(engine);
   }
+
+  void start_ranks() override { ranks_.start(); }
 
   void tick() override {
     const Time now = read_clock();
