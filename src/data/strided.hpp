@@ -1,6 +1,7 @@
 // Copies between the blocks of one Run and packed bytes.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -24,7 +25,7 @@ inline std::byte* byte_at(const void* base, std::int64_t offset) {
     std::memcpy(to + length - width, from + length - width, width);
   };
   if (length < 4 || length > 32) {
-    std::memcpy(to, from, static_cast<std::size_t>(length));
+    std::copy_n(from, length, to);
   } else if (length >= 16) {
     both_ends(16);
   } else if (length >= 8) {

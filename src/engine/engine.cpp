@@ -8,6 +8,7 @@
 
 #include "base/patience.hpp"
 #include "engine/local/arena.hpp"
+#include "engine/local/muster.hpp"
 #include "engine/local/rank_port.hpp"
 #include "engine/local/window_memory.hpp"
 #include "engine/net/datagram_socket.hpp"
@@ -76,7 +77,7 @@ class Loop final : public Engine, Machine::Host {
   RankPort& local(Rank rank) { return locals_[index_of_[rank]]; }
   void start_ranks_if_watched();
   bool drain_ranks();
-  void send_all();
+  bool send_all();
   bool doze(Time limit);
   void tick();
 
@@ -89,10 +90,12 @@ class Loop final : public Engine, Machine::Host {
   std::vector<RankPort> locals_;
   std::vector<std::uint32_t> index_of_;  // by rank
   std::vector<RankPort*> with_mail_;
+  Muster muster_;
   std::optional<Time> trim_at_;
   std::optional<Verdict> verdict_;
   bool ranks_started_ = false;
   DatagramSocket datagrams_;
+  ParcelFile parcels_;
   Gatekeeper gatekeeper_;  // outlives the gates, which the machine owns
   Machine machine_;
   Streams streams_;
@@ -109,9 +112,9 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
       datagrams_(std::move(setup.datagrams), job_, setup.self, setup.session),
       gatekeeper_(Mapping(arena_.fd(), wire::kGatesStart, wire::kGates * sizeof(wire::Gate)),
                   locals_, machine_),
-      machine_(job_, setup.self, *this, read_clock()),
+      machine_(job_, setup.self, *this, read_clock(), parcels_.space()),
       streams_(poller_, std::move(setup.listener), job_, setup.self, setup.session.key, machine_,
-               [this](Fd socket) { supervisor_.admin_connected(std::move(socket)); }) {
+               parcels_, [this](Fd socket) { supervisor_.admin_connected(std::move(socket)); }) {
   for (std::uint32_t i = 0; i < locals_.size(); ++i) index_of_[locals_[i].rank()] = i;
   poller_.watch(bell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
   poller_.watch(datagrams_.fd(), EPOLLIN, [this](std::uint32_t) {
@@ -135,13 +138,14 @@ Verdict Loop::run() {
       next_tick = machine_.now().real + Machine::kTick;
       tick();
     }
-    send_all();
+    const bool all_sent = send_all();
     if (streams_.take_activity() || ranks_active) {
       patience.reset();
       polling = true;
     } else if (polling) {
       polling = patience.linger();
     }
+    polling |= !all_sent;
   }
   return *verdict_;
 }
@@ -157,6 +161,7 @@ bool Loop::drain_ranks() {
   bool active = false;
   for (RankPort& each : locals_) {
     if (each.urgent() || each.congested()) {
+      muster_.called(each.rank());
       active |= each.drain(machine_, RankPort::Reach::kUntilCongested);
     }
   }
@@ -165,9 +170,17 @@ bool Loop::drain_ranks() {
          std::ranges::any_of(with_mail_, [](RankPort* each) { return each->can_publish(); });
 }
 
-void Loop::send_all() {
-  machine_.flush();
-  std::erase_if(with_mail_, [](RankPort* each) { return !(each->has_mail = each->publish()); });
+// Returns false if frames were kept back.
+bool Loop::send_all() {
+  const Time now = machine_.now().real;
+  const bool send = !muster_.waits(now) || verdict_;
+  if (send) machine_.flush();
+  std::erase_if(with_mail_, [&](RankPort* each) {
+    each->has_mail = each->publish();
+    if (!each->has_mail) muster_.answered(each->rank(), now);
+    return !each->has_mail;
+  });
+  return send;
 }
 
 // Sleeps until a descriptor is ready or a rank rings. Returns whether a descriptor is ready.

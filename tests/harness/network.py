@@ -76,7 +76,7 @@ class Network:
         return ["ip", "netns", "exec", self.namespace(host)]
 
     def nft(self, host, script):
-        _run(*self.prefix(host), "nft", "-f", "-", script=script)
+        return _run(*self.prefix(host), "nft", "-f", "-", script=script)
 
     def cut(self, these, those, one_way=False):
         """Loses what `these` hosts send to `those`, and the reverse unless `one_way`."""
@@ -93,6 +93,11 @@ class Network:
         """Loses this share of all packets between hosts, until heal()."""
         for host in self.hosts:
             self.nft(host, f"add rule ip faults loss numgen random mod 100 < {percent} drop")
+
+    def reset_connections(self, host, one_in):
+        """Answers some of the large packets that reach the host with a reset, until heal()."""
+        some = f"meta l4proto tcp meta length > 1000 numgen random mod {one_in} == 0"
+        self.nft(host, f"add rule ip faults loss {some} counter reject with tcp reset")
 
     def heal(self):
         for host in self.hosts:

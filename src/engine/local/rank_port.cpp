@@ -1,12 +1,13 @@
 #include "engine/local/rank_port.hpp"
 
 #include "base/clock.hpp"
+#include "data/streaming.hpp"
 
 namespace tidelock::engine {
 namespace {
 
 constexpr std::size_t kBacklogPiece = 64 * 1024;
-constexpr std::uint64_t kReleaseEvery = 32 * 1024;
+constexpr std::uint64_t kStride = 32 * 1024;  // a rank hears this often how far a long batch is
 
 }  // namespace
 
@@ -48,7 +49,7 @@ bool RankPort::drain(protocol::Machine& machine, Reach reach) {
       return true;
     }
     outbox_.pop(record);
-    if (outbox_.position() - released >= kReleaseEvery) {
+    if (outbox_.position() - released >= kStride) {
       outbox_.release();
       released = outbox_.position();
     }
@@ -116,6 +117,7 @@ std::byte* RankPort::deliver(std::size_t bytes) {
   if (closed_) {
     backlog_.clear();
   } else if (backlog_.empty()) {
+    if (inbox_.position() - published_ >= kStride) show_inbox();
     if (std::byte* place = inbox_.reserve(bytes)) return place;
     mailbox_->backlog.store(1);
   }
@@ -135,7 +137,7 @@ void RankPort::move_backlog() {
     Bytes rest = waiting;
     wire::take_record(rest);
     const std::size_t bytes = waiting.size() - rest.size();
-    std::memcpy(inbox_.reserve(bytes), waiting.data(), bytes);
+    copy_away(inbox_.reserve(bytes), waiting.data(), static_cast<std::int64_t>(bytes));
     backlog_moved_ += bytes;
     if (!rest.empty()) continue;
     backlog_.pop_front();
@@ -147,11 +149,14 @@ void RankPort::move_backlog() {
 bool RankPort::publish() {
   if (closed_) return false;
   move_backlog();
-  if (std::exchange(published_, inbox_.position()) != inbox_.position()) {
-    inbox_.publish();
-    mailbox_->wake(wire::Mailbox::kForInput);
-  }
+  show_inbox();
   return !backlog_.empty();
+}
+
+void RankPort::show_inbox() {
+  if (std::exchange(published_, inbox_.position()) == inbox_.position()) return;
+  inbox_.publish();
+  mailbox_->wake(wire::Mailbox::kForInput);
 }
 
 void RankPort::close() {

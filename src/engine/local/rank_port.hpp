@@ -52,6 +52,7 @@ class RankPort {
   bool pass_staged(protocol::Machine& machine, const wire::Record& operation);
   void condemn();
   void move_backlog();
+  void show_inbox();
 
   Rank rank_;
   Mapping mapping_;

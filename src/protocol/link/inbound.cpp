@@ -5,6 +5,11 @@
 namespace tidelock::protocol {
 
 MutableBytes Inbound::space() {
+  // Near the buffer's end, stopping where a frame does saves moving the start of the next.
+  if (buffer_.size() - filled_ < appetite_ && missing_ > 0 &&
+      filled_ + missing_ <= buffer_.size()) {
+    return {buffer_.data() + filled_, missing_};
+  }
   if (!holding() && parsed_ > 0 && (parsed_ == filled_ || buffer_.size() - filled_ < appetite_)) {
     std::memmove(buffer_.data(), buffer_.data() + parsed_, filled_ - parsed_);
     filled_ -= std::exchange(parsed_, 0);
@@ -15,6 +20,7 @@ MutableBytes Inbound::space() {
 
 void Inbound::filled(std::size_t bytes) {
   filled_ += bytes;
+  missing_ = 0;
   if (filled_ == buffer_.size()) appetite_ = std::min(4 * appetite_, kMaxFramePayload);
 }
 
@@ -25,7 +31,11 @@ std::optional<FrameHeader> Inbound::next_header() {
     if (!header) return std::nullopt;
     malformed_ = header->payload_bytes > kMaxFramePayload || header->payload_bytes % 8 != 0 ||
                  header->sequence > sequence_ + 1;
-    if (malformed_ || header->payload_bytes > rest.size()) return std::nullopt;
+    if (malformed_) return std::nullopt;
+    if (header->payload_bytes > rest.size()) {
+      missing_ = header->payload_bytes - rest.size();
+      return std::nullopt;
+    }
 
     const Payload payload{parsed_ + sizeof(FrameHeader), header->payload_bytes, header->sequence};
     parsed_ = payload.offset + payload.bytes;
@@ -38,6 +48,7 @@ std::optional<FrameHeader> Inbound::next_header() {
 
 void Inbound::restart() {
   filled_ = parsed_;
+  missing_ = 0;
   malformed_ = false;
 }
 

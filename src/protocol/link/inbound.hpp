@@ -37,6 +37,7 @@ class Inbound {
   Buffer buffer_;
   std::size_t parsed_ = 0;
   std::size_t filled_ = 0;
+  std::size_t missing_ = 0;      // of the partial frame, if its header has come
   std::size_t appetite_ = 4096;  // the least space to offer; grows with the traffic
   std::deque<Payload> held_;
   std::uint64_t sequence_ = 0;

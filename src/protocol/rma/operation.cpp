@@ -1,6 +1,6 @@
 #include "protocol/rma/operation.hpp"
 
-#include "data/strided.hpp"
+#include "data/streaming.hpp"
 
 namespace tidelock::protocol {
 namespace {
@@ -61,7 +61,11 @@ Result Operation::read(Memory& memory, std::byte* packed) const {
 Operation::Outcome Operation::write(Memory& memory, const std::byte* packed) const {
   if (memory.base() == nullptr) return {memory.write(runs(), packed), true};
   for (const Run& run : runs()) {
-    scatter(memory.base(), run, packed);
+    if (run.count == 1) {
+      copy_away(memory.base() + run.offset, packed, run.length);
+    } else {
+      scatter(memory.base(), run, packed);
+    }
     packed += run.bytes();
   }
   return {Result::kDone, true};
@@ -71,7 +75,7 @@ Operation::Outcome Operation::accumulate(Memory& memory) {
   if (header_.op == Operator::kNoOp) return {};
   if (header_.op == Operator::kReplace) return write(memory, operand_);
   const std::size_t elements = bytes_ / element_bytes_;
-  if (memory.base() != nullptr && header_.runs == 1 && runs_[0].count == 1) {
+  if (memory.base() != nullptr && is_one_block()) {
     reducer_(memory.base() + runs_[0].offset, operand_, elements);
     return {Result::kDone, true};
   }
@@ -81,7 +85,9 @@ Operation::Outcome Operation::accumulate(Memory& memory) {
 }
 
 Operation::Outcome Operation::apply(Memory& memory, std::byte* fetched) {
-  if (reads()) {
+  if (header_.action == Action::kGet && memory.base() != nullptr && is_one_block()) {
+    copy_away(fetched, memory.base() + runs_[0].offset, runs_[0].length);
+  } else if (reads()) {
     if (const Result result = read(memory, fetched); result != Result::kDone) return {result};
   }
   switch (header_.action) {
