@@ -69,6 +69,19 @@ I removed the guards and ran `tests/create`, to see that the hazards are real an
 
 ## Left open
 
-Threaded processes, dynamic windows and windows under a page stay on system calls. If threads start after a window is created and the
-program then forks, the C library resets its stream locks in the child before the snapshot is installed; a stream on an edge page would have its lock
-reset in the parent too. `MADV_DONTFORK` would turn that into a certain crash of the child, which seemed worse.
+Threaded processes, dynamic windows and windows under a page stay on system calls.
+
+## Children
+
+At first the snapshot was the only guard, so a child of `_Fork` or `clone`, which runs no fork handler, wrote the parent's pages. I had rejected `MADV_DONTFORK`
+because the C library resets its stream locks in the child before any handler runs: a stream on an edge page would crash the child. Without it, that reset reached the
+parent. Reading then showed a third hole that no page of the manual named: `MPI_Win_allocate` and `MPI_Alloc_mem` memory had no snapshot, so even `fork` shared it.
+
+| Option | Why not, or why |
+|---|---|
+| `MADV_DONTFORK`, lifted for the length of a `fork` | The child's early writes still reach the parent, and so does another thread's `_Fork` meanwhile |
+| Move only the pages wholly inside the window | Rejected above |
+| Give the child a private mapping of the arena, with no copy | It would see the parent's later stores, and zeros once the rank is dead |
+| **`MADV_DONTFORK` always. For the length of a `fork`, a `SIGSEGV` handler installs the snapshot if the child needs it before our fork handler** | Chosen, and the only one built |
+
+The kernel now does the keeping out, for every kind of child. The price is that a child of `_Fork` crashes on a neighbour of the array, and that `fork` copies allocated windows too.

@@ -29,6 +29,8 @@ target_include_directories(mpi_abi
   PRIVATE ${CMAKE_BINARY_DIR}/generated)
 target_link_libraries(mpi_abi PRIVATE tidelock_protocol)
 make_lean_library(mpi_abi ${CMAKE_CURRENT_SOURCE_DIR}/binding/exports.map)
+# A forked child may lack the heap pages that binding a symbol at its first call would read.
+target_link_options(mpi_abi PRIVATE LINKER:-z,now)
 
 # The compiler wrappers find the headers and libraries from where they are, so the tree can move.
 function(add_compiler_wrapper name compiler variable libraries)

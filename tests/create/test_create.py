@@ -7,7 +7,7 @@ import pytest
 
 CASES = [
     (program, case)
-    for program in ["kinds", "writers"]
+    for program in ["kinds", "writers", "children"]
     for case in re.findall(r"CASE\((\w+)\)", Path(__file__).with_name(f"{program}.cpp").read_text())
 ]
 

@@ -77,10 +77,11 @@ std::optional<AddressSpace> AddressSpace::survey(int arena) {
     constexpr std::string_view kFlags = "VmFlags:";
     if (line[0] < 'A' || line[0] > 'Z') return note_mapping(space, line, file);
     if (!std::string_view(line).starts_with(kFlags) || space.extents.empty()) return;
-    Extent::Kind& kind = space.extents.back().kind;
-    if (kind == Extent::Kind::kPlain && !are_plain(line + kFlags.size())) {
-      kind = Extent::Kind::kOther;
-    }
+    Extent& extent = space.extents.back();
+    const std::string_view flags = line + kFlags.size();
+    if (extent.kind == Extent::Kind::kPlain && !are_plain(flags))
+      extent.kind = Extent::Kind::kOther;
+    extent.withheld = extent.kind == Extent::Kind::kArena && flags.find(" dc") != flags.npos;
   };
   if (fstat(arena, &file) != 0 || !for_each_line("/proc/thread-self/status", read_status) ||
       !for_each_line("/proc/thread-self/smaps", read_mappings)) {

@@ -20,6 +20,7 @@ struct Extent {
   std::uint64_t offset = 0;  // in its file
   int protection = 0;
   Kind kind = Kind::kOther;
+  bool withheld = false;  // in the arena, and not inherited by children
 };
 
 struct AddressSpace {

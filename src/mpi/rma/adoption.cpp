@@ -1,10 +1,8 @@
 #include "mpi/rma/adoption.hpp"
 
-#include <pthread.h>
 #include <sys/rseq.h>
 
 #include <algorithm>
-#include <csignal>
 #include <map>
 #include <mutex>
 #include <utility>
@@ -12,6 +10,7 @@
 #include "base/clock.hpp"
 #include "mpi/core/error.hpp"
 #include "mpi/port/channel.hpp"
+#include "mpi/rma/forks.hpp"
 #include "mpi/rma/heap.hpp"
 #include "mpi/rma/page_moves.hpp"
 
@@ -53,28 +52,6 @@ auto& pins = *new Pins;
 auto& areas = *new std::vector<Area>;
 Time paid_until{};
 std::uint64_t offsets_left = wire::kSharedHeapStart / 2;  // the rest are for MPI_Alloc_mem
-
-// Keeps out signal handlers, which might write to a moving page, and other threads' forks.
-class Stillness {
- public:
-  void lock() {
-    sigset_t all;
-    sigset_t before;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before);
-    mutex_.lock();
-    before_ = before;
-  }
-  void unlock() {
-    const sigset_t before = before_;
-    mutex_.unlock();
-    pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  }
-
- private:
-  std::mutex mutex_;
-  sigset_t before_{};
-} stillness;
 
 std::uintptr_t address_of(const void* place) { return reinterpret_cast<std::uintptr_t>(place); }
 
@@ -252,42 +229,6 @@ void drop(Pins::iterator first, Pins::iterator end) {
   if (!areas.empty()) give_back();
 }
 
-Snapshots snapshots;
-bool snapshots_whole = true;
-
-void before_fork() {
-  stillness.lock();
-  snapshots_whole = true;
-  if (areas.empty()) return;
-  // Freeing these later would change the heap after its snapshot.
-  static auto& remains = *new std::vector<Extent>;
-  remains.clear();
-  if (const auto space = AddressSpace::survey(port::channel.arena)) {
-    for (const Area& area : areas) add_remains(remains, *space, area);
-  } else {
-    snapshots_whole = false;
-  }
-  for (const Extent& pages : remains) snapshots_whole &= snapshots.add(port::channel.arena, pages);
-}
-
-void in_parent() {
-  snapshots.discard();
-  stillness.unlock();
-}
-
-void in_child() {
-  if (!snapshots_whole || !snapshots.install()) {
-    constexpr std::string_view kWhy = "tidelock: cannot copy the windows for a forked child\n";
-    std::ignore = write(STDERR_FILENO, kWhy.data(), kWhy.size());
-    _exit(EXIT_FAILURE);
-  }
-  areas.clear();
-  stillness.unlock();
-}
-
-// At load, so that the snapshot follows the program's own handlers, and the child's come after it.
-const bool forks_are_handled = pthread_atfork(before_fork, in_parent, in_child) == 0;
-
 }  // namespace
 
 std::optional<std::uint64_t> adopt(const void* base, std::int64_t bytes) {
@@ -295,7 +236,7 @@ std::optional<std::uint64_t> adopt(const void* base, std::int64_t bytes) {
   const Span pages = pages_of(address_of(base), bytes);
   // The mapping of a single page could not be kept from growing.
   if (bytes < getpagesize() || std::cmp_equal(pages.bytes(), getpagesize()) || bytes > kLargest ||
-      !forks_are_handled || paid_until > began + kThrift * kAllowance) {
+      paid_until > began + kThrift * kAllowance) {
     return std::nullopt;
   }
   const std::lock_guard still(stillness);

@@ -10,6 +10,7 @@
 #include "mpi/core/error.hpp"
 #include "mpi/core/info.hpp"
 #include "mpi/port/channel.hpp"
+#include "mpi/rma/forks.hpp"
 
 namespace tidelock::mpi::rma {
 namespace {
@@ -51,19 +52,27 @@ std::optional<std::uint64_t> Block::find(const void* address, std::int64_t bytes
   return block.offset_ + within;
 }
 
-Block::Block(std::uint64_t offset, std::int64_t bytes) : offset_(offset) {
+Block::Block(std::uint64_t offset, std::int64_t bytes, Owner owner) : offset_(offset) {
+  const std::lock_guard still(stillness);
   try {
     mapping_ = Mapping(port::channel.arena, offset, whole_pages(bytes));
   } catch (const std::system_error& error) {
     throw Error(MPI_ERR_NO_MEM, "{} bytes of memory cannot be had: {}", bytes, error.what());
   }
-  if (bytes > 0) blocks.emplace(data(), this);
+  if (bytes == 0) return;
+  if (owner == Owner::kThisRank && !withhold_from_children(data(), mapping_.size())) {
+    throw Error(MPI_ERR_NO_MEM, "{} bytes of memory cannot be kept from child processes", bytes);
+  }
+  blocks.emplace(data(), this);
 }
 
 Block::~Block() {
-  if (blocks.erase(data()) == 0) return;
+  const std::lock_guard still(stillness);
+  const Mapping mapping = std::move(mapping_);
+  // A forked child frees only its copy.
+  if (blocks.erase(mapping.data()) == 0 || getpid() != process_) return;
   fallocate(port::channel.arena, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-            static_cast<off_t>(offset_), static_cast<off_t>(mapping_.size()));
+            static_cast<off_t>(offset_), static_cast<off_t>(mapping.size()));
 }
 
 }  // namespace tidelock::mpi::rma
@@ -86,7 +95,8 @@ void Alloc_mem(MPI_Aint size, MPI_Info info, void* baseptr) {
     memory = std::shared_ptr<std::byte[]>(new std::byte[size]);
   } else {
     size = std::max<MPI_Aint>(size, 1);
-    const auto block = std::make_shared<Block>(Block::reserve(size, Block::Owner::kThisRank), size);
+    const auto owner = Block::Owner::kThisRank;
+    const auto block = std::make_shared<Block>(Block::reserve(size, owner), size, owner);
     memory = {block, block->data()};
   }
   *static_cast<void**>(baseptr) = memory.get();

@@ -19,7 +19,7 @@ class Block {
   static std::optional<std::uint64_t> find(const void* address, std::int64_t bytes);
 
   // Throws MPI_ERR_NO_MEM.
-  Block(std::uint64_t offset, std::int64_t bytes);
+  Block(std::uint64_t offset, std::int64_t bytes, Owner owner);
   ~Block();
   Block(const Block&) = delete;
   Block& operator=(const Block&) = delete;
@@ -28,6 +28,7 @@ class Block {
 
  private:
   std::uint64_t offset_;
+  pid_t process_ = getpid();
   Mapping mapping_;
 };
 

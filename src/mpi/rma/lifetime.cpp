@@ -124,8 +124,8 @@ void share_memory(Window& window) {
   }
   offset = collective::bcast_value(comm, offset, 0);
   if (offset == 0) throw Error(MPI_ERR_NO_MEM, "{} bytes of shared memory cannot be had", total);
-  window.base =
-      byte_at(window.block.emplace(offset, total).data(), window.segments[comm.rank()].offset);
+  const Block& block = window.block.emplace(offset, total, Block::Owner::kAllWhoMapIt);
+  window.base = byte_at(block.data(), window.segments[comm.rank()].offset);
 }
 
 void change_region(MPI_Win win, const void* base, MPI_Aint size, int error_class, const char* why) {
@@ -167,7 +167,7 @@ void Win_allocate(MPI_Aint size, MPI_Aint disp_unit, MPI_Info info, MPI_Comm com
                   MPI_Win* win) {
   const auto allocate = [](Window& window) {
     const std::uint64_t offset = Block::reserve(window.size, Block::Owner::kThisRank);
-    window.base = window.block.emplace(offset, window.size).data();
+    window.base = window.block.emplace(offset, window.size, Block::Owner::kThisRank).data();
   };
   *static_cast<void**>(baseptr) =
       create(MPI_WIN_FLAVOR_ALLOCATE, size, disp_unit, info, comm, win, allocate).base;

@@ -10,6 +10,7 @@
 #include <new>
 
 #include "data/strided.hpp"
+#include "mpi/rma/forks.hpp"
 
 namespace tidelock::mpi::rma {
 namespace {
@@ -83,7 +84,11 @@ bool for_each_stretch(int arena, const Extent& pages, Visit visit) {
 bool copy_from_arena(int arena, const Extent& pages, std::byte* to) {
   return for_each_stretch(arena, pages, [&](off_t at, off_t bytes) {
     madvise(to + at, bytes, MADV_POPULATE_WRITE);  // cheaper than a fault for each page
-    return pread(arena, to + at, bytes, static_cast<off_t>(pages.offset) + at) == bytes;
+    for (const off_t end = at + bytes; at < end; at += bytes) {  // one call reads under 2 GiB
+      bytes = pread(arena, to + at, end - at, static_cast<off_t>(pages.offset) + at);
+      if (bytes <= 0) return false;
+    }
+    return true;
   });
 }
 
@@ -117,6 +122,7 @@ bool copy_to_arena(int arena, const Extent& pages, std::byte* mapped) {
 std::size_t move_to_arena(int arena, const Extent& pages) {
   std::byte* fresh = map(size_of(pages), pages.protection, MAP_SHARED, arena, pages.offset);
   const std::size_t moved = in_steps(pages, fresh, [&](const Extent& part, std::byte* with) {
+    if (!withhold_from_children(with, size_of(part))) return false;
     if (copy_to_arena(arena, part, with) && replace(part, with)) return true;
     punch(arena, part);
     return false;
