@@ -35,8 +35,8 @@ failure and then counted reports found none now and then: its question had overt
 
 ## Where we keep the nearest rule
 
-- **An unlock that was applied, whose acknowledgment was then cut off.** The origin gets `MPIX_ERR_UNREACHABLE`, and there is no report:
-  the epoch was applied whole and the lock had already passed on. Reporting it would mean holding every lock for one more round trip.
+- **An unlock that was applied, whose acknowledgment was then cut off.** Its report is filed when contact returns, so the holders in between are
+  not told, and an expelled origin gets `MPIX_ERR_UNREACHABLE`. [unanswered-unlocks.md](unanswered-unlocks.md) has the interleavings.
 - **A request that was abandoned before its grant** leaves no report, since it never held the lock and nothing of it was applied.
 - **A silence that comes and goes while the holder computes.** Its engine gives up on the target for all its ranks at once, so the epoch
   is reclaimed though no call had failed. The holder then gets `MPIX_ERR_LOCK_LOST`, not `_UNREACHABLE`: the target does answer by then.

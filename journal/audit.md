@@ -94,6 +94,7 @@ that error in an expelled rank's open epochs and for no report of a whole epoch,
 `UNREACHABLE` would describe it, but would break the first rule for a rank that unlocks just after waking. The data is safe: survivors see
 what they would if the rank had died after its unlock arrived. The behaviour stays and the manual states it. The checker excuses only a rank that
 did not survive, on another machine, in a round that ended with its unlock.
+That was later fixed, and the excuse removed from both checkers ([unanswered-unlocks.md](unanswered-unlocks.md)).
 
 **The manual gave `PROC_FAILED` for an expelled rank's collectives.** They return `UNREACHABLE`. The page is corrected.
 

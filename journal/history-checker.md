@@ -36,3 +36,4 @@ second apart now count as one.
 The unlock shows a line of the contract that cannot hold in full. The target applies an unlock, the acknowledgment is lost in a cut, and the origin abandons the epoch. The
 target has already granted the lock to others, so there is nothing to reclaim and no report, even if the epoch was a long one. Only holding every lock until the
 acknowledgment is itself acknowledged would change that, at a round trip for each epoch. The nearest safe rule is the one we keep: with no report, the last batch was applied whole or not at all.
+A long epoch has since gained a late report ([unanswered-unlocks.md](unanswered-unlocks.md)).

@@ -14,9 +14,10 @@ namespace tidelock::wire {
 inline constexpr const char* kRankVariable = "TIDELOCK_RANK";
 inline constexpr const char* kArenaVariable = "TIDELOCK_ARENA_FD";
 inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd: wakes the engine
+inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 3;
+inline constexpr std::uint32_t kArenaVersion = 4;
 
 inline constexpr std::uint64_t kSliceBytes = std::uint64_t{1} << 48;
 // Within a slice. What a rank allocates for others too must outlive it, so that has its own half.

@@ -34,7 +34,8 @@ struct Lock {
   std::uint32_t era = 0;  // the last that the origin heard of, for the target's machine
   Mode mode{};
   std::uint8_t direct = 0;  // the origin can store to the window without asking
-  std::uint16_t unused = 0;
+  std::uint8_t far = 0;     // the origin is on another machine, so it may miss an answer
+  std::uint8_t unused = 0;
 };
 
 enum class Action : std::uint8_t {
@@ -68,6 +69,7 @@ enum class Purpose : std::uint64_t {
   kFlush,
   kUnlock,
   kRelease,  // ends the epoch in any state, with no answer and no report
+  kAbandon,  // the unlock failed as unreachable; if the target applied it, it files a report
 };
 
 struct Sync {
@@ -117,6 +119,7 @@ struct Ack {
   EpochId epoch = 0;
   Ticket ticket = 0;
   std::uint64_t rejected = 0;  // operations since the last Ack that fell outside the window
+  std::uint64_t kept = 0;      // the unlocked epoch's ranges, until a release or an abandonment
 };
 
 enum class Ending : std::uint64_t { kTargetFailed = 1, kUnreachable, kLockLost, kUnseenReport };

@@ -34,14 +34,9 @@ class History:
 
     def lost_its_lock(self, place, stamp):
         """Whether the round with this stamp must be in a report if any of it was applied."""
-        origin, round_ = split_stamp(stamp)
+        _, round_ = split_stamp(stamp)
         # MPIX_Win_repaired can save a repair before its unlock fails.
-        if self.fate(place, stamp) != LOCK_LOST or round_ >= CENSUS_ROUNDS:
-            return False
-        # An expelled rank is told LOCK_LOST without being able to ask whether its unlock arrived.
-        burst = next(b for b in self.by_pair[place, origin] if b.attempted == round_)
-        unlocked = (round_ - burst.first_round + 1) % burst.rounds_per_epoch == 0
-        return self.survived(origin) or not unlocked or self.share_a_machine(origin, place[1])
+        return self.fate(place, stamp) == LOCK_LOST and round_ < CENSUS_ROUNDS
 
     def fate(self, place, stamp):
         """How the round with this stamp ended: 0, an error, NOTHING, "lost" or "never sent"."""

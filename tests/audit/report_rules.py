@@ -35,9 +35,12 @@ def _form(report):
 def _exactness(history, census, report, words):
     cut = {edge // 8 for at, size, _ in report.ranges for edge in (at, at + size) if edge % 8}
     kept = _covered([report], lambda flags: not flags & record.REWRITTEN) - cut
-    for stamp in {words[word] for word in kept if word in words}:
-        if record.split_stamp(stamp)[0] != report.origin:
-            yield f"it blames {report.origin} for {stamp:x}"
+    doubted = _covered([report], lambda flags: flags & IN_DOUBT)
+    for word in kept & words.keys():
+        writer = record.split_stamp(words[word])[0]
+        # The owner may store directly before the report of an unanswered unlock is filed.
+        if writer != report.origin and not (writer == census.target and word in doubted):
+            yield f"it blames {report.origin} for {words[word]:x}"
     undone = _covered([report], lambda flags: flags == 0) - cut
     everything = _covered(census.snapshot.reports)
     for stamp in {words[word] for word in undone if word in words}:

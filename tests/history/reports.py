@@ -4,7 +4,16 @@ from collections import defaultdict
 
 from history.memory import applied_cells, covers
 from history.order import UNKNOWN
-from history.record import BULK, DATA, IN_DOUBT, LOCK_LOST, LOCK_RECLAIMED, NAMES, REWRITTEN
+from history.record import (
+    BULK,
+    DATA,
+    IN_DOUBT,
+    LOCK_LOST,
+    LOCK_RECLAIMED,
+    NAMES,
+    REWRITTEN,
+    UNREACHABLE,
+)
 
 
 def _merge(spans):
@@ -111,13 +120,10 @@ class Reports:
         described = [batch for batch in lost.batches if batch.reported is not None]
         last = lost.batches[-1]
         closing = last.saved or (last.by == "unlock" and last.position is not None)
-        # An expelled rank is told that it lost every open epoch, and never succeeds again.
-        own = self.audit.records[lost.origin].epochs
-        believed = lost.error == LOCK_LOST and any(
-            e.error == 0 and e.begin > lost.begin for e in own
-        )
-        if closing and not described and not believed:
+        if closing and not described and lost.error != LOCK_LOST:
             return  # its unlock may have arrived
+        if last.by == "unlock" and lost.error == UNREACHABLE and last in self.audit.in_doubt:
+            return  # its unlock did arrive, and the report came only once contact had returned
 
         def lists_it(epoch):
             return any(

@@ -125,6 +125,7 @@ void LockChecker::check_may_act(const EpochRecord& epoch, Target& target) {
   // A shared holder is not interrupted by the reclaim of another shared one.
   for (wire::ReportId id = std::max(target.repaired, target.told[epoch.origin]);
        id < target.reports.size(); ++id) {
+    if (target.reports[id].late && epoch.began < target.reports[id].filed) continue;
     const EpochRecord* lost = target.reports[id].epoch;
     require(!epoch.exclusive && (lost == nullptr || !lost->exclusive),
             "{} acted without being told of report {}", name(epoch), id + 1);
@@ -226,6 +227,16 @@ void LockChecker::lock_event(const protocol::LockEvent& event) {
       (event.cause == protocol::Cause::kFailed && world_.ranks[event.origin].has_ended() &&
        !world_.excuses.path_was_disturbed(home[event.origin], home[event.target], now));
   Report report{event.origin, event.cause, nullptr, ++moment_, !process_alone};
+  if (event.unlocked != 0) {
+    EpochRecord& epoch = epochs_.at(event.unlocked - 1);
+    require(epoch.outcome == Outcome::kUnreachable && may_have_left_quietly(epoch),
+            "{} was reported after its unlock, but had not been abandoned", name(epoch));
+    world_.statistics.count("abandoned unlocks reported");
+    epoch.flushes.push_back(epoch.applied);
+    epoch.reclaimed = report.late = true;
+    report.epoch = &epoch;
+    return target.reports.push_back(report);
+  }
   // The event names no epoch: it is the origin's last to have acted, unless that had left.
   for (EpochRecord* epoch : target.acting) {
     if (epoch->origin != event.origin || epoch->reclaimed) continue;

@@ -109,6 +109,7 @@ class LockChecker {
     EpochRecord* epoch = nullptr;  // null if the holder left nothing to report
     Moment filed = 0;
     bool may_doubt = false;
+    bool late = false;  // of an abandoned unlock, which had let the lock pass on
   };
 
   struct Target {

@@ -25,6 +25,7 @@ void ModelRank::follow_news() {
   const auto machine = machines_.find(world_.plan.job.machine_of[access_.record->target]);
   if (machine != machines_.end() && machine->second.era != access_.era) {
     end_epoch(Outcome::kUnreachable);
+    access_.abandoned = true;
   }
 }
 
@@ -42,7 +43,9 @@ void ModelRank::lock() {
   const std::uint64_t number = ++messages_sent_[target];
   post_record({sizeof number, wire::Kind::kMessage, rank, target}, wire::bytes_of(number), {});
   if (random.chance(0.02)) post(rank, wire::RevokeContext{kWindow + 1 + random.below(20)});
-  post(target, wire::Lock{access_.record->id, kWindow, seen_[target], access_.era, mode});
+  const bool far = world_.plan.job.machine_of[target] != world_.plan.job.machine_of[rank];
+  post(target,
+       wire::Lock{access_.record->id, kWindow, seen_[target], access_.era, mode, false, far});
   next(random.chance(0.25) ? &ModelRank::ask_reports : &ModelRank::work);
 }
 
@@ -114,7 +117,12 @@ void ModelRank::flush_returns() {
 }
 
 void ModelRank::unlocked() {
-  if (access_.acked != access_.issued) return fail();
+  const bool answered = access_.acked == access_.issued;
+  if (answered ? access_.kept : access_.abandoned) {
+    post(access_.record->target, wire::Sync{access_.record->id, access_.issued,
+                                            answered ? Purpose::kRelease : Purpose::kAbandon});
+  }
+  if (!answered) return fail();
   world_.locks.saved(*access_.record, access_.reads_answered);
   world_.statistics.count("epochs completed");
   access_ = {};
@@ -165,6 +173,7 @@ void ModelRank::hear_reply(const wire::Record& record) {
     const auto ack = record.as<wire::Ack>().value();
     require(ack.rejected == 0, "a sound operation of rank {} was rejected", rank);
     access_.acked = ack.ticket;
+    access_.kept = ack.kept != 0;
   } else if (kind == Kind::kData) {
     Bytes data = record.body;
     if (wire::take<wire::Data>(data).value().valid == 0) return;

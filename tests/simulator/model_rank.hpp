@@ -118,6 +118,8 @@ class ModelRank {
     wire::ReportId unseen = 0;
     wire::ReportId counted = 0;
     bool repairing = false;
+    bool kept = false;
+    bool abandoned = false;
     std::optional<Question> question;
   };
   Access access_;

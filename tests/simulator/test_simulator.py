@@ -52,6 +52,12 @@ def test_seeds_that_once_failed(mpi, seed):
     assert figure(simulate(mpi, "--seed", seed), "failures") == 0
 
 
+@pytest.mark.parametrize("cut", ["cut-in", "cut-out"])
+def test_one_way_cuts_reach_the_report_of_an_abandoned_unlock(mpi, cut):
+    output = simulate(mpi, cut, "--machines", 3, "--seeds", 500)
+    assert figure(output, "abandoned unlocks reported") > 0
+
+
 def test_a_seed_replays_exactly(mpi):
     def trace(seed):
         return simulate(mpi, "--seed", seed, "--seeds", 10, "--verbose")

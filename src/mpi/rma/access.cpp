@@ -2,7 +2,6 @@
 
 #include <mpi-ext.h>
 
-#include "base/clock.hpp"
 #include "mpi/port/news.hpp"
 
 namespace tidelock::mpi::rma {
@@ -43,7 +42,11 @@ std::uint64_t take_slot(Access* access) {
 }  // namespace
 
 Access::Access(ContextId window, int target, Rank peer)
-    : window(window), target(target), peer(peer), id_(take_slot(this)) {}
+    : window(window),
+      target(target),
+      peer(peer),
+      far_(port::machine_of(peer) != port::machine_of(port::my_rank())),
+      id_(take_slot(this)) {}
 
 Access::~Access() {
   close();
@@ -80,6 +83,7 @@ void Access::open(wire::Mode mode, bool direct) {
   id_ = ++epochs_opened * kSlots + id_ % kSlots;
   mode_ = mode;
   era_ = port::standing_of(peer).era;
+  if (far_) opened_at_ = read_clock();
   open_ = true;
   direct_ = direct;
   unconfirmed_ = unlocking_ = untold_silence_ = false;
@@ -92,7 +96,7 @@ void Access::open(wire::Mode mode, bool direct) {
   ask_at_ = wire::kEagerCredit;
   error_ = obstacle(mode);
   at_target_ = error_ == MPI_SUCCESS;
-  if (at_target_) port::post(peer, wire::Lock{id_, window, seen, era_, mode, direct});
+  if (at_target_) port::post(peer, wire::Lock{id_, window, seen, era_, mode, direct, far_});
 }
 
 void Access::close() {
@@ -102,6 +106,8 @@ void Access::close() {
   if (std::exchange(at_target_, false)) {
     port::post(peer, wire::Sync{id_, issued_, Purpose::kRelease});
     port::hurry();
+  } else if (std::exchange(kept_, false)) {
+    port::post(peer, wire::Sync{id_, issued_, Purpose::kRelease});  // nobody waits for it
   }
   if (!watchers_.empty() || !reads_.empty()) end(MPI_ERR_RMA_SYNC);
 }
@@ -212,6 +218,7 @@ void Access::fetched(Bytes packed) {
 void Access::on_ack(const wire::Ack& ack) {
   acked_ = ack.ticket;
   rejected_ += ack.rejected;
+  kept_ = ack.kept != 0;
   for (; !watchers_.empty() && watchers_.front().ticket <= acked_; watchers_.pop_front()) {
     if (ack.rejected == 0) {
       watchers_.front().request->complete();
@@ -246,11 +253,14 @@ void Access::on_news() {
     error_ = obstacle(mode_);
   }
   if (error_ != MPI_SUCCESS) return;
-  if (locks && port::expelled()) return end(MPIX_ERR_LOCK_LOST);
+  // An unlock that has left may have been applied, and then no lock was reclaimed.
+  const bool unanswered = locks && far_ && unlocking_ && acked_ < synced_;
+  if (locks && port::expelled()) return end(unanswered ? MPIX_ERR_UNREACHABLE : MPIX_ERR_LOCK_LOST);
   const int error_class = obstacle(mode_);
   const bool abandoned = locks && era_ != port::standing_of(peer).era;
   // An abandoned epoch must be reclaimed, with a report, and not released.
   if (abandoned || error_class == MPIX_ERR_PROC_FAILED) at_target_ = false;
+  if (abandoned && unanswered) port::post(peer, wire::Sync{id_, issued_, Purpose::kAbandon});
   untold_silence_ = abandoned && !unlocking_;
   if (error_class != MPI_SUCCESS) return end(error_class);
   if (abandoned) end(MPIX_ERR_UNREACHABLE);

@@ -1,6 +1,7 @@
 // This rank's dealings with one target of one window: its epoch there, as the origin sees it.
 #pragma once
 
+#include "base/clock.hpp"
 #include "base/fifo.hpp"
 #include "mpi/datatype/cursor.hpp"
 #include "mpi/message/request.hpp"
@@ -93,6 +94,10 @@ class Access final : Shortcut::Reader {
   bool run_unaided(wire::Ticket unlock);
   bool may_run_unaided() const { return shortcut && shortcut->can_run() && synced_ == 0; }
 
+  // Whether its machine may have slept through an expulsion since the epoch began. The unlock of
+  // such an epoch waits for a sign of life, so that a lost lock is known to have been reclaimed.
+  bool is_old() const { return far_ && read_clock() - opened_at_ >= kOld; }
+
   // All three steps. Throws the error.
   void complete(wire::Purpose purpose);
 
@@ -113,6 +118,8 @@ class Access final : Shortcut::Reader {
   bool shortcut_sought = false;
 
  private:
+  static constexpr Time kOld = 3s;  // less than the least --expel-after
+
   struct Watcher {
     wire::Ticket ticket;
     RequestPtr request;
@@ -129,6 +136,8 @@ class Access final : Shortcut::Reader {
   void end(int error_class);
   Error rejection();
 
+  const bool far_;
+  Time opened_at_{};
   wire::EpochId id_;
   wire::Mode mode_{};
   std::uint32_t era_ = 0;
@@ -137,6 +146,7 @@ class Access final : Shortcut::Reader {
   bool at_target_ = false;  // the target may still have the epoch, and nothing will end it there
   bool unconfirmed_ = false;
   bool unlocking_ = false;
+  bool kept_ = false;  // the target has the unlocked epoch, and waits for its release
   bool untold_silence_ = false;
   int error_ = MPI_SUCCESS;
   wire::ReportId unseen_ = 0;

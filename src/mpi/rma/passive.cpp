@@ -55,6 +55,9 @@ std::optional<Error> complete_used(Window& window, Purpose purpose) {
     await_grants();
     port::poll_politely();  // a program may be spinning on its own window
   }
+  if (purpose == Purpose::kUnlock && std::ranges::any_of(used, &Access::is_old)) {
+    reach_all(used, Purpose::kProgress);
+  }
   return complete_all(used, purpose);
 }
 
@@ -122,6 +125,7 @@ void Win_unlock(int rank, MPI_Win win) {
     window.close(access);
     return access.check();
   }
+  if (access.is_old()) access.await(access.sync(Purpose::kProgress));
   const bool whole = access.may_run_unaided();
   const wire::Ticket ticket = access.sync(Purpose::kUnlock);
   if (!whole || !access.run_unaided(ticket)) access.await(ticket);

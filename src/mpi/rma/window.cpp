@@ -46,13 +46,17 @@ void check_assertions(int given, int allowed) {
   }
 }
 
-std::optional<Error> complete_all(const std::vector<Access*>& accesses, wire::Purpose purpose) {
-  std::vector<std::pair<Access*, wire::Ticket>> syncs;
+Syncs reach_all(const std::vector<Access*>& accesses, wire::Purpose purpose) {
+  Syncs syncs;
   syncs.reserve(accesses.size());
   for (Access* access : accesses) syncs.emplace_back(access, access->sync(purpose));
   for (const auto& [access, ticket] : syncs) access->await(ticket);
+  return syncs;
+}
+
+std::optional<Error> complete_all(const std::vector<Access*>& accesses, wire::Purpose purpose) {
   std::optional<Error> first;
-  for (const auto& [access, ticket] : syncs) {
+  for (const auto& [access, ticket] : reach_all(accesses, purpose)) {
     auto error = access->conclude(ticket, purpose);
     if (!first) first = std::move(error);
   }

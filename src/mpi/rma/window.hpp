@@ -91,7 +91,10 @@ void attempt(std::optional<Error>& first, Step step) {
   }
 }
 
-// Sends a sync to each of `accesses` at once, and waits for all. Returns the first error.
+using Syncs = std::vector<std::pair<Access*, wire::Ticket>>;
+// Sends a sync to each of `accesses` at once, and waits for all.
+Syncs reach_all(const std::vector<Access*>& accesses, wire::Purpose purpose);
+// The same, and then concludes each. Returns the first error.
 std::optional<Error> complete_all(const std::vector<Access*>& accesses, wire::Purpose purpose);
 
 }  // namespace tidelock::mpi::rma

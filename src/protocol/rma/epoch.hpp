@@ -17,6 +17,7 @@ struct Epoch : boost::intrusive::list_base_hook<> {
     kHeld,
     kRevoking,  // fenced; keeps the lock until the origin's engine says which flushes returned
     kRefused,   // fenced, but it can store directly, so it keeps the lock until it lets go
+    kUnlocked,  // has no lock; keeps its ranges until the origin says whether the answer came
   };
 
   Target* target = nullptr;
@@ -24,6 +25,7 @@ struct Epoch : boost::intrusive::list_base_hook<> {
   wire::EpochId id = 0;
   wire::Mode mode{};
   bool direct = false;
+  bool far = false;
   State state = State::kWaiting;
   Cause cause{};  // of the revocation
 
@@ -37,6 +39,7 @@ struct Epoch : boost::intrusive::list_base_hook<> {
 
   Time since{};  // waiting or held
   Time last_used{};
+  std::optional<Time> first_applied;
   bool named = false;  // as held for long
 
   bool locks() const { return mode != wire::Mode::kActive; }

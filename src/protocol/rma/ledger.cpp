@@ -76,7 +76,12 @@ void Ledger::confirm(Writer& writer, wire::Ticket ticket) {
 
 void Ledger::close(Writer& writer) {
   writers_.erase(writers_.iterator_to(writer));
-  if (writers_.empty() && reports_.empty()) log_.clear();
+  if (idle()) return log_.clear();
+  // Accounts may overlap for ever. What closed ones wrote before any open one did rewrites nothing.
+  if (!reports_.empty()) return;
+  const std::uint64_t oldest = writers_.front().serial;
+  const auto needed = std::ranges::find_if(log_, [&](auto& each) { return each.writer >= oldest; });
+  if (needed != log_.begin() && !has_ranges(kNobody)) log_.erase(log_.begin(), needed);
 }
 
 const Report& Ledger::file(const Writer& writer, Rank origin, Cause cause, bool in_doubt) {

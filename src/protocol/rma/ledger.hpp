@@ -59,6 +59,8 @@ class Ledger {
   const Report& file_direct(std::int64_t size, Rank origin, Cause cause);
   void retire(wire::ReportId through);
 
+  // Whether no account and no report is open, so that writes need not be recorded.
+  bool idle() const { return writers_.empty() && reports_.empty(); }
   // Zero if no report is open.
   wire::ReportId newest() const { return reports_.empty() ? 0 : reports_.back().id; }
   // Folds a slice of the log. Returns whether reports() are now complete.

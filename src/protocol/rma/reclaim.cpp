@@ -61,14 +61,15 @@ void Server::origins_lost(const std::function<bool(Rank)>& lost, Cause cause) {
 void Server::end_epochs(const std::function<bool(Rank)>& pick, Cause cause, bool in_doubt) {
   std::vector<Epoch*> picked;
   for (auto& [key, epoch] : epochs_) {
-    if (pick(epoch.origin) && (epoch.locks() || cause == Cause::kFailed)) picked.push_back(&epoch);
+    const bool in_queue = epoch.locks() && epoch.state != Epoch::State::kUnlocked;
+    if (pick(epoch.origin) && (in_queue || cause == Cause::kFailed)) picked.push_back(&epoch);
   }
   std::ranges::sort(picked, {}, [](Epoch* each) { return Key(each->origin, each->id); });
 
   std::vector<Target*> targets;
   for (Epoch* epoch : picked) {
     targets.push_back(epoch->target);
-    if (!epoch->locks()) {
+    if (!epoch->locks() || epoch->state == Epoch::State::kUnlocked) {
       close(*epoch);
     } else if (epoch->state == Epoch::State::kWaiting) {
       drop_waiter(*epoch, cause, Ending::kLockLost);
@@ -99,8 +100,9 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
   ledger.settle();
   LockEvent event = event_for(epoch, LockEvent::Kind::kReclaimed, cause);
   event.bytes = ledger.summary(report).bytes;
+  if (epoch.state == Epoch::State::kUnlocked) event.unlocked = epoch.id;
   host_.lock_event(event);
-  if (cause != Cause::kFailed) fenced_[epoch.origin] = event;
+  if (cause != Cause::kFailed && event.unlocked == 0) fenced_[epoch.origin] = event;
   ++counters_.reclaims;
   close(epoch);
 }

@@ -77,6 +77,7 @@ void Server::open(const wire::Record& request, std::uint32_t era) {
   epoch.id = lock->epoch;
   epoch.mode = lock->mode;
   epoch.direct = lock->direct != 0;
+  epoch.far = lock->far != 0 && epoch.locks();
   epoch.seen = lock->seen;
   epoch.since = epoch.last_used = now_;
   ++counters_.epochs;
@@ -125,7 +126,7 @@ void Server::advance(Target& target) {
   }
   if (target.lock.waiters().empty()) {
     target.contended_since.reset();
-    target.gate_open = target.gate && target.lock.holders().empty() && target.ledger.newest() == 0;
+    target.gate_open = target.gate && target.ledger.idle();
     if (target.gate_open) target.gate->open();
     return;
   }
@@ -161,7 +162,7 @@ void Server::grant(Epoch& epoch) {
   }
 }
 
-// Acts on one record of an epoch that has its lock. Returns whether the epoch still exists.
+// Acts on one record of an epoch that has been granted. Returns false once the lock may pass on.
 bool Server::step(Epoch& epoch, const wire::Record& request) {
   epoch.last_used = now_;
   const bool held = epoch.state == Epoch::State::kHeld;
@@ -194,6 +195,7 @@ bool Server::step(Epoch& epoch, const wire::Record& request) {
 bool Server::operate(Epoch& epoch, Bytes body) {
   Target& target = *epoch.target;
   Operation& operation = *operation_;
+  if (!epoch.first_applied) epoch.first_applied = now_;
   if (!operation.decode(body)) {
     ++epoch.rejected;
     return true;
@@ -233,11 +235,24 @@ bool Server::synchronize(Epoch& epoch, const wire::Sync& sync) {
     close(epoch);
     return false;
   }
-  if (epoch.state == Epoch::State::kRefused) return true;
+  if (sync.purpose == Purpose::kAbandon && epoch.state == Epoch::State::kUnlocked) {
+    reclaim(epoch, Cause::kUnreachable, true);
+    return false;
+  }
+  if (epoch.state != Epoch::State::kHeld) return true;
   if (epoch.unseen != 0 && sync.purpose != Purpose::kProgress) return refuse(epoch);
 
+  // An epoch that was applied within one turn of the engine had arrived whole, and needs no report.
+  const bool kept =
+      sync.purpose == Purpose::kUnlock && epoch.far && epoch.first_applied.value_or(now_) != now_;
   reply(epoch.target->rank, epoch.origin,
-        wire::Ack{epoch.id, sync.ticket, std::exchange(epoch.rejected, 0)});
+        wire::Ack{epoch.id, sync.ticket, std::exchange(epoch.rejected, 0), kept});
+  if (kept) {
+    epoch.target->lock.remove(epoch);
+    epoch.state = Epoch::State::kUnlocked;
+    epoch.writer.acknowledged = sync.ticket;
+    return false;
+  }
   if (sync.purpose == Purpose::kUnlock) {
     close(epoch);
     return false;
@@ -267,7 +282,7 @@ void Server::end(Epoch& epoch, Ending ending) {
 
 void Server::close(Epoch& epoch) {
   if (epoch.locks()) {
-    epoch.target->lock.remove(epoch);
+    if (epoch.state != Epoch::State::kUnlocked) epoch.target->lock.remove(epoch);
     if (epoch.state != Epoch::State::kWaiting) epoch.target->ledger.close(epoch.writer);
   }
   recent_ = nullptr;

@@ -1,0 +1,110 @@
+// Unlocks that the target applies, and whose answer the origin never gets.
+#include "stage.hpp"
+
+using namespace test;
+
+namespace {
+
+// Loses what the target sends to the holder. The other way works until the lease runs out.
+void lose_answers() {
+  cue("deafen");
+  await("deafened");
+}
+
+}  // namespace
+
+// With `whole=1` the epoch arrives in one piece, which the contract lets go unreported.
+CASE(abandoned_unlock_is_reported_when_contact_returns) {
+  StagedWindow window;
+  const bool whole = number("whole", 0) != 0;
+  if (me == holder) {
+    if (whole) {
+      CHECK_MPI(window.write_epoch(kTarget, 0, 1));
+    } else {
+      open_epoch(window);
+      window.put(kTarget, 0, 1);
+      CHECK_MPI(window.flush(kTarget));
+    }
+    lose_answers();
+    if (whole) open_epoch(window);
+    window.put(kTarget, 1, 2);
+    window.put(kTarget, 2, 3);
+    CHECK_CLASS(close_epoch(window), MPIX_ERR_UNREACHABLE);
+    await("rewritten");
+    wake(me, "isolate");
+    std::vector<Report> reports;
+    while (window.try_reports(kTarget, &reports) != MPI_SUCCESS) sleep_for(0.01);
+    CHECK_EQ(reports.size(), whole ? 0 : 1);
+    if (whole) return;
+    CHECK(reports[0].origin == me && reports[0].cause == MPIX_RECLAIM_UNREACHABLE);
+    CHECK_RANGES(reports[0].ranges, {kCell, kCell, MPIX_RANGE_IN_DOUBT},
+                 {2 * kCell, kCell, MPIX_RANGE_IN_DOUBT | MPIX_RANGE_REWRITTEN});
+  } else if (me == kTarget) {
+    await_cell(window, 2, 3);
+    CHECK_MPI(window.write_epoch(kTarget, 2, 9));  // so the lock passed on, with no report
+    cue("rewritten");
+  }
+}
+
+CASE(answered_unlock_is_never_reported) {
+  StagedWindow window;
+  if (me == holder) {
+    window.hold(kTarget);
+    window.put(kTarget, 0, 1);
+    CHECK_MPI(window.flush(kTarget));
+    window.put(kTarget, 1, 2);
+    CHECK_MPI(window.unlock(kTarget));
+    inject(me);
+  } else if (me == next) {
+    sleep_for(await("fault") + kBound - now());
+    wake(holder);
+    sleep_for(2 * kSettle);
+    CHECK_EQ(take_over(window).size(), 0);
+    CHECK_EQ(window.read(kTarget, 1), 2);
+    CHECK_MPI(window.unlock(kTarget));
+  }
+}
+
+// The holder's machine freezes while its whole epoch waits behind the target's own.
+CASE(expelled_rank_is_not_told_that_an_applied_epoch_lost_its_lock) {
+  StagedWindow window;
+  if (me == holder) {
+    await("held");
+    cue("asking");
+    CHECK_CLASS(window.write_epoch(kTarget, 0, 7), MPIX_ERR_UNREACHABLE);
+    cue("told");
+    await("never");
+  } else if (me == kTarget) {
+    window.hold(kTarget);
+    cue("held");
+    sleep_for(await("asking") + kSettle - now());
+    doom(holder);
+    inject(holder, "freeze");
+    CHECK_MPI(window.unlock(kTarget));
+    await_failure(holder);
+    CHECK_EQ(take_over(window).size(), 0);
+    CHECK_EQ(window.read(kTarget, 0), 7);
+    CHECK_MPI(window.unlock(kTarget));
+    wake(holder, "freeze");
+    await("told");
+  }
+}
+
+CASE(expelled_holder_that_unlocks_on_waking_has_lost_its_lock) {
+  StagedWindow window;
+  if (me == holder) {
+    open_epoch(window);
+    CHECK_MPI(window.flush(kTarget));
+    window.put(kTarget, 0, 7);
+    doom(me);
+    inject(me, "freeze");
+    CHECK_CLASS(close_epoch(window), MPIX_ERR_LOCK_LOST);
+    cue("told");
+    await("never");
+  } else if (me == kTarget) {
+    await_failure(holder);
+    CHECK_EQ(window.reports(kTarget).size(), 1);
+    wake(holder, "freeze");
+    await("told");
+  }
+}
