@@ -66,6 +66,8 @@ def actual(parameter: Parameter, procedure: Procedure) -> str:
         return f"Indices({name}, {parameter.length}).get()"
     if kind == "string" and name in ("key", "value") and not parameter.is_output:
         return f"Text({name}, {name}_length).unindented()"
+    if name == "attribute_val" and not parameter.is_output:
+        return f"tidelock_attribute_from_integer(*{name})"
     if kind in known:
         return known[kind].format(name=name, length=length)
     if kind == "detached" and not procedure.f08:

@@ -11,6 +11,7 @@ class Procedure:
     f08: bool  # in mpi_f08, as opposed to mpif.h and the mpi module
     large: bool = False
     c_ptr: bool = False  # the mpi module's second form of a routine that returns memory
+    header: bool = False  # for mpif.h alone, which declares no interfaces
 
     @property
     def descriptors(self) -> bool:
@@ -22,7 +23,7 @@ class Procedure:
         routine, kinds = self.routine, [parameter.kind for parameter in self.parameters]
         lasting = "keeps_buffers" in routine.marks or "Request" in kinds
         return (
-            self.f08
+            not self.header
             and "unsupported" not in routine.marks
             and ("location" in kinds or (lasting and "buffer" in kinds))
         )
@@ -34,14 +35,15 @@ class Procedure:
 
     @property
     def name(self) -> str:
-        """The name that the standard gives profilers."""
+        """The name in its module."""
         if self.f08:
             return self.routine.c_name(self.large) + ("_f08ts" if self.descriptors else "_f08")
         return self.routine.name + ("_cptr" if self.c_ptr else "")
 
     @property
     def symbol(self) -> str:
-        return f"{self.name.lower()}_"
+        """The name that the standard gives profilers."""
+        return self.name.lower() + ("_fts_" if self.descriptors and not self.f08 else "_")
 
     @property
     def parameters(self) -> list[Parameter]:
@@ -55,6 +57,8 @@ def procedures(routine: Routine) -> list[Procedure]:
     found = []
     if not routine.name.endswith("_c"):
         found.append(Procedure(routine, f08=False))
+        if found[0].descriptors:
+            found.append(Procedure(routine, f08=False, header=True))
         if "pointer" in kinds:
             found.append(Procedure(routine, f08=False, c_ptr=True))
     if "no_f08" not in routine.marks:

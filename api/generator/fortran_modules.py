@@ -73,7 +73,7 @@ def interfaces(description: Description, f08: bool) -> Iterator[str]:
     generics: dict[str, list[Procedure]] = {}
     for routine in description.routines:
         for procedure in procedures(routine):
-            if procedure.f08 == f08:
+            if procedure.f08 == f08 and not procedure.header:
                 generics.setdefault(procedure.generic, []).append(procedure)
     for name, specifics in generics.items():
         # Without an interface, the mpi module's PMPI_ subroutines can still be called.

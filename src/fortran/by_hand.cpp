@@ -11,7 +11,14 @@ int Comm_get_attr(MPI_Comm comm, int keyval, MPI_Aint* value, int* flag) {
   const int code = PMPI_Comm_get_attr(comm, keyval, value, flag);
   const bool predefined =
       (keyval >= MPI_TAG_UB && keyval <= MPI_UNIVERSE_SIZE) || keyval == MPIX_FT;
-  if (code == MPI_SUCCESS && *flag != 0 && predefined) *value = *to_c<int*>(*value);
+  if (code != MPI_SUCCESS || *flag == 0) return code;
+  *value = predefined ? *to_c<int*>(*value) : tidelock_attribute_to_integer(attribute(*value));
+  return code;
+}
+
+int Type_get_attr(MPI_Datatype type, int keyval, MPI_Aint* value, int* flag) {
+  const int code = PMPI_Type_get_attr(type, keyval, value, flag);
+  if (code == MPI_SUCCESS && *flag != 0) *value = tidelock_attribute_to_integer(attribute(*value));
   return code;
 }
 
@@ -22,6 +29,8 @@ int Win_get_attr(MPI_Win win, int keyval, MPI_Aint* value, int* flag) {
     *value = *to_c<MPI_Aint*>(*value);
   } else if (keyval >= MPI_WIN_DISP_UNIT && keyval <= MPI_WIN_MODEL) {
     *value = *to_c<int*>(*value);
+  } else {
+    *value = tidelock_attribute_to_integer(attribute(*value));
   }
   return code;
 }

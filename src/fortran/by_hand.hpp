@@ -18,8 +18,9 @@ int Grequest_start(MPI_Grequest_query_function* on_query, MPI_Grequest_free_func
                    MPI_Grequest_cancel_function* on_cancel, void* extra_state,
                    MPI_Request* request);
 
-// Fortran gets the value of a predefined attribute, where C gets its address.
+// Fortran gets the value of an attribute that is predefined or its own, where C gets the address.
 int Comm_get_attr(MPI_Comm comm, int keyval, MPI_Aint* value, int* flag);
+int Type_get_attr(MPI_Datatype type, int keyval, MPI_Aint* value, int* flag);
 int Win_get_attr(MPI_Win win, int keyval, MPI_Aint* value, int* flag);
 int Attr_get(MPI_Comm comm, int keyval, int* value, int* flag);
 

@@ -50,12 +50,14 @@ int copy_attribute(Handle handle, int keyval, void* state, void* value, void* co
   const auto& callbacks = *static_cast<const Keyval*>(state);
   int owner = to_fortran(handle);
   auto extra = from_attribute<Value>(callbacks.extra_state);
-  auto in = from_attribute<Value>(value);
+  auto in = static_cast<Value>(tidelock_attribute_to_integer(value));
+  const Value before = in;
   Value out = 0;
   int code = MPI_SUCCESS;
   reinterpret_cast<Copy<Value>*>(callbacks.on_copy)(&owner, &keyval, &extra, &in, &out, flag,
                                                     &code);
-  *static_cast<void**>(copy) = attribute(out);
+  // An unchanged value stays what it was, which may be an address from C.
+  *static_cast<void**>(copy) = out == before ? value : tidelock_attribute_from_integer(out);
   return code;
 }
 
@@ -64,7 +66,7 @@ int delete_attribute(Handle handle, int keyval, void* value, void* state) {
   const auto& callbacks = *static_cast<const Keyval*>(state);
   int owner = to_fortran(handle);
   auto extra = from_attribute<Value>(callbacks.extra_state);
-  auto in = from_attribute<Value>(value);
+  auto in = static_cast<Value>(tidelock_attribute_to_integer(value));
   int code = MPI_SUCCESS;
   reinterpret_cast<Delete<Value>*>(callbacks.on_delete)(&owner, &keyval, &in, &extra, &code);
   return code;

@@ -11,6 +11,8 @@
 #include <type_traits>
 #include <utility>
 
+#include "mpi/core/integer_attributes.hpp"
+
 // The variables that Fortran passes in place of C's special addresses.
 extern "C" {
 extern struct Markers {

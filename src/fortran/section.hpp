@@ -1,4 +1,4 @@
-// Array sections, such as a(i, :), as the buffers of mpi_f08 calls that finish later.
+// Array sections, such as a(i, :), as the buffers of the modules' calls that finish later.
 #pragma once
 
 #include <ISO_Fortran_binding.h>

@@ -29,7 +29,9 @@ def test_library_exports_exactly_what_the_headers_declare(mpi):
     declared = re.findall(r"^\w+ (P?MPIX?_\w+)\(", headers, re.MULTILINE)
     symbols = mpi.spawn("nm", "-D", "--defined-only", mpi.build / "lib/libmpi_abi.so.1").wait()
     exported = {name: kind for _, kind, name in map(str.split, symbols.stdout.splitlines())}
-    assert exported == {name: "T" if name.startswith("P") else "W" for name in declared}
+    for_fortran = {f"tidelock_attribute_{way}_integer": "T" for way in ("from", "to")}
+    public = {name: "T" if name.startswith("P") else "W" for name in declared}
+    assert exported == public | for_fortran
 
 
 def test_docs_list_every_unsupported_routine(mpi):

@@ -25,6 +25,13 @@ def test_window_queries(mpi):
     assert mpi.run("objects/window_queries", ranks=2).returncode == 0
 
 
+def test_each_program_of_a_job_knows_its_number(mpi):
+    program = mpi.program("objects/appnum")
+    others = [":", "-n", 1, program, ":", "-n", 2, program]
+    result = mpi.run("objects/appnum", *others, ranks=2, machines=2)
+    assert sorted(result.stdout.split()) == ["0:0", "1:0", "2:1", "3:2", "4:2"]
+
+
 def test_groups(mpi):
     assert mpi.run("objects/groups", ranks=7, machines=2).returncode == 0
 

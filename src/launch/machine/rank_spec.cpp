@@ -13,6 +13,7 @@
 #include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
 #include "launch/system/text.hpp"
+#include "wire/arena.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -41,6 +42,7 @@ Variables variables_for(const Plan& plan, const Program& program, bool local) {
     if (!local && !belongs_to_host(setting) && !set_by_srun) assign(variables, setting);
   }
   for (const std::string& setting : program.environment) assign(variables, setting);
+  variables[wire::kProgramVariable] = std::to_string(&program - plan.programs.data());
   std::error_code error;
   if (!fs::equivalent(variables["PWD"], program.directory, error)) {
     variables["PWD"] = program.directory;

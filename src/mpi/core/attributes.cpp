@@ -6,9 +6,12 @@
 #include <algorithm>
 #include <climits>
 #include <map>
+#include <set>
 
 #include "mpi/binding/api.hpp"
 #include "mpi/core/error_codes.hpp"
+#include "mpi/core/integer_attributes.hpp"
+#include "mpi/core/lifecycle.hpp"
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi {
@@ -26,6 +29,14 @@ namespace {
 // A freed keyval stays here, and stays usable, until its last attribute is gone.
 std::map<int, std::shared_ptr<Keyval>> keyvals;
 int next_keyval = 0x1000;
+
+thread_local MPI_Aint unboxed = 0;  // an integer on its way from Fortran
+auto& boxes = *new std::set<const void*>;
+
+void free_box(const MPI_Aint* box) {
+  boxes.erase(box);
+  delete box;
+}
 
 std::shared_ptr<Keyval> keyval_of(int id, ObjectKind kind) {
   const auto found = keyvals.find(id);
@@ -60,7 +71,7 @@ int* predefined_attribute(int id) {
                                       {MPI_HOST, MPI_PROC_NULL},
                                       {MPI_WTIME_IS_GLOBAL, 0},
                                       {MPIX_FT, 1},
-                                      {MPI_APPNUM, 0},
+                                      {MPI_APPNUM, program_number},
                                       {MPI_UNIVERSE_SIZE, static_cast<int>(port::world_size())}};
   if (id == MPI_LASTUSEDCODE) return last_used_code();
   const auto found = values.find(id);
@@ -101,10 +112,18 @@ int create_keyval(ObjectKind kind, CopyAttribute on_copy, DeleteAttribute on_del
   return id;
 }
 
+// On a little-endian machine the box also serves C as the int that Fortran's MPI_Attr_put stored.
+Attributes::Entry Attributes::make_entry(std::shared_ptr<Keyval> key, void* value) {
+  if (value != &unboxed) return {std::move(key), value, nullptr};
+  const std::shared_ptr<MPI_Aint> box(new MPI_Aint(unboxed), free_box);
+  boxes.insert(box.get());
+  return {std::move(key), box.get(), box};
+}
+
 void Attributes::set(AttributeOwner owner, int keyval, void* value) {
-  auto key = keyval_of(keyval, owner.kind);
+  Entry entry = make_entry(keyval_of(keyval, owner.kind), value);
   erase(owner, keyval);
-  entries_.push_back({std::move(key), value});
+  entries_.push_back(std::move(entry));
 }
 
 void Attributes::get(AttributeOwner owner, int keyval, void* value_out, int* flag) const {
@@ -132,12 +151,13 @@ void Attributes::erase(AttributeOwner owner, int keyval) {
 }
 
 void Attributes::copy_to(AttributeOwner owner, Attributes& duplicate) const {
-  for (const auto& [key, value] : std::vector(entries_)) {
+  for (const auto& [key, value, box] : std::vector(entries_)) {
     if (!key->on_copy) continue;
     void* copy = nullptr;
     int keep = 0;
     check_callback(key->on_copy(owner.handle, key->id, value, &copy, &keep), "copy", key->id);
-    if (keep != 0) duplicate.entries_.push_back({key, copy});
+    if (keep == 0) continue;
+    duplicate.entries_.push_back(copy == value ? Entry{key, value, box} : make_entry(key, copy));
   }
 }
 
@@ -146,6 +166,16 @@ void Attributes::clear(AttributeOwner owner) {
 }
 
 }  // namespace tidelock::mpi
+
+void* tidelock_attribute_from_integer(MPI_Aint integer) {
+  return &(tidelock::mpi::unboxed = integer);
+}
+
+MPI_Aint tidelock_attribute_to_integer(void* value) {
+  const tidelock::mpi::port::Entry entry;
+  return tidelock::mpi::boxes.contains(value) ? *static_cast<MPI_Aint*>(value)
+                                              : reinterpret_cast<MPI_Aint>(value);
+}
 
 namespace tidelock::api {
 using namespace mpi;

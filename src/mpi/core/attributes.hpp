@@ -51,7 +51,10 @@ class Attributes {
   struct Entry {
     std::shared_ptr<Keyval> key;
     void* value;
+    std::shared_ptr<MPI_Aint> box;  // what `value` points to, if Fortran set it
   };
+  static Entry make_entry(std::shared_ptr<Keyval> key, void* value);
+
   std::vector<Entry> entries_;
 };
 

@@ -18,6 +18,7 @@
 #include "mpi/port/port.hpp"
 #include "mpi/rma/adoption.hpp"
 #include "mpi/rma/finish.hpp"
+#include "wire/arena.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -107,6 +108,8 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   const char* level = name_of_thread_level(required);
   flush_output_by_line();
   port::attach();
+  if (const char* number = std::getenv(wire::kProgramVariable)) program_number = std::stoi(number);
+  unsetenv(wire::kProgramVariable);  // a program that this one starts is a job of its own
   define_predefined_types();
   message::start();
   if (required == MPI_THREAD_MULTIPLE) port::enable_threads();

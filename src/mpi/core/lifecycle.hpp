@@ -12,6 +12,9 @@ enum class Phase : std::uint8_t { kBeforeInit, kRunning, kFinalized };
 // Atomic because MPI_Initialized and MPI_Finalized may be called from any thread at any time.
 inline std::atomic<Phase> phase = Phase::kBeforeInit;
 
+// Which program of mpiexec's command line this is, from 0.
+inline int program_number = 0;
+
 // Ends the job with a message that names this rank, its machine and the cause.
 [[noreturn]] void end_job(int status, std::string_view cause);
 
