@@ -25,8 +25,7 @@ std::string unit_of(int processor, const std::string& unit) {
   return read_file(fmt::format("{}/topology/{}", folder, list), "processor topology");
 }
 
-}  // namespace
-
+// The processors that this process may use, grouped by the unit of --bind-to. Empty for "none".
 std::vector<cpu_set_t> processor_groups(const std::string& unit) {
   if (unit == "none") return {};
   cpu_set_t allowed;
@@ -40,6 +39,23 @@ std::vector<cpu_set_t> processor_groups(const std::string& unit) {
     CPU_SET(processor, &groups[place->second]);
   }
   return groups;
+}
+
+}  // namespace
+
+Binding::Binding(const Plan& plan, MachineId machine)
+    : automatic_(plan.bind_to == "auto"),
+      stand_in_(plan.stand_ins),
+      ranks_on_host_(stand_in_ ? plan.machine_of.size() : plan.ranks_on(machine).size()),
+      groups_(processor_groups(automatic_ ? "hwthread" : plan.bind_to)) {}
+
+std::optional<cpu_set_t> Binding::processors_for(Rank rank, std::size_t place) const {
+  if (groups_.empty()) return std::nullopt;
+  const std::size_t place_on_host = stand_in_ ? rank : place;
+  if (!automatic_) return groups_[place_on_host % groups_.size()];
+  if (ranks_on_host_ < groups_.size()) return std::nullopt;
+  // The kernel cannot tell a rank that polls from one that computes, and stacks them badly.
+  return groups_[place_on_host * groups_.size() / ranks_on_host_];
 }
 
 }  // namespace tidelock::launch

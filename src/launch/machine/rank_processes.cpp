@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "launch/machine/start_rank.hpp"
 
 namespace tidelock::launch {
 namespace {

@@ -29,13 +29,4 @@ struct RankSpec {
 // Leaves the descriptors empty. Throws UserError if a program cannot be run on this host.
 std::vector<RankSpec> specify_ranks(const Plan& plan, MachineId machine);
 
-// Forks a child that becomes the rank, and dies with this process. If the program cannot be run
-// after all, the child writes a StartFailure to `failures`.
-struct StartFailure {
-  Rank rank;
-  int error;
-};
-pid_t start_rank(const RankSpec& spec, const Strings& settings, const std::vector<int>& inherited,
-                 int failures);
-
 }  // namespace tidelock::launch
