@@ -85,6 +85,19 @@ def test_binding_gives_ranks_different_processors(mpiexec):
     assert lists == {str(cpu) for cpu in sorted(os.sched_getaffinity(0))[:2]}
 
 
+def test_by_default_ranks_are_bound_in_blocks_only_if_they_fill_the_host(mpi):
+    first, second = map(str, sorted(os.sched_getaffinity(0))[:2])
+
+    def allowed(*layout):
+        command = [mpi.mpiexec, "-l", *layout, "sh", "-c", "taskset -pc $$"]
+        result = mpi.spawn("taskset", "-c", f"{first},{second}", *command).wait()
+        return [line.split()[-1] for line in sorted(result.stdout.splitlines())]
+
+    assert allowed("-n", 4) == [first, first, second, second]
+    assert allowed("-n", 4, "--machines", 2) == [first, first, second, second]
+    assert allowed("-n", 1) == [f"{first},{second}"]
+
+
 @pytest.mark.parametrize(
     "arguments, status, message",
     [
@@ -101,6 +114,7 @@ def test_binding_gives_ranks_different_processors(mpiexec):
         ("-f /dev/null true", 2, "names no host"),
         ("--host=-oProxyCommand true", 2, "not a host name"),
         ("--host localhost --machines 2 true", 2, "cannot go with"),
+        ("--port 65535 --machines 2 true", 2, "too few ports"),
         ("--host localhost --self localhost true", 2, "needs --key-file"),
         ("--host localhost --self other --key-file bad true", 2, "matches no host"),
         ("--key-file /dev/null true", 2, "is empty"),

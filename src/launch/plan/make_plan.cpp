@@ -20,6 +20,11 @@ void check_combination(const Request& request) {
   if (request.machines != 0 && !request.hosts.empty()) {
     throw UserError("--machines makes stand-ins on this host, so it cannot go with a host list");
   }
+  if (request.port != 0 && request.port + request.machines > UINT16_MAX + 1) {
+    throw UserError(
+        fmt::format("--port {} leaves too few ports for {} stand-ins, which count up from it",
+                    request.port, request.machines));
+  }
   if (request.plan.remote.shell.empty()) throw UserError("--launcher-exec needs a command");
   if (request.launcher == "slurm" && !in_slurm_allocation()) {
     throw UserError("--launcher slurm works only inside an allocation; use salloc or sbatch");
