@@ -18,8 +18,9 @@ bool pass(Link& from, Now sent, Link& to, Now received) {
 }
 
 TEST(Stall, OutlastsAnAnswerThatWaitedWhileTheEngineWasStopped) {
-  Link ours(0);
-  Link theirs(0);
+  Depot depot({});
+  Link ours(0, depot);
+  Link theirs(0, depot);
   const Now before{10s, 10s};
   const Now woken{14s, 10300ms};
   ours.probe_at_once(before);
@@ -34,7 +35,8 @@ TEST(Stall, OutlastsAnAnswerThatWaitedWhileTheEngineWasStopped) {
 }
 
 TEST(Stall, IsRedialledOftenOnlyWhileThePeerIsLive) {
-  Link link(0);
+  Depot depot({});
+  Link link(0, depot);
   Dialer dialer;
   ASSERT_TRUE(dialer.adopt(1, 0, false, 0s));
   link.probe_at_once({1s, 1s});
