@@ -213,6 +213,11 @@ void LockChecker::lock_event(const protocol::LockEvent& event) {
                          event.origin, static_cast<int>(event.cause), event.bytes);
   world_.statistics.count("reclaims");
   const Time now = world_.scheduler.now();
+  const std::vector<MachineId>& home = world_.plan.job.machine_of;
+  for (const Fault& fault : world_.plan.faults) {
+    if (!fault.is_fatal() || fault.at > now || !fault.machines[home[event.origin]]) continue;
+    world_.statistics.note("dead machine's lock reclaimed after, s", seconds(now - fault.at));
+  }
   // The engine reclaims first, and only then says that it has expelled the holder's machine.
   world_.scheduler.after(0s, [=, this] {
     require(world_.ranks[event.origin].has_ended() ||
@@ -221,7 +226,6 @@ void LockChecker::lock_event(const protocol::LockEvent& event) {
   });
 
   Target& target = targets_[event.target];
-  const std::vector<MachineId>& home = world_.plan.job.machine_of;
   const bool process_alone =
       event.cause == protocol::Cause::kPaused || event.cause == protocol::Cause::kHeldTooLong ||
       (event.cause == protocol::Cause::kFailed && world_.ranks[event.origin].has_ended() &&

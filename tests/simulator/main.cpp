@@ -30,11 +30,12 @@ Plan draw_plan(const Options& options, Random& random, Statistics& statistics) {
   if (options.scenario == "pauses") {
     return pause_plan(random, options.machines, options.trials, length_or(2));
   }
-  if (options.scenario != "quiet") {
+  if (kOutages.contains(options.scenario)) {
     return outage_plan(random, options.machines, options.victims, kOutages.at(options.scenario),
                        length_or(7));
   }
-  Plan plan = quiet_plan(options.machines);
+  Plan plan = options.scenario == "deaths" ? deaths_plan(random, options.machines, options.victims)
+                                           : quiet_plan(options.machines);
   statistics.watch_datagrams(options.machines, 2s, plan.finish);
   return plan;
 }
@@ -69,7 +70,7 @@ int simulate(const Options& options) {
 
 int main(int argc, char** argv) try {
   tidelock::simulator::Options options;
-  std::vector<std::string> scenarios{"random", "quiet", "pauses"};
+  std::vector<std::string> scenarios{"random", "quiet", "pauses", "deaths"};
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");

@@ -31,7 +31,7 @@ void ModelRank::follow_news() {
 
 void ModelRank::lock() {
   Random& random = world_.random;
-  const Rank target = world_.plan.targets[random.below(world_.plan.targets.size())];
+  const Rank target = world_.plan.draw_target(random, rank);
   const auto mode = random.chance(0.7) ? wire::Mode::kExclusive
                                        : random.pick({wire::Mode::kShared, wire::Mode::kSharedAll});
   const auto machine = machines_.find(world_.plan.job.machine_of[target]);

@@ -185,7 +185,7 @@ void ModelRank::idle() {
   if (now >= plan.finish) return finalize();
   if (std::ranges::count(plan.origins, rank) == 0) return next(&ModelRank::idle, plan.finish - now);
   // Busy around each fault's start and end, and mostly asleep otherwise, to keep runs short.
-  Time rest = world_.random.between(0s, plan.always_busy ? 20ms : 3s);
+  Time rest = world_.random.between(0s, plan.longest_rest);
   for (const Fault& fault : plan.faults) {
     for (const Time edge : {fault.at, fault.end()}) {
       if (now < edge + 60ms) rest = std::min(rest, std::max<Time>(edge - 120ms - now, 0s));

@@ -1,6 +1,8 @@
 // What each fault does, and how plans are drawn.
 #include "simulator/plan.hpp"
 
+#include <cmath>
+
 #include "protocol/cluster/overlay.hpp"
 
 namespace tidelock::simulator {
@@ -41,6 +43,12 @@ std::string Fault::describe() const {
   return fmt::format("{}{} for {:.3f} s: machines [{}] others [{}] ranks [{}]",
                      one_way ? "one-way " : "", kNames[static_cast<int>(kind)], seconds(duration),
                      list(machines), list(others), fmt::join(ranks, " "));
+}
+
+Rank Plan::draw_target(Random& random, Rank origin) const {
+  if (grid_width == 0) return targets[random.below(targets.size())];
+  const Rank ranks = job.machine_of.size();
+  return (origin + random.pick<Rank>({1, ranks - 1, grid_width, ranks - grid_width})) % ranks;
 }
 
 namespace {
@@ -188,7 +196,7 @@ Plan pause_plan(Random& random, std::size_t machines, int trials, Time length) {
   Plan plan = quiet_plan(machines);
   add_locks(random, plan);
   make_network_poor(plan);
-  plan.always_busy = true;
+  plan.longest_rest = 20ms;
   plan.finish = earliest_fault(plan) + 1s;
   for (int trial = 0; trial < trials; ++trial) {
     Fault fault{.kind = random.pick({Kind::kRankPause, Kind::kPause, Kind::kPause, Kind::kCut,
@@ -205,6 +213,28 @@ Plan pause_plan(Random& random, std::size_t machines, int trials, Time length) {
     plan.finish = fault.end() + 2500ms;
     plan.faults.push_back(std::move(fault));
   }
+  return plan;
+}
+
+Plan deaths_plan(Random& random, std::size_t machines, std::size_t victims) {
+  Plan plan = quiet_plan(machines);
+  plan.job.machine_of.clear();
+  for (Rank rank = 0; rank < 4 * machines; ++rank) {
+    plan.job.machine_of.push_back(rank / 4);
+    plan.origins.push_back(rank);
+  }
+  plan.grid_width = static_cast<Rank>(std::sqrt(plan.origins.size()));
+  plan.longest_rest = 200ms;
+  make_network_poor(plan);
+  Time at = earliest_fault(plan);
+  for_each_machine(scattered(random, plan, victims), [&](MachineId machine) {
+    at += random.between(5s, 6s);
+    plan.faults.push_back({.kind = Kind::kPowerLoss,
+                           .at = at,
+                           .machines = plan.nobody().set(machine),
+                           .others = plan.nobody()});
+  });
+  plan.finish = at + plan.job.expel_after + 7s;
   return plan;
 }
 

@@ -60,7 +60,9 @@ struct Plan {
   MachineSet nobody() const { return MachineSet(job.machines.size()); }
   std::vector<Rank> origins;  // the ranks that take locks; the rest only serve and finalize
   std::vector<Rank> targets;
-  bool always_busy = false;  // or else only around the start and end of each fault
+  Time longest_rest = 3s;  // between epochs, except around the start and end of each fault
+  Rank grid_width = 0;  // if set, ranks lock their four neighbours on a torus instead of `targets`
+  Rank draw_target(Random& random, Rank origin) const;
 
   double loss = 0;
   bool loaded = false;      // one packet or tick in a hundred is 30 to 70 ms late
@@ -76,6 +78,9 @@ Plan quiet_plan(std::size_t machines);
 Plan random_plan(Random& random, std::size_t machines);
 // A busy job on a poor network, with one pause or cut of `length` after another.
 Plan pause_plan(Random& random, std::size_t machines, int trials, Time length);
+// Four ranks on each machine exchange halos on a poor network, while `victims` machines lose power,
+// one after another.
+Plan deaths_plan(Random& random, std::size_t machines, std::size_t victims);
 // `victims` machines suffer one fault together. They are neighbours, which is the hardest case.
 Plan outage_plan(Random& random, std::size_t machines, std::size_t victims, Fault::Kind kind,
                  Time length);
