@@ -6,6 +6,8 @@ namespace {
 
 // How long to wait for the dead rank's own engine to say which of its flushes returned.
 constexpr Time kRumourLimit = 2500ms;
+// A stalled stream gets no more promises, so that the last has run out if its machine is given up.
+constexpr Time kPromiseInStall = 2s;
 
 }  // namespace
 
@@ -102,10 +104,12 @@ void Machine::tick_peers() {
     if (stream == nullptr) continue;
     stream->tick(now_);
     backlog_ += stream->out.backlog();
-    if (stream->frame_due()) mark_dirty(machine);
-    if (const auto since = stream->stalled_since(); since && now_.running - *since >= 1s) {
-      membership_.stream_stalled(machine, *since, now_.running);
+    const Time since = stream->stalled_since().value_or(now_.running);
+    if (peers_[machine].state == MachineState::kLive) {
+      stream->withhold_promises(now_.running - since >= kPromiseInStall);
     }
+    if (stream->frame_due()) mark_dirty(machine);
+    if (now_.running - since >= 1s) membership_.stream_stalled(machine, since, now_.running);
   }
   std::erase_if(giving_up_, [&](MachineId machine) {
     give_up_when_allowed(machine);

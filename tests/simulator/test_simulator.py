@@ -97,6 +97,18 @@ def test_an_outage_is_seen_everywhere_and_so_is_its_end(mpi, fault):
     assert figure(output, "return seen after, s", "most") < 2
 
 
+@pytest.mark.parametrize("fault", ["cut-in", "cut-out"])
+def test_a_one_way_cut_fails_calls_without_waiting_out_a_promise(mpi, fault):
+    shape = ["--machines", 6, "--victims", 2, "--pause", 4.4]
+    assert figure(simulate(mpi, fault, *shape, "--seeds", 100), "longest call, s", "most") < 4.5
+
+
+def test_three_deaths_under_load_cost_one_detection_each(mpi):
+    output = simulate(mpi, "deaths", "--machines", 16, "--victims", 3, "--seeds", 3)
+    assert figure(output, "dead machine's lock reclaimed after, s", "most") < 3.8
+    assert "live machines expelled" not in output
+
+
 def test_confirmed_crashes_are_known_everywhere_within_100_ms(mpi):
     output = simulate(mpi, "kill", "--machines", 256, "--victims", 8)
     assert figure(output, "crash seen after, s", "most") < 0.1

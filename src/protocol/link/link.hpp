@@ -47,7 +47,10 @@ class Link {
   std::optional<Time> stalled_since() const { return stalled_since_; }
 
   // Giving up takes two steps: stop promising, and when the last promise has run out, start an era.
-  void withhold_promises(bool withhold) { withholding_ = withhold; }
+  void withhold_promises(bool withhold) {
+    answer_due_ |= withholding_ && !withhold;  // the peer may be waiting for a lease
+    withholding_ = withhold;
+  }
   bool promised(Now now) const;
   void start_era(std::uint32_t era, Now now);
 
