@@ -117,7 +117,7 @@ That was later fixed, and the excuse removed from both checkers ([unanswered-unl
 | History: an expelled rank's unlock | Looser, for the second finding above. |
 | History: the end of a pause | As strict, except for a call that returns just before its rank's waking is logged. |
 | Scenario `flush`: memory is measured 4 s later | Looser in time; the limit is the same. |
-| Scenario `lifecycle`, with quick expulsion | Looser: it hides that a crash in the first milliseconds counts as silence, which the manual states. |
+| Scenario `lifecycle`, with quick expulsion | Looser: it hides that a crash in the first milliseconds counts as silence, which the manual states. Since fixed, and back at the default. |
 | Messages: deaths in a stream use a type with a gap | As strict for streams, which dense data within a machine no longer uses. |
 | Simulator: an expelled machine must not exit 0 | Looser: this is now required only once it has heard of its expulsion. |
 

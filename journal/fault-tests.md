@@ -22,6 +22,6 @@ had driven to a load of about 160, 4 of 15 runs with crashed machines passed 250
   stream buffers, which are released after 2 idle seconds. Trimming 3 s after a death leaves 0.3 MiB. The test now looks after 4 s, with the same limit.
 - I expected the direct same-machine path to break under kills, stops and signal handlers at random instructions. It passed them all on the first run.
 
-**Seen and left.** A machine that crashes in the first milliseconds of a job, before it has a connection for its kernel to close, counts as silent, so a collective waits for `--expel-after`.
+**Seen and left.** A machine that crashes in the first milliseconds of a job, before it has a connection for its kernel to close, counts as silent, so a collective waits for `--expel-after` (since fixed: see [start-and-end.md](start-and-end.md)).
 With a 2-second cut of some host every 2.5 s there was no error, but in two runs the longest epoch took 13.7 and 12.0 s, against 2.0 s with freezes. I did not trace it; TCP's retransmission
 back-off is the likely cause.

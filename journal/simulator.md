@@ -50,6 +50,52 @@ of them are; both statuses must be non-zero.
 | 1116181, 1121148, 1316468 | The origin's clock jumped forward, which ended its promise while the target's lease still ran. A request that had failed as unreachable then landed after later epochs. | A real fault, fixed: across a gap in the engine's time, a promise must also run out on the running clock. That covers one jump in a promise; several could still shorten it. |
 | 1408829 | 17 of 34 were killed, 15 of them confirmed. The check counted the majority among all 34, and the contract counts the current machines. | The check was wrong. It now allows exactly half when crashes are confirmed. |
 | 1126878, 1224348, 1322559 | A one-way cut of one pair. Traced in 1224348: 7 s into the stall, the first frame in the working direction acknowledged data from before the cut, which counts as "slow, but moving" and restarts the timer. The old 120 s allowance hid this. | Fixed: the first advance of the echo during a stall no longer counts, since a cut allows only one. Dating the progress from the echo would have condemned a slow stream with a deep queue. |
-| 1224097 | Three machines that could not be heard had the whole tally and exited with 0. The rest never heard them finish, expelled them and exited with 1. | Open. So the second relaxed check is sound, but the system does not always meet it. |
+| 1224097 | Three machines that could not be heard had the whole tally and exited with 0. The rest never heard them finish, expelled them and exited with 1. | So the second relaxed check is sound, but the system did not always meet it. Fixed below. |
 
-After the fixes, 117,000 more at df7652f (four minutes on six cores) gave one failure: 2006461, another long wait on a one-way cut of one pair, not traced.
+After the fixes, 117,000 more at df7652f (four minutes on six cores) gave one failure: 2006461, another long wait on a one-way cut of one pair. It fails at that commit and passes with the fix
+for 1224348, the only change to the protocol in between.
+
+## The last two seeds
+
+The rule for redialling was written twice, so the simulator tested a copy. It is now `protocol::Dialer`, and seeds 1 to 1,000 kept their fingerprint across the move.
+That rule was the suspect for the first seed, wrongly: the trace showed a new connection at both ends, and then no traffic.
+
+**3309642.** m3 had complained of its stream to m1, sent a probe, and was stopped for 3.9 s. When it woke, the answer ended the stall, and so the probing. But it was too old to count as a round trip, which alone
+withdraws a complaint. Neither side sends to an unreachable machine, so nothing would have changed until one of two healthy machines was expelled. The 1% loss had no part in it. Only a fresh answer now ends a stall.
+
+**1224097.** The majority expelled m33 and m39, never having heard them finish, and then ended. m31 could not be heard either, but was expelled only later, so it heard both those ends and the word of m33 and m39.
+It added them up to a sound job. A machine's "ended" rested on a loss that did not travel with it. The tally now names the lowest machine without which anybody has ended.
+That is not enough if only the lost machine had noticed a failure, so after such a loss a side without a majority gives no verdict. I rejected that rule for all jobs: a machine that
+merely missed the end of a sound job would wait out `--expel-after` and exit with 1.
+
+A scenario with every fault aimed at the end of the job found nothing in 40,000 seeds before the fix, so I dropped it. The case needs two expulsions in a row. Any change to the model
+shifts a seed's timing, so each of these cases has a unit test too.
+
+## A third reader's verdicts on the three checks that the second loosened
+
+| Check | Verdict |
+|---|---|
+| No wait is checked for 3 s after an abort | **Weaker than the contract**, whose 10 s for a cut pair has no exception for aborts. Removed; the same three of seeds 1 to 24,000 failed again. The ranks run on through the farewell, but the engine had stopped judging stalled streams. It now goes on, and none fails. |
+| Two machines may name different failures if all the links of one were disturbed | As strict as the contract, which asks for a non-zero status and a message with a cause, not for the same one everywhere. The check still requires both statuses to be non-zero, and a named abort to have happened. |
+| Exactly half may expel if crashes are confirmed | Stricter than the contract, which counts a majority of the current machines: the check wants that, and half of the original ones too. Letting any half expel still fails 11 of seeds 1 to 1,000. |
+
+## A cut that heals just as it is noticed
+
+I cut two of six machines on the poor network, in three directions and for lengths from 2.6 to 4.6 s, with 2,000 seeds each. For the first three rows, the end of a cut did not restart the 5 s.
+
+| Design | Runs with a call over 5 s, of 42,000 | Longest call |
+|---|---|---|
+| Redial a stalled stream every 2 s | 158 | 5.7 s, found earlier |
+| **Every 500 ms while its peer is live** | 6 | 5.59 s, in a finer sweep |
+| Every 250 ms | 4 | Not measured; not worth twice the dials |
+| **500 ms, and no promises after 2 s of stall** | Not counted | 5.08 s in 54,000 |
+
+After a heal, the next dial was up to 2 s away, and a lost one cost another second. Dialling as often for a silent machine would hold many descriptors for each dead one, so that stays at 2 s.
+
+All six that were left were one-way cuts of 4.4 s. The peer's frames still arrive, so the engine went on promising until it noticed the silence, and then had to wait 1 s more. A cut that healed in that second
+failed no call, and began the recovery late. Withholding a promise is always safe, so it now starts during the stall. The alternative was to finish giving up on a machine that has returned, which fails calls that could succeed. I did not build it.
+
+**Left.** A cut must last 3.6 s to be noticed. One that is a little shorter leaves 1.4 s for a dial and for the queue to drain, and each lost packet takes at least 200 ms of that in the model. No timer removes that tail.
+Without loss, the checker now holds a lone cut to 5 s from its start.
+
+**Fresh seeds.** None of 104,000 failed before the change to promises, and none of another 104,000 after it.

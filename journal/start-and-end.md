@@ -13,6 +13,19 @@ The message that starts a child can be lost, and its parent has by then become a
 A wrong key cannot be reported in a way that its receiver can check. Failing at once would let any stranger end a job that is starting, so only a child gives up, and only after 2 s without a proper answer.
 The price is that the parent waits out its whole limit.
 
+### A crash before the first connection
+
+Only a connection that closes confirms a crash, and ranks used to start while the first ones were still being made. When a rank killed its machine just before or after `MPI_Init`,
+17 of 150 jobs did not end within 1.5 s; such a job waits out `--expel-after`.
+
+| Option | Why not, or why |
+|---|---|
+| Take a refused dial for a crash | A firewall refuses in the same way, and a crash is final without a vote |
+| Wait for all of a machine's lifelines | One slow neighbour would delay eight machines |
+| **Start the ranks at the first lifeline, or after 1 s** | 0 of 150. The median launch of 256 ranks on 8 machines was 104 ms, against 95 and 102 ms before |
+
+A machine that dies between the roll call and its first lifeline still counts as silent, but none of its ranks has run.
+
 ## End
 
 An exit closes connections, which is exactly what a crash looks like.

@@ -220,6 +220,18 @@ TEST_F(MembershipTest, NewsIsBatchedAndOutlivesItsAnnouncer) {
   }
 }
 
+TEST_F(MembershipTest, AStuckPairIsStillNoticedWhileAnAbortIsPassedOn) {
+  start(3, 1, kRunning);
+  const Time stalled = now_;
+  run(7900ms);
+  isolated_ = {1};
+  at(0).announce_abort({1, "one"}, now_);
+  run(200ms);
+  ASSERT_FALSE(machines_[0].verdict);
+  at(0).stream_stalled(1, stalled, now_);
+  EXPECT_EQ(at(0).state(1), MachineState::kUnreachable);
+}
+
 TEST_F(MembershipTest, RivalAbortsEndInOneVerdictAndNoCrash) {
   start(20, 1, kRunning);
   at(3).announce_abort({3, "three"}, now_);
