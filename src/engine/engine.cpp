@@ -78,6 +78,7 @@ class Loop final : public Engine, Machine::Host {
   void start_ranks_if_watched();
   bool drain_ranks();
   bool send_all();
+  bool linger(Patience& patience);
   bool doze(Time limit);
   void tick();
 
@@ -143,7 +144,7 @@ Verdict Loop::run() {
       patience.reset();
       polling = true;
     } else if (polling) {
-      polling = patience.linger();
+      polling = linger(patience);
     }
     polling |= !all_sent;
   }
@@ -181,6 +182,15 @@ bool Loop::send_all() {
     return !each->has_mail;
   });
   return send;
+}
+
+// A rank that sees the engine yield for long offers it another core.
+bool Loop::linger(Patience& patience) {
+  std::atomic<Time>& yielded_at = arena_.page().engine_yielded_at;
+  yielded_at.store(machine_.now().real, std::memory_order_relaxed);
+  const bool go_on = patience.linger();
+  yielded_at.store(Time::zero(), std::memory_order_relaxed);
+  return go_on;
 }
 
 // Sleeps until a descriptor is ready or a rank rings. Returns whether a descriptor is ready.

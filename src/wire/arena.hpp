@@ -33,11 +33,12 @@ constexpr std::uint64_t slice_start(std::size_t index) { return (index + 1) * kS
 struct MachinePage {
   std::uint32_t version;
   Rank ranks;
-  MachineId machines;
+  std::int32_t engine_pid;
   Temper temper;
   std::array<char, 256> name;
 
   alignas(kCacheLine) std::atomic<std::uint32_t> engine_asleep;
+  alignas(kCacheLine) std::atomic<Time> engine_yielded_at;  // zero once it has its core back
 
   static std::size_t bytes_for(std::size_t ranks) {
     return sizeof(MachinePage) + ranks * sizeof(MachineId);

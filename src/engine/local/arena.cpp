@@ -18,7 +18,7 @@ Arena::Arena(const Job& job, MachineId self, Temper temper)
   page_ = Mapping(fd(), 0, wire::MachinePage::bytes_for(job.machine_of.size()));
   page().version = wire::kArenaVersion;
   page().ranks = static_cast<Rank>(job.machine_of.size());
-  page().machines = static_cast<MachineId>(job.machines.size());
+  page().engine_pid = getpid();
   page().temper = temper;
   job.machines[self].name.copy(page().name.data(), page().name.size() - 1);
   std::ranges::copy(job.machine_of, page().machine_of());

@@ -3,6 +3,7 @@
 #include "mpi/port/lanes.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/news.hpp"
+#include "mpi/port/spare_core.hpp"
 #include "mpi/port/threads.hpp"
 
 namespace tidelock::mpi::port {
@@ -54,6 +55,7 @@ template <class Ready>
 void rest_until(std::uint32_t reason, Ready ready) {
   Patience patience(channel.page->temper);
   while (!ready()) {
+    offer_core();
     if (patience.linger()) continue;
     std::atomic<std::uint32_t>& asleep = channel.mailbox->asleep;
     const std::uint32_t expected = asleep.fetch_or(reason) | reason;
@@ -95,6 +97,7 @@ void news_made_here() {
 void poll_politely() {
   if (poll() || (!channel.page->temper.crowded && !Entry::threaded)) return;
   const Absence absence;
+  offer_core();
   sched_yield();
 }
 
