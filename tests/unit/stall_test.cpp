@@ -45,7 +45,7 @@ TEST(Stall, IsRedialledOftenOnlyWhileThePeerIsLive) {
     const bool peer_live = now < 4200ms || now >= 7300ms;
     if (!dialer.dial_if_due(link, true, peer_live, now)) continue;
     dials.push_back(now);
-    if (now >= 7300ms) ASSERT_TRUE(dialer.adopt(9, 0, true, now));
+    ASSERT_TRUE(now < 7300ms || dialer.adopt(9, 0, true, now));
   }
   EXPECT_EQ(dials, (std::vector<Time>{3s, 3500ms, 4s, 6s, 7300ms}));
 }
