@@ -66,6 +66,8 @@ I removed the guards and ran `tests/create`, to see that the hazards are real an
 - I refused anything within 4 KiB of the thread's control block. The tests showed that small mappings land right beside it.
 - The contract tests' 4,096-byte windows were at first just too small to move, so their passing said nothing. The limit now includes them.
 - My first `realloc` test passed without its guard, because 32 MiB did not reach past the spare offsets.
+- Moves were charged by the wall clock, so a rank that lost its core for 20 ms during one was refused the next. Under the sanitizers, with 12 jobs on 2 cores, that failed
+  a test in 192 of 240 runs. They are now charged in processor time, and all 240 passed.
 
 ## Left open
 

@@ -60,6 +60,13 @@ Span pages_of(std::uintptr_t address, std::uint64_t bytes) {
   return {address / page * page, (address + bytes + page - 1) / page * page};
 }
 
+// Costs are in this time, so that a rank is not charged for being stopped or kept from its core.
+Time processor_time() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + Time(used.tv_nsec);
+}
+
 void charge(Time since, Time cost) { paid_until = std::max(paid_until, since) + kThrift * cost; }
 
 // This thread's stack and its own variables are written during a move, wherever they lie.
@@ -102,7 +109,6 @@ bool move_in(Area area) {
       port::channel.arena, {area.start, area.end, area.offset, PROT_READ | PROT_WRITE});
   const bool whole = moved == area.bytes();
   if (!whole) area = area.part(area.start, area.start + moved);
-  area.cost = read_clock() - area.since;
   if (moved > 0) areas.push_back(area);
   return whole;
 }
@@ -207,13 +213,13 @@ void divide(const Area& area, std::vector<Area>& kept, std::vector<Area>& loose)
 
 void give_back() {
   const std::lock_guard still(stillness);
-  const Time began = read_clock();
+  const Time used = processor_time();
   std::vector<Area> kept;
   std::vector<Area> loose;
   for (const Area& area : areas) divide(area, kept, loose);
   if (loose.empty()) return;
   const auto space = AddressSpace::survey(port::channel.arena);
-  Time since = began;
+  Time since = read_clock();
   Time cost{};
   for (Area& area : loose) {
     since = std::min(since, area.since);
@@ -221,7 +227,7 @@ void give_back() {
     if (!space || space->pinned || !move_out(*space, area)) kept.push_back(area);
   }
   areas = std::move(kept);
-  charge(since, cost + (read_clock() - began));
+  charge(since, cost + (processor_time() - used));
 }
 
 void drop(Pins::iterator first, Pins::iterator end) {
@@ -240,10 +246,16 @@ std::optional<std::uint64_t> adopt(const void* base, std::int64_t bytes) {
     return std::nullopt;
   }
   const std::lock_guard still(stillness);
+  const Time used = processor_time();
   const auto space = AddressSpace::survey(port::channel.arena);
   const std::size_t before = areas.size();
   std::optional<std::uint64_t> offset = space ? place(*space, pages, began) : std::nullopt;
-  if (areas.size() == before) charge(began, read_clock() - began);
+  const Time cost = processor_time() - used;
+  if (areas.size() == before) {
+    charge(began, cost);
+  } else {
+    areas.back().cost = cost;
+  }
   if (offset) *offset += address_of(base) - pages.start;
   return offset;
 }
