@@ -18,6 +18,7 @@ Each test is an MPI program, and fails on the first release.
 | `MPI_APPNUM` is always 0 (not in the manual) | The launcher passes it | `objects/appnum` |
 | A long epoch whose unlock goes unanswered leaves no report | A report when contact returns ([unanswered-unlocks.md](unanswered-unlocks.md)) | `contract/unanswered` |
 | An expelled rank gets `MPIX_ERR_LOCK_LOST` for an epoch in no report | An unlock that has left gets `MPIX_ERR_UNREACHABLE` | `contract/unanswered` |
+| Not stated anywhere: `MPIX_Win_revoke` returned before a pending grant, and succeeded on an expelled rank | It waits, and fails there | `contract/locks`, `contract/states` |
 
 ## Can still give a wrong result
 
@@ -34,6 +35,8 @@ The first five need a program that breaks a rule of MPI, or ignores an error.
 | Streams are not encrypted, and are authenticated only when they open | It takes an attacker on the path. |
 
 ## Sound
+
+Some of these have since been removed as well. The manual has those that remain.
 
 | Caveats | Verdict |
 |---|---|

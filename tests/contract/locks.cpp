@@ -38,6 +38,7 @@ CASE(request_and_operations_leave_without_a_further_call) {
 CASE(other_calls_wait_for_the_grant) {
   StagedWindow window;
   StagedWindow other;
+  StagedWindow spare;
   MPI_Request request = MPI_REQUEST_NULL;
   int flag = 0;
   const std::vector<std::function<int()>> calls = {
@@ -49,6 +50,7 @@ CASE(other_calls_wait_for_the_grant) {
       [&] { return window.lock(me) | window.unlock(me); },
       [&] { return other.put(kTarget, 0, 1); },
       [&] { return other.flush(kTarget); },
+      [&] { return MPIX_Win_revoke(spare.win); },
   };
   if (me == kBystander) {
     MPI_Send(&flag, 1, MPI_INT, next, 0, MPI_COMM_WORLD);

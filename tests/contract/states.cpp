@@ -231,6 +231,7 @@ CASE(expelled_machine_wakes_to_no_effect) {
     CHECK(MPI_Ssend(nullptr, 0, MPI_BYTE, next, 0, MPI_COMM_WORLD) != MPI_SUCCESS);
     CHECK(MPI_Barrier(MPI_COMM_WORLD) != MPI_SUCCESS);
     CHECK_CLASS(window.write_epoch(kTarget, 0, 666), MPIX_ERR_UNREACHABLE);  // for it lives
+    if (fault() == "freeze") CHECK_CLASS(MPIX_Win_revoke(window.win), MPIX_ERR_UNREACHABLE);
     CHECK_EQ(window.peek(0), 42);
     cue("told");
     await("never");

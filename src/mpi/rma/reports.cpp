@@ -74,6 +74,15 @@ void Win_get_failed(MPI_Win win, MPI_Group* failedgrp) {
   *failedgrp = mpi::new_handle(mpi::Group::of(window.comm->failed()));
 }
 
-void Win_revoke(MPI_Win win) { mpi::port::revoke(windows.get(win).comm->context); }
+void Win_revoke(MPI_Win win) {
+  const ContextId context = windows.get(win).comm->context;
+  await_grants();
+  mpi::port::poll();
+  if (mpi::port::expelled()) {
+    throw Error(MPIX_ERR_UNREACHABLE, "this rank's machine was expelled from the job");
+  }
+  mpi::port::revoke(context);
+  mpi::port::wake_threads();
+}
 
 }  // namespace tidelock::api
