@@ -23,6 +23,8 @@ using protocol::Verdict;
 
 // By then, streams that a death has left idle have let go of their buffers.
 constexpr Time kTrimAfterDeath = 3s;
+// An engine that is never idle would otherwise starve the ranks that share its core.
+constexpr int kTurnsPerYield = 4;
 constexpr Time kLongestLifelineWait = 1s;
 
 Temper temper_for(const Job& job, std::size_t host_processes) {
@@ -92,6 +94,7 @@ class Loop final : public Engine, Machine::Host {
   std::vector<std::uint32_t> index_of_;  // by rank
   std::vector<RankPort*> with_mail_;
   Muster muster_;
+  int busy_turns_ = 0;
   std::optional<Time> trim_at_;
   std::optional<Verdict> verdict_;
   bool ranks_started_ = false;
@@ -143,6 +146,7 @@ Verdict Loop::run() {
     if (streams_.take_activity() || ranks_active) {
       patience.reset();
       polling = true;
+      if (temper_.crowded && ++busy_turns_ >= kTurnsPerYield) linger(patience);
     } else if (polling) {
       polling = linger(patience);
     }
@@ -187,6 +191,7 @@ bool Loop::send_all() {
 // A rank that sees the engine yield for long offers it another core.
 bool Loop::linger(Patience& patience) {
   std::atomic<Time>& yielded_at = arena_.page().engine_yielded_at;
+  busy_turns_ = 0;
   yielded_at.store(machine_.now().real, std::memory_order_relaxed);
   const bool go_on = patience.linger();
   yielded_at.store(Time::zero(), std::memory_order_relaxed);
