@@ -14,12 +14,29 @@ from contextlib import suppress
 from pathlib import Path
 
 SAMPLE_SECONDS = 0.5
-ENGINE_FIELDS = ("RssAnon", "RssFile", "RssShmem")
+# As in src/wire/arena.hpp: each rank's slice has its queues, and then its windows.
+SLICE_BYTES = 1 << 48
+HEAP_START = 4 << 20
 
 
 def mebibytes(path: Path) -> dict[str, float]:
     rows = [line.split() for line in path.read_text().splitlines() if line.endswith(" kB")]
     return {row[0].rstrip(":"): int(row[1]) / 1024 for row in rows}
+
+
+def engine_memory(engine: Path) -> dict[str, float]:
+    """Resident MiB, by what they hold."""
+    sums: dict[str, float] = defaultdict(float)
+    kind = ""
+    for row in map(str.split, (engine / "smaps").read_text().splitlines()):
+        if row[0] == "Rss:":
+            sums[kind] += int(row[1]) / 1024
+        elif not row[0].endswith(":"):
+            offset = int(row[2], 16)
+            is_window = offset > SLICE_BYTES and offset % SLICE_BYTES >= HEAP_START
+            kind = "windows" if is_window else "queues" if row[1].endswith("s") else "private"
+    sums["beside windows"] = sums["queues"] + sums["private"]
+    return sums
 
 
 def available() -> float:
@@ -48,9 +65,8 @@ def watch_memory(job: Path, peaks: dict[str, float], ended: threading.Event) -> 
         peaks["host"] = max(peaks["host"], before - available())
         for engine in engines_under(job):
             with suppress(OSError):
-                status = mebibytes(engine / "status")
-                for name in ENGINE_FIELDS:
-                    peaks[name] = max(peaks[name], status.get(name, 0))
+                for name, size in engine_memory(engine).items():
+                    peaks[name] = max(peaks[name], size)
 
 
 def main() -> int:
