@@ -1,2 +1,6 @@
 add_mpi_test_program(audit workload workload.cpp)
 add_mpi_test_program(audit sabotaged workload.cpp sabotage.cpp)
+add_mpi_test_program(audit cargo_workload cargo/workload.cpp)
+add_mpi_test_program(audit cargo_sabotaged cargo/workload.cpp cargo/sabotage.cpp)
+add_mpi_test_program(audit manners_workload manners/workload.cpp)
+add_mpi_test_program(audit manners_sabotaged manners/workload.cpp manners/sabotage.cpp)

@@ -83,10 +83,14 @@ def judge(folder, longest=5.0, gentle=False):
         return False, f"FAIL: no records under {folder}"
     history = History(diaries)
     found, tally = violations(history, longest, gentle), counts(history)
-    survivors = sum(map(history.survived, diaries))
     wait = max((wait_of(history, burst) for burst in history.bursts), default=0)
-    lines = [f"{history.ranks} ranks, {len(diaries)} records, {survivors} survivors"]
-    lines[0] += f", longest wait {wait:.2f} s"
+    return verdict(diaries, found, tally, wait)
+
+
+def verdict(diaries, found, tally, wait):
+    survivors = sum(diary.ending == record.AGREED for diary in diaries.values())
+    lines = [f"{next(iter(diaries.values())).ranks} ranks, {len(diaries)} records"]
+    lines[0] += f", {survivors} survivors, longest wait {wait:.2f} s"
     lines.append("; ".join(f"{name} {count}" for name, count in sorted(tally.items())))
     shown = Counter()
     for promise, burst, problem in found:
@@ -98,8 +102,8 @@ def judge(folder, longest=5.0, gentle=False):
     return passed, "\n".join(lines)
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def main(judge):
+    parser = argparse.ArgumentParser(description="Judges the records of one run.")
     parser.add_argument("folder")
     parser.add_argument("--longest", type=float, default=5.0, help="seconds that a round may wait")
     parser.add_argument("--gentle", action="store_true", help="no fault lasted over 2 s")
@@ -109,4 +113,4 @@ def main():
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(main(judge))

@@ -86,8 +86,13 @@ class Diary {
   size_t words_left() const { return capacity_ - header_->used; }
   void finish(Ending ending) { header_->ending = ending; }
 
-  Burst& add(const Burst& burst) { return *static_cast<Burst*>(append(1, &burst, sizeof burst)); }
-  void add_snapshot(const std::vector<Word>& words) {
+  // The entry stays where it is, so it can be brought up to date.
+  template <class Entry>
+  Entry& add(const Entry& entry) {
+    return *static_cast<Entry*>(append(1, &entry, sizeof entry));
+  }
+  // Adds details to the latest entry.
+  void attach(const std::vector<Word>& words) {
     append(2, words.data(), words.size() * sizeof(Word));
   }
 

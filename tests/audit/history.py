@@ -8,12 +8,24 @@ from audit.record import AGREED, CENSUS_ROUNDS, LOCK_LOST, split_stamp
 SKEW = 250_000  # microseconds by which hosts' clocks may differ
 
 
-class History:
+class Roster:
     def __init__(self, diaries):
         self.diaries = diaries
         self.ranks = next(iter(diaries.values())).ranks
+
+    def survived(self, rank):
+        return rank in self.diaries and self.diaries[rank].ending == AGREED
+
+    def share_a_machine(self, one, other):
+        known = one in self.diaries and other in self.diaries
+        return known and self.diaries[one].machine == self.diaries[other].machine
+
+
+class History(Roster):
+    def __init__(self, diaries):
+        super().__init__(diaries)
         self.complete = len(diaries) == self.ranks
-        self.bursts = [burst for diary in diaries.values() for burst in diary.bursts]
+        self.bursts = [burst for diary in diaries.values() for burst in diary.entries]
         self.censuses = [burst for burst in self.bursts if burst.snapshot]
         self.by_pair = defaultdict(list)  # (place, origin): in the order of issue
         self.by_place = defaultdict(list)
@@ -24,13 +36,6 @@ class History:
             key: sorted(bursts, key=lambda burst: burst.first_round)
             for key, bursts in self.by_pair.items()
         }
-
-    def survived(self, rank):
-        return rank in self.diaries and self.diaries[rank].ending == AGREED
-
-    def share_a_machine(self, one, other):
-        known = one in self.diaries and other in self.diaries
-        return known and self.diaries[one].machine == self.diaries[other].machine
 
     def lost_its_lock(self, place, stamp):
         """Whether the round with this stamp must be in a report if any of it was applied."""
@@ -43,8 +48,13 @@ class History:
         origin, round_ = split_stamp(stamp)
         if origin not in self.diaries:
             return "lost" if 0 <= origin < self.ranks else "never sent"
+        burst = self.burst_of(place, stamp)
+        if not burst:
+            return "never sent"
+        return 0 if round_ <= burst.saved else burst.result
+
+    def burst_of(self, place, stamp):
+        origin, round_ = split_stamp(stamp)
         bursts = self._by_round.get((place, origin), [])
         at = bisect.bisect_right(bursts, round_, key=lambda burst: burst.first_round) - 1
-        if at < 0 or round_ > bursts[at].attempted:
-            return "never sent"
-        return 0 if round_ <= bursts[at].saved else bursts[at].result
+        return bursts[at] if at >= 0 and round_ <= bursts[at].attempted else None

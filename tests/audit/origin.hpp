@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "audit/report.hpp"
 #include "audit/round.hpp"
 
 namespace audit {
@@ -69,7 +70,7 @@ class Origin {
   };
 
   Burst& open(int target, Kind kind, int rounds_per_epoch, Word first_round) {
-    return diary_.add({index_, Word(target), Word(kind), Word(rounds_per_epoch), first_round});
+    return diary_.add(Burst{index_, Word(target), Word(kind), Word(rounds_per_epoch), first_round});
   }
 
   void close(Burst& record, int result) {
@@ -165,10 +166,10 @@ class Origin {
     for (int origin = 0; origin < ranks; origin++) sum_ += image[lane_of(origin) + kCount];
     std::vector<Word> entry{sum_, Word(reports)};
     for (int report = 0; report < reports; report++)
-      origins.insert(describe(target, report, entry));
+      origins.insert(describe(win_, target, report, entry));
     append_runs(0, kLanes, entry);
     for (int origin : origins) append_runs(lane_of(origin), lane_of(origin + 1), entry);
-    diary_.add_snapshot(entry);
+    diary_.attach(entry);
     ignored_ = reports > 0 && censuses_ % 3 == 0;  // so the reports must outlive this holder
     if (reports == 0 || ignored_) return MPI_SUCCESS;
 
@@ -178,25 +179,6 @@ class Origin {
     MPI_Put(&image[kEntered], 1, MPI_UINT64_T, target, kLeft, 1, MPI_UINT64_T, win_);
     MPI_Put(&sum_, 1, MPI_UINT64_T, target, kTotal, 1, MPI_UINT64_T, win_);
     return MPIX_Win_repaired(win_, target);
-  }
-
-  // Appends one report to the entry, and returns its origin.
-  int describe(int target, int report, std::vector<Word>& entry) {
-    int origin = 0, cause = 0;
-    MPI_Count count = 0;
-    CHECK_MPI(MPIX_Win_reclaim_info(win_, target, report, &origin, &cause, &count));
-    std::vector<MPI_Aint> offsets(count + 1), lengths(count + 1);
-    std::vector<int> flags(count + 1);
-    CHECK_MPI(MPIX_Win_reclaim_ranges(win_, target, report, count, offsets.data(), lengths.data(),
-                                      flags.data()));
-    constexpr std::array kCauses{MPIX_RECLAIM_FAILED, MPIX_RECLAIM_PAUSED, MPIX_RECLAIM_UNREACHABLE,
-                                 MPIX_RECLAIM_HELD_TOO_LONG};
-    const Word which = std::ranges::find(kCauses, cause) - kCauses.begin();
-    entry.insert(entry.end(), {Word(origin), which, Word(count)});
-    for (MPI_Count i = 0; i < count; i++) {
-      entry.insert(entry.end(), {Word(offsets[i]), Word(lengths[i]), Word(flags[i])});
-    }
-    return origin;
   }
 
   // Appends each run of equal words as (start and end, value).

@@ -105,18 +105,29 @@ class Diary:
     pid: int
     running_time: int
     ending: int
-    bursts: list = field(default_factory=list)
+    entries: list = field(default_factory=list)
 
 
-def _snapshot(words):
-    reports, at = [], 2
-    for _ in range(words[1]):
+def parse_reports(words, at, number):
+    """Gives the reports that start at a word, and the word after them."""
+    reports = []
+    for _ in range(number):
         origin, cause, count = words[at : at + 3]
         ranges = [tuple(words[at + 3 * i : at + 3 * i + 3]) for i in range(1, count + 1)]
         reports.append(Report(origin, CAUSES[cause], ranges))
         at += 3 + 3 * count
+    return reports, at
+
+
+def _snapshot(words):
+    reports, at = parse_reports(words, 2, words[1])
     pairs = zip(words[at::2], words[at + 1 :: 2])
     return Snapshot(words[0], reports, [(key >> 32, key % 2**32, value) for key, value in pairs])
+
+
+def _burst(rank, body, details):
+    sights = Sight(*body[13:21]), Sight(*body[21:29])
+    return Burst(rank, *body[:2], KINDS[body[2]], *body[3:13], *sights, *map(_snapshot, details))
 
 
 def read_header(path):
@@ -125,24 +136,25 @@ def read_header(path):
     return Diary(rank, ranks, machine, pid, running_time, ending), used
 
 
-def read_diary(path):
+def read_diary(path, parse):
     diary, used = read_header(path)
     with open(path, "rb") as file:
         words, at = array("Q", file.read(8 * used)), 7
+    entries = []
     while at < used:
         kind, length = divmod(words[at], 2**32)
         body = words[at + 1 : at + 1 + length].tolist()
         if kind == 1:
-            sights = Sight(*body[13:21]), Sight(*body[21:29])
-            diary.bursts.append(Burst(diary.rank, *body[:2], KINDS[body[2]], *body[3:13], *sights))
+            entries.append((body, []))
         else:
             assert kind == 2, f"{path} is damaged at word {at}"
-            diary.bursts[-1].snapshot = _snapshot(body)
+            entries[-1][1].append(body)
         at += 1 + length
+    diary.entries = [parse(diary.rank, *entry) for entry in entries]
     return diary
 
 
-def read_folder(folder):
+def read_folder(folder, parse=_burst):
     """Gives each rank's diary. Of two for one rank, as after a replacement, the longer counts."""
-    diaries = [read_diary(path) for path in sorted(Path(folder).rglob("*.audit"))]
-    return {diary.rank: diary for diary in sorted(diaries, key=lambda diary: len(diary.bursts))}
+    diaries = [read_diary(path, parse) for path in sorted(Path(folder).rglob("*.audit"))]
+    return {diary.rank: diary for diary in sorted(diaries, key=lambda diary: len(diary.entries))}

@@ -32,14 +32,27 @@ def _form(report):
             yield f"word {word} is one that {report.origin} never writes"
 
 
+def _stored_before_a_late_report(history, census, report, stamp):
+    """The owner's plain stores are not seen, and an unanswered unlock is reported only later."""
+    if report.origin in history.diaries:
+        bursts = history.by_pair.get((census.place, report.origin), [])
+        if all(burst.result != record.UNREACHABLE for burst in bursts):
+            return False
+    if census.target not in history.diaries:
+        return record.split_stamp(stamp)[0] == census.target
+    store = history.burst_of(census.place, stamp)
+    return store and store.kind == "direct"
+
+
 def _exactness(history, census, report, words):
     cut = {edge // 8 for at, size, _ in report.ranges for edge in (at, at + size) if edge % 8}
     kept = _covered([report], lambda flags: not flags & record.REWRITTEN) - cut
     doubted = _covered([report], lambda flags: flags & IN_DOUBT)
     for word in kept & words.keys():
         writer = record.split_stamp(words[word])[0]
-        # The owner may store directly before the report of an unanswered unlock is filed.
-        if writer != report.origin and not (writer == census.target and word in doubted):
+        if writer != report.origin and not (
+            word in doubted and _stored_before_a_late_report(history, census, report, words[word])
+        ):
             yield f"it blames {report.origin} for {words[word]:x}"
     undone = _covered([report], lambda flags: flags == 0) - cut
     everything = _covered(census.snapshot.reports)

@@ -5,26 +5,14 @@
 #include <signal.h>
 #include <unistd.h>
 
-#include <cstdlib>
-#include <string_view>
-
+#include "audit/defect.hpp"
 #include "audit/round.hpp"
 
+using audit::my_rank;
+using audit::once;
+using audit::wanted;
+
 namespace {
-
-bool wanted(std::string_view defect) { return defect == getenv("SABOTAGE"); }
-
-int my_rank() {
-  int rank = 0;
-  PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  return rank;
-}
-
-// True just once, on one rank, so that a single slip in a whole run must be found.
-bool once(std::string_view defect) {
-  static int calls = 0;
-  return wanted(defect) && my_rank() == 1 && ++calls == 20;
-}
 
 bool exclusive = false, wrote = false;
 int rounds = 0;

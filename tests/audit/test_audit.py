@@ -3,8 +3,11 @@
 import pytest
 
 from audit import check, record
+from audit.cargo import check as cargo_check
+from audit.cargo import goods
 from audit.history import History
-from audit.run import Trial, run
+from audit.run import run
+from audit.trials import Trial
 
 HUNG = 30  # seconds; a busy host must not fail the suite, so audit.run holds the real bound
 
@@ -40,3 +43,58 @@ def test_the_checker_finds_a_planted_defect(mpi, tmp_path, defect):
     broken = {promise for promise, _, _ in found}
     expected = DEFECTS[defect]
     assert broken & set(expected.split("|")) if expected else not broken, found[:3]
+
+
+def test_large_transfers_stay_exact_through_deaths(mpi, tmp_path):
+    run(mpi, Trial(8, 2, 3, "kill kill", rest=200, slot=320), seed=1, folder=tmp_path)
+    passed, text = cargo_check.judge(tmp_path, longest=HUNG)
+    assert passed and ", 6 survivors" in text, text
+
+
+CARGO_DEFECTS = {
+    "report_as_it_is": None,
+    "report_a_word_short": "exact reports",
+    "report_a_byte_long": "exact reports",
+    "report_says_rewritten": "exact reports",
+    "lost_but_unreported": "exact reports",
+    "tail_lost": "saved writes",
+    "frame_repeated": "saved writes",
+    "one_bit_read": "saved writes",
+    "shared_with_child": "saved writes",
+    "failed_read_zeroed": "no made-up bytes",
+    "told_of_nothing": "told once",
+    "message_repeated": "messages",
+    "message_cut": "messages",
+    "wrong_sum": "sums",
+    "outcast_overwritten": "outcasts' memory",
+    "served_when_expelled": "expulsion",
+    "long_wait": "bounded waits",
+}
+
+
+@pytest.mark.parametrize("defect", CARGO_DEFECTS)
+def test_the_cargo_checker_finds_a_planted_defect(mpi, tmp_path, defect):
+    words = [f"folder={tmp_path}", "seconds=0", "bursts=1500", "slot=32"]
+    mpi.run("audit/cargo_sabotaged", *words, ranks=3, env={"SABOTAGE": defect})
+    ledger = cargo_check.Ledger(record.read_folder(tmp_path, goods.parse))
+    found = cargo_check.violations(ledger, longest=1.5 if defect == "long_wait" else HUNG)
+    broken = {promise for promise, _, _ in found}
+    assert CARGO_DEFECTS[defect] in broken if CARGO_DEFECTS[defect] else not broken, found[:3]
+
+
+MANNERS_DEFECTS = {
+    "lock_unannounced": "an announced lock was overtaken",
+    "request_withheld": "a waiter was overtaken",
+    "fence_succeeds": "a fence missed a death",
+    "direct_store_unflagged": "not the whole segment",
+}
+
+
+@pytest.mark.parametrize("defect", MANNERS_DEFECTS)
+def test_the_staged_meetings_find_a_planted_defect(mpi, defect):
+    # The gap is wide, and the meetings are left out where they are not needed, for a busy host.
+    words = [f"bursts={20 if 'overtaken' in MANNERS_DEFECTS[defect] else 0}", "gap=200000"]
+    job = mpi.start(
+        "audit/manners_sabotaged", *words, ranks=6, machines=2, env={"SABOTAGE": defect}
+    )
+    job.wait_for(MANNERS_DEFECTS[defect])

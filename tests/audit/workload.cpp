@@ -3,46 +3,15 @@
 // `kib` bounds the records of one machine, and `rest` is the least microseconds between epochs.
 // A rank works for `seconds`, and then on until it has made `bursts`.
 // Now and then it sleeps for `doze` microseconds while it holds a lock.
-#include <filesystem>
-#include <fstream>
-#include <map>
 #include <random>
 
+#include "audit/job.hpp"
 #include "audit/origin.hpp"
 
 namespace audit {
 namespace {
 
 constexpr int kGuard = 37;  // words on each side of a created window
-
-bool is_shared(const void* address) {
-  std::ifstream maps("/proc/self/maps");
-  uintptr_t start = 0, end = 0;
-  char dash = 0;
-  for (std::string rest; maps >> std::hex >> start >> dash >> end && getline(maps, rest);) {
-    if (reinterpret_cast<uintptr_t>(address) - start < end - start) return rest[4] == 's';
-  }
-  return false;
-}
-
-struct Place {
-  int rank = 0, ranks = 0;
-  std::vector<int> mates;  // the ranks of this machine
-};
-
-Place find_place() {
-  Place place;
-  MPI_Comm_rank(MPI_COMM_WORLD, &place.rank);
-  MPI_Comm_size(MPI_COMM_WORLD, &place.ranks);
-  MPI_Comm machine;
-  int count = 0;
-  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &machine);
-  MPI_Comm_size(machine, &count);
-  place.mates.resize(count);
-  MPI_Allgather(&place.rank, 1, MPI_INT, place.mates.data(), 1, MPI_INT, machine);
-  MPI_Comm_free(&machine);
-  return place;
-}
 
 class Chooser {
  public:
@@ -104,26 +73,9 @@ void work(const Place& place, Diary& diary, std::deque<Origin>& origins, Chooser
   while (now() < end) usleep(10'000);
 }
 
-bool survivors_meet() {
-  int flag = 1;
-  const int first = MPIX_Comm_agree(MPI_COMM_WORLD, &flag);
-  int acknowledged = 0;
-  for (int result = first, tries = 0; tries < 5; tries++) {
-    if (result != MPIX_ERR_PROC_FAILED) return result == MPI_SUCCESS;
-    MPIX_Comm_ack_failed(MPI_COMM_WORLD, 1 << 30, &acknowledged);
-    result = MPIX_Comm_agree(MPI_COMM_WORLD, &flag);
-  }
-  return false;
-}
-
-void run(std::map<std::string, std::string>& settings) {
+void run(Settings settings) {
   const Place place = find_place();
-  const std::string folder = settings.at("folder");
-  std::error_code made_by_a_mate;
-  std::filesystem::create_directories(folder, made_by_a_mate);
-  Diary diary(folder + "/" + std::to_string(place.rank) + ".audit",
-              std::stoul(settings["kib"]) * 1024 / place.mates.size(), place.rank, place.ranks,
-              place.mates[0]);
+  Diary diary = open_diary(settings, place);
 
   // A created window is reached in one way if its process had one thread, and else in another.
   const int words = lane_of(place.ranks);
@@ -176,15 +128,6 @@ void run(std::map<std::string, std::string>& settings) {
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
-  std::map<std::string, std::string> settings{
-      {"folder", "audit"}, {"seconds", "30"}, {"seed", "1"}, {"kib", "900"},
-      {"rest", "0"},       {"bursts", "0"},   {"doze", "0"}};
-  for (int i = 1; i < argc; i++) {
-    const std::string word = argv[i];
-    const size_t equals = word.find('=');
-    CHECK_MSG(settings.contains(word.substr(0, equals)), "unknown setting %s", argv[i]);
-    settings[word.substr(0, equals)] = word.substr(equals + 1);
-  }
-  audit::run(settings);
+  audit::run(audit::read_settings(argc, argv, {{"kib", "900"}, {"doze", "0"}}));
   return MPI_Finalize();
 }
