@@ -34,10 +34,10 @@ def run(launcher, trial, seed, folder):
 
 
 def _run_and_judge(launcher, trial, seed, folder):
-    if trial.meetings:
-        words = [f"bursts={trial.meetings}", f"seed={seed}"]
+    if trial.staged:
+        words = f"audit/{trial.staged} seed={seed}".split()
         layout = stand_ins(trial, random.Random(seed))
-        result = launcher.run("audit/manners_workload", *words, ranks=trial.ranks, **layout)
+        result = launcher.run(*words, ranks=trial.ranks, **layout)
         return True, f"{result.stdout}PASS"
     run(launcher, trial, seed, folder)
     return (cargo_check if trial.slot else check).judge(folder, trial.longest, trial.gentle)

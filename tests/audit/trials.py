@@ -19,7 +19,7 @@ class Trial:
     cores: int = 0  # if set, the job has only so many, and its ranks are bound as by default
     switched: bool = False  # cuts are made at the switch, and so take effect everywhere at once
     mtu: int = 1500
-    meetings: int = 0  # if set, so many staged meetings run instead of a recorded workload
+    staged: str = ""  # if set, this program runs instead, and checks itself
     loss: int = 0  # percent of all packets, throughout
 
 
@@ -48,8 +48,9 @@ _EVERY_FAULT = "kill pause freeze isolate crash mute replace deafen exile"
 TRIALS |= {
     "crowded": Trial(12, 3, 22, "jostle pause kill freeze crash", cores=2),
     "crowded-gentle": Trial(8, 4, 19, "jostle blink suspend blink", gentle=True, cores=4),
-    "manners": Trial(9, 3, 0, "", meetings=30),
-    "manners-crowded": Trial(8, 4, 0, "", meetings=30, cores=2),
+    "manners": Trial(9, 3, 0, "", staged="manners_workload bursts=30"),
+    "manners-crowded": Trial(8, 4, 0, "", staged="manners_workload bursts=30", cores=2),
+    "tally": Trial(6, 2, 0, "", staged="tally bursts=150"),
     "stranded": Trial(10, 5, 3, "kill strand", hosts=True, expel_after=5),
     "wide-lossy": Trial(96, faults=_EVERY_FAULT, rest=6000, loss=1, **_MANY),
     "cargo-gentle": Trial(

@@ -64,6 +64,17 @@ def sums(ledger):
                 yield "sums", trip, "it is not the sum of what the ranks gave"
 
 
+def _was_cut_off(ledger, trip):
+    """Whether the rank could not reach a survivor just then, and so may have had no majority."""
+    return any(
+        other.kind in EPOCHS
+        and other.result == UNREACHABLE
+        and ledger.survived(other.peer)
+        and other.began - 1_000_000 < trip.ended < other.ended + 1_000_000
+        for other in ledger.diaries[trip.origin].entries
+    )
+
+
 def _is_explained(ledger, trip):
     """Messages and sums ride out all but a loss."""
     if trip.kind in ("dump", "fork"):
@@ -75,7 +86,9 @@ def _is_explained(ledger, trip):
             trip.result == PROC_FAILED and ledger.survived(trip.peer)
         )
     needed = range(ledger.ranks) if trip.kind == "sum" else [trip.peer]
-    return trip.result == PROC_FAILED and not all(map(ledger.survived, needed))
+    if all(map(ledger.survived, needed)):
+        return False
+    return trip.result == PROC_FAILED or (trip.result == UNREACHABLE and _was_cut_off(ledger, trip))
 
 
 def outcomes(ledger, longest, gentle):
