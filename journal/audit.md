@@ -1,10 +1,11 @@
 # An independent audit of the promises
 
 The other checkers were written beside the system and may share its blind spots. `tests/audit` was written from the
-brief, the contract and the manual. Its author read the source only after the first findings.
+project's requirements, its contract and its manual. A second author later listed the promises afresh, and added numbers 18 to 33.
+Neither wrote any of the system. The first read the source only after the first findings; the second read the new copying and sending code to aim the faults at it.
 
-**It has run on one host only**, with stand-in machines and up to 32 network namespaces. The test cluster could not be
-started, so the run on 32 real machines is still owed.
+**It has run on one host only**, with stand-in machines and up to 32 network namespaces. No real machines were
+available, so a run on 32 of them is still owed.
 
 ## The promises
 
@@ -27,17 +28,31 @@ started, so the run on 32 real machines is still owed.
 | 15 | The unlock repeats an epoch's error; `lock_all` completes each target on its own | Recorded results, and `MPIX_Win_target_error` |
 | 16 | A lock on one's own window is never taken from a living holder | Direct stores take part in rule 3 |
 | 17 | The job outlives any rank or host, and exits 0; free and finalize succeed; a replaced host changes nothing | Each surviving launcher's status, and all the rules above |
+| 18 | Large puts, gets and accumulates are exact, at any alignment, and a buffer is free once its call completes | Cargo: every word names its transfer and its place; each slot is replayed; buffers are spoiled after `flush_local` and after a send |
+| 19 | A broken connection loses and repeats nothing, and causes no error | Cargo under `resets`, also during a death, a crash and an expulsion |
+| 20 | An abandoned epoch is reported unless it arrived in one piece, even if its unlock was applied | Cargo: an unreported write must be whole, and of 160 KiB at most |
+| 21 | A rank is told only of a new report, and `REWRITTEN` is never set needlessly | Cargo: nobody retires reports, and a slot has one writer |
+| 22 | Dynamic windows and `MPI_MODE_NOCHECK` keep the same promises | Cargo's fourth window |
+| 23 | An expelled rank gets errors, reads no made-up bytes, and can read its own memory, which holds only what was written | Cargo: it records its memory when told, works on for 1 s, and records it again |
+| 24 | Messages arrive once, whole and in order, and wait for an unreachable peer; a failed receive holds part of its message at most | Cargo: numbered messages of 6 KiB to 3 MB |
+| 25 | A collective that succeeds has the right data, and a death frees every member | Cargo: a chain of 48 KB sums, until the first loss |
+| 26 | A child of `fork` gets a copy of each window, and cannot write its parent's | Cargo: the child checks the guard bytes, and overwrites everything |
+| 27 | Suspending the whole job changes nothing | `suspend`, in trials that allow no error |
+| 28 | An expelled or stranded host exits with 1, also after a one-way cut; just one of a cut pair is expelled; a replacement is refused | Those launchers' statuses and messages |
+| 29 | Grants are first come, first served, and a request leaves within 50 ms without a further call | Manners: ranks queue 60 ms apart, sleep, and unlock in reverse order |
+| 30 | An announced lock acts as if it had blocked | Manners: a chain of locks and messages draws its tickets in order |
+| 31 | A dead holder of a shared window leaves a `DIRECT` report of the whole segment | Manners |
+| 32 | Fence and post/wait fail on a death, and leave no report | Manners |
+| 33 | Accumulates under shared locks are atomic, wherever a rank stops | Rule 12, and `tally` |
 
-The audit does **not** check these promises, which rest on the other suites: first come, first served; the 50 ms in which
-a request leaves; that an announced lock acts as if it had blocked; that each rank is told only once; that
-`MPIX_RANGE_REWRITTEN` is never set needlessly; `MPI_MODE_NOCHECK`; shared and dynamic windows and `MPIX_RANGE_DIRECT`; suspension of
-the whole job; the times of expulsion and of an expelled rank's end; failing exit statuses; fence and post/start;
-messages, collectives and the ULFM calls other than agreement; launching, the tools and the other languages.
+The audit does **not** check these promises, which rest on the other suites: the times of expulsion and of an expelled rank's end;
+exit statuses after an abort, a fatal error or an unnoticed loss; that a failed receive's buffer is never touched later; `_Fork` and `clone`;
+the data of fence and post/start epochs; other collectives, and the ULFM calls other than agreement; launching, the tools and the other languages.
 
 ## Method
 
-A record of every call would slow the same-machine path, which runs millions of epochs a second, and would not fit the 1 MB that
-can be fetched from a host. So each round is made predictable from the one before, and a rank records a *burst*: the first and the last
+A record of every call would slow the same-machine path, which runs millions of epochs a second, and would be too large to gather
+from many hosts. So each round is made predictable from the one before, and a rank records a *burst*: the first and the last
 thing that it read, ending at once on an error or a surprise. The price is that the middle of a burst is compared by the workload and
 not by the checker, and that only the recorded tickets are compared between ranks. The record is a mapped file, so it is current at a kill.
 
@@ -48,13 +63,23 @@ Records may be missing, and clocks may differ by 250 ms.
 Every rank has three windows: allocated, created with its pages moved, and created without. Rounds are plain, fetching, strided, 48 KB, shared,
 `lock_all` or direct, in whole epochs or between flushes, and most go to a few hot targets.
 
+That workload's large blocks are one word repeated, so a piece that is shifted within a block could not show. *Cargo* records every epoch and message instead.
+Each rank writes its own slot at three targets, in four kinds of window, and each word is a reversible function of origin, window, route, transfer and position.
+So whatever is read can be recorded as a few runs, and the checker predicts every byte. After an error, the slot must be the old one with exactly the reported ranges new.
+*Manners* and *tally* stage their meetings, and check themselves.
+
+Trials with `cores` are confined to 2 to 4 cores with the default binding, so that ranks move their engine. The three new `wide` trials start 32 network namespaces on one host with `--self`, with 3 or 4 ranks each
+and an MTU of 1,500. In each, ranks are killed and paused, and machines are frozen, crashed, replaced, expelled and cut off both ways and each way. Two lose 1% of all packets throughout.
+Their ranks rest for 6 or 20 ms between epochs, so that the host is not the cause of a wait.
+
 ```sh
-PYTHONPATH=tests /usr/bin/python3 -m audit.run     # 13 trials on one host, as root; 2 minutes
+PYTHONPATH=tests /usr/bin/python3 -m audit.run     # 30 trials on one host, as root; 5 minutes
 
 # On each real host, with 3 or 4 ranks a host. Strike from 2 s after "ready".
 mpiexec -n N --hostfile F --self HOST --key-file K --expel-after 10 \
   build/tests/audit/workload folder=DIR seconds=60 rest=100
 PYTHONPATH=tests /usr/bin/python3 -m audit.check GATHERED     # --longest 10 if faults overlap
+# Likewise cargo_workload, and -m audit.cargo.check.
 ```
 
 ## Can it fail?
@@ -66,7 +91,19 @@ a report that is hidden, too short or too long.
 To see whether faults really land inside a rank's own same-machine epoch, a copy of the library was built without the logging of an
 accumulate's result, which matters only when the engine finishes such an epoch. `jostles` caught it in 3 of 4 seeds, and `massacre` in 1 of 2.
 
-## Counts
+It plants sixteen more under cargo and four under manners, and each is caught by the rule meant for it. Five were also planted in a copy of the system:
+
+| Defect in the system | Trial | Caught |
+|---|---|---|
+| A streaming copy drops its last odd bytes | `cargo-massacre` | 1 of 1 |
+| One bit changes in a large frame that is sent again | `cargo-gentle` | 1 of 1 |
+| An abandoned unlock files no report | `cargo-unanswered` | 1 of 1 |
+| An engine acts on frames without a lease | `cargo-expulsions` | 1 of 2: a woken, expelled rank's get returned bytes of reused frame memory |
+| An expelled peer's frames are reused at once, without their 2 s of rest | `cargo-expulsions` | 0 of 2. A machine that slept that long has no lease, so these trials do not reach what the rest guards |
+
+The checks of exit statuses have failed only on the replaced host below. Nothing was planted for the others, or for the store fence after a streaming copy.
+
+## Counts of the first audit
 
 After the fix below, 140 of 140 trials passed, on a shared 32-core host whose load average was 40 or more. They span several commits; the last 93,
 which include one whole pass, ran on `48e49f7`.
@@ -81,7 +118,7 @@ which include one whole pass, ran on `48e49f7`.
 | Reports: failed, unreachable, paused, held too long | 224, 40, 20, 18; 267 had ranges, and 32 were in doubt |
 | Longest wait: any trial but the cut pair; the cut pair | 4.48 s; 9.52 s |
 
-## What it found
+## What the first audit found
 
 No lost write, torn element, wrong range or breach of exclusion.
 
@@ -121,7 +158,53 @@ That was later fixed, and the excuse removed from both checkers ([unanswered-unl
 | Messages: deaths in a stream use a type with a gap | As strict for streams, which dense data within a machine no longer uses. |
 | Simulator: an expelled machine must not exit 0 | Looser: this is now required only once it has heard of its expulsion. |
 
-## After the last fix
+The first audit ended on commit f27502d, where its 13 trials passed.
 
-The last change to the system is commit f27502d. On it, on one host: all 13 audit trials passed (seed 1), as did three fresh histories, every scenario but the soak,
-and the test suite with and without sanitizers. The run on real machines is still owed ([10-real-machines.md](10-real-machines.md)).
+## What the second audit found
+
+**A lost accumulate** (`crowded-gentle`, seed 2). One addition of 25 million rounds vanished, with no error and no report, while ranks were only stopped for up to 60 ms.
+A rank had stopped inside a gate, in a *shared* epoch, with an accumulate's result logged. To finish that epoch the engine granted its lock, and with it those of the shared waiters,
+whose parked accumulates ran at once. Only then did it write the logged result, over theirs. The first release has the same code. The first audit's rule 12 could see it, but none of its runs hit it.
+
+`tally` aims at it: a rank naps in a signal handler in the middle of 8 KB accumulates. It lost 4 to 14 additions in 40 naps, in 6 of 6 runs. A copy of the system that finishes such an epoch under an exclusive lock, which is
+what the rank had inside the gate, passed 4 of 4 runs of 80 naps.
+
+**A replaced host is not always refused at once** (`wide-lossy` and `cargo-wide-lossy`, seed 1). It calls only its parent in the roll call's tree. That machine had crashed, so the replacement waited 60 s and exited with
+`the job did not form`, where the manual promises `the job is already running` at once. It served nothing, and both runs' records pass.
+
+**One mistake of the checker** (`cargo-wide`, seed 2). It wanted `PROC_FAILED` for every survivor's message to a lost rank. One machine was deaf just as another's `--expel-after` ran out, and so had no majority; the contract then gives `UNREACHABLE`.
+That is now allowed if the peer was indeed lost and the rank could not reach a survivor within 1 s of the error. The kept record passes, and was not run again.
+
+## Counts of the second audit
+
+All on 12 cores of one shared host, three trials at a time, in under 5 minutes a pass.
+
+| | Seed 2, on `2a7eee7` | Seed 3, on `a9b9666` with the fix above |
+|---|---|---|
+| Trials passed | 27 of 29: the lost accumulate, and the checker's mistake | 30 of 30 |
+| Rounds; censuses | 340 million; 18,966 | 330 million; 19,220 |
+| Cargo: epochs; messages; sums; forks | 1,206,376; 489,624; 5,972; 3,293 | 1,128,171; 458,507; 4,571; 3,007 |
+| Cargo: GB between machines; within one | 168; 95 | 156; 87 |
+| Cargo: failed reads that held data; slots read by outcasts | 24; 528 | 23; 540 |
+| Cargo: reports; with ranges; in doubt | 77; 44; 15 | 72; 37; 12 |
+| Pairs of waiters served in order | 785 | 761 |
+| Longest wait: no loss; 1% loss; a cut pair | 3.82 s; 3.61 s; 8.54 s | 3.66 s; 3.62 s; 8.52 s |
+
+With the fix, seven trials of the same-machine and expulsion paths also passed on four seeds each. Sampled for about a second, the engines of `crowded` changed cores 107 times and those of `cargo-crowded` 785 times.
+Those of `crowded-gentle` never did, since each machine's ranks share one core there.
+
+## Tests that were changed after the first release
+
+| Test | As strict as before? |
+|---|---|
+| Audit and history: no excuse for an expelled rank's `LOCK_LOST` | Stricter. |
+| Audit: the owner's writes may lie unflagged in a range that is in doubt | Looser than it had to be. It now takes a plain store, and an origin that got `UNREACHABLE` there. |
+| History: the report of an abandoned unlock | Nothing that was checked is lost, but such a report is excused from being told and from being retired, even for epochs that began after it was filed. |
+| Simulator: the same report | Narrower: it excuses only epochs that began before the filing. That includes waiters who were granted after it. |
+| Simulator: seeds that once failed | Weaker, with no change to the test. The model rank sends new words, so old seeds replay differently: 3309642 passes with its fix taken out. That fix has a unit test; the other seeds were not tried. |
+| Simulator: waits during an abort, and at the end of a lone cut | Stricter: both excuses are gone. |
+| Simulator: the engine's own dialling; plans with a length and a rest | As strict. The defaults are the old values. |
+| Scenario `lifecycle` | Stricter: the default `--expel-after`, and 25 s in place of 60. |
+| The library's exports | As strict: still an exact set, with two more names. |
+| Build files without their guards | Stricter: a missing library now fails the build, and no longer drops the tests. |
+| Contract, create, Fortran, fuzz, launch, objects, unit | Additions only, apart from rewordings that quiet two warnings. |
