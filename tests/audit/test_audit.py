@@ -98,3 +98,8 @@ def test_the_staged_meetings_find_a_planted_defect(mpi, defect):
         "audit/manners_sabotaged", *words, ranks=6, machines=2, env={"SABOTAGE": defect}
     )
     job.wait_for(MANNERS_DEFECTS[defect])
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_no_accumulate_is_lost_behind_a_rank_that_stops_in_a_gate(mpi, machines):
+    mpi.run("audit/tally", "bursts=40", ranks=4, machines=machines)

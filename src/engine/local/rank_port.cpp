@@ -81,7 +81,13 @@ void RankPort::finish_epoch(protocol::Machine& machine, std::uint64_t turn) {
   const std::uint64_t end = mailbox_->outbox.published.load();
   outbox_.seek(turn - state, end);
   const auto lock = mailbox_->outbox.record_at(journal.lock.load(), end);
-  if (!lock || !machine.from_rank(rank_, lock)) return condemn();
+  auto request = lock.as<wire::Lock>();
+  if (!request) return condemn();
+  // The rank had the target to itself. A shared grant would let waiters in before its logged
+  // result.
+  request->mode = wire::Mode::kExclusive;
+  const wire::Header header = wire::header_for<wire::Lock>(rank_, lock.header.destination);
+  if (!machine.from_rank(rank_, {header, wire::bytes_of(*request)})) return condemn();
   if (state == wire::Journal::kStaged) {
     const auto operation = outbox_.front();
     if (!operation || !pass_staged(machine, operation)) return condemn();
