@@ -179,6 +179,14 @@ TEST_F(RollCallTest, ARestartedMachineIsTurnedAway) {
   }
 }
 
+TEST_F(RollCallTest, ARestartedMachineWhoseParentHasDiedIsTurnedAway) {
+  make_job(3);
+  DatagramSocket survivor = engine(2, form()[2]);
+  auto call = start(1, 20s);
+  serve(survivor, call);
+  EXPECT_MENTIONS(error_of(std::move(call)), "already running");
+}
+
 TEST_F(RollCallTest, ADatagramIsAcceptedOnceAndOnlyAsItWasSent) {
   make_job(3);
   const Session session{{42}};

@@ -24,6 +24,7 @@ constexpr auto kCallInterval = 200ms;
 constexpr Time kBadKeyPatience = 2s;
 // A machine that answered and then stops for this long has died.
 constexpr Time kSilenceLimit = 10s;
+constexpr Time kAskAroundAfter = 1s;
 constexpr int kFailureCopies = 3;  // nobody stays to repeat a failure that was lost
 
 Key digest_of(const Job& job) {
@@ -60,6 +61,7 @@ class RollCall {
       if (now_ >= next_call) {
         check_patience(limit);
         for (const auto& [machine, relative] : relatives_) call(machine);
+        if (!heard_from_relative_ && now_ >= kAskAroundAfter) ask_around();
         next_call = now_ + kCallInterval;
       }
       wait_and_receive(next_call - now_);
@@ -131,6 +133,14 @@ class RollCall {
          job_.machines[machine].address);
   }
 
+  // A job cannot have counted a machine that has heard from no relative. So if another machine says
+  // that the job is running, this one is a replacement whose relatives have died.
+  void ask_around() {
+    const auto others = static_cast<MachineId>(job_.machines.size() - 1);
+    const MachineId machine = (self_ + 1 + asked_++ % others) % (others + 1);
+    send(message_to(machine, Kind::kCall, Nonce{}), job_.machines[machine].address);
+  }
+
   void start_children() {
     for (const auto& [machine, relative] : relatives_) {
       session_.relatives[machine] = relative.nonce.value_or(Nonce{});
@@ -195,6 +205,7 @@ class RollCall {
 
   void receive(const Message& message, const sockaddr_in& source) {
     if (!is_proved(message, session_.job_key)) return receive_unproved(message, source);
+    heard_from_relative_ |= relatives_.contains(message.from);
     if (message.echo != session_.nonce) {
       if (message.kind != Kind::kCall) return;
       return send(message_to(message.from, Kind::kCall, message.nonce), source);
@@ -255,6 +266,8 @@ class RollCall {
   std::map<MachineId, Relative> relatives_;
   Session session_;
   Time now_{};
+  MachineId asked_ = 0;
+  bool heard_from_relative_ = false;
   bool started_ = false;
 };
 
