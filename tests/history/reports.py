@@ -122,14 +122,18 @@ class Reports:
         closing = last.saved or (last.by == "unlock" and last.position is not None)
         if closing and not described and lost.error != LOCK_LOST:
             return  # its unlock may have arrived
-        if last.by == "unlock" and lost.error == UNREACHABLE and last in self.audit.in_doubt:
-            return  # its unlock did arrive, and the report came only once contact had returned
 
         def lists_it(epoch):
             return any(
                 report.origin == lost.origin and self.subjects.get(report) == described
                 for report in epoch.counted or ()
             )
+
+        if last.by == "unlock" and lost.error == UNREACHABLE and last in self.audit.in_doubt:
+            # Its unlock may have arrived. The report then came once contact had returned: before
+            # anyone saw it, and before the origin's next lock.
+            filed = (i for i, e in enumerate(later) if lists_it(e) or e.origin == lost.origin)
+            later = later[next(filed, len(later)) :]
 
         reclaimed = lost.exclusive
         for index, epoch in enumerate(later):
