@@ -52,8 +52,9 @@ def test_a_fatal_error_ends_the_job_and_says_why(mpi, way, message):
     assert re.search(message, result.stderr)
 
 
-def test_abort_sets_the_exit_status(mpi):
-    assert mpi.run("objects/fatal", "abort", ranks=3, machines=3, check=False).returncode == 42
+@pytest.mark.parametrize("way", ["abort", "abort-locked"])
+def test_abort_sets_the_exit_status(mpi, way):
+    assert mpi.run("objects/fatal", way, ranks=3, machines=3, check=False).returncode == 42
 
 
 def test_a_killed_rank_loses_no_finished_line(mpi):

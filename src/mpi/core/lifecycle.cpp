@@ -89,7 +89,6 @@ void throw_not_running() {
 }
 
 void end_job(int status, std::string_view cause) {
-  std::fflush(nullptr);
   if (phase == Phase::kRunning) {
     port::abort_job(status,
                     fmt::format("rank {} on {}: {}", port::my_rank(), port::machine_name(), cause));

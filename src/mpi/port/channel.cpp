@@ -5,7 +5,6 @@
 #include <fmt/format.h>
 #include <sys/eventfd.h>
 
-#include <cstdio>
 #include <cstdlib>
 
 #include "mpi/port/lanes.hpp"
@@ -13,8 +12,6 @@
 
 namespace tidelock::mpi::port {
 namespace {
-
-bool launched = false;  // by mpiexec, which then speaks for the job
 
 int number_in(const char* variable) {
   const char* text = std::getenv(variable);
@@ -44,8 +41,8 @@ void note_once(bool& noted, wire::Milestone milestone) {
 }  // namespace
 
 void attach() {
-  launched = std::getenv(wire::kRankVariable) != nullptr;
-  if (!launched) start_own_engine();
+  channel.launched = std::getenv(wire::kRankVariable) != nullptr;
+  if (!channel.launched) start_own_engine();
   channel.rank = number_in(wire::kRankVariable);
   channel.arena = descriptor_in(wire::kArenaVariable);
   channel.bell = descriptor_in(wire::kBellVariable);
@@ -110,19 +107,6 @@ void end_message() {
   if (lanes::end()) return;
   channel.outbox.publish();
   hurry();
-}
-
-void abort_job(int status, std::string_view reason) {
-  std::fflush(nullptr);
-  if (!launched || channel.mailbox == nullptr) {
-    fmt::print(stderr, "{}\n", reason);
-  } else {
-    reason = reason.substr(0, 1024);
-    std::byte* body = begin_record(wire::header_for<wire::Abort>(0, channel.rank, reason.size()));
-    std::memcpy(wire::put(body, wire::Abort{status}), reason.data(), reason.size());
-    end_message();
-  }
-  _exit(status);
 }
 
 void note_error_handler_set() {

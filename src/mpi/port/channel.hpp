@@ -10,6 +10,7 @@ namespace tidelock::mpi::port {
 
 struct Channel {
   Rank rank = 0;
+  bool launched = false;  // by mpiexec, which then speaks for the job
   int arena = -1;
   int bell = -1;
   std::uint64_t slice = 0;  // where this rank's part of the arena starts
