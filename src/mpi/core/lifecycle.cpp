@@ -93,6 +93,7 @@ void end_job(int status, std::string_view cause) {
     port::abort_job(status,
                     fmt::format("rank {} on {}: {}", port::my_rank(), port::machine_name(), cause));
   }
+  std::fflush(nullptr);
   fmt::print(stderr, "tidelock: {}\n", cause);
   std::_Exit(status);
 }
