@@ -14,6 +14,7 @@ struct Options {
   std::size_t victims = 1;
   int trials = 10;
   std::optional<double> pause;
+  bool fatal_errors = false;
   bool verbose = false;
 };
 
@@ -30,6 +31,8 @@ Plan draw_plan(const Options& options, Random& random, Statistics& statistics) {
   if (options.scenario == "pauses") {
     return pause_plan(random, options.machines, options.trials, length_or(2));
   }
+  if (options.scenario == "cut-pair") return pair_plan(random, options.machines, length_or(14));
+  if (options.scenario == "clock-jump") return jump_plan(random, options.machines, length_or(2));
   if (kOutages.contains(options.scenario)) {
     return outage_plan(random, options.machines, options.victims, kOutages.at(options.scenario),
                        length_or(7));
@@ -46,7 +49,8 @@ int simulate(const Options& options) {
   std::uint64_t fingerprint = 0;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
     Random random(seed);
-    const Plan plan = draw_plan(options, random, statistics);
+    Plan plan = draw_plan(options, random, statistics);
+    if (options.fatal_errors) plan.program = Plan::Program::kFatalErrors;
     World world(plan, random, statistics, options.verbose);
     try {
       world.run();
@@ -70,7 +74,8 @@ int simulate(const Options& options) {
 
 int main(int argc, char** argv) try {
   tidelock::simulator::Options options;
-  std::vector<std::string> scenarios{"random", "quiet", "pauses", "deaths"};
+  std::vector<std::string> scenarios{"random", "quiet",    "pauses",
+                                     "deaths", "cut-pair", "clock-jump"};
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");
@@ -81,7 +86,9 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(2, 5000));
   app.add_option("--victims", options.victims, "How many machines an outage hits");
   app.add_option("--trials", options.trials, "Pauses and cuts for each seed");
-  app.add_option("--pause", options.pause, "Their length in seconds (2), or an outage's (7)");
+  app.add_option("--pause", options.pause,
+                 "Seconds of a pause or jump (2), an outage (7) or a cut pair (14)");
+  app.add_flag("--fatal-errors", options.fatal_errors, "A rank aborts at its first error");
   app.add_flag("--verbose", options.verbose, "Print every step that matters");
   CLI11_PARSE(app, argc, argv);
   if (options.scenario != "random" && options.victims >= options.machines) {

@@ -254,4 +254,32 @@ Plan outage_plan(Random& random, std::size_t machines, std::size_t victims, Kind
   return plan;
 }
 
+Plan pair_plan(Random& random, std::size_t machines, Time length) {
+  Plan plan = quiet_plan(machines);
+  add_locks(random, plan);
+  make_network_poor(plan);
+  MachineId near = plan.origins[0] = (plan.targets[0] + 1 + random.below(machines - 1)) % machines;
+  MachineId far = plan.targets[0];
+  if (random.chance(0.5)) std::swap(near, far);
+  const Fault& fault =
+      plan.faults.emplace_back(Fault{.kind = random.pick({Kind::kLinkCut, Kind::kStreamCut}),
+                                     .at = earliest_fault(plan) + random.between(1s, 2s),
+                                     .duration = length,
+                                     .machines = plan.nobody().set(near),
+                                     .others = plan.nobody().set(far),
+                                     .one_way = random.chance(0.8)});
+  plan.finish = fault.end() + 3s;
+  return plan;
+}
+
+Plan jump_plan(Random& random, std::size_t machines, Time jump) {
+  Plan plan = outage_plan(random, machines, 1, Kind::kCutOut, random.between(3800ms, 4700ms));
+  Fault fault = plan.faults[0];
+  fault.kind = Kind::kClockJump;
+  fault.at += random.between(3300ms, 4200ms);
+  fault.duration = jump;
+  plan.faults.push_back(std::move(fault));
+  return plan;
+}
+
 }  // namespace tidelock::simulator

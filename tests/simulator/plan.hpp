@@ -84,5 +84,10 @@ Plan deaths_plan(Random& random, std::size_t machines, std::size_t victims);
 // `victims` machines suffer one fault together. They are neighbours, which is the hardest case.
 Plan outage_plan(Random& random, std::size_t machines, std::size_t victims, Fault::Kind kind,
                  Time length);
+// The path between a rank's machine and its target's is cut, one way or both, and no other is.
+Plan pair_plan(Random& random, std::size_t machines, Time length);
+// A machine cannot be heard. Its clock jumps just as it gives up on the rest, and then the cut
+// heals.
+Plan jump_plan(Random& random, std::size_t machines, Time jump);
 
 }  // namespace tidelock::simulator

@@ -38,18 +38,24 @@ def test_random_faults_break_no_promise(mpi, first):
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(2240, id="one-way cut of a pair fails calls within 10 s"),
         pytest.param(6834, id="a cut-off machine stays if contact returns"),
-        pytest.param(1116181, id="a clock jump does not cut a promise short"),
-        pytest.param(1224348, id="a late acknowledgment does not restart a stall"),
-        pytest.param(259073, id="rival aborts behind deaf links"),
-        pytest.param(2006461, id="a late acknowledgment on a cut link restarts no stall"),
-        pytest.param(3309642, id="a stale answer does not end the probing"),
         pytest.param(1224097, id="unheard machines do not exit with 0 alone"),
     ],
 )
 def test_seeds_that_once_failed(mpi, seed):
+    """A change to the model can rob a seed of its story, so each also has a unit test."""
     assert figure(simulate(mpi, "--seed", seed), "failures") == 0
+
+
+def test_a_cut_between_one_pair_fails_calls_within_10_s(mpi):
+    output = simulate(mpi, "cut-pair", "--machines", 4, "--seeds", 1000)
+    assert figure(output, "UNREACHABLE") > 0
+    assert 8 < figure(output, "longest call, s", "most") < 10
+
+
+def test_no_abandoned_request_lands_after_a_jump_of_its_origins_clock(mpi):
+    output = simulate(mpi, "clock-jump", "--machines", 3, "--seeds", 1500)
+    assert figure(output, "UNREACHABLE") > 0
 
 
 @pytest.mark.parametrize("cut", ["cut-in", "cut-out"])

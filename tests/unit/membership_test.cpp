@@ -102,6 +102,15 @@ class MembershipTest : public testing::Test {
     run(20s);
   }
 
+  // Stops within a tick of m1, whose ranks have ended, giving up hope of m0.
+  void cut_off_an_idle_machine() {
+    start(2, 1, kTolerant);
+    at(1).announce_progress(finished(kTolerant), now_);
+    isolated_ = {1};
+    while (at(1).state(0) != MachineState::kCutOff && now_ < 10s) run(20ms);
+    ASSERT_EQ(at(1).state(0), MachineState::kCutOff);
+  }
+
   Job job_;
   Time now_{};
   std::deque<Machine> machines_;
@@ -194,6 +203,24 @@ TEST_F(MembershipTest, CrashesShrinkTheMajorityThatCanExpel) {
   EXPECT_FALSE(machines_[5].verdict);
 }
 
+TEST_F(MembershipTest, ACutOffMachineWithoutRanksLeaves) {
+  cut_off_an_idle_machine();
+  run(300ms);
+  EXPECT_EQ(machines_[1].verdict.value().status, 1);
+  EXPECT_FALSE(machines_[0].verdict);
+}
+
+TEST_F(MembershipTest, ACutOffMachineStaysIfContactReturnsBeforeItHasLeft) {
+  cut_off_an_idle_machine();
+  isolated_.clear();
+  at(1).round_trip_completed(0, now_);
+  run(5s);
+  ASSERT_FALSE(machines_[1].verdict);
+  at(0).announce_progress(finished(kTolerant), now_);
+  run(1s);
+  expect_verdict(0, "");
+}
+
 TEST_F(MembershipTest, MachinesThatAreNotHeardFailAJobThatTheRestFail) {
   end_while_two_are_unheard(kRunning, kRunning);
   for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.value().status, 1);
@@ -241,6 +268,19 @@ TEST_F(MembershipTest, RivalAbortsEndInOneVerdictAndNoCrash) {
   run(200ms);
   expect_verdict(3, "three");
   EXPECT_EQ(machines_[5].changes, 0);
+}
+
+TEST_F(MembershipTest, MachinesThatCannotHearOfTheFirstAbortFailWithTheirOwn) {
+  start(5, 1, kRunning);
+  unheard_ = {0, 1, 2};
+  at(0).announce_abort({3, "first"}, now_);
+  run(20ms);
+  at(4).announce_abort({4, "second"}, now_);
+  run(3s);
+  for (const Machine& machine : machines_) {
+    EXPECT_EQ(machine.verdict.value().reason, machine.id < 3 ? "first" : "second");
+    EXPECT_EQ(machine.verdict.value().status, machine.id < 3 ? 3 : 4);
+  }
 }
 
 }  // namespace

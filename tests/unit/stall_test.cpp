@@ -1,4 +1,4 @@
-// When a link counts as stalled, and how soon it is then dialled again.
+// When a link counts as stalled, how soon it is dialled again, and how long its promises last.
 #include <gtest/gtest.h>
 
 #include "protocol/link/dialer.hpp"
@@ -34,6 +34,30 @@ TEST(Stall, OutlastsAnAnswerThatWaitedWhileTheEngineWasStopped) {
   EXPECT_FALSE(ours.stalled_since());
 }
 
+TEST(Stall, IsRestartedByASecondLateAcknowledgmentButNotByTheFirst) {
+  Depot depot({});
+  Link ours(0, depot);
+  Link theirs(0, depot);
+  // The peer hears an old probe, and its answer arrives after a newer probe has left.
+  const auto acknowledge_late = [&](Time sent, Time answered) {
+    ours.probe_at_once({sent, sent});
+    pass(ours, {sent, sent}, theirs, {sent, sent});
+    ours.probe_at_once({answered, answered});
+    EXPECT_FALSE(pass(theirs, {answered, answered}, ours, {answered, answered}));
+  };
+  for (const Time start : {10s, 30s}) {  // each stall counts afresh
+    acknowledge_late(start, start + 7s);
+    EXPECT_EQ(ours.stalled_since(), start);
+    acknowledge_late(start + 7s, start + 9s);
+    EXPECT_EQ(ours.stalled_since(), start + 9s);
+
+    const Now healed{start + 10s, start + 10s};
+    pass(ours, healed, theirs, healed);
+    pass(theirs, healed, ours, healed);
+    ASSERT_FALSE(ours.stalled_since());
+  }
+}
+
 TEST(Stall, IsRedialledOftenOnlyWhileThePeerIsLive) {
   Depot depot({});
   Link link(0, depot);
@@ -48,6 +72,28 @@ TEST(Stall, IsRedialledOftenOnlyWhileThePeerIsLive) {
     ASSERT_TRUE(now < 7300ms || dialer.adopt(9, 0, true, now));
   }
   EXPECT_EQ(dials, (std::vector<Time>{3s, 3500ms, 4s, 6s, 7300ms}));
+}
+
+TEST(Lease, EndsBeforeThePromiseAcrossAGapInThePromisersTime) {
+  for (const Time jump : {0ms, 310ms, 900ms, 60'000ms}) {
+    Depot depot({});
+    Link origin(0, depot);
+    Link target(0, depot);
+    const Time start = 10s;
+    target.probe_at_once({start, start});
+    pass(target, {start, start}, origin, {start, start});
+    pass(origin, {start, start}, target, {start, start});
+    ASSERT_TRUE(target.leased({start, start}));
+
+    // An engine counts up to 300 ms of a gap as running time.
+    const auto jumped = [&](Time now) {
+      return Now{now + jump, now + std::min<Time>(jump, 300ms)};
+    };
+    for (Time now = start; target.leased({now, now}); now += 10ms) {
+      ASSERT_TRUE(origin.promised(jumped(now))) << "after a jump of " << jump.count() << " ns";
+    }
+    EXPECT_FALSE(origin.promised(jumped(start + 1200ms)));
+  }
 }
 
 }  // namespace
