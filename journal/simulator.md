@@ -104,13 +104,14 @@ Without loss, the checker now holds a lone cut to 5 s from its start.
 
 **Problem.** Eight seeds that had once failed were kept as tests. The model changed, and one was seen to pass without its fix. I took each fix out in turn,
 and ran the eight seeds, seeds 1 to 1,000, and the unit tests of links and membership. Only two of the eight still failed, and those two are kept.
+The three removals that none of those caught then went through the whole suite together.
 
 | Seed | Fix taken out | What failed before | What fails now |
 |---|---|---|---|
 | 2240 | Stall limit of 8 s, back to 9 s | `AStuckPairIsStillNoticedWhileAnAbortIsPassedOn`, by accident | Also `cut-pair`: a call takes 10.02 s |
 | 6834 | Cancelling a cut-off machine's exit | The seed | Also `ACutOffMachineStaysIfContactReturnsBeforeItHasLeft` |
 | 1116181 | A promise outlasts a clock jump | Nothing | `EndsBeforeThePromiseAcrossAGapInThePromisersTime`; 12 of 1,500 seeds of `clock-jump` |
-| 1224348, 2006461 | One late acknowledgment restarts no stall | Nothing | `IsRestartedByASecondLateAcknowledgmentButNotByTheFirst`; 3 of 1,000 seeds of `cut-pair` |
+| 1224348, 2006461 | One late acknowledgment restarts no stall | `test_a_one_way_cut_fails_calls_without_waiting_out_a_promise`: a call takes 5.9 s | Also `IsRestartedByASecondLateAcknowledgmentButNotByTheFirst`; 3 of 1,000 seeds of `cut-pair` |
 | 3309642 | Only a fresh answer ends a stall | `OutlastsAnAnswerThatWaitedWhileTheEngineWasStopped` | The same |
 | 1224097 | The loss travels with the tally; a minority gives no verdict | The seed, and a unit test for each half | The same |
 | 259073 | The checker's excuse for rival aborts | Nothing | Nothing: without it the checker is only stricter. `MachinesThatCannotHearOfTheFirstAbortFailWithTheirOwn` holds what the system does |
