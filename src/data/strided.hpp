@@ -1,7 +1,6 @@
 // Copies between the blocks of one Run and packed bytes.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -25,7 +24,7 @@ inline std::byte* byte_at(const void* base, std::int64_t offset) {
     std::memcpy(to + length - width, from + length - width, width);
   };
   if (length < 4 || length > 32) {
-    std::copy_n(from, length, to);
+    std::memcpy(to, from, static_cast<std::size_t>(length));
   } else if (length >= 16) {
     both_ends(16);
   } else if (length >= 8) {

@@ -99,7 +99,6 @@ class Loop final : public Engine, Machine::Host {
   std::optional<Verdict> verdict_;
   bool ranks_started_ = false;
   DatagramSocket datagrams_;
-  ParcelFile parcels_;
   Gatekeeper gatekeeper_;  // outlives the gates, which the machine owns
   Machine machine_;
   Streams streams_;
@@ -116,9 +115,9 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
       datagrams_(std::move(setup.datagrams), job_, setup.self, setup.session),
       gatekeeper_(Mapping(arena_.fd(), wire::kGatesStart, wire::kGates * sizeof(wire::Gate)),
                   locals_, machine_),
-      machine_(job_, setup.self, *this, read_clock(), parcels_.space()),
+      machine_(job_, setup.self, *this, read_clock()),
       streams_(poller_, std::move(setup.listener), job_, setup.self, setup.session.key, machine_,
-               parcels_, [this](Fd socket) { supervisor_.admin_connected(std::move(socket)); }) {
+               [this](Fd socket) { supervisor_.admin_connected(std::move(socket)); }) {
   for (std::uint32_t i = 0; i < locals_.size(); ++i) index_of_[locals_[i].rank()] = i;
   poller_.watch(bell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
   poller_.watch(datagrams_.fd(), EPOLLIN, [this](std::uint32_t) {

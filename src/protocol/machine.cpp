@@ -1,7 +1,5 @@
 #include "protocol/machine.hpp"
 
-#include "data/streaming.hpp"
-
 namespace tidelock::protocol {
 namespace {
 
@@ -17,12 +15,11 @@ constexpr std::size_t kBacklogBudget = 32 << 20;
 
 }  // namespace
 
-Machine::Machine(const Job& job, MachineId self, Host& host, Time clock, MutableBytes parcels)
+Machine::Machine(const Job& job, MachineId self, Host& host, Time clock)
     : job_(job),
       self_(self),
       host_(host),
       now_{.real = clock},
-      depot_(parcels),
       peers_(job.machines.size()),
       local_index_(job.machine_of.size()),
       failed_(job.machine_of.size()),
@@ -81,7 +78,7 @@ void Machine::accept(const wire::Record& record, std::uint32_t era) {
 }
 
 void Machine::forward(const wire::Record& record) {
-  copy_away(send(record.header), record.body.data(), std::ssize(record.body));
+  std::copy_n(record.body.data(), record.body.size(), send(record.header));
 }
 
 std::byte* Machine::send(const wire::Header& header) {
@@ -107,7 +104,7 @@ std::byte* Machine::append(MachineId peer, const wire::Header& header) {
 Link* Machine::link(MachineId machine) {
   Peer& peer = peers_[machine];
   if (!peer.link && !is_final(peer.state) && !expelled_) {
-    peer.link = std::make_unique<Link>(peer.era, depot_);
+    peer.link = std::make_unique<Link>(peer.era);
     linked_.push_back(machine);
   }
   return peer.link.get();
@@ -174,7 +171,6 @@ bool Machine::congested(Rank destination) const {
 
 void Machine::tick() {
   membership_.tick(now_.running);
-  depot_.tick(now_.running);
   tick_peers();
   tick_ranks();
   if (!expelled_) server_.tick();

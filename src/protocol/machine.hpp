@@ -38,8 +38,7 @@ class Machine : Membership::Host, Server::Host {
 
   static constexpr Time kTick = 20ms;
 
-  // Large frames are built in `parcels`, while it has room.
-  Machine(const Job& job, MachineId self, Host& host, Time clock, MutableBytes parcels = {});
+  Machine(const Job& job, MachineId self, Host& host, Time clock);
   ~Machine();
 
   // Leases are safe only if the clock is read after the input that follows it was.
@@ -150,7 +149,6 @@ class Machine : Membership::Host, Server::Host {
   Host& host_;
   Now now_;
 
-  Depot depot_;
   std::vector<Peer> peers_;
   std::vector<MachineId> linked_;
   std::vector<MachineId> dirty_;

@@ -1,4 +1,4 @@
-// Large frames, on a network that reads their parcels only when it delivers them.
+// Frames of any size, on connections that split them anywhere and break at any time.
 #include "protocol/link/link.hpp"
 
 #include <gtest/gtest.h>
@@ -6,18 +6,11 @@
 #include <deque>
 #include <random>
 
-#include "data/streaming.hpp"
-
 namespace tidelock::protocol {
 namespace {
 
 class LinkTest : public testing::Test {
  protected:
-  struct Piece {
-    std::vector<std::byte> copy;
-    Bytes rest;
-  };
-
   void append(std::size_t bytes) {
     std::byte* place = sender.append(bytes, {});
     for (std::size_t i = 0; i < bytes; ++i) sent.push_back(place[i] = std::byte(random()));
@@ -26,13 +19,7 @@ class LinkTest : public testing::Test {
   void write(std::size_t limit) {
     for (std::array<Bytes, 1> next; limit > 0 && sender.out.unsent(next) > 0;) {
       const Bytes bytes = next[0].first(std::min(limit, next[0].size()));
-      Piece& piece = network.emplace_back(Piece{{}, bytes});
-      if (bytes.data() >= space.data() && bytes.data() < space.data() + space.size()) {
-        by_reference += bytes.size();
-      } else {
-        piece.copy.assign(bytes.begin(), bytes.end());
-        piece.rest = piece.copy;
-      }
+      network.insert(network.end(), bytes.begin(), bytes.end());
       limit -= bytes.size();
       sender.out.sent(bytes.size());
     }
@@ -40,14 +27,12 @@ class LinkTest : public testing::Test {
 
   void read(std::size_t limit) {
     while (limit > 0 && !network.empty()) {
-      Bytes& rest = network.front().rest;
       const MutableBytes room = receiver.in.space();
-      const std::size_t count = std::min({limit, rest.size(), room.size()});
-      std::copy_n(rest.begin(), count, room.begin());
+      const std::size_t count = std::min({limit, network.size(), room.size()});
+      std::copy_n(network.begin(), count, room.begin());
       receiver.received(count, {});
       limit -= count;
-      rest = rest.subspan(count);
-      if (rest.empty()) network.pop_front();
+      network.erase(network.begin(), network.begin() + static_cast<std::ptrdiff_t>(count));
       while (receiver.in.holding()) {
         const Bytes payload = receiver.in.take_payload();
         received.insert(received.end(), payload.begin(), payload.end());
@@ -56,14 +41,11 @@ class LinkTest : public testing::Test {
   }
 
   std::mt19937 random{1};
-  std::vector<std::byte> space = std::vector<std::byte>(3 * Depot::kParcelBytes);
-  Depot depot{space};
-  Link sender{0, depot};
-  Link receiver{0, depot};
-  std::deque<Piece> network;
+  Link sender{0};
+  Link receiver{0};
+  std::deque<std::byte> network;
   std::vector<std::byte> sent;
   std::vector<std::byte> received;
-  std::size_t by_reference = 0;
 };
 
 TEST_F(LinkTest, RecordsArriveOnceAndUnchangedAcrossBrokenConnections) {
@@ -90,32 +72,6 @@ TEST_F(LinkTest, RecordsArriveOnceAndUnchangedAcrossBrokenConnections) {
   write(SIZE_MAX);
   read(SIZE_MAX);
   EXPECT_TRUE(sent == received);
-  EXPECT_GT(by_reference, sent.size() / 4);
-}
-
-TEST_F(LinkTest, TheParcelOfAnEndedLinkRestsForLongerThanALease) {
-  depot.take();
-  depot.take();
-  Link(0, depot).append(64 * 1024, {});
-  depot.tick(10s);
-  depot.tick(10s + Link::kPromise);
-  EXPECT_EQ(depot.take(), nullptr);
-  depot.tick(13s);
-  EXPECT_NE(depot.take(), nullptr);
-}
-
-TEST(StreamCopy, CopiesExactlyItsBytesAtAnyAlignment) {
-  std::vector<std::byte> from(400);
-  for (std::size_t i = 0; i < from.size(); ++i) from[i] = std::byte(i % 255 + 1);
-  for (std::size_t offset = 0; offset < 64; ++offset) {
-    for (std::size_t bytes = 0; bytes < 300; ++bytes) {
-      std::vector<std::byte> to(from.size());
-      std::vector<std::byte> expected(from.size());
-      stream_copy(&to[offset], &from[3], bytes);
-      std::copy_n(&from[3], bytes, &expected[offset]);
-      ASSERT_TRUE(to == expected) << offset << " " << bytes;
-    }
-  }
 }
 
 }  // namespace

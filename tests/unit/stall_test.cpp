@@ -18,9 +18,8 @@ bool pass(Link& from, Now sent, Link& to, Now received) {
 }
 
 TEST(Stall, OutlastsAnAnswerThatWaitedWhileTheEngineWasStopped) {
-  Depot depot({});
-  Link ours(0, depot);
-  Link theirs(0, depot);
+  Link ours(0);
+  Link theirs(0);
   const Now before{10s, 10s};
   const Now woken{14s, 10300ms};
   ours.probe_at_once(before);
@@ -35,9 +34,8 @@ TEST(Stall, OutlastsAnAnswerThatWaitedWhileTheEngineWasStopped) {
 }
 
 TEST(Stall, IsRestartedByASecondLateAcknowledgmentButNotByTheFirst) {
-  Depot depot({});
-  Link ours(0, depot);
-  Link theirs(0, depot);
+  Link ours(0);
+  Link theirs(0);
   // The peer hears an old probe, and its answer arrives after a newer probe has left.
   const auto acknowledge_late = [&](Time sent, Time answered) {
     ours.probe_at_once({sent, sent});
@@ -59,8 +57,7 @@ TEST(Stall, IsRestartedByASecondLateAcknowledgmentButNotByTheFirst) {
 }
 
 TEST(Stall, IsRedialledOftenOnlyWhileThePeerIsLive) {
-  Depot depot({});
-  Link link(0, depot);
+  Link link(0);
   Dialer dialer;
   ASSERT_TRUE(dialer.adopt(1, 0, false, 0s));
   link.probe_at_once({1s, 1s});
@@ -76,9 +73,8 @@ TEST(Stall, IsRedialledOftenOnlyWhileThePeerIsLive) {
 
 TEST(Lease, EndsBeforeThePromiseAcrossAGapInThePromisersTime) {
   for (const Time jump : {0ms, 310ms, 900ms, 60'000ms}) {
-    Depot depot({});
-    Link origin(0, depot);
-    Link target(0, depot);
+    Link origin(0);
+    Link target(0);
     const Time start = 10s;
     target.probe_at_once({start, start});
     pass(target, {start, start}, origin, {start, start});

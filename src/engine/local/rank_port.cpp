@@ -1,7 +1,6 @@
 #include "engine/local/rank_port.hpp"
 
 #include "base/clock.hpp"
-#include "data/streaming.hpp"
 
 namespace tidelock::engine {
 namespace {
@@ -143,7 +142,7 @@ void RankPort::move_backlog() {
     Bytes rest = waiting;
     wire::take_record(rest);
     const std::size_t bytes = waiting.size() - rest.size();
-    copy_away(inbox_.reserve(bytes), waiting.data(), static_cast<std::int64_t>(bytes));
+    std::memcpy(inbox_.reserve(bytes), waiting.data(), bytes);
     backlog_moved_ += bytes;
     if (!rest.empty()) continue;
     backlog_.pop_front();

@@ -8,12 +8,10 @@
 namespace tidelock::engine {
 
 Streams::Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
-                 protocol::Machine& machine, const ParcelFile& parcels,
-                 std::function<void(Fd)> admin)
+                 protocol::Machine& machine, std::function<void(Fd)> admin)
     : poller_(poller),
       self_(self),
       machine_(machine),
-      parcels_(parcels),
       connector_(poller, std::move(listener), job, self, key,
                  {[this](Fd socket, const Hello& hello) { established(std::move(socket), hello); },
                   std::move(admin)}),
@@ -95,8 +93,13 @@ void Streams::write(MachineId id) {
   if (!peer.stream) return dial_if_due(id);
   protocol::Outbound& out = machine_.link(id)->out;
   while (!peer.blocked && out.has_unsent()) {
-    std::array<Bytes, ParcelFile::kMostPieces> pieces;
-    const ssize_t count = parcels_.send(peer.stream, std::span(pieces).first(out.unsent(pieces)));
+    std::array<Bytes, 16> pieces;
+    std::array<iovec, 16> vectors;
+    msghdr message{.msg_iov = vectors.data(), .msg_iovlen = out.unsent(pieces)};
+    for (std::size_t i = 0; i < message.msg_iovlen; ++i) {
+      vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
+    }
+    const ssize_t count = sendmsg(peer.stream.get(), &message, MSG_NOSIGNAL);
     if (count >= 0) {
       out.sent(static_cast<std::size_t>(count));
     } else if (errno == EAGAIN) {

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "engine/net/connector.hpp"
-#include "engine/net/parcel_file.hpp"
 #include "protocol/link/dialer.hpp"
 #include "protocol/machine.hpp"
 
@@ -12,7 +11,7 @@ namespace tidelock::engine {
 class Streams {
  public:
   Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
-          protocol::Machine& machine, const ParcelFile& parcels, std::function<void(Fd)> admin);
+          protocol::Machine& machine, std::function<void(Fd)> admin);
 
   ~Streams();
 
@@ -46,7 +45,6 @@ class Streams {
   Poller& poller_;
   MachineId self_;
   protocol::Machine& machine_;
-  const ParcelFile& parcels_;
   Connector connector_;
   std::vector<Peer> peers_;
   std::vector<MachineId> wanted_;  // peers that have had something to write

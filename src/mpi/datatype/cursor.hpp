@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "base/ids.hpp"
-#include "data/streaming.hpp"
+#include "data/strided.hpp"
 #include "mpi/datatype/datatype.hpp"
 
 namespace tidelock::mpi {
@@ -41,13 +41,6 @@ class Cursor {
     if (!type_->dense) return pack_scattered(base, out);
     const Run run = next(std::ssize(out));
     gather(out.data(), base, run);
-    return static_cast<std::size_t>(run.length);
-  }
-  // pack(), for bytes that only another process will read.
-  std::size_t pack_away(const void* base, MutableBytes out) {
-    if (std::ssize(out) < kWorthStreaming || done() || !type_->dense) return pack(base, out);
-    const Run run = next(std::ssize(out));
-    copy_away(out.data(), byte_at(base, run.offset), run.length);
     return static_cast<std::size_t>(run.length);
   }
   std::size_t unpack(void* base, Bytes in) {

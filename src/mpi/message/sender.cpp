@@ -19,7 +19,7 @@ void Sender::start(Send& send, Send::Mode mode) {
   if (eager && bytes <= kMaxPayload) {
     credit -= eager_cost(bytes);
     send_frame(route.peer, EagerFrame{FrameKind::kEager, route.envelope}, bytes,
-               [&](MutableBytes out) { send.cursor_.pack_away(send.buffer_, out); });
+               [&](MutableBytes out) { send.cursor_.pack(send.buffer_, out); });
     return send.complete();
   }
   // Where early bytes only save time, they leave half of the credit to eager messages.
@@ -95,7 +95,7 @@ void Sender::stream(Peer& peer) {
 std::int64_t Sender::send_piece(Send& send, FrameKind kind) {
   const std::int64_t bytes = std::min(send.wanted_, kMaxPayload);
   send_frame(send.route_.peer, StreamFrame{kind, send.id_, bytes}, bytes,
-             [&](MutableBytes out) { send.cursor_.pack_away(send.buffer_, out); });
+             [&](MutableBytes out) { send.cursor_.pack(send.buffer_, out); });
   send.wanted_ -= bytes;
   return bytes;
 }

@@ -9,11 +9,6 @@ struct Fragment {
   bool continued = false;
 };
 
-// An epoch that the rank may run by itself is read back from the outbox by this same core.
-void pack_operand(const Access& access, Cursor& operand, const void* base, MutableBytes out) {
-  access.may_run_unaided() ? operand.pack(base, out) : operand.pack_away(base, out);
-}
-
 Cursor cursor_over(const TypedBuffer& buffer) {
   return buffer.type != nullptr ? Cursor(*buffer.type, buffer.count) : Cursor();
 }
@@ -68,7 +63,7 @@ template <class Pack, class Expect>
     }
     send(
         access, transfer, {runs, bytes, continued}, left,
-        [&](MutableBytes out) { pack_operand(access, operand, transfer.operand.address, out); },
+        [&](MutableBytes out) { operand.pack(transfer.operand.address, out); },
         [&] { return result; });
     left -= bytes;
     while (left > 0 && bytes > 0 && !result.done()) bytes -= result.next(bytes).bytes();
@@ -86,11 +81,8 @@ void issue(Access& access, const Transfer& transfer) {
   const Run run{transfer.offset + transfer.target.type->true_lb, transfer.bytes};
   const auto pack = [&](MutableBytes out) {
     const auto& [address, count, type] = transfer.operand;
-    if (type->dense && std::ssize(out) < kWorthStreaming) {
-      return gather(out.data(), address, Run{type->true_lb, std::ssize(out)});
-    }
-    Cursor operand(*type, count);
-    pack_operand(access, operand, address, out);
+    if (type->dense) return gather(out.data(), address, Run{type->true_lb, std::ssize(out)});
+    Cursor(*type, count).pack(address, out);
   };
   send(access, transfer, {{&run, 1}, transfer.bytes}, transfer.bytes, pack,
        [&] { return cursor_over(transfer.result); });

@@ -18,7 +18,7 @@ class Link {
   static constexpr Time kLease = 850ms;
   static constexpr Time kProbeEvery = 500ms;
 
-  Link(std::uint32_t era, Depot& depot) : out(depot), era_(era) {}
+  explicit Link(std::uint32_t era) : era_(era) {}
 
   // Space for one record, valid until the next call.
   std::byte* append(std::size_t bytes, Now now) {

@@ -4,44 +4,21 @@
 
 namespace tidelock::protocol {
 
-namespace {
-
-// Below these sizes, a parcel's own system call costs more than the copy that it saves.
-constexpr std::size_t kLargeFrame = 12 * 1024;
-constexpr std::size_t kLargeRecord = 2048;
-
-}  // namespace
-
-Outbound::~Outbound() {
-  frames_.push_back(std::move(open_));
-  for (const Frame& frame : frames_) {
-    if (!frame.parcel.empty()) depot_.abandon(frame.parcel.data());
-  }
-}
-
 std::byte* Outbound::append(std::size_t bytes) {
-  auto& [head, parcel, sealed] = open_;
-  if (head.empty()) {
-    head.reserve(512);
-    head.extend(sizeof(FrameHeader));
+  if (open_.empty()) {
+    open_.reserve(std::max<std::size_t>(sizeof(FrameHeader) + bytes, 512));
+    open_.extend(sizeof(FrameHeader));
   }
-  std::byte* start = parcel.data();
-  if (start == nullptr && bytes >= kLargeRecord && head.size() + bytes >= kLargeFrame) {
-    start = depot_.take();
-  }
-  if (start == nullptr) return head.extend(bytes);
-  parcel = {start, parcel.size() + bytes};
-  return parcel.last(bytes).data();
+  return open_.extend(bytes);
 }
 
 void Outbound::seal(FrameHeader header, Time running) {
   append(0);
   header.payload_bytes = static_cast<std::uint32_t>(open_.size() - sizeof(FrameHeader));
   header.sequence = first_ + frames_.size();
-  wire::put(open_.head.data(), header);
-  open_.sealed = running;
-  backlog_ += open_.memory();
-  frames_.push_back(std::exchange(open_, {.head = std::exchange(spare_, {})}));
+  wire::put(open_.data(), header);
+  backlog_ += open_.capacity();
+  frames_.push_back({std::exchange(open_, std::exchange(spare_, {})), running});
 }
 
 void Outbound::acknowledge(std::uint64_t sequence) {
@@ -52,10 +29,8 @@ void Outbound::acknowledge(std::uint64_t sequence) {
 void Outbound::drop_acknowledged() {
   // A frame that is being written again must be finished, or the connection loses its framing.
   while (first_ <= acked_ && (next_ > 0 || written_ == 0)) {
-    Frame& frame = frames_.front();
-    backlog_ -= frame.memory();
-    if (!frame.parcel.empty()) depot_.give_back(frame.parcel.data());
-    spare_ = std::move(frame.head);
+    backlog_ -= frames_.front().bytes.capacity();
+    spare_ = std::move(frames_.front().bytes);
     spare_.clear();
     frames_.pop_front();
     ++first_;
@@ -64,21 +39,17 @@ void Outbound::drop_acknowledged() {
 }
 
 std::size_t Outbound::unsent(std::span<Bytes> pieces) const {
-  std::size_t count = 0;
-  std::size_t skip = written_;
-  for (std::size_t i = next_; i < frames_.size() && count < pieces.size(); ++i) {
-    for (const Bytes part : {frames_[i].head.view(), Bytes(frames_[i].parcel)}) {
-      if (skip < part.size() && count < pieces.size()) pieces[count++] = part.subspan(skip);
-      skip -= std::min(skip, part.size());
-    }
+  const std::size_t count = std::min(pieces.size(), frames_.size() - next_);
+  for (std::size_t i = 0; i < count; ++i) {
+    pieces[i] = frames_[next_ + i].bytes.view().subspan(i == 0 ? written_ : 0);
   }
   return count;
 }
 
 void Outbound::sent(std::size_t bytes) {
   written_ += bytes;
-  while (has_unsent() && written_ >= frames_[next_].size()) {
-    written_ -= frames_[next_++].size();
+  while (has_unsent() && written_ >= frames_[next_].bytes.size()) {
+    written_ -= frames_[next_++].bytes.size();
   }
   drop_acknowledged();
 }
@@ -91,7 +62,7 @@ void Outbound::restart() {
 
 std::optional<Time> Outbound::waiting_since() const {
   for (const Frame& frame : frames_) {
-    if (frame.size() > sizeof(FrameHeader)) return frame.sealed;
+    if (frame.bytes.size() > sizeof(FrameHeader)) return frame.sealed;
   }
   return std::nullopt;
 }

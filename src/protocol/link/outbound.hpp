@@ -5,29 +5,24 @@
 #include <deque>
 
 #include "base/buffer.hpp"
-#include "protocol/link/depot.hpp"
+#include "protocol/link/frame.hpp"
+#include "protocol/now.hpp"
 
 namespace tidelock::protocol {
 
 class Outbound {
  public:
-  explicit Outbound(Depot& depot) : depot_(depot) {}
-  Outbound(const Outbound&) = delete;
-  Outbound& operator=(const Outbound&) = delete;
-  ~Outbound();
-
   bool fits(std::size_t bytes) const {
     return open_.size() + bytes <= sizeof(FrameHeader) + kMaxFramePayload;
   }
   // Space in the open frame, valid until the next call.
   std::byte* append(std::size_t bytes);
-  bool has_open_frame() const { return open_.size() > 0; }
+  bool has_open_frame() const { return !open_.empty(); }
   // Closes the open frame, or an empty one. Sets the header's length and sequence.
   void seal(FrameHeader header, Time running);
   void acknowledge(std::uint64_t sequence);
 
-  // Fills `pieces` with the bytes to write next, and returns how many it used. A piece lies either
-  // in the depot's space, or outside it.
+  // Fills `pieces` with the bytes to write next, and returns how many it used.
   std::size_t unsent(std::span<Bytes> pieces) const;
   bool has_unsent() const { return next_ < frames_.size(); }
   void sent(std::size_t bytes);
@@ -40,18 +35,13 @@ class Outbound {
 
  private:
   struct Frame {
-    Buffer head;          // the header, which the network always copies, and the first records
-    MutableBytes parcel;  // the other records, if the frame is large
-    Time sealed{};
-
-    std::size_t size() const { return head.size() + parcel.size(); }
-    std::size_t memory() const { return head.capacity() + parcel.size(); }
+    Buffer bytes;
+    Time sealed;
   };
 
   void drop_acknowledged();
 
-  Depot& depot_;
-  Frame open_;
+  Buffer open_;
   Buffer spare_;
   std::deque<Frame> frames_;
   std::uint64_t first_ = 1;  // the sequence number of frames_[0]

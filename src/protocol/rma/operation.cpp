@@ -1,6 +1,6 @@
 #include "protocol/rma/operation.hpp"
 
-#include "data/streaming.hpp"
+#include "data/strided.hpp"
 
 namespace tidelock::protocol {
 namespace {
@@ -61,11 +61,7 @@ Result Operation::read(Memory& memory, std::byte* packed) const {
 Operation::Outcome Operation::write(Memory& memory, const std::byte* packed) const {
   if (memory.base() == nullptr) return {memory.write(runs(), packed), true};
   for (const Run& run : runs()) {
-    if (run.count == 1) {
-      copy_away(memory.base() + run.offset, packed, run.length);
-    } else {
-      scatter(memory.base(), run, packed);
-    }
+    scatter(memory.base(), run, packed);
     packed += run.bytes();
   }
   return {Result::kDone, true};
@@ -75,7 +71,7 @@ Operation::Outcome Operation::accumulate(Memory& memory) {
   if (header_.op == Operator::kNoOp) return {};
   if (header_.op == Operator::kReplace) return write(memory, operand_);
   const std::size_t elements = bytes_ / element_bytes_;
-  if (memory.base() != nullptr && is_one_block()) {
+  if (memory.base() != nullptr && header_.runs == 1 && runs_[0].count == 1) {
     reducer_(memory.base() + runs_[0].offset, operand_, elements);
     return {Result::kDone, true};
   }
@@ -85,9 +81,7 @@ Operation::Outcome Operation::accumulate(Memory& memory) {
 }
 
 Operation::Outcome Operation::apply(Memory& memory, std::byte* fetched) {
-  if (header_.action == Action::kGet && memory.base() != nullptr && is_one_block()) {
-    copy_away(fetched, memory.base() + runs_[0].offset, runs_[0].length);
-  } else if (reads()) {
+  if (reads()) {
     if (const Result result = read(memory, fetched); result != Result::kDone) return {result};
   }
   switch (header_.action) {

@@ -29,7 +29,6 @@ class Operation {
   Outcome apply(Memory& memory, std::byte* fetched);
 
  private:
-  bool is_one_block() const { return header_.runs == 1 && runs_[0].count == 1; }
   bool decode_runs(Bytes& body);
   Memory::Result read(Memory& memory, std::byte* packed) const;
   Outcome write(Memory& memory, const std::byte* packed) const;
