@@ -3,6 +3,7 @@
 The other checkers were written beside the system and may share its blind spots. `tests/audit` was written from the
 project's requirements, its contract and its manual. A second author later listed the promises afresh, and added numbers 18 to 33.
 Neither wrote any of the system. The first read the source only after the first findings; the second read the new copying and sending code to aim the faults at it.
+That code, non-temporal copies and frames sent by reference, was removed in `f02b9cf` and does not ship. A third checker, who wrote none of the system or the tests, then [repeated every fault check](#the-repeat-on-f02b9cf).
 
 **It has run on one host only**, with stand-in machines and up to 32 network namespaces. No real machines were
 available, so a run on 32 of them is still owed.
@@ -49,6 +50,21 @@ The audit does **not** check these promises, which rest on the other suites: the
 exit statuses after an abort, a fatal error or an unnoticed loss; that a failed receive's buffer is never touched later; `_Fork` and `clone`;
 the data of fence and post/start epochs; other collectives, and the ULFM calls other than agreement; launching, the tools and the other languages.
 
+### Promises that no check covers
+
+Found by reading the requirements, the contract and the manual's pages on failures, membership, launching, messages, memory and the protocol against the tests' names, and searching their sources. The list may be incomplete.
+
+| Promise | The nearest check |
+|---|---|
+| The lab's job: 18 hours, 4,096 ranks with 256 MB windows, 2 million operations a second, and nodes that die | The soak has 24 ranks for 30 minutes. The scenarios strike jobs of up to 512 ranks; 4,096 have run only without faults, with small windows |
+| Leases are safe while clock rates differ by less than 15% | Simulated clocks are off by 0.01% at most |
+| Setting the date has no effect; a machine's suspension is counted | No test sets a clock or suspends a host. The simulator makes clocks jump |
+| No abandoned operation lands late, whatever one jump of the clock | The tests leave out jumps of 150 to 300 ms, [for which it is false](#the-repeat-on-f02b9cf) |
+| The defaults of `--expel-after` (30 s) and `--hold-limit` (600 s) | The tests that time either limit set a shorter one |
+| Word that a flush returned leaves within 50 ms | The contract test waits 500 ms before it forbids a range in doubt |
+| Under a wrapper script, a death is noticed in 60 ms and a stop in 0.2 s | The lock is seen to pass on, untimed |
+| A host that dies during the roll call is named after 10 s | None: no test expects `stopped answering while the job was starting` |
+
 ## Method
 
 A record of every call would slow the same-machine path, which runs millions of epochs a second, and would be too large to gather
@@ -91,7 +107,8 @@ a report that is hidden, too short or too long.
 To see whether faults really land inside a rank's own same-machine epoch, a copy of the library was built without the logging of an
 accumulate's result, which matters only when the engine finishes such an epoch. `jostles` caught it in 3 of 4 seeds, and `massacre` in 1 of 2.
 
-It plants sixteen more under cargo and four under manners, and each is caught by the rule meant for it. Five were also planted in a copy of the system:
+It plants sixteen more under cargo and four under manners, and each is caught by the rule meant for it. Five were also planted in a copy of the system as it then was.
+The first and the last were in the streaming copies and the frames sent by reference, which have since been removed, and the fourth showed through that frame memory. None was planted again afterwards.
 
 | Defect in the system | Trial | Caught |
 |---|---|---|
@@ -101,7 +118,7 @@ It plants sixteen more under cargo and four under manners, and each is caught by
 | An engine acts on frames without a lease | `cargo-expulsions` | 1 of 2: a woken, expelled rank's get returned bytes of reused frame memory |
 | An expelled peer's frames are reused at once, without their 2 s of rest | `cargo-expulsions` | 0 of 2. A machine that slept that long has no lease, so these trials do not reach what the rest guards |
 
-The checks of exit statuses have failed only on the replaced host below. Nothing was planted for the others, or for the store fence after a streaming copy.
+The checks of exit statuses have failed only on the replaced host below. Nothing was planted for the others.
 
 ## Counts of the first audit
 
@@ -167,10 +184,11 @@ A rank had stopped inside a gate, in a *shared* epoch, with an accumulate's resu
 whose parked accumulates ran at once. Only then did it write the logged result, over theirs. The first release has the same code. The first audit's rule 12 could see it, but none of its runs hit it.
 
 `tally` aims at it: a rank naps in a signal handler in the middle of 8 KB accumulates. It lost 4 to 14 additions in 40 naps, in 6 of 6 runs. A copy of the system that finishes such an epoch under an exclusive lock, which is
-what the rank had inside the gate, passed 4 of 4 runs of 80 naps.
+what the rank had inside the gate, passed 4 of 4 runs of 80 naps. That is the fix, in `95e707b`, and `make test` now runs `tally`.
 
-**A replaced host is not always refused at once** (`wide-lossy` and `cargo-wide-lossy`, seed 1). It calls only its parent in the roll call's tree. That machine had crashed, so the replacement waited 60 s and exited with
+**A replaced host was not always refused at once** (`wide-lossy` and `cargo-wide-lossy`, seed 1). It called only its parent in the roll call's tree. That machine had crashed, so the replacement waited 60 s and exited with
 `the job did not form`, where the manual promises `the job is already running` at once. It served nothing, and both runs' records pass.
+Fixed in `c8fb583`: a machine that has heard from no relative for 1 s asks the others in turn.
 
 **One mistake of the checker** (`cargo-wide`, seed 2). It wanted `PROC_FAILED` for every survivor's message to a lost rank. One machine was deaf just as another's `--expel-after` ran out, and so had no majority; the contract then gives `UNREACHABLE`.
 That is now allowed if the peer was indeed lost and the rank could not reach a survivor within 1 s of the error. The kept record passes, and was not run again.
@@ -179,7 +197,7 @@ That is now allowed if the peer was indeed lost and the rank could not reach a s
 
 All on 12 cores of one shared host, three trials at a time, in under 5 minutes a pass.
 
-| | Seed 2, on `2a7eee7` | Seed 3, on `a9b9666` with the fix above |
+| | Seed 2, on `2a7eee7` | Seed 3, on `a9b9666` with the accumulate's fix |
 |---|---|---|
 | Trials passed | 27 of 29: the lost accumulate, and the checker's mistake | 30 of 30 |
 | Rounds; censuses | 340 million; 18,966 | 330 million; 19,220 |
@@ -199,12 +217,42 @@ Those of `crowded-gentle` never did, since each machine's ranks share one core t
 |---|---|
 | Audit and history: no excuse for an expelled rank's `LOCK_LOST` | Stricter. |
 | Audit: the owner's writes may lie unflagged in a range that is in doubt | Looser than it had to be. It now takes a plain store, and an origin that got `UNREACHABLE` there. |
-| History: the report of an abandoned unlock | Nothing that was checked is lost, but such a report is excused from being told and from being retired, even for epochs that began after it was filed. |
+| History: the report of an abandoned unlock | Nothing that was checked is lost, but such a report is excused from being told and from being retired, even for epochs that began after it was filed. Narrowed in `1e90fbd`: the checks resume once anyone has seen it, or its origin locks again. |
 | Simulator: the same report | Narrower: it excuses only epochs that began before the filing. That includes waiters who were granted after it. |
-| Simulator: seeds that once failed | Weaker, with no change to the test. The model rank sends new words, so old seeds replay differently: 3309642 passes with its fix taken out. That fix has a unit test; the other seeds were not tried. |
+| Simulator: seeds that once failed | Weaker, with no change to the test. The model rank sends new words, so old seeds replay differently: 3309642 passes with its fix taken out. That fix has a unit test; the other seeds were not tried. Since `30d4418`, unit tests and aimed plans guard those fixes ([simulator.md](simulator.md)). |
 | Simulator: waits during an abort, and at the end of a lone cut | Stricter: both excuses are gone. |
 | Simulator: the engine's own dialling; plans with a length and a rest | As strict. The defaults are the old values. |
 | Scenario `lifecycle` | Stricter: the default `--expel-after`, and 25 s in place of 60. |
 | The library's exports | As strict: still an exact set, with two more names. |
 | Build files without their guards | Stricter: a missing library now fails the build, and no longer drops the tests. |
 | Contract, create, Fortran, fuzz, launch, objects, unit | Additions only, apart from rewordings that quiet two warnings. |
+
+## The repeat on `f02b9cf`
+
+After the second audit came its two fixes, one for a hang in `MPI_Abort` (`e098df9`), and the removal of the copying and sending code. So the earlier counts were of a system that does not ship, and every check was run again.
+**It all ran on one shared host**, on 24 of its 32 cores and beside a light soak, with stand-in machines and network namespaces. Nothing failed in the table below, so nothing was rerun to pass.
+
+| Check | Result |
+|---|---|
+| The audit | Seed 1, which had found the replaced host: 30 of 30. A fresh seed, 9104: 30 of 30 |
+| Every scenario but the soak, with `--repeats 5` | 1,305 of 1,305 runs, of which 1,200 are `lifecycle`. [The manual](../docs/failures.md#scenarios) has the figures and loads |
+| Histories: seeds 9101, 9102, and 9103 with `--network` | 3 of 3, with 33, 26 and 23 faults |
+| The four mutations | All caught: no fence in the third history, the split element in the second, the other two in the first |
+
+| The audit, on 12 cores, three trials at a time | Seed 1 | Seed 9104 |
+|---|---|---|
+| Load average | 24 to 34 | 14 to 22 |
+| Rounds; censuses | 338 million; 19,397 | 394 million; 19,055 |
+| Cargo: epochs; receives; sums; forks | 1,164,601; 482,077; 6,155; 3,413 | 1,183,403; 486,952; 6,499; 3,149 |
+| Cargo: GB between machines; within one | 164; 86 | 160; 86 |
+| Cargo: failed reads that held data; slots read by outcasts | 22; 564 | 26; 564 |
+| Cargo: reports; with ranges; in doubt | 78; 42; 14 | 75; 48; 11 |
+| Pairs of waiters served in order | 766 | 723 |
+| Longest wait: no loss; 1% loss; a cut pair | 3.74 s; 3.70 s; 8.52 s | 3.77 s; 3.60 s; 8.51 s |
+
+**One known fault is still in this commit.** The simulator had shown that a clock jump of 150 to 300 ms ends a promise before its lease ([simulator.md](simulator.md)), and the fix that was tried there is not in `f02b9cf`.
+`simulator clock-jump --machines 3 --pause 0.26 --seeds 1500` fails seeds 814, 1021 and 1306: an epoch acts after one that began after it had failed. None of the checks above moves a clock, so their passing says nothing about it.
+
+**One figure got worse.** Under a 2 s cut every 2.5 s, `pauses-cut` had no error and no reclaim, but its longest epoch took 10.0 s, where the manual had 5.1 s from an earlier run. The scenario sets no limit on that time.
+Three more runs, made to see the spread, gave 7.3, 12.1 and 12.2 s, again with no error. That is as long as before TCP's timeouts were capped ([09-packet-loss.md](09-packet-loss.md)).
+The cause was not traced: it may be a regression, or the 5.1 s may have been luck.
