@@ -53,8 +53,9 @@ def test_a_cut_between_one_pair_fails_calls_within_10_s(mpi):
     assert 8 < figure(output, "longest call, s", "most") < 10
 
 
-def test_no_abandoned_request_lands_after_a_jump_of_its_origins_clock(mpi):
-    output = simulate(mpi, "clock-jump", "--machines", 3, "--seeds", 1500)
+@pytest.mark.parametrize("jump", [[], ["--pause", 0.26]])
+def test_no_abandoned_request_lands_after_a_jump_of_its_origins_clock(mpi, jump):
+    output = simulate(mpi, "clock-jump", "--machines", 3, "--seeds", 1500, *jump)
     assert figure(output, "UNREACHABLE") > 0
 
 

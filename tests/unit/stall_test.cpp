@@ -72,7 +72,7 @@ TEST(Stall, IsRedialledOftenOnlyWhileThePeerIsLive) {
 }
 
 TEST(Lease, EndsBeforeThePromiseAcrossAGapInThePromisersTime) {
-  for (const Time jump : {0ms, 310ms, 900ms, 60'000ms}) {
+  for (const Time jump : {0ms, 160ms, 300ms, 310ms, 900ms, 60'000ms}) {
     Link origin(0);
     Link target(0);
     const Time start = 10s;

@@ -7,8 +7,6 @@ namespace {
 
 constexpr std::size_t kAcknowledgeEvery = 512 * 1024;
 constexpr Time kIdleAfter = 2s;
-// The lease, and more than the 300 ms that a jump of the clock adds to the running time.
-constexpr Time kPromiseAcrossGap = Link::kLease + 350ms;
 
 }  // namespace
 
@@ -92,13 +90,8 @@ void Link::tick(Now now) {
   }
 }
 
-// A gap in this engine's time may be a jump of its clock, during which the peer's lease stood
-// still.
-bool Link::promised(Now now) const {
-  const Time real = now.real - promised_at_.real;
-  const Time running = now.running - promised_at_.running;
-  return real < kPromise || (real > running && running < kPromiseAcrossGap);
-}
+// In running time, because a gap may be a jump of this clock, while the peer's lease stood still.
+bool Link::promised(Now now) const { return now.running - promised_at_.running < kPromise; }
 
 void Link::start_era(std::uint32_t era, Now now) {
   era_ = era;

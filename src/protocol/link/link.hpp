@@ -14,8 +14,9 @@ namespace tidelock::protocol {
 
 class Link {
  public:
-  static constexpr Time kPromise = 1000ms;
   static constexpr Time kLease = 850ms;
+  // Longer by more than the 300 ms that a jump of the clock can add to the running time.
+  static constexpr Time kPromise = kLease + 350ms;
   static constexpr Time kProbeEvery = 500ms;
 
   explicit Link(std::uint32_t era) : era_(era) {}
