@@ -44,4 +44,4 @@ On 8 cores, three runs each, with the worst rank's share of the mean:
 - That 256 polls between yields was harmless on a host with spare cores. An engine's poll is a system call, so when something else put it on a rank's core each hop took 50 µs. It now yields by the clock.
 
 **What limits it now.** Halo traffic on four machines runs at about the same rate on 32 cores as on 8: each engine moves about 1.4 GB/s, in and out, and is one thread. Lifting that needs I/O threads, which would end the
-single serial context that makes the fence exact. It was not tried. A hot lock used as get-flush-put hands over once for each round trip, whatever we do to waiting.
+single serial context that makes the fence exact. A thread for the sends alone was tried later ([13](13-engine-threads.md)). A hot lock used as get-flush-put hands over once for each round trip, whatever we do to waiting.

@@ -13,5 +13,5 @@ My mistake was to give the first twelve back before the larger set was in hand. 
 whatever the workload or policy, which looks like the virtual machine being throttled and not like our queueing. If throughput per machine held, 2 million operations a second would need about 400 such machines.
 That is arithmetic, not a result.
 
-**Merging requests for a hot lock** is done only in that a machine's requests share a frame. Passing a lock among one machine's ranks without visiting the target would lift get-flush-put above one task per round trip,
+**Merging requests for a hot lock** is done only in that a machine's requests share a frame ([12](12-packets.md)). Passing a lock among one machine's ranks without visiting the target would lift get-flush-put above one task per round trip,
 but a flush must be confirmed by the target, so the origin's engine would have to answer from a copy and take back those answers if the target died. It was not built.

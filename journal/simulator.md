@@ -120,7 +120,7 @@ Aiming pays. Random plans met the clock jump in 3 of 134,500 seeds, and the aime
 
 **The unit test found a hole in the fix for clock jumps.** I had listed a jump of 300 ms only as a boundary, and it failed. A gap of up to 300 ms counts wholly as running time, so it is not
 taken for a gap, and a jump of over 150 ms ends the promise before the lease. `clock-jump --machines 3 --pause 0.26` then showed a request landing late in 32 of 48,000 seeds.
-In a copy where every promise lasts 1.2 s of running time, none did. Until the system is fixed, the unit test begins at 310 ms.
+In a copy where every promise lasts 1.2 s of running time, none did. That is what ships, and both the unit test and that plan are in CI.
 
 **Left: a wait across the job's end.** I tried `cut-in --fatal-errors --machines 20 --victims 9` as an aimed plan for rival aborts, and 17 of 3,000 seeds failed for another reason: a call blocked for over 5 s.
 I traced seed 788. A deaf machine's rank waits 3.6 s behind a holder across the cut. Another rank has aborted by then, and the target's machine exits before the answer, without a word that the waiter's machine can hear.
