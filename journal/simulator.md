@@ -125,3 +125,6 @@ In a copy where every promise lasts 1.2 s of running time, none did. That is wha
 **Left: a wait across the job's end.** I tried `cut-in --fatal-errors --machines 20 --victims 9` as an aimed plan for rival aborts, and 17 of 3,000 seeds failed for another reason: a call blocked for over 5 s.
 I traced seed 788. A deaf machine's rank waits 3.6 s behind a holder across the cut. Another rank has aborted by then, and the target's machine exits before the answer, without a word that the waiter's machine can hear.
 The rank stays blocked until its own machine ends the job, 5.9 s after the cut. The exit is a second silence, which the checker does not count. I did not add that excuse, so this plan is not in the test suite.
+
+**Left: seed 8131627.** It was the one failure in 100,000 at 00df3c8, and fails at f02b9cf too, where 100,000 other seeds passed. A paused machine wakes 150 ms after the others gave up on it. A rank on each side has met a fatal error by then,
+and within a millisecond two machines exit naming one rank and a third naming the other, all with status 70. No data check fails. The check's excuse for rival aborts does not cover it, and was not widened.
