@@ -4,6 +4,7 @@ The other checkers were written beside the system and may share its blind spots.
 project's requirements, its contract and its manual. A second author later listed the promises afresh, and added numbers 18 to 33.
 Neither wrote any of the system. The first read the source only after the first findings; the second read the new copying and sending code to aim the faults at it.
 That code, non-temporal copies and frames sent by reference, was removed in `f02b9cf` and does not ship. A third checker, who wrote none of the system or the tests, then [repeated every fault check](#the-repeat-on-f02b9cf).
+A fourth, likewise independent, [repeated some of them](#the-repeat-on-00df3c8) after the fix for clock jumps.
 
 **It has run on one host only**, with stand-in machines and up to 32 network namespaces. No real machines were
 available, so a run on 32 of them is still owed.
@@ -59,7 +60,7 @@ Found by reading the requirements, the contract and the manual's pages on failur
 | The lab's job: 18 hours, 4,096 ranks with 256 MB windows, 2 million operations a second, and nodes that die | The soak has 24 ranks for 30 minutes. The scenarios strike jobs of up to 512 ranks; 4,096 have run only without faults, with small windows |
 | Leases are safe while clock rates differ by less than 15% | Simulated clocks are off by 0.01% at most |
 | Setting the date has no effect; a machine's suspension is counted | No test sets a clock or suspends a host. The simulator makes clocks jump |
-| No abandoned operation lands late, whatever one jump of the clock | The tests leave out jumps of 150 to 300 ms, [for which it is false](#the-repeat-on-f02b9cf) |
+| No abandoned operation lands late, whatever one jump of the clock | No running process has had its clock moved. Only the simulator and a unit test check it, with jumps of 150 to 300 ms [since their fix](#the-repeat-on-00df3c8) |
 | The defaults of `--expel-after` (30 s) and `--hold-limit` (600 s) | The tests that time either limit set a shorter one |
 | Word that a flush returned leaves within 50 ms | The contract test waits 500 ms before it forbids a range in doubt |
 | Under a wrapper script, a death is noticed in 60 ms and a stop in 0.2 s | The lock is seen to pass on, untimed |
@@ -193,6 +194,11 @@ Fixed in `c8fb583`: a machine that has heard from no relative for 1 s asks the o
 **One mistake of the checker** (`cargo-wide`, seed 2). It wanted `PROC_FAILED` for every survivor's message to a lost rank. One machine was deaf just as another's `--expel-after` ran out, and so had no majority; the contract then gives `UNREACHABLE`.
 That is now allowed if the peer was indeed lost and the rank could not reach a survivor within 1 s of the error. The kept record passes, and was not run again.
 
+**That allowance is wider than the contract**, as a later review found. The contract gives `UNREACHABLE` only on a side without a majority, and only at the time when the peer would have been declared failed.
+`_was_cut_off` in `tests/audit/cargo/check.py` takes one unreachable survivor for the lack of a majority, and does not check that `--expel-after` had run out.
+So a message or a sum that needs a lost rank could fail too early, or with the wrong class on the majority's side, and still pass. One that needs only survivors is never excused.
+The rule has not been narrowed. Every later count of cargo trials was made under it, and how often it was used was not counted.
+
 ## Counts of the second audit
 
 All on 12 cores of one shared host, three trials at a time, in under 5 minutes a pass.
@@ -250,9 +256,25 @@ After the second audit came its two fixes, one for a hang in `MPI_Abort` (`e098d
 | Pairs of waiters served in order | 766 | 723 |
 | Longest wait: no loss; 1% loss; a cut pair | 3.74 s; 3.70 s; 8.52 s | 3.77 s; 3.60 s; 8.51 s |
 
-**One known fault is still in this commit.** The simulator had shown that a clock jump of 150 to 300 ms ends a promise before its lease ([simulator.md](simulator.md)), and the fix that was tried there is not in `f02b9cf`.
-`simulator clock-jump --machines 3 --pause 0.26 --seeds 1500` fails seeds 814, 1021 and 1306: an epoch acts after one that began after it had failed. None of the checks above moves a clock, so their passing says nothing about it.
+**One known fault was still in that commit, and is [fixed in `00df3c8`](#the-repeat-on-00df3c8).** The simulator had shown that a clock jump of 150 to 300 ms ended a promise before its lease ([simulator.md](simulator.md)), and the fix that was tried there was not in `f02b9cf`.
+`simulator clock-jump --machines 3 --pause 0.26 --seeds 1500` failed seeds 814, 1021 and 1306: an epoch acted after one that began after it had failed. None of the checks above moves a clock, so their passing says nothing about it.
 
 **One figure got worse.** Under a 2 s cut every 2.5 s, `pauses-cut` had no error and no reclaim, but its longest epoch took 10.0 s, where the manual had 5.1 s from an earlier run. The scenario sets no limit on that time.
 Three more runs, made to see the spread, gave 7.3, 12.1 and 12.2 s, again with no error. That is as long as before TCP's timeouts were capped ([09-packet-loss.md](09-packet-loss.md)).
 The cause was not traced: it may be a regression, or the 5.1 s may have been luck.
+
+## The repeat on `00df3c8`
+
+A link's promise now lasts 1.2 s of running time, which fixes the clock jump. An engine waits out its promise before it gives up on a peer, so the checks that time that wait were repeated.
+**It all ran on one shared host**, on 24 of its 32 cores, with stand-in machines and network namespaces. The checks ran side by side, at sampled load averages of 17 to 33. Each ran once, and none failed.
+
+| Check | Result |
+|---|---|
+| `simulator clock-jump --machines 3 --pause 0.26 --seeds 6000` | 0 failures, with 78,833 `UNREACHABLE` errors. These seeds include the three that failed before |
+| The audit, seed 9201 | 30 of 30. Longest wait: 3.83 s without loss, 3.61 s at 1% loss, 8.52 s for a cut pair |
+| Histories: seed 9202 with `--network`, and 9203 | 2 of 2, with 31 and 21 faults, and 77,504 and 82,782 epochs |
+| Scenarios `partition`, `sleeper` and `restart`, with `--repeats 2` | 17 of 17 runs. The longest call in a partition took 3.63 s |
+| Scenarios `queue-freeze`, `flush-freeze` and `lossy`, with `--repeats 2` | 13 of 13 runs. The longest stall of a queue was 4.14 s, in `lossy-queue` |
+
+The nine `partition`, two `restart` and five `lossy` cases run once each, whatever `--repeats` says. Only the simulator moves a clock, so the other rows are no evidence for the fix itself.
+The other scenarios, among them `pauses-cut`, and the soak and the mutations were not part of this repeat.
