@@ -19,3 +19,5 @@ which closes the race with requests still in its outbox.
 **Price.** The first request on a link that has been idle for 0.85 s takes two round trips. A link whose round trip is itself over 0.85 s serves nothing.
 
 The same frames carry sequence numbers and are kept until acknowledged, so a broken connection resumes with nothing lost or applied twice.
+
+The promise later became 1.2 s of running time, because a jump of the clock could end it before the lease ([simulator.md](simulator.md)).
