@@ -112,7 +112,7 @@ class Diary {
     CHECK_MSG(length < words_left(), "the record is full after %zu words", capacity_);
     Word* entry = reinterpret_cast<Word*>(header_) + header_->used;
     entry[0] = type << 32 | length;
-    memcpy(entry + 1, data, bytes);
+    if (bytes > 0) memcpy(entry + 1, data, bytes);
     commit();
     header_->used += length + 1;
     commit();
