@@ -5,6 +5,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/comm/creation.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/recovery/revocation.hpp"
 #include "mpi/rma/grants.hpp"
 
 namespace tidelock::mpi {
@@ -94,13 +95,7 @@ namespace tidelock::api {
 
 using namespace mpi;
 
-void Comm_revoke(MPI_Comm comm) {
-  const ContextId context = informed(comm).context;
-  rma::await_grants();
-  if (port::expelled()) throw message::obstacle(context, message::kAnyPeer).value();
-  port::revoke(context);
-  port::wake_threads();
-}
+void Comm_revoke(MPI_Comm comm) { revoke_context(informed(comm).context); }
 
 void Comm_is_revoked(MPI_Comm comm, int* flag) { *flag = port::revoked(informed(comm).context); }
 

@@ -1,5 +1,6 @@
 // The MPIX_ calls by which a program learns what failures did to a window.
 #include "mpi/binding/api.hpp"
+#include "mpi/recovery/revocation.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/queries.hpp"
 #include "mpi/rma/window.hpp"
@@ -76,13 +77,8 @@ void Win_get_failed(MPI_Win win, MPI_Group* failedgrp) {
 
 void Win_revoke(MPI_Win win) {
   const ContextId context = windows.get(win).comm->context;
-  await_grants();
   mpi::port::poll();
-  if (mpi::port::expelled()) {
-    throw Error(MPIX_ERR_UNREACHABLE, "this rank's machine was expelled from the job");
-  }
-  mpi::port::revoke(context);
-  mpi::port::wake_threads();
+  mpi::revoke_context(context);
 }
 
 }  // namespace tidelock::api
