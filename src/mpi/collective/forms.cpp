@@ -1,6 +1,7 @@
 // Runs a collective in its blocking, nonblocking or persistent form.
 #include "mpi/collective/forms.hpp"
 
+#include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 
 namespace tidelock::mpi::collective {
@@ -57,10 +58,7 @@ MPI_Request start(Comm& comm, Plan plan) {
 
 MPI_Request prepare(Comm& comm, Plan plan, MPI_Info info) {
   info_of(info);  // no key has a meaning, but the handle must be good
-  auto request = std::make_shared<CollectiveRequest>(comm, std::move(plan));
-  request->persistent = true;
-  request->active = false;
-  return new_handle(std::move(request));
+  return message::new_persistent_handle(std::make_shared<CollectiveRequest>(comm, std::move(plan)));
 }
 
 }  // namespace tidelock::mpi::collective
