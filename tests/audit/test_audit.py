@@ -12,6 +12,12 @@ from audit.trials import Trial
 HUNG = 30  # seconds; a busy host must not fail the suite, so audit.run holds the real bound
 
 
+def assert_breaks(found, expected):
+    """`expected` names the promises of which one must be broken, or is None if none may be."""
+    broken = {promise for promise, _, _ in found}
+    assert broken & set(expected.split("|")) if expected else not broken, found[:3]
+
+
 def test_promises_hold_through_deaths_and_pauses(mpi, tmp_path):
     run(mpi, Trial(8, 2, 10, "kill pause kill", rest=100), seed=1, folder=tmp_path)
     passed, text = check.judge(tmp_path, longest=HUNG)
@@ -40,9 +46,7 @@ def test_the_checker_finds_a_planted_defect(mpi, tmp_path, defect):
     mpi.run("audit/sabotaged", *words, ranks=3, env={"SABOTAGE": defect})
     history = History(record.read_folder(tmp_path))
     found = check.violations(history, longest=1.5 if defect == "long_wait" else HUNG)
-    broken = {promise for promise, _, _ in found}
-    expected = DEFECTS[defect]
-    assert broken & set(expected.split("|")) if expected else not broken, found[:3]
+    assert_breaks(found, DEFECTS[defect])
 
 
 def test_large_transfers_stay_exact_through_deaths(mpi, tmp_path):
@@ -78,8 +82,7 @@ def test_the_cargo_checker_finds_a_planted_defect(mpi, tmp_path, defect):
     mpi.run("audit/cargo_sabotaged", *words, ranks=3, env={"SABOTAGE": defect})
     ledger = cargo_check.Ledger(record.read_folder(tmp_path, goods.parse))
     found = cargo_check.violations(ledger, longest=1.5 if defect == "long_wait" else HUNG)
-    broken = {promise for promise, _, _ in found}
-    assert CARGO_DEFECTS[defect] in broken if CARGO_DEFECTS[defect] else not broken, found[:3]
+    assert_breaks(found, CARGO_DEFECTS[defect])
 
 
 MANNERS_DEFECTS = {
