@@ -61,6 +61,7 @@ CARGO_DEFECTS = {
     "report_a_byte_long": "exact reports",
     "report_says_rewritten": "exact reports",
     "lost_but_unreported": "exact reports",
+    "lost_after_a_flush": "exact reports",
     "tail_lost": "saved writes",
     "frame_repeated": "saved writes",
     "one_bit_read": "saved writes",

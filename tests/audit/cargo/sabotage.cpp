@@ -15,6 +15,7 @@ namespace {
 
 char* read_into = nullptr;  // by this epoch's get
 bool wrote = false;
+bool flushed = false;
 char* allocated = nullptr;
 
 // Its defects need a report, so rank 1 dies with a put applied.
@@ -59,6 +60,11 @@ int MPI_Get(void* data, int count, MPI_Datatype type, int target, MPI_Aint at, i
   return PMPI_Get(data, count, type, target, at, count, type, win);
 }
 
+int MPI_Win_flush(int target, MPI_Win win) {
+  flushed = true;
+  return PMPI_Win_flush(target, win);
+}
+
 int MPI_Win_unlock(int target, MPI_Win win) {
   const int result = PMPI_Win_unlock(target, win);
   char* read = std::exchange(read_into, nullptr);
@@ -66,7 +72,9 @@ int MPI_Win_unlock(int target, MPI_Win win) {
   if (read && once("one_bit_read")) read[100] ^= 1;
   if (read && once("failed_read_zeroed")) return memset(read, 0, 64), MPIX_ERR_UNREACHABLE;
   if (read && once("told_of_nothing")) return MPIX_ERR_LOCK_RECLAIMED;
+  const bool saved = std::exchange(flushed, false);
   if (put && once("lost_but_unreported")) return MPIX_ERR_LOCK_LOST;
+  if (saved && once("lost_after_a_flush")) return MPIX_ERR_LOCK_LOST;
   if (once("long_wait")) sleep(2);
   return result;
 }

@@ -50,9 +50,12 @@ class Slot:
         if trip.result != SUCCESS:
             self.failed.append(trip)
 
+    def _new_reports(self, look):
+        return [r for r in look.reports[self.reports_seen :] if r.origin == self.origin]
+
     def _ranges(self, look):
         """The slot's new ranges, as (start, stop, flags) in bytes from its first word."""
-        own = [r for r in look.reports[self.reports_seen :] if r.origin == self.origin]
+        own = self._new_reports(look)
         spans = [(at - look.slot_at, size, flags) for r in own for at, size, flags in r.ranges]
         ranges = [(at, at + size, flags) for at, size, flags in spans]
         # The origin may have a second slot at this target, 120 bytes or more away.
@@ -84,6 +87,11 @@ class Slot:
         if problem:
             promise = "exact reports" if write else "saved writes"
             yield promise, look, f"{problem}, with ranges {ranges} after {write}"
+        # A flush that succeeded proves a grant, and a holder's reclaim is always reported.
+        for trip in self.failed:
+            reclaimed = trip.result == LOCK_LOST and trip.flush_result == SUCCESS
+            if reclaimed and not self._new_reports(look):
+                yield "exact reports", trip, "its lock was lost, and there is no report"
         told = [trip for trip in self.failed if trip.result == LOCK_RECLAIMED]
         if len(told) > len(look.reports) - self.reports_seen:
             yield "told once", told[0], "there was no new report"
