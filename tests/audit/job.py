@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from audit import record
+from audit.outages import Outages
 from harness.process import send_signal
 
 
@@ -17,6 +18,10 @@ def stand_ins(trial, chance):
     cores = chance.sample(allowed, min(trial.cores, len(allowed)))
     prefix = ["taskset", "-c", ",".join(map(str, cores))] if cores else []
     return {"machines": trial.machines, "prefix": prefix}
+
+
+def _now():
+    return time.time_ns() // 1000
 
 
 class Job:
@@ -54,6 +59,7 @@ class Job:
         self.groups = {self.machine_of[h.rank]: os.getpgid(h.pid) for h in headers}
         self.living = set(range(trial.ranks))
         self.lost_hosts = set()
+        self.outages = Outages(trial.expel_after * 10**6)
         self.outcasts, self.rivals, self.replacements = [], [], []  # whose exit status is checked
         # Until every rank has left the first barrier, a death would end the job.
         while not all(record.read_header(path)[1] > 7 for path in folder.iterdir()):
@@ -62,11 +68,15 @@ class Job:
     def _some_ranks(self, count):
         return self.random.sample(sorted(self.living), count)
 
+    def _ranks_on(self, machine):
+        return [rank for rank, home in enumerate(self.machine_of) if home == machine]
+
     def _a_machine(self, for_good=False):
         machine = self.machine_of[self._some_ranks(1)[0]]
         if for_good:
-            self.living -= {rank for rank in self.living if self.machine_of[rank] == machine}
+            self.living -= set(self._ranks_on(machine))
             self.lost_hosts.add(machine)
+            self.outages.losses.append((self._ranks_on(machine), _now()))
         return machine
 
     def _others(self, machine):
@@ -78,9 +88,13 @@ class Job:
         send_signal(pids, signal.SIGCONT)
 
     def _cut(self, these, those, seconds, one_way=False):
+        began = _now()
         self.net.cut(these, those, one_way)
         time.sleep(seconds)
         self.net.heal()
+        few, many = sorted([these, those], key=len)
+        if len(many) > 1:  # both of a cut pair keep their majority
+            self.outages.cuts += [(self._ranks_on(machine), began, _now()) for machine in few]
 
     def kill(self):
         (rank,) = self._some_ranks(1)
@@ -176,9 +190,8 @@ class Job:
         self.processes[machine].kill()
         # Otherwise the old kernel would still confirm the crash once the network heals.
         self.launcher.spawn(*self.net.prefix(machine), "ss", "--kill", "--tcp").wait()
-        for rank, home in enumerate(self.machine_of):
-            if home == machine:
-                (self.folder / f"{rank}.audit").unlink()
+        for rank in self._ranks_on(machine):
+            (self.folder / f"{rank}.audit").unlink()
         time.sleep(1)
         self.net.heal()
         self.replacements.append(

@@ -30,6 +30,7 @@ def run(launcher, trial, seed, folder):
                 job.strike(fault.split("+"))
             job.wait(trial.seconds + 40)
         finally:
+            job.outages.write(folder)
             (folder / "output").write_text("".join(process.output for process in job.processes))
 
 

@@ -6,6 +6,7 @@ from audit import check, record
 from audit.cargo import check as cargo_check
 from audit.cargo import goods
 from audit.history import History
+from audit.outages import Outages
 from audit.run import run
 from audit.trials import Trial
 
@@ -84,6 +85,16 @@ def test_the_cargo_checker_finds_a_planted_defect(mpi, tmp_path, defect):
     ledger = cargo_check.Ledger(record.read_folder(tmp_path, goods.parse))
     found = cargo_check.violations(ledger, longest=1.5 if defect == "long_wait" else HUNG)
     assert_breaks(found, CARGO_DEFECTS[defect])
+
+
+@pytest.mark.parametrize(
+    "rank, peer, second, allowed",
+    [(0, 1, 19, True), (2, 1, 19, False), (0, 2, 19, False), (0, 1, 17, False), (0, 1, 26, False)],
+    ids=["cut off", "with a majority", "live peer", "before expulsion", "long after healing"],
+)
+def test_a_message_may_be_given_up_only_as_the_contract_says(tmp_path, rank, peer, second, allowed):
+    Outages(8e6, cuts=[([0], 15e6, 20e6)], losses=[([1], 10e6)]).write(tmp_path)
+    assert Outages.read(tmp_path).may_give_up(rank, peer, second * 1e6) == allowed
 
 
 MANNERS_DEFECTS = {

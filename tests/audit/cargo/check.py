@@ -8,12 +8,14 @@ from audit.cargo import goods
 from audit.cargo.goods import EPOCHS, UNREAD, stamp_of, stray
 from audit.cargo.slots import Slot
 from audit.history import Roster
+from audit.outages import Outages
 from audit.record import NOTHING, PROC_FAILED, SUCCESS, UNREACHABLE
 
 
 class Ledger(Roster):
-    def __init__(self, diaries):
+    def __init__(self, diaries, outages=None):
         super().__init__(diaries)
+        self.outages = outages or Outages()
         self.trips = [trip for diary in diaries.values() for trip in diary.entries]
         self.words = max(trip.stop for trip in self.trips if trip.kind in ("survey", "dump"))
         self.series = defaultdict(list)  # (kind, origin, window, route): in the order of issue
@@ -64,17 +66,6 @@ def sums(ledger):
                 yield "sums", trip, "it is not the sum of what the ranks gave"
 
 
-def _was_cut_off(ledger, trip):
-    """Whether the rank could not reach a survivor just then, and so may have had no majority."""
-    return any(
-        other.kind in EPOCHS
-        and other.result == UNREACHABLE
-        and ledger.survived(other.peer)
-        and other.began - 1_000_000 < trip.ended < other.ended + 1_000_000
-        for other in ledger.diaries[trip.origin].entries
-    )
-
-
 def _is_explained(ledger, trip):
     """Messages and sums ride out all but a loss."""
     if trip.kind in ("dump", "fork"):
@@ -88,7 +79,9 @@ def _is_explained(ledger, trip):
     needed = range(ledger.ranks) if trip.kind == "sum" else [trip.peer]
     if all(map(ledger.survived, needed)):
         return False
-    return trip.result == PROC_FAILED or (trip.result == UNREACHABLE and _was_cut_off(ledger, trip))
+    if trip.result == UNREACHABLE:
+        return any(ledger.outages.may_give_up(trip.origin, peer, trip.ended) for peer in needed)
+    return trip.result == PROC_FAILED
 
 
 def outcomes(ledger, longest, gentle):
@@ -145,7 +138,7 @@ def judge(folder, longest=5.0, gentle=False):
     diaries = record.read_folder(folder, goods.parse)
     if not diaries:
         return False, f"FAIL: no records under {folder}"
-    ledger = Ledger(diaries)
+    ledger = Ledger(diaries, Outages.read(folder))
     wait = max(check.wait_of(ledger, trip) for trip in ledger.trips)
     return check.verdict(diaries, violations(ledger, longest, gentle), counts(ledger), wait)
 
