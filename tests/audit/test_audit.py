@@ -67,6 +67,7 @@ CARGO_DEFECTS = {
     "frame_repeated": "saved writes",
     "one_bit_read": "saved writes",
     "shared_with_child": "saved writes",
+    "saved_read_zeroed": "saved writes",
     "failed_read_zeroed": "no made-up bytes",
     "told_of_nothing": "told once",
     "message_repeated": "messages",

@@ -69,10 +69,13 @@ int MPI_Win_unlock(int target, MPI_Win win) {
   const int result = PMPI_Win_unlock(target, win);
   char* read = std::exchange(read_into, nullptr);
   const bool put = std::exchange(wrote, false);
-  if (read && once("one_bit_read")) read[100] ^= 1;
-  if (read && once("failed_read_zeroed")) return memset(read, 0, 64), MPIX_ERR_UNREACHABLE;
-  if (read && once("told_of_nothing")) return MPIX_ERR_LOCK_RECLAIMED;
   const bool saved = std::exchange(flushed, false);
+  if (read && once("one_bit_read")) read[100] ^= 1;
+  // After a flush the read has succeeded, so zeros in it break another promise.
+  if (read && once(saved ? "saved_read_zeroed" : "failed_read_zeroed")) {
+    return memset(read, 0, 64), MPIX_ERR_UNREACHABLE;
+  }
+  if (read && once("told_of_nothing")) return MPIX_ERR_LOCK_RECLAIMED;
   if (put && once("lost_but_unreported")) return MPIX_ERR_LOCK_LOST;
   if (saved && once("lost_after_a_flush")) return MPIX_ERR_LOCK_LOST;
   if (once("long_wait")) sleep(2);
