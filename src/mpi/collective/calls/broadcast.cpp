@@ -1,4 +1,4 @@
-// MPI_Barrier and MPI_Bcast.
+// MPI_Bcast.
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/algorithm/whole_group.hpp"
 #include "mpi/collective/calls/root.hpp"
@@ -6,18 +6,6 @@
 
 namespace tidelock::mpi::collective {
 namespace {
-
-Routine meet_remote_group(Exchange& exchange, const Fold& nothing) {
-  co_await whole_group::reduce(exchange, nothing, {}, {}, 0);
-  co_await whole_group::swap_at_first(exchange, {}, {});
-  co_await whole_group::bcast(exchange, {}, 0);
-}
-
-Routine meet(Exchange& exchange) {
-  static const Fold nothing;
-  return exchange.comm().inter() ? meet_remote_group(exchange, nothing)
-                                 : whole_group::allreduce(exchange, nothing, {}, {});
-}
 
 Routine broadcast(Exchange& exchange, const Data& data, Root root) {
   const Packed packed(data);
@@ -42,17 +30,11 @@ auto plan_broadcast(Root root, void* buffer, MPI_Count count, MPI_Datatype type)
 }
 
 }  // namespace
-
-void barrier(Comm& comm) { run(comm, meet); }
-
 }  // namespace tidelock::mpi::collective
 
 namespace tidelock::api {
 
-using mpi::collective::meet;
 using mpi::collective::plan_broadcast;
-
-TIDELOCK_COLLECTIVE(Barrier, Ibarrier, meet)
 
 TIDELOCK_COLLECTIVE(Bcast, Ibcast, plan_broadcast({comm, root}, buffer, count, datatype),
                     void* buffer, MPI_Count count, MPI_Datatype datatype, int root)

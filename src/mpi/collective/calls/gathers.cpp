@@ -136,7 +136,7 @@ Routine scatter(Exchange& exchange, Root root, const Blocks& blocks) {
 Routine allgather_across(Exchange& exchange, const Blocks& blocks) {
   const Comm& comm = exchange.comm();
   const Blocks ours{blocks.mine, {}, blocks.sizes};
-  const bool we_go_first = comm.everyone->world_rank(0) == comm.group->world_rank(0);
+  const bool we_go_first = comm.local_first();
   if (we_go_first) co_await gather(exchange, Root(comm, 0), ours);
   if (comm.rank() == 0) co_await gather(exchange, Root(comm, MPI_ROOT), blocks);
   if (!we_go_first) co_await gather(exchange, Root(comm, 0), ours);
