@@ -15,7 +15,7 @@ void Link::flush(Now now) {
 }
 
 void Link::seal(Now now) {
-  if (!withholding_) promised_at_ = peer_stamp_at_;
+  if (!withholding_) promised_at_ = peer_stamp_at_.running;
   if (probe_due_) probed_at_ = now.real;
   out.seal({.era = era_,
             .acked = in.delivered(),
@@ -91,7 +91,7 @@ void Link::tick(Now now) {
 }
 
 // In running time, because a gap may be a jump of this clock, while the peer's lease stood still.
-bool Link::promised(Now now) const { return now.running - promised_at_.running < kPromise; }
+bool Link::promised(Now now) const { return now.running - promised_at_ < kPromise; }
 
 void Link::start_era(std::uint32_t era, Now now) {
   era_ = era;

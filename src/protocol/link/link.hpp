@@ -67,7 +67,7 @@ class Link {
 
   Time peer_stamp_ = kLongAgo;             // on the peer's clock
   Now peer_stamp_at_{kLongAgo, kLongAgo};  // when it arrived
-  Now promised_at_{kLongAgo, kLongAgo};
+  Time promised_at_ = kLongAgo;            // in running time
   bool withholding_ = false;
 
   Time echo_ = kLongAgo;  // the newest of our stamps that has come back
