@@ -2,6 +2,7 @@
 #include "protocol/rma/ledger.hpp"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <list>
 #include <random>
@@ -102,6 +103,25 @@ TEST_P(LedgerTest, ReportsAreExact) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LedgerTest, testing::Range(0, 9));
+
+TEST(LedgerMemory, OfALongLogIsFreedByTheNextShortEpoch) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizers have their own heap";
+#endif
+  const auto in_use = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  Ledger ledger;
+  const auto epoch = [&](std::int64_t writes) {
+    Writer writer;
+    ledger.open(writer);
+    for (std::int64_t i = 0; i < writes; ++i) ledger.record(writer, tidelock::Run{2 * i, 1});
+    ledger.close(writer);
+  };
+  const std::size_t before = in_use();
+  epoch(10'000);
+  EXPECT_GT(in_use(), before + 400'000);  // the next may be as long
+  epoch(1);
+  EXPECT_LT(in_use(), before + 50'000);
+}
 
 }  // namespace
 }  // namespace tidelock::protocol

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::uint64_t kNobody = ~std::uint64_t{0};
 constexpr std::size_t kLongLog = 16 * 1024;
+constexpr std::size_t kSpareEntries = 512;
 constexpr std::int64_t kBlocksPerFold = 32 * 1024;  // keeps one fold to milliseconds
 
 constexpr std::int64_t kBlocksPerSettle = 256 * 1024;
@@ -76,7 +77,13 @@ void Ledger::confirm(Writer& writer, wire::Ticket ticket) {
 
 void Ledger::close(Writer& writer) {
   writers_.erase(writers_.iterator_to(writer));
-  if (idle()) return log_.clear();
+  if (idle()) {
+    // One fault can leave a long log, and a machine has hundreds of targets.
+    const bool oversized = log_.capacity() > kSpareEntries && log_.size() < log_.capacity() / 16;
+    log_.clear();
+    if (oversized) log_.shrink_to_fit();
+    return;
+  }
   // Accounts may overlap for ever. What closed ones wrote before any open one did rewrites nothing.
   if (!reports_.empty()) return;
   const std::uint64_t oldest = writers_.front().serial;
