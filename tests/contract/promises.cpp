@@ -18,6 +18,7 @@ CASE(lost_holders_lock_passes_on) {
     cue("waiting");
     const auto reports = take_over(window);
     CHECK_MSG(cued("striking"), "granted while the holder was live");
+    cue("granted");
     CHECK_WITHIN(kBound, await("fault"));
     CHECK_EQ(reports.size(), 1);
     CHECK_EQ(reports[0].origin, holder);

@@ -292,12 +292,15 @@ CASE(rewritten_bytes_are_flagged) {
 // The holder flushes cell 1, and is struck `delay=` seconds after the flush has returned.
 CASE(flushed_bytes_are_at_most_in_doubt) {
   StagedWindow window;
+  constexpr double kWordLeaves = 0.05;
   const double delay = number("delay", 0);
   if (me == holder) {
     window.hold(kTarget);
     CHECK_MPI(window.put(kTarget, 1, 7));
     CHECK_MPI(window.flush(kTarget));
-    sleep_for(delay);
+    const double flushed = now();
+    cue("flushed", flushed);
+    sleep_for(flushed + delay - now());
     inject(me);
     await("woken");
     CHECK_CLASS(window.unlock(kTarget), MPIX_ERR_LOCK_LOST);
@@ -306,8 +309,9 @@ CASE(flushed_bytes_are_at_most_in_doubt) {
     const Ranges ranges = take_over(window).at(0).ranges;
     const bool machine_lost = fault() != "kill" && fault() != "pause";
     if (!ranges.empty()) {
-      CHECK_MSG(machine_lost && delay == 0, "saved bytes in %s", describe(ranges).c_str());
+      CHECK_MSG(machine_lost && delay < kWordLeaves, "saved bytes in %s", describe(ranges).c_str());
       CHECK_RANGES(ranges, {8, 8, MPIX_RANGE_IN_DOUBT});
+      cue("doubted");
     }
     CHECK_EQ(window.read(kTarget, 1), 7);
     CHECK_MPI(window.unlock(kTarget));

@@ -141,6 +141,7 @@ int main(int argc, char** argv) {
   places.resize(ranks);
   CHECK_MPI(MPI_Allgather(&here, 2, MPI_INT, places.data(), 2, MPI_INT, MPI_COMM_WORLD));
   meet("placed");
+  sleep_for(number("lead", 0));  // moves the case against the engines' timers
   run_case(argc, argv);
   CHECK_MPI(MPI_Finalize());
   // The job survives a rank that crashes, so its status alone does not show that checks ran.

@@ -178,8 +178,10 @@ CASE(silent_machine_is_expelled) {
   doom(holder);
   const double struck = inject(holder, "freeze");
   await_failure(holder);
-  CHECK_MSG(now() - struck > kExpelAfter - 1, "expelled after %.1f s", now() - struck);
-  CHECK_WITHIN(kExpelAfter + kBound, struck);
+  cue("expelled");
+  const double expel_after = number("expel_after", kExpelAfter);
+  CHECK_MSG(now() - struck > expel_after - 1, "expelled after %.1f s", now() - struck);
+  CHECK_WITHIN(expel_after + kBound, struck);
   CHECK_CLASS(window.write_epoch(holder, 0, 1), MPIX_ERR_PROC_FAILED);
   CHECK_EQ(std::ranges::count(window.failed(), holder), 1);
 }
