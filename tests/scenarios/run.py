@@ -2,7 +2,8 @@
 
     PYTHONPATH=tests python3 -m scenarios.run [--repeats 5] [NAME ...]
 
-A name selects the scenarios that start with it. The soak runs only when named. Needs root.
+A name selects the scenarios that start with it. Those in ONLY_WHEN_NAMED take long, or need many
+cores or a quiet host. Needs root.
 """
 
 import argparse
@@ -11,10 +12,11 @@ import sys
 from functools import partial
 
 from harness.launcher import Launcher
-from scenarios import absences, deaths, lossy, soak, traffic
+from scenarios import absences, deaths, lossy, roll_call, soak, timers, traffic
 
 CHOICES = ["random", "neighbours", "observers"]
 PHASES = ["start", "create", "allocate", "free", "shrink", "finalize"]
+ONLY_WHEN_NAMED = ("soak", "default-hold-limit", "word", "wrapper")
 
 
 def scenarios(repeats):
@@ -48,6 +50,15 @@ def scenarios(repeats):
         lifecycle = partial(deaths.lifecycle, phase=phase)
         yield f"lifecycle-{phase}", [partial(lifecycle, seed=seed) for seed in range(40 * repeats)]
     yield "strangers", [traffic.strangers]
+    yield "default-expel-after", [timers.default_expel_after] * repeats
+    yield "default-hold-limit", [timers.default_hold_limit]
+    yield "word-crash", [partial(timers.word_of_a_flush, fault="crash", trials=40 * repeats)]
+    yield "word-freeze", [partial(timers.word_of_a_flush, fault="freeze", trials=8 * repeats)]
+    for fault, promise in (("kill", 0.06), ("pause", 0.2)):
+        wrapper = partial(timers.wrapper, fault=fault, promise=promise, trials=20 * repeats)
+        yield f"wrapper-{fault}", [wrapper]
+    for place, victim in roll_call.PLACES.items():
+        yield f"roll-call-{place}", [partial(roll_call.death, victim=victim)] * repeats
     yield "soak", [soak.soak]
 
 
@@ -78,7 +89,7 @@ def main():
     chosen = [
         (name, runs)
         for name, runs in scenarios(arguments.repeats)
-        if (name.startswith(names) if names else name != "soak")
+        if (name.startswith(names) if names else not name.startswith(ONLY_WHEN_NAMED))
     ]
     if not chosen:
         parser.error(f"the names are {', '.join(name for name, _ in scenarios(1))}")

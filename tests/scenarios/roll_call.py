@@ -1,0 +1,39 @@
+"""A host dies during the roll call, which is kept open by a host that does not start."""
+
+import time
+
+from harness.network import Network
+from launch.support import only_message
+from scenarios.common import PROGRAM
+
+HOSTS = 20  # hosts 1 to 16 answer to host 0, and the rest to host 1
+PLACES = {"root": 0, "branch": 1, "leaf": 17}
+LIMIT = 10
+
+
+def _seconds_until_each_ends(processes, since, timeout):
+    ended = {}
+    while len(ended) < len(processes) and (elapsed := time.monotonic() - since) < timeout:
+        ended = {process: elapsed for process in processes if not process.running()} | ended
+        time.sleep(0.01)
+    return list(ended.values())
+
+
+def death(launcher, victim):
+    """Every other host must give up after 10 s, and name the victim."""
+    with Network(HOSTS) as net:
+        shares = [
+            net.start_host(launcher, host, PROGRAM, "idle", ranks=HOSTS) for host in net.hosts[:-1]
+        ]
+        time.sleep(2)  # for all of them to answer
+        struck = time.monotonic()
+        shares.pop(victim).kill()
+        waits = _seconds_until_each_ends(shares, struck, timeout=3 * LIMIT)
+        expected = f" {net.addresses[victim]} stopped answering while the job was starting"
+        for share in shares:
+            result = share.wait(timeout=0, check=False)
+            assert only_message(result).endswith(expected) and not share.pids(), str(result)
+    figures = {"first_named_s": min(waits), "last_named_s": max(waits)}
+    # Hosts call each other five times a second, and count from the last answer.
+    assert LIMIT - 0.5 < min(waits) and max(waits) < LIMIT + 1, figures
+    return figures
