@@ -12,11 +12,11 @@ import sys
 from functools import partial
 
 from harness.launcher import Launcher
-from scenarios import absences, deaths, lossy, roll_call, soak, timers, traffic
+from scenarios import absences, deaths, large, lossy, roll_call, soak, timers, traffic
 
 CHOICES = ["random", "neighbours", "observers"]
 PHASES = ["start", "create", "allocate", "free", "shrink", "finalize"]
-ONLY_WHEN_NAMED = ("soak", "default-hold-limit", "word", "wrapper")
+ONLY_WHEN_NAMED = ("soak", "large", "default-hold-limit", "word", "wrapper")
 
 
 def scenarios(repeats):
@@ -59,6 +59,10 @@ def scenarios(repeats):
         yield f"wrapper-{fault}", [wrapper]
     for place, victim in roll_call.PLACES.items():
         yield f"roll-call-{place}", [partial(roll_call.death, victim=victim)] * repeats
+    for ranks in (512, 1024, 4096):
+        yield f"large-{ranks}-cargo", [partial(large.cargo, ranks=ranks)]
+        for kind in ("kill", "crash", "freeze"):
+            yield f"large-{ranks}-queue-{kind}", [partial(large.queue, ranks=ranks, kind=kind)]
     yield "soak", [soak.soak]
 
 

@@ -1,0 +1,80 @@
+"""Jobs of up to the lab's 4,096 ranks, 16 to a stand-in machine, through deaths and silences."""
+
+import re
+import shutil
+import signal
+import tempfile
+import time
+from pathlib import Path
+
+from audit import record
+from audit.cargo.check import judge
+from audit.job import Job
+from audit.trials import Trial
+from harness.process import send_signal
+from scenarios import deaths
+from scenarios.strain import Strain
+
+RANKS_EACH = 16
+FAULTS = "pause_holders kill_holders kill+kill+kill crash freeze oversleep+oversleep+crash+kill"
+MUST_BE_MET = ["epoch PROC_FAILED", "epoch UNREACHABLE", "reports failed", "reports with ranges"]
+
+
+class RestingJob(Job):
+    """A resting rank is seldom in an epoch, so these faults first detain their victims in one."""
+
+    def _strike_holders(self, number):
+        """Freezes four machines for a harmless second, and signals their ranks' far origins."""
+        ranks, machines = len(self.pids), {self._a_machine() for _ in range(4)}
+        far = ranks // 2 + 1
+        victims = {r for r in self.living if self.machine_of[(r + far) % ranks] in machines}
+        groups = [-self.groups[machine] for machine in machines]
+        send_signal(groups, signal.SIGSTOP)
+        time.sleep(1)
+        send_signal([self.pids[rank] for rank in victims], number)
+        send_signal(groups, signal.SIGCONT)
+        return victims
+
+    def kill_holders(self):
+        self.living -= self._strike_holders(signal.SIGKILL)
+
+    def pause_holders(self):
+        victims = self._strike_holders(signal.SIGSTOP)
+        time.sleep(5)
+        send_signal([self.pids[rank] for rank in victims], signal.SIGCONT)
+
+
+def cargo(launcher, ranks, seed=1):
+    """The audit's cargo workload and checker, whose costs grow only in step with the job. Each rank
+    rests for 0.2 s on average between epochs. The records of a run that fails are kept."""
+    trial = Trial(ranks, ranks // RANKS_EACH, 45, FAULTS, expel_after=8, rest=200_000, slot=16)
+    folder = Path(tempfile.mkdtemp(prefix=f"large-{ranks}-{seed}-"))
+    print(f"records in {folder}", flush=True)
+    with Strain() as strain:
+        job = RestingJob(launcher, None, trial, seed, folder)
+        for faults in trial.faults.split():
+            time.sleep(0.6)
+            job.strike(faults.split("+"))
+        job.wait(trial.seconds + 40)
+    passed, text = judge(folder, trial.longest)
+    print(text)
+    assert passed, strain.figures
+    for event in MUST_BE_MET:
+        assert event in text, f"the faults caused no {event}"
+    # The checker has no log of the faults, so it cannot know who should have survived.
+    headers = [record.read_header(path)[0] for path in folder.iterdir()]
+    survivors = {header.rank for header in headers if header.ending == record.AGREED}
+    assert survivors == job.living, f"wrongly lost or kept: {sorted(survivors ^ job.living)}"
+    shutil.rmtree(folder)
+    wait = float(re.search(r"longest wait (\S+) s", text)[1])
+    return {"lost_ranks": ranks - len(survivors), "longest_wait_s": wait, **strain.figures}
+
+
+def queue(launcher, ranks, kind):
+    """All queue for one lock. An eighth of the machines are struck, or one rank on each of them,
+    and the holder is among the victims."""
+    machines = ranks // RANKS_EACH
+    with Strain() as strain:
+        shape = {"origins": ranks - 1, "machines": machines, "dead": machines // 8}
+        figures = deaths.queue(launcher, kind, **shape)
+    return {**figures, **strain.figures}
