@@ -9,6 +9,8 @@ constexpr Time kLongestStay = 2500ms;  // outlasts a cut of 2 s
 // An abort comes without warning. It must reach every machine before the first connection closes
 // and looks like a crash, and the earliest of several must have time to prevail.
 constexpr Time kStayAfterAbort = 150ms;
+// A new link may have left already, and ranks here may be waiting for others that have.
+constexpr Time kWaitForNewLink = 150ms;
 
 }  // namespace
 
@@ -28,9 +30,10 @@ void Farewell::tell(MachineId machine, bool wants_reply) {
   send_(machine, {.ending = ending_});
 }
 
-void Farewell::include(MachineId machine) {
+void Farewell::include(MachineId machine, Time now) {
   if (audience_[machine]) return;
   awaited_.set(machine);
+  new_links_.emplace_back(machine, now);
   tell(machine, true);
 }
 
@@ -51,6 +54,9 @@ void Farewell::receive(MachineId from, const Datagram& datagram) {
 }
 
 void Farewell::tick(Time now) {
+  for (const auto& [machine, since] : new_links_) {
+    if (now - since >= kWaitForNewLink) gone(machine);
+  }
   if (now - repeated_ < kRepeatInterval) return;
   repeated_ = now;
   for_each_machine(awaited_, [&](MachineId machine) { tell(machine, true); });

@@ -17,7 +17,7 @@ class Farewell {
 
   void receive(MachineId from, const Datagram& datagram);
   // A new link, which takes the place of one that fell silent.
-  void include(MachineId machine);
+  void include(MachineId machine, Time now);
   void gone(MachineId machine) { awaited_.reset(machine); }
   void tick(Time now);
 
@@ -30,6 +30,7 @@ class Farewell {
   Ending ending_;
   MachineSet audience_;  // has been told
   MachineSet awaited_;
+  std::vector<std::pair<MachineId, Time>> new_links_;
   const Send send_;
   const Time began_;
   Time repeated_;

@@ -75,7 +75,7 @@ struct Membership::Parts {
   void tick(Time now) {
     if (farewell && !has_ended) {
       gossip.watch(now);
-      for (const MachineId machine : gossip.overlay().links()) farewell->include(machine);
+      for (const MachineId machine : gossip.overlay().links()) farewell->include(machine, now);
       farewell->tick(now);
     }
     if (!is_running()) return;
