@@ -30,7 +30,7 @@ void fields(auto& io, Is<Tally> auto& s) {
      s.lost_rank, s.lost_status, s.finalized, s.ended, s.lost_machine);
 }
 void fields(auto& io, Is<Ending> auto& s) {
-  io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason);
+  io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason, s.settled);
 }
 void fields(auto& io, Is<Datagram> auto& s) {
   io(s.heartbeat, s.ballot, s.view, s.news, s.tally, s.ending);

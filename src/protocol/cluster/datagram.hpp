@@ -105,12 +105,13 @@ struct Tally {
 struct Ending {
   static constexpr std::size_t kLongestReason = 1000;
 
-  std::int64_t clock_ns = 0;  // of rival endings, the earliest wins
+  std::int64_t clock_ns = 0;  // when it was settled, or else when it arose
   MachineId origin = 0;
   bool aborted = false;
   bool wants_reply = false;
   std::int32_t status = 0;
   std::string reason;
+  bool settled = false;  // some machine may leave with it
 };
 
 struct Datagram {

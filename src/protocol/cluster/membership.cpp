@@ -69,14 +69,14 @@ struct Membership::Parts {
       if (datagram.tally) progressed |= outcome.merge(*datagram.tally);
       if (datagram.ending) begin_farewell(*datagram.ending, now);
     }
-    if (farewell && is_heeded) farewell->receive(from, datagram);
+    if (farewell && is_heeded) farewell->receive(from, datagram, now);
   }
 
   void tick(Time now) {
     if (farewell && !has_ended) {
       gossip.watch(now);
       for (const MachineId machine : gossip.overlay().links()) farewell->include(machine, now);
-      farewell->tick(now);
+      farewell->tick(now, gossip.detector().shared_clock(now));
     }
     if (!is_running()) return;
     for (; !closes.empty() && now - closes.front().second >= kVerdictWait; closes.pop_front()) {
@@ -177,7 +177,8 @@ struct Membership::Parts {
                     .origin = self,
                     .aborted = aborted,
                     .status = verdict.status,
-                    .reason = verdict.reason.substr(0, Ending::kLongestReason)},
+                    .reason = verdict.reason.substr(0, Ending::kLongestReason),
+                    .settled = !aborted},
                    now);
   }
 

@@ -1,0 +1,70 @@
+// Two machines pass an abort on, and a third that they had given up tells one of them of a rival.
+#include "protocol/cluster/farewell.hpp"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace tidelock::protocol::cluster {
+namespace {
+
+constexpr MachineId kOutsider = 2;
+
+// The reasons with which m0 and m1 leave, if `rival` reaches m0 at `arrival`. Packets take 2 ms.
+std::array<std::string, 2> reasons_after(const Ending& rival, Time arrival) {
+  const Ending first{
+      .clock_ns = Time(10s).count(), .aborted = true, .status = 1, .reason = "first"};
+  Time now{};
+  std::deque<std::tuple<Time, MachineId, Datagram>> packets;
+  std::deque<Farewell> machines;
+  for (MachineId id = 0; id < kOutsider; ++id) {
+    const auto send = [&](MachineId to, const Datagram& datagram) {
+      if (to != kOutsider) packets.emplace_back(now + 2ms, to, datagram);
+    };
+    machines.emplace_back(first, MachineSet(3).set().reset(id), MachineSet(3).set(1 - id), send,
+                          now);
+  }
+  std::array<std::string, 2> reasons;
+  for (; now < 1s; now += 1ms) {
+    if (now == arrival) machines[0].receive(kOutsider, {.ending = rival}, now);
+    for (; !packets.empty() && std::get<Time>(packets.front()) <= now; packets.pop_front()) {
+      const auto& [when, to, datagram] = packets.front();
+      if (reasons[to].empty()) machines[to].receive(1 - to, datagram, now);
+    }
+    for (MachineId id = 0; id < kOutsider; ++id) {
+      if (!reasons[id].empty()) continue;
+      machines[id].tick(now, 10s + now);
+      if (machines[id].is_over(now)) reasons[id] = machines[id].ending().reason;
+    }
+  }
+  return reasons;
+}
+
+// Earlier on the shared clock, as that of a machine that has just woken seems to be.
+Ending rival(bool settled) {
+  return {.clock_ns = Time(7s).count(),
+          .origin = kOutsider,
+          .aborted = true,
+          .status = 2,
+          .reason = "rival",
+          .settled = settled};
+}
+
+TEST(Farewell, AnEarlierRivalThatComesInTimeWins) {
+  for (const bool settled : {false, true}) {
+    EXPECT_EQ(reasons_after(rival(settled), 90ms), (std::array<std::string, 2>{"rival", "rival"}));
+  }
+}
+
+TEST(Farewell, ARivalTurnsBothMachinesOrNeitherWheneverItComes) {
+  for (const bool settled : {false, true}) {
+    for (Time arrival = 0ms; arrival < 250ms; arrival += 1ms) {
+      const auto [one, other] = reasons_after(rival(settled), arrival);
+      EXPECT_FALSE(one.empty());
+      EXPECT_EQ(one, other) << "at " << arrival / 1ms << " ms, settled " << settled;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tidelock::protocol::cluster
