@@ -1,4 +1,4 @@
-// Two machines pass an abort on, and a third that they had given up tells one of them of a rival.
+// How long a machine stays after an abort, and which of two aborts it leaves with.
 #include "protocol/cluster/farewell.hpp"
 
 #include <gtest/gtest.h>
@@ -10,7 +10,8 @@ namespace {
 
 constexpr MachineId kOutsider = 2;
 
-// The reasons with which m0 and m1 leave, if `rival` reaches m0 at `arrival`. Packets take 2 ms.
+// The reasons with which m0 and m1 leave, if a machine that they had given up tells m0 of `rival`
+// at `arrival`. Packets take 2 ms.
 std::array<std::string, 2> reasons_after(const Ending& rival, Time arrival) {
   const Ending first{
       .clock_ns = Time(10s).count(), .aborted = true, .status = 1, .reason = "first"};
@@ -64,6 +65,25 @@ TEST(Farewell, ARivalTurnsBothMachinesOrNeitherWheneverItComes) {
       EXPECT_EQ(one, other) << "at " << arrival / 1ms << " ms, settled " << settled;
     }
   }
+}
+
+// Ranks run until it leaves, and may be blocked on machines that have gone.
+TEST(Farewell, RepeatsItselfToANewLinkButSoonLeavesWithoutItsAnswer) {
+  constexpr MachineId kSilent = 1;
+  constexpr MachineId kNew = 2;
+  int told = 0;
+  const MachineSet links = MachineSet(3).set(kSilent);
+  const auto send = [&](MachineId to, const Datagram& /*datagram*/) { told += to == kNew ? 1 : 0; };
+  Farewell farewell({.aborted = true}, links, links, send, 0s);
+  Time now{};
+  for (; !farewell.is_over(now); farewell.tick(now, now)) {
+    now += 20ms;
+    if (now < 500ms) continue;
+    farewell.gone(kSilent);
+    farewell.include(kNew, now);
+  }
+  EXPECT_GE(told, 4);
+  EXPECT_LT(now / 1ms, 750);
 }
 
 }  // namespace
