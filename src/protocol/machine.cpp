@@ -5,8 +5,8 @@ namespace {
 
 using wire::Kind;
 
-// A longer gap between two readings of the clock means that the engine itself was not running.
-constexpr Time kLongestStep = 300ms;
+// A promise outlasts its lease even if the promiser's clock jumps, and the other's is 15% slower.
+static_assert((Link::kPromise - Machine::kLongestStep) * 85 >= Link::kLease * 100);
 
 // Links may always queue a little, and more while all of them together stay within a budget.
 constexpr std::size_t kSmallBacklog = 512 * 1024;

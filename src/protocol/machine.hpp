@@ -37,6 +37,8 @@ class Machine : Membership::Host, Server::Host {
   };
 
   static constexpr Time kTick = 20ms;
+  // A longer gap between two readings of the clock means that the engine itself was not running.
+  static constexpr Time kLongestStep = 200ms;
 
   Machine(const Job& job, MachineId self, Host& host, Time clock);
   ~Machine();

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/link/dialer.hpp"
+#include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
 namespace {
@@ -71,25 +72,41 @@ TEST(Stall, IsRedialledOftenOnlyWhileThePeerIsLive) {
   EXPECT_EQ(dials, (std::vector<Time>{3s, 3500ms, 4s, 6s, 7300ms}));
 }
 
-TEST(Lease, EndsBeforeThePromiseAcrossAGapInThePromisersTime) {
-  for (const Time jump : {0ms, 160ms, 300ms, 310ms, 900ms, 60'000ms}) {
-    Link origin(0);
-    Link target(0);
-    const Time start = 10s;
-    target.probe_at_once({start, start});
-    pass(target, {start, start}, origin, {start, start});
-    pass(origin, {start, start}, target, {start, start});
-    ASSERT_TRUE(target.leased({start, start}));
+// Whether a lease ends before its promise, if the promiser's clock jumps at once, and the other
+// clock is slower by `lag` percent.
+bool promise_covers_lease(Time jump, int lag) {
+  Link origin(0);
+  Link target(0);
+  const Time start = 10s;
+  target.probe_at_once({start, start});
+  pass(target, {start, start}, origin, {start, start});
+  pass(origin, {start, start}, target, {start, start});
+  EXPECT_TRUE(target.leased({start, start}));
 
-    // An engine counts up to 300 ms of a gap as running time.
-    const auto jumped = [&](Time now) {
-      return Now{now + jump, now + std::min<Time>(jump, 300ms)};
-    };
-    for (Time now = start; target.leased({now, now}); now += 10ms) {
-      ASSERT_TRUE(origin.promised(jumped(now))) << "after a jump of " << jump.count() << " ns";
-    }
-    EXPECT_FALSE(origin.promised(jumped(start + 1200ms)));
+  const auto jumped = [&](Time passed) {
+    return Now{start + passed + jump, start + passed + std::min(jump, Machine::kLongestStep)};
+  };
+  const auto slower = [&](Time passed) {
+    const Time now = start + passed * (100 - lag) / 100;
+    return Now{now, now};
+  };
+  EXPECT_FALSE(origin.promised(jumped(1200ms)));
+  for (Time passed{}; target.leased(slower(passed)); passed += 1ms) {
+    if (!origin.promised(jumped(passed))) return false;
   }
+  return true;
+}
+
+TEST(Lease, EndsBeforeThePromiseAcrossAGapInThePromisersTime) {
+  for (const Time jump : {0ms, 160ms, 200ms, 300ms, 310ms, 900ms, 60'000ms}) {
+    for (const int lag : {0, 15}) {
+      EXPECT_TRUE(promise_covers_lease(jump, lag)) << jump / 1ms << " ms, " << lag << "%";
+    }
+  }
+}
+
+TEST(Lease, OutlastsThePromiseOnAClockThatIsFarSlower) {
+  EXPECT_FALSE(promise_covers_lease(0ms, 40));
 }
 
 }  // namespace
