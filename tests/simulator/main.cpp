@@ -14,6 +14,7 @@ struct Options {
   std::size_t victims = 1;
   int trials = 10;
   std::optional<double> pause;
+  std::optional<double> lag;
   bool fatal_errors = false;
   bool verbose = false;
 };
@@ -33,6 +34,9 @@ Plan draw_plan(const Options& options, Random& random, Statistics& statistics) {
   }
   if (options.scenario == "cut-pair") return pair_plan(random, options.machines, length_or(14));
   if (options.scenario == "clock-jump") return jump_plan(random, options.machines, length_or(2));
+  if (options.scenario == "clock-rate") {
+    return rate_plan(random, options.machines, length_or(2), options.lag.value_or(15) / 100);
+  }
   if (kOutages.contains(options.scenario)) {
     return outage_plan(random, options.machines, options.victims, kOutages.at(options.scenario),
                        length_or(7));
@@ -51,6 +55,7 @@ int simulate(const Options& options) {
     Random random(seed);
     Plan plan = draw_plan(options, random, statistics);
     if (options.fatal_errors) plan.program = Plan::Program::kFatalErrors;
+    if (options.lag && plan.clock_gains.empty()) vary_clocks(random, plan, *options.lag / 100);
     World world(plan, random, statistics, options.verbose);
     try {
       world.run();
@@ -74,8 +79,8 @@ int simulate(const Options& options) {
 
 int main(int argc, char** argv) try {
   tidelock::simulator::Options options;
-  std::vector<std::string> scenarios{"random", "quiet",    "pauses",
-                                     "deaths", "cut-pair", "clock-jump"};
+  std::vector<std::string> scenarios{"random",   "quiet",      "pauses",    "deaths",
+                                     "cut-pair", "clock-jump", "clock-rate"};
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");
@@ -88,6 +93,8 @@ int main(int argc, char** argv) try {
   app.add_option("--trials", options.trials, "Pauses and cuts for each seed");
   app.add_option("--pause", options.pause,
                  "Seconds of a pause or jump (2), an outage (7) or a cut pair (14)");
+  app.add_option("--lag", options.lag, "Percent by which one clock may be slower than another")
+      ->check(CLI::Range(0, 90));
   app.add_flag("--fatal-errors", options.fatal_errors, "A rank aborts at its first error");
   app.add_flag("--verbose", options.verbose, "Print every step that matters");
   CLI11_PARSE(app, argc, argv);

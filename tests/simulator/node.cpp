@@ -9,13 +9,19 @@ namespace {
 constexpr std::size_t kDatagramBuffer = 92;  // what Linux holds of 1,100-byte datagrams
 constexpr int kStorm = 1000;                 // datagrams from one machine in one tick
 
+std::int64_t draw_drift(World& world, MachineId id) {
+  const auto gain = world.plan.clock_gains.find(id);
+  const double planned = gain == world.plan.clock_gains.end() ? 0 : gain->second * 1e6;
+  return static_cast<std::int64_t>(planned + static_cast<double>(world.random.below(201))) - 100;
+}
+
 }  // namespace
 
 Node::Node(World& world, MachineId machine_id)
     : id(machine_id),
       world_(world),
       clock_offset_(world.random.between(1s, 1000h)),
-      clock_drift_(static_cast<std::int64_t>(world.random.below(201)) - 100),
+      clock_drift_(draw_drift(world, id)),
       connections_(world, *this),
       machine_(world.plan.job, id, *this, clock()) {}
 

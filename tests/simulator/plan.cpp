@@ -150,6 +150,9 @@ void make_network_poor(Plan& plan) {
   plan.cold_links = plan.job.machines.size() > 256;
 }
 
+// No clock runs slow, so every bound on waiting still holds.
+double gain_for(double lag) { return lag / (1 - lag); }
+
 }  // namespace
 
 Plan quiet_plan(std::size_t machines) {
@@ -280,6 +283,22 @@ Plan jump_plan(Random& random, std::size_t machines, Time jump) {
   fault.duration = jump;
   plan.faults.push_back(std::move(fault));
   return plan;
+}
+
+Plan rate_plan(Random& random, std::size_t machines, Time jump, double lag) {
+  Plan plan = jump_plan(random, machines, jump);
+  Fault& cut = plan.faults[0];
+  plan.clock_gains[cut.machines.find_first()] = gain_for(lag);
+  const auto sooner = [&](Time time) { return duration_cast<Time>(time * (1 - lag)); };
+  cut.duration = sooner(cut.duration);
+  plan.faults[1].at = cut.at + sooner(plan.faults[1].at - cut.at);
+  return plan;
+}
+
+void vary_clocks(Random& random, Plan& plan, double lag) {
+  for (MachineId machine = 0; machine < plan.job.machines.size(); ++machine) {
+    plan.clock_gains[machine] = gain_for(lag) * random.pick({0.0, 0.0, 0.2, 0.6, 1.0});
+  }
 }
 
 }  // namespace tidelock::simulator

@@ -1,6 +1,8 @@
 // One run's job, network and faults, all fixed before it starts.
 #pragma once
 
+#include <map>
+
 #include "base/job.hpp"
 #include "protocol/cluster/datagram.hpp"
 #include "simulator/scheduler.hpp"
@@ -68,6 +70,8 @@ struct Plan {
   bool loaded = false;      // one packet or tick in a hundred is 30 to 70 ms late
   bool cold_links = false;  // the first packet after 30 idle seconds is up to 2 s late
 
+  std::map<MachineId, double> clock_gains;  // 0.1 for a clock that runs 10% fast
+
   std::vector<Fault> faults;
   Time finish{};  // when the ranks finalize
 };
@@ -89,5 +93,9 @@ Plan pair_plan(Random& random, std::size_t machines, Time length);
 // A machine cannot be heard. Its clock jumps just as it gives up on the rest, and then the cut
 // heals.
 Plan jump_plan(Random& random, std::size_t machines, Time jump);
+// The same, and the other clocks run slower than that machine's by the fraction `lag`.
+Plan rate_plan(Random& random, std::size_t machines, Time jump, double lag);
+// Gives the machines of any plan clocks whose rates differ by up to the fraction `lag`.
+void vary_clocks(Random& random, Plan& plan, double lag);
 
 }  // namespace tidelock::simulator
