@@ -106,7 +106,7 @@ bool Excuses::rank_was_halted(Rank rank, Time since) const {
       idle += std::min<Time>(lasted, 2s);
     }
   }
-  return stopped > 2s || idle > world_.plan.job.hold_limit - kLastUse;
+  return stopped > 2s || idle > world_.plan.soonest(world_.plan.job.hold_limit) - kLastUse;
 }
 
 bool Excuses::was_stopped(MachineId machine, Time since) const {

@@ -84,7 +84,8 @@ void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
       if (fault.at > now || fault.hits_ranks() || fault.kind == Kind::kSuspend) continue;
       trouble += std::min(fault.end(), now) - fault.at + 2s;
     }
-    require(trouble >= world_.plan.job.expel_after, "m{} expelled m{} too soon", observer, subject);
+    require(trouble >= world_.plan.soonest(world_.plan.job.expel_after),
+            "m{} expelled m{} too soon", observer, subject);
     world_.statistics.count("live machines expelled");
   }
   expelled_.set(subject);

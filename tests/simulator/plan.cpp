@@ -51,6 +51,12 @@ Rank Plan::draw_target(Random& random, Rank origin) const {
   return (origin + random.pick<Rank>({1, ranks - 1, grid_width, ranks - grid_width})) % ranks;
 }
 
+Time Plan::soonest(Time limit) const {
+  double most = 0;
+  for (const auto& [machine, gain] : clock_gains) most = std::max(most, gain);
+  return duration_cast<Time>(limit / (1 + most));
+}
+
 namespace {
 
 // Large jobs need this long to warm their links.

@@ -71,6 +71,8 @@ struct Plan {
   bool cold_links = false;  // the first packet after 30 idle seconds is up to 2 s late
 
   std::map<MachineId, double> clock_gains;  // 0.1 for a clock that runs 10% fast
+  // How soon the fastest of those clocks counts off `limit`.
+  Time soonest(Time limit) const;
 
   std::vector<Fault> faults;
   Time finish{};  // when the ranks finalize
