@@ -59,6 +59,18 @@ def test_no_abandoned_request_lands_after_a_jump_of_its_origins_clock(mpi, jump)
     assert figure(output, "UNREACHABLE") > 0
 
 
+@pytest.mark.parametrize("jump", [0, 2])
+def test_no_abandoned_request_lands_while_clock_rates_differ_by_15_percent(mpi, jump):
+    output = simulate(mpi, "clock-rate", "--machines", 3, "--seeds", 1500, "--pause", jump)
+    assert figure(output, "UNREACHABLE") > 0
+
+
+def test_an_abandoned_request_lands_if_clock_rates_differ_by_60_percent(mpi):
+    arguments = ["clock-rate", "--machines", 3, "--seeds", 1500, "--lag", 60]
+    run = mpi.spawn(mpi.program("simulator/simulator"), *arguments).wait(timeout=900, check=False)
+    assert "acted after an epoch that began after it had failed" in run.stdout
+
+
 @pytest.mark.parametrize("cut", ["cut-in", "cut-out"])
 def test_one_way_cuts_reach_the_report_of_an_abandoned_unlock(mpi, cut):
     output = simulate(mpi, cut, "--machines", 3, "--seeds", 500)
