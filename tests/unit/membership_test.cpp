@@ -259,6 +259,18 @@ TEST_F(MembershipTest, AStuckPairIsStillNoticedWhileAnAbortIsPassedOn) {
   EXPECT_EQ(at(0).state(1), MachineState::kUnreachable);
 }
 
+TEST_F(MembershipTest, AnAbortDoesNotWaitForTheOtherEndOfAStuckPair) {
+  start(3, 1, kRunning);
+  const Time stalled = now_;
+  run(8s);
+  at(0).stream_stalled(1, stalled, now_);
+  ASSERT_EQ(at(0).state(1), MachineState::kUnreachable);
+  isolated_ = {1};
+  at(0).announce_abort({1, "one"}, now_);
+  run(200ms);
+  EXPECT_TRUE(machines_[0].verdict);
+}
+
 TEST_F(MembershipTest, RivalAbortsEndInOneVerdictAndNoCrash) {
   start(20, 1, kRunning);
   at(3).announce_abort({3, "three"}, now_);

@@ -187,7 +187,7 @@ struct Membership::Parts {
     for (const MachineId machine : gossip.overlay().links()) audience.set(machine);
     for (const MachineId machine : gossip.overlay().neighbours()) audience.set(machine);
     const auto send = [this](MachineId to, const Datagram& datagram) { gossip.send(to, datagram); };
-    farewell.emplace(ending, audience, audience & roster.live(), send, now);
+    farewell.emplace(ending, audience, audience & roster.reachable(), send, now);
     for (const auto& [machine, when] : closes) farewell->gone(machine);
     exit.reset();
   }

@@ -21,6 +21,8 @@ class Roster {
   const MachineSet& crashed() const { return crashed_; }
   const MachineSet& cut_off() const { return cut_off_; }
   MachineSet live() const { return ~(final_ | detector_.silent()); }
+  // The live machines, less those with which this one forms a stuck pair.
+  MachineSet reachable() const { return live() - unreachable_; }
   bool has_majority() const { return majority_since_.has_value(); }
 
   void make_final(MachineId machine, MachineState state);
