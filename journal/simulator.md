@@ -122,9 +122,59 @@ Aiming pays. Random plans met the clock jump in 3 of 134,500 seeds, and the aime
 taken for a gap, and a jump of over 150 ms ends the promise before the lease. `clock-jump --machines 3 --pause 0.26` then showed a request landing late in 32 of 48,000 seeds.
 In a copy where every promise lasts 1.2 s of running time, none did. That is what ships, and both the unit test and that plan are in CI.
 
-**Left: a wait across the job's end.** I tried `cut-in --fatal-errors --machines 20 --victims 9` as an aimed plan for rival aborts, and 17 of 3,000 seeds failed for another reason: a call blocked for over 5 s.
-I traced seed 788. A deaf machine's rank waits 3.6 s behind a holder across the cut. Another rank has aborted by then, and the target's machine exits before the answer, without a word that the waiter's machine can hear.
-The rank stays blocked until its own machine ends the job, 5.9 s after the cut. The exit is a second silence, which the checker does not count. I did not add that excuse, so this plan is not in the test suite.
+## Waits across the job's end
 
-**Left: seed 8131627.** It was the one failure in 100,000 at 00df3c8, and fails at f02b9cf too, where 100,000 other seeds passed. A paused machine wakes 150 ms after the others gave up on it. A rank on each side has met a fatal error by then,
-and within a millisecond two machines exit naming one rank and a third naming the other, all with status 70. No data check fails. The check's excuse for rival aborts does not cover it, and was not widened.
+**Problem.** With `cut-in --fatal-errors --machines 20 --victims 9`, 18 of 3,000 seeds left a call blocked for over 5 s. I had blamed a target that exits without a word that the waiter's machine can hear.
+That was wrong: in all 18 the waiter's machine knew of the abort. It had replaced a silent link with a machine that had already left, and waited 2.5 s for its answer. Its ranks run until it leaves.
+
+| Option | Why not, or why |
+|---|---|
+| A machine fails its waiters as it leaves | The answer needs a lease, and so a round trip with a machine that has gone. Not built |
+| End the ranks 150 ms after an abort, and let the engine stay alone | Covers every long farewell, but needs a new step in the engine and the launcher. Not built |
+| **Wait 150 ms for a link that appears during the farewell** | 49 of 60,000 runs failed before, over five faults and four sizes, and none after |
+
+The next 120,000 random seeds showed the same wait by another road, in 9314465 and 9336257. The two ends of a stuck pair are live to the detector, so each awaited the other, and calls passed the 10 s for a cut pair.
+They no longer do: `cut-pair --fatal-errors` failed 43 of 60,000 runs before, and none after.
+
+## Rival aborts
+
+**Problem.** In seed 8131627, m0 to m2 abort while m3 is paused. m3 wakes 154 ms later, and a rank there aborts before any heartbeat has moved its clock, so its abort seems 3 s earlier. m0 takes it up, just after m1 and m2 have left.
+The stale clock is only one way in: an abort that really is earlier does the same when a cut heals at that instant. So I left the clock alone.
+
+The runs are `freeze` and the three cuts with `--fatal-errors`, for 3.5 to 3.7 s, on 1 of 4 and 3 of 6 machines.
+
+| Design | Runs in which undisturbed machines disagree, of 240,000 |
+|---|---|
+| The earliest abort wins until a machine leaves | 82 |
+| Refuse rivals after a fixed time | Not built: it moves the race to that time |
+| Settle 50 ms before leaving; the first to be settled wins | 4. The other side had settled first, and a late packet brought its word at the last instant |
+| **The same, and a settled machine heeds only those that it had heard before** | 0, and 0 of 480,000 more |
+
+Machines that were in touch always heed each other, so whatever one of them takes up has 50 ms to reach the rest. If that word is lost or late on every path, they can still differ. No bounded stay rules that out.
+
+## Clock rates
+
+**Problem.** The promise outlasts the lease by 350 ms. That was room for a rate that differs by 15%, or for the 300 ms that a jump adds to the running time, but the manual claimed both. Together they leave 765 ms against a lease of 850 ms.
+`clock-rate --machines 3 --pause 0.3` landed an abandoned request in 7 of 200,000 seeds. The first 20,000 had shown none, and only the sum made me go on.
+
+| Option | Why not, or why |
+|---|---|
+| State a limit of 5% | True, but gives up a claim that is cheap to keep |
+| Promise 1.3 s | Giving up can take 100 ms longer, where the bounds are tightest |
+| **Count at most 200 ms of a gap as running time** | 1 s on the fast clock is 850 ms on the slow one. 0 of the same 200,000 seeds. An engine that runs less often than every 200 ms is slower to suspect others |
+
+## The tail after a healed cut
+
+I traced seven of the slowest calls, and found two causes. A link that has never had a connection backs its dials off to 2 s even while its peer is live, so it can resume a second after the cut ends.
+And live holders lose packets. In `cut --machines 6 --victims 2 --pause 4 --seed 811` the lost holder's lock is reclaimed after 3.55 s. The next holder, on a sound path, loses six packets in one epoch, and the call behind it takes 5.08 s.
+Only taking the lock from a live, working holder would bound that.
+
+These are 360,000 cuts of 3.1 to 4 s, in copies of commit c0f3939.
+
+| Dials to a live peer | Runs with a call over 4.5 s | Over 5 s | Longest |
+|---|---|---|---|
+| Every 500 ms, but backing off to 2 s without a connection | 216 | 3 | 5.40 s |
+| Every 500 ms | 41 | 1 (seed 811) | 5.08 s |
+| Every 250 ms | 21 | 0 | 4.84 s |
+
+Every 100 ms was no better than 250 ms (13 against 7 over 4.5 s, in 120,000). I guessed that old dials, which complete late and replace a working connection, were to blame. Dropping them made 250 ms worse (30 against 14, in 240,000).

@@ -31,7 +31,7 @@ A machine that dies between the roll call and its first lifeline still counts as
 An exit closes connections, which is exactly what a crash looks like.
 
 - A machine reports "ended" only after it has seen that all have finalized. So whoever can see a finished machine's close already knows that the end is near, and waits 1 s for a verdict before it calls that a crash.
-- An abort has no such warning, so every machine stays 150 ms after one. That also lets the earliest of several aborts win everywhere.
+- An abort has no such warning, so every machine stays 150 ms after one. That also lets the earliest of several aborts win everywhere, unless it is heard of late ([simulator.md](simulator.md#rival-aborts)).
 - Flooding each machine's progress would cost the square of the machines. Progress is two bitmaps that merge; a tree carries them quickly, and heartbeats carry them when the tree has a hole.
 
 The simulator found two faults here. I had stopped the detector once a machine had the verdict, so a rank blocked on a silent machine stayed blocked past 5 s while its engine waited for that same machine's
