@@ -169,7 +169,7 @@ I traced seven of the slowest calls, and found two causes. A link that has never
 And live holders lose packets. In `cut --machines 6 --victims 2 --pause 4 --seed 811` the lost holder's lock is reclaimed after 3.55 s. The next holder, on a sound path, loses six packets in one epoch, and the call behind it takes 5.08 s.
 Only taking the lock from a live, working holder would bound that.
 
-These are 360,000 cuts of 3.1 to 4 s, in copies of commit c0f3939.
+These are 360,000 cuts of 3.1 to 4 s, in copies of commit c0f3939. A call that began before the cut is timed from the cut.
 
 | Dials to a live peer | Runs with a call over 4.5 s | Over 5 s | Longest |
 |---|---|---|---|
