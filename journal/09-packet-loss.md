@@ -10,7 +10,7 @@ and failed its 5 s limit. Each holder takes about four packets, so some twenty w
 | **Set TCP's least timeout to 20 ms and its greatest to 1 s, for each socket** | 4.1 and 4.0 s, with the test unchanged |
 
 I also credited it with cutting the longest epoch under a 2 s cut every 2.5 s from 12 s to 5.1 s. That was one lucky run: three more of the first release gave 9.5 to 9.7 s, and later commits 7.3 to 12.2 s.
-One of those three, on overloaded cores, also had errors. Its cause was not traced.
+One of those three, on overloaded cores, also had errors. Both were later traced and fixed ([14-short-cuts.md](14-short-cuts.md)).
 
 **Left.** The two options need Linux 6.15; Debian 12's own kernel ignores them. And 20 ms is below the slowest 1% of round trips that we saw on saturated real machines (35 ms), so it may cause needless
 retransmissions there. That was not measured.

@@ -36,7 +36,8 @@ Datagram sound_datagram(Input& input, Time running) {
                              input.rarely() ? std::optional(LostMachine{machine(), input.rarely()})
                                             : std::nullopt}};
     default:
-      return {.ending = Ending{clock.count(), machine(), input.rarely(), input.rarely(), 1, "why"}};
+      return {.ending = Ending{clock.count(), machine(), input.rarely(), input.rarely(), 1, "why",
+                               input.rarely()}};
   }
 }
 

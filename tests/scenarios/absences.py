@@ -32,6 +32,22 @@ def short_pauses(launcher, rounds=34, network=False, seed=1):
     return {"trials": 3 * rounds, **figures}
 
 
+def flapping(launcher, away, back, rounds=30):
+    """One host is cut off again and again. Its streams must resume in each gap."""
+    with Network(4) as net:
+        seconds = (away + back) * rounds + 1
+        job = start(launcher, "load", ranks=12, machines=4, net=net, seconds=seconds)
+        for _ in range(rounds):
+            time.sleep(back)
+            healing = time.monotonic() + away
+            net.isolate(1)
+            time.sleep(max(0, healing - time.monotonic()))
+            net.heal()
+        figures = figures_of(job.wait(timeout=60), "load")
+    assert 0.75 * away < figures["longest_s"] < 5, figures
+    return figures
+
+
 def jostle(launcher, machines, cells, seconds=10):
     """Stops the first machine's four ranks in turn, for a moment each."""
     choose = random.Random(cells)

@@ -16,6 +16,7 @@ from scenarios import absences, deaths, large, lossy, roll_call, soak, timers, t
 
 CHOICES = ["random", "neighbours", "observers"]
 PHASES = ["start", "create", "allocate", "free", "shrink", "finalize"]
+RHYTHMS = [(2, 0.4), (2, 0.2), (1.8, 0.2), (1.7, 0.3), (0.8, 0.2)]  # seconds cut off, and back
 ONLY_WHEN_NAMED = ("soak", "large", "default-hold-limit", "word", "wrapper")
 
 
@@ -29,6 +30,7 @@ def scenarios(repeats):
         yield f"flush-{kind}", [partial(deaths.flush, kind=kind)] * repeats
     yield "pauses-freeze", [absences.short_pauses]
     yield "pauses-cut", [partial(absences.short_pauses, network=True)]
+    yield "flapping", [partial(absences.flapping, away=a, back=b) for a, b in RHYTHMS]
     for kind, machines in (("pause", 1), ("pause", 3), ("freeze", 3)):
         sleeper = partial(absences.sleeper, kind=kind, machines=machines)
         yield f"sleeper-{kind}-{machines}", [sleeper] * repeats

@@ -4,11 +4,8 @@
 #include "simulator/world.hpp"
 
 namespace tidelock::simulator {
-namespace {
 
-constexpr Time kHandshakeLimit = 8s;
-
-}  // namespace
+using protocol::Dialer;
 
 void Connections::write(MachineId id) {
   Peer& peer = peers_[id];
@@ -30,9 +27,12 @@ void Connections::dial_if_due(MachineId id) {
   if (link == nullptr) return;
   const Time now = node_.machine().now().running;
   const bool is_live = node_.state_of(id) == protocol::MachineState::kLive;
-  if (const auto generation = peer.dialer.dial_if_due(*link, bool(peer.stream), is_live, now)) {
-    world_.scheduler.trace("m{} dials m{}, generation {}", node_.id, id, *generation);
-    dial(id, false, *generation);
+  const auto stream = !peer.stream                    ? Dialer::Stream::kNone
+                      : peer.stream->is_backing_off() ? Dialer::Stream::kLosing
+                                                      : Dialer::Stream::kOpen;
+  if (const auto due = peer.dialer.dial_if_due(*link, stream, is_live, now)) {
+    world_.scheduler.trace("m{} dials m{}, generation {}", node_.id, id, due->generation);
+    dial(id, false, *due);
   }
 }
 
@@ -42,11 +42,11 @@ void Connections::tick() {
     if (peer.wanted) dial_if_due(id);
   }
   const Time now = node_.machine().now().running;
-  if (now - lifelines_checked_at_ < protocol::Dialer::kRedialEvery) return;
+  if (now - lifelines_checked_at_ < Dialer::kRedialEvery) return;
   if (is_final(membership.state(node_.id))) return;
   lifelines_checked_at_ = now;
   for (const MachineId id : membership.lifelines()) {
-    if (!peers_[id].lifelines[1]) dial(id, true, 0);
+    if (!peers_[id].lifelines[1]) dial(id, true, {});
   }
 }
 
@@ -61,16 +61,21 @@ void Connections::hop(MachineId from, MachineId to, Time backoff, Time deadline,
   }
 }
 
-void Connections::dial(MachineId id, bool lifeline, std::uint64_t generation) {
-  const Hello hello{node_.id, id, lifeline, generation, world_.scheduler.now() + kHandshakeLimit};
-  hop(node_.id, id, 1s, hello.deadline,
-      [=, this] { hop(id, node_.id, 1s, hello.deadline, [=, this] { connect(hello); }); });
+void Connections::dial(MachineId id, bool lifeline, const Dialer::Dial& dial) {
+  const Time now = world_.scheduler.now();
+  const Hello hello{node_.id, id, lifeline, dial.generation, now + Dialer::kHandshakeLimit};
+  const Time answer_by = now + dial.patience;
+  hop(node_.id, id, 1s, answer_by, [=, this] {
+    hop(id, node_.id, 1s, answer_by, [=, this] {
+      if (world_.scheduler.now() <= answer_by) connect(hello);
+    });
+  });
 }
 
 // The dialler has its connection one hop before the other end does.
 void Connections::connect(const Hello& hello) {
   Connections& other = world_.nodes[hello.to].connections();
-  if (world_.scheduler.now() > hello.deadline || world_.nodes[hello.to].is_gone()) return;
+  if (world_.nodes[hello.to].is_gone()) return;
   const auto ours = std::make_shared<Socket>(hello.from, world_.network, world_.scheduler);
   const auto theirs = std::make_shared<Socket>(hello.to, world_.network, world_.scheduler);
   Socket::join(ours, theirs);

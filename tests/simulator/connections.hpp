@@ -41,7 +41,7 @@ class Connections {
   };
 
   void dial_if_due(MachineId id);
-  void dial(MachineId id, bool lifeline, std::uint64_t generation);
+  void dial(MachineId id, bool lifeline, const protocol::Dialer::Dial& dial);
   void hop(MachineId from, MachineId to, Time backoff, Time deadline, const Scheduler::Task& task);
   void connect(const Hello& hello);
   void established(const SocketPtr& socket, const Hello& hello);

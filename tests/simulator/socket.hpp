@@ -29,6 +29,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void sever();
   void lose_power() { state_ = State::kDead; }
   bool is_open() const { return state_ == State::kOpen; }
+  bool is_backing_off() const { return transmitting_; }
 
   std::deque<Segment> received;
   std::function<void()> on_readable;

@@ -65,11 +65,39 @@ TEST(Stall, IsRedialledOftenOnlyWhileThePeerIsLive) {
   std::vector<Time> dials;
   for (Time now = 1s; now < 9s; now += 100ms) {
     const bool peer_live = now < 4200ms || now >= 7300ms;
-    if (!dialer.dial_if_due(link, true, peer_live, now)) continue;
+    if (!dialer.dial_if_due(link, Dialer::Stream::kOpen, peer_live, now)) continue;
     dials.push_back(now);
     ASSERT_TRUE(now < 7300ms || dialer.adopt(9, 0, true, now));
   }
   EXPECT_EQ(dials, (std::vector<Time>{3s, 3500ms, 4s, 6s, 7300ms}));
+}
+
+TEST(Stall, IsRedialledInAHurryWhileALivePeersPathLosesPackets) {
+  Link link(0);
+  Dialer dialer;
+  ASSERT_TRUE(dialer.adopt(1, 0, false, 0s));
+  link.probe_at_once({1s, 1s});
+  std::vector<Time> dials;
+  for (Time now = 1s; now < 5s; now += 20ms) {
+    const bool peer_live = now < 2300ms;
+    const auto dial = dialer.dial_if_due(link, Dialer::Stream::kLosing, peer_live, now);
+    if (!dial) continue;
+    dials.push_back(now);
+    EXPECT_EQ(dial->patience, peer_live ? 500ms : Dialer::kHandshakeLimit);
+  }
+  EXPECT_EQ(dials, (std::vector<Time>{2s, 2100ms, 2200ms, 4200ms}));
+}
+
+TEST(Stall, BeforeTheFirstConnectionIsAlsoRedialledOftenWhileThePeerIsLive) {
+  Link link(0);
+  Dialer dialer;
+  link.probe_at_once({1s, 1s});
+  link.flush({1s, 1s});
+  std::vector<Time> dials;
+  for (Time now = 1s; now < 6s; now += 100ms) {
+    if (dialer.dial_if_due(link, Dialer::Stream::kNone, now < 3200ms, now)) dials.push_back(now);
+  }
+  EXPECT_EQ(dials, (std::vector<Time>{1s, 1500ms, 2s, 2500ms, 3s, 5s}));
 }
 
 // Whether a lease ends before its promise, if the promiser's clock jumps at once, and the other

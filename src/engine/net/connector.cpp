@@ -13,7 +13,8 @@
 namespace tidelock::engine {
 namespace {
 
-constexpr Time kHandshakeLimit = 8s;
+using protocol::Dialer;
+
 constexpr std::size_t kSpareAttempts = 128;  // beyond those that the job's own machines need
 constexpr int kAcceptsPerTurn = 64;
 
@@ -61,7 +62,7 @@ Connector::Connector(Poller& poller, Fd listener, const Job& job, MachineId self
   poller_.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_some(); });
 }
 
-void Connector::dial(MachineId peer, Use use, std::uint64_t generation) {
+void Connector::dial(MachineId peer, Use use, const Dialer::Dial& dial) {
   Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const sockaddr_in& address = job_.machines[peer].address;
   if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
@@ -70,7 +71,8 @@ void Connector::dial(MachineId peer, Use use, std::uint64_t generation) {
   }
   begin({.socket = std::move(socket),
          .stage = Stage::kConnecting,
-         .hello = make_hello(key_, use, self_, peer, generation)},
+         .patience = dial.patience,
+         .hello = make_hello(key_, use, self_, peer, dial.generation)},
         kHandshakeEvents | EPOLLOUT);
 }
 
@@ -118,7 +120,7 @@ void Connector::resume(std::uint64_t id) {
 }
 
 Connector::Outcome Connector::proceed(Attempt& attempt) {
-  auto& [socket, stage, started, hello, challenge] = attempt;
+  auto& [socket, stage, started, patience, hello, challenge] = attempt;
   if (stage == Stage::kAwaitHello) return greet(attempt);
   if (stage == Stage::kConnecting) {
     if (!send_whole(socket, hello)) return errno == EAGAIN ? Outcome::kPending : Outcome::kFailed;
@@ -158,8 +160,10 @@ Connector::Attempts::iterator Connector::abandon(Attempts::iterator attempt) {
 
 void Connector::tick(Time now) {
   now_ = now;
-  while (!attempts_.empty() && now - attempts_.begin()->second.started > kHandshakeLimit) {
-    abandon(attempts_.begin());
+  for (auto place = attempts_.begin(); place != attempts_.end();) {
+    const Attempt& each = place->second;
+    const Time limit = each.stage == Stage::kConnecting ? each.patience : Dialer::kHandshakeLimit;
+    place = now - each.started > limit ? abandon(place) : std::next(place);
   }
   if (!std::exchange(listening_, true)) poller_.change(listener_.get(), EPOLLIN);
 }

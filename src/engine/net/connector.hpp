@@ -5,6 +5,7 @@
 
 #include "engine/net/handshake.hpp"
 #include "engine/poller.hpp"
+#include "protocol/link/dialer.hpp"
 
 namespace tidelock::engine {
 
@@ -23,7 +24,7 @@ class Connector {
             Handlers handlers);
 
   // A failure is silent: the caller dials again if it still needs to.
-  void dial(MachineId peer, Use use, std::uint64_t generation);
+  void dial(MachineId peer, Use use, const protocol::Dialer::Dial& dial);
   void tick(Time now);
 
  private:
@@ -33,6 +34,7 @@ class Connector {
     Fd socket;
     Stage stage{};
     Time started{};
+    Time patience{};  // while kConnecting
     Hello hello;
     Challenge challenge;
   };

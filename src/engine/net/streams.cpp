@@ -1,11 +1,25 @@
 #include "engine/net/streams.hpp"
 
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include "base/clock.hpp"
 
 namespace tidelock::engine {
+namespace {
+
+using protocol::Dialer;
+
+Dialer::Stream state_of(const Fd& stream, const protocol::Link& link) {
+  if (!stream) return Dialer::Stream::kNone;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (link.stalled_since()) getsockopt(stream.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_retransmits > 0 ? Dialer::Stream::kLosing : Dialer::Stream::kOpen;
+}
+
+}  // namespace
 
 Streams::Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
                  protocol::Machine& machine, std::function<void(Fd)> admin)
@@ -119,20 +133,20 @@ void Streams::dial_if_due(MachineId id) {
   const protocol::Link* link = machine_.link(id);
   if (link == nullptr) return;
   const bool is_live = machine_.membership().state(id) == protocol::MachineState::kLive;
-  const auto generation =
-      peer.dialer.dial_if_due(*link, bool(peer.stream), is_live, machine_.now().running);
-  if (generation) connector_.dial(id, Use::kStream, *generation);
+  const auto dial =
+      peer.dialer.dial_if_due(*link, state_of(peer.stream, *link), is_live, machine_.now().running);
+  if (dial) connector_.dial(id, Use::kStream, *dial);
 }
 
 void Streams::tick() {
   const Time now = machine_.now().running;
   connector_.tick(now);
   for (const MachineId id : wanted_) dial_if_due(id);
-  if (now - lifelines_checked_at_ < protocol::Dialer::kRedialEvery) return;
+  if (now - lifelines_checked_at_ < Dialer::kRedialEvery) return;
   lifelines_checked_at_ = now;
   if (is_final(machine_.membership().state(self_))) return;
   for (const MachineId id : machine_.membership().lifelines()) {
-    if (!peers_[id].lifelines[1]) connector_.dial(id, Use::kLifeline, 0);
+    if (!peers_[id].lifelines[1]) connector_.dial(id, Use::kLifeline, {});
   }
 }
 

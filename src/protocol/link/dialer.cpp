@@ -8,23 +8,30 @@ namespace {
 constexpr Time kFirstGap = 500ms;
 // Calls are waiting, a cut may just have healed, and TCP repeats a lost dial only after a second.
 constexpr Time kGapWhileLive = 500ms;
+// The path may be back for only a moment. A dial then costs one packet until it is.
+constexpr Time kHurryAfter = 1s;
+constexpr Time kHurriedGap = 100ms;
+constexpr Time kHurriedPatience = 5 * kHurriedGap;  // bounds the descriptors for each peer
 // If both ends dialled, one connection may be reset in favour of one that is about to arrive.
 constexpr Time kGapAfterAdopting = 40ms;
 
 }  // namespace
 
-std::optional<std::uint64_t> Dialer::dial_if_due(const Link& link, bool connected, bool peer_live,
-                                                 Time now) {
-  if (connected) {
-    const auto stalled = link.stalled_since();
-    if (!stalled || now - std::max(*stalled, adopted_at_) < kRedialEvery) return std::nullopt;
-    if (now - dialed_at_ < (peer_live ? kGapWhileLive : kRedialEvery)) return std::nullopt;
-  } else if (now - dialed_at_ < gap_ || (!link.out.has_unsent() && !link.out.waiting_since())) {
-    return std::nullopt;
+std::optional<Dialer::Dial> Dialer::dial_if_due(const Link& link, Stream stream, bool peer_live,
+                                                Time now) {
+  const bool hurry = peer_live && stream == Stream::kLosing;
+  Time gap = hurry ? kHurriedGap : peer_live ? kGapWhileLive : kRedialEvery;
+  if (stream == Stream::kNone) {
+    if (!link.out.has_unsent() && !link.out.waiting_since()) return std::nullopt;
+    gap = std::min(gap, gap_);
+  } else {
+    const Time stalled_for = now - std::max(link.stalled_since().value_or(now), adopted_at_);
+    if (stalled_for < (hurry ? kHurryAfter : kRedialEvery)) return std::nullopt;
   }
+  if (now - dialed_at_ < gap) return std::nullopt;
   dialed_at_ = now;
   gap_ = std::clamp(2 * gap_, kFirstGap, kRedialEvery);
-  return ++newest_generation_;
+  return Dial{++newest_generation_, hurry ? kHurriedPatience : kHandshakeLimit};
 }
 
 bool Dialer::adopt(std::uint64_t generation, MachineId from, bool connected, Time now) {

@@ -9,10 +9,20 @@ class Dialer {
  public:
   // TCP backs off for as long as a cut lasted, so a new connection resumes sooner than an old one.
   static constexpr Time kRedialEvery = 2s;
+  static constexpr Time kHandshakeLimit = 8s;
 
-  // The generation to dial with, if the link needs a new connection. `now` is running time.
-  std::optional<std::uint64_t> dial_if_due(const Link& link, bool connected, bool peer_live,
-                                           Time now);
+  enum class Stream : std::uint8_t {
+    kNone,
+    kOpen,
+    kLosing,  // TCP has timed out, so it is the path that is silent and not just the peer's engine
+  };
+  struct Dial {
+    std::uint64_t generation = 0;
+    Time patience = kHandshakeLimit;  // for the peer's kernel to answer
+  };
+
+  // Says whether the link needs a new connection. `now` is running time.
+  std::optional<Dial> dial_if_due(const Link& link, Stream stream, bool peer_live, Time now);
   // Whether a new connection, dialled by `from`, is to carry the link. Both ends choose alike.
   bool adopt(std::uint64_t generation, MachineId from, bool connected, Time now);
 

@@ -15,7 +15,7 @@ namespace tidelock::protocol {
 class Link {
  public:
   static constexpr Time kLease = 850ms;
-  // Longer by more than the 300 ms that a jump of the clock can add to the running time.
+  // Longer by what a jump of the clock can add to the running time, and by 15% for its rate.
   static constexpr Time kPromise = kLease + 350ms;
   static constexpr Time kProbeEvery = 500ms;
 
