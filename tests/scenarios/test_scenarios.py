@@ -27,6 +27,11 @@ def test_two_second_pauses_at_peak_load(mpi, network):
     absences.short_pauses(mpi, rounds=3, network=network)
 
 
+@needs_root
+def test_streams_resume_between_short_cuts(mpi):
+    absences.flapping(mpi, away=1.8, back=0.2, rounds=10)
+
+
 @each("kind, machines", [("pause", 1), ("pause", 3), ("freeze", 3)])
 def test_holder_wakes_mid_write(mpi, kind, machines):
     absences.sleeper(mpi, kind, machines, seconds=6)
