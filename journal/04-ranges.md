@@ -19,4 +19,8 @@ The reclaim itself still folded everything at once. I wrote that down as a limit
 stopped its target's engine for over 3 s, and the live machine was declared unreachable. A report is now filed at once, and remembers which log entries are its own. The log is folded in slices,
 and only a rank that asks for the ranges waits for them. The lock then passed on in 0.05 s, and the 16 million ranges took 7 s, on a loaded host.
 
+A cleared log at first kept its memory. In the soak the engines grew in steps, by up to 1.6 MiB in 20 minutes, and I could only guess at the cause. The heap of a running engine showed it:
+blocks of 786,432 bytes, which is a full log of 16,384 entries, one for each target that a fault had once kept busy. That is bounded, but by 768 KiB times the targets of a machine.
+Freeing the log at every clear would make a program with long epochs allocate it anew each time. So it is freed only when an epoch ends that used less than a sixteenth of it.
+
 **Left.** The report still needs a tree node for each range, about 80 bytes, and its answer is sent in one piece.

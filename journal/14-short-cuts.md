@@ -33,5 +33,8 @@ The longest epoch in 30 cuts, in seconds, on one host with network namespaces. I
 
 In `pauses-cut`, seeds 1 to 3 went from 7.5, 9.6 and 9.6 s to 2.2 s each. The old code had errors only on the overloaded host, as in the run that first showed them. That run's record is gone, so this is its likely cause and not a proven one.
 
+These figures are of the first version, before a link without a connection had its dials capped too; [the manual](../docs/failures.md#scenarios) has those of what ships.
+`make test` runs ten cuts of 1.8 s, 0.2 s apart. That failed 7 of 8 times with the old engine, and 0 of 8 with the new, whose longest epoch took 1.94 s.
+
 **Left.** Hurrying starts 1.5 s after a cut: 0.5 s to probe, and 1 s without an answer. So cuts of under 1 s with very short gaps, the last row, gain least. On a path whose round trip is over 500 ms the hurried dials all fail,
 and the stream waits for TCP's own retry.

@@ -74,7 +74,7 @@ thing that it read, ending at once on an error or a surprise. The price is that 
 not by the checker, and that only the recorded tickets are compared between ranks. The record is a mapped file, so it is current at a kill.
 
 After any error a rank takes a *census* before it writes there again: it records the reports and the window under one exclusive lock, and
-repairs. The checker needs no log of faults. A thread in each rank notices the rank's own pauses, which are left out of its waits.
+repairs. The checker needs no log of faults, but for [one rule of cargo's](#what-the-second-audit-found). A thread in each rank notices the rank's own pauses, which are left out of its waits.
 Records may be missing, and clocks may differ by 250 ms.
 
 Every rank has three windows: allocated, created with its pages moved, and created without. Rounds are plain, fetching, strided, 48 KB, shared,
@@ -108,7 +108,7 @@ a report that is hidden, too short or too long.
 To see whether faults really land inside a rank's own same-machine epoch, a copy of the library was built without the logging of an
 accumulate's result, which matters only when the engine finishes such an epoch. `jostles` caught it in 3 of 4 seeds, and `massacre` in 1 of 2.
 
-It plants sixteen more under cargo and four under manners, and each is caught by the rule meant for it. Five were also planted in a copy of the system as it then was.
+It plants eighteen more under cargo and four under manners, and each is caught by the rule meant for it. Five were also planted in a copy of the system as it then was.
 The first and the last were in the streaming copies and the frames sent by reference, which have since been removed, and the fourth showed through that frame memory. None was planted again afterwards.
 
 | Defect in the system | Trial | Caught |
@@ -118,6 +118,14 @@ The first and the last were in the streaming copies and the frames sent by refer
 | An abandoned unlock files no report | `cargo-unanswered` | 1 of 1 |
 | An engine acts on frames without a lease | `cargo-expulsions` | 1 of 2: a woken, expelled rank's get returned bytes of reused frame memory |
 | An expelled peer's frames are reused at once, without their 2 s of rest | `cargo-expulsions` | 0 of 2. A machine that slept that long has no lease, so these trials do not reach what the rest guards |
+
+**Two planted defects were caught only most of the time**, and one of them failed CI after it had passed here.
+
+- `lost_but_unreported` was missed in a quarter or more of its runs. That was a blind spot of the checker, not of the test: it inferred a missing report from unexplained bytes, and an epoch that
+  had flushed leaves none. It now demands a report for every `LOCK_LOST` after a successful flush, and caught 96 of 96. `lost_after_a_flush` plants just that case.
+- Zeros planted in a read landed in a failed read or a flushed one, as timing had it. The checker caught both, but in 10 of 150 runs under another promise than the test expected. They are now two defects, and 400 of 400 runs passed.
+
+One pass proves little about a test that depends on timing, so every other planted defect of these two workloads was then run 150 times (`long_wait` 15 times), with no miss.
 
 The checks of exit statuses have failed only on the replaced host below. Nothing was planted for the others.
 
@@ -194,10 +202,10 @@ Fixed in `c8fb583`: a machine that has heard from no relative for 1 s asks the o
 **One mistake of the checker** (`cargo-wide`, seed 2). It wanted `PROC_FAILED` for every survivor's message to a lost rank. One machine was deaf just as another's `--expel-after` ran out, and so had no majority; the contract then gives `UNREACHABLE`.
 That is now allowed if the peer was indeed lost and the rank could not reach a survivor within 1 s of the error. The kept record passes, and was not run again.
 
-**That allowance is wider than the contract**, as a later review found. The contract gives `UNREACHABLE` only on a side without a majority, and only at the time when the peer would have been declared failed.
-`_was_cut_off` in `tests/audit/cargo/check.py` takes one unreachable survivor for the lack of a majority, and does not check that `--expel-after` had run out.
-So a message or a sum that needs a lost rank could fail too early, or with the wrong class on the majority's side, and still pass. One that needs only survivors is never excused.
-The rule has not been narrowed. Every later count of cargo trials was made under it, and how often it was used was not counted.
+**That allowance was wider than the contract**, as a later review found. The contract gives `UNREACHABLE` only on a side without a majority, and only at the time when the peer would have been declared failed.
+The rule took one unreachable survivor for the lack of a majority, and did not check that `--expel-after` had run out.
+So a message or a sum that needs a lost rank could fail too early, or with the wrong class on the majority's side, and still pass. The counts up to commit `00df3c8` were made under it.
+Since `f74f402` the audit logs its cuts and losses in `outages.json`, and the checker requires both conditions (`tests/audit/outages.py`). Without that file it excuses nothing, so a run on real machines that cuts a host off must write one.
 
 ## Counts of the second audit
 

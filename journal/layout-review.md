@@ -6,7 +6,7 @@ Lint and a search for repeated lines had passed, but nobody had read the source 
 
 - **Read:** the sources of `src/launch`, `src/base`, `src/data` and `src/mpi/{message,comm,recovery,datatype,topology,binding}`, the build files,
   the ensemble but for its model, and the manual. Read in part: `src/mpi/{collective,port,rma,core}`, `src/engine`, `src/protocol` and the tests.
-  Not read: `src/fortran`, `src/wire`, the API generator and the benchmark's sources.
+  A later pass read `src/fortran`, `src/wire`, the API generator and most of the benchmark's driver and workloads, and found no fault in them.
 - **Dead code:** a build with `-O0 -ffunction-sections -fkeep-inline-functions` and `--gc-sections`, then every symbol of ours that no shipped
   binary kept. That misses virtual functions and templates that are never instantiated, so I also listed names that occur only once.
 - **Layers:** the graph of includes between folders.
@@ -21,6 +21,7 @@ A script found no C or C++ function over 70 lines, and no broken link in the man
 | `launch/system` included the plan, which called it | It now holds `UserError`, `Address` and the text and file readers, and depends on nothing else in the launcher |
 | `rank_spec.cpp` specified, bound and forked a rank | Three files. The default binding had no test, and has one |
 | The check of a rank's range stood six times; that of a tag, and the 128-bit float, twice | Once each |
+| The barrier shared a file with the broadcast, and an allgather worked out for itself which group goes first | Its own file; `Comm::local_first` |
 | Three functions had no caller | Deleted. A fourth, `Consensus::rounds_decided`, serves a test |
 | CMake skipped folders and targets that did not exist yet | A missing part is an error |
 | Bug: a host that called after the start had failed held `mpiexec` for 66 s | See [launcher.md](launcher.md) |

@@ -178,3 +178,7 @@ These are 360,000 cuts of 3.1 to 4 s, in copies of commit c0f3939. A call that b
 | Every 250 ms | 21 | 0 | 4.84 s |
 
 Every 100 ms was no better than 250 ms (13 against 7 over 4.5 s, in 120,000). I guessed that old dials, which complete late and replace a working connection, were to blame. Dropping them made 250 ms worse (30 against 14, in 240,000).
+
+What ships is the second row, with the hurried dials of [14-short-cuts.md](14-short-cuts.md), which come every 100 ms but only while TCP itself is timing out.
+On commit 6dee043 the longest call in the same 360,000 cuts took 4.95 s. That is the simulator's own figure, counted from the call, so it is if anything longer than the table's.
+It is a sample and no bound: the cause that seed 811 showed is still there.
