@@ -70,3 +70,10 @@ TRIALS |= {
     "cargo-wide": Trial(128, faults=_EVERY_FAULT, rest=20000, slot=320, **_MANY),
     "cargo-wide-lossy": Trial(96, faults=_EVERY_FAULT, rest=20000, slot=320, loss=1, **_MANY),
 }
+
+# No cut exceeds 2 s, so no error is allowed.
+_FLAPPING = {"hosts": True, "switched": True, "gentle": True, "slot": 1000, "rest": 100}
+TRIALS |= {
+    "cargo-flapping": Trial(12, 4, 68, "flap flutter flap", **_FLAPPING),
+    "cargo-flapping-lossy": Trial(12, 4, 68, "flap flutter flap", loss=1, **_FLAPPING),
+}
