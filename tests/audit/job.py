@@ -41,6 +41,8 @@ class Job:
             "--bind-to",
             "auto" if trial.cores else "none",
         ]
+        if trial.kib:
+            self.words.append(f"kib={trial.kib}")
         if trial.hold_limit:
             options += ["--hold-limit", trial.hold_limit]
             self.words.append(f"doze={trial.hold_limit * 1_500_000}")

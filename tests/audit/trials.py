@@ -21,6 +21,7 @@ class Trial:
     mtu: int = 1500
     staged: str = ""  # if set, this program runs instead, and checks itself
     loss: int = 0  # percent of all packets, throughout
+    kib: int = 0  # if set, the size of each machine's records
 
 
 TRIALS = {

@@ -65,7 +65,8 @@ inline MPI_Group group_of(int rank) {
 // Starts zeroed, and returns errors. Methods that return int return an MPI error class.
 class Window {
  public:
-  // The flavours are allocate, malloc, alloc_mem, dynamic and shared.
+  // The flavours are allocate, malloc, alloc_mem, dynamic and shared; and untouched, which is
+  // allocated and not zeroed.
   explicit Window(MPI_Aint size = 4096, std::string flavour = option("window", "allocate"),
                   MPI_Comm comm = MPI_COMM_WORLD)
       : bytes(size), flavour_(std::move(flavour)) {
@@ -165,7 +166,7 @@ class Window {
 
  private:
   void create(MPI_Comm comm) {
-    if (flavour_ == "allocate") {
+    if (flavour_ == "allocate" || flavour_ == "untouched") {
       CHECK_MPI(MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, comm, &base, &win));
     } else if (flavour_ == "shared") {
       CHECK_MPI(MPI_Win_allocate_shared(bytes, 1, MPI_INFO_NULL, comm, &base, &win));

@@ -1,5 +1,6 @@
 add_mpi_test_program(scenarios scenario
-  main.cpp queue.cpp flush.cpp load.cpp sleeper.cpp partition.cpp instruction.cpp jostle.cpp)
+  main.cpp queue.cpp flush.cpp load.cpp sleeper.cpp partition.cpp instruction.cpp jostle.cpp
+  wide_windows.cpp)
 add_mpi_test_program(scenarios lifecycle lifecycle.cpp)
 
 add_executable(scenarios.observers observers.cpp)

@@ -13,6 +13,7 @@ from audit.job import Job
 from audit.trials import Trial
 from harness.process import send_signal
 from scenarios import deaths
+from scenarios.common import figures_of, start
 from scenarios.strain import Strain
 
 RANKS_EACH = 16
@@ -77,4 +78,17 @@ def queue(launcher, ranks, kind):
     with Strain() as strain:
         shape = {"origins": ranks - 1, "machines": machines, "dead": machines // 8}
         figures = deaths.queue(launcher, kind, **shape)
+    return {**figures, **strain.figures}
+
+
+def windows(launcher, ranks, every=64):
+    """Every rank has the lab's window of 256 MiB, and one in `every` is killed holding a lock."""
+    with Strain() as strain:
+        machines = ranks // RANKS_EACH
+        job = start(launcher, "wide_windows", ranks=ranks, machines=machines, every=every)
+        victims = job.ranks[every - 1 :: every]
+        for victim in victims:
+            job.strike("kill", victim)
+        figures = figures_of(job.wait(timeout=120), "wide_windows")
+    assert figures["lost"] == figures["reports"] == len(victims), figures
     return {**figures, **strain.figures}

@@ -63,9 +63,11 @@ def scenarios(repeats):
         yield f"roll-call-{place}", [partial(roll_call.death, victim=victim)] * repeats
     for ranks in (512, 1024, 4096):
         yield f"large-{ranks}-cargo", [partial(large.cargo, ranks=ranks)]
+        yield f"large-{ranks}-windows", [partial(large.windows, ranks=ranks)]
         for kind in ("kill", "crash", "freeze"):
             yield f"large-{ranks}-queue-{kind}", [partial(large.queue, ranks=ranks, kind=kind)]
-    yield "soak", [soak.soak]
+    yield "soak-memory", [soak.soak]
+    yield "soak-data", [soak.audited]
 
 
 def run_and_print(name, runs, build):

@@ -1,9 +1,15 @@
-"""A long run with steady faults, in which memory and descriptors must level off."""
+"""Long runs with steady faults: memory and descriptors must level off, and data stay right."""
 
 import random
 import re
+import shutil
+import tempfile
 import time
+from pathlib import Path
 
+from audit import check
+from audit.run import run
+from audit.trials import Trial
 from scenarios.common import figures_of, footprint, start
 
 RANKS, MACHINES, KILLS = 24, 4, 6
@@ -74,3 +80,21 @@ def soak(launcher, seconds=1800, seed=1):
         assert figures[f"{who}_more_descriptors"] <= 2, figures
         assert launcher.sanitizers or figures[f"{who}_most_growth_kib"] < 4096, figures
     return figures
+
+
+def audited(launcher, seconds=1800, seed=1):
+    """The audit's workload and checker, through pauses and freezes past the limit and six kills.
+    The records of a run that fails are kept."""
+    # A round lasts 21 s at most, with the rests between its faults.
+    faults = ["pause pause freeze"] * (seconds // 21)
+    for index in range(KILLS):
+        faults[(index + 1) * len(faults) // (KILLS + 1)] += " kill"
+    trial = Trial(RANKS, MACHINES, seconds, " ".join(faults), rest=200, kib=15 * seconds)
+    folder = Path(tempfile.mkdtemp(prefix=f"soak-{seed}-"))
+    print(f"records in {folder}", flush=True)
+    run(launcher, trial, seed, folder)
+    passed, text = check.judge(folder, trial.longest)
+    print(text)
+    assert passed and f", {RANKS - KILLS} survivors" in text
+    shutil.rmtree(folder)
+    return {"longest_wait_s": float(re.search(r"longest wait (\S+) s", text)[1])}

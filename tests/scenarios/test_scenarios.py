@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from scenarios import absences, deaths, soak, traffic
+from scenarios import absences, deaths, large, soak, traffic
 from scenarios.run import CHOICES, PHASES
 
 each = pytest.mark.parametrize
@@ -88,6 +88,10 @@ def test_a_crash_as_the_first_rank_starts_is_known_for_a_crash(mpi):
 @needs_root
 def test_strangers_change_nothing(mpi):
     traffic.strangers(mpi, seconds=4)
+
+
+def test_holders_die_in_windows_of_256_mib(mpi):
+    large.windows(mpi, ranks=32, every=8)
 
 
 def test_soak(mpi):
