@@ -4,7 +4,7 @@ The other checkers were written beside the system and may share its blind spots.
 project's requirements, its contract and its manual. A second author later listed the promises afresh, and added numbers 18 to 33.
 Neither wrote any of the system. The first read the source only after the first findings; the second read the new copying and sending code to aim the faults at it.
 That code, non-temporal copies and frames sent by reference, was removed in `f02b9cf` and does not ship. A third checker, who wrote none of the system or the tests, then [repeated every fault check](#the-repeat-on-f02b9cf).
-A fourth, likewise independent, [repeated some of them](#the-repeat-on-00df3c8) after the fix for clock jumps.
+A fourth, likewise independent, [repeated some of them](#the-repeat-on-00df3c8) after the fix for clock jumps, and a fifth [repeated them](#the-repeat-on-6dee043) after the last fixes.
 
 **It has run on one host only**, with stand-in machines and up to 32 network namespaces. No real machines were
 available, so a run on 32 of them is still owed.
@@ -90,13 +90,14 @@ and an MTU of 1,500. In each, ranks are killed and paused, and machines are froz
 Their ranks rest for 6 or 20 ms between epochs, so that the host is not the cause of a wait.
 
 ```sh
-PYTHONPATH=tests /usr/bin/python3 -m audit.run     # 30 trials on one host, as root; 5 minutes
+PYTHONPATH=tests /usr/bin/python3 -m audit.run     # 32 trials on one host, as root; 6 minutes
 
 # On each real host, with 3 or 4 ranks a host. Strike from 2 s after "ready".
 mpiexec -n N --hostfile F --self HOST --key-file K --expel-after 10 \
   build/tests/audit/workload folder=DIR seconds=60 rest=100
 PYTHONPATH=tests /usr/bin/python3 -m audit.check GATHERED     # --longest 10 if faults overlap
-# Likewise cargo_workload, and -m audit.cargo.check.
+# Likewise cargo_workload, and -m audit.cargo.check. If a host is cut off while another is lost,
+# describe that in GATHERED/outages.json (tests/audit/outages.py), or a lawful error fails the check.
 ```
 
 ## Can it fail?
@@ -205,7 +206,7 @@ That is now allowed if the peer was indeed lost and the rank could not reach a s
 **That allowance was wider than the contract**, as a later review found. The contract gives `UNREACHABLE` only on a side without a majority, and only at the time when the peer would have been declared failed.
 The rule took one unreachable survivor for the lack of a majority, and did not check that `--expel-after` had run out.
 So a message or a sum that needs a lost rank could fail too early, or with the wrong class on the majority's side, and still pass. The counts up to commit `00df3c8` were made under it.
-Since `f74f402` the audit logs its cuts and losses in `outages.json`, and the checker requires both conditions (`tests/audit/outages.py`). Without that file it excuses nothing, so a run on real machines that cuts a host off must write one.
+Since `f74f402` the audit logs its cuts and losses in `outages.json`, and the checker requires both conditions (`tests/audit/outages.py`). Without that file it excuses nothing.
 
 ## Counts of the second audit
 
@@ -286,3 +287,40 @@ A link's promise now lasts 1.2 s of running time, which fixes the clock jump. An
 
 The nine `partition`, two `restart` and five `lossy` cases run once each, whatever `--repeats` says. Only the simulator moves a clock, so the other rows are no evidence for the fix itself.
 The other scenarios, among them `pauses-cut`, and the soak and the mutations were not part of this repeat.
+
+## The repeat on `6dee043`
+
+Since `00df3c8` came the hurried redial, the freeing of long logs, the 200 ms step and the settling of aborts. A checker who wrote none of them ran everything again, on 20 cores of one shared host.
+Every run on that engine passed the first time.
+
+| Check | Result |
+|---|---|
+| The audit, seed 9301, at a load of 32 to 62 | 30 of 30. 350 million rounds and 1,346,959 epochs of cargo, with 89 reports. Longest wait: 3.79 s without loss, 3.61 s at 1% loss, 8.52 s for a cut pair |
+| Scenarios with `--repeats 2`; then the memory soak, `default-hold-limit`, `word`, `wrapper` and `large-4096` | 553 of 553, and all the rest. [The manual](../docs/failures.md#scenarios) has the figures |
+| Histories: seed 9302, and 9303 with `--network` | 2 of 2 |
+| The four mutations | All caught, each in the first history |
+| The simulator | 100,000 seeds, and 30,000 with `--fatal-errors` |
+
+The figure that had got worse on `f02b9cf` was [a real fault](14-short-cuts.md). Its fix replaces connections that have frames in flight, so the checker added two trials, `cargo-flapping` and `cargo-flapping-lossy`.
+Each makes about 33 cuts of 0.5 to 1.95 s, 0.2 to 0.5 s apart, allows no error, and requires that connections were replaced.
+
+| Engine | Result |
+|---|---|
+| `6dee043`, seeds 1 to 12 | 24 of 24, over 4.4 million epochs and 928 GB. Longest wait: median 3.0 s, worst 4.12 s |
+| The same, in 12 fixed rhythms on 2 to 16 hosts | 12 of 12. Worst 4.20 s, with cuts of only 0.5 s and gaps of 0.2 s |
+| `c0f3939`, seeds 1 to 3 | 4 of 6 fail. Seed 3 gave 140 and 150 errors, and waits of 8.5 s. In seed 2 the loaded host had stretched one cut past 2 s |
+| Planted: a resent frame has one bit flipped; is applied twice | Caught in 2 of 2; 1 of 1 |
+
+| Changed test | As strict as before? |
+|---|---|
+| Cargo: a report for a lock lost after a flush | Stricter. Any new report of that origin in that window satisfies it |
+| Cargo: the excuse for an unreachable message | Stricter overall. Any logged cut, however short, counts as the lack of a majority for 5 s more |
+| Cargo: two defects for zeroed reads | Stricter |
+| Simulator: the hold limit and `--expel-after` on the fastest clock | Looser only when clocks have their own rates, as the manual allows. The deciding machine's clock would be narrower |
+| The lease's unit test; the clock-rate test; the dialler's unit tests | Stricter |
+| Contract cases outside pytest, and with dated steps; the simulator's dials | As strict |
+
+**What it found in the tests.** The soak checked no data, and no sum had completed at 4,096 ranks, since the first death came too soon. `soak-data` and `large-*-windows` now cover both; the second
+caught a planted report whose offsets wrapped at 128 MiB. The simulator's tests in `make test` pass with the hurried redial turned off, and with the 300 ms step put back. Unit tests guard both, and a scenario guards the first.
+
+`large-4096-queue-freeze` stalled for 3.52 s here. On `c0f3939`, on a host that other tests were overloading, its first grant came after 3.96 s and its stall was 4.98 s.
