@@ -50,6 +50,9 @@ def serve(cues, jobs, net):
     if cues.is_new("deafen"):
         net.cut([0], [1], one_way=True)
         cues.give("deafened")
+    if cues.is_new("muffle"):
+        net.muffle(1)
+        cues.give("muffled")
     if cues.is_new("heal"):
         net.heal()
         cues.give("healed")

@@ -99,6 +99,12 @@ class Network:
         some = f"meta l4proto tcp meta length > 1000 numgen random mod {one_in} == 0"
         self.nft(host, f"add rule ip faults loss {some} counter reject with tcp reset")
 
+    def muffle(self, host):
+        """Lets only TCP's bare acknowledgments reach the host, until heal(). Unlike a one-way cut,
+        this does not stop its streams from sending."""
+        rules = ["meta l4proto udp drop", "meta length > 80 drop"]
+        self.nft(host, "".join(f"add rule ip faults loss {rule}\n" for rule in rules))
+
     def heal(self):
         for host in self.hosts:
             self.nft(host, "flush set ip faults unheard; flush chain ip faults loss")
