@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from scenarios import absences, deaths, large, soak, traffic
+from scenarios import absences, deaths, large, redials, soak, traffic
 from scenarios.run import CHOICES, PHASES
 
 each = pytest.mark.parametrize
@@ -30,6 +30,12 @@ def test_two_second_pauses_at_peak_load(mpi, network):
 @needs_root
 def test_streams_resume_between_short_cuts(mpi):
     absences.flapping(mpi, away=1.8, back=0.2, rounds=10)
+
+
+@needs_root
+@each("one_way", [False, True])
+def test_hurried_dials_hold_few_descriptors_and_give_them_back(mpi, one_way):
+    redials.cut_pair(mpi, one_way)
 
 
 @each("kind, machines", [("pause", 1), ("pause", 3), ("freeze", 3)])
