@@ -76,6 +76,21 @@ def test_an_abort_reaches_a_host_behind_a_short_cut(mpi, network, go):
     check_that_all_name_one_abort(net, hosts, aborting=1)
 
 
+@each("away", [2.8, 3.2])
+def test_a_host_that_just_misses_an_abort_does_not_succeed(mpi, network, go, away):
+    """The others leave after 2.5 s, when they do not yet count it as unreachable."""
+    net = network(3)
+    hosts = start(mpi, net, go, aborting=1)
+    net.isolate(2)
+    abort_at(go, time.monotonic())
+    time.sleep(away)
+    net.heal()
+    check_that_all_name_one_abort(net, hosts[:2], aborting=1)
+    status, reason = verdict_of(hosts[2])
+    # On a busy host the others may be late enough to tell it after all.
+    assert (status, reason) == verdict_of(hosts[0]) or (status == 1 and "no majority" in reason)
+
+
 def test_an_abort_goes_round_a_cut_link_and_does_not_wait_for_it(mpi, network, go):
     net = network(4)
     hosts = start(mpi, net, go, aborting=2)

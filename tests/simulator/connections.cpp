@@ -147,6 +147,12 @@ void Connections::drop(MachineId machine) {
   lifelines_checked_at_ = protocol::kLongAgo;
 }
 
+void Connections::abandon_handshakes() {
+  for (const SocketPtr& socket : std::vector(sockets_)) {
+    if (socket->is_open() && !socket->on_readable) socket->reset();
+  }
+}
+
 void Connections::each_socket(void (Socket::*action)()) {
   for (const SocketPtr& socket : std::vector(sockets_)) (*socket.*action)();
 }

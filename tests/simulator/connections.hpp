@@ -19,6 +19,7 @@ class Connections {
   void write(MachineId id);
   void tick();
   void drop(MachineId machine);  // all of them, if it is this one
+  void abandon_handshakes();
   // Applies `action` to each socket that this machine has open.
   void each_socket(void (Socket::*action)());
 

@@ -68,6 +68,9 @@ void MembershipChecker::machine_changed(MachineId observer, MachineId subject, M
     require(!world_.outcome.has_exited(subject) || any_cut_off() || expelled_[subject] ||
                 !world_.excuses.is_calm(now - 10s),
             "m{} took the exit of m{} for a crash", observer, subject);
+    // It could outlive a crash without a majority, and succeed.
+    require(!world_.outcome.has_failed_the_job(subject), "m{} took the failure of m{} for a crash",
+            observer, subject);
   } else if (state != MachineState::kLive && !world_.outcome.may_be_ending()) {
     require(world_.excuses.for_losing_contact(observer, subject, now),
             "m{} suspects m{} for no reason", observer, subject);

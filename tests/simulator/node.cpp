@@ -84,8 +84,9 @@ void Node::crash(bool kernel_survives) {
 void Node::exit() {
   world_.outcome.job_ended(id, *verdict_);
   for (MachineId other = 0; other < world_.nodes.size(); ++other) {
-    if (other != id && state_of(other) != protocol::MachineState::kLive) connections_.drop(other);
+    if (machine().membership().must_reset_on_leaving(other)) connections_.drop(other);
   }
+  connections_.abandon_handshakes();
   crash(true);
 }
 

@@ -25,6 +25,11 @@ bool OutcomeChecker::may_be_ending() const {
                                                          : std::ranges::any_of(world_.ranks, out);
 }
 
+bool OutcomeChecker::has_failed_the_job(MachineId machine) const {
+  return has_exited(machine) && verdicts_.at(machine).first.status != 0 &&
+         !ended_cut_off_.contains(machine);
+}
+
 void OutcomeChecker::rank_ended(Rank rank, int wait_status, bool finalized) {
   const bool is_tolerant = world_.plan.program == Plan::Program::kTolerant;
   if (wait_status == 0 || (finalized && is_tolerant)) return;

@@ -26,6 +26,8 @@ class OutcomeChecker {
   // Machines that have the verdict fall silent, so other checks stop once there may be one.
   bool may_be_ending() const;
   bool has_exited(MachineId machine) const { return verdicts_.contains(machine); }
+  // With a failure of the whole job, and not merely for want of a majority.
+  bool has_failed_the_job(MachineId machine) const;
   const std::set<Rank>& lost_ranks() const { return lost_ranks_; }
 
  private:

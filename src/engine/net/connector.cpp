@@ -62,6 +62,11 @@ Connector::Connector(Poller& poller, Fd listener, const Job& job, MachineId self
   poller_.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_some(); });
 }
 
+// The other end of a handshake may already use the connection, and would take a close for a crash.
+Connector::~Connector() {
+  while (!attempts_.empty()) abandon(attempts_.begin());
+}
+
 void Connector::dial(MachineId peer, Use use, const Dialer::Dial& dial) {
   Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const sockaddr_in& address = job_.machines[peer].address;

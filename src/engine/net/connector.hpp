@@ -22,6 +22,7 @@ class Connector {
 
   Connector(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
             Handlers handlers);
+  ~Connector();
 
   // A failure is silent: the caller dials again if it still needs to.
   void dial(MachineId peer, Use use, const protocol::Dialer::Dial& dial);

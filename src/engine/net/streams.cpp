@@ -31,10 +31,9 @@ Streams::Streams(Poller& poller, Fd listener, const Job& job, MachineId self, co
                   std::move(admin)}),
       peers_(job.machines.size()) {}
 
-// A silent machine that woke to find orderly closes would take the job's end for everyone's crash.
 Streams::~Streams() {
   for (MachineId id = 0; id < peers_.size(); ++id) {
-    if (id != self_ && machine_.membership().state(id) != protocol::MachineState::kLive) drop(id);
+    if (machine_.membership().must_reset_on_leaving(id)) drop(id);
   }
 }
 

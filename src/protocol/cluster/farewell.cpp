@@ -24,6 +24,7 @@ auto precedence(const Ending& ending) {
 Farewell::Farewell(Ending ending, MachineSet audience, MachineSet awaited, Send send, Time now)
     : audience_(std::move(audience)),
       awaited_(std::move(awaited)),
+      informed_(audience_.size()),
       heeded_(audience_.size()),
       send_(std::move(send)),
       began_(now),
@@ -56,6 +57,7 @@ void Farewell::receive(MachineId from, const Datagram& datagram, Time now) {
     return;
   }
   const Ending& theirs = *datagram.ending;
+  informed_.set(from);
   // Another side that is first heard now may have settled earlier, but this side is about to leave.
   if (!ending_.aborted || !ending_.settled || heeded_.none()) heeded_.set(from);
   if (heeded_[from] && precedence(theirs) < precedence(ending_)) {
@@ -86,6 +88,10 @@ void Farewell::tick(Time now, Time shared_clock) {
 bool Farewell::has_stayed_until(Time when) const {
   if (ending_.aborted && when - began_ < kStayAfterAbort) return false;
   return awaited_.none() || when - began_ >= kLongestStay;
+}
+
+bool Farewell::may_miss_a_failure(MachineId machine) const {
+  return (ending_.aborted || ending_.status != 0) && !informed_[machine];
 }
 
 bool Farewell::is_over(Time now) const {

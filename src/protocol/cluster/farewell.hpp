@@ -25,6 +25,8 @@ class Farewell {
   void tick(Time now, Time shared_clock);
 
   bool is_over(Time now) const;
+  // Whether the job fails, and that machine may not know it.
+  bool may_miss_a_failure(MachineId machine) const;
   const Ending& ending() const { return ending_; }
 
  private:
@@ -35,7 +37,8 @@ class Farewell {
   Ending ending_;
   MachineSet audience_;  // has been told
   MachineSet awaited_;
-  MachineSet heeded_;  // may still change the ending
+  MachineSet informed_;  // has sent an ending
+  MachineSet heeded_;    // may still change the ending
   std::vector<std::pair<MachineId, Time>> new_links_;
   const Send send_;
   const Time began_;

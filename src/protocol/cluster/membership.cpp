@@ -243,6 +243,12 @@ std::vector<MachineId> Membership::lifelines() const {
   return parts_->gossip.overlay().neighbours();
 }
 
+bool Membership::must_reset_on_leaving(MachineId machine) const {
+  if (machine == parts_->self) return false;
+  return state(machine) != MachineState::kLive ||
+         (parts_->farewell && parts_->farewell->may_miss_a_failure(machine));
+}
+
 void Membership::round_trip_completed(MachineId machine, Time now) {
   if (parts_->is_running()) parts_->gossip.round_trip_completed(machine, now);
   parts_->settle(now);

@@ -72,6 +72,9 @@ class Membership {
   MachineState state(MachineId machine) const;
   // A few machines to keep an idle connection to, so that their kernels can confirm a crash.
   std::vector<MachineId> lifelines() const;
+  // Whether this machine must reset its connections to that one as it leaves. An orderly close
+  // passes for a crash, which lets a machine that missed the job's end carry on without a majority.
+  bool must_reset_on_leaving(MachineId machine) const;
 
   // Evidence from the stream to one machine.
   void round_trip_completed(MachineId machine, Time now);        // just now; ends a stall
