@@ -212,6 +212,8 @@ void LockChecker::lock_event(const protocol::LockEvent& event) {
   world_.scheduler.trace("rank {} reclaims its lock from rank {}: cause {}, {} bytes", event.target,
                          event.origin, static_cast<int>(event.cause), event.bytes);
   world_.statistics.count("reclaims");
+  require(event.cause != protocol::Cause::kHeldTooLong || event.idle >= world_.plan.job.hold_limit,
+          "rank {} held its lock too long, but was idle for less", event.origin);
   const Time now = world_.scheduler.now();
   const std::vector<MachineId>& home = world_.plan.job.machine_of;
   for (const Fault& fault : world_.plan.faults) {

@@ -271,6 +271,43 @@ TEST_F(MembershipTest, AnAbortDoesNotWaitForTheOtherEndOfAStuckPair) {
   EXPECT_TRUE(machines_[0].verdict);
 }
 
+TEST_F(MembershipTest, RoundTripsKeepAMachineLiveWhileAnAbortIsPassedOn) {
+  start(4, 1, kRunning);
+  isolated_ = {1};
+  run(2s);
+  isolated_ = {1, 2};
+  at(0).announce_abort({1, "one"}, now_);
+  for (int probe = 0; probe < 4; ++probe) {
+    at(0).round_trip_completed(1, now_);
+    run(500ms);
+  }
+  ASSERT_FALSE(machines_[0].verdict);
+  EXPECT_EQ(at(0).state(1), MachineState::kLive);
+}
+
+TEST_F(MembershipTest, ConnectionsToAMachineThatMissedAnAbortAreReset) {
+  start(3, 1, kTolerant);
+  isolated_ = {2};
+  at(0).announce_abort({1, "one"}, now_);
+  while (!machines_[0].verdict && now_ < 10s) run(20ms);
+  ASSERT_EQ(at(0).state(2), MachineState::kLive);
+  EXPECT_TRUE(at(0).must_reset_on_leaving(2));
+  EXPECT_FALSE(at(0).must_reset_on_leaving(1));
+}
+
+TEST_F(MembershipTest, ConnectionsToAMachineThatMissedAnExitCodeAreReset) {
+  start(3, 1, kTolerant);
+  at(0).announce_progress({.initialized = true, .all_finalized = true}, now_);
+  for (const MachineId id : {1, 2}) at(id).announce_progress(finished(kTolerant), now_);
+  run(500ms);
+  isolated_ = {2};
+  at(0).announce_progress(finished({.initialized = true, .exit_code = 3}), now_);
+  while (!machines_[0].verdict && now_ < 10s) run(20ms);
+  ASSERT_EQ(machines_[0].verdict.value_or(Verdict{}).status, 3);
+  ASSERT_EQ(at(0).state(2), MachineState::kLive);
+  EXPECT_TRUE(at(0).must_reset_on_leaving(2));
+}
+
 TEST_F(MembershipTest, RivalAbortsEndInOneVerdictAndNoCrash) {
   start(20, 1, kRunning);
   at(3).announce_abort({3, "three"}, now_);

@@ -250,7 +250,7 @@ bool Membership::must_reset_on_leaving(MachineId machine) const {
 }
 
 void Membership::round_trip_completed(MachineId machine, Time now) {
-  if (parts_->is_running()) parts_->gossip.round_trip_completed(machine, now);
+  if (parts_->is_watching()) parts_->gossip.round_trip_completed(machine, now);
   parts_->settle(now);
 }
 

@@ -164,7 +164,8 @@ void Server::grant(Epoch& epoch) {
 
 // Acts on one record of an epoch that has been granted. Returns false once the lock may pass on.
 bool Server::step(Epoch& epoch, const wire::Record& request) {
-  epoch.last_used = now_;
+  // A use that comes too late to keep the lock must not hide how long it lay unused.
+  if (epoch.state != Epoch::State::kRevoking) epoch.last_used = now_;
   const bool held = epoch.state == Epoch::State::kHeld;
   switch (request.header.kind) {
     case Kind::kOperation:
