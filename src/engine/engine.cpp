@@ -74,6 +74,7 @@ class Loop final : public Engine, Machine::Host {
   void machine_changed(MachineId machine, MachineState state) override;
   void rank_failed(const protocol::RankEnd& end) override { supervisor_.rank_failed(end); }
   void lock_event(const protocol::LockEvent& event) override { supervisor_.lock_event(event); }
+  void dismiss_ranks() override { supervisor_.dismiss_ranks(); }
   void job_ended(const Verdict& verdict) override { verdict_ = verdict; }
 
   RankPort& local(Rank rank) { return locals_[index_of_[rank]]; }

@@ -58,6 +58,8 @@ class Supervisor {
   virtual void rank_attached(Rank rank, pid_t pid) = 0;
   // The rank wrote nonsense to its queue, and must be ended.
   virtual void rank_corrupted(Rank rank) = 0;
+  // The job was aborted, and the ranks must end although the engine stays a while.
+  virtual void dismiss_ranks() = 0;
 
   // News of the whole job, which every machine hears.
   virtual void machine_changed(MachineId machine, protocol::MachineState state) = 0;

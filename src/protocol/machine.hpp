@@ -30,6 +30,7 @@ class Machine : Membership::Host, Server::Host {
     virtual void machine_changed(MachineId machine, MachineState state) = 0;
     virtual void rank_failed(const RankEnd& end) = 0;
     virtual void lock_event(const LockEvent& event) = 0;
+    virtual void dismiss_ranks() = 0;
     virtual void job_ended(const Verdict& verdict) = 0;
 
    protected:
@@ -134,6 +135,7 @@ class Machine : Membership::Host, Server::Host {
   void send_datagram(MachineId to, Bytes payload) override { host_.send_datagram(to, payload); }
   void context_revoked(ContextId context) override { tell_all(wire::RevokeContext{context}); }
   void all_finalized() override { tell_all(wire::AllFinalized{}); }
+  void dismiss_ranks() override { host_.dismiss_ranks(); }
   void job_ended(const Verdict& verdict) override { host_.job_ended(verdict); }
   void lock_event(const LockEvent& event) override { host_.lock_event(event); }
 

@@ -94,6 +94,7 @@ class Subject final : protocol::Machine::Host {
     insist(end.rank < job.machine_of.size());
   }
   void lock_event(const protocol::LockEvent& event) override { insist(event.target < kLocalRanks); }
+  void dismiss_ranks() override {}
   void job_ended(const protocol::Verdict& /*verdict*/) override { ended_ = true; }
 
   std::vector<std::byte> delivered_;

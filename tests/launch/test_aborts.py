@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness.faults import Job
+from launch.support import eventually, state
 
 each = pytest.mark.parametrize
 
@@ -15,12 +16,15 @@ EXPEL_AFTER = 5
 SLACK = 1.5  # for processes to end on a busy host
 
 
-def start(mpi, net, go, aborting, stagger=0):
+def start_job(mpi, net, go, aborting, stagger=0):
     """One rank on each host."""
     words = [f"go={go}", f"aborting={aborting}", f"stagger={stagger}"]
     shape = {"ranks": len(net.hosts), "machines": len(net.hosts), "net": net}
-    job = Job(mpi, "launch/aborts", *words, **shape, options=["--expel-after", EXPEL_AFTER])
-    return job.processes
+    return Job(mpi, "launch/aborts", *words, **shape, options=["--expel-after", EXPEL_AFTER])
+
+
+def start(*arguments, **settings):
+    return start_job(*arguments, **settings).processes
 
 
 def abort_at(go, instant):
@@ -89,6 +93,17 @@ def test_a_host_that_just_misses_an_abort_does_not_succeed(mpi, network, go, awa
     status, reason = verdict_of(hosts[2])
     # On a busy host the others may be late enough to tell it after all.
     assert (status, reason) == verdict_of(hosts[0]) or (status == 1 and "no majority" in reason)
+
+
+def test_ranks_end_while_their_engines_await_a_silent_host(mpi, network, go):
+    net = network(3)
+    job = start_job(mpi, net, go, aborting=1)
+    net.isolate(2)
+    abort_at(go, time.monotonic())
+    eventually(lambda: all(state(pid) == "Z" for pid in job.pids[:2]))
+    # The engines are still there to tell it.
+    net.heal()
+    check_that_all_name_one_abort(net, job.processes, aborting=1)
 
 
 def test_an_abort_goes_round_a_cut_link_and_does_not_wait_for_it(mpi, network, go):

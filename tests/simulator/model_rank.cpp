@@ -41,6 +41,8 @@ bool ModelRank::knows_failed(Rank other) const {
 
 void ModelRank::kill() { end_process(SIGKILL); }
 
+void ModelRank::dismiss() { end_process(0); }
+
 void ModelRank::end_process(int wait_status) {
   if (std::exchange(ended_, true)) return;
   world_.scheduler.after(world_.random.between(0s, 1ms), [=, this] {

@@ -18,6 +18,7 @@ class ModelRank {
 
   void start();
   void kill();
+  void dismiss();                   // the job is over, so it is not lost
   void vanish() { ended_ = true; }  // with its machine
   // Its engine hears of a stop, but not of a hang.
   void stop(bool visibly);

@@ -81,6 +81,11 @@ void Node::crash(bool kernel_survives) {
   for (ModelRank* rank : ranks) rank->vanish();
 }
 
+void Node::dismiss_ranks() {
+  world_.scheduler.trace("m{} dismisses its ranks", id);
+  for (ModelRank* rank : ranks) rank->dismiss();
+}
+
 void Node::exit() {
   world_.outcome.job_ended(id, *verdict_);
   for (MachineId other = 0; other < world_.nodes.size(); ++other) {

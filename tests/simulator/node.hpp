@@ -44,6 +44,7 @@ class Node final : protocol::Machine::Host {
   void machine_changed(MachineId machine, protocol::MachineState state) override;
   void rank_failed(const protocol::RankEnd& end) override;
   void lock_event(const protocol::LockEvent& event) override;
+  void dismiss_ranks() override;
   void job_ended(const protocol::Verdict& verdict) override { verdict_ = verdict; }
 
   Time clock() const;

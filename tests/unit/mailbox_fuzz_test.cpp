@@ -101,6 +101,7 @@ class Bench final : Machine::Host {
   void machine_changed(MachineId, protocol::MachineState) override {}
   void rank_failed(const protocol::RankEnd&) override {}
   void lock_event(const protocol::LockEvent&) override {}
+  void dismiss_ranks() override {}
   void job_ended(const protocol::Verdict&) override {}
 
   const Job job_{

@@ -34,6 +34,7 @@ class MembershipTest : public testing::Test {
     void rank_failed(const RankEnd& end) override { failed.push_back(end.rank); }
     void context_revoked(ContextId context) override { revoked.push_back(context); }
     void all_finalized() override { finalized = true; }
+    void dismiss_ranks() override { ++dismissals; }
     void job_ended(const Verdict& result) override { verdict = result; }
 
     MembershipTest& test;
@@ -41,6 +42,7 @@ class MembershipTest : public testing::Test {
     Membership membership;
     int sent = 0;
     int changes = 0;
+    int dismissals = 0;
     std::vector<Rank> failed;
     std::vector<ContextId> revoked;
     bool finalized = false;
@@ -283,6 +285,19 @@ TEST_F(MembershipTest, RoundTripsKeepAMachineLiveWhileAnAbortIsPassedOn) {
   }
   ASSERT_FALSE(machines_[0].verdict);
   EXPECT_EQ(at(0).state(1), MachineState::kLive);
+}
+
+TEST_F(MembershipTest, RanksDoNotWaitWhileAnAbortAwaitsASilentLink) {
+  start(3, 1, kRunning);
+  isolated_ = {2};
+  at(0).announce_abort({1, "one"}, now_);
+  run(200ms);
+  EXPECT_EQ(machines_[0].dismissals, 0);
+  run(100ms);
+  EXPECT_EQ(machines_[0].dismissals, 1);
+  run(1s);
+  EXPECT_EQ(machines_[0].dismissals, 1);
+  EXPECT_FALSE(machines_[0].verdict);
 }
 
 TEST_F(MembershipTest, ConnectionsToAMachineThatMissedAnAbortAreReset) {

@@ -167,8 +167,14 @@ void RankProcesses::signal_all(int signal) {
   for (const auto& [rank, process] : processes_) this->signal(rank, signal);
 }
 
+void RankProcesses::dismiss() {
+  for (auto& [rank, process] : processes_) {
+    if (!process.dismissed) process.dismissed = signal(rank, process.stopped ? SIGKILL : SIGTERM);
+  }
+}
+
 void RankProcesses::terminate() {
-  for (const auto& [rank, process] : processes_) signal(rank, process.stopped ? SIGKILL : SIGTERM);
+  dismiss();
   std::erase_if(by_child_, [](const auto& entry) { return entry.second->ended; });
   const Time deadline = read_clock() + kTerminateGrace;
   while (!by_child_.empty() && read_clock() < deadline) {

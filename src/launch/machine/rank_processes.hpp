@@ -22,7 +22,9 @@ class RankProcesses {
   // Signals the process that called MPI_Init, if any has. False if the rank is not running here.
   bool signal(Rank rank, int signal);
   void signal_all(int signal);
-  // Once the engine has returned: asks the ranks that are left to end, and gives them a moment.
+  // Asks each running rank to end, unless it has been asked before.
+  void dismiss();
+  // Once the engine has returned: dismisses the ranks that are left, and gives them a moment.
   void terminate();
 
  private:
@@ -35,6 +37,7 @@ class RankProcesses {
     bool inner_running = false;
     std::optional<Time> inner_ended_at;
     bool stopped = false;
+    bool dismissed = false;
     bool ended = false;
   };
 

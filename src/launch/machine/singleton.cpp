@@ -57,6 +57,7 @@ class SingletonSupervisor final : public engine::Supervisor {
 
   void start_ranks() override {}
   void tick() override {}
+  void dismiss_ranks() override {}
   void rank_attached(Rank /*rank*/, pid_t /*pid*/) override {}
   void machine_changed(MachineId /*machine*/, protocol::MachineState /*state*/) override {}
   void rank_failed(const protocol::RankEnd& /*end*/) override {}

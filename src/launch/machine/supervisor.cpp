@@ -51,6 +51,7 @@ class MachineSupervisor final : public engine::Supervisor {
 
   void rank_attached(Rank rank, pid_t pid) override { ranks_.attached(rank, pid); }
   void rank_corrupted(Rank rank) override { ranks_.signal(rank, SIGKILL); }
+  void dismiss_ranks() override { ranks_.dismiss(); }
 
   void machine_changed(MachineId machine, protocol::MachineState state) override {
     news_.machine_changed(machine, state, read_clock());

@@ -11,6 +11,7 @@ constexpr Time kLongestStay = 2500ms;  // outlasts a cut of 2 s
 constexpr Time kStayAfterAbort = 150ms;
 // The last part of that stay. A rival that arrives in it could no longer reach every machine.
 constexpr Time kStayAfterSettling = 50ms;
+constexpr Time kUsualStay = 250ms;  // at most, when every link answers
 // A new link may have left already, and ranks here may be waiting for others that have.
 constexpr Time kWaitForNewLink = 150ms;
 
@@ -88,6 +89,10 @@ void Farewell::tick(Time now, Time shared_clock) {
 bool Farewell::has_stayed_until(Time when) const {
   if (ending_.aborted && when - began_ < kStayAfterAbort) return false;
   return awaited_.none() || when - began_ >= kLongestStay;
+}
+
+bool Farewell::is_drawn_out(Time now) const {
+  return ending_.aborted && now - began_ >= kUsualStay;
 }
 
 bool Farewell::may_miss_a_failure(MachineId machine) const {

@@ -25,6 +25,8 @@ class Farewell {
   void tick(Time now, Time shared_clock);
 
   bool is_over(Time now) const;
+  // Whether an abort has taken longer than usual to pass on, so that the ranks should not wait.
+  bool is_drawn_out(Time now) const;
   // Whether the job fails, and that machine may not know it.
   bool may_miss_a_failure(MachineId machine) const;
   const Ending& ending() const { return ending_; }

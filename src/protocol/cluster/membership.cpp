@@ -39,7 +39,7 @@ struct Membership::Parts {
                 .tally = outcome.tally()},
                now) {}
 
-  // Ranks run on through the farewell, so their calls must still fail in time.
+  // Ranks run on into the farewell, so their calls must still fail in time.
   bool is_watching() const { return !has_ended && !gossip.is_expelled(); }
   bool is_running() const { return is_watching() && !farewell; }
 
@@ -110,6 +110,8 @@ struct Membership::Parts {
       finish({farewell->ending().status, farewell->ending().reason});
     } else if (exit && now >= exit->at) {
       finish(exit->verdict);
+    } else if (farewell && farewell->is_drawn_out(now) && !std::exchange(has_dismissed, true)) {
+      calls.emplace_back([this] { host.dismiss_ranks(); });
     }
     if (std::exchange(is_calling, true)) return;
     for (; !calls.empty(); calls.pop_front()) calls.front()();
@@ -213,6 +215,7 @@ struct Membership::Parts {
   std::optional<std::pair<MachineId, bool>> reported;  // to which parent, and which step
   bool progressed = false;
   bool all_finalized = false;
+  bool has_dismissed = false;
   bool has_ended = false;
 
   std::deque<std::function<void()>> calls;  // to the host

@@ -55,6 +55,8 @@ class Membership {
     virtual void context_revoked(ContextId context) = 0;
     // Every rank of the job has finalized or failed, or no majority is left to say so.
     virtual void all_finalized() = 0;
+    // The job was aborted, but the engine must stay to pass that on. Called at most once.
+    virtual void dismiss_ranks() = 0;
     // The engine must now end its ranks and exit. Others no longer depend on it.
     virtual void job_ended(const Verdict& verdict) = 0;
 
