@@ -220,10 +220,12 @@ void LockChecker::lock_event(const protocol::LockEvent& event) {
     if (!fault.is_fatal() || fault.at > now || !fault.machines[home[event.origin]]) continue;
     world_.statistics.note("dead machine's lock reclaimed after, s", seconds(now - fault.at));
   }
+  // An abandoned unlock is reported when its origin next runs, which may be long after the fault.
+  const Time since =
+      event.unlocked != 0 ? epochs_.at(event.unlocked - 1).began_at : now - event.idle;
   // The engine reclaims first, and only then says that it has expelled the holder's machine.
   world_.scheduler.after(0s, [=, this] {
-    require(world_.ranks[event.origin].has_ended() ||
-                has_excuse(event.origin, event.target, now - event.idle),
+    require(world_.ranks[event.origin].has_ended() || has_excuse(event.origin, event.target, since),
             "rank {} lost its lock on rank {} for no reason", event.origin, event.target);
   });
 
