@@ -2,6 +2,7 @@
 #include "protocol/cluster/detector.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidelock::protocol::cluster {
 namespace {
@@ -22,6 +23,9 @@ constexpr std::size_t kLargeJob = 64;
 constexpr Time kLargeJobGrace = 8s;
 constexpr Time kSmallestJump = 5ms;
 constexpr Time kLongestHold = 2s;
+constexpr Time kLongJump = 1s;  // a shorter one leaves enough of the limit for a cut of 2 s
+constexpr Time kGap = 150ms;    // between two ticks, if this machine was stopped
+constexpr Time kJustWoken = 1s;
 
 }  // namespace
 
@@ -30,6 +34,8 @@ Detector::Detector(std::size_t machines, MachineId self, Time now)
       offset_(kClockOrigin - now),
       excused_until_(beats(kClockOrigin + (machines > kLargeJob ? kLargeJobGrace : 0s))),
       hold_until_(now),
+      ticked_at_(now),
+      woke_at_(now),
       stamps_(machines),
       direct_(machines),
       their_clock_(machines),
@@ -75,9 +81,19 @@ bool Detector::catch_up(Time clock, Time now) {
   if (jump <= 0s) return false;
   offset_ += jump;
   if (jump < kSmallestJump) return false;
+  if (jump >= kLongJump && now - ticked_at_ < kGap && now - woke_at_ >= kJustWoken) excuse(jump);
   missed_ = now < hold_until_ ? missed_ + jump : jump;
   hold_until_ = std::min(std::max(hold_until_, now) + jump / 3, now + kLongestHold);
   return true;
+}
+
+// A jump long after the pause comes from across a cut that has healed. Machines on this side were
+// heard since the pause, so it must not age their stamps.
+void Detector::excuse(Time jump) {
+  for (MachineId machine = 0; machine < stamps_.size(); ++machine) {
+    if (silent_[machine] || stamps_[machine] == 0) continue;
+    direct_[machine] = last_heard(machine) + beats(jump);
+  }
 }
 
 bool Detector::heard_directly(MachineId machine, Time now) {
@@ -92,6 +108,7 @@ bool Detector::heard_directly(MachineId machine, Time now) {
 }
 
 bool Detector::tick(Time now) {
+  if (now - std::exchange(ticked_at_, now) >= kGap) woke_at_ = now;
   const Beat current = beat(now);
   bool changed = false;
   for_each_machine(silent_, [&](MachineId machine) {

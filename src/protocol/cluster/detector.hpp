@@ -36,6 +36,7 @@ class Detector {
   Beat beat(Time now) const { return static_cast<Beat>(shared_clock(now) / kBeat); }
   Beat last_heard(MachineId machine) const;
   bool catch_up(Time clock, Time now);
+  void excuse(Time jump);
   void set_silent(MachineId machine, bool silent, Time now);
 
   const MachineId self_;
@@ -43,6 +44,8 @@ class Detector {
   const Beat excused_until_;  // for a machine that nobody has heard from yet
   Time hold_until_;           // no new suspicion before this
   Time missed_{};             // the sum of the jumps that led to the hold
+  Time ticked_at_;
+  Time woke_at_;
   Beat next_scan_ = 0;
 
   std::vector<Beat> stamps_;  // gossiped

@@ -1,0 +1,39 @@
+// When a machine is found silent after the shared clock has jumped.
+#include "protocol/cluster/detector.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tidelock::protocol::cluster {
+namespace {
+
+// m0 and m1 talk for 5 s, and then m1 falls silent. Just then, and after `gap` without a tick, m0
+// hears from m2, whose clock is 3 s ahead. Returns how long m0 takes to suspect m1.
+Time time_to_suspect(Time gap) {
+  Time now{};
+  std::array ours{Detector(3, 0, now), Detector(3, 1, now)};
+  for (; now < 5s; now += 20ms) {
+    for (MachineId id = 0; id < 2; ++id) {
+      Heartbeat heartbeat;
+      ours[id].describe(heartbeat, 1 - id, now);
+      ours[1 - id].receive(id, heartbeat, now);
+      ours[id].tick(now);
+    }
+  }
+  now += gap;
+  const Time jumped = now;
+  Heartbeat ahead;
+  Detector(3, 2, 0s).describe(ahead, 0, now + 3s);
+  ours[0].receive(2, ahead, now);
+  for (; !ours[0].silent()[1] && now < 20s; now += 20ms) ours[0].tick(now);
+  return now - jumped;
+}
+
+TEST(Detector, AJumpFromAcrossAHealedCutAgesNobodyOnThisSide) {
+  EXPECT_GT(time_to_suspect(0s), Detector::kSilenceLimit - 200ms);
+  EXPECT_LT(time_to_suspect(0s), Detector::kSilenceLimit + 200ms);
+}
+
+TEST(Detector, AJumpOnWakingCountsTowardsASilence) { EXPECT_LT(time_to_suspect(200ms), 1200ms); }
+
+}  // namespace
+}  // namespace tidelock::protocol::cluster
