@@ -57,14 +57,11 @@ Found by reading the requirements, the contract and the manual's pages on failur
 
 | Promise | The nearest check |
 |---|---|
-| The lab's job: 18 hours, 4,096 ranks with 256 MB windows, 2 million operations a second, and nodes that die | The soak has 24 ranks for 30 minutes. The scenarios strike jobs of up to 512 ranks; 4,096 have run only without faults, with small windows |
-| Leases are safe while clock rates differ by less than 15% | Simulated clocks are off by 0.01% at most |
-| Setting the date has no effect; a machine's suspension is counted | No test sets a clock or suspends a host. The simulator makes clocks jump |
-| No abandoned operation lands late, whatever one jump of the clock | No running process has had its clock moved. Only the simulator and a unit test check it, with jumps of 150 to 300 ms [since their fix](#the-repeat-on-00df3c8) |
-| The defaults of `--expel-after` (30 s) and `--hold-limit` (600 s) | The tests that time either limit set a shorter one |
-| Word that a flush returned leaves within 50 ms | The contract test waits 500 ms before it forbids a range in doubt |
-| Under a wrapper script, a death is noticed in 60 ms and a stop in 0.2 s | The lock is seen to pass on, untimed |
-| A host that dies during the roll call is named after 10 s | None: no test expects `stopped answering while the job was starting` |
+| The lab's job: 18 hours, 4,096 ranks with full 256 MB windows, 2 million operations a second, and nodes that die | 4,096 ranks are struck for 45 s at 20,000 epochs a second, and briefly with 256 MiB windows that are mostly untouched. The soaks have 24 ranks for 30 minutes |
+| Any of the fault promises on 16 real machines or more | One host, with at most 256 stand-ins under faults; [12 real machines](10-real-machines.md) on the baseline |
+| Setting the date has no effect; a machine's suspension is counted | No test sets a clock or suspends a host |
+| No abandoned operation lands late, whatever one jump of the clock, and while rates differ by 15% | No running process has had its clock moved. Only the simulator and a unit test check it |
+| Redialling on a path whose round trip is over 500 ms, or before Linux 6.15 | None with real sockets |
 
 ## Method
 

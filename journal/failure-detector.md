@@ -35,6 +35,17 @@ Current figures are in `docs/membership.md`.
 | With 18 of 37 machines deaf, a bystander suspected in 19 of 400 seeds | The same requests pushed a lonely stranger's out of the queue | Strangers first: 1 of 800. Every second turn instead of every third for replies and probes: 0 of 800. I had feared that this would slow recovery from a total cut; 60 trials of 2.5 s at 256 machines passed either way |
 | Expulsion up to 0.23 s *before* `--expel-after` | The last stamp precedes the fault | Silence counts from 0.6 s after it |
 
+## A jump that comes late
+
+In seed 20478793 one side of a partition had also been paused for 3.4 s. Its clock caught up only when the partition healed, 5 s later, and that aged the stamps of machines that it had heard a moment ago.
+One of them was cut off for 1.95 s just then, and was suspected.
+
+| Option | Why not, or why |
+|---|---|
+| Judge nobody for 2.4 s after any long jump | Passed 205,000 runs, but only because the checker restarts the 5 s at the end of a pause. By my reckoning a crash, and a harmless pause of the waiter 2 s later, would cost 5.9 s in place of 3.9 s |
+| Move all live stamps along with every jump | Likewise adds a pause to the wait for a crash. Not built |
+| **Move them only if this machine has not just woken** | Chosen. Silence is then seen exactly when it would have been without the jump |
+
 ## What is left
 
 When most of a large job goes at once, survivors find each other by chance, at about 12 probes a second. Two survivors of 1,000 would need most of a minute. A rate limit and a 3.6 s

@@ -130,7 +130,7 @@ That was wrong: in all 18 the waiter's machine knew of the abort. It had replace
 | Option | Why not, or why |
 |---|---|
 | A machine fails its waiters as it leaves | The answer needs a lease, and so a round trip with a machine that has gone. Not built |
-| End the ranks 150 ms after an abort, and let the engine stay alone | Covers every long farewell, but needs a new step in the engine and the launcher. Not built |
+| End the ranks 150 ms after an abort, and let the engine stay alone | Covers every long farewell, but needs a new step in the engine and the launcher. [Built later](start-and-end.md#ranks-need-not-outlive-an-abort) |
 | **Wait 150 ms for a link that appears during the farewell** | 49 of 60,000 runs failed before, over five faults and four sizes, and none after |
 
 The next 120,000 random seeds showed the same wait by another road, in 9314465 and 9336257. The two ends of a stuck pair are live to the detector, so each awaited the other, and calls passed the 10 s for a cut pair.
@@ -182,3 +182,13 @@ Every 100 ms was no better than 250 ms (13 against 7 over 4.5 s, in 120,000). I 
 What ships is the second row, with the hurried dials of [14-short-cuts.md](14-short-cuts.md), which come every 100 ms but only while TCP itself is timing out.
 On commit 6dee043 the longest call in the same 360,000 cuts took 4.95 s. That is the simulator's own figure, counted from the call, so it is if anything longer than the table's.
 It is a sample and no bound: the cause that seed 811 showed is still there.
+
+## A million seeds
+
+Sweeps of 100,000 had stopped finding anything. Larger ones, of up to 1,045,000 runs, found five more failures. Two are [at the end of a job](start-and-end.md#ranks-need-not-outlive-an-abort). None was a wrong byte.
+
+| Seed | What happened | Whose fault |
+|---|---|---|
+| 11047848 | A holder lost its lock to the hold limit, and woke while that was under way. The event then gave 0.2 s as its idle time | The system's. A rule for that time now fails 26 of 10,000 seeds of the old code |
+| 20173054 | An unlock went unanswered in a cut, and its origin hung until 5.03 s after the heal. Its report was filed then, "for no reason" | The checker's, which looked back 5 s from the report. For such reports it now looks back from the epoch's start, as it does for the origin's error |
+| 20478793 | A cut of 1.95 s made a machine unreachable | The system's: see [failure-detector.md](failure-detector.md#a-jump-that-comes-late) |

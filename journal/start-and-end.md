@@ -40,3 +40,34 @@ acknowledgment. And a machine whose links had all died neither heard nor spread 
 
 It also found one in the streams, by filling 58 GB. After an abort, two engines each held the other's records while seeing it as unreachable, and each answered every frame. The simulator splits frames, so the
 exchange grew exponentially. Those seeds still passed, since no promise was broken; only the memory showed it.
+
+### A missed abort must not look like a crash
+
+**Problem.** The first tests of aborts on separate hosts cut one of three off for 3 s. The others waited their 2.5 s and left with 10. It was not yet unreachable, which takes 3.6 s, so they closed its connections in order.
+When the cut healed it saw two crashes, needed no majority, and **exited with 0**, in 3 of 3 runs.
+
+The simulator had passed 180,000 seeds without seeing it, for two reasons. Its checker excused an exit that was taken for a crash after any recent fault. And its tolerant programs never abort, while its fatal ones fail anyway, so no status was ever wrong.
+A rule without the excuse, for jobs that fail, was broken in 57 of 65,000 runs.
+
+| Option | Why not, or why |
+|---|---|
+| Stay until the silent link is unreachable | Covers links only. A machine that has a stream and no link would still see a close |
+| Reset every connection at every exit | A machine that misses a *successful* end would wait out `--expel-after` and fail, where today it succeeds |
+| **If the job fails, close in order only to machines that have been heard to pass the verdict on** | 1 of the 65,000, and then 0 |
+
+The one that was left was a handshake. The dialler adopts a connection when it sends its proof, and the other engine exited before it read that. Unfinished handshakes are now reset too.
+The price is that a host which misses an abort learns of it only as silence, and ends after `--expel-after`.
+
+### Ranks need not outlive an abort
+
+Ranks used to run until their engine left. Every 100,000 seeds or so, that gave another way for a call to wait too long or fail for no reason, and I had mended three [one by one](simulator.md#waits-across-the-jobs-end).
+Two more came in the next 245,000: in 11028278 a holder in steady contact was taken for unreachable, since heartbeats stop in a farewell; in 11170085 a machine came back for its last 20 ms, and was then awaited for 2.5 s.
+
+| Option | Why not, or why |
+|---|---|
+| Count round trips during a farewell | Done, and it mends the first seed. It does nothing for the second |
+| Tell a machine that returns | Would mend the second alone. Not built |
+| End the ranks as soon as an abort is known | Their deaths would give errors and reclaims on machines that are a few milliseconds behind, in every abort |
+| **End them after 250 ms, which an ordinary abort never reaches** | Chosen. I had turned it down as too large a change, and it took about 20 lines |
+
+The engine is still told of each rank's end. Otherwise it could write to a process id that has been reused.
