@@ -6,9 +6,9 @@
 namespace tidelock::protocol::cluster {
 namespace {
 
-// m0 and m1 talk for 5 s, and then m1 falls silent. Just then, and after `gap` without a tick, m0
-// hears from m2, whose clock is 3 s ahead. Returns how long m0 takes to suspect m1.
-Time time_to_suspect(Time gap) {
+// m0 and m1 talk for 5 s, and then m1 falls silent. After `delay`, and then `gap` without a tick,
+// m0 hears from m2, whose clock is 3 s ahead. Returns how long m0 takes to suspect m1.
+Time time_to_suspect(Time delay, Time gap) {
   Time now{};
   std::array ours{Detector(3, 0, now), Detector(3, 1, now)};
   for (; now < 5s; now += 20ms) {
@@ -19,21 +19,28 @@ Time time_to_suspect(Time gap) {
       ours[id].tick(now);
     }
   }
+  const Time fell_silent = now;
+  for (; now < fell_silent + delay; now += 20ms) ours[0].tick(now);
   now += gap;
-  const Time jumped = now;
   Heartbeat ahead;
   Detector(3, 2, 0s).describe(ahead, 0, now + 3s);
   ours[0].receive(2, ahead, now);
   for (; !ours[0].silent()[1] && now < 20s; now += 20ms) ours[0].tick(now);
-  return now - jumped;
+  return now - fell_silent;
 }
 
 TEST(Detector, AJumpFromAcrossAHealedCutAgesNobodyOnThisSide) {
-  EXPECT_GT(time_to_suspect(0s), Detector::kSilenceLimit - 200ms);
-  EXPECT_LT(time_to_suspect(0s), Detector::kSilenceLimit + 200ms);
+  EXPECT_GT(time_to_suspect(0s, 0s), Detector::kSilenceLimit - 200ms);
+  EXPECT_LT(time_to_suspect(0s, 0s), Detector::kSilenceLimit + 200ms);
 }
 
-TEST(Detector, AJumpOnWakingCountsTowardsASilence) { EXPECT_LT(time_to_suspect(200ms), 1200ms); }
+TEST(Detector, AJumpFromAcrossAHealedCutDelaysNoSuspicion) {
+  EXPECT_LT(time_to_suspect(3300ms, 0s), Detector::kSilenceLimit + 200ms);
+}
+
+TEST(Detector, AJumpOnWakingCountsTowardsASilence) {
+  EXPECT_LT(time_to_suspect(0s, 200ms), 1400ms);
+}
 
 }  // namespace
 }  // namespace tidelock::protocol::cluster

@@ -81,15 +81,19 @@ bool Detector::catch_up(Time clock, Time now) {
   if (jump <= 0s) return false;
   offset_ += jump;
   if (jump < kSmallestJump) return false;
-  if (jump >= kLongJump && now - ticked_at_ < kGap && now - woke_at_ >= kJustWoken) excuse(jump);
   missed_ = now < hold_until_ ? missed_ + jump : jump;
-  hold_until_ = std::min(std::max(hold_until_, now) + jump / 3, now + kLongestHold);
+  if (jump >= kLongJump && now - ticked_at_ < kGap && now - woke_at_ >= kJustWoken) {
+    excuse(jump);
+  } else {
+    hold_until_ = std::min(std::max(hold_until_, now) + jump / 3, now + kLongestHold);
+  }
   return true;
 }
 
 // A jump long after the pause comes from across a cut that has healed. Machines on this side were
 // heard since the pause, so it must not age their stamps.
 void Detector::excuse(Time jump) {
+  excused_until_ += beats(jump);
   for (MachineId machine = 0; machine < stamps_.size(); ++machine) {
     if (silent_[machine] || stamps_[machine] == 0) continue;
     direct_[machine] = last_heard(machine) + beats(jump);

@@ -41,9 +41,9 @@ class Detector {
 
   const MachineId self_;
   Time offset_;
-  const Beat excused_until_;  // for a machine that nobody has heard from yet
-  Time hold_until_;           // no new suspicion before this
-  Time missed_{};             // the sum of the jumps that led to the hold
+  Beat excused_until_;  // for a machine that nobody has heard from yet
+  Time hold_until_;     // no new suspicion before this
+  Time missed_{};       // the sum of the jumps that led to the hold
   Time ticked_at_;
   Time woke_at_;
   Beat next_scan_ = 0;
