@@ -16,11 +16,13 @@ EXPEL_AFTER = 5
 SLACK = 1.5  # for processes to end on a busy host
 
 
-def start_job(mpi, net, go, aborting, stagger=0):
+def start_job(mpi, net, go, aborting, stagger=0, wrapper=()):
     """One rank on each host."""
     words = [f"go={go}", f"aborting={aborting}", f"stagger={stagger}"]
     shape = {"ranks": len(net.hosts), "machines": len(net.hosts), "net": net}
-    return Job(mpi, "launch/aborts", *words, **shape, options=["--expel-after", EXPEL_AFTER])
+    return Job(
+        mpi, "launch/aborts", *words, **shape, options=["--expel-after", EXPEL_AFTER, *wrapper]
+    )
 
 
 def start(*arguments, **settings):
@@ -104,6 +106,17 @@ def test_ranks_end_while_their_engines_await_a_silent_host(mpi, network, go):
     # The engines are still there to tell it.
     net.heal()
     check_that_all_name_one_abort(net, job.processes, aborting=1)
+
+
+def test_a_wrapper_has_time_to_clean_up_after_its_rank_was_ended_early(mpi, network, go):
+    net = network(3)
+    wrapper = ["sh", "-c", '"$@"; sleep 0.4; echo cleaned up', "wrapper"]
+    job = start_job(mpi, net, go, aborting=1, wrapper=wrapper)
+    net.isolate(2)
+    abort_at(go, time.monotonic())
+    eventually(lambda: state(job.pids[1]) == "Z")
+    net.heal()
+    assert "cleaned up" in job.processes[1].wait(check=False).stdout
 
 
 def test_an_abort_goes_round_a_cut_link_and_does_not_wait_for_it(mpi, network, go):

@@ -175,7 +175,9 @@ void RankProcesses::dismiss() {
 
 void RankProcesses::terminate() {
   dismiss();
-  std::erase_if(by_child_, [](const auto& entry) { return entry.second->ended; });
+  // A wrapper whose program was dismissed early may still be cleaning up.
+  std::erase_if(by_child_,
+                [](const auto& entry) { return entry.second->ended && !entry.second->dismissed; });
   const Time deadline = read_clock() + kTerminateGrace;
   while (!by_child_.empty() && read_clock() < deadline) {
     std::this_thread::sleep_for(2ms);
