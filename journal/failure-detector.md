@@ -44,7 +44,11 @@ One of them was cut off for 1.95 s just then, and was suspected.
 |---|---|
 | Judge nobody for 2.4 s after any long jump | Passed 205,000 runs, but only because the checker restarts the 5 s at the end of a pause. By my reckoning a crash, and a harmless pause of the waiter 2 s later, would cost 5.9 s in place of 3.9 s |
 | Move all live stamps along with every jump | Likewise adds a pause to the wait for a crash. Not built |
-| **Move them only if this machine has not just woken** | Chosen. Silence is then seen exactly when it would have been without the jump |
+| **Move them only if this machine has not just woken** | Chosen. Silence is then seen when it would have been without the jump |
+
+On running processes, a cut of 1.75 s at the heal caused errors in 8 of 8 trials before, and in 0 of 8 after.
+My first version kept the hold after such a jump. An independent check aimed a real silence at it, and calls took 5.2 to 5.3 s, as they had taken 5.1 s before. The simulator cannot see that, since it restarts the 5 s at the heal.
+Stamps that have been moved need no hold, so it is gone.
 
 ## What is left
 

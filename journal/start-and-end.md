@@ -71,3 +71,4 @@ Two more came in the next 245,000: in 11028278 a holder in steady contact was ta
 | **End them after 250 ms, which an ordinary abort never reaches** | Chosen. I had turned it down as too large a change, and it took about 20 lines |
 
 The engine is still told of each rank's end. Otherwise it could write to a process id that has been reused.
+That brought a regression, which the independent check found: a wrapper whose program had ended early was no longer waited for, and lost its second of grace in 6 of 6 trials. It is waited for again.
