@@ -88,6 +88,23 @@ TEST(Stall, IsRedialledInAHurryWhileALivePeersPathLosesPackets) {
   EXPECT_EQ(dials, (std::vector<Time>{2s, 2100ms, 2200ms, 4200ms}));
 }
 
+TEST(Stall, IsNotRedialledAtOnceAfterDialsHaveCrossedOnASlowPath) {
+  const auto first_dial = [](Time lag) {
+    Link link(0);
+    Dialer dialer;
+    link.probe_at_once({1s, 1s});
+    link.flush({1s, 1s});
+    EXPECT_TRUE(dialer.adopt(1, 0, false, 1s - lag));
+    EXPECT_TRUE(dialer.adopt(1, 1, true, 1s));
+    EXPECT_FALSE(dialer.dial_if_due(link, Dialer::Stream::kOpen, true, 1500ms));
+    Time now = 1520ms;
+    while (now < 5s && !dialer.dial_if_due(link, Dialer::Stream::kNone, true, now)) now += 20ms;
+    return now;
+  };
+  EXPECT_EQ(first_dial(1ms), 1520ms);
+  EXPECT_EQ(first_dial(300ms), 1800ms);
+}
+
 TEST(Stall, BeforeTheFirstConnectionIsAlsoRedialledOftenWhileThePeerIsLive) {
   Link link(0);
   Dialer dialer;

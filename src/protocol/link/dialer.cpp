@@ -23,8 +23,11 @@ std::optional<Dialer::Dial> Dialer::dial_if_due(const Link& link, Stream stream,
   Time gap = hurry ? kHurriedGap : peer_live ? kGapWhileLive : kRedialEvery;
   if (stream == Stream::kNone) {
     if (!link.out.has_unsent() && !link.out.waiting_since()) return std::nullopt;
+    // On a slow path, a dial now would displace the connection that is about to arrive, and so on.
+    if (now - adopted_at_ < kRedialEvery && now - connected_at_ < rival_lag_) return std::nullopt;
     gap = std::min(gap, gap_);
   } else {
+    connected_at_ = now;
     const Time stalled_for = now - std::max(link.stalled_since().value_or(now), adopted_at_);
     if (stalled_for < (hurry ? kHurryAfter : kRedialEvery)) return std::nullopt;
   }
@@ -38,8 +41,9 @@ bool Dialer::adopt(std::uint64_t generation, MachineId from, bool connected, Tim
   const std::pair offered(generation, from);
   newest_generation_ = std::max(newest_generation_, generation);
   if (connected && offered < adopted_) return false;
+  rival_lag_ = generation == adopted_.first ? std::min(now - adopted_at_, kGapWhileLive) : 0s;
   adopted_ = offered;
-  adopted_at_ = dialed_at_ = now;
+  adopted_at_ = dialed_at_ = connected_at_ = now;
   gap_ = kGapAfterAdopting;
   return true;
 }

@@ -31,7 +31,9 @@ class Dialer {
   std::uint64_t newest_generation_ = 0;
   Time dialed_at_ = kLongAgo;
   Time adopted_at_ = kLongAgo;
-  Time gap_{};  // grows while dialling brings nothing
+  Time connected_at_ = kLongAgo;  // when the link last had a connection
+  Time rival_lag_{};              // between the last two connections, if both ends dialled at once
+  Time gap_{};                    // grows while dialling brings nothing
 };
 
 }  // namespace tidelock::protocol
