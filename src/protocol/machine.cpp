@@ -37,8 +37,9 @@ Machine::~Machine() = default;
 
 void Machine::set_clock(Time clock) {
   if (clock <= now_.real) return;
-  now_.running += std::min(clock - now_.real, kLongestStep);
-  now_.real = clock;
+  const Time step = clock - std::exchange(now_.real, clock);
+  now_.running += std::min(step, kLongestStep);
+  if (step > kLongestStep) membership_.woke(step - kLongestStep, now_.running);
 }
 
 bool Machine::from_rank(Rank rank, const wire::Record& given) {

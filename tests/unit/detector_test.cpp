@@ -6,9 +6,9 @@
 namespace tidelock::protocol::cluster {
 namespace {
 
-// m0 and m1 talk for 5 s, and then m1 falls silent. After `delay`, and then `gap` without a tick,
-// m0 hears from m2, whose clock is 3 s ahead. Returns how long m0 takes to suspect m1.
-Time time_to_suspect(Time delay, Time gap) {
+// m0 and m1 talk for 5 s, and then m1 falls silent. After `delay`, m0 sleeps for `slept`, and then
+// hears from m2, whose clock is 3 s ahead. Returns how long m0 takes to suspect m1.
+Time time_to_suspect(Time delay, Time slept) {
   Time now{};
   std::array ours{Detector(3, 0, now), Detector(3, 1, now)};
   for (; now < 5s; now += 20ms) {
@@ -21,7 +21,7 @@ Time time_to_suspect(Time delay, Time gap) {
   }
   const Time fell_silent = now;
   for (; now < fell_silent + delay; now += 20ms) ours[0].tick(now);
-  now += gap;
+  if (slept > 0s) ours[0].woke(slept, now);
   Heartbeat ahead;
   Detector(3, 2, 0s).describe(ahead, 0, now + 3s);
   ours[0].receive(2, ahead, now);
@@ -38,9 +38,12 @@ TEST(Detector, AJumpFromAcrossAHealedCutDelaysNoSuspicion) {
   EXPECT_LT(time_to_suspect(3300ms, 0s), Detector::kSilenceLimit + 200ms);
 }
 
-TEST(Detector, AJumpOnWakingCountsTowardsASilence) {
-  EXPECT_LT(time_to_suspect(0s, 200ms), 1400ms);
+TEST(Detector, ABriefPauseExplainsOnlyItsShareOfAJump) {
+  EXPECT_GT(time_to_suspect(0s, 100ms), Detector::kSilenceLimit - 300ms);
+  EXPECT_LT(time_to_suspect(3100ms, 100ms), Detector::kSilenceLimit + 200ms);
 }
+
+TEST(Detector, AJumpOnWakingCountsTowardsASilence) { EXPECT_LT(time_to_suspect(0s, 3s), 1200ms); }
 
 }  // namespace
 }  // namespace tidelock::protocol::cluster

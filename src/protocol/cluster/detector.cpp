@@ -2,7 +2,6 @@
 #include "protocol/cluster/detector.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace tidelock::protocol::cluster {
 namespace {
@@ -24,7 +23,6 @@ constexpr Time kLargeJobGrace = 8s;
 constexpr Time kSmallestJump = 5ms;
 constexpr Time kLongestHold = 2s;
 constexpr Time kLongJump = 1s;  // a shorter one leaves enough of the limit for a cut of 2 s
-constexpr Time kGap = 150ms;    // between two ticks, if this machine was stopped
 constexpr Time kJustWoken = 1s;
 
 }  // namespace
@@ -34,7 +32,6 @@ Detector::Detector(std::size_t machines, MachineId self, Time now)
       offset_(kClockOrigin - now),
       excused_until_(beats(kClockOrigin + (machines > kLargeJob ? kLargeJobGrace : 0s))),
       hold_until_(now),
-      ticked_at_(now),
       woke_at_(now),
       stamps_(machines),
       direct_(machines),
@@ -82,16 +79,24 @@ bool Detector::catch_up(Time clock, Time now) {
   offset_ += jump;
   if (jump < kSmallestJump) return false;
   missed_ = now < hold_until_ ? missed_ + jump : jump;
-  if (jump >= kLongJump && now - ticked_at_ < kGap && now - woke_at_ >= kJustWoken) {
-    excuse(jump);
+  Time aged = now - woke_at_ < kJustWoken ? std::min(jump, slept_) : 0s;
+  if (jump - aged >= kLongJump) {
+    excuse(jump - aged);
   } else {
-    hold_until_ = std::min(std::max(hold_until_, now) + jump / 3, now + kLongestHold);
+    aged = jump;
   }
+  slept_ -= std::min(slept_, aged);
+  hold_until_ = std::min(std::max(hold_until_, now) + aged / 3, now + kLongestHold);
   return true;
 }
 
-// A jump long after the pause comes from across a cut that has healed. Machines on this side were
-// heard since the pause, so it must not age their stamps.
+void Detector::woke(Time slept, Time now) {
+  slept_ = now - woke_at_ < kJustWoken ? slept_ + slept : slept;
+  woke_at_ = now;
+}
+
+// A jump that no recent pause explains comes from across a cut that has healed. Machines on this
+// side were heard since the pause behind it, so it must not age their stamps.
 void Detector::excuse(Time jump) {
   excused_until_ += beats(jump);
   for (MachineId machine = 0; machine < stamps_.size(); ++machine) {
@@ -112,7 +117,6 @@ bool Detector::heard_directly(MachineId machine, Time now) {
 }
 
 bool Detector::tick(Time now) {
-  if (now - std::exchange(ticked_at_, now) >= kGap) woke_at_ = now;
   const Beat current = beat(now);
   bool changed = false;
   for_each_machine(silent_, [&](MachineId machine) {

@@ -16,6 +16,8 @@ class Detector {
   // Fills in the clock, the echo and the ages.
   void describe(Heartbeat& heartbeat, MachineId to, Time now) const;
   void receive(MachineId from, const Heartbeat& heartbeat, Time now);
+  // This machine was stopped, and `now` leaves out `slept`.
+  void woke(Time slept, Time now);
 
   // These return whether silent() changed.
   bool heard_directly(MachineId machine, Time now);
@@ -44,8 +46,8 @@ class Detector {
   Beat excused_until_;  // for a machine that nobody has heard from yet
   Time hold_until_;     // no new suspicion before this
   Time missed_{};       // the sum of the jumps that led to the hold
-  Time ticked_at_;
   Time woke_at_;
+  Time slept_{};  // before woke_at_, and not yet made up by a jump
   Beat next_scan_ = 0;
 
   std::vector<Beat> stamps_;  // gossiped

@@ -33,6 +33,7 @@ class Gossip {
   void flood(const Datagram& datagram) const;
 
   const Roster& roster() const { return roster_; }
+  void woke(Time slept, Time now) { detector_.woke(slept, now); }
   const Detector& detector() const { return detector_; }
   const Overlay& overlay() const { return overlay_; }
   bool is_expelled() const { return roster_.final()[self_]; }

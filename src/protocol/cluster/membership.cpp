@@ -240,6 +240,8 @@ void Membership::tick(Time now) {
   parts_->settle(now);
 }
 
+void Membership::woke(Time slept, Time now) { parts_->gossip.woke(slept, now); }
+
 MachineState Membership::state(MachineId machine) const { return parts_->roster.state(machine); }
 
 std::vector<MachineId> Membership::lifelines() const {

@@ -69,7 +69,8 @@ class Membership {
   ~Membership();
 
   void receive(MachineId from, Bytes payload, Time now);
-  void tick(Time now);  // about every 20 ms
+  void tick(Time now);              // about every 20 ms
+  void woke(Time slept, Time now);  // `slept` has just been left out
 
   MachineState state(MachineId machine) const;
   // A few machines to keep an idle connection to, so that their kernels can confirm a crash.
