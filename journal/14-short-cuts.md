@@ -36,5 +36,8 @@ In `pauses-cut`, seeds 1 to 3 went from 7.5, 9.6 and 9.6 s to 2.2 s each. The ol
 These figures are of the first version, before a link without a connection had its dials capped too; [the manual](../docs/failures.md#scenarios) has those of what ships.
 `make test` runs ten cuts of 1.8 s, 0.2 s apart. That failed 7 of 8 times with the old engine, and 0 of 8 with the new, whose longest epoch took 1.94 s.
 
+**Dials that cross.** In seed 40163060 packets were up to 400 ms late, and both ends dialled at once. The end whose connection lost was reset before the winner had reached it, and dialled again at once. That dial displaced the winner,
+and so on for 5 s. A longer fixed wait after a reset would slow every recovery on a fast network. So after two rivals an end waits for as long as lay between them, which is next to nothing there, and at most 500 ms.
+
 **Left.** Hurrying starts 1.5 s after a cut: 0.5 s to probe, and 1 s without an answer. So cuts of under 1 s with very short gaps, the last row, gain least. On a path whose round trip is over 500 ms the hurried dials all fail,
 and the stream waits for TCP's own retry.

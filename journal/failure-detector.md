@@ -50,6 +50,9 @@ On running processes, a cut of 1.75 s at the heal caused errors in 8 of 8 trials
 My first version kept the hold after such a jump. An independent check aimed a real silence at it, and calls took 5.2 to 5.3 s, as they had taken 5.1 s before. The simulator cannot see that, since it restarts the 5 s at the heal.
 Stamps that have been moved need no hold, so it is gone.
 
+The next check put a pause of 0.3 s just before the heal, and both faults came back: 5.2 s in 3 of 3 runs, and errors in 5 of 8. "Has just woken" was a guess from the gap between ticks, and any gap explained any jump.
+The machine knows how long it was stopped, so it now tells the detector, and stamps age by that much only. A heal within 1 s of a long pause still counts as part of it.
+
 ## What is left
 
 When most of a large job goes at once, survivors find each other by chance, at about 12 probes a second. Two survivors of 1,000 would need most of a minute. A rate limit and a 3.6 s
