@@ -4,7 +4,7 @@ The other checkers were written beside the system and may share its blind spots.
 project's requirements, its contract and its manual. A second author later listed the promises afresh, and added numbers 18 to 33.
 Neither wrote any of the system. The first read the source only after the first findings; the second read the new copying and sending code to aim the faults at it.
 That code, non-temporal copies and frames sent by reference, was removed in `f02b9cf` and does not ship. A third checker, who wrote none of the system or the tests, then [repeated every fault check](#the-repeat-on-f02b9cf).
-A fourth, likewise independent, [repeated some of them](#the-repeat-on-00df3c8) after the fix for clock jumps, and a fifth [repeated them](#the-repeat-on-6dee043) after the last fixes.
+A fourth, likewise independent, [repeated some of them](#the-repeat-on-00df3c8) after the fix for clock jumps, and others [repeated them](#the-repeat-on-6dee043) after each later round of fixes.
 
 **It has run on one host only**, with stand-in machines and up to 32 network namespaces. No real machines were
 available, so a run on 32 of them is still owed.
@@ -321,3 +321,28 @@ Each makes about 33 cuts of 0.5 to 1.95 s, 0.2 to 0.5 s apart, allows no error, 
 caught a planted report whose offsets wrapped at 128 MiB. The simulator's tests in `make test` pass with the hurried redial turned off, and with the 300 ms step put back. Unit tests guard both, and a scenario guards the first.
 
 `large-4096-queue-freeze` stalled for 3.52 s here. On `c0f3939`, on a host that other tests were overloading, its first grant came after 3.96 s and its stall was 4.98 s.
+
+## Three more repeats
+
+Tests written for the uncovered promises found [a wrong exit status](start-and-end.md#a-missed-abort-must-not-look-like-a-crash), and its fix led to others. After each round a new checker, who had written none of it, repeated the checks on one shared host and added trials of their own.
+None saw a wrong answer or a lost write.
+
+| | `4f03580` | `d6a8ef6` | `0a406c7` |
+|---|---|---|---|
+| The audit, with seeds 9401, 9501 and 9601 | 32 of 32 | 32 of 32 | 32 of 32 |
+| Its longest wait, but for a cut pair's 8.52 s | 4.07 s | 3.81 s | 4.17 s |
+| Histories | 2 of 2 | 2 of 2 | 2 of 2 |
+| Scenarios | 294 of 294 | 294 of 294 | **293 of 294** |
+| `large-4096-cargo`: longest wait | 3.52 s | Not run | 3.57 s |
+| Simulator: failed seeds | 0 of 150,000 | 1 of 250,000 | 0 of 150,000 |
+| Found, and since fixed | [A late suspicion](failure-detector.md#a-jump-that-comes-late); a wrapper's lost grace | The same suspicion by another road; [crossed dials](14-short-cuts.md) | |
+
+The soaks last ran on the engine of `6dee043`, and the mutations on `4f03580`. The simulator's new date for an abandoned unlock's report (`1ff2a87`) was judged looser, and justified: the origin's error was already held to the same window.
+Its dismissed ranks (`7a848a4`) end at once, so the calls of real ranks that catch `SIGTERM` are no longer simulated; in eight real trials the longest took 3.48 s.
+
+**Open: one failure of `flapping`**, with cuts of 2 s and gaps of 0.4 s, at a load of about 104 beside a job of 1,000 machines. A host was silent for about 4 s, so calls failed and a lock was reclaimed; every epoch was counted.
+Either the host stretched a cut or the engines missed a gap. The scenario did not record how long its cuts lasted, and now prints that. To look for a regression I ran it on `6dee043` and `0a406c7` side by side,
+nine times each, with gaps of 0.4 and 0.2 s. All passed, with the same waits, but the load reached only 45. That does not clear it.
+
+**Left, and stated in the manual.** A call took 5.17 s when its own machine was frozen for 1.9 s of the wait. Ctrl-C to a `--self` launcher whose engine is stopped ends only that host.
+A host that just misses the end of a successful job lists the others as crashed.

@@ -37,12 +37,15 @@ def flapping(launcher, away, back, rounds=30):
     with Network(4) as net:
         seconds = (away + back) * rounds + 1
         job = start(launcher, "load", ranks=12, machines=4, net=net, seconds=seconds)
+        late = 0
         for _ in range(rounds):
             time.sleep(back)
             healing = time.monotonic() + away
             net.isolate(1)
             time.sleep(max(0, healing - time.monotonic()))
             net.heal()
+            late = max(late, time.monotonic() - healing)
+        print(f"no cut lasted more than {away + late:.2f} s", flush=True)
         figures = figures_of(job.wait(timeout=60), "load")
     assert 0.75 * away < figures["longest_s"] < 5, figures
     return figures
