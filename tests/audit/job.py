@@ -150,11 +150,6 @@ class Job:
         machine = self._a_machine()
         self._cut([machine], self._others(machine), 1.2, one_way=self.random.random() < 0.5)
 
-    def _connections_reset(self, host):
-        table = self.launcher.spawn(*self.net.prefix(host), "cat", "/proc/net/snmp").wait().stdout
-        names, values = (line.split() for line in table.splitlines() if line.startswith("Tcp:"))
-        return int(values[names.index("EstabResets")])
-
     def _cut_repeatedly(self, machine, shortest, longest):
         """For 20 s, the machine is in touch only for gaps of 0.2 to 0.5 s."""
         end = time.monotonic() + 20
@@ -167,9 +162,10 @@ class Job:
     def flap(self):
         """These cuts are long enough for hurried dials, which replace streams in mid-frame."""
         machine = self._a_machine()
-        before = self._connections_reset(machine)
+        before = self.net.tcp_counter(machine, "EstabResets")
         self._cut_repeatedly(machine, 1.6, 1.95)  # cutting and healing take time too
-        assert self._connections_reset(machine) > before, "no connection was replaced"
+        after = self.net.tcp_counter(machine, "EstabResets")
+        assert after > before, "no connection was replaced"
 
     def flutter(self):
         """These end before the hurry starts, or as it does, so dials race TCP's own retries."""

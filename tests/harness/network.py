@@ -99,6 +99,12 @@ class Network:
         some = f"meta l4proto tcp meta length > 1000 numgen random mod {one_in} == 0"
         self.nft(host, f"add rule ip faults loss {some} counter reject with tcp reset")
 
+    def tcp_counter(self, host, name):
+        """One of the counters that the host's kernel keeps, such as ActiveOpens."""
+        table = _run(*self.prefix(host), "cat", "/proc/net/snmp")
+        names, values = (line.split() for line in table.splitlines() if line.startswith("Tcp:"))
+        return int(values[names.index(name)])
+
     def muffle(self, host):
         """Lets only TCP's bare acknowledgments reach the host, until heal(). Unlike a one-way cut,
         this does not stop its streams from sending."""

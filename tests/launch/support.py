@@ -30,6 +30,16 @@ def eventually(probe, timeout=60):
     return result
 
 
+def times_of_ending(hosts, timeout=30):
+    """Waits for each of the launchers, and returns when it ended."""
+    ended, deadline = {}, time.monotonic() + timeout
+    while running := [host for host in hosts if host not in ended]:
+        assert time.monotonic() < deadline, [host.output for host in running]
+        ended |= {host: time.monotonic() for host in running if not host.running()}
+        time.sleep(0.01)
+    return [ended[host] for host in hosts]
+
+
 def ready(job, count):
     """Waits until `count` of the subject's ranks are ready, and returns their reports."""
     eventually(lambda: len(reports(job.output, "ready")) >= count or not job.running())

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from harness.faults import Job
-from launch.support import eventually, state
+from launch.support import eventually, state, times_of_ending
 
 each = pytest.mark.parametrize
 
@@ -36,13 +36,11 @@ def abort_at(go, instant):
     return instant
 
 
-def times_of_ending(hosts, timeout=30):
-    ended, deadline = {}, time.monotonic() + timeout
-    while running := [host for host in hosts if host not in ended]:
-        assert time.monotonic() < deadline, [host.output for host in running]
-        ended |= {host: time.monotonic() for host in running if not host.running()}
-        time.sleep(0.01)
-    return [ended[host] for host in hosts]
+def abort_while_the_last_is_cut_off(mpi, net, go, wrapper=()):
+    job = start_job(mpi, net, go, aborting=1, wrapper=wrapper)
+    net.isolate(net.hosts[-1])
+    abort_at(go, time.monotonic())
+    return job
 
 
 def verdict_of(host):
@@ -74,9 +72,7 @@ def test_rival_aborts_give_every_host_one_status_and_reason(mpi, network, go, co
 
 def test_an_abort_reaches_a_host_behind_a_short_cut(mpi, network, go):
     net = network(3)
-    hosts = start(mpi, net, go, aborting=1)
-    net.isolate(2)
-    abort_at(go, time.monotonic())
+    hosts = abort_while_the_last_is_cut_off(mpi, net, go).processes
     time.sleep(1)
     net.heal()
     check_that_all_name_one_abort(net, hosts, aborting=1)
@@ -86,9 +82,7 @@ def test_an_abort_reaches_a_host_behind_a_short_cut(mpi, network, go):
 def test_a_host_that_just_misses_an_abort_does_not_succeed(mpi, network, go, away):
     """The others leave after 2.5 s, when they do not yet count it as unreachable."""
     net = network(3)
-    hosts = start(mpi, net, go, aborting=1)
-    net.isolate(2)
-    abort_at(go, time.monotonic())
+    hosts = abort_while_the_last_is_cut_off(mpi, net, go).processes
     time.sleep(away)
     net.heal()
     check_that_all_name_one_abort(net, hosts[:2], aborting=1)
@@ -99,9 +93,7 @@ def test_a_host_that_just_misses_an_abort_does_not_succeed(mpi, network, go, awa
 
 def test_ranks_end_while_their_engines_await_a_silent_host(mpi, network, go):
     net = network(3)
-    job = start_job(mpi, net, go, aborting=1)
-    net.isolate(2)
-    abort_at(go, time.monotonic())
+    job = abort_while_the_last_is_cut_off(mpi, net, go)
     eventually(lambda: all(state(pid) == "Z" for pid in job.pids[:2]))
     # The engines are still there to tell it.
     net.heal()
@@ -111,9 +103,7 @@ def test_ranks_end_while_their_engines_await_a_silent_host(mpi, network, go):
 def test_a_wrapper_has_time_to_clean_up_after_its_rank_was_ended_early(mpi, network, go):
     net = network(3)
     wrapper = ["sh", "-c", '"$@"; sleep 0.4; echo cleaned up', "wrapper"]
-    job = start_job(mpi, net, go, aborting=1, wrapper=wrapper)
-    net.isolate(2)
-    abort_at(go, time.monotonic())
+    job = abort_while_the_last_is_cut_off(mpi, net, go, wrapper)
     eventually(lambda: state(job.pids[1]) == "Z")
     net.heal()
     assert "cleaned up" in job.processes[1].wait(check=False).stdout

@@ -2,7 +2,6 @@
 
 import signal
 import time
-from pathlib import Path
 
 from harness.network import Network
 from harness.process import send_signal
@@ -14,11 +13,8 @@ MOST_EXTRA = 10
 HANDSHAKE_LIMIT = 8  # seconds for which a connection that the cut caught half made is kept
 
 
-def _dials(pid):
-    """The TCP connections that have been dialled on the process's host."""
-    table = Path(f"/proc/{pid}/net/snmp").read_text()
-    names, values = (line.split() for line in table.splitlines() if line.startswith("Tcp:"))
-    return int(values[names.index("ActiveOpens")])
+def _dials(net):
+    return sum(net.tcp_counter(host, "ActiveOpens") for host in net.hosts)
 
 
 def _descriptors(engines):
@@ -41,10 +37,10 @@ def cut_pair(launcher, one_way, seconds=5):
         engines = job.groups
         time.sleep(2)  # a lifeline that was missed at the start is dialled again by then
         before = _watch(engines, 0.5, min)
-        dials = -sum(map(_dials, engines))
+        dials = -_dials(net)
         net.cut([0], [1], one_way)
         during = _watch(engines, seconds, max)
-        dials += sum(map(_dials, engines))
+        dials += _dials(net)
         net.heal()
         deadline = time.monotonic() + HANDSHAKE_LIMIT + 2
         while (after := _watch(engines, 0.5, min)) != before and time.monotonic() < deadline:

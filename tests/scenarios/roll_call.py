@@ -3,20 +3,12 @@
 import time
 
 from harness.network import Network
-from launch.support import only_message
+from launch.support import only_message, times_of_ending
 from scenarios.common import PROGRAM
 
 HOSTS = 20  # hosts 1 to 16 answer to host 0, and the rest to host 1
 PLACES = {"root": 0, "branch": 1, "leaf": 17}
 LIMIT = 10
-
-
-def _seconds_until_each_ends(processes, since, timeout):
-    ended = {}
-    while len(ended) < len(processes) and (elapsed := time.monotonic() - since) < timeout:
-        ended = {process: elapsed for process in processes if not process.running()} | ended
-        time.sleep(0.01)
-    return list(ended.values())
 
 
 def death(launcher, victim):
@@ -28,7 +20,7 @@ def death(launcher, victim):
         time.sleep(2)  # for all of them to answer
         struck = time.monotonic()
         shares.pop(victim).kill()
-        waits = _seconds_until_each_ends(shares, struck, timeout=3 * LIMIT)
+        waits = [end - struck for end in times_of_ending(shares, timeout=3 * LIMIT)]
         expected = f" {net.addresses[victim]} stopped answering while the job was starting"
         for share in shares:
             result = share.wait(timeout=0, check=False)

@@ -32,9 +32,7 @@ struct Strips {
     CHECK_MPI(MPI_Win_flush_local(target, window.win));
   }
 
-  // Reads this rank's target's target, so that the bytes come from a third rank.
   void verify(bool rewritten) const {
-    const int far = (target + shift) % ranks;
     for (int place = 0; place < kStrips; ++place) {
       std::vector<Cell> cells(kStrip);
       CHECK_MPI(MPI_Get(cells.data(), kStrip, MPI_INT64_T, far, offset(place), kStrip, MPI_INT64_T,
@@ -47,6 +45,7 @@ struct Strips {
   Window window{static_cast<MPI_Aint>(number("mib", 256)) << 20, "untouched"};
   const int shift = ranks / 2 + 1;
   const int target = (me + shift) % ranks;
+  const int far = (target + shift) % ranks;  // is read, so that the bytes come from a third rank
 };
 
 void check_a_long_sum(MPI_Comm comm, Cell members, Cell sum_of_ranks) {
@@ -75,7 +74,7 @@ CASE(wide_windows) {
   if (doomed(me)) sleep_for(300);
   CHECK_MSG(!doomed(me), "the holder was never struck");
 
-  const int far = (strips.target + strips.shift) % ranks;
+  const int far = strips.far;
   std::vector<Report> reports;
   const double began = now();
   CHECK_MPI(window.lock(far));
