@@ -5,8 +5,9 @@ JOBS ?= $(shell nproc)
 TEST_JOBS ?= $(shell echo $$(($(JOBS) < 8 ? 4 : $(JOBS) / 2)))
 SANITIZE ?=
 PYTEST_FLAGS ?=
+PYTHON ?= $(if $(CONDA_BUILD_SYSROOT),python3,/usr/bin/python3)
 
-INSTALL = scripts/install-packages.sh packages/build.txt
+INSTALL = scripts/install-packages.sh packages/build.txt $(if $(filter f77,$(FC)),packages/fortran.txt)
 CONFIGURE = cmake -S . -B $(BUILD) -G Ninja -DTIDELOCK_SANITIZE=$(SANITIZE)
 COMPILE = $(CONFIGURE) && cmake --build $(BUILD) --parallel $(JOBS) --target
 
@@ -14,32 +15,35 @@ COMPILE = $(CONFIGURE) && cmake --build $(BUILD) --parallel $(JOBS) --target
 .NOTPARALLEL:
 
 all:
-	$(INSTALL) packages/fortran.txt
-	$(COMPILE) src/mpi/all src/fortran/all src/launch/all examples/all
+	$(INSTALL)
+	$(COMPILE) product examples/all
 
 package: all
 	$(INSTALL) packages/package.txt
 	cd $(BUILD) && cpack
 
 everything:
-	$(INSTALL) packages/fortran.txt packages/test.txt
+	$(INSTALL) packages/test.txt
 	$(COMPILE) all
 
 test: everything
-	/usr/bin/python3 -m pytest --build=$(BUILD) -n $(TEST_JOBS) -q $(PYTEST_FLAGS)
+	$(PYTHON) -m pytest --build=$(BUILD) -n $(TEST_JOBS) -q $(PYTEST_FLAGS)
 
 demo:
 	$(INSTALL) packages/demo.txt
-	$(COMPILE) mpiexec examples/all
+	$(COMPILE) product examples/all
 	examples/ensemble/demo.sh $(BUILD)
 
 bench:
 	$(INSTALL) packages/bench.txt
-	$(COMPILE) mpiexec examples/all bench/all
+	$(COMPILE) product examples/all bench/all
 	bench/run.sh $(BUILD)
 
-lint: everything
-	JOBS=$(JOBS) scripts/lint.sh $(BUILD)
+# clang-tidy needs nothing built, and cannot read GCC's precompiled headers.
+lint:
+	$(INSTALL) packages/test.txt
+	cmake -S . -B $(BUILD)-lint -G Ninja -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON
+	JOBS=$(JOBS) scripts/lint.sh $(BUILD)-lint
 
 clean:
-	rm -rf $(BUILD)
+	rm -rf $(BUILD) $(BUILD)-lint

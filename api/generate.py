@@ -33,13 +33,15 @@ def generate_c(description: Description, build: Path) -> None:
 
 def generate_fortran(description: Description, build: Path) -> None:
     parts = fortran_modules.module_parts(description)
-    for fragment in "shared", "no_status":
+    for fragment in "shared", "no_status", "narrow_integers", "wide_integers":
         parts[fragment] = (API / f"templates/{fragment}.f.in").read_text().splitlines()
-    write(build / "include/mpif.h", "mpif.h", parts)
+    for folder, integers in ("include", "narrow_integers"), ("include/wide", "wide_integers"):
+        write(build / folder / "mpif.h", "mpif.h", {**parts, "integers": parts[integers]})
     write(build / "include/mpif-ext.h", "mpif-ext.h", parts)
     write(build / "generated/fortran/modules.f90", "modules.f90", parts)
-    entries = {"entries": fortran_entries.entries(description)}
-    write(build / "generated/fortran/entries.cpp", "entries.cpp", entries)
+    for prefix in "", "p":
+        entries = {"entries": fortran_entries.entries(description, prefix)}
+        write(build / f"generated/fortran/{prefix}mpi_entries.cpp", "entries.cpp", entries)
 
 
 if __name__ == "__main__":

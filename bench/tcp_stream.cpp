@@ -2,7 +2,7 @@
 // Like the bulk workloads, it moves 1 MiB at a time between two 8 MiB buffers.
 // Usage: tcp_stream SECONDS [polling]. Each end has a core of its own, as a polling MPI rank has.
 #include <arpa/inet.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sched.h>
 #include <sys/socket.h>
 #include <sys/wait.h>

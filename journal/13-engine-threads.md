@@ -26,5 +26,7 @@ Both bold rows ship. On the idle host, five alternating runs on 32 cores, the me
 
 So halo pays a tenth for no rank being starved. An ensemble advances at the pace of its slowest rank, so that is the right side of the trade.
 
+Since replaced by [a worker on each core](workers.md).
+
 **What is left.** One thread still carries a machine's bytes: about 110,000 halo strips a second out, and as many in. The lab's 2 million a second over 32 nodes is 62,500 a node, which fits; 10 million does not. The profile is flat
 (a fifth scattering columns, over half in TCP), so only several engines a machine, each with its own targets and streams, would lift it. That was not built.

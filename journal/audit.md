@@ -92,8 +92,8 @@ PYTHONPATH=tests /usr/bin/python3 -m audit.run     # 32 trials on one host, as r
 # On each real host, with 3 or 4 ranks a host. Strike from 2 s after "ready".
 mpiexec -n N --hostfile F --self HOST --key-file K --expel-after 10 \
   build/tests/audit/workload folder=DIR seconds=60 rest=100
-PYTHONPATH=tests /usr/bin/python3 -m audit.check GATHERED     # --longest 10 if faults overlap
-# Likewise cargo_workload, and -m audit.cargo.check. If a host is cut off while another is lost,
+PYTHONPATH=tests /usr/bin/python3 -m audit.judge workload GATHERED # --longest 10 if faults overlap
+# Likewise cargo_workload. If a host is cut off while another is lost,
 # describe that in GATHERED/outages.json (tests/audit/outages.py), or a lawful error fails the check.
 ```
 
@@ -247,7 +247,7 @@ After the second audit came its two fixes, one for a hang in `MPI_Abort` (`e098d
 | Check | Result |
 |---|---|
 | The audit | Seed 1, which had found the replaced host: 30 of 30. A fresh seed, 9104: 30 of 30 |
-| Every scenario but the soak, with `--repeats 5` | 1,305 of 1,305 runs, of which 1,200 are `lifecycle`. [The manual](../docs/failures.md#scenarios) has the figures and loads |
+| Every scenario but the soak, with `--repeats 5` | 1,305 of 1,305 runs, of which 1,200 are `lifecycle`. [fault-runs.md](fault-runs.md#scenarios) has the figures and loads |
 | Histories: seeds 9101, 9102, and 9103 with `--network` | 3 of 3, with 33, 26 and 23 faults |
 | The four mutations | All caught: no fence in the third history, the split element in the second, the other two in the first |
 
@@ -293,7 +293,7 @@ Every run on that engine passed the first time.
 | Check | Result |
 |---|---|
 | The audit, seed 9301, at a load of 32 to 62 | 30 of 30. 350 million rounds and 1,346,959 epochs of cargo, with 89 reports. Longest wait: 3.79 s without loss, 3.61 s at 1% loss, 8.52 s for a cut pair |
-| Scenarios with `--repeats 2`; then the memory soak, `default-hold-limit`, `word`, `wrapper` and `large-4096` | 553 of 553, and all the rest. [The manual](../docs/failures.md#scenarios) has the figures |
+| Scenarios with `--repeats 2`; then the memory soak, `default-hold-limit`, `word`, `wrapper` and `large-4096` | 553 of 553, and all the rest. [fault-runs.md](fault-runs.md#scenarios) has the figures |
 | Histories: seed 9302, and 9303 with `--network` | 2 of 2 |
 | The four mutations | All caught, each in the first history |
 | The simulator | 100,000 seeds, and 30,000 with `--fatal-errors` |
@@ -340,9 +340,20 @@ None saw a wrong answer or a lost write.
 The soaks last ran on the engine of `6dee043`, and the mutations on `4f03580`. The simulator's new date for an abandoned unlock's report (`1ff2a87`) was judged looser, and justified: the origin's error was already held to the same window.
 Its dismissed ranks (`7a848a4`) end at once, so the calls of real ranks that catch `SIGTERM` are no longer simulated; in eight real trials the longest took 3.48 s.
 
-**Open: one failure of `flapping`**, with cuts of 2 s and gaps of 0.4 s, at a load of about 104 beside a job of 1,000 machines. A host was silent for about 4 s, so calls failed and a lock was reclaimed; every epoch was counted.
+**One failure of `flapping`**, with cuts of 2 s and gaps of 0.4 s, at a load of about 104 beside a job of 1,000 machines. A host was silent for about 4 s, so calls failed and a lock was reclaimed; every epoch was counted.
 Either the host stretched a cut or the engines missed a gap. The scenario did not record how long its cuts lasted, and now prints that. To look for a regression I ran it on `6dee043` and `0a406c7` side by side,
 nine times each, with gaps of 0.4 and 0.2 s. All passed, with the same waits, but the load reached only 45. That does not clear it.
+
+**Its likely cause, found later: the harness stretched a cut.** The record of that run is gone, so I tested each suspect by itself, on the engine of `b46cdb6`.
+
+| Suspect | Test | Result |
+|---|---|---|
+| Running engines miss a gap | `simulator flapping --machines 4`, 3,000 cuts for each gap (on the later protocol code, whose detector is the same) | No suspicion with gaps of 0.4, 0.3 or 0.2 s; 414 with 0.1 s |
+| Load stalls the engines, or the harness | Four hosts under `load`, at a load of 96 | Heartbeats at most 0.11 s apart; `heal()` took at most 0.21 s |
+| The job of 1,000 machines does | The same, while one starts and ends | Heartbeats at most 0.36 s apart; **`heal()` took 1.66 s** |
+
+`heal()` starts a process for each host, in its namespace. A cut of 2 s that is stretched by 1.6 s is a silence, and must be reported as one. So it was the neighbour and not the load, which is why the
+repeats found nothing. The scenario now cuts at the switch, with a rule that the kernel ends on time.
 
 **Left, and stated in the manual.** A call took 5.17 s when its own machine was frozen for 1.9 s of the wait. Ctrl-C to a `--self` launcher whose engine is stopped ends only that host.
 A host that just misses the end of a successful job lists the others as crashed.

@@ -27,3 +27,13 @@ Other choices:
 - In the queue rows only ranks of other machines draw. Otherwise shared-memory draws would fill the count.
 - The fastest epoch takes about as long as reading the clock, so epochs under 0.5 µs are timed in batches of 32.
 - A run across machines that moves no loopback packet is refused: a peer can silently use shared memory.
+
+## No spare core, and a noisy neighbour
+
+The pair rows used to run on 8 cores, which gave each engine one for itself. Every row now gets as many cores as it has ranks.
+That tripled the rows, so rows of one layout share a job, and peers are tried once for each row and not for each layout.
+
+The first noisy runs showed MPICH's allreduce losing only half its speed (1.9 to 3.9 µs) while ours fell to 65 µs or worse. Its launcher gives each rank a session, and this kernel shares cores among
+sessions first, so sixteen neighbours in one session hardly ran. With equal weights MPICH took 38 to 43 µs and Tidelock 37 to 76.
+
+Older builds first ran their own ensemble. When its arithmetic was made three times faster, that would have passed for a gain of the runtime, so they now run today's program, built as for a peer.

@@ -69,3 +69,17 @@ None in `ft` or ulfm-testing is a wrong result. I linked the three `ft` tests wi
 | ulfm-testing 3 (read, not rerun) | It passes only if `MPIX_FT` says that failures cannot be tolerated. |
 
 The other failures in `docs/conformance.md` are errors where the test wanted none, or the reverse. The result of `coll/coll_large` is still unknown, for lack of memory.
+
+## A second reading, after the engine's rewrite
+
+The README and `docs/` were read again by somebody who wrote none of the system. Nothing was run for this. These can give a wrong result or lose a write, with no error, under default settings.
+
+| Caveat | Standing |
+|---|---|
+| `mpif.h` accepted `-fdefault-integer-8`, while calls read and write 4 bytes | **It had come back, and is fixed** ([old-systems.md](old-systems.md#fortran)). A program that passes narrow integers to the three checked calls and wide ones to others still compiles |
+| With threads at `MPI_Win_free`, an `O_DIRECT` read or a priority-inheriting wait that starts while the pages move back is lost | **It was a fault, and is fixed:** no page moves in a program that asks for threads ([win-create.md](win-create.md#threads-narrowed)). Test: `create/threads` |
+| A machine that was paused with its clock can apply an abandoned write after a later epoch, until it hears from the job | No lease can prevent it ([03-leases.md](03-leases.md#a-clock-that-stands-still)). The promises' page had hidden it behind a link |
+| A reclaim does not fence a file write | The kernel has the write, not the engine. **One part was a fault, and is fixed:** a rank that knew of its expulsion could write, resize and delete files for 10 s more. Test: `contract/states` |
+| Pages stay shared if the process has pinned memory or an AIO context at `MPI_Win_free`, and `MADV_DONTNEED` then leaves their old bytes, where an allocator such as jemalloc expects zeros | From reading; **open.** It needs a pin that began while the window lived. The kernel does not say which pages are pinned, and moving one would lose a device's write |
+| A majority that misses an `MPI_Abort` expels its machine, and may exit with 0 | The ranks are reported lost, and the program must have noticed that |
+| `MPIX_RANGE_REWRITTEN` misses plain stores; sections in `mpif.h`; `MPI_REAL`; `MPI_Address`; a wild pointer into another rank's window; file errors that nobody checks | The program breaks a rule or ignores an error, as above |

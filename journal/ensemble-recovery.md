@@ -1,5 +1,7 @@
 # How the ensemble recovers
 
+This is the first design. [ensemble-at-scale.md](ensemble-at-scale.md) replaces its queue, its pulses and its naps.
+
 ## The problem
 
 The answer must be bit-identical whoever dies, and no wait may pass 5 s after a crash. The usual ULFM
@@ -69,3 +71,18 @@ default of 100 µs is a guess, and has not been tuned with real round trips.
 Two tests named the rank that would repair or regroup, and failed because another rank won that race and
 the scripted fault never struck. They now arm every candidate and require a second death. The partition
 test waited for a line from a host that need not notice the cut; it now waits for the launcher's line.
+
+## Deaths during start-up, and less code
+
+Start-up was five collective calls on the world, under the fatal handler. One loop around all of it would have had to unwind half-built windows. Instead each step goes through the loop that the gathering already had:
+try, agree, shrink. A window is made over whoever is left, and translates the world's numbers, so nothing else knows that the world has holes. It costs one agreement for each step.
+In 150 runs with one to three ranks killed in the first 0.1 s, some before `MPI_Init`, every answer was right. So it was in 80 runs with 163 random scripted faults, start-up among their places. A job whose ranks all take over a second to set their handler after such a death still ends, as the runtime's rule says.
+
+The recovery code, without `team.*`, which has the checkpoints and spares, went from 847 lines to 782. It was 818 at `b46cdb6`.
+
+| Went | Because |
+|---|---|
+| Separate paths for an epoch, a split epoch and a repair | A repair is only another body of an epoch |
+| A list of sources, each with a flag, rebuilt when a spare changed pods | A queue is dry if its last known ticket has no member |
+| Results riding on the next draw, and a record of what each host had | A result is handed in by itself, for two more round trips a member. A new deputy no longer gets the old results, so losing a captain and both its hosts, however far apart in time, costs a second round |
+| A class for the survivors; a get and a flush that nobody else used | |

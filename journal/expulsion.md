@@ -30,3 +30,9 @@ late messages. My first version of that test passed the wrong rule too, because 
 
 **A trap outside the agreement.** An expelled machine that wakes after the job has ended would find every connection closed in order, take all the others for crashed, and carry on as the lone
 survivor. Engines therefore *reset* connections to machines that are not live.
+
+## The first complaint must not decide alone
+
+An audit cut only the TCP of the first host, with `--expel-after 8`. The job expelled all three healthy machines, one by one, and kept the broken one. A complaint is dated 8 s back, so with a limit of 8 s or less the first was overdue as it arrived. One pair is a tie, which the later host loses, and a pair with an expelled machine no longer counts. Earlier audits had struck later hosts. The default of 30 s was never affected.
+
+A stuck pair now leads to an expulsion only after the 10 s in which its calls fail, which leaves 2 s for other complaints. With such a short limit, complaints that come further apart can still cost a healthy machine. Counting the pairs of machines that were already expelled would stop that after the first, and is not built.

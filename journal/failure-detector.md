@@ -53,7 +53,34 @@ Stamps that have been moved need no hold, so it is gone.
 The next check put a pause of 0.3 s just before the heal, and both faults came back: 5.2 s in 3 of 3 runs, and errors in 5 of 8. "Has just woken" was a guess from the gap between ticks, and any gap explained any jump.
 The machine knows how long it was stopped, so it now tells the detector, and stamps age by that much only. A heal within 1 s of a long pause still counts as part of it.
 
+## One mechanism for jumps
+
+The repairs above had piled up: a hold after any jump over 5 ms, a move of all live stamps after one over 1 s, an excuse for the echo of the heartbeat that brought it, and the account of sleep. They all undid one mistake,
+which was to time a silence on a clock that jumps.
+
+Now the shared clock only says how old a stamp is when it arrives. From then on it ages by the machine's *own* clock: its running time, plus as much of a pause as a jump soon afterwards confirms. The hold is a third of that.
+The two thresholds, the move and the excuse are gone, and no unit test changed. Pauses and cuts of 2, 2.4 and 2.8 s on 4, 20 and 300 machines gave the same counts of suspicions as before: none, but 2 and 9,517 at 2.8 s on the larger two.
+
+One of the first 20,000 seeds failed, 61016736. A machine stood still with its clock from 2 ms after its start, so the first stamps that it ever got were as old as its pause. Everybody now counts as heard at the start.
+
+## Simulated figures
+
+On a poor network, with `build/tests/simulator/simulator SCENARIO --machines N`. Times are the worst over all observers. Moved here from the manual.
+
+| | Scenario | Result |
+|---|---|---|
+| Heartbeats at 1,000 machines | `quiet` | Each sends 24 to 26 in any second, and is sent at most 30 |
+| 30 neighbours of 1,000 lose power | `power-loss --victims 30` | Unreachable within 3.8 s |
+| 8 of 256 are killed | `kill --victims 8` | Known everywhere within 0.1 s |
+| From the last `MPI_Finalize` to the last verdict, at 1,000 | `quiet` | Under 20 ms |
+
 ## What is left
 
 When most of a large job goes at once, survivors find each other by chance, at about 12 probes a second. Two survivors of 1,000 would need most of a minute. A rate limit and a 3.6 s
 bound cannot both hold there; I kept the rate, because a wrong suspicion costs only a retry. Streams in use count as evidence, so machines that work together still see each other.
+
+## A first round trip, noted after a pause
+
+One simulator seed in 100,000 (611583865) noticed a silence after 4.56 s, where 3.8 is allowed. A machine was cut off 17 ms into the job, after one round trip on a stream and before any heartbeat. Its neighbour then stood still for 2 s, and on waking gossiped that round trip by the shared clock, which had jumped. A longer pause would have broken the 5 s bound.
+
+Dating it by the neighbour's own clock passes the seed. But a late starter's own clock is seconds behind, so it would make a healthy machine of a large job look silent. That stamp exists only to end the start-up grace early, so it is now capped at the grace's end. In jobs of up to 64 machines that is the start itself. In larger ones a pause can still postdate it, but only within the 8 s that they allow anyway.

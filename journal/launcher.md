@@ -30,8 +30,9 @@ The agent also settles the orphaned-group trap. The kernel sends `SIGHUP` and `S
 group that loses its last parent in the session, which would wake a frozen machine when `mpiexec`
 died. The agent is that parent, and it stays.
 
-The engine starts ranks with plain `fork`, 5 ms at a time between turns of its loop. `posix_spawn`
-would hold it until each `exec` was through, which on a slow file system has no bound.
+The engine first started ranks with plain `fork`, 5 ms at a time between turns of its loop. `posix_spawn`
+would hold it until each `exec` was through, which on a slow file system has no bound. It now uses
+`vfork` on threads of their own ([workers.md](workers.md#launch)).
 
 Measured on 32 cores that other work kept at a load average of 84 or more, for a program that only
 initializes, waits at a barrier and finalizes:
@@ -91,6 +92,7 @@ Only a parent hears of a stop, so a rank under `sh -c` is polled in `/proc` ever
 comes through a pidfd. Its status is harder: the wrapper reaps it. Linux 6.15 gives the status through
 the pidfd. On older kernels the wrapper's own status is used, with 128 + N read as signal N; if the
 wrapper lingers there, the rank is reported as killed. That path has not been run on an old kernel.
+[Halted processes](halted-processes.md) continues this.
 
 ## Slurm
 

@@ -192,3 +192,52 @@ Sweeps of 100,000 had stopped finding anything. Larger ones, of up to 1,045,000 
 | 11047848 | A holder lost its lock to the hold limit, and woke while that was under way. The event then gave 0.2 s as its idle time | The system's. A rule for that time now fails 26 of 10,000 seeds of the old code |
 | 20173054 | An unlock went unanswered in a cut, and its origin hung until 5.03 s after the heal. Its report was filed then, "for no reason" | The checker's, which looked back 5 s from the report. For such reports it now looks back from the epoch's start, as it does for the origin's error |
 | 20478793 | A cut of 1.95 s made a machine unreachable | The system's: see [failure-detector.md](failure-detector.md#a-jump-that-comes-late) |
+
+## Results that the manual used to hold
+
+They are of the engine before it had workers, and before leases shared a clock.
+
+At commit 0a406c7, none of 100,000 fresh seeds failed (`--seed 50000001 --seeds 100000`), nor any of 50,000 with `--fatal-errors` (`--seed 51000001`).
+
+These figures are **simulated**, on commit 6dee043, with `simulator deaths --victims 3 --machines N --seeds S`: a poor network, default limits, and about 55 s for each seed.
+Times are the worst of all seeds.
+
+| Machines | Ranks | Seeds | Epochs | Longest call | Locks reclaimed | Death to reclaim | Live machines suspected or expelled | Datagrams from a machine in a second, mean / most |
+|---|---|---|---|---|---|---|---|---|
+| 16 | 64 | 100 | 1.8 million | 4.69 s | 447 | 3.61 s | 0 | 23 / 82 |
+| 64 | 256 | 30 | 2.6 million | 3.95 s | 147 | 3.63 s | 0 | 25 / 51 |
+| 256 | 1,024 | 10 | 4.1 million | 3.75 s | 63 | 3.61 s | 0 | 26 / 51 |
+| 1,000 | 4,000 | 3 | 4.9 million | 3.69 s | 13 | 3.59 s | 0 | 26 / 51 |
+
+Datagrams are heartbeats, news and votes, and the dead count as sending none. Each rank rests up to 0.2 s between epochs, and there is no hot queue.
+Computing takes no time, so the simulator says nothing of throughput, or of how many epochs share a frame.
+
+A cut that heals just as it is noticed is the slowest case. In 360,000 cuts of 3.1 to 4 s on a poor network, the longest call took 4.95 s
+(`cut`, `cut-in` and `cut-out`, with `--machines 6 --victims 2`, ten values of `--pause`, and seeds 1 to 4,000 and 100,001 to 108,000). About 1.4 s are left after the cut, for a new connection
+and for the live holders ahead in the queue. Each packet that they lose costs at least 200 ms in the model, so a worse run of losses would pass 5 s.
+
+Leases hold while one clock is up to 15% slower than another, even if the faster one also jumps. The table counts the seeds in which an abandoned request lands late, with
+`clock-rate --machines 3 --seeds 50000`.
+
+| `--lag` | No jump (`--pause 0`) | A jump of 2 s |
+|---|---|---|
+| 15 | 0 | 0 |
+| 25 | 0 | 1 |
+| 40 | 19 | 31 |
+
+The bounds in seconds assume true clocks. A fast clock counts off the hold limit and `--expel-after` early, and the checkers allow for that. A slow machine that has been cut off for long
+returns as if from a pause, and can then be late to notice a silence. That fails 1 of 50,000 random seeds with `--lag 15` (seed 3059), and no other check fails.
+
+Each of these faults was put into a copy of the protocol code at commit e098df9, and run for seeds 1 to 1,000.
+
+| Mutation | Seeds that fail | First complaint |
+|---|---|---|
+| Remove the fence: a reclaimed epoch goes on | 52 | acted after losing its lock |
+| Acknowledge a waiting unlock before applying | 926 | was told of success before its writes were applied |
+| Widen each range by 8 bytes | 137 | has a range that it never wrote |
+| Apply half of an accumulate's last element | 968 | was not applied whole |
+| Ignore the lease | 9 | acted after an epoch that began after it had failed |
+| Let half of the machines expel | 11 | expelled m0 without a majority |
+| Believe heartbeats from a machine that cannot hear | 129 | has been blocked since |
+
+Seven minutes of each fuzzer (304,000 datagram, 372,000 frame and 498,000 record inputs) found nothing.

@@ -1,6 +1,6 @@
 # Taking the one-host figures
 
-The current figures are in [docs/performance.md](../docs/performance.md). This is what went wrong on the way. No change to the product was tried while taking them.
+The figures are in [figures-before.md](figures-before.md). This is what went wrong on the way. No change to the product was tried while taking them.
 
 **The raw TCP stream was suspect.** A peer had beaten it. It slept in `recv` and floated between cores, while the peers poll on their own. It now has a core
 for each end, and the driver keeps the faster of sleeping and polling. That did not make it a ceiling: polling won one trial of four, the stream's runs

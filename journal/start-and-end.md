@@ -58,6 +58,25 @@ A rule without the excuse, for jobs that fail, was broken in 57 of 65,000 runs.
 The one that was left was a handshake. The dialler adopts a connection when it sends its proof, and the other engine exited before it read that. Unfinished handshakes are now reset too.
 The price is that a host which misses an abort learns of it only as silence, and ends after `--expel-after`.
 
+### A majority must not miss an abort
+
+**Problem.** A machine that aborted behind a cut left after 2.5 s. If the cut healed later than that, the majority found only silence, expelled it, and could exit with 0. A rank's non-zero exit code could be lost in the same way.
+
+| Option | Why not, or why |
+|---|---|
+| Always stay until every link has answered | One dead machine would hold up every abort for `--expel-after` |
+| Flood the set of machines that have the verdict, and stay while the rest are a quorum | Those that have it leave after 120 ms, so a machine of a large majority would never learn that it is in one |
+| Ask the detector who has a majority | Heartbeats stop with the abort, and a fresh cut is not yet seen |
+| **Stay while most neighbours are unaware, until they are cut off** | Chosen. It is exact up to 9 machines, and above that a sample of 8. It needs no new message |
+
+At first such a machine only answered the majority's probes. In seed 64002099 with `--fatal-errors`, two that had each aborted never heard of each other when their cut healed, and left with two reasons. So it now repeats its verdict every 120 ms.
+I also let it adopt any rival that it then met. In 4 of 15,000 seeds it thereby disagreed with its own side, which had left, so the old rule for rivals stands.
+Sides that abort across a cut may thus still give two reasons, as before. The checker excused that for a fault just before the first exit, and 2 of 21,000 seeds now exited too late for it.
+It now dates the excuse from when a machine would have left without the stay.
+
+The ranks still end within 240 ms. The price is that `mpiexec` on a minority exits after `--expel-after` and not after 2.5 s; a signal still ends it within 4 s. If the cut outlasts that, the majority cannot tell the abort
+from a power loss, and the contract says that an expelled machine changes nothing.
+
 ### Ranks need not outlive an abort
 
 Ranks used to run until their engine left. Every 100,000 seeds or so, that gave another way for a call to wait too long or fail for no reason, and I had mended three [one by one](simulator.md#waits-across-the-jobs-end).
@@ -72,3 +91,15 @@ Two more came in the next 245,000: in 11028278 a holder in steady contact was ta
 
 The engine is still told of each rank's end. Otherwise it could write to a process id that has been reused.
 That brought a regression, which the independent check found: a wrapper whose program had ended early was no longer waited for, and lost its second of grace in 6 of 6 trials. It is waited for again.
+
+### Two times in place of six
+
+The farewell had a time for repeats, for the longest stay, for the least stay, for the stay after settling, for dismissing ranks and for new links.
+
+| Option | Why not, or why |
+|---|---|
+| The lowest live machine picks among the aborts | Aborts come with faults, so two machines can each take themselves for the lowest. Not built |
+| Leave once the links hold the same abort | A link may change its mind afterwards. Not built |
+| **Settle as soon as the links have answered, and stay for one spread of 120 ms** | Chosen. Repeats come at each tick, a new link gets one spread, and ranks get two |
+
+Whatever a settled machine takes up now has 120 ms to reach the rest, where it had 50. None of 36,500 aimed seeds with `--fatal-errors` disagreed. The price is that "earliest" holds to about a tick, where it held to 100 ms.

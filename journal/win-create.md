@@ -71,7 +71,7 @@ I removed the guards and ran `tests/create`, to see that the hazards are real an
 
 ## Left open
 
-Threaded processes, dynamic windows and windows under a page stay on system calls.
+Programs that ask for threads, dynamic windows and windows under a page stay on system calls.
 
 ## Children
 
@@ -87,3 +87,64 @@ parent. Reading then showed a third hole that no page of the manual named: `MPI_
 | **`MADV_DONTFORK` always. For the length of a `fork`, a `SIGSEGV` handler installs the snapshot if the child needs it before our fork handler** | Chosen, and the only one built |
 
 The kernel now does the keeping out, for every kind of child. The price is that a child of `_Fork` crashes on a neighbour of the array, and that `fork` copies allocated windows too.
+
+## What moves still showed, and how that ended
+
+Trying the runtime as a user would found four ways to tell that pages had moved. Looking for more of each kind found three others.
+
+| Sign | Cause | Now |
+|---|---|---|
+| A thread waiting for a robust mutex beside the array never woke | The kernel files a shared futex under its page: a file offset while the page is in the arena, an address afterwards | After the move, the rank reads each thread's current system call, and wakes the old page's word through a second mapping |
+| 256 MiB stayed in the arena after `free` | With threads, pages go back as a private mapping of the file. First touching a hole of it makes a page in the file as well as the copy | Holes are copied too, and then the whole range is punched |
+| Zeroed arrays lost their NUMA placement | Pages of zeros were dropped, and so touched first by the engine | A page is kept if it is resident. Nodes are read before each step and put back after it |
+| A window died with the main thread | `process_vm_writev` on a leader that has exited fails with `ESRCH` | The engine uses another of the process's threads |
+| An array unmapped before `MPI_Win_free` stayed in the arena | Only what was still mapped was punched | The gaps are punched |
+| `mbind` and protection keys were dropped | Neither shows in `VmFlags` | Such pages stay |
+
+For the lost wake-up I weighed four other ways, and built none of them.
+
+| Option | Why not |
+|---|---|
+| Move only pages wholly inside the window | A lock may lie inside the window too |
+| Leave pages shared once there are threads | `munmap` would free nothing, and jemalloc counts on `MADV_DONTNEED` giving zeros |
+| Signal every thread, so that its wait restarts | `sleep`, `poll` and `sem_timedwait` would return early |
+| Move only under `MPI_THREAD_SINGLE` | Programs with OpenMP often call plain `MPI_Init`, and Python asks for more than it uses |
+
+A thread that shows as running may have looked up the old page and not yet fallen asleep. So the rank waits until it sleeps or has used 0.5 ms more of processor time.
+A wait that lends priority cannot be ended from outside, so the move is put off if one is seen.
+
+No call swaps a hole for anonymous memory only if it is still a hole, so the choice was between committing untouched pages and a timer in the engine that punches for ever. I took the first: RDMA libraries commit a whole window too.
+
+## Threads, narrowed
+
+That left a lost write in a legal program. A disk writes an `O_DIRECT` read to the pages that the buffer had when the read began, and the kernel counts no such pin. A thread that read into the array
+in a loop lost data at `MPI_Win_free` in 5 runs of 9. A priority-inheriting wait that starts during the move is lost likewise.
+
+| Option | Why not, or why |
+|---|---|
+| Leave the pages shared while there are threads | It trades a rare lost read for stale bytes after `MADV_DONTNEED`, which allocators take for zeros, and `munmap` would free nothing |
+| Copy only once earlier reads have ended | A store to the rest of the page copies it early, and the wait is still lost |
+| Stop the process, and move from a helper that shares its memory | Complete, but `epoll_wait` returns early, and the `SIGCONT` would end somebody else's stop |
+| **Move only under `MPI_THREAD_SINGLE`** | Chosen, though I had rejected it above. No legal program then has a thread at a move |
+
+The price is speed. A program that asks for threads, as mpi4py does by default, gets the system-call path for `MPI_Win_create` even if it starts none; `MPI_Alloc_mem` avoids that.
+Programs that call `MPI_Init` and start threads anyway keep the atomic move and the wake-ups, and their pages now stay while any file is open with `O_DIRECT`. For them alone, a file opened or such a wait begun during the move is still exposed,
+and pages that an allocator later drops and touches again take a second page each until the rank ends.
+
+## The cost of a strided write by system call
+
+Processor time for each 8-byte block of a 256 MiB array, on the shared host:
+
+| Stride | `process_vm_writev`, 8 blocks a call | 1,024 a call, as shipped | `pwrite` to `/proc/PID/mem` | Read, patch and write the span, which is unsafe |
+|---|---|---|---|---|
+| 16 B | 808 ns | 609 ns | 1,227 ns | 9 ns |
+| 264 B | 1,052 ns | 766 ns | 1,376 ns | 149 ns |
+| 4,224 B | 1,441 ns | 1,181 ns | 1,848 ns | 2,167 ns |
+
+The kernel locks the address space, walks the page tables and pins the page for each remote block, whatever the batch.
+In a job of 33 machines, 8 million such blocks at a stride of 264 B took 724 ns each, beside 706 ns for the bare call a moment later. So the engine adds nothing worth removing.
+
+Only code that runs in the rank's address space could do better. A thread will not do, since a stopped rank must still be served. A helper made by `clone(CLONE_VM)` is not stopped with the rank,
+and a put can be redone if the helper has to be killed. I did not build it: it is an extra process that debuggers, Valgrind and the out-of-memory killer would all see, on the path that exists for when nothing may be seen.
+
+The tests of placement, leaks and wake-ups also ran in a QEMU guest with two NUMA nodes. All five failed before the change and pass after it.

@@ -6,11 +6,10 @@ endif()
 
 install(SCRIPT refuse_other_mpi.cmake)
 install(TARGETS tidelock mpiexec RUNTIME DESTINATION bin)
-install(TARGETS mpi_abi tidelock_fortran LIBRARY DESTINATION lib)
+install(TARGETS mpi_abi LIBRARY DESTINATION lib)
 install(FILES ${CMAKE_BINARY_DIR}/bin/mpirun DESTINATION bin)
-foreach(wrapper mpicc mpicxx mpifort mpif90 mpif77)
-  install(PROGRAMS ${CMAKE_BINARY_DIR}/bin/${wrapper} DESTINATION bin)
-endforeach()
+set(bin ${CMAKE_BINARY_DIR}/bin)
+install(PROGRAMS ${bin}/mpicc ${bin}/mpicxx DESTINATION bin)
 install(DIRECTORY ${CMAKE_BINARY_DIR}/include DESTINATION .)
 install(DIRECTORY ../python ../examples DESTINATION share/tidelock
   USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
@@ -26,7 +25,12 @@ function(install_pkg_config names libraries)
 endfunction()
 # The mpi names are those that Debian's MPIs go by, and that FindMPI asks pkg-config for.
 install_pkg_config("tidelock;mpi;mpi-c;mpi-cxx" -lmpi_abi)
-install_pkg_config("tidelock-fort;mpi-fort" "-ltidelock_fortran -lmpi_abi" -fallow-argument-mismatch)
+
+if(TARGET tidelock_fortran)
+  install(TARGETS tidelock_fortran LIBRARY DESTINATION lib)
+  install(PROGRAMS ${bin}/mpifort ${bin}/mpif90 ${bin}/mpif77 DESTINATION bin)
+  install_pkg_config("tidelock-fort;mpi-fort" "-ltidelock_fortran -lmpi_abi" ${fortran_options})
+endif()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME tidelock)

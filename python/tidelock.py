@@ -22,6 +22,8 @@ ERR_REVOKED = 103
 ERR_UNREACHABLE = 104
 ERR_LOCK_LOST = 105
 ERR_LOCK_RECLAIMED = 106
+ERR_NO_CHECKPOINT = 107
+ERR_NO_SPARE = 108
 
 if not MPI.Get_library_version().startswith("Tidelock"):
     raise ImportError("mpi4py is running on another MPI library than Tidelock")
@@ -47,6 +49,15 @@ class RangeFlags(enum.IntFlag):
     DIRECT = 4
 
 
+class State(enum.IntEnum):
+    """What is known of a rank."""
+
+    LIVE = 0
+    PAUSED = 1
+    UNREACHABLE = 2
+    FAILED = 3
+
+
 class Range(NamedTuple):
     """Bytes that were written without acknowledgment, counted from the window's base."""
 
@@ -63,15 +74,19 @@ class Report(NamedTuple):
     ranges: list[Range]
 
 
-def _call(name: str, win: MPI.Win, *arguments: object) -> None:
-    code = _library[f"MPIX_Win_{name}"](ctypes.c_void_p(win.py2f()), *arguments)
+def _check(code: int) -> None:
     if code != MPI.SUCCESS:
         raise MPI.Exception(code)
 
 
-def _integer(name: str, win: MPI.Win, *arguments: object) -> int:
+def _call(name: str, owner: "MPI.Win | MPI.Comm", *arguments: object) -> None:
+    kind = "Win" if isinstance(owner, MPI.Win) else "Comm"
+    _check(_library[f"MPIX_{kind}_{name}"](ctypes.c_void_p(owner.py2f()), *arguments))
+
+
+def _integer(name: str, owner: "MPI.Win | MPI.Comm", *arguments: object) -> int:
     result = ctypes.c_int()
-    _call(name, win, *arguments, ctypes.byref(result))
+    _call(name, owner, *arguments, ctypes.byref(result))
     return result.value
 
 
@@ -117,3 +132,58 @@ def failed(win: MPI.Win) -> list[int]:
 def revoke(win: MPI.Win) -> None:
     """Makes every rank's calls on the window fail with ERR_REVOKED."""
     _call("revoke", win)
+
+
+def unlock_begin(win: MPI.Win, target: int) -> None:
+    """Lets the epoch leave without waiting. win.Unlock(target) must follow, with its result."""
+    _check(_library.MPIX_Win_unlock_begin(target, ctypes.c_void_p(win.py2f())))
+
+
+def await_event(win: MPI.Win, events: int) -> int:
+    """Sleeps until a write or news. Pass 0 at first, and then what the last call returned."""
+    count = ctypes.c_int64(events)
+    _call("await", win, ctypes.byref(count))
+    return count.value
+
+
+def rank_state(comm: MPI.Comm, rank: int) -> State:
+    """The state of one rank of the communicator, as far as this rank has heard."""
+    return State(_integer("rank_state", comm, rank))
+
+
+def _new_comm(name: str, comm: MPI.Comm, *arguments: object) -> MPI.Intracomm:
+    handle = ctypes.c_ssize_t()
+    _call(name, comm, *arguments, ctypes.byref(handle))
+    return MPI.Intracomm(MPI.Comm.f2py(handle.value))
+
+
+def spare(pool: MPI.Comm) -> MPI.Intracomm:
+    """Waits until a group takes this rank. Gives MPI.COMM_NULL once no group is left."""
+    return _new_comm("spare", pool)
+
+
+def replace(comm: MPI.Comm, pool: MPI.Comm) -> MPI.Intracomm:
+    """Collective over the survivors: the same communicator with a spare for each failed rank."""
+    return _new_comm("replace", comm, ctypes.c_void_p(pool.py2f()))
+
+
+def _name(name: str) -> bytes:
+    """C would cut a name short at a null. An empty one gives every rank ERR_ARG."""
+    return b"" if "\0" in name else name.encode()
+
+
+def checkpoint(win: MPI.Win, name: str, step: int) -> None:
+    """Saves every segment of the window in the memory of two machines. Collective."""
+    _call("checkpoint", win, _name(name), ctypes.c_int64(step))
+
+
+def restore(win: MPI.Win, name: str) -> int:
+    """Fills the window from the checkpoint of that name, and returns its step. Collective."""
+    step = ctypes.c_int64()
+    _call("restore", win, _name(name), ctypes.byref(step))
+    return step.value
+
+
+def drop_checkpoint(name: str) -> None:
+    """Frees the checkpoint of that name, if there is one."""
+    _check(_library["MPIX_Checkpoint_drop"](_name(name)))

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs every formatter check and linter, and fails if any of them does.
-# Usage: lint.sh BUILD [PATH...]   BUILD is a built folder; PATHs narrow the files to check.
+# Usage: lint.sh BUILD [PATH...]   BUILD has no precompiled headers; PATHs narrow the files.
 set -uo pipefail
 
 build=$1
@@ -26,7 +26,7 @@ clang_tidy() {
 
 # shellcheck disable=SC2317  # called through check
 mypy_outside_tests() {
-  printf '%s\n' "$@" | sed '/^tests\//d' |
+  printf '%s\n' "$@" | sed '/^tests\//d; /^packaging\/spack\//d' |
     xargs -r /usr/bin/python3 -m mypy --strict --cache-dir "$build/mypy"
 }
 
@@ -35,5 +35,6 @@ check '\.py$' /usr/bin/python3 -m black --check --quiet --diff
 check '\.py$' /usr/bin/python3 -m flake8
 check '\.py$' mypy_outside_tests
 check '\.sh$|^\.ci/run$' shellcheck --external-sources
+check '^src/mpi/.*\.[ch]pp$' /usr/bin/python3 scripts/check_layers.py
 check '\.(c|cpp)$' clang_tidy
 exit $status

@@ -1,7 +1,3 @@
-find_package(fmt REQUIRED)
-# Linked statically, so that a built tree runs on hosts that have only the C and C++ runtimes.
-find_library(SODIUM libsodium.a REQUIRED)
-
 sources_in(common_sources base data wire)
 add_library(tidelock_common STATIC ${common_sources})
 target_include_directories(tidelock_common PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
@@ -11,7 +7,9 @@ target_link_libraries(tidelock_common PUBLIC fmt::fmt-header-only)
 sources_in(protocol_sources protocol)
 add_library(tidelock_protocol STATIC ${protocol_sources})
 target_link_libraries(tidelock_protocol PUBLIC tidelock_common)
+precompile_headers(tidelock_protocol)
 
 sources_in(engine_sources engine)
 add_library(tidelock_engine STATIC ${engine_sources})
 target_link_libraries(tidelock_engine PUBLIC tidelock_protocol ${SODIUM})
+precompile_headers(tidelock_engine)

@@ -20,8 +20,13 @@ endfunction()
 file(GLOB unit_sources CONFIGURE_DEPENDS unit/*.cpp)
 add_executable(unit_tests ${unit_sources})
 target_include_directories(unit_tests PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(unit_tests PRIVATE tidelock_engine GTest::gtest_main Threads::Threads)
-set_target_properties(unit_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/unit)
+target_link_libraries(unit_tests PRIVATE tidelock_launch GTest::gtest_main Threads::Threads)
+precompile_headers(unit_tests <gtest/gtest.h>)
+# The thread sanitizer's build needs no more than this.
+add_executable(queue_tests EXCLUDE_FROM_ALL unit/queue_test.cpp)
+target_link_libraries(queue_tests PRIVATE tidelock_common GTest::gtest_main Threads::Threads)
+set_target_properties(unit_tests queue_tests PROPERTIES
+  RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/unit)
 
 file(GLOB areas CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
 list(REMOVE_ITEM areas unit __pycache__)

@@ -26,14 +26,19 @@ def declarations(description: Description) -> Iterator[str]:
             yield f"{result} {name}({parameters});"
 
 
+def is_file_routine(routine: Routine) -> bool:
+    return routine.name.startswith("MPI_File_")
+
+
 def error_owner(routine: Routine) -> str:
     """The object whose error handler is told when the routine fails."""
+    kinds = ("File",) if is_file_routine(routine) else ("Comm", "Win")
     for parameter in routine.parameters:
-        if parameter.kind in ("Comm", "Win") and parameter.direction == "in":
+        if parameter.kind in kinds and parameter.direction == "in":
             return parameter.name
-        if parameter.kind in ("Comm", "Win") and parameter.direction == "inout":
+        if parameter.kind in kinds and parameter.direction == "inout":
             return f"{parameter.name} ? *{parameter.name} : MPI_{parameter.kind.upper()}_NULL"
-    return "MPI_COMM_NULL"
+    return f"MPI_{kinds[0].upper()}_NULL"
 
 
 def pointer_check(routine: Routine, parameter: Parameter) -> Iterator[str]:
@@ -62,10 +67,9 @@ def body(routine: Routine, large: bool) -> Iterator[str]:
     name = routine.c_name(large)
     arguments = ", ".join(argument(parameter, large) for parameter in routine.parameters)
     call = f"api::{routine.implementation}({arguments});"
+    owner = error_owner(routine)
     if "unsupported" in routine.marks:
-        # Files have error handlers of their own, which return by default.
-        owner = error_owner(routine)
-        handled = owner != "MPI_COMM_NULL" and not name.startswith("MPI_File")
+        handled = owner != "MPI_COMM_NULL"
         yield f'return unsupported("{name}"{f", {owner}" if handled else ""});'
         return
     if "cast" in routine.marks:
@@ -76,7 +80,7 @@ def body(routine: Routine, large: bool) -> Iterator[str]:
         return
     if "unlocked" not in routine.marks:
         yield "const port::Entry entry;"
-    yield f"const auto owner = {error_owner(routine)};"
+    yield f"const auto owner = {f'file::owner_of({owner})' if is_file_routine(routine) else owner};"
     yield "try {"
     if "anytime" not in routine.marks:
         yield "  require_running();"

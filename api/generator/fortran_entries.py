@@ -111,31 +111,32 @@ def descriptor_prologue(procedure: Procedure, actuals: dict[str, str]) -> Iterat
         yield f"if (!{usable}) return finish(ierror, {refusal});"
 
 
-def body(procedure: Procedure) -> Iterator[str]:
+def body(procedure: Procedure, prefix: str) -> Iterator[str]:
     routine = procedure.routine
     actuals = {parameter.name: actual(parameter, procedure) for parameter in routine.parameters}
     if "unsupported" in routine.marks:
         actuals = {name: actuals[name] if name == "comm" else "{}" for name in actuals}
     if procedure.descriptors:
         yield from descriptor_prologue(procedure, actuals)
-    callee = f"P{routine.c_name(procedure.large)}"
+    callee = prefix.upper() + routine.c_name(procedure.large)
     if "fortran_by_hand" in routine.marks:
         callee = f"by_hand::{routine.stem}"
     call = f"{callee}({', '.join(actuals.values())})"
     yield f"return {call};" if "returns" in routine.marks else f"finish(ierror, {call});"
 
 
-def entries(description: Description) -> Iterator[str]:
+def entries(description: Description, prefix: str) -> Iterator[str]:
+    """Each calls the C name with the same prefix, so that a profiler for C sees Fortran too."""
+    marks = "" if prefix else "[[gnu::weak]] "
     for routine in description.routines:
         result = routine.result if "returns" in routine.marks else "void"
         # A typed handle is passed as an integer is, so most forms share one definition.
         defined: dict[str, str] = {}
         for procedure in procedures(routine):
-            parameters, symbol = formals(procedure), procedure.symbol
-            text = "\n  ".join([f"({parameters}) {{", *body(procedure)]) + "\n}"
+            parameters, symbol = formals(procedure), prefix + procedure.symbol
+            text = "\n  ".join([f"({parameters}) {{", *body(procedure, prefix)]) + "\n}"
             if text in defined:
-                yield f'[[gnu::alias("{defined[text]}")]] {result} p{symbol}({parameters});'
+                yield f'{marks}[[gnu::alias("{defined[text]}")]] {result} {symbol}({parameters});'
             else:
-                defined[text] = f"p{symbol}"
-                yield f"\n{result} p{symbol}{text}"
-            yield f'[[gnu::weak, gnu::alias("{defined[text]}")]] {result} {symbol}({parameters});'
+                defined[text] = symbol
+                yield f"\n{marks}{result} {symbol}{text}"

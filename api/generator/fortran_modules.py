@@ -43,7 +43,8 @@ def declaration(parameter: Parameter, procedure: Procedure) -> str:
     if parameter.is_buffer and procedure.descriptors:
         return f"type(*), dimension(..), asynchronous :: {name}"
     if parameter.is_buffer or (parameter.kind == "detached" and not procedure.f08):
-        return f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}\n      type(*), dimension(*) :: {name}"
+        unchecked = f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}\n      !DIR$ IGNORE_TKR {name}"
+        return f"{unchecked}\n      type(*), dimension(*) :: {name}"
     if is_callback(parameter.kind):
         return f"procedure(MPI_{parameter.kind}) :: {name}" if procedure.f08 else f"external {name}"
     # Never intent(out): it would let the compiler discard `comm` in MPI_Comm_dup(comm, comm).
@@ -117,7 +118,7 @@ def constants(description: Description, f08: bool) -> Iterator[str]:
         elif kind in HANDLES and f08:
             yield f"      type(MPI_{kind}), parameter :: {name} = MPI_{kind}({value})"
         else:
-            yield f"      integer{'(kind=8)' * (kind == 'offset')}, parameter :: {name} = {value}"
+            yield f"      integer({8 if kind == 'offset' else 4}), parameter :: {name}={value}"
 
 
 def handle_types() -> Iterator[str]:

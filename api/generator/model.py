@@ -1,5 +1,7 @@
 """What the description says about constants, parameters and routines, and their C types."""
 
+from __future__ import annotations
+
 from dataclasses import dataclass
 
 HANDLES = "Comm Datatype Errhandler File Group Info Message Op Request Session Win".split()

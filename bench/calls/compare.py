@@ -10,7 +10,7 @@ from pathlib import Path
 
 from driver.__main__ import core_list
 from driver.measure import ISOLATE, PREPARE
-from driver.rows import Row
+from driver.rows import Layout, Row
 from driver.runtimes import MPICH, OPEN_MPI, TIDELOCK, Peer, Setup, tidelock
 
 RUN_SECONDS = 180
@@ -60,11 +60,10 @@ def run(setup: Setup, options: argparse.Namespace, program: list[str], times: Ti
 
 def time_layout(layout: str, options: argparse.Namespace, peer: Peer | None) -> Times:
     ranks, machines = map(int, layout.split("/"))
-    row = Row(layout, "barrier", ranks, machines)
-    setups = [tidelock(options.build.resolve(), row)]
+    row = Row(layout, "barrier", Layout(ranks, machines, len(options.cores)))
+    setups = [tidelock(options.build.resolve(), row.layout)]
     if peer:
-        # No rank computes here, so a progress thread could only get in the way.
-        setups += [setup for setup in peer.setups(row, options.cores) if setup.must_poll]
+        setups += peer.setups(row, options.cores)
     programs = [["calls", options.calls, options.seconds]]
     if re.fullmatch(options.calls, "fortran"):
         programs.append(["twin"])

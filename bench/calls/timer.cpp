@@ -27,17 +27,22 @@ Timer::Timer(const std::string& wanted, double seconds) : wanted_(wanted), secon
   if (rank == 0 || rank == size - 1) partner = size - 1 - rank;
 }
 
-void Timer::time(const std::string& name, int bytes, const std::function<void(int)>& step) const {
-  const std::string label = name + "/" + std::to_string(bytes);
-  if (!std::regex_match(label, wanted_)) return;
+bool Timer::wants(const std::string& name, int bytes) const {
+  return std::regex_match(name + "/" + std::to_string(bytes), wanted_);
+}
+
+void Timer::time(const std::string& name, int bytes, const std::function<void(int)>& step,
+                 int turn) const {
+  if (!wants(name, bytes)) return;
+  if (turn == 0) turn = size;
   // Each batch is sized by the best so far, so that one that was disturbed does not shrink the
   // rest.
-  double best = time_batch(size, step) / size;  // also opens connections and touches memory
+  double best = time_batch(turn, step) / turn;  // also opens connections and touches memory
   for (int batch = 0; batch < kBatches; ++batch) {
-    const int turns = static_cast<int>(std::min(seconds_ / kBatches / best / size, 1e5)) + 1;
-    best = std::min(best, time_batch(turns * size, step) / (turns * size));
+    const int turns = static_cast<int>(std::min(seconds_ / kBatches / best / turn, 1e5)) + 1;
+    best = std::min(best, time_batch(turns * turn, step) / (turns * turn));
   }
-  if (rank == 0) std::printf("%s %.3f\n", label.c_str(), best * 1e6);
+  if (rank == 0) std::printf("%s/%d %.3f\n", name.c_str(), bytes, best * 1e6);
   std::fflush(stdout);
 }
 
@@ -51,5 +56,6 @@ int main(int argc, char** argv) {
   time_collectives(timer);
   time_messages(timer);
   time_windows(timer);
+  time_files(timer);
   MPI_Finalize();
 }

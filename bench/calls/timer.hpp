@@ -14,7 +14,10 @@ class Timer {
 
   // Collective. Rank 0 prints the name and the microseconds that one `step` takes at the slowest
   // rank, in the fastest of ten batches. A step is given its number in the batch.
-  void time(const std::string& name, int bytes, const std::function<void(int)>& step) const;
+  // Batches are multiples of `turn` steps, by default one for each rank.
+  void time(const std::string& name, int bytes, const std::function<void(int)>& step,
+            int turn = 0) const;
+  bool wants(const std::string& name, int bytes) const;
 
   int rank = 0;
   int size = 0;
@@ -27,5 +30,6 @@ class Timer {
 };
 
 void time_collectives(const Timer& timer);
+void time_files(const Timer& timer);
 void time_messages(const Timer& timer);
 void time_windows(const Timer& timer);

@@ -1,10 +1,14 @@
 """Turns the runs of each row into Markdown tables."""
 
+from collections import defaultdict
 from dataclasses import dataclass, field
+from statistics import geometric_mean
 
 from .measure import Figures
 from .rows import ALLOCATE, BEST_PEER, RAW_TCP, Row
 from .runtimes import MPICH, OPEN_MPI, TIDELOCK, Setup
+
+LEAST_OF_EARLIER = 0.9
 
 
 @dataclass
@@ -17,6 +21,9 @@ class Series:
 
     def median(self) -> Figures:
         return sorted(self.runs, key=lambda run: run["speed"])[(len(self.runs) - 1) // 2]
+
+    def speed(self) -> float:
+        return self.median()["speed"] if self.runs else 0
 
 
 Results = list[tuple[Row, dict[str, Series]]]
@@ -46,28 +53,57 @@ def speed_cell(row: Row, series: Series | None) -> str:
     return speed_text(row, series.median()["speed"]) + note
 
 
-def verdict_cells(row: Row, by_runtime: dict[str, Series]) -> list[str]:
+def reference_speed(row: Row, by_runtime: dict[str, Series]) -> float:
     against = (MPICH, OPEN_MPI) if row.against == BEST_PEER else (row.against,)
-    speeds = {name: series.median()["speed"] for name, series in by_runtime.items() if series.runs}
-    reference = max(speeds.get(name, 0) for name in against)
+    return max((by_runtime[name].speed() for name in against if name in by_runtime), default=0)
+
+
+def verdict_cells(row: Row, by_runtime: dict[str, Series], earlier: list[str]) -> list[str]:
+    reference = reference_speed(row, by_runtime)
     target = "" if row.target is None else f"{row.target:.2g}x"
     if row.against != BEST_PEER:
         target += f" {row.against}"
     if row.against in (RAW_TCP, ALLOCATE) and reference:
         target += f" ({speed_text(row, reference)})"
-    if TIDELOCK not in speeds or not reference:
-        return ["", target, ""]
-    ours = by_runtime[TIDELOCK]
-    ratio = speeds[TIDELOCK] / reference
-    misses = ["speed"] if row.target is not None and ratio < row.target else []
+    ours = by_runtime.get(TIDELOCK)
+    if ours is None or not ours.runs:
+        return ["", "", target, "MISSED: every run failed" if ours else ""]
+    run = ours.median()
+    misses = ["speed"] if row.target and ours.speed() < row.target * reference else []
     misses += ["a run failed"] if ours.failures else []
-    for bound, sign, word in ((row.limit, 1, "at most"), (row.floor, -1, "at least")):
-        if bound is not None:
-            name, value = bound[0].removeprefix("loopback_").replace("_", " "), bound[1]
-            target += f"; {name} {word} {value:g} (is {ours.median()[bound[0]]:.3g})"
-            misses += [name] if sign * ours.median()[bound[0]] > sign * value else []
-    verdict = f"MISSED: {', '.join(misses)}" if misses else "met" if row.target else ""
-    return [f"{ratio:.3g}x", target, verdict]
+    misses += ["fairness"] if run.get("worst_rank_share", 1) < row.least_share else []
+    for name in earlier:
+        if name in by_runtime and ours.speed() < LEAST_OF_EARLIER * by_runtime[name].speed():
+            misses.append(f"slower than {name}")
+    if row.limit is not None:
+        figure, most = row.limit
+        name = figure.removeprefix("loopback_").replace("_", " ")
+        target = f"{target}; {name} at most {most:g} (is {short(run[figure])})".lstrip("; ")
+        misses += [name] if run[figure] > most else []
+    judged = (row.target and reference) or row.limit
+    return [
+        f"{ours.speed() / reference:.3g}x" if reference else "",
+        f"{run['worst_rank_share']:.0%}" if "worst_rank_share" in run else "",
+        target,
+        f"MISSED: {', '.join(misses)}" if misses else "met" if judged else "",
+    ]
+
+
+def sweep_lines(results: Results) -> list[list[str]]:
+    ratios = defaultdict(list)
+    for row, by_runtime in results:
+        reference = reference_speed(row, by_runtime)
+        if row.sweep and reference and TIDELOCK in by_runtime and by_runtime[TIDELOCK].runs:
+            ratio = by_runtime[TIDELOCK].speed() / reference
+            ratios[row.sweep, str(row.layout)].append((ratio, row.name))
+    lines = []
+    for (sweep, layout), found in ratios.items():
+        mean = geometric_mean(ratio for ratio, _ in found)
+        least, name = min(found)
+        verdict = "met" if mean >= sweep.mean and least >= sweep.least else "MISSED"
+        figures = [f"{mean:.3g}x", f"{least:.3g}x ({name})", f"{sweep.mean:g}x; {sweep.least:g}x"]
+        lines.append([sweep.name, layout, *figures, verdict])
+    return lines
 
 
 def detail_cells(row: Row, series: Series) -> list[str]:
@@ -95,28 +131,25 @@ def markdown(heading: str, lines: list[list[str]]) -> str:
     return "".join(f"| {' | '.join(line)} |\n" for line in [names, ["---"] * len(names), *lines])
 
 
-def tables(results: Results) -> str:
+def tables(results: Results, earlier: list[str]) -> str:
+    """`earlier` names the other builds of Tidelock."""
+    runtimes = [TIDELOCK, *earlier, OPEN_MPI, MPICH]
     headline = [
-        [row.name, f"{row.ranks} on {row.machines}"]
-        + [speed_cell(row, by_runtime.get(name)) for name in (TIDELOCK, OPEN_MPI, MPICH)]
-        + verdict_cells(row, by_runtime)
+        [row.name, str(row.layout)]
+        + [speed_cell(row, by_runtime.get(name)) for name in runtimes]
+        + verdict_cells(row, by_runtime, earlier)
         for row, by_runtime in results
     ]
     details = [
-        [row.name, name, *detail_cells(row, series)]
+        [row.name, str(row.layout), name, *detail_cells(row, series)]
         for row, by_runtime in results
         for name, series in by_runtime.items()
-        if series.runs
+        if series.runs and not row.sweep
     ]
-    return (
-        markdown(
-            "Row, Ranks on machines, Tidelock, Open MPI, MPICH, Ratio, Target, Verdict", headline
-        )
-        + "\n"
-        + markdown(
-            "Row, Runtime, Configuration, Range, Median epoch (µs), Slowest 1% (µs), "
-            "Worst rank's share of the mean, Operations per epoch, Bytes, Across machines, "
-            "Packets per epoch",
-            details,
-        )
-    )
+    parts = {
+        f"Row, Layout, {', '.join(runtimes)}, Ratio, Worst rank, Target, Verdict": headline,
+        "Sweep, Layout, Geometric mean, Least, Targets, Verdict": sweep_lines(results),
+        "Row, Layout, Runtime, Configuration, Range, Median epoch (µs), Slowest 1% (µs), "
+        "Worst rank, Operations per epoch, Bytes, Across machines, Packets per epoch": details,
+    }
+    return "\n".join(markdown(heading, lines) for heading, lines in parts.items() if lines)

@@ -1,5 +1,5 @@
 # Builds the benchmark's programs against the MPI that is installed under MPI_PREFIX.
-cmake_minimum_required(VERSION 3.25)
+cmake_minimum_required(VERSION 3.22)
 project(Peer LANGUAGES CXX)
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_BUILD_TYPE Release)

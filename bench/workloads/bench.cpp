@@ -61,6 +61,15 @@ std::vector<double> popularity(const Settings& settings) {
   return weights;
 }
 
+int neighbour(const Settings& settings, int side) {
+  const int distance = (settings.one_machine() ? 1 : settings.ranks_per_machine) + side / 2;
+  return ((settings.rank + (side % 2 == 0 ? -distance : distance)) % settings.size +
+          settings.size) %
+         settings.size;
+}
+
+static void abort_with_code(MPI_Win*, int* code, ...) { MPI_Abort(MPI_COMM_WORLD, *code); }
+
 Window::Window(const Settings& settings, std::size_t words) : rank_(settings.rank) {
   constexpr int kWord = sizeof(std::uint64_t);
   const auto bytes = static_cast<MPI_Aint>(words * kWord);
@@ -70,6 +79,12 @@ Window::Window(const Settings& settings, std::size_t words) : rank_(settings.ran
     MPI_Win_create(base_, bytes, kWord, MPI_INFO_NULL, MPI_COMM_WORLD, &win_);
   } else {
     MPI_Win_allocate(bytes, kWord, MPI_INFO_NULL, MPI_COMM_WORLD, &base_, &win_);
+  }
+  if (settings.handler) {
+    MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+    MPI_Win_create_errhandler(abort_with_code, &handler);
+    MPI_Win_set_errhandler(win_, handler);
+    MPI_Errhandler_free(&handler);
   }
   visit([&](std::uint64_t* own) { std::fill_n(own, words, 0); });
 }
@@ -95,9 +110,10 @@ void Meter::record(double seconds, int epochs) {
   tally_.epochs += epochs;
 }
 
-// Uneven work between two epochs. Returns the time at its end.
 double Meter::work() {
-  compute(std::exponential_distribution(1e6 / settings_.work_us)(random_));
+  if (settings_.work_us > 0) {
+    compute(std::exponential_distribution(1e6 / settings_.work_us)(random_));
+  }
   return now();
 }
 
@@ -114,13 +130,14 @@ bool Meter::report(const std::string& workload) const {
   const std::int64_t fewest =
       reduced(tally_.origins ? tally_.operations : INT64_MAX, MPI_INT64_T, MPI_MIN);
   const bool right = reduced(wrong_, MPI_INT64_T, MPI_SUM) == 0;
+  const double elapsed = reduced(elapsed_, MPI_DOUBLE, MPI_MAX);
   const nlohmann::ordered_json line = {
       {"workload", workload},
       {"right", right},
       {"seed", settings_.seed},
       {"origins", all.origins},
-      {"operations_per_second",
-       static_cast<double>(all.operations) / reduced(elapsed_, MPI_DOUBLE, MPI_MAX)},
+      {"operations_per_second", static_cast<double>(all.operations) / elapsed},
+      {"mean_us", 1e6 * elapsed * ratio(all.origins, all.epochs)},
       {"median_us", microseconds_at(0.5)},
       {"p99_us", microseconds_at(0.99)},
       {"worst_rank_share", ratio(fewest * all.origins, all.operations)},
@@ -131,6 +148,7 @@ bool Meter::report(const std::string& workload) const {
       {"crossing_share", ratio(all.crossing, all.operations)},
       {"loopback_packets_per_epoch", ratio(packets_, all.epochs)}};
   if (settings_.rank == 0) std::puts(line.dump().c_str());
+  std::fflush(stdout);
   return right;
 }
 

@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <random>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace bench {
@@ -29,8 +30,11 @@ struct Settings {
   double seconds = 1;
   std::uint64_t seed = 0;
   bool create = false;  // MPI_Win_create on ordinary memory, not MPI_Win_allocate
+  bool handler = false;
   double work_us = 0;
   bool target_computes = false;
+  int bytes = 8;
+  std::string completion = "unlock";
 };
 
 inline double now() {
@@ -48,6 +52,10 @@ inline std::uint64_t pattern(std::uint64_t seed, std::uint64_t a, std::uint64_t 
 
 // Each rank's popularity as a target: Zipf's law, over an order that the seed shuffles.
 std::vector<double> popularity(const Settings& settings);
+
+// A twisted torus on which, given three machines or more, every neighbour is on another machine.
+inline constexpr int kSides = 4;  // west, east, south, north; side ^ 1 is the opposite one
+int neighbour(const Settings& settings, int side);
 
 // A window of 64-bit words. Construction and destruction are collective.
 class Window {
@@ -92,19 +100,31 @@ class Meter {
     }
   }
 
-  // The same for a `round` that every rank must repeat equally often.
+  // The same for a `round` that every rank must repeat equally often. Rank 0 decides how often.
   template <class Round>
-  void run_in_step(Round round) {
-    constexpr int kRoundsPerVote = 100;
+  void run_in_step(bool is_origin, Round round) {
+    constexpr int kVotes = 20;
+    constexpr int kManyRounds = 1024;
     for (const double seconds : phases()) {
       const double start = begin_phase();
-      for (int more = 1; more != 0; MPI_Bcast(&more, 1, MPI_INT, 0, MPI_COMM_WORLD)) {
-        for (int i = 0; i < kRoundsPerVote; ++i) repeat(0, round);
-        more = now() < start + seconds;
+      for (int rounds = 1; rounds != 0; MPI_Bcast(&rounds, 1, MPI_INT, 0, MPI_COMM_WORLD)) {
+        const int batch = rounds >= kManyRounds ? kBatch : 1;
+        const double first = now();
+        double last = first;
+        for (int done = 0; done < rounds; done += batch) {
+          for (int i = 0; i < batch; ++i) round();
+          const double before = std::exchange(last, now());
+          record((last - before) / batch, batch);
+        }
+        if (last - first < seconds / kVotes) rounds *= 2;
+        if (last >= start + seconds) rounds = 0;
       }
-      end_phase(settings_.rank == 0, start);
+      end_phase(is_origin, start);
     }
   }
+
+  // Computes for a random time, with the mean that the settings give. Returns the time at its end.
+  double work();
 
   // Counts one put, get or atomic call.
   void count(int target, std::int64_t bytes) {
@@ -121,6 +141,7 @@ class Meter {
   bool report(const std::string& workload) const;
 
  private:
+  static constexpr int kBatch = 32;
   static constexpr int kBucketsPerDoubling = 16;
   static constexpr int kBuckets = 36 * kBucketsPerDoubling;  // from 1 ns
   struct Tally {
@@ -131,7 +152,6 @@ class Meter {
   // Reading the clock would dominate the fastest epochs, so those are timed in batches.
   template <class Epoch>
   void repeat(double deadline, Epoch& epoch) {
-    constexpr int kBatch = 32;
     constexpr double kFast = 0.5e-6;
     int batch = 1;
     for (double start = now();;) {
@@ -149,7 +169,6 @@ class Meter {
   double begin_phase();
   void end_phase(bool is_origin, double start);
   void record(double seconds, int epochs);
-  double work();
 
   const Settings& settings_;
   const int machine_begin_ = settings_.machine_of(settings_.rank) * settings_.ranks_per_machine;
@@ -163,8 +182,9 @@ class Meter {
 };
 
 using Workload = void(const Settings&, Meter&);
-Workload halo, reads, queue_atomic, queue_get_put, queue_counter;
+Workload halo, halo_steps, reads, queue_atomic, queue_get_put, queue_counter;
 Workload lock_put, small_puts, small_accumulates, bulk_puts, bulk_gets;
-Workload messages, barrier, allreduce;
+Workload ring_put, ring_get;
+Workload messages, exchange, time_step, barrier, allreduce, broadcast;
 
 }  // namespace bench

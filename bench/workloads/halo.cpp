@@ -10,7 +10,6 @@ namespace {
 constexpr int kTile = 64;
 constexpr int kRow = kTile + 2;
 constexpr int kPlane = kRow * kRow;
-constexpr int kSides = 4;  // west, east, south, north; side ^ 1 is the opposite one
 constexpr std::array kLayers = {1, 1, 1, 1, 2, 4, 8, 60};
 constexpr int kFields = kLayers.size();
 constexpr int kStampCell = kTile / 2;  // of a strip's first layer; holds the number of the epoch
@@ -36,12 +35,6 @@ MPI_Datatype strip_type(int field, int side) {
   return strip;
 }
 
-// A twisted torus on which, given four machines, every neighbour is on another machine.
-int neighbour(const Settings& s, int side) {
-  const int distance = (s.one_machine() ? 1 : s.ranks_per_machine) + side / 2;
-  return ((s.rank + (side % 2 == 0 ? -distance : distance)) % s.size + s.size) % s.size;
-}
-
 using Stamps = std::array<std::uint64_t, kFields>;
 
 // Every word of the window: each strip as its neighbour last sent it, and zero elsewhere.
@@ -65,46 +58,93 @@ std::vector<std::uint64_t> expected_window(const Settings& s,
   return words;
 }
 
-}  // namespace
-
-void halo(const Settings& s, Meter& meter) {
-  std::vector<std::uint64_t> tile(std::size_t{kPlane} * planes_before(kFields));
-  for (std::size_t i = 0; i < tile.size(); ++i) tile[i] = pattern(s.seed, s.rank, i);
-  Window window(s, tile.size());
-  std::array<std::array<MPI_Datatype, kFields>, kSides> types{};
-  std::vector<double> weights;
-  for (int side = 0; side < kSides; ++side) {
-    for (int field = 0; field < kFields; ++field) types[side][field] = strip_type(field, side);
-    weights.push_back(popularity(s)[neighbour(s, side)]);
+// A rank's tile, and the window into which its neighbours write theirs.
+class Tile {
+ public:
+  Tile(const Settings& s, Meter& meter) : s_(s), meter_(meter) {
+    for (std::size_t i = 0; i < cells_.size(); ++i) cells_[i] = pattern(s.seed, s.rank, i);
+    for (int side = 0; side < kSides; ++side) {
+      for (int field = 0; field < kFields; ++field) types_[side][field] = strip_type(field, side);
+    }
   }
-  std::mt19937_64 random(s.seed + s.rank);
-  std::discrete_distribution<int> pick_side(weights.begin(), weights.end());
-  std::array<Stamps, kSides> sent{};
-  std::uint64_t epoch = 0;
+  ~Tile() {
+    for (auto& of_side : types_) {
+      for (MPI_Datatype& type : of_side) MPI_Type_free(&type);
+    }
+  }
+  Tile(const Tile&) = delete;
+  Tile& operator=(const Tile&) = delete;
 
-  meter.run(true, [&] {
-    const int side = pick_side(random);
-    const int target = neighbour(s, side);
+  // One epoch.
+  void send(int side, std::mt19937_64& random) {
+    const int target = neighbour(s_, side);
     const int first = static_cast<int>(random() % kFields);
     const int strips = 1 + static_cast<int>(random() % kFields);
-    ++epoch;
-    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, *window);
+    ++epoch_;
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, *window_);
     for (int strip = 0; strip < strips; ++strip) {
       const int field = (first + strip) % kFields;
-      tile[cell(field, side, false, kStampCell)] = sent[side][field] = epoch;
-      MPI_Put(&tile[cell(field, side, false)], 1, types[side][field], target,
-              cell(field, side ^ 1, true), 1, types[side][field], *window);
-      meter.count(target, std::int64_t{8} * kTile * kLayers[field]);
+      cells_[cell(field, side, false, kStampCell)] = sent_[side][field] = epoch_;
+      MPI_Put(&cells_[cell(field, side, false)], 1, types_[side][field], target,
+              cell(field, side ^ 1, true), 1, types_[side][field], *window_);
+      meter_.count(target, std::int64_t{8} * kTile * kLayers[field]);
     }
-    MPI_Win_unlock(target, *window);
-  });
-
-  const std::vector<std::uint64_t> expected = expected_window(s, sent);
-  window.visit(
-      [&](std::uint64_t* own) { meter.check(std::equal(expected.begin(), expected.end(), own)); });
-  for (auto& of_side : types) {
-    for (MPI_Datatype& type : of_side) MPI_Type_free(&type);
+    MPI_Win_unlock(target, *window_);
   }
+
+  // Collective.
+  void check() {
+    const std::vector<std::uint64_t> expected = expected_window(s_, sent_);
+    window_.visit([&](std::uint64_t* own) {
+      meter_.check(std::equal(expected.begin(), expected.end(), own));
+    });
+  }
+
+ private:
+  const Settings& s_;
+  Meter& meter_;
+  std::vector<std::uint64_t> cells_ =
+      std::vector<std::uint64_t>(std::size_t{kPlane} * planes_before(kFields));
+  Window window_{s_, cells_.size()};
+  std::array<std::array<MPI_Datatype, kFields>, kSides> types_{};
+  std::array<Stamps, kSides> sent_{};
+  std::uint64_t epoch_ = 0;
+};
+
+}  // namespace
+
+// No rank waits for another, and some neighbours are more popular than others.
+void halo(const Settings& s, Meter& meter) {
+  Tile tile(s, meter);
+  std::array<double, kSides> weights{};
+  for (int side = 0; side < kSides; ++side) weights[side] = popularity(s)[neighbour(s, side)];
+  std::mt19937_64 random(s.seed + s.rank);
+  std::discrete_distribution<int> pick_side(weights.begin(), weights.end());
+  meter.run(true, [&] { tile.send(pick_side(random), random); });
+  tile.check();
+}
+
+// In each step a rank computes, writes to a neighbour and tells it so, four times over. It then
+// waits to be told the same by all four.
+void halo_steps(const Settings& s, Meter& meter) {
+  Tile tile(s, meter);
+  std::mt19937_64 random(s.seed + s.rank);
+  std::uint64_t step = 0;
+  meter.run_in_step(true, [&] {
+    ++step;
+    for (int side = 0; side < kSides; ++side) {
+      meter.work();
+      tile.send(side, random);
+      MPI_Send(&step, 1, MPI_UINT64_T, neighbour(s, side), side, MPI_COMM_WORLD);
+    }
+    for (int side = 0; side < kSides; ++side) {
+      std::uint64_t told = 0;
+      MPI_Recv(&told, 1, MPI_UINT64_T, neighbour(s, side ^ 1), side, MPI_COMM_WORLD,
+               MPI_STATUS_IGNORE);
+      meter.check(told == step);
+    }
+  });
+  tile.check();
 }
 
 }  // namespace bench

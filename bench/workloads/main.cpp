@@ -1,4 +1,5 @@
-// Runs the named workloads on any MPI, and prints one line of JSON for each.
+// Runs the named workloads on any MPI, and prints one line of JSON for each. A lone "+" on the
+// command line starts more workloads, with options of their own.
 #include <CLI/CLI.hpp>
 #include <cstdio>
 #include <fstream>
@@ -11,6 +12,7 @@ namespace {
 
 const std::map<std::string, Workload*>& workloads() {
   static const std::map<std::string, Workload*> by_name = {{"halo", halo},
+                                                           {"halo-steps", halo_steps},
                                                            {"reads", reads},
                                                            {"queue-atomic", queue_atomic},
                                                            {"queue-get-put", queue_get_put},
@@ -21,6 +23,11 @@ const std::map<std::string, Workload*>& workloads() {
                                                            {"bulk-puts", bulk_puts},
                                                            {"bulk-gets", bulk_gets},
                                                            {"messages", messages},
+                                                           {"put", ring_put},
+                                                           {"get", ring_get},
+                                                           {"exchange", exchange},
+                                                           {"time-step", time_step},
+                                                           {"broadcast", broadcast},
                                                            {"barrier", barrier},
                                                            {"allreduce", allreduce},
                                                            {"launch", nullptr}};
@@ -79,10 +86,15 @@ int run_command_line(int argc, char** argv) {
   app.add_option("--ranks-per-machine", s.ranks_per_machine, "The layout, where MPI cannot tell")
       ->check(CLI::PositiveNumber);
   app.add_flag("--create", s.create, "Use MPI_Win_create on ordinary memory");
+  app.add_flag("--handler", s.handler, "Set an error handler, so that no silence is waited out");
   app.add_option("--work-us", s.work_us, "Mean computing time between epochs")
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--target-computes", s.target_computes,
                "Ranks that are only targets make no MPI call");
+  app.add_option("--bytes", s.bytes, "The size of a message, vector, put or get")
+      ->check(CLI::Range(8, 1 << 30));
+  app.add_option("--completion", s.completion, "What follows each put or get")
+      ->check(CLI::IsMember({"flush", "fence", "unlock"}));
   try {
     app.parse(argc, argv);
     if (s.size < 2) throw CLI::ValidationError("the workloads need at least two ranks");
@@ -101,7 +113,13 @@ int run_command_line(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
-  const int status = bench::run_command_line(argc, argv);
+  int status = 0;
+  // The "+" stands where the parser expects the program's name.
+  for (char** part = argv; part != argv + argc && status == 0;) {
+    char** end = std::find(part + 1, argv + argc, std::string_view("+"));
+    status = bench::run_command_line(static_cast<int>(end - part), part);
+    part = end;
+  }
   MPI_Finalize();
   return status;
 }

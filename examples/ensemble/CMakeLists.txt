@@ -5,4 +5,7 @@ target_include_directories(ensemble PRIVATE .)
 # Without fused multiply-add, a cell gets the same bits in a vector loop as in its scalar remainder.
 target_compile_options(ensemble PRIVATE -ffp-contract=off -fno-math-errno -fno-trapping-math)
 find_package(fmt REQUIRED)
-target_link_libraries(ensemble PRIVATE mpi_abi fmt::fmt-header-only)
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+target_link_libraries(ensemble PRIVATE mpi_abi fmt::fmt-header-only
+  CLI11::CLI11 nlohmann_json::nlohmann_json)

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the ensemble through three faults, then without them, and compares the answers.
+# Runs the ensemble through faults, then without them, and compares the answers.
 # Usage: demo.sh BUILD
 set -euo pipefail
 
@@ -20,9 +20,9 @@ figure() {
 
 cat <<'TEXT'
 A storm-surge ensemble runs for 28 s on 16 ranks and 8 stand-in machines.
-  After  3 s, rank 0 is killed while it holds the queue's lock.
+  After  3 s, rank 0 is killed while it holds a queue's lock.
   After  8 s, rank 3 is stopped for 6 s while it holds a neighbour's lock.
-  After 17 s, the machine of rank 15, which hosts the queue, goes silent for good.
+  After 17 s, the machine of rank 15, which hosts a queue, goes silent for good.
 
 TEXT
 ensemble --seconds 28 --output "$out/faults" \
@@ -32,13 +32,27 @@ members=$(figure faults members)
 printf '\nThe same %s members again, without faults.\n\n' "$members"
 ensemble --members "$members" --output "$out/calm"
 
-gnuplot -c "$(dirname "$0")/plot.gp" "$out/faults"
-echo
-echo "Pictures:       $out/faults/surge.png and timeline.png"
-echo "With faults:    $(figure faults answer)"
-echo "Without faults: $(figure calm answer)"
-if [[ $(figure faults answer) != "$(figure calm answer)" ]]; then
+cat <<'TEXT'
+
+Now 6 long members, with checkpoints and spares. Rank 2 is killed at step 1,900 of its first.
+
+TEXT
+long=(--members 6 --steps 2000)
+ensemble "${long[@]}" --checkpoint-every 250 --spares 4 --fault kill:2:step:1900 \
+  --output "$out/resumed"
+printf '\nThe same, without the fault or checkpoints.\n\n'
+ensemble "${long[@]}" --output "$out/long"
+
+compare() {
+  echo "$1 $(figure "$2" answer), and without faults $(figure "$3" answer)"
+  [[ $(figure "$2" answer) == "$(figure "$3" answer)" ]] && return
   echo "The answers DIFFER." >&2
   exit 1
-fi
+}
+
+gnuplot -c "$(dirname "$0")/plot.gp" "$out/faults"
+echo
+echo "Pictures:     $out/faults/surge.png and timeline.png"
+compare "Three faults:" faults calm
+compare "Resumed:     " resumed long
 echo "The answers are bit-identical."

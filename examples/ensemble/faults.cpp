@@ -2,6 +2,7 @@
 #include "faults.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -19,9 +20,9 @@
 namespace ensemble::faults {
 namespace {
 
-constexpr std::array<std::string_view, 10> kPlaceNames = {
-    "step",    "halo-lock", "queue-lock", "drawn",  "assign",
-    "hand-in", "regroup",   "repair",     "gather", "report"};
+constexpr std::array<std::string_view, 12> kPlaceNames = {
+    "start",   "step",    "halo-lock", "queue-lock", "drawn",  "assign",
+    "hand-in", "regroup", "repair",    "save",       "gather", "report"};
 
 struct Script {
   std::string action;

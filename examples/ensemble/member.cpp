@@ -1,5 +1,5 @@
 // The time loop: write strips into the neighbours, read theirs, advance. It handles no failure:
-// the crew's calls throw when the member has to start again.
+// the crew's and team's calls throw when the member has to start again.
 #include "member.hpp"
 
 #include <algorithm>
@@ -28,12 +28,12 @@ Neighbours neighbours_of(const Crew& crew, const Tiling& tiling, int index) {
   return neighbours;
 }
 
-Result combine_at_captain(Crew& crew, int seat, int step, Result result) {
-  if (seat != crew.captain()) {
-    Letter letter;
-    letter.resize(kResultDoubles);
-    std::memcpy(letter.payload(), &result, sizeof result);
-    crew.send(crew.captain(), step, {&letter, 1});
+Result combine_at_captain(Crew& crew, int step, Result result) {
+  if (crew.seat() != crew.captain()) {
+    std::vector<Letter> letters(1);
+    letters[0].resize(kResultDoubles);
+    std::memcpy(letters[0].payload(), &result, sizeof result);
+    crew.send(std::span(crew.seats()).first(1), step, {&letters, 1}, 0, 1);
     return result;
   }
   const auto others = std::span(crew.seats()).subspan(1);
@@ -55,27 +55,30 @@ std::vector<std::size_t> letter_capacities(const Coast& coast) {
   return capacities;
 }
 
-Result compute_member(const Options& options, const Coast& coast, int seat, Crew& crew,
+Result compute_member(const Options& options, const Coast& coast, Crew& crew, Team& team,
                       Logbook& logbook) {
   const Tiling tiling(static_cast<int>(crew.seats().size()));
-  const auto index = static_cast<int>(std::ranges::find(crew.seats(), seat) - crew.seats().begin());
+  const int index = index_in(crew.seats(), crew.seat());
   const Neighbours neighbours = neighbours_of(crew, tiling, index);
   const auto fields = static_cast<int>(coast.layers.size());
   Tile tile(coast, Storm(coast, options.seed, crew.member()), tiling, index);
-  std::vector<Letter> strips(fields);
+  std::vector strips(neighbours.seats.size(), std::vector<Letter>(fields));
 
-  for (int step = 0; step < coast.steps; ++step) {
+  for (int step = team.resume(tile); step < coast.steps; ++step) {
     faults::at(faults::kStep);
     for (std::size_t n = 0; n < neighbours.seats.size(); ++n) {
       for (int field = 0; field < fields; ++field) {
-        strips[field].resize(tile.strip_length(neighbours.sides[n], field));
-        tile.copy_edge(neighbours.sides[n], field, strips[field].payload());
+        strips[n][field].resize(tile.strip_length(neighbours.sides[n], field));
+        tile.copy_edge(neighbours.sides[n], field, strips[n][field].payload());
       }
-      for (int first = 0; first < fields; first += options.strips_per_epoch) {
-        const std::span batch(&strips[first], std::min(options.strips_per_epoch, fields - first));
-        const double started = now();
-        crew.send(neighbours.seats[n], step, batch, first);
-        logbook.count_epoch(crew.rank_at(neighbours.seats[n]), batch, started);
+    }
+    for (int first = 0; first < fields; first += options.strips_per_epoch) {
+      const int count = std::min(options.strips_per_epoch, fields - first);
+      const double started = now();
+      crew.send(neighbours.seats, step, strips, first, first + count);
+      for (std::size_t n = 0; n < neighbours.seats.size(); ++n) {
+        logbook.count_epoch(crew.rank_at(neighbours.seats[n]),
+                            std::span(strips[n]).subspan(first, count), started);
       }
     }
     crew.receive(neighbours.seats, step, fields,
@@ -84,8 +87,9 @@ Result compute_member(const Options& options, const Coast& coast, int seat, Crew
                  });
     tile.advance(step);
     logbook.mark(true);
+    team.save(step + 1, tile);
   }
-  return combine_at_captain(crew, seat, coast.steps, tile.result());
+  return combine_at_captain(crew, coast.steps, tile.result());
 }
 
 }  // namespace ensemble

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "model/tile.hpp"
-#include "recovery/crew.hpp"
+#include "recovery/team.hpp"
 #include "report/logbook.hpp"
 
 namespace ensemble {
@@ -14,7 +14,7 @@ namespace ensemble {
 std::vector<std::size_t> letter_capacities(const Coast& coast);
 
 // Runs this rank's tile of the crew's member. Only the captain gets the whole result.
-Result compute_member(const Options& options, const Coast& coast, int seat, Crew& crew,
+Result compute_member(const Options& options, const Coast& coast, Crew& crew, Team& team,
                       Logbook& logbook);
 
 }  // namespace ensemble

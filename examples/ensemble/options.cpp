@@ -34,10 +34,15 @@ void describe(CLI::App& app, Options& o) {
   app.add_flag("--spread,!--block", o.spread, "Spread a group over machines, or keep it together");
   app.add_option("--ranks-per-machine", o.ranks_per_machine, "The layout, where MPI cannot tell")
       ->check(CLI::NonNegativeNumber);
-  app.add_option("--patience", o.patience, "Seconds before a group goes on without a stopped rank")
-      ->check(CLI::Range(1.0, 86400.0));
-  app.add_option("--nap", o.nap_us, "Shortest sleep while waiting, in microseconds; 0 only yields")
+  app.add_flag("--one-queue", o.one_queue, "All groups draw from a single hot queue");
+  app.add_option("--nap", o.nap_us, "On another MPI, microseconds between two looks for a strip")
       ->check(CLI::Range(0, 100000));
+#ifdef TIDELOCK
+  app.add_option("--checkpoint-every", o.checkpoint_every, "Steps between a member's checkpoints")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--spares", o.spares, "Ranks that wait to replace those that die")
+      ->check(CLI::Range(0, world_size() - 1));
+#endif
   app.add_option("--fault", o.faults, "ACTION:RANK:PLACE:WHEN[:SECONDS], such as kill:0:drawn:2")
       ->check(faults::complaint);
   app.add_option("--check", o.check, "Members to compute again serially and compare")

@@ -11,6 +11,8 @@ namespace ensemble {
 inline constexpr int kMaxGroup = 32;
 
 struct Options {
+  bool keeps_groups_whole() const { return checkpoint_every > 0 || spares > 0; }
+
   int members = 16;
   double seconds = 0;  // when positive, no new member is drawn after this long
   int steps = 400;
@@ -24,8 +26,11 @@ struct Options {
 
   bool spread = true;
   int ranks_per_machine = 0;  // 0: ask MPI
-  double patience = 4.25;     // longer than a rank is kept waiting by a silent machine
+  bool one_queue = false;
   int nap_us = 100;
+
+  int checkpoint_every = 0;  // steps
+  int spares = 0;
 
   std::vector<std::string> faults;
   int check = 1;

@@ -21,7 +21,7 @@ unset object 1
 set title "Highest water along the coast"
 set ylabel "m"
 set border 3
-set key top left
+set key bottom right
 east(gauge) = (gauge + 0.5) * width_km / 32
 plot [0:width_km] [0:*] \
   "coast.csv" skip 1 using (east($1)):3 with lines lw 2 lc "#d7301f" title "worst of all members", \
@@ -29,12 +29,12 @@ plot [0:width_km] [0:*] \
 unset multiplot
 
 set output "timeline.png"
-set multiplot layout 2,1 margins 0.1, 0.97, 0.13, 0.9 spacing 0.1
+set multiplot layout 2,1 margins 0.11, 0.97, 0.13, 0.9 spacing 0.1
 unset title
 unset xlabel
-set key at graph 1, 1.22 right horizontal
+set key at graph 1, 1.17 right horizontal
 set ylabel "operations a second"
-set format y "%.0s %c"
+set format y "%.1s %c"
 set offsets 0, 0, graph 0.1, 0
 plot [0:*] [0:*] "timeline.csv" skip 1 using 1:2 with steps lw 2 lc "#2a7fb8" notitle, \
   "" skip 1 using 1:($5 > 0 ? $2 : NaN) with points pt 2 ps 1.5 lw 2 lc "#d7301f" \

@@ -1,4 +1,4 @@
-// The job as a whole: its ranks, their machines, their groups, and a clock that they share.
+// The job as a whole: its ranks, and a clock that they share.
 #pragma once
 
 #define OMPI_SKIP_MPICXX
@@ -10,37 +10,17 @@
 
 #include <vector>
 
-#include "options.hpp"
-
 namespace ensemble {
 
 int world_rank();
 int world_size();
 
-// Collective. Afterwards now() gives the seconds since, on every rank.
-void start_clock();
+// The seconds since the ranks, coming from a collective call, started the clock.
 double now();
-// Moves this rank's clock forward to a time that another rank has already seen.
-void catch_up(double time);
+void start_clock();
 
-// Divides the ranks into groups. A rank's index in its group is its seat.
-class Placement {
- public:
-  explicit Placement(const Options& options);  // collective
-
-  int groups() const { return static_cast<int>(groups_.size()); }
-  const std::vector<int>& ranks_of(int group) const { return groups_[group]; }
-  int group() const { return group_; }
-  int seat() const { return seat_; }
-  int machines() const { return machines_; }
-  int machine_of(int rank) const { return machine_of_[rank]; }
-
- private:
-  std::vector<int> machine_of_;
-  std::vector<std::vector<int>> groups_;
-  int machines_ = 0;
-  int group_ = 0;
-  int seat_ = 0;
-};
+// The world ranks of a communicator's members.
+std::vector<int> members_of(MPI_Comm comm);
+int index_in(const std::vector<int>& ranks, int rank);  // -1 if it is not there
 
 }  // namespace ensemble

@@ -34,6 +34,12 @@ contains
   subroutine die_while_writing()
     real(real64), asynchronous :: half(n/2), seen
     type(MPI_Request) :: request
+    interface
+      subroutine raise(signal) bind(C)
+        use, intrinsic :: iso_c_binding, only: c_int
+        integer(c_int), value :: signal
+      end subroutine
+    end interface
 
     half = -1
     call MPI_Win_lock(MPI_LOCK_EXCLUSIVE, owner, 0, win)
@@ -42,7 +48,7 @@ contains
     call MPI_Rget(seen, 1, MPI_REAL8, owner, copy_at, 1, MPI_REAL8, win, request)
     call MPI_Wait(request, MPI_STATUS_IGNORE)
     call MPI_Send(seen, 0, MPI_REAL8, heir, 0, MPI_COMM_WORLD)
-    call kill(getpid(), 9)
+    call raise(9)
   end subroutine
 
   subroutine take_over()

@@ -14,7 +14,26 @@ struct Run {
   std::int64_t stride = 0;
 
   std::int64_t bytes() const { return length * count; }
+  // Field by field, because a wide load of what was just stored in parts would stall.
+  void assign(const Run& other) {
+    offset = other.offset, length = other.length, count = other.count, stride = other.stride;
+  }
+  // All its bytes lie from lowest() up to limit().
+  std::int64_t lowest() const { return offset + (stride < 0 ? (count - 1) * stride : 0); }
+  std::int64_t limit() const { return offset + (stride > 0 ? (count - 1) * stride : 0) + length; }
 };
 static_assert(sizeof(Run) == 32);
+
+// The least interval that holds some bytes.
+struct Stretch {
+  std::int64_t begin = INT64_MAX;
+  std::int64_t end = INT64_MIN;
+
+  bool empty() const { return begin >= end; }
+  void cover(const Stretch& other) {
+    begin = other.begin < begin ? other.begin : begin;
+    end = other.end > end ? other.end : end;
+  }
+};
 
 }  // namespace tidelock

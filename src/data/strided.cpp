@@ -1,6 +1,8 @@
 // The strided copy loop, with the short block lengths compiled to plain moves.
 #include "data/strided.hpp"
 
+#include <algorithm>
+
 namespace tidelock {
 
 void copy_many_blocks(std::byte* to, std::int64_t to_stride, const std::byte* from,
@@ -31,6 +33,23 @@ void copy_many_blocks(std::byte* to, std::int64_t to_stride, const std::byte* fr
     default:
       return copy(static_cast<std::size_t>(length));
   }
+}
+
+std::vector<Run> slice(std::span<const Run> runs, std::int64_t begin, std::int64_t end) {
+  std::vector<Run> parts;
+  for (const Run& run : runs) {
+    const std::int64_t stop = std::min(end, run.bytes());
+    for (std::int64_t at = std::max<std::int64_t>(begin, 0); at < stop;
+         at += parts.back().bytes()) {
+      const std::int64_t into = at % run.length;
+      const std::int64_t length = std::min(run.length - into, stop - at);
+      parts.push_back({run.offset + at / run.length * run.stride + into, length,
+                       length == run.length ? (stop - at) / length : 1, run.stride});
+    }
+    begin -= run.bytes();
+    end -= run.bytes();
+  }
+  return parts;
 }
 
 }  // namespace tidelock

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
+#include <vector>
 
 #include "data/run.hpp"
 
@@ -24,6 +25,8 @@ inline std::byte* byte_at(const void* base, std::int64_t offset) {
     std::memcpy(to + length - width, from + length - width, width);
   };
   if (length < 4 || length > 32) {
+    // For a length with a known bound, GCC would use a string instruction, which starts slowly.
+    if (__builtin_constant_p(length) == 0) asm("" : "+r"(length));
     std::memcpy(to, from, static_cast<std::size_t>(length));
   } else if (length >= 16) {
     both_ends(16);
@@ -56,6 +59,15 @@ inline void gather(std::byte* packed, const void* base, std::span<const Run> run
     packed += run.bytes();
   }
 }
+
+inline std::int64_t packed_bytes(std::span<const Run> runs) {
+  std::int64_t bytes = 0;
+  for (const Run& run : runs) bytes += run.bytes();
+  return bytes;
+}
+
+// The runs that hold the packed bytes from `begin` up to `end`. Whole runs stay as they are.
+std::vector<Run> slice(std::span<const Run> runs, std::int64_t begin, std::int64_t end);
 
 // The reverse of gather().
 inline void scatter(void* base, const Run& run, const std::byte* packed) {

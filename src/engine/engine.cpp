@@ -1,18 +1,20 @@
-// The engine's loop: it joins the machine's protocol to real ranks, sockets and time.
+// The engine: it joins the machine's protocol to real ranks, sockets and time. The thread that
+// calls it runs the control plane, and starts the workers and the liveness thread.
 #include "engine/engine.hpp"
 
-#include <fmt/format.h>
 #include <malloc.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
-#include "base/patience.hpp"
+#include "base/format.hpp"
+#include "engine/liveness_thread.hpp"
+#include "engine/local/alarms.hpp"
 #include "engine/local/arena.hpp"
-#include "engine/local/muster.hpp"
-#include "engine/local/rank_port.hpp"
-#include "engine/local/window_memory.hpp"
-#include "engine/net/datagram_socket.hpp"
+#include "engine/local/copy_memory.hpp"
+#include "engine/local/dynamic_memory.hpp"
+#include "engine/local/oom_scores.hpp"
 #include "engine/net/streams.hpp"
+#include "engine/workers/crew.hpp"
 
 namespace tidelock::engine {
 namespace {
@@ -21,29 +23,27 @@ using protocol::Machine;
 using protocol::MachineState;
 using protocol::Verdict;
 
-// By then, streams that a death has left idle have let go of their buffers.
-constexpr Time kTrimAfterDeath = 3s;
-// An engine that is never idle would otherwise starve the ranks that share its core.
-constexpr int kTurnsPerYield = 4;
-constexpr Time kLongestLifelineWait = 1s;
-
-Temper temper_for(const Job& job, std::size_t host_processes) {
+wire::Pacing pacing_for(const Job& job, std::size_t host_processes) {
   cpu_set_t cores;
   checked(sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
   // On one host a wake-up is the slowest step of a lock's hand-over. Across hosts the network is.
   const bool one_host = host_processes >= job.machines.size() + job.machine_of.size();
-  return {.crowded = host_processes > static_cast<std::size_t>(CPU_COUNT(&cores)),
-          .poll_for = one_host ? Time(3ms) : Time(200us)};
+  const std::size_t host_ranks = host_processes - (one_host ? job.machines.size() : 1);
+  const bool crowded = host_ranks > static_cast<std::size_t>(CPU_COUNT(&cores));
+  if (one_host) return {.crowded = crowded, .poll_for = 3ms};
+  // On its only core, a machine that polls delays what it waits for.
+  return {.crowded = crowded, .poll_for = crowded && CPU_COUNT(&cores) == 1 ? 0us : 200us};
 }
 
-std::vector<RankPort> open_ports(const Job& job, MachineId self, const Arena& arena) {
-  std::vector<RankPort> ports;
+std::deque<RankPort> open_ports(const Job& job, MachineId self, const Arena& arena) {
+  std::deque<RankPort> ports;
   for (Rank rank = 0; rank < job.machine_of.size(); ++rank) {
-    if (job.machine_of[rank] != self) continue;
-    ports.emplace_back(rank, arena.map(wire::slice_start(ports.size()), sizeof(wire::Mailbox)));
+    if (job.machine_of[rank] == self) ports.emplace_back(rank, arena.map_mailbox(ports.size()));
   }
   return ports;
 }
+
+Fd make_bell() { return Fd(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")); }
 
 class Loop final : public Engine, Machine::Host {
  public:
@@ -51,11 +51,14 @@ class Loop final : public Engine, Machine::Host {
   Verdict run();
 
   Poller& poller() override { return poller_; }
-  std::vector<int> rank_descriptors() const override { return {arena_.fd(), bell_.get()}; }
+  std::vector<int> rank_descriptors() const override {
+    return {arena_.fd(), bell_.get(), alarms_.fd()};
+  }
   std::vector<std::string> rank_environment(Rank rank) const override {
-    return {fmt::format("{}={}", wire::kRankVariable, rank),
-            fmt::format("{}={}", wire::kArenaVariable, arena_.fd()),
-            fmt::format("{}={}", wire::kBellVariable, bell_.get())};
+    return {formatted("{}={}", wire::kRankVariable, rank),
+            formatted("{}={}", wire::kArenaVariable, arena_.fd()),
+            formatted("{}={}", wire::kBellVariable, bell_.get()),
+            formatted("{}={}", wire::kAlarmsVariable, alarms_.fd())};
   }
   void rank_stopped(Rank rank) override { machine_.rank_stopped(rank); }
   void rank_continued(Rank rank) override { machine_.rank_continued(rank); }
@@ -63,205 +66,177 @@ class Loop final : public Engine, Machine::Host {
   bool rank_finalized(Rank rank) const override { return machine_.rank_finalized(rank); }
   void abort_job(const Verdict& verdict) override { machine_.abort_job(verdict); }
   protocol::Snapshot snapshot() override { return machine_.snapshot(); }
+  const wire::WaitNotice& wait_notice(Rank rank) override { return local(rank).wait_notice(); }
 
  private:
-  std::byte* deliver(Rank rank, std::size_t bytes) override;
-  std::uint64_t cut(Rank rank) override { return local(rank).cut(machine_); }
+  protocol::Outbox& outbox(Rank rank) override { return local(rank); }
+  std::byte* deliver(Rank rank, std::size_t bytes) override { return local(rank).deliver(bytes); }
+  void publish(Rank rank) override { local(rank).publish(); }
+  void chores_waiting() override { crew_.rouse(); }
   std::unique_ptr<protocol::Memory> open_memory(Rank rank, const wire::Expose& window) override;
-  void send_datagram(MachineId to, Bytes payload) override { datagrams_.send(to, payload); }
-  void link_ready(MachineId peer) override { streams_.write(peer); }
+  protocol::checkpoint::Block allocate(std::size_t bytes) override {
+    return allocate_for_copies(bytes);
+  }
   void rank_attached(Rank rank, std::int64_t pid) override;
+  void send_datagram(MachineId to, Bytes payload) override { datagrams_.send(to, payload); }
+  void errands_waiting() override { eventfd_write(errand_bell_.get(), 1); }
+  Time read_clock() const override { return tidelock::read_clock(); }
+
   void machine_changed(MachineId machine, MachineState state) override;
   void rank_failed(const protocol::RankEnd& end) override { supervisor_.rank_failed(end); }
   void lock_event(const protocol::LockEvent& event) override { supervisor_.lock_event(event); }
+  void checkpoint_event(const protocol::CheckpointEvent& event) override {
+    supervisor_.checkpoint_event(event);
+  }
   void dismiss_ranks() override { supervisor_.dismiss_ranks(); }
   void job_ended(const Verdict& verdict) override { verdict_ = verdict; }
 
   RankPort& local(Rank rank) { return locals_[index_of_[rank]]; }
   void start_ranks_if_watched();
-  bool drain_ranks();
-  bool send_all();
-  bool linger(Patience& patience);
-  bool doze(Time limit);
   void tick();
+  void shun_unless_live(MachineId machine, MachineState state);
 
   Job job_;
+  MachineId self_;
   Supervisor& supervisor_;
-  Temper temper_;
+  wire::Pacing pacing_;
+  std::vector<Placement> placements_;
   Poller poller_;
   Arena arena_;
-  Fd bell_;
-  std::vector<RankPort> locals_;
+  Fd bell_ = make_bell();  // for the worker that listens
+  Fd errand_bell_ = make_bell();
+  std::deque<RankPort> locals_;
+  Alarms alarms_{poller_, locals_};
   std::vector<std::uint32_t> index_of_;  // by rank
-  std::vector<RankPort*> with_mail_;
-  Muster muster_;
-  int busy_turns_ = 0;
+  std::atomic<Time> turn_at_{};
+  OomScores oom_scores_;
   std::optional<Time> trim_at_;
   std::optional<Verdict> verdict_;
   bool ranks_started_ = false;
   DatagramSocket datagrams_;
-  Gatekeeper gatekeeper_;  // outlives the gates, which the machine owns
+  TcpTransport transport_;
+  Gates gates_;  // outlives the machine, which borrows them
   Machine machine_;
   Streams streams_;
+  Crew crew_;
 };
 
 Loop::Loop(Setup setup, Supervisor& supervisor)
     : job_(std::move(setup.job)),
+      self_(setup.self),
       supervisor_(supervisor),
-      temper_(temper_for(job_, setup.host_processes)),
-      arena_(job_, setup.self, temper_),
-      bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
+      pacing_(pacing_for(job_, setup.host_processes)),
+      placements_(place_workers(setup.rank_processors, pacing_.crowded)),
+      arena_(job_, setup.self, pacing_),
       locals_(open_ports(job_, setup.self, arena_)),
       index_of_(job_.machine_of.size()),
       datagrams_(std::move(setup.datagrams), job_, setup.self, setup.session),
-      gatekeeper_(Mapping(arena_.fd(), wire::kGatesStart, wire::kGates * sizeof(wire::Gate)),
-                  locals_, machine_),
-      machine_(job_, setup.self, *this, read_clock()),
-      streams_(poller_, std::move(setup.listener), job_, setup.self, setup.session.key, machine_,
-               [this](Fd socket) { supervisor_.admin_connected(std::move(socket)); }) {
+      transport_(job_,
+                 {job_, setup.self, setup.session.key(), datagrams_.bound_ip(), placements_.size()},
+                 [this](LinkId link) { machine_.post([=, this] { streams_.care_for(link); }); }),
+      gates_(arena_, locals_),
+      machine_(job_, setup.self, placements_.size(), *this, transport_),
+      streams_(poller_, std::move(setup.listener), job_, setup.self, setup.session.key(), machine_,
+               transport_, [this](Fd socket) { supervisor_.admin_connected(std::move(socket)); }),
+      crew_({machine_.data(), machine_.clock(), transport_, locals_, arena_.page(), bell_.get()},
+            placements_) {
   for (std::uint32_t i = 0; i < locals_.size(); ++i) index_of_[locals_[i].rank()] = i;
-  poller_.watch(bell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
-  poller_.watch(datagrams_.fd(), EPOLLIN, [this](std::uint32_t) {
-    datagrams_.receive([this](MachineId from, Bytes payload) { machine_.datagram(from, payload); });
-  });
+  machine_.lease_clock().show_in(arena_.page().lease_offset);
+  arena_.page().bound_ip = datagrams_.bound_ip();
+  poller_.watch(errand_bell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
 }
 
 Verdict Loop::run() {
+  crew_.start();
+  const LivenessThread liveness(machine_, datagrams_,
+                                [this] { return std::min(turn_at_.load(), crew_.last_turn()); });
   streams_.tick();
   supervisor_.start(*this);
-  Patience patience(temper_);
-  bool polling = false;
   Time next_tick = read_clock();
   while (!verdict_) {
+    turn_at_ = machine_.clock().now().running;
     if (!ranks_started_) start_ranks_if_watched();
-    const bool ready = polling ? poller_.wait(0s) : doze(next_tick - read_clock());
-    machine_.set_clock(read_clock());
-    if (ready) poller_.dispatch();
-    const bool ranks_active = drain_ranks();
-    if (machine_.now().real >= next_tick) {
-      next_tick = machine_.now().real + Machine::kTick;
+    if (poller_.wait(std::max<Time>(next_tick - read_clock(), 0s))) poller_.dispatch();
+    if (const Time now = read_clock(); now >= next_tick) {
+      next_tick = now + timing::kTick;
       tick();
     }
-    const bool all_sent = send_all();
-    if (streams_.take_activity() || ranks_active) {
-      patience.reset();
-      polling = true;
-      if (temper_.crowded && ++busy_turns_ >= kTurnsPerYield) linger(patience);
-    } else if (polling) {
-      polling = linger(patience);
-    }
-    polling |= !all_sent;
+    machine_.settle();
   }
+  crew_.stop();
   return *verdict_;
 }
 
 // Until there is a lifeline, a crash of this machine would pass for silence.
 void Loop::start_ranks_if_watched() {
   ranks_started_ = job_.machines.size() == 1 || streams_.has_had_lifeline() ||
-                   machine_.now().running >= kLongestLifelineWait;
+                   machine_.clock().now().running >= timing::kLongestLifelineWait;
   if (ranks_started_) supervisor_.start_ranks();
-}
-
-bool Loop::drain_ranks() {
-  bool active = false;
-  for (RankPort& each : locals_) {
-    if (each.urgent() || each.congested()) {
-      muster_.called(each.rank());
-      active |= each.drain(machine_, RankPort::Reach::kUntilCongested);
-    }
-  }
-  active |= gatekeeper_.collect();
-  return active ||
-         std::ranges::any_of(with_mail_, [](RankPort* each) { return each->can_publish(); });
-}
-
-// Returns false if frames were kept back.
-bool Loop::send_all() {
-  const Time now = machine_.now().real;
-  const bool send = !muster_.waits(now) || verdict_;
-  if (send) machine_.flush();
-  std::erase_if(with_mail_, [&](RankPort* each) {
-    each->has_mail = each->publish();
-    if (!each->has_mail) muster_.answered(each->rank(), now);
-    return !each->has_mail;
-  });
-  return send;
-}
-
-// A rank that sees the engine yield for long offers it another core.
-bool Loop::linger(Patience& patience) {
-  std::atomic<Time>& yielded_at = arena_.page().engine_yielded_at;
-  busy_turns_ = 0;
-  yielded_at.store(machine_.now().real, std::memory_order_relaxed);
-  const bool go_on = patience.linger();
-  yielded_at.store(Time::zero(), std::memory_order_relaxed);
-  return go_on;
-}
-
-// Sleeps until a descriptor is ready or a rank rings. Returns whether a descriptor is ready.
-bool Loop::doze(Time limit) {
-  std::atomic<std::uint32_t>& asleep = arena_.page().engine_asleep;
-  asleep.store(1);
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  const bool called = std::ranges::any_of(
-      locals_, [](RankPort& each) { return each.urgent() || each.can_publish(); });
-  const bool ready = poller_.wait(called ? 0s : std::max<Time>(limit, 0s));
-  asleep.store(0, std::memory_order_relaxed);
-  return ready;
 }
 
 void Loop::tick() {
   for (RankPort& each : locals_) {
-    each.drain(machine_, RankPort::Reach::kUntilCongested);
+    each.tick();
     if (each.corrupted() && !std::exchange(each.denounced, true)) {
       supervisor_.rank_corrupted(each.rank());
     }
   }
-  gatekeeper_.tick();
   machine_.tick();
   streams_.tick();
-  arena_.tick();
   supervisor_.tick();
+  oom_scores_.tick(locals_);
   // What was queued for the dead has been freed, but the allocator would keep it.
-  if (trim_at_ && machine_.now().real >= *trim_at_) {
+  if (trim_at_ && read_clock() >= *trim_at_) {
     trim_at_.reset();
     malloc_trim(0);
   }
 }
 
-std::byte* Loop::deliver(Rank rank, std::size_t bytes) {
-  RankPort& to = local(rank);
-  if (!std::exchange(to.has_mail, true)) with_mail_.push_back(&to);
-  return to.deliver(bytes);
-}
-
 std::unique_ptr<protocol::Memory> Loop::open_memory(Rank rank, const wire::Expose& window) {
+  std::unique_ptr<protocol::Memory> memory;
   if (window.backing == wire::Backing::kArena) {
-    return std::make_unique<MappedMemory>(gatekeeper_, arena_.map(window.place, window.size),
-                                          window.place);
+    memory = std::make_unique<ArenaMemory>(gates_, arena_, window.place, window.size);
+  } else if (window.backing == wire::Backing::kDynamic) {
+    memory = std::make_unique<DynamicMemory>(
+        gates_, local(rank).pid,
+        arena_.map(window.place, sizeof(wire::RegionLog), Mapping::Use::kNeeded));
+  } else {
+    memory = std::make_unique<ProcessMemory>(gates_, local(rank).pid, window.place, window.size);
   }
-  return std::make_unique<ProcessMemory>(gatekeeper_, local(rank).pid, window.place, window.size);
+  memory->on_written = [&port = local(rank), id = window.window] { port.written(id); };
+  return memory;
 }
 
 void Loop::rank_attached(Rank rank, std::int64_t pid) {
-  local(rank).pid = static_cast<pid_t>(pid);
-  supervisor_.rank_attached(rank, local(rank).pid);
+  local(rank).pid = pid != 0 ? static_cast<pid_t>(pid) : arena_.process_of(index_of_[rank]);
+  if (local(rank).pid == 0) return;
+  machine_.post([=, this] { supervisor_.rank_attached(rank, local(rank).pid); });
 }
 
 void Loop::rank_ended(Rank rank, int wait_status) {
-  RankPort& port = local(rank);
-  gatekeeper_.evict(port);
-  port.drain(machine_, RankPort::Reach::kEverything);
-  port.close();
+  local(rank).note_end();
   machine_.rank_ended(rank, wait_status);
   arena_.scrap(index_of_[rank]);
-  trim_at_ = machine_.now().real + kTrimAfterDeath;
+  trim_at_ = read_clock() + timing::kTrimAfterDeath;
+}
+
+// What a machine sent before it crashed still counts, but not what it sends once it is expelled.
+void Loop::shun_unless_live(MachineId machine, MachineState state) {
+  const bool expelled_here = is_final(machine_.state(self_));
+  if (!expelled_here && (machine == self_ || state == MachineState::kCrashed)) return;
+  for (Rank rank = 0; rank < job_.machine_of.size(); ++rank) {
+    if (!expelled_here && job_.machine_of[rank] != machine) continue;
+    arena_.page().shunned()[rank] = expelled_here || state != MachineState::kLive;
+  }
 }
 
 void Loop::machine_changed(MachineId machine, MachineState state) {
+  shun_unless_live(machine, state);
   if (is_final(state)) streams_.drop(machine);
-  if (is_final(state)) trim_at_ = machine_.now().real + kTrimAfterDeath;
+  if (is_final(state)) trim_at_ = read_clock() + timing::kTrimAfterDeath;
   supervisor_.machine_changed(machine, state);
+  if (state != MachineState::kUnreachable) return;
+  if (const auto seen = streams_.describe_stall(machine)) supervisor_.link_stuck(machine, *seen);
 }
 
 }  // namespace
@@ -270,6 +245,7 @@ Verdict run(Setup setup, Supervisor& supervisor) {
   // Frames come and go by the megabyte. Giving their memory back each time costs page faults.
   mallopt(M_MMAP_THRESHOLD, 4 << 20);
   mallopt(M_TRIM_THRESHOLD, 16 << 20);
+  mallopt(M_ARENA_MAX, 1);  // a heap for each thread would keep what any had ever needed
   return Loop(std::move(setup), supervisor).run();
 }
 

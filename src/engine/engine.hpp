@@ -12,6 +12,7 @@
 #include "engine/net/session.hpp"
 #include "engine/poller.hpp"
 #include "protocol/observation.hpp"
+#include "wire/wait_notice.hpp"
 
 namespace tidelock::engine {
 
@@ -23,6 +24,8 @@ struct Setup {
   Fd datagrams;     // UDP, bound
   // Ranks and engines that share this host's cores, stand-in machines included.
   std::size_t host_processes = 0;
+  // For each of this machine's ranks in order, the processors that it is bound to, if any.
+  std::vector<std::vector<int>> rank_processors;
 };
 
 // The running engine, as its supervisor sees it.
@@ -41,6 +44,7 @@ class Engine {
 
   virtual void abort_job(const protocol::Verdict& verdict) = 0;
   virtual protocol::Snapshot snapshot() = 0;
+  virtual const wire::WaitNotice& wait_notice(Rank rank) = 0;
 
  protected:
   ~Engine() = default;
@@ -64,8 +68,12 @@ class Supervisor {
   // News of the whole job, which every machine hears.
   virtual void machine_changed(MachineId machine, protocol::MachineState state) = 0;
   virtual void rank_failed(const protocol::RankEnd& end) = 0;
+  // A link to that machine is stuck although the machine lives, and this is what was seen of it.
+  virtual void link_stuck(MachineId machine, const std::string& seen) = 0;
   // News of this machine's own targets.
   virtual void lock_event(const protocol::LockEvent& event) = 0;
+  // News of the checkpoints whose directories this machine keeps.
+  virtual void checkpoint_event(const protocol::CheckpointEvent& event) = 0;
 
   // Takes over a connection whose first four bytes, still unread, are kAdminGreeting.
   virtual void admin_connected(Fd connection) = 0;
@@ -76,6 +84,7 @@ class Supervisor {
 
 inline constexpr std::string_view kAdminGreeting = "TLad";
 
+// The caller has blocked the signals that it handles, so the engine may start threads.
 // Serves until the job ends. Ranks may still be running then, and the caller must end them.
 protocol::Verdict run(Setup setup, Supervisor& supervisor);
 

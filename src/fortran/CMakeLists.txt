@@ -1,24 +1,43 @@
 # The Fortran bindings: modules that hold only interfaces, and C++ entry points above the C library.
-# gfortran is run by a plain command, so that configuring and `make demo` do not need it.
+# The compiler is run by a plain command, since CMake knows flang only from version 3.24.
+set(fortran ${TIDELOCK_FORTRAN_COMPILER})
+execute_process(COMMAND ${fortran} --version OUTPUT_VARIABLE version COMMAND_ERROR_IS_FATAL ANY)
+if(version MATCHES "^GNU Fortran")
+  set(long_lines -ffree-line-length-none)
+  # Programs that use mpif.h pass buffers of many types to one routine, which gfortran would reject.
+  set(fortran_options -fallow-argument-mismatch)
+  set(find_descriptors -print-file-name=include)
+elseif(version MATCHES "flang")
+  set(find_descriptors -print-resource-dir)
+else()
+  message(FATAL_ERROR "${fortran} is neither gfortran nor LLVM's flang. Set FC to one of those.")
+endif()
+set(fortran_options "${fortran_options}" PARENT_SCOPE)
+
+# Each compiler lays out array descriptors in its own way, and C++ must not find another's header.
 set(generated ${CMAKE_BINARY_DIR}/generated/fortran)
+execute_process(COMMAND ${fortran} ${find_descriptors}
+  OUTPUT_VARIABLE folder OUTPUT_STRIP_TRAILING_WHITESPACE)
+find_file(descriptors ISO_Fortran_binding.h PATHS ${folder}/../../../include/flang ${folder}
+  NO_DEFAULT_PATH NO_CMAKE_FIND_ROOT_PATH NO_CACHE REQUIRED)
+file(READ ${descriptors} header)
+string(REPLACE [[extern "C++" template <>]] "template <>" header "${header}")  # for GCC 15
+file(CONFIGURE OUTPUT ${generated}/descriptors/ISO_Fortran_binding.h CONTENT "${header}" @ONLY)
+
 add_custom_command(OUTPUT modules.o
-  COMMAND gfortran -O2 -fPIC -ffree-line-length-none -J${CMAKE_BINARY_DIR}/include
+  COMMAND ${fortran} -O2 -fPIC -w ${long_lines} -J${CMAKE_BINARY_DIR}/include
     -c ${generated}/modules.f90 -o modules.o
   DEPENDS ${generated}/modules.f90)
 
 sources_in(fortran_sources .)
-add_library(tidelock_fortran SHARED ${fortran_sources} ${generated}/entries.cpp modules.o)
+add_library(tidelock_fortran SHARED ${fortran_sources} modules.o
+  ${generated}/mpi_entries.cpp ${generated}/pmpi_entries.cpp)
 target_include_directories(tidelock_fortran PRIVATE ${CMAKE_SOURCE_DIR}/src)
+target_include_directories(tidelock_fortran SYSTEM PRIVATE ${generated}/descriptors)
 target_compile_options(tidelock_fortran PRIVATE -fno-plt)
-# Other compilers, and clang-tidy, do not know where gfortran keeps ISO_Fortran_binding.h.
-execute_process(COMMAND gfortran -print-file-name=include
-  OUTPUT_VARIABLE descriptor_headers OUTPUT_STRIP_TRAILING_WHITESPACE)
-target_compile_options(tidelock_fortran PRIVATE -idirafter${descriptor_headers})
 target_link_libraries(tidelock_fortran PRIVATE mpi_abi)
 make_lean_library(tidelock_fortran ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 
-# Programs that use mpif.h pass buffers of many types to one routine, which gfortran would reject.
 foreach(name mpifort mpif90 mpif77)
-  add_compiler_wrapper(${name} "gfortran" TIDELOCK_FC "-ltidelock_fortran -lmpi_abi"
-    -fallow-argument-mismatch)
+  add_compiler_wrapper(${name} ${fortran} FC "-ltidelock_fortran -lmpi_abi" ${fortran_options})
 endforeach()

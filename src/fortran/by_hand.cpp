@@ -68,5 +68,5 @@ void mpi_sizeof_f08ts_(const CFI_cdesc_t* variable, int* size, int* ierror) {
 void mpi_f_sync_reg_(void* /*buffer*/) {}
 
 void pmpi_pcontrol_(const int* level) { PMPI_Pcontrol(*level); }
-[[gnu::weak, gnu::alias("pmpi_pcontrol_")]] void mpi_pcontrol_(const int* level);
+[[gnu::weak]] void mpi_pcontrol_(const int* level) { MPI_Pcontrol(*level); }
 }

@@ -76,4 +76,10 @@ int refuse_section(const char* routine, const char* buffer, MPI_Win owner) {
   return MPI_ERR_BUFFER;
 }
 
+int refuse_section(const char* routine, const char* buffer, MPI_File owner) {
+  explain(routine, buffer);
+  PMPI_File_call_errhandler(owner, MPI_ERR_BUFFER);
+  return MPI_ERR_BUFFER;
+}
+
 }  // namespace tidelock::fortran

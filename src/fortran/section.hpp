@@ -59,5 +59,6 @@ class Section {
 // Says why a buffer cannot be used, and raises MPI_ERR_BUFFER.
 [[gnu::cold]] int refuse_section(const char* routine, const char* buffer, MPI_Comm owner);
 [[gnu::cold]] int refuse_section(const char* routine, const char* buffer, MPI_Win owner);
+[[gnu::cold]] int refuse_section(const char* routine, const char* buffer, MPI_File owner);
 
 }  // namespace tidelock::fortran

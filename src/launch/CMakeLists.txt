@@ -1,16 +1,12 @@
-find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
-find_package(Threads REQUIRED)
-
 sources_in(launch_sources agent front link machine plan system watch)
 add_library(tidelock_launch STATIC ${launch_sources})
-target_link_libraries(tidelock_launch
-  PUBLIC tidelock_engine nlohmann_json::nlohmann_json Threads::Threads)
+target_link_libraries(tidelock_launch PUBLIC tidelock_engine nlohmann_json::nlohmann_json CLI11::CLI11)
+precompile_headers(tidelock_launch <nlohmann/json.hpp>)
 
 add_executable(tidelock tidelock.cpp)
 sources_in(tool_sources tool)
 target_sources(tidelock PRIVATE ${tool_sources})
-target_link_libraries(tidelock PRIVATE tidelock_launch CLI11::CLI11)
+target_link_libraries(tidelock PRIVATE tidelock_launch)
 
 add_executable(mpiexec mpiexec.cpp)
 target_link_libraries(mpiexec PRIVATE tidelock_launch)

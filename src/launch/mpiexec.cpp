@@ -22,9 +22,10 @@ int run(const Strings& arguments) {
   if (arguments.size() == 3 && arguments[0] == mpi::port::kOwnEngineOption) {
     return serve_singleton(std::stoi(arguments[1]), std::stoi(arguments[2]));
   }
-  Request request = parse_command_line(arguments);
-  if (request.action == Request::Action::kRun) return run_launcher(make_plan(std::move(request)));
-  const bool help = request.action == Request::Action::kHelp;
+  CommandLine request = parse_command_line(arguments);
+  if (request.action == CommandLine::Action::kRun)
+    return run_launcher(make_plan(std::move(request)));
+  const bool help = request.action == CommandLine::Action::kHelp;
   fmt::print("{}", help ? usage() : "mpiexec (Tidelock) " TIDELOCK_VERSION "\n");
   return 0;
 }

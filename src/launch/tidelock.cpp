@@ -1,8 +1,8 @@
 // The `tidelock` command, which finds, watches, stops and injects faults into running jobs.
-#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 
+#include "base/format.hpp"
 #include "launch/system/command.hpp"
 #include "launch/tool/actions.hpp"
 #include "launch/tool/status.hpp"
@@ -25,14 +25,14 @@ CLI::App* add_job_command(CLI::App& app, Choice& choice, const char* name, const
 
 void list_jobs(bool as_json) {
   Json jobs = Json::array();
-  std::string table = fmt::format("{:<10}{:>7}  {:<24}{}\n", "JOB", "RANKS", "PROGRAM", "MACHINES");
+  std::string table = formatted("{:<10}{:>7}  {:<24}{}\n", "JOB", "RANKS", "PROGRAM", "MACHINES");
   for (const JobNote& note : running_jobs()) {
     Strings names;
     for (const Host& host : note.hosts) names.push_back(host.name);
     jobs.push_back(
         {{"job", note.id}, {"ranks", note.ranks}, {"program", note.program}, {"machines", names}});
-    table += fmt::format("{:<10}{:>7}  {:<22}  {}\n", note.id, note.ranks, note.program,
-                         list_names(names));
+    table += formatted("{:<10}{:>7}  {:<22}  {}\n", note.id, note.ranks, note.program,
+                       list_names(names));
   }
   fmt::print("{}", as_json ? to_text(jobs, 2) + "\n" : table);
 }
@@ -53,7 +53,7 @@ int run(int argc, char** argv) {
   bool for_prometheus = false;
   double interval_s = 0.5;
   CLI::App* status = add_job_command(
-      app, choice, "status", "Show machines, lost windows, contended locks, reports and rates");
+      app, choice, "status", "Show machines, stopped ranks, long waits, locks, reports and rates");
   auto* json = status->add_flag("--json", as_json, "Print JSON");
   status->add_flag("--prometheus", for_prometheus, "Print Prometheus's text format")
       ->excludes(json);
@@ -65,6 +65,15 @@ int run(int argc, char** argv) {
                      : for_prometheus ? status_for_prometheus(state)
                                       : status_as_text(state));
   });
+
+  add_job_command(app, choice, "ranks", "List each rank's machine, process and state")
+      ->callback([&] { fmt::print("{}", rank_table(gather_status(contact_job(choice), 0s))); });
+
+  Fault failure{.kind = "kill"};
+  CLI::App* fail =
+      add_job_command(app, choice, "fail", "Make a hung rank fail, so that the others go on");
+  fail->add_option("rank", failure.rank, "A rank of MPI_COMM_WORLD")->required();
+  fail->callback([&] { fmt::print("{}\n", inject_fault(contact_job(choice), failure)); });
 
   add_job_command(app, choice, "stop", "End a job on every machine, with or without its mpiexec")
       ->callback([&] { fmt::print("{}\n", stop_job(contact_job(choice))); });

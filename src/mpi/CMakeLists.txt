@@ -1,5 +1,3 @@
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
-
 # The generator runs when CMake does, so that its files exist before anything is compiled or linted.
 file(GLOB_RECURSE description CONFIGURE_DEPENDS
   ${CMAKE_SOURCE_DIR}/api/*.api ${CMAKE_SOURCE_DIR}/api/*.py ${CMAKE_SOURCE_DIR}/api/*.in)
@@ -18,7 +16,7 @@ function(make_lean_library target exports)
     # A routine without an implementation fails here, not in a user's link.
     target_link_options(${target} PRIVATE LINKER:-z,defs)
     # Loading the shared C++ runtime would cost every rank start-up time and private memory.
-    target_link_options(${target} PRIVATE -static-libstdc++)
+    target_link_options(${target} PRIVATE $<$<BOOL:${HAS_STATIC_CXX_RUNTIME}>:-static-libstdc++>)
   endif()
 endfunction()
 
@@ -28,18 +26,24 @@ target_include_directories(mpi_abi
   PUBLIC ${CMAKE_BINARY_DIR}/include
   PRIVATE ${CMAKE_BINARY_DIR}/generated)
 target_link_libraries(mpi_abi PRIVATE tidelock_protocol)
-make_lean_library(mpi_abi ${CMAKE_CURRENT_SOURCE_DIR}/binding/exports.map)
+precompile_headers(mpi_abi)
+make_lean_library(mpi_abi ${CMAKE_CURRENT_SOURCE_DIR}/entry/exports.map)
 # A forked child may lack the heap pages that binding a symbol at its first call would read.
 target_link_options(mpi_abi PRIVATE LINKER:-z,now)
 
 # The compiler wrappers find the headers and libraries from where they are, so the tree can move.
-function(add_compiler_wrapper name compiler variable libraries)
+function(add_compiler_wrapper name compiler language libraries)
+  set(variable TIDELOCK_${language})
+  # A package that is built in one place and used in another names its compilers with these.
+  if(TIDELOCK_WRAPPED_${language})
+    set(compiler ${TIDELOCK_WRAPPED_${language}})
+  endif()
   set(options "${ARGN}")
   if(TIDELOCK_SANITIZE)
     string(APPEND libraries " -fsanitize=${TIDELOCK_SANITIZE}")
   endif()
-  configure_file(${CMAKE_SOURCE_DIR}/src/mpi/binding/compiler_wrapper.sh.in
+  configure_file(${CMAKE_SOURCE_DIR}/src/mpi/entry/compiler_wrapper.sh.in
     ${CMAKE_BINARY_DIR}/bin/${name} @ONLY)
 endfunction()
-add_compiler_wrapper(mpicc cc TIDELOCK_CC -lmpi_abi)
-add_compiler_wrapper(mpicxx c++ TIDELOCK_CXX -lmpi_abi)
+add_compiler_wrapper(mpicc ${CMAKE_C_COMPILER} CC -lmpi_abi)
+add_compiler_wrapper(mpicxx ${CMAKE_CXX_COMPILER} CXX -lmpi_abi)

@@ -51,6 +51,23 @@ struct TargetSnapshot {
   std::vector<ReportSummary> reports;
 };
 
+// The number of copies of a checkpoint has changed, other than by saving it.
+struct CheckpointEvent {
+  std::string name;
+  std::int64_t step = 0;  // -1 if that is lost too
+  int copies = 0;         // of the segment that has fewest: 2, 1, or 0 once it is lost
+};
+
+// A checkpoint whose directory this machine keeps. One machine does so for each.
+struct CheckpointSnapshot {
+  std::string name;
+  std::int64_t step = 0;
+  int copies = 0;
+  Time age{};
+  std::size_t segments = 0;
+  std::uint64_t bytes = 0;  // of one copy of them all
+};
+
 // Totals since the engine started, for its own targets.
 struct Counters {
   std::uint64_t operations = 0;
@@ -65,6 +82,7 @@ struct Snapshot {
   std::vector<Rank> failed_ranks;  // whose windows are lost
   std::vector<TargetSnapshot> targets;
   Counters counters;
+  std::vector<CheckpointSnapshot> checkpoints;
 };
 
 }  // namespace tidelock::protocol

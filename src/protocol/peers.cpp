@@ -2,63 +2,74 @@
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
-namespace {
 
-// How long to wait for the dead rank's own engine to say which of its flushes returned.
-constexpr Time kRumourLimit = 2500ms;
-// A stalled stream gets no more promises, so that the last has run out if its machine is given up.
-constexpr Time kPromiseInStall = 2s;
-
-}  // namespace
-
-void Machine::machine_changed(MachineId machine, MachineState state) {
+void Machine::follow_machine(MachineId machine, MachineState state) {
   Peer& peer = peers_[machine];
   const MachineState before = std::exchange(peer.state, state);
+  data_.set_state(machine, state);
   if (machine == self_) {
-    if (is_final(state)) {
-      expelled_ = true;
-      for (Peer& each : peers_) each.link.reset();
-      tell_reach(machine);
-    }
+    if (is_final(state)) tell_reach(machine);
   } else if (is_final(state)) {
-    peer.link.reset();
     reclaim_machine(machine, Cause::kFailed);
     tell_reach(machine);
   } else if (state == MachineState::kLive) {
-    if (peer.link) {
-      peer.link->withhold_promises(false);
-      peer.link->probe_at_once(now_);
-      mark_dirty(machine);
-    }
+    peer.reclaimed = false;
+    peer.awaited_since.reset();
+    data_.each_link(turn_, machine, [&](Link& link) {
+      link.withhold_promises(false);
+      link.probe_at_once(clock_.now());
+    });
     if (std::exchange(peer.given_up, false)) tell_reach(machine);
   } else if (before == MachineState::kLive) {
-    reclaim_machine(machine, Cause::kUnreachable);
     giving_up_.push_back(machine);
     give_up_when_allowed(machine);
   } else if (peer.given_up) {
     tell_reach(machine);
   }
+  if (!is_final(state) && (before == MachineState::kLive) != (state == MachineState::kLive))
+    tell_all(wire::Silence{machine, state != MachineState::kLive});
   host_.machine_changed(machine, state);
+}
+
+// The silence begins with an unanswered probe, long before the machine is found unreachable.
+void Machine::silent_machine_awaited(MachineId machine) {
+  post([=, this] {
+    Peer& peer = peers_[machine];
+    if (!peer.awaited_since) peer.awaited_since = running();
+  });
+}
+
+// While an error could only end the job, it is better to wait for a silent machine.
+bool Machine::waits_out(const Peer& peer) {
+  const bool held_too_long = job_.hold_limit != 0s && peer.awaited_since &&
+                             running() - *peer.awaited_since >= job_.hold_limit;
+  return is_patient() && peer.state != MachineState::kCutOff && !held_too_long;
 }
 
 // Local ranks may abandon their requests only once the peer can no longer be acting on them.
 void Machine::give_up_when_allowed(MachineId machine) {
   Peer& peer = peers_[machine];
   if (peer.given_up || peer.state == MachineState::kLive || is_final(peer.state)) return;
-  if (peer.link) {
-    peer.link->withhold_promises(true);
-    if (peer.link->promised(now_)) return;
-    peer.link->start_era(peer.era + 1, now_);
-    mark_dirty(machine);
+  data_.each_link(turn_, machine, [](Link& link) { link.withhold_promises(true); });
+  if (!peer.reclaimed) {
+    if (waits_out(peer)) return;
+    peer.reclaimed = true;
+    reclaim_machine(machine, Cause::kUnreachable);
   }
+  if (!data_.start_era(turn_, machine, peer.era + 1)) return;
   ++peer.era;
   peer.given_up = true;
   tell_reach(machine);
 }
 
+void Machine::reclaim_rank(Rank rank) {
+  data_.each_server(turn_, [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
+}
+
 void Machine::reclaim_machine(MachineId machine, Cause cause) {
-  if (expelled_) return;
-  server_.origins_lost([&](Rank rank) { return job_.machine_of[rank] == machine; }, cause);
+  if (is_final(peers_[self_].state)) return;
+  const auto lost = [&](Rank rank) { return job_.machine_of[rank] == machine; };
+  data_.each_server(turn_, [&](Server& server) { server.origins_lost(lost, cause); });
 }
 
 void Machine::tell_reach(MachineId machine) {
@@ -70,55 +81,52 @@ void Machine::tell_reach(MachineId machine) {
   tell_all(wire::MachineChanged{machine, peer.era, reach});
 }
 
-void Machine::rank_failed(const RankEnd& end) {
+void Machine::follow_failure(const RankEnd& end) {
   failed_[end.rank] = true;
-  rumoured_.emplace_back(end.rank, now_.running);
+  rumoured_.emplace_back(end.rank, running());
   tell_all(wire::RankFailed{end.rank});
   host_.rank_failed(end);
 }
 
-bool Machine::leased(Rank origin) {
-  const MachineId machine = job_.machine_of[origin];
-  if (machine == self_) return true;
-  Link* stream = link(machine);
-  if (stream == nullptr) return false;
-  if (stream->leased(now_)) return true;
-  stream->probe(now_);
-  if (stream->frame_due()) mark_dirty(machine);
-  return false;
-}
-
-void Machine::depend_on(Rank origin) {
-  const MachineId machine = job_.machine_of[origin];
-  Link* stream = machine == self_ ? nullptr : link(machine);
-  if (stream == nullptr) return;
-  stream->check(now_);
-  if (stream->frame_due()) mark_dirty(machine);
+// Gives membership the evidence of the links to one machine. Any link shows that it lives, and any
+// link can get the pair stuck.
+void Machine::watch_links(MachineId machine) {
+  Peer& peer = peers_[machine];
+  const Now now = clock_.now();
+  Time stalled_since = now.running;
+  bool answered = false;
+  data_.each_link(turn_, machine, [&](Link& link) {
+    const Time since = link.stalled_since().value_or(now.running);
+    if (peer.state == MachineState::kLive) {
+      link.withhold_promises(now.running - since >= timing::kPromiseInStall);
+    }
+    if (link.take_round_trip(now, timing::kVouchEvery)) {
+      answered = true;
+    } else {
+      stalled_since = std::min(stalled_since, since);
+    }
+  });
+  if (peer.state == MachineState::kLive && stalled_since == now.running) peer.awaited_since.reset();
+  const bool is_stalled = now.running - stalled_since >= timing::kWorthAComplaint;
+  if (is_stalled) tell_membership(&Membership::stream_stalled, machine, stalled_since);
+  if (answered &&
+      (peer.state != MachineState::kLive || now.real - peer.vouched_at >= timing::kVouchEvery)) {
+    peer.vouched_at = now.real;
+    tell_membership(&Membership::round_trip_completed, machine);
+    if (!is_stalled) tell_membership(&Membership::stream_recovered, machine);
+  }
 }
 
 void Machine::tick_peers() {
-  backlog_ = 0;
-  for (std::size_t i = 0; i < linked_.size(); ++i) {  // NOLINT(modernize-loop-convert): it grows
-    const MachineId machine = linked_[i];
-    Link* stream = peers_[machine].link.get();
-    if (stream == nullptr) continue;
-    stream->tick(now_);
-    backlog_ += stream->out.backlog();
-    const Time since = stream->stalled_since().value_or(now_.running);
-    if (peers_[machine].state == MachineState::kLive) {
-      stream->withhold_promises(now_.running - since >= kPromiseInStall);
-    }
-    if (stream->frame_due()) mark_dirty(machine);
-    if (now_.running - since >= 1s) membership_.stream_stalled(machine, since, now_.running);
-  }
+  for (const MachineId machine : data_.linked_machines()) watch_links(machine);
   std::erase_if(giving_up_, [&](MachineId machine) {
     give_up_when_allowed(machine);
     const Peer& peer = peers_[machine];
     return peer.given_up || peer.state == MachineState::kLive || is_final(peer.state);
   });
   std::erase_if(rumoured_, [&](const auto& rumour) {
-    if (now_.running - rumour.second < kRumourLimit) return false;
-    server_.origins_lost([&](Rank rank) { return rank == rumour.first; }, Cause::kFailed);
+    if (running() - rumour.second < timing::kRumourLimit) return false;
+    reclaim_rank(rumour.first);
     return true;
   });
 }

@@ -1,88 +1,132 @@
 // The layout of a machine's shared memory: one sparse, unnamed file that its engine and ranks map.
-// The first slice describes the machine. Each rank has a slice of its own, which starts with its
-// mailbox and goes on with the memory that it allocates.
+// In order, it holds the machine's page, each rank's mailbox, each rank's own heap, and
+// a heap for gates and what ranks allocate together, which must outlive any of them.
 #pragma once
+
+#include <sched.h>
 
 #include <array>
 
 #include "base/futex.hpp"
-#include "base/patience.hpp"
 #include "wire/gate.hpp"
+#include "wire/lane.hpp"
+#include "wire/wait_notice.hpp"
+#include "wire/worker.hpp"
 
 namespace tidelock::wire {
 
 inline constexpr const char* kRankVariable = "TIDELOCK_RANK";
 inline constexpr const char* kArenaVariable = "TIDELOCK_ARENA_FD";
 inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd: wakes the engine
+inline constexpr const char* kAlarmsVariable = "TIDELOCK_ALARMS_FD";  // an epoll set: wakes ranks
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 4;
+inline constexpr std::uint32_t kArenaVersion = 8;
 
-inline constexpr std::uint64_t kSliceBytes = std::uint64_t{1} << 48;
-// Within a slice. What a rank allocates for others too must outlive it, so that has its own half.
-inline constexpr std::uint64_t kHeapStart = 4 << 20;
-inline constexpr std::uint64_t kSharedHeapStart = kSliceBytes / 2;
+// Offsets in the arena. A rank's `index` is its number among its machine's.
+struct Heaps {
+  std::uint64_t start;
+  std::uint64_t own_bytes;
+  std::uint64_t shared_start;
+  std::uint64_t end;
 
-inline constexpr std::uint64_t kGatesStart = kSliceBytes / 2;  // in the first slice
+  std::uint64_t own_start(std::size_t index) const { return start + index * own_bytes; }
+};
 
-// Of the rank that is number `index` among its machine's.
-constexpr std::uint64_t slice_start(std::size_t index) { return (index + 1) * kSliceBytes; }
-
-// Followed by a MachineId for each rank of the job.
+// Followed by two arrays, each with an entry for every rank of the job.
 struct MachinePage {
   std::uint32_t version;
   Rank ranks;
   std::int32_t engine_pid;
-  Temper temper;
+  std::uint64_t pid_namespace;  // the engine's
+  Pacing pacing;
+  Heaps heaps;
+  cpu_set_t fenceable;  // the cores on which the engine can end a rank's guarded store
   std::array<char, 256> name;
+  std::uint32_t bound_ip;   // where the engine listens, in network order
+  std::uint32_t public_ip;  // where other machines reach it
 
-  alignas(kCacheLine) std::atomic<std::uint32_t> engine_asleep;
-  alignas(kCacheLine) std::atomic<Time> engine_yielded_at;  // zero once it has its core back
+  std::atomic<Time> lease_offset;  // from the machine's clock to its lease clock
+  std::atomic<std::uint64_t> shared_heap_used;
+  std::array<WorkerState, kMostWorkers> workers;
 
   static std::size_t bytes_for(std::size_t ranks) {
-    return sizeof(MachinePage) + ranks * sizeof(MachineId);
+    return sizeof(MachinePage) + ranks * (sizeof(MachineId) + sizeof(std::atomic<bool>));
+  }
+  // Takes whole pages of the shared heap, for good.
+  std::optional<std::uint64_t> take_shared(std::uint64_t bytes) {
+    std::uint64_t used = shared_heap_used.load();
+    do {
+      if (bytes > heaps.end - heaps.shared_start - used) return std::nullopt;
+    } while (!shared_heap_used.compare_exchange_weak(used, used + bytes));
+    return heaps.shared_start + used;
   }
   MachineId* machine_of() { return reinterpret_cast<MachineId*>(this + 1); }
-};
-
-// Carries messages from one other rank of the machine. The engine never looks at it.
-struct Lane {
-  static constexpr std::size_t kLongest = 16 * 1024 + 128;
-  using Queue = QueueOf<32 * 1024, kLongest>;
-
-  alignas(kCacheLine) std::atomic<Rank> sender;  // plus 1
-  std::atomic<std::uint64_t> detours;  // its messages that have come through the engine instead
-  Queue queue;
+  // Whether the engine would now hold back or refuse what the rank sends.
+  std::atomic<bool>* shunned() {
+    return reinterpret_cast<std::atomic<bool>*>(machine_of() + ranks);
+  }
 };
 
 struct Mailbox {
-  static constexpr std::size_t kLanes = 32;
+  static constexpr std::size_t kLanes = 256;
   static constexpr std::uint32_t kForInput = 1;  // bits of `asleep`
   static constexpr std::uint32_t kForSpace = 2;
 
   // The engine reads the outbox when this changes, and at each tick. So a short epoch leaves in one
   // piece, and one that stays open leaves all the same.
   alignas(kCacheLine) std::atomic<std::uint64_t> urgent;
+  std::uint32_t worker;                  // its number in the machine's page
+  std::atomic<std::uint32_t> waiters;    // threads of the rank that have no use for their core
+  std::atomic<std::uint64_t> own_bytes;  // of the arena, which would be freed if the rank died
   // Counts Revoked records, from before the engine takes their cut.
   alignas(kCacheLine) std::atomic<std::uint64_t> revocations;
   alignas(kCacheLine) std::atomic<std::uint32_t> asleep;  // a futex: whoever clears it wakes all
   std::atomic<std::uint32_t> backlog;  // the engine has records that the inbox had no room for
+  // A bit for each window whose next write the rank wants to know of. The writer clears it.
+  alignas(kCacheLine) std::atomic<std::uint64_t> watched;
 
-  Journal journal;
+  Stage stage;
   Queue outbox;
   Queue inbox;
+  Queue copies;  // of postcards; the rank writes both its positions
   alignas(kCacheLine) std::atomic<std::uint32_t> lanes_claimed;
   std::array<Lane, kLanes> lanes;
+  Shelf shelf;
+  WaitNotice wait_notice;
+
+  static std::uint64_t watch_bit(ContextId window) { return std::uint64_t{1} << window % 64; }
+  // Call after completing writes to the rank's part of the window.
+  void written(ContextId window) {
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    written_and_fenced(window);
+  }
+  void written_and_fenced(ContextId window) {
+    if ((watched.load() & watch_bit(window)) == 0) return;
+    watched.fetch_and(~watch_bit(window));
+    wake(kForInput);
+  }
 
   // Call after making true what the sleepers wait for.
   void wake(std::uint32_t reasons) {
     std::atomic_thread_fence(std::memory_order_seq_cst);
+    wake_unfenced(reasons);
+  }
+  // The same without waiting for the caller's stores to leave its core, which is most of the cost
+  // of a short message. Sleepers give them time: see rest_until().
+  void wake_unfenced(std::uint32_t reasons) {
+    std::atomic_signal_fence(std::memory_order_seq_cst);
     if ((asleep.load(std::memory_order_relaxed) & reasons) != 0 && asleep.exchange(0) != 0) {
       futex_wake_all(asleep);
     }
   }
 };
-static_assert(sizeof(Mailbox) <= kHeapStart);
+
+constexpr std::uint64_t mailbox_start(std::size_t index) {
+  constexpr std::uint64_t kFirst = 16 << 20;
+  constexpr std::uint64_t kUnit = 64 * 1024;  // whole pages on every system
+  return kFirst + index * (sizeof(Mailbox) / kUnit + 1) * kUnit;
+}
 
 }  // namespace tidelock::wire

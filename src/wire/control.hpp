@@ -7,15 +7,18 @@ namespace tidelock::wire {
 
 struct Attach {
   static constexpr Kind kKind = Kind::kAttach;
+  // Zero from a rank in another PID namespace. That locks the first byte of its mailbox instead,
+  // and the kernel tells the engine who has the lock.
   std::int64_t pid = 0;
 };
 
 enum class Backing : std::uint64_t {
   kArena,    // `place` is an offset in the machine's shared memory
-  kProcess,  // `place` is an address in the rank; 0, with size 0, for a dynamic window
+  kProcess,  // `place` is an address in the rank
+  kDynamic,  // `place` is the offset of a RegionLog, and the size is 0
 };
 
-// Expose, Region and Withdraw are each answered by one Done.
+// Expose, ReadRegions and Withdraw are each answered by one Done.
 struct Expose {
   static constexpr Kind kKind = Kind::kExpose;
   ContextId window = 0;
@@ -25,11 +28,10 @@ struct Expose {
   std::int64_t unit = 1;
 };
 
-struct Region {
-  static constexpr Kind kKind = Kind::kRegion;
+// The window's RegionLog is full.
+struct ReadRegions {
+  static constexpr Kind kKind = Kind::kReadRegions;
   ContextId window = 0;
-  std::int64_t address = 0;
-  std::int64_t size = 0;  // negative to detach
 };
 
 struct Withdraw {
@@ -48,7 +50,7 @@ struct Nudge {
   std::uint64_t unused = 0;
 };
 
-enum class Milestone : std::uint64_t { kTolerant, kNoticed, kFinalized };
+enum class Milestone : std::uint64_t { kTolerant, kNoticed, kFinalized, kWindowHandler };
 
 struct Note {
   static constexpr Kind kKind = Kind::kNote;
@@ -58,6 +60,19 @@ struct Note {
 struct RevokeContext {
   static constexpr Kind kKind = Kind::kRevokeContext;
   ContextId context = 0;
+};
+
+// Something about one rank that comes and goes, and that the whole job hears of. It holds while the
+// highest version is odd, so news may arrive in any order.
+struct RankNews {
+  static constexpr Kind kKind = Kind::kRankNews;
+  // Any other topic is the context of a pool in which the rank waits as a spare.
+  static constexpr std::uint64_t kPaused = 0;
+  static constexpr std::uint64_t kFinalized = ~std::uint64_t{0};  // told only in a job with spares
+
+  std::uint64_t topic = 0;
+  Rank rank = 0;
+  std::uint32_t version = 0;
 };
 
 // Followed by the reason, as text.
@@ -79,6 +94,13 @@ struct MachineChanged {
   MachineId machine = 0;
   std::uint32_t era = 0;
   Reach reach{};
+};
+
+// A machine has fallen silent, or is back. Unlike MachineChanged, this ends nothing.
+struct Silence {
+  static constexpr Kind kKind = Kind::kSilence;
+  MachineId machine = 0;
+  std::uint32_t silent = 0;
 };
 
 struct AllFinalized {

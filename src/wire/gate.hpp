@@ -1,54 +1,129 @@
-// What lets a rank run a short epoch on its own machine without the engine, and lets the engine
-// finish it if the rank stops or dies on the way.
-//
-// A target's gate is open only while the engine has no holder, waiter or report there. A rank that
-// passes it has the target to itself. The epoch's records are already in its outbox, and its turn
-// word says how far it has got, so between them they are a write-ahead log.
+// A target's gate: shared memory through which ranks of its machine lock it and write to it without
+// the engine. protocol/gate has the two sides, and docs/protocol.md the rules.
 #pragma once
+
+#include <array>
 
 #include "wire/queue.hpp"
 #include "wire/rma.hpp"
 
 namespace tidelock::wire {
 
-// The word is kShut, or a token that no other gate has ever had, plus the bits below.
-struct alignas(kCacheLine) Gate {
-  static constexpr std::uint64_t kShut = 0;
+// One local rank's lock on the target. Its state changes by compare-and-swap, from either side.
+struct alignas(kCacheLine) Seat {
+  static constexpr std::uint64_t kHeld = 1;
+  static constexpr std::uint64_t kExclusive = 2;
+  static constexpr std::uint64_t kKnown = 4;  // to the engine, which must be told of the unlock
+  // The rest counts rounds. Ending one saves all that the rank wrote in it.
+  static constexpr std::uint64_t kRound = 1 << 16;
 
-  static constexpr std::uint64_t kWanted = 1;   // by the engine: the rank must shut it on leaving
-  static constexpr std::uint64_t kFenced = 2;   // the rank may start no more stores
-  static constexpr std::uint64_t kYielded = 4;  // the rank makes no more; the engine must finish
-  // The rank holds a lock that permits direct stores, whose Lock record is in its outbox.
-  static constexpr std::uint64_t kHolding = 8;
-  static constexpr std::uint64_t kRankUnit = 16;  // times 1 + the rank's number on its machine
-  static constexpr std::uint64_t kTokenUnit = 1 << 20;
-
-  static constexpr std::uint64_t passed_by(std::uint64_t token, std::size_t rank_index) {
-    return token + (rank_index + 1) * kRankUnit;
-  }
-  // 1 + the number of the rank that is inside, or 0.
-  static constexpr std::size_t occupant(std::uint64_t word) {
-    return word % kTokenUnit / kRankUnit;
+  static constexpr std::uint64_t round_of(std::uint64_t state) { return state & -kRound; }
+  static constexpr std::uint64_t vacated(std::uint64_t state) { return round_of(state) + kRound; }
+  static constexpr std::uint64_t taken(std::uint64_t state, Mode mode) {
+    return vacated(state) | kHeld | (mode == Mode::kExclusive ? kExclusive : 0);
   }
 
-  std::atomic<std::uint64_t> word;
+  std::atomic<std::uint64_t> state;
+  std::atomic<EpochId> epoch;
+  std::atomic<std::uint64_t> direct;  // as in Lock
+  // Shows the engine that the lock is not lying idle. Waiters poll the line above.
+  alignas(kCacheLine) std::atomic<std::uint64_t> uses;
 };
 
-inline constexpr std::size_t kGates = 1 << 16;
+// The order in which ranks that wait at a gate have their tries. Only fairness depends on it.
+struct Line {
+  alignas(kCacheLine) std::atomic<bool> claimed;  // by the first, so newcomers must join the line
+  alignas(kCacheLine) std::atomic<std::uint64_t> tickets;  // taken so far
+  std::atomic<std::uint64_t> first;                        // the ticket whose turn it is
+  std::atomic<std::uint64_t> pulse;                        // shows that its rank is running
+};
 
-struct Journal {
-  // The turn word is a position in the outbox, plus one of these.
-  static constexpr std::uint64_t kIdle = 0;     // either side may claim the records from there on
-  static constexpr std::uint64_t kRunning = 1;  // the rank has applied all before that record
-  // Likewise, and `staged` has the bytes that that record leaves in the window.
-  static constexpr std::uint64_t kStaged = 2;
-  static constexpr std::uint64_t kStates = 8;
+struct Gate {
+  static constexpr std::size_t kSeats = 1024;
+  static constexpr std::uint64_t kLogEntries = 2048;
 
-  alignas(kCacheLine) std::atomic<std::uint64_t> turn;
-  std::atomic<std::uint64_t> lock;  // where the epoch's Lock record is
-  std::atomic<std::uint64_t> staged_bytes;
-  std::atomic<std::int64_t> thread;
-  std::byte staged[kFragmentBytes];
+  // The word is a mutex. One rank at a time is inside, for one step.
+  static constexpr std::uint64_t kWanted = 1;      // by the engine, so nobody may enter
+  static constexpr std::uint64_t kFenced = 2;      // the occupant can neither store nor commit
+  static constexpr std::uint64_t kYielded = 4;     // and it has noticed
+  static constexpr std::uint64_t kArmed = 8;       // it may be storing, and its Stage says how far
+  static constexpr std::uint64_t kAdmitting = 16;  // its seat does not count yet
+  static constexpr std::uint64_t kAdmitted = 32;   // a seat was taken since the engine last looked
+  // The engine's terms.
+  static constexpr std::uint64_t kBarred = 64;    // new locks must queue
+  static constexpr std::uint64_t kForLong = 128;  // and that will not end by itself in a moment
+  static constexpr std::uint64_t kKeepLog = 256;  // even saved writes may have rewritten something
+
+  // A number within the word, which wraps.
+  template <int Shift, int Bits>
+  struct Field {
+    static constexpr std::uint64_t kMask = ((std::uint64_t{1} << Bits) - 1) << Shift;
+    static constexpr std::uint64_t in(std::uint64_t word) { return (word & kMask) >> Shift; }
+    static constexpr std::uint64_t set(std::uint64_t word, std::uint64_t value) {
+      return (word & ~kMask) | (value << Shift & kMask);
+    }
+  };
+  using Occupant = Field<9, 11>;  // 1 + its seat, or 0
+  using First = Field<20, 12>;    // of the log's entries
+  using Count = Field<32, 12>;
+  using Writes = Field<44, 20>;  // lets a reader see that nothing was written meanwhile
+  static constexpr std::uint64_t kOccupancy =
+      Occupant::kMask | kFenced | kYielded | kArmed | kAdmitting;
+
+  struct Entry {
+    Run run;
+    std::uint64_t writer;  // its round, which is 0 if it needs no saving, plus its seat
+  };
+
+  Entry& entry(std::uint64_t word_now, std::uint64_t index) {
+    return log[(First::in(word_now) + index) % kLogEntries];
+  }
+
+  alignas(kCacheLine) std::atomic<std::uint64_t> word;
+  std::atomic<std::uint64_t> token;  // tells this target from others that the gate has served
+  std::atomic<ReportId> newest_report;
+  // With kKeepLog: the offsets between which a saved write may have rewritten something.
+  std::atomic<std::int64_t> kept_begin;
+  std::atomic<std::int64_t> kept_end;
+  // These two may say yes in vain.
+  alignas(kCacheLine) std::atomic<bool> has_exclusive;
+  std::array<std::atomic<std::uint64_t>, kSeats / 64> present;  // a bit for each seat that is held
+  Line for_lock;
+  Line for_entry;
+  std::array<Seat, kSeats> seats;  // by the rank's number on its machine
+  std::array<Entry, kLogEntries> log;
+};
+
+// The piece that a rank is writing, in steps. The engine can finish a step that has begun. It is in
+// the mailbox.
+struct Stage {
+  static constexpr std::int64_t kPieceBytes = 16 * 1024;  // so that it stays in the nearest cache
+
+  // The first `written` bytes of the runs count as written. Only the `last` of them may not be in
+  // the window yet, and those lie at `place` in `bytes`.
+  struct alignas(std::uint64_t) Progress {
+    std::uint32_t written = 0;
+    std::uint16_t last = 0;
+    std::uint16_t place = 0;
+  };
+  // For a piece that lies whole in `bytes`: the step from one offset to another.
+  static Progress step(std::int64_t from, std::int64_t to) {
+    return {static_cast<std::uint32_t>(to), static_cast<std::uint16_t>(to - from),
+            static_cast<std::uint16_t>(from)};
+  }
+
+  void clear() { progress.store({}, std::memory_order_relaxed); }
+  // Comes before the first step.
+  void describe(std::span<const Run> piece) {
+    run_count.store(piece.size(), std::memory_order_relaxed);
+    for (std::size_t i = 0; i < piece.size(); ++i) runs[i].assign(piece[i]);
+  }
+
+  alignas(kCacheLine) std::atomic<std::uint32_t> core;  // of the rank's last guarded store
+  std::atomic<std::uint32_t> run_count;
+  std::atomic<Progress> progress;  // only a guarded store advances it
+  std::array<Run, kFragmentRuns> runs;
+  alignas(kCacheLine) std::array<std::byte, kPieceBytes> bytes;
 };
 
 }  // namespace tidelock::wire

@@ -54,8 +54,6 @@ class QueueWriter {
     if (read_ < position) read_ = std::max(read_, queue_->consumed.load(std::memory_order_acquire));
     return read_ >= position;
   }
-  // The reader is done with, or will pass over, all that has been written.
-  void assume_read() { read_ = position_; }
 
   void publish() { queue_->published.store(position_, std::memory_order_release); }
   std::uint64_t position() const { return position_; }
@@ -75,11 +73,6 @@ class QueueReader {
   bool refresh() {
     end_ = queue_->published.load(std::memory_order_acquire);
     return !empty();
-  }
-  // Reads [position, end) next, whatever has been published.
-  void seek(std::uint64_t position, std::uint64_t end) {
-    position_ = position;
-    end_ = end;
   }
   bool empty() const { return position_ == end_; }
 

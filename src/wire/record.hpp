@@ -30,21 +30,28 @@ enum class Kind : std::uint32_t {
   kRevoke,
   kRevokeDone,
   kOriginState,
+  kRelayed,
+  kVault,
   // Rank to its own engine.
   kAttach,
   kExpose,
-  kRegion,
+  kReadRegions,
   kWithdraw,
   kNudge,
   kNote,
   kRevokeContext,  // also the other way
+  kRankNews,       // also the other way
   kAbort,
+  kCheckpointCall,
+  kCheckpointEnd,
   // Engine to its own rank.
   kDone,
   kRevoked,
   kRankFailed,
   kMachineChanged,
+  kSilence,
   kAllFinalized,
+  kCheckpointResult,
 };
 
 constexpr bool is_request(Kind kind) { return kind >= Kind::kLock && kind <= Kind::kQuery; }

@@ -19,11 +19,28 @@ inline constexpr Ticket kEagerCredit = 160 * 1024;
 inline constexpr std::int64_t kFragmentBytes = 64 * 1024;
 inline constexpr std::size_t kFragmentRuns = 240;
 
+// Small enough that no sum over a fragment's blocks can overflow.
+inline bool is_sane(const Run& run) {
+  constexpr std::int64_t kFar = std::int64_t{1} << 60;
+  std::int64_t reach = 0;
+  return run.length > 0 && run.length <= kFragmentBytes && run.count > 0 &&
+         run.count <= kFragmentBytes && run.offset > -kFar && run.offset < kFar &&
+         !__builtin_mul_overflow(run.count - 1, run.stride, &reach) && reach > -kFar &&
+         reach < kFar;
+}
+
 enum class Mode : std::uint8_t {
   kExclusive,
   kShared,
   kSharedAll,  // from MPI_Win_lock_all: joins shared holders ahead of waiting writers
   kActive,     // fence or post/start: no lock, never reclaimed, no report
+};
+
+// Whether the epoch has a seat in the target's gate.
+enum class Seating : std::uint8_t {
+  kNone,
+  kWanted,  // once it is granted
+  kTaken,   // by the origin itself, so the record only makes the engine look there
 };
 
 struct Lock {
@@ -35,7 +52,7 @@ struct Lock {
   Mode mode{};
   std::uint8_t direct = 0;  // the origin can store to the window without asking
   std::uint8_t far = 0;     // the origin is on another machine, so it may miss an answer
-  std::uint8_t unused = 0;
+  Seating seating{};
 };
 
 enum class Action : std::uint8_t {
@@ -95,7 +112,7 @@ struct Repair {
 enum class Topic : std::uint64_t {
   kGeometry,
   kReports,
-  kDoor,  // the geometry, with a Door
+  kGate,  // the geometry, with a GateAddress
 };
 
 // Waits for the grant of `epoch`, if the target has that epoch.
@@ -133,10 +150,11 @@ struct Over {
 };
 
 // How a rank on the target's machine can get there without the engine.
-struct Door {
-  std::uint64_t gate = 0;
-  std::uint64_t token = 0;  // 0 if it cannot
-  std::uint64_t place = 0;  // of the window in the arena, or 0 if it is elsewhere
+struct GateAddress {
+  std::uint64_t token = 0;   // 0 if it cannot
+  std::uint64_t gate = 0;    // in the arena
+  std::uint64_t window = 0;  // likewise, or 0 if it is elsewhere
+  std::uint64_t seats = 0;
 };
 
 struct Geometry {
@@ -144,7 +162,7 @@ struct Geometry {
   std::uint64_t query = 0;
   std::int64_t size = 0;  // negative if the window is lost, in answer to either topic
   std::int64_t unit = 0;
-  Door door;
+  GateAddress gate;
 };
 
 enum RangeFlag : std::uint64_t { kInDoubt = 1, kRewritten = 2, kDirect = 4 };
@@ -152,6 +170,12 @@ enum RangeFlag : std::uint64_t { kInDoubt = 1, kRewritten = 2, kDirect = 4 };
 struct Range {
   std::int64_t offset = 0;
   std::int64_t length = 0;
+  std::uint64_t flags = 0;
+};
+
+// The blocks of the run ascend and do not touch.
+struct Ranges {
+  Run run;
   std::uint64_t flags = 0;
 };
 

@@ -15,7 +15,7 @@ int main(void) { return MPI_Init(0, 0) + MPI_Finalize() + (TIDELOCK - 1); }
 
 def test_entry_points_check_narrow_and_refuse(mpi):
     result = mpi.run("abi/wrappers", ranks=1)
-    assert result.stderr == "Tidelock does not provide MPI_File_open\n"
+    assert result.stderr == "Tidelock does not provide MPI_Register_datarep\n"
 
 
 def test_call_before_init_is_fatal_and_named(mpi):
@@ -63,7 +63,7 @@ def test_cmake_finds_all_three_languages(mpi, tmp_path):
     (tmp_path / "hello.c").write_text(HELLO)
     (tmp_path / "CMakeLists.txt").write_text(
         """
-        cmake_minimum_required(VERSION 3.25)
+        cmake_minimum_required(VERSION 3.22)
         project(user C CXX Fortran)
         find_package(MPI 5.0 REQUIRED COMPONENTS C CXX Fortran)
         message(STATUS "f08: ${MPI_Fortran_HAVE_F08_MODULE}")

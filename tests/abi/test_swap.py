@@ -55,3 +55,20 @@ def test_random_programs_give_the_same_results(mpi, mpich, network, tmp_path, bu
         settings = {"LD_LIBRARY_PATH": str(mpi.build / "lib")}
         result = mpi.run(binary, *SEEDS, ranks=4, machines=machines, env=settings)
         assert result.stdout.split() == ["Tidelock", *expected]
+
+
+@pytest.mark.parametrize("compiler", ["mpicc", "mpicc_abi"])
+def test_a_program_that_loads_mpich_is_not_run_as_separate_jobs(mpi, mpich, tmp_path, compiler):
+    binary = tmp_path / "random_rma"
+    mpi.spawn(mpich / "bin" / compiler, SOURCE, "-o", binary, env={"MPICH_CC": "gcc"}).wait()
+    settings = {"LD_LIBRARY_PATH": str(mpich / "lib")}
+    result = mpi.run(binary, 0, 1, ranks=4, machines=2, env=settings, check=False)
+    assert result.returncode == 1 and result.stdout == ""
+    assert "has started MPICH" in result.stderr and f"{mpi.build}/bin/mpicc" in result.stderr
+
+
+def test_a_build_that_names_mpichs_folder_still_gets_tidelock(mpi, mpich, tmp_path):
+    binary, folder = tmp_path / "random_rma", mpich / "lib"
+    flags = [f"-L{folder}", f"-Wl,-rpath,{folder}"]
+    mpi.spawn(mpi.build / "bin/mpicc", *flags, SOURCE, "-o", binary).wait()
+    assert mpi.run(binary, 0, 1, ranks=4).stdout.startswith("Tidelock")

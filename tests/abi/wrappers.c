@@ -81,12 +81,11 @@ static void abi_queries(void) {
 
 static void unsupported(void) {
   const int refused = MPI_ERR_UNSUPPORTED_OPERATION;
-  MPI_File file;
   MPI_Session session;
   MPI_Comm children;
   int provided;
-  CHECK_CLASS(MPI_File_open(MPI_COMM_WORLD, "x", MPI_MODE_RDONLY, MPI_INFO_NULL, &file), refused);
-  check_message(refused, "MPI_File_open");
+  CHECK_CLASS(MPI_Register_datarep("x", NULL, NULL, NULL, NULL), refused);
+  check_message(refused, "MPI_Register_datarep");
   CHECK_CLASS(MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, &session), refused);
   CHECK_CLASS(MPI_T_init_thread(MPI_THREAD_SINGLE, &provided), refused);
   CHECK_CLASS(MPI_Comm_spawn("x", MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &children,

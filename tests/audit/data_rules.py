@@ -4,7 +4,7 @@ import bisect
 from itertools import accumulate
 
 from audit import record
-from audit.history import SKEW
+from audit.limits import SKEW
 from audit.record import COUNT, LOCK_RECLAIMED, NOTHING, SUCCESS, lane_of, units
 
 

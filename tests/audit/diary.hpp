@@ -10,6 +10,7 @@
 #include <chrono>
 #include <cstdint>
 #include <cstring>
+#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
@@ -69,6 +70,7 @@ class Diary {
     pulse_ = std::jthread([this](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
         std::this_thread::sleep_for(std::chrono::milliseconds(50));
+        const std::lock_guard lock(clock_mutex_);
         const Word time = now();
         stopped_ = stopped_until(time);
         beat_ = time;
@@ -79,6 +81,7 @@ class Diary {
 
   // A clock that leaves out this process's own pauses, so that waits need no log of the faults.
   Word running_time() const {
+    const std::lock_guard lock(clock_mutex_);
     const Word time = now();
     return time - stopped_until(time);
   }
@@ -121,7 +124,8 @@ class Diary {
 
   size_t capacity_;
   Header* header_;
-  std::atomic<Word> beat_ = now(), stopped_ = 0;
+  mutable std::mutex clock_mutex_;  // or a pause could be taken off a time from before it
+  Word beat_ = now(), stopped_ = 0;
   std::jthread pulse_;
 };
 

@@ -5,13 +5,13 @@ from collections import defaultdict
 
 from audit.record import AGREED, CENSUS_ROUNDS, LOCK_LOST, split_stamp
 
-SKEW = 250_000  # microseconds by which hosts' clocks may differ
-
 
 class Roster:
     def __init__(self, diaries):
         self.diaries = diaries
+        assert diaries, "there are no records"
         self.ranks = next(iter(diaries.values())).ranks
+        self.complete = len(diaries) == self.ranks
 
     def survived(self, rank):
         return rank in self.diaries and self.diaries[rank].ending == AGREED
@@ -24,7 +24,6 @@ class Roster:
 class History(Roster):
     def __init__(self, diaries):
         super().__init__(diaries)
-        self.complete = len(diaries) == self.ranks
         self.bursts = [burst for diary in diaries.values() for burst in diary.entries]
         self.censuses = [burst for burst in self.bursts if burst.snapshot]
         self.by_pair = defaultdict(list)  # (place, origin): in the order of issue

@@ -101,6 +101,8 @@ class Origin {
         const int type = is_exclusive(plan.kind) ? MPI_LOCK_EXCLUSIVE : MPI_LOCK_SHARED;
         const int refusal = all ? MPI_Win_lock_all(0, win_) : MPI_Win_lock(type, target, 0, win_);
         if (refusal != MPI_SUCCESS) {
+          // MPI_Win_lock_all is refused for a report on the rank's own window, and has told of it.
+          peers_[rank_].doubtful |= all && refusal == MPIX_ERR_LOCK_RECLAIMED;
           for (Leg& leg : legs) leg.result = refusal, leg.record.last = {}, note_wait(leg.record);
           return false;
         }

@@ -12,7 +12,7 @@ RESULTS |= {106: "LOCK_RECLAIMED", NOTHING: "never returned"}
 KINDS = "plain fetching strided large direct shared shared_large all census".split()
 CAUSES = "failed paused unreachable held_too_long".split()
 IN_DOUBT, REWRITTEN = 1, 2
-AGREED = 1
+UNFINISHED, AGREED = 0, 1
 
 ENTERED, LEFT, TOTAL = 0, 1, 2
 BOARDS = [range(4, 12), range(12, 20), range(20, 36, 2), range(36, 6036)]

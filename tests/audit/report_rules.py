@@ -1,6 +1,6 @@
 """Rules that hold each census's reports against the bytes that it found."""
 
-from audit import record
+from audit import common_rules, record
 from audit.data_rules import stamps_read
 from audit.record import COUNT, ENTERED, IN_DOUBT, LEFT, SUCCESS, TOTAL, lane_of, units
 
@@ -19,13 +19,7 @@ def _stamp_words(snapshot):
     return {index: words[index] for index in places}
 
 
-def _form(report):
-    for (at, size, flags), (after, _, later) in zip(report.ranges, report.ranges[1:]):
-        if at + size > after or (at + size == after and flags == later):
-            yield "ranges are not sorted, disjoint and merged"
-    for at, size, flags in report.ranges:
-        if size == 0 or flags > 3 or (flags & IN_DOUBT and report.cause == "paused"):
-            yield f"the range at {at} has size {size} and flags {flags}"
+def _strays(report):
     own = range(lane_of(report.origin), lane_of(report.origin) + COUNT + 1)
     for word in _covered([report]):
         if word in record.GAPS or (word >= record.LANES and word not in own):
@@ -67,10 +61,9 @@ def exact_reports(history):
     for census in history.censuses:
         words = _stamp_words(census.snapshot) if census.snapshot.reports else {}
         for report in census.snapshot.reports:
-            for problem in [*_form(report), *_exactness(history, census, report, words)]:
+            for problem in [*_strays(report), *_exactness(history, census, report, words)]:
                 yield "exact reports", census, problem
-            if report.cause == "failed" and history.survived(report.origin):
-                yield "true causes", census, f"{report.origin} did not fail"
+            yield from common_rules.report(history, census, report)
             bursts = history.by_pair.get((census.place, report.origin), [])
             untold = all(b.result == SUCCESS and b.kind != "all" for b in bursts)
             if (

@@ -10,45 +10,44 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from audit import check
-from audit.cargo import check as cargo_check
 from audit.job import Job, stand_ins
-from audit.switch import SwitchedNetwork
+from audit.judge import judge
 from audit.trials import TRIALS
 from harness.launcher import Launcher
 from harness.network import Network
+from harness.switch import SwitchedNetwork
 
 
-def run(launcher, trial, seed, folder):
+def run(launcher, trial, seed, folder, kind=Job):
     """Leaves the records in `folder`, and checks that the job exits 0."""
     network = SwitchedNetwork if trial.switched else Network
     with network(trial.machines, trial.mtu) if trial.hosts else contextlib.nullcontext() as net:
-        job = Job(launcher, net, trial, seed, folder)
+        job = kind(launcher, net, trial, seed, folder)
         try:
             for fault in trial.faults.split():
                 time.sleep(job.random.uniform(0.4, 0.8))
                 job.strike(fault.split("+"))
             job.wait(trial.seconds + 40)
         finally:
-            job.outages.write(folder)
             (folder / "output").write_text("".join(process.output for process in job.processes))
+    return job
 
 
-def _run_and_judge(launcher, trial, seed, folder):
+def run_and_judge(launcher, trial, seed, folder):
     if trial.staged:
         words = f"audit/{trial.staged} seed={seed}".split()
         layout = stand_ins(trial, random.Random(seed))
         result = launcher.run(*words, ranks=trial.ranks, **layout)
         return True, f"{result.stdout}PASS"
     run(launcher, trial, seed, folder)
-    return (cargo_check if trial.slot else check).judge(folder, trial.longest, trial.gentle)
+    return judge(trial.words.split()[0], folder, trial.limits)
 
 
 def attempt(name, seed):
     trial, folder = TRIALS[name], Path(tempfile.mkdtemp(prefix=f"audit-{name}-{seed}-"))
     try:
         with Launcher() as launcher:
-            passed, text = _run_and_judge(launcher, trial, seed, folder)
+            passed, text = run_and_judge(launcher, trial, seed, folder)
     except AssertionError as error:
         passed, text = False, f"{str(error)[-3000:]}\nFAIL"
     if passed:

@@ -1,12 +1,13 @@
 """A short run of the audit, and proof that its checker can fail."""
 
+from types import SimpleNamespace
+
 import pytest
 
-from audit import check, record
+from audit import check, faults
 from audit.cargo import check as cargo_check
-from audit.cargo import goods
-from audit.history import History
-from audit.outages import Outages
+from audit.judge import judge
+from audit.limits import Limits
 from audit.run import run
 from audit.trials import Trial
 
@@ -21,7 +22,7 @@ def assert_breaks(found, expected):
 
 def test_promises_hold_through_deaths_and_pauses(mpi, tmp_path):
     run(mpi, Trial(8, 2, 10, "kill pause kill", rest=100), seed=1, folder=tmp_path)
-    passed, text = check.judge(tmp_path, longest=HUNG)
+    passed, text = judge("workload", tmp_path, Limits(HUNG))
     assert passed and ", 6 survivors" in text, text
 
 
@@ -45,14 +46,13 @@ DEFECTS = {
 def test_the_checker_finds_a_planted_defect(mpi, tmp_path, defect):
     words = [f"folder={tmp_path}", "seconds=0", "bursts=300", "rest=100"]
     mpi.run("audit/sabotaged", *words, ranks=3, env={"SABOTAGE": defect})
-    history = History(record.read_folder(tmp_path))
-    found = check.violations(history, longest=1.5 if defect == "long_wait" else HUNG)
+    found = check.examine(tmp_path, Limits(1.5 if defect == "long_wait" else HUNG)).broken
     assert_breaks(found, DEFECTS[defect])
 
 
 def test_large_transfers_stay_exact_through_deaths(mpi, tmp_path):
     run(mpi, Trial(8, 2, 3, "kill kill", rest=200, slot=320), seed=1, folder=tmp_path)
-    passed, text = cargo_check.judge(tmp_path, longest=HUNG)
+    passed, text = judge("cargo_workload", tmp_path, Limits(HUNG))
     assert passed and ", 6 survivors" in text, text
 
 
@@ -83,19 +83,28 @@ CARGO_DEFECTS = {
 def test_the_cargo_checker_finds_a_planted_defect(mpi, tmp_path, defect):
     words = [f"folder={tmp_path}", "seconds=0", "bursts=1500", "slot=32"]
     mpi.run("audit/cargo_sabotaged", *words, ranks=3, env={"SABOTAGE": defect})
-    ledger = cargo_check.Ledger(record.read_folder(tmp_path, goods.parse))
-    found = cargo_check.violations(ledger, longest=1.5 if defect == "long_wait" else HUNG)
+    found = cargo_check.examine(tmp_path, Limits(1.5 if defect == "long_wait" else HUNG)).broken
     assert_breaks(found, CARGO_DEFECTS[defect])
 
 
 @pytest.mark.parametrize(
     "rank, peer, second, allowed",
-    [(0, 1, 19, True), (2, 1, 19, False), (0, 2, 19, False), (0, 1, 17, False), (0, 1, 26, False)],
-    ids=["cut off", "with a majority", "live peer", "before expulsion", "long after healing"],
+    [
+        pytest.param(0, 1, 19, True, id="cut off"),
+        pytest.param(2, 1, 19, False, id="with a majority"),
+        pytest.param(3, 1, 19, False, id="only frozen"),
+        pytest.param(4, 1, 19, False, id="one of a pair"),
+        pytest.param(0, 2, 19, False, id="live peer"),
+        pytest.param(0, 3, 24, False, id="peer that returned"),
+        pytest.param(0, 1, 17, False, id="before expulsion"),
+        pytest.param(0, 1, 26, False, id="long after healing"),
+    ],
 )
 def test_a_message_may_be_given_up_only_as_the_contract_says(tmp_path, rank, peer, second, allowed):
-    Outages(8e6, cuts=[([0], 15e6, 20e6)], losses=[([1], 10e6)]).write(tmp_path)
-    assert Outages.read(tmp_path).may_give_up(rank, peer, second * 1e6) == allowed
+    lines = "10 silent machine 1", "15 5 machine 0 cut", "15 5 machine 3", "15 5 machine 4 pair"
+    (tmp_path / faults.FILE).write_text("\n".join(lines))
+    struck = faults.read(tmp_path, SimpleNamespace(diaries={0: SimpleNamespace(machine=0)}))
+    assert faults.may_give_up(struck, Limits(expel_after=8), rank, peer, second * 1e6) == allowed
 
 
 MANNERS_DEFECTS = {

@@ -251,8 +251,12 @@ CASE(dead_targets_window_is_reported_lost) {
   }
   CHECK_WITHIN(kBound, struck);
   CHECK_CLASS(error, MPIX_ERR_PROC_FAILED);
-  CHECK_EQ(value, kUntouched);
+  // Through a gate, the get itself may have come just before the death, and the unlock after it.
+  CHECK(value == kUntouched || (value == 42 && same_machine(me, kTarget)));
   CHECK(window.failed() == std::vector<int>{kTarget});
+  value = kUntouched;
+  CHECK_CLASS(window.read_epoch(kTarget, 0, &value), MPIX_ERR_PROC_FAILED);
+  CHECK_EQ(value, kUntouched);
   CHECK_CLASS(window.write_epoch(kTarget, 0, 1), MPIX_ERR_PROC_FAILED);
   CHECK_MPI(window.write_epoch(kBystander, 0, 1));
 }

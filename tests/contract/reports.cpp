@@ -156,7 +156,7 @@ CASE(shared_holder_is_not_interrupted_and_can_ask) {
     await_cell(window, 1, 7);
     inject(holder);
   }
-  await_failure(holder);
+  await_failure_at_target(holder);
   if (me != next) return;
   CHECK_MPI(window.put(kTarget, 2, 1));
   CHECK_MPI(window.flush(kTarget));
@@ -177,7 +177,7 @@ CASE(origin_is_a_rank_of_the_windows_group) {
       window.hold(target);
       inject(me);
     }
-    await_failure(holder);
+    await_failure_at_target(holder);
     const auto reports = window.reports(target);
     CHECK_EQ(reports.size(), 1);
     CHECK_EQ(reports[0].origin, ranks - 1 - holder);
@@ -200,7 +200,7 @@ CASE(offsets_are_bytes_whatever_the_displacement_unit) {
     while (base[20] == 0) sleep_for(0.001);
     inject(holder);
   }
-  await_failure(holder);
+  await_failure_at_target(holder);
   int count = 0;
   MPI_Aint offsets[3] = {-1, -1, -1};
   MPI_Aint lengths[3] = {-1, -1, -1};
@@ -228,7 +228,7 @@ CASE(large_report_is_exact) {
     await_cell(window, 2 * kBlocks - 2, 1);
     inject(holder);
   }
-  await_failure(holder);
+  await_failure_at_target(holder);
   const auto reports = window.reports(kTarget);
   CHECK_EQ(reports.size(), 1);
   CHECK_EQ(reports[0].ranges.size(), kBlocks);
@@ -268,6 +268,7 @@ CASE(rewritten_bytes_are_flagged) {
   } else if (me == kTarget) {
     await_cell(window, 6, 1);
     cue("written");
+    await_failure_at_target(holder);
   } else if (me == next) {
     await("written");
     const auto add_to = [&](int cell) {
@@ -276,7 +277,7 @@ CASE(rewritten_bytes_are_flagged) {
     };
     CHECK_MPI(add_to(2));
     inject(holder);
-    await_failure(holder);
+    await_failure_at_target(holder);
     constexpr int kRewritten = MPIX_RANGE_REWRITTEN;
     const Ranges before = window.reports(kTarget).at(0).ranges;
     CHECK_RANGES(before, {8, 8}, {16, 8, kRewritten}, {24, 32});
@@ -346,6 +347,46 @@ CASE(acknowledgment_and_report_agree) {
     if (applied) CHECK_RANGES(ranges, {8, 8, in_doubt ? MPIX_RANGE_IN_DOUBT : 0});
     if (!applied) CHECK(ranges.empty());
   }
+}
+
+// Otherwise a program whose flush failed for another target would redo this one's writes.
+CASE(target_saved_by_flush_all_is_not_failed_by_a_later_reclaim) {
+  StagedWindow window;
+  if (me == holder) {
+    CHECK_MPI(MPI_Win_lock_all(0, window.win));
+    CHECK_MPI(window.put(kTarget, 0, 7));
+    CHECK_MPI(MPI_Win_flush_all(window.win));
+    inject(me, "pause");
+    await("taken");
+    MPI_Win_sync(window.win);
+    int arrived = 0;
+    MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_COMM_WORLD, &arrived, MPI_STATUS_IGNORE);
+    CHECK_EQ(window.target_error(kTarget), MPI_SUCCESS);
+    CHECK_CLASS(window.flush(kTarget), MPIX_ERR_LOCK_LOST);
+    CHECK_EQ(window.target_error(kTarget), MPIX_ERR_LOCK_LOST);
+    MPI_Win_unlock_all(window.win);
+  } else if (me == next) {
+    await("fault");
+    CHECK(take_over(window).at(0).ranges.empty());
+    CHECK_EQ(window.read(kTarget, 0), 7);
+    CHECK_MPI(window.unlock(kTarget));
+    cue("taken");
+    wake(holder, "pause");
+  }
+}
+
+// Otherwise its plain stores would land in an epoch that it is then told to redo.
+CASE(lock_of_a_mates_segment_tells_of_its_report) {
+  StagedWindow window;
+  if (me == holder) {
+    window.hold(kTarget);
+    inject(me);
+  }
+  await_failure(holder);
+  const int type = me == next ? MPI_LOCK_EXCLUSIVE : MPI_LOCK_SHARED;
+  CHECK_CLASS(MPI_Win_lock(type, kTarget, 0, window.win), MPIX_ERR_LOCK_RECLAIMED);
+  CHECK_MPI(MPI_Win_lock(type, kTarget, 0, window.win));
+  CHECK_MPI(window.unlock(kTarget));
 }
 
 CASE(dead_holder_of_a_shared_window_leaves_the_whole_segment) {

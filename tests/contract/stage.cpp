@@ -32,6 +32,19 @@ void send_signal(int victim, const std::string& kind, int number) {
   CHECK_EQ(kill(alone ? places[victim].pid : -places[victim].group, number), 0);
 }
 
+// A stop reaches a process's other threads only once one of them has had a core.
+bool has_stopped(int pid) {
+  std::error_code gone;
+  const std::string tasks = "/proc/" + std::to_string(pid) + "/task";
+  for (const auto& task : std::filesystem::directory_iterator(tasks, gone)) {
+    std::ifstream status(task.path() / "status");
+    std::string word;
+    while (status >> word && word != "State:") continue;
+    if (status >> word && (word == "R" || word == "S" || word == "D")) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 void cue(const std::string& name, double value) {
@@ -70,6 +83,9 @@ double inject(int victim, const std::string& kind) {
   const double time = now();
   if (victim == me) cue("fault", time);
   send_signal(victim, kind, is_fatal(kind) ? SIGKILL : SIGSTOP);
+  if (kind == "freeze" && !same_machine(victim, me)) {
+    poll_until("the engine to stop", [&] { return has_stopped(places[victim].group); });
+  }
   if (victim != me) cue("fault", time);
   return time;
 }
@@ -93,6 +109,13 @@ int cause_of(const std::string& kind) {
 void await_failure(int rank) {
   CHECK_CLASS(MPI_Recv(nullptr, 0, MPI_BYTE, rank, 999, MPI_COMM_WORLD, MPI_STATUS_IGNORE),
               MPIX_ERR_PROC_FAILED);
+}
+
+void await_failure_at_target(int rank) {
+  const std::string name = "mourned." + std::to_string(rank);
+  await_failure(rank);
+  if (me == kTarget) cue(name);
+  await(name);
 }
 
 void await_cell(const Window& window, int cell, Cell value) {
@@ -128,7 +151,7 @@ void leave_report(Window& window) {
     await_cell(window, 1, 7);
     inject(holder, "kill");
   }
-  await_failure(holder);
+  await_failure_at_target(holder);
 }
 
 }  // namespace test

@@ -49,6 +49,9 @@ int cause_of(const std::string& kind);
 
 // Returns once MPI has told this rank of the other's failure.
 void await_failure(int rank);
+// The same, and once the target has been told too: its machine may hear later than this one. The
+// target must also call this.
+void await_failure_at_target(int rank);
 // Watches this rank's own memory.
 void await_cell(const Window& window, int cell, Cell value);
 

@@ -53,6 +53,15 @@ def serve(cues, jobs, net):
     if cues.is_new("muffle"):
         net.muffle(1)
         cues.give("muffled")
+    if cues.is_new("mute"):
+        net.cut([1], [0], one_way=True)
+        cues.give("muted")
+    if cues.is_new("resume"):
+        net.heal_old_connections(0)
+        cues.give("resumed")
+    if cues.is_new("throttle"):
+        net.throttle([0, 1], kilobytes=40)
+        cues.give("throttled")
     if cues.is_new("heal"):
         net.heal()
         cues.give("healed")

@@ -223,6 +223,10 @@ CASE(side_without_a_majority_expels_nobody) {
 CASE(expelled_machine_wakes_to_no_effect) {
   StagedWindow window;
   if (me == holder) {
+    MPI_File file = MPI_FILE_NULL;
+    CHECK_MPI(MPI_File_open(MPI_COMM_SELF, "/dev/null", MPI_MODE_WRONLY, MPI_INFO_NULL, &file));
+    const auto write = [&] { return MPI_File_write(file, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE); };
+    CHECK_MPI(write());
     await("saved");
     window.hold(kTarget);
     cue("held");
@@ -234,6 +238,10 @@ CASE(expelled_machine_wakes_to_no_effect) {
     CHECK(MPI_Barrier(MPI_COMM_WORLD) != MPI_SUCCESS);
     CHECK_CLASS(window.write_epoch(kTarget, 0, 666), MPIX_ERR_UNREACHABLE);  // for it lives
     if (fault() == "freeze") CHECK_CLASS(MPIX_Win_revoke(window.win), MPIX_ERR_UNREACHABLE);
+    if (fault() == "freeze") {
+      CHECK_CLASS(write(), MPIX_ERR_UNREACHABLE);
+      CHECK_CLASS(MPI_File_delete("no such file", MPI_INFO_NULL), MPIX_ERR_UNREACHABLE);
+    }
     CHECK_EQ(window.peek(0), 42);
     cue("told");
     await("never");

@@ -59,3 +59,12 @@ def test_acknowledgment_and_report_agree(case, layout, fault):
 
 def test_dead_holder_of_a_shared_window_leaves_the_whole_segment(case):
     case("dead_holder_of_a_shared_window_leaves_the_whole_segment", "together", window="shared")
+
+
+def test_lock_of_a_mates_segment_tells_of_its_report(case):
+    case("lock_of_a_mates_segment_tells_of_its_report", "together", window="shared")
+
+
+@each("layout", ["together", "apart"])
+def test_target_saved_by_flush_all_is_not_failed_by_a_later_reclaim(case, layout):
+    case("target_saved_by_flush_all_is_not_failed_by_a_later_reclaim", layout)

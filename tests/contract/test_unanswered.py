@@ -21,3 +21,7 @@ def test_expelled_rank_is_not_told_that_an_applied_epoch_lost_its_lock(case):
 def test_expelled_holder_that_unlocks_on_waking_has_lost_its_lock(case, lock):
     name = "expelled_holder_that_unlocks_on_waking_has_lost_its_lock"
     case(name, lock=lock, options=QUICK_EXPULSION)
+
+
+def test_expelled_holder_that_counts_reports_has_lost_its_lock(case):
+    case("expelled_holder_that_counts_reports_has_lost_its_lock", options=QUICK_EXPULSION)

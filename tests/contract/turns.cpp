@@ -67,6 +67,8 @@ CASE(grants_keep_their_order_across_faults) {
   if (me == kTarget) {
     await(asked(kQueue.end()[-2]));
     for (const int rank : victims()) inject(rank);
+    // Until the target knows, it may grant the lock to a dead waiter, which leaves a report.
+    if (!is_struck(holder)) std::ranges::for_each(victims(), await_failure);
     cue("struck");
     for (const int rank : kQueue) {
       if (!is_struck(rank)) await(served(rank));
@@ -76,7 +78,6 @@ CASE(grants_keep_their_order_across_faults) {
     window.hold(kTarget);
     cue(asked(me));
     if (is_struck(me)) return await_loss_of_lock(window);
-    for (const int rank : victims()) await_failure(rank);
     await(asked(kQueue.back()));
     CHECK_MPI(window.unlock(kTarget));
   } else {

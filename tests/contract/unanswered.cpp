@@ -108,3 +108,23 @@ CASE(expelled_holder_that_unlocks_on_waking_has_lost_its_lock) {
     await("told");
   }
 }
+
+CASE(expelled_holder_that_counts_reports_has_lost_its_lock) {
+  StagedWindow window;
+  if (me == holder) {
+    window.hold(kTarget);
+    doom(me);
+    inject(me, "freeze");
+    await("woken");
+    std::vector<Report> reports;
+    CHECK_CLASS(window.try_reports(kTarget, &reports), MPIX_ERR_LOCK_LOST);
+    CHECK_CLASS(window.unlock(kTarget), MPIX_ERR_LOCK_LOST);
+    cue("told");
+    await("never");
+  } else if (me == kTarget) {
+    await_failure(holder);
+    wake(holder, "freeze");
+    cue("woken");
+    await("told");
+  }
+}

@@ -133,6 +133,5 @@ int main(int argc, char** argv) {
   return run_cases(argc, argv,
                    {CASE(fork_gives_a_copy), CASE(a_child_without_fork_handlers_cannot_write),
                     CASE(commands_still_start), CASE(a_child_frees_only_its_copy),
-                    CASE(a_stream_on_a_windows_page_keeps_its_lock)},
-                   MPI_THREAD_FUNNELED);
+                    CASE(a_stream_on_a_windows_page_keeps_its_lock)});
 }

@@ -1,12 +1,13 @@
 // Which memory moves to the arena, and that it behaves as the program's own before and after.
 #include <linux/aio_abi.h>
+#include <linux/mempolicy.h>
 #include <malloc.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <ucontext.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 
 #include "create/pages.hpp"
 
@@ -14,19 +15,6 @@ namespace {
 
 Words allocate(std::size_t words) {
   return {static_cast<std::uint64_t*>(malloc(words * 8)), words};
-}
-
-long arena_kib() {
-  struct stat file {};
-  for (int fd = 0; fd < 1024; ++fd) {
-    std::array<char, 64> name{};
-    if (readlink(("/proc/self/fd/" + std::to_string(fd)).c_str(), name.data(), 63) > 0 &&
-        std::string_view(name.data()).starts_with("/memfd:tidelock") && fstat(fd, &file) == 0 &&
-        file.st_size > std::int64_t{1} << 40) {
-      return file.st_blocks / 2;
-    }
-  }
-  CHECK(false);
 }
 
 void heap_neighbours_survive() {
@@ -93,6 +81,53 @@ void advised_and_read_only_pages_stay() {
   CHECK_MPI(MPI_Win_free(&win));
 }
 
+void pages_with_a_numa_policy_or_a_key_stay() {
+  const Words bound = map_pages(4);
+  if (syscall(SYS_mbind, bound.data(), 4 * kPage, MPOL_LOCAL, nullptr, 0, 0) == 0) {
+    live_through(bound, false);
+  }
+  const Words keyed = map_pages(4);
+  if (const int key = pkey_alloc(0, 0); key > 0) {
+    CHECK_EQ(pkey_mprotect(keyed.data(), 4 * kPage, PROT_READ | PROT_WRITE, key), 0);
+    MPI_Win win = create(keyed);
+    CHECK(!is_adopted(keyed.data()));
+    CHECK_MPI(MPI_Win_free(&win));
+  }
+}
+
+// The node of each page, or -1 if it has not been touched. A kernel without NUMA has one node.
+std::vector<int> nodes_of(Words words) {
+  std::vector<int> nodes;
+  for (std::size_t i = 0; i < words.size(); i += kPageWords) {
+    void* page = &words[i];
+    unsigned char resident = 0;
+    int node = 0;
+    CHECK_EQ(mincore(page, kPage, &resident), 0);
+    syscall(SYS_move_pages, 0, 1, &page, nullptr, &node, 0);
+    nodes.push_back(resident != 0 ? node : -1);
+  }
+  return nodes;
+}
+
+// The first half is zeroed from each processor in turn, and the second is left for later.
+void first_touch_is_kept() {
+  const Words words = map_pages(256);
+  cpu_set_t allowed;
+  CHECK_EQ(sched_getaffinity(0, sizeof allowed, &allowed), 0);
+  for (std::size_t page = 0, cpu = 0; page < 128; cpu = (cpu + 1) % CPU_SETSIZE) {
+    if (!CPU_ISSET(cpu, &allowed)) continue;
+    cpu_set_t one{};
+    CPU_SET(cpu, &one);
+    CHECK_EQ(sched_setaffinity(0, sizeof one, &one), 0);
+    for (int i = 0; i < 8; ++i) std::atomic_ref(words[page++ * kPageWords]).store(0);
+  }
+  const std::vector<int> before = nodes_of(words);
+  MPI_Win win = create(words);
+  CHECK(is_adopted(words.data()) && nodes_of(words) == before);
+  CHECK_MPI(MPI_Win_free(&win));
+  CHECK(nodes_of(words) == before);
+}
+
 void locked_pages_stay() {
   const Words words = map_pages(4);
   CHECK_EQ(syscall(SYS_mlock, words.data(), kPage), 0);  // a sanitizer's mlock does nothing
@@ -139,6 +174,20 @@ void unmapping_first_spares_the_next_owner() {
   live_through(reused, false);
   CHECK_MPI(MPI_Win_free(&old));
   CHECK(holds(reused, 2) && !is_adopted(&words.back()));
+}
+
+void unmapping_first_leaks_nothing() {
+  const Words words = map_pages(4096);
+  fill(words, 1);
+  const long before = arena_kib();
+  CHECK_MPI(MPI_Barrier(world));
+  MPI_Win win = create(words);
+  CHECK(is_adopted(words.data()));
+  CHECK_EQ(munmap(words.data(), 4000 * kPage), 0);
+  CHECK_MPI(MPI_Win_free(&win));
+  CHECK_MPI(MPI_Barrier(world));
+  CHECK(arena_kib() < before + 4096);
+  CHECK_EQ(words.back(), (std::uint64_t{1} << 32) + words.size() - 1);
 }
 
 void growing_first_spares_other_windows() {
@@ -223,7 +272,8 @@ int main(int argc, char** argv) {
       argc, argv,
       {CASE(heap_neighbours_survive), CASE(a_static_array_moves), CASE(a_thread_local_array_stays),
        CASE(the_stack_stays), CASE(a_stack_on_the_heap_stays), CASE(a_shared_file_gets_the_writes),
-       CASE(advised_and_read_only_pages_stay), CASE(locked_pages_stay),
+       CASE(advised_and_read_only_pages_stay), CASE(pages_with_a_numa_policy_or_a_key_stay),
+       CASE(first_touch_is_kept), CASE(unmapping_first_leaks_nothing), CASE(locked_pages_stay),
        CASE(pages_pinned_later_wait), CASE(freed_pages_are_ordinary_again),
        CASE(unmapping_first_spares_the_next_owner), CASE(growing_first_spares_other_windows),
        CASE(finalizing_gives_pages_back), CASE(a_large_array_is_never_held_twice),

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <sys/mman.h>
+#include <sys/stat.h>
 
+#include <array>
 #include <fstream>
 #include <span>
 #include <string>
@@ -39,6 +41,19 @@ inline long status_kib(const std::string& field) {
   status >> kib;
   CHECK(kib >= 0);
   return kib;
+}
+
+inline long arena_kib() {
+  struct stat file {};
+  for (int fd = 0; fd < 1024; ++fd) {
+    std::array<char, 64> name{};
+    if (readlink(("/proc/self/fd/" + std::to_string(fd)).c_str(), name.data(), 63) > 0 &&
+        std::string_view(name.data()).starts_with("/memfd:tidelock") && fstat(fd, &file) == 0 &&
+        file.st_size > std::int64_t{1} << 40) {
+      return file.st_blocks / 2;
+    }
+  }
+  CHECK(false);
 }
 
 inline MPI_Win create(Words words) {

@@ -258,6 +258,5 @@ int main(int argc, char** argv) {
        CASE(a_newer_window_keeps_its_pages), CASE(a_window_inside_another_outlives_it),
        CASE(arrays_that_share_edge_pages_all_move), CASE(attached_regions_count_as_windows),
        CASE(messages_leave_moving_pages_intact), CASE(a_forked_child_has_its_own_copy),
-       CASE(a_child_outlives_its_rank)},
-      MPI_THREAD_FUNNELED);
+       CASE(a_child_outlives_its_rank)});
 }

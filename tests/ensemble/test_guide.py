@@ -13,7 +13,7 @@ SESSIONS = re.findall(r"```console\n\$ (.*)\n\$ (.*)\n([^`]*)```", GUIDE)
 
 @pytest.fixture
 def shell(mpi, tmp_path):
-    for source, name in re.findall(r"```c\n(/\* (\S+) \*/\n[^`]*)```", GUIDE):
+    for source, name in re.findall(r"```(?:c|fortran)\n((?:/\*|!) (\S+)\s[^`]*)```", GUIDE):
         (tmp_path / name).write_text(source)
 
     def run(line, check=True):
@@ -23,9 +23,11 @@ def shell(mpi, tmp_path):
     return run
 
 
-@pytest.mark.parametrize("session", range(2))
-def test_the_page_s_output(shell, session):
+@pytest.mark.parametrize("session", range(4))
+def test_the_page_s_output(mpi, shell, session):
     build, launch, output = SESSIONS[session]
+    if build.startswith("mpifort") and not list((mpi.build / "lib").glob("*fortran*")):
+        pytest.skip("needs the Fortran bindings")
     shell(build + " -Wall -Werror")
     assert sorted(shell(launch).stdout.splitlines()) == sorted(output.splitlines())
 

@@ -1,3 +1,6 @@
+if(NOT TARGET tidelock_fortran)
+  return()
+endif()
 # The programs are built by mpifort, as a user's would be.
 file(GLOB programs CONFIGURE_DEPENDS *.f *.f90 ${PROJECT_SOURCE_DIR}/examples/fortran/*.f90)
 set(check ${CMAKE_CURRENT_SOURCE_DIR}/support/check.f90)

@@ -100,7 +100,7 @@ contains
   subroutine error_handlers()
     type(MPI_Errhandler) :: handler
     type(MPI_Comm) :: comm
-    type(MPI_File) :: file
+    type(MPI_Session) :: session
     character(MPI_MAX_ERROR_STRING) :: message
     integer :: code, length
 
@@ -110,10 +110,10 @@ contains
     call MPI_Send(me, 1, MPI_INTEGER, n, 0, comm, code)
     call check(code == MPI_ERR_RANK .and. handled == code .and. blamed == comm, 'error handler')
 
-    call MPI_File_open(comm, 'history.nc', MPI_MODE_RDONLY, MPI_INFO_NULL, file, code)
+    call MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, session, code)
     call MPI_Error_string(code, message, length)
     call check(code == MPI_ERR_UNSUPPORTED_OPERATION, 'unsupported routine')
-    call check(index(message, 'MPI_File_open') > 0, 'its name')
+    call check(index(message, 'MPI_Session_init') > 0, 'its name')
   end subroutine
 
   subroutine attributes()

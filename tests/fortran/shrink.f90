@@ -6,13 +6,19 @@ program shrink
   integer :: me, n, ierr, survivors, again, request, failed, count
   integer, asynchronous :: flag
   logical :: revoked
+  interface
+    subroutine raise(signal) bind(C)
+      use, intrinsic :: iso_c_binding, only: c_int
+      integer(c_int), value :: signal
+    end subroutine
+  end interface
 
   call MPI_Init(ierr)
   call MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN, ierr)
   call MPI_Comm_rank(MPI_COMM_WORLD, me, ierr)
   call MPI_Comm_size(MPI_COMM_WORLD, n, ierr)
   call MPI_Barrier(MPI_COMM_WORLD, ierr)
-  if (me == n - 1) call kill(getpid(), 9)
+  if (me == n - 1) call raise(9)
 
   call MPI_Recv(count, 1, MPI_INTEGER, n - 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE, ierr)
   call check(ierr == MPIX_ERR_PROC_FAILED, 'a receive from the dead rank')

@@ -38,13 +38,59 @@ def test_example_repairs_a_dead_holders_record(mpi, machines):
     ]
 
 
-@pytest.mark.parametrize("options, accepted", [([], True), (["-fdefault-integer-8"], False)])
-def test_mpif_h_refuses_wide_default_integers(mpi, tmp_path, options, accepted):
-    source = tmp_path / "wide.f90"
-    source.write_text("include 'mpif.h'\nend\n")
-    compiler = mpi.spawn(mpi.build / "bin/mpifort", "-fsyntax-only", *options, source)
-    result = compiler.wait(check=False)
-    assert (result.returncode == 0) == accepted
-    header = (mpi.build / "include/mpif.h").read_text().splitlines()
-    line = next(n for n, text in enumerate(header, 1) if "INTEGER_MUST_HAVE_4_BYTES" in text)
-    assert (f"mpif.h:{line}:" in result.stderr) != accepted
+WIDE_DEFAULTS = """
+include 'mpif.h'
+integer(4) :: error, ranks, got(2), status(MPI_STATUS_SIZE)
+call MPI_Init(error)
+call MPI_Comm_size(MPI_COMM_WORLD, ranks, error)
+got = [1, 2]
+call MPI_Allreduce(MPI_IN_PLACE, got, 2_4, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD, error)
+call MPI_Sendrecv_replace(got, 2_4, MPI_INTEGER, 0_4, 7_4, 0_4, 7_4, MPI_COMM_SELF, status, error)
+print '(5(i0,1x))', kind(0), ranks, got, status(MPI_TAG)
+call MPI_Finalize(error)
+end
+"""
+PROFILER = r"""
+#include <mpi.h>
+#include <stdio.h>
+int MPI_Barrier(MPI_Comm comm) { return puts("barrier") < 0 || PMPI_Barrier(comm); }
+"""
+PROFILED = """
+%s
+integer :: error
+call MPI_Init(error)
+call MPI_Barrier(MPI_COMM_WORLD, error)
+call PMPI_Barrier(MPI_COMM_WORLD, error)
+call MPI_Finalize(error)
+end
+"""
+
+
+def compile_program(mpi, folder, text, *options, check=True):
+    (folder / "program.f90").write_text(text)
+    command = [mpi.build / "bin/mpifort", *options, "program.f90", "-o", "program"]
+    return mpi.spawn(*command, cwd=folder).wait(check=check)
+
+
+def test_mpif_h_keeps_its_kinds_under_wide_default_integers(mpi, tmp_path):
+    compile_program(mpi, tmp_path, WIDE_DEFAULTS, "-fdefault-integer-8")
+    assert mpi.run(tmp_path / "program", ranks=2).stdout.split() == "8 2 2 4 7".split() * 2
+
+
+@pytest.mark.parametrize("binding", ["include 'mpif.h'", "use mpi", "use mpi_f08"])
+def test_wide_integers_are_refused(mpi, tmp_path, binding):
+    text = PROFILED % binding
+    assert compile_program(mpi, tmp_path, text, "-fdefault-integer-8", check=False).returncode != 0
+
+
+@pytest.mark.parametrize("binding", ["include 'mpif.h'", "use mpi", "use mpi_f08"])
+def test_a_c_profiler_sees_each_call_but_those_to_pmpi(mpi, tmp_path, binding):
+    command = [mpi.build / "bin/mpicc", "-xc", "-", "-c", "-o", tmp_path / "profiler.o"]
+    mpi.spawn(*command, stdin=PROFILER).wait()
+    compile_program(mpi, tmp_path, PROFILED % binding, "profiler.o")
+    assert mpi.run(tmp_path / "program", ranks=1).stdout == "barrier\n"
+
+
+@LAYOUTS
+def test_checkpoint_is_saved_restored_and_dropped(mpi, machines):
+    mpi.run("fortran/checkpoint", ranks=3, machines=machines)

@@ -1,5 +1,6 @@
 // Fuzzes the stream from another engine: damaged frames, and sound ones around damaged records.
 #include "fuzz/subject.hpp"
+#include "protocol/link/reassembly.hpp"
 
 namespace tidelock::fuzz {
 namespace {
@@ -15,7 +16,7 @@ std::vector<std::byte> sound_frame(Subject& subject, std::uint64_t sequence) {
     std::ranges::copy(record.body, wire::start_record(&bytes[start], record.header));
   }
   const auto flags = subject.input.ConsumeIntegral<std::uint8_t>();
-  const std::int64_t now = subject.machine.now().real.count();
+  const std::int64_t now = subject.machine.clock().now().real.count();
   wire::put(bytes.data(), protocol::FrameHeader{.payload_bytes = static_cast<std::uint32_t>(
                                                     bytes.size() - sizeof(protocol::FrameHeader)),
                                                 .era = subject.input.rarely(),
@@ -24,17 +25,23 @@ std::vector<std::byte> sound_frame(Subject& subject, std::uint64_t sequence) {
                                                 .stamp = now,
                                                 .echo = now,
                                                 .promise = !subject.input.rarely(),
-                                                .probe = flags & 32U});
+                                                .probe = static_cast<std::uint8_t>(flags & 32U),
+                                                .crowded = static_cast<std::uint8_t>(flags & 64U)});
   return bytes;
 }
 
-void feed(protocol::Machine& machine, Bytes bytes) {
-  for (protocol::Link* link = nullptr; !bytes.empty() && (link = machine.link(kPeer)) != nullptr;) {
-    const MutableBytes space = link->in.space();
+void feed(protocol::Machine& machine, protocol::Reassembly& input, Bytes bytes) {
+  while (!bytes.empty()) {
+    const MutableBytes space = input.space();
     const std::size_t count = std::min(space.size(), bytes.size());
     std::ranges::copy(bytes.first(count), space.begin());
     bytes = bytes.subspan(count);
-    if (!machine.received(kPeer, count)) return link->restart();
+    const auto frames = input.filled(count);
+    if (!frames) {
+      input = {};
+      return;
+    }
+    machine.data().receive(machine.turn(), {kPeer, 0}, *frames);
   }
 }
 
@@ -45,10 +52,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace tidelock::fuzz;
   Subject subject(data, size);
   std::uint64_t sequence = 0;
+  tidelock::protocol::Reassembly input;
   subject.run([&] {
     std::vector<std::byte> frame = sound_frame(subject, ++sequence);
     if (subject.input.rarely()) subject.input.damage(frame);
-    feed(subject.machine, frame);
+    feed(subject.machine, input, frame);
   });
   return 0;
 }

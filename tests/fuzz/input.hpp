@@ -103,7 +103,7 @@ class Input : public FuzzedDataProvider {
         return rarely() ? start(wire::Withdraw{window})
                         : start(wire::Expose{window, below<wire::Backing>(3), 0, below(64)});
       case 11:
-        return start(wire::Region{window, below(64), below<std::int64_t>(32) - 1});
+        return start(wire::ReadRegions{window});
       default:
         return operation(epoch);
     }

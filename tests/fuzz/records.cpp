@@ -4,11 +4,8 @@
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using tidelock::fuzz::Subject;
   Subject subject(data, size);
-  subject.run([&] {
-    const tidelock::wire::Record record =
-        subject.input.record(subject.input.below(Subject::kLocalRanks));
-    subject.machine.from_rank(record.header.source, record);
-  });
+  subject.run(
+      [&] { subject.send(subject.input.record(subject.input.below(Subject::kLocalRanks))); });
   subject.machine.snapshot();
   return 0;
 }

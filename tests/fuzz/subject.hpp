@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "fuzz/input.hpp"
+#include "harness/memory_outbox.hpp"
 #include "protocol/machine.hpp"
 
 namespace tidelock::fuzz {
@@ -14,7 +15,7 @@ inline void insist(bool holds) {
   if (!holds) std::abort();
 }
 
-class Subject final : protocol::Machine::Host {
+class Subject final : protocol::Machine::Host, protocol::Transport {
  public:
   static constexpr MachineId kMachines = 11;  // more than one machine has links
   static constexpr Rank kLocalRanks = 3;      // the first ones; each other machine has two
@@ -22,8 +23,10 @@ class Subject final : protocol::Machine::Host {
   Subject(const std::uint8_t* data, std::size_t size) : input(data, size) {
     for (Rank rank = 0; rank < kLocalRanks; ++rank) {
       const wire::Expose window{.window = 0, .size = kWindowBytes};
-      machine.from_rank(rank, {wire::header_for<wire::Expose>(rank, rank), wire::bytes_of(window)});
+      send({wire::header_for<wire::Expose>(rank, rank), wire::bytes_of(window)});
     }
+    const wire::Note note{wire::Milestone::kWindowHandler};
+    send({wire::header_for<wire::Note>(0, 0), wire::bytes_of(note)});
   }
 
   // Feeds input to `step` until there is none left, with the passage of time and faults between.
@@ -36,7 +39,8 @@ class Subject final : protocol::Machine::Host {
       } else if (choice < 30) {
         for (int ticks = choice == 29 ? 14 : 1; ticks > 0 && ticks_left_ > 0;
              --ticks, --ticks_left_) {
-          machine.set_clock(machine.now().real + 300ms);
+          clock_ += 300ms;
+          machine.beat();
           machine.tick();
         }
       } else if (choice == 30) {
@@ -44,13 +48,26 @@ class Subject final : protocol::Machine::Host {
       } else {
         machine.rank_ended(input.below(kLocalRanks), 9);
       }
-      machine.flush();
+      machine.data().do_chore(machine.turn());
+      machine.settle();
     }
   }
 
+  // As from the record's source.
+  void send(const wire::Record& record) {
+    if (!record) return;
+    outboxes_.at(record.header.source).post(record.header, record.body);
+    machine.data().drain(machine.turn(), record.header.source,
+                         protocol::DataPath::Reach::kUntilCongested);
+  }
+
+ private:
+  Time clock_ = 100s;
+
+ public:
   Input input;
   const Job job = make_job();
-  protocol::Machine machine{job, 0, *this, 100s};
+  protocol::Machine machine{job, 0, 2, *this, *this};
 
  private:
   static constexpr std::int64_t kWindowBytes = 48;
@@ -73,7 +90,11 @@ class Subject final : protocol::Machine::Host {
     delivered_ = std::vector<std::byte>(bytes);
     return delivered_.data();
   }
-  std::uint64_t cut(Rank /*rank*/) override { return 0; }
+  protocol::Outbox& outbox(Rank rank) override { return outboxes_.at(rank); }
+  void publish(Rank rank) override { insist(rank < kLocalRanks); }
+  void chores_waiting() override {}
+  void errands_waiting() override {}
+  Time read_clock() const override { return clock_; }
   std::unique_ptr<protocol::Memory> open_memory(Rank /*rank*/,
                                                 const wire::Expose& window) override {
     if (window.size > 1 << 16) throw std::system_error(ENOMEM, std::generic_category());
@@ -82,9 +103,9 @@ class Subject final : protocol::Machine::Host {
   void send_datagram(MachineId to, Bytes /*payload*/) override {
     insist(to != 0 && to < kMachines);
   }
-  void link_ready(MachineId peer) override {
-    protocol::Outbound& out = machine.link(peer)->out;
-    for (std::array<Bytes, 1> piece; out.unsent(piece) > 0;) out.sent(piece[0].size());
+  std::size_t send(protocol::LinkId link, std::span<const Bytes> frames) override {
+    insist(link.peer != 0 && link.peer < kMachines);
+    return frames.size();
   }
   void rank_attached(Rank /*rank*/, std::int64_t /*pid*/) override {}
   void machine_changed(MachineId id, protocol::MachineState /*state*/) override {
@@ -97,6 +118,7 @@ class Subject final : protocol::Machine::Host {
   void dismiss_ranks() override {}
   void job_ended(const protocol::Verdict& /*verdict*/) override { ended_ = true; }
 
+  std::array<harness::MemoryOutbox, kLocalRanks> outboxes_;
   std::vector<std::byte> delivered_;
   int ticks_left_ = 60;  // enough for every time limit but the longest, and keeps runs quick
   bool ended_ = false;

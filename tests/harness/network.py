@@ -75,6 +75,9 @@ class Network:
         """Put before a command to run it on the host."""
         return ["ip", "netns", "exec", self.namespace(host)]
 
+    def bridge_prefix(self):
+        return ["ip", "netns", "exec", self._name]
+
     def nft(self, host, script):
         return _run(*self.prefix(host), "nft", "-f", "-", script=script)
 
@@ -110,6 +113,22 @@ class Network:
         this does not stop its streams from sending."""
         rules = ["meta l4proto udp drop", "meta length > 80 drop"]
         self.nft(host, "".join(f"add rule ip faults loss {rule}\n" for rule in rules))
+
+    def throttle(self, hosts, kilobytes):
+        """Loses what TCP brings each host beyond so much in a second, until heal()."""
+        over = f"limit rate over {kilobytes} kbytes/second"
+        for host in hosts:
+            self.nft(host, f"add rule ip faults loss meta l4proto tcp {over} drop")
+
+    def heal_old_connections(self, host):
+        """Ends the host's cuts, but lets no new connection reach it until heal()."""
+        rule = "add rule ip faults loss tcp flags syn drop"
+        self.nft(host, f"{rule}; flush set ip faults unheard")
+
+    def end_loss(self):
+        """Ends losses and resets, but no cut."""
+        for host in self.hosts:
+            self.nft(host, "flush chain ip faults loss")
 
     def heal(self):
         for host in self.hosts:

@@ -45,6 +45,23 @@ def _living_processes():
                 yield int(pid), int(parent), int(session)
 
 
+def eventually(probe, timeout=60, story=str):
+    """Returns the first result of `probe` that is true. `story` explains a failure."""
+    deadline = time.monotonic() + timeout
+    while not (result := probe()):
+        assert time.monotonic() < deadline, f"it never happened {story()}"
+        time.sleep(0.02)
+    return result
+
+
+def state(pid):
+    """The letter for a process's state. A process that is gone counts as a zombie."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+    except OSError:
+        return "Z"
+
+
 def send_signal(pids, number):
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):

@@ -88,7 +88,7 @@ inline void join_job(int argc, char** argv) {
   CHECK_EQ(provided, level);
   MPI_Comm_rank(MPI_COMM_WORLD, &me);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-  if (option("errors", "return") == "return") {
+  if (option("errors", "return") != "fatal") {  // with "comm", windows keep the fatal handler
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
   }

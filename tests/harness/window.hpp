@@ -3,6 +3,7 @@
 
 #include <mpi-ext.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <deque>
@@ -73,7 +74,7 @@ class Window {
     create(comm);
     if (option("errors", "return") == "return") MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
     if (flavour_ == "allocate" || flavour_ == "shared" || flavour_ == "alloc_mem") {
-      std::memset(base, 0, bytes);
+      std::fill_n(base, bytes, 0);
     }
     CHECK_MPI(MPI_Barrier(comm));
   }

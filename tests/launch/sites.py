@@ -3,7 +3,7 @@
 import os
 import shlex
 
-from launch.support import eventually
+from harness.process import eventually
 
 
 class Site:
@@ -95,14 +95,16 @@ AuthInfo=socket={folder}/munge
 StateSaveLocation={folder}/state
 SlurmdSpoolDir={folder}/spool-%n
 ProctrackType=proctrack/linuxproc
-TaskPlugin=task/none
+TaskPlugin=task/affinity
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU
 SlurmdParameters=config_overrides
 MailProg=/bin/true
 KillOnBadExit=1
 WaitTime=1
-NodeName=node[1-{last}] CPUs=2
+SchedulerParameters=bf_interval=1,batch_sched_delay=0
+GresTypes=gpu
+{nodes}
 PartitionName=all Nodes=ALL Default=YES State=UP
 """
 
@@ -113,9 +115,16 @@ class SlurmSite(Site):
     def on(self, host):
         return ["env", f"SLURM_CONF={self.folder}/slurm.conf", *super().on(host)]
 
-    def start(self):
+    def start(self, cpus=2, name="node{}"):
+        """Every node has two GPUs. Slurm may know it by a name that nothing else does."""
         folder = self.folder
-        text = SLURM_CONF.format(folder=folder, last=len(self.names) - 1)
+        nodes = [
+            f"NodeName={name.format(host)} NodeHostname=node{host} NodeAddr=node{host}"
+            f" CPUs={cpus} Gres=gpu:2"
+            for host in self.net.hosts[1:]
+        ]
+        text = SLURM_CONF.format(folder=folder, nodes="\n".join(nodes))
+        (folder / "gres.conf").write_text("Name=gpu File=/dev/null\nName=gpu File=/dev/zero\n")
         (folder / "slurm.conf").write_text(text)
         # Naming a version stops slurmd from looking at this machine's control groups.
         (folder / "cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
@@ -129,6 +138,12 @@ class SlurmSite(Site):
         for host in self.net.hosts[1:]:
             self.daemons.append(self.mpi.spawn(*self.on(host), "/usr/sbin/slurmd", "-D"))
         eventually(lambda: self.run("sinfo", "-h", "-o", "%t").stdout == "idle\n")
+
+    def batch(self, *request):
+        """Runs a batch job to its end, and returns its output."""
+        job = self.run("sbatch", "--parsable", "-o", self.folder / "out", *request).stdout.strip()
+        eventually(lambda: not self.run("squeue", "-h", "-j", job).stdout)
+        return (self.folder / "out").read_text()
 
     def run(self, *command, check=True):
         return self.mpi.spawn(*self.on(0), *command).wait(check=check)

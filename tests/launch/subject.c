@@ -3,8 +3,13 @@
 //   abort|exit|die RANK CODE  that rank ends so, with the default error handler
 //   wait FILE                 survives losses, and prints a tick now and then, until FILE exists
 //   contend FILE              the same, while rank 1 holds a lock on rank 0 that rank 2 waits for
+//   stall FILE                the same for the last rank alone, while the others wait for it
+//   cycle FILE                each rank waits for a message from the next
+//   save FILE                 saves a checkpoint; then rank 0 waits for FILE, the rest as spares
+//   ask FILE                  the same; then the last rank locks rank 0, and says how that went
 #include <mpi-ext.h>
 #include <mpi.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -55,11 +60,64 @@ static int write_to_rank_0(MPI_Win win) {
   return MPI_Win_flush(0, win);
 }
 
-static void contend(const char* file) {
+static MPI_Win make_window(void) {
   long* base = NULL;
   MPI_Win win;
   CHECK_MPI(MPI_Win_allocate(64, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &win));
   MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
+  return win;
+}
+
+static void ask(const char* file) {
+  MPI_Win win = make_window();
+  wait_for(file, MPI_WIN_NULL);
+  if (rank == size - 1) {
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win);
+    say(MPI_Win_unlock(0, win) == MPI_SUCCESS ? "served" : "refused");
+  }
+  wait_for("end", MPI_WIN_NULL);
+  MPI_Win_free(&win);
+}
+
+// Rank 0 waits in a receive, and the others in a collective that needs rank 0 too.
+static void stall(const char* file) {
+  int flag = 1;
+  MPI_Request request;
+  if (rank == size - 1) {
+    wait_for(file, MPI_WIN_NULL);
+    MPI_Send(&flag, 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
+  } else if (rank == 0) {
+    MPI_Irecv(&flag, 1, MPI_INT, size - 1, 0, MPI_COMM_WORLD, &request);
+    MPI_Waitall(1, &request, MPI_STATUSES_IGNORE);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 1) wait_for("end", MPI_WIN_NULL);
+  MPIX_Comm_agree(MPI_COMM_WORLD, &flag);
+}
+
+static void save(const char* file) {
+  MPI_Comm group;
+  MPI_Win win = make_window();
+  CHECK_MPI(MPIX_Win_checkpoint(win, "tide", 7));
+  MPI_Win_free(&win);
+  if (rank == 0) wait_for(file, MPI_WIN_NULL);
+  MPIX_Comm_spare(MPI_COMM_WORLD, &group);
+}
+
+static void cycle(void) {
+  say("ready");
+  MPI_Recv(NULL, 0, MPI_INT, (rank + 1) % size, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+}
+
+static void* idle(void* unused) {
+  for (;;) pause();
+  return unused;
+}
+
+static void contend(const char* file) {
+  MPI_Win win = make_window();
+  pthread_t second;
+  pthread_create(&second, NULL, idle, NULL);
   if (rank == 1) {
     CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win));
     CHECK_MPI(write_to_rank_0(win));
@@ -93,6 +151,10 @@ int main(int argc, char** argv) {
     MPI_Barrier(MPI_COMM_WORLD);
     if (strcmp(argv[1], "wait") == 0) wait_for(argv[2], MPI_WIN_NULL);
     if (strcmp(argv[1], "contend") == 0) contend(argv[2]);
+    if (strcmp(argv[1], "ask") == 0) ask(argv[2]);
+    if (strcmp(argv[1], "stall") == 0) stall(argv[2]);
+    if (strcmp(argv[1], "cycle") == 0) cycle();
+    if (strcmp(argv[1], "save") == 0) save(argv[2]);
     MPIX_Comm_get_failed(MPI_COMM_WORLD, &failed);
   } else {
     // Every rank talks to every other, to show that they are one job.

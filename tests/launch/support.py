@@ -3,7 +3,8 @@
 import json
 import re
 import time
-from pathlib import Path
+
+from harness.process import eventually
 
 SUBJECT = "launch/subject"
 
@@ -19,15 +20,6 @@ def reports(output, word):
 
 def hosts_by_rank(output):
     return [report["host"] for _, report in sorted(reports(output, "done").items())]
-
-
-def eventually(probe, timeout=60):
-    """Returns the first result of `probe` that is true."""
-    deadline = time.monotonic() + timeout
-    while not (result := probe()):
-        assert time.monotonic() < deadline, "it never happened"
-        time.sleep(0.05)
-    return result
 
 
 def times_of_ending(hosts, timeout=30):
@@ -46,14 +38,6 @@ def ready(job, count):
     found = reports(job.output, "ready")
     assert len(found) >= count, job.output
     return found
-
-
-def state(pid):
-    """The letter for a process's state. A process that is gone counts as a zombie."""
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
-    except OSError:
-        return "Z"
 
 
 def only_message(result):

@@ -6,7 +6,8 @@ import time
 import pytest
 
 from harness.faults import Job
-from launch.support import eventually, state, times_of_ending
+from harness.process import eventually, state
+from launch.support import times_of_ending
 
 each = pytest.mark.parametrize
 
@@ -98,6 +99,19 @@ def test_ranks_end_while_their_engines_await_a_silent_host(mpi, network, go):
     # The engines are still there to tell it.
     net.heal()
     check_that_all_name_one_abort(net, job.processes, aborting=1)
+
+
+def test_an_abort_behind_a_long_cut_fails_the_majority_if_that_has_not_expelled_it(
+    mpi, network, go
+):
+    net = network(3)
+    shape = {"ranks": 3, "machines": 3, "net": net}
+    hosts = Job(mpi, "launch/aborts", f"go={go}", "aborting=1", **shape).processes
+    net.isolate(0)
+    abort_at(go, time.monotonic())
+    time.sleep(LONGEST_STAY + SLACK)
+    net.heal()
+    check_that_all_name_one_abort(net, hosts, aborting=1)
 
 
 def test_a_wrapper_has_time_to_clean_up_after_its_rank_was_ended_early(mpi, network, go):

@@ -1,6 +1,8 @@
 """The spellings that people type, hostfiles as they write them, and the messages for mistakes."""
 
 import os
+import sys
+from pathlib import Path
 import socket
 
 import pytest
@@ -85,17 +87,40 @@ def test_binding_gives_ranks_different_processors(mpiexec):
     assert lists == {str(cpu) for cpu in sorted(os.sched_getaffinity(0))[:2]}
 
 
-def test_by_default_ranks_are_bound_in_blocks_only_if_they_fill_the_host(mpi):
+def test_by_default_each_rank_gets_an_equal_share_of_the_processors(mpi, loopback):
     first, second = map(str, sorted(os.sched_getaffinity(0))[:2])
+    both = f"{first},{second}"
 
     def allowed(*layout):
         command = [mpi.mpiexec, "-l", *layout, "sh", "-c", "taskset -pc $$"]
-        result = mpi.spawn("taskset", "-c", f"{first},{second}", *command).wait()
+        result = mpi.spawn("taskset", "-c", both, *command).wait()
         return [line.split()[-1] for line in sorted(result.stdout.splitlines())]
 
     assert allowed("-n", 4) == [first, first, second, second]
     assert allowed("-n", 4, "--machines", 2) == [first, first, second, second]
-    assert allowed("-n", 1) == [f"{first},{second}"]
+    assert allowed("--host", ",".join(loopback[:2])) == [first, second]
+    assert allowed("-n", 1) == [both]
+
+
+def test_spare_cores_are_shared_out_unless_threads_need_more(mpi):
+    topology = "/sys/devices/system/cpu/cpu{}/topology/thread_siblings_list"
+    cores = {Path(topology.format(cpu)).read_text(): cpu for cpu in os.sched_getaffinity(0)}
+    if len(cores) < 8:
+        pytest.skip("needs eight cores")
+    eight = sorted(cores.values())[:8]
+
+    def shares(ranks, threads=1):
+        script = "import os; print(*os.sched_getaffinity(0))"
+        layout = ["-n", ranks, "--machines", 2, "-x", f"OMP_NUM_THREADS={threads}"]
+        command = [mpi.mpiexec, *layout, sys.executable, "-c", script]
+        lines = mpi.spawn("taskset", "-c", ",".join(map(str, eight)), *command).wait().stdout
+        return [set(map(int, line.split())) for line in lines.splitlines()]
+
+    one, other = shares(2, threads=4)
+    assert len(one) == len(other) == 4 and not one & other
+    seven = shares(7)
+    assert len(set.intersection(*seven)) == 1 and len(set(map(frozenset, seven))) == 7
+    assert shares(2, threads=5) + shares(5) == [set(eight)] * 7
 
 
 @pytest.mark.parametrize(

@@ -34,7 +34,7 @@ call MPI_Finalize()
 end
 """
 PROJECT = """
-cmake_minimum_required(VERSION 3.25)
+cmake_minimum_required(VERSION 3.22)
 project(hello C CXX Fortran)
 find_package(MPI REQUIRED)
 add_executable(c ../hello.c)

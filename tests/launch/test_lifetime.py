@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from launch.support import SUBJECT, eventually, hosts_by_rank, only_message, ready, reports, state
+from harness.process import eventually, state
+from launch.support import SUBJECT, hosts_by_rank, only_message, ready, reports
 
 
 def test_a_program_that_never_calls_mpi_init_just_runs(mpiexec):
@@ -212,7 +213,8 @@ def test_one_host_listens_on_loopback_only_and_the_key_is_not_on_show(mpi, key_f
     sockets = mpi.spawn("ss", "-Hlntup").wait().stdout.splitlines()
     pids = job.pids()
     own = [line.split()[4] for line in sockets if any(f"pid={pid}," in line for pid in pids)]
-    assert len(own) == 4 and all(address.startswith("127.0.0.1:") for address in own)
+    # Each engine has one socket for streams, one for heartbeats, and one for its worker's frames.
+    assert len(own) == 6 and all(address.startswith("127.0.0.1:") for address in own)
     for pid in pids:
         for part in "cmdline", "environ":
             assert key_file.read_bytes().strip() not in Path(f"/proc/{pid}/{part}").read_bytes()

@@ -1,9 +1,14 @@
 """mpiexec inside an allocation of a real Slurm."""
 
+import shlex
+import sys
+from pathlib import Path
+
 import pytest
 
+from harness.process import eventually
 from launch.sites import SlurmSite
-from launch.support import SUBJECT, eventually, hosts_by_rank, ready, reports
+from launch.support import SUBJECT, hosts_by_rank, ready, reports
 
 
 @pytest.fixture
@@ -43,3 +48,76 @@ def test_the_job_outlives_a_killed_task_and_a_node_that_slurm_marks_down(mpi, si
     result = job.wait()
     assert hosts_by_rank(result.stdout) == ["node1", "node3"]
     eventually(lambda: not site.tidelock_pids(site.net.hosts))
+
+
+@pytest.fixture
+def lab(mpi, network, tmp_path):
+    """Two nodes of four CPUs, under names that are in no DNS."""
+    with SlurmSite(mpi, network(3), tmp_path) as site:
+        site.start(cpus=4, name="n{}")
+        yield site
+
+
+def seen_by_ranks(mpi, site, request, what, setup="true"):
+    """What each rank echoes. It must be the same in a batch script as from the login node."""
+    Path("script").write_text(f"#!/bin/sh\n{setup}; {mpi.mpiexec} -l sh -c 'echo {what}'\n")
+    Path("script").chmod(0o755)
+    lines = sorted(site.run("salloc", *request.split(), "./script").stdout.splitlines())
+    assert sorted(site.batch(*request.split(), "script").splitlines()) == lines
+    return [line.partition(" ")[2] for line in lines]
+
+
+def test_ranks_get_the_cpus_of_all_their_nodes_tasks(mpi, lab):
+    what = "$SLURM_PROCID $SLURM_LOCALID $SLURM_CPUS_ON_NODE $SLURM_CPUS_PER_TASK"
+    seen = seen_by_ranks(mpi, lab, "-n4 -c2", what, setup="export SRUN_CPUS_PER_TASK=2")
+    assert seen == ["0 0 4 2", "1 1 4 2", "2 0 4 2", "3 1 4 2"]
+
+
+def test_ranks_on_part_of_a_node_are_bound_within_the_jobs_cpus(mpi, lab):
+    probe = [sys.executable, "-c", "import os; print(*os.sched_getaffinity(0))"]
+    whole = lab.run("salloc", "-N1", "-n1", "-c2", "srun", "-c2", "--cpu-bind=none", *probe).stdout
+    allocate = ["env", "SRUN_CPUS_PER_TASK=1", "salloc", "-N1", "-n2", "-c1"]
+    shares = lab.run(*allocate, mpi.mpiexec, *probe).stdout
+    assert set(shares.split()) == set(whole.split())
+
+
+def test_ranks_get_the_gpus_that_slurm_would_give_them(mpi, lab):
+    def gpus(request):
+        return seen_by_ranks(mpi, lab, request, "$CUDA_VISIBLE_DEVICES")
+
+    assert gpus("-N2 -n4 --gpus-per-task=1") == ["0", "1", "0", "1"]
+    assert gpus("-N2 -n3 --gpus-per-task=1") == ["0", "1", "0"]
+    assert gpus("-N2 --gpus=4 --ntasks-per-gpu=2") == ["0", "0", "1", "1"] * 2
+    assert sorted(gpus("-N2 --gpus=3")) == ["0", "0,1"]
+    lab.run("salloc", "--no-shell", "-w", "n1", "--gres=gpu:1")
+    assert gpus("-N2 --gres=gpu:1") == ["1", "0"]
+
+
+def test_a_heterogeneous_allocation_is_one_job(mpi, lab):
+    request = "-N1 -n3 -w n1 : -N1 -n2 -w n2 --gpus-per-task=1"
+    seen = seen_by_ranks(mpi, lab, request, "$SLURMD_NODENAME $CUDA_VISIBLE_DEVICES")
+    assert seen == ["n1", "n1", "n1", "n2 0", "n2 1"]
+    result = lab.run("salloc", *request.split(), mpi.mpiexec, mpi.program(SUBJECT))
+    assert hosts_by_rank(result.stdout) == ["n1"] * 3 + ["n2"] * 2
+
+
+def test_a_shell_from_srun_can_start_jobs(mpi, lab):
+    subject = mpi.program(SUBJECT)
+    shell = f"[ -t 0 ] || exit 0; {mpi.mpiexec} --stdin none {subject} >many; {subject} >one"
+    srun = shlex.join(["srun", "--wait=0", "-N2", "-n4", "--pty", "sh", "-c", shell])
+    lab.run(sys.executable, "-c", "import pty, sys; pty.spawn(['sh', '-c', sys.argv[1]])", srun)
+    assert len(hosts_by_rank(Path("many").read_text())) == 4
+    assert len(hosts_by_rank(Path("one").read_text())) == 1
+
+
+def test_a_signal_from_scancel_reaches_every_rank_once(mpi, lab, go):
+    rank = 'trap "echo got" USR1; echo set; until [ -e go ]; do sleep .1; done 2>/dev/null'
+    command = f"{mpi.mpiexec} sh -c '{rank}'"
+    job = lab.run("sbatch", "--parsable", "-N2", "-n4", "-o", "out", "--wrap", command).stdout
+    out = Path("out")
+    eventually(lambda: out.exists() and out.read_text().count("set") == 4)
+    lab.run("scancel", "--signal=USR1", job.strip())
+    eventually(lambda: out.read_text().count("got") >= 4)
+    go.touch()
+    eventually(lambda: not lab.tidelock_pids(lab.net.hosts))
+    assert out.read_text().count("got") == 4

@@ -8,9 +8,9 @@ import time
 
 import pytest
 
-from harness.process import send_signal
+from harness.process import eventually, send_signal, state
 from launch.sites import SshSite
-from launch.support import SUBJECT, eventually, hosts_by_rank, only_message, ready, reports, state
+from launch.support import SUBJECT, hosts_by_rank, only_message, ready, reports
 
 
 @pytest.fixture
@@ -48,6 +48,17 @@ def test_environment_directory_arguments_and_input_are_forwarded(site, tmp_path)
         f"node1 a b {tmp_path} it's $odd 1000000",
         f"node2 a b {tmp_path} it's $odd 0",
     ]
+
+
+@pytest.mark.parametrize(
+    "allocated, options, elsewhere",
+    [(True, [], ""), (True, ["-x", "CUDA_VISIBLE_DEVICES"], "3"), (False, [], "3")],
+)
+def test_an_allocations_gpus_stay_on_their_host(site, allocated, options, elsewhere):
+    env = {"CUDA_VISIBLE_DEVICES": "3"} | ({"PBS_NODEFILE": "/dev/null"} if allocated else {})
+    script = "echo $(hostname):$CUDA_VISIBLE_DEVICES"
+    job = launch(site, *options, "sh", "-c", script, hosts=[0, 1], env=env)
+    assert sorted(job.wait().stdout.split()) == ["node0:3", f"node1:{elsewhere}"]
 
 
 def test_a_signal_or_an_abort_ends_every_host(mpi, site, go):

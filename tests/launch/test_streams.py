@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 
-from launch.support import eventually
+from harness.process import eventually
 
 PIECEMEAL = """
 import os, sys, time

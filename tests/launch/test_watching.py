@@ -9,7 +9,8 @@ import threading
 
 import pytest
 
-from launch.support import SUBJECT, eventually, only_message, ready, reports, state
+from harness.process import eventually, state
+from launch.support import SUBJECT, only_message, ready, reports
 
 
 @pytest.fixture
@@ -114,6 +115,21 @@ def test_many_deaths_share_a_line(mpi, tool, go):
     assert "lost 127 ranks (127-253)" in errors
     assert len(errors.splitlines()) < 10
     assert len(records("rank_failed")) == 127
+
+
+def test_spares_and_checkpoints_show_in_the_status_and_events(mpi, tool, go):
+    job = mpi.start(SUBJECT, "save", go, ranks=4, machines=4, options=["--events", "events"])
+    ready(job, 1)
+    eventually(lambda: "Spares: 3 ranks (1-3)" in tool("status").stdout)
+    assert re.search(r'"tide": step 7, .* two copies', tool("status").stdout)
+    metrics = tool("status", "--prometheus").stdout
+    assert re.search(r'^tidelock_checkpoint_step\{.*name="tide"\} 7$', metrics, re.MULTILINE)
+    tool("fault", "kill", "--machine", 2)
+    job.wait_for('checkpoint "tide": on two machines again')
+    for event in "checkpoint_at_risk", "checkpoint_safe":
+        assert [(record["name"], record["step"]) for record in records(event)] == [("tide", 7)]
+    go.touch()
+    job.wait()
 
 
 def test_mistakes_get_one_message(mpi, job, tool, go):

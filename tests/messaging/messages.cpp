@@ -7,14 +7,14 @@
 
 namespace {
 
-constexpr int kLarge = 300'000;  // too long to be sent eagerly
+constexpr int kLarge = 1'600'000;  // too long to be sent eagerly
 
 int partner() { return me ^ 1; }
 bool sending() { return me % 2 == 0; }
 
 void every_size_arrives_whole() {
-  for (const int bytes :
-       {0, 1, 7, 4096, 16384, 16385, 65536, 65537, 262144, 262145, 2 << 20, (9 << 20) + 3}) {
+  for (const int bytes : {0, 1, 7, 4096, 16384, 16385, 65536, 65537, 262144, 262145, 1536 << 10,
+                          2 << 20, (9 << 20) + 3}) {
     const auto out = pattern(bytes, me);
     std::vector<std::uint8_t> in(bytes + 1, 0xee);
     MPI_Status status;
@@ -134,7 +134,7 @@ void long_queues_match_in_reverse() {
 }
 
 void a_long_message_is_truncated_with_an_error() {
-  for (const int bytes : {100, 200'000, kLarge, 4 * kLarge}) {
+  for (const int bytes : {100, 200'000, 1'000'000, kLarge, 4 * kLarge}) {
     auto data = pattern(bytes, 1);
     if (sending()) {
       CHECK_MPI(MPI_Send(data.data(), bytes, MPI_BYTE, partner(), 0, world));
@@ -230,8 +230,8 @@ void persistent_and_partitioned_requests_restart() {
   CHECK_MPI(MPI_Send_init(out, 2, MPI_INT, partner(), 0, world, &requests[0]));
   CHECK_MPI(
       MPI_Psend_init(out + 2, 2, 1, MPI_INT, partner(), 0, world, MPI_INFO_NULL, &requests[1]));
-  CHECK_MPI(
-      MPI_Precv_init(in + 2, 1, 2, MPI_INT, partner(), 0, world, MPI_INFO_NULL, &requests[2]));
+  const auto precv_init = sending() ? MPI_Precv_init : MPI_Precv_init_c;
+  CHECK_MPI(precv_init(in + 2, 1, 2, MPI_INT, partner(), 0, world, MPI_INFO_NULL, &requests[2]));
   CHECK_MPI(MPI_Recv_init(in, 2, MPI_INT, partner(), 0, world, &requests[3]));
   for (int round = 0; round < 5; ++round) {
     out[0] = out[1] = round;
@@ -343,6 +343,25 @@ void credit_is_generous_and_bounded() {
   CHECK_MPI(MPI_Comm_free(&comm));
 }
 
+// Nobody is in a call while these leave, so they overflow the lanes and then the sender's shelf.
+void sleeping_receivers_get_everything_in_order() {
+  constexpr int kMessages = 180;
+  const auto bytes_of = [](int i) { return i % 3 == 0 ? 16 : 16384 - i; };
+  CHECK_MPI(MPI_Barrier(world));
+  for (int i = 0; me == 0 && i < kMessages; ++i) {
+    for (int to = 1; to < ranks; ++to) {
+      CHECK_MPI(MPI_Send(pattern(bytes_of(i), i + to).data(), bytes_of(i), MPI_BYTE, to, 0, world));
+    }
+  }
+  if (me == 0) return;
+  usleep(200'000);
+  for (int i = 0; i < kMessages; ++i) {
+    std::vector<std::uint8_t> data(bytes_of(i));
+    CHECK_MPI(MPI_Recv(data.data(), bytes_of(i), MPI_BYTE, 0, 0, world, MPI_STATUS_IGNORE));
+    CHECK(data == pattern(bytes_of(i), i + me));
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -357,5 +376,5 @@ int main(int argc, char** argv) {
        CASE(persistent_and_partitioned_requests_restart),
        CASE(buffered_sends_need_room_and_no_receiver), CASE(a_freed_send_still_arrives),
        CASE(a_generalized_request_runs_its_callbacks), CASE(bad_arguments_are_refused),
-       CASE(credit_is_generous_and_bounded)});
+       CASE(credit_is_generous_and_bounded), CASE(sleeping_receivers_get_everything_in_order)});
 }

@@ -7,6 +7,7 @@ import time
 
 from harness.faults import hosts_if
 from harness.network import Network
+from harness.switch import SwitchedNetwork
 from scenarios.common import PROGRAM, QUICK_EXPULSION, figures_of, start
 
 
@@ -34,28 +35,23 @@ def short_pauses(launcher, rounds=34, network=False, seed=1):
 
 def flapping(launcher, away, back, rounds=30):
     """One host is cut off again and again. Its streams must resume in each gap."""
-    with Network(4) as net:
+    with SwitchedNetwork(4) as net:
         seconds = (away + back) * rounds + 1
         job = start(launcher, "load", ranks=12, machines=4, net=net, seconds=seconds)
-        late = 0
         for _ in range(rounds):
             time.sleep(back)
-            healing = time.monotonic() + away
-            net.isolate(1)
-            time.sleep(max(0, healing - time.monotonic()))
-            net.heal()
-            late = max(late, time.monotonic() - healing)
-        print(f"no cut lasted more than {away + late:.2f} s", flush=True)
+            net.cut([1], [0, 2, 3], seconds=away)
+            time.sleep(away)
         figures = figures_of(job.wait(timeout=60), "load")
     assert 0.75 * away < figures["longest_s"] < 5, figures
     return figures
 
 
-def jostle(launcher, machines, cells, seconds=10):
+def jostle(launcher, machines, cells, seconds=10, case="jostle"):
     """Stops the first machine's four ranks in turn, for a moment each."""
     choose = random.Random(cells)
     shape = {"ranks": 4 * machines, "machines": machines}
-    job = start(launcher, "jostle", **shape, near=4, cells=cells, seconds=seconds)
+    job = start(launcher, case, **shape, near=4, cells=cells, seconds=seconds)
     stops, end = 0, time.monotonic() + seconds - 0.5
     while time.monotonic() < end:
         victim = choose.randrange(4)

@@ -4,6 +4,7 @@
 #include <signal.h>
 #include <sys/time.h>
 
+#include <numeric>
 #include <random>
 
 #include "scenario.hpp"
@@ -14,11 +15,17 @@ namespace {
 
 constexpr int kParts = 3;
 
-// Now and then long enough for the engine to take the epoch away from a rank that is inside it.
+// Now and then long enough for the engine to fence a rank that is inside a gate.
 void dawdle(int /*signal*/) {
   static unsigned calls = 0;
   const timespec length{0, ++calls % 64 == 0 ? 50000000 : 1000};
   nanosleep(&length, nullptr);
+}
+
+void start_dawdling() {
+  signal(SIGALRM, dawdle);
+  const itimerval often{{0, 2000}, {0, 2000}};
+  setitimer(ITIMER_REAL, &often, nullptr);
 }
 
 struct Jostler {
@@ -59,9 +66,7 @@ struct Jostler {
 CASE(jostle) {
   Jostler jostler;
   announce_ready();
-  signal(SIGALRM, dawdle);
-  const itimerval often{{0, 2000}, {0, 2000}};
-  setitimer(ITIMER_REAL, &often, nullptr);
+  start_dawdling();
   Cell totals[2][2] = {};  // for each target: epochs that wrote, and the sum of what they found
   Cell least[2] = {};
   for (const double end = now() + number("seconds", 10); now() < end;) {
@@ -81,4 +86,59 @@ CASE(jostle) {
   CHECK_EQ(jostler.window.peek(0), writes);
   CHECK_EQ(sum, writes * (writes - 1) / 2);
   if (me == 0) verdict("jostle", writes > 0, {{"writing_epochs", writes + totals[1][0]}});
+}
+
+// Each of the other ranks reads back what it last put to its successor.
+static void put_between_fences(const Window& window, int cells, double seconds) {
+  const int target = me == 0 ? MPI_PROC_NULL : 1 + me % (ranks - 1);
+  std::vector<Cell> values(cells);
+  std::vector<Cell> found(cells);
+  int more = 1;
+  for (const double end = now() + seconds; more != 0;) {
+    std::iota(values.begin(), values.end(), values.back() + 1);
+    CHECK_MPI(
+        MPI_Put(values.data(), cells, MPI_INT64_T, target, 0, cells, MPI_INT64_T, window.win));
+    CHECK_MPI(MPI_Win_fence(0, window.win));
+    CHECK_MPI(MPI_Get(found.data(), cells, MPI_INT64_T, target, 0, cells, MPI_INT64_T, window.win));
+    CHECK_MPI(MPI_Win_fence(0, window.win));
+    CHECK(me == 0 || found == values);
+    more = now() < end ? 1 : 0;
+    CHECK_MPI(MPI_Bcast(&more, 1, MPI_INT, 0, MPI_COMM_WORLD));
+  }
+}
+
+// The same interruptions, for long accumulates that all ranks make at once: in one epoch from
+// MPI_Win_lock_all, and then between fences. Each piece must be added exactly once.
+CASE(jostle_sums) {
+  Jostler jostler;
+  const Window& window = jostler.window;
+  const int cells = kParts * jostler.part;
+  const std::vector<Cell> ones(cells, 1);
+  Cell added = 0;
+  const auto add = [&] {
+    if (me >= number("near", ranks)) sleep_for(0.001);
+    CHECK_MPI(MPI_Accumulate(ones.data(), cells, MPI_INT64_T, 0, 0, cells, MPI_INT64_T, MPI_SUM,
+                             window.win));
+    ++added;
+  };
+  announce_ready();
+  start_dawdling();
+  const double half = number("seconds", 10) / 2;
+  CHECK_MPI(MPI_Win_lock_all(0, window.win));
+  for (const double end = now() + half; now() < end;) {
+    add();
+    if (jostler.random() % 4 == 0) CHECK_MPI(window.flush(0));
+  }
+  CHECK_MPI(MPI_Win_unlock_all(window.win));
+  barrier();
+  for (int round = 0; round < 4; ++round) {
+    CHECK_MPI(MPI_Win_fence(0, window.win));
+    for (const double end = now() + half / 8; now() < end;) add();
+  }
+  put_between_fences(window, cells, half / 2);
+  signal(SIGALRM, SIG_IGN);
+  CHECK_MPI(MPI_Allreduce(MPI_IN_PLACE, &added, 1, MPI_INT64_T, MPI_SUM, MPI_COMM_WORLD));
+  if (me != 0) return;
+  for (int cell = 0; cell < cells; ++cell) CHECK_EQ(window.peek(cell), added);
+  verdict("jostle", added > 0, {{"accumulates", added}});
 }

@@ -8,8 +8,8 @@ import time
 from pathlib import Path
 
 from audit import record
-from audit.cargo.check import judge
 from audit.job import Job
+from audit.judge import judge
 from audit.trials import Trial
 from harness.process import send_signal
 from scenarios import deaths
@@ -57,13 +57,13 @@ def cargo(launcher, ranks, seed=1):
             time.sleep(0.6)
             job.strike(faults.split("+"))
         job.wait(trial.seconds + 40)
-    passed, text = judge(folder, trial.longest)
+    passed, text = judge("cargo_workload", folder, trial.limits)
     print(text)
     assert passed, strain.figures
     for event in MUST_BE_MET:
         assert event in text, f"the faults caused no {event}"
     # The checker has no log of the faults, so it cannot know who should have survived.
-    headers = [record.read_header(path)[0] for path in folder.iterdir()]
+    headers = [record.read_header(path)[0] for path in folder.glob("*.audit")]
     survivors = {header.rank for header in headers if header.ending == record.AGREED}
     assert survivors == job.living, f"wrongly lost or kept: {sorted(survivors ^ job.living)}"
     shutil.rmtree(folder)

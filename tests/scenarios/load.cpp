@@ -1,6 +1,7 @@
 // All ranks run epochs on each other for `seconds=`, flat out or with `rest=` seconds between them.
 // Any error or report fails it, unless `tolerant=1`. Every `tally=` seconds each rank prints
-// totals.
+// totals. With `hot=1` every epoch is one addition at rank 0. They go on while the file `while=`
+// exists.
 #include <random>
 
 #include "scenario.hpp"
@@ -16,7 +17,7 @@ struct Load {
   int run_epoch(int target) {
     if (const int error = window.lock(target)) return error;
     std::vector<Report> found;
-    const bool long_epoch = random() % 4 == 0;
+    const bool long_epoch = !hot && random() % 4 == 0;
     if (long_epoch || told[target]) window.try_reports(target, &found);
     if (!found.empty() && MPIX_Win_repaired(window.win, target) == MPI_SUCCESS) {
       reports += static_cast<double>(found.size());
@@ -27,7 +28,7 @@ struct Load {
       window.flush(target);
       window.put(target, 0, value + 1);
     } else {
-      const int cells = 1 << random() % 12;
+      const int cells = hot ? 1 : 1 << random() % 12;
       MPI_Put(strip.data(), cells, MPI_INT64_T, target, kCell, cells, MPI_INT64_T, window.win);
       window.add(target, 0, 1);
     }
@@ -35,7 +36,7 @@ struct Load {
   }
 
   void step() {
-    const int target = static_cast<int>(random() % (random() % 4 == 0 ? 1 : ranks));
+    const int target = static_cast<int>(random() % (hot || random() % 4 == 0 ? 1 : ranks));
     const double began = now();
     const int error = run_epoch(target);
     longest = std::max(longest, now() - began);
@@ -46,6 +47,7 @@ struct Load {
     }
   }
 
+  const bool hot = number("hot", 0) != 0;
   Window window{(kStrip + 1) * kCell};
   std::mt19937 random{static_cast<unsigned>(me)};
   const std::vector<Cell> strip = std::vector<Cell>(kStrip, me);
@@ -64,7 +66,8 @@ CASE(load) {
   const double tally = number("tally", 1e9);
   announce_ready();
   const double end = now() + number("seconds", 60);
-  for (double tally_due = now() + tally; now() < end;) {
+  const std::string reason = option("while", "");
+  for (double tally_due = now() + tally; now() < end || access(reason.c_str(), F_OK) == 0;) {
     load.step();
     if (rest > 0) sleep_for(rest);
     if (now() < tally_due) continue;

@@ -68,6 +68,9 @@ def scenarios(repeats):
             yield f"large-{ranks}-queue-{kind}", [partial(large.queue, ranks=ranks, kind=kind)]
     yield "soak-memory", [soak.soak]
     yield "soak-data", [soak.audited]
+    stores = "stores threads=2 windows=6"  # further windows would keep their reports
+    yield "soak-stores", [partial(soak.stormy, words=stores, ranks=9, hosts=3, rest=50)]
+    yield "soak-messages", [partial(soak.stormy, words="rally", ranks=6, hosts=3)]
 
 
 def run_and_print(name, runs, build):

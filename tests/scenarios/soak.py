@@ -3,11 +3,13 @@
 import random
 import re
 import shutil
+import statistics
 import tempfile
 import time
 from pathlib import Path
 
-from audit import check
+from audit.job import Job
+from audit.judge import judge
 from audit.run import run
 from audit.trials import Trial
 from scenarios.common import figures_of, footprint, start
@@ -93,8 +95,45 @@ def audited(launcher, seconds=1800, seed=1):
     folder = Path(tempfile.mkdtemp(prefix=f"soak-{seed}-"))
     print(f"records in {folder}", flush=True)
     run(launcher, trial, seed, folder)
-    passed, text = check.judge(folder, trial.longest)
+    passed, text = judge("workload", folder, trial.limits)
     print(text)
     assert passed and f", {RANKS - KILLS} survivors" in text
     shutil.rmtree(folder)
     return {"longest_wait_s": float(re.search(r"longest wait (\S+) s", text)[1])}
+
+
+class WeighedJob(Job):
+    weights = ()
+
+    def weigh(self):
+        self.weights += ([footprint(engine) for engine in self.groups.values()],)
+
+    def growth(self, column):
+        """The most that an engine's median grew from the second quarter of the run to the last."""
+        quarter = len(self.weights) // 4
+
+        def median(samples):
+            return statistics.median(sample[column] for sample in samples)
+
+        engines = zip(*self.weights)
+        return max(median(e[-quarter:]) - median(e[quarter : 2 * quarter]) for e in engines)
+
+
+def stormy(launcher, words, ranks, hosts, rest=0, seconds=1800, seed=1):
+    """One of the audit's programs through every passing fault of the network, while some datagrams
+    are lost, repeated and late. The engines' memory must level off too."""
+    storm = "isolate downpour pause flicker_tcp mute resets freeze isolate_udp deafen weigh"
+    faults = ["drizzle echo"] + [storm] * (seconds // 46)
+    faults[len(faults) // 5] += " kill"
+    shape = {"hosts": True, "hot": True, "rest": rest, "kib": 500 * seconds}
+    trial = Trial(ranks, hosts, seconds, " ".join(faults), program=words, **shape)
+    folder = Path(tempfile.mkdtemp(prefix=f"soak-{seed}-"))
+    print(f"records in {folder}", flush=True)
+    job = run(launcher, trial, seed, folder, WeighedJob)
+    figures = {"engines_most_growth_kib": job.growth(0), "more_descriptors": job.growth(1)}
+    passed, text = judge(words.split()[0], folder, trial.limits)
+    print(text, figures)
+    assert passed and f", {ranks - 1} survivors" in text
+    assert figures["engines_most_growth_kib"] < 4096 and figures["more_descriptors"] <= 2, figures
+    shutil.rmtree(folder)
+    return figures

@@ -1,6 +1,7 @@
 """Small versions of the scenarios, held to the contract's bounds. run.py has the full ones."""
 
 import os
+import re
 
 import pytest
 
@@ -36,6 +37,21 @@ def test_streams_resume_between_short_cuts(mpi):
 @each("one_way", [False, True])
 def test_hurried_dials_hold_few_descriptors_and_give_them_back(mpi, one_way):
     redials.cut_pair(mpi, one_way)
+
+
+@needs_root
+def test_a_stuck_link_shows_that_the_network_lost_its_dials(mpi):
+    seen = redials.stuck_link(mpi, lambda net: net.cut([0], [1]))
+    assert re.search(r"; [1-9]\d* dials, [01] answered by its kernel and [01] by its engine", seen)
+    assert re.search("no connection|is timing out", seen)
+
+
+@needs_root
+def test_a_stuck_link_shows_that_only_its_frames_were_lost(mpi):
+    rule = "add rule ip faults loss ip saddr {} meta l4proto tcp meta length > 200 drop"
+    seen = redials.stuck_link(mpi, lambda net: net.nft(1, rule.format(net.addresses[0])))
+    assert re.search(r"and [1-9]\d* by its engine", seen)
+    assert re.search(r"TCP has [1-9]\d* bytes unacknowledged|no connection", seen)
 
 
 @each("kind, machines", [("pause", 1), ("pause", 3), ("freeze", 3)])
@@ -76,6 +92,11 @@ def test_fault_at_a_random_instruction(mpi, signal, jobs):
 @each("machines, cells", [(1, 1), (1, 2000), (2, 100)])
 def test_interrupted_short_epochs_stay_whole(mpi, machines, cells):
     absences.jostle(mpi, machines, cells, seconds=2)
+
+
+@each("machines, cells", [(1, 1), (2, 2000)])
+def test_interrupted_accumulates_are_added_once(mpi, machines, cells):
+    absences.jostle(mpi, machines, cells, seconds=2, case="jostle_sums")
 
 
 @each("phase", PHASES)

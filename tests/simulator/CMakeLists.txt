@@ -4,3 +4,4 @@ target_include_directories(simulator PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulator PRIVATE tidelock_protocol)
 set_target_properties(simulator PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/simulator)
+precompile_headers(simulator)

@@ -7,116 +7,189 @@ namespace tidelock::simulator {
 
 using protocol::Dialer;
 
-void Connections::write(MachineId id) {
-  Peer& peer = peers_[id];
-  peer.wanted = true;
-  if (!peer.stream) return dial_if_due(id);
-  protocol::Outbound& out = node_.machine().link(id)->out;
-  for (std::array<Bytes, 1> piece; out.unsent(piece) > 0;) {
-    // Frames are split now and then, so that a connection can break inside one.
-    const std::size_t size = piece[0].size();
-    const std::size_t count = world_.random.chance(0.1) ? 1 + world_.random.below(size) : size;
-    peer.stream->send(piece[0].first(count));
-    out.sent(count);
+constexpr std::uint32_t kLifeline = UINT32_MAX;  // in place of a strand
+constexpr std::array<std::byte, 48> kGreeting{};
+
+std::size_t Connections::send(LinkId id, std::span<const Bytes> frames) {
+  const SocketPtr& socket = streams_[id].socket;
+  if (!socket) {
+    node_.machine().post([=, this] { dial_if_due(id); });
+    return 0;
   }
+  std::vector<std::byte> burst;
+  for (const Bytes frame : frames) burst.insert(burst.end(), frame.begin(), frame.end());
+  for (Bytes rest = burst; !rest.empty();) {
+    // Bursts are split now and then, so that a connection can break inside a frame.
+    const std::size_t size = rest.size();
+    const std::size_t count = world_.random.chance(0.1) ? 1 + world_.random.below(size) : size;
+    socket->send(rest.first(count));
+    rest = rest.subspan(count);
+  }
+  return frames.size();
 }
 
-void Connections::dial_if_due(MachineId id) {
-  Peer& peer = peers_[id];
-  const protocol::Link* link = node_.machine().link(id);
-  if (link == nullptr) return;
-  const Time now = node_.machine().now().running;
-  const bool is_live = node_.state_of(id) == protocol::MachineState::kLive;
-  const auto stream = !peer.stream                    ? Dialer::Stream::kNone
-                      : peer.stream->is_backing_off() ? Dialer::Stream::kLosing
-                                                      : Dialer::Stream::kOpen;
-  if (const auto due = peer.dialer.dial_if_due(*link, stream, is_live, now)) {
-    world_.scheduler.trace("m{} dials m{}, generation {}", node_.id, id, due->generation);
-    dial(id, false, *due);
+protocol::DatagramTerms Connections::datagram_terms(std::uint32_t /*strand*/) const {
+  return {.port = world_.plan.bypasses, .least_frames_per_tick = 0};
+}
+
+bool Connections::send_datagram(LinkId id, std::uint16_t /*port*/, Bytes frame) {
+  world_.statistics.count("frames sent as datagrams");
+  Node& peer = world_.nodes[id.peer];
+  const auto arrive = [&peer, link = LinkId{node_.id, id.strand},
+                       bytes = std::vector(frame.begin(), frame.end())] {
+    peer.machine().data().receive_datagram(peer.machine().turn(), link, bytes);
+  };
+  for (int copies = world_.random.chance(0.02) ? 2 : 1; copies > 0; --copies) {
+    if (const auto delay = world_.network.transit(node_.id, id.peer, false, frame.size())) {
+      world_.scheduler.after(*delay, [&peer, arrive] { peer.run(arrive); });
+    }
   }
+  return true;
+}
+
+void Connections::dial_if_due(LinkId id) {
+  Stream& stream = streams_[id];
+  protocol::Machine& machine = node_.machine();
+  const bool is_live = machine.state(id.peer) == protocol::MachineState::kLive;
+  const auto path = [&] {
+    using enum Dialer::Path;
+    const auto dials = dials_.find(id);
+    const bool greets = dials != dials_.end() && !dials->second.empty() && dials->second[0]->socket;
+    const SocketPtr& newest = greets ? dials->second[0]->socket : stream.socket;
+    if (!greets && newest && newest->has_backed_off()) return kBackedOff;
+    if (!newest || newest->is_backing_off()) return kLosing;
+    return greets ? kGreeting : kQuiet;
+  };
+  machine.data().with_link(machine.turn(), id, [&](const protocol::Link& link) {
+    const auto generation = stream.dialer.dial_if_due(
+        link, bool(stream.socket), is_live, machine.clock().now().running, std::ref(path));
+    if (!generation) return;
+    world_.scheduler.trace("m{} dials m{}, generation {}", node_.id, id.peer, *generation);
+    world_.statistics.count("dials");
+    dial(id, *generation);
+  });
 }
 
 void Connections::tick() {
-  const protocol::Membership& membership = node_.machine().membership();
-  for (const auto& [id, peer] : peers_) {
-    if (peer.wanted) dial_if_due(id);
+  for (const auto& [id, stream] : streams_) dial_if_due(id);
+  const Time now = node_.machine().clock().now().running;
+  std::erase_if(dials_, [](const auto& each) { return each.second.empty(); });
+  for (const auto& [link, dials] : dials_) {
+    if (now - dials[0]->started > timing::kHandshakeLimit) abandon(dials[0]);
   }
-  const Time now = node_.machine().now().running;
-  if (now - lifelines_checked_at_ < Dialer::kRedialEvery) return;
-  if (is_final(membership.state(node_.id))) return;
+  if (now - lifelines_checked_at_ < timing::kRedialEvery) return;
+  if (is_final(node_.state_of(node_.id))) return;
   lifelines_checked_at_ = now;
-  for (const MachineId id : membership.lifelines()) {
-    if (!peers_[id].lifelines[1]) dial(id, true, {});
+  for (const MachineId id : node_.lifelines()) {
+    if (!lifelines_[id][1]) dial({id, kLifeline}, 0);
   }
 }
 
-// Runs `task` in the engine of `to`, once a packet has got there.
-void Connections::hop(MachineId from, MachineId to, Time backoff, Time deadline,
-                      const Scheduler::Task& task) {
-  if (world_.scheduler.now() > deadline || world_.nodes[from].is_gone()) return;
-  if (const auto delay = world_.network.transit(from, to, true)) {
-    world_.scheduler.after(*delay, [=, this] { world_.nodes[to].run(task); });
-  } else {
-    world_.scheduler.after(backoff, [=, this] { hop(from, to, 2 * backoff, deadline, task); });
-  }
+void Connections::dial(LinkId link, std::uint64_t generation) {
+  std::vector<DialPtr>& dials = dials_[link];
+  if (dials.size() >= Dialer::kMostDials) abandon(dials[1]);
+  const Time now = node_.machine().clock().now().running;
+  knock(dials.emplace_back(
+            std::make_shared<Dial>(Dial{link, {node_.id, link.strand, generation}, now})),
+        1s);
 }
 
-void Connections::dial(MachineId id, bool lifeline, const Dialer::Dial& dial) {
-  const Time now = world_.scheduler.now();
-  const Hello hello{node_.id, id, lifeline, dial.generation, now + Dialer::kHandshakeLimit};
-  const Time answer_by = now + dial.patience;
-  hop(node_.id, id, 1s, answer_by, [=, this] {
-    hop(id, node_.id, 1s, answer_by, [=, this] {
-      if (world_.scheduler.now() <= answer_by) connect(hello);
+// The kernels' part, which goes on while either engine is stopped.
+void Connections::knock(const DialPtr& dial, Time backoff) {
+  if (dial->is_over || dial->is_answered || node_.is_gone()) return;
+  const MachineId peer = dial->link.peer;
+  world_.scheduler.after(backoff, [=, this] { knock(dial, 2 * backoff); });
+  if (world_.plan.gag.stops(node_.id, peer, world_.scheduler.now())) return;
+  const auto there = world_.network.transit(node_.id, peer, true);
+  if (!there) return;
+  world_.scheduler.after(*there, [=, this] {
+    const auto back = world_.network.transit(peer, node_.id, true);
+    if (!back || world_.nodes[peer].is_gone()) return;
+    world_.scheduler.after(*back, [=, this] {
+      if (node_.is_gone()) return;
+      world_.network.transit(node_.id, peer, true);  // an acknowledgment, or a reset
+      if (!std::exchange(dial->is_answered, true)) node_.run([=, this] { greet(dial); });
     });
   });
 }
 
-// The dialler has its connection one hop before the other end does.
-void Connections::connect(const Hello& hello) {
-  Connections& other = world_.nodes[hello.to].connections();
-  if (world_.nodes[hello.to].is_gone()) return;
-  const auto ours = std::make_shared<Socket>(hello.from, world_.network, world_.scheduler);
-  const auto theirs = std::make_shared<Socket>(hello.to, world_.network, world_.scheduler);
-  Socket::join(ours, theirs);
-  sockets_.push_back(ours);
-  other.sockets_.push_back(theirs);
-  established(ours, hello);
-  hop(hello.from, hello.to, 200ms, hello.deadline,
-      [=, &other] { other.established(theirs, hello); });
-  world_.scheduler.at(hello.deadline + 1s, [theirs, &other] {
-    other.node_.run([theirs] {
-      if (!theirs->on_readable) theirs->reset();
+void Connections::greet(const DialPtr& dial) {
+  const MachineId peer = dial->link.peer;
+  if (dial->is_over) return;
+  if (world_.nodes[peer].is_gone()) return abandon(dial);
+  for (const DialPtr& rival : std::vector(dials_[dial->link])) {
+    if (rival != dial) abandon(rival);
+  }
+  Connections& other = world_.nodes[peer].connections();
+  dial->socket =
+      sockets_.emplace_back(std::make_shared<Socket>(node_.id, world_.network, world_.scheduler));
+  Socket* theirs =
+      other.sockets_.emplace_back(std::make_shared<Socket>(peer, world_.network, world_.scheduler))
+          .get();
+  Socket::join(dial->socket, other.sockets_.back());
+  theirs->on_readable = [&other, theirs, hello = dial->hello] {
+    other.node_.run([&other, theirs, hello] { other.answer(theirs->shared_from_this(), hello); });
+  };
+  dial->socket->on_readable = [this, weak = std::weak_ptr(dial)] {
+    node_.run([this, weak] {
+      if (const DialPtr answered = weak.lock()) take_answer(answered);
     });
-  });
+  };
+  dial->socket->send(kGreeting);
 }
 
-void Connections::established(const SocketPtr& socket, const Hello& hello) {
-  const bool ours = hello.from == node_.id;
-  const MachineId id = ours ? hello.to : hello.from;
-  const protocol::Membership& membership = node_.machine().membership();
-  Peer& peer = peers_[id];
-  if (is_final(membership.state(id)) || is_final(membership.state(node_.id)))
-    return socket->reset();
-  if (!socket->is_open() && socket->received.empty()) return;  // its handshake ran out of time
-  const Time now = node_.machine().now().running;
-  if (!hello.lifeline && !peer.dialer.adopt(hello.generation, hello.from, bool(peer.stream), now)) {
-    return socket->reset();
+void Connections::answer(const SocketPtr& socket, const Hello& hello) {
+  if (std::exchange(socket->is_established, true)) return;
+  if (!socket->is_open()) return socket->reset();
+  socket->received.pop_front();
+  socket->send(kGreeting);
+  established(socket, hello.dialler, hello);
+}
+
+void Connections::take_answer(const DialPtr& dial) {
+  const SocketPtr socket = dial->socket;
+  if (dial->is_over) return;
+  // During a pause, a reset that overtook the answer has left nothing to read.
+  if (socket->received.empty()) return abandon(dial);
+  if (socket->received.front().kind != Socket::Segment::Kind::kData) return abandon(dial);
+  socket->received.pop_front();
+  socket->is_established = dial->is_over = true;
+  std::erase(dials_[dial->link], dial);
+  for (const DialPtr& rival : std::vector(dials_[dial->link])) abandon(rival);
+  established(socket, dial->link.peer, dial->hello);
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the caller's may be the one that is erased
+void Connections::abandon(DialPtr dial) {
+  dial->is_over = true;
+  disconnect(dial->socket);
+  std::erase(dials_[dial->link], dial);
+}
+
+void Connections::established(const SocketPtr& socket, MachineId id, const Hello& hello) {
+  const bool is_stream = hello.strand != kLifeline;
+  if (is_final(node_.state_of(id)) || is_final(node_.state_of(node_.id))) return socket->reset();
+  protocol::Machine& machine = node_.machine();
+  const LinkId link{id, hello.strand};
+  if (is_stream) {
+    Stream& stream = streams_[link];
+    const Time now = machine.clock().now().running;
+    if (!stream.dialer.adopt(hello.generation, hello.dialler, bool(stream.socket), now)) {
+      return socket->reset();
+    }
+    world_.scheduler.trace("m{} adopts generation {} from m{} for m{}", node_.id, hello.generation,
+                           hello.dialler, id);
+    stream.input = {};
+    machine.data().resume(machine.turn(), link, true);
   }
-  SocketPtr& slot = hello.lifeline ? peer.lifelines[ours ? 1 : 0] : peer.stream;
+  SocketPtr& slot = is_stream ? streams_[link].socket : lifelines_[id][hello.dialler == id ? 0 : 1];
   disconnect(slot);
   slot = socket;
-  socket->on_readable = [this, id, &slot] { node_.run([this, id, &slot] { read(id, slot); }); };
-  if (!hello.lifeline) {
-    world_.scheduler.trace("m{} adopts generation {} from m{} for m{}", node_.id, hello.generation,
-                           hello.from, id);
-    node_.machine().link(id)->restart();
-    write(id);
-  }
-  read(id, slot);
+  socket->on_readable = [=, this, &slot] { node_.run([=, this, &slot] { read(link, slot); }); };
+  read(link, slot);
 }
 
-void Connections::read(MachineId id, SocketPtr& socket) {
+void Connections::read(LinkId id, SocketPtr& socket) {
   using Kind = Socket::Segment::Kind;
   protocol::Machine& machine = node_.machine();
   while (socket && !socket->received.empty()) {
@@ -125,31 +198,38 @@ void Connections::read(MachineId id, SocketPtr& socket) {
     if (segment.kind != Kind::kData) {
       disconnect(socket);
       if (segment.kind == Kind::kReset) return;
-      read(id, peers_[id].stream);  // its last words
-      return machine.crash_confirmed(id);
+      for (auto& [link, stream] : streams_) {
+        if (link.peer == id.peer) read(link, stream.socket);  // its last words
+      }
+      return machine.crash_confirmed(id.peer);
     }
-    for (Bytes rest = segment.bytes; !rest.empty() && socket;) {
-      const MutableBytes space = machine.link(id)->in.space();
+    protocol::Reassembly& input = streams_[id].input;
+    for (Bytes rest = segment.bytes; !rest.empty();) {
+      const MutableBytes space = input.space();
       const std::size_t count = std::min(space.size(), rest.size());
       std::ranges::copy(rest.first(count), space.begin());
       rest = rest.subspan(count);
-      require(machine.received(id, count), "m{} cannot read the stream from m{}", node_.id, id);
+      const auto frames = input.filled(count);
+      require(frames.has_value(), "m{} cannot read the stream from m{}", node_.id, id.peer);
+      if (frames && !frames->empty()) machine.data().receive(machine.turn(), id, *frames);
     }
   }
 }
 
 void Connections::drop(MachineId machine) {
-  for (auto& [id, peer] : peers_) {
+  for (auto& [id, stream] : streams_) {
+    if (id.peer == machine || machine == node_.id) disconnect(stream.socket);
+  }
+  for (auto& [id, pair] : lifelines_) {
     if (id != machine && machine != node_.id) continue;
-    disconnect(peer.stream);
-    for (SocketPtr& lifeline : peer.lifelines) disconnect(lifeline);
+    for (SocketPtr& lifeline : pair) disconnect(lifeline);
   }
   lifelines_checked_at_ = protocol::kLongAgo;
 }
 
 void Connections::abandon_handshakes() {
   for (const SocketPtr& socket : std::vector(sockets_)) {
-    if (socket->is_open() && !socket->on_readable) socket->reset();
+    if (socket->is_open() && !socket->is_established) socket->reset();
   }
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "protocol/link/dialer.hpp"
+#include "protocol/link/reassembly.hpp"
 #include "protocol/machine.hpp"
 #include "simulator/socket.hpp"
 
@@ -12,11 +13,15 @@ namespace tidelock::simulator {
 class Node;
 class World;
 
-class Connections {
+using protocol::LinkId;
+
+class Connections final : public protocol::Transport {
  public:
   Connections(World& world, Node& node) : world_(world), node_(node) {}
 
-  void write(MachineId id);
+  std::size_t send(LinkId id, std::span<const Bytes> frames) override;
+  protocol::DatagramTerms datagram_terms(std::uint32_t strand) const override;
+  bool send_datagram(LinkId id, std::uint16_t port, Bytes frame) override;
   void tick();
   void drop(MachineId machine);  // all of them, if it is this one
   void abandon_handshakes();
@@ -27,32 +32,44 @@ class Connections {
   using SocketPtr = std::shared_ptr<Socket>;
 
   struct Hello {
-    MachineId from;
-    MachineId to;
-    bool lifeline;
+    MachineId dialler;
+    std::uint32_t strand;
     std::uint64_t generation;
-    Time deadline;
   };
 
-  struct Peer {
-    SocketPtr stream;
-    std::array<SocketPtr, 2> lifelines;  // theirs and ours
+  struct Dial {
+    LinkId link;
+    Hello hello;
+    Time started;
+    bool is_answered = false;  // by the peer's kernel
+    bool is_over = false;
+    SocketPtr socket;
+  };
+  using DialPtr = std::shared_ptr<Dial>;
+
+  struct Stream {
+    SocketPtr socket;
     protocol::Dialer dialer;
-    bool wanted = false;  // has had something to write
+    protocol::Reassembly input;
   };
 
-  void dial_if_due(MachineId id);
-  void dial(MachineId id, bool lifeline, const protocol::Dialer::Dial& dial);
-  void hop(MachineId from, MachineId to, Time backoff, Time deadline, const Scheduler::Task& task);
-  void connect(const Hello& hello);
-  void established(const SocketPtr& socket, const Hello& hello);
-  void read(MachineId id, SocketPtr& socket);
+  void dial_if_due(LinkId id);
+  void dial(LinkId link, std::uint64_t generation);
+  void knock(const DialPtr& dial, Time backoff);
+  void greet(const DialPtr& dial);
+  void answer(const SocketPtr& socket, const Hello& hello);
+  void take_answer(const DialPtr& dial);
+  void abandon(DialPtr dial);
+  void established(const SocketPtr& socket, MachineId id, const Hello& hello);
+  void read(LinkId id, SocketPtr& socket);
   static void disconnect(SocketPtr& socket);
 
   World& world_;
   Node& node_;
-  std::map<MachineId, Peer> peers_;
-  std::vector<SocketPtr> sockets_;  // every one that this machine has had
+  std::map<LinkId, Stream> streams_;
+  std::map<LinkId, std::vector<DialPtr>> dials_;             // oldest first
+  std::map<MachineId, std::array<SocketPtr, 2>> lifelines_;  // theirs and ours
+  std::vector<SocketPtr> sockets_;                           // every one that this machine has had
   Time lifelines_checked_at_ = protocol::kLongAgo;
 };
 

@@ -13,7 +13,7 @@ constexpr Time kPairBound = 10s;
 constexpr Time kLastUse = 1s;  // before a hang, if the holder's packets had to be sent again
 
 bool stops(const Fault& fault, MachineId machine) {
-  return (fault.kind == Kind::kPause || fault.kind == Kind::kSuspend) && fault.machines[machine];
+  return fault.stops() && fault.machines[machine];
 }
 
 bool touches(const Fault& fault, MachineId a, MachineId b) {
@@ -121,6 +121,43 @@ bool Excuses::is_calm(Time since, const Fault* fault) const {
     const Time end = other.end() == kForever ? other.at : other.end();
     return &other != fault && other.at <= world_.scheduler.now() && end >= since;
   });
+}
+
+bool Excuses::for_losing_patience() const {
+  if (world_.has_window_handler() || world_.membership.any_cut_off() ||
+      world_.membership.expelled().any()) {
+    return true;
+  }
+  const Time now = world_.scheduler.now();
+  Time trouble{};
+  for (const Fault& fault : world_.plan.faults) {
+    if (fault.at <= now) trouble += std::min(fault.end(), now) - fault.at + kLastUse;
+  }
+  return trouble >= world_.plan.soonest(world_.plan.job.hold_limit);
+}
+
+Time Excuses::after_running(Time from, Time length) const {
+  for (const Fault& fault : world_.plan.faults) {
+    const auto stands = [&](const Node& node) { return stops(fault, node.id) || node.is_gone(); };
+    if (fault.at > world_.scheduler.now() || !std::ranges::all_of(world_.nodes, stands)) continue;
+    if (!fault.stops() || fault.end() <= from || fault.at >= from + length) continue;
+    length -= std::max<Time>(fault.at - from, 0s);
+    from = fault.end();
+  }
+  return from + length;
+}
+
+Time Excuses::end_of_patience() const {
+  const Time expel_after = world_.plan.job.expel_after;
+  Time end{};
+  for (const Fault& fault : world_.plan.faults) {
+    if (fault.at > world_.scheduler.now() || fault.kind == Kind::kRankKill) continue;
+    end = std::max(end, fault.is_fatal() ? after_running(fault.at, expel_after) : fault.end());
+  }
+  // Machines that have left are silent for good: one may be cut off, and then leave in its turn.
+  const auto has_left = [&](const Node& node) { return world_.outcome.has_exited(node.id); };
+  if (std::ranges::any_of(world_.nodes, has_left)) end += 2 * expel_after;
+  return end + kBound;
 }
 
 // Each fault, and each return from one, can hold a queue up once more.

@@ -23,12 +23,20 @@ class Excuses {
   bool was_stopped(MachineId machine, Time since) const;
   // No fault has begun, ended or lasted from `since` on, other than `fault` and older deaths.
   bool is_calm(Time since, const Fault* fault = nullptr) const;
+  // Whether a pause or a silence may have ended an epoch. With no handler on a window, none does
+  // until a machine is expelled or cut off, or the hold limit has passed.
+  bool for_losing_patience() const;
+  // When the faults so far no longer hold up a job that waits them out.
+  Time end_of_patience() const;
   Time deadline_for_call(Time called) const;
 
  private:
   // The faults that may still have had an effect at `since`, or have begun later.
   std::vector<const Fault*> recent(Time since, MachineId a, MachineId b) const;
   bool is_stranded(const std::vector<const Fault*>& faults, MachineId observer) const;
+  // When the job has run for `length` since `from`. It does not run during a suspension, or a
+  // pause of all the machines that are left.
+  Time after_running(Time from, Time length) const;
 
   const World& world_;
 };

@@ -1,6 +1,7 @@
 // Exclusion, saved writes, errors and waiting.
 #include "simulator/lock_checker.hpp"
 
+#include "simulator/model_gate.hpp"
 #include "simulator/world.hpp"
 
 namespace tidelock::simulator {
@@ -20,7 +21,7 @@ bool may_have_left_quietly(const EpochRecord& epoch) {
 
 }  // namespace
 
-std::vector<std::size_t> OperationRecord::cells() const {
+std::vector<std::size_t> cells_of(std::span<const Run> runs) {
   std::vector<std::size_t> found;
   for (const Run& run : runs) {
     for (std::int64_t block = 0; block < run.count; ++block) {
@@ -43,6 +44,7 @@ class LockChecker::Window final : public protocol::Memory {
   Window(LockChecker& checker, Rank rank) : Memory(nullptr), checker_(checker), rank_(rank) {}
 
   Result read(std::span<const Run> runs, std::byte* packed) override {
+    checker_.require_stored(rank_);
     for (const std::uint64_t cell : checker_.touch(rank_, runs).before) {
       packed = wire::put(packed, cell);
     }
@@ -50,8 +52,24 @@ class LockChecker::Window final : public protocol::Memory {
   }
 
   Result write(std::span<const Run> runs, const std::byte* packed) override {
-    checker_.write(rank_, runs, packed);
+    const OperationRecord& operation = checker_.operations_.at(runs[0].stride);
+    if (operation.staged) {
+      checker_.world_.statistics.count("writes finished by the engine");
+    } else {
+      checker_.require_stored(rank_);
+      checker_.write(rank_, runs, packed);
+    }
+    Bytes bytes(packed, operation.cells().size() * kCellBytes);
+    for (std::size_t i = 0; !bytes.empty(); ++i) {
+      checker_.store(operation, i, wire::take<std::uint64_t>(bytes).value());
+    }
     return Result::kDone;
+  }
+
+  std::unique_ptr<protocol::GateSite> make_gate() override {
+    std::unique_ptr<wire::Gate>& gate = checker_.targets_[rank_].gate;
+    gate = std::make_unique<wire::Gate>();
+    return std::make_unique<ModelGate>(checker_.world_, rank_, *gate);
   }
 
  private:
@@ -64,14 +82,15 @@ std::unique_ptr<protocol::Memory> LockChecker::open_memory(Rank rank) {
 }
 
 EpochRecord& LockChecker::begin_epoch(Rank origin, Rank target, wire::Mode mode) {
-  const EpochRecord& epoch = epochs_.emplace_back(EpochRecord{epochs_.size() + 1, origin, target,
-                                                              mode == wire::Mode::kExclusive,
-                                                              world_.scheduler.now(), ++moment_});
+  EpochRecord& epoch = epochs_.emplace_back(EpochRecord{epochs_.size() + 1, origin, target,
+                                                        mode == wire::Mode::kExclusive,
+                                                        world_.scheduler.now(), ++moment_});
+  epoch.known_start = world_.nodes[world_.plan.job.machine_of[origin]].known_time();
   world_.scheduler.trace("{} begins", name(epoch));
   return epochs_.back();
 }
 
-const OperationRecord& LockChecker::draw_operation(EpochRecord& epoch) {
+OperationRecord& LockChecker::draw_operation(EpochRecord& epoch) {
   Random& random = world_.random;
   const auto cells = [&](std::int64_t low, std::int64_t high) {
     return (low + static_cast<std::int64_t>(random.below(high - low + 1))) * kCellBytes;
@@ -104,7 +123,7 @@ OperationRecord& LockChecker::touch(Rank rank, std::span<const Run> runs) {
   operation.applied = ++moment_;
   for (const std::size_t cell : operation.cells()) operation.before.push_back(target.cells[cell]);
   if (std::ranges::count(target.acting, &epoch) == 0) target.acting.push_back(&epoch);
-  target.newest_start = std::max(target.newest_start, epoch.began);
+  target.newest_start = std::max(target.newest_start, {epoch.known_start, epoch.began});
   world_.scheduler.trace("{} applies operation {}", name(epoch), epoch.applied);
   return operation;
 }
@@ -112,8 +131,8 @@ OperationRecord& LockChecker::touch(Rank rank, std::span<const Run> runs) {
 void LockChecker::check_may_act(const EpochRecord& epoch, Target& target) {
   require(!target.lost, "{} acted on a dead rank's window", name(epoch));
   require(!epoch.reclaimed && !epoch.superseded, "{} acted after losing its lock", name(epoch));
-  require(epoch.outcome != Outcome::kReclaimed, "{} acted although it was refused", name(epoch));
-  require(epoch.failed == 0 || target.newest_start < epoch.failed,
+  require(epoch.outcome != Failure::kUnseenReport, "{} acted although it was refused", name(epoch));
+  require(epoch.failed == 0 || target.newest_start < std::pair(epoch.failed_at, epoch.failed),
           "{} acted after an epoch that began after it had failed", name(epoch));
   std::erase_if(target.acting, [&](EpochRecord* other) {
     if (other == &epoch) return false;
@@ -151,6 +170,39 @@ void LockChecker::write(Rank rank, std::span<const Run> runs, const std::byte* p
   operation.wrote = true;
 }
 
+void LockChecker::require_stored(Rank rank) {
+  require(targets_[rank].memory == targets_[rank].cells,
+          "the window of rank {} was used while a write was half stored", rank);
+}
+
+std::vector<std::uint64_t> LockChecker::load(Rank rank, std::span<const Run> runs) {
+  std::vector<std::uint64_t> values;
+  for (const std::size_t cell : cells_of(runs)) values.push_back(targets_[rank].memory[cell]);
+  return values;
+}
+
+void LockChecker::applied_in_gate(const OperationRecord& operation,
+                                  std::span<const std::uint64_t> before,
+                                  std::span<const std::uint64_t> after) {
+  const Rank rank = operation.epoch->target;
+  require_stored(rank);
+  OperationRecord& applied = touch(rank, operation.runs);
+  require(before.empty() || std::ranges::equal(before, applied.before),
+          "{} acted on bytes that the window no longer held", name(*operation.epoch));
+  if (after.empty()) return;
+  write(rank, operation.runs, std::as_bytes(after).data());
+  applied.staged = true;
+}
+
+void LockChecker::store(const OperationRecord& operation, std::size_t index, std::uint64_t value) {
+  Target& target = targets_[operation.epoch->target];
+  const std::size_t cell = operation.cells()[index];
+  require(!operation.epoch->reclaimed && target.writers[cell].back() == &operation &&
+              target.cells[cell] == value,
+          "a store of {} landed late", name(*operation.epoch));
+  target.memory[cell] = value;
+}
+
 void LockChecker::fetched(const EpochRecord& epoch, std::size_t read, Bytes data) {
   for (const OperationRecord* operation : epoch.operations) {
     if (!wire::reads(operation->action) || read-- != 0) continue;
@@ -178,27 +230,30 @@ void LockChecker::saved(EpochRecord& epoch, std::size_t reads_answered) {
 
 bool LockChecker::has_excuse(Rank origin, Rank target, Time since) const {
   const std::vector<MachineId>& home = world_.plan.job.machine_of;
-  return world_.excuses.rank_was_halted(origin, since) ||
-         world_.excuses.for_losing_contact(home[origin], home[target], since) ||
-         world_.excuses.for_losing_contact(home[target], home[origin], since);
+  const Excuses& excuses = world_.excuses;
+  if (!excuses.for_losing_patience() && !world_.nodes[home[origin]].is_gone()) return false;
+  return excuses.rank_was_halted(origin, since) ||
+         excuses.for_losing_contact(home[origin], home[target], since) ||
+         excuses.for_losing_contact(home[target], home[origin], since);
 }
 
-void LockChecker::failed(EpochRecord& epoch, Outcome outcome) {
+void LockChecker::failed(EpochRecord& epoch, Failure outcome) {
   constexpr std::array kNames{"success", "PROC_FAILED", "UNREACHABLE", "LOCK_LOST",
                               "LOCK_RECLAIMED"};
   const char* error = kNames[static_cast<int>(outcome)];
   epoch.outcome = outcome;
   epoch.failed = ++moment_;
+  epoch.failed_at = world_.scheduler.now();
   world_.scheduler.trace("{} fails with {}", name(epoch), error);
   world_.statistics.count(error);
   const auto is_out = [&](Rank rank) {
     return world_.ranks[rank].has_ended() ||
            world_.membership.expelled()[world_.plan.job.machine_of[rank]];
   };
-  if (outcome == Outcome::kTargetFailed) {
+  if (outcome == Failure::kTargetFailed) {
     require(is_out(epoch.target) || is_out(epoch.origin), "{} was told that a live rank had failed",
             name(epoch));
-  } else if (outcome == Outcome::kReclaimed) {
+  } else if (outcome == Failure::kUnseenReport) {
     require(epoch.applied == 0, "{} was refused after it had acted", name(epoch));
     require(!targets_[epoch.target].reports.empty(), "{} was told of no report", name(epoch));
   } else {
@@ -214,6 +269,8 @@ void LockChecker::lock_event(const protocol::LockEvent& event) {
   world_.statistics.count("reclaims");
   require(event.cause != protocol::Cause::kHeldTooLong || event.idle >= world_.plan.job.hold_limit,
           "rank {} held its lock too long, but was idle for less", event.origin);
+  require(event.cause != protocol::Cause::kPaused || world_.has_window_handler(),
+          "rank {} lost its lock for a pause, in a job with no handler", event.origin);
   const Time now = world_.scheduler.now();
   const std::vector<MachineId>& home = world_.plan.job.machine_of;
   for (const Fault& fault : world_.plan.faults) {
@@ -229,6 +286,7 @@ void LockChecker::lock_event(const protocol::LockEvent& event) {
             "rank {} lost its lock on rank {} for no reason", event.origin, event.target);
   });
 
+  require_stored(event.target);
   Target& target = targets_[event.target];
   const bool process_alone =
       event.cause == protocol::Cause::kPaused || event.cause == protocol::Cause::kHeldTooLong ||
@@ -237,7 +295,7 @@ void LockChecker::lock_event(const protocol::LockEvent& event) {
   Report report{event.origin, event.cause, nullptr, ++moment_, !process_alone};
   if (event.unlocked != 0) {
     EpochRecord& epoch = epochs_.at(event.unlocked - 1);
-    require(epoch.outcome == Outcome::kUnreachable && may_have_left_quietly(epoch),
+    require(epoch.outcome == Failure::kUnreachable && may_have_left_quietly(epoch),
             "{} was reported after its unlock, but had not been abandoned", name(epoch));
     world_.statistics.count("abandoned unlocks reported");
     epoch.flushes.push_back(epoch.applied);
@@ -259,11 +317,17 @@ void LockChecker::lock_event(const protocol::LockEvent& event) {
 
 void LockChecker::check_waits() {
   const Time now = world_.scheduler.now();
+  if (std::ranges::any_of(world_.nodes, &Node::is_patient)) {
+    patient_until_ = world_.excuses.end_of_patience();
+  } else {
+    patient_until_ = std::min(patient_until_, now);
+  }
   for (const Rank origin : world_.plan.origins) {
     const ModelRank& rank = world_.ranks[origin];
     if (!rank.is_running() || !rank.blocked_since()) continue;
-    require(now <= world_.excuses.deadline_for_call(*rank.blocked_since()),
-            "rank {} has been blocked since {:.3f}", origin, seconds(*rank.blocked_since()));
+    require(
+        now <= world_.excuses.deadline_for_call(std::max(*rank.blocked_since(), patient_until_)),
+        "rank {} has been blocked since {:.3f}", origin, seconds(*rank.blocked_since()));
   }
 }
 

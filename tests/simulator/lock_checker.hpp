@@ -6,6 +6,7 @@
 #include <map>
 
 #include "protocol/observation.hpp"
+#include "protocol/origin/origin_epoch.hpp"
 #include "protocol/rma/memory.hpp"
 #include "simulator/plan.hpp"
 #include "wire/rma.hpp"
@@ -13,14 +14,14 @@
 namespace tidelock::simulator {
 
 class World;
+using protocol::Failure;
 
 inline constexpr ContextId kWindow = 1;
 inline constexpr std::int64_t kCellBytes = 8;
 inline constexpr std::size_t kCells = 48;
 inline constexpr std::int64_t kWindowBytes = kCells * kCellBytes;
 
-// The failures have the values of wire::Ending.
-enum class Outcome : std::uint8_t { kSuccess, kTargetFailed, kUnreachable, kLockLost, kReclaimed };
+std::vector<std::size_t> cells_of(std::span<const Run> runs);
 
 // Counts the checker's observations, so that it orders those of one instant too.
 using Moment = std::uint64_t;
@@ -37,9 +38,10 @@ struct OperationRecord {
   std::uint64_t expected = 0;  // by a compare-and-swap
   Moment applied = 0;
   bool wrote = false;
+  bool staged = false;  // in a gate, where it counts as applied before its bytes are stored
   std::vector<std::uint64_t> before;  // the cells, when it was applied
 
-  std::vector<std::size_t> cells() const;
+  std::vector<std::size_t> cells() const { return cells_of(runs); }
   std::vector<std::uint64_t> operand() const;
 };
 
@@ -50,6 +52,7 @@ struct EpochRecord {
   bool exclusive = false;
   Time began_at{};
   Moment began = 0;
+  Time known_start{};  // earlier than began_at, if its machine had slept and could not yet know
   std::vector<OperationRecord*> operations;
 
   // Each of these is a number of operations from the start of the epoch.
@@ -62,8 +65,9 @@ struct EpochRecord {
   bool unlock_sent = false;
   bool reclaimed = false;
   bool superseded = false;  // an epoch that conflicts with it has acted since it did
-  Outcome outcome = Outcome::kSuccess;
+  Failure outcome = Failure::kNone;
   Moment failed = 0;
+  Time failed_at{};
 };
 
 struct HeardReport {
@@ -83,18 +87,26 @@ class LockChecker {
 
   // From ranks.
   EpochRecord& begin_epoch(Rank origin, Rank target, wire::Mode mode);
-  const OperationRecord& draw_operation(EpochRecord& epoch);
+  OperationRecord& draw_operation(EpochRecord& epoch);
   void fetched(const EpochRecord& epoch, std::size_t read, Bytes data);
   void saved(EpochRecord& epoch, std::size_t reads_answered);
-  void failed(EpochRecord& epoch, Outcome outcome);
+  void failed(EpochRecord& epoch, Failure outcome);
   void told(Rank origin, Rank target, wire::ReportId report);
   void repairing(const EpochRecord& epoch, wire::ReportId through);
   Question ask(Rank target) { return {target, ++moment_}; }
   void answered(const Question& question);
 
+  // From ranks in gates. `before` is empty for a put, and `after` if nothing is written.
+  wire::Gate& gate_of(Rank rank) { return *targets_[rank].gate; }
+  std::vector<std::uint64_t> load(Rank rank, std::span<const Run> runs);
+  void applied_in_gate(const OperationRecord& operation, std::span<const std::uint64_t> before,
+                       std::span<const std::uint64_t> after);
+  void store(const OperationRecord& operation, std::size_t index, std::uint64_t value);
+
   // From engines.
   std::unique_ptr<protocol::Memory> open_memory(Rank rank);
   void owner_ended(Rank rank) { targets_[rank].lost = true; }
+  bool is_lost(Rank rank) { return targets_[rank].lost; }
   void lock_event(const protocol::LockEvent& event);
 
   // No running rank has been blocked for longer than the faults allow.
@@ -113,10 +125,12 @@ class LockChecker {
   };
 
   struct Target {
-    std::array<std::uint64_t, kCells> cells{};
+    std::array<std::uint64_t, kCells> cells{};   // as the applied operations leave them
+    std::array<std::uint64_t, kCells> memory{};  // as they have been stored so far
+    std::unique_ptr<wire::Gate> gate;
     std::array<std::vector<const OperationRecord*>, kCells> writers;
-    std::vector<EpochRecord*> acting;  // have acted, and are not superseded
-    Moment newest_start = 0;           // of an epoch that has acted
+    std::vector<EpochRecord*> acting;      // have acted, and are not superseded
+    std::pair<Time, Moment> newest_start;  // of an epoch that has acted
     std::vector<Report> reports;
     wire::ReportId repaired = 0;  // some holder has asked to retire those up to here
     std::map<Rank, wire::ReportId> told;
@@ -127,6 +141,7 @@ class LockChecker {
   OperationRecord& touch(Rank rank, std::span<const Run> runs);
   void check_may_act(const EpochRecord& epoch, Target& target);
   void write(Rank rank, std::span<const Run> runs, const std::byte* packed);
+  void require_stored(Rank rank);
   bool has_excuse(Rank origin, Rank target, Time since) const;
 
   // report_checker.cpp
@@ -136,6 +151,7 @@ class LockChecker {
 
   World& world_;
   Moment moment_ = 0;
+  Time patient_until_{};
   std::deque<EpochRecord> epochs_;
   std::deque<OperationRecord> operations_;
   std::map<Rank, Target> targets_;

@@ -13,9 +13,13 @@ struct Options {
   std::size_t machines = 0;
   std::size_t victims = 1;
   int trials = 10;
+  int seconds = 15;
   std::optional<double> pause;
   std::optional<double> lag;
   bool fatal_errors = false;
+  bool patient = false;
+  bool bypass = false;
+  bool true_time = false;
   bool verbose = false;
 };
 
@@ -32,8 +36,15 @@ Plan draw_plan(const Options& options, Random& random, Statistics& statistics) {
   if (options.scenario == "pauses") {
     return pause_plan(random, options.machines, options.trials, length_or(2));
   }
+  if (options.scenario == "crowd")
+    return crowd_plan(options.machines, length_or(2), options.seconds * 1s);
+  if (options.scenario == "relays") return relay_plan(random, options.machines);
+  if (options.scenario == "flapping")
+    return flapping_plan(random, options.machines, options.trials, length_or(0.4));
   if (options.scenario == "cut-pair") return pair_plan(random, options.machines, length_or(14));
   if (options.scenario == "clock-jump") return jump_plan(random, options.machines, length_or(2));
+  if (options.scenario == "clock-still")
+    return still_plan(random, options.machines, length_or(5.8));
   if (options.scenario == "clock-rate") {
     return rate_plan(random, options.machines, length_or(2), options.lag.value_or(15) / 100);
   }
@@ -55,6 +66,9 @@ int simulate(const Options& options) {
     Random random(seed);
     Plan plan = draw_plan(options, random, statistics);
     if (options.fatal_errors) plan.program = Plan::Program::kFatalErrors;
+    plan.bypasses = options.bypass || seed % 3 == 2;
+    plan.true_time = options.true_time;
+    if (options.patient) plan.window_handler_at = kForever;
     if (options.lag && plan.clock_gains.empty()) vary_clocks(random, plan, *options.lag / 100);
     World world(plan, random, statistics, options.verbose);
     try {
@@ -79,8 +93,9 @@ int simulate(const Options& options) {
 
 int main(int argc, char** argv) try {
   tidelock::simulator::Options options;
-  std::vector<std::string> scenarios{"random",   "quiet",      "pauses",    "deaths",
-                                     "cut-pair", "clock-jump", "clock-rate"};
+  std::vector<std::string> scenarios{"random",   "quiet",      "pauses",     "deaths",
+                                     "cut-pair", "clock-jump", "clock-rate", "clock-still",
+                                     "crowd",    "relays",     "flapping"};
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");
@@ -91,11 +106,16 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(2, 5000));
   app.add_option("--victims", options.victims, "How many machines an outage hits");
   app.add_option("--trials", options.trials, "Pauses and cuts for each seed");
-  app.add_option("--pause", options.pause,
-                 "Seconds of a pause or jump (2), an outage (7) or a cut pair (14)");
+  app.add_option("--seconds", options.seconds, "For how long a crowd begins new epochs");
+  app.add_option(
+      "--pause", options.pause,
+      "Seconds of a pause or jump (2), an outage (7), a cut pair (14), a queue (2) or a gap (0.4)");
   app.add_option("--lag", options.lag, "Percent by which one clock may be slower than another")
       ->check(CLI::Range(0, 90));
   app.add_flag("--fatal-errors", options.fatal_errors, "A rank aborts at its first error");
+  app.add_flag("--patient", options.patient, "No rank sets an error handler on a window");
+  app.add_flag("--bypass", options.bypass, "Short frames travel as datagrams in every seed");
+  app.add_flag("--true-time", options.true_time, "Expect a still clock to be known at once");
   app.add_flag("--verbose", options.verbose, "Print every step that matters");
   CLI11_PARSE(app, argc, argv);
   if (options.scenario != "random" && options.victims >= options.machines) {

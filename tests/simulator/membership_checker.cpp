@@ -215,8 +215,10 @@ void MembershipChecker::check_recovered() {
 void MembershipChecker::check_news() {
   std::set<ContextId> revoked;
   std::set<Rank> failed;
+  bool has_handler = false;
   for (const ModelRank& rank : world_.ranks) {
     if (!rank.is_running() || !is_member(world_.plan.job.machine_of[rank.rank])) continue;
+    has_handler |= !world_.nodes[world_.plan.job.machine_of[rank.rank]].is_patient();
     revoked.insert(rank.revoked().begin(), rank.revoked().end());
     for (const Rank lost : world_.outcome.lost_ranks()) {
       if (rank.knows_failed(lost)) failed.insert(lost);
@@ -231,6 +233,8 @@ void MembershipChecker::check_news() {
       const auto knows = [&](Rank lost) { return rank.knows_failed(lost); };
       require(std::ranges::includes(rank.revoked(), revoked) && std::ranges::all_of(failed, knows),
               "rank {} has missed some news", rank.rank);
+      require(!has_handler || !world_.nodes[world_.plan.job.machine_of[rank.rank]].is_patient(),
+              "the machine of rank {} has not heard of a window's handler", rank.rank);
     }
   });
 }

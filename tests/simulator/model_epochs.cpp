@@ -1,32 +1,24 @@
-// A model rank's epochs: what it sends, and what it makes of the answers.
+// A model rank's program: random epochs, run by the real OriginEpoch.
 #include "simulator/model_rank.hpp"
 #include "simulator/world.hpp"
+#include "wire/ranges.hpp"
 
 namespace tidelock::simulator {
 
+using protocol::OriginEpoch;
 using wire::Purpose;
 
-Outcome ModelRank::obstacle() const {
-  const Rank target = access_.record->target;
-  if (knows_failed(rank) || knows_failed(target)) return Outcome::kTargetFailed;
+protocol::Outlook ModelRank::outlook(Rank target) const {
+  protocol::Outlook outlook{.expelled = knows_failed(rank), .failed = knows_failed(target)};
   const auto machine = machines_.find(world_.plan.job.machine_of[target]);
-  const bool is_live = machine == machines_.end() || machine->second.reach == wire::Reach::kLive;
-  return is_live ? Outcome::kSuccess : Outcome::kUnreachable;
-}
-
-void ModelRank::end_epoch(Outcome outcome) {
-  if (access_.error == Outcome::kSuccess) access_.error = outcome;
+  if (machine == machines_.end()) return outlook;
+  outlook.reach = machine->second.reach;
+  outlook.era = machine->second.era;
+  return outlook;
 }
 
 void ModelRank::follow_news() {
-  if (access_.record == nullptr) return;
-  if (knows_failed(rank)) return end_epoch(Outcome::kLockLost);
-  end_epoch(obstacle());
-  const auto machine = machines_.find(world_.plan.job.machine_of[access_.record->target]);
-  if (machine != machines_.end() && machine->second.era != access_.era) {
-    end_epoch(Outcome::kUnreachable);
-    access_.abandoned = true;
-  }
+  if (record_ != nullptr) post_to_target(epoch().hear(outlook(record_->target)));
 }
 
 void ModelRank::lock() {
@@ -34,124 +26,164 @@ void ModelRank::lock() {
   const Rank target = world_.plan.draw_target(random, rank);
   const auto mode = random.chance(0.7) ? wire::Mode::kExclusive
                                        : random.pick({wire::Mode::kShared, wire::Mode::kSharedAll});
-  const auto machine = machines_.find(world_.plan.job.machine_of[target]);
-  access_ = {.record = &world_.locks.begin_epoch(rank, target, mode),
-             .era = machine == machines_.end() ? 0 : machine->second.era};
-  end_epoch(obstacle());
-  if (access_.error != Outcome::kSuccess) return next(&ModelRank::fail, 30ms);
+  const bool far = world_.plan.job.machine_of[target] != world_.plan.job.machine_of[rank];
+  access_ = &accesses_.try_emplace(target, far).first->second;
+  record_ = &world_.locks.begin_epoch(rank, target, mode);
+  reads_answered_ = 0;
+  repairing_ = false;
+  epoch().open(record_->id, mode, false, outlook(target));
+  if (epoch().failed()) return next(&ModelRank::fail, 30ms);
 
   const std::uint64_t number = ++messages_sent_[target];
-  post_record({sizeof number, wire::Kind::kMessage, rank, target}, wire::bytes_of(number), {});
+  outbox.post({sizeof number, wire::Kind::kMessage, rank, target}, wire::bytes_of(number), {});
   if (random.chance(0.02)) post(rank, wire::RevokeContext{kWindow + 1 + random.below(20)});
-  const bool far = world_.plan.job.machine_of[target] != world_.plan.job.machine_of[rank];
-  post(target,
-       wire::Lock{access_.record->id, kWindow, seen_[target], access_.era, mode, false, far});
-  next(random.chance(0.25) ? &ModelRank::ask_reports : &ModelRank::work);
+  if (!far && !access_->gate && random.chance(0.7)) {
+    post(target, wire::Query{.window = kWindow, .topic = wire::Topic::kGate});
+  }
+  visit_ = {};
+  access_->gate ? lock_in_gate() : begin_work();
 }
+
+void ModelRank::begin_work() {
+  if (!epoch().granted()) announce();
+  next(world_.random.chance(0.25) ? &ModelRank::ask_reports : &ModelRank::work);
+}
+
+void ModelRank::announce() { post_to_target(epoch().announce(access_->gate.has_value())); }
 
 void ModelRank::work() {
   if (world_.random.chance(0.3)) poll();
-  if (access_.error != Outcome::kSuccess) return fail();
+  if (epoch().failed()) return fail();
   const std::uint64_t choice = world_.random.below(10);
-  if (choice < 6 && access_.record->operations.size() < 12) {
-    issue();
-    next(&ModelRank::work);
-  } else if (choice < 8) {
-    sync(Purpose::kFlush, &ModelRank::flushed);
-  } else {
-    access_.record->unlock_sent = true;
-    sync(Purpose::kUnlock, &ModelRank::unlocked);
+  if (choice >= 6 || record_->operations.size() >= 12) {
+    return complete(choice < 8 ? Purpose::kFlush : Purpose::kUnlock);
   }
+  const OperationRecord& operation = world_.locks.draw_operation(*record_);
+  if (access_->gate && epoch().may_use_gate()) return begin_visit(operation);
+  send(operation);
+  next(&ModelRank::work);
 }
 
-void ModelRank::issue() {
-  const OperationRecord& operation = world_.locks.draw_operation(*access_.record);
+std::vector<std::byte> ModelRank::body_of(const OperationRecord& operation) const {
+  const wire::Operation head{record_->id, static_cast<std::uint32_t>(operation.runs.size()),
+                             operation.action, Element::kUint64, Operator::kSum};
   const std::vector<std::uint64_t> operand = operation.operand();
-  std::vector<std::byte> tail(sizeof operation.runs + operand.size() * sizeof operand[0]);
-  std::ranges::copy(std::as_bytes(std::span(operand)), wire::put(tail.data(), operation.runs));
-  post(access_.record->target,
-       wire::Operation{access_.record->id, static_cast<std::uint32_t>(operation.runs.size()),
-                       operation.action, Element::kUint64, Operator::kSum},
-       tail);
-  ++access_.issued;
+  std::vector<std::byte> body(sizeof head + sizeof operation.runs + operand.size() * kCellBytes);
+  std::ranges::copy(std::as_bytes(std::span(operand)),
+                    wire::put(wire::put(body.data(), head), operation.runs));
+  return body;
 }
 
-void ModelRank::sync(Purpose purpose, Step step) {
-  post(access_.record->target, wire::Sync{access_.record->id, ++access_.issued, purpose});
-  if (purpose == Purpose::kFlush)
-    access_.record->flushes.push_back(access_.record->operations.size());
-  await([this] { return access_.acked == access_.issued || access_.error != Outcome::kSuccess; },
-        step);
+void ModelRank::send(const OperationRecord& operation) {
+  announce();
+  const std::vector<std::byte> body = body_of(operation);
+  outbox.post(
+      {static_cast<std::uint32_t>(body.size()), wire::Kind::kOperation, rank, record_->target},
+      body);
+  epoch().spend(wire::record_bytes(body.size()));
+  if (operation.action != wire::Action::kGet) epoch().wrote();
 }
 
-void ModelRank::flushed() {
-  next(access_.error == Outcome::kSuccess ? &ModelRank::confirm : &ModelRank::fail);
+void ModelRank::complete(Purpose purpose) {
+  if (purpose == Purpose::kFlush) record_->flushes.push_back(record_->operations.size());
+  record_->unlock_sent = purpose == Purpose::kUnlock;
+  if (access_->gate && !repairing_) {
+    poll();
+    if (epoch().complete_in(*access_->gate, purpose)) {
+      call_ = epoch().call(purpose);
+      return succeed();
+    }
+  }
+  complete_by_engine(purpose);
+}
+
+void ModelRank::complete_by_engine(Purpose purpose) {
+  announce();
+  post_to_target(epoch().sync(purpose));
+  call_ = epoch().call(purpose);
+  await([this] { return epoch().has_reached(call_.ticket); }, &ModelRank::conclude);
+}
+
+void ModelRank::conclude() {
+  const OriginEpoch::Verdict verdict = epoch().conclude(call_, 0);
+  require(verdict != OriginEpoch::Verdict::kRejected, "rank {} had a sound operation rejected",
+          rank);
+  if (verdict == OriginEpoch::Verdict::kConfirm) return next(&ModelRank::confirm);
+  verdict == OriginEpoch::Verdict::kSuccess ? succeed() : fail();
 }
 
 void ModelRank::confirm() {
-  post(access_.record->target, wire::Confirm{access_.record->id, access_.issued});
-  access_.record->confirmed = access_.record->operations.size();
-  access_.confirm_position = posted_;
+  post(record_->target, epoch().confirmation(call_));
+  record_->confirmed = record_->operations.size();
+  confirm_position_ = outbox.posted();
   next(&ModelRank::check_revocations);
 }
 
 void ModelRank::check_revocations() {
-  if (revocations_ <= revocations_heard_) return flush_returns();
-  await([this, due = revocations_] { return revocations_heard_ >= due; },
-        &ModelRank::flush_returns);
+  if (outbox.revocations <= revocations_heard_) return confirmed();
+  world_.statistics.count("flushes that raced a revocation");
+  await([this, due = outbox.revocations] { return revocations_heard_ >= due; },
+        &ModelRank::confirmed);
 }
 
-void ModelRank::flush_returns() {
-  if (access_.cut) world_.statistics.count("flushes that raced a revocation");
-  if (access_.cut && access_.confirm_position > *access_.cut) {
-    access_.record->confirmed = access_.record->saved;
-    return fail();
+void ModelRank::confirmed() {
+  if (epoch().confirmed(call_, confirm_position_)) return succeed();
+  record_->confirmed = record_->saved;
+  fail();
+}
+
+void ModelRank::succeed() {
+  record_->confirmed = record_->operations.size();
+  world_.locks.saved(*record_, reads_answered_);
+  if (call_.purpose == Purpose::kUnlock) {
+    world_.statistics.count("epochs completed");
+    return next(&ModelRank::end_epoch, 0s);
   }
-  world_.locks.saved(*access_.record, access_.reads_answered);
-  if (!std::exchange(access_.repairing, false) || access_.error != Outcome::kSuccess) {
+  const auto repair = epoch().repair();
+  if (!std::exchange(repairing_, false) || !repair || epoch().failed()) {
     return next(&ModelRank::work);
   }
-  post(access_.record->target, wire::Repair{access_.record->id, access_.counted});
-  world_.locks.repairing(*access_.record, access_.counted);
-  sync(Purpose::kFlush, &ModelRank::flushed);
+  post(record_->target, *repair);
+  world_.locks.repairing(*record_, repair->through);
+  complete_by_engine(Purpose::kFlush);
 }
 
-void ModelRank::unlocked() {
-  const bool answered = access_.acked == access_.issued;
-  if (answered ? access_.kept : access_.abandoned) {
-    post(access_.record->target, wire::Sync{access_.record->id, access_.issued,
-                                            answered ? Purpose::kRelease : Purpose::kAbandon});
+void ModelRank::close() {
+  if (access_->gate) epoch().leave(*access_->gate);
+  const bool urgent = epoch().holds_up_others();
+  if (const auto release = epoch().close()) {
+    post(record_->target, *release);
+    access_->last_record = outbox.posted();
+    if (urgent) hurry();
   }
-  if (!answered) return fail();
-  world_.locks.saved(*access_.record, access_.reads_answered);
-  world_.statistics.count("epochs completed");
-  access_ = {};
+  record_ = nullptr;
+  question_.reset();
+}
+
+void ModelRank::end_epoch() {
+  close();
   next(&ModelRank::idle);
 }
 
 void ModelRank::ask_reports() {
-  EpochRecord& epoch = *access_.record;
-  access_.question = world_.locks.ask(epoch.target);
-  post(epoch.target, wire::Sync{epoch.id, ++access_.issued, Purpose::kProgress});
-  post(epoch.target, wire::Query{epoch.id, epoch.id, kWindow, wire::Topic::kReports});
-  await([this] { return !access_.question || access_.error != Outcome::kSuccess; },
-        &ModelRank::reports_counted);
+  question_ = world_.locks.ask(record_->target);
+  announce();
+  if (!epoch().granted()) post_to_target(epoch().sync(Purpose::kProgress));
+  post(record_->target, wire::Query{record_->id, record_->id, kWindow, wire::Topic::kReports});
+  await([this] { return !question_ || epoch().failed(); }, &ModelRank::reports_counted);
 }
 
 void ModelRank::reports_counted() {
-  if (access_.error != Outcome::kSuccess) return fail();
-  access_.repairing =
-      access_.counted != 0 && access_.record->exclusive && world_.random.chance(0.3);
-  if (!access_.repairing) return next(&ModelRank::work);
-  sync(Purpose::kFlush, &ModelRank::flushed);
+  if (epoch().failed()) return fail();
+  repairing_ = epoch().repair() && record_->exclusive && world_.random.chance(0.3);
+  repairing_ ? complete(Purpose::kFlush) : next(&ModelRank::work);
 }
 
 void ModelRank::fail() {
-  const Rank target = access_.record->target;
-  seen_[target] = std::max(seen_[target], access_.unseen);
-  world_.locks.told(rank, target, seen_[target]);
-  world_.locks.failed(*access_.record, access_.error);
-  access_ = {};
+  const protocol::Failure failure = epoch().tell();
+  world_.locks.told(rank, record_->target, epoch().lock().seen);
+  world_.locks.failed(*record_, failure);
+  close();
   if (world_.plan.program != Plan::Program::kFatalErrors) return next(&ModelRank::idle);
   const std::string reason = fmt::format("rank {} met a fatal error", rank);
   world_.outcome.rank_aborting(reason);
@@ -163,46 +195,51 @@ void ModelRank::hear_reply(const wire::Record& record) {
   using wire::Kind;
   const Kind kind = record.header.kind;
   if (kind == Kind::kRevoked) ++revocations_heard_;
-  if (access_.record == nullptr || record.as<wire::EpochId>() != access_.record->id) return;
+  if (kind == Kind::kGeometry) return hear_geometry(record);
+  if (record_ == nullptr || record.as<wire::EpochId>() != record_->id) return;
   if (kind == Kind::kRevoked) {
-    access_.cut = record.as<wire::Revoked>().value().cut;
-    return end_epoch(Outcome::kLockLost);
-  }
-  if (access_.error != Outcome::kSuccess) return;
-  if (kind == Kind::kAck) {
-    const auto ack = record.as<wire::Ack>().value();
-    require(ack.rejected == 0, "a sound operation of rank {} was rejected", rank);
-    access_.acked = ack.ticket;
-    access_.kept = ack.kept != 0;
-  } else if (kind == Kind::kData) {
+    epoch().hear(record.as<wire::Revoked>().value());
+  } else if (kind == Kind::kAck) {
+    epoch().hear(record.as<wire::Ack>().value());
+  } else if (kind == Kind::kOver) {
+    epoch().hear(record.as<wire::Over>().value());
+  } else if (kind == Kind::kData && !epoch().failed()) {
     Bytes data = record.body;
     if (wire::take<wire::Data>(data).value().valid == 0) return;
-    world_.locks.fetched(*access_.record, access_.reads_answered++, data);
-  } else if (kind == Kind::kReport) {
+    world_.locks.fetched(*record_, reads_answered_++, data);
+  } else if (kind == Kind::kReport && !epoch().failed()) {
     hear_report(record.body);
-  } else if (kind == Kind::kGeometry) {
-    end_epoch(Outcome::kTargetFailed);
-  } else if (kind == Kind::kOver) {
-    const auto over = record.as<wire::Over>().value();
-    access_.unseen = over.newest;
-    end_epoch(static_cast<Outcome>(over.ending));
   }
+}
+
+void ModelRank::hear_geometry(const wire::Record& record) {
+  const auto geometry = record.as<wire::Geometry>().value();
+  const Rank target = record.header.source;
+  if (geometry.size < 0) {
+    failed_.insert(target);
+    return follow_news();
+  }
+  const std::vector<ModelRank*>& neighbours = node_.ranks;
+  const auto seat =
+      static_cast<std::size_t>(std::ranges::find(neighbours, this) - neighbours.begin());
+  std::optional<protocol::GateUser>& gate = accesses_.at(target).gate;
+  if (!gate) gate.emplace(world_.locks.gate_of(target), geometry.gate, seat);
 }
 
 void ModelRank::hear_report(Bytes body) {
   const auto head = wire::take<wire::Report>(body).value();
-  Question& question = access_.question.value();
+  Question& question = question_.value();
   if (head.report != 0) {
     HeardReport& report = question.answer.emplace_back(HeardReport{head});
-    while (const auto range = wire::take<wire::Range>(body)) report.ranges.push_back(*range);
-    access_.counted = head.report;
+    wire::RangeList ranges;
+    ranges.append(body);
+    ranges.visit(ranges.size(), [&](auto, auto range) { report.ranges.push_back(range); });
     return;
   }
-  const Rank target = access_.record->target;
-  seen_[target] = std::max(seen_[target], access_.counted);
-  world_.locks.told(rank, target, seen_[target]);
+  if (!question.answer.empty()) epoch().counted(question.answer.back().head.report);
+  world_.locks.told(rank, record_->target, epoch().lock().seen);
   world_.locks.answered(question);
-  access_.question.reset();
+  question_.reset();
 }
 
 }  // namespace tidelock::simulator

@@ -27,7 +27,7 @@ void ModelRank::start() {
     post(rank, wire::Note{wire::Milestone::kTolerant});
     post(rank, wire::Note{wire::Milestone::kNoticed});
   }
-  node_.run([this] { drain(node_.machine()); });
+  node_.run([this] { drain(); });
   next(&ModelRank::idle);
 }
 
@@ -47,7 +47,8 @@ void ModelRank::end_process(int wait_status) {
   if (std::exchange(ended_, true)) return;
   world_.scheduler.after(world_.random.between(0s, 1ms), [=, this] {
     node_.run([=, this] {
-      drain(node_.machine());
+      node_.machine().data().close_outbox(node_.machine().turn(), rank);
+      node_.machine().settle();
       world_.locks.owner_ended(rank);
       world_.outcome.rank_ended(rank, wait_status, node_.machine().rank_finalized(rank));
       node_.machine().rank_ended(rank, wait_status);
@@ -77,36 +78,19 @@ void ModelRank::resume(bool visibly) {
   });
 }
 
-void ModelRank::post_record(const wire::Header& header, Bytes body, Bytes tail) {
-  std::byte* place =
-      wire::start_record(outbox_.extend(wire::record_bytes(header.body_bytes)), header);
-  std::ranges::copy(tail, std::ranges::copy(body, place).out);
-  ++posted_;
-}
-
 void ModelRank::hurry() {
-  world_.scheduler.after(20us, [this] { node_.run([this] { drain(node_.machine()); }); });
+  world_.scheduler.after(20us, [this] { node_.run([this] { drain(); }); });
 }
 
-void ModelRank::drain(protocol::Machine& machine) {
-  if (outbox_.empty()) return;
-  const Buffer records = std::exchange(outbox_, {});
-  Bytes rest = records.view();
-  while (const auto record = wire::take_record(rest)) {
-    require(machine.from_rank(rank, record), "the engine refused a record of rank {}", rank);
-    ++drained_;
-  }
-}
-
-std::uint64_t ModelRank::cut(protocol::Machine& machine) {
-  ++revocations_;
-  drain(machine);
-  return drained_;
+void ModelRank::drain() {
+  protocol::Machine& machine = node_.machine();
+  machine.data().drain(machine.turn(), rank, protocol::DataPath::Reach::kUntilCongested);
+  require(outbox.refused == 0, "the engine refused a record of rank {}", rank);
 }
 
 std::byte* ModelRank::deliver(std::size_t bytes) {
   if (ended_) inbox_.clear();
-  if (inbox_.empty() && (awaited_ || access_.record == nullptr)) wake_after(20us);
+  if (inbox_.empty() && (awaited_ || record_ == nullptr)) wake_after(20us);
   return inbox_.extend(bytes);
 }
 
@@ -124,7 +108,7 @@ void ModelRank::next(Step step) {
 void ModelRank::await(std::function<bool()> done, Step step) {
   hurry();
   awaited_ = std::move(done);
-  if (access_.record != nullptr) blocked_since_ = world_.scheduler.now();
+  if (record_ != nullptr) blocked_since_ = world_.scheduler.now();
   next(step, 0s);
 }
 
@@ -137,12 +121,12 @@ void ModelRank::wake_after(Time delay) {
 void ModelRank::wake() {
   if (ended_ || halts_ > 0) return;
   const Time now = world_.scheduler.now();
-  if (awaited_ || access_.record == nullptr) poll();
+  if (awaited_ || record_ == nullptr) poll();
   if (awaited_ && !awaited_()) {
     if (!blocked_since_) return;
     if (now - step_at_ >= kNudgeEvery) {
       step_at_ = now;
-      post(access_.record->target, wire::Nudge{});
+      post(record_->target, wire::Nudge{});
     }
     return wake_after(kNudgeEvery);
   }

@@ -1,11 +1,13 @@
-// A rank that runs random epochs. It speaks to its engine as mpi/rma/access.cpp does, in steps
-// between any two of which it can be stopped or killed, and tells the lock checker what it sees.
+// A rank that runs random epochs with the library's own state machines, in steps between any two of
+// which it can be stopped or killed, and tells the lock checker what it sees.
 #pragma once
 
 #include <map>
 #include <set>
 
+#include "harness/memory_outbox.hpp"
 #include "protocol/machine.hpp"
+#include "protocol/origin/origin_epoch.hpp"
 #include "simulator/lock_checker.hpp"
 
 namespace tidelock::simulator {
@@ -26,8 +28,12 @@ class ModelRank {
 
   // The engine's side of the queues.
   std::byte* deliver(std::size_t bytes);
-  void drain(protocol::Machine& machine);
-  std::uint64_t cut(protocol::Machine& machine);
+  harness::MemoryOutbox outbox;
+
+  // The engine's side of a gate.
+  wire::Stage& stage();
+  void finish_step();
+  void lose_core() { visit_.permitted = false; }
 
   bool has_ended() const { return ended_; }
   bool is_running() const;
@@ -44,9 +50,9 @@ class ModelRank {
   // model_rank.cpp
   template <wire::Plain Body>
   void post(Rank to, const Body& body, Bytes tail = {}) {
-    post_record(wire::header_for<Body>(rank, to, tail.size()), wire::bytes_of(body), tail);
+    outbox.post(wire::header_for<Body>(rank, to, tail.size()), wire::bytes_of(body), tail);
   }
-  void post_record(const wire::Header& header, Bytes body, Bytes tail);
+  void drain();
   void hurry();
   void next(Step step, Time delay);
   void next(Step step);
@@ -61,23 +67,49 @@ class ModelRank {
   void exit();
 
   // model_epochs.cpp
+  protocol::OriginEpoch& epoch() { return access_->epoch; }
+  protocol::Outlook outlook(Rank target) const;
+  template <class Body>
+  void post_to_target(const std::optional<Body>& body) {
+    if (body) post(record_->target, *body);
+  }
   void lock();
+  void begin_work();
+  void announce();
   void work();
-  void issue();
-  void sync(wire::Purpose purpose, Step step);
-  void flushed();
+  std::vector<std::byte> body_of(const OperationRecord& operation) const;
+  void send(const OperationRecord& operation);
+  void complete(wire::Purpose purpose);
+  void complete_by_engine(wire::Purpose purpose);
+  void conclude();
   void confirm();
   void check_revocations();
-  void flush_returns();
-  void unlocked();
+  void confirmed();
+  void succeed();
+  void close();
+  void end_epoch();
   void ask_reports();
   void reports_counted();
   void fail();
-  Outcome obstacle() const;
-  void end_epoch(Outcome outcome);
   void hear_reply(const wire::Record& record);
+  void hear_geometry(const wire::Record& record);
   void hear_report(Bytes body);
   void follow_news();
+
+  // model_gate.cpp
+  void lock_in_gate();
+  void finish_lock();
+  void begin_visit(const OperationRecord& operation);
+  void read();
+  void end_read();
+  void enter();
+  void give_up_visit(protocol::GateUser::Answer answer);
+  void prepare();
+  void count_as_applied();
+  void check_permit();
+  void store();
+  void log();
+  void leave();
 
   World& world_;
   Node& node_;
@@ -86,10 +118,6 @@ class ModelRank {
   int stops_ = 0;
 
   Buffer inbox_;
-  Buffer outbox_;
-  std::uint64_t posted_ = 0;  // records
-  std::uint64_t drained_ = 0;
-  std::uint64_t revocations_ = 0;
   std::uint64_t revocations_heard_ = 0;
 
   Step step_ = nullptr;
@@ -104,26 +132,44 @@ class ModelRank {
   bool all_finalized_ = false;
   std::map<Rank, std::uint64_t> messages_sent_;
   std::map<Rank, std::uint64_t> messages_received_;
-  std::map<Rank, wire::ReportId> seen_;
+
+  struct Access {
+    explicit Access(bool far) : epoch(kWindow, far) {}
+
+    protocol::OriginEpoch epoch;
+    std::optional<protocol::GateUser> gate;
+    std::uint64_t last_record = 0;
+  };
+  std::map<Rank, Access> accesses_;
+  std::unique_ptr<wire::Stage> stage_;
 
   // Of the open epoch.
-  struct Access {
-    EpochRecord* record = nullptr;
-    std::uint32_t era = 0;
-    Outcome error = Outcome::kSuccess;
-    wire::Ticket issued = 0;
-    wire::Ticket acked = 0;
-    std::size_t reads_answered = 0;
-    std::uint64_t confirm_position = 0;
-    std::optional<std::uint64_t> cut;
-    wire::ReportId unseen = 0;
-    wire::ReportId counted = 0;
-    bool repairing = false;
-    bool kept = false;
-    bool abandoned = false;
-    std::optional<Question> question;
+  Access* access_ = nullptr;
+  EpochRecord* record_ = nullptr;
+  protocol::OriginEpoch::Call call_;
+  std::size_t reads_answered_ = 0;
+  std::uint64_t confirm_position_ = 0;
+  bool repairing_ = false;
+  std::optional<Question> question_;
+
+  // Of one lock or operation in a gate.
+  struct Visit {
+    const OperationRecord& operation() const { return *operations[step]; }
+
+    std::vector<const OperationRecord*> operations;
+    std::vector<Run> runs;  // of them all
+    std::size_t step = 0;
+    wire::Stage::Progress progress;
+    bool counted = false;  // the Stage has that progress
+    int tries = 0;
+    bool inside = false;
+    bool permitted = false;  // it has passed the check, and not lost its core since
+    std::optional<protocol::GateUser::Reading> reading;
+    std::vector<std::uint64_t> before;
+    std::vector<std::uint64_t> after;
+    std::size_t stored = 0;
   };
-  Access access_;
+  Visit visit_;
 };
 
 }  // namespace tidelock::simulator

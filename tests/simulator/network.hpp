@@ -16,15 +16,20 @@ class Network {
   void end(const Fault& fault) { std::erase(faults_, &fault); }
 
   // Nothing if the packet is lost.
-  std::optional<Time> transit(MachineId from, MachineId to, bool is_stream) {
-    Time delay = random_.between(400us, 900us) + lateness();
+  std::optional<Time> transit(MachineId from, MachineId to, bool is_stream, std::size_t bytes = 0) {
+    if (!is_stream && plan_.gag.stops(from, to, scheduler_.now())) return std::nullopt;
+    const std::optional<Time> leaving = pass_through(from, bytes);
+    if (!leaving) return std::nullopt;
+    Time delay = *leaving + random_.between(400us, 900us) + lateness();
     for (const Fault* fault : faults_) {
       if (fault->blocks(from, to, is_stream)) return std::nullopt;
       if (fault->kind == Fault::Kind::kLoss && random_.chance(0.2)) return std::nullopt;
       if (fault->kind == Fault::Kind::kDelay) delay += random_.between(0s, 400ms);
     }
     if (random_.chance(plan_.loss)) return std::nullopt;
-    return plan_.cold_links ? delay + warm_up(from, to) : delay;
+    const std::optional<Time> arriving = pass_through(to, bytes);
+    if (!arriving) return std::nullopt;
+    return delay + *arriving + (plan_.cold_links ? warm_up(from, to) : 0s);
   }
 
   // What a busy core adds.
@@ -38,6 +43,17 @@ class Network {
     Time ready{};
   };
 
+  // Each machine has one queue for all that it sends and receives, and drops what does not fit.
+  std::optional<Time> pass_through(MachineId machine, std::size_t bytes) {
+    const Plan::Bandwidth& bandwidth = plan_.bandwidth;
+    const Time now = scheduler_.now();
+    Time& busy_until = busy_until_[machine];
+    if (busy_until - now > bandwidth.longest_queue) return std::nullopt;
+    busy_until = std::max(busy_until, now) + bandwidth.per_packet +
+                 bandwidth.per_byte * static_cast<std::int64_t>(bytes);
+    return busy_until - now;
+  }
+
   Time warm_up(MachineId from, MachineId to) {
     const Time now = scheduler_.now();
     Link& link = links_[std::uint64_t{std::min(from, to)} << 32 | std::max(from, to)];
@@ -49,6 +65,7 @@ class Network {
   const Scheduler& scheduler_;
   Random& random_;
   std::vector<const Fault*> faults_;
+  std::vector<Time> busy_until_ = std::vector<Time>(plan_.job.machines.size());
   std::unordered_map<std::uint64_t, Link> links_;
 };
 

@@ -23,26 +23,29 @@ Node::Node(World& world, MachineId machine_id)
       clock_offset_(world.random.between(1s, 1000h)),
       clock_drift_(draw_drift(world, id)),
       connections_(world, *this),
-      machine_(world.plan.job, id, *this, clock()) {}
+      machine_(world.plan.job, id, world.plan.one_core ? 1 : 1 + id % 3, *this, connections_),
+      membership_(machine_.ask_membership([](const protocol::Membership& all) { return &all; })) {}
 
-Time Node::clock() const {
+Time Node::read_clock() const {
   const Time now = world_.scheduler.now();
   return clock_offset_ + now + now * clock_drift_ / 1'000'000;
 }
 
+Time Node::known_time() const { return world_.scheduler.now() - unknown_; }
+
 void Node::start() {
   run([this] { connections_.tick(); });
-  world_.scheduler.after(world_.random.between(0s, protocol::Machine::kTick), [this] { tick(); });
+  world_.scheduler.after(world_.random.between(0s, timing::kTick), [this] { tick(); });
 }
 
 void Node::tick() {
   run([this] {
     world_.statistics.note_burst(std::exchange(sent_since_tick_, 0));
-    for (ModelRank* rank : ranks) rank->drain(machine_);
+    machine_.beat();
     machine_.tick();
     connections_.tick();
     // The real loop sleeps in whole milliseconds, and never catches up.
-    const Time gap = protocol::Machine::kTick + world_.random.between(0s, 1ms);
+    const Time gap = timing::kTick + world_.random.between(0s, 1ms);
     world_.scheduler.after(gap + world_.network.lateness(), [this] { tick(); });
   });
 }
@@ -52,9 +55,19 @@ void Node::run(const Scheduler::Task& task) {
   if (in_engine_) return world_.scheduler.after(0s, [=, this] { run(task); });
   if (pauses_ > 0) return waiting_.push_back([=, this] { run(task); });
   in_engine_ = true;
-  machine_.set_clock(clock());
   task();
-  machine_.flush();
+  do {
+    has_errands_ = false;
+    machine_.settle();
+  } while (has_errands_);
+  if (machine_.data().has_chores() && !std::exchange(chore_due_, true)) {
+    world_.scheduler.after(world_.random.between(0s, 1ms), [this] {
+      run([this] {
+        chore_due_ = false;
+        machine_.data().do_chore(machine_.turn());
+      });
+    });
+  }
   in_engine_ = false;
   if (verdict_) exit();
 }
@@ -67,8 +80,18 @@ void Node::when_running(const Scheduler::Task& task) {
   }
 }
 
+void Node::pause(bool still_clock) {
+  ++pauses_;
+  if (still_clock && still_pauses_++ == 0) still_since_ = world_.scheduler.now();
+}
+
 // A woken machine finds everything at once, and takes it in any order.
-void Node::resume() {
+void Node::resume(bool still_clock) {
+  if (still_clock && --still_pauses_ == 0) {
+    const Time stood = world_.scheduler.now() - still_since_;
+    clock_offset_ -= stood + stood * clock_drift_ / 1'000'000;
+    if (!world_.plan.true_time) unknown_ += stood;
+  }
   if (--pauses_ > 0) return;
   for (Scheduler::Task& task : std::exchange(waiting_, {})) {
     world_.scheduler.after(world_.random.between(0s, 2ms), std::move(task));
@@ -83,13 +106,14 @@ void Node::crash(bool kernel_survives) {
 
 void Node::dismiss_ranks() {
   world_.scheduler.trace("m{} dismisses its ranks", id);
+  world_.outcome.ranks_dismissed(id);
   for (ModelRank* rank : ranks) rank->dismiss();
 }
 
 void Node::exit() {
   world_.outcome.job_ended(id, *verdict_);
   for (MachineId other = 0; other < world_.nodes.size(); ++other) {
-    if (machine().membership().must_reset_on_leaving(other)) connections_.drop(other);
+    if (membership().must_reset_on_leaving(other)) connections_.drop(other);
   }
   connections_.abandon_handshakes();
   crash(true);
@@ -98,28 +122,30 @@ void Node::exit() {
 void Node::send_datagram(MachineId to, Bytes payload) {
   require(++sent_since_tick_ <= kStorm, "m{} is in a storm of datagrams", id);
   world_.statistics.note_datagram(id, to, payload.size(), world_.scheduler.now());
-  const auto delay = world_.network.transit(id, to, false);
+  const auto delay = world_.network.transit(id, to, false, payload.size());
   if (!delay) return;
-  world_.scheduler.after(*delay, [&node = world_.nodes[to], from = id,
-                                  bytes = std::vector(payload.begin(), payload.end())]() mutable {
-    node.take_datagram(from, std::move(bytes));
+  Datagram datagram{id, {payload.begin(), payload.end()}, known_time()};
+  world_.scheduler.after(*delay, [&node = world_.nodes[to], sent = std::move(datagram)]() mutable {
+    node.take_datagram(std::move(sent));
   });
 }
 
-void Node::take_datagram(MachineId from, std::vector<std::byte> payload) {
+void Node::take_datagram(Datagram datagram) {
   if (gone_ || datagrams_.size() == kDatagramBuffer) return;
-  datagrams_.emplace_back(from, std::move(payload));
+  datagrams_.push_back(std::move(datagram));
   if (datagrams_.size() > 1) return;
   run([this] {
     for (; !datagrams_.empty(); datagrams_.pop_front()) {
-      machine_.datagram(datagrams_.front().first, datagrams_.front().second);
+      const Datagram& next = datagrams_.front();
+      unknown_ = std::min(unknown_, world_.scheduler.now() - next.sent);
+      machine_.datagram(next.from, next.payload);
     }
   });
 }
 
 std::byte* Node::deliver(Rank rank, std::size_t bytes) { return world_.ranks[rank].deliver(bytes); }
 
-std::uint64_t Node::cut(Rank rank) { return world_.ranks[rank].cut(machine_); }
+protocol::Outbox& Node::outbox(Rank rank) { return world_.ranks[rank].outbox; }
 
 std::unique_ptr<protocol::Memory> Node::open_memory(Rank rank, const wire::Expose& /*window*/) {
   return world_.locks.open_memory(rank);

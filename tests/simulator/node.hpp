@@ -17,18 +17,21 @@ class Node final : protocol::Machine::Host {
   // The same for a rank of this machine, which needs no engine to run.
   void when_running(const Scheduler::Task& task);
 
-  void pause() { ++pauses_; }
-  void resume();
+  void pause(bool still_clock);
+  void resume(bool still_clock);
   void crash(bool kernel_survives);
   void jump_clock(Time step) { clock_offset_ += step; }
 
   bool is_gone() const { return gone_; }
   bool is_running() const { return !gone_ && pauses_ == 0; }
+  bool is_patient() const { return !gone_ && membership().is_patient(); }
+  // The true time, less what has passed with a still clock and no datagram has told of since.
+  Time known_time() const;
   protocol::Machine& machine() { return machine_; }
-  std::vector<MachineId> lifelines() const { return machine_.membership().lifelines(); }
-  protocol::MachineState state_of(MachineId other) const {
-    return machine_.membership().state(other);
-  }
+  std::vector<MachineId> lifelines() const { return membership().lifelines(); }
+  protocol::MachineState state_of(MachineId other) const { return membership().state(other); }
+  // There is one thread, so it needs no lock.
+  const protocol::Membership& membership() const { return *membership_; }
   Connections& connections() { return connections_; }
 
   const MachineId id;
@@ -36,10 +39,13 @@ class Node final : protocol::Machine::Host {
 
  private:
   std::byte* deliver(Rank rank, std::size_t bytes) override;
-  std::uint64_t cut(Rank rank) override;
+  protocol::Outbox& outbox(Rank rank) override;
+  void publish(Rank /*rank*/) override {}
+  void chores_waiting() override {}
+  void errands_waiting() override { has_errands_ = true; }
+  Time read_clock() const override;
   std::unique_ptr<protocol::Memory> open_memory(Rank rank, const wire::Expose& window) override;
   void send_datagram(MachineId to, Bytes payload) override;
-  void link_ready(MachineId peer) override { connections_.write(peer); }
   void rank_attached(Rank /*rank*/, std::int64_t /*pid*/) override {}
   void machine_changed(MachineId machine, protocol::MachineState state) override;
   void rank_failed(const protocol::RankEnd& end) override;
@@ -47,23 +53,34 @@ class Node final : protocol::Machine::Host {
   void dismiss_ranks() override;
   void job_ended(const protocol::Verdict& verdict) override { verdict_ = verdict; }
 
-  Time clock() const;
+  struct Datagram {
+    MachineId from;
+    std::vector<std::byte> payload;
+    Time sent;  // as far as the sender knew
+  };
+
   void tick();
-  void take_datagram(MachineId from, std::vector<std::byte> payload);
+  void take_datagram(Datagram datagram);
   void exit();
 
   World& world_;
   Time clock_offset_;
   const std::int64_t clock_drift_;  // in parts per million
   int pauses_ = 0;
+  int still_pauses_ = 0;
+  Time still_since_{};
+  Time unknown_{};  // see known_time()
   int sent_since_tick_ = 0;
   bool gone_ = false;
   bool in_engine_ = false;
+  bool has_errands_ = true;
+  bool chore_due_ = false;
   std::vector<Scheduler::Task> waiting_;
-  std::deque<std::pair<MachineId, std::vector<std::byte>>> datagrams_;
+  std::deque<Datagram> datagrams_;
   std::optional<protocol::Verdict> verdict_;
   Connections connections_;
   protocol::Machine machine_;
+  const protocol::Membership* membership_;
 };
 
 }  // namespace tidelock::simulator

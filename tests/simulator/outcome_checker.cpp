@@ -59,6 +59,10 @@ void OutcomeChecker::finalize_returned(Rank rank) {
   }
 }
 
+void OutcomeChecker::ranks_dismissed(MachineId machine) {
+  farewell_ends_[machine] = world_.scheduler.now() + timing::kFarewellLimit;
+}
+
 void OutcomeChecker::job_ended(MachineId machine, const Verdict& verdict) {
   const Node& node = world_.nodes[machine];
   world_.scheduler.trace("m{} exits with {}: {}", machine, verdict.status, verdict.reason);
@@ -120,7 +124,11 @@ void OutcomeChecker::check_agreement(MachineId machine, const Verdict& verdict) 
   };
   const Excuses& excuses = world_.excuses;
   for (const auto& [other, exit] : verdicts_) {
-    const auto& [theirs, when] = exit;
+    auto [theirs, when] = exit;
+    // A machine that stays on for a majority chose its reason long before it exits.
+    for (const MachineId each : {machine, other}) {
+      if (farewell_ends_.contains(each)) when = std::min(when, farewell_ends_.at(each));
+    }
     require(theirs.reason == verdict.reason || is_own(machine, verdict) || is_own(other, theirs) ||
                 (verdict.status != 0 && theirs.status != 0 &&
                  (excuses.path_was_disturbed(machine, other, when) ||

@@ -21,6 +21,7 @@ class OutcomeChecker {
   void rank_aborting(const std::string& reason) { aborts_.insert(reason); }
   void rank_finalizing(Rank rank);
   void finalize_returned(Rank rank);
+  void ranks_dismissed(MachineId machine);
   void job_ended(MachineId machine, const protocol::Verdict& verdict);
 
   // Machines that have the verdict fall silent, so other checks stop once there may be one.
@@ -39,6 +40,7 @@ class OutcomeChecker {
   void check_agreement(MachineId machine, const protocol::Verdict& verdict) const;
 
   World& world_;
+  std::map<MachineId, Time> farewell_ends_;  // for one that does not stay on for a majority
   std::set<std::pair<MachineId, Rank>> failures_heard_;
   std::set<Rank> lost_ranks_;
   std::set<Rank> finalizing_;

@@ -40,9 +40,10 @@ std::string Fault::describe() const {
     for_each_machine(set, [&](MachineId machine) { members.push_back(machine); });
     return fmt::format("{}", fmt::join(members, " "));
   };
-  return fmt::format("{}{} for {:.3f} s: machines [{}] others [{}] ranks [{}]",
-                     one_way ? "one-way " : "", kNames[static_cast<int>(kind)], seconds(duration),
-                     list(machines), list(others), fmt::join(ranks, " "));
+  return fmt::format("{}{}{} for {:.3f} s: machines [{}] others [{}] ranks [{}]",
+                     one_way ? "one-way " : "", kNames[static_cast<int>(kind)],
+                     still_clock ? " with a still clock" : "", seconds(duration), list(machines),
+                     list(others), fmt::join(ranks, " "));
 }
 
 Rank Plan::draw_target(Random& random, Rank origin) const {
@@ -134,6 +135,7 @@ Fault random_fault(Random& random, const Plan& plan, Time at) {
   } else if (!fault.is_weather()) {
     fault.machines = random_victims(random, plan);
   }
+  fault.still_clock = fault.stops() && random.chance(0.4);
   return fault;
 }
 
@@ -198,6 +200,9 @@ Plan random_plan(Random& random, std::size_t machines) {
   }
   plan.finish =
       random.chance(0.25) ? plan.faults.back().at + random.between(-20ms, 20ms) : calm + 7s;
+  if (random.chance(0.15)) {
+    plan.window_handler_at = random.chance(0.5) ? kForever : random.between(0s, calm);
+  }
   return plan;
 }
 
@@ -214,6 +219,7 @@ Plan pause_plan(Random& random, std::size_t machines, int trials, Time length) {
                 .duration = length,
                 .machines = random_victims(random, plan),
                 .others = plan.nobody()};
+    fault.still_clock = fault.stops() && trial % 2 == 1;
     if (fault.kind == Kind::kRankPause) fault.ranks = {plan.origins[trial % plan.origins.size()]};
     if (fault.kind == Kind::kLinkCut) {  // the whole network
       fault.machines.set();
@@ -221,6 +227,23 @@ Plan pause_plan(Random& random, std::size_t machines, int trials, Time length) {
     }
     plan.finish = fault.end() + 2500ms;
     plan.faults.push_back(std::move(fault));
+  }
+  return plan;
+}
+
+Plan flapping_plan(Random& random, std::size_t machines, int trials, Time gap) {
+  Plan plan = quiet_plan(machines);
+  plan.origins = plan.targets = plan.job.machine_of;
+  plan.loaded = true;
+  plan.longest_rest = 20ms;
+  plan.finish = random.between(1s, 2s);
+  for (int trial = 0; trial < trials; ++trial) {
+    plan.faults.push_back({.kind = Kind::kCut,
+                           .at = plan.finish,
+                           .duration = 2s,
+                           .machines = plan.nobody().set(1),
+                           .others = plan.nobody()});
+    plan.finish += 2s + gap + random.between(0s, 20ms);
   }
   return plan;
 }
@@ -263,6 +286,37 @@ Plan outage_plan(Random& random, std::size_t machines, std::size_t victims, Kind
   return plan;
 }
 
+Plan crowd_plan(std::size_t machines, Time longest_queue, Time length) {
+  Plan plan = quiet_plan(machines);
+  plan.job.machine_of.clear();
+  // So many targets that the locks are not the limit.
+  for (Rank rank = 0; rank < 8 * (machines - 1); ++rank) {
+    (rank % 2 == 0 ? plan.origins : plan.targets).push_back(rank);
+    plan.job.machine_of.push_back(rank % 2 == 0 ? 1 + rank / 8 : 0);
+  }
+  plan.longest_rest = 0s;
+  plan.one_core = true;
+  plan.waits_are_bounded = false;
+  plan.bandwidth = {.per_packet = 110us, .per_byte = 10ns, .longest_queue = longest_queue};
+  plan.cold_links = machines > 256;
+  plan.finish = length;
+  return plan;
+}
+
+Plan relay_plan(Random& random, std::size_t machines) {
+  Plan plan = crowd_plan(machines, 1s, 0s);
+  plan.waits_are_bounded = true;
+  plan.one_core = random.chance(0.5);
+  plan.job.expel_after = 5s;
+  Time at = 1s;
+  for (int left = random.pick({1, 1, 2}); left > 0; --left, at += random.between(0s, 2s)) {
+    Fault& fault = plan.faults.emplace_back(random_fault(random, plan, at));
+    fault.duration = std::min<Time>(fault.duration, 5s);
+    plan.finish = std::max(plan.finish, at + fault.duration + 1s);
+  }
+  return plan;
+}
+
 Plan pair_plan(Random& random, std::size_t machines, Time length) {
   Plan plan = quiet_plan(machines);
   add_locks(random, plan);
@@ -298,6 +352,31 @@ Plan rate_plan(Random& random, std::size_t machines, Time jump, double lag) {
   const auto sooner = [&](Time time) { return duration_cast<Time>(time * (1 - lag)); };
   cut.duration = sooner(cut.duration);
   plan.faults[1].at = cut.at + sooner(plan.faults[1].at - cut.at);
+  return plan;
+}
+
+Plan still_plan(Random& random, std::size_t machines, Time length) {
+  Plan plan = quiet_plan(machines);
+  add_locks(random, plan);
+  plan.targets.resize(1);
+  plan.longest_rest = 20ms;
+  const MachineId target = plan.targets[0];
+  const MachineId origin = plan.origins[0] = (target + 1 + random.below(machines - 1)) % machines;
+  const Time at = random.between(1s, 2s);
+  plan.faults = {{.kind = Kind::kLinkCut,
+                  .at = at - random.between(0s, 50ms),
+                  .duration = length + random.between(100ms, 300ms),
+                  .machines = plan.nobody().set(origin),
+                  .others = plan.nobody().set(target),
+                  .one_way = true},
+                 {.kind = Kind::kPause,
+                  .at = at,
+                  .duration = length,
+                  .machines = plan.nobody().set(target),
+                  .others = plan.nobody(),
+                  .still_clock = true}};
+  plan.gag = {{origin, target}, at, at + length + 1s};
+  plan.finish = at + length + 3s;
   return plan;
 }
 

@@ -38,11 +38,13 @@ struct Fault {
   MachineSet machines;
   MachineSet others;
   bool one_way = false;
+  bool still_clock = false;  // during a pause or suspension, as under a hypervisor
   std::vector<Rank> ranks;
 
   Time end() const;
   bool hits_ranks() const { return kind <= Kind::kRankHang; }
   bool is_fatal() const { return kind == Kind::kKill || kind == Kind::kPowerLoss; }
+  bool stops() const { return kind == Kind::kPause || kind == Kind::kSuspend; }
   bool is_cut() const { return kind >= Kind::kCut && kind <= Kind::kCutOut; }
   bool hits_links() const { return kind == Kind::kLinkCut || kind == Kind::kStreamCut; }
   bool is_weather() const { return kind >= Kind::kLoss; }
@@ -59,6 +61,8 @@ struct Plan {
 
   Job job;
   Program program = Program::kTolerant;
+  // If set, nobody has an error handler on a window until the first origin sets one, at that time.
+  std::optional<Time> window_handler_at;
   MachineSet nobody() const { return MachineSet(job.machines.size()); }
   std::vector<Rank> origins;  // the ranks that take locks; the rest only serve and finalize
   std::vector<Rank> targets;
@@ -66,6 +70,17 @@ struct Plan {
   Rank grid_width = 0;  // if set, ranks lock their four neighbours on a torus instead of `targets`
   Rank draw_target(Random& random, Rank origin) const;
 
+  bool one_core = false;          // so that each machine sends on one strand
+  bool bypasses = false;          // short frames travel as datagrams, on any link
+  bool waits_are_bounded = true;  // or else the load alone may hold a call up for longer
+
+  // What each machine spends on a packet, whether it sends or receives it.
+  struct Bandwidth {
+    Time per_packet = 5us;
+    Time per_byte = 1ns;
+    Time longest_queue = 1s;
+  };
+  Bandwidth bandwidth;
   double loss = 0;
   bool loaded = false;      // one packet or tick in a hundred is 30 to 70 ms late
   bool cold_links = false;  // the first packet after 30 idle seconds is up to 2 s late
@@ -73,6 +88,18 @@ struct Plan {
   std::map<MachineId, double> clock_gains;  // 0.1 for a clock that runs 10% fast
   // How soon the fastest of those clocks counts off `limit`.
   Time soonest(Time limit) const;
+
+  // For a while, one machine can send another only what their open connections carry.
+  struct Gag {
+    std::pair<MachineId, MachineId> path;
+    Time from{};
+    Time until{};
+    bool stops(MachineId sender, MachineId receiver, Time now) const {
+      return path == std::pair(sender, receiver) && from <= now && now < until;
+    }
+  };
+  Gag gag;
+  bool true_time = false;  // judges a woken machine's epochs by a time that it cannot know
 
   std::vector<Fault> faults;
   Time finish{};  // when the ranks finalize
@@ -84,12 +111,19 @@ Plan quiet_plan(std::size_t machines);
 Plan random_plan(Random& random, std::size_t machines);
 // A busy job on a poor network, with one pause or cut of `length` after another.
 Plan pause_plan(Random& random, std::size_t machines, int trials, Time length);
+// One busy machine is cut off for 2 s again and again, and is back for `gap` in between.
+Plan flapping_plan(Random& random, std::size_t machines, int trials, Time gap);
 // Four ranks on each machine exchange halos on a poor network, while `victims` machines lose power,
 // one after another.
 Plan deaths_plan(Random& random, std::size_t machines, std::size_t victims);
 // `victims` machines suffer one fault together. They are neighbours, which is the hardest case.
 Plan outage_plan(Random& random, std::size_t machines, std::size_t victims, Fault::Kind kind,
                  Time length);
+// Four ranks on each machine use one other machine as fast as they can, from the same instant on.
+// All have one slow core, and packets can queue for `longest_queue`.
+Plan crowd_plan(std::size_t machines, Time longest_queue, Time length);
+// The same with faults, once relays have taken up their work.
+Plan relay_plan(Random& random, std::size_t machines);
 // The path between a rank's machine and its target's is cut, one way or both, and no other is.
 Plan pair_plan(Random& random, std::size_t machines, Time length);
 // A machine cannot be heard. Its clock jumps just as it gives up on the rest, and then the cut
@@ -97,6 +131,9 @@ Plan pair_plan(Random& random, std::size_t machines, Time length);
 Plan jump_plan(Random& random, std::size_t machines, Time jump);
 // The same, and the other clocks run slower than that machine's by the fraction `lag`.
 Plan rate_plan(Random& random, std::size_t machines, Time jump, double lag);
+// A target's machine is paused with its clock, while a request is on its way there. The request
+// arrives soon after the machine has woken.
+Plan still_plan(Random& random, std::size_t machines, Time length);
 // Gives the machines of any plan clocks whose rates differ by up to the fraction `lag`.
 void vary_clocks(Random& random, Plan& plan, double lag);
 

@@ -5,6 +5,7 @@ namespace tidelock::simulator {
 namespace {
 
 constexpr Time kFirstBackoff = 200ms;
+constexpr Time kLongestTimeout = 1s;
 
 }  // namespace
 
@@ -48,20 +49,33 @@ void Socket::transmit(Time backoff) {
   transmitting_ = false;
   const auto peer = peer_.lock();
   for (; !unsent_.empty() && state_ != State::kDead; unsent_.pop_front()) {
-    const auto delay = network_.transit(owner_, peer->owner_, true);
+    const auto delay = network_.transit(owner_, peer->owner_, true, unsent_.front().bytes.size());
     if (!delay) {
       transmitting_ = true;
+      backoff_ = backoff;
       scheduler_.after(backoff, [self = shared_from_this(), backoff] {
         self->transmit(std::min<Time>(2 * backoff, 120s));
       });
       return;
     }
     backoff = kFirstBackoff;
+    if (*delay > kLongestTimeout) repeat_needlessly(*delay, unsent_.front().bytes.size());
     last_arrival_ = std::max(last_arrival_, scheduler_.now() + *delay);
     scheduler_.at(last_arrival_, [peer, segment = std::move(unsent_.front())]() mutable {
       peer->arrive(std::move(segment));
     });
   }
+}
+
+// TCP cannot tell a packet that is this late from one that is lost.
+void Socket::repeat_needlessly(Time delay, std::size_t bytes) {
+  if (std::exchange(repeating_, true)) return;
+  scheduler_.after(kLongestTimeout, [self = shared_from_this(), delay, bytes] {
+    self->repeating_ = false;
+    if (!self->is_open()) return;
+    self->overdue_until_ = self->scheduler_.now() + delay - kLongestTimeout;
+    self->network_.transit(self->owner_, self->peer_.lock()->owner_, true, bytes);
+  });
 }
 
 void Socket::arrive(Segment segment) {

@@ -29,16 +29,19 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void sever();
   void lose_power() { state_ = State::kDead; }
   bool is_open() const { return state_ == State::kOpen; }
-  bool is_backing_off() const { return transmitting_; }
+  bool is_backing_off() const { return transmitting_ || scheduler_.now() < overdue_until_; }
+  bool has_backed_off() const { return transmitting_ && backoff_ > 500ms; }
 
   std::deque<Segment> received;
   std::function<void()> on_readable;
+  bool is_established = false;  // its engine has finished the handshake
 
  private:
   enum class State : std::uint8_t { kOpen, kClosed, kDead };
 
   void push(Segment segment);
   void transmit(Time backoff);
+  void repeat_needlessly(Time delay, std::size_t bytes);
   void arrive(Segment segment);
 
   const MachineId owner_;
@@ -48,6 +51,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
   State state_ = State::kOpen;
   std::deque<Segment> unsent_;
   bool transmitting_ = false;
+  bool repeating_ = false;
+  Time backoff_{};
+  Time overdue_until_{};
   Time last_arrival_{};
 };
 

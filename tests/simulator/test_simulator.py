@@ -5,6 +5,12 @@ import re
 import pytest
 
 
+@pytest.fixture(autouse=True)
+def short_stacks(monkeypatch):
+    """Recording each allocation's stack doubles a sanitized run. Replay a seed to see them."""
+    monkeypatch.setenv("ASAN_OPTIONS", "malloc_context_size=2")
+
+
 def simulate(mpi, *arguments):
     """Returns the output of a run in which no seed broke a promise."""
     return mpi.spawn(mpi.program("simulator/simulator"), *arguments).wait(timeout=900).stdout
@@ -31,6 +37,20 @@ def test_random_faults_break_no_promise(mpi, first):
         "live machines expelled",
         "expelled machines told",
         "news checked",
+        "frames sent as datagrams",
+    ]:
+        assert figure(output, branch) > 0
+
+
+@pytest.mark.parametrize("first", [1, 301])
+def test_faults_inside_gates_break_no_promise(mpi, first):
+    """On two machines, many origins share their target's."""
+    output = simulate(mpi, "--machines", 2, "--seed", first, "--seeds", 300)
+    for branch in [
+        "locks taken in a gate",
+        "writes fenced in a gate",
+        "puts cut short in a gate",
+        "reclaims",
     ]:
         assert figure(output, branch) > 0
 
@@ -40,6 +60,10 @@ def test_random_faults_break_no_promise(mpi, first):
     [
         pytest.param(6834, id="a cut-off machine stays if contact returns"),
         pytest.param(1224097, id="unheard machines do not exit with 0 alone"),
+        pytest.param(611583865, id="a pause does not postdate a first round trip"),
+        pytest.param(770062062, id="a suspension does not use up the hold limit"),
+        pytest.param(780083754, id="a suspension does not hasten an expulsion"),
+        pytest.param(913406881, id="a woken machine abandons a dial whose answer a reset overtook"),
     ],
 )
 def test_seeds_that_once_failed(mpi, seed):
@@ -47,30 +71,51 @@ def test_seeds_that_once_failed(mpi, seed):
     assert figure(simulate(mpi, "--seed", seed), "failures") == 0
 
 
+@pytest.mark.parametrize("seed", [914401512, 914413248])
+def test_a_pause_of_the_last_machine_is_a_suspension_of_the_job(mpi, seed):
+    assert figure(simulate(mpi, "--patient", "--seed", seed), "failures") == 0
+
+
+@pytest.mark.unsanitized
 def test_a_cut_between_one_pair_fails_calls_within_10_s(mpi):
     output = simulate(mpi, "cut-pair", "--machines", 4, "--seeds", 1000)
     assert figure(output, "UNREACHABLE") > 0
     assert 8 < figure(output, "longest call, s", "most") < 10
 
 
+@pytest.mark.unsanitized
 @pytest.mark.parametrize("jump", [[], ["--pause", 0.26]])
 def test_no_abandoned_request_lands_after_a_jump_of_its_origins_clock(mpi, jump):
     output = simulate(mpi, "clock-jump", "--machines", 3, "--seeds", 1500, *jump)
     assert figure(output, "UNREACHABLE") > 0
 
 
+@pytest.mark.unsanitized
 @pytest.mark.parametrize("jump", [0, 2])
 def test_no_abandoned_request_lands_while_clock_rates_differ_by_15_percent(mpi, jump):
     output = simulate(mpi, "clock-rate", "--machines", 3, "--seeds", 1500, "--pause", jump)
     assert figure(output, "UNREACHABLE") > 0
 
 
-def test_an_abandoned_request_lands_if_clock_rates_differ_by_60_percent(mpi):
-    arguments = ["clock-rate", "--machines", 3, "--seeds", 1500, "--lag", 60]
+def test_an_abandoned_request_lands_on_a_woken_machine_that_has_heard_nothing_newer(mpi):
+    arguments = ["clock-still", "--machines", 2, "--seeds", 200, "--true-time"]
     run = mpi.spawn(mpi.program("simulator/simulator"), *arguments).wait(timeout=900, check=False)
     assert "acted after an epoch that began after it had failed" in run.stdout
 
 
+def test_no_abandoned_request_lands_after_a_pause_that_stops_the_targets_clock(mpi):
+    output = simulate(mpi, "clock-still", "--machines", 4, "--seeds", 150)
+    assert figure(output, "UNREACHABLE") > 0
+
+
+@pytest.mark.parametrize("fault", ["freeze", "cut", "cut-in", "cut-out", "cut-pair"])
+def test_a_job_with_no_handler_on_a_window_waits_out_a_silence(mpi, fault):
+    output = simulate(mpi, fault, "--machines", 5, "--seeds", 50, "--patient")
+    assert figure(output, "suspicions") > 0
+    assert not re.search("reclaims|UNREACHABLE|LOCK_LOST", output)
+
+
+@pytest.mark.unsanitized
 @pytest.mark.parametrize("cut", ["cut-in", "cut-out"])
 def test_one_way_cuts_reach_the_report_of_an_abandoned_unlock(mpi, cut):
     output = simulate(mpi, cut, "--machines", 3, "--seeds", 500)
@@ -99,6 +144,24 @@ def test_heartbeats_at_1000_machines_are_few_even_and_small(mpi):
     assert figure(output, "datagrams sent to a machine in a second", "most") <= 30
     assert figure(output, "largest payload of a datagram, bytes", "most") <= 1440
     assert figure(output, "job ended after, s", "most") < 0.02
+
+
+@pytest.mark.unsanitized
+def test_a_target_that_a_crowd_dials_at_once_is_slow_and_not_dead(mpi):
+    output = simulate(mpi, "crowd", "--machines", 1000, "--pause", 0.5, "--seconds", 2)
+    assert figure(output, "dials") < 3000
+    assert "suspicions" not in output
+
+
+def test_relays_take_up_a_crowds_frames(mpi):
+    """Ranks use only one machine, so every further connection is one to a relay."""
+    assert figure(simulate(mpi, "crowd", "--machines", 64, "--seconds", 2), "dials") > 110
+    assert figure(simulate(mpi, "crowd", "--machines", 32, "--seconds", 2), "dials") == 31
+
+
+@pytest.mark.unsanitized
+def test_faults_among_relays_break_no_promise(mpi):
+    assert figure(simulate(mpi, "relays", "--machines", 56, "--seeds", 6), "reclaims") > 0
 
 
 @pytest.mark.unsanitized

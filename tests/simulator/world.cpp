@@ -28,6 +28,11 @@ void World::run() {
       seconds(plan.finish));
   for (Node& node : nodes) node.start();
   for (ModelRank& rank : ranks) rank.start();
+  if (plan.window_handler_at) {
+    scheduler.at(*plan.window_handler_at, [this] { set_window_handler(plan.origins[0]); });
+  } else if (plan.program != Plan::Program::kWithoutMpi) {
+    for (const ModelRank& rank : ranks) set_window_handler(rank.rank);
+  }
   Time last = plan.finish;
   for (const Fault& fault : plan.faults) {
     scheduler.at(fault.at, [&] { begin(fault); });
@@ -44,8 +49,18 @@ void World::run() {
   statistics.end_run();
 }
 
+void World::set_window_handler(Rank rank) {
+  Node& node = nodes[plan.job.machine_of[rank]];
+  node.run([this, &node, rank] {
+    has_window_handler_ = true;
+    const wire::Note note{wire::Milestone::kWindowHandler};
+    node.machine().from_rank(node.machine().turn(),
+                             {wire::header_for<wire::Note>(rank, rank), wire::bytes_of(note)});
+  });
+}
+
 void World::patrol() {
-  locks.check_waits();
+  if (plan.waits_are_bounded) locks.check_waits();
   over_ = std::ranges::all_of(nodes, &Node::is_gone);
   scheduler.after(50ms, [this] { patrol(); });
 }
@@ -65,10 +80,10 @@ void World::begin(const Fault& fault) {
 void World::strike_machine(const Fault& fault, Node& node) {
   if (fault.is_fatal()) {
     node.crash(fault.kind == Kind::kKill);
-  } else if (fault.kind == Kind::kPause || fault.kind == Kind::kSuspend) {
+  } else if (fault.stops()) {
     const Time skew = fault.kind == Kind::kSuspend ? std::min(kSuspensionSkew, fault.duration) : 0s;
-    scheduler.after(random.between(0s, skew), [&] { node.pause(); });
-    scheduler.at(fault.end() + random.between(0s, skew), [&] { node.resume(); });
+    scheduler.after(random.between(0s, skew), [&] { node.pause(fault.still_clock); });
+    scheduler.at(fault.end() + random.between(0s, skew), [&] { node.resume(fault.still_clock); });
   } else if (fault.kind == Kind::kClockJump) {
     node.jump_clock(fault.duration);
   } else if (fault.kind == Kind::kReset) {

@@ -15,9 +15,15 @@ class World {
   static constexpr Time kSuspensionSkew = 300ms;
 
   World(const Plan& run_plan, Random& chance, Statistics& totals, bool verbose);
+  // An engine that goes shuts its gates, and must find nobody running there.
+  ~World() {
+    for (ModelRank& rank : ranks) rank.vanish();
+    nodes.clear();
+  }
 
   // Returns when every machine has exited or died. Throws a Violation.
   void run();
+  bool has_window_handler() const { return has_window_handler_; }
 
   const Plan& plan;
   Random& random;
@@ -35,8 +41,10 @@ class World {
   void begin(const Fault& fault);
   void strike_machine(const Fault& fault, Node& node);
   void strike_rank(const Fault& fault, ModelRank& rank);
+  void set_window_handler(Rank rank);
   void patrol();
 
+  bool has_window_handler_ = false;
   bool over_ = false;
 };
 

@@ -1,41 +1,86 @@
-// What an engine that leaves does to a handshake, over loopback.
+// Handshakes over loopback, with a test that plays the other engine.
 #include "engine/net/connector.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
+#include "wire/record.hpp"
+
 namespace tidelock::engine {
 namespace {
 
-// A dialler uses the connection once it has sent its proof, which may still be on its way.
-TEST(Connector, ResetsAHandshakeThatLacksOnlyItsProof) {
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  auto* name = reinterpret_cast<sockaddr*>(&address);
-  socklen_t size = sizeof address;
-  Fd listener(socket(AF_INET, SOCK_STREAM, 0));
-  ASSERT_EQ(bind(listener.get(), name, size), 0);
-  ASSERT_EQ(listen(listener.get(), 1), 0);
-  ASSERT_EQ(getsockname(listener.get(), name, &size), 0);
+class ConnectorTest : public testing::Test {
+ protected:
+  Fd listen_as(MachineId machine) {
+    sockaddr_in& address = job.machines[machine].address;
+    address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof address;
+    Fd listener(socket(AF_INET, SOCK_STREAM, 0));
+    checked(bind(listener.get(), reinterpret_cast<sockaddr*>(&address), size), "bind");
+    checked(listen(listener.get(), 8), "listen");
+    checked(getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address), &size), "name");
+    return listener;
+  }
 
-  const Key key{};
-  const Hello hello = make_hello(key, Use::kStream, 1, 0, 1);
-  const Fd dialler(socket(AF_INET, SOCK_STREAM, 0));
-  ASSERT_EQ(connect(dialler.get(), name, size), 0);
-  ASSERT_EQ(send(dialler.get(), &hello, sizeof hello, 0), ssize_t{sizeof hello});
-  Challenge challenge;
-  {
-    Poller poller;
-    const Job job{.machines = {{}, {}}};
-    Connector connector(poller, std::move(listener), job, 0, key, {});
-    for (int turn = 0; recv(dialler.get(), &challenge, sizeof challenge, MSG_DONTWAIT) < 0;
-         ++turn) {
-      ASSERT_LT(turn, 500);
+  // Runs the connector until the socket has something to say. Returns the bytes, or minus the
+  // error.
+  ssize_t await(const Fd& socket) {
+    for (int turn = 0; turn < 500; ++turn) {
+      std::array<std::byte, 100> bytes;
+      const ssize_t count = recv(socket.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+      if (count >= 0 || errno != EAGAIN) return count >= 0 ? count : -errno;
       if (poller.wait(20ms)) poller.dispatch();
     }
-    ASSERT_TRUE(genuine(key, hello, challenge));
+    return -ETIMEDOUT;
   }
-  EXPECT_EQ(recv(dialler.get(), &challenge, 1, 0), -1);
-  EXPECT_EQ(errno, ECONNRESET);
+
+  ssize_t answer_to(Bytes greeting) {
+    const Fd dialler(socket(AF_INET, SOCK_STREAM, 0));
+    const sockaddr_in& address = job.machines[0].address;
+    checked(connect(dialler.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+            "connect");
+    checked(send(dialler.get(), greeting.data(), greeting.size(), 0), "send");
+    return await(dialler);
+  }
+
+  static constexpr ssize_t kGreetingBytes = sizeof(Hello) + Envelopes::kOverhead;
+  Poller poller;
+  Job job{.machines = {{}, {}}};
+  int established = 0;
+  std::optional<Connector> connector{
+      std::in_place,
+      poller,
+      listen_as(0),
+      job,
+      0,
+      Key{1},
+      Connector::Handlers{[this](Fd, MachineId, const Hello&) { ++established; }, {}}};
+};
+
+TEST_F(ConnectorTest, AcceptsAGreetingOnceAndOnlyUnderItsKey) {
+  const Hello hello{.dialler = 1};
+  Envelopes genuine(Key{1}, "connection", 1, 2);
+  EXPECT_EQ(answer_to(Envelopes(Key{2}, "connection", 1, 2).wrap(0, wire::bytes_of(hello))),
+            -ECONNRESET);
+  EXPECT_EQ(answer_to(Envelopes(Key{1}, "datagram", 1, 2).wrap(0, wire::bytes_of(hello))),
+            -ECONNRESET);
+  const Hello answer{.dialler = 0};
+  EXPECT_EQ(answer_to(genuine.wrap(0, wire::bytes_of(answer))), -ECONNRESET);
+  const Bytes greeting = genuine.wrap(0, wire::bytes_of(hello));
+  EXPECT_EQ(answer_to(greeting), kGreetingBytes);
+  EXPECT_EQ(answer_to(greeting), -ECONNRESET);
+  EXPECT_EQ(established, 1);
+}
+
+// The other end uses the connection once it has answered, and would take a close for a crash.
+TEST_F(ConnectorTest, ResetsAHandshakeThatLacksOnlyItsAnswer) {
+  const Fd listener = listen_as(1);
+  connector->dial({1, 0}, 1);
+  const Fd accepted(accept(listener.get(), nullptr, nullptr));
+  ASSERT_EQ(await(accepted), kGreetingBytes);
+  EXPECT_NE(connector->greeting({1, 0}), nullptr);
+  connector.reset();
+  EXPECT_EQ(await(accepted), -ECONNRESET);
 }
 
 }  // namespace

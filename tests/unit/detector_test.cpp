@@ -30,17 +30,42 @@ Time time_to_suspect(Time delay, Time slept) {
 }
 
 TEST(Detector, AJumpFromAcrossAHealedCutAgesNobodyOnThisSide) {
-  EXPECT_GT(time_to_suspect(0s, 0s), Detector::kSilenceLimit - 200ms);
-  EXPECT_LT(time_to_suspect(0s, 0s), Detector::kSilenceLimit + 200ms);
+  EXPECT_GT(time_to_suspect(0s, 0s), timing::kSilenceLimit - 200ms);
+  EXPECT_LT(time_to_suspect(0s, 0s), timing::kSilenceLimit + 200ms);
 }
 
 TEST(Detector, AJumpFromAcrossAHealedCutDelaysNoSuspicion) {
-  EXPECT_LT(time_to_suspect(3300ms, 0s), Detector::kSilenceLimit + 200ms);
+  EXPECT_LT(time_to_suspect(3300ms, 0s), timing::kSilenceLimit + 200ms);
 }
 
 TEST(Detector, ABriefPauseExplainsOnlyItsShareOfAJump) {
-  EXPECT_GT(time_to_suspect(0s, 100ms), Detector::kSilenceLimit - 300ms);
-  EXPECT_LT(time_to_suspect(3100ms, 100ms), Detector::kSilenceLimit + 200ms);
+  EXPECT_GT(time_to_suspect(0s, 100ms), timing::kSilenceLimit - 300ms);
+  EXPECT_LT(time_to_suspect(3100ms, 100ms), timing::kSilenceLimit + 200ms);
+}
+
+TEST(Detector, AMachineThatStoodStillFromItsStartBlamesNobodyForOldEchoes) {
+  Detector ours(2, 0, 0s);
+  Detector theirs(2, 1, 0s);
+  Heartbeat heartbeat;
+  ours.describe(heartbeat, 1, 0s);
+  theirs.receive(0, heartbeat, 0s);
+  theirs.describe(heartbeat, 0, 4400ms);
+  ours.receive(1, heartbeat, 20ms);
+  EXPECT_FALSE(ours.tick(40ms));
+}
+
+// m1 is cut off after one round trip with m0, which stands still for 3 s before it takes note.
+TEST(Detector, AFirstRoundTripFromBeforeAPauseDelaysNoSuspicion) {
+  Detector ours(3, 0, 0s);
+  Detector theirs(3, 2, 0s);
+  Heartbeat heartbeat;
+  theirs.describe(heartbeat, 0, 3s);
+  ours.receive(2, heartbeat, 20ms);
+  ours.heard_directly(1, 20ms);
+  ours.describe(heartbeat, 2, 20ms);
+  theirs.receive(0, heartbeat, 3s);
+  theirs.tick(timing::kSilenceLimit + 100ms);
+  EXPECT_TRUE(theirs.silent()[1]);
 }
 
 TEST(Detector, AJumpOnWakingCountsTowardsASilence) { EXPECT_LT(time_to_suspect(0s, 3s), 1200ms); }

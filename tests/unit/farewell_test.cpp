@@ -11,23 +11,24 @@ namespace {
 constexpr MachineId kOutsider = 2;
 
 // The reasons with which m0 and m1 leave, if a machine that they had given up tells m0 of `rival`
-// at `arrival`. Packets take 2 ms.
-std::array<std::string, 2> reasons_after(const Ending& rival, Time arrival) {
-  const Ending first{
+// at `arrival`. Packets take `latency`.
+std::array<std::string, 2> reasons_after(const VerdictNotice& rival, Time arrival,
+                                         Time latency = 2ms) {
+  const VerdictNotice first{
       .clock_ns = Time(10s).count(), .aborted = true, .status = 1, .reason = "first"};
   Time now{};
   std::deque<std::tuple<Time, MachineId, Datagram>> packets;
   std::deque<Farewell> machines;
   for (MachineId id = 0; id < kOutsider; ++id) {
     const auto send = [&](MachineId to, const Datagram& datagram) {
-      if (to != kOutsider) packets.emplace_back(now + 2ms, to, datagram);
+      if (to != kOutsider) packets.emplace_back(now + latency, to, datagram);
     };
     machines.emplace_back(first, MachineSet(3).set().reset(id), MachineSet(3).set(1 - id), send,
                           now);
   }
   std::array<std::string, 2> reasons;
   for (; now < 1s; now += 1ms) {
-    if (now == arrival) machines[0].receive(kOutsider, {.ending = rival}, now);
+    if (now == arrival) machines[0].receive(kOutsider, {.notice = rival}, now);
     for (; !packets.empty() && std::get<Time>(packets.front()) <= now; packets.pop_front()) {
       const auto& [when, to, datagram] = packets.front();
       if (reasons[to].empty()) machines[to].receive(1 - to, datagram, now);
@@ -35,14 +36,14 @@ std::array<std::string, 2> reasons_after(const Ending& rival, Time arrival) {
     for (MachineId id = 0; id < kOutsider; ++id) {
       if (!reasons[id].empty()) continue;
       machines[id].tick(now, 10s + now);
-      if (machines[id].is_over(now)) reasons[id] = machines[id].ending().reason;
+      if (machines[id].is_over(now)) reasons[id] = machines[id].notice().reason;
     }
   }
   return reasons;
 }
 
 // Earlier on the shared clock, as that of a machine that has just woken seems to be.
-Ending rival(bool settled) {
+VerdictNotice rival(bool settled) {
   return {.clock_ns = Time(7s).count(),
           .origin = kOutsider,
           .aborted = true,
@@ -51,10 +52,11 @@ Ending rival(bool settled) {
           .settled = settled};
 }
 
-TEST(Farewell, AnEarlierRivalThatComesInTimeWins) {
-  for (const bool settled : {false, true}) {
-    EXPECT_EQ(reasons_after(rival(settled), 90ms), (std::array<std::string, 2>{"rival", "rival"}));
-  }
+TEST(Farewell, AnEarlierRivalThatComesBeforeTheLinksHaveAnsweredWins) {
+  const std::array<std::string, 2> won{"rival", "rival"};
+  for (const bool settled : {false, true}) EXPECT_EQ(reasons_after(rival(settled), 0ms), won);
+  // One that is not settled must also reach m1 before that hears from its links.
+  EXPECT_EQ(reasons_after(rival(true), 90ms, 95ms), won);
 }
 
 TEST(Farewell, ARivalTurnsBothMachinesOrNeitherWheneverItComes) {

@@ -7,9 +7,10 @@
 #include <csignal>
 #include <system_error>
 
-#include "base/clock.hpp"
 #include "base/fd.hpp"
 #include "engine/local/rank_port.hpp"
+#include "harness/memory_outbox.hpp"
+#include "protocol/machine.hpp"
 #include "unit/nonsense.hpp"
 
 namespace tidelock::fuzz {
@@ -26,7 +27,7 @@ struct PlainMemory : protocol::Memory {
   explicit PlainMemory(std::byte* base) : Memory(base) {}
 };
 
-class Bench final : Machine::Host {
+class Bench final : Machine::Host, protocol::Transport {
  public:
   Bench() { send(wire::Expose{.window = 1, .size = kWindowBytes}); }
 
@@ -36,9 +37,8 @@ class Bench final : Machine::Host {
     if (std::byte* place = writer_.reserve(record.size())) std::ranges::copy(record, place);
     writer_.publish();
     if (nonsense.one_in(1000)) mailbox_->outbox.published = nonsense.number(1 << 20);
-    if (nonsense.one_in(1000)) mailbox_->journal.turn = nonsense.number(1 << 20);
     if (nonsense.one_in(100)) mailbox_->inbox.consumed = nonsense.number(1 << 20);
-    port_.drain(machine_, engine::RankPort::Reach::kEverything);
+    machine_.data().drain(machine_.turn(), kSuspect, protocol::DataPath::Reach::kEverything);
     step(nonsense);
   }
 
@@ -48,7 +48,7 @@ class Bench final : Machine::Host {
     port_.close();
     machine_.rank_ended(kSuspect, SIGKILL);
     machine_.crash_confirmed(1);
-    machine_.flush();
+    machine_.settle();
     send(wire::Lock{.epoch = 1, .window = 1, .seen = ~wire::ReportId{0}});
     send(wire::Sync{.epoch = 1, .ticket = 77, .purpose = wire::Purpose::kUnlock});
     Bytes last = delivered_;
@@ -69,15 +69,17 @@ class Bench final : Machine::Host {
 
   template <class Body>
   void send(const Body& body) {
-    machine_.from_rank(kHonest, {wire::header_for<Body>(kHonest, kHonest), wire::bytes_of(body)});
+    honest_.post(kHonest, kHonest, body);
+    machine_.data().drain(machine_.turn(), kHonest, protocol::DataPath::Reach::kEverything);
   }
 
   void step(Nonsense& nonsense) {
     if (nonsense.one_in(10)) {
-      machine_.set_clock(machine_.now().real + Machine::kTick);
+      clock_ += timing::kTick;
+      machine_.beat();
       machine_.tick();
     }
-    machine_.flush();
+    machine_.settle();
     port_.publish();
   }
 
@@ -86,17 +88,19 @@ class Bench final : Machine::Host {
     delivered_.resize(bytes);
     return delivered_.data();
   }
-  std::uint64_t cut(Rank rank) override { return rank == kSuspect ? port_.cut(machine_) : 0; }
+  protocol::Outbox& outbox(Rank rank) override {
+    return rank == kSuspect ? static_cast<protocol::Outbox&>(port_) : honest_;
+  }
+  void publish(Rank) override {}
+  void chores_waiting() override {}
+  void errands_waiting() override {}
+  Time read_clock() const override { return clock_; }
   std::unique_ptr<protocol::Memory> open_memory(Rank rank, const wire::Expose&) override {
     if (rank != kHonest) throw std::system_error(EINVAL, std::generic_category());
     return std::make_unique<PlainMemory>(memory_.data() + kWindowBytes);
   }
   void send_datagram(MachineId, Bytes) override {}
-  void link_ready(MachineId peer) override {
-    std::array<Bytes, 1> piece;
-    protocol::Outbound& out = machine_.link(peer)->out;
-    while (out.unsent(piece) > 0) out.sent(piece[0].size());
-  }
+  std::size_t send(protocol::LinkId, std::span<const Bytes> all) override { return all.size(); }
   void rank_attached(Rank, std::int64_t) override {}
   void machine_changed(MachineId, protocol::MachineState) override {}
   void rank_failed(const protocol::RankEnd&) override {}
@@ -113,7 +117,9 @@ class Bench final : Machine::Host {
   wire::Mailbox* mailbox_ = ranks_view_.as<wire::Mailbox>();
   wire::QueueWriter<> writer_{&mailbox_->outbox};
   engine::RankPort port_{kSuspect, Mapping(file_.get(), 0, sizeof(wire::Mailbox))};
-  Machine machine_{job_, 0, *this, read_clock()};
+  harness::MemoryOutbox honest_;
+  Time clock_ = 100s;
+  Machine machine_{job_, 0, 2, *this, *this};
 };
 
 TEST(Fuzz, RanksMailbox) {

@@ -31,6 +31,7 @@ class MembershipTest : public testing::Test {
       test.packets_.push_back({id, to, {payload.begin(), payload.end()}});
     }
     void machine_changed(MachineId /*machine*/, MachineState /*state*/) override { ++changes; }
+    void rank_news(const wire::RankNews&) override {}
     void rank_failed(const RankEnd& end) override { failed.push_back(end.rank); }
     void context_revoked(ContextId context) override { revoked.push_back(context); }
     void all_finalized() override { finalized = true; }
@@ -233,6 +234,17 @@ TEST_F(MembershipTest, AfterALossOnlyAMajorityCanCallTheJobASuccess) {
   for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.value().status, 1);
 }
 
+TEST_F(MembershipTest, HeartbeatsAloneKeepAMachineLiveOnShortGapsBetweenCuts) {
+  start(4, 1, kTolerant);
+  for (int cut = 0; cut < 60; ++cut) {
+    isolated_ = {1};
+    run(1800ms + cut % 7 * 20ms);
+    isolated_.clear();
+    run(160ms);
+  }
+  for (const Machine& machine : machines_) EXPECT_EQ(machine.changes, 0);
+}
+
 TEST_F(MembershipTest, NewsIsBatchedAndOutlivesItsAnnouncer) {
   start(20, 128, kTolerant);
   isolated_ = {7};
@@ -323,6 +335,48 @@ TEST_F(MembershipTest, ConnectionsToAMachineThatMissedAnExitCodeAreReset) {
   EXPECT_TRUE(at(0).must_reset_on_leaving(2));
 }
 
+TEST_F(MembershipTest, AnAbortReachesAMajorityThatReturnsBeforeItWouldExpel) {
+  start(20, 1, kTolerant);
+  isolated_ = {7};
+  at(7).announce_abort({3, "three"}, now_);
+  run(4500ms);
+  EXPECT_EQ(machines_[7].dismissals, 1);
+  isolated_.clear();
+  run(1s);
+  expect_verdict(3, "three");
+}
+
+TEST_F(MembershipTest, AnAbortAwaitsAMajorityOnlyUntilItIsCutOff) {
+  start(3, 1, kTolerant);
+  isolated_ = {0};
+  run(2s);
+  at(0).announce_abort({3, "three"}, now_);
+  run(2900ms);
+  EXPECT_FALSE(machines_[0].verdict);
+  run(1s);
+  EXPECT_EQ(machines_[0].verdict.value().status, 3);
+}
+
+TEST_F(MembershipTest, RivalAbortsThatAwaitAMajorityFindEachOtherAndAgree) {
+  start(3, 1, kTolerant);
+  isolated_ = {0, 1};
+  at(0).announce_abort({3, "three"}, now_);
+  run(200ms);
+  at(2).announce_abort({4, "four"}, now_);
+  run(3s);
+  isolated_ = {1};
+  run(300ms);
+  expect_verdict(3, "three");
+}
+
+TEST_F(MembershipTest, AnAbortDoesNotAwaitHalfOfTheJob) {
+  start(2, 1, kTolerant);
+  isolated_ = {0};
+  at(0).announce_abort({3, "three"}, now_);
+  run(2700ms);
+  EXPECT_TRUE(machines_[0].verdict);
+}
+
 TEST_F(MembershipTest, RivalAbortsEndInOneVerdictAndNoCrash) {
   start(20, 1, kRunning);
   at(3).announce_abort({3, "three"}, now_);
@@ -341,6 +395,8 @@ TEST_F(MembershipTest, MachinesThatCannotHearOfTheFirstAbortFailWithTheirOwn) {
   run(20ms);
   at(4).announce_abort({4, "second"}, now_);
   run(3s);
+  EXPECT_TRUE(machines_[0].verdict);
+  run(2100ms);  // the other two cannot know that the majority has an abort
   for (const Machine& machine : machines_) {
     EXPECT_EQ(machine.verdict.value().reason, machine.id < 3 ? "first" : "second");
     EXPECT_EQ(machine.verdict.value().status, machine.id < 3 ? 3 : 4);

@@ -107,9 +107,9 @@ class RollCallTest : public testing::Test {
 TEST_F(RollCallTest, ThreeLevelsOfMachinesShareAKeyThatNoOtherRunHas) {
   make_job(40);
   const std::vector<Session> sessions = form();
-  for (const Session& session : sessions) EXPECT_EQ(session.key, sessions[0].key);
-  EXPECT_NE(sessions[0].key, kJobKey);
-  EXPECT_NE(form()[0].key, sessions[0].key);
+  for (const Session& session : sessions) EXPECT_EQ(session.key(), sessions[0].key());
+  EXPECT_NE(sessions[0].key(), kJobKey);
+  EXPECT_NE(form()[0].key(), sessions[0].key());
 }
 
 TEST_F(RollCallTest, EveryMachineNamesTheOneThatIsMissing) {
@@ -124,7 +124,7 @@ TEST_F(RollCallTest, AnotherKeyIsRefusedAndDoesNotSpoilTheJob) {
   auto root = start(0);
   EXPECT_MENTIONS(error_of(start(1, 60s, Key{9})), "host1 and host0 have different keys");
   const Session child = start(1).get();
-  EXPECT_EQ(child.key, root.get().key);
+  EXPECT_EQ(child.key(), root.get().key());
 }
 
 TEST_F(RollCallTest, DifferentJobsFailOnBothSides) {
@@ -165,7 +165,7 @@ TEST_F(RollCallTest, ARunningEngineRepeatsALostStart) {
   const Session session{{42}, kJobKey, {5}, {{1, next_message(0).nonce}}};
   DatagramSocket root = engine(0, session);
   serve(root, child);
-  EXPECT_EQ(child.get().key, session.key);
+  EXPECT_EQ(child.get().key(), session.key());
 }
 
 TEST_F(RollCallTest, ARestartedMachineIsTurnedAway) {

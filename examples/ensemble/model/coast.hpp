@@ -11,6 +11,7 @@ namespace ensemble {
 inline constexpr double kCellMetres = 3000;
 inline constexpr double kStepSeconds = 40;
 
+enum Field { kElevation, kEastward, kNorthward, kFirstTracer };
 enum Side { kWest, kEast, kSouth, kNorth };
 inline constexpr Side kSides[] = {kWest, kEast, kSouth, kNorth};
 

@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
+#include <utility>
+
+#include "model/vectorized.hpp"
 
 namespace ensemble {
 namespace {
-
-enum Field { kElevation, kEastward, kNorthward, kFirstTracer };
 
 constexpr double kGravity = 9.81;
 constexpr double kCoriolis = 7e-5;
@@ -35,67 +37,61 @@ Tile::Tile(const Coast& coast, const Storm& storm, const Tiling& tiling, int ind
       left_(cut(coast.width, tiling.columns, index % tiling.columns)),
       bottom_(cut(coast.height, tiling.rows, index / tiling.columns)),
       width_(cut(coast.width, tiling.columns, index % tiling.columns + 1) - left_),
-      height_(cut(coast.height, tiling.rows, index / tiling.columns + 1) - bottom_) {
+      height_(cut(coast.height, tiling.rows, index / tiling.columns + 1) - bottom_),
+      tracers_(coast, width_, height_) {
   const Plane zero(at(width_, height_) + 1);
   depth_ = wet_ = peak_ = total_depth_ = u_ = v_ = wave_speed_ = spare_ = zero;
   eastward_ = northward_ = {zero, zero, zero};
+  fields_.fill(zero);
   inflow_.fill(zero);
   for (int y = -1; y <= height_; ++y) {
     for (int x = -1; x <= width_; ++x) {
       depth_[at(x, y)] = coast.depth(left_ + x, bottom_ + y);
       wet_[at(x, y)] = depth_[at(x, y)] > 0;
+      // Tracers start out proportional to depth, like salinity off a river coast.
+      std::ranges::fill(tracers_.column(x, y), depth_[at(x, y)]);
     }
-  }
-  // Tracers start out proportional to depth, like salinity off a river coast.
-  for (const int layers : coast.layers) {
-    fields_.emplace_back(layers, fields_.size() < kFirstTracer ? zero : depth_);
   }
 }
 
 Tile::Line Tile::line(Side side, int outwards) const {
-  if (side == kWest) return {at(-outwards, 0), width_ + 2, height_};
-  if (side == kEast) return {at(width_ - 1 + outwards, 0), width_ + 2, height_};
-  return {at(0, side == kSouth ? -outwards : height_ - 1 + outwards), 1, width_};
+  if (side == kWest) return {-outwards, 0, 0, 1, height_};
+  if (side == kEast) return {width_ - 1 + outwards, 0, 0, 1, height_};
+  return {0, side == kSouth ? -outwards : height_ - 1 + outwards, 1, 0, width_};
+}
+
+// Gives `visit` the layers of one field in each cell of the line.
+template <class Self, class Visit>
+void Tile::visit_line(Self& self, Line line, int field, Visit visit) {
+  const std::vector<int>& layers = self.coast_.layers;
+  const int first = std::reduce(layers.begin(), layers.begin() + field) - kFirstTracer;
+  for (int i = 0; i < line.length; ++i) {
+    const int x = line.x + i * line.dx;
+    const int y = line.y + i * line.dy;
+    visit(field < kFirstTracer ? std::span(&self.fields_[field][self.at(x, y)], 1)
+                               : self.tracers_.column(x, y).subspan(first, layers[field]));
+  }
 }
 
 std::size_t Tile::strip_length(Side side, int field) const {
-  return line(side, 0).length * fields_[field].size();
+  return static_cast<std::size_t>(line(side, 0).length) * coast_.layers[field];
 }
 
 void Tile::copy_edge(Side side, int field, double* strip) const {
-  const Line edge = line(side, 0);
-  for (const Plane& plane : fields_[field]) {
-    for (int i = 0; i < edge.length; ++i) *strip++ = plane[edge.first + i * edge.stride];
-  }
+  visit_line(*this, line(side, 0), field,
+             [&](std::span<const double> cell) { strip = std::ranges::copy(cell, strip).out; });
 }
 
 void Tile::fill_halo(Side side, int field, const double* strip) {
-  const Line halo = line(side, 1);
-  for (Plane& plane : fields_[field]) {
-    for (int i = 0; i < halo.length; ++i) plane[halo.first + i * halo.stride] = *strip++;
-  }
+  visit_line(*this, line(side, 1), field, [&](std::span<double> cell) {
+    std::copy_n(std::exchange(strip, strip + cell.size()), cell.size(), cell.begin());
+  });
 }
 
-void Tile::advance(int step) {
-  const Plane& east = fields_[kEastward][0];
-  const Plane& north = fields_[kNorthward][0];
-  find_velocities();
-  find_fluxes(1, u_, east, north, eastward_);
-  find_fluxes(width_ + 2, v_, north, east, northward_);
-  move_water(step);
-  find_inflows();
-  for (std::size_t field = kFirstTracer; field < fields_.size(); ++field) {
-    const auto layers = static_cast<double>(fields_[field].size());
-    for (int layer = 0; layer < layers; ++layer) {
-      carry_tracer(fields_[field][layer], 0.5 + (layer + 0.5) / layers);
-    }
-  }
-}
-
-void Tile::find_velocities() {
-  const Plane& elevation = fields_[kElevation][0];
-  const Plane& east = fields_[kEastward][0];
-  const Plane& north = fields_[kNorthward][0];
+VECTORIZED void Tile::find_velocities() {
+  const Plane& elevation = fields_[kElevation];
+  const Plane& east = fields_[kEastward];
+  const Plane& north = fields_[kNorthward];
 #pragma GCC ivdep
   for (std::size_t i = 0; i < depth_.size(); ++i) {
     total_depth_[i] = std::max(depth_[i] + elevation[i], double{kLeastDepth});
@@ -106,9 +102,9 @@ void Tile::find_velocities() {
 }
 
 // The flux from each cell i to cell i + stride. No water crosses a face that touches land.
-void Tile::find_fluxes(int stride, const Plane& speed, const Plane& along, const Plane& across,
-                       Fluxes& fluxes) const {
-  const Plane& elevation = fields_[kElevation][0];
+VECTORIZED void Tile::find_fluxes(int stride, const Plane& speed, const Plane& along,
+                                  const Plane& across, Fluxes& fluxes) const {
+  const Plane& elevation = fields_[kElevation];
   const int faces = static_cast<int>(depth_.size()) - stride;
 #pragma GCC ivdep
   for (int i = 0; i < faces; ++i) {
@@ -124,10 +120,10 @@ void Tile::find_fluxes(int stride, const Plane& speed, const Plane& along, const
   }
 }
 
-void Tile::move_water(int step) {
-  Plane& elevation = fields_[kElevation][0];
-  Plane& east = fields_[kEastward][0];
-  Plane& north = fields_[kNorthward][0];
+VECTORIZED void Tile::move_water(int step) {
+  Plane& elevation = fields_[kElevation];
+  Plane& east = fields_[kEastward];
+  Plane& north = fields_[kNorthward];
   const int row = width_ + 2;
   const double eye_x = storm_.landfall_x + storm_.drift_x * (step - storm_.landfall_step);
   const double eye_y = storm_.landfall_y + storm_.drift_y * (step - storm_.landfall_step);
@@ -163,7 +159,7 @@ void Tile::move_water(int step) {
 }
 
 // The share of each neighbour's water that flows into a cell in one step.
-void Tile::find_inflows() {
+VECTORIZED void Tile::find_inflows() {
   const int row = width_ + 2;
   const int end = at(width_, height_ - 1);
 #pragma GCC ivdep
@@ -176,35 +172,39 @@ void Tile::find_inflows() {
   }
 }
 
-// First-order upwind advection, by the mean current times the layer's shear.
-void Tile::carry_tracer(Plane& tracer, double shear) {
-  const int row = width_ + 2;
-  for (int y = 0; y < height_; ++y) {
-    const int first = at(0, y);
-#pragma GCC ivdep
-    for (int i = first; i < first + width_; ++i) {
-      const auto from = [&](Side side, int j) {
-        return inflow_[side][i] * (tracer[j] - tracer[i]);
-      };
-      spare_[i] = tracer[i] + shear * ((from(kWest, i - 1) + from(kEast, i + 1)) +
-                                       (from(kSouth, i - row) + from(kNorth, i + row)));
-    }
-  }
-  tracer.swap(spare_);
+void Tile::advance(int step) {
+  const Plane& east = fields_[kEastward];
+  const Plane& north = fields_[kNorthward];
+  find_velocities();
+  find_fluxes(1, u_, east, north, eastward_);
+  find_fluxes(width_ + 2, v_, north, east, northward_);
+  move_water(step);
+  find_inflows();
+  tracers_.carry(inflow_);
+}
+
+std::vector<std::span<double>> Tile::state() {
+  return {fields_[kElevation], fields_[kEastward], fields_[kNorthward], peak_, tracers_.all()};
 }
 
 Result Tile::result() const {
   Result result;
+  std::vector<std::uint64_t> hashes(width_);  // of a row's cells, which are mixed side by side
   for (int y = 0; y < height_; ++y) {
+    std::iota(hashes.begin(), hashes.end(),
+              std::uint64_t{1} * (bottom_ + y) * coast_.width + left_);
+    const auto mix_in = [&](auto value_at) {
+      for (int x = 0; x < width_; ++x)
+        hashes[x] = mix(hashes[x] ^ std::bit_cast<std::uint64_t>(value_at(x)));
+    };
+    for (const Plane& plane : fields_) mix_in([&](int x) { return plane[at(x, y)]; });
+    for (int layer = 0; layer < tracers_.layers(); ++layer)
+      mix_in([&](int x) { return tracers_.column(x, y)[layer]; });
     for (int x = 0; x < width_; ++x) {
       const int i = at(x, y);
       if (wet_[i] == 0) continue;
-      std::uint64_t hash = std::uint64_t{1} * (bottom_ + y) * coast_.width + left_ + x;
-      for (const auto& field : fields_) {
-        for (const Plane& plane : field) hash = mix(hash ^ std::bit_cast<std::uint64_t>(plane[i]));
-      }
-      result.checksum += hash;
-      result.volume += std::llround(fields_[kElevation][0][i] / Result::kVolumeUnit);
+      result.checksum += hashes[x];
+      result.volume += std::llround(fields_[kElevation][i] / Result::kVolumeUnit);
       float& gauge = result.peak[(left_ + x) * kGauges / coast_.width];
       gauge = std::max(gauge, static_cast<float>(peak_[i]));
     }

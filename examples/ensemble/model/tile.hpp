@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/coast.hpp"
+#include "model/tracers.hpp"
 
 namespace ensemble {
 
@@ -24,6 +25,11 @@ struct Result {
   std::array<float, kGauges> peak{};  // the highest water in each stretch of the coast, metres
 };
 
+struct MemberResult {
+  std::int64_t member;
+  Result result;
+};
+
 class Tile {
  public:
   Tile(const Coast& coast, const Storm& storm, const Tiling& tiling, int index);
@@ -33,14 +39,15 @@ class Tile {
   void copy_edge(Side side, int field, double* strip) const;
   void fill_halo(Side side, int field, const double* strip);
 
-  void advance(int step);  // needs the halo on each side that has a neighbour
+  void advance(int step);                  // needs the halo on each side that has a neighbour
+  std::vector<std::span<double>> state();  // all that a later step depends on, until the next
   Result result() const;
   double peak(int x, int y) const { return peak_[at(x, y)]; }
 
  private:
   using Plane = std::vector<double>;  // the tile and one ring of halo cells, by rows
   struct Line {
-    int first, stride, length;
+    int x, y, dx, dy, length;
   };
   struct Fluxes {
     Plane water, along, across;
@@ -48,21 +55,23 @@ class Tile {
 
   int at(int x, int y) const { return (y + 1) * (width_ + 2) + x + 1; }
   Line line(Side side, int outwards) const;
+  template <class Self, class Visit>
+  static void visit_line(Self& self, Line line, int field, Visit visit);
   void find_velocities();
   void find_fluxes(int stride, const Plane& speed, const Plane& along, const Plane& across,
                    Fluxes& fluxes) const;
   void move_water(int step);
   void find_inflows();
-  void carry_tracer(Plane& tracer, double shear);
 
   const Coast& coast_;
   Storm storm_;
   int left_, bottom_, width_, height_;
-  std::vector<std::vector<Plane>> fields_;
+  std::array<Plane, kFirstTracer> fields_;
+  Tracers tracers_;
   Plane depth_, wet_, peak_;
   Plane total_depth_, u_, v_, wave_speed_, spare_;
   Fluxes eastward_, northward_;
-  std::array<Plane, 4> inflow_;  // by Side
+  Tracers::Inflows inflow_;
 };
 
 }  // namespace ensemble

@@ -2,9 +2,9 @@
 // the member again on a new tiling, and no other group hears of it.
 #include "recovery/crew.hpp"
 
-#include <chrono>
+#include <fmt/format.h>
+
 #include <cstring>
-#include <thread>
 
 #include "faults.hpp"
 #include "report/events.hpp"
@@ -12,10 +12,9 @@
 namespace ensemble {
 namespace {
 
-// The window: the largest order that this rank was told, the time at which it last ran, and then
-// two steps' letters for each sender. A slot has one writer, so a latecomer overwrites nobody.
+// The window: the largest order that this rank was told, and then two steps' letters for each
+// sender. A slot has one writer, so a latecomer overwrites nobody.
 constexpr std::size_t kOrder = 0;
-constexpr std::size_t kPulse = 8;
 constexpr std::size_t kInbox = 64;
 
 std::vector<std::size_t> offsets_of(std::span<const std::size_t> capacities) {
@@ -32,126 +31,145 @@ Crew::Crew(const Options& options, const Placement& placement,
            std::span<const std::size_t> capacities)
     : options_(options),
       placement_(placement),
-      ranks_(placement.ranks_of(placement.group())),
       letter_offsets_(offsets_of(capacities)),
       window_("halo", std::max(slot(options.group, 0, 0), options.window_mib << 20), kInbox),
       order_(0, options.members) {}
 
-void Crew::start(MPI_Comm bell) {
-  if (bell_ != MPI_COMM_NULL) tell(placement_.seat(), order_.then(Order::kIdle));
-  bell_ = bell;
+void Crew::open_links() {
+  if (placement_.is_spare()) return;
+  for (const int rank : placement_.mates()) window_.epoch(rank, [] {});
 }
 
-void Crew::take_order() {
+void Crew::start(const std::vector<int>& ranks) {
+  ranks_ = ranks;
+  seat_ = index_in(ranks, world_rank());
+  told_.assign(ranks.size(), 0);
+  window_.clear(slot(options_.group, 0, 0));
+}
+
+void Crew::begin(int member) { tell(seat_, Order(0, options_.members).then(member)); }
+
+int Crew::latest_member() {
+  const Order order(window_.peek(kOrder), options_.members);
+  return order.word() == Order::kFinished ? Order::kIdle : order.member();
+}
+
+bool Crew::take_order() {
   window_.epoch(world_rank(), [&] {
     order_ = {window_.at<std::int64_t>(kOrder), options_.members};
   });
-  if (order_.word() == Order::kFinished) throw Finished{};
   seats_ = order_.seats(static_cast<int>(ranks_.size()));
+  if (order_.word() == Order::kFinished) return false;
+  if (options_.keeps_groups_whole() && seat_ == captain()) await_delivery();
+  return true;
 }
 
-// Absentees that answer again are taken back.
+void Crew::await_delivery() {
+  for (int seat = 0; seat < std::ssize(ranks_); ++seat)
+    await([&] { return told_[seat] >= order_.word() || has_failed(seat); });
+}
+
+// Absentees that run again are taken back.
 void Crew::assign(int member) {
-  listen();
   Order next = order_.then(member);
   for (int seat = 0; seat < std::ssize(ranks_); ++seat) {
-    if (!order_.includes(seat) && !tell(seat, order_)) next = next.without(seat);
+    if (!order_.includes(seat) && !is_live(seat)) next = next.without(seat);
   }
   issue(next);
 }
 
-void Crew::drop(int seat) {
-  events::dropped(ranks_[seat]);
-  if (seats_.size() > 1) issue(order_.without(seat));
-  issue(order_.then(Order::kIdle));  // an absentee has outlived the whole crew
+void Crew::finish() { issue({Order::kFinished, options_.members}); }
+
+void Crew::await_order() {
+  for (;;) await([] { return false; });
 }
 
-// A seat that misses the order, because the issuer dies here, gets it from a waiting neighbour.
-void Crew::issue(Order order) {
-  for (int seat = 0; seat < std::ssize(ranks_); ++seat) {
-    tell(seat, order);
-    faults::at(order.member() == order_.member() ? faults::kRegroup : faults::kAssign);
+// Throws if there is news. While all are aboard, the captain alone delivers an order, and is
+// dropped if it cannot. After that everybody passes it on, also to those who return.
+void Crew::listen() {
+  if (order_.has_absentees() || seat_ == captain()) pass_on(order_);
+  if (window_.peek(kOrder) != order_.word()) throw NewOrder{};
+  for (const int seat : seats_) {
+    if (!is_live(seat)) drop(seat);
   }
+}
+
+void Crew::drop(int seat) {
+  if (options_.keeps_groups_whole()) {
+    if (!has_failed(seat)) return;
+    events::dropped(ranks_[seat]);
+    throw Broken{};
+  }
+  await_majority();
+  if (is_live(seat)) throw NewOrder{};
+  events::dropped(ranks_[seat]);
+  // If an absentee has outlived the whole crew, it takes over.
+  issue(seats_.size() > 1 ? order_.without(seat) : order_.then(member()).without(seat));
+}
+
+void Crew::issue(Order order) {
+  tell(seat_, order);
+  pass_on(order);
   throw NewOrder{};
 }
 
-// Both ranks end up with the larger of their orders. False if the other is not running.
-bool Crew::tell(int seat, Order order) {
-  const std::optional<std::int64_t> theirs = exchange(ranks_[seat], order.word());
-  if (theirs > order.word()) exchange(world_rank(), *theirs);
-  return theirs.has_value();
-}
-
-// A stopped rank's window is still served, so only its pulse shows that it has stopped.
-std::optional<std::int64_t> Crew::exchange(int rank, std::int64_t word) {
-  const double asked = now();
-  std::int64_t theirs = 0;
-  double pulse = 0;
-  const bool answered = window_.epoch(rank, [&] {
-    window_.fetch_and_op(&word, &theirs, kOrder, MPI_MAX);
-    window_.get(&pulse, sizeof pulse, kPulse);
-  });
-  if (!answered || (rank != world_rank() && asked - pulse > options_.patience)) return {};
-  catch_up(pulse);  // or a rank whose clock lags would look stopped for ever
-  return theirs;
-}
-
-bool Crew::has_life(int group) {
-  return std::ranges::any_of(placement_.ranks_of(group),
-                             [&](int rank) { return exchange(rank, 0).has_value(); });
-}
-
-void Crew::finish() {
-#ifdef TIDELOCK
-  checked(MPIX_Comm_revoke(bell_));
-#else
-  for (int rank = 0; rank < world_size(); ++rank) exchange(rank, Order::kFinished);
-#endif
-  throw Finished{};
-}
-
-// Throws if there is news. The probe also lets an MPI without a progress engine serve our window.
-void Crew::listen() {
-  int found = 0;
-  [[maybe_unused]] const int error =
-      MPI_Iprobe(MPI_ANY_SOURCE, 0, bell_, &found, MPI_STATUS_IGNORE);
-#ifdef TIDELOCK
-  if (error == MPIX_ERR_REVOKED) throw Finished{};
-#endif
-  if (now() > last_pulse_ + kCheckSeconds) {
-    window_.epoch(world_rank(), [&] { window_.at<double>(kPulse) = last_pulse_ = now(); });
+void Crew::pass_on(Order order) {
+  for (int seat = 0; seat < std::ssize(ranks_); ++seat) {
+    while (told_[seat] < order.word() && is_live(seat)) {
+      tell(seat, order);
+      if (order.word() == Order::kFinished) continue;
+      faults::at(order.has_absentees() ? faults::kRegroup : faults::kAssign);
+    }
   }
-  if (window_.peek(kOrder) != order_.word()) throw NewOrder{};
 }
 
-// MPI has no way to sleep until a put arrives. Naps that grow with the wait keep both the number
-// of wake-ups and the time overslept small.
-void Crew::nap(double waited) const {
-  const double shortest = options_.nap_us * 1e-6;
-  if (shortest == 0 || waited < shortest / 4) return std::this_thread::yield();
-  const double seconds = std::max(shortest, std::min(waited / 4, 0.02));
-  std::this_thread::sleep_for(std::chrono::duration<double>(seconds));
+// Both ranks end up with the larger of their orders.
+void Crew::tell(int seat, Order order) {
+  const std::int64_t word = order.word();
+  std::int64_t old = 0;
+  if (!window_.epoch(ranks_[seat], [&] { window_.fetch_and_op(&word, &old, kOrder, MPI_MAX); }))
+    return;
+  told_[seat] = std::max(word, old);
+  if (old > word && seat != seat_) tell(seat_, {old, options_.members});
 }
 
-void Crew::rest(double seconds) {
-  const double end = now() + seconds;
-  await(placement_.seat(), [&] { return now() > end; });
+// A side that is cut off would compute what the others do, and could never report it.
+void Crew::await_majority() {
+  if (has_majority()) return;
+  fmt::print(stderr, "{:7.2f} s  rank {}: cut off, and waits for contact\n", now(), world_rank());
+  while (!has_majority()) window_.await(options_.nap_us);
 }
 
-void Crew::await_order() {
-  for (;;) await(captain(), [] { return false; });
+bool Crew::has_majority() const {
+  int lead = 0;
+  for (int machine = 0; machine < placement_.machines(); ++machine) {
+    for (const int rank : placement_.ranks_on(machine)) {
+      const State state = state_of(rank);
+      if (state == State::kFailed) continue;
+      lead += state == State::kUnreachable ? -1 : 1;
+      break;
+    }
+  }
+  return lead > 0;
 }
 
-void Crew::send(int seat, int step, std::span<Letter> letters, int first) {
+void Crew::send(std::span<const int> seats, int step, std::span<std::vector<Letter>> letters,
+                int first, int end) {
   const Letter::Stamp stamp{order_.word(), step};
-  const bool saved = window_.epoch(ranks_[seat], [&] {
-    for (int index = first; Letter & letter : letters) {
+  const auto put_letters = [&](int n) {
+    for (int index = first; index < end; ++index) {
+      Letter& letter = letters[n][index];
       std::memcpy(letter.words.data(), &stamp, sizeof stamp);
-      window_.put(letter.words.data(), letter.bytes(), slot(placement_.seat(), step, index++));
+      window_.put(letter.words.data(), letter.bytes(), slot(seat_, step, index));
     }
     faults::at(faults::kHaloLock);
-  });
-  if (!saved) drop(seat);
+  };
+  std::vector<int> targets;
+  for (const int seat : seats) targets.push_back(ranks_[seat]);
+  for (const int n : window_.epochs(targets, put_letters)) {
+    while (!window_.epoch(targets[n], [&] { put_letters(n); }))
+      await([&] { return is_live(seats[n]); });
+  }
 }
 
 bool Crew::arrived(int seat, int step, int count) const {

@@ -3,10 +3,10 @@
 
 #include <algorithm>
 #include <cstddef>
-#include <optional>
 #include <span>
 #include <vector>
 
+#include "placement.hpp"
 #include "recovery/order.hpp"
 #include "recovery/window.hpp"
 
@@ -14,9 +14,8 @@ namespace ensemble {
 
 // Thrown by any call that waits or sends: drop the work in hand and take the new order.
 struct NewOrder {};
-// Thrown likewise, once some rank has seen every member done.
-struct Finished {};
-
+// Thrown likewise if a rank has failed, in a group that is to be kept whole.
+struct Broken {};
 // One put: a stamp that says which order and step it belongs to, and then the payload.
 struct Letter {
   struct Stamp {
@@ -38,22 +37,30 @@ class Crew {
   // Collective. Letter i of a step may hold up to capacities[i] doubles.
   Crew(const Options& options, const Placement& placement, std::span<const std::size_t> capacities);
 
-  void take_order();
-  void start(MPI_Comm bell);  // the first rank to finish revokes `bell`, which the others hear
+  void open_links();  // so that dialling counts as start-up
+  // Seats this rank among `ranks`. Nobody may be writing to it meanwhile.
+  void start(const std::vector<int>& ranks);
+  void begin(int member);  // for every rank by itself, in place of a first order
+  int latest_member();
+  bool take_order();  // false once the round is over for this group
+  // Must precede a collective call, in which this rank could tell nobody who returns.
+  void await_delivery();
   int member() const { return order_.member(); }
   const std::vector<int>& seats() const { return seats_; }
-  bool aboard() const { return order_.includes(placement_.seat()); }
+  int seat() const { return seat_; }
+  bool aboard() const { return order_.includes(seat_); }
   int captain() const { return seats_.front(); }
 
   // For the captain.
   [[noreturn]] void assign(int member);
   [[noreturn]] void finish();
-  void rest(double seconds);
+  void await_majority();
   // For the others.
   [[noreturn]] void await_order();
 
-  // Puts the letters, numbered from `first`, into the window of `seat` in one epoch.
-  void send(int seat, int step, std::span<Letter> letters, int first = 0);
+  // Puts each seat's letters, from number `first` up to `end`, into its window in one epoch.
+  void send(std::span<const int> seats, int step, std::span<std::vector<Letter>> letters, int first,
+            int end);
   // Waits for `count` letters from each of `senders`. `read` gets (sender's index, letter,
   // payload).
   template <class Read>
@@ -61,50 +68,39 @@ class Crew {
 
   std::size_t window_bytes() const { return window_.bytes(); }
   int rank_at(int seat) const { return ranks_[seat]; }
-  bool has_life(int group);  // whether any rank of another group is still running
 
  private:
-  static constexpr double kCheckSeconds = 0.25;
-
   template <class Ready>
-  void await(int seat, Ready ready);
+  void await(Ready ready) {
+    for (listen(); !ready(); listen()) window_.await(options_.nap_us);
+  }
+  bool is_live(int seat) const { return state_of(ranks_[seat]) == State::kLive; }
+  bool has_failed(int seat) const { return state_of(ranks_[seat]) == State::kFailed; }
+  bool has_majority() const;
   void listen();
-  void nap(double waited) const;
-  std::optional<std::int64_t> exchange(int rank, std::int64_t word);
-  bool tell(int seat, Order order);
-  [[noreturn]] void drop(int seat);
+  void pass_on(Order order);
+  void tell(int seat, Order order);
+  void drop(int seat);
   [[noreturn]] void issue(Order order);
   std::size_t slot(int seat, int step, int letter) const;
   bool arrived(int seat, int step, int count) const;
 
   const Options& options_;
   const Placement& placement_;
-  const std::vector<int>& ranks_;
   std::vector<std::size_t> letter_offsets_;
   Window window_;
-  MPI_Comm bell_ = MPI_COMM_NULL;
+  std::vector<int> ranks_;  // by seat
+  int seat_ = 0;
   Order order_;
-  std::vector<int> seats_;
-  double last_pulse_ = 0;
+  std::vector<int> seats_;          // those aboard
+  std::vector<std::int64_t> told_;  // by seat, the largest order that it is known to have
 };
-
-// Waits until `ready`, checking now and then that `seat`, which it depends on, is still running.
-template <class Ready>
-void Crew::await(int seat, Ready ready) {
-  const double start = now();
-  for (double check = start + kCheckSeconds; !ready(); nap(now() - start)) {
-    listen();
-    if (now() < check) continue;
-    if (!tell(seat, order_)) drop(seat);
-    check = now() + kCheckSeconds;
-  }
-}
 
 template <class Read>
 void Crew::receive(std::span<const int> senders, int step, int count, Read read) {
   const auto has_arrived = [&](int seat) { return arrived(seat, step, count); };
   for (bool complete = false; !complete;) {
-    for (const int seat : senders) await(seat, [&] { return has_arrived(seat); });
+    await([&] { return std::ranges::all_of(senders, has_arrived); });
     // Taking the lock waits for a sender in mid-epoch, and erases what a dead one left.
     window_.epoch(world_rank(), [&] {
       complete = std::ranges::all_of(senders, has_arrived);
@@ -116,7 +112,6 @@ void Crew::receive(std::span<const int> senders, int step, int count, Read read)
       }
     });
   }
-  listen();
 }
 
 }  // namespace ensemble

@@ -19,6 +19,7 @@ class Order {
 
   std::int64_t word() const { return word_; }
   int member() const { return static_cast<int>((word_ >> 32) % cycle_) - 1; }
+  bool has_absentees() const { return static_cast<std::uint32_t>(word_) != 0; }
   bool includes(int seat) const { return (word_ >> seat & 1) == 0; }
 
   std::vector<int> seats(int group_size) const {

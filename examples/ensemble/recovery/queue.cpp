@@ -1,7 +1,7 @@
-// The queue lives on the highest rank that answers, and holds nothing that cannot be made again.
-// Captains keep their results and hand them in again to a new host. A member that is neither done
-// nor claimed by a living group is computed again. A result has one slot, and the same bits whoever
-// computes it, so a member is counted once even if two hosts serve for a while.
+// A pod's queue is a counter on one of the pod's own machines, so no other pod needs that machine
+// until it has run out of work. A deputy on a second machine gets each ticket and result too, and
+// is next in line. A result has the same bits whoever computes it, so a ticket that is drawn twice
+// costs only time. One that is lost is found out in the gathering, and goes into another round.
 #include "recovery/queue.hpp"
 
 #include <algorithm>
@@ -10,143 +10,95 @@
 #include "report/events.hpp"
 
 namespace ensemble {
-namespace {
 
-// The window: the next fresh member, the final count, the results, the claims, the done marks.
-constexpr std::size_t kNext = 0;
-constexpr std::size_t kCount = 8;
-constexpr std::size_t kResults = 64;
-
-constexpr int kDrawing = -3;  // claimed from the taking of a ticket until its member is recorded
-
-}  // namespace
-
-Queue::Queue(const Options& options, const Placement& placement, std::function<bool(int)> has_life)
+// The window: a counter for each pod, a result for each member, and the marks of those done.
+Queue::Queue(const Options& options, const Placement& placement)
     : options_(options),
       placement_(placement),
-      has_life_(std::move(has_life)),
-      claims_offset_(kResults + options.members * sizeof(Result)),
-      done_offset_(claims_offset_ + placement.groups() * sizeof(std::int32_t)),
-      window_("queue", done_offset_ + options.members, claims_offset_),
-      turn_(placement.group()) {}
+      results_offset_(placement.machines() * sizeof(std::int64_t)),
+      done_offset_(results_offset_ + options.members * sizeof(Result)),
+      window_("queue", done_offset_ + options.members, done_offset_) {}
 
-int Queue::draw() {
-  // Captains are the lowest ranks of their groups. Counting down keeps the two copies of a result
-  // on different machines.
-  for (int host = world_size() - 1;; --host) {  // ends at this rank, at the latest
-    if (!hand_in(host)) continue;
-    const std::optional<int> member = draw_from(host);
-    if (!member) continue;
-    if (std::exchange(last_host_, host) != host) events::queue_moved(host);
-    return *member;
-  }
+void Queue::start(const std::vector<int>& members, double deadline) {
+  members_ = members;
+  deadline_ = deadline;
+  drawn_.assign(placement_.pods().size(), 0);
+  window_.clear(results_offset_);
 }
 
-bool Queue::hand_in(int host) {
-  // A new host knows no claims yet, so skip the members that the other groups probably have.
-  const int skip = host == last_host_ ? 1 : placement_.groups();
-  for (std::size_t& count = handed_in_[host]; count < results_.size(); ++count) {
-    const int member = results_[count].first;
-    const std::int64_t next = member + skip;
-    const char done = 1;
-    std::int64_t old = 0;
-    const bool saved = window_.epoch(host, [&] {
-      window_.put(&done, 1, done_offset_ + member);
-      faults::at(faults::kHandIn);
-      window_.put(&results_[count].second, sizeof(Result), kResults + member * sizeof(Result));
-      window_.fetch_and_op(&next, &old, kNext, MPI_MAX);
+// No epoch here waits for a reply, so captains never queue up behind a lock that is held across the
+// network. The pods that one helps lie far apart, so that work evens out over the whole job.
+std::optional<int> Queue::draw() {
+  const auto pods = static_cast<int>(drawn_.size());
+  const int served = std::min(pods, 17);  // its own and a few more, not a link between each pair
+  for (int k = 0; k < served && (deadline_ == 0 || now() < deadline_); ++k) {
+    const int pod = (placement_.pod() + k + k * k * (pods - served) / (served * served)) % pods;
+    if (!member_for(pod, drawn_[pod])) continue;
+    static const std::int64_t one = 1;
+    std::int64_t before = 0;
+    std::int64_t ticket = 0;
+    const auto catch_up = [&] {
+      window_.fetch_and_op(&drawn_[pod], &before, pod * sizeof ticket, MPI_MAX);
+    };
+    const int deputy_turn = visit(pod, 0, [&] {
+      catch_up();
+      window_.fetch_and_op(&one, &ticket, pod * sizeof ticket, MPI_SUM);
+      faults::at(faults::kQueueLock);
     });
-    if (!saved) return false;
-  }
-  return true;
-}
-
-// No epoch here waits for a reply. Each arrives whole, so hundreds of captains never queue up
-// behind a lock that is held across the network.
-std::optional<int> Queue::draw_from(int host) {
-  const int group = placement_.group();
-  const std::int64_t take =
-      host != dry_host_ && (options_.seconds == 0 || now() < options_.seconds);
-  std::int64_t ticket = 0;
-  const bool answered = window_.epoch(host, [&] {
-    window_.fetch_and_op(&take, &ticket, kNext, MPI_SUM);
-    if (take == 1) claim(group, kDrawing);
-    faults::at(faults::kQueueLock);
-  });
-  if (!answered) return {};
-  if (take == 1 && ticket < options_.members) {
+    drawn_[pod] = ticket + 1;
+    if (!member_for(pod, ticket)) continue;
+    visit(pod, deputy_turn, catch_up);
     faults::at(faults::kDrawn);
-    if (!window_.epoch(host, [&] { claim(group, static_cast<int>(ticket)); })) return {};
-    return ticket;
+    return member_for(pod, ticket);
   }
-  dry_host_ = host;
-  return sweep(host, std::clamp<std::int64_t>(ticket, 1, options_.members));
+  return {};
 }
 
-// No fresh member is left. Looks for one below `count` that was lost on the way. A claim is made
-// in the same epoch that reads the others, so of two rivals only the first finds none.
-std::optional<int> Queue::sweep(int host, std::int64_t count) {
-  Survey survey{std::vector<std::int32_t>(placement_.groups()), std::vector<char>(count)};
-  for (int wanted = kNothingYet;;) {
-    if (!window_.epoch(host, [&] { claim_and_read(wanted, survey); })) return {};
-    if (std::ranges::count(survey.done, 0) == 0) {
-      if (!window_.epoch(host, [&] { window_.put(&count, sizeof count, kCount); })) return {};
-      return kAllDone;
-    }
-    const std::vector<int> orphans = survey.orphans();
-    if (std::ranges::count(orphans, wanted) > 0) return wanted;
-    if (orphans.empty() && wanted == kNothingYet && !release_if_dead(host, survey)) return wanted;
-    wanted = orphans.empty() ? kNothingYet : orphans[turn_++ % orphans.size()];
+// Members are dealt to the groups in turn, and a pod's queue has those of its groups.
+std::optional<int> Queue::member_for(int pod, std::int64_t ticket) const {
+  const Pod& its = placement_.pods()[pod];
+  const auto index =
+      ticket / its.groups * placement_.groups() + its.first_group + ticket % its.groups;
+  return index < std::ssize(members_) ? std::optional(members_[index]) : std::nullopt;
+}
+
+// Runs `body` on the first candidate that answers from turn `first` on, and returns the next turn.
+// They are the last rank of each machine, counting down from the pod's last; then the last but
+// one...
+int Queue::visit(int pod, int first, const Window::Body& body) {
+  const int machines = placement_.machines();
+  const int last = placement_.pods()[pod].last_machine;
+  for (int turn = first;; ++turn) {  // this rank answers, at least
+    const auto& ranks = placement_.ranks_on((last + machines - turn % machines) % machines);
+    const int host = ranks.rbegin()[turn / machines % std::ssize(ranks)];
+    if (!window_.epoch(host, body)) continue;
+    if (first == 0 && turn > 0) events::queue_moved(host);
+    return turn + 1;
   }
 }
 
-void Queue::claim_and_read(int member, Survey& survey) {
-  const auto read_claims = [&](int first, int end) {
-    window_.get(survey.claims.data() + first, (end - first) * sizeof claim_,
-                claims_offset_ + first * sizeof claim_);
+void Queue::hand_in(int member, const Result& result) {
+  static const char done = 1;
+  results_.push_back({member, result});
+  const auto write = [&] {
+    window_.put(&done, 1, done_offset_ + member);
+    faults::at(faults::kHandIn);
+    window_.put(&result, sizeof result, results_offset_ + member * sizeof result);
   };
-  claim(placement_.group(), member);
-  read_claims(0, placement_.group());
-  read_claims(placement_.group() + 1, placement_.groups());
-  window_.get(survey.done.data(), survey.done.size(), done_offset_);
+  const int deputy_turn = visit(placement_.pod(), 0, write);
+  visit(placement_.pod(), deputy_turn, write);
 }
 
-std::vector<int> Queue::Survey::orphans() const {
-  std::vector<int> found;
-  if (std::ranges::count(claims, kDrawing + 1) > 0) return found;  // it may hold any of them
-  for (int member = 0; member < std::ssize(done); ++member) {
-    if (!done[member] && std::ranges::count(claims, member + 1) == 0) found.push_back(member);
-  }
-  return found;
-}
-
-// Checks on one busy group, a different one each time. One living rank is enough for a group.
-bool Queue::release_if_dead(int host, const Survey& survey) {
-  std::vector<int> busy;
-  for (int group = 0; group < placement_.groups(); ++group) {
-    const int member = survey.claims[group] - 1;
-    const bool open = member >= 0 && member < std::ssize(survey.done) && !survey.done[member];
-    if (open || member == kDrawing) busy.push_back(group);
-  }
-  const int group = busy[turn_++ % busy.size()];
-  return !has_life_(group) && window_.epoch(host, [&] { claim(group, kNothingYet); });
-}
-
-void Queue::claim(int group, int member) {
-  claim_ = member + 1;
-  window_.put(&claim_, sizeof claim_, claims_offset_ + group * sizeof claim_);
-}
-
-std::vector<Result> Queue::complete_ledger() {
-  std::vector<Result> results;
+std::vector<MemberResult> Queue::results(bool with_copies) {
+  std::vector<MemberResult> all = results_;
+  if (!with_copies) return all;
   window_.epoch(world_rank(), [&] {
-    const auto count = window_.at<std::int64_t>(kCount);
-    const char* done = &window_.at<char>(done_offset_);
-    const Result* first = &window_.at<Result>(kResults);
-    // A repair may have erased a mark since the count was written.
-    results.assign(first, first + (std::count(done, done + count, 0) == 0 ? count : 0));
+    for (int member = 0; member < options_.members; ++member) {
+      if (window_.at<char>(done_offset_ + member) == 0) continue;
+      all.push_back({member, window_.at<Result>(results_offset_ + member * sizeof(Result))});
+    }
   });
-  return results;
+  return all;
 }
 
 }  // namespace ensemble

@@ -3,45 +3,37 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
+#include <vector>
 
-#include "world.hpp"
+#include "recovery/survivors.hpp"
 
 namespace ensemble {
 
-// The class of an error that a fault caused, or MPI_SUCCESS. Any other error ends the job.
-int checked(int error);
-// For a rank whose machine was expelled. The others finish without it.
-[[noreturn]] void leave_job();
-
 class Window {
  public:
-  // Collective. Every byte starts as zero. From `erasable` on, a zero must mean "not written yet":
+  using Body = std::function<void()>;
+
+  // Collective. Every byte starts as zero. From `erasable` on, that must mean "not written yet":
   // there, whatever a lost holder wrote without acknowledgment is zeroed again.
   Window(const char* name, std::size_t bytes, std::size_t erasable);
-  ~Window();  // collective
+  ~Window() { MPI_Win_free(&win_); }  // collective
   Window(const Window&) = delete;
   Window& operator=(const Window&) = delete;
 
   // Runs `body` under the target's exclusive lock, again if a reclaim interrupts it.
   // True: its writes are saved and its reads are valid. False: the target is dead or silent.
-  template <class Body>
-  bool epoch(int target, Body body) {
-    for (;;) {
-      int error = lock(target);
-      if (error == MPI_SUCCESS) {
-        body();
-        error = checked(MPI_Win_unlock(target, win_));
-      }
-      if (error == MPI_SUCCESS) return true;
-      if (!recover(error)) return false;
-    }
-  }
+  bool epoch(int target, const Body& body) { return mend(target, attempt(target, body), body); }
+  // Runs `body(i)` on each of `targets` likewise, all at once. Returns the i of those that failed.
+  std::vector<int> epochs(std::span<const int> targets, const std::function<void(int)>& body);
 
-  // For a body. A fault in any of these is returned again by the unlock, so it is handled there.
+  // For a body. A fault in either is returned again by the unlock, so it is handled there.
   void put(const void* data, std::size_t bytes, std::size_t offset);
-  void get(void* data, std::size_t bytes, std::size_t offset);
   void fetch_and_op(const std::int64_t* operand, std::int64_t* old, std::size_t offset, MPI_Op op);
-  bool flush();
+
+  void clear(std::size_t bytes);  // the first of this rank's own memory
+  // Sleeps, unless this rank's memory was written or some rank's state changed since the last call.
+  void await(int nap_us);
 
   std::size_t bytes() const { return bytes_; }
   // This rank's own memory, valid in an epoch on itself.
@@ -53,17 +45,18 @@ class Window {
   std::int64_t peek(std::size_t offset) const { return at<volatile std::int64_t>(offset); }
 
  private:
-  int lock(int target);
-  bool recover(int error);
-  int repair();
-  void erase_unacknowledged(int report);
+  int attempt(int target, const Body& body, int (*unlock)(int, MPI_Win) = MPI_Win_unlock);
+  bool mend(int target, int error, const Body& body);
+  void repair();
 
   const char* name_;
   std::size_t bytes_;
   std::size_t erasable_;
   char* base_ = nullptr;
   MPI_Win win_ = MPI_WIN_NULL;
-  int target_ = -1;
+  std::vector<int> ranks_;  // the window's, as the world numbers them
+  int target_ = -1;         // of the latest epoch, as the window does
+  [[maybe_unused]] MPI_Count events_seen_ = 0;
 };
 
 }  // namespace ensemble

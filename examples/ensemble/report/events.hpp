@@ -9,12 +9,12 @@
 namespace ensemble::events {
 
 struct Event {
-  enum Kind : std::int32_t { kNone, kDropped, kReclaimed, kQueueMoved };
+  enum Kind : std::int32_t { kNone, kDropped, kReclaimed, kQueueMoved, kResumed };
 
   double time;
   Kind kind;
-  std::int32_t rank;    // who was dropped, lost the lock, or now hosts the queue
-  std::int32_t target;  // the rest is for kReclaimed
+  std::int32_t rank;    // who was dropped, lost the lock, or now hosts a queue; or the member
+  std::int32_t target;  // or the step. The rest is for kReclaimed
   std::int32_t erased_bytes;
   std::array<char, 8> window;
   std::array<char, 16> cause;
@@ -28,5 +28,6 @@ std::string describe(const Event& event);
 void dropped(int rank);
 void reclaimed(const char* window, int target, int origin, int cause, std::size_t erased_bytes);
 void queue_moved(int host);
+void resumed(int member, int step);
 
 }  // namespace ensemble::events

@@ -1,7 +1,7 @@
 // Counts strips, times epochs and stalls, and keeps a copy on another rank.
 #include "report/logbook.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
@@ -11,10 +11,13 @@
 namespace ensemble {
 namespace {
 
-constexpr std::size_t kWindowBytes = sizeof(Totals) + Logbook::kMaxRows * sizeof(Row);
+// The window: the ward's totals, events and rows.
+constexpr std::size_t kEvents = sizeof(Totals);
+constexpr std::size_t kRows = kEvents + sizeof(events::List);
+constexpr std::size_t kWindowBytes = kRows + Logbook::kMaxRows * sizeof(Row);
 
 int neighbour_in_group(const Placement& placement, int distance) {
-  const std::vector<int>& ranks = placement.ranks_of(placement.group());
+  const std::vector<int>& ranks = placement.mates();
   return ranks[(placement.seat() + std::ssize(ranks) + distance) % std::ssize(ranks)];
 }
 
@@ -71,8 +74,14 @@ void Logbook::count_member(int member) {
   if (member % every == 0) fmt::print(stderr, "{:7.2f} s  member {} is done\n", now(), member);
 }
 
+void Logbook::count_end_of_round() {
+  if (own_.totals.first_idle == 0) own_.totals.first_idle = now();
+  mark(false);
+}
+
 void Logbook::mark(bool has_work) {
   const double time = now();
+  if (has_work) own_.totals.last_step = time;
   if (had_work_ && awakenings_ == faults::awakenings()) {
     own_.totals.longest_stall = std::max(own_.totals.longest_stall, time - last_mark_);
   }
@@ -87,16 +96,16 @@ void Logbook::copy_to_keeper() {
   const Record& record = own();
   const bool saved = window_.epoch(keeper_, [&] {
     window_.put(&record.totals, sizeof(Totals), 0);
+    window_.put(&record.events, sizeof record.events, kEvents);
     window_.put(record.rows.data() + rows_copied_,
                 (record.rows.size() - rows_copied_) * sizeof(Row),
-                sizeof(Totals) + rows_copied_ * sizeof(Row));
+                kRows + rows_copied_ * sizeof(Row));
   });
   if (saved && !record.rows.empty()) rows_copied_ = record.rows.size() - 1;
 }
 
 const Logbook::Record& Logbook::own() {
-  own_.totals.events = events::seen();
-  own_.totals.last_seen = now();
+  own_.events = events::seen();
   return own_;
 }
 
@@ -104,7 +113,8 @@ Logbook::Record Logbook::ward_record() {
   Record record{ward_};
   window_.epoch(world_rank(), [&] {
     record.totals = window_.at<Totals>(0);
-    const Row* first = &window_.at<Row>(sizeof(Totals));
+    record.events = window_.at<events::List>(kEvents);
+    const Row* first = &window_.at<Row>(kRows);
     record.rows.assign(first, first + kMaxRows);
   });
   while (!record.rows.empty() && record.rows.back().epochs == 0) record.rows.pop_back();

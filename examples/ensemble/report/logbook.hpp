@@ -33,8 +33,8 @@ struct Totals {
   std::int64_t largest_strip = 0;
   std::int64_t members_computed = 0;  // as captain
   double longest_stall = 0;
-  double last_seen = 0;
-  events::List events{};
+  double first_idle = 0;  // when its group first found no member left, if it has
+  double last_step = 0;
 };
 
 class Logbook {
@@ -45,6 +45,7 @@ class Logbook {
 
   void count_epoch(int target, std::span<const Letter> strips, double started);
   void count_member(int member);
+  void count_end_of_round();
   // Marks a finished time step, or the start or end of a spell without work. A stall is the time
   // between two marks of a rank that had work and was not itself stopped.
   void mark(bool has_work);
@@ -52,6 +53,7 @@ class Logbook {
   struct Record {
     int rank;
     Totals totals;
+    events::List events;
     std::vector<Row> rows;
   };
   const Record& own();

@@ -2,6 +2,7 @@
 #include "report/summary.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -12,19 +13,18 @@ namespace ensemble {
 namespace {
 
 using events::Event;
-using Rank = Measurements::Rank;
 
 double ratio(std::int64_t part, std::int64_t whole) {
   return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
 }
 
-// Several ranks notice the same loss, or the same move of the queue.
+// Several ranks notice the same loss, or the same move of a queue.
 std::vector<Event> without_repeats(std::vector<Event> all) {
   std::ranges::sort(all, {}, &Event::time);
   std::vector<Event> kept;
   for (const Event& event : all) {
     const auto same = [&](const Event& other) {
-      return other.kind == event.kind && other.rank == event.rank;
+      return other.kind == event.kind && other.rank == event.rank && other.target == event.target;
     };
     if (event.kind == Event::kReclaimed || std::ranges::none_of(kept, same)) kept.push_back(event);
   }
@@ -40,32 +40,25 @@ Summary::Summary(const Options& options, const Placement& placement, std::size_t
       window_bytes_(window_bytes),
       measured_(measured),
       answer_(answer) {
-  const double busy = options.seconds > 0 ? std::min(options.seconds, measured.work_seconds)
-                                          : measured.work_seconds;
+  for (const Row& row : measured.rows) total_.add(row);
+  add_ranks();
   for (int tick = 1; const Row& row : measured.rows) {
-    total_.add(row);
-    if (tick < Logbook::kMaxRows && tick * options.tick <= busy) {
+    if (tick < Logbook::kMaxRows && tick * options.tick <= busy_seconds_) {
       tick_rates_.push_back(static_cast<double>(row.operations) / options.tick);
     }
     ++tick;
   }
-  if (tick_rates_.empty())
-    tick_rates_ = {static_cast<double>(total_.operations) / measured.work_seconds};
+  if (tick_rates_.empty()) tick_rates_ = {static_cast<double>(total_.operations) / work_seconds_};
   std::ranges::sort(tick_rates_);
-  add_ranks();
 }
 
 void Summary::add_ranks() {
   std::int64_t fewest = total_.operations;
-  for (int rank = 0; rank < world_size(); ++rank) {
-    const Rank& one = measured_.ranks[rank];
-    const Totals& totals = one.totals;
-    if (one.fate == Rank::kSurvived) {
-      fewest = std::min(fewest, totals.operations);
-    } else {
-      lost_.push_back(rank);
-    }
-    logbooks_lost_ += one.fate == Rank::kUnknown;
+  std::vector<bool> survived(world_size());
+  busy_seconds_ = measured_.gathered_at;
+  for (const auto& [rank, is_survivor, totals] : measured_.ranks) {
+    survived[rank] = is_survivor != 0;
+    if (is_survivor != 0) fewest = std::min(fewest, totals.operations);
     if (totals.operations > 0 &&
         (extremes_.smallest_strip == 0 || totals.smallest_strip < extremes_.smallest_strip)) {
       extremes_.smallest_strip = totals.smallest_strip;
@@ -73,11 +66,19 @@ void Summary::add_ranks() {
     extremes_.largest_strip = std::max(extremes_.largest_strip, totals.largest_strip);
     extremes_.longest_stall = std::max(extremes_.longest_stall, totals.longest_stall);
     extremes_.members_computed += totals.members_computed;
-    std::ranges::copy_if(totals.events, std::back_inserter(events_),
-                         [](const Event& event) { return event.kind != Event::kNone; });
+    work_seconds_ = std::max(work_seconds_, totals.last_step);
+    if (totals.first_idle > 0) busy_seconds_ = std::min(busy_seconds_, totals.first_idle);
   }
+  for (int rank = 0; rank < world_size(); ++rank) {
+    if (!survived[rank]) lost_.push_back(rank);
+  }
+  logbooks_lost_ = world_size() - static_cast<int>(measured_.ranks.size());
   worst_rank_share_ = ratio(fewest * world_size(), total_.operations);
-  events_ = without_repeats(std::move(events_));
+  events_ = without_repeats(measured_.events);
+  for (const Event& event : events_) {
+    if (event.kind == Event::kDropped && survived[event.rank])
+      dropped_survivors_.push_back(event.rank);
+  }
 }
 
 void Summary::print() const {
@@ -104,14 +105,15 @@ std::string Summary::speed_lines() const {
       "worst\n"
       "Strips        {:.1f} per epoch, {} to {} bytes (mean {:.0f}), {:.0f}% across machines\n"
       "Epochs        median {:.3f} ms, slowest 1% {:.3f} ms\n"
-      "Longest wait  {:.2f} s between two steps of a running rank; {:.2f} s in the final "
-      "gathering\n",
-      static_cast<double>(total_.operations) / measured_.work_seconds, measured_.work_seconds,
+      "Longest wait  {:.2f} s between two steps of a running rank\n"
+      "End           {:.2f} s from the first idle group to the last step, {:.2f} s more to "
+      "gather\n",
+      static_cast<double>(total_.operations) / work_seconds_, work_seconds_,
       tick_rates_[tick_rates_.size() / 2], tick_rates_.front(),
       ratio(total_.operations, total_.epochs), extremes_.smallest_strip, extremes_.largest_strip,
       ratio(total_.bytes, total_.operations), 100 * ratio(total_.crossing, total_.operations),
       1e3 * total_.quantile(0.5), 1e3 * total_.quantile(0.99), extremes_.longest_stall,
-      measured_.gathering_seconds);
+      std::max(work_seconds_ - busy_seconds_, 0.0), measured_.gathered_at - work_seconds_);
 }
 
 std::string Summary::fault_lines() const {
@@ -153,8 +155,8 @@ std::string Summary::json() const {
       {"members_computed", extremes_.members_computed},
       {"highest_surge_m", std::ranges::max(answer_.highest_peak)},
       {"volume_drift", answer_.volume_drift},
-      {"seconds", measured_.work_seconds},
-      {"operations_per_second", static_cast<double>(total_.operations) / measured_.work_seconds},
+      {"seconds", work_seconds_},
+      {"operations_per_second", static_cast<double>(total_.operations) / work_seconds_},
       {"median_tick_operations_per_second", tick_rates_[tick_rates_.size() / 2]},
       {"worst_tick_operations_per_second", tick_rates_.front()},
       {"operations_per_epoch", ratio(total_.operations, total_.epochs)},
@@ -165,8 +167,10 @@ std::string Summary::json() const {
       {"p99_us", 1e6 * total_.quantile(0.99)},
       {"worst_rank_share", worst_rank_share_},
       {"longest_stall_seconds", extremes_.longest_stall},
-      {"gathering_seconds", measured_.gathering_seconds},
+      {"tail_seconds", std::max(work_seconds_ - busy_seconds_, 0.0)},
+      {"gathering_seconds", measured_.gathered_at - work_seconds_},
       {"lost_ranks", lost_},
+      {"dropped_survivors", dropped_survivors_},
       {"events", happened}};
   return object.dump(1) + '\n';
 }

@@ -31,12 +31,15 @@ class Summary {
   const Measurements& measured_;
   const Answer& answer_;
 
+  double work_seconds_ = 0;  // until the last step
+  double busy_seconds_ = 0;  // until the first group found no member left
   Row total_;
   Totals extremes_;
-  std::vector<double> tick_rates_;  // sorted; whole ticks while fresh members were drawn
+  std::vector<double> tick_rates_;  // sorted; the whole ticks of busy_seconds_
   double worst_rank_share_ = 0;
   std::vector<int> lost_;
   int logbooks_lost_ = 0;
+  std::vector<int> dropped_survivors_;
   std::vector<events::Event> events_;  // by time, one for each thing that happened
 };
 

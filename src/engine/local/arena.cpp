@@ -1,54 +1,86 @@
 #include "engine/local/arena.hpp"
 
 #include <fcntl.h>
+#include <sys/resource.h>
+
+#include "base/format.hpp"
+#include "base/memory_limits.hpp"
+#include "base/pid_namespace.hpp"
 
 namespace tidelock::engine {
 namespace {
 
-constexpr std::uint64_t kScrapPerTick = 16 << 20;
+// The file is sparse, but `ulimit -f` applies to its size all the same.
+wire::Heaps plan_heaps(std::size_t ranks) {
+  constexpr std::uint64_t kAmple = std::uint64_t{1} << 47;
+  constexpr std::uint64_t kUnit = 4 << 20;
+  const std::uint64_t start = (wire::mailbox_start(ranks) + kUnit - 1) / kUnit * kUnit;
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  if (limit.rlim_cur < start) {
+    throw std::runtime_error(
+        formatted("ulimit -f is {}, and the shared memory of {} ranks needs at least {}",
+                  limit.rlim_cur / 1024, ranks, start / 1024));
+  }
+  const std::uint64_t spare = std::min<std::uint64_t>(limit.rlim_cur, INT64_MAX) - start;
+  const std::uint64_t each = std::min(kAmple, spare / 2 / std::max<std::size_t>(ranks, 1));
+  const std::uint64_t own_bytes = each / kUnit * kUnit;
+  const std::uint64_t shared_start = start + ranks * own_bytes;
+  return {start, own_bytes, shared_start, shared_start + ranks * each};
+}
 
 }  // namespace
 
-Arena::Arena(const Job& job, MachineId self, Temper temper)
-    : file_(checked(memfd_create("tidelock", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create")),
-      bytes_(wire::slice_start(std::ranges::count(job.machine_of, self))) {
-  checked(ftruncate(fd(), static_cast<off_t>(bytes_)), "sizing the shared memory");
+Arena::Arena(const Job& job, MachineId self, wire::Pacing pacing)
+    : heaps_(plan_heaps(std::ranges::count(job.machine_of, self))),
+      file_(checked(memfd_create("tidelock", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create")),
+      scrapper_(fd()) {
+  checked(ftruncate(fd(), static_cast<off_t>(heaps_.end)), "sizing the shared memory");
   // No rank can then pull pages from under the engine.
   checked(fcntl(fd(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL), "fcntl");
-  page_ = Mapping(fd(), 0, wire::MachinePage::bytes_for(job.machine_of.size()));
+  page_ = map_fixture(0, wire::MachinePage::bytes_for(job.machine_of.size()));
   page().version = wire::kArenaVersion;
   page().ranks = static_cast<Rank>(job.machine_of.size());
   page().engine_pid = getpid();
-  page().temper = temper;
+  page().pid_namespace = pid_namespace();
+  page().pacing = pacing;
+  page().heaps = heaps_;
+  page().public_ip = job.machines[self].address.sin_addr.s_addr;
   job.machines[self].name.copy(page().name.data(), page().name.size() - 1);
   std::ranges::copy(job.machine_of, page().machine_of());
 }
 
-Mapping Arena::map(std::uint64_t offset, std::uint64_t bytes) const {
-  if (offset < wire::slice_start(0) || offset > bytes_ || bytes > bytes_ - offset) {
+Mapping Arena::map_fixture(std::uint64_t offset, std::uint64_t bytes) const {
+  try {
+    checked(commit(fd(), offset, bytes) ? 0 : -1, "fallocate");
+    return {fd(), offset, bytes, Mapping::Use::kNeeded};
+  } catch (const std::system_error& error) {
+    throw std::runtime_error(
+        formatted("no memory for the ranks' mailboxes{}: {}", memory_limits(), error.what()));
+  }
+}
+
+Mapping Arena::map_mailbox(std::size_t rank_index) const {
+  return map_fixture(wire::mailbox_start(rank_index), sizeof(wire::Mailbox));
+}
+
+void Arena::check_in_heaps(std::uint64_t offset, std::uint64_t bytes) const {
+  if (bytes > 0 && (offset < heaps_.start || offset > heaps_.end || bytes > heaps_.end - offset)) {
     throw std::system_error(EINVAL, std::generic_category());
   }
-  return {fd(), offset, bytes};
 }
 
-void Arena::scrap(std::size_t rank_index) {
-  const std::uint64_t slice = wire::slice_start(rank_index);
-  scrap_.emplace_back(slice + wire::kHeapStart, slice + wire::kSharedHeapStart);
+Mapping Arena::map(std::uint64_t offset, std::uint64_t bytes, Mapping::Use use) const {
+  check_in_heaps(offset, bytes);
+  return {fd(), offset, bytes, use};
 }
 
-void Arena::tick() {
-  while (!scrap_.empty()) {
-    auto& [start, end] = scrap_.front();
-    const off_t data = lseek(fd(), static_cast<off_t>(start), SEEK_DATA);
-    if (data < 0 || static_cast<std::uint64_t>(data) >= end) {
-      scrap_.pop_front();
-      continue;
-    }
-    start = std::min(data + kScrapPerTick, end);
-    fallocate(fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, data,
-              static_cast<off_t>(start) - data);
-    return;
-  }
+pid_t Arena::process_of(std::size_t rank_index) const {
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  lock.l_start = static_cast<off_t>(wire::mailbox_start(rank_index));
+  lock.l_len = 1;
+  return fcntl(fd(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK ? lock.l_pid : 0;
 }
 
 }  // namespace tidelock::engine

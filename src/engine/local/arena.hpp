@@ -1,32 +1,42 @@
-// The engine's hold on its machine's shared memory.
+// The engine's hold on its machine's shared memory. Any thread may call any method.
 #pragma once
-
-#include <deque>
 
 #include "base/job.hpp"
 #include "base/mapping.hpp"
+#include "engine/local/scrapper.hpp"
 #include "wire/arena.hpp"
 
 namespace tidelock::engine {
 
 class Arena {
  public:
-  Arena(const Job& job, MachineId self, Temper temper);
+  // Throws std::runtime_error, which names the limit that is in the way.
+  Arena(const Job& job, MachineId self, wire::Pacing pacing);
 
   int fd() const { return file_.get(); }
   wire::MachinePage& page() const { return *page_.as<wire::MachinePage>(); }
-  // Throws std::system_error, also if the bytes are not all in ranks' slices.
-  Mapping map(std::uint64_t offset, std::uint64_t bytes) const;
+  Mapping map_mailbox(std::size_t rank_index) const;
+  // Throws std::system_error unless they are.
+  void check_in_heaps(std::uint64_t offset, std::uint64_t bytes) const;
+  // Maps a window. Throws std::system_error, also if its bytes are not all in the heaps.
+  Mapping map(std::uint64_t offset, std::uint64_t bytes,
+              Mapping::Use use = Mapping::Use::kOptional) const;
 
-  // Frees what an ended rank allocated for itself, a little at each tick().
-  void scrap(std::size_t rank_index);
-  void tick();
+  // The process that has locked the rank's mailbox, or 0 if it has ended.
+  pid_t process_of(std::size_t rank_index) const;
+
+  // Starts to free what an ended rank allocated for itself. Its windows must be closed first.
+  void scrap(std::size_t rank_index) {
+    scrapper_.scrap(heaps_.own_start(rank_index), heaps_.own_bytes);
+  }
 
  private:
+  Mapping map_fixture(std::uint64_t offset, std::uint64_t bytes) const;
+
+  wire::Heaps heaps_;
   Fd file_;
-  std::uint64_t bytes_;
   Mapping page_;
-  std::deque<std::pair<std::uint64_t, std::uint64_t>> scrap_;  // start and end
+  Scrapper scrapper_;
 };
 
 }  // namespace tidelock::engine

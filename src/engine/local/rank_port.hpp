@@ -1,70 +1,84 @@
-// The engine's side of one rank's mailbox. Nothing in it is trusted, and nothing here waits.
+// The engine's side of one rank's mailbox. Nothing in it is trusted, and nothing here waits. The
+// data path's locks let one thread at a time at the outbox, and one at the inbox.
 #pragma once
 
 #include <deque>
 
 #include "base/buffer.hpp"
 #include "base/mapping.hpp"
-#include "protocol/machine.hpp"
+#include "protocol/data/outbox.hpp"
+#include "protocol/postcard/copies.hpp"
 #include "wire/arena.hpp"
 
 namespace tidelock::engine {
 
-class RankPort {
+class RankPort final : public protocol::Outbox {
  public:
-  enum class Reach : std::uint8_t {
-    kUntilCongested,
-    kEverything,
-  };
-
   RankPort(Rank rank, Mapping mailbox);
 
+  // Any thread may call these.
   Rank rank() const { return rank_; }
+  void written(ContextId window) { mailbox_->written(window); }
+  void wake() { mailbox_->wake(wire::Mailbox::kForInput); }
+  const wire::WaitNotice& wait_notice() const { return mailbox_->wait_notice; }
   bool corrupted() const { return corrupted_; }
+  bool is_waiting() const { return closed_ || mailbox_->waiters.load() != 0; }
+  bool is_closed() const { return closed_; }
+  std::uint64_t own_bytes() const { return mailbox_->own_bytes.load(); }
+  bool has_backlog() const { return mailbox_->backlog.load() != 0; }
+  const wire::Stage& stage() const { return mailbox_->stage; }
 
-  bool urgent() const { return !closed_ && mailbox_->urgent.load() != urgent_seen_; }
-  bool congested() const { return !closed_ && !outbox_.empty(); }
-  // Passes the rank's published records to `machine`. Returns whether it passed any.
-  bool drain(protocol::Machine& machine, Reach reach);
-  // As Machine::Host::cut.
-  std::uint64_t cut(protocol::Machine& machine);
+  // These are for workers.
+  void assign_worker(std::size_t number) { mailbox_->worker = static_cast<std::uint32_t>(number); }
+  bool is_calling() const { return mailbox_->urgent.load() != urgent_seen_; }
+  bool take_call();
+  bool awaits_answer() const { return asked_.load(std::memory_order_relaxed) && is_waiting(); }
+  // Whether the rank has been shown records since the last call.
+  bool take_news_of_mail() { return mailed_.load() && mailed_.exchange(false); }
 
-  // The turn word, if the rank is in the middle of an epoch that it runs by itself.
-  std::optional<std::uint64_t> interrupted_turn() const;
-  // Passes on what is left of that epoch. The rank must have stopped touching it.
-  void finish_epoch(protocol::Machine& machine, std::uint64_t turn);
-  std::int64_t thread() const { return mailbox_->journal.thread.load(); }
+  // These are for the control thread. The copies of postcards that are due join the outbox.
+  void tick() { copies_.tick(); }
+  void note_end() { copies_.make_all_due(); }
 
-  // Space for a record to the rank, valid until the next call.
+  // The outbox.
+  wire::Record refresh() override;
+  wire::Record pop(const wire::Record& read) override;
+  void release() override;
+  void close() override { closed_ = true; }
+  void condemn() override;
+  void warn_of_revocation() override;
+  std::uint64_t position() const override { return outbox_.position(); }
+
+  // The inbox. Space for a record to the rank, valid until the next call.
   std::byte* deliver(std::size_t bytes);
-  // Shows the rank what was delivered. Returns whether some of it is still waiting for room.
-  bool publish();
-  bool can_publish();
+  // Shows the rank what was delivered, as far as there is room.
+  void publish();
 
-  void close();
-
-  pid_t pid = 0;
-  bool has_mail = false;
+  std::atomic<pid_t> pid = 0;
   bool denounced = false;
 
  private:
-  void claim();
-  bool pass_staged(protocol::Machine& machine, const wire::Record& operation);
-  void condemn();
+  wire::Record front();
   void move_backlog();
   void show_inbox();
 
   Rank rank_;
   Mapping mapping_;
   wire::Mailbox* mailbox_;
+  std::atomic<bool> closed_ = false;
+  std::atomic<bool> corrupted_ = false;
+
+  alignas(wire::kCacheLine) std::atomic<std::uint64_t> urgent_seen_ = 0;
   wire::QueueReader<> outbox_;
-  wire::QueueWriter<> inbox_;
-  std::uint64_t urgent_seen_ = 0;
+  protocol::postcard::CopyReader copies_;
+  std::uint64_t released_ = 0;
+  std::atomic<bool> asked_ = false;  // its last record wants an answer, and none has come
+
+  alignas(wire::kCacheLine) wire::QueueWriter<> inbox_;
   std::uint64_t published_ = 0;
+  std::atomic<bool> mailed_ = false;
   std::deque<Buffer> backlog_;     // records, in pieces
   std::size_t backlog_moved_ = 0;  // of the first piece
-  bool closed_ = false;
-  bool corrupted_ = false;
 };
 
 }  // namespace tidelock::engine

@@ -1,10 +1,12 @@
 #include "engine/local/window_memory.hpp"
 
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <array>
 #include <climits>
 
+#include "base/threads.hpp"
 #include "data/strided.hpp"
 
 namespace tidelock::engine {
@@ -31,15 +33,49 @@ struct Pieces {
 
 }  // namespace
 
-ProcessMemory::ProcessMemory(Gatekeeper& gatekeeper, pid_t pid, std::uint64_t address,
-                             std::int64_t size)
-    : Memory(nullptr), gatekeeper_(gatekeeper), pid_(pid), address_(address) {
-  if (size == 0) return;
-  const Run ends{.offset = 0, .length = 1, .count = 2, .stride = size - 1};
+ArenaMemory::ArenaMemory(Gates& gates, const Arena& arena, std::uint64_t place, std::int64_t size)
+    : Memory(nullptr), gates_(gates), arena_(arena), place_(place), size_(size) {
+  arena.check_in_heaps(place, size);
+}
+
+std::byte* ArenaMemory::map() {
+  try {
+    mapping_ = arena_.map(place_, size_);
+  } catch (const std::system_error&) {
+    return nullptr;
+  }
+  return mapping_.data();
+}
+
+template <class Call, class Byte>
+ArenaMemory::Result ArenaMemory::transfer(Call call, std::span<const Run> runs,
+                                          Byte* packed) const {
+  for (const Run& run : runs) {
+    for (std::int64_t i = 0; i < run.count; ++i, packed += run.length) {
+      const auto at = static_cast<off_t>(place_ + run.offset + i * run.stride);
+      if (call(arena_.fd(), packed, run.length, at) != run.length) return Result::kFault;
+    }
+  }
+  return Result::kDone;
+}
+
+ArenaMemory::Result ArenaMemory::read(std::span<const Run> runs, std::byte* packed) {
+  return transfer(pread, runs, packed);
+}
+
+ArenaMemory::Result ArenaMemory::write(std::span<const Run> runs, const std::byte* packed) {
+  return transfer(pwrite, runs, packed);
+}
+
+ProcessMemory::ProcessMemory(Gates& gates, pid_t pid, std::uint64_t address, std::int64_t size)
+    : Memory(nullptr), gates_(gates), pid_(pid), address_(address) {
+  const Run ends{
+      .offset = 0, .length = 1, .count = 2, .stride = std::max<std::int64_t>(size - 1, 0)};
   std::array<std::byte, 2> bytes{};
   errno = EFAULT;  // a partial read sets none
-  checked(transfer(process_vm_readv, 0, {&ends, 1}, bytes.data()) == Result::kDone ? 0 : -1,
-          "read");
+  const bool read = transfer(process_vm_readv, 0, {&ends, 1}, bytes.data()) == Result::kDone;
+  // A dynamic window has no bytes yet, but the system may refuse to let any be read.
+  checked(read || (size == 0 && errno == EFAULT) ? 0 : -1, "read");
 }
 
 ProcessMemory::Result ProcessMemory::read(std::span<const Run> runs, std::byte* packed) {
@@ -51,16 +87,38 @@ ProcessMemory::Result ProcessMemory::write(std::span<const Run> runs, const std:
   return transfer(process_vm_writev, 0, runs, const_cast<std::byte*>(packed));
 }
 
+// Threads may hand over to new ones while the list is read, so it is read until it stays the same.
+template <class Test>
+bool ProcessMemory::try_other_threads(Test is_alive) {
+  std::vector<pid_t> tried;
+  for (std::vector<pid_t> threads; (threads = threads_of(pid_)) != tried; tried = threads) {
+    for (const pid_t thread : threads) {
+      thread_ = thread;
+      if (is_alive()) return true;
+    }
+  }
+  errno = ESRCH;
+  return false;
+}
+
 template <class Call>
 ProcessMemory::Result ProcessMemory::transfer(Call call, std::size_t widest_gap,
-                                              std::span<const Run> runs, std::byte* packed) const {
+                                              std::span<const Run> runs, std::byte* packed) {
   Pieces local;
   Pieces remote;
   std::array<std::byte, kWidestGap> discarded;
   const auto move_blocks = [&] {
-    const ssize_t moved = call(pid_, local.list.data(), std::exchange(local.count, 0),
-                               remote.list.data(), std::exchange(remote.count, 0), 0);
-    if (moved < 0 && errno == ESRCH) return Result::kOwnerGone;
+    const auto attempt = [&] {
+      // The number of a thread that has ended may have gone to another process.
+      if (thread_ != pid_ && syscall(SYS_tgkill, pid_, thread_, 0) != 0) return ssize_t{-1};
+      return call(thread_, local.list.data(), local.count, remote.list.data(), remote.count, 0);
+    };
+    ssize_t moved = attempt();
+    if (moved < 0 && errno == ESRCH &&
+        !try_other_threads([&] { return (moved = attempt()) >= 0 || errno != ESRCH; })) {
+      return Result::kOwnerGone;
+    }
+    local.count = remote.count = 0;
     return moved == std::exchange(local.bytes, 0) ? Result::kDone : Result::kFault;
   };
   std::uint64_t end = 0;  // of the block before

@@ -4,25 +4,32 @@
 #include <sys/types.h>
 
 #include "base/mapping.hpp"
-#include "engine/local/gatekeeper.hpp"
+#include "engine/local/gates.hpp"
 #include "protocol/rma/memory.hpp"
 
 namespace tidelock::engine {
 
-// Memory that its rank allocated in the arena or moved there, which the engine maps too.
-class MappedMemory : public protocol::Memory {
+// Memory that its rank allocated in the arena or moved there. The engine maps it at first use,
+// because its threads would queue in the kernel to map a new window together. Where it is short of
+// addresses, it reads and writes the arena's file.
+class ArenaMemory : public protocol::Memory {
  public:
-  MappedMemory(Gatekeeper& gatekeeper, Mapping mapping, std::uint64_t place)
-      : Memory(mapping.data()),
-        gatekeeper_(gatekeeper),
-        place_(place),
-        mapping_(std::move(mapping)) {}
+  // Throws std::system_error unless those bytes are all in the heaps.
+  ArenaMemory(Gates& gates, const Arena& arena, std::uint64_t place, std::int64_t size);
 
-  std::unique_ptr<protocol::Gate> make_gate() override { return gatekeeper_.make_gate(place_); }
+  Result read(std::span<const Run> runs, std::byte* packed) override;
+  Result write(std::span<const Run> runs, const std::byte* packed) override;
+  std::unique_ptr<protocol::GateSite> make_gate() override { return gates_.lend(place_); }
 
  private:
-  Gatekeeper& gatekeeper_;
+  std::byte* map() override;
+  template <class Call, class Byte>
+  Result transfer(Call call, std::span<const Run> runs, Byte* packed) const;
+
+  Gates& gates_;
+  const Arena& arena_;
   std::uint64_t place_;
+  std::int64_t size_;
   Mapping mapping_;
 };
 
@@ -30,19 +37,21 @@ class MappedMemory : public protocol::Memory {
 class ProcessMemory : public protocol::Memory {
  public:
   // Throws std::system_error if the first or last of `size` bytes cannot be read.
-  ProcessMemory(Gatekeeper& gatekeeper, pid_t pid, std::uint64_t address, std::int64_t size);
+  ProcessMemory(Gates& gates, pid_t pid, std::uint64_t address, std::int64_t size);
 
   Result read(std::span<const Run> runs, std::byte* packed) override;
   Result write(std::span<const Run> runs, const std::byte* packed) override;
-  std::unique_ptr<protocol::Gate> make_gate() override { return gatekeeper_.make_gate(0); }
+  std::unique_ptr<protocol::GateSite> make_gate() override { return gates_.lend(0); }
 
  private:
   template <class Call>
-  Result transfer(Call call, std::size_t widest_gap, std::span<const Run> runs,
-                  std::byte* packed) const;
+  Result transfer(Call call, std::size_t widest_gap, std::span<const Run> runs, std::byte* packed);
+  template <class Test>
+  bool try_other_threads(Test is_alive);
 
-  Gatekeeper& gatekeeper_;
+  Gates& gates_;
   pid_t pid_;
+  pid_t thread_ = pid_;  // the calls name a living thread, and the first may end before the others
   std::uint64_t address_;
 };
 

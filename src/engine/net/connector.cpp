@@ -9,11 +9,13 @@
 #include <optional>
 
 #include "engine/engine.hpp"
+#include "protocol/data/data_path.hpp"
+#include "wire/record.hpp"
 
 namespace tidelock::engine {
 namespace {
 
-using protocol::Dialer;
+using protocol::LinkId;
 
 constexpr std::size_t kSpareAttempts = 128;  // beyond those that the job's own machines need
 constexpr int kAcceptsPerTurn = 64;
@@ -28,19 +30,7 @@ constexpr std::pair<int, int> kTcpOptions[] = {
 // Edge-triggered, because a message stays in the socket until all of it is there.
 constexpr std::uint32_t kHandshakeEvents = EPOLLIN | EPOLLRDHUP | EPOLLET;
 
-template <class Message>
-bool send_whole(const Fd& socket, const Message& message) {
-  return send(socket.get(), &message, sizeof message, MSG_NOSIGNAL) == sizeof message;
-}
-
-// Empty while the message is incomplete; false if the connection has ended.
-template <class Message>
-std::optional<bool> receive_whole(const Fd& socket, Message& message) {
-  const ssize_t waiting = recv(socket.get(), &message, sizeof message, MSG_PEEK);
-  if (waiting == 0 || (waiting < 0 && errno != EAGAIN)) return false;
-  if (waiting != sizeof message) return std::nullopt;
-  return recv(socket.get(), &message, sizeof message, 0) == sizeof message;
-}
+using Envelope = std::array<std::byte, sizeof(Hello) + Envelopes::kOverhead>;
 
 }  // namespace
 
@@ -56,7 +46,9 @@ Connector::Connector(Poller& poller, Fd listener, const Job& job, MachineId self
       listener_(std::move(listener)),
       job_(job),
       self_(self),
-      key_(key),
+      most_accepted_(kSpareAttempts +
+                     job.machines.size() * (protocol::DataPath::most_strands(job) + 1)),
+      envelopes_(key, "connection", self, job.machines.size()),
       handlers_(std::move(handlers)) {
   checked(fcntl(listener_.get(), F_SETFL, O_NONBLOCK), "fcntl");
   poller_.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_some(); });
@@ -67,17 +59,43 @@ Connector::~Connector() {
   while (!attempts_.empty()) abandon(attempts_.begin());
 }
 
-void Connector::dial(MachineId peer, Use use, const Dialer::Dial& dial) {
+auto Connector::attempts_for(LinkId link) -> std::pair<Attempts::iterator, Attempts::iterator> {
+  return {attempts_.lower_bound({link, 0}), attempts_.lower_bound({link, UINT64_MAX})};
+}
+
+const Fd* Connector::greeting(LinkId link) const {
+  const auto oldest = attempts_.lower_bound({link, 0});
+  const bool greets = oldest != attempts_.end() && oldest->first.first == link &&
+                      oldest->second.stage == Stage::kAwaitAnswer;
+  return greets ? &oldest->second.socket : nullptr;
+}
+
+Connector::Dials Connector::take_dials(LinkId link) {
+  const auto taken = dials_.extract(link);
+  return taken ? taken.mapped() : Dials{};
+}
+
+void Connector::dial(LinkId link, std::uint64_t generation) {
+  const auto [oldest, end] = attempts_for(link);
+  if (std::distance(oldest, end) >= std::ptrdiff_t{protocol::Dialer::kMostDials}) {
+    abandon(std::next(oldest));
+  }
   Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const sockaddr_in& address = job_.machines[peer].address;
-  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
-      errno != EINPROGRESS) {
+  const sockaddr_in& address = job_.machines[link.peer].address;
+  const auto* peer = reinterpret_cast<const sockaddr*>(&address);
+  const bool began =
+      socket && (connect(socket.get(), peer, sizeof address) == 0 || errno == EINPROGRESS);
+  const int error = errno;
+  ++dials_[link].made;
+  if (!began) {
+    dials_[link].last_error = error;
     return;
   }
-  begin({.socket = std::move(socket),
+  begin(link,
+        {.socket = std::move(socket),
          .stage = Stage::kConnecting,
-         .patience = dial.patience,
-         .hello = make_hello(key_, use, self_, peer, dial.generation)},
+         .peer = link.peer,
+         .hello = {self_, link.strand, generation}},
         kHandshakeEvents | EPOLLOUT);
 }
 
@@ -89,86 +107,102 @@ void Connector::accept_some() {
       if (!listening_) poller_.change(listener_.get(), 0);  // out of descriptors, until the tick
       return;
     }
-    if (attempts_.size() >= kSpareAttempts + 2 * job_.machines.size()) {
-      // Those that have shown nothing go first, so that strangers cannot crowd out the job.
-      const auto silent = std::ranges::find_if(
-          attempts_, [](const auto& each) { return each.second.stage == Stage::kAwaitHello; });
-      abandon(silent == attempts_.end() ? attempts_.begin() : silent);
-    }
-    begin({.socket = std::move(socket), .stage = Stage::kAwaitHello}, kHandshakeEvents);
+    // These have shown nothing. The oldest goes, so that strangers cannot crowd out the job.
+    if (accepted_ == most_accepted_) abandon(attempts_for(kAccepted).first);
+    ++accepted_;
+    begin(kAccepted, {.socket = std::move(socket), .stage = Stage::kAwaitHello}, kHandshakeEvents);
   }
 }
 
-void Connector::begin(Attempt attempt, std::uint32_t events) {
+void Connector::begin(LinkId link, Attempt attempt, std::uint32_t events) {
   for (const auto& [option, value] : kTcpOptions) {
     setsockopt(attempt.socket.get(), IPPROTO_TCP, option, &value, sizeof value);
   }
-  const std::uint64_t id = ++attempt_ids_;
+  const Id id{link, ++attempts_begun_};
   attempt.started = now_;
   poller_.watch(attempt.socket.get(), events, [this, id](std::uint32_t) { resume(id); });
   attempts_.emplace(id, std::move(attempt));
 }
 
-void Connector::resume(std::uint64_t id) {
+void Connector::resume(Id id) {
   const auto place = attempts_.find(id);
-  const Outcome outcome = proceed(place->second);
-  if (outcome == Outcome::kPending) return;
-  if (outcome == Outcome::kFailed) {
-    abandon(place);
+  errno = EPROTO;  // unless a call fails
+  const Step step = proceed(place->second);
+  if (step == Step::kPending) return;
+  if (step == Step::kFailed) {
+    fail(place, errno);
     return;
   }
-  Attempt attempt = std::move(place->second);
-  attempts_.erase(place);
-  poller_.forget(attempt.socket.get());
-  if (outcome == Outcome::kAdmin) return handlers_.admin(std::move(attempt.socket));
-  handlers_.established(std::move(attempt.socket), attempt.hello);
+  if (id.first != kAccepted) {
+    Dials& dials = dials_[id.first];
+    ++(step == Step::kGreeted ? dials.connected : dials.answered);
+    // Each of the other dials would displace this one if it got through too.
+    for (auto [each, end] = attempts_for(id.first); each != end;) {
+      each = each == place ? std::next(each) : abandon(each);
+    }
+  }
+  if (step == Step::kGreeted) return;
+  Attempt attempt = remove(place);
+  if (step == Step::kAdmin) return handlers_.admin(std::move(attempt.socket));
+  handlers_.established(std::move(attempt.socket), attempt.peer, attempt.hello);
 }
 
-Connector::Outcome Connector::proceed(Attempt& attempt) {
-  auto& [socket, stage, started, patience, hello, challenge] = attempt;
-  if (stage == Stage::kAwaitHello) return greet(attempt);
-  if (stage == Stage::kConnecting) {
-    if (!send_whole(socket, hello)) return errno == EAGAIN ? Outcome::kPending : Outcome::kFailed;
-    stage = Stage::kAwaitChallenge;
-    return Outcome::kPending;
-  }
-  Proof proof{};
-  const bool dialer = stage == Stage::kAwaitChallenge;
-  const auto arrived = dialer ? receive_whole(socket, challenge) : receive_whole(socket, proof);
-  if (!arrived) return Outcome::kPending;
-  const bool proved =
-      *arrived && (dialer ? genuine(key_, hello, challenge) &&
-                                send_whole(socket, make_proof(key_, hello, challenge))
-                          : genuine(key_, hello, challenge, proof));
-  return proved ? Outcome::kEstablished : Outcome::kFailed;
+bool Connector::send_hello(const Attempt& attempt) {
+  const Bytes envelope = envelopes_.wrap(attempt.peer, wire::bytes_of(attempt.hello));
+  return send(attempt.socket.get(), envelope.data(), envelope.size(), MSG_NOSIGNAL) ==
+         std::ssize(envelope);
 }
 
-Connector::Outcome Connector::greet(Attempt& attempt) {
-  Hello& hello = attempt.hello;
-  recv(attempt.socket.get(), hello.greeting.data(), hello.greeting.size(), MSG_PEEK);
-  if (std::string_view(hello.greeting.data(), hello.greeting.size()) == kAdminGreeting) {
-    return Outcome::kAdmin;
+Connector::Step Connector::proceed(Attempt& attempt) {
+  if (attempt.stage == Stage::kConnecting) {
+    if (!send_hello(attempt)) return errno == EAGAIN ? Step::kPending : Step::kFailed;
+    attempt.stage = Stage::kAwaitAnswer;
+    return Step::kGreeted;
   }
-  const auto arrived = receive_whole(attempt.socket, hello);
-  if (!arrived) return Outcome::kPending;
-  if (!*arrived || !genuine(key_, hello) || hello.to != self_) return Outcome::kFailed;
-  attempt.challenge = make_challenge(key_, hello);
-  attempt.stage = Stage::kAwaitProof;
-  return send_whole(attempt.socket, attempt.challenge) ? Outcome::kPending : Outcome::kFailed;
+  const bool ours = attempt.stage == Stage::kAwaitAnswer;
+  Envelope envelope{};
+  const ssize_t waiting = recv(attempt.socket.get(), envelope.data(), envelope.size(), MSG_PEEK);
+  if (waiting == 0 || (waiting < 0 && errno != EAGAIN)) return Step::kFailed;
+  if (!ours && std::memcmp(envelope.data(), kAdminGreeting.data(), kAdminGreeting.size()) == 0) {
+    return Step::kAdmin;
+  }
+  if (waiting != std::ssize(envelope)) return Step::kPending;
+  recv(attempt.socket.get(), envelope.data(), envelope.size(), 0);
+  auto letter = envelopes_.unwrap(envelope);
+  if (!letter) return Step::kFailed;
+  if (ours) {
+    const bool echoed = letter->from == attempt.peer &&
+                        std::ranges::equal(letter->payload, wire::bytes_of(attempt.hello));
+    return echoed ? Step::kEstablished : Step::kFailed;
+  }
+  attempt.peer = letter->from;
+  attempt.hello = wire::take<Hello>(letter->payload).value_or(Hello{});
+  return attempt.hello.dialler == attempt.peer && send_hello(attempt) ? Step::kEstablished
+                                                                      : Step::kFailed;
+}
+
+Connector::Attempt Connector::remove(Attempts::iterator attempt) {
+  poller_.forget(attempt->second.socket.get());
+  if (attempt->first.first == kAccepted) --accepted_;
+  return std::move(attempts_.extract(attempt).mapped());
 }
 
 Connector::Attempts::iterator Connector::abandon(Attempts::iterator attempt) {
-  poller_.forget(attempt->second.socket.get());
-  reset_connection(attempt->second.socket);
-  return attempts_.erase(attempt);
+  Attempt removed = remove(attempt++);
+  reset_connection(removed.socket);
+  return attempt;
+}
+
+Connector::Attempts::iterator Connector::fail(Attempts::iterator attempt, int error) {
+  if (const LinkId link = attempt->first.first; link != kAccepted) dials_[link].last_error = error;
+  return abandon(attempt);
 }
 
 void Connector::tick(Time now) {
   now_ = now;
   for (auto place = attempts_.begin(); place != attempts_.end();) {
-    const Attempt& each = place->second;
-    const Time limit = each.stage == Stage::kConnecting ? each.patience : Dialer::kHandshakeLimit;
-    place = now - each.started > limit ? abandon(place) : std::next(place);
+    const bool is_late = now - place->second.started > timing::kHandshakeLimit;
+    place = is_late ? fail(place, ETIMEDOUT) : std::next(place);
   }
   if (!std::exchange(listening_, true)) poller_.change(listener_.get(), EPOLLIN);
 }

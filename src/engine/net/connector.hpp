@@ -1,11 +1,13 @@
-// Dials and accepts TCP connections, and hands over those whose other end has proved the key.
+// Dials and accepts TCP connections, and hands over those whose other end has proved the key. The
+// dialler sends a Hello in an envelope, and gets it back in another.
 #pragma once
 
 #include <map>
 
-#include "engine/net/handshake.hpp"
+#include "engine/net/proof.hpp"
 #include "engine/poller.hpp"
 #include "protocol/link/dialer.hpp"
+#include "protocol/link/transport.hpp"
 
 namespace tidelock::engine {
 
@@ -13,11 +15,28 @@ namespace tidelock::engine {
 // proves a crash.
 void reset_connection(Fd& socket);
 
+struct Hello {
+  // A lifeline carries nothing, so a crash always closes it in order and never resets it.
+  static constexpr std::uint32_t kLifeline = UINT32_MAX;
+
+  MachineId dialler = 0;
+  std::uint32_t strand = 0;      // of the link, or kLifeline
+  std::uint64_t generation = 0;  // of a link's connections, the highest wins
+};
+
 class Connector {
  public:
   struct Handlers {
-    std::function<void(Fd, const Hello&)> established;
+    std::function<void(Fd, MachineId peer, const Hello&)> established;
     std::function<void(Fd)> admin;
+  };
+
+  // How far a link's dials have got.
+  struct Dials {
+    int made = 0;
+    int connected = 0;  // the peer's kernel answered
+    int answered = 0;   // and so did its engine
+    int last_error = 0;
   };
 
   Connector(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
@@ -25,39 +44,50 @@ class Connector {
   ~Connector();
 
   // A failure is silent: the caller dials again if it still needs to.
-  void dial(MachineId peer, Use use, const protocol::Dialer::Dial& dial);
+  void dial(protocol::LinkId link, std::uint64_t generation);
+  // The connection of a dial that only waits for the peer's engine to answer, if there is one.
+  const Fd* greeting(protocol::LinkId link) const;
+  // Since the last call.
+  Dials take_dials(protocol::LinkId link);
   void tick(Time now);
 
  private:
-  enum class Stage : std::uint8_t { kConnecting, kAwaitChallenge, kAwaitHello, kAwaitProof };
+  enum class Stage : std::uint8_t { kConnecting, kAwaitAnswer, kAwaitHello };
+  enum class Step : std::uint8_t { kPending, kGreeted, kEstablished, kAdmin, kFailed };
 
   struct Attempt {
     Fd socket;
     Stage stage{};
     Time started{};
-    Time patience{};  // while kConnecting
+    MachineId peer = 0;
     Hello hello;
-    Challenge challenge;
   };
-  using Attempts = std::map<std::uint64_t, Attempt>;  // oldest first
-
-  enum class Outcome : std::uint8_t { kPending, kEstablished, kAdmin, kFailed };
+  // The link of a dial, or kAccepted. Each one's attempts follow each other, oldest first.
+  using Id = std::pair<protocol::LinkId, std::uint64_t>;
+  using Attempts = std::map<Id, Attempt>;
+  static constexpr protocol::LinkId kAccepted{UINT32_MAX};
 
   void accept_some();
-  void begin(Attempt attempt, std::uint32_t events);
-  void resume(std::uint64_t id);
-  Outcome proceed(Attempt& attempt);
-  Outcome greet(Attempt& attempt);
+  void begin(protocol::LinkId link, Attempt attempt, std::uint32_t events);
+  void resume(Id id);
+  Step proceed(Attempt& attempt);
+  bool send_hello(const Attempt& attempt);
+  std::pair<Attempts::iterator, Attempts::iterator> attempts_for(protocol::LinkId link);
   Attempts::iterator abandon(Attempts::iterator attempt);
+  Attempts::iterator fail(Attempts::iterator attempt, int error);
+  Attempt remove(Attempts::iterator attempt);
 
   Poller& poller_;
   Fd listener_;
   const Job& job_;
   MachineId self_;
-  Key key_;
+  std::size_t most_accepted_;
+  Envelopes envelopes_;
   Handlers handlers_;
   Attempts attempts_;
-  std::uint64_t attempt_ids_ = 0;
+  std::size_t accepted_ = 0;  // of the attempts
+  std::map<protocol::LinkId, Dials> dials_;
+  std::uint64_t attempts_begun_ = 0;
   Time now_{};
   bool listening_ = true;
 };

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 
 #include "base/fd.hpp"
 #include "engine/net/session.hpp"
@@ -12,17 +11,23 @@ namespace tidelock::engine {
 class DatagramSocket {
  public:
   DatagramSocket(Fd socket, const Job& job, MachineId self, const Session& session);
-  ~DatagramSocket();
 
-  int fd() const;
+  int fd() const { return socket_.get(); }
+  std::uint32_t bound_ip() const;  // in network order
   void send(MachineId to, Bytes payload);
   // Reads a bounded number of waiting datagrams without blocking, and passes on the genuine ones.
   // Also answers machines that are still in the roll call.
   void receive(const std::function<void(MachineId from, Bytes payload)>& handler);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  void answer_roll_call(Bytes datagram) const;
+
+  Fd socket_;
+  const Job& job_;
+  MachineId self_;
+  Session session_;
+  Envelopes envelopes_;
+  std::vector<std::byte> incoming_;
 };
 
 }  // namespace tidelock::engine

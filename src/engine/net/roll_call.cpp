@@ -1,8 +1,7 @@
 // Each machine calls its parent and children in a tree. Counts of absent machines travel up, and
-// once the root's is zero the session key travels down.
+// once the root's is zero the name of the run travels down.
 #include "engine/net/roll_call.hpp"
 
-#include <fmt/format.h>
 #include <poll.h>
 #include <sodium.h>
 #include <sys/socket.h>
@@ -10,8 +9,11 @@
 #include <stdexcept>
 
 #include "base/clock.hpp"
+#include "base/format.hpp"
+#include "base/running_clock.hpp"
 #include "base/tree.hpp"
 #include "engine/net/roll_call_message.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::engine {
 namespace {
@@ -19,25 +21,16 @@ namespace {
 using Message = RollCallMessage;
 using Kind = Message::Kind;
 
-constexpr auto kCallInterval = 200ms;
-// A refusal of our key cannot be checked, so it counts only if no proper answer comes in this time.
-constexpr Time kBadKeyPatience = 2s;
-// A machine that answered and then stops for this long has died.
-constexpr Time kSilenceLimit = 10s;
-constexpr Time kAskAroundAfter = 1s;
 constexpr int kFailureCopies = 3;  // nobody stays to repeat a failure that was lost
 
 Key digest_of(const Job& job) {
   // Addresses are left out, because a host's name may resolve differently on the host itself.
-  std::string text = fmt::format("{} {} {}", job.expel_after.count(), job.hold_limit.count(),
-                                 fmt::join(job.machine_of, ","));
+  std::string text = formatted("{} {} {}", job.expel_after.count(), job.hold_limit.count(),
+                               fmt::join(job.machine_of, ","));
   for (const MachineEntry& machine : job.machines) {
-    text += fmt::format("\n{} {}", machine.name, machine.address.sin_port);
+    text += formatted("\n{} {}", machine.name, machine.address.sin_port);
   }
-  Key digest;
-  crypto_generichash(digest.data(), digest.size(),
-                     reinterpret_cast<const unsigned char*>(text.data()), text.size(), nullptr, 0);
-  return digest;
+  return keyed_hash({}, std::as_bytes(std::span(text)));
 }
 
 class RollCall {
@@ -55,14 +48,14 @@ class RollCall {
     Time next_call{};
     while (!started_) {
       if (self_ == 0 && absent_below().count == 0) {
-        randombytes_buf(session_.key.data(), session_.key.size());
+        randombytes_buf(session_.run.data(), session_.run.size());
         break;
       }
       if (now_ >= next_call) {
         check_patience(limit);
         for (const auto& [machine, relative] : relatives_) call(machine);
-        if (!heard_from_relative_ && now_ >= kAskAroundAfter) ask_around();
-        next_call = now_ + kCallInterval;
+        if (!heard_from_relative_ && now_ >= timing::kAskAroundAfter) ask_around();
+        next_call = now_ + timing::kCallEvery;
       }
       wait_and_receive(next_call - now_);
     }
@@ -146,7 +139,7 @@ class RollCall {
       session_.relatives[machine] = relative.nonce.value_or(Nonce{});
       if (is_parent(machine)) continue;
       Message start = message_to(machine, Kind::kStart, session_.relatives[machine]);
-      start.masked_key = toggle_mask(session_.key, start, session_.job_key);
+      start.run = session_.run;
       send(start, job_.machines[machine].address);
     }
   }
@@ -168,25 +161,24 @@ class RollCall {
 
   void check_patience(Time limit) const {
     for (const auto& [machine, relative] : relatives_) {
-      if (relative.nonce && now_ - relative.heard > kSilenceLimit) {
-        fail(fmt::format("{} stopped answering while the job was starting", name(machine)));
+      if (relative.nonce && now_ - relative.heard > timing::kRollCallSilence) {
+        fail(formatted("{} stopped answering while the job was starting", name(machine)));
       }
       // Only the child gives up, so that a stranger with another key cannot end the whole job.
       if (is_parent(machine) && !relative.nonce && relative.other_key_since &&
-          now_ - *relative.other_key_since > kBadKeyPatience) {
-        fail(fmt::format("{} and {} have different keys: give every host the same key file",
-                         name(self_), name(machine)));
+          now_ - *relative.other_key_since > timing::kBadKeyPatience) {
+        fail(formatted("{} and {} have different keys: give every host the same key file",
+                       name(self_), name(machine)));
       }
     }
     if (now_ < limit) return;
     const Absent absent = absent_anywhere();
-    fail(fmt::format("the job did not form within {:g} s: no answer from {}",
-                     std::chrono::duration<double>(limit).count(),
-                     absent.count == 0 ? name(tree_parent(self_)) : absent.names));
+    fail(formatted("the job did not form within {:g} s: no answer from {}",
+                   std::chrono::duration<double>(limit).count(),
+                   absent.count == 0 ? name(tree_parent(self_)) : absent.names));
   }
 
   void wait_and_receive(Time wait) {
-    const Time before = read_clock();
     pollfd readable{.fd = socket_, .events = POLLIN};
     poll(&readable, 1,
          static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count()));
@@ -199,8 +191,8 @@ class RollCall {
       const auto message = parse_roll_call_message(Bytes(buffer).first(size));
       if (message) receive(*message, source);
     }
-    // Time for which this process was stopped is not held against the others.
-    now_ += std::min<Time>(read_clock() - before, 2 * kCallInterval);
+    clock_.advance();
+    now_ = clock_.running();
   }
 
   void receive(const Message& message, const sockaddr_in& source) {
@@ -218,7 +210,7 @@ class RollCall {
       receive_call(message, relative->second);
     } else if (message.kind == Kind::kStart && is_parent(message.from)) {
       relative->second.nonce = message.nonce;
-      session_.key = toggle_mask(message.masked_key, message, session_.job_key);
+      session_.run = message.run;
       started_ = true;
     }
   }
@@ -238,10 +230,10 @@ class RollCall {
     const std::string other = message.from < job_.machines.size() ? name(message.from) : "a host";
     std::string reason;
     if (text_of(message.version) != TIDELOCK_VERSION) {
-      reason = fmt::format("{} runs Tidelock version {}, but {} runs version {}", other,
-                           text_of(message.version), name(self_), TIDELOCK_VERSION);
+      reason = formatted("{} runs Tidelock version {}, but {} runs version {}", other,
+                         text_of(message.version), name(self_), TIDELOCK_VERSION);
     } else if (message.job_digest != digest_) {
-      reason = fmt::format(
+      reason = formatted(
           "{} and {} were given different jobs: hosts, ranks and time limits must be the same",
           other, name(self_));
     } else {
@@ -265,6 +257,7 @@ class RollCall {
   const Key digest_;
   std::map<MachineId, Relative> relatives_;
   Session session_;
+  RunningClock clock_{read_clock, 2 * timing::kCallEvery};
   Time now_{};
   MachineId asked_ = 0;
   bool heard_from_relative_ = false;

@@ -11,15 +11,9 @@
 namespace tidelock::engine {
 namespace {
 
-Key keyed_hash(const void* data, std::size_t size, const Key& key) {
-  Key hash;
-  crypto_generichash(hash.data(), hash.size(), static_cast<const unsigned char*>(data), size,
-                     key.data(), key.size());
-  return hash;
-}
-
 Key proof_of(const RollCallMessage& message, const Key& job_key) {
-  return keyed_hash(&message, offsetof(RollCallMessage, proof), job_key);
+  return keyed_hash(job_key,
+                    std::as_bytes(std::span(&message, 1)).first(offsetof(RollCallMessage, proof)));
 }
 
 }  // namespace
@@ -46,13 +40,6 @@ void prove_and_send(int socket, RollCallMessage message, const sockaddr_in& to,
          sizeof to);
 }
 
-Key toggle_mask(const Key& key, const RollCallMessage& message, const Key& job_key) {
-  const std::array nonces{message.nonce, message.echo};
-  Key result = keyed_hash(&nonces, sizeof nonces, job_key);
-  for (std::size_t i = 0; i < result.size(); ++i) result[i] ^= key[i];
-  return result;
-}
-
 std::optional<RollCallMessage> answer_latecomer(const RollCallMessage& call, MachineId self,
                                                 const Session& session) {
   using Kind = RollCallMessage::Kind;
@@ -66,7 +53,7 @@ std::optional<RollCallMessage> answer_latecomer(const RollCallMessage& call, Mac
   }
   if (self != 0 && call.from == tree_parent(self)) return std::nullopt;
   answer.kind = Kind::kStart;
-  answer.masked_key = toggle_mask(session.key, answer, session.job_key);
+  answer.run = session.run;
   return answer;
 }
 

@@ -27,7 +27,7 @@ struct RollCallMessage {
   std::array<char, 28> version{};
   std::uint32_t absent = 0;  // machines not accounted for: below a child, or known to a parent
   Key job_digest{};
-  Key masked_key{};              // kStart
+  Key run{};                     // kStart
   std::array<char, 400> text{};  // who is absent, or why the job cannot form
   Key proof{};
 };
@@ -37,9 +37,6 @@ static_assert(sizeof(RollCallMessage) == 576);
 std::optional<RollCallMessage> parse_roll_call_message(Bytes datagram);
 bool is_proved(const RollCallMessage& message, const Key& job_key);
 void prove_and_send(int socket, RollCallMessage message, const sockaddr_in& to, const Key& job_key);
-
-// Hides or reveals a session key, for the two engines whose nonces are in the message.
-Key toggle_mask(const Key& key, const RollCallMessage& message, const Key& job_key);
 
 // What a machine that has left the roll call says to one that is still in it, if anything.
 std::optional<RollCallMessage> answer_latecomer(const RollCallMessage& call, MachineId self,

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "base/job.hpp"
+#include "engine/net/proof.hpp"
 
 namespace tidelock::engine {
 
@@ -11,12 +11,15 @@ namespace tidelock::engine {
 using Nonce = std::array<unsigned char, 16>;
 
 struct Session {
-  Key key{};  // of this run alone
+  Key run{};  // drawn by the first machine; no secret
+  Key job_key{};
 
   // For answering machines that are still in the roll call once this one has left it.
-  Key job_key{};
   Nonce nonce{};
   std::map<MachineId, Nonce> relatives;  // the parent and children with which the job formed
+
+  // Of this run alone.
+  Key key() const { return keyed_hash(job_key, std::as_bytes(std::span(run))); }
 };
 
 }  // namespace tidelock::engine

@@ -1,77 +1,60 @@
 #include "engine/net/streams.hpp"
 
-#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
-#include "base/clock.hpp"
+#include "base/format.hpp"
 
 namespace tidelock::engine {
-namespace {
 
 using protocol::Dialer;
+using protocol::Membership;
+using State = TcpTransport::State;
 
-Dialer::Stream state_of(const Fd& stream, const protocol::Link& link) {
-  if (!stream) return Dialer::Stream::kNone;
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (link.stalled_since()) getsockopt(stream.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_retransmits > 0 ? Dialer::Stream::kLosing : Dialer::Stream::kOpen;
-}
-
-}  // namespace
+constexpr int kTimeoutsOfBackOff = 5;  // each doubles a wait of at least 20 ms
 
 Streams::Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
-                 protocol::Machine& machine, std::function<void(Fd)> admin)
+                 protocol::Machine& machine, TcpTransport& transport, std::function<void(Fd)> admin)
     : poller_(poller),
       self_(self),
+      strands_(protocol::DataPath::most_strands(job)),
       machine_(machine),
+      transport_(transport),
       connector_(poller, std::move(listener), job, self, key,
-                 {[this](Fd socket, const Hello& hello) { established(std::move(socket), hello); },
-                  std::move(admin)}),
-      peers_(job.machines.size()) {}
+                 {std::bind_front(&Streams::established, this), std::move(admin)}),
+      lifelines_(job.machines.size()) {}
 
 Streams::~Streams() {
-  for (MachineId id = 0; id < peers_.size(); ++id) {
-    if (machine_.membership().must_reset_on_leaving(id)) drop(id);
+  for (MachineId id = 0; id < lifelines_.size(); ++id) {
+    const auto must_reset = [&](const Membership& all) { return all.must_reset_on_leaving(id); };
+    if (machine_.ask_membership(must_reset)) drop(id);
   }
 }
 
-void Streams::established(Fd socket, const Hello& hello) {
-  const bool ours = hello.from == self_;
-  const MachineId id = ours ? hello.to : hello.from;
-  const protocol::Membership& membership = machine_.membership();
-  if (id >= peers_.size() || is_final(membership.state(id)) || is_final(membership.state(self_))) {
+void Streams::established(Fd socket, MachineId id, const Hello& hello) {
+  if (is_final(machine_.state(id)) || is_final(machine_.state(self_)) ||
+      (hello.strand >= strands_ && hello.strand != Hello::kLifeline)) {
     reset_connection(socket);
-  } else if (hello.use == Use::kLifeline) {
-    adopt_lifeline(id, std::move(socket), ours);
+  } else if (hello.strand == Hello::kLifeline) {
+    adopt_lifeline(id, std::move(socket), hello.dialler == self_);
   } else {
-    adopt_stream(id, std::move(socket), hello);
+    adopt_stream({id, hello.strand}, std::move(socket), hello);
   }
 }
 
-void Streams::adopt_stream(MachineId id, Fd socket, const Hello& hello) {
-  Peer& peer = peers_[id];
-  if (!peer.dialer.adopt(hello.generation, hello.from, bool(peer.stream), machine_.now().running)) {
+void Streams::adopt_stream(LinkId link, Fd socket, const Hello& hello) {
+  const State state = transport_.state(link);
+  if (state == State::kClosed) crash_confirmed(link.peer);
+  if (!dialers_[link].adopt(hello.generation, hello.dialler, state == State::kOpen,
+                            machine_.clock().now().running)) {
     return reset_connection(socket);
   }
-  disconnect(peer.stream);
-  peer.stream = std::move(socket);
-  peer.blocked = false;
-  poller_.watch(peer.stream.get(), EPOLLIN, [this, id](std::uint32_t events) {
-    if ((events & ~EPOLLOUT) != 0) read(id);
-    if ((events & EPOLLOUT) != 0 && peers_[id].stream) {
-      peers_[id].blocked = false;
-      poller_.change(peers_[id].stream.get(), EPOLLIN);
-      write(id);
-    }
-  });
-  machine_.link(id)->restart();
-  write(id);
+  transport_.replace(link, std::move(socket));
+  machine_.data().resume(machine_.turn(), link, true);
 }
 
 void Streams::adopt_lifeline(MachineId id, Fd socket, bool ours) {
-  Fd& lifeline = peers_[id].lifelines[ours ? 1 : 0];
+  Fd& lifeline = lifelines_[id][ours ? 1 : 0];
   disconnect(lifeline);
   lifeline = std::move(socket);
   has_had_lifeline_ = true;
@@ -80,88 +63,103 @@ void Streams::adopt_lifeline(MachineId id, Fd socket, bool ours) {
     const ssize_t count = recv(lifeline.get(), &byte, 1, 0);
     if (count < 0 && errno == EAGAIN) return;
     disconnect(lifeline);
-    if (count != 0) return;
-    if (peers_[id].stream) read(id);  // its last words
-    machine_.crash_confirmed(id);
+    if (count == 0) crash_confirmed(id);
   });
 }
 
-void Streams::read(MachineId id) {
-  Peer& peer = peers_[id];
-  const MutableBytes space = machine_.link(id)->in.space();
-  const ssize_t count = recv(peer.stream.get(), space.data(), space.size(), 0);
-  if (count < 0 && errno == EAGAIN) return;
-  if (count > 0) {
-    active_ = true;
-    machine_.set_clock(read_clock());
-    if (machine_.received(id, static_cast<std::size_t>(count))) return;
+void Streams::crash_confirmed(MachineId id) {
+  for (std::uint32_t strand = 0; strand < strands_; ++strand) {
+    transport_.read_all(machine_.data(), machine_.turn(), {id, strand});  // its last words
   }
-  disconnect(peer.stream);
-  if (count == 0) machine_.crash_confirmed(id);
+  machine_.crash_confirmed(id);
 }
 
-void Streams::write(MachineId id) {
-  Peer& peer = peers_[id];
-  if (!std::exchange(peer.wanted, true)) wanted_.push_back(id);
-  if (!peer.stream) return dial_if_due(id);
-  protocol::Outbound& out = machine_.link(id)->out;
-  while (!peer.blocked && out.has_unsent()) {
-    std::array<Bytes, 16> pieces;
-    std::array<iovec, 16> vectors;
-    msghdr message{.msg_iov = vectors.data(), .msg_iovlen = out.unsent(pieces)};
-    for (std::size_t i = 0; i < message.msg_iovlen; ++i) {
-      vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
-    }
-    const ssize_t count = sendmsg(peer.stream.get(), &message, MSG_NOSIGNAL);
-    if (count >= 0) {
-      out.sent(static_cast<std::size_t>(count));
-    } else if (errno == EAGAIN) {
-      peer.blocked = true;
-      poller_.change(peer.stream.get(), EPOLLIN | EPOLLOUT);
-    } else if (errno == EPIPE) {
-      return;  // the peer closed in order first, and read() has yet to see it
-    } else {
-      // This call has used up the error, so read() would mistake the reset for an orderly close.
-      return disconnect(peer.stream);
-    }
-  }
+void Streams::care_for(LinkId link) {
+  const State state = transport_.state(link);
+  if (state == State::kOpen) return;
+  if (state != State::kNone) transport_.replace(link, {});
+  if (state == State::kClosed) return crash_confirmed(link.peer);
+  dial_if_due(link, dialers_[link]);
 }
 
-void Streams::dial_if_due(MachineId id) {
-  Peer& peer = peers_[id];
-  const protocol::Link* link = machine_.link(id);
-  if (link == nullptr) return;
-  const bool is_live = machine_.membership().state(id) == protocol::MachineState::kLive;
-  const auto dial =
-      peer.dialer.dial_if_due(*link, state_of(peer.stream, *link), is_live, machine_.now().running);
-  if (dial) connector_.dial(id, Use::kStream, *dial);
+void Streams::dial_if_due(LinkId id, Dialer& dialer) {
+  const bool connected = transport_.state(id) != State::kNone;
+  const bool is_live = machine_.state(id.peer) == protocol::MachineState::kLive;
+  std::optional<std::uint64_t> generation;
+  const auto path = [&] {
+    using enum Dialer::Path;
+    if (const Fd* socket = connector_.greeting(id)) {
+      return tcp_state(*socket).timeouts > 0 ? kLosing : kGreeting;
+    }
+    if (!connected) return kLosing;
+    const int timeouts = transport_.health(id).timeouts;
+    return timeouts >= kTimeoutsOfBackOff ? kBackedOff : timeouts > 0 ? kLosing : kQuiet;
+  };
+  machine_.data().with_link(machine_.turn(), id, [&](protocol::Link& link) {
+    const Time now = machine_.clock().now().running;
+    const auto carried = [&] { return transport_.health(id).carried; };
+    if (connected && !link.stalled_since()) connector_.take_dials(id);
+    if (connected) dialer.watch_traffic(link, now, std::ref(carried));
+    generation = dialer.dial_if_due(link, connected, is_live, now, std::ref(path));
+  });
+  if (generation) connector_.dial(id, *generation);
+}
+
+std::optional<std::string> Streams::describe_stall(MachineId machine) {
+  for (LinkId id{machine}; id.strand < strands_; ++id.strand) {
+    Time stalled{};
+    std::size_t backlog = 0;
+    machine_.data().with_link(machine_.turn(), id, [&](const protocol::Link& link) {
+      const Time now = machine_.clock().now().running;
+      stalled = now - link.stalled_since().value_or(now);
+      backlog = link.out.backlog();
+    });
+    if (stalled < timing::kBound) continue;
+    const Connector::Dials dials = connector_.take_dials(id);
+    std::string seen = formatted(
+        "{} bytes unanswered for {} s; {} dials, {} answered by its kernel and {} by its "
+        "engine",
+        backlog, stalled / 1s, dials.made, dials.connected, dials.answered);
+    if (dials.last_error != 0) {
+      seen += "; last error: " + std::generic_category().message(dials.last_error);
+    }
+    if (transport_.state(id) == State::kNone) return seen + "; no connection";
+    const TcpState tcp = transport_.health(id);
+    return seen + formatted("; TCP has {} bytes unacknowledged{}", tcp.unacknowledged,
+                            tcp.timeouts > 0 ? ", and is timing out" : "");
+  }
+  return std::nullopt;
 }
 
 void Streams::tick() {
-  const Time now = machine_.now().running;
+  const Time now = machine_.clock().now().running;
   connector_.tick(now);
-  for (const MachineId id : wanted_) dial_if_due(id);
-  if (now - lifelines_checked_at_ < Dialer::kRedialEvery) return;
+  transport_.tick(now);
+  for (auto& [link, dialer] : dialers_) dial_if_due(link, dialer);
+  if (now - lifelines_checked_at_ < timing::kRedialEvery) return;
   lifelines_checked_at_ = now;
-  if (is_final(machine_.membership().state(self_))) return;
-  for (const MachineId id : machine_.membership().lifelines()) {
-    if (!peers_[id].lifelines[1]) connector_.dial(id, Use::kLifeline, {});
+  if (is_final(machine_.state(self_))) return;
+  for (const MachineId id : machine_.ask_membership(std::mem_fn(&Membership::lifelines))) {
+    if (!lifelines_[id][1]) connector_.dial({id, Hello::kLifeline}, 0);
   }
 }
 
 void Streams::drop(MachineId machine) {
-  for (MachineId id = 0; id < peers_.size(); ++id) {
+  for (MachineId id = 0; id < lifelines_.size(); ++id) {
     if (id != machine && machine != self_) continue;
-    disconnect(peers_[id].stream);
-    for (Fd& lifeline : peers_[id].lifelines) disconnect(lifeline);
+    for (std::uint32_t strand = 0; strand < strands_; ++strand) {
+      transport_.replace({id, strand}, {});
+      dialers_.erase({id, strand});
+    }
+    for (Fd& lifeline : lifelines_[id]) disconnect(lifeline);
   }
   lifelines_checked_at_ = protocol::kLongAgo;
 }
 
-void Streams::disconnect(Fd& socket) {
-  if (!socket) return;
-  poller_.forget(socket.get());
-  reset_connection(socket);
+void Streams::disconnect(Fd& lifeline) {
+  if (!lifeline) return;
+  poller_.forget(lifeline.get());
+  reset_connection(lifeline);
 }
 
 }  // namespace tidelock::engine

@@ -1,8 +1,11 @@
-// Carries each of the machine's links on one TCP connection, opened at first use and replaced when
-// it breaks or stalls. Also keeps the lifelines.
+// Gives each of the machine's links a TCP connection, opened at first use and replaced when it
+// breaks or stalls. Also keeps the lifelines. It runs on the control plane's thread.
 #pragma once
 
+#include <map>
+
 #include "engine/net/connector.hpp"
+#include "engine/net/tcp_transport.hpp"
 #include "protocol/link/dialer.hpp"
 #include "protocol/machine.hpp"
 
@@ -11,46 +14,41 @@ namespace tidelock::engine {
 class Streams {
  public:
   Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
-          protocol::Machine& machine, std::function<void(Fd)> admin);
+          protocol::Machine& machine, TcpTransport& transport, std::function<void(Fd)> admin);
 
   ~Streams();
 
-  // Writes what the peer's link has ready, or dials.
-  void write(MachineId peer);
+  // The link has no connection, or the one that it had has ended.
+  void care_for(LinkId link);
   // Ends all connections to a failed machine, or to every machine if it is this one.
   void drop(MachineId machine);
   void tick();
 
+  // What was seen of a link to that machine, if one has been stuck for longer than a silence takes
+  // to notice.
+  std::optional<std::string> describe_stall(MachineId machine);
+
   // Whether another machine would hear from the kernel if this one crashed.
   bool has_had_lifeline() const { return has_had_lifeline_; }
-  // Whether any stream has brought bytes since the last call.
-  bool take_activity() { return std::exchange(active_, false); }
 
  private:
-  struct Peer {
-    Fd stream;
-    protocol::Dialer dialer;
-    bool blocked = false;  // waits for room in the socket
-    bool wanted = false;
-    std::array<Fd, 2> lifelines;  // theirs, and ours
-  };
-
-  void established(Fd socket, const Hello& hello);
-  void adopt_stream(MachineId id, Fd socket, const Hello& hello);
+  void established(Fd socket, MachineId id, const Hello& hello);
+  void adopt_stream(LinkId link, Fd socket, const Hello& hello);
   void adopt_lifeline(MachineId id, Fd socket, bool ours);
-  void read(MachineId id);
-  void dial_if_due(MachineId id);
-  void disconnect(Fd& socket);
+  void dial_if_due(LinkId link, protocol::Dialer& dialer);
+  void crash_confirmed(MachineId id);
+  void disconnect(Fd& lifeline);
 
   Poller& poller_;
   MachineId self_;
+  std::uint32_t strands_;
   protocol::Machine& machine_;
+  TcpTransport& transport_;
   Connector connector_;
-  std::vector<Peer> peers_;
-  std::vector<MachineId> wanted_;  // peers that have had something to write
+  std::map<LinkId, protocol::Dialer> dialers_;
+  std::vector<std::array<Fd, 2>> lifelines_;  // by machine: theirs, and ours
   Time lifelines_checked_at_ = protocol::kLongAgo;
   bool has_had_lifeline_ = false;
-  bool active_ = false;
 };
 
 }  // namespace tidelock::engine

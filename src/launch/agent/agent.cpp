@@ -1,19 +1,21 @@
 #include "launch/agent/agent.hpp"
 
-#include <fmt/format.h>
 #include <sys/prctl.h>
 
 #include <csignal>
 
 #include "base/clock.hpp"
+#include "base/format.hpp"
 #include "launch/agent/engine_process.hpp"
-#include "launch/agent/lookout.hpp"
+#include "launch/agent/job_end_probe.hpp"
 #include "launch/agent/rank_streams.hpp"
 #include "launch/agent/uplink.hpp"
 #include "launch/link/remote_start.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
 #include "launch/watch/registry.hpp"
+#include "launch/watch/words.hpp"
+#include "protocol/data/data_path.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -29,7 +31,7 @@ class Agent {
         uplink_(plan_, self, poller_, clock_, std::move(launcher),
                 {[this](const auto& type, const auto& message) { on_order(type, message); },
                  [this](const std::string& why, int) { on_launcher_lost(why); }}),
-        lookout_(plan_, self, poller_) {}
+        job_end_(plan_, self, poller_) {}
 
   int run() {
     uplink_.send("hello", {{"machine", self_}});
@@ -44,16 +46,23 @@ class Agent {
       give_up(error.what(), error.status);
     } catch (const std::system_error& error) {
       const bool crowded = error.code() == std::errc::too_many_files_open;
-      give_up(fmt::format("{}{}", error.what(), crowded ? "; raise ulimit -Hn" : ""), 1);
+      give_up(formatted("{}{}", error.what(), crowded ? "; raise ulimit -Hn" : ""), 1);
     }
     kill_descendants();
     if (engine_ || heard_launcher_) return 0;
-    throw UserError(fmt::format("cannot call the launcher at {}: {}",
-                                to_string(plan_.remote.launcher), launcher_trouble_));
+    throw UserError(formatted("cannot call the launcher at {}: {}",
+                              to_string(plan_.remote.launcher), launcher_trouble_));
   }
 
  private:
   void prepare() {
+    // An engine that ran out later could only fall silent. Beside its links it has a lifeline or a
+    // dial to each machine, and each rank starts with both ends of two pipes.
+    const std::size_t links = protocol::DataPath::most_strands(plan_.job());
+    const std::size_t ranks = plan_.ranks_on(self_).size();
+    require_descriptors((links + 1) * plan_.hosts.size() + 4 * ranks,
+                        formatted("{} with {} here", counted(plan_.hosts.size(), "machine"),
+                                  counted(ranks, "rank")));
     starter_.emplace(plan_, self_, poller_, [this](const std::string& reason) {
       if (!engine_) uplink_.send("failed", {{"reason", reason}, {"status", 1}});
     });
@@ -104,7 +113,7 @@ class Agent {
 
   void turn() {
     const bool ready = poller_.wait(kTurn);
-    clock_.advance(read_clock());
+    clock_.advance();
     if (ready) poller_.dispatch();
     uplink_.tick();
     if (streams_) streams_->tick(read_clock());
@@ -115,8 +124,8 @@ class Agent {
       uplink_.send("stopped", {{"stopped", told_stopped_}});
     }
     if (!engine_->stopped() || (uplink_.attended() && !plan_.self)) {
-      lookout_.rest();
-    } else if (lookout_.job_has_ended(clock_.now())) {
+      job_end_.rest();
+    } else if (job_end_.job_has_ended(clock_.running())) {
       engine_->finish();
     }
   }
@@ -147,7 +156,7 @@ class Agent {
 
   void on_report(const std::string& type, const Json& message) {
     if (type == "events") uplink_.publish(type, message);
-    if (type == "gone") lookout_.machine_gone(message.at("machine"));
+    if (type == "gone") job_end_.machine_gone(message.at("machine"));
   }
 
   void on_launcher_lost(const std::string& why) {
@@ -175,10 +184,10 @@ class Agent {
   Plan plan_;
   MachineId self_;
   engine::Poller poller_;
-  RunningClock clock_;
+  RunningClock clock_{read_clock, kBeatInterval};
   Signals signals_;
   Uplink uplink_;
-  Lookout lookout_;
+  JobEndProbe job_end_;
   MachineParts parts_;
   std::optional<RemoteStarter> starter_;
   std::optional<RankStreams> streams_;

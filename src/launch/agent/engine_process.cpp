@@ -24,6 +24,7 @@ EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Polle
     run_machine(plan, std::move(parts));
     return 0;
   });
+  minder_.emplace(plan, pid_);
   channel_.emplace(poller, std::move(own_end),
                    Channel::Handlers{[this](const auto& type, const auto& message) {
                      this->on_message(type, message);
@@ -35,13 +36,15 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
     outcome_ = message;
   } else if (type == "error") {
     outcome_ = {{"lost", message.at("reason")}, {"started", running_}};
+  } else if (type == "process") {
+    minder_->rank_runs_in(message.at("rank"), message.at("pid"));
   } else if (type == "abort") {
     abort_job(message);
   } else if (type == "fault") {
     signal_machine(message.at("kill") ? SIGKILL : SIGSTOP);
     resume_at_.reset();
     if (const double seconds = message.at("seconds"); seconds > 0) {
-      resume_at_ = clock_.now() + from_seconds(seconds);
+      resume_at_ = clock_.running() + from_seconds(seconds);
     }
   } else {
     running_ = running_ || type == "running";
@@ -67,10 +70,17 @@ void EngineProcess::on_exit(int wait_status) {
 }
 
 void EngineProcess::tick() {
-  if (kill_at_ && (clock_.now() >= *kill_at_ || stopped_ || !running_)) signal_machine(SIGKILL);
-  if (resume_at_ && clock_.now() >= *resume_at_) {
+  if (kill_at_ && (clock_.running() >= *kill_at_ || stopped_ || !running_)) signal_machine(SIGKILL);
+  if (resume_at_ && clock_.running() >= *resume_at_) {
     signal_machine(SIGCONT);
     resume_at_.reset();
+  }
+  const EngineMinder::Remedy remedy =
+      ended_ ? EngineMinder::Remedy::kNone : minder_->check(clock_.running());
+  if (remedy == EngineMinder::Remedy::kResume) kill(pid_, SIGCONT);
+  if (remedy == EngineMinder::Remedy::kKill) {
+    outcome_ = {{"lost", "its engine was held stopped while its ranks ran"}, {"started", true}};
+    signal_machine(SIGKILL);
   }
 }
 
@@ -80,7 +90,7 @@ void EngineProcess::abort_job(const Json& verdict) {
 }
 
 void EngineProcess::finish() {
-  if (!kill_at_) kill_at_ = clock_.now() + kGrace;
+  if (!kill_at_) kill_at_ = clock_.running() + kGrace;
 }
 
 void EngineProcess::signal_ranks(int signal) { channel_->send("signal", {{"signal", signal}}); }

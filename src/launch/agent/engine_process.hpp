@@ -1,6 +1,7 @@
 // The agent's child: one machine's engine, which leads the process group of the machine.
 #pragma once
 
+#include "launch/agent/engine_minder.hpp"
 #include "launch/link/channel.hpp"
 #include "launch/link/pulse.hpp"
 #include "launch/machine/supervisor.hpp"
@@ -37,6 +38,7 @@ class EngineProcess {
   std::function<void(const std::string&, const Json&)> on_message_;
   pid_t pid_ = 0;
   std::optional<Channel> channel_;
+  std::optional<EngineMinder> minder_;
   bool running_ = false;  // the roll call is over
   bool stopped_ = false;
   bool ended_ = false;

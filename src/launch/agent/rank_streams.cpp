@@ -1,7 +1,6 @@
 #include "launch/agent/rank_streams.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/epoll.h>
 
 #include <boost/algorithm/string/replace.hpp>
@@ -9,6 +8,7 @@
 #include <filesystem>
 
 #include "base/clock.hpp"
+#include "base/format.hpp"
 #include "launch/system/files.hpp"
 
 namespace tidelock::launch {
@@ -23,7 +23,7 @@ Fd open_rank_file(std::string path, Rank rank, const std::string& host) {
   std::error_code ignored;  // open() gives the better message
   std::filesystem::create_directories(std::filesystem::path(path).parent_path(), ignored);
   Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0666));
-  if (!file) throw UserError(fmt::format("cannot write {}: {}", path, std::strerror(errno)), 1);
+  if (!file) throw UserError(formatted("cannot write {}: {}", path, std::strerror(errno)), 1);
   return file;
 }
 

@@ -1,10 +1,10 @@
 #include "launch/agent/uplink.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 
 #include "base/clock.hpp"
-#include "launch/system/process.hpp"
+#include "base/format.hpp"
+#include "launch/system/process_state.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -52,7 +52,7 @@ bool Uplink::has_room() {
 }
 
 void Uplink::on_message(const std::string& type, const Json& message) {
-  last_heard_ = clock_.now();
+  last_heard_ = clock_.running();
   if (std::exchange(silent_, false) && transcript_ && !is_local()) channel_.send("resumed");
   if (type != "beat") return handlers_.message(type, message);
   const std::uint64_t outstanding = published_ - message.at("shown").get<std::uint64_t>();
@@ -62,14 +62,14 @@ void Uplink::on_message(const std::string& type, const Json& message) {
 }
 
 bool Uplink::launcher_is_silent() const {
-  if (!channel_.is_open() || clock_.now() - last_heard_ <= kSilentAfter) return false;
+  if (!channel_.is_open() || clock_.running() - last_heard_ <= kSilentAfter) return false;
   if (!is_local()) return true;
-  const auto state = process_state(parent_);  // on a crowded host it may merely be slow
-  return state && state->stopped;
+  const auto sight = ProcessProbe(parent_).look();  // on a crowded host it may merely be slow
+  return sight && sight->halt != Halt::kNone;
 }
 
 void Uplink::tick() {
-  const Time now = clock_.now();
+  const Time now = clock_.running();
   silent_ = launcher_is_silent();
   if (now >= next_beat_ && channel_.unsent_bytes() == 0) {
     channel_.send("beat");
@@ -102,8 +102,7 @@ Transcript& Uplink::own_transcript() {
     const Fd unwritable(open("/dev/null", O_RDONLY | O_CLOEXEC));
     for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) dup2(unwritable.get(), stream);
   }
-  const std::string name =
-      fmt::format("tidelock-{}.{}.out", plan_.job_id(), plan_.hosts[self_].name);
+  const std::string name = formatted("tidelock-{}.{}.out", plan_.job_id(), plan_.hosts[self_].name);
   const Strings spool_paths{plan_.programs[0].directory + "/" + name, "/tmp/" + name};
   Fd events_file;
   try {

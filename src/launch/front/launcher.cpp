@@ -1,14 +1,13 @@
 #include "launch/front/launcher.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <csignal>
 #include <cstring>
 
 #include "base/clock.hpp"
-#include "launch/front/ending.hpp"
-#include "launch/front/roster.hpp"
+#include "base/format.hpp"
+#include "launch/front/agents.hpp"
+#include "launch/front/job_result.hpp"
 #include "launch/front/stdin_feed.hpp"
 #include "launch/system/process.hpp"
 #include "launch/watch/registry.hpp"
@@ -18,7 +17,7 @@
 namespace tidelock::launch {
 namespace {
 
-using Member = Roster::Member;
+using Entry = Agents::Entry;
 
 // How long the rest may take once the result is known. Agents use force sooner than this.
 constexpr Time kFarewell = 6s;
@@ -30,124 +29,125 @@ class Launcher {
         events_file_(open_events_file(plan_.output.events_file)),
         signals_(poller_, {SIGCHLD, SIGINT, SIGTERM, SIGQUIT, SIGTSTP, SIGUSR1, SIGUSR2},
                  [this](int signal) { on_signal(signal); }),
-        roster_(plan_, poller_, clock_,
-                {[this](Member& member, const auto& type, const auto& message) {
-                   on_message(member, type, message);
+        agents_(plan_, poller_, clock_,
+                {[this](Entry& agent, const auto& type, const auto& message) {
+                   on_message(agent, type, message);
                  },
-                 [this](Member& member) { on_agent_lost(member); },
+                 [this](Entry& agent) { on_agent_lost(agent); },
                  [this](const std::string& reason) {
                    if (!started_) end_job(1, reason);
                  }}),
         transcript_(plan_, std::move(events_file_)),
-        ending_(roster_.members().size()),
+        result_(agents_.entries().size()),
         stdin_(poller_, [this](std::string text) {
-          Roster::send(roster_.members().at(plan_.machine_of[0]), "input", {{"text", text}});
+          Agents::send(agents_.entries().at(plan_.machine_of[0]), "input", {{"text", text}});
         }) {}
 
   int run() {
     while (!is_over()) turn();
-    const Json result = ending_.result();
+    const Json result = result_.get();
     transcript_.show_outcome(result);
-    const bool may_go_on = !ending_.settled() && count(unended) > 0;
+    const bool may_go_on = !result_.settled() && count(unended) > 0;
     if (may_go_on && registration_) registration_->abandon();
-    roster_.dismiss(!may_go_on);
+    agents_.dismiss(!may_go_on);
     registration_.reset();
     return finish_output(result.at("status"));
   }
 
  private:
-  static bool unended(const Member& member) { return !member.ended; }
+  static bool unended(const Entry& agent) { return !agent.ended; }
 
   template <class Predicate>
   std::size_t count(Predicate predicate) {
-    return std::ranges::count_if(roster_.members(),
+    return std::ranges::count_if(agents_.entries(),
                                  [&](const auto& entry) { return predicate(entry.second); });
   }
 
   void turn() {
     const bool ready = poller_.wait(transcript_.console().has_room() ? 50ms : 2ms);
-    clock_.advance(read_clock());
+    clock_.advance();
     if (ready) poller_.dispatch();
-    roster_.tick(transcript_.console().has_room());
+    agents_.tick(transcript_.console().has_room());
     transcript_.tick(read_clock());
     stdin_.tick();
-    if (!started_ && clock_.now() > from_seconds(plan_.limits.start_timeout_s)) give_up_starting();
+    if (!started_ && clock_.running() > from_seconds(plan_.limits.start_timeout_s))
+      give_up_starting();
     if (const double limit = plan_.limits.run_timeout_s;
-        limit > 0 && clock_.now() > from_seconds(limit)) {
-      end_job(124, fmt::format("the job reached its time limit of {} s", limit));
+        limit > 0 && clock_.running() > from_seconds(limit)) {
+      end_job(124, formatted("the job reached its time limit of {} s", limit));
     }
     if (transcript_.console().error() == EPIPE) on_reader_gone();
   }
 
   bool is_over() {
     if (count(unended) == 0) return true;
-    const std::size_t silent = count([&](auto& one) { return !one.ended && roster_.silent(one); });
-    if (ending_.settled()) {
+    const std::size_t silent = count([&](auto& one) { return !one.ended && agents_.silent(one); });
+    if (result_.settled()) {
       if (!farewell_at_) {
-        farewell_at_ = clock_.now() + kFarewell;
-        roster_.wake_agents();
-        roster_.broadcast("finish");
+        farewell_at_ = clock_.running() + kFarewell;
+        agents_.wake_agents();
+        agents_.broadcast("finish");
       }
-      return count(unended) == silent || (clock_.now() > *farewell_at_ && !hears_leftovers());
+      return count(unended) == silent || (clock_.running() > *farewell_at_ && !hears_leftovers());
     }
     const auto frozen = [&](auto& one) {
-      return !one.ended && one.stopped && !roster_.silent(one);
+      return !one.ended && one.stopped && !agents_.silent(one);
     };
-    if (!started_ || !ending_.nothing_runs(count(frozen), silent)) {
-      last_running_ = clock_.now();
+    if (!started_ || !result_.nothing_runs(count(frozen), silent)) {
+      last_running_ = clock_.running();
       return false;
     }
     if (count(frozen) > 0) {
-      for (auto& [id, member] : roster_.members()) {
-        if (frozen(member)) Roster::send(member, "finish");
+      for (auto& [id, agent] : agents_.entries()) {
+        if (frozen(agent)) Agents::send(agent, "finish");
       }
       return false;
     }
     // This host may be the one that is cut off, and the cut may heal.
-    return ending_.has_verdict() ||
-           clock_.now() - last_running_ > from_seconds(plan_.limits.expel_after_s);
+    return result_.has_verdict() ||
+           clock_.running() - last_running_ > from_seconds(plan_.limits.expel_after_s);
   }
 
   // Freeing large windows takes time, and an agent that is doing so still has output to send.
   bool hears_leftovers() {
-    return clock_.now() < *farewell_at_ + 10 * kFarewell &&
-           count([&](auto& one) { return !one.ended && !roster_.silent(one); }) > 0;
+    return clock_.running() < *farewell_at_ + 10 * kFarewell &&
+           count([&](auto& one) { return !one.ended && !agents_.silent(one); }) > 0;
   }
 
-  void on_message(Member& member, const std::string& type, const Json& message) {
+  void on_message(Entry& agent, const std::string& type, const Json& message) {
     if (type == "output" || type == "events") {
       transcript_.show(type, message);
-      ++member.shown;
+      ++agent.shown;
     } else if (type == "hello") {
       // It has missed the order to end, and would wait for one as long as the launcher does for it.
-      if (ending_.settled()) Roster::send(member, "finish");
+      if (result_.settled()) Agents::send(agent, "finish");
     } else if (type == "ready") {
-      on_ready(member, message.at("address"));
+      on_ready(agent, message.at("address"));
     } else if (type == "failed") {
       const bool own = message.contains("machine") && !plan_.stand_ins;
       end_job(message.at("status"),
-              (own ? "on " + name(member) + ": " : "") + message.at("reason").get<std::string>());
+              (own ? "on " + name(agent) + ": " : "") + message.at("reason").get<std::string>());
     } else if (type == "done") {
-      on_ended(member, message.at("outcome"));
-      Roster::send(member, "release");
+      on_ended(agent, message.at("outcome"));
+      Agents::send(agent, "release");
     } else if (type == "stopped") {
-      member.stopped = message.at("stopped");
+      agent.stopped = message.at("stopped");
     } else if (type == "input_wanted") {
       stdin_.want();
     } else if (type == "resumed") {
       transcript_.console().say(
-          fmt::format("{0} could not reach mpiexec for a while; its output from then is there, in "
-                      "tidelock-{1}.{0}.out",
-                      name(member), plan_.job_id()));
+          formatted("{0} could not reach mpiexec for a while; its output from then is there, in "
+                    "tidelock-{1}.{0}.out",
+                    name(agent), plan_.job_id()));
     }
   }
 
-  void on_ready(Member& member, Address address) {
-    plan_.hosts[member.machine].address = address;
-    member.ready = true;
-    if (ending_.settled() || count([](const Member& one) { return !one.ready; }) > 0) return;
+  void on_ready(Entry& agent, Address address) {
+    plan_.hosts[agent.machine].address = address;
+    agent.ready = true;
+    if (result_.settled() || count([](const Entry& one) { return !one.ready; }) > 0) return;
     started_ = true;
-    roster_.stop_listening();
+    agents_.stop_listening();
     registration_.emplace(plan_, std::ranges::all_of(plan_.hosts, &Host::local) || plan_.self,
                           true);
     if (!registration_->problem().empty()) {
@@ -156,15 +156,15 @@ class Launcher {
     }
     Json addresses = Json::array();
     for (const Host& host : plan_.hosts) addresses.push_back(host.address);
-    roster_.broadcast("start", {{"addresses", addresses}});
+    agents_.broadcast("start", {{"addresses", addresses}});
   }
 
-  void on_ended(Member& member, const Json& outcome) {
-    if (std::exchange(member.ended, true)) return;
-    ending_.add(outcome);
+  void on_ended(Entry& agent, const Json& outcome) {
+    if (std::exchange(agent.ended, true)) return;
+    result_.add(outcome);
     const std::string why = outcome.value("lost", "");
-    if (why.empty() || ending_.settled()) return;
-    const std::string line = fmt::format("on {}: {}", name(member), why);
+    if (why.empty() || result_.settled()) return;
+    const std::string line = formatted("on {}: {}", name(agent), why);
     if (outcome.at("started")) {
       transcript_.console().say(line);
     } else {
@@ -173,45 +173,45 @@ class Launcher {
   }
 
   // A connection to another host can break while its machine runs on.
-  void on_agent_lost(Member& member) {
-    if (started_ && !plan_.hosts[member.machine].local) return;
-    on_ended(member, {{"lost", "its agent ended"}, {"started", started_}});
+  void on_agent_lost(Entry& agent) {
+    if (started_ && !plan_.hosts[agent.machine].local) return;
+    on_ended(agent, {{"lost", "its agent ended"}, {"started", started_}});
   }
 
   void give_up_starting() {
     Strings missing;
-    for (const auto& [id, member] : roster_.members()) {
-      if (!member.ready) missing.push_back(name(member));
+    for (const auto& [id, agent] : agents_.entries()) {
+      if (!agent.ready) missing.push_back(name(agent));
     }
-    end_job(1, fmt::format("{} did not come up within {} s (--start-timeout)", list_names(missing),
-                           plan_.limits.start_timeout_s));
+    end_job(1, formatted("{} did not come up within {} s (--start-timeout)", list_names(missing),
+                         plan_.limits.start_timeout_s));
   }
 
   void end_job(int status, const std::string& reason) {
-    if (ending_.settled()) return;
-    ending_.impose(status, reason);
-    roster_.broadcast("abort", {{"status", status}, {"reason", reason}});
+    if (result_.settled()) return;
+    result_.impose(status, reason);
+    agents_.broadcast("abort", {{"status", status}, {"reason", reason}});
   }
 
   // As after `| head`. A job on several hosts takes it as the loss of its launcher, and goes on.
   void on_reader_gone() {
-    if (!plan_.stand_ins && !ending_.settled()) _exit(128 + SIGPIPE);
+    if (!plan_.stand_ins && !result_.settled()) _exit(128 + SIGPIPE);
     end_job(128 + SIGPIPE, "the reader of the job's output has gone");
   }
 
   void on_signal(int signal) {
     if (signal == SIGCHLD) {
-      roster_.reap();
+      agents_.reap();
     } else if (signal == SIGUSR1 || signal == SIGUSR2) {
-      if (started_) roster_.broadcast("signal_ranks", {{"signal", signal}});
+      if (started_) agents_.broadcast("signal_ranks", {{"signal", signal}});
     } else if (signal == SIGTSTP) {
-      if (started_) roster_.broadcast("signal_machine", {{"signal", SIGSTOP}});
+      if (started_) agents_.broadcast("signal_machine", {{"signal", SIGSTOP}});
       raise(SIGSTOP);
-      if (started_) roster_.broadcast("signal_machine", {{"signal", SIGCONT}});
+      if (started_) agents_.broadcast("signal_machine", {{"signal", SIGCONT}});
     } else {
       interrupted_ = true;
-      end_job(128 + signal, fmt::format("the job was ended by signal {} ({}) to mpiexec", signal,
-                                        strsignal(signal)));
+      end_job(128 + signal, formatted("the job was ended by signal {} ({}) to mpiexec", signal,
+                                      strsignal(signal)));
     }
   }
 
@@ -224,20 +224,20 @@ class Launcher {
     }
     const int error = transcript_.console().error();
     if (error == 0 || error == EPIPE) return status;
-    transcript_.console().say(fmt::format("some output was lost: {}", std::strerror(error)));
+    transcript_.console().say(formatted("some output was lost: {}", std::strerror(error)));
     return status != 0 ? status : 1;
   }
 
-  const std::string& name(const Member& member) const { return plan_.hosts[member.machine].name; }
+  const std::string& name(const Entry& agent) const { return plan_.hosts[agent.machine].name; }
 
   Plan plan_;
   Fd events_file_;
   engine::Poller poller_;
-  RunningClock clock_;
+  RunningClock clock_{read_clock, kBeatInterval};
   Signals signals_;
-  Roster roster_;
+  Agents agents_;
   Transcript transcript_;
-  Ending ending_;
+  JobResult result_;
   StdinFeed stdin_;
   std::optional<Registration> registration_;
   bool started_ = false;

@@ -1,11 +1,12 @@
 #include "launch/link/cipher.hpp"
 
-#include <fmt/format.h>
 #include <sodium.h>
 
 #include <stdexcept>
 
+#include "base/format.hpp"
 #include "engine/engine.hpp"
+#include "engine/net/proof.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -20,10 +21,7 @@ const unsigned char* raw(std::string_view text) {
 unsigned char* writable(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
 
 Key derive(const Key& job_key, const std::string& transcript) {
-  Key key;
-  crypto_generichash(key.data(), key.size(), raw(transcript), transcript.size(), job_key.data(),
-                     job_key.size());
-  return key;
+  return engine::keyed_hash(job_key, std::as_bytes(std::span(transcript)));
 }
 
 }  // namespace
@@ -41,8 +39,9 @@ void Cipher::accept_greeting(std::string_view theirs) {
   std::string_view version = theirs.substr(engine::kAdminGreeting.size(), kVersionBytes);
   version = version.substr(0, version.find('\0'));
   if (version != TIDELOCK_VERSION) {
+    version = version.substr(0, version.find_first_not_of("0123456789."));  // safe to print
     throw std::runtime_error(
-        fmt::format("it runs Tidelock {:?}, and this is \"{}\"", version, TIDELOCK_VERSION));
+        formatted("it runs Tidelock \"{}\", and this is \"{}\"", version, TIDELOCK_VERSION));
   }
   const bool calling = side_ == Side::kCaller;
   const std::string both =

@@ -10,7 +10,8 @@ namespace tidelock::launch {
 using Json = nlohmann::json;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, ip, port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, login, address, local)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlurmShare, component, gpus, needs_own_step)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, login, address, local, slurm)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, command, ranks, environment, directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputOptions, label, stdout_pattern, stderr_pattern,
                                    events_file)

@@ -1,6 +1,5 @@
 #include "launch/link/remote_start.hpp"
 
-#include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/wait.h>
 
@@ -8,7 +7,9 @@
 #include <boost/algorithm/string.hpp>
 #include <csignal>
 
+#include "base/format.hpp"
 #include "launch/link/json.hpp"
+#include "launch/plan/slurm.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
 #include "launch/system/text.hpp"
@@ -34,32 +35,8 @@ Strings ssh_command(const Plan& plan, MachineId machine) {
   }
   const std::string quoted = boost::replace_all_copy(plan.remote.mpiexec, "'", "'\\''");
   command.push_back(plan.hosts[machine].login);
-  command.push_back(fmt::format("exec '{}' {} {}", quoted, kAgentOption, machine));
+  command.push_back(formatted("exec '{}' {} {}", quoted, kAgentOption, machine));
   return command;
-}
-
-// Whatever the site's defaults, neither a dead node nor a task that ends may end the other tasks.
-// Each task is a whole machine, so it gets all that the allocation has on its node.
-Strings srun_command(const Plan& plan, const std::vector<MachineId>& machines) {
-  Strings names;
-  for (const MachineId machine : machines) names.push_back(plan.hosts[machine].name);
-  return {"srun",
-          "--no-kill",
-          "--kill-on-bad-exit=0",
-          "--wait=0",
-          "--mpi=none",
-          "--overlap",
-          "--whole",
-          "--cpu-bind=none",
-          "--input=all",
-          "--ntasks-per-node=1",
-          "--job-name=tidelock",
-          fmt::format("--nodes={}", names.size()),
-          fmt::format("--ntasks={}", names.size()),
-          fmt::format("--nodelist={}", fmt::join(names, ",")),
-          plan.remote.mpiexec,
-          std::string(kAgentOption),
-          std::string(kBySlurmName)};
 }
 
 }  // namespace
@@ -71,7 +48,10 @@ RemoteStarter::RemoteStarter(const Plan& plan, std::optional<MachineId> parent,
   if (machines.empty() || (parent && (plan.remote.by_srun || plan.hosts[*parent].local))) return;
   const std::string invitation = pack({{"version", TIDELOCK_VERSION}, {"plan", plan}});
   if (plan.remote.by_srun) {
-    start(srun_command(plan, machines), "the other hosts with srun", invitation);
+    const Strings agent{plan.remote.mpiexec, std::string(kAgentOption), std::string(kBySlurmName)};
+    for (const Strings& command : slurm::srun_commands(plan, machines, agent)) {
+      start(command, "the hosts with srun", invitation);
+    }
     return;
   }
   const std::size_t place =
@@ -114,7 +94,7 @@ void RemoteStarter::child_changed(pid_t pid, int wait_status) {
   if (wait_status == 0) return;
   Strings said = split(command->said, "\r\n");
   if (said.empty()) said.push_back("the command " + describe_wait_status(wait_status));
-  on_exit_(fmt::format("cannot start {}: {}", command->what, fmt::join(said, "; ")));
+  on_exit_(formatted("cannot start {}: {}", command->what, fmt::join(said, "; ")));
 }
 
 bool RemoteStarter::any_running() const {
@@ -131,8 +111,8 @@ std::pair<Plan, MachineId> read_invitation(const std::string& which) {
   const Json invitation = Json::from_msgpack(read_to_end(STDIN_FILENO), true, false);
   if (!invitation.is_object()) throw UserError("--agent is for mpiexec's own use");
   if (const std::string version = invitation.at("version"); version != TIDELOCK_VERSION) {
-    throw UserError(fmt::format("this host has Tidelock {}, but the launcher has {}",
-                                TIDELOCK_VERSION, version));
+    throw UserError(
+        formatted("this host has Tidelock {}, but the launcher has {}", TIDELOCK_VERSION, version));
   }
   const Plan plan = invitation.at("plan");
   if (which != kBySlurmName) {

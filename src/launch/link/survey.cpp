@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "launch/system/files.hpp"
 #include "launch/system/network.hpp"
 
 namespace tidelock::launch {
 
 Survey::Survey(engine::Poller& poller, const Key& key, const std::vector<Address>& addresses)
     : poller_(poller) {
+  require_descriptors(addresses.size(), "the machines to ask");
   for (const Address& address : addresses) {
     Respondent& respondent = respondents_.emplace_back();
     respondent.address = address;

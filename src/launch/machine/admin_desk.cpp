@@ -1,11 +1,11 @@
 #include "launch/machine/admin_desk.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <csignal>
+#include <set>
 
 #include "base/clock.hpp"
+#include "base/format.hpp"
 #include "launch/watch/words.hpp"
 
 namespace tidelock::launch {
@@ -38,6 +38,12 @@ Json describe(const protocol::TargetSnapshot& target) {
           {"holders", describe(target.holders)},
           {"waiters", describe(target.waiters)},
           {"reports", reports}};
+}
+
+Json describe(const protocol::CheckpointSnapshot& checkpoint) {
+  return {{"name", checkpoint.name},         {"step", checkpoint.step},
+          {"copies", checkpoint.copies},     {"seconds", to_seconds(checkpoint.age)},
+          {"segments", checkpoint.segments}, {"bytes", checkpoint.bytes}};
 }
 
 }  // namespace
@@ -111,13 +117,44 @@ Json AdminDesk::describe_job() const {
           {"failed_ranks", snapshot.failed_ranks}};
 }
 
+Json AdminDesk::describe_rank(const RankProcesses::View& view) const {
+  Json rank{{"rank", view.rank}, {"pid", view.pid}, {"state", "running"}};
+  const wire::WaitNotice& notice = engine_.wait_notice(view.rank);
+  const wire::Activity activity = notice.activity;
+  if (view.halt != Halt::kNone) {
+    rank.update({{"state", "stopped"},
+                 {"cause", name_of(view.halt)},
+                 {"seconds", to_seconds(view.halted_for)}});
+  } else if (engine_.rank_finalized(view.rank)) {
+    rank["state"] = "finalized";
+  } else if (activity == wire::Activity::kSpare) {
+    rank["state"] = "spare";
+  } else if (activity != wire::Activity::kNone) {
+    const std::size_t count = std::min<std::size_t>(notice.count, notice.ranks.size());
+    std::set<Rank> awaited(notice.ranks.begin(), notice.ranks.begin() + count);
+    awaited.erase(awaited.lower_bound(plan_.machine_of.size()), awaited.end());
+    rank.update({{"state", "waiting"},
+                 {"activity", name_of(activity)},
+                 {"seconds", to_seconds(notice.waited)},
+                 {"awaited", awaited}});
+  }
+  return rank;
+}
+
 Json AdminDesk::describe_machine() const {
+  Json ranks = Json::array();
+  for (const RankProcesses::View& view : ranks_.views()) ranks.push_back(describe_rank(view));
   const protocol::Snapshot snapshot = engine_.snapshot();
   Json locks = Json::array();
   for (const protocol::TargetSnapshot& target : snapshot.targets) locks.push_back(describe(target));
+  Json checkpoints = Json::array();
+  for (const protocol::CheckpointSnapshot& each : snapshot.checkpoints)
+    checkpoints.push_back(describe(each));
   const protocol::Counters& counters = snapshot.counters;
   return {{"seconds", to_seconds(read_clock() - started_)},
+          {"ranks", ranks},
           {"locks", locks},
+          {"checkpoints", checkpoints},
           {"totals",
            {{"operations", counters.operations},
             {"bytes", counters.bytes},
@@ -133,7 +170,7 @@ Json AdminDesk::fault(const Json& request) {
   }
   const Rank rank = request.at("rank");
   if (!ranks_.signal(rank, request.at("kill") ? SIGKILL : SIGSTOP)) {
-    return {{"error", fmt::format("rank {} is not running", rank)}};
+    return {{"error", formatted("rank {} is not running", rank)}};
   }
   resume_at_.erase(rank);
   if (const double seconds = request.at("seconds"); seconds > 0) {

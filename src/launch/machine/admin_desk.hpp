@@ -25,6 +25,7 @@ class AdminDesk {
   Json answer(const std::string& type, const Json& request);
   Json describe_job() const;
   Json describe_machine() const;
+  Json describe_rank(const RankProcesses::View& view) const;
   Json fault(const Json& request);
 
   const Plan& plan_;

@@ -1,9 +1,8 @@
-// Which processors each rank of a machine may run on.
+// Which processors each rank of a host may run on.
 #pragma once
 
-#include <sched.h>
-
 #include "launch/plan/plan.hpp"
+#include "launch/system/processors.hpp"
 
 namespace tidelock::launch {
 
@@ -11,14 +10,13 @@ class Binding {
  public:
   Binding(const Plan& plan, MachineId machine);
 
-  // `place` counts the machine's ranks from 0. Empty if the rank is not bound.
-  std::optional<cpu_set_t> processors_for(Rank rank, std::size_t place) const;
+  // For a rank that is to run `threads` threads. Empty if it is not bound.
+  Processors processors_for(Rank rank, std::size_t threads) const;
 
  private:
   bool automatic_;
-  bool stand_in_;  // so the machine shares its host with all the others
-  std::size_t ranks_on_host_;
-  std::vector<cpu_set_t> groups_;
+  std::vector<Rank> ranks_on_host_;  // those of other machines too, if they share it
+  std::vector<Processors> units_;
 };
 
 }  // namespace tidelock::launch

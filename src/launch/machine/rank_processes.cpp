@@ -1,8 +1,6 @@
 #include "launch/machine/rank_processes.hpp"
 
-#include <fmt/format.h>
 #include <sys/epoll.h>
-#include <sys/eventfd.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -11,14 +9,16 @@
 #include <thread>
 
 #include "base/clock.hpp"
-#include "launch/machine/start_rank.hpp"
+#include "base/format.hpp"
 
 namespace tidelock::launch {
 namespace {
 
-constexpr Time kStartSlice = 5ms;  // of the engine's time, between its turns
-// The kernel tells only a parent of a stop, so a process under a wrapper has to be looked at.
-constexpr Time kPollInterval = 200ms;
+// A look takes about 40 µs. The longer interval is for a running child, whose stop by a signal the
+// kernel reports. With timing::kPauseLimit it must stay well within the 5 s for a reclaim.
+constexpr Time kLookInterval = 200ms;
+constexpr Time kChildLookInterval = 800ms;
+constexpr Time kTellHaltAfter = 5s;
 // A wrapper usually ends right after its program, and its status then tells how that ended.
 constexpr Time kWrapperGrace = 40ms;
 constexpr Time kTerminateGrace = 1s;
@@ -31,110 +31,167 @@ int unwrap(int wait_status) {
 
 }  // namespace
 
-RankProcesses::RankProcesses(std::vector<RankSpec> specs) {
-  for (RankSpec& spec : specs) {
-    const Rank rank = spec.rank;
-    processes_[rank].spec = std::move(spec);
+RankProcesses::RankProcesses(std::vector<RankSpec> specs, Handlers handlers)
+    : handlers_(std::move(handlers)), unstarted_(std::move(specs)) {
+  for (const RankSpec& spec : unstarted_) {
+    processes_[spec.rank] = {.rank = spec.rank, .executable = spec.executable};
   }
-  next_to_start_ = processes_.begin();
 }
 
-void RankProcesses::prepare(engine::Engine& engine) {
+void RankProcesses::prepare(const Plan& plan, engine::Engine& engine) {
   engine_ = &engine;
+  if (plan.machine_of.size() > 1) trap_.emplace(plan, engine);
   engine::Poller& poller = engine.poller();
   adopt_orphans();
-  child_signals_.emplace(poller, std::initializer_list<int>{SIGCHLD}, [this](int) {
-    reap_children([this](pid_t pid, int status) { on_child(pid, status); });
-  });
-  start_failures_ = make_pipe();
-  set_nonblocking(start_failures_.read.get());
-  poller.watch(start_failures_.read.get(), EPOLLIN, [this](std::uint32_t) { on_start_failure(); });
+  child_signals_.emplace(poller, std::initializer_list<int>{SIGCHLD}, [this](int) { reap(); });
 }
 
 void RankProcesses::start() {
-  always_ready_ = Fd(checked(eventfd(1, EFD_CLOEXEC), "eventfd"));
-  engine_->poller().watch(always_ready_.get(), EPOLLIN, [this](std::uint32_t) { start_some(); });
-}
-
-void RankProcesses::start_some() {
-  const std::vector<int> inherited = engine_->rank_descriptors();
-  const Time deadline = read_clock() + kStartSlice;
-  for (; next_to_start_ != processes_.end(); ++next_to_start_) {
-    if (read_clock() > deadline) return;
-    auto& [rank, process] = *next_to_start_;
-    try {
-      process.child = start_rank(process.spec, engine_->rank_environment(rank), inherited,
-                                 start_failures_.write.get());
-    } catch (const std::system_error& error) {
-      engine_->abort_job({1, fmt::format("cannot start rank {}: {}", rank, error.what())});
-      break;
+  std::vector<int> inherited = engine_->rank_descriptors();
+  Strings for_all;
+  if (trap_) trap_->set_for(inherited, for_all);
+  for (RankSpec& spec : unstarted_) {
+    for (const Strings& more : {engine_->rank_environment(spec.rank), for_all}) {
+      spec.settings.insert(spec.settings.end(), more.begin(), more.end());
     }
-    by_child_[process.child] = &process;
-    for (Fd* fd : {&process.spec.input, &process.spec.output, &process.spec.errors}) fd->reset();
   }
-  engine_->poller().forget(always_ready_.get());
+  try {
+    Pipe pipe = make_pipe();
+    reports_ = std::move(pipe.read);
+    set_nonblocking(reports_.get());
+    starter_.emplace(std::move(unstarted_), inherited, std::move(pipe.write));
+    engine_->poller().watch(reports_.get(), EPOLLIN, [this](std::uint32_t) { read_reports(); });
+  } catch (const std::system_error& error) {
+    give_up_starting(processes_.begin()->first, error.code().value());
+  }
 }
 
-void RankProcesses::on_start_failure() {
-  StartFailure failure{};
-  if (read(start_failures_.read.get(), &failure, sizeof failure) != sizeof failure) return;
-  const std::string& name = processes_.at(failure.rank).spec.executable->arguments[0];
-  const char* why = failure.error == ENOENT ? "its interpreter or loader does not exist"
-                                            : std::strerror(failure.error);
-  engine_->abort_job({126, fmt::format("cannot run {}: {}", name, why)});
+void RankProcesses::give_up_starting(Rank rank, int error) {
+  engine_->abort_job({1, formatted("cannot start rank {}: {}{}", rank, std::strerror(error),
+                                   error == EAGAIN ? "; raise ulimit -u" : "")});
+}
+
+// A report is written before its child does anything else, so it must be read before any news of
+// it.
+void RankProcesses::read_reports() {
+  for (StartReport report{}; read(reports_.get(), &report, sizeof report) == sizeof report;) {
+    Process& process = processes_.at(report.rank);
+    if (report.child < 0) {
+      give_up_starting(report.rank, report.error);
+    } else if (report.error != 0) {
+      const char* why = report.error == ENOENT ? "its interpreter or loader does not exist"
+                                               : std::strerror(report.error);
+      engine_->abort_job(
+          {126, formatted("cannot run {}: {}", process.executable->arguments[0], why)});
+    } else {
+      process.child = report.child;
+      by_child_[process.child] = &process;
+      follow(process, process.child);
+    }
+  }
+}
+
+void RankProcesses::reap() {
+  reap_children([this](pid_t pid, int status) { on_child(pid, status); });
 }
 
 void RankProcesses::on_child(pid_t pid, int wait_status) {
+  read_reports();
   const auto found = by_child_.find(pid);
   if (found == by_child_.end()) return;  // an adopted orphan
   Process& process = *found->second;
   if (WIFSTOPPED(wait_status) || WIFCONTINUED(wait_status)) {
-    if (process.inner == 0) set_stopped(process, WIFSTOPPED(wait_status));
+    if (process.inner == 0)
+      set_halt(process, WIFSTOPPED(wait_status) ? Halt::kSignal : Halt::kNone);
     return;
   }
   by_child_.erase(found);
   process.child = 0;
-  on_start_failure();  // it explains the exit, so it goes first
   // Failure is final, so a rank must not outlive its wrapper.
   if (process.inner_running) kill(process.inner, SIGKILL);
   forget_inner(process);
-  if (process.inner != 0 && !engine_->rank_finalized(process.spec.rank)) {
+  if (process.inner != 0 && !engine_->rank_finalized(process.rank)) {
     wait_status = wait_status_of(process.inner_watch).value_or(unwrap(wait_status));
   }
   set_ended(process, wait_status);
 }
 
 void RankProcesses::attached(Rank rank, pid_t pid) {
+  read_reports();
   Process& process = processes_.at(rank);
   if (pid == process.child || process.inner != 0 || process.ended) return;
   process.inner = pid;
-  process.inner_watch = watch_process(pid);
-  if (!process.inner_watch) {
-    process.inner_ended_at = read_clock();
-    return;
-  }
   process.inner_running = true;
-  engine_->poller().watch(process.inner_watch.get(), EPOLLIN, [this, &process](std::uint32_t) {
-    forget_inner(process);
-    process.inner_ended_at = read_clock();
-  });
+  follow(process, pid);
+  // This only brings the news of its end sooner than a look would.
+  process.inner_watch = watch_process(pid);
+  if (!process.inner_watch) return;
+  engine_->poller().watch(process.inner_watch.get(), EPOLLIN,
+                          [this, &process](std::uint32_t) { on_unreaped_end(process); });
+}
+
+// The status goes to a wrapper or a debugger, which may be in no hurry to pass it on.
+void RankProcesses::on_unreaped_end(Process& process) {
+  forget_inner(process);
+  process.ended_at = read_clock();
 }
 
 void RankProcesses::forget_inner(Process& process) {
-  if (std::exchange(process.inner_running, false)) {
+  process.probe.reset();
+  if (std::exchange(process.inner_running, false) && process.inner_watch) {
     engine_->poller().forget(process.inner_watch.get());
   }
 }
 
+void RankProcesses::follow(Process& process, pid_t pid) {
+  constexpr Rank kShifts = 40;  // so that no tick looks at all the ranks
+  process.probe.emplace(pid);
+  process.next_look = read_clock() + (process.inner == 0 ? kChildLookInterval : kLookInterval) *
+                                         (process.rank % kShifts + 1) / kShifts;
+  handlers_.moved(process.rank, pid);
+}
+
+void RankProcesses::look_at(Process& process) {
+  const auto sight = process.probe->look();
+  if (!sight) return;
+  // A rank that has been killed and is still held at the next look may never end.
+  const bool hopeless = sight->halt == Halt::kStuck && process.halt == Halt::kStuck;
+  if (sight->halt == Halt::kEnded || hopeless) {
+    reap();
+    if (process.probe) on_unreaped_end(process);
+    return;
+  }
+  // Only a debugger or a wrapper can hide from the engine that a stop has ended and another begun.
+  const bool told_by_kernel = process.inner == 0 && sight->halt == Halt::kSignal;
+  if (sight->has_run && !told_by_kernel) set_halt(process, Halt::kNone);
+  set_halt(process, sight->halt);
+}
+
+std::vector<RankProcesses::View> RankProcesses::views() const {
+  std::vector<View> all;
+  for (const auto& [rank, process] : processes_) {
+    if (process.ended || process.child == 0) continue;
+    const pid_t pid = process.probe ? process.probe->pid() : process.child;
+    all.push_back({rank, pid, process.halt, clock_.running() - process.halted_at});
+  }
+  return all;
+}
+
 void RankProcesses::tick(Time now) {
-  const bool poll = now >= next_poll_;
-  if (poll) next_poll_ = now + kPollInterval;
+  clock_.advance();
   for (auto& [rank, process] : processes_) {
-    if (poll && process.inner_running) {
-      if (const auto state = process_state(process.inner)) set_stopped(process, state->stopped);
+    if (process.probe && now >= process.next_look) {
+      look_at(process);
+      const bool running_child = process.inner == 0 && process.halt == Halt::kNone;
+      process.next_look = now + (running_child ? kChildLookInterval : kLookInterval);
     }
-    if (process.inner_ended_at && now - *process.inner_ended_at >= kWrapperGrace) {
-      process.inner_ended_at.reset();
+    const Time halted_for = clock_.running() - process.halted_at;
+    if (process.halt != Halt::kNone && !process.ended && halted_for >= kTellHaltAfter &&
+        !std::exchange(process.halt_told, true)) {
+      handlers_.halted(rank, process.halt, halted_for);
+    }
+    if (process.ended_at && now - *process.ended_at >= kWrapperGrace) {
+      process.ended_at.reset();
       // After MPI_Finalize the wrapper may have work of its own, which the job waits for.
       if (engine_->rank_finalized(rank)) continue;
       set_ended(process, wait_status_of(process.inner_watch).value_or(W_EXITCODE(0, SIGKILL)));
@@ -142,17 +199,23 @@ void RankProcesses::tick(Time now) {
   }
 }
 
-void RankProcesses::set_stopped(Process& process, bool stopped) {
-  if (process.ended || std::exchange(process.stopped, stopped) == stopped) return;
+void RankProcesses::set_halt(Process& process, Halt halt) {
+  const bool stopped = halt != Halt::kNone;
+  if (process.ended || (std::exchange(process.halt, halt) != Halt::kNone) == stopped) return;
   if (stopped) {
-    engine_->rank_stopped(process.spec.rank);
+    process.halted_at = clock_.running();
+    engine_->rank_stopped(process.rank);
   } else {
-    engine_->rank_continued(process.spec.rank);
+    if (std::exchange(process.halt_told, false))
+      handlers_.halted(process.rank, halt, clock_.running() - process.halted_at);
+    engine_->rank_continued(process.rank);
   }
 }
 
 void RankProcesses::set_ended(Process& process, int wait_status) {
-  if (!std::exchange(process.ended, true)) engine_->rank_ended(process.spec.rank, wait_status);
+  if (std::exchange(process.ended, true)) return;
+  handlers_.moved(process.rank, 0);
+  engine_->rank_ended(process.rank, wait_status);
 }
 
 bool RankProcesses::signal(Rank rank, int signal) {
@@ -169,11 +232,13 @@ void RankProcesses::signal_all(int signal) {
 
 void RankProcesses::dismiss() {
   for (auto& [rank, process] : processes_) {
-    if (!process.dismissed) process.dismissed = signal(rank, process.stopped ? SIGKILL : SIGTERM);
+    if (!process.dismissed)
+      process.dismissed = signal(rank, process.halt != Halt::kNone ? SIGKILL : SIGTERM);
   }
 }
 
 void RankProcesses::terminate() {
+  starter_.reset();
   dismiss();
   // A wrapper whose program was dismissed early may still be cleaning up.
   std::erase_if(by_child_,

@@ -1,12 +1,11 @@
 #include "launch/machine/rank_spec.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <filesystem>
-#include <map>
 
+#include "base/format.hpp"
 #include "launch/machine/binding.hpp"
+#include "launch/plan/slurm.hpp"
 #include "launch/system/process.hpp"
 #include "launch/system/text.hpp"
 #include "wire/arena.hpp"
@@ -15,7 +14,6 @@ namespace tidelock::launch {
 namespace {
 
 namespace fs = std::filesystem;
-using Variables = std::map<std::string, std::string>;
 
 void assign(Variables& variables, const std::string& setting) {
   const auto equals = setting.find('=');
@@ -34,8 +32,10 @@ Variables variables_for(const Plan& plan, const Program& program, bool local) {
   Variables variables;
   for (const std::string& setting : own_environment()) assign(variables, setting);
   for (const std::string& setting : plan.environment) {
-    const bool set_by_srun = plan.remote.by_srun && setting.starts_with("SLURM_");
-    if (!local && !belongs_to_host(setting) && !set_by_srun) assign(variables, setting);
+    // srun has brought the rest, and Slurm has fitted it to this node.
+    const bool missing =
+        plan.remote.by_srun ? slurm::describes_tasks(setting) : !belongs_to_host(setting);
+    if (!local && missing) assign(variables, setting);
   }
   for (const std::string& setting : program.environment) assign(variables, setting);
   variables[wire::kProgramVariable] = std::to_string(&program - plan.programs.data());
@@ -60,22 +60,22 @@ std::string find_program(const Program& program, const std::string& search_path)
     }
     exists = exists || fs::exists(candidate, error);
   }
-  if (exists) throw UserError(fmt::format("cannot run {}: it is not executable", name), 126);
-  throw UserError(fmt::format("cannot run {}: no such program", name), 127);
+  if (exists) throw UserError(formatted("cannot run {}: it is not executable", name), 126);
+  throw UserError(formatted("cannot run {}: no such program", name), 127);
 }
 
-Executable prepare(const Plan& plan, const Program& program, bool local) {
+Executable prepare(const Program& program, const Variables& variables) {
   std::error_code error;
   if (!fs::is_directory(program.directory, error)) {
-    throw UserError(fmt::format("the working directory {} does not exist", program.directory), 1);
+    throw UserError(formatted("the working directory {} does not exist", program.directory), 1);
   }
-  const Variables variables = variables_for(plan, program, local);
   const auto path = variables.find("PATH");
   Executable executable{.path = find_program(program, path == variables.end() ? "" : path->second),
                         .arguments = program.command,
                         .directory = program.directory};
   for (const auto& [name, value] : variables) {
-    executable.environment.push_back(fmt::format("{}={}", name, value));
+    if (name == "OMP_NUM_THREADS") executable.threads = std::strtoul(value.c_str(), nullptr, 10);
+    executable.environment.push_back(formatted("{}={}", name, value));
   }
   return executable;
 }
@@ -85,15 +85,21 @@ Executable prepare(const Plan& plan, const Program& program, bool local) {
 std::vector<RankSpec> specify_ranks(const Plan& plan, MachineId machine) {
   const Binding binding(plan, machine);
   std::vector<std::shared_ptr<const Executable>> executables(plan.programs.size());
+  Variables variables;  // of the latest program
   std::vector<RankSpec> specs;
   for (const Rank rank : plan.ranks_on(machine)) {
     const std::size_t program = plan.program_of(rank);
     if (!executables[program]) {
-      executables[program] = std::make_shared<Executable>(
-          prepare(plan, plan.programs[program], plan.hosts[machine].local));
+      variables = variables_for(plan, plan.programs[program], plan.hosts[machine].local);
+      executables[program] =
+          std::make_shared<Executable>(prepare(plan.programs[program], variables));
     }
     RankSpec spec{.rank = rank, .executable = executables[program]};
-    spec.processors = binding.processors_for(rank, specs.size());
+    spec.processors = binding.processors_for(rank, spec.executable->threads);
+    if (plan.remote.by_srun && !plan.hosts[machine].local) {
+      spec.settings = slurm::rank_settings(plan, variables, rank, specs.size());
+    }
+    spec.settings.push_back(formatted("TIDELOCK_LOCAL_RANK={}", specs.size()));
     specs.push_back(std::move(spec));
   }
   return specs;

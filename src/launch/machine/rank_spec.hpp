@@ -1,12 +1,11 @@
 // What it takes to start a rank, all worked out and checked before the job starts.
 #pragma once
 
-#include <sched.h>
-
 #include <memory>
 
 #include "base/fd.hpp"
 #include "launch/plan/plan.hpp"
+#include "launch/system/processors.hpp"
 
 namespace tidelock::launch {
 
@@ -15,13 +14,15 @@ struct Executable {
   Strings arguments;
   Strings environment;
   std::string directory;
+  std::size_t threads = 0;  // that its environment asks for
 };
 
 struct RankSpec {
   Rank rank = 0;
   std::shared_ptr<const Executable> executable;
-  std::optional<cpu_set_t> processors;
-  Fd input;  // empty for /dev/null
+  Strings settings;       // NAME=VALUE, on top of the executable's
+  Processors processors;  // empty if it is not bound
+  Fd input;               // empty for /dev/null
   Fd output;
   Fd errors;
 };

@@ -1,7 +1,6 @@
 #include "launch/machine/singleton.hpp"
 
 #include <fcntl.h>
-#include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
@@ -15,6 +14,8 @@
 #include "launch/system/files.hpp"
 #include "launch/system/network.hpp"
 #include "launch/system/process.hpp"
+#include "launch/system/process_state.hpp"
+#include "launch/system/processors.hpp"
 #include "mpi/port/singleton.hpp"
 
 namespace tidelock::launch {
@@ -44,29 +45,31 @@ void send_offer(const engine::Engine& engine) {
 // With one rank there is nobody to tell of anything.
 class SingletonSupervisor final : public engine::Supervisor {
  public:
-  explicit SingletonSupervisor(pid_t rank) : rank_(rank), watch_(watch_process(rank)) {}
+  explicit SingletonSupervisor(pid_t rank) : rank_(rank) {}
 
   void start(engine::Engine& engine) override {
-    engine.poller().watch(watch_.get(), EPOLLIN, [](std::uint32_t) { _exit(0); });
     send_offer(engine);
     // Whoever reads the program's output must not have to wait for this process.
     const Fd null = open_null();
     for (int fd = 0; fd <= STDERR_FILENO; ++fd) dup2(null.get(), fd);
   }
-  void rank_corrupted(Rank /*rank*/) override { kill(rank_, SIGKILL); }
+  void rank_corrupted(Rank /*rank*/) override { kill(rank_.pid(), SIGKILL); }
+  void tick() override {
+    if (const auto sight = rank_.look(); sight && sight->halt == Halt::kEnded) _exit(0);
+  }
 
   void start_ranks() override {}
-  void tick() override {}
   void dismiss_ranks() override {}
   void rank_attached(Rank /*rank*/, pid_t /*pid*/) override {}
   void machine_changed(MachineId /*machine*/, protocol::MachineState /*state*/) override {}
+  void link_stuck(MachineId /*machine*/, const std::string& /*seen*/) override {}
   void rank_failed(const protocol::RankEnd& /*end*/) override {}
   void lock_event(const protocol::LockEvent& /*event*/) override {}
+  void checkpoint_event(const protocol::CheckpointEvent& /*event*/) override {}
   void admin_connected(Fd /*connection*/) override {}
 
  private:
-  pid_t rank_;
-  Fd watch_;
+  ProcessProbe rank_;
 };
 
 }  // namespace
@@ -75,7 +78,9 @@ int serve_singleton(pid_t rank, int descriptor_floor) {
   fork_group({}, [&] {
     prctl(PR_SET_NAME, "tidelock-engine");
     block_signals({SIGPIPE, SIGHUP, SIGTTOU});
-    closefrom(STDERR_FILENO + 1);
+    for (const int fd : open_descriptors()) {
+      if (fd > STDERR_FILENO) close(fd);
+    }
     while (open_null().release() < descriptor_floor) {
     }
     EnginePort port = bind_engine_port({INADDR_LOOPBACK, 0}, 0);
@@ -87,7 +92,8 @@ int serve_singleton(pid_t rank, int descriptor_floor) {
         .session = engine::roll_call(port.datagrams.get(), job, 0, random_key(), 10s),
         .listener = std::move(port.listener),
         .datagrams = std::move(port.datagrams),
-        .host_processes = 2};
+        .host_processes = 2,
+        .rank_processors = {Processors{}}};
     SingletonSupervisor supervisor(rank);
     return engine::run(std::move(setup), supervisor).status;
   });

@@ -8,7 +8,7 @@
 #include "base/clock.hpp"
 #include "engine/net/roll_call.hpp"
 #include "launch/machine/admin_desk.hpp"
-#include "launch/machine/news.hpp"
+#include "launch/machine/event_recorder.hpp"
 #include "launch/machine/rank_processes.hpp"
 
 namespace tidelock::launch {
@@ -17,6 +17,16 @@ namespace {
 // An agent that does not keep up costs records, and never the engine's memory.
 constexpr std::size_t kMostUnsentBytes = 8 << 20;
 
+// Keeps the engines of stand-ins off each other's processors. Empty if a rank is not bound.
+Processors home_among(const std::vector<RankSpec>& ranks) {
+  Processors all;
+  for (const RankSpec& spec : ranks) {
+    if (spec.processors.empty()) return {};
+    all.insert(all.end(), spec.processors.begin(), spec.processors.end());
+  }
+  return all.size() > ranks.size() || ranks.empty() ? all : ranks.back().processors;
+}
+
 class MachineSupervisor final : public engine::Supervisor {
  public:
   MachineSupervisor(const Plan& plan, MachineParts& parts)
@@ -24,10 +34,14 @@ class MachineSupervisor final : public engine::Supervisor {
         self_(parts.self),
         agent_(poller_, std::move(parts.agent),
                {[this](const auto& type, const auto& message) { on_order(type, message); }}),
-        home_(plan.stand_ins && !parts.ranks.empty() ? parts.ranks.back().processors
-                                                     : std::nullopt),
-        ranks_(std::move(parts.ranks)),
-        news_(plan, parts.self) {}
+        home_(plan.stand_ins ? home_among(parts.ranks) : Processors{}),
+        ranks_(std::move(parts.ranks), {[this](Rank rank, pid_t pid) {
+                                          agent_.send("process", {{"rank", rank}, {"pid", pid}});
+                                        },
+                                        [this](Rank rank, Halt halt, Time lasted) {
+                                          events_.rank_halted(rank, halt, lasted);
+                                        }}),
+        events_(plan, parts.self) {}
 
   void start(engine::Engine& engine) override {
     engine_ = &engine;
@@ -36,8 +50,10 @@ class MachineSupervisor final : public engine::Supervisor {
       if (poller_.wait(0s)) poller_.dispatch();
     });
     agent_.send("running");
-    if (home_) sched_setaffinity(0, sizeof(cpu_set_t), &*home_);
-    ranks_.prepare(engine);
+    if (const cpu_set_t home = to_cpu_set(home_); !home_.empty()) {
+      sched_setaffinity(0, sizeof home, &home);
+    }
+    ranks_.prepare(plan_, engine);
   }
 
   void start_ranks() override { ranks_.start(); }
@@ -46,7 +62,7 @@ class MachineSupervisor final : public engine::Supervisor {
     const Time now = read_clock();
     ranks_.tick(now);
     desk_->tick(now);
-    send_news();
+    send_events();
   }
 
   void rank_attached(Rank rank, pid_t pid) override { ranks_.attached(rank, pid); }
@@ -54,18 +70,25 @@ class MachineSupervisor final : public engine::Supervisor {
   void dismiss_ranks() override { ranks_.dismiss(); }
 
   void machine_changed(MachineId machine, protocol::MachineState state) override {
-    news_.machine_changed(machine, state, read_clock());
+    events_.machine_changed(machine, state, read_clock());
     if (is_final(state)) agent_.send("gone", {{"machine", machine}});
   }
 
-  void rank_failed(const protocol::RankEnd& end) override { news_.rank_failed(end); }
+  void link_stuck(MachineId machine, const std::string& seen) override {
+    events_.link_stuck(machine, seen);
+  }
 
-  void lock_event(const protocol::LockEvent& event) override { news_.lock_event(event); }
+  void rank_failed(const protocol::RankEnd& end) override { events_.rank_failed(end); }
+
+  void lock_event(const protocol::LockEvent& event) override { events_.lock_event(event); }
+  void checkpoint_event(const protocol::CheckpointEvent& event) override {
+    events_.checkpoint_event(event);
+  }
   void admin_connected(Fd connection) override { desk_->admit(std::move(connection)); }
 
   void finish(const protocol::Verdict& verdict) {
-    send_news();
-    tell_last("outcome", news_.outcome(verdict));
+    send_events();
+    tell_last("outcome", events_.outcome(verdict));
     ranks_.terminate();
   }
 
@@ -85,8 +108,8 @@ class MachineSupervisor final : public engine::Supervisor {
     if (type == "signal") ranks_.signal_all(message.at("signal"));
   }
 
-  void send_news() {
-    Json records = news_.take();
+  void send_events() {
+    Json records = events_.take();
     if (records.empty() || agent_.unsent_bytes() > kMostUnsentBytes) return;
     agent_.send("events", {{"records", std::move(records)}});
   }
@@ -96,17 +119,14 @@ class MachineSupervisor final : public engine::Supervisor {
   engine::Poller poller_;  // for the channels, which outlive the engine
   engine::Engine* engine_ = nullptr;
   Channel agent_;
-  std::optional<cpu_set_t> home_;  // keeps the engines of stand-ins off each other's processors
+  Processors home_;
   RankProcesses ranks_;
-  News news_;
+  EventRecorder events_;
   std::optional<AdminDesk> desk_;
 };
 
 std::size_t count_host_processes(const Plan& plan, MachineId self) {
-  const auto shares_host = [&](MachineId machine) {
-    const std::uint32_t ip = plan.hosts[machine].address.ip;
-    return ip == plan.hosts[self].address.ip || is_loopback(ip);
-  };
+  const auto shares_host = [&](MachineId machine) { return plan.share_host(machine, self); };
   std::size_t count = 0;
   for (MachineId machine = 0; machine < plan.hosts.size(); ++machine) count += shares_host(machine);
   for (const MachineId machine : plan.machine_of) count += shares_host(machine);
@@ -127,9 +147,12 @@ void run_machine(const Plan& plan, MachineParts parts) {
   prctl(PR_SET_NAME, "tidelock-engine");
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   unblock_all_signals();
-  block_signals({SIGPIPE, SIGTTOU, SIGHUP, SIGINT, SIGUSR1, SIGUSR2});
+  block_signals({SIGPIPE, SIGTTOU, SIGHUP, SIGINT, SIGUSR1, SIGUSR2, SIGCHLD});
   dup2(open_null().get(), STDIN_FILENO);
 
+  std::vector<Processors> rank_processors;
+  rank_processors.reserve(parts.ranks.size());
+  for (const RankSpec& spec : parts.ranks) rank_processors.push_back(spec.processors);
   MachineSupervisor supervisor(plan, parts);
   try {
     const Job job = plan.job();
@@ -140,7 +163,8 @@ void run_machine(const Plan& plan, MachineParts parts) {
                                      from_seconds(plan.limits.start_timeout_s)),
         .listener = std::move(parts.port.listener),
         .datagrams = std::move(parts.port.datagrams),
-        .host_processes = count_host_processes(plan, parts.self)};
+        .host_processes = count_host_processes(plan, parts.self),
+        .rank_processors = std::move(rank_processors)};
     supervisor.finish(engine::run(std::move(setup), supervisor));
   } catch (const std::exception& error) {
     supervisor.tell_last("error", {{"reason", error.what()}});

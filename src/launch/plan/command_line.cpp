@@ -1,9 +1,8 @@
 #include "launch/plan/command_line.hpp"
 
-#include <fmt/format.h>
-
 #include <deque>
 
+#include "base/format.hpp"
 #include "launch/plan/options.hpp"
 #include "launch/system/text.hpp"
 
@@ -28,7 +27,7 @@ const Option& find_option(const std::string& typed) {
       if (without_dashes(name) == without_dashes(typed)) return option;
     }
   }
-  throw UserError(fmt::format("unknown option {}; mpiexec --help lists them", typed));
+  throw UserError(formatted("unknown option {}; mpiexec --help lists them", typed));
 }
 
 // Moves what follows the first '=' in `word` back to the front of `words`.
@@ -40,14 +39,14 @@ bool detach_value(std::string& word, Words& words) {
   return true;
 }
 
-void parse_option(Words& words, Request& request, Program& program) {
-  Use use{request, program, take(words)};
+void parse_option(Words& words, CommandLine& request, Program& program) {
+  GivenOption use{request, program, take(words)};
   const bool attached = detach_value(use.name, words);
   const Option& option = find_option(use.name);
   const std::size_t wanted = split(option.values, " ").size();
   if (attached && wanted == 0) throw UserError(use.name + " takes no value");
   while (use.values.size() < wanted) {
-    if (words.empty()) throw UserError(fmt::format("{} needs {}", use.name, option.values));
+    if (words.empty()) throw UserError(formatted("{} needs {}", use.name, option.values));
     use.values.push_back(take(words));
     // MPICH takes both "-genv NAME VALUE" and "-genv NAME=VALUE".
     if (wanted == 2 && use.values.size() == 1) detach_value(use.values[0], words);
@@ -57,14 +56,14 @@ void parse_option(Words& words, Request& request, Program& program) {
 
 }  // namespace
 
-Request parse_command_line(const Strings& arguments) {
-  Request request;
+CommandLine parse_command_line(const Strings& arguments) {
+  CommandLine request;
   Words words(arguments.begin(), arguments.end());
   while (true) {
     Program program;
     while (!words.empty() && words.front().starts_with('-') && words.front() != "--") {
       parse_option(words, request, program);
-      if (request.action != Request::Action::kRun) return request;
+      if (request.action != CommandLine::Action::kRun) return request;
     }
     if (!words.empty() && words.front() == "--") words.pop_front();
     while (!words.empty() && words.front() != ":") program.command.push_back(take(words));
@@ -82,8 +81,8 @@ std::string usage() {
       "Runs an MPI job that goes on when ranks and machines die.\n\n"
       "Options may start with one dash or two.\n";
   for (const Option& option : options()) {
-    text += fmt::format("  {}{}{}\n      {}\n", fmt::join(split(option.names, " "), ", "),
-                        option.values.empty() ? "" : " ", option.values, option.help);
+    text += formatted("  {}{}{}\n      {}\n", fmt::join(split(option.names, " "), ", "),
+                      option.values.empty() ? "" : " ", option.values, option.help);
   }
   return text;
 }

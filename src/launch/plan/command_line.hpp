@@ -5,11 +5,11 @@
 
 namespace tidelock::launch {
 
-struct Request {
+struct CommandLine {
   enum class Action : std::uint8_t { kRun, kHelp, kVersion };
   Action action = Action::kRun;
   Plan plan;  // those parts that options set directly
-  Mapping mapping;
+  RankOrder order;
   MachineId machines = 0;
   std::vector<HostEntry> hosts;
   std::string self;
@@ -21,7 +21,7 @@ struct Request {
 };
 
 // Throws UserError.
-Request parse_command_line(const Strings& arguments);
+CommandLine parse_command_line(const Strings& arguments);
 std::string usage();
 
 }  // namespace tidelock::launch

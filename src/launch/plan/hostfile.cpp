@@ -1,11 +1,10 @@
 #include "launch/plan/hostfile.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <map>
 
+#include "base/format.hpp"
 #include "launch/system/text.hpp"
 
 namespace tidelock::launch {
@@ -28,7 +27,7 @@ HostEntry parse_name(std::string word) {
     return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_';
   };
   if (entry.name.empty() || entry.name[0] == '-' || !boost::all(entry.name, allowed)) {
-    throw UserError(fmt::format("'{}' is not a host name or an IPv4 address", word));
+    throw UserError(formatted("'{}' is not a host name or an IPv4 address", word));
   }
   if (colon != std::string::npos) set_slots(entry, word.substr(colon + 1));
   return entry;
@@ -47,7 +46,7 @@ void apply_setting(HostEntry& entry, const std::string& word, bool has_slots) {
   } else if (name == "user" || name == "username") {
     entry.user = value;
   } else if (name != "binding" && name != "ifhn") {
-    throw UserError(fmt::format("unknown setting '{}'; use slots=, port= or user=", word));
+    throw UserError(formatted("unknown setting '{}'; use slots=, port= or user=", word));
   }
 }
 
@@ -78,7 +77,7 @@ std::vector<HostEntry> parse_line(std::string line) {
 std::vector<HostEntry> parse_hosts(std::string_view text, std::string_view source) {
   if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
   if (text.find('\0') != std::string_view::npos) {
-    throw UserError(fmt::format("{} is not plain text; save it as UTF-8", source));
+    throw UserError(formatted("{} is not plain text; save it as UTF-8", source));
   }
   const std::string unix_text = boost::replace_all_copy(std::string(text), "\r\n", "\n");
   const Strings lines = split_keeping_empty(unix_text, "\r\n");
@@ -97,11 +96,11 @@ std::vector<HostEntry> parse_hosts(std::string_view text, std::string_view sourc
         }
       }
     } catch (const UserError& error) {
-      throw UserError(fmt::format("{}, line {}: {}", source, number, error.what()));
+      throw UserError(formatted("{}, line {}: {}", source, number, error.what()));
     }
   }
   std::erase_if(hosts, [](const HostEntry& host) { return host.slots == 0; });
-  if (hosts.empty()) throw UserError(fmt::format("{} names no host", source));
+  if (hosts.empty()) throw UserError(formatted("{} names no host", source));
   return hosts;
 }
 

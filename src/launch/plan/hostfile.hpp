@@ -12,6 +12,8 @@ struct HostEntry {
   std::string user;        // for the remote shell
   std::uint16_t port = 0;  // 0 if not given
   Rank slots = 1;
+  std::string address;  // to resolve in place of the name, if not empty
+  SlurmShare slurm;
 };
 
 // Entries with the same name and port are merged, in order of first appearance. `source` names the

@@ -1,8 +1,8 @@
 #include "launch/plan/key.hpp"
 
-#include <fmt/format.h>
 #include <sodium.h>
 
+#include "base/format.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/user_error.hpp"
 
@@ -18,8 +18,8 @@ Key read_key_file(const std::string& path) {
   std::string secret = read_file(path, "key file");
   secret.erase(secret.find_last_not_of(" \t\r\n") + 1);
   if (secret.empty()) {
-    throw UserError(fmt::format(
-        "the key file {0} is empty; make one with: head -c 32 /dev/urandom > {0}", path));
+    throw UserError(
+        formatted("the key file {0} is empty; make one with: head -c 32 /dev/urandom > {0}", path));
   }
   Key key;
   crypto_generichash(key.data(), key.size(), reinterpret_cast<const unsigned char*>(secret.data()),

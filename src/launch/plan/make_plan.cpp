@@ -1,14 +1,15 @@
 #include "launch/plan/make_plan.hpp"
 
-#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <filesystem>
 
-#include "launch/plan/allocation.hpp"
+#include "base/format.hpp"
 #include "launch/plan/key.hpp"
+#include "launch/plan/slurm.hpp"
+#include "launch/system/files.hpp"
 #include "launch/system/network.hpp"
 #include "launch/system/process.hpp"
 #include "launch/system/text.hpp"
@@ -16,17 +17,17 @@
 namespace tidelock::launch {
 namespace {
 
-void check_combination(const Request& request) {
+void check_combination(const CommandLine& request) {
   if (request.machines != 0 && !request.hosts.empty()) {
     throw UserError("--machines makes stand-ins on this host, so it cannot go with a host list");
   }
   if (request.port != 0 && request.port + request.machines > UINT16_MAX + 1) {
     throw UserError(
-        fmt::format("--port {} leaves too few ports for {} stand-ins, which count up from it",
-                    request.port, request.machines));
+        formatted("--port {} leaves too few ports for {} stand-ins, which count up from it",
+                  request.port, request.machines));
   }
   if (request.plan.remote.shell.empty()) throw UserError("--launcher-exec needs a command");
-  if (request.launcher == "slurm" && !in_slurm_allocation()) {
+  if (request.launcher == "slurm" && !slurm::in_allocation()) {
     throw UserError("--launcher slurm works only inside an allocation; use salloc or sbatch");
   }
   if (request.self.empty()) return;
@@ -42,28 +43,28 @@ std::vector<HostEntry> stand_ins(MachineId count) {
   const std::string name = host_name();
   if (count == 1) return {{.name = name}};
   std::vector<HostEntry> hosts;
-  for (MachineId i = 0; i < count; ++i) hosts.push_back({.name = fmt::format("{}-m{}", name, i)});
+  for (MachineId i = 0; i < count; ++i) hosts.push_back({.name = formatted("{}-m{}", name, i)});
   return hosts;
 }
 
-Rank count_ranks(Request& request) {
+Rank count_ranks(CommandLine& request) {
   std::uint64_t total = 0;
   for (Program& program : request.plan.programs) {
     if (program.ranks == 0) {
       const bool alone = request.plan.programs.size() == 1;
-      program.ranks = alone ? count_slots(request.hosts, request.mapping) : 1;
+      program.ranks = alone ? count_slots(request.hosts, request.order) : 1;
     }
     total += program.ranks;
   }
-  if (total > kMaxRanks) throw UserError(fmt::format("a job has at most {} ranks", kMaxRanks));
+  if (total > kMaxRanks) throw UserError(formatted("a job has at most {} ranks", kMaxRanks));
   return total;
 }
 
 std::string machine_name(const HostEntry& entry) {
-  return entry.port == 0 ? entry.name : fmt::format("{}:{}", entry.name, entry.port);
+  return entry.port == 0 ? entry.name : formatted("{}:{}", entry.name, entry.port);
 }
 
-MachineId find_self(const Request& request) {
+MachineId find_self(const CommandLine& request) {
   const auto short_name = [](const std::string& name) { return name.substr(0, name.find('.')); };
   std::vector<MachineId> near;
   for (MachineId id = 0; id < request.hosts.size(); ++id) {
@@ -76,12 +77,30 @@ MachineId find_self(const Request& request) {
     }
   }
   if (near.size() == 1) return near[0];
-  throw UserError(fmt::format("--self {} matches {} host in the list, which starts with {}",
-                              request.self, near.empty() ? "no" : "more than one",
-                              machine_name(request.hosts[0])));
+  throw UserError(formatted("--self {} matches {} host in the list, which starts with {}",
+                            request.self, near.empty() ? "no" : "more than one",
+                            machine_name(request.hosts[0])));
 }
 
-Host locate(const Request& request, MachineId id) {
+// Empty outside an allocation of Slurm or PBS, and if it has no bearing on this job.
+std::vector<HostEntry> allocation_for(const CommandLine& request) {
+  if (request.machines != 0) return {};
+  if (!request.hosts.empty()) {
+    const auto elsewhere = [](const HostEntry& host) { return host.name != "localhost"; };
+    const bool by_srun = request.plan.remote.by_srun && request.self.empty() &&
+                         std::ranges::any_of(request.hosts, elsewhere);
+    return by_srun ? slurm::allocated_hosts() : std::vector<HostEntry>{};
+  }
+  if (slurm::in_allocation()) {
+    slurm::refuse_copies();
+    return slurm::allocated_hosts();
+  }
+  const char* path = std::getenv("PBS_NODEFILE");
+  if (path == nullptr) return {};
+  return parse_hosts(read_file(path, "PBS node file"), path);
+}
+
+Host locate(const CommandLine& request, MachineId id, const std::vector<HostEntry>& allocated) {
   const HostEntry& entry = request.hosts[id];
   const Plan& plan = request.plan;
   Host host{.name = machine_name(entry),
@@ -93,19 +112,25 @@ Host locate(const Request& request, MachineId id) {
     host.local = true;
     return host;
   }
-  host.address.ip = resolve(entry.name);
+  const auto node = std::ranges::find(allocated, entry.name, &HostEntry::name);
+  const bool is_allocated = node != allocated.end();
+  if (is_allocated) host.slurm = node->slurm;
+  host.address.ip = resolve(is_allocated && !node->address.empty() ? node->address : entry.name);
   if (plan.self) {
     if (host.address.port == 0) host.address.port = kDefaultPort;
     host.local = id == *plan.self;
   } else {
-    host.local = request.launcher.empty() && is_own_address(host.address.ip);
+    // Outside a step, ranks would get this shell's CPUs and GPUs, and none of Slurm's signals.
+    host.local = request.launcher.empty() && is_own_address(host.address.ip) &&
+                 !(is_allocated && plan.remote.by_srun);
   }
   return host;
 }
 
 // Many systems map their own name to a loopback address, which means another host elsewhere.
 void make_addresses_meaningful(Plan& plan) {
-  if (plan.hosts.size() == 1 && plan.hosts[0].local && !is_loopback(plan.hosts[0].address.ip)) {
+  if (const std::uint32_t ip = plan.hosts[0].address.ip;
+      plan.hosts.size() == 1 && (plan.self || is_own_address(ip)) && !is_loopback(ip)) {
     plan.hosts[0].address.ip = INADDR_LOOPBACK;
   }
   const auto far = std::ranges::find_if(
@@ -119,9 +144,14 @@ void make_addresses_meaningful(Plan& plan) {
   }
 }
 
-void describe_surroundings(Request& request) {
+void describe_surroundings(CommandLine& request) {
   Plan& plan = request.plan;
   plan.environment = own_environment();
+  if (slurm::in_allocation() || std::getenv("PBS_NODEFILE") != nullptr) {
+    std::erase_if(plan.environment, [](const std::string& setting) {
+      return std::ranges::count(kGpuVariables, setting.substr(0, setting.find('='))) > 0;
+    });
+  }
   for (Program& program : plan.programs) {
     program.environment.insert(program.environment.begin(), request.environment.begin(),
                                request.environment.end());
@@ -132,17 +162,17 @@ void describe_surroundings(Request& request) {
     plan.limits.run_timeout_s = std::max(parse_seconds(timeout, "MPIEXEC_TIMEOUT", -1), 0.0);
   }
   plan.interactive = isatty(STDIN_FILENO) != 0;
-  plan.remote.by_srun =
-      request.launcher == "slurm" || (request.launcher.empty() && in_slurm_allocation());
   plan.remote.mpiexec = std::filesystem::read_symlink("/proc/self/exe");
 }
 
 }  // namespace
 
-Plan make_plan(Request request) {
+Plan make_plan(CommandLine request) {
   check_combination(request);
   Plan& plan = request.plan;
-  if (request.hosts.empty() && request.machines == 0) request.hosts = allocated_hosts();
+  plan.remote.by_srun = request.launcher != "ssh" && slurm::in_allocation();
+  const std::vector<HostEntry> allocated = allocation_for(request);
+  if (request.hosts.empty()) request.hosts = allocated;
   if (request.hosts.empty()) {
     if (!request.self.empty()) throw UserError("--self needs --hostfile");
     request.hosts = stand_ins(std::max<MachineId>(request.machines, 1));
@@ -150,15 +180,15 @@ Plan make_plan(Request request) {
   }
   if (!request.self.empty()) plan.self = find_self(request);
   plan.key = request.key_file.empty() ? random_key() : read_key_file(request.key_file);
-  plan.machine_of = place_ranks(request.hosts, request.mapping, count_ranks(request));
+  plan.machine_of = place_ranks(request.hosts, request.order, count_ranks(request));
 
   const MachineId used = std::ranges::max(plan.machine_of) + 1;
   if (plan.self >= used) {
-    throw UserError(fmt::format("the ranks fit on the first {} hosts, so {} has nothing to run",
-                                used, request.self),
+    throw UserError(formatted("the ranks fit on the first {} hosts, so {} has nothing to run", used,
+                              request.self),
                     0);
   }
-  for (MachineId id = 0; id < used; ++id) plan.hosts.push_back(locate(request, id));
+  for (MachineId id = 0; id < used; ++id) plan.hosts.push_back(locate(request, id, allocated));
   make_addresses_meaningful(plan);
   describe_surroundings(request);
   return std::move(plan);

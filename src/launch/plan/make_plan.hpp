@@ -6,6 +6,6 @@
 namespace tidelock::launch {
 
 // Throws UserError, with status 0 if --self names a host that gets no rank.
-Plan make_plan(Request request);
+Plan make_plan(CommandLine request);
 
 }  // namespace tidelock::launch

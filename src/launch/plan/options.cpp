@@ -1,45 +1,44 @@
 #include "launch/plan/options.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <filesystem>
 
+#include "base/format.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/text.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::launch {
 namespace {
 
-Rank count(const Use& use) { return parse_integer(use.values[0], use.name, 1, kMaxRanks); }
+Rank count(const GivenOption& use) { return parse_integer(use.values[0], use.name, 1, kMaxRanks); }
 
-std::string one_of(const Use& use, const std::string& value, std::string_view choices) {
+std::string one_of(const GivenOption& use, const std::string& value, std::string_view choices) {
   const Strings allowed = split(choices, ", ");
   if (std::ranges::find(allowed, value) != allowed.end()) return value;
-  throw UserError(fmt::format("{} takes one of {}; not '{}'", use.name, choices, use.values[0]));
+  throw UserError(formatted("{} takes one of {}; not '{}'", use.name, choices, use.values[0]));
 }
 
-Strings fields(const Use& use) {
+Strings fields(const GivenOption& use) {
   Strings parts = split(boost::to_lower_copy(use.values[0]), ":,");
   if (parts.empty()) throw UserError(use.name + " needs a value");
   return parts;
 }
 
-void map_by(Use& use) {
+void map_by(GivenOption& use) {
   const Strings parts = fields(use);
   if (parts[0] == "ppr" && parts.size() >= 3 && parts[2] == "node") {
-    use.request.mapping.per_host = parse_integer(parts[1], use.name, 1, kMaxRanks);
+    use.request.order.per_host = parse_integer(parts[1], use.name, 1, kMaxRanks);
     return;
   }
   // Within a host, ranks take the units of --bind-to in turn whichever of these is named.
   const std::string& unit = parts[0];
   const auto choices = "node, slot, core, hwthread, socket, package, numa, ppr:N:node";
-  if (unit != "oversubscribe")
-    use.request.mapping.round_robin = one_of(use, unit, choices) == "node";
+  if (unit != "oversubscribe") use.request.order.round_robin = one_of(use, unit, choices) == "node";
 }
 
-void bind_to(Use& use) {
+void bind_to(GivenOption& use) {
   std::string unit = fields(use)[0];
   if (unit.ends_with('s')) unit.pop_back();
   if (unit == "thread") unit = "hwthread";
@@ -48,124 +47,131 @@ void bind_to(Use& use) {
   use.request.plan.bind_to = one_of(use, unit, "auto, none, hwthread, core, socket, numa");
 }
 
-std::string setting(const Use& use) { return use.values[0] + "=" + use.values[1]; }
+std::string setting(const GivenOption& use) { return use.values[0] + "=" + use.values[1]; }
 
-void export_variable(Use& use) {
-  // A bare name needs nothing, since the whole environment is forwarded.
-  if (use.values[0].find('=') != std::string::npos) {
-    use.request.environment.push_back(use.values[0]);
+void export_variable(GivenOption& use) {
+  const std::string& word = use.values[0];
+  if (word.find('=') != std::string::npos) {
+    use.request.environment.push_back(word);
+  } else if (const char* value = std::getenv(word.c_str())) {
+    use.request.environment.push_back(word + "=" + value);
   }
 }
 
-std::string rank_pattern(const Use& use) {
+std::string rank_pattern(const GivenOption& use) {
   if (use.values[0].find("%r") == std::string::npos) {
     throw UserError(use.name + " needs %r, for the rank; for one file, redirect the output");
   }
   return std::filesystem::absolute(use.values[0]);
 }
 
-void output_filename(Use& use) {
+void output_filename(GivenOption& use) {
   const std::string stem = std::filesystem::absolute(use.values[0]);
   use.request.plan.output.stdout_pattern = stem + ".%r.out";
   use.request.plan.output.stderr_pattern = stem + ".%r.err";
 }
 
-void add_hosts(Use& use, std::string_view text, std::string_view source) {
+void add_hosts(GivenOption& use, std::string_view text, std::string_view source) {
   if (!use.request.hosts.empty()) {
     throw UserError(use.name + " comes after another list of hosts; give one for the whole job");
   }
   use.request.hosts = parse_hosts(text, source);
 }
 
-void ignore(Use& /*use*/) {}
+void ignore(GivenOption& /*use*/) {}
 
 const std::vector<Option> kOptions = {
     {"-n -np -c", "N", "start N ranks (default: one for each slot of the hosts)",
-     [](Use& use) { use.program.ranks = count(use); }},
+     [](GivenOption& use) { use.program.ranks = count(use); }},
     {"-ppn -N --npernode", "N", "put N ranks on each host",
-     [](Use& use) { use.request.mapping.per_host = count(use); }},
+     [](GivenOption& use) { use.request.order.per_host = count(use); }},
     {"--machines", "M", "run M stand-in machines on this host, with ranks in equal blocks",
-     [](Use& use) { use.request.machines = parse_integer(use.values[0], use.name, 1, 16384); }},
+     [](GivenOption& use) {
+       use.request.machines = parse_integer(use.values[0], use.name, 1, 16384);
+     }},
     {"-f --hostfile --machinefile", "FILE",
      "read the hosts from FILE (default: the Slurm or PBS allocation, or this host)",
-     [](Use& use) { add_hosts(use, read_file(use.values[0], "hostfile"), use.values[0]); }},
+     [](GivenOption& use) { add_hosts(use, read_file(use.values[0], "hostfile"), use.values[0]); }},
     {"-H --host --hosts", "A[:SLOTS],B...", "name the hosts here",
-     [](Use& use) { add_hosts(use, use.values[0], use.name); }},
+     [](GivenOption& use) { add_hosts(use, use.values[0], use.name); }},
     {"--self", "HOST", "start only this host's share; a scheduler runs the command on every host",
-     [](Use& use) { use.request.self = use.values[0]; }},
+     [](GivenOption& use) { use.request.self = use.values[0]; }},
     {"--key-file", "FILE", "read the job's secret from FILE (needed with --self; default: random)",
-     [](Use& use) { use.request.key_file = use.values[0]; }},
+     [](GivenOption& use) { use.request.key_file = use.values[0]; }},
     {"--port", "PORT", "TCP and UDP port of each host's engine (default: 7460, or the next free)",
-     [](Use& use) { use.request.port = parse_integer(use.values[0], use.name, 1, 65535); }},
+     [](GivenOption& use) { use.request.port = parse_integer(use.values[0], use.name, 1, 65535); }},
     {"--iface", "NAME", "use each host's address on this network interface",
-     [](Use& use) { use.request.plan.interface = use.values[0]; }},
+     [](GivenOption& use) { use.request.plan.interface = use.values[0]; }},
     {"--launcher", "ssh|slurm", "start every host this way, this one included",
-     [](Use& use) { use.request.launcher = one_of(use, use.values[0], "ssh, slurm"); }},
+     [](GivenOption& use) { use.request.launcher = one_of(use, use.values[0], "ssh, slurm"); }},
     {"--launcher-exec", "COMMAND", "use COMMAND, which may have options, in place of ssh",
-     [](Use& use) { use.request.plan.remote.shell = split(use.values[0], " "); }},
+     [](GivenOption& use) { use.request.plan.remote.shell = split(use.values[0], " "); }},
     {"--fanout", "N", "each host starts up to N others over ssh (default: 16)",
-     [](Use& use) { use.request.plan.remote.fanout = count(use); }},
+     [](GivenOption& use) { use.request.plan.remote.fanout = count(use); }},
     {"--start-timeout", "SECONDS", "give up if the hosts are not all up by then (default: 60)",
-     [](Use& use) {
+     [](GivenOption& use) {
        use.request.plan.limits.start_timeout_s = parse_seconds(use.values[0], use.name, 1);
      }},
     {"--timeout", "SECONDS", "end the job after this long (default: $MPIEXEC_TIMEOUT, or never)",
-     [](Use& use) {
+     [](GivenOption& use) {
        use.request.plan.limits.run_timeout_s = parse_seconds(use.values[0], use.name, 0);
      }},
     {"--expel-after", "SECONDS", "expel a machine that is silent this long (default: 30, least 5)",
-     [](Use& use) {
-       use.request.plan.limits.expel_after_s = parse_seconds(use.values[0], use.name, 5);
+     [](GivenOption& use) {
+       use.request.plan.limits.expel_after_s =
+           parse_seconds(use.values[0], use.name, to_seconds(timing::kLeastExpelAfter));
      }},
     {"--hold-limit", "SECONDS",
      "reclaim a lock left unused this long while others wait (default: 600; 0 for never)",
-     [](Use& use) {
+     [](GivenOption& use) {
        use.request.plan.limits.hold_limit_s = parse_seconds(use.values[0], use.name, 0);
      }},
     {"--initial-errhandler", "NAME",
      "start with mpi_errors_are_fatal (the default), mpi_errors_abort or mpi_errors_return",
-     [](Use& use) {
+     [](GivenOption& use) {
        use.request.environment.push_back(
            "TIDELOCK_INITIAL_ERRHANDLER=" +
            one_of(use, boost::to_lower_copy(use.values[0]),
                   "mpi_errors_are_fatal, mpi_errors_abort, mpi_errors_return"));
      }},
-    {"-x", "NAME[=VALUE]", "set a variable for every rank (all variables are forwarded anyway)",
+    {"-x", "NAME[=VALUE]", "set a variable for every rank (most are forwarded anyway)",
      export_variable},
     {"-genv", "NAME VALUE", "the same",
-     [](Use& use) { use.request.environment.push_back(setting(use)); }},
+     [](GivenOption& use) { use.request.environment.push_back(setting(use)); }},
     {"-env", "NAME VALUE", "set a variable for the ranks of this program",
-     [](Use& use) { use.program.environment.push_back(setting(use)); }},
+     [](GivenOption& use) { use.program.environment.push_back(setting(use)); }},
     {"-wdir -wd", "DIRECTORY", "run this program, and those after it, in DIRECTORY",
-     [](Use& use) { use.request.directory = std::filesystem::absolute(use.values[0]); }},
+     [](GivenOption& use) { use.request.directory = std::filesystem::absolute(use.values[0]); }},
     {"--map-by", "slot|node|ppr:N:node", "fill each host, or deal ranks to the hosts in turn",
      map_by},
     {"--bind-to --cpu-bind", "UNIT",
-     "none, hwthread, core, socket, numa, or auto (the default): bind if ranks fill the host",
+     "none, hwthread, core, socket, numa, or auto (the default): an equal share for each rank",
      bind_to},
     {"-l --prepend-rank --tag-output --label", "", "start each line of output with [RANK]",
-     [](Use& use) { use.request.plan.output.label = true; }},
+     [](GivenOption& use) { use.request.plan.output.label = true; }},
     {"--outfile-pattern", "PATTERN",
      "send each rank's output to a file; %r is the rank, %h the host",
-     [](Use& use) { use.request.plan.output.stdout_pattern = rank_pattern(use); }},
+     [](GivenOption& use) { use.request.plan.output.stdout_pattern = rank_pattern(use); }},
     {"--errfile-pattern", "PATTERN", "the same for standard error",
-     [](Use& use) { use.request.plan.output.stderr_pattern = rank_pattern(use); }},
+     [](GivenOption& use) { use.request.plan.output.stderr_pattern = rank_pattern(use); }},
     {"--output-filename", "STEM", "both: STEM.RANK.out and STEM.RANK.err", output_filename},
     {"--events", "FILE", "append each failure, reclaim and refusal to FILE as JSON Lines",
-     [](Use& use) {
+     [](GivenOption& use) {
        use.request.plan.output.events_file = std::filesystem::absolute(use.values[0]);
      }},
     {"--stdin", "0|none", "give standard input to rank 0 (the default) or to nobody",
-     [](Use& use) { use.request.plan.reads_stdin = one_of(use, use.values[0], "0, none") == "0"; }},
+     [](GivenOption& use) {
+       use.request.plan.reads_stdin = one_of(use, use.values[0], "0, none") == "0";
+     }},
     {"-disable-auto-cleanup --enable-recovery --oversubscribe --allow-run-as-root "
      "--use-hwthread-cpus -envall -genvall",
      "", "accepted; this is how Tidelock always works", ignore},
     {"--with-ft -envlist -genvlist", "VALUE", "likewise", ignore},
     {"--mca --gmca --omca --prtemca --pmixmca", "NAME VALUE", "Open MPI's tuning; ignored", ignore},
     {"-h --help", "", "print this text",
-     [](Use& use) { use.request.action = Request::Action::kHelp; }},
+     [](GivenOption& use) { use.request.action = CommandLine::Action::kHelp; }},
     {"-V --version", "", "print the version",
-     [](Use& use) { use.request.action = Request::Action::kVersion; }},
+     [](GivenOption& use) { use.request.action = CommandLine::Action::kVersion; }},
 };
 
 }  // namespace

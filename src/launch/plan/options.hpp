@@ -7,8 +7,8 @@
 
 namespace tidelock::launch {
 
-struct Use {
-  Request& request;
+struct GivenOption {
+  CommandLine& request;
   Program& program;  // the one that the option precedes
   std::string name;  // as typed
   Strings values;
@@ -18,7 +18,7 @@ struct Option {
   std::string_view names;   // each is taken with one dash or two
   std::string_view values;  // a word for each
   std::string_view help;
-  std::function<void(Use&)> apply;
+  std::function<void(GivenOption&)> apply;
 };
 
 const std::vector<Option>& options();

@@ -1,49 +1,49 @@
 #include "launch/plan/placement.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
+
+#include "base/format.hpp"
 
 namespace tidelock::launch {
 namespace {
 
-Rank slots_of(const HostEntry& host, const Mapping& mapping) {
-  return mapping.per_host != 0 ? mapping.per_host : host.slots;
+Rank slots_of(const HostEntry& host, const RankOrder& order) {
+  return order.per_host != 0 ? order.per_host : host.slots;
 }
 
 // Fills the hosts' slots in order, or one slot of each host in turn.
-std::vector<MachineId> list_slots(const std::vector<HostEntry>& hosts, const Mapping& mapping) {
+std::vector<MachineId> list_slots(const std::vector<HostEntry>& hosts, const RankOrder& order) {
   std::vector<std::pair<Rank, MachineId>> slots;
   for (MachineId host = 0; host < hosts.size(); ++host) {
-    for (Rank slot = 0; slot < slots_of(hosts[host], mapping); ++slot) {
+    for (Rank slot = 0; slot < slots_of(hosts[host], order); ++slot) {
       slots.emplace_back(slot, host);
     }
   }
-  if (mapping.round_robin) std::ranges::sort(slots);
-  std::vector<MachineId> order;
-  order.reserve(slots.size());
-  for (const auto& [slot, host] : slots) order.push_back(host);
-  return order;
+  if (order.round_robin) std::ranges::sort(slots);
+  std::vector<MachineId> machines;
+  machines.reserve(slots.size());
+  for (const auto& [slot, host] : slots) machines.push_back(host);
+  return machines;
 }
 
 }  // namespace
 
-Rank count_slots(const std::vector<HostEntry>& hosts, const Mapping& mapping) {
+Rank count_slots(const std::vector<HostEntry>& hosts, const RankOrder& order) {
   std::uint64_t total = 0;
-  for (const HostEntry& host : hosts) total += slots_of(host, mapping);
+  for (const HostEntry& host : hosts) total += slots_of(host, order);
   if (total > kMaxRanks) {
-    throw UserError(fmt::format("the hosts have more than {} slots in all", kMaxRanks));
+    throw UserError(formatted("the hosts have more than {} slots in all", kMaxRanks));
   }
   return total;
 }
 
-std::vector<MachineId> place_ranks(const std::vector<HostEntry>& hosts, const Mapping& mapping,
+std::vector<MachineId> place_ranks(const std::vector<HostEntry>& hosts, const RankOrder& order,
                                    Rank ranks) {
-  const std::uint64_t slot_count = count_slots(hosts, mapping);
+  const std::uint64_t slot_count = count_slots(hosts, order);
   if (slot_count == 0) throw UserError("the hosts have no slots");
-  const std::vector<MachineId> slots = list_slots(hosts, mapping);
+  const std::vector<MachineId> slots = list_slots(hosts, order);
   // Extra ranks stretch every block alike, so that neighbouring ranks still share a host.
-  const bool stretch = ranks > slot_count && !mapping.round_robin && mapping.per_host == 0;
+  const bool stretch = ranks > slot_count && !order.round_robin && order.per_host == 0;
   std::vector<MachineId> machine_of(ranks);
   for (Rank rank = 0; rank < ranks; ++rank) {
     machine_of[rank] = slots[stretch ? rank * slot_count / ranks : rank % slot_count];

@@ -1,10 +1,10 @@
 #include "launch/plan/plan.hpp"
 
-#include <fmt/format.h>
 #include <sodium.h>
 
 #include <algorithm>
 
+#include "base/format.hpp"
 #include "launch/system/network.hpp"
 
 namespace tidelock::launch {
@@ -27,6 +27,12 @@ bool Plan::on_loopback() const {
   return std::ranges::all_of(hosts, [](const Host& host) { return is_loopback(host.address.ip); });
 }
 
+bool Plan::share_host(MachineId one, MachineId other) const {
+  const std::uint32_t first = hosts[one].address.ip;
+  const std::uint32_t second = hosts[other].address.ip;
+  return first == second || (is_loopback(first) && is_loopback(second));
+}
+
 Job Plan::job() const {
   Job job{.machine_of = machine_of,
           .expel_after = from_seconds(limits.expel_after_s),
@@ -38,11 +44,11 @@ Job Plan::job() const {
 // Launchers that a scheduler started never meet, so each must work out the same name by itself.
 std::string Plan::job_id() const {
   std::string text = "job id";
-  for (const Host& host : hosts) text += fmt::format(" {}:{}", host.name, host.address.port);
+  for (const Host& host : hosts) text += formatted(" {}:{}", host.name, host.address.port);
   std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
   crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
                      text.size(), key.data(), key.size());
-  return fmt::format("{:02x}", fmt::join(hash.begin(), hash.begin() + 4, ""));
+  return formatted("{:02x}", fmt::join(hash.begin(), hash.begin() + 4, ""));
 }
 
 Time from_seconds(double seconds) {

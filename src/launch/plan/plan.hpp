@@ -1,6 +1,7 @@
 // Everything that any host needs to know to start its share of a job.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,12 +13,28 @@
 namespace tidelock::launch {
 
 inline constexpr long kMaxRanks = 1 << 20;
+// A scheduler lists the job's GPUs in these, on each host afresh.
+inline constexpr std::array kGpuVariables{"CUDA_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES",
+                                          "ZE_AFFINITY_MASK", "GPU_DEVICE_ORDINAL"};
+
+// What a Slurm allocation has on a node. Nodes that are alike in this are started by one srun.
+struct SlurmShare {
+  static constexpr int kWhole = -1;
+
+  int component = kWhole;  // of a heterogeneous allocation
+  std::size_t gpus = 0;
+  // Slurm gives a step more GPUs than the poorest node has only if the step has one node.
+  bool needs_own_step = false;
+
+  auto operator<=>(const SlurmShare&) const = default;
+};
 
 struct Host {
-  std::string name;   // unique within the job
-  std::string login;  // what the remote shell is given
-  Address address;    // port 0 until its agent has picked one
-  bool local = false;
+  std::string name;    // unique within the job
+  std::string login;   // what the remote shell is given
+  Address address;     // port 0 until its agent has picked one
+  bool local = false;  // the launcher forks its agent
+  SlurmShare slurm;
 };
 
 struct Program {
@@ -71,6 +88,7 @@ struct Plan {
   std::vector<Rank> ranks_on(MachineId machine) const;
   std::size_t program_of(Rank rank) const;
   bool on_loopback() const;
+  bool share_host(MachineId one, MachineId other) const;
   // Rank 0 reads the launcher's own descriptor where it can. A terminal would stop its machine.
   bool inherits_stdin() const { return reads_stdin && !interactive && hosts[machine_of[0]].local; }
   // These need every port.

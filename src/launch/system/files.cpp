@@ -1,12 +1,13 @@
 #include "launch/system/files.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <poll.h>
 #include <sys/mman.h>
 
 #include <array>
+#include <filesystem>
 
+#include "base/format.hpp"
 #include "launch/system/user_error.hpp"
 
 namespace tidelock::launch {
@@ -45,7 +46,7 @@ std::string read_file(const std::string& path, std::string_view what) {
   try {
     return read_to_end(Fd(checked(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open")).get());
   } catch (const std::system_error& error) {
-    throw UserError(fmt::format("cannot read the {} {}: {}", what, path, error.code().message()));
+    throw UserError(formatted("cannot read the {} {}: {}", what, path, error.code().message()));
   }
 }
 
@@ -79,6 +80,23 @@ void fill_standard_descriptors() {
   for (int fd = 0; fd <= STDERR_FILENO; ++fd) {
     if (fcntl(fd, F_GETFD) < 0) checked(open("/dev/null", O_RDWR), "/dev/null");
   }
+}
+
+std::vector<int> open_descriptors() {
+  std::vector<int> open;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    open.push_back(std::stoi(entry.path().filename()));
+  }
+  return open;
+}
+
+void require_descriptors(std::size_t count, std::string_view purpose) {
+  constexpr std::size_t kOddsAndEnds = 24;
+  const std::size_t needed = open_descriptors().size() + count + kOddsAndEnds;
+  if (needed <= kOriginalLimit.rlim_max) return;
+  throw UserError(formatted("{} need up to {} open files, but the limit is {}; raise ulimit -Hn",
+                            purpose, needed, kOriginalLimit.rlim_max),
+                  1);
 }
 
 void raise_descriptor_limit() {

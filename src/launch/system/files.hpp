@@ -5,6 +5,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/fd.hpp"
 
@@ -28,6 +29,9 @@ Fd open_null();
 // Opens /dev/null on whichever of the standard descriptors is closed, so that nothing else does.
 void fill_standard_descriptors();
 
+std::vector<int> open_descriptors();
+// Throws UserError unless this process can open `count` more, which it needs for `purpose`.
+void require_descriptors(std::size_t count, std::string_view purpose);
 // Raises the soft limit to the hard one.
 void raise_descriptor_limit();
 // For a child: puts back the limit that this program was started with.

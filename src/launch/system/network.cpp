@@ -1,7 +1,6 @@
 #include "launch/system/network.hpp"
 
 #include <arpa/inet.h>
-#include <fmt/format.h>
 #include <ifaddrs.h>
 #include <netdb.h>
 #include <sys/socket.h>
@@ -11,6 +10,7 @@
 #include <cstring>
 #include <memory>
 
+#include "base/format.hpp"
 #include "launch/system/text.hpp"
 
 namespace tidelock::launch {
@@ -65,7 +65,7 @@ sockaddr_in to_sockaddr(Address address) {
 }
 
 std::string to_string(Address address) {
-  return fmt::format("{}:{}", inet_ntoa(to_sockaddr(address).sin_addr), address.port);
+  return formatted("{}:{}", inet_ntoa(to_sockaddr(address).sin_addr), address.port);
 }
 
 std::uint32_t resolve(const std::string& name) {
@@ -73,7 +73,7 @@ std::uint32_t resolve(const std::string& name) {
   addrinfo* found = nullptr;
   if (const int error = getaddrinfo(name.c_str(), nullptr, &hints, &found)) {
     if (name == host_name()) return INADDR_LOOPBACK;
-    throw UserError(fmt::format("cannot find the address of {}: {}", name, gai_strerror(error)), 1);
+    throw UserError(formatted("cannot find the address of {}: {}", name, gai_strerror(error)), 1);
   }
   const std::uint32_t ip = ip_of(found->ai_addr);
   freeaddrinfo(found);
@@ -86,14 +86,14 @@ std::uint32_t interface_address(const std::string& name) {
     if (interface == name) return address;
     names.push_back(interface);
   }
-  throw UserError(fmt::format("no interface {} has an IPv4 address; these do: {}", name,
-                              fmt::join(names, ", ")));
+  throw UserError(
+      formatted("no interface {} has an IPv4 address; these do: {}", name, fmt::join(names, ", ")));
 }
 
 std::uint32_t source_address_for(const std::string& name, std::uint32_t ip) {
   const Fd probe = make_socket(SOCK_DGRAM);  // connecting it sends nothing
   if (call_with(connect, probe, {ip, kDefaultPort}) < 0) {
-    throw UserError(fmt::format("cannot reach {}: {}", name, std::strerror(errno)), 1);
+    throw UserError(formatted("cannot reach {}: {}", name, std::strerror(errno)), 1);
   }
   return local_address(probe).ip;
 }
@@ -139,8 +139,8 @@ EnginePort bind_engine_port(Address address, std::uint16_t search_from) {
     } catch (const std::system_error& error) {
       const bool taken = error.code() == std::errc::address_in_use;
       if (taken && address.port == 0 && attempt < kAttempts) continue;
-      throw UserError(fmt::format("cannot listen on {}: {}{}", to_string(wanted),
-                                  error.code().message(), taken ? "; choose another --port" : ""),
+      throw UserError(formatted("cannot listen on {}: {}{}", to_string(wanted),
+                                error.code().message(), taken ? "; choose another --port" : ""),
                       1);
     }
   }

@@ -1,23 +1,28 @@
 #include "launch/system/process.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
+#include <sodium.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <filesystem>
+#include <thread>
 
+#include "base/clock.hpp"
+#include "base/format.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/process_state.hpp"
 
 namespace tidelock::launch {
 namespace {
+
+constexpr Time kTimeToDie = 1s;
 
 sigset_t signal_set(std::initializer_list<int> signals) {
   sigset_t set;
@@ -28,21 +33,27 @@ sigset_t signal_set(std::initializer_list<int> signals) {
 
 // This program opens everything close-on-exec, which tells its own descriptors from the user's.
 void close_own_descriptors(const std::vector<int>& keep) {
-  std::vector<int> open;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-    open.push_back(std::stoi(entry.path().filename()));
-  }
-  for (const int fd : open) {
+  for (const int fd : open_descriptors()) {
     if (fcntl(fd, F_GETFD) == FD_CLOEXEC && std::ranges::find(keep, fd) == keep.end()) close(fd);
   }
+}
+
+// Reaps the children that `which` names, as for waitpid. False if some are left after `limit`.
+bool reap_all(pid_t which, Time limit) {
+  const Time deadline = read_clock() + limit;
+  for (pid_t reaped = 0; (reaped = waitpid(which, nullptr, WNOHANG)) >= 0;) {
+    if (reaped > 0) continue;
+    if (read_clock() >= deadline) return false;
+    std::this_thread::sleep_for(500us);
+  }
+  return true;
 }
 
 std::vector<pid_t> list_children() {
   std::vector<pid_t> children;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     const auto pid = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
-    const auto state = process_state(pid);
-    if (state && state->parent == getpid()) children.push_back(pid);
+    if (parent_of(pid) == getpid()) children.push_back(pid);
   }
   return children;
 }
@@ -65,10 +76,10 @@ std::vector<char*> c_strings(const Strings& strings) {
 
 std::string describe_wait_status(int wait_status) {
   if (!WIFSIGNALED(wait_status)) {
-    return fmt::format("exited with status {}", WEXITSTATUS(wait_status));
+    return formatted("exited with status {}", WEXITSTATUS(wait_status));
   }
   const int signal = WTERMSIG(wait_status);
-  return fmt::format("was killed by signal {} ({})", signal, strsignal(signal));
+  return formatted("was killed by signal {} ({})", signal, strsignal(signal));
 }
 
 pid_t fork_group(const std::vector<int>& keep, const std::function<int()>& body) {
@@ -77,10 +88,12 @@ pid_t fork_group(const std::vector<int>& keep, const std::function<int()>& body)
   if (child != 0) return child;
   int status = 1;
   try {
+    randombytes_close();  // some builds of libsodium hold /dev/urandom, and would not know it
+                          // closed
     close_own_descriptors(keep);
     status = body();
   } catch (const std::exception& error) {
-    write_all(STDERR_FILENO, fmt::format("tidelock: {}\n", error.what()));
+    write_all(STDERR_FILENO, formatted("tidelock: {}\n", error.what()));
   }
   _exit(status);
 }
@@ -94,7 +107,7 @@ pid_t spawn(const Strings& command, int input, int output, int errors) {
     }
     unblock_all_signals();
     execvp(arguments[0], arguments.data());
-    write_all(STDERR_FILENO, fmt::format("cannot run {}: {}\n", command[0], std::strerror(errno)));
+    write_all(STDERR_FILENO, formatted("cannot run {}: {}\n", command[0], std::strerror(errno)));
     return 127;
   });
 }
@@ -108,7 +121,7 @@ std::string output_of(const Strings& command) {
   waitpid(child, &status, 0);
   if (status == 0) return output;
   output.erase(output.find_last_not_of('\n') + 1);
-  throw UserError(fmt::format("'{}' failed: {}", fmt::join(command, " "), output), 1);
+  throw UserError(formatted("'{}' failed: {}", fmt::join(command, " "), output), 1);
 }
 
 void reap_children(const std::function<void(pid_t, int)>& handler) {
@@ -123,31 +136,26 @@ void adopt_orphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
 
 void kill_group(pid_t leader) {
   kill(-leader, SIGKILL);
-  while (waitpid(-leader, nullptr, 0) > 0) {
-  }
+  reap_all(-leader, kTimeToDie);
 }
 
 void kill_descendants() {
-  for (pid_t reaped = 0; reaped >= 0; reaped = waitpid(-1, nullptr, WNOHANG)) {
-    siginfo_t ignored{};
-    if (reaped > 0 || waitid(P_ALL, 0, &ignored, WEXITED | WNOHANG | WNOWAIT) < 0) continue;
-    const std::vector<pid_t> children = list_children();
-    if (children.empty()) return;
+  while (!reap_all(-1, 0s)) {
+    std::vector<pid_t> children = list_children();
+    std::erase_if(children, [](pid_t child) {
+      const auto sight = ProcessProbe(child).look();
+      return sight && sight->halt >= Halt::kStuck;
+    });
     for (const pid_t child : children) kill(child, SIGKILL);
-    for (const pid_t child : children) waitpid(child, nullptr, 0);
+    if (children.empty() && waitpid(-1, nullptr, WNOHANG) <= 0) return;
+    for (const pid_t child : children) reap_all(child, kTimeToDie);
   }
 }
 
-std::optional<ProcessState> process_state(pid_t pid) {
-  const Fd file(open(fmt::format("/proc/{}/stat", pid).c_str(), O_RDONLY | O_CLOEXEC));
-  std::array<char, 128> line{};
-  if (!file || read(file.get(), line.data(), line.size() - 1) <= 0) return std::nullopt;
-  const char* rest = std::strrchr(line.data(), ')');  // the name before it may hold anything
-  if (rest == nullptr) return std::nullopt;
-  return ProcessState{rest[2] == 'T', static_cast<pid_t>(std::strtol(rest + 3, nullptr, 10))};
+Fd watch_process(pid_t pid) {
+  constexpr long kPidfdOpen = 434;  // on every architecture; older headers lack it
+  return Fd(static_cast<int>(syscall(kPidfdOpen, pid, 0)));
 }
-
-Fd watch_process(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
 
 std::optional<int> wait_status_of(const Fd& watch) {
   constexpr std::uint64_t kExitInfo = 1 << 3;

@@ -28,17 +28,14 @@ std::string output_of(const Strings& command);
 void reap_children(const std::function<void(pid_t, int wait_status)>& handler);
 // Makes this process the parent of descendants that lose their own.
 void adopt_orphans();
-// Kills a child's process group, and reaps those of it that are or become children.
+// Kills a child's process group, and reaps those of it that are or soon become children.
 void kill_group(pid_t leader);
-// Kills and reaps every child, and every descendant that this process then adopts.
+// Kills and reaps every child, and every descendant that this process then adopts. Leaves
+// those that cannot die.
 void kill_descendants();
 
-struct ProcessState {
-  bool stopped = false;
-  pid_t parent = 0;
-};
-std::optional<ProcessState> process_state(pid_t pid);
-// A descriptor that becomes readable when the process ends. Empty if it is gone already.
+// A descriptor that becomes readable when the process ends. Empty if it is gone already, and before
+// Linux 5.3.
 Fd watch_process(pid_t pid);
 // The wait status of a watched process that its parent has reaped. Linux tells since 6.15.
 std::optional<int> wait_status_of(const Fd& watch);

@@ -1,9 +1,9 @@
 #include "launch/system/text.hpp"
 
-#include <fmt/format.h>
-
 #include <boost/algorithm/string.hpp>
 #include <charconv>
+
+#include "base/format.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -20,7 +20,7 @@ long parse_integer(std::string_view text, std::string_view what, long least, lon
   long value = 0;
   if (parse_whole(text, value) && value >= least && value <= most) return value;
   throw UserError(
-      fmt::format("{} needs a whole number from {} to {}, not '{}'", what, least, most, text));
+      formatted("{} needs a whole number from {} to {}, not '{}'", what, least, most, text));
 }
 
 double parse_seconds(std::string_view text, std::string_view what, double least) {
@@ -28,7 +28,7 @@ double parse_seconds(std::string_view text, std::string_view what, double least)
   double value = 0;
   if (parse_whole(text, value) && value >= least && value <= kMost) return value;
   throw UserError(
-      fmt::format("{} needs a number of seconds, at least {}, not '{}'", what, least, text));
+      formatted("{} needs a number of seconds, at least {}, not '{}'", what, least, text));
 }
 
 Strings split_keeping_empty(std::string_view text, std::string_view separators) {

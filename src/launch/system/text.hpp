@@ -1,6 +1,7 @@
 // Splitting text, and reading the numbers that users type.
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,6 +11,7 @@
 namespace tidelock::launch {
 
 using Strings = std::vector<std::string>;
+using Variables = std::map<std::string, std::string>;
 
 Strings split_keeping_empty(std::string_view text, std::string_view separators);
 Strings split(std::string_view text, std::string_view separators);

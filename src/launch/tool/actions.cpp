@@ -1,7 +1,6 @@
 #include "launch/tool/actions.hpp"
 
-#include <fmt/format.h>
-
+#include "base/format.hpp"
 #include "launch/link/survey.hpp"
 #include "launch/watch/words.hpp"
 
@@ -15,7 +14,7 @@ MachineId find_machine(const Json& job, const Fault& fault) {
   if (fault.rank) {
     const Json& machine_of = job.at("machine_of");
     if (*fault.rank < machine_of.size()) return machine_of[*fault.rank];
-    throw UserError(fmt::format("the job's ranks are 0 to {}", machine_of.size() - 1));
+    throw UserError(formatted("the job's ranks are 0 to {}", machine_of.size() - 1));
   }
   Strings names;
   for (const Json& machine : job.at("machines")) {
@@ -24,8 +23,8 @@ MachineId find_machine(const Json& job, const Fault& fault) {
     }
     names.push_back(machine.at("name"));
   }
-  throw UserError(fmt::format("the job has no machine {}; it has {}, numbered from 0",
-                              fault.machine, list_names(names)));
+  throw UserError(formatted("the job has no machine {}; it has {}, numbered from 0", fault.machine,
+                            list_names(names)));
 }
 
 }  // namespace
@@ -47,8 +46,8 @@ std::string stop_job(const Contact& contact) {
   }
   const std::string job = contact.job.at("job");
   if (unheard.size() == machines.size()) throw UserError("no machine took the order to stop", 1);
-  if (unheard.empty()) return fmt::format("stopped job {}", job);
-  return fmt::format("stopped job {}; no answer from {}", job, list_names(unheard));
+  if (unheard.empty()) return formatted("stopped job {}", job);
+  return formatted("stopped job {}; no answer from {}", job, list_names(unheard));
 }
 
 std::string inject_fault(const Contact& contact, const Fault& fault) {
@@ -66,15 +65,15 @@ std::string inject_fault(const Contact& contact, const Fault& fault) {
   survey.wait(kAnswerWithin);
   const Survey::Respondent& respondent = survey.respondents().front();
   if (respondent.answers.empty()) {
-    throw UserError(fmt::format("cannot ask {}: {}", name, respondent.trouble()), 1);
+    throw UserError(formatted("cannot ask {}: {}", name, respondent.trouble()), 1);
   }
   if (respondent.answers[0].contains("error")) throw UserError(respondent.answers[0]["error"], 1);
 
   const std::string who =
-      fault.rank ? fmt::format("rank {} on {}", *fault.rank, name) : "machine " + name;
+      fault.rank ? formatted("rank {} on {}", *fault.rank, name) : "machine " + name;
   if (kill) return "killed " + who;
-  return fmt::format("{} {}{}", fault.kind == "pause" ? "paused" : "silenced", who,
-                     seconds > 0 ? fmt::format(" for {} s", seconds) : "");
+  return formatted("{} {}{}", fault.kind == "pause" ? "paused" : "silenced", who,
+                   seconds > 0 ? formatted(" for {} s", seconds) : "");
 }
 
 }  // namespace tidelock::launch

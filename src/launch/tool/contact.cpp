@@ -1,9 +1,8 @@
 #include "launch/tool/contact.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
+#include "base/format.hpp"
 #include "launch/link/survey.hpp"
 #include "launch/plan/key.hpp"
 #include "launch/system/network.hpp"
@@ -37,11 +36,10 @@ JobNote choose_job(const std::string& id) {
   if (notes.size() == 1) return notes[0];
   if (!notes.empty())
     throw UserError("several jobs are running; pick one from `tidelock jobs` with --job");
-  throw UserError(
-      fmt::format("this host knows of no job{}{} of yours; name one of its machines with "
-                  "--host and --key-file",
-                  id.empty() ? "" : " ", id),
-      1);
+  throw UserError(formatted("this host knows of no job{}{} of yours; name one of its machines with "
+                            "--host and --key-file",
+                            id.empty() ? "" : " ", id),
+                  1);
 }
 
 std::size_t count_live(const Json& job) {
@@ -69,10 +67,9 @@ Contact ask(const Key& key, const std::vector<Host>& hosts) {
     if (best != nullptr) return {key, *best};
     if (first == 0) trouble = survey.respondents().front().trouble();
   }
-  throw UserError(
-      fmt::format("cannot ask {} at {}{}: {}", hosts[0].name, to_string(hosts[0].address),
-                  hosts.size() > 1 ? ", or any other machine" : "", trouble),
-      1);
+  throw UserError(formatted("cannot ask {} at {}{}: {}", hosts[0].name, to_string(hosts[0].address),
+                            hosts.size() > 1 ? ", or any other machine" : "", trouble),
+                  1);
 }
 
 }  // namespace
@@ -111,7 +108,7 @@ Contact contact_job(const Choice& choice) {
   if (!choice.host.empty()) {
     std::erase_if(note.hosts, [&](const Host& host) { return host.name != choice.host; });
     if (note.hosts.empty()) {
-      throw UserError(fmt::format("job {} has no machine {}", note.id, choice.host));
+      throw UserError(formatted("job {} has no machine {}", note.id, choice.host));
     }
   }
   return ask(note.key, note.hosts);

@@ -5,6 +5,7 @@
 
 #include "launch/link/survey.hpp"
 #include "launch/system/network.hpp"
+#include "launch/tool/stalls.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -31,6 +32,17 @@ std::set<Rank> lost_windows(const Json& job, const Json& machines) {
   return ranks;
 }
 
+// Until its machine answers, little is known of a rank.
+Json list_rank_states(const Json& job, const std::set<Rank>& failed) {
+  Json states = Json::array();
+  for (const MachineId machine : job.at("machine_of")) {
+    states.push_back({{"rank", states.size()},
+                      {"host", job.at("machines").at(machine).at("name")},
+                      {"state", failed.contains(states.size()) ? "failed" : "unknown"}});
+  }
+  return states;
+}
+
 void add_answers(Json& status, Json& machine, const std::vector<Json>& answers) {
   const Json& first = answers.front();
   const Json& last = answers.back();
@@ -46,6 +58,9 @@ void add_answers(Json& status, Json& machine, const std::vector<Json>& answers) 
     status["totals"][name] = status["totals"].value(name, std::uint64_t{0}) + total;
     status["per_second"][name] = status["per_second"].value(name, 0.0) + rate;
   }
+  for (const Json& rank : last.at("ranks"))
+    status["rank_states"].at(rank.at("rank").get<Rank>()).update(rank);
+  for (const Json& checkpoint : last.at("checkpoints")) status["checkpoints"].push_back(checkpoint);
   for (Json lock : last.at("locks")) {
     lock["host"] = machine.at("name");
     status["locks"].push_back(std::move(lock));
@@ -57,14 +72,17 @@ void add_answers(Json& status, Json& machine, const std::vector<Json>& answers) 
 Json gather_status(const Contact& contact, Time interval) {
   const Json& job = contact.job;
   const Json machines = list_machines(job);
+  const std::set<Rank> failed = lost_windows(job, machines);
   Json status{{"job", job.at("job")},
               {"program", job.at("program")},
               {"seconds", job.at("seconds")},
               {"ranks", job.at("machine_of").size()},
               {"seen_by", machines.at(job.at("self").get<MachineId>()).at("name")},
               {"machines", machines},
-              {"lost_windows", lost_windows(job, machines)},
+              {"lost_windows", failed},
+              {"rank_states", list_rank_states(job, failed)},
               {"locks", Json::array()},
+              {"checkpoints", Json::array()},
               {"totals", Json::object()},
               {"per_second", Json::object()}};
 
@@ -83,6 +101,7 @@ Json gather_status(const Contact& contact, Time interval) {
     Json& entry = status["machines"][*machine++];
     if (!respondent.answers.empty()) add_answers(status, entry, respondent.answers);
   }
+  status["stalls"] = find_stalls(status.at("rank_states"), status.at("locks"));
   return status;
 }
 

@@ -9,6 +9,8 @@ namespace tidelock::launch {
 Json gather_status(const Contact& contact, Time interval);
 
 std::string status_as_text(const Json& status);
+std::string rank_summary(const Json& status);
+std::string rank_table(const Json& status);
 std::string status_for_prometheus(const Json& status);
 
 }  // namespace tidelock::launch

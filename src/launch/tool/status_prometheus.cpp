@@ -1,8 +1,9 @@
 // A job's status in Prometheus's text format.
-#include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
+#include "base/format.hpp"
 #include "launch/tool/status.hpp"
 
 namespace tidelock::launch {
@@ -17,10 +18,10 @@ class Metrics {
            const Json& value) {
     std::string& lines = metrics_[name];
     if (lines.empty()) {
-      lines = fmt::format("# HELP tidelock_{0} {1}\n# TYPE tidelock_{0} {2}\n", name, help,
-                          name.ends_with("_total") ? "counter" : "gauge");
+      lines = formatted("# HELP tidelock_{0} {1}\n# TYPE tidelock_{0} {2}\n", name, help,
+                        name.ends_with("_total") ? "counter" : "gauge");
     }
-    lines += fmt::format("tidelock_{}{{{}{}}} {}\n", name, job_label_, labels, to_text(value));
+    lines += formatted("tidelock_{}{{{}{}}} {}\n", name, job_label_, labels, to_text(value));
   }
 
   std::string text() const {
@@ -40,14 +41,13 @@ void add_machine(Metrics& metrics, const Json& machine) {
               host + ",state=" + to_text(machine.at("state")), 1);
   if (!machine.at("answered")) return;
   for (const auto& [name, total] : machine.at("totals").items()) {
-    metrics.add(name + "_total", fmt::format("The {} at this machine's windows.", name), host,
-                total);
+    metrics.add(name + "_total", formatted("The {} at this machine's windows.", name), host, total);
   }
 }
 
 void add_lock(Metrics& metrics, const Json& lock) {
-  const std::string place = fmt::format(",window={},target=\"{}\"", to_text(lock.at("window")),
-                                        to_text(lock.at("target")));
+  const std::string place =
+      formatted(",window={},target=\"{}\"", to_text(lock.at("window")), to_text(lock.at("target")));
   const auto longest = [](const Json& users) {
     double seconds = 0;
     for (const Json& user : users) seconds = std::max<double>(seconds, user.at("seconds"));
@@ -62,6 +62,13 @@ void add_lock(Metrics& metrics, const Json& lock) {
               lock.at("reports").size());
 }
 
+void add_checkpoint(Metrics& metrics, const Json& checkpoint) {
+  const std::string name = ",name=" + to_text(checkpoint.at("name"));
+  metrics.add("checkpoint_step", "The step that it saved.", name, checkpoint.at("step"));
+  metrics.add("checkpoint_copies", "2, 1, or 0 once it is lost.", name, checkpoint.at("copies"));
+  metrics.add("checkpoint_age_seconds", "Time since it was saved.", name, checkpoint.at("seconds"));
+}
+
 }  // namespace
 
 std::string status_for_prometheus(const Json& status) {
@@ -72,8 +79,20 @@ std::string status_for_prometheus(const Json& status) {
   metrics.add("running_seconds", "Time since the job started.", "", status.at("seconds"));
   metrics.add("operations_per_second", "Over the whole job.", "",
               status.at("per_second").value("operations", 0.0));
+  for (const char* state : {"stopped", "waiting", "spare"}) {
+    const auto count = std::ranges::count_if(
+        status.at("rank_states"), [&](const Json& rank) { return rank.at("state") == state; });
+    metrics.add(formatted("{}_ranks", state), formatted("Ranks whose state is {}.", state), "",
+                count);
+  }
+  double longest_stall = 0;
+  for (const Json& stall : status.at("stalls"))
+    longest_stall = std::max<double>(longest_stall, stall.at("seconds"));
+  metrics.add("stall_seconds", "The longest present wait of one rank for another.", "",
+              longest_stall);
   for (const Json& machine : status.at("machines")) add_machine(metrics, machine);
   for (const Json& lock : status.at("locks")) add_lock(metrics, lock);
+  for (const Json& checkpoint : status.at("checkpoints")) add_checkpoint(metrics, checkpoint);
   return metrics.text();
 }
 

@@ -1,8 +1,8 @@
 // A job's status for people.
-#include <fmt/format.h>
 
 #include <map>
 
+#include "base/format.hpp"
 #include "launch/tool/status.hpp"
 #include "launch/watch/words.hpp"
 
@@ -26,8 +26,8 @@ std::string machine_lines(const Json& machines) {
   for (const auto& [state, members] : by_state) {
     const auto& [names, ranks] = members;
     const std::string listed =
-        state == "live" ? list_names(names) : fmt::format("{}", fmt::join(names, ", "));
-    lines += fmt::format("  {} {}: {}, with {}\n", names.size(), state, listed, list_ranks(ranks));
+        state == "live" ? list_names(names) : formatted("{}", fmt::join(names, ", "));
+    lines += formatted("  {} {}: {}, with {}\n", names.size(), state, listed, list_ranks(ranks));
   }
   return lines;
 }
@@ -37,13 +37,28 @@ std::string list_users(const Json& users) {
   Strings items;
   for (const Json& user : users) {
     if (items.size() == kMostListed) break;
-    items.push_back(fmt::format("rank {} ({}, {:.1f} s)", user.at("rank").get<Rank>(),
-                                user.at("exclusive") ? "exclusive" : "shared",
-                                user.at("seconds").get<double>()));
+    items.push_back(formatted("rank {} ({}, {:.1f} s)", user.at("rank").get<Rank>(),
+                              user.at("exclusive") ? "exclusive" : "shared",
+                              user.at("seconds").get<double>()));
   }
   if (users.size() > items.size())
-    items.push_back(fmt::format("{} more", users.size() - items.size()));
-  return fmt::format("{}", fmt::join(items, ", "));
+    items.push_back(formatted("{} more", users.size() - items.size()));
+  return formatted("{}", fmt::join(items, ", "));
+}
+
+std::string checkpoint_lines(const Json& checkpoints) {
+  std::string lines = checkpoints.empty() ? "" : "Checkpoints:\n";
+  for (const Json& each : checkpoints) {
+    const int copies = each.at("copies");
+    lines += formatted(
+        "  {}: {}\n", to_text(each.at("name")),
+        copies == 0
+            ? "lost"
+            : formatted("step {}, {:.0f} s old, {:.1f} MB, {}", to_text(each.at("step")),
+                        each.at("seconds").get<double>(), each.at("bytes").get<double>() / 1e6,
+                        copies == 1 ? "one copy" : "two copies"));
+  }
+  return lines;
 }
 
 }  // namespace
@@ -52,18 +67,16 @@ std::string status_as_text(const Json& status) {
   std::string contended;
   std::string reports;
   for (const Json& lock : status.at("locks")) {
-    const std::string place =
-        fmt::format("  rank {} on {}, window {}", lock.at("target").get<Rank>(),
-                    text(lock.at("host")), text(lock.at("window")));
+    const std::string place = formatted("  rank {} on {}, window {}", lock.at("target").get<Rank>(),
+                                        text(lock.at("host")), text(lock.at("window")));
     if (!lock.at("waiters").empty()) {
-      contended += fmt::format("{}\n    held by {}\n    awaited by {}\n", place,
-                               list_users(lock.at("holders")), list_users(lock.at("waiters")));
+      contended += formatted("{}\n    held by {}\n    awaited by {}\n", place,
+                             list_users(lock.at("holders")), list_users(lock.at("waiters")));
     }
     for (const Json& report : lock.at("reports")) {
-      reports +=
-          fmt::format("{}: rank {} ({}) left {} in {}\n", place, report.at("rank").get<Rank>(),
-                      text(report.at("cause")), counted(report.at("bytes"), "byte"),
-                      counted(report.at("ranges"), "range"));
+      reports += formatted("{}: rank {} ({}) left {} in {}\n", place, report.at("rank").get<Rank>(),
+                           text(report.at("cause")), counted(report.at("bytes"), "byte"),
+                           counted(report.at("ranges"), "range"));
     }
   }
   const Json& lost = status.at("lost_windows");
@@ -72,18 +85,21 @@ std::string status_as_text(const Json& status) {
   const auto section = [](const std::string& lines) {
     return lines.empty() ? " none\n" : "\n" + lines;
   };
-  return fmt::format(
+  return formatted(
       "Job {}: {}, {}, running for {:.0f} s, as seen by {}\n"
       "Machines:\n{}"
       "Lost windows: {}\n"
+      "{}"
       "Contended locks:{}"
       "Open reports:{}"
+      "{}"
       "Per second: {:.0f} operations, {:.0f} epochs, {:.1f} MB\n"
       "So far: {}, {}, {}\n",
       text(status.at("job")), text(status.at("program")), counted(status.at("ranks"), "rank"),
       status.at("seconds").get<double>(), text(status.at("seen_by")),
       machine_lines(status.at("machines")), lost.empty() ? "none" : "those of " + list_ranks(lost),
-      section(contended), section(reports), rates.value("operations", 0.0),
+      rank_summary(status), section(contended), section(reports),
+      checkpoint_lines(status.at("checkpoints")), rates.value("operations", 0.0),
       rates.value("epochs", 0.0), rates.value("bytes", 0.0) / 1e6,
       counted(totals.value("operations", 0UL), "operation"),
       counted(totals.value("reclaims", 0UL), "reclaim"),

@@ -1,11 +1,11 @@
 #include "launch/watch/console.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <climits>
 
+#include "base/format.hpp"
 #include "launch/system/files.hpp"
 
 namespace tidelock::launch {
@@ -46,11 +46,11 @@ Console::~Console() {
 }
 
 void Console::rank_output(Rank rank, int stream, std::string_view text) {
-  put(stream, rank, label_ ? fmt::format("[{}] ", rank) : "", text);
+  put(stream, rank, label_ ? formatted("[{}] ", rank) : "", text);
 }
 
 void Console::say(std::string_view line) {
-  put(STDERR_FILENO, std::nullopt, "tidelock: ", fmt::format("{}\n", line));
+  put(STDERR_FILENO, std::nullopt, "tidelock: ", formatted("{}\n", line));
 }
 
 bool Console::has_room() const { return queued_bytes_ < kRoomBytes; }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "base/format.hpp"
 #include "launch/system/process.hpp"
 #include "launch/watch/words.hpp"
 
@@ -21,6 +22,7 @@ struct Group {
   std::vector<Rank> targets;
   Strings hosts;
   Strings observers;
+  Strings checkpoints;
   double longest_s = 0;
   std::uint64_t bytes = 0;
   std::size_t waiters = 0;
@@ -35,6 +37,7 @@ void add(Group& group, const Json& record) {
   if (record.contains("rank")) group.ranks.push_back(record["rank"]);
   for (const Json& rank : record.value("ranks", Json::array())) group.ranks.push_back(rank);
   if (record.contains("target")) group.targets.push_back(record["target"]);
+  if (record.contains("name")) add_once(group.checkpoints, to_text(record["name"]));
   add_once(group.hosts, record.at("host"));
   add_once(group.observers, record.at("seen_by"));
   group.longest_s = std::max(group.longest_s, record.value("seconds", 0.0));
@@ -45,48 +48,66 @@ void add(Group& group, const Json& record) {
 std::string machine_line(const Group& group) {
   const bool many = group.hosts.size() > 1;
   const std::string who =
-      fmt::format("{} {}", many ? "machines" : "machine", list_names(group.hosts));
+      formatted("{} {}", many ? "machines" : "machine", list_names(group.hosts));
   const std::string ranks = list_ranks(group.ranks);
   const char* is = many ? "are" : "is";
-  if (group.event == "machine_crashed") return fmt::format("{} crashed, with {}", who, ranks);
+  if (group.event == "machine_crashed") return formatted("{} crashed, with {}", who, ranks);
   if (group.event == "machine_unreachable") {
-    return fmt::format("{}, with {}, {} unreachable from {} and may return", who, ranks, is,
-                       list_names(group.observers));
+    return formatted("{}, with {}, {} unreachable from {} and may return", who, ranks, is,
+                     list_names(group.observers));
   }
-  const std::string when = fmt::format("{:.1f} s after being found unreachable", group.longest_s);
-  if (group.event == "machine_live") return fmt::format("{} {} back, {}", who, is, when);
+  if (group.event == "link_stuck") {
+    return formatted("the link from {} to {} is stuck: {}", list_names(group.observers),
+                     list_names(group.hosts), group.cause);
+  }
+  const std::string when = formatted("{:.1f} s after being found unreachable", group.longest_s);
+  if (group.event == "machine_live") return formatted("{} {} back, {}", who, is, when);
   if (group.event == "machine_cut_off") {
-    return fmt::format("{} {} still silent {}, and the side of {} has no majority to expel anyone",
-                       who, is, when, list_names(group.observers));
+    return formatted("{} {} still silent {}, and the side of {} has no majority to expel anyone",
+                     who, is, when, list_names(group.observers));
   }
-  return fmt::format("{} {} expelled, with {}, {}", who, many ? "were" : "was", ranks, when);
+  return formatted("{} {} expelled, with {}, {}", who, many ? "were" : "was", ranks, when);
+}
+
+std::string checkpoint_line(const Group& group) {
+  const char* news = group.event == "checkpoint_lost"      ? "lost"
+                     : group.event == "checkpoint_at_risk" ? "down to one copy"
+                                                           : "on two machines again";
+  return formatted("checkpoint{} {}: {}", group.checkpoints.size() > 1 ? "s" : "",
+                   list_names(group.checkpoints), news);
 }
 
 std::string duration(double seconds) {
-  return seconds < 1 ? fmt::format("{:.0f} ms", seconds * 1000) : fmt::format("{:.1f} s", seconds);
+  return seconds < 1 ? formatted("{:.0f} ms", seconds * 1000) : formatted("{:.1f} s", seconds);
 }
 
 std::string rank_line(const Group& group) {
-  const std::string who = fmt::format("{} on {}", list_ranks(group.ranks), list_names(group.hosts));
+  const std::string who = formatted("{} on {}", list_ranks(group.ranks), list_names(group.hosts));
   if (group.event == "rank_failed") {
-    return fmt::format("{} {}{}", who, group.count > 1 ? "each " : "", group.cause);
+    return formatted("{} {}{}", who, group.count > 1 ? "each " : "", group.cause);
   }
+  if (group.event == "rank_stopped") {
+    return formatted("{} {} been {} for {:.0f} s; see tidelock status", who,
+                     group.count > 1 ? "have" : "has", describe_halt(group.cause), group.longest_s);
+  }
+  if (group.event == "rank_resumed")
+    return formatted("{} resumed after {:.0f} s", who, group.longest_s);
   const std::string where = "at " + list_ranks(group.targets);
   const std::string why = boost::replace_all_copy(group.cause, "_", " ");
   const std::string time = (group.count > 1 ? "up to " : "") + duration(group.longest_s);
   if (group.event == "lock_reclaimed") {
-    return fmt::format("reclaimed {} {} from {} ({}), {} after the last use; {} unacknowledged",
-                       counted(group.count, "lock"), where, who, why, time,
-                       counted(group.bytes, "byte"));
+    return formatted("reclaimed {} {} from {} ({}), {} after the last use; {} unacknowledged",
+                     counted(group.count, "lock"), where, who, why, time,
+                     counted(group.bytes, "byte"));
   }
   if (group.event == "waiter_dropped") {
-    return fmt::format("dropped {} ({}) from the queue {}", who, why, where);
+    return formatted("dropped {} ({}) from the queue {}", who, why, where);
   }
   if (group.event == "operation_refused") {
-    return fmt::format("refused {} {}: the lock had been reclaimed", who, where);
+    return formatted("refused {} {}: the lock had been reclaimed", who, where);
   }
-  return fmt::format("{} held a lock {} for 30 s or more, last used {} ago, with {} waiting", who,
-                     where, time, group.waiters);
+  return formatted("{} held a lock {} for 30 s or more, last used {} ago, with {} waiting", who,
+                   where, time, group.waiters);
 }
 
 Group& group_for(std::vector<Group>& groups, const std::string& event, const std::string& cause) {
@@ -107,9 +128,12 @@ Strings narrate(const std::vector<Json>& records) {
   }
   Strings lines;
   for (const Group& group : groups) {
-    lines.push_back(
-        fmt::format("{:%T} {}", fmt::localtime(static_cast<std::time_t>(group.time)),
-                    group.event.starts_with("machine_") ? machine_line(group) : rank_line(group)));
+    const auto time = static_cast<std::time_t>(group.time);
+    const bool of_machines = group.event.starts_with("machine_") || group.event == "link_stuck";
+    lines.push_back(formatted("{:%T} {}", *std::localtime(&time),
+                              of_machines                 ? machine_line(group)
+                              : group.checkpoints.empty() ? rank_line(group)
+                                                          : checkpoint_line(group)));
   }
   return lines;
 }
@@ -134,8 +158,8 @@ Strings narrate_losses(const Plan& plan, const Json& outcome) {
   }
   Strings lines;
   for (const Group& group : groups) {
-    lines.push_back(fmt::format("lost {} on {}: {}", list_ranks(group.ranks, SIZE_MAX),
-                                list_names(group.hosts), group.cause));
+    lines.push_back(formatted("lost {} on {}: {}", list_ranks(group.ranks, SIZE_MAX),
+                              list_names(group.hosts), group.cause));
   }
   return lines;
 }

@@ -1,10 +1,10 @@
 #include "launch/watch/registry.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include "base/format.hpp"
 #include "launch/system/files.hpp"
 
 namespace tidelock::launch {
@@ -18,13 +18,13 @@ namespace fs = std::filesystem;
 // Not under XDG_RUNTIME_DIR or TMPDIR, which end with a login and differ between sessions.
 fs::path private_folder() {
   const char* chosen = std::getenv("TIDELOCK_RUN_DIR");
-  fs::path folder = chosen != nullptr ? chosen : fmt::format("/tmp/tidelock-{}", geteuid());
+  fs::path folder = chosen != nullptr ? chosen : formatted("/tmp/tidelock-{}", geteuid());
   mkdir(folder.c_str(), 0700);
   struct stat about {};
   checked(lstat(folder.c_str(), &about), folder.c_str());
   if (!S_ISDIR(about.st_mode) || about.st_uid != geteuid() || (about.st_mode & 022) != 0) {
     throw std::runtime_error(
-        fmt::format("{} is not a directory that only this user can write", folder.string()));
+        formatted("{} is not a directory that only this user can write", folder.string()));
   }
   return folder;
 }

@@ -1,11 +1,11 @@
 #include "launch/watch/transcript.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 
 #include <cstring>
 
 #include "base/clock.hpp"
+#include "base/format.hpp"
 #include "launch/system/files.hpp"
 #include "launch/watch/narrator.hpp"
 
@@ -20,7 +20,7 @@ constexpr Time kGatherFor = 250ms;
 Fd open_events_file(const std::string& path) {
   if (path.empty()) return {};
   Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
-  if (!file) throw UserError(fmt::format("cannot write {}: {}", path, std::strerror(errno)));
+  if (!file) throw UserError(formatted("cannot write {}: {}", path, std::strerror(errno)));
   return file;
 }
 

@@ -1,8 +1,8 @@
 #include "launch/watch/words.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
+
+#include "base/format.hpp"
 
 namespace tidelock::launch {
 
@@ -16,34 +16,51 @@ std::string name_of(protocol::Cause cause) {
   return kNames.at(static_cast<std::size_t>(cause));
 }
 
-std::string name_of_window(ContextId window) { return fmt::format("{:x}", window); }
+std::string name_of(Halt halt) {
+  constexpr std::array kNames{
+      "none", "signal", "debugger", "frozen", "dumping_core", "exiting", "stuck_in_the_kernel",
+      "ended"};
+  return kNames.at(static_cast<std::size_t>(halt));
+}
+
+std::string name_of(wire::Activity activity) {
+  constexpr std::array kNames{"none", "receive", "send", "collective", "request", "spare"};
+  return kNames.at(std::min(static_cast<std::size_t>(activity), kNames.size() - 1));
+}
+
+std::string describe_halt(const std::string& name) {
+  if (name == "signal" || name == "debugger") return formatted("stopped by a {}", name);
+  return formatted("{}", fmt::join(split(name, "_"), " "));
+}
+
+std::string name_of_window(ContextId window) { return formatted("{:x}", window); }
 
 std::string list_ranks(std::vector<Rank> ranks, std::size_t most_runs) {
   std::ranges::sort(ranks);
   ranks.erase(std::unique(ranks.begin(), ranks.end()), ranks.end());
-  if (ranks.size() == 1) return fmt::format("rank {}", ranks[0]);
+  if (ranks.size() == 1) return formatted("rank {}", ranks[0]);
   Strings runs;
   std::size_t next = 0;
   while (next < ranks.size() && runs.size() < most_runs) {
     const Rank first = ranks[next++];
     while (next < ranks.size() && ranks[next] == ranks[next - 1] + 1) ++next;
     const Rank last = ranks[next - 1];
-    runs.push_back(first == last ? fmt::format("{}", first) : fmt::format("{}-{}", first, last));
+    runs.push_back(first == last ? formatted("{}", first) : formatted("{}-{}", first, last));
   }
   const std::string rest =
-      next < ranks.size() ? fmt::format(" and {} more", ranks.size() - next) : "";
-  return fmt::format("{} ranks ({}{})", ranks.size(), fmt::join(runs, ", "), rest);
+      next < ranks.size() ? formatted(" and {} more", ranks.size() - next) : "";
+  return formatted("{} ranks ({}{})", ranks.size(), fmt::join(runs, ", "), rest);
 }
 
 std::string list_names(const Strings& names) {
   constexpr std::ptrdiff_t kMost = 6;
-  if (std::ssize(names) <= kMost) return fmt::format("{}", fmt::join(names, ", "));
-  return fmt::format("{} and {} more", fmt::join(names.begin(), names.begin() + kMost, ", "),
-                     names.size() - kMost);
+  if (std::ssize(names) <= kMost) return formatted("{}", fmt::join(names, ", "));
+  return formatted("{} and {} more", fmt::join(names.begin(), names.begin() + kMost, ", "),
+                   names.size() - kMost);
 }
 
 std::string counted(std::size_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+  return formatted("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
 }  // namespace tidelock::launch

@@ -2,12 +2,18 @@
 #pragma once
 
 #include "launch/plan/plan.hpp"
+#include "launch/system/process_state.hpp"
 #include "protocol/observation.hpp"
+#include "wire/wait_notice.hpp"
 
 namespace tidelock::launch {
 
 std::string name_of(protocol::MachineState state);
 std::string name_of(protocol::Cause cause);
+std::string name_of(Halt halt);
+std::string name_of(wire::Activity activity);
+// From a Halt's name: "stopped by a debugger".
+std::string describe_halt(const std::string& name);
 std::string name_of_window(ContextId window);
 
 // "rank 3" or "6 ranks (0-3, 8, 10)". Past `most_runs` runs, the rest are only counted.

@@ -38,11 +38,12 @@ Islands islands_of(const Group& group) {
 
 }  // namespace
 
-Exchange::Exchange(Comm& comm)
-    : comm_(comm), sequence_(comm.collective_sequence++), watch_(comm, sequence_) {
+Exchange::Exchange(Comm& comm, Form form)
+    : comm_(comm), form_(form), sequence_(comm.collective_sequence++), watch_(comm, sequence_) {
   if (!comm.collectives) {
     comm.collectives = std::make_shared<CollectiveState>(CollectiveState{islands_of(*comm.group)});
   }
+  if (form == Form::kBlocking) board_ = comm.collectives->board.get();
 }
 
 void Exchange::begin(Routine routine) {
@@ -75,6 +76,15 @@ bool Exchange::advance() noexcept {
   return true;
 }
 
+port::Awaited Exchange::awaited() const {
+  port::Awaited all{port::Activity::kCollective};
+  if (awaits_board_) all.ranks = board_->laggards();
+  for (const Incoming& incoming : receives_)
+    all.ranks.push_back(incoming.transfer->awaited().ranks[0]);
+  for (const auto& send : sends_) all.ranks.push_back(send->awaited().ranks[0]);
+  return all;
+}
+
 void Exchange::give_up(const Error& error) {
   sends_.clear();
   receives_.clear();
@@ -83,11 +93,21 @@ void Exchange::give_up(const Error& error) {
   watch_.give_up(error);
 }
 
+void Exchange::doom(const Error& error) {
+  if (!std::exchange(doomed_, true)) error_ = error;
+}
+
+void Exchange::check_board() {
+  awaits_board_ = !board_->holds();
+  if (!awaits_board_ || comm_.failed().empty()) return;
+  for (const Rank rank : board_->laggards()) {
+    if (port::failed(rank)) doom(message::obstacle(comm_.context, rank).value());
+  }
+}
+
 // Retires the finished transfers. Returns whether the routine can go on.
 bool Exchange::collect() {
-  const auto doom = [this](const Error& error) {
-    if (!std::exchange(doomed_, true)) error_ = error;
-  };
+  if (awaits_board_) check_board();
   for (std::size_t i = sends_.size(); i-- > 0;) {
     if (!sends_[i]->done()) continue;
     if (const Error* error = sends_[i]->error()) doom(*error);
@@ -109,7 +129,7 @@ bool Exchange::collect() {
     spare_receives.give_back(std::move(receives_.back().transfer));
     receives_.pop_back();
   }
-  return (sends_.empty() || !awaits_sends_) && receives_.empty() && !doomed_;
+  return (sends_.empty() || !awaits_sends_) && receives_.empty() && !awaits_board_ && !doomed_;
 }
 
 bool Exchange::check_size(std::size_t actual, std::size_t expected) {

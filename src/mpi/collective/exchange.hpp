@@ -18,18 +18,27 @@ namespace tidelock::mpi::collective {
 class Exchange {
  public:
   // Takes the communicator's next place in the order of collectives.
-  explicit Exchange(Comm& comm);
+  // Only blocking ones use the board, since they alone run one at a time and in that order.
+  enum class Form : std::uint8_t { kBlocking, kRequest };
+  Exchange(Comm& comm, Form form);
 
   // For whoever drives the collective. It can be run again once it is finished.
   void begin(Routine routine);
   // Goes as far as it can without waiting. Returns whether the collective is finished.
   bool advance() noexcept;
   const std::optional<Error>& error() const { return error_; }
+  port::Awaited awaited() const;
+  // What it waits for besides input, if anything.
+  port::Condition* condition() const { return awaits_board_ ? board_ : nullptr; }
 
   // For the routine.
   const Comm& comm() const { return comm_; }
   const Islands& islands() const { return comm_.collectives->islands; }
   int rank() const { return islands().my_rank(); }
+  Board* board() const { return board_; }  // may be null
+  bool shares_network_step() const {
+    return form_ == Form::kBlocking && comm_.collectives->shares_network_step;
+  }
   // The peer that a rank of the remote group is. On an intracommunicator, the rank itself.
   int remote(int rank) const { return comm_.inter() ? comm_.size() + rank : rank; }
 
@@ -63,6 +72,11 @@ class Exchange {
     awaits_sends_ = false;
     return {*this};
   }
+  // A round that also sees out the wait which has just been begun on the board.
+  Round watch_board() {
+    awaits_board_ = true;
+    return round();
+  }
 
  private:
   struct Incoming {
@@ -74,11 +88,16 @@ class Exchange {
   message::Send& next_send();
   message::Receive& next_receive(std::size_t expected);
   bool collect();
+  void doom(const Error& error);
+  void check_board();
   void give_up(const Error& error);
 
   Comm& comm_;
+  Form form_;
   std::uint64_t sequence_;
   Watch watch_;
+  Board* board_ = nullptr;
+  bool awaits_board_ = false;
   std::optional<Error> error_;
   bool doomed_ = false;  // `error_` is more than a wrong size
   bool awaits_sends_ = true;

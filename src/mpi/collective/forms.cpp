@@ -1,6 +1,8 @@
 // Runs a collective in its blocking, nonblocking or persistent form.
 #include "mpi/collective/forms.hpp"
 
+#include "mpi/collective/algorithm/tuning.hpp"
+#include "mpi/collective/island/set_up.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 
@@ -11,7 +13,8 @@ namespace {
 // start several in different orders.
 class CollectiveRequest final : public Request, message::Task {
  public:
-  CollectiveRequest(Comm& owner, Plan plan) : plan_(std::move(plan)), exchange_(owner) {
+  CollectiveRequest(Comm& owner, Plan plan)
+      : plan_(std::move(plan)), exchange_(owner, Exchange::Form::kRequest) {
     comm = owner.shared_from_this();
   }
 
@@ -23,6 +26,7 @@ class CollectiveRequest final : public Request, message::Task {
 
   // Time passes without input too.
   void refresh() override { advance(); }
+  port::Awaited awaited() const override { return exchange_.awaited(); }
 
  private:
   void advance() override {
@@ -43,14 +47,30 @@ class CollectiveRequest final : public Request, message::Task {
 
 }  // namespace
 
+void begin_blocking_call(Comm& comm) {
+  message::begin_call();
+  if (!comm.collectives || ++comm.collectives->blocking_calls != kCallsBeforeBoard) return;
+  Exchange exchange(comm, Exchange::Form::kBlocking);
+  run_to_end(exchange, island::set_up(exchange));
+}
+
 void run_to_end(Exchange& exchange, Routine routine) {
   exchange.begin(std::move(routine));
-  port::wait_until([&] { return exchange.advance(); });
+  if (exchange.advance()) {
+    port::poll();  // a rank that always comes last must take its input too
+  } else {
+    port::Waiting waiting;
+    do {
+      waiting.note([&] { return exchange.awaited(); });
+      port::wait(exchange.condition());
+    } while (!exchange.advance());
+  }
+  port::see_messages_off();
   if (exchange.error()) throw Error(*exchange.error());
 }
 
 MPI_Request start(Comm& comm, Plan plan) {
-  rma::await_grants();
+  message::begin_call();
   auto request = std::make_shared<CollectiveRequest>(comm, std::move(plan));
   request->restart();
   return new_handle(std::move(request));

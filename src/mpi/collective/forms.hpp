@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "mpi/collective/exchange.hpp"
-#include "mpi/rma/grants.hpp"
+#include "mpi/message/progress.hpp"
 
 namespace tidelock::mpi::collective {
 
@@ -14,13 +14,14 @@ namespace tidelock::mpi::collective {
 // may refer to the plan.
 using Plan = std::function<Routine(Exchange&)>;
 
+void begin_blocking_call(Comm& comm);
 void run_to_end(Exchange& exchange, Routine routine);
 
 // A template, so that a blocking call need not allocate its plan.
 template <class AnyPlan>
 void run(Comm& comm, const AnyPlan& plan) {
-  rma::await_grants();
-  Exchange exchange(comm);
+  begin_blocking_call(comm);
+  Exchange exchange(comm, Exchange::Form::kBlocking);
   run_to_end(exchange, plan(exchange));
 }
 

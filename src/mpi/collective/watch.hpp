@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/ids.hpp"
+#include "mpi/collective/island/board.hpp"
 #include "mpi/collective/shape/team.hpp"
 #include "mpi/comm/comm.hpp"
 
@@ -17,6 +18,9 @@ namespace tidelock::mpi {
 struct CollectiveState {
   collective::Islands islands;
   std::optional<Error> broken;  // why a collective failed here
+  std::uint64_t blocking_calls = 0;
+  std::unique_ptr<collective::Board> board;
+  bool shares_network_step = false;  // every rank has a core, and few islands trade
 };
 
 namespace collective {

@@ -2,10 +2,8 @@
 #include "mpi/comm/comm.hpp"
 
 #include "mpi/core/error_codes.hpp"
-#include "mpi/core/lifecycle.hpp"
-#include "mpi/message/receiver.hpp"
+#include "mpi/core/phase.hpp"
 #include "mpi/port/port.hpp"
-#include "mpi/recovery/agreement.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -31,8 +29,7 @@ Comm::Comm(ContextId id, GroupPtr local, GroupPtr remote) : context(id) {
 
 Comm::~Comm() {
   collectives.reset();
-  message::receiver.close(context, !failed().empty());
-  recovery::retire(context);
+  on_comm_end(*this);
 }
 
 void Comm::set_groups(GroupPtr local, GroupPtr remote) {

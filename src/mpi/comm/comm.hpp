@@ -78,6 +78,9 @@ struct Comm : std::enable_shared_from_this<Comm> {
 
 using CommPtr = std::shared_ptr<Comm>;
 
+// Ends the messages and agreements of a communicator. The layer that carries them sets it.
+inline void (*on_comm_end)(const Comm& comm) = nullptr;
+
 namespace detail {
 // Never destroyed, because ending a communicator sends messages.
 inline auto& comms = *new HandleTable<MPI_Comm, Comm>(MPI_COMM_NULL, MPI_ERR_COMM, "communicator");
@@ -87,6 +90,10 @@ inline auto& comms = *new HandleTable<MPI_Comm, Comm>(MPI_COMM_NULL, MPI_ERR_COM
 inline Comm& comm_of(MPI_Comm handle) { return detail::comms.get(handle); }
 Comm& intracomm_of(MPI_Comm handle);
 Comm& intercomm_of(MPI_Comm handle);
+
+// For one that has a handle. Unlike shared_from_this(), it takes no locked instruction in a process
+// of one thread, which would wait for the last message's stores to reach another core.
+inline const CommPtr& share(const Comm& comm) { return detail::comms.share(comm.handle); }
 
 void create_predefined_comms();
 
@@ -99,19 +106,13 @@ MPI_Comm new_handle(CommPtr comm);
 // Runs the delete callbacks of a communicator's attributes, and ends its handle.
 void free_handle(MPI_Comm handle);
 
+// Keeps the hints that Tidelock knows.
+void apply_hints(Comm& comm, const Info& info);
+
 // Throws `error` for the handler of `comm`, even if the program has freed its handle.
 [[noreturn]] void throw_on(Comm& comm, Error error);
 
 // Returns the first of `count` consecutive contexts that nobody in the job has used, or will.
 ContextId fresh_contexts(std::uint32_t count);
-
-// The constructors below are collective over `parent` and wait. They succeed at all survivors or
-// throw MPIX_ERR_PROC_FAILED at all, unless `parent` is revoked meanwhile. The result has the
-// parent's error handler, and no handle, attribute or topology.
-CommPtr duplicate(Comm& parent);
-// Ranks pass the same group or disjoint ones. Null for a rank outside the group that it passed.
-CommPtr create_from_group(Comm& parent, GroupPtr group);
-// Null where `color` is MPI_UNDEFINED.
-CommPtr split(Comm& parent, int color, int key);
 
 }  // namespace tidelock::mpi

@@ -3,7 +3,7 @@
 #include <array>
 
 #include "mpi/binding/api.hpp"
-#include "mpi/comm/creation.hpp"
+#include "mpi/comm/comm.hpp"
 #include "mpi/core/strings.hpp"
 
 namespace tidelock::mpi {

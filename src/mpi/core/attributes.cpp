@@ -11,7 +11,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/core/error_codes.hpp"
 #include "mpi/core/integer_attributes.hpp"
-#include "mpi/core/lifecycle.hpp"
+#include "mpi/core/phase.hpp"
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi {

@@ -6,19 +6,20 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/core/error_codes.hpp"
 #include "mpi/core/handles.hpp"
-#include "mpi/core/lifecycle.hpp"
+#include "mpi/core/phase.hpp"
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi {
 
 struct Errhandler {
-  // Both are null for a predefined handler.
+  // All are null for a predefined handler.
   MPI_Comm_errhandler_function* on_comm = nullptr;
   MPI_Win_errhandler_function* on_win = nullptr;
+  MPI_File_errhandler_function* on_file = nullptr;
   MPI_Errhandler handle = MPI_ERRHANDLER_NULL;
   int handle_references = 0;
 
-  bool predefined() const { return on_comm == nullptr && on_win == nullptr; }
+  bool predefined() const { return on_comm == nullptr && on_win == nullptr && on_file == nullptr; }
   bool fatal() const { return predefined() && handle != MPI_ERRORS_RETURN; }
 };
 
@@ -47,9 +48,10 @@ MPI_Errhandler new_handle(const std::shared_ptr<Errhandler>& handler) {
   return handler->handle;
 }
 
-std::shared_ptr<Errhandler> choose(MPI_Errhandler handle, bool for_window) {
+template <class Function>
+std::shared_ptr<Errhandler> choose(MPI_Errhandler handle, Function* Errhandler::*function) {
   std::shared_ptr<Errhandler> handler = handlers().share(handle);
-  if (for_window ? handler->on_comm != nullptr : handler->on_win != nullptr) {
+  if (!handler->predefined() && (*handler).*function == nullptr) {
     throw Error(MPI_ERR_ERRHANDLER, "the error handler was created for another kind of object");
   }
   if (!handler->fatal()) port::note_error_handler_set();
@@ -64,12 +66,13 @@ template <class Handle, class Function>
 int run(const Errhandler* handler, Function* Errhandler::*function, Handle owner, int code,
         const std::string& cause) {
   if (handler == nullptr || handler->fatal()) die(code, cause);
-  if (int argument = code; handler->*function != nullptr) (handler->*function)(&owner, &argument);
-  return code;
+  int argument = code;
+  if (handler->*function != nullptr) (handler->*function)(&owner, &argument);
+  return std::is_same_v<Handle, MPI_File> ? argument : code;  // as programs know it from ROMIO
 }
 
 std::string raised_by_program(int code) {
-  return fmt::format("the program raised error {} ({})", code, error_string(code));
+  return formatted("the program raised error {} ({})", code, error_string(code));
 }
 
 }  // namespace
@@ -86,12 +89,23 @@ int raise_unattached(const Error& error) {
 }
 
 void ErrhandlerSlot::set(MPI_Comm owner, MPI_Errhandler handler) {
-  handler_ = choose(handler, false);
+  handler_ = choose(handler, &Errhandler::on_comm);
   if (owner == MPI_COMM_SELF) self_handler_set = true;
 }
 
 void ErrhandlerSlot::set(MPI_Win /*owner*/, MPI_Errhandler handler) {
-  handler_ = choose(handler, true);
+  handler_ = choose(handler, &Errhandler::on_win);
+  if (!handler_->fatal()) port::note_window_handler_set();
+}
+
+void ErrhandlerSlot::set(MPI_File /*owner*/, MPI_Errhandler handler) {
+  handler_ = choose(handler, &Errhandler::on_file);
+}
+
+ErrhandlerSlot ErrhandlerSlot::returning() {
+  ErrhandlerSlot slot;
+  slot.handler_ = handlers().share(MPI_ERRORS_RETURN);
+  return slot;
 }
 
 MPI_Errhandler ErrhandlerSlot::get() const {
@@ -104,6 +118,14 @@ int ErrhandlerSlot::raise(MPI_Comm owner, const Error& error) const {
 
 int ErrhandlerSlot::raise(MPI_Win owner, const Error& error) const {
   return run(handler_.get(), &Errhandler::on_win, owner, record(error), describe(error));
+}
+
+int ErrhandlerSlot::raise(MPI_File owner, const Error& error) const {
+  return run(handler_.get(), &Errhandler::on_file, owner, record(error), describe(error));
+}
+
+void ErrhandlerSlot::call(MPI_File owner, int code) const {
+  run(handler_.get(), &Errhandler::on_file, owner, code, raised_by_program(code));
 }
 
 void ErrhandlerSlot::call(MPI_Comm owner, int code) const {
@@ -126,6 +148,11 @@ void Comm_create_errhandler(MPI_Comm_errhandler_function* function, MPI_Errhandl
 
 void Win_create_errhandler(MPI_Win_errhandler_function* function, MPI_Errhandler* errhandler) {
   const Errhandler handler{.on_win = &deref(function, "the handler function")};
+  *errhandler = new_handle(std::make_shared<Errhandler>(handler));
+}
+
+void File_create_errhandler(MPI_File_errhandler_function* function, MPI_Errhandler* errhandler) {
+  const Errhandler handler{.on_file = &deref(function, "the handler function")};
   *errhandler = new_handle(std::make_shared<Errhandler>(handler));
 }
 

@@ -18,20 +18,26 @@ int raise_unattached(const Error& error);
 
 struct Errhandler;
 
-// The handler of one communicator or window. It starts as MPI_ERRORS_ARE_FATAL; copy it to inherit.
+// The handler of one object. It starts as MPI_ERRORS_ARE_FATAL; copy it to inherit.
 class ErrhandlerSlot {
  public:
-  // MPI_Comm_set_errhandler and MPI_Win_set_errhandler.
+  // MPI_ERRORS_RETURN, as a default and not as the program's choice.
+  static ErrhandlerSlot returning();
+
+  // MPI_*_set_errhandler.
   void set(MPI_Comm owner, MPI_Errhandler handler);
   void set(MPI_Win owner, MPI_Errhandler handler);
+  void set(MPI_File owner, MPI_Errhandler handler);
   // MPI_*_get_errhandler: the program frees the result.
   MPI_Errhandler get() const;
 
   int raise(MPI_Comm owner, const Error& error) const;
   int raise(MPI_Win owner, const Error& error) const;
+  int raise(MPI_File owner, const Error& error) const;
   // MPI_*_call_errhandler.
   void call(MPI_Comm owner, int code) const;
   void call(MPI_Win owner, int code) const;
+  void call(MPI_File owner, int code) const;
 
  private:
   std::shared_ptr<Errhandler> handler_;  // null for the default

@@ -1,13 +1,14 @@
 // The exception that every failed MPI call throws. The binding turns it into an error code.
 #pragma once
 
-#include <fmt/format.h>
 #include <mpi.h>
 
 #include <cstdint>
 #include <exception>
 #include <string>
 #include <utility>
+
+#include "base/format.hpp"
 
 namespace tidelock::mpi {
 
@@ -16,7 +17,7 @@ class Error : public std::exception {
   template <class... Args>
   [[gnu::cold, gnu::noinline]] Error(int error_class, fmt::format_string<Args...> format,
                                      Args&&... args)
-      : error_class_(error_class), message_(fmt::format(format, std::forward<Args>(args)...)) {}
+      : error_class_(error_class), message_(formatted(format, std::forward<Args>(args)...)) {}
 
   int error_class() const { return error_class_; }
   const std::string& message() const { return message_; }
@@ -32,8 +33,13 @@ class Error : public std::exception {
     win_ = win;
     return *this;
   }
+  Error& on(MPI_File file) {
+    file_ = file;
+    return *this;
+  }
   MPI_Comm comm() const { return comm_; }  // MPI_COMM_NULL unless named
   MPI_Win win() const { return win_; }     // MPI_WIN_NULL unless named
+  MPI_File file() const { return file_; }  // MPI_FILE_NULL unless named
 
   // The MPI function that failed, such as "MPI_Send". The binding fills it in.
   Error& in(const char* function) {
@@ -48,6 +54,7 @@ class Error : public std::exception {
   const char* function_ = "MPI";
   MPI_Comm comm_ = MPI_COMM_NULL;
   MPI_Win win_ = MPI_WIN_NULL;
+  MPI_File file_ = MPI_FILE_NULL;
 };
 
 // Returns what an argument points to: `deref(size, "size") = 4`.

@@ -90,6 +90,8 @@ constexpr Class kClasses[] = {
     {MPIX_ERR_LOCK_LOST, "MPIX_ERR_LOCK_LOST", "this rank's lock was reclaimed"},
     {MPIX_ERR_LOCK_RECLAIMED, "MPIX_ERR_LOCK_RECLAIMED",
      "the target has a reclaim report that this rank has not seen"},
+    {MPIX_ERR_NO_CHECKPOINT, "MPIX_ERR_NO_CHECKPOINT", "the checkpoint is missing, or is lost"},
+    {MPIX_ERR_NO_SPARE, "MPIX_ERR_NO_SPARE", "too few spare ranks are waiting"},
 };
 
 const Class* find_class(int code) {
@@ -131,13 +133,13 @@ void remove_added(int code, bool is_class) {
 }  // namespace
 
 bool is_fault_class(int error_class) {
-  return error_class >= MPIX_ERR_PROC_FAILED && error_class <= MPIX_ERR_LOCK_RECLAIMED;
+  return error_class >= MPIX_ERR_PROC_FAILED && error_class <= MPIX_ERR_NO_SPARE;
 }
 
 std::string describe(const Error& error) {
   const Class* known = find_class(error.error_class());
-  return fmt::format("{}: {} ({})", error.function(), error.message(),
-                     known != nullptr ? known->name : std::to_string(error.error_class()));
+  return formatted("{}: {} ({})", error.function(), error.message(),
+                   known != nullptr ? known->name : std::to_string(error.error_class()));
 }
 
 void remember(const Error& error) {
@@ -147,7 +149,7 @@ void remember(const Error& error) {
 std::string error_string(int code) {
   if (const auto found = texts.find(code); found != texts.end()) return found->second;
   const Class* known = find_class(code);
-  return known != nullptr ? fmt::format("{} ({})", known->meaning, known->name) : "";
+  return known != nullptr ? formatted("{} ({})", known->meaning, known->name) : "";
 }
 
 int* last_used_code() { return &last_class; }

@@ -16,16 +16,6 @@ void Cursor::start(std::int64_t count) {
   load_next_run();
 }
 
-inline void Cursor::Position::advance(const Datatype& type) {
-  if (++index < type.layout.runs.size()) return;
-  index = 0;
-  if (++repeat == type.layout.repeats) {
-    repeat = 0;
-    ++item;
-  }
-  shift = item * type.extent + repeat * type.layout.period;
-}
-
 void Cursor::load_next_run() {
   run_ = type_->layout.runs[position_.index];
   run_.offset += position_.shift;

@@ -14,7 +14,8 @@ namespace tidelock::mpi {
 // The type must outlive the cursor. Offsets count from the buffer's address, and may be negative.
 class Cursor {
  public:
-  Cursor() = default;
+  // Not `= default`, with which GCC clears the object by a slow string instruction.
+  Cursor() {}  // NOLINT(modernize-use-equals-default)
   // `count` has passed Datatype::bytes().
   Cursor(const Datatype& type, std::int64_t count)
       : type_(&type), remaining_(count * type.size), run_{type.true_lb, remaining_} {
@@ -27,8 +28,15 @@ class Cursor {
   // The next blocks: at least one byte and at most `max_bytes`. Needs !done() and max_bytes > 0.
   // A block is split only if it is longer than `max_bytes`, and then exactly there. So a multiple
   // of the element size never splits an element, but for MPI_SHORT_INT, which is two blocks.
-  Run next(std::int64_t max_bytes) {
-    if (!type_->dense) return next_scattered(max_bytes);
+  [[gnu::always_inline]] Run next(std::int64_t max_bytes) {
+    if (!type_->dense) {
+      const Run& run = type_->layout.runs[position_.index];
+      if (run_.count != 0 || run.bytes() > max_bytes) return next_scattered(max_bytes);
+      const std::int64_t offset = run.offset + position_.shift;
+      position_.advance(*type_);
+      remaining_ -= run.bytes();
+      return {offset, run.length, run.count, run.stride};
+    }
     const Run piece{run_.offset, std::min(max_bytes, remaining_)};
     run_.offset += piece.length;
     remaining_ -= piece.length;
@@ -76,6 +84,16 @@ class Cursor {
   std::int64_t taken_ = 0;  // bytes already taken from the first of them
   Position position_;       // of the run after it
 };
+
+inline void Cursor::Position::advance(const Datatype& type) {
+  if (++index < type.layout.runs.size()) return;
+  index = 0;
+  if (++repeat == type.layout.repeats) {
+    repeat = 0;
+    ++item;
+  }
+  shift = item * type.extent + repeat * type.layout.period;
+}
 
 // Copies between two typed buffers until either ends. Returns the number of bytes copied.
 std::int64_t copy_typed(void* to, const Datatype& to_type, std::int64_t to_count, const void* from,

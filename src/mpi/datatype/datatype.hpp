@@ -122,13 +122,16 @@ inline HandleTable<MPI_Datatype, const Datatype> derived_types{MPI_DATATYPE_NULL
                                                                "datatype"};
 }  // namespace detail
 
+// Null for any other handle.
+inline const Datatype* find_predefined(MPI_Datatype handle) {
+  const std::uintptr_t index = value_of(handle) - detail::kDatatypeNull;
+  return index < detail::predefined_types.size() ? detail::predefined_types[index] : nullptr;
+}
+
 // A type that need not be committed. Throws MPI_ERR_TYPE for a bad handle.
 inline const Datatype& any_datatype_of(MPI_Datatype handle) {
-  const std::uintptr_t index = value_of(handle) - detail::kDatatypeNull;
-  if (index < detail::predefined_types.size() && detail::predefined_types[index] != nullptr) {
-    return *detail::predefined_types[index];
-  }
-  return detail::derived_types.get(handle);
+  const Datatype* type = find_predefined(handle);
+  return type != nullptr ? *type : detail::derived_types.get(handle);
 }
 
 // A type for communication. Throws MPI_ERR_TYPE for a bad handle or an uncommitted type.

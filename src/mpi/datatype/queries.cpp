@@ -1,7 +1,6 @@
 // The calls that measure and decode datatypes, and those for addresses.
 #include "mpi/binding/api.hpp"
 #include "mpi/datatype/datatype.hpp"
-#include "mpi/message/status.hpp"
 
 namespace tidelock::api {
 using namespace mpi;
@@ -55,15 +54,6 @@ void Type_get_contents(MPI_Datatype datatype, MPI_Count max_integers, MPI_Count 
   std::ranges::copy(recipe.addresses, addresses);
   std::ranges::copy(recipe.large_counts, large_counts);
   for (const DatatypePtr& type : recipe.types) *datatypes++ = new_handle(*type);
-}
-
-void Get_elements(const MPI_Status* status, MPI_Datatype datatype, MPI_Count* count) {
-  *count = elements_in(any_datatype_of(datatype), status_bytes(deref(status, "status")));
-}
-
-void Status_set_elements(MPI_Status* status, MPI_Datatype datatype, MPI_Count count) {
-  check_count(count);
-  set_status_bytes(deref(status, "status"), bytes_in(any_datatype_of(datatype), count));
 }
 
 void Get_address(const void* location, MPI_Aint* address) {

@@ -5,7 +5,7 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/message/operands.hpp"
-#include "mpi/rma/grants.hpp"
+#include "mpi/message/progress.hpp"
 
 namespace tidelock::mpi {
 
@@ -50,7 +50,7 @@ void reap(bool all) {
 
 // Completes `request`, or fails it if the peer is already known to be lost.
 void send_buffered(Request& request, const Comm& comm, const Outgoing& message) {
-  rma::await_grants();
+  message::begin_call();
   if (message.route.peer == kNoPeer) return complete_without_peer(request, message.route);
   const BufferPtr& buffer = comm.send_buffer ? comm.send_buffer : process_buffer;
   if (!buffer) throw Error(MPI_ERR_BUFFER, "no buffer is attached for buffered sends");
@@ -89,7 +89,7 @@ class Flush final : public Request {
  public:
   explicit Flush(BufferPtr buffer)
       : buffer_(std::move(buffer)), last_(buffer_ ? buffer_->parcels_made : 0) {
-    rma::await_grants();
+    message::begin_call();
   }
 
   void refresh() override {

@@ -6,7 +6,6 @@
 #include "mpi/message/progress.hpp"
 #include "mpi/message/request.hpp"
 #include "mpi/port/port.hpp"
-#include "mpi/rma/grants.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -50,7 +49,8 @@ Handles begin(int count, const MPI_Request* array, Style style) {
     if (const Request* request = active_request(handle))
       (request->done() ? any_done : any_pending) = true;
   }
-  rma::await_grants();
+  message::begin_call();
+  port::see_messages_off();
   if (any_pending && (any_done || style == Style::kWait)) {
     port::poll();
   } else if (any_pending) {
@@ -104,7 +104,8 @@ class StatusWriter {
     }
     throw Error(MPI_ERR_IN_STATUS, "a request failed: {}", first_->message())
         .on(first_->comm())
-        .on(first_->win());
+        .on(first_->win())
+        .on(first_->file());
   }
 
  private:
@@ -115,9 +116,22 @@ class StatusWriter {
   std::optional<Error> first_;
 };
 
+port::Awaited awaited_by(Handles handles) {
+  port::Awaited all;
+  for (MPI_Request handle : handles) {
+    const Request* request = active_request(handle);
+    if (request == nullptr || request->done()) continue;
+    const port::Awaited one = request->awaited();
+    if (all.activity == port::Activity::kRequest) all.activity = one.activity;
+    all.ranks.insert(all.ranks.end(), one.ranks.begin(), one.ranks.end());
+  }
+  return all;
+}
+
 // Ends early once a request has failed, since the others may depend on the program's recovery.
 void wait_for_all(Handles handles) {
   std::optional<std::uint64_t> events_seen;
+  port::Waiting waiting;
   for (MPI_Request handle : handles) {
     while (!ready_or_idle(handle)) {
       const std::uint64_t events = Request::failures + message::news_count;
@@ -125,6 +139,7 @@ void wait_for_all(Handles handles) {
           std::ranges::any_of(handles, in_trouble)) {
         return;
       }
+      waiting.note([&] { return awaited_by(handles); });
       if (!ready_or_idle(handle)) port::wait();
     }
   }
@@ -155,6 +170,7 @@ constexpr int kNoneReady = -1;
 
 // The index of a request that is ready, kNoneReady, or MPI_UNDEFINED if none is active.
 int find_ready(Handles handles, Style style) {
+  port::Waiting waiting;
   while (true) {
     int found = MPI_UNDEFINED;
     for (int i = 0; i < std::ssize(handles); ++i) {
@@ -165,6 +181,7 @@ int find_ready(Handles handles, Style style) {
       if (found < 0) found = ready(*request) ? i : kNoneReady;
     }
     if (found != kNoneReady || style != Style::kWait) return found;
+    waiting.note([&] { return awaited_by(handles); });
     port::wait();
   }
 }

@@ -17,7 +17,11 @@ namespace tidelock::mpi::message {
 inline constexpr std::int64_t kMaxPayload = 64 << 10;
 // How much of a message may leave before its receive is known to exist.
 inline constexpr std::int64_t kMaxEarly = 256 << 10;
-// Within a machine, a longer contiguous message is copied once, by its receiver.
+// Within a machine, a message of up to this size leaves whole if the shelf has room. Its two copies
+// overlap, and so beat the kernel's one. They do not if the sender has receives of its own to fill.
+inline constexpr std::int64_t kLongestShelved = 1536 << 10;
+inline constexpr std::int64_t kLongestShelvedIfBusy = 160 << 10;
+// Otherwise a contiguous one that is longer than this is copied by its receiver.
 inline constexpr std::int64_t kLongestUnlent = 16 << 10;
 // For each pair of ranks: bytes of eager messages that no receive has taken yet.
 inline constexpr std::int64_t kEagerCredit = 2 << 20;
@@ -29,23 +33,25 @@ constexpr std::int64_t eager_cost(std::int64_t bytes) { return bytes + kEagerOve
 inline constexpr std::int64_t kCreditLump = 128 << 10;
 
 enum class FrameKind : std::uint64_t {
-  kEager,         // EagerFrame, then the message
+  kEager,         // an Envelope, then the message
   kOffer,         // OfferFrame
   kEarly,         // StreamFrame, then that many bytes; nothing comes between these and their offer
   kCancel,        // StreamFrame: take back this offer unless it has been matched
   kCancelled,     // StreamFrame: bytes is 1 if it was taken back
   kAccept,        // StreamFrame: send this many more bytes
   kData,          // StreamFrame, then that many bytes
+  kStop,          // StreamFrame: the context is revoked, which you will hear; send no more of this
   kWithdrawn,     // StreamFrame: the sender gave up while it was cut off
   kEagerCredit,   // StreamFrame, with bytes alone
   kStreamCredit,  // StreamFrame, with bytes alone
-  kAgreement,     // see recovery/agreement.cpp
+  kWake,          // nothing more: the receiver has slept through something on a board
+  kAgreement,     // see agreement.cpp
+  kSpares,        // see recovery/spares.cpp
+  kPiece,         // then part of another frame
+  kLastPiece,
 };
 
-struct EagerFrame {
-  FrameKind kind;
-  Envelope envelope;
-};
+inline constexpr std::size_t kEagerHeadBytes = sizeof(FrameKind) + sizeof(Envelope);
 
 struct OfferFrame {
   FrameKind kind;
@@ -63,14 +69,21 @@ struct StreamFrame {
   std::int64_t bytes;
 };
 
-static_assert(sizeof(EagerFrame) == 32 && sizeof(OfferFrame) == 88 && sizeof(StreamFrame) == 24);
-static_assert(kMaxPayload + sizeof(EagerFrame) <= port::kMaxMessageBytes);
+static_assert(kEagerHeadBytes == 32 && sizeof(OfferFrame) == 88 && sizeof(StreamFrame) == 24);
+static_assert(kMaxPayload + kEagerHeadBytes <= port::kMaxMessageBytes);
+
+// The most that one frame to `peer` carries.
+inline std::int64_t longest_payload(Rank peer) {
+  static_assert(kLongestUnlent + kEagerHeadBytes <= port::kLongestInLane);
+  return port::is_neighbour(peer) ? kLongestUnlent : kMaxPayload;
+}
 
 // Sends `frame` and then `payload_bytes` that fill(MutableBytes) writes.
 template <class Frame, class Fill>
-void send_frame(Rank peer, const Frame& frame, std::size_t payload_bytes, Fill fill) {
+[[gnu::always_inline]] inline void send_frame(Rank peer, const Frame& frame,
+                                              std::size_t payload_bytes, Fill fill) {
   const MutableBytes space = port::begin_message(peer, sizeof frame + payload_bytes);
-  std::memcpy(space.data(), &frame, sizeof frame);
+  new (space.data()) Frame(frame);
   fill(space.subspan(sizeof frame, payload_bytes));
   port::end_message();
 }

@@ -1,6 +1,7 @@
 // Pairs messages with receives in the order that MPI requires, in constant time.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/intrusive/list.hpp>
 #include <memory>
@@ -48,6 +49,7 @@ class Matcher {
   // Removes and returns the oldest receive that a message with this envelope matches.
   Receive* take_posted(const Envelope& envelope);
   std::vector<Receive*> all_posted();
+  bool any_posted() const { return !std::ranges::all_of(posted_, &EnvelopeQueue<Receive>::empty); }
 
   void keep(std::unique_ptr<Arrival> arrival);
   // The oldest arrival that a receive with this envelope matches.

@@ -78,7 +78,7 @@ inline std::vector<std::byte> packed_copy(const Outgoing& message) {
 template <class Kind, class... Args>
 std::shared_ptr<Kind> make_request(Comm& comm, Args&&... args) {
   auto request = std::make_shared<Kind>(std::forward<Args>(args)...);
-  request->comm = comm.shared_from_this();
+  request->comm = share(comm);
   return request;
 }
 

@@ -1,7 +1,9 @@
 // The program's sends and receives: blocking, nonblocking, persistent and combined.
+#include "base/clock.hpp"
 #include "mpi/binding/api.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/message/sender.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -31,12 +33,13 @@ class PersistentReceive final : public Receive {
 void await(Receive& receive) {
   if (receive.done()) return;
   port::poll();
-  port::wait_until([&] {
+  const auto done = [&] {
     if (const std::optional<Error> error = receive.interruption()) {
       receive.abort(Error(MPIX_ERR_PROC_FAILED, "{}", error->message()));
     }
     return receive.done();
-  });
+  };
+  port::wait_until(done, [&] { return receive.awaited(); });
 }
 
 // A send and a receive. Each half runs to its own end, so a live partner is never left waiting.
@@ -46,7 +49,7 @@ class Exchange final : public Request {
     begin_call();
     const bool replacing = out.buffer == in.buffer && out.bytes > 0;
     if (replacing) copy_ = packed_copy(out);
-    if (in.route.peer == kAnyPeer) receive_.comm = on.shared_from_this();
+    if (in.route.peer == kAnyPeer) receive_.comm = share(on);
     in.start(receive_);
     if (replacing) {
       send_.start(out.route, copy_);
@@ -57,9 +60,14 @@ class Exchange final : public Request {
 
   void finish(MPI_Status* out) {
     await(receive_);
-    port::wait_until([this] { return check(); });
+    wait_until_done();
+    port::see_messages_off();
     copy_status(out, status);
     wait();
+  }
+
+  port::Awaited awaited() const override {
+    return receive_.done() ? send_.awaited() : receive_.awaited();
   }
 
   void refresh() override {
@@ -79,28 +87,67 @@ class Exchange final : public Request {
   Receive receive_;
 };
 
-// A rank that only sends must still hear of returned credit, failures and revocations.
-void prepare_to_send() {
+// A rank that only sends must still hear of failures and revocations, and in time of returned
+// credit. But taking the neighbours' messages at each send would hold up the rest of a burst.
+void prepare_to_send(const Outgoing& message) {
+  constexpr unsigned kSendsPerPoll = 64;
+  static unsigned sends = 0;
   begin_call();
+  const Rank peer = message.route.peer;
+  const bool due =
+      ++sends % kSendsPerPoll == 0 || (peer != kNoPeer && sender.is_short_of_credit(peer));
+  if (!due) return port::poll_engine();
   port::poll();
+}
+
+// Most sends are over at once, and then need no object.
+bool send_at_once(const Outgoing& message, Mode mode) {
+  prepare_to_send(message);
+  const Route& route = message.route;
+  if (mode != Mode::kStandard || route.peer == kNoPeer) return false;
+  Cursor cursor(*message.type, message.count);
+  return !obstacle(route.envelope.context, route.peer) &&
+         sender.send_whole(route, message.buffer, cursor);
+}
+
+const RequestPtr& finished_send() {
+  static const auto& finished = *new RequestPtr(std::make_shared<Send>());
+  finished->complete();
+  return finished;
+}
+
+// Whether one of the last few sends came after a long gap. If none did, the program is likely to
+// call again at once, and its messages had better share packets than leave one by one.
+bool sends_are_sparse() {
+  constexpr Time kLongGap = 500us;
+  constexpr int kFew = 32;
+  static Time last{};
+  static int since_gap = 0;
+  const Time now = read_clock();
+  since_gap = now - std::exchange(last, now) > kLongGap ? 0 : std::min(since_gap + 1, kFew);
+  return since_gap < kFew;
 }
 
 void send_now(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int tag,
               MPI_Comm comm, Mode mode) {
   const Outgoing message(route_to(comm_of(comm), dest, tag), buf, count, datatype);
-  prepare_to_send();
-  Send send;
-  message.start(send, mode);
-  send.wait();
+  if (!send_at_once(message, mode)) {
+    Send send;
+    message.start(send, mode);
+    send.wait();
+  }
+  if (message.route.peer != kNoPeer && !port::is_neighbour(message.route.peer) &&
+      sends_are_sparse())
+    port::see_messages_off();
 }
 
 MPI_Request start_send(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest, int tag,
                        MPI_Comm comm, Mode mode) {
   Comm& on = comm_of(comm);
   const Outgoing message(route_to(on, dest, tag), buf, count, datatype);
+  if (send_at_once(message, mode)) return new_handle(finished_send());
   auto send = make_request<Send>(on);
   MPI_Request handle = new_handle(send);
-  prepare_to_send();
   message.start(*send, mode);
   return handle;
 }
@@ -176,7 +223,7 @@ void Recv(void* buf, MPI_Count count, MPI_Datatype datatype, int source, int tag
   const Incoming incoming(route_from(on, source, tag), buf, count, datatype);
   message::begin_call();
   message::Receive receive;
-  receive.comm = on.shared_from_this();
+  receive.comm = share(on);
   incoming.start(receive);
   message::await(receive);
   copy_status(status, receive.status);

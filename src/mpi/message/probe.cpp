@@ -38,7 +38,8 @@ bool probe(int source, int tag, MPI_Comm comm, bool blocking, MPI_Message* handl
   }
   if (receiver.matcher().find_arrival(wanted.envelope) == nullptr) port::poll_politely();
   Arrival* arrival = look(*on, wanted);
-  while (blocking && arrival == nullptr) {
+  for (port::Waiting waiting; blocking && arrival == nullptr;) {
+    waiting.note([&] { return awaited_on(wanted, port::Activity::kReceive); });
     port::wait();
     arrival = look(*on, wanted);
   }
@@ -99,7 +100,7 @@ void Mrecv(void* buf, MPI_Count count, MPI_Datatype datatype, MPI_Message* messa
            MPI_Status* status) {
   mpi::message::Receive receive;
   mpi::message::start_matched(receive, buf, count, datatype, *message);
-  mpi::port::wait_until([&] { return receive.done(); });
+  receive.wait_until_done();
   mpi::copy_status(status, receive.status);
   if (receive.error() != nullptr) throw_on(receive, *receive.error());
 }

@@ -2,10 +2,11 @@
 #include "mpi/message/progress.hpp"
 
 #include <boost/intrusive/list.hpp>
+#include <unordered_map>
 
+#include "mpi/message/agreement.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
-#include "mpi/recovery/agreement.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -13,6 +14,12 @@ namespace {
 using TaskList = boost::intrusive::list<Task, boost::intrusive::constant_time_size<false>>;
 
 TaskList tasks;
+auto& pieces = *new std::unordered_map<Rank, std::vector<std::byte>>;  // of each sender's frame
+
+void keep_piece(Rank source, Bytes piece) {
+  std::vector<std::byte>& frame = pieces[source];
+  frame.insert(frame.end(), piece.begin(), piece.end());
+}
 
 class Dispatcher final : public port::Listener {
  public:
@@ -22,8 +29,8 @@ class Dispatcher final : public port::Listener {
     Bytes peek = payload;
     switch (take_frame<FrameKind>(peek)) {
       case FrameKind::kEager: {
-        const auto frame = take_frame<EagerFrame>(payload);
-        return receiver.on_notice({{frame.envelope, source}, std::ssize(payload), payload});
+        const auto envelope = take_frame<Envelope>(peek);
+        return receiver.on_notice({{envelope, source}, std::ssize(peek), peek});
       }
       case FrameKind::kOffer: {
         const auto frame = take_frame<OfferFrame>(payload);
@@ -49,13 +56,25 @@ class Dispatcher final : public port::Listener {
         const auto frame = take_frame<StreamFrame>(payload);
         return receiver.on_data(source, frame, payload);
       }
+      case FrameKind::kStop:
+        return sender.on_stop(take_frame<StreamFrame>(payload));
       case FrameKind::kWithdrawn:
         return receiver.on_withdrawn(take_frame<StreamFrame>(payload));
       case FrameKind::kEagerCredit:
       case FrameKind::kStreamCredit:
         return sender.on_credit(source, take_frame<StreamFrame>(payload));
+      case FrameKind::kWake:
+        return;
       case FrameKind::kAgreement:
-        return recovery::on_frame(source, payload);
+        return agreements::on_frame(source, payload);
+      case FrameKind::kSpares:
+        return on_spares_frame(source, payload);
+      case FrameKind::kPiece:
+        return keep_piece(source, peek);
+      case FrameKind::kLastPiece:
+        if (!pieces.contains(source)) return on_message(source, peek);
+        keep_piece(source, peek);
+        return on_message(source, pieces.extract(source).mapped());
     }
   }
 
@@ -67,7 +86,7 @@ class Dispatcher final : public port::Listener {
     }
     sender.on_news();
     receiver.on_news();
-    recovery::on_news();
+    agreements::on_news();
   }
 
   void on_batch_end() override {
@@ -87,6 +106,10 @@ Dispatcher dispatcher;
 }  // namespace
 
 void start() {
+  on_comm_end = [](const Comm& comm) {
+    receiver.close(comm.context, !comm.failed().empty());
+    agreements::retire(comm.context);
+  };
   create_predefined_comms();
   port::set_listener(dispatcher);
 }

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "mpi/core/group.hpp"
+#include "mpi/port/grants.hpp"
 #include "mpi/port/port.hpp"
-#include "mpi/rma/grants.hpp"
 
 namespace tidelock::mpi::message {
 
@@ -21,13 +21,16 @@ void finish();
 // Counts the port's news, so that a wait on many requests can tell when to look at them all again.
 inline std::uint64_t news_count = 0;
 
+inline void (*on_spares_frame)(Rank source, Bytes frame) = nullptr;
+
 namespace detail {
 inline std::vector<Rank> cut_off_ranks;
 }  // namespace detail
 
-// Begins a call that communicates. Unlike a failure, a cut may have healed since the last input.
+// Begins every call that communicates, other than on a window. Unlike a failure, a cut may have
+// healed since the last input.
 inline void begin_call() {
-  rma::await_grants();
+  port::await_grants();
   if (!detail::cut_off_ranks.empty()) port::poll();
 }
 

@@ -25,7 +25,7 @@ void Receiver::deliver(Receive& receive, const Notice& notice) {
   receive.route_ = notice.route;
   receive.message_bytes_ = notice.bytes;
   receive.expected_ = std::min(notice.bytes, receive.cursor_.remaining());
-  receive.status = status_of(notice.route.envelope, receive.expected_);
+  describe(receive.status, notice.route.envelope, receive.expected_);
   receive.expected_ -=
       static_cast<std::int64_t>(receive.cursor_.unpack(receive.buffer_, notice.early));
   repay(notice);
@@ -117,6 +117,10 @@ void Receiver::on_news() {
   for (Receive* receive : receives) {
     const Route& route = receive->route_;
     if (std::optional<Error> error = obstacle(route.envelope.context, route.peer)) {
+      // A lane can carry all the rest before the engine has brought the sender the news.
+      if (receive->id_ != 0 && error->error_class() == MPIX_ERR_REVOKED) {
+        send_frame(route.peer, StreamFrame{FrameKind::kStop, receive->id_});
+      }
       receive->abort(std::move(*error));
     }
   }

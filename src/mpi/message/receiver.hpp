@@ -6,12 +6,20 @@
 
 #include "mpi/message/frames.hpp"
 #include "mpi/message/matcher.hpp"
+#include "mpi/port/by_rank.hpp"
 
 namespace tidelock::mpi::message {
 
-inline MPI_Status status_of(const Envelope& envelope, std::int64_t bytes) {
-  MPI_Status status{envelope.source, static_cast<int>(envelope.tag), MPI_SUCCESS, {}};
+// Fills in an empty status.
+inline void describe(MPI_Status& status, const Envelope& envelope, std::int64_t bytes) {
+  status.MPI_SOURCE = envelope.source;
+  status.MPI_TAG = static_cast<int>(envelope.tag);
   set_status_bytes(status, bytes);
+}
+
+inline MPI_Status status_of(const Envelope& envelope, std::int64_t bytes) {
+  MPI_Status status = kEmptyStatus;
+  describe(status, envelope, bytes);
   return status;
 }
 
@@ -54,7 +62,7 @@ class Receiver {
   std::unordered_map<std::uint64_t, Receive*> streams_;  // by offer
   // By sender: an offer whose early bytes are still coming. Nothing can overtake it meanwhile.
   std::unordered_map<Rank, std::unique_ptr<Arrival>> incomplete_;
-  std::unordered_map<Rank, Debt> debts_;  // credit not yet returned
+  port::ByRank<Debt> debts_;  // credit not yet returned
   std::unordered_set<ContextId> closed_;
   std::unordered_set<ContextId> closed_to_collectives_;
 };

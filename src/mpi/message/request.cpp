@@ -8,9 +8,8 @@
 namespace tidelock::mpi {
 namespace {
 
-// Never destroyed, because ending a request can send messages.
-auto& requests =
-    *new HandleTable<MPI_Request, Request>(MPI_REQUEST_NULL, MPI_ERR_REQUEST, "request");
+using detail::requests;
+
 auto& orphans = *new std::vector<RequestPtr>;  // freed by the program before they were done
 
 void adopt(RequestPtr request) {
@@ -30,15 +29,13 @@ void Request::fail(Error error) {
   ++failures;
 }
 
-void Request::wait() {
-  port::wait_until([this] { return check(); });
-  if (error_) throw Error(*error_);
+void Request::wait_until_done() {
+  port::wait_until([this] { return check(); }, [this] { return awaited(); });
 }
 
-MPI_Request new_handle(RequestPtr request) { return requests.insert(std::move(request)); }
-
-Request* request_of(MPI_Request handle) {
-  return handle == MPI_REQUEST_NULL ? nullptr : &requests.get(handle);
+void Request::wait() {
+  wait_until_done();
+  if (error_) throw Error(*error_);
 }
 
 const RequestPtr& existing_request(MPI_Request handle) { return requests.share(handle); }
@@ -53,6 +50,8 @@ RequestPtr take_request(MPI_Request& handle) {
 void throw_on(const Request& request, Error error) {
   if (request.win != MPI_WIN_NULL) {
     error.on(request.win);
+  } else if (request.file != MPI_FILE_NULL) {
+    error.on(request.file);
   } else if (request.comm) {
     throw_on(*request.comm, std::move(error));
   }

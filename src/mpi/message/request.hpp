@@ -10,6 +10,7 @@
 #include "mpi/comm/comm.hpp"
 #include "mpi/core/error.hpp"
 #include "mpi/message/status.hpp"
+#include "mpi/port/waiting.hpp"
 
 namespace tidelock::mpi {
 
@@ -39,6 +40,10 @@ class Request {
   const Error* error() const { return error_.get(); }  // null unless it failed
   // Makes progress until it is done, and throws its error if it failed.
   void wait();
+  // The same, but leaves the error in the request.
+  void wait_until_done();
+  // While it is not done.
+  virtual port::Awaited awaited() const { return {}; }
 
   // MPI_Start on a persistent request, after reset().
   virtual void restart() {}
@@ -59,6 +64,7 @@ class Request {
   // Whose handler gets the error. Set one of them before new_handle().
   CommPtr comm;
   MPI_Win win = MPI_WIN_NULL;
+  MPI_File file = MPI_FILE_NULL;
   // Of a persistent request: set `persistent`, and clear `active` until the first MPI_Start.
   bool persistent = false;
   bool active = true;
@@ -73,11 +79,21 @@ class Request {
 
 using RequestPtr = std::shared_ptr<Request>;
 
+namespace detail {
+// Never destroyed, because ending a request can send messages.
+inline auto& requests =
+    *new HandleTable<MPI_Request, Request>(MPI_REQUEST_NULL, MPI_ERR_REQUEST, "request");
+}  // namespace detail
+
 // Gives a request to the program. One that is freed early is kept until it is done.
-MPI_Request new_handle(RequestPtr request);
+inline MPI_Request new_handle(RequestPtr request) {
+  return detail::requests.insert(std::move(request));
+}
 
 // Null for MPI_REQUEST_NULL. Throws MPI_ERR_REQUEST for a bad handle.
-Request* request_of(MPI_Request handle);
+inline Request* request_of(MPI_Request handle) {
+  return handle == MPI_REQUEST_NULL ? nullptr : &detail::requests.get(handle);
+}
 const RequestPtr& existing_request(MPI_Request handle);  // throws for MPI_REQUEST_NULL too
 // Ends a handle, and sets it to MPI_REQUEST_NULL.
 RequestPtr take_request(MPI_Request& handle);

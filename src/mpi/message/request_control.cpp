@@ -2,9 +2,9 @@
 #include <span>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/message/progress.hpp"
 #include "mpi/message/request.hpp"
 #include "mpi/port/port.hpp"
-#include "mpi/rma/grants.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -43,7 +43,7 @@ void Start(MPI_Request* handle) { Startall(1, handle); }
 
 void Startall(int count, MPI_Request* handles) {
   check_count(count);
-  rma::await_grants();
+  message::begin_call();
   port::poll();
   for (MPI_Request handle : std::span(handles, count)) {
     Request& request = *existing_request(handle);

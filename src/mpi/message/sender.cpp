@@ -6,25 +6,41 @@
 #include <algorithm>
 #include <vector>
 
+#include "mpi/message/receiver.hpp"
+
 namespace tidelock::mpi::message {
+
+bool Sender::send_whole(const Route& route, const void* buffer, Cursor& cursor) {
+  const std::int64_t bytes = cursor.remaining();
+  std::int64_t& credit = peers_[route.peer].eager_credit;
+  if (bytes > longest_payload(route.peer) || credit < eager_cost(bytes)) return false;
+  credit -= eager_cost(bytes);
+  send_frame(route.peer, FrameKind::kEager, sizeof(Envelope) + bytes, [&](MutableBytes out) {
+    new (out.data()) Envelope(route.envelope);
+    cursor.pack(buffer, out.subspan(sizeof(Envelope)));
+  });
+  return true;
+}
 
 void Sender::start(Send& send, Send::Mode mode) {
   const Route& route = send.route_;
-  const std::int64_t bytes = send.cursor_.remaining();
-  const bool lent = bytes > kLongestUnlent && send.type_->dense &&
-                    port::machine_of(route.peer) == port::machine_of(port::my_rank());
-  std::int64_t& credit = peers_[route.peer].eager_credit;
-  const bool eager =
-      mode == Send::Mode::kStandard && !lent && bytes <= kMaxEarly && credit >= eager_cost(bytes);
-  if (eager && bytes <= kMaxPayload) {
-    credit -= eager_cost(bytes);
-    send_frame(route.peer, EagerFrame{FrameKind::kEager, route.envelope}, bytes,
-               [&](MutableBytes out) { send.cursor_.pack(send.buffer_, out); });
+  if (mode == Send::Mode::kStandard && send_whole(route, send.buffer_, send.cursor_)) {
     return send.complete();
   }
+  const std::int64_t bytes = send.cursor_.remaining();
+  std::int64_t& credit = peers_[route.peer].eager_credit;
+  const bool affordable = mode == Send::Mode::kStandard && credit >= eager_cost(bytes);
+  const bool near = port::is_neighbour(route.peer);
+  const std::int64_t longest =
+      receiver.matcher().any_posted() ? kLongestShelvedIfBusy : kLongestShelved;
+  const bool shelved = near && route.peer != port::my_rank() && affordable && bytes <= longest &&
+                       port::shelf_has_room();
+  const bool lent = near && !shelved && bytes > kLongestUnlent && send.type_->dense;
+  const bool eager = shelved || (affordable && !lent && bytes <= kMaxEarly);
   // Where early bytes only save time, they leave half of the credit to eager messages.
-  const std::int64_t early =
-      eager || (!lent && credit >= kEagerCredit / 2) ? std::min(bytes, kMaxEarly) : 0;
+  const std::int64_t early = eager                                 ? bytes
+                             : !lent && credit >= kEagerCredit / 2 ? std::min(bytes, kMaxEarly)
+                                                                   : 0;
   if (early > 0) credit -= eager_cost(early);
   send.id_ = ++offers_made_ * port::world_size() + port::my_rank();
   offers_.emplace(send.id_, &send);
@@ -44,11 +60,14 @@ void Sender::cancel(Send& send) {
   port::wait_until([&] { return !send.cancelling_ || send.done(); });
 }
 
+void Sender::stop_streaming(Send& send) {
+  if (!send.is_linked()) return;
+  auto& accepted = peers_[send.route_.peer].accepted;
+  accepted.erase(accepted.iterator_to(send));
+}
+
 void Sender::forget(Send& send) {
-  if (send.is_linked()) {
-    auto& accepted = peers_[send.route_.peer].accepted;
-    accepted.erase(accepted.iterator_to(send));
-  }
+  stop_streaming(send);
   send.lender_.take_back();
   offers_.erase(std::exchange(send.id_, 0));
 }
@@ -78,6 +97,12 @@ void Sender::on_cancelled(const StreamFrame& frame) {
   finish(*offer->second);
 }
 
+void Sender::on_stop(const StreamFrame& frame) {
+  if (const auto offer = offers_.find(frame.id); offer != offers_.end()) {
+    stop_streaming(*offer->second);
+  }
+}
+
 void Sender::on_credit(Rank source, const StreamFrame& frame) {
   Peer& peer = peers_[source];
   (frame.kind == FrameKind::kEagerCredit ? peer.eager_credit : peer.stream_credit) += frame.bytes;
@@ -93,7 +118,7 @@ void Sender::stream(Peer& peer) {
 }
 
 std::int64_t Sender::send_piece(Send& send, FrameKind kind) {
-  const std::int64_t bytes = std::min(send.wanted_, kMaxPayload);
+  const std::int64_t bytes = std::min(send.wanted_, longest_payload(send.route_.peer));
   send_frame(send.route_.peer, StreamFrame{kind, send.id_, bytes}, bytes,
              [&](MutableBytes out) { send.cursor_.pack(send.buffer_, out); });
   send.wanted_ -= bytes;

@@ -7,17 +7,22 @@
 
 #include "mpi/message/frames.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/port/by_rank.hpp"
 
 namespace tidelock::mpi::message {
 
 class Sender {
  public:
+  // Sends a standard message as one frame, or returns false. Nothing may stand in its way.
+  bool send_whole(const Route& route, const void* buffer, Cursor& cursor);
   void start(Send& send, Send::Mode mode);
+  bool is_short_of_credit(Rank peer) { return peers_[peer].eager_credit < kEagerCredit * 3 / 4; }
   void cancel(Send& send);
   void forget(Send& send);
 
   void on_accept(Rank source, const StreamFrame& frame);
   void on_cancelled(const StreamFrame& frame);
+  void on_stop(const StreamFrame& frame);
   void on_credit(Rank source, const StreamFrame& frame);
   void on_news();
 
@@ -29,10 +34,11 @@ class Sender {
   };
 
   void stream(Peer& peer);
+  void stop_streaming(Send& send);
   static std::int64_t send_piece(Send& send, FrameKind kind);
   void finish(Send& send);
 
-  std::unordered_map<Rank, Peer> peers_;
+  port::ByRank<Peer> peers_;
   std::unordered_map<std::uint64_t, Send*> offers_;  // until their last byte has left
   std::unordered_set<std::uint64_t> withdrawn_;      // offers whose receiver may yet return
   std::uint64_t offers_made_ = 0;

@@ -18,6 +18,15 @@ void Get_count(const MPI_Status* status, MPI_Datatype datatype, MPI_Count* count
   }
 }
 
+void Get_elements(const MPI_Status* status, MPI_Datatype datatype, MPI_Count* count) {
+  *count = elements_in(any_datatype_of(datatype), status_bytes(deref(status, "status")));
+}
+
+void Status_set_elements(MPI_Status* status, MPI_Datatype datatype, MPI_Count count) {
+  check_count(count);
+  set_status_bytes(deref(status, "status"), bytes_in(any_datatype_of(datatype), count));
+}
+
 void Test_cancelled(const MPI_Status* status, int* flag) {
   *flag = status_cancelled(deref(status, "status"));
 }

@@ -38,6 +38,12 @@ std::optional<Error> wildcard_obstacle(const Comm& comm) {
   return std::nullopt;
 }
 
+port::Awaited awaited_on(const Route& route, port::Activity activity) {
+  if (route.peer == kAnyPeer) return {activity};
+  const bool collective = route.envelope.channel == Channel::kCollective;
+  return {collective ? port::Activity::kCollective : activity, {route.peer}};
+}
+
 void Transfer::abort(Error error) {
   if (done()) return;
   withdraw();
@@ -48,7 +54,7 @@ void Transfer::prepare(const Route& route, std::int64_t count, const Datatype& t
   reset();
   route_ = route;
   type_ = type.share();
-  cursor_ = Cursor(type, count);
+  std::construct_at(&cursor_, type, count);
 }
 
 void Send::start(const Route& route, const void* buffer, std::int64_t count, const Datatype& type,

@@ -43,6 +43,8 @@ std::optional<Error> obstacle(ContextId context, Rank peer);
 // The same for MPI_ANY_SOURCE, where a failed member counts until it is acknowledged.
 std::optional<Error> wildcard_obstacle(const Comm& comm);
 
+port::Awaited awaited_on(const Route& route, port::Activity activity);
+
 class Transfer : public Request {
  public:
   // Fails an unfinished transfer. Its buffer is never touched again.
@@ -68,6 +70,7 @@ class Send : public Transfer, public boost::intrusive::list_base_hook<> {
              Mode mode = Mode::kStandard);
   void start(const Route& route, Bytes bytes);
   void cancel() override;
+  port::Awaited awaited() const override { return awaited_on(route_, port::Activity::kSend); }
 
  private:
   friend class Sender;
@@ -84,6 +87,7 @@ struct Arrival;
 // `status` gives the number of bytes received. A longer message fails with MPI_ERR_TRUNCATE.
 class Receive : public Transfer {
  public:
+  Receive() {}  // NOLINT(modernize-use-equals-default): it would be cleared first, slowly
   ~Receive() override { Receive::withdraw(); }
 
   // With kAnyPeer, `comm` must be set.
@@ -93,6 +97,7 @@ class Receive : public Transfer {
   void start(const Arrival& arrival, void* buffer, std::int64_t count, const Datatype& type);
   void cancel() override;
   std::optional<Error> interruption() override;
+  port::Awaited awaited() const override { return awaited_on(route_, port::Activity::kReceive); }
 
  private:
   friend class Receiver;

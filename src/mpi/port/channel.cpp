@@ -2,20 +2,24 @@
 #include "mpi/port/channel.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
-#include <sys/eventfd.h>
 
 #include <cstdlib>
 
+#include "base/format.hpp"
+#include "base/pid_namespace.hpp"
 #include "mpi/port/lanes.hpp"
+#include "mpi/port/postcards.hpp"
 #include "mpi/port/singleton.hpp"
+#include "protocol/postcard/format.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
 
+bool writing_afar = false;
+
 int number_in(const char* variable) {
   const char* text = std::getenv(variable);
-  if (text == nullptr) throw std::runtime_error(fmt::format("{} is not set", variable));
+  if (text == nullptr) throw std::runtime_error(formatted("{} is not set", variable));
   return std::stoi(text);
 }
 
@@ -31,7 +35,18 @@ int descriptor_in(const char* variable) {
 template <class T>
 T* map_for_good(std::uint64_t offset, std::size_t bytes) {
   static auto& kept = *new std::vector<Mapping>;
-  return kept.emplace_back(channel.arena, offset, bytes).as<T>();
+  return kept.emplace_back(channel.arena, offset, bytes, Mapping::Use::kNeeded).as<T>();
+}
+
+wire::Attach identify() {
+  channel.shares_pids = pid_namespace() != 0 && pid_namespace() == channel.page->pid_namespace;
+  if (channel.shares_pids) return {getpid()};
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  lock.l_start = static_cast<off_t>(wire::mailbox_start(channel.index));
+  lock.l_len = 1;
+  checked(fcntl(channel.arena, F_SETLK, &lock), "locking the mailbox");
+  return {};
 }
 
 void note_once(bool& noted, wire::Milestone milestone) {
@@ -46,25 +61,27 @@ void attach() {
   channel.rank = number_in(wire::kRankVariable);
   channel.arena = descriptor_in(wire::kArenaVariable);
   channel.bell = descriptor_in(wire::kBellVariable);
+  channel.alarms = descriptor_in(wire::kAlarmsVariable);
   unsetenv(wire::kRankVariable);
 
-  const Mapping head(channel.arena, 0, sizeof(wire::MachinePage));
+  const Mapping head(channel.arena, 0, sizeof(wire::MachinePage), Mapping::Use::kNeeded);
   if (head.as<wire::MachinePage>()->version != wire::kArenaVersion) {
     throw std::runtime_error("this MPI library and mpiexec come from different Tidelock versions");
   }
   channel.page = map_for_good<wire::MachinePage>(
       0, wire::MachinePage::bytes_for(head.as<wire::MachinePage>()->ranks));
   channel.index = index_of(channel.rank);
-  channel.slice = wire::slice_start(channel.index);
-  channel.gates = map_for_good<wire::Gate>(wire::kGatesStart, wire::kGates * sizeof(wire::Gate));
-  auto* mailbox = map_for_good<wire::Mailbox>(channel.slice, sizeof(wire::Mailbox));
+  auto* mailbox =
+      map_for_good<wire::Mailbox>(wire::mailbox_start(channel.index), sizeof(wire::Mailbox));
   if (mailbox->outbox.published.load() != 0) {
-    throw std::runtime_error(fmt::format("rank {} has already run an MPI program", channel.rank));
+    throw std::runtime_error(formatted("rank {} has already run an MPI program", channel.rank));
   }
   channel.mailbox = mailbox;
+  channel.worker = &channel.page->workers[mailbox->worker];
   channel.outbox = wire::QueueWriter(&mailbox->outbox);
   channel.inbox = wire::QueueReader(&mailbox->inbox);
-  tell_engine(wire::Attach{getpid()});
+  postcards::start();
+  tell_engine(identify());
 }
 
 Rank my_rank() { return channel.rank; }
@@ -77,18 +94,10 @@ std::size_t index_of(Rank rank) {
   return std::count(machines, machines + rank, machines[rank]);
 }
 
-void ring() {
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  std::atomic<std::uint32_t>& asleep = channel.page->engine_asleep;
-  if (asleep.load(std::memory_order_relaxed) != 0 && asleep.exchange(0) != 0) {
-    eventfd_write(channel.bell, 1);
-  }
-}
-
 void call_engine() {
   channel.hurried = channel.outbox.position();
   channel.mailbox->urgent.store(++channel.calls, std::memory_order_release);
-  ring();
+  channel.worker->wake(channel.bell);
 }
 
 void hurry() {
@@ -96,15 +105,22 @@ void hurry() {
 }
 
 MutableBytes begin_message(Rank destination, std::size_t bytes) {
-  static_assert(kMaxMessageBytes <= wire::kMaxBodyBytes);
+  static_assert(kMaxMessageBytes + sizeof(protocol::postcard::Stamp) <= wire::kMaxBodyBytes);
+  writing_afar = !is_neighbour(destination);
+  if (writing_afar) return {postcards::begin(destination, bytes), bytes};
   const wire::Header header{static_cast<std::uint32_t>(bytes), wire::Kind::kMessage, channel.rank,
                             destination};
-  std::byte* body = lanes::begin(header);
+  std::byte* body = lanes::begin(destination, bytes);
   return {body != nullptr ? body : begin_record(header), bytes};
 }
 
 void end_message() {
-  if (lanes::end()) return;
+  if (writing_afar) return postcards::end();
+  if (!lanes::end()) end_letter();
+}
+
+void end_letter() {
+  channel.last_message_end = channel.outbox.position();
   channel.outbox.publish();
   hurry();
 }
@@ -112,6 +128,11 @@ void end_message() {
 void note_error_handler_set() {
   static bool noted = false;
   note_once(noted, wire::Milestone::kTolerant);
+}
+
+void note_window_handler_set() {
+  static bool noted = false;
+  note_once(noted, wire::Milestone::kWindowHandler);
 }
 
 void note_failure_noticed() {

@@ -10,17 +10,19 @@ namespace tidelock::mpi::port {
 
 struct Channel {
   Rank rank = 0;
-  bool launched = false;  // by mpiexec, which then speaks for the job
+  bool launched = false;     // by mpiexec, which then speaks for the job
+  bool shares_pids = false;  // with its engine
   int arena = -1;
   int bell = -1;
-  std::uint64_t slice = 0;  // where this rank's part of the arena starts
+  int alarms = -1;
   wire::MachinePage* page = nullptr;
   std::size_t index = 0;  // among its machine's ranks
-  wire::Gate* gates = nullptr;
   wire::Mailbox* mailbox = nullptr;
+  wire::WorkerState* worker = nullptr;
   wire::QueueWriter<> outbox;
   wire::QueueReader<> inbox;
-  std::uint64_t hurried = 0;  // the engine need not be called for what lies before this
+  std::uint64_t hurried = 0;           // the engine need not be called for what lies before this
+  std::uint64_t last_message_end = 0;  // in the outbox
   std::uint64_t calls = 0;
 };
 
@@ -33,13 +35,6 @@ void wait_for_space(std::size_t bytes);
 // Makes the engine read all that is published now, and not at its next tick.
 void hurry();
 void call_engine();
-// This rank has dealt with the unread records itself.
-inline void skip_outbox() {
-  channel.outbox.assume_read();
-  channel.hurried = channel.outbox.position();
-}
-// Wakes the engine if it sleeps.
-void ring();
 
 // Returns the space for the record's body. It never handles input.
 [[gnu::always_inline]] inline std::byte* begin_record(const wire::Header& header) {
@@ -50,11 +45,14 @@ void ring();
   return wire::start_record(channel.outbox.reserve(bytes), header);
 }
 
-inline void end_record(bool keep_back = false) {
+inline void end_record() {
   constexpr std::uint64_t kWorthSending = 64 * 1024;
   channel.outbox.publish();
-  if (channel.outbox.position() - channel.hurried >= kWorthSending && !keep_back) hurry();
+  if (channel.outbox.position() - channel.hurried >= kWorthSending) hurry();
 }
+
+// Ends a record that holds a message.
+void end_letter();
 
 template <wire::Plain Body>
 [[gnu::always_inline]] inline void post(Rank destination, const Body& body) {

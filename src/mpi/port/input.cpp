@@ -1,9 +1,9 @@
 // Reads the inbox, and waits for it.
-#include "base/patience.hpp"
 #include "mpi/port/lanes.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/news.hpp"
-#include "mpi/port/spare_core.hpp"
+#include "mpi/port/patience.hpp"
+#include "mpi/port/postcards.hpp"
 #include "mpi/port/threads.hpp"
 
 namespace tidelock::mpi::port {
@@ -13,8 +13,14 @@ using wire::Kind;
 using wire::Mailbox;
 
 constexpr Time kLongestSleep = 500ms;
+// A neighbour that did not see this rank announce its sleep has a store on its way, which takes a
+// few hundred nanoseconds. One that took longer than this would be noticed only after the sleep.
+constexpr Time kLongestStore = 10us;
+// A neighbour often answers within these, and reading the clock meanwhile would delay the rank.
+constexpr int kQuickLooks = 1000;
 
-std::atomic<std::uint64_t> local_completions = 0;
+// Counts batches of input and other completions, so that no thread waits for what another has done.
+std::atomic<std::uint64_t> events = 0;
 bool handling = false;
 bool all_finalized = false;
 std::uint64_t dones_awaited = 0;
@@ -25,6 +31,7 @@ void dispatch(const wire::Record& record) {
   const Kind kind = record.header.kind;
   if (kind == Kind::kMessage) {
     spread_news();
+    if (!is_neighbour(record.header.source)) return postcards::deliver(record);
     listeners.messages->on_message(record.header.source, record.body);
     lanes::note_detour(record.header.source);
   } else if (wire::is_reply(kind) || kind == Kind::kRevoked) {
@@ -33,9 +40,13 @@ void dispatch(const wire::Record& record) {
   } else if (kind == Kind::kDone) {
     done_errors[dones_received++ % done_errors.size()] =
         static_cast<int>(record.as<wire::Done>().value().error);
+  } else if (kind == Kind::kCheckpointResult) {
+    listeners.checkpoints(record);
   } else if (kind == Kind::kAllFinalized) {
     all_finalized = true;
   } else {
+    // Last words come before the news.
+    if (kind == Kind::kMachineChanged || kind == Kind::kRankFailed) postcards::deliver_all();
     hear(record);
     if (kind == Kind::kMachineChanged) spread_news();  // each change, since one may undo another
   }
@@ -50,19 +61,57 @@ void end_batch() {
   handling = false;
 }
 
+// Tells the rank's worker that it may have the core.
+struct Waiting {
+  Waiting() { channel.mailbox->waiters.fetch_add(1, std::memory_order_relaxed); }
+  ~Waiting() { channel.mailbox->waiters.fetch_sub(1, std::memory_order_relaxed); }
+};
+
 // Polls, and then sleeps, until `ready` or for kLongestSleep.
 template <class Ready>
-void rest_until(std::uint32_t reason, Ready ready) {
-  Patience patience(channel.page->temper);
-  while (!ready()) {
-    offer_core();
-    if (patience.linger()) continue;
-    std::atomic<std::uint32_t>& asleep = channel.mailbox->asleep;
-    const std::uint32_t expected = asleep.fetch_or(reason) | reason;
-    std::atomic_thread_fence(std::memory_order_seq_cst);
-    if (!ready()) futex_wait(asleep, expected, kLongestSleep);
-    return;
+void rest_until(std::uint32_t reason, Ready ready, Condition* condition = nullptr) {
+  const Waiting waiting;
+  const auto comes_within = [&](Time limit) {
+    for (Patience patience(limit); !ready();) {
+      if (!patience.linger()) return false;
+    }
+    return true;
+  };
+  if (comes_within(channel.page->pacing.poll_for)) return;
+  std::atomic<std::uint32_t>& asleep = channel.mailbox->asleep;
+  const std::uint32_t expected = asleep.fetch_or(reason) | reason;
+  if (condition != nullptr) condition->before_sleep();
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (comes_within(kLongestStore)) return;
+  std::optional<postcards::Alarm> alarm;
+  if (reason == Mailbox::kForInput) alarm.emplace();
+  futex_wait(asleep, expected, kLongestSleep);
+}
+
+// A rank that waits takes one datagram at a time, and so saves the look that would find no more.
+enum class Datagrams : std::uint8_t { kOne, kAll };
+
+bool handle_input(Datagrams datagrams) {
+  if (handling) return false;
+  const bool from_engine = channel.inbox.refresh();
+  const bool by_post = postcards::any_unread();
+  if (!lanes::any_unread() && !from_engine && !by_post) return false;
+  handling = true;
+  if (Entry::threaded) events.fetch_add(1);
+  lanes::deliver(*listeners.messages);
+  if (by_post) datagrams == Datagrams::kOne ? postcards::deliver_found() : postcards::deliver_all();
+  while (!channel.inbox.empty()) {
+    const wire::Record record = channel.inbox.front();
+    dispatch(record);
+    channel.inbox.pop(record);
+    channel.inbox.release();
   }
+  if (from_engine) {
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    if (channel.mailbox->backlog.load(std::memory_order_relaxed) != 0) call_engine();
+  }
+  end_batch();
+  return true;
 }
 
 }  // namespace
@@ -70,22 +119,10 @@ void rest_until(std::uint32_t reason, Ready ready) {
 void set_listener(Listener& listener) { listeners.messages = &listener; }
 void set_window_listener(WindowListener& listener) { listeners.windows = &listener; }
 
-bool poll() {
-  if (handling) return false;
-  const bool from_engine = channel.inbox.refresh();
-  if (!lanes::refresh() && !from_engine) return false;
-  handling = true;
-  lanes::deliver(*listeners.messages);
-  while (!channel.inbox.empty()) {
-    const wire::Record record = channel.inbox.front();
-    dispatch(record);
-    channel.inbox.pop(record);
-    channel.inbox.release();
-  }
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (channel.mailbox->backlog.load(std::memory_order_relaxed) != 0) ring();
-  end_batch();
-  return true;
+bool poll() { return handle_input(Datagrams::kAll); }
+
+void poll_engine() {
+  if (!handling && channel.inbox.refresh()) poll();
 }
 
 void news_made_here() {
@@ -95,31 +132,48 @@ void news_made_here() {
 }
 
 void poll_politely() {
-  if (poll() || (!channel.page->temper.crowded && !Entry::threaded)) return;
+  postcards::end_burst();
+  if (poll() || (!shares_core() && !Entry::threaded)) return;
   const Absence absence;
-  offer_core();
   sched_yield();
 }
 
-void wait() {
-  if (poll()) return;
-  const std::uint64_t read = channel.inbox.position() + lanes::bytes_read();
-  const std::uint64_t completions = local_completions.load(std::memory_order_relaxed);
+void see_messages_off() {
+  postcards::end_burst();
+  if (channel.page->pacing.crowded || channel.outbox.is_read_up_to(channel.last_message_end))
+    return;
+  if (channel.worker->is_awake()) sched_yield();
+}
+
+void wait(Condition* condition) {
+  postcards::begin_wait();
+  if (handle_input(Datagrams::kOne)) return;
+  const std::uint64_t read = channel.inbox.position();
+  const std::uint64_t seen = events.load(std::memory_order_relaxed);
+  const auto ready_here = [&] {
+    return (condition != nullptr && condition->holds()) || lanes::any_unread() ||
+           channel.mailbox->inbox.published.load(std::memory_order_relaxed) != read ||
+           events.load(std::memory_order_relaxed) != seen;
+  };
+  const auto ready = [&] {
+    const bool idle = condition == nullptr && !shares_core();
+    return ready_here() ||
+           postcards::any_unread(idle ? postcards::Look::kNow : postcards::Look::kIfDue);
+  };
   {
     const Absence absence;
-    rest_until(Mailbox::kForInput, [&] {
-      return channel.mailbox->inbox.published.load(std::memory_order_relaxed) +
-                     lanes::bytes_published() !=
-                 read ||
-             local_completions.load(std::memory_order_relaxed) != completions;
-    });
+    // A condition is the neighbours' doing, for which the worker is not needed.
+    const bool must_yield = condition != nullptr ? channel.page->pacing.crowded : shares_core();
+    int looks = must_yield ? 0 : kQuickLooks;
+    while (looks > 0 && !ready_here()) --looks;
+    if (looks == 0) rest_until(Mailbox::kForInput, ready, condition);
   }
-  poll();
+  handle_input(Datagrams::kOne);
 }
 
 void wake_threads() {
   if (!Entry::threaded) return;
-  local_completions.fetch_add(1);
+  events.fetch_add(1);
   channel.mailbox->wake(Mailbox::kForInput);
 }
 

@@ -8,6 +8,7 @@ namespace tidelock::mpi::port {
 struct Listeners {
   Listener* messages = nullptr;
   WindowListener* windows = nullptr;
+  void (*checkpoints)(const wire::Record& result) = nullptr;
 };
 
 inline Listeners listeners;

@@ -3,6 +3,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "mpi/port/bulletin.hpp"
 #include "mpi/port/listeners.hpp"
 
 namespace tidelock::mpi::port {
@@ -39,6 +40,13 @@ void hear_machine(const wire::MachineChanged& change) {
 }  // namespace
 
 void hear(const wire::Record& record) {
+  if (record.header.kind == wire::Kind::kRankNews) {
+    const auto news = record.as<wire::RankNews>().value();
+    note_version(news);
+    if (news.topic != wire::RankNews::kPaused) return;  // no business of ranks that are at work
+  } else if (record.header.kind == wire::Kind::kSilence) {
+    note_silence(record.as<wire::Silence>().value());
+  }
   heard.fresh = true;
   if (record.header.kind == wire::Kind::kRankFailed) {
     hear_failed(static_cast<Rank>(record.as<wire::RankFailed>().value().rank));
@@ -73,6 +81,11 @@ bool spread_news() {
     if (listeners.messages != nullptr) listeners.messages->on_news();
   }
   return true;
+}
+
+bool has_news() {
+  return heard.expelled || !heard.failed.empty() || !heard.machines.empty() ||
+         !heard.revoked.empty();
 }
 
 Standing standing_of(Rank rank) {

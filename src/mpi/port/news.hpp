@@ -10,6 +10,8 @@ struct Standing {
   std::uint32_t era = 0;
 };
 
+// False until anything at all has gone wrong.
+bool has_news();
 // Of the rank's machine.
 Standing standing_of(Rank rank);
 

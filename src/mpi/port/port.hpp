@@ -28,9 +28,18 @@ std::string machine_name();
 // have outstanding. A rank may send to itself.
 inline constexpr std::size_t kMaxMessageBytes = 64 * 1024 + 128;
 
+// A message of up to this size to a rank of the same machine waits on this rank's shelf, if there
+// is room, and is then much quicker.
+inline constexpr std::size_t kLongestInLane = 16 * 1024 + 128;
+bool is_neighbour(Rank rank);
+bool shelf_has_room();  // for a long series of them
+
 // Returns 8-byte aligned space to fill. Never calls the listener, so a listener may send.
 MutableBytes begin_message(Rank destination, std::size_t bytes);
 void end_message();
+// The engine sends them on this rank's core. So a blocking call ends with this, or they might lie
+// in the outbox while the program computes.
+void see_messages_off();
 
 class Listener {
  public:
@@ -48,11 +57,23 @@ void set_listener(Listener& listener);
 
 // Handles the input that has arrived. Returns whether there was any.
 bool poll();
+// The same, but only if the engine has sent something. Messages from neighbours may wait.
+void poll_engine();
 // For test and probe calls: polls, and lets others use the core if there was nothing.
 void poll_politely();
-// Handles input, after waiting up to half a second for some. Other threads may enter the library
-// meanwhile.
-void wait();
+// Something in shared memory that a rank may wait for. Neither method has the library lock.
+class Condition {
+ public:
+  virtual bool holds() const = 0;
+  // Asks for a message from whoever makes it hold.
+  virtual void before_sleep() = 0;
+
+ protected:
+  ~Condition() = default;
+};
+// Handles input, after waiting up to half a second for some, or for `condition`. Other threads may
+// enter the library meanwhile.
+void wait(Condition* condition = nullptr);
 // Makes other threads' wait() return, after this one completed something without input.
 void wake_threads();
 
@@ -74,8 +95,9 @@ void revoke(ContextId context);
 bool revoked(ContextId context);
 
 // What the job's fate and exit status depend on.
-void note_error_handler_set();  // the program chose a handler other than the fatal default
-void note_failure_noticed();    // the program got an MPIX_ error or called an MPIX_ function
+void note_error_handler_set();   // the program chose a handler other than the fatal default
+void note_window_handler_set();  // the same, for a window
+void note_failure_noticed();     // the program got an MPIX_ error or called an MPIX_ function
 
 // The library lock. Does nothing until enable_threads(), and nests, for callbacks.
 void enable_threads();

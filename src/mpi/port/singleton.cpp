@@ -2,7 +2,6 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -13,6 +12,7 @@
 #include <filesystem>
 
 #include "base/fd.hpp"
+#include "base/format.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
@@ -21,10 +21,14 @@ namespace fs = std::filesystem;
 
 // Going on would silently make several jobs of one rank each.
 void refuse_other_launchers() {
+  // Of the tasks of `srun --pty bash`, only the first has a terminal, and the rest end at once.
+  const char* task = std::getenv("SLURM_PROCID");
+  const bool shell = std::getenv("SLURM_PTY_PORT") != nullptr && task != nullptr && *task == '0';
+  if (shell) return;
   for (const char* name : {"SLURM_STEP_NUM_TASKS", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE"}) {
     const char* value = std::getenv(name);
     if (value == nullptr || std::strtol(value, nullptr, 10) <= 1) continue;
-    throw std::runtime_error(fmt::format(
+    throw std::runtime_error(formatted(
         "srun or another MPI's launcher started this as one of {0} tasks ({1}), and they cannot "
         "find each other. Use Tidelock's own `mpiexec -n {0} PROGRAM`, which also works inside a "
         "Slurm allocation",

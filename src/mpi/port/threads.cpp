@@ -8,7 +8,7 @@ namespace tidelock::mpi::port {
 namespace {
 
 std::mutex library;
-thread_local int depth = 0;
+[[gnu::tls_model("initial-exec")]] thread_local int depth = 0;
 
 }  // namespace
 

@@ -3,10 +3,10 @@
 #include <span>
 
 #include "mpi/binding/api.hpp"
-#include "mpi/comm/creation.hpp"
+#include "mpi/creation/creation.hpp"
+#include "mpi/message/progress.hpp"
+#include "mpi/message/revocation.hpp"
 #include "mpi/message/transfer.hpp"
-#include "mpi/recovery/revocation.hpp"
-#include "mpi/rma/grants.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -38,7 +38,7 @@ class FlagAgreement final : public Agreement {
  public:
   FlagAgreement(Comm& on, int* flag) : flag_(flag) {
     comm = on.shared_from_this();
-    rma::await_grants();
+    message::begin_call();
     const std::uint64_t cleared = static_cast<std::uint32_t>(~*flag);
     start(on, kRecoverySeries, on.everyone,
           {.flags = ~(cleared << (on.local_first() ? 0 : kHalf)),
@@ -66,7 +66,7 @@ class FlagAgreement final : public Agreement {
 class Shrink final : public PendingCreation {
  public:
   explicit Shrink(Comm& parent) : PendingCreation(parent) {
-    rma::await_grants();
+    message::begin_call();
     start(parent, kRecoverySeries, parent.everyone,
           {.failed = as_members(parent, parent.failed())});
   }
@@ -107,7 +107,7 @@ void Comm_iagree(MPI_Comm comm, int* flag, MPI_Request* request) {
 
 void Comm_shrink(MPI_Comm comm, MPI_Comm* newcomm) {
   Shrink shrink(informed(comm));
-  port::wait_until([&] { return shrink.done(); });
+  shrink.wait_until_done();
   shrink.on_free();
   *newcomm = shrink.error() == nullptr ? shrink.child->handle : MPI_COMM_NULL;
   shrink.wait();

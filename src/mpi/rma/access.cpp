@@ -7,13 +7,10 @@
 namespace tidelock::mpi::rma {
 namespace {
 
+using protocol::Failure;
+using protocol::OriginEpoch;
 using wire::Purpose;
-using wire::Ticket;
 
-// After the grant nothing is parked, so credit only bounds what engines buffer.
-constexpr Ticket kCredit = 2 << 20;
-constexpr Ticket kSyncEvery = 512 * 1024;
-constexpr Ticket kSyncBytes = wire::record_bytes(sizeof(wire::Sync));
 constexpr Time kNudgeEvery = 500ms;
 
 // An epoch's id is its Access's slot, plus a multiple of kSlots that this rank uses only once.
@@ -27,6 +24,13 @@ Registry& registry = *new Registry;
 std::uint64_t epochs_opened = 0;
 std::uint64_t revocations_heard = 0;
 
+// Unlike a thread's id, this is never used again.
+std::uint64_t this_thread() {
+  static std::uint64_t threads = 0;
+  [[gnu::tls_model("initial-exec")]] static thread_local std::uint64_t number = 0;
+  return number != 0 ? number : number = ++threads;
+}
+
 std::uint64_t take_slot(Access* access) {
   if (registry.free.empty()) {
     if (registry.slots.size() == kSlots) throw std::bad_alloc();
@@ -39,24 +43,30 @@ std::uint64_t take_slot(Access* access) {
   return slot;
 }
 
+int class_of(Failure failure) {
+  constexpr std::array kClasses{MPI_SUCCESS,        MPIX_ERR_PROC_FAILED,    MPIX_ERR_UNREACHABLE,
+                                MPIX_ERR_LOCK_LOST, MPIX_ERR_LOCK_RECLAIMED, MPIX_ERR_REVOKED};
+  return kClasses[static_cast<std::size_t>(failure)];
+}
+
 }  // namespace
 
 Access::Access(ContextId window, int target, Rank peer)
     : window(window),
       target(target),
       peer(peer),
-      far_(port::machine_of(peer) != port::machine_of(port::my_rank())),
-      id_(take_slot(this)) {}
+      epoch(window, port::machine_of(peer) != port::machine_of(port::my_rank())),
+      slot_(take_slot(this)) {}
 
 Access::~Access() {
   close();
-  registry.slots[id_ % kSlots] = nullptr;
-  registry.free.push_back(id_ % kSlots);
+  registry.slots[slot_] = nullptr;
+  registry.free.push_back(slot_);
 }
 
 Access* Access::of(wire::EpochId epoch) {
   Access* access = registry.slots[epoch % kSlots];
-  return access != nullptr && access->id_ == epoch && access->open_ ? access : nullptr;
+  return access != nullptr && access->id() == epoch && access->is_open() ? access : nullptr;
 }
 
 void Access::route(const wire::Record& record) {
@@ -66,95 +76,88 @@ void Access::route(const wire::Record& record) {
 
 void Access::route_news() {
   for (Access* access : registry.slots) {
-    if (access != nullptr && access->open_) access->on_news();
+    if (access == nullptr || !access->is_open()) continue;
+    if (const auto sync = access->epoch.hear(access->outlook())) port::post(access->peer, *sync);
+    access->settle_requests();
   }
 }
 
-int Access::obstacle(wire::Mode mode) const {
-  if (port::expelled()) return MPIX_ERR_UNREACHABLE;  // the target may well be alive
-  if (port::revoked(window)) return MPIX_ERR_REVOKED;
-  if (port::failed(peer)) return MPIX_ERR_PROC_FAILED;
-  const wire::Reach reach = port::standing_of(peer).reach;
-  const bool rides_out = mode == wire::Mode::kActive && reach == wire::Reach::kUnreachable;
-  return reach == wire::Reach::kLive || rides_out ? MPI_SUCCESS : MPIX_ERR_UNREACHABLE;
+protocol::Outlook Access::outlook() const {
+  if (!port::has_news()) return {};
+  const port::Standing standing = port::standing_of(peer);
+  return {port::expelled(), port::revoked(window), port::failed(peer), standing.reach,
+          standing.era};
+}
+
+int Access::obstacle(wire::Mode mode) const { return class_of(outlook().obstacle(mode)); }
+int Access::error() const { return class_of(epoch.failure()); }
+Error Access::told() { return describe(class_of(epoch.tell())); }
+bool Access::is_due(Purpose purpose) { return epoch.is_due(purpose, this_thread()); }
+
+int Access::hand_over_error() {
+  epoch.hand_over(this_thread());
+  if (epoch.rejected() == 0 && epoch.was_saved_before_failing()) return MPI_SUCCESS;
+  return !epoch.failed() && epoch.rejected() != 0 ? MPI_ERR_RMA_RANGE : error();
 }
 
 void Access::open(wire::Mode mode, bool direct) {
-  id_ = ++epochs_opened * kSlots + id_ % kSlots;
-  mode_ = mode;
-  era_ = port::standing_of(peer).era;
-  if (far_) opened_at_ = read_clock();
-  open_ = true;
-  direct_ = direct;
-  unconfirmed_ = unlocking_ = untold_silence_ = false;
-  unseen_ = counted = rejected_ = 0;
-  cut_.reset();
-  issued_ = wire::record_bytes(sizeof(wire::Lock));
-  asked_ = synced_ = acked_ = 0;
-  lock_position_ = port::channel.outbox.position();
-  holding_unaided_ = false;
-  ask_at_ = wire::kEagerCredit;
-  error_ = obstacle(mode);
-  at_target_ = error_ == MPI_SUCCESS;
-  if (at_target_) port::post(peer, wire::Lock{id_, window, seen, era_, mode, direct, far_});
+  epoch.open(++epochs_opened * kSlots + slot_, mode, direct, outlook());
+  if (is_far()) opened_at_ = read_clock();
+  if (gate && !epoch.failed() && (!epoch.locks() || gate->lock(epoch.lock(), last_record_))) {
+    return epoch.granted_in_gate();
+  }
+  announce();
 }
 
 void Access::close() {
-  if (!std::exchange(open_, false)) return;
-  used = false;
-  let_go_unaided();
-  if (std::exchange(at_target_, false)) {
-    port::post(peer, wire::Sync{id_, issued_, Purpose::kRelease});
-    port::hurry();
-  } else if (std::exchange(kept_, false)) {
-    port::post(peer, wire::Sync{id_, issued_, Purpose::kRelease});  // nobody waits for it
+  if (!is_open()) return;
+  if (gate) epoch.leave(gate->user());
+  tell_owner();
+  completions_.clear_and_dispose([&](Completion* other) {
+    if (epoch.failed()) {
+      other->result_ = describe(error());
+    } else if (epoch.rejected() != 0) {
+      other->result_ = rejection();
+    } else if (!epoch.has_acked(other->call_.ticket)) {
+      other->result_ = describe(MPI_ERR_RMA_SYNC);
+    }
+  });
+  const bool urgent = epoch.holds_up_others();
+  if (const auto release = epoch.close()) {
+    port::post(peer, *release);
+    last_record_ = port::channel.outbox.position();
+    if (urgent) port::hurry();
   }
-  if (!watchers_.empty() || !reads_.empty()) end(MPI_ERR_RMA_SYNC);
-}
-
-bool Access::hold_unaided() {
-  holding_unaided_ = shortcut && error_ == MPI_SUCCESS && shortcut->hold(lock_position_);
-  if (holding_unaided_) synced_ = acked_ = issued_;
-  return holding_unaided_;
-}
-
-bool Access::let_go_unaided() {
-  if (!std::exchange(holding_unaided_, false) || !shortcut->let_go(lock_position_)) return false;
-  at_target_ = false;
-  return true;
-}
-
-bool Access::run_unaided(Ticket unlock) {
-  const bool alone = port::channel.outbox.position() - lock_position_ == unlock - asked_;
-  if (!alone || error_ != MPI_SUCCESS || !shortcut->run(lock_position_, *this)) return false;
-  acked_ = unlock;
-  return true;
+  if (watchers_.empty() && reads_.empty()) return;
+  reads_.clear();
+  for (; !watchers_.empty(); watchers_.pop_front()) {
+    watchers_.front().request->fail(describe(MPI_ERR_RMA_SYNC));
+  }
 }
 
 void Access::earn(std::size_t bytes, std::size_t planned) {
-  // A long call asks for its grant first, so that the answer is back before the credit runs out.
-  const bool early = synced_ == 0 && issued_ + planned > wire::kEagerCredit;
-  if (early || issued_ - synced_ >= kSyncEvery) sync(Purpose::kProgress);
-  const auto limit = [&] { return granted() ? acked_ + kCredit : wire::kEagerCredit; };
-  if (issued_ + bytes > limit()) {
-    if (synced_ == acked_) sync(Purpose::kProgress);
-    await_that([&] { return issued_ + bytes <= limit() || error_ != MPI_SUCCESS; });
+  if (epoch.should_ask_for_credit(bytes, planned)) sync(Purpose::kProgress);
+  if (!epoch.has_credit(bytes)) {
+    await_that([&] {
+      // Another thread may have taken the credit that came.
+      if (epoch.should_ask_for_credit(bytes, planned)) sync(Purpose::kProgress), port::hurry();
+      return epoch.has_credit(bytes) || epoch.failed();
+    });
   }
   check();
-  ask_at_ = std::min(limit(), synced_ + kSyncEvery);
 }
 
-Ticket Access::sync(Purpose purpose) {
-  synced_ = issued_ += kSyncBytes;
-  unlocking_ |= purpose == Purpose::kUnlock;
-  if (error_ == MPI_SUCCESS) port::post(peer, wire::Sync{id_, synced_, purpose});
-  return synced_;
+void Access::sync(Purpose purpose) {
+  if (gate) announce();
+  if (const auto record = epoch.sync(purpose)) port::post(peer, *record);
 }
 
-void Access::watch(RequestPtr request) {
-  spend(0, 0, kSyncBytes);  // syncs are parked too
-  watchers_.push({sync(Purpose::kProgress), std::move(request)});
-  if (error_ != MPI_SUCCESS) end(error_);
+void Access::watch(RequestPtr request, std::uint64_t rejected) {
+  if (complete_in_gate(Purpose::kProgress)) return request->complete();
+  spend(0, 0, wire::record_bytes(sizeof(wire::Sync)));  // syncs are parked too
+  sync(Purpose::kProgress);
+  watchers_.push({epoch.call(Purpose::kProgress).ticket, rejected, std::move(request)});
+  settle_requests();
 }
 
 // A waiter has nothing in flight, so its engine would not otherwise notice a broken path.
@@ -165,122 +168,81 @@ void Access::nudge(Time& nudged) const {
   port::post(peer, wire::Nudge{});
 }
 
-std::optional<Error> Access::conclude(Ticket ticket, Purpose purpose) {
-  if (purpose == Purpose::kUnlock && acked_ >= ticket) {
-    at_target_ = false;
-    error_ = MPI_SUCCESS;  // whatever came after the unlock came too late to matter
-  }
-  if (error_ != MPI_SUCCESS) return told();
-  if (rejected_ != 0) return rejection();
-  if (purpose == Purpose::kFlush && unconfirmed_ && !confirm(ticket)) return told();
-  return std::nullopt;
+Access::Completion::Completion(Access& access, Purpose purpose) : access_(access) {
+  access.sync(purpose);
+  call_ = access.epoch.call(purpose);
+  access.completions_.push_back(*this);
 }
 
-void Access::complete(Purpose purpose) {
-  const Ticket ticket = sync(purpose);
-  await(ticket);
-  if (auto error = conclude(ticket, purpose)) throw *std::move(error);
+std::optional<Error> Access::Completion::conclude() {
+  using Verdict = OriginEpoch::Verdict;
+  if (!is_linked()) return result_;
+  const Verdict verdict = access_.epoch.conclude(call_, this_thread());
+  if (verdict == Verdict::kSuccess || (verdict == Verdict::kConfirm && confirm())) return {};
+  if (!is_linked()) return result_;
+  return verdict == Verdict::kRejected ? access_.rejection() : access_.told();
 }
 
-// The rank can be stopped anywhere, and its lock reclaimed, with the acknowledgment in its hand.
-// What decides is whether the Confirm was in the outbox when the engine took its cut.
-bool Access::confirm(Ticket ticket) {
-  unconfirmed_ = ticket != issued_;  // another thread has issued more
-  port::post(peer, wire::Confirm{id_, ticket});
+std::optional<Error> Access::Completion::conclude_among_all() {
+  auto error = conclude();
+  if (is_linked() && call_.purpose != Purpose::kProgress) access_.epoch.sweep(call_);
+  return error;
+}
+
+// The engine counts a revocation and then reads the outbox; this does the opposite.
+bool Access::Completion::confirm() {
+  port::post(access_.peer, access_.epoch.confirmation(call_));
   const std::uint64_t position = port::channel.outbox.position();
   std::atomic_thread_fence(std::memory_order_seq_cst);
   const std::uint64_t revocations = port::channel.mailbox->revocations.load();
-  if (revocations <= revocations_heard) return true;
   port::wait_until([&] { return revocations_heard >= revocations; });
-  return !cut_ || position <= *cut_;
+  return is_linked() && access_.epoch.confirmed(call_, position);
+}
+
+void Access::complete(Purpose purpose) {
+  Completion completion(*this, purpose);
+  completion.await();
+  auto error = completion.conclude();
+  if (!error) return;
+  if (purpose == Purpose::kFlush && completion.is_linked()) epoch.tell_rejections(this_thread());
+  throw *std::move(error);
 }
 
 void Access::on_reply(const wire::Record& record) {
   const wire::Kind kind = record.header.kind;
-  if (kind == wire::Kind::kRevoked) {
-    cut_ = record.as<wire::Revoked>().value().cut;
-    at_target_ = false;
-    return end(MPIX_ERR_LOCK_LOST);
+  if (kind == wire::Kind::kAck) {
+    epoch.hear(record.as<wire::Ack>().value());
+  } else if (kind == wire::Kind::kRevoked) {
+    epoch.hear(record.as<wire::Revoked>().value());
+  } else if (kind == wire::Kind::kOver) {
+    const auto over = record.as<wire::Over>().value();
+    epoch.hear(over);
+    if (over.ending == wire::Ending::kTargetFailed) port::hear_failed(peer);
+  } else if (!epoch.failed()) {
+    Bytes data = record.body;
+    const bool valid = wire::take<wire::Data>(data).value().valid != 0;
+    reads_.front().cursor.unpack(reads_.front().base, valid ? data : Bytes());
+    return reads_.pop_front();
   }
-  if (error_ != MPI_SUCCESS) return;
-  if (kind == wire::Kind::kAck) return on_ack(record.as<wire::Ack>().value());
-  if (kind == wire::Kind::kOver) return on_over(record.as<wire::Over>().value());
-  Bytes data = record.body;
-  const bool valid = wire::take<wire::Data>(data).value().valid != 0;
-  fetched(valid ? data : Bytes());
+  settle_requests();
 }
 
-void Access::fetched(Bytes packed) {
-  reads_.front().cursor.unpack(reads_.front().base, packed);
-  reads_.pop_front();
-}
-
-void Access::on_ack(const wire::Ack& ack) {
-  acked_ = ack.ticket;
-  rejected_ += ack.rejected;
-  kept_ = ack.kept != 0;
-  for (; !watchers_.empty() && watchers_.front().ticket <= acked_; watchers_.pop_front()) {
-    if (ack.rejected == 0) {
-      watchers_.front().request->complete();
+// After a failure, no reply touches the program's buffers.
+void Access::settle_requests() {
+  if (epoch.failed()) reads_.clear();
+  for (; !watchers_.empty() && epoch.has_reached(watchers_.front().ticket); watchers_.pop_front()) {
+    const Watcher& watcher = watchers_.front();
+    if (epoch.failed()) {
+      watcher.request->fail(told());
+    } else if (epoch.rejected() != watcher.rejected) {
+      watcher.request->fail(rejection());
     } else {
-      watchers_.front().request->fail(rejection());
+      watcher.request->complete();
     }
   }
 }
 
-void Access::on_over(const wire::Over& over) {
-  at_target_ = direct_ && over.ending == wire::Ending::kUnseenReport;
-  switch (over.ending) {
-    case wire::Ending::kTargetFailed:
-      port::hear_failed(peer);
-      return end(MPIX_ERR_PROC_FAILED);
-    case wire::Ending::kUnreachable:
-      return end(MPIX_ERR_UNREACHABLE);
-    case wire::Ending::kLockLost:
-      return end(MPIX_ERR_LOCK_LOST);
-    case wire::Ending::kUnseenReport:
-      unseen_ = over.newest;
-      return end(MPIX_ERR_LOCK_RECLAIMED);
-  }
-}
-
-void Access::on_news() {
-  const bool locks = mode_ != wire::Mode::kActive;
-  // If the silence came and went before the program looked, what it needs to know is the outcome.
-  if (untold_silence_ && (port::expelled() || obstacle(mode_) == MPI_SUCCESS)) {
-    error_ = MPIX_ERR_LOCK_LOST;
-  } else if (untold_silence_) {
-    error_ = obstacle(mode_);
-  }
-  if (error_ != MPI_SUCCESS) return;
-  // An unlock that has left may have been applied, and then no lock was reclaimed.
-  const bool unanswered = locks && far_ && unlocking_ && acked_ < synced_;
-  if (locks && port::expelled()) return end(unanswered ? MPIX_ERR_UNREACHABLE : MPIX_ERR_LOCK_LOST);
-  const int error_class = obstacle(mode_);
-  const bool abandoned = locks && era_ != port::standing_of(peer).era;
-  // An abandoned epoch must be reclaimed, with a report, and not released.
-  if (abandoned || error_class == MPIX_ERR_PROC_FAILED) at_target_ = false;
-  if (abandoned && unanswered) port::post(peer, wire::Sync{id_, issued_, Purpose::kAbandon});
-  untold_silence_ = abandoned && !unlocking_;
-  if (error_class != MPI_SUCCESS) return end(error_class);
-  if (abandoned) end(MPIX_ERR_UNREACHABLE);
-}
-
-// No reply touches the program's buffers after this.
-void Access::end(int error_class) {
-  if (error_ == MPI_SUCCESS) error_ = error_class;
-  reads_.clear();
-  for (; !watchers_.empty(); watchers_.pop_front()) watchers_.front().request->fail(told());
-}
-
-Error Access::told() {
-  untold_silence_ = false;
-  seen = std::max(seen, unseen_);
-  return describe(error_);
-}
-
-Error Access::rejection() {
-  rejected_ = 0;
+Error Access::rejection() const {
   return {MPI_ERR_RMA_RANGE, "an operation reached outside the memory that rank {} exposes",
           target};
 }

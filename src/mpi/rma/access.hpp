@@ -1,12 +1,18 @@
-// This rank's dealings with one target of one window: its epoch there, as the origin sees it.
+// This rank's dealings with one target of one window. It hosts the protocol's OriginEpoch: it sends
+// that one's records or uses the target's gate, waits, and turns the outcome into MPI's terms.
 #pragma once
+
+#include <boost/intrusive/list.hpp>
 
 #include "base/clock.hpp"
 #include "base/fifo.hpp"
 #include "mpi/datatype/cursor.hpp"
 #include "mpi/message/request.hpp"
-#include "mpi/port/channel.hpp"
-#include "mpi/rma/shortcut.hpp"
+#include "mpi/port/watch.hpp"
+#include "mpi/rma/local_gate.hpp"
+#include "protocol/origin/origin_epoch.hpp"
+#include "protocol/timing.hpp"
+#include "wire/ranges.hpp"
 
 namespace tidelock::mpi::rma {
 
@@ -14,7 +20,7 @@ struct CountedReport {
   wire::ReportId id = 0;
   Rank origin = 0;
   int cause = 0;
-  std::vector<wire::Range> ranges;
+  wire::RangeList ranges;
 };
 
 // Where the bytes of one Data record go.
@@ -24,8 +30,30 @@ struct Destination {
   Cursor cursor;
 };
 
-class Access final : Shortcut::Reader {
+class Access {
  public:
+  // One call's wait for a sync. It gets its result even if another thread ends the epoch.
+  class Completion : public boost::intrusive::list_base_hook<
+                         boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    Completion(Access& access, wire::Purpose purpose);
+    void await() {
+      access_.await_that([&] { return !is_linked() || access_.epoch.has_reached(call_.ticket); });
+    }
+    // After await().
+    std::optional<Error> conclude();
+    // The same, for a call that completes all targets.
+    std::optional<Error> conclude_among_all();
+
+   private:
+    friend Access;
+    bool confirm();
+
+    Access& access_;
+    protocol::OriginEpoch::Call call_;
+    std::optional<Error> result_;  // once the epoch is closed
+  };
+
   Access(ContextId window, int target, Rank peer);
   ~Access();
   Access(const Access&) = delete;
@@ -37,132 +65,120 @@ class Access final : Shortcut::Reader {
   static void route(const wire::Record& record);
   static void route_news();
 
-  // Asks for the lock, without hurry. The epoch is over at once if the target cannot be used.
+  // Takes the lock in the gate, or else asks for it without hurry.
   void open(wire::Mode mode, bool direct);
   // Leaves the epoch, and keeps its error. Tells the target, unless an unlock or an error has.
   void close();
-  bool is_open() const { return open_; }
-  wire::EpochId id() const { return id_; }
-  wire::Mode mode() const { return mode_; }
-  bool granted() const { return acked_ > 0; }
-  bool quiet() const { return acked_ == issued_; }
+  bool is_open() const { return epoch.is_open(); }
+  wire::EpochId id() const { return epoch.id(); }
+  wire::Mode mode() const { return epoch.lock().mode; }
+  bool is_far() const { return epoch.lock().far != 0; }
 
   // The class of the error that ended the epoch, or MPI_SUCCESS.
-  int error() const { return error_; }
-  void forget_error() { error_ = MPI_SUCCESS; }
+  int error() const;
+  // The same, or else the class of a rejected operation. The calling thread has then had it.
+  int hand_over_error();
   void check() {
-    if (error_ != MPI_SUCCESS) [[unlikely]] {
+    if (epoch.failed()) [[unlikely]] {
       throw told();
     }
   }
   // The error, for the program, which has then been told of the report that caused it.
   Error told();
+  // Returns the class of the error that a new epoch would meet at once.
+  int obstacle(wire::Mode mode) const;
+  Error describe(int error_class) const;
 
+  // Must come before any record of the epoch is sent.
+  void announce() {
+    if (const auto lock = epoch.announce(gate.has_value())) port::post(peer, *lock);
+  }
   // Waits until a record may be sent that asks for `asked` bytes, and counts both. The call has
   // `later` bytes to go after that.
   void spend(std::size_t record, std::size_t asked, std::size_t later) {
+    if (gate) announce();
     const std::size_t bytes = record + asked;
-    const std::size_t planned = bytes + later;
-    if (issued_ + planned > ask_at_) [[unlikely]] {
-      earn(bytes, planned);
+    if (!epoch.has_ample_credit(bytes + later)) [[unlikely]] {
+      earn(bytes, bytes + later);
     }
-    issued_ += bytes;
-    asked_ += asked;
+    epoch.spend(bytes);
   }
-  void wrote() { unconfirmed_ = true; }
   void expect(Destination destination) { reads_.push(std::move(destination)); }
-  // Completes the request once all that was issued so far has been applied.
-  void watch(RequestPtr request);
+  // Completes the request once all that was issued so far has been applied. It fails if there are
+  // more rejections by then than the `rejected` from before its operation.
+  void watch(RequestPtr request, std::uint64_t rejected);
+
+  // Whether the next operation may be tried in the gate.
+  bool may_use_gate() { return gate && epoch.may_use_gate() && gate->reaches_window(); }
+  void wrote_in_gate() { epoch.wrote(), owner_untold_ = true; }
+  // Completes the epoch's operations without the engine, if it can. The caller has polled.
+  bool complete_in_gate(wire::Purpose purpose) {
+    const bool completed = gate && epoch.complete_in(gate->user(), purpose);
+    tell_owner();
+    return completed;
+  }
 
   // Sends a sync, without hurry, unless the epoch is over.
-  wire::Ticket sync(wire::Purpose purpose);
-  // Returns once the sync is acknowledged or the epoch is over.
-  void await(wire::Ticket ticket) {
-    await_that([&] { return acked_ >= ticket || error_ != MPI_SUCCESS; });
-  }
+  void sync(wire::Purpose purpose);
+  // Sends one, and returns once it is acknowledged or the epoch is over.
+  void reach(wire::Purpose purpose) { Completion(*this, purpose).await(); }
+  // Completes this target's operations, and throws their error. An unlock needs close() as well.
+  void complete(wire::Purpose purpose);
   template <class Done>
   void await_that(Done done) {
     port::hurry();
     if (!done()) port::wait();
     for (Time nudged{}; !done(); port::wait()) nudge(nudged);
   }
-  // After await(): the sync's error, if any. Success of a flush is final, and its writes are saved.
-  std::optional<Error> conclude(wire::Ticket ticket, wire::Purpose purpose);
-  // Each tries to do without the engine, and returns whether it did.
-  bool hold_unaided();
-  bool let_go_unaided();
-  bool run_unaided(wire::Ticket unlock);
-  bool may_run_unaided() const { return shortcut && shortcut->can_run() && synced_ == 0; }
+  bool is_due(wire::Purpose purpose);
 
   // Whether its machine may have slept through an expulsion since the epoch began. The unlock of
   // such an epoch waits for a sign of life, so that a lost lock is known to have been reclaimed.
-  bool is_old() const { return far_ && read_clock() - opened_at_ >= kOld; }
-
-  // All three steps. Throws the error.
-  void complete(wire::Purpose purpose);
-
-  // Returns the class of the error that a new epoch would meet at once.
-  int obstacle(wire::Mode mode) const;
-  Error describe(int error_class) const;
+  bool is_old() const { return is_far() && read_clock() - opened_at_ >= timing::kOldEpoch; }
 
   const ContextId window;
   const int target;
   const Rank peer;
 
-  bool used = false;  // since the last flush_all
-  wire::ReportId seen = 0;
-  wire::ReportId counted = 0;  // in this epoch
+  protocol::OriginEpoch epoch;
+  std::optional<LocalGate> gate;
+  bool gate_sought = false;
   std::vector<CountedReport> reports;
   std::optional<wire::Geometry> geometry;
-  std::optional<Shortcut> shortcut;
-  bool shortcut_sought = false;
 
  private:
-  static constexpr Time kOld = 3s;  // less than the least --expel-after
-
   struct Watcher {
     wire::Ticket ticket;
+    std::uint64_t rejected;
     RequestPtr request;
   };
 
+  // Ends the target's MPIX_Win_await, if this rank may have written without the engine.
+  void tell_owner() {
+    if (epoch.lock().direct != 0 && peer != port::channel.rank) {
+      std::atomic_thread_fence(std::memory_order_seq_cst);  // leaving a gate has done this already
+    } else if (!owner_untold_) {
+      return;
+    }
+    owner_untold_ = false;
+    if (owner_ == nullptr) owner_ = &port::mailbox_of(peer);
+    owner_->written_and_fenced(window);
+  }
+  protocol::Outlook outlook() const;
   void earn(std::size_t bytes, std::size_t planned);
   void nudge(Time& nudged) const;
-  bool confirm(wire::Ticket ticket);
   void on_reply(const wire::Record& record);
-  void on_news();
-  void fetched(Bytes packed) override;
-  void on_ack(const wire::Ack& ack);
-  void on_over(const wire::Over& over);
-  void end(int error_class);
-  Error rejection();
+  void settle_requests();
+  Error rejection() const;
 
-  const bool far_;
+  const std::uint64_t slot_;
   Time opened_at_{};
-  wire::EpochId id_;
-  wire::Mode mode_{};
-  std::uint32_t era_ = 0;
-  bool open_ = false;
-  bool direct_ = false;
-  bool at_target_ = false;  // the target may still have the epoch, and nothing will end it there
-  bool unconfirmed_ = false;
-  bool unlocking_ = false;
-  bool kept_ = false;  // the target has the unlocked epoch, and waits for its release
-  bool untold_silence_ = false;
-  int error_ = MPI_SUCCESS;
-  wire::ReportId unseen_ = 0;
-  std::uint64_t rejected_ = 0;
-  std::optional<std::uint64_t> cut_;  // of a revocation
-
-  std::uint64_t lock_position_ = 0;  // in the outbox
-  bool holding_unaided_ = false;
-
-  wire::Ticket asked_ = 0;  // the part of issued_ that comes back
-  wire::Ticket issued_ = 0;
-  wire::Ticket synced_ = 0;
-  wire::Ticket acked_ = 0;
-  wire::Ticket ask_at_ = 0;  // up to here, spending needs no thought
+  wire::Mailbox* owner_ = nullptr;  // the target's
+  bool owner_untold_ = false;       // of a write in the gate
+  std::uint64_t last_record_ = 0;   // of an epoch that the engine may still have, in the outbox
   Fifo<Destination> reads_;
   Fifo<Watcher> watchers_;
+  boost::intrusive::list<Completion, boost::intrusive::constant_time_size<false>> completions_;
 };
 
 }  // namespace tidelock::mpi::rma

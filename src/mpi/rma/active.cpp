@@ -39,12 +39,13 @@ void expect(const Window& window, const Group& group, std::uint64_t tag,
 template <class Transfers>
 void await_all(Transfers& transfers, std::optional<Error>& first) {
   for (auto& transfer : transfers) {
-    port::wait_until([&] { return transfer.done(); });
+    transfer.wait_until_done();
     if (!first && transfer.error() != nullptr) first = *transfer.error();
   }
 }
 
 std::optional<Error> end_access(Window& window) {
+  port::poll();
   auto error = complete_all(window.opened, wire::Purpose::kUnlock);
   window.close_all();
   return error;

@@ -1,21 +1,13 @@
-// Makes a lazy MPI_Win_lock look as if it had blocked.
+// The windows' side of port/grants.hpp.
 #pragma once
 
-#include <cstdint>
+#include "mpi/port/grants.hpp"
 
 namespace tidelock::mpi::rma {
 
-// The epoch of this thread's last lock, until the thread has waited for its grant. Otherwise 0.
-[[gnu::tls_model("initial-exec")]] inline thread_local std::uint64_t ungranted_epoch = 0;
+using port::await_grants;
+using port::ungranted_epoch;
 
 void await_pending_grant();
-
-// Waits until this thread's last lock is granted or has failed, unless that lock opened `except`.
-// A failure is kept for its epoch.
-inline void await_grants(std::uint64_t except = 0) {
-  if (ungranted_epoch != 0 && ungranted_epoch != except) [[unlikely]] {
-    await_pending_grant();
-  }
-}
 
 }  // namespace tidelock::mpi::rma

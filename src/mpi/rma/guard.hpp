@@ -1,29 +1,34 @@
-// Stores that happen only while a gate is this rank's and unfenced, wherever the rank is stopped.
+// Stores that happen only while this rank is inside a gate and unfenced, wherever it is stopped.
 //
 // Each is a restartable sequence: the check and the stores are one stretch of code that the kernel
-// restarts from the check if the thread leaves its core. Each returns false if the check fails.
+// restarts from the check if the thread leaves its core.
 #pragma once
 
-#include "data/run.hpp"
+#include "data/wide_copy.hpp"
 #include "wire/gate.hpp"
 
 namespace tidelock::mpi::rma {
 
-class Guard {
- public:
-  static bool available();
+// The thread's place for naming its sequence to the kernel.
+struct SequenceArea;
+[[gnu::tls_model("initial-exec")]] inline thread_local SequenceArea* sequence_area = nullptr;
+bool find_sequence_area();
 
-  Guard(const wire::Gate& gate, std::uint64_t mine) : word_(&gate.word), mine_(mine) {}
+// Whether the calling thread can make them.
+inline bool can_guard() { return sequence_area != nullptr || find_sequence_area(); }
 
-  // As tidelock::scatter. Some blocks may have been written even if it fails.
-  bool scatter(std::byte* base, const Run& run, const std::byte* packed) const;
-  bool store(std::atomic<std::uint64_t>& place, std::uint64_t value) const;
-  bool compare_and_swap(std::atomic<std::uint64_t>& place, std::uint64_t from,
-                        std::uint64_t to) const;
+// Both store only while the gate's word is `permit`, wanted or not. Otherwise they stop part of the
+// way, and return false.
 
- private:
-  const std::atomic<std::uint64_t>* word_;
-  std::uint64_t mine_;
-};
+// As tidelock::scatter, after giving the Stage this progress.
+bool guarded_scatter(const wire::Gate& gate, std::uint64_t permit, wire::Stage::Progress progress,
+                     std::byte* base, const Run& run, const std::byte* packed);
+
+// Copies a piece that is one block. Each step goes from registers to the Stage and then to the
+// window, so the source is read once and the Stage takes up almost no cache.
+bool guarded_stream(const wire::Gate& gate, std::uint64_t permit, std::byte* to,
+                    const std::byte* from, std::int64_t length);
+inline constexpr std::int64_t kStreamStep = 512;
+inline bool can_stream(std::int64_t length) { return length >= kStreamStep && kWidestMove >= 32; }
 
 }  // namespace tidelock::mpi::rma

@@ -3,19 +3,20 @@
 
 #include <climits>
 
+#include "base/memory_limits.hpp"
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/collective.hpp"
-#include "mpi/recovery/agreement.hpp"
-#include "mpi/rma/adoption.hpp"
+#include "mpi/creation/creation.hpp"
+#include "mpi/memory/adoption.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/queries.hpp"
-#include "mpi/rma/window.hpp"
+#include "mpi/rma/segments.hpp"
 
 namespace tidelock::mpi::rma {
 namespace {
 
 // Gives the window its memory. It may be collective, so it runs even after a local error.
-using Furnish = std::function<void(Window&)>;
+using Furnish = std::function<void(Window&, std::size_t alignment)>;
 
 struct Tally {
   Extremes extremes;
@@ -32,18 +33,33 @@ Tally combine(const Tally& lower, const Tally& higher) {
   return both;
 }
 
+// Returns an errno value.
+int offer(const Window& window, wire::Backing backing, std::uint64_t place) {
+  port::tell_engine(wire::Expose{window.comm->context, backing, place, window.size, window.unit});
+  return port::await_done();
+}
+
+int offer_memory(const Window& window) {
+  auto offset = window.size == 0 ? 0 : memory::Block::find(window.base, window.size);
+  if (!offset) offset = memory::adopt(window.base, window.size);
+  memory::pin(window.comm->context, window.base, window.size);
+  return offset ? offer(window, wire::Backing::kArena, *offset)
+                : offer(window, wire::Backing::kProcess, value_of(window.base));
+}
+
 void expose(const Window& window) {
-  auto offset = Block::find(window.base, window.size);
-  if (!offset) offset = adopt(window.base, window.size);
-  pin(window.comm->context, window.base, window.size);
-  port::tell_engine(wire::Expose{window.comm->context,
-                                 offset ? wire::Backing::kArena : wire::Backing::kProcess,
-                                 offset.value_or(value_of(window.base)), window.size, window.unit});
-  const int error = port::await_done();
+  const int error = window.regions
+                        ? offer(window, wire::Backing::kDynamic, window.regions->log_offset())
+                        : offer_memory(window);
   if (error == 0) return;
-  throw Error(error == ENOMEM   ? MPI_ERR_NO_MEM
-              : error == EFAULT ? MPI_ERR_BASE
-                                : MPI_ERR_OTHER,
+  if (error == EPERM || error == ENOSYS) {
+    throw Error(MPI_ERR_OTHER,
+                "this window needs process_vm_writev, which kernel.yama.ptrace_scope, a seccomp "
+                "filter or a set-user-ID program denies the engine. Windows from MPI_Win_allocate, "
+                "or on memory from MPI_Alloc_mem, do not{}",
+                memory_limits());
+  }
+  throw Error(error == EFAULT ? MPI_ERR_BASE : MPI_ERR_OTHER,
               "the engine cannot reach the {} bytes at {}: {}", window.size, window.base,
               std::strerror(error));
 }
@@ -52,7 +68,7 @@ void expose(const Window& window) {
 void withdraw(const Window& window) {
   port::tell_engine(wire::Withdraw{window.comm->context});
   port::await_done();
-  unpin(window.comm->context);
+  memory::unpin(window.comm->context);
 }
 
 // Every survivor gets a window, or every survivor gets an error, whoever's fault it was.
@@ -67,8 +83,8 @@ void settle(Window& window, std::optional<Error> error) {
     const Ballot outcome = agree(comm, error ? 0 : 1);
     if (outcome.flags != 0 && outcome.failed.empty()) return;
     if (tally.error_class != MPI_SUCCESS) {
-      throw Error(static_cast<int>(tally.error_class), "rank {} could not create its part",
-                  tally.culprit);
+      throw Error(static_cast<int>(tally.error_class), "rank {} could not create its part{}",
+                  tally.culprit, tally.error_class == MPI_ERR_NO_MEM ? memory_limits() : "");
     }
     throw Error(MPIX_ERR_PROC_FAILED, "a rank failed while the window was being created");
   });
@@ -85,6 +101,7 @@ Window& create(int flavor, MPI_Aint size, MPI_Aint unit, MPI_Info info, MPI_Comm
   listen();
   auto window = std::make_shared<Window>();
   window->flavor = flavor;
+  std::size_t alignment = 1;
   std::optional<Error> error;
   attempt(error, [&] {
     if (size < 0) throw Error(MPI_ERR_SIZE, "window size {} is negative", size);
@@ -92,52 +109,16 @@ Window& create(int flavor, MPI_Aint size, MPI_Aint unit, MPI_Info info, MPI_Comm
       throw Error(MPI_ERR_DISP, "displacement unit {} is not a positive int", unit);
     }
     adopt_hints(*window, info_of(info));
+    alignment = memory::alignment_in(info_of(info));
     window->size = size;
     window->unit = static_cast<int>(unit);
   });
   window->comm = duplicate(parent);
-  attempt(error, [&] { furnish(*window); });
+  attempt(error, [&] { furnish(*window, alignment); });
   if (!error) attempt(error, [&] { expose(*window); });
   settle(*window, std::move(error));
   *handle = window->handle = windows.insert(window);
   return *window;
-}
-
-void share_memory(Window& window) {
-  Comm& comm = *window.comm;
-  for (int rank = 0; rank < comm.size(); ++rank) {
-    if (port::machine_of(comm.group->world_rank(rank)) != port::machine_of(port::my_rank())) {
-      throw Error(MPI_ERR_RMA_SHARED, "rank {} is on another machine", rank);
-    }
-  }
-  window.segments =
-      collective::allgather_value(comm, Segment{0, window.size, window.unit}, comm.size());
-  std::int64_t total = 0;
-  for (Segment& segment : window.segments) {
-    segment.offset = total;
-    if (__builtin_add_overflow(total, segment.size, &total)) total = INT64_MAX;
-  }
-  std::uint64_t offset = 0;
-  std::optional<Error> error;
-  if (comm.rank() == 0) {
-    attempt(error, [&] { offset = Block::reserve(total, Block::Owner::kAllWhoMapIt); });
-  }
-  offset = collective::bcast_value(comm, offset, 0);
-  if (offset == 0) throw Error(MPI_ERR_NO_MEM, "{} bytes of shared memory cannot be had", total);
-  const Block& block = window.block.emplace(offset, total, Block::Owner::kAllWhoMapIt);
-  window.base = byte_at(block.data(), window.segments[comm.rank()].offset);
-}
-
-void change_region(MPI_Win win, const void* base, MPI_Aint size, int error_class, const char* why) {
-  const Window& window = windows.get(win);
-  if (window.flavor != MPI_WIN_FLAVOR_DYNAMIC) {
-    throw Error(MPI_ERR_RMA_FLAVOR, "the window is not from MPI_Win_create_dynamic");
-  }
-  port::tell_engine(
-      wire::Region{window.comm->context, static_cast<std::int64_t>(value_of(base)), size});
-  if (port::await_done() != 0) throw Error(error_class, "the memory at {} {}", base, why);
-  if (size < 0) return unpin(window.comm->context, base);
-  pin(window.comm->context, base, size);
 }
 
 // After a failure a program may have no way to end its epochs properly.
@@ -160,14 +141,13 @@ using namespace mpi::rma;  // NOLINT(google-build-using-namespace)
 void Win_create(void* base, MPI_Aint size, MPI_Aint disp_unit, MPI_Info info, MPI_Comm comm,
                 MPI_Win* win) {
   create(MPI_WIN_FLAVOR_CREATE, size, disp_unit, info, comm, win,
-         [&](Window& window) { window.base = base; });
+         [&](Window& window, std::size_t) { window.base = base; });
 }
 
 void Win_allocate(MPI_Aint size, MPI_Aint disp_unit, MPI_Info info, MPI_Comm comm, void* baseptr,
                   MPI_Win* win) {
-  const auto allocate = [](Window& window) {
-    const std::uint64_t offset = Block::reserve(window.size, Block::Owner::kThisRank);
-    window.base = window.block.emplace(offset, window.size, Block::Owner::kThisRank).data();
+  const auto allocate = [](Window& window, std::size_t alignment) {
+    window.base = window.block.emplace(window.size, alignment).data();
   };
   *static_cast<void**>(baseptr) =
       create(MPI_WIN_FLAVOR_ALLOCATE, size, disp_unit, info, comm, win, allocate).base;
@@ -180,16 +160,8 @@ void Win_allocate_shared(MPI_Aint size, MPI_Aint disp_unit, MPI_Info info, MPI_C
 }
 
 void Win_create_dynamic(MPI_Info info, MPI_Comm comm, MPI_Win* win) {
-  create(MPI_WIN_FLAVOR_DYNAMIC, 0, 1, info, comm, win, [](Window&) {});
-}
-
-void Win_attach(MPI_Win win, void* base, MPI_Aint size) {
-  if (size < 0) throw Error(MPI_ERR_SIZE, "size {} is negative", size);
-  change_region(win, base, size, MPI_ERR_RMA_ATTACH, "overlaps memory that is already attached");
-}
-
-void Win_detach(MPI_Win win, const void* base) {
-  change_region(win, base, -1, MPI_ERR_BASE, "is not attached");
+  create(MPI_WIN_FLAVOR_DYNAMIC, 0, 1, info, comm, win,
+         [](Window& window, std::size_t) { window.regions.emplace(window.comm->context); });
 }
 
 void Win_free(MPI_Win* win) {

@@ -2,6 +2,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/datatype/op.hpp"
 #include "mpi/rma/grants.hpp"
+#include "mpi/rma/guard.hpp"
 #include "mpi/rma/queries.hpp"
 #include "mpi/rma/transfer.hpp"
 #include "mpi/rma/window.hpp"
@@ -10,6 +11,8 @@ namespace tidelock::mpi::rma {
 namespace {
 
 using wire::Action;
+
+constexpr std::size_t kLargestElement = 32;  // bytes
 
 class OperationRequest final : public Request {
   void refresh() override { port::hurry(); }
@@ -45,7 +48,8 @@ void check_same_elements(const TypedBuffer& local, const TypedBuffer& target) {
 
 // Opens the epoch on a target at its first use, if the window's phase allows that.
 [[gnu::noinline]] void open_implicitly(Window& window, Access& access) {
-  port::poll();
+  window.prepare(access);
+  if (access.is_open()) return;  // by another thread
   if (window.phase == Phase::kLockAll) return window.open(access, wire::Mode::kSharedAll);
   if (window.phase == Phase::kFence ||
       (window.phase == Phase::kStart && window.started->contains(access.peer))) {
@@ -75,14 +79,14 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
                               : ask_geometry(access, access.mode());
     access.check();
   }
-  const auto& [query, size, unit, door] = *access.geometry;
+  const auto& [query, size, unit, gate] = *access.geometry;
   if (const auto offset = offset_within(size, unit, displacement, span)) return *offset;
   throw Error(MPI_ERR_RMA_RANGE,
               "bytes {} to {} from displacement {} (unit {}) are outside rank {}'s {} bytes",
               span.begin, span.end, displacement, unit, access.target, size);
 }
 
-[[gnu::always_inline]] inline void perform(Transfer transfer, int rank, MPI_Aint displacement,
+[[gnu::always_inline]] inline void perform(Transfer&& transfer, int rank, MPI_Aint displacement,
                                            MPI_Win win, MPI_Request* request) {
   Window& window = windows.get(win);
   RequestPtr watcher;
@@ -103,7 +107,11 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
     }
     await_grants(access.id());
     if (!access.is_open()) open_implicitly(window, access);
-    access.used = true;
+    if (access.epoch.is_leaving()) [[unlikely]] {
+      throw Error(MPI_ERR_RMA_SYNC, "the unlock of rank {} has begun", access.target);
+    }
+    access.epoch.use();
+    const std::uint64_t rejected = access.epoch.rejected();
     access.check();
     const ByteSpan span = transfer.target.type->span(transfer.target.count);
     const Extremes& all = window.extremes;
@@ -119,23 +127,17 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
                             : locate_exactly(window, access, displacement, span);
       issue(access, transfer);
     }
-    if (watcher) access.watch(watcher);
+    if (watcher) access.watch(watcher, rejected);
   }
   if (watcher) *request = new_handle(std::move(watcher));
 }
 
 [[gnu::always_inline]] inline Transfer put(TypedBuffer origin, TypedBuffer target) {
-  return {.action = Action::kPut,
-          .bytes = bytes_moved(origin, target),
-          .operand = origin,
-          .target = target};
+  return {Action::kPut, Operator::kReplace, bytes_moved(origin, target), origin, {}, target};
 }
 
 [[gnu::always_inline]] inline Transfer get(TypedBuffer origin, TypedBuffer target) {
-  return {.action = Action::kGet,
-          .bytes = bytes_moved(target, origin),
-          .result = origin,
-          .target = target};
+  return {Action::kGet, Operator::kReplace, bytes_moved(target, origin), {}, origin, target};
 }
 
 Transfer accumulate(TypedBuffer origin, TypedBuffer target, MPI_Op op) {
@@ -157,10 +159,53 @@ Transfer get_accumulate(const void* address, MPI_Count count, MPI_Datatype datat
   if (op == MPI_NO_OP) return transfer;
   transfer.operand = local_buffer(address, count, datatype);
   check_same_elements(transfer.operand, target);
-  if (bytes_moved(transfer.operand, target) != transfer.bytes) {
-    throw Error(MPI_ERR_TYPE, "the origin has fewer elements than the target");
-  }
+  bytes_moved(transfer.operand, target);
   return transfer;
+}
+
+// The commonest call: one piece of one predefined type, to a target whose gate is open to it.
+struct PlainCall {
+  Access& access;
+  const Datatype& type;
+  Run block;
+};
+
+// Null for any other call, which includes all that are wrong.
+[[gnu::always_inline]] inline std::optional<PlainCall> as_plain(
+    const void* address, MPI_Count count, MPI_Datatype datatype, int rank, MPI_Aint displacement,
+    MPI_Count target_count, MPI_Datatype target_datatype, MPI_Win win) {
+  const Datatype* type = find_predefined(datatype);
+  const Window* window = windows.find(win);
+  if (datatype != target_datatype || count != target_count || type == nullptr || !type->dense ||
+      window == nullptr || address == nullptr || count <= 0 || count > LocalGate::kPlainBytes) {
+    return {};
+  }
+  Access* access = window->known(rank);
+  if (access == nullptr || !access->may_use_gate() ||
+      (ungranted_epoch != 0 && ungranted_epoch != access->id())) {
+    return {};
+  }
+  const std::int64_t bytes = count * type->size;
+  const auto offset = access->gate->locate(displacement, bytes);
+  if (!offset || bytes == 0 || bytes > LocalGate::kPlainBytes) return {};
+  return PlainCall{*access, *type, {*offset, bytes}};
+}
+
+// Returns false if nothing has happened.
+[[gnu::always_inline]] inline bool accumulate_plainly(const PlainCall& call, const void* operand,
+                                                      MPI_Count count, MPI_Op op,
+                                                      std::byte* fetched) {
+  if (op == MPI_NO_OP || !can_guard()) return false;
+  const LocalGate::Update update{
+      find_reducer(accumulate_operator(op, call.type), call.type.element),
+      static_cast<std::size_t>(count), byte_at(operand, 0), fetched};
+  Access& access = call.access;
+  if (access.gate->update(access.epoch.id_in_gate(), {&call.block, 1}, update) !=
+      LocalGate::Answer::kYes) {
+    return false;
+  }
+  access.wrote_in_gate();
+  return true;
 }
 
 TypedBuffer single_element(MPI_Datatype datatype) {
@@ -176,25 +221,28 @@ namespace tidelock::api {
 
 using namespace mpi::rma;  // NOLINT(google-build-using-namespace)
 
-void Rput(const void* origin_addr, MPI_Count origin_count, MPI_Datatype origin_datatype,
-          int target_rank, MPI_Aint target_disp, MPI_Count target_count,
-          MPI_Datatype target_datatype, MPI_Win win, MPI_Request* request) {
+[[gnu::noinline]] void Rput(const void* origin_addr, MPI_Count origin_count,
+                            MPI_Datatype origin_datatype, int target_rank, MPI_Aint target_disp,
+                            MPI_Count target_count, MPI_Datatype target_datatype, MPI_Win win,
+                            MPI_Request* request) {
   perform(put(local_buffer(origin_addr, origin_count, origin_datatype),
               target_buffer(target_count, target_datatype)),
           target_rank, target_disp, win, request);
 }
 
-void Rget(void* origin_addr, MPI_Count origin_count, MPI_Datatype origin_datatype, int target_rank,
-          MPI_Aint target_disp, MPI_Count target_count, MPI_Datatype target_datatype, MPI_Win win,
-          MPI_Request* request) {
+[[gnu::noinline]] void Rget(void* origin_addr, MPI_Count origin_count, MPI_Datatype origin_datatype,
+                            int target_rank, MPI_Aint target_disp, MPI_Count target_count,
+                            MPI_Datatype target_datatype, MPI_Win win, MPI_Request* request) {
   perform(get(local_buffer(origin_addr, origin_count, origin_datatype),
               target_buffer(target_count, target_datatype)),
           target_rank, target_disp, win, request);
 }
 
-void Raccumulate(const void* origin_addr, MPI_Count origin_count, MPI_Datatype origin_datatype,
-                 int target_rank, MPI_Aint target_disp, MPI_Count target_count,
-                 MPI_Datatype target_datatype, MPI_Op op, MPI_Win win, MPI_Request* request) {
+[[gnu::noinline]] void Raccumulate(const void* origin_addr, MPI_Count origin_count,
+                                   MPI_Datatype origin_datatype, int target_rank,
+                                   MPI_Aint target_disp, MPI_Count target_count,
+                                   MPI_Datatype target_datatype, MPI_Op op, MPI_Win win,
+                                   MPI_Request* request) {
   perform(accumulate(local_buffer(origin_addr, origin_count, origin_datatype),
                      target_buffer(target_count, target_datatype), op),
           target_rank, target_disp, win, request);
@@ -213,12 +261,20 @@ void Rget_accumulate(const void* origin_addr, MPI_Count origin_count, MPI_Dataty
 void Put(const void* origin_addr, MPI_Count origin_count, MPI_Datatype origin_datatype,
          int target_rank, MPI_Aint target_disp, MPI_Count target_count,
          MPI_Datatype target_datatype, MPI_Win win) {
+  const auto plain = as_plain(origin_addr, origin_count, origin_datatype, target_rank, target_disp,
+                              target_count, target_datatype, win);
+  if (plain && plain->access.epoch.locks() && can_guard()) {
+    return put_plainly(plain->access, plain->block, byte_at(origin_addr, 0));
+  }
   Rput(origin_addr, origin_count, origin_datatype, target_rank, target_disp, target_count,
        target_datatype, win, nullptr);
 }
 
 void Get(void* origin_addr, MPI_Count origin_count, MPI_Datatype origin_datatype, int target_rank,
          MPI_Aint target_disp, MPI_Count target_count, MPI_Datatype target_datatype, MPI_Win win) {
+  const auto plain = as_plain(origin_addr, origin_count, origin_datatype, target_rank, target_disp,
+                              target_count, target_datatype, win);
+  if (plain && get_plainly(plain->access, plain->block, byte_at(origin_addr, 0))) return;
   Rget(origin_addr, origin_count, origin_datatype, target_rank, target_disp, target_count,
        target_datatype, win, nullptr);
 }
@@ -226,6 +282,9 @@ void Get(void* origin_addr, MPI_Count origin_count, MPI_Datatype origin_datatype
 void Accumulate(const void* origin_addr, MPI_Count origin_count, MPI_Datatype origin_datatype,
                 int target_rank, MPI_Aint target_disp, MPI_Count target_count,
                 MPI_Datatype target_datatype, MPI_Op op, MPI_Win win) {
+  const auto plain = as_plain(origin_addr, origin_count, origin_datatype, target_rank, target_disp,
+                              target_count, target_datatype, win);
+  if (plain && accumulate_plainly(*plain, origin_addr, origin_count, op, nullptr)) return;
   Raccumulate(origin_addr, origin_count, origin_datatype, target_rank, target_disp, target_count,
               target_datatype, op, win, nullptr);
 }
@@ -242,6 +301,13 @@ void Get_accumulate(const void* origin_addr, MPI_Count origin_count, MPI_Datatyp
 void Fetch_and_op(const void* origin_addr, void* result_addr, MPI_Datatype datatype,
                   int target_rank, MPI_Aint target_disp, MPI_Op op, MPI_Win win) {
   single_element(datatype);
+  const auto plain = as_plain(origin_addr, 1, datatype, target_rank, target_disp, 1, datatype, win);
+  std::array<std::byte, kLargestElement> fetched;
+  if (plain && result_addr != nullptr &&
+      accumulate_plainly(*plain, origin_addr, 1, op, fetched.data())) {
+    read_in_gate = true;
+    return copy_block(byte_at(result_addr, 0), fetched.data(), plain->block.length);
+  }
   Rget_accumulate(origin_addr, 1, datatype, result_addr, 1, datatype, target_rank, target_disp, 1,
                   datatype, op, win, nullptr);
 }
@@ -259,12 +325,11 @@ void Compare_and_swap(const void* origin_addr, const void* compare_addr, void* r
   std::array<std::byte, 2 * sizeof(__int128)> both;
   std::memcpy(both.data(), local_buffer(origin_addr, 1, datatype).address, size);
   std::memcpy(both.data() + size, local_buffer(compare_addr, 1, datatype).address, size);
-  perform({.action = wire::Action::kCompareSwap,
-           .bytes = target.type->size,
-           .operand = {both.data(), 2, target.type},
-           .result = local_buffer(result_addr, 1, datatype),
-           .target = target},
-          target_rank, target_disp, win, nullptr);
+  const TypedBuffer operand{both.data(), 2, target.type};
+  const TypedBuffer result = local_buffer(result_addr, 1, datatype);
+  perform(
+      {wire::Action::kCompareSwap, Operator::kReplace, target.type->size, operand, result, target},
+      target_rank, target_disp, win, nullptr);
 }
 
 }  // namespace tidelock::api

@@ -1,7 +1,11 @@
 // Passive-target synchronization: locks, flushes and unlocks.
+#include <mpi-ext.h>
+
+#include <boost/container/small_vector.hpp>
+
 #include "mpi/binding/api.hpp"
 #include "mpi/rma/grants.hpp"
-#include "mpi/rma/queries.hpp"
+#include "mpi/rma/transfer.hpp"
 #include "mpi/rma/window.hpp"
 
 namespace tidelock::mpi::rma {
@@ -11,7 +15,7 @@ using wire::Purpose;
 
 void await_pending_grant() {
   Access* access = Access::of(std::exchange(ungranted_epoch, 0));
-  if (access != nullptr && !access->granted()) access->await(access->sync(Purpose::kProgress));
+  if (access != nullptr && !access->epoch.granted()) access->reach(Purpose::kProgress);
 }
 
 namespace {
@@ -31,34 +35,59 @@ void check_locked(const Access& access) {
   if (!access.is_open()) throw Error(MPI_ERR_RMA_SYNC, "rank {} is not locked", access.target);
 }
 
+[[gnu::always_inline]] inline void hear_engine() {
+  if (port::channel.inbox.refresh()) port::poll();
+}
+
+// A call that a gate completes never waits, and a program may repeat it until some value changes.
+// So it hears the engine's news, and now and then attends to messages. If it has been reading, it
+// then also lets others have the core, and the library.
+[[gnu::always_inline]] inline void poll_for_gate() {
+  constexpr unsigned kCallsPerPoll = 32;
+  static unsigned calls = 0;
+  if (++calls % kCallsPerPoll != 0) return hear_engine();
+  std::exchange(read_in_gate, false) ? port::poll_politely() : void(port::poll());
+}
+
 // Even the local form asks the target, because it must report a lock that has been lost.
-void flush(int rank, MPI_Win win, Purpose purpose) {
-  Window& window = windows.get(win);
+[[gnu::noinline]] void flush_by_any_means(Window& window, int rank, Purpose purpose) {
   if (rank == MPI_PROC_NULL) return;
   Access& access = window.access(rank);
   check_passive(window);
   await_grants(access.id());
+  if (access.gate) poll_for_gate();
+  if (window.phase == Phase::kLockAll && !access.is_open()) window.prepare(access);
   if (window.phase == Phase::kLockAll && !access.is_open()) window.open(access, Mode::kSharedAll);
   check_locked(access);
   ungranted_epoch = 0;
-  access.complete(purpose);
+  if (!access.complete_in_gate(purpose)) access.complete(purpose);
+}
+
+[[gnu::always_inline]] inline void flush(int rank, MPI_Win win, Purpose purpose) {
+  Window& window = windows.get(win);
+  Access* access = window.known(rank);
+  if (access != nullptr && access->gate && ungranted_epoch == 0) {
+    poll_for_gate();
+    if (access->epoch.locks() && access->complete_in_gate(purpose)) return;
+  }
+  flush_by_any_means(window, rank, purpose);
 }
 
 std::optional<Error> complete_used(Window& window, Purpose purpose) {
   await_grants(window.opened.size() == 1 ? window.opened[0]->id() : 0);
-  std::vector<Access*> used;
+  poll_for_gate();
+  boost::container::small_vector<Access*, 16> used;
   for (Access* access : window.opened) {
-    if (access->used) used.push_back(access);
-    if (purpose != Purpose::kProgress) access->used = false;
+    if (access->is_due(purpose)) used.push_back(access);
   }
   if (used.empty()) {
     await_grants();
     port::poll_politely();  // a program may be spinning on its own window
   }
   if (purpose == Purpose::kUnlock && std::ranges::any_of(used, &Access::is_old)) {
-    reach_all(used, Purpose::kProgress);
+    complete_all({used.data(), used.size()}, Purpose::kProgress);
   }
-  return complete_all(used, purpose);
+  return complete_all({used.data(), used.size()}, purpose);
 }
 
 void flush_all(MPI_Win win, Purpose purpose) {
@@ -67,12 +96,22 @@ void flush_all(MPI_Win win, Purpose purpose) {
   if (auto error = complete_used(window, purpose)) throw *std::move(error);
 }
 
-// Loads and stores may follow at once, so these locks cannot be lazy.
-void await_direct_lock(Window& window, Access& access) {
-  if (access.hold_unaided()) return;
-  // A flush reports an unseen report. Of another rank, the program may still ask for the count.
-  const bool own = access.target == window.comm->rank();
-  access.await(access.sync(own ? Purpose::kFlush : Purpose::kProgress));
+[[gnu::always_inline]] inline Access& prepare_unlock(Window& window, int rank) {
+  Access& access = window.access(rank);
+  check_locked(access);
+  if (window.phase != Phase::kLocks) {
+    throw Error(MPI_ERR_RMA_SYNC, "the epoch on rank {} is not from MPI_Win_lock", rank);
+  }
+  await_grants(access.id());
+  ungranted_epoch = 0;
+  if (access.gate) hear_engine();
+  return access;
+}
+
+// Loads and stores may follow at once, so these locks cannot be lazy. A flush brings the grant, or
+// the error of an unseen report.
+void await_direct_lock(Access& access) {
+  if (!access.epoch.granted()) access.reach(Purpose::kFlush);
 }
 
 }  // namespace
@@ -92,44 +131,44 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
   if (rank == MPI_PROC_NULL) return;
   Access& access = window.access(rank);
   await_grants();
+  if (access.gate) {
+    poll_for_gate();
+  } else {
+    window.prepare(access);
+  }
   if (window.phase != Phase::kLocks && !is_idle(window)) {
     throw Error(MPI_ERR_RMA_SYNC, "the window already has an epoch of another kind");
   }
   if (access.is_open()) throw Error(MPI_ERR_RMA_SYNC, "rank {} is already locked", rank);
-  if (!access.shortcut_sought) seek_shortcut(access, window.is_direct(rank));
-  mpi::port::poll();
   window.phase = Phase::kLocks;
   window.open(access, lock_type == MPI_LOCK_EXCLUSIVE ? Mode::kExclusive : Mode::kShared);
   if (window.is_direct(rank)) {
-    await_direct_lock(window, access);
+    await_direct_lock(access);
   } else {
     ungranted_epoch = access.id();
   }
-  if (access.error() != MPI_SUCCESS) window.close(access);
+  if (access.epoch.failed()) window.close(access);
   access.check();
+}
+
+void Win_unlock_begin(int rank, MPI_Win win) {
+  Window& window = windows.get(win);
+  if (rank == MPI_PROC_NULL) return;
+  Access& access = prepare_unlock(window, rank);
+  if (access.complete_in_gate(Purpose::kUnlock)) return;
+  if (access.is_old()) access.reach(Purpose::kProgress);
+  access.sync(Purpose::kUnlock);
+  mpi::port::hurry();
 }
 
 void Win_unlock(int rank, MPI_Win win) {
   Window& window = windows.get(win);
   if (rank == MPI_PROC_NULL) return;
-  Access& access = window.access(rank);
-  check_locked(access);
-  if (window.phase != Phase::kLocks) {
-    throw Error(MPI_ERR_RMA_SYNC, "the epoch on rank {} is not from MPI_Win_lock", rank);
-  }
-  await_grants(access.id());
-  ungranted_epoch = 0;
-  if (access.let_go_unaided() || (rank == window.comm->rank() && access.quiet())) {
-    // A lock that permits direct stores is never reclaimed, so there is nothing to confirm.
-    mpi::port::poll();
-    window.close(access);
-    return access.check();
-  }
-  if (access.is_old()) access.await(access.sync(Purpose::kProgress));
-  const bool whole = access.may_run_unaided();
-  const wire::Ticket ticket = access.sync(Purpose::kUnlock);
-  if (!whole || !access.run_unaided(ticket)) access.await(ticket);
-  auto error = access.conclude(ticket, Purpose::kUnlock);
+  Access& access = prepare_unlock(window, rank);
+  if (access.complete_in_gate(Purpose::kUnlock)) return window.close(access);
+  if (access.is_old()) access.reach(Purpose::kProgress);
+  std::optional<Error> error;
+  attempt(error, [&] { access.complete(Purpose::kUnlock); });
   window.close(access);
   if (error) throw *std::move(error);
 }
@@ -140,20 +179,29 @@ void Win_lock_all(int assert, MPI_Win win) {
   await_grants();
   if (!is_idle(window)) throw Error(MPI_ERR_RMA_SYNC, "the window already has an open epoch");
   mpi::port::poll();
-  for (auto& [target, access] : window.accesses) access.forget_error();
+  for (auto& [target, access] : window.accesses) access.epoch.forget_failure();
   window.phase = Phase::kLockAll;
   // Other targets are taken at first use, but loads and stores give no sign of theirs.
   const bool shared = window.flavor == MPI_WIN_FLAVOR_SHARED;
   const int first = shared ? 0 : window.comm->rank();
+  std::vector<Access*> unseen;
   for (int target = first; target < (shared ? window.comm->size() : first + 1); ++target) {
     Access& access = window.access(target);
+    window.prepare(access);
     window.open(access, Mode::kSharedAll);
-    access.await(access.sync(Purpose::kProgress));
-    // Nobody can lock a dead rank's segment, so that one needs no guarding.
-    if (access.error() == MPI_SUCCESS || mpi::port::failed(access.peer)) continue;
-    window.close_all();
-    access.check();
+    await_direct_lock(access);
+    if (access.error() == MPIX_ERR_LOCK_RECLAIMED) {
+      unseen.push_back(&access);
+      // Nobody can lock a dead rank's segment, so that one needs no guarding.
+    } else if (access.error() != MPI_SUCCESS && !mpi::port::failed(access.peer)) {
+      window.close_all();
+      access.check();
+    }
   }
+  if (unseen.empty()) return;
+  window.close_all();
+  for (Access* access : unseen) access->told();
+  unseen.front()->check();
 }
 
 void Win_unlock_all(MPI_Win win) {

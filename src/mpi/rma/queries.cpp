@@ -29,9 +29,7 @@ void take_report(Question& question, Bytes body) {
   if (question.reports.empty() || question.reports.back().id != head.report) {
     question.reports.push_back({head.report, head.origin, static_cast<int>(head.cause)});
   }
-  while (const auto range = wire::take<wire::Range>(body)) {
-    question.reports.back().ranges.push_back(*range);
-  }
+  question.reports.back().ranges.append(body);
 }
 
 class Replies final : public port::WindowListener {
@@ -59,21 +57,23 @@ Question ask(Access& access, wire::Mode mode, wire::Topic topic) {
       questions.end(), {++questions_asked, &access, mode, false, access.obstacle(mode)});
   // Reports are asked for behind the epoch's own records, and so wait for its grant.
   const bool in_epoch = topic == wire::Topic::kReports && access.is_open();
-  const bool needs_grant = in_epoch && !access.granted() && access.error() == MPI_SUCCESS;
+  const bool needs_grant = in_epoch && !access.epoch.granted() && access.error() == MPI_SUCCESS;
   const auto grant_failed = [&] {
-    return needs_grant && !access.granted() && access.error() != MPI_SUCCESS &&
+    return needs_grant && !access.epoch.granted() && access.error() != MPI_SUCCESS &&
            access.error() != MPIX_ERR_LOCK_RECLAIMED;
   };
   if (place->error == MPI_SUCCESS) {
     if (needs_grant) access.sync(wire::Purpose::kProgress);
     const bool waits = in_epoch && access.error() == MPI_SUCCESS;
+    if (waits) access.announce();
     port::post(access.peer, wire::Query{waits ? access.id() : 0, place->id, access.window, topic});
     access.await_that(
         [&] { return place->answered || place->error != MPI_SUCCESS || grant_failed(); });
   }
   Question question = std::move(*place);
   questions.erase(place);
-  if (grant_failed()) access.check();
+  // An expulsion ends the epoch as well as the question, and the epoch has only one error.
+  if (grant_failed() || (in_epoch && !question.answered && port::expelled())) access.check();
   if (!question.answered) throw access.describe(question.error);
   return question;
 }
@@ -89,12 +89,17 @@ wire::Geometry ask_geometry(Access& access, wire::Mode mode) {
   return ask(access, mode, wire::Topic::kGeometry).geometry;
 }
 
-void seek_shortcut(Access& access, bool direct) {
-  access.shortcut_sought = true;
-  if (port::machine_of(access.peer) != port::machine_of(port::my_rank())) return;
+void seek_gate(Access& access, bool direct, void* own_base) {
+  access.gate_sought = true;
+  if (access.is_far()) return;
   try {
-    const wire::Geometry answer = ask(access, wire::Mode::kShared, wire::Topic::kDoor).geometry;
-    if (answer.door.token != 0) access.shortcut.emplace(answer.door, direct ? 0 : answer.size);
+    const wire::Geometry answer = ask(access, wire::Mode::kShared, wire::Topic::kGate).geometry;
+    const wire::GateAddress& address = answer.gate;
+    if (address.token == 0 || port::channel.index >= address.seats) return;
+    // Where the engine must make the operations, a lock that travels with them costs nothing.
+    if (direct || address.window != 0) {
+      access.gate.emplace(answer, own_base);
+    }
   } catch (const std::exception&) {
     // The engine serves the epoch then, or says what is wrong with the target.
   }

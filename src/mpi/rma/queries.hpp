@@ -12,7 +12,7 @@ void listen();
 wire::Geometry ask_geometry(Access& access, wire::Mode mode);
 std::vector<CountedReport> ask_reports(Access& access);
 
-// Gives `access` a shortcut, if its target is on this machine and has one.
-void seek_shortcut(Access& access, bool direct);
+// Gives `access` its target's gate, if that is on this machine and would be of use.
+void seek_gate(Access& access, bool direct, void* own_base);
 
 }  // namespace tidelock::mpi::rma

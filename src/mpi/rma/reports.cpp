@@ -1,6 +1,6 @@
 // The MPIX_ calls by which a program learns what failures did to a window.
 #include "mpi/binding/api.hpp"
-#include "mpi/recovery/revocation.hpp"
+#include "mpi/message/revocation.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/queries.hpp"
 #include "mpi/rma/window.hpp"
@@ -27,10 +27,7 @@ void Win_reclaim_count(MPI_Win win, int target, int* count) {
   await_grants(access.id());
   mpi::port::poll();
   access.reports = ask_reports(access);
-  if (!access.reports.empty()) {
-    access.counted = access.reports.back().id;
-    access.seen = std::max(access.seen, access.counted);
-  }
+  if (!access.reports.empty()) access.epoch.counted(access.reports.back().id);
   *count = static_cast<int>(access.reports.size());
 }
 
@@ -39,34 +36,35 @@ void Win_reclaim_info(MPI_Win win, int target, int index, int* origin, int* caus
   const CountedReport& report = counted_report(win, target, index);
   *origin = windows.get(win).comm->group->rank_of(report.origin);
   *cause = report.cause;
-  *nranges = std::ssize(report.ranges);
+  *nranges = report.ranges.size();
 }
 
 void Win_reclaim_ranges(MPI_Win win, int target, int index, MPI_Count max, MPI_Aint* offsets,
                         MPI_Aint* lengths, int* flags) {
-  const std::vector<wire::Range>& ranges = counted_report(win, target, index).ranges;
+  const wire::RangeList& ranges = counted_report(win, target, index).ranges;
   mpi::check_count(max);
-  for (MPI_Count i = 0; i < std::min<MPI_Count>(max, std::ssize(ranges)); ++i) {
-    offsets[i] = ranges[i].offset;
-    lengths[i] = ranges[i].length;
-    flags[i] = static_cast<int>(ranges[i].flags);
-  }
+  ranges.visit(max, [&](std::int64_t i, const wire::Range& range) {
+    offsets[i] = range.offset;
+    lengths[i] = range.length;
+    flags[i] = static_cast<int>(range.flags);
+  });
 }
 
 void Win_repaired(MPI_Win win, int target) {
   Access& access = windows.get(win).access(target);
-  if (!access.is_open() || access.mode() != wire::Mode::kExclusive) {
+  if (!access.is_open() || access.epoch.is_leaving() || access.mode() != wire::Mode::kExclusive) {
     throw Error(MPI_ERR_RMA_SYNC, "this rank has no exclusive lock on rank {}", target);
   }
   await_grants(access.id());
   access.complete(wire::Purpose::kFlush);  // the repairs are saved before their report goes
-  if (access.counted == 0) return;
-  mpi::port::post(access.peer, wire::Repair{access.id(), access.counted});
+  const auto repair = access.epoch.repair();
+  if (!repair) return;
+  mpi::port::post(access.peer, *repair);
   access.complete(wire::Purpose::kFlush);
 }
 
 void Win_target_error(MPI_Win win, int target, int* error_class) {
-  *error_class = windows.get(win).access(target).error();
+  *error_class = windows.get(win).access(target).hand_over_error();
 }
 
 void Win_get_failed(MPI_Win win, MPI_Group* failedgrp) {

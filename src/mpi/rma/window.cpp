@@ -1,6 +1,9 @@
 #include "mpi/rma/window.hpp"
 
+#include <list>
+
 #include "mpi/rma/finish.hpp"
+#include "mpi/rma/queries.hpp"
 
 namespace tidelock::mpi {
 
@@ -17,9 +20,18 @@ Access& Window::look_up(int target) {
   if (target < 0 || target >= comm->size()) {
     throw Error(MPI_ERR_RANK, "rank {} is outside the window's group of {}", target, comm->size());
   }
-  recent = &accesses.try_emplace(target, comm->context, target, comm->group->world_rank(target))
-                .first->second;
-  return *recent;
+  Access& access =
+      accesses.try_emplace(target, comm->context, target, comm->group->world_rank(target))
+          .first->second;
+  recent[target % recent.size()] = &access;
+  return access;
+}
+
+void Window::prepare(Access& access) const {
+  if (!access.gate_sought) {
+    seek_gate(access, is_direct(access.target), access.target == comm->rank() ? base : nullptr);
+  }
+  port::poll();
 }
 
 void Window::open(Access& access, wire::Mode mode) {
@@ -46,18 +58,19 @@ void check_assertions(int given, int allowed) {
   }
 }
 
-Syncs reach_all(const std::vector<Access*>& accesses, wire::Purpose purpose) {
-  Syncs syncs;
-  syncs.reserve(accesses.size());
-  for (Access* access : accesses) syncs.emplace_back(access, access->sync(purpose));
-  for (const auto& [access, ticket] : syncs) access->await(ticket);
-  return syncs;
-}
-
-std::optional<Error> complete_all(const std::vector<Access*>& accesses, wire::Purpose purpose) {
+std::optional<Error> complete_all(std::span<Access* const> accesses, wire::Purpose purpose) {
+  std::list<Access::Completion> completions;
+  for (Access* access : accesses) {
+    if (!access->complete_in_gate(purpose)) {
+      completions.emplace_back(*access, purpose);
+    } else if (purpose != wire::Purpose::kProgress) {
+      access->epoch.sweep(access->epoch.call(purpose));
+    }
+  }
+  for (Access::Completion& completion : completions) completion.await();
   std::optional<Error> first;
-  for (const auto& [access, ticket] : reach_all(accesses, purpose)) {
-    auto error = access->conclude(ticket, purpose);
+  for (Access::Completion& completion : completions) {
+    auto error = completion.conclude_among_all();
     if (!first) first = std::move(error);
   }
   return first;

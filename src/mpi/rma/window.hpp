@@ -4,9 +4,10 @@
 #include <deque>
 #include <unordered_map>
 
+#include "mpi/memory/heap.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/rma/access.hpp"
-#include "mpi/rma/heap.hpp"
+#include "mpi/rma/regions.hpp"
 
 namespace tidelock::mpi::rma {
 
@@ -37,9 +38,17 @@ enum class Phase : std::uint8_t { kIdle, kLocks, kLockAll, kFence, kStart };
 struct Window {
   // Throws MPI_ERR_RANK.
   Access& access(int target) {
-    return recent != nullptr && recent->target == target ? *recent : look_up(target);
+    Access* access = known(target);
+    return access != nullptr ? *access : look_up(target);
+  }
+  // Null unless it has been used lately.
+  Access* known(int target) const {
+    Access* access = recent[static_cast<unsigned>(target) % recent.size()];
+    return access != nullptr && access->target == target ? access : nullptr;
   }
   Access& look_up(int target);
+  // Comes before open(). Other threads may enter the library meanwhile.
+  void prepare(Access& access) const;
   void open(Access& access, wire::Mode mode);
   void close(Access& access);
   void close_all();
@@ -56,8 +65,9 @@ struct Window {
   MPI_Aint size = 0;
   int unit = 1;
   Extremes extremes;
-  std::optional<Block> block;
+  std::optional<memory::Block> block;
   std::vector<Segment> segments;
+  std::optional<Regions> regions;  // of a dynamic window
 
   Phase phase = Phase::kIdle;
   GroupPtr started;               // in Phase::kStart
@@ -65,7 +75,7 @@ struct Window {
   std::optional<Exposure> exposure;
   std::unordered_map<int, Access> accesses;
   std::vector<Access*> opened;
-  Access* recent = nullptr;
+  std::array<Access*, 16> recent{};
 
   ErrhandlerSlot errhandler;
   Attributes attributes;
@@ -91,10 +101,7 @@ void attempt(std::optional<Error>& first, Step step) {
   }
 }
 
-using Syncs = std::vector<std::pair<Access*, wire::Ticket>>;
-// Sends a sync to each of `accesses` at once, and waits for all.
-Syncs reach_all(const std::vector<Access*>& accesses, wire::Purpose purpose);
-// The same, and then concludes each. Returns the first error.
-std::optional<Error> complete_all(const std::vector<Access*>& accesses, wire::Purpose purpose);
+// Completes all of `accesses` at once, and returns the first error. The caller has polled.
+std::optional<Error> complete_all(std::span<Access* const> accesses, wire::Purpose purpose);
 
 }  // namespace tidelock::mpi::rma

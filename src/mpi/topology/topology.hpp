@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "mpi/comm/comm.hpp"
+#include "mpi/creation/creation.hpp"
 
 namespace tidelock::mpi {
 

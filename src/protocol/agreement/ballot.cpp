@@ -15,7 +15,8 @@ struct Head {
   std::uint32_t failed;
   std::uint32_t acknowledged;
   std::uint32_t entries;
-  std::uint32_t has_acknowledged;
+  std::uint16_t has_acknowledged;
+  std::uint16_t name;
 };
 static_assert(sizeof(Head) == 32 && sizeof(Ballot::Entry) == 12);
 
@@ -48,6 +49,7 @@ void Ballot::merge(const Ballot& other) {
   flags &= other.flags;
   add_failed(other.failed);
   unite(entries, other.entries, &Entry::member);
+  name = std::max(name, other.name);
   if (!acknowledged) {
     acknowledged = other.acknowledged;
   } else if (other.acknowledged) {
@@ -65,11 +67,13 @@ void Ballot::append_to(std::vector<std::byte>& out) const {
                   static_cast<std::uint32_t>(failed.size()),
                   static_cast<std::uint32_t>(acknowledged ? acknowledged->size() : 0),
                   static_cast<std::uint32_t>(entries.size()),
-                  acknowledged.has_value()};
+                  acknowledged.has_value(),
+                  static_cast<std::uint16_t>(name.size())};
   append(out, &head, 1);
   append(out, failed.data(), failed.size());
   if (acknowledged) append(out, acknowledged->data(), acknowledged->size());
   append(out, entries.data(), entries.size());
+  append(out, name.data(), name.size());
 }
 
 Ballot Ballot::parse(Bytes bytes) {
@@ -80,6 +84,7 @@ Ballot Ballot::parse(Bytes bytes) {
   ballot.failed = take<Member>(bytes, head.failed);
   if (head.has_acknowledged) ballot.acknowledged = take<Member>(bytes, head.acknowledged);
   ballot.entries = take<Entry>(bytes, head.entries);
+  ballot.name.assign(reinterpret_cast<const char*>(bytes.data()), head.name);
   return ballot;
 }
 

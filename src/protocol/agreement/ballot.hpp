@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -24,6 +25,7 @@ struct Ballot {
   // Sorted; merged by intersection. Unset stands for everybody.
   std::optional<std::vector<Member>> acknowledged;
   std::vector<Entry> entries;  // at most one for each member, sorted; merged by union
+  std::string name;            // merged by taking the last in order
   // In a decision: the first of as many unused contexts as there are members.
   ContextId context = 0;
 

@@ -18,7 +18,7 @@ void Consensus::vote(Member me, Member size, const Ballot& ballot) {
   me_ = me;
   size_ = size;
   voting_ = true;
-  tallies_[round_].merged.merge(ballot);
+  votes_[round_].merged.merge(ballot);
   place_in_tree();
   advance();
 }
@@ -30,15 +30,15 @@ void Consensus::receive(Member from, const ConsensusMessage& message) {
     }
     return;
   }
-  Tally& tally = tallies_[message.round];
+  Votes& votes = votes_[message.round];
   switch (message.kind) {
     case Kind::kVote:
-      tally.merged.merge(message.ballot);
-      tally.voters.push_back(from);
+      votes.merged.merge(message.ballot);
+      votes.voters.push_back(from);
       if (voting_) advance();
       break;
     case Kind::kAsk:
-      tally.askers.push_back(from);
+      votes.askers.push_back(from);
       break;
     case Kind::kDecision:
       decide(message.ballot);
@@ -52,11 +52,19 @@ void Consensus::on_failures() {
   advance();
 }
 
+std::vector<Member> Consensus::awaited() const {
+  if (!voting_) return {};
+  std::vector<Member> missing = children_;
+  std::erase_if(missing, [&](Member child) { return contains(votes_.at(round_).voters, child); });
+  if (missing.empty() && parent_) missing.push_back(*parent_);
+  return missing;
+}
+
 void Consensus::advance() {
-  Tally& tally = tallies_[round_];
+  Votes& votes = votes_[round_];
   bool heard_all = true;
   for (const Member child : children_) {
-    if (contains(tally.voters, child)) continue;
+    if (contains(votes.voters, child)) continue;
     heard_all = false;
     // Until this member has voted nothing can be decided, so every child will vote unasked.
     if (voted_to_ && !contains(asked_, child)) {
@@ -65,20 +73,20 @@ void Consensus::advance() {
     }
   }
   if (!heard_all || (parent_ && parent_ == voted_to_)) return;
-  tally.merged.add_failed(skipped_);
+  votes.merged.add_failed(skipped_);
   if (parent_) {
     voted_to_ = parent_;
-    host_.send(*parent_, {Kind::kVote, round_, tally.merged});
+    host_.send(*parent_, {Kind::kVote, round_, votes.merged});
   } else {
-    host_.seal(tally.merged);
-    decide(std::move(tally.merged));
+    host_.seal(votes.merged);
+    decide(std::move(votes.merged));
   }
 }
 
 void Consensus::decide(Ballot decision) {
   decision_ = std::move(decision);
-  const Tally tally = std::move(tallies_.extract(round_).mapped());
-  for (const auto* waiting : {&tally.voters, &tally.askers}) {
+  const Votes votes = std::move(votes_.extract(round_).mapped());
+  for (const auto* waiting : {&votes.voters, &votes.askers}) {
     for (const Member member : *waiting) host_.send(member, {Kind::kDecision, round_, decision_});
   }
   ++round_;

@@ -45,13 +45,15 @@ class Consensus {
   void on_failures();
 
   bool voting() const { return voting_; }
+  // The children that have yet to vote, or else the parent.
+  std::vector<Member> awaited() const;
   std::uint64_t rounds_decided() const { return round_; }
   const Ballot& decision() const { return decision_; }  // of the latest decided round
 
  private:
   static constexpr Member kFanOut = 8;
 
-  struct Tally {
+  struct Votes {
     Ballot merged;
     std::vector<Member> voters;
     std::vector<Member> askers;
@@ -73,7 +75,7 @@ class Consensus {
   bool voting_ = false;
   std::optional<Member> voted_to_;
   std::vector<Member> asked_;
-  std::map<std::uint64_t, Tally> tallies_;  // of this round, and of the next if others are ahead
+  std::map<std::uint64_t, Votes> votes_;  // of this round, and of the next if others are ahead
   // Kept until the next round is decided, which proves that every live member has this one.
   Ballot decision_;
 };

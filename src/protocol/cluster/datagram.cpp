@@ -22,18 +22,18 @@ void fields(auto& io, Is<Ballot> auto& s) {
   io(s.view, s.number, s.accepting, s.prior, s.crashed, s.voters, s.value);
 }
 void fields(auto& io, Is<View> auto& s) { io(s.number, s.removed, s.crashed); }
-void fields(auto& io, Is<NewsItem> auto& s) { io(s.kind, s.subject, s.detail); }
+void fields(auto& io, Is<NewsItem> auto& s) { io(s.kind, s.subject, s.detail, s.version); }
 void fields(auto& io, Is<NewsBatch> auto& s) { io(s.first, s.items); }
 void fields(auto& io, Is<LostMachine> auto& s) { io(s.machine, s.expelled); }
-void fields(auto& io, Is<Tally> auto& s) {
+void fields(auto& io, Is<JobProgress> auto& s) {
   io(s.initialized, s.tolerant, s.noticed, s.any_survivor, s.exit_machine, s.exit_code, s.any_lost,
-     s.lost_rank, s.lost_status, s.finalized, s.ended, s.lost_machine);
+     s.lost_rank, s.lost_status, s.finalized, s.ended, s.lost_machine, s.window_handler);
 }
-void fields(auto& io, Is<Ending> auto& s) {
+void fields(auto& io, Is<VerdictNotice> auto& s) {
   io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason, s.settled);
 }
 void fields(auto& io, Is<Datagram> auto& s) {
-  io(s.heartbeat, s.ballot, s.view, s.news, s.tally, s.ending);
+  io(s.heartbeat, s.ballot, s.view, s.news, s.progress, s.notice);
 }
 
 using Count = std::uint16_t;
@@ -139,6 +139,7 @@ bool is_valid(const NewsItem& item, std::size_t machines, std::size_t ranks) {
     case NewsItem::Kind::kCrashed:
       return item.subject < machines;
     case NewsItem::Kind::kRankFailed:
+    case NewsItem::Kind::kRank:
       return item.subject < ranks;
     case NewsItem::Kind::kRevoked:
       return true;
@@ -154,19 +155,19 @@ bool is_valid(const Heartbeat& heartbeat, std::size_t machines) {
          heartbeat.clock_ns < kLatestClock.count();
 }
 
-bool is_valid(const Tally& tally, std::size_t machines, std::size_t ranks) {
-  return tally.exit_machine < machines && tally.lost_rank < ranks &&
-         (!tally.lost_machine || tally.lost_machine->machine < machines);
+bool is_valid(const JobProgress& progress, std::size_t machines, std::size_t ranks) {
+  return progress.exit_machine < machines && progress.lost_rank < ranks &&
+         (!progress.lost_machine || progress.lost_machine->machine < machines);
 }
 
 bool is_valid(const Datagram& datagram, std::size_t machines, std::size_t ranks) {
-  const auto& [heartbeat, ballot, view, news, tally, ending] = datagram;
+  const auto& [heartbeat, ballot, view, news, progress, notice] = datagram;
   const auto valid_item = [&](const NewsItem& item) { return is_valid(item, machines, ranks); };
   return (!heartbeat || is_valid(*heartbeat, machines)) &&
          (!ballot || static_cast<MachineId>(ballot->number) < machines) &&
          (!news || std::all_of(news->items.begin(), news->items.end(), valid_item)) &&
-         (!tally || is_valid(*tally, machines, ranks)) &&
-         (!ending || ending->reason.size() <= Ending::kLongestReason);
+         (!progress || is_valid(*progress, machines, ranks)) &&
+         (!notice || notice->reason.size() <= VerdictNotice::kLongestReason);
 }
 
 }  // namespace

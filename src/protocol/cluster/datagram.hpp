@@ -7,7 +7,7 @@
 #include <tuple>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::protocol::cluster {
 
@@ -23,7 +23,7 @@ void for_each_machine(const MachineSet& set, Visit visit) {
 
 // An instant on the clock that the job's machines share, in steps of kBeat. Zero is never.
 using Beat = std::int32_t;
-inline constexpr Time kBeat = 20ms;
+using timing::kBeat;
 
 struct Heartbeat {
   static constexpr std::uint8_t kTooOld = 255;
@@ -61,13 +61,16 @@ struct NewsItem {
     kRankFailed,  // subject: the rank; detail: its wait status
     kRevoked,     // detail: the context
     kStall,       // subject: the complainant; detail: the other machine above a version
+    kRank,        // a wire::RankNews. subject: the rank; detail: the topic
   };
   Kind kind{};
   std::uint32_t subject = 0;
   std::uint64_t detail = 0;
+  std::uint32_t version = 0;
 
   bool operator<(const NewsItem& other) const {
-    return std::tie(kind, subject, detail) < std::tie(other.kind, other.subject, other.detail);
+    return std::tie(kind, subject, detail, version) <
+           std::tie(other.kind, other.subject, other.detail, other.version);
   }
 };
 
@@ -84,8 +87,8 @@ struct LostMachine {
   friend auto operator<=>(const LostMachine&, const LostMachine&) = default;
 };
 
-// The progress of the whole job. Two tallies merge to the same result in either order.
-struct Tally {
+// The progress of the whole job. Two of these merge to the same result in either order.
+struct JobProgress {
   bool initialized = false;
   bool tolerant = false;
   bool noticed = false;
@@ -98,11 +101,12 @@ struct Tally {
   MachineSet finalized;
   MachineSet ended;
   std::optional<LostMachine> lost_machine;  // the lowest without which some machine has ended
+  bool window_handler = false;
 
-  friend bool operator==(const Tally&, const Tally&) = default;
+  friend bool operator==(const JobProgress&, const JobProgress&) = default;
 };
 
-struct Ending {
+struct VerdictNotice {
   static constexpr std::size_t kLongestReason = 1000;
 
   std::int64_t clock_ns = 0;  // when it was settled, or else when it arose
@@ -119,12 +123,12 @@ struct Datagram {
   std::optional<Ballot> ballot;
   std::optional<View> view;
   std::optional<NewsBatch> news;
-  std::optional<Tally> tally;
-  std::optional<Ending> ending;
+  std::optional<JobProgress> progress;
+  std::optional<VerdictNotice> notice;
 };
 
-// What an MTU of 1,500 leaves after the headers of IP, UDP and DatagramSocket.
-inline constexpr std::size_t kLargestPayload = 1500 - 20 - 8 - 32;
+// What an MTU of 1,500 leaves after the headers of IP, UDP and DatagramSocket, and the lease clock.
+inline constexpr std::size_t kLargestPayload = 1500 - 20 - 8 - 32 - 8;
 
 std::vector<std::byte> encode(const Datagram& datagram);
 // Returns nothing unless the bytes are well formed, and name only machines and ranks of the job.

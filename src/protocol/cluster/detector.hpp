@@ -1,5 +1,8 @@
 // Which machines have gone silent. Every machine gossips, for every machine, the last instant at
 // which it is known to have completed a round trip, so no verdict depends on chosen observers.
+//
+// Those stamps are on a shared clock, which jumps. So each is timed from its arrival on by this
+// machine's own clock: its running time, and those of its pauses through which the others ran.
 #pragma once
 
 #include "protocol/cluster/datagram.hpp"
@@ -8,9 +11,6 @@ namespace tidelock::protocol::cluster {
 
 class Detector {
  public:
-  // Leaves 1.6 s for the gossip to recover from a 2-second pause, and 1.4 s of the promised 5.
-  static constexpr Time kSilenceLimit = 3600ms;
-
   Detector(std::size_t machines, MachineId self, Time now);
 
   // Fills in the clock, the echo and the ages.
@@ -36,23 +36,25 @@ class Detector {
 
  private:
   Beat beat(Time now) const { return static_cast<Beat>(shared_clock(now) / kBeat); }
+  Beat own_beat(Time now) const { return beat(now) - static_cast<Beat>(lead_ / kBeat); }
   Beat last_heard(MachineId machine) const;
-  bool catch_up(Time clock, Time now);
-  void excuse(Time jump);
+  Time just_slept(Time now) const { return now - woke_at_ < timing::kJustWoken ? slept_ : 0s; }
+  void catch_up(Time clock, Time now);
   void set_silent(MachineId machine, bool silent, Time now);
 
   const MachineId self_;
-  Time offset_;
-  Beat excused_until_;  // for a machine that nobody has heard from yet
-  Time hold_until_;     // no new suspicion before this
-  Time missed_{};       // the sum of the jumps that led to the hold
+  Time offset_;               // of the shared clock, from the running time
+  Time lead_{};               // of the shared clock, over this machine's own
+  const Beat excused_until_;  // for a machine that nobody has heard from yet
+  Time hold_until_;           // no new suspicion before this
   Time woke_at_;
   Time slept_{};  // before woke_at_, and not yet made up by a jump
   Beat next_scan_ = 0;
 
   std::vector<Beat> stamps_;  // gossiped
-  // Not gossiped: what a stream reports may have waited in a buffer while this machine was paused.
-  std::vector<Beat> direct_;
+  // The same on this machine's own clock, or later if a stream says so. That is not gossiped: it
+  // may have waited in a buffer while this machine was paused.
+  std::vector<Beat> heard_;
   std::vector<Beat> their_clock_;  // the latest that each has sent here
   std::vector<Beat> our_clock_;    // the latest that each has echoed
   std::vector<Time> since_;

@@ -4,7 +4,9 @@
 namespace tidelock::protocol::cluster {
 
 Expulsion::Expulsion(std::size_t machines, MachineId self)
-    : self_(self), patience_(machines <= 32 ? 1s : 4s), members_(~MachineSet(machines)) {}
+    : self_(self),
+      patience_(machines <= 32 ? timing::kBallotPatience : 4 * timing::kBallotPatience),
+      members_(~MachineSet(machines)) {}
 
 // A majority of the members that have not crashed is not enough: the crashed ones may have formed
 // a majority with a machine that is now silent. Two smaller quorums are safe.

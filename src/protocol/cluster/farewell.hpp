@@ -1,11 +1,12 @@
-// The last moments of a job on one machine: it passes the verdict on, and stays until its
-// neighbours have it, so that none is left waiting for machines that have gone.
+// The last moments of a job on one machine: it passes the verdict on, and stays until its links
+// have it, so that none is left waiting for machines that have gone.
 //
-// Of rival aborts the earliest wins, until a machine that is about to leave settles on one. Then
-// the first to be settled wins, so that a late rival cannot turn only those that have not yet left.
+// Aborts can have rivals. The earliest wins until some machine has heard from all its links, and
+// settles on one. Then the first to be settled wins, and each machine stays for that to spread.
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "protocol/cluster/datagram.hpp"
 
@@ -16,12 +17,14 @@ class Farewell {
   using Send = std::function<void(MachineId to, const Datagram& datagram)>;
 
   // `awaited` is the part of `audience` that should answer.
-  Farewell(Ending ending, MachineSet audience, MachineSet awaited, Send send, Time now);
+  Farewell(VerdictNotice notice, MachineSet audience, const MachineSet& awaited, Send send,
+           Time now);
 
   void receive(MachineId from, const Datagram& datagram, Time now);
   // A new link, which takes the place of one that fell silent.
   void include(MachineId machine, Time now);
-  void gone(MachineId machine) { awaited_.reset(machine); }
+  void remind(MachineId machine) { tell(machine, true); }
+  void gone(MachineId machine) { awaited_.erase(machine); }
   void tick(Time now, Time shared_clock);
 
   bool is_over(Time now) const;
@@ -29,22 +32,19 @@ class Farewell {
   bool is_drawn_out(Time now) const;
   // Whether the job fails, and that machine may not know it.
   bool may_miss_a_failure(MachineId machine) const;
-  const Ending& ending() const { return ending_; }
+  const VerdictNotice& notice() const { return notice_; }
 
  private:
-  void adopt(Ending ending, Time now);
+  void adopt(VerdictNotice notice, Time now);
   void tell(MachineId machine, bool wants_reply);
-  bool has_stayed_until(Time when) const;
 
-  Ending ending_;
-  MachineSet audience_;  // has been told
-  MachineSet awaited_;
-  MachineSet informed_;  // has sent an ending
-  MachineSet heeded_;    // may still change the ending
-  std::vector<std::pair<MachineId, Time>> new_links_;
+  VerdictNotice notice_;
+  MachineSet audience_;                // has been told
+  std::map<MachineId, Time> awaited_;  // and until when
+  MachineSet informed_;                // has sent a notice
+  MachineSet heeded_;                  // may still change the notice
   const Send send_;
   const Time began_;
-  Time repeated_;
   Time settled_at_{};
 };
 

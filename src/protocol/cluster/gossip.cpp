@@ -117,6 +117,9 @@ void Gossip::tick(Time now) {
 
 void Gossip::round_trip_completed(MachineId machine, Time now) {
   if (detector_.heard_directly(machine, now)) review(now);
+}
+
+void Gossip::stream_recovered(MachineId machine, Time now) {
   if (const auto item = stalls_.recovered(machine)) learn(*item, now);
 }
 
@@ -130,12 +133,12 @@ void Gossip::send_heartbeat(Time now) {
   Datagram datagram{
       .heartbeat = Heartbeat{.wants_reply = turn->wants_reply, .view = followed_view_},
       .ballot = expulsion_.ballot(),
-      .tally = owner_.tally};
+      .progress = owner_.progress};
   detector_.describe(*datagram.heartbeat, turn->to, now);
   news_.describe(*datagram.heartbeat, turn->to);
   std::vector<std::byte> payload = encode(datagram);
   if (payload.size() > kLargestPayload && datagram.ballot) {
-    random_() % 2 == 0 ? datagram.ballot.reset() : datagram.tally.reset();
+    random_() % 2 == 0 ? datagram.ballot.reset() : datagram.progress.reset();
     payload = encode(datagram);
   }
   owner_.send(turn->to, payload);

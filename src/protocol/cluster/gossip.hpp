@@ -14,7 +14,7 @@ class Gossip {
     std::function<void(MachineId to, Bytes payload)> send;
     Roster::Report machine_changed;
     std::function<void(const NewsItem& item)> heard;  // of a rank or a context; once for each
-    const Tally& tally;                               // rides on heartbeats
+    const JobProgress& progress;                      // rides on heartbeats
   };
 
   Gossip(const Job& job, MachineId self, Owner owner, Time now);
@@ -26,6 +26,7 @@ class Gossip {
   void learn(const NewsItem& item, Time now);
   void round_trip_completed(MachineId machine, Time now);
   void stream_stalled(MachineId machine, Time since, Time now);
+  void stream_recovered(MachineId machine, Time now);
   // Sends the news that is waiting, unless a burst has used up this tick's allowance.
   void flush_news();
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/job.hpp"
+#include "wire/control.hpp"
 
 namespace tidelock::protocol {
 
@@ -28,13 +29,14 @@ struct RankEnd {
 
 // The state of this machine's ranks. Every field only ever moves away from its default.
 struct LocalProgress {
-  bool initialized = false;    // some rank has called MPI_Init
-  bool tolerant = false;       // some rank has set an error handler
-  bool noticed = false;        // some rank has had an MPIX_ error or called an MPIX_ function
-  bool all_finalized = false;  // every rank has finalized or ended
-  bool all_ended = false;      // every rank's process has ended
-  bool any_survivor = false;   // some rank has finalized
-  std::int32_t exit_code = 0;  // the first non-zero code with which a rank exited by itself
+  bool initialized = false;     // some rank has called MPI_Init
+  bool tolerant = false;        // some rank has set an error handler
+  bool window_handler = false;  // on a window
+  bool noticed = false;         // some rank has had an MPIX_ error or called an MPIX_ function
+  bool all_finalized = false;   // every rank has finalized or ended
+  bool all_ended = false;       // every rank's process has ended
+  bool any_survivor = false;    // some rank has finalized
+  std::int32_t exit_code = 0;   // the first non-zero code with which a rank exited by itself
 };
 
 struct Verdict {
@@ -53,6 +55,7 @@ class Membership {
     // Each of these is called at most once for a value, on the announcing machine too.
     virtual void rank_failed(const RankEnd& end) = 0;
     virtual void context_revoked(ContextId context) = 0;
+    virtual void rank_news(const wire::RankNews& news) = 0;
     // Every rank of the job has finalized or failed, or no majority is left to say so.
     virtual void all_finalized() = 0;
     // The job was aborted, but the engine must stay to pass that on. Called at most once.
@@ -73,6 +76,8 @@ class Membership {
   void woke(Time slept, Time now);  // `slept` has just been left out
 
   MachineState state(MachineId machine) const;
+  // No rank is known to have set an error handler on a window, so an error there ends the job.
+  bool is_patient() const;
   // A few machines to keep an idle connection to, so that their kernels can confirm a crash.
   std::vector<MachineId> lifelines() const;
   // Whether this machine must reset its connections to that one as it leaves. An orderly close
@@ -80,8 +85,9 @@ class Membership {
   bool must_reset_on_leaving(MachineId machine) const;
 
   // Evidence from the stream to one machine.
-  void round_trip_completed(MachineId machine, Time now);        // just now; ends a stall
+  void round_trip_completed(MachineId machine, Time now);        // just now, on any link
   void stream_stalled(MachineId machine, Time since, Time now);  // repeated while it lasts
+  void stream_recovered(MachineId machine, Time now);            // no link is stalled
   void crash_confirmed(MachineId machine, Time now);
 
   // News from this machine's ranks, for every machine.
@@ -89,6 +95,7 @@ class Membership {
   // The rank had finalized, so no other needs to know; but a signal may still fail the job.
   void announce_late_end(const RankEnd& end);
   void announce_revoked(ContextId context, Time now);
+  void announce_rank_news(const wire::RankNews& news, Time now);
   void announce_abort(const Verdict& verdict, Time now);
   void announce_progress(const LocalProgress& progress, Time now);
 

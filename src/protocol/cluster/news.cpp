@@ -6,7 +6,7 @@
 namespace tidelock::protocol::cluster {
 namespace {
 
-constexpr std::size_t kItemsPerBatch = 100;  // of 13 bytes
+constexpr std::size_t kItemsPerBatch = 80;  // of 17 bytes
 
 std::uint64_t scramble(std::uint64_t bits) {
   for (int round = 0; round < 3; ++round) bits = (bits ^ (bits >> 31)) * 0x9e3779b97f4a7c15 + 1;
@@ -19,7 +19,7 @@ bool News::add(const NewsItem& item) {
   if (!known_.insert(item).second) return false;
   log_.push_back(item);
   const std::uint64_t head = std::uint64_t{item.subject} << 8 | static_cast<unsigned>(item.kind);
-  digest_ += scramble(scramble(head) ^ item.detail);
+  digest_ += scramble(scramble(scramble(head) ^ item.detail) ^ item.version);
   return true;
 }
 

@@ -16,12 +16,6 @@ constexpr std::size_t kMostSubstitutes = 3;
 constexpr int kUrgentGap = 1;
 constexpr int kSearchGap = 5;
 
-// Gossip needs more rounds to cross a larger job.
-Time turn_interval(std::size_t machines) {
-  if (machines <= 4) return 100ms;
-  return machines <= 6 ? 60ms : 40ms;
-}
-
 // Written out, because std::shuffle may differ between the builds on two hosts.
 std::vector<MachineId> ring_after(MachineId self, std::size_t machines, std::mt19937& random) {
   std::vector<MachineId> ring(machines);
@@ -39,12 +33,7 @@ bool contains(const auto& machines, MachineId machine) {
 }  // namespace
 
 Overlay::Overlay(std::size_t machines, MachineId self, const Detector& detector, Time now)
-    : self_(self),
-      detector_(detector),
-      interval_(turn_interval(machines)),
-      random_(self + 1),
-      next_turn_(now),
-      next_link_(self) {
+    : self_(self), detector_(detector), random_(self + 1), next_turn_(now), next_link_(self) {
   std::mt19937 common(machines);
   for (std::size_t i = 0; i < kRings; ++i) rings_.push_back(ring_after(self, machines, common));
   relink(MachineSet(machines));
@@ -84,7 +73,7 @@ void Overlay::owe_reply(MachineId machine) {
 
 std::optional<Overlay::Turn> Overlay::next_turn(Time now) {
   if (now < next_turn_ || links_.empty()) return std::nullopt;
-  next_turn_ = std::max(next_turn_ + interval_, now);
+  next_turn_ = std::max(next_turn_ + timing::kHeartbeatEvery, now);
   std::optional<Turn> turn = special_turn(now);
   if (turn) {
     plain_turns_ = 0;

@@ -38,7 +38,6 @@ class Overlay {
 
   const MachineId self_;
   const Detector& detector_;
-  const Time interval_;
   std::vector<std::vector<MachineId>> rings_;  // each from after this machine round to before it
   MachineSet others_;                          // not final
   std::vector<MachineId> links_;

@@ -2,13 +2,6 @@
 #include "protocol/cluster/roster.hpp"
 
 namespace tidelock::protocol::cluster {
-namespace {
-
-// When a partition heals, machines come back into view over a second or two. A majority that has
-// just formed must not expel those that are merely next.
-constexpr Time kSettling = 3s;
-
-}  // namespace
 
 Roster::Roster(const Job& job, Detector& detector, const Stalls& stalls, const Expulsion& expulsion,
                Report report)
@@ -70,8 +63,10 @@ MachineSet Roster::suspects(Time now) const {
 
 Expulsion::Opinion Roster::opinion(Time now) const {
   Expulsion::Opinion opinion{crashed_, live(), suspects(now), MachineSet(states_.size())};
-  if (has_majority() && *majority_since_ <= now - kSettling) {
-    opinion.overdue = long_silent(now) | stalls_.culprits(~opinion.live, expel_after_, now);
+  if (has_majority() && *majority_since_ <= now - timing::kNewMajorityWait) {
+    // The first complaint must wait for the others, which show the end that is at fault.
+    const Time age = std::max(expel_after_, timing::kPairBound);
+    opinion.overdue = long_silent(now) | stalls_.culprits(~opinion.live, age, now);
   }
   return opinion;
 }

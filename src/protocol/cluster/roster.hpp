@@ -23,6 +23,7 @@ class Roster {
   MachineSet live() const { return ~(final_ | detector_.silent()); }
   // The live machines, less those with which this one forms a stuck pair.
   MachineSet reachable() const { return live() - unreachable_; }
+  Time expel_after() const { return expel_after_; }
   bool has_majority() const { return majority_since_.has_value(); }
 
   void make_final(MachineId machine, MachineState state);

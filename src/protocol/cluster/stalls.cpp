@@ -16,7 +16,8 @@ NewsItem Stalls::next_version(MachineId machine) const {
 
 std::optional<NewsItem> Stalls::stalled(MachineId machine, Time since, Time now) const {
   // Time for which the machine was silent altogether says nothing about this pair.
-  if (detector_.silent()[machine] || now - std::max(since, detector_.since(machine)) < kLimit ||
+  if (detector_.silent()[machine] ||
+      now - std::max(since, detector_.since(machine)) < timing::kStallLimit ||
       own_version(machine) % 2 == 1) {
     return std::nullopt;
   }
@@ -38,7 +39,8 @@ std::vector<Stalls::Pair> Stalls::pairs(const MachineSet& absent, Time age, Time
   for (const auto& [pair, complaint] : complaints_) {
     const auto [a, b] = pair;
     if (complaint.version % 2 == 0 || absent[a] || absent[b]) continue;
-    const Time since = std::max({complaint.since - kLimit, detector_.since(a), detector_.since(b)});
+    const Time since =
+        std::max({complaint.since - timing::kStallLimit, detector_.since(a), detector_.since(b)});
     if (now - since >= age) found.push_back(pair);
   }
   return found;

@@ -10,9 +10,6 @@ namespace tidelock::protocol::cluster {
 
 class Stalls {
  public:
-  // Calls must fail 10 s after the cut. Noticing it and waiting out the lease take the rest.
-  static constexpr Time kLimit = 8s;
-
   Stalls(MachineId self, const Detector& detector) : self_(self), detector_(detector) {}
 
   // These return the news to announce, if any.

@@ -3,48 +3,60 @@
 #include <algorithm>
 
 namespace tidelock::protocol {
-namespace {
 
-constexpr Time kFirstGap = 500ms;
-// Calls are waiting, a cut may just have healed, and TCP repeats a lost dial only after a second.
-constexpr Time kGapWhileLive = 500ms;
-// The path may be back for only a moment. A dial then costs one packet until it is.
-constexpr Time kHurryAfter = 1s;
-constexpr Time kHurriedGap = 100ms;
-constexpr Time kHurriedPatience = 5 * kHurriedGap;  // bounds the descriptors for each peer
-// If both ends dialled, one connection may be reset in favour of one that is about to arrive.
-constexpr Time kGapAfterAdopting = 40ms;
-
-}  // namespace
-
-std::optional<Dialer::Dial> Dialer::dial_if_due(const Link& link, Stream stream, bool peer_live,
-                                                Time now) {
-  const bool hurry = peer_live && stream == Stream::kLosing;
-  Time gap = hurry ? kHurriedGap : peer_live ? kGapWhileLive : kRedialEvery;
-  if (stream == Stream::kNone) {
-    if (!link.out.has_unsent() && !link.out.waiting_since()) return std::nullopt;
-    // On a slow path, a dial now would displace the connection that is about to arrive, and so on.
-    if (now - adopted_at_ < kRedialEvery && now - connected_at_ < rival_lag_) return std::nullopt;
-    gap = std::min(gap, gap_);
-  } else {
-    connected_at_ = now;
-    const Time stalled_for = now - std::max(link.stalled_since().value_or(now), adopted_at_);
-    if (stalled_for < (hurry ? kHurryAfter : kRedialEvery)) return std::nullopt;
+// TCP backs off for as long as a cut lasted, so a new connection resumes sooner than an old one.
+std::optional<std::uint64_t> Dialer::dial_if_due(const Link& link, bool connected, bool peer_live,
+                                                 Time now, const std::function<Path()>& path) {
+  if (!connected && !link.stalled_since() && !link.out.has_unsent() && !link.out.waiting_since()) {
+    return std::nullopt;
   }
-  if (now - dialed_at_ < gap) return std::nullopt;
+  const Time since = connected ? std::max(link.stalled_since().value_or(now), adopted_at_) : now;
+  const bool is_stuck = !connected || now - since >= timing::kProbeEvery;
+  const Time waited = now - (connected ? std::max(dialed_at_, since) : dialed_at_);
+  // A connection that has timed out is not trusted again in this stall. One retry may get through
+  // and end the timeouts, while the rest still waits for TCP's timers at either end.
+  const auto is_lossy = [&] {
+    const Path seen = path();
+    if (seen <= Path::kLosing) lost_at_ = now;
+    return seen != Path::kGreeting && lost_at_ >= since;
+  };
+  // The path to a live peer may be back for only a moment. A dial costs one packet until it is.
+  const bool is_due = is_stuck ? waited >= std::max(timing::kRedialEvery, 2 * link.pace()) ||
+                                     (waited >= link.pace() && peer_live && is_lossy())
+                               : peer_live && waits_behind_back_off(link, now, path);
+  if (!is_due) return std::nullopt;
   dialed_at_ = now;
-  gap_ = std::clamp(2 * gap_, kFirstGap, kRedialEvery);
-  return Dial{++newest_generation_, hurry ? kHurriedPatience : kHandshakeLimit};
+  return ++newest_generation_;
+}
+
+// A cut may have begun long before the link stalls: all that it lost was an acknowledgment, or the
+// peer's bytes have restarted the stall.
+bool Dialer::waits_behind_back_off(const Link& link, Time now, const std::function<Path()>& path) {
+  const Time since = link.stalled_since().value_or(link.out.waiting_since().value_or(now));
+  if (now - since < timing::kTick || now - std::max(dialed_at_, checked_at_) < link.pace()) {
+    return false;
+  }
+  checked_at_ = now;
+  return path() == Path::kBackedOff;
+}
+
+void Dialer::watch_traffic(Link& link, Time now, const std::function<std::uint64_t()>& carried) {
+  constexpr std::uint64_t kMoreThanProbes = 4096;
+  const std::optional<Time> stalled_since = link.stalled_since();
+  if (!stalled_since || now - looked_at_ < timing::kProbeEvery / 4) return;
+  const bool is_first = std::exchange(looked_at_, now) < std::max(*stalled_since, adopted_at_);
+  const std::uint64_t bytes = carried();
+  if (!is_first && bytes - carried_ < kMoreThanProbes) return;
+  if (!is_first) link.moved(now);
+  carried_ = bytes;
 }
 
 bool Dialer::adopt(std::uint64_t generation, MachineId from, bool connected, Time now) {
   const std::pair offered(generation, from);
   newest_generation_ = std::max(newest_generation_, generation);
   if (connected && offered < adopted_) return false;
-  rival_lag_ = generation == adopted_.first ? std::min(now - adopted_at_, kGapWhileLive) : 0s;
   adopted_ = offered;
-  adopted_at_ = dialed_at_ = connected_at_ = now;
-  gap_ = kGapAfterAdopting;
+  adopted_at_ = now;
   return true;
 }
 

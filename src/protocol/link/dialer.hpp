@@ -1,5 +1,10 @@
 // When to open a connection for a link, and which of two connections carries it.
+//
+// A link in trouble is dialled at a steady pace. The pace is slower in a larger job, so that a
+// machine that all the others wait for is not buried under their dials.
 #pragma once
+
+#include <functional>
 
 #include "protocol/link/link.hpp"
 
@@ -7,33 +12,38 @@ namespace tidelock::protocol {
 
 class Dialer {
  public:
-  // TCP backs off for as long as a cut lasted, so a new connection resumes sooner than an old one.
-  static constexpr Time kRedialEvery = 2s;
-  static constexpr Time kHandshakeLimit = 8s;
+  // For one link. The oldest is kept for a slow path, and the rest make way for newer ones. The
+  // first that the peer's kernel answers ends the others.
+  static constexpr std::size_t kMostDials = 5;
 
-  enum class Stream : std::uint8_t {
-    kNone,
-    kOpen,
-    kLosing,  // TCP has timed out, so it is the path that is silent and not just the peer's engine
-  };
-  struct Dial {
-    std::uint64_t generation = 0;
-    Time patience = kHandshakeLimit;  // for the peer's kernel to answer
+  // What the kernel says of the link's handshake, or else of its connection.
+  enum class Path : std::uint8_t {
+    kBackedOff,  // TCP has timed out so often that its next try is most of a second away
+    kLosing,     // there is neither, or TCP is timing out
+    kGreeting,   // the handshake waits only for the peer's engine
+    kQuiet,      // the connection shows no trouble just now
   };
 
-  // Says whether the link needs a new connection. `now` is running time.
-  std::optional<Dial> dial_if_due(const Link& link, Stream stream, bool peer_live, Time now);
+  // Says whether the link needs a new connection, and of which generation. `now` is running time.
+  std::optional<std::uint64_t> dial_if_due(const Link& link, bool connected, bool peer_live,
+                                           Time now, const std::function<Path()>& path);
+  // A probe may be waiting behind other bytes, and work is no fault. So a link is not stalled while
+  // the bytes that its connection has `carried` keep growing.
+  void watch_traffic(Link& link, Time now, const std::function<std::uint64_t()>& carried);
   // Whether a new connection, dialled by `from`, is to carry the link. Both ends choose alike.
   bool adopt(std::uint64_t generation, MachineId from, bool connected, Time now);
 
  private:
+  bool waits_behind_back_off(const Link& link, Time now, const std::function<Path()>& path);
+
   std::pair<std::uint64_t, MachineId> adopted_{};  // its generation, and who dialled it
   std::uint64_t newest_generation_ = 0;
   Time dialed_at_ = kLongAgo;
   Time adopted_at_ = kLongAgo;
-  Time connected_at_ = kLongAgo;  // when the link last had a connection
-  Time rival_lag_{};              // between the last two connections, if both ends dialled at once
-  Time gap_{};                    // grows while dialling brings nothing
+  Time lost_at_ = kLongAgo;     // when the path was last seen to lose packets
+  Time checked_at_ = kLongAgo;  // for a back-off
+  std::uint64_t carried_ = 0;
+  Time looked_at_ = kLongAgo;
 };
 
 }  // namespace tidelock::protocol

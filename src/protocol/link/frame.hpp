@@ -10,14 +10,28 @@ struct FrameHeader {
   std::uint32_t era = 0;       // how often the sender has given up on the receiver
   std::uint64_t sequence = 0;  // from 1, across all connections
   std::uint64_t acked = 0;     // the last of the receiver's frames that the sender has acted on
-  std::int64_t stamp = 0;      // the sender's clock
+  std::int64_t stamp = 0;      // the sender's lease clock
   std::int64_t echo = 0;       // the newest stamp of the receiver's that the sender has seen
-  std::uint32_t promise = 0;   // the sender will not give up within kPromise of seeing `echo`
-  std::uint32_t probe = 0;     // the sender wants a frame back at once
+  std::uint8_t promise = 0;    // the sender will not give up within kPromise of seeing `echo`
+  std::uint8_t probe = 0;      // the sender wants a frame back at once
+  std::uint8_t crowded = 0;    // the sender would rather have short frames by way of a relay
+  std::uint8_t hears_datagrams = 0;  // some of the receiver's have reached the sender lately
+  std::uint16_t datagram_port = 0;   // where the sender takes them, if anywhere
+  std::uint16_t unused = 0;
 };
 static_assert(sizeof(FrameHeader) == 48);
 
 inline constexpr std::size_t kMaxFramePayload = 128 * 1024;
 static_assert(kMaxFramePayload >= wire::record_bytes(wire::kMaxBodyBytes));
+// With its header. It fits in one packet, also through a tunnel.
+inline constexpr std::size_t kMostShortFrame = 1200;
+
+inline bool are_whole_frames(Bytes frames) {
+  while (const auto header = wire::take<FrameHeader>(frames)) {
+    if (header->payload_bytes > frames.size() || header->payload_bytes % 8 != 0) return false;
+    frames = frames.subspan(header->payload_bytes);
+  }
+  return frames.empty();
+}
 
 }  // namespace tidelock::protocol

@@ -1,8 +1,9 @@
-// The receiving half of a stream. It reads headers as they arrive, drops repeated frames, and
-// holds payloads until they are taken.
+// The receiving half of a link. It takes each frame once and in order, and holds its records until
+// they have been acted on.
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/buffer.hpp"
 #include "protocol/link/frame.hpp"
@@ -11,37 +12,33 @@ namespace tidelock::protocol {
 
 class Inbound {
  public:
-  // Where the connection's next bytes go. Earlier payloads become invalid.
-  MutableBytes space();
-  void filled(std::size_t bytes);
-  // The header of the next whole frame that is new.
-  std::optional<FrameHeader> next_header();
-  bool malformed() const { return malformed_; }
-  // Forgets the partial frame of a broken connection.
-  void restart();
+  // Returns false for a frame that is not the next. The payload must last until keep().
+  bool take(const FrameHeader& header, Bytes payload);
+  // Keeps a short frame that has overtaken others, if there is room.
+  void set_aside(std::uint64_t sequence, Bytes frame);
+  // The next frame, if it was set aside. It lasts until keep().
+  Bytes next_set_aside() const;
+  // Copies what is still held.
+  void keep();
 
   bool holding() const { return !held_.empty(); }
-  Bytes take_payload();
+  // What is left of the oldest payload.
+  Bytes front() const { return held_.front().rest; }
+  void consume(std::size_t bytes);
 
   // The last frame that has been acted on, with all before it.
   std::uint64_t delivered() const { return holding() ? held_.front().sequence - 1 : sequence_; }
-  void trim();
 
  private:
   struct Payload {
-    std::size_t offset;
-    std::size_t bytes;
+    Bytes rest;
     std::uint64_t sequence;
+    Buffer copy;
   };
 
-  Buffer buffer_;
-  std::size_t parsed_ = 0;
-  std::size_t filled_ = 0;
-  std::size_t missing_ = 0;      // of the partial frame, if its header has come
-  std::size_t appetite_ = 4096;  // the least space to offer; grows with the traffic
   std::deque<Payload> held_;
   std::uint64_t sequence_ = 0;
-  bool malformed_ = false;
+  std::map<std::uint64_t, Buffer> early_;
 };
 
 }  // namespace tidelock::protocol

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "base/invariant.hpp"
+
 namespace tidelock::protocol {
-namespace {
 
-constexpr std::size_t kAcknowledgeEvery = 512 * 1024;
-constexpr Time kIdleAfter = 2s;
-
-}  // namespace
+void Link::connected(Now now) {
+  out.restart();
+  probe_due_ |= stalled_since_.has_value();  // the last probe may be too old to earn a lease
+  // No probe could leave until now, and the handshake has shown that the two can talk.
+  if (!std::exchange(was_connected_, true) && stalled_since_) stalled_since_ = now.running;
+}
 
 void Link::flush(Now now) {
   if (out.has_open_frame() || frame_due()) seal(now);
@@ -16,24 +19,25 @@ void Link::flush(Now now) {
 
 void Link::seal(Now now) {
   if (!withholding_) promised_at_ = peer_stamp_at_.running;
-  if (probe_due_) probed_at_ = now.real;
-  out.seal({.era = era_,
-            .acked = in.delivered(),
-            .stamp = now.real.count(),
-            .echo = peer_stamp_.count(),
-            .promise = !withholding_,
-            .probe = probe_due_},
-           now.running);
+  if (probe_due_) probed_at_ = clock_.read(now);
+  FrameHeader header{.era = era_,
+                     .acked = in.delivered(),
+                     .stamp = clock_.read(now).count(),
+                     .echo = peer_stamp_.count(),
+                     .promise = !withholding_,
+                     .probe = probe_due_,
+                     .crowded = crowded_};
+  bypass.describe(header, now.running);
+  out.seal(header, now.running);
   unacknowledged_ = 0;
   probe_due_ = answer_due_ = false;
 }
 
-bool Link::received(std::size_t bytes, Now now) {
+void Link::received(Bytes frames, Now now) {
   const Time echo_before = echo_;
   // Not merely holding: two sides that hold for another reason would answer each other for ever.
   const bool awaited_lease = in.holding() && !leased(now);
-  in.filled(bytes);
-  while (const auto header = in.next_header()) read(*header, now);
+  for (; !frames.empty(); frames = in.next_set_aside()) take(frames, now);
   // Old echoes that keep advancing show a stream that is slow, but moving. One alone may be a late
   // word of what arrived before a cut.
   if (stalled_since_ && echo_ > echo_before && std::exchange(crept_, true)) {
@@ -41,28 +45,50 @@ bool Link::received(std::size_t bytes, Now now) {
   }
   if (in.holding() && !leased(now)) probe(now);
   answer_due_ |= awaited_lease && leased(now);
-  return echo_ > echo_before && now.real - echo_ < kLease;
+  if (echo_ > echo_before && clock_.read(now) - echo_ < timing::kLease) round_trip_at_ = now.real;
+}
+
+void Link::take(Bytes frames, Now now) {
+  for (Bytes rest = frames; const auto header = wire::take<FrameHeader>(rest); frames = rest) {
+    invariant(header->payload_bytes <= rest.size(), "a transport passes on whole frames");
+    if (in.take(*header, rest.first(header->payload_bytes))) {
+      read(*header, now);
+    } else {
+      in.set_aside(header->sequence, frames.first(sizeof *header + header->payload_bytes));
+    }
+    rest = rest.subspan(header->payload_bytes);
+  }
+}
+
+void Link::acted_on_all_but(Bytes rest) {
+  invariant(in.holding() && rest.size() <= in.front().size(), "only what is held is acted on");
+  const std::size_t bytes = in.front().size() - rest.size();
+  in.consume(bytes);
+  unacknowledged_ += bytes;
+  answer_due_ |= unacknowledged_ >= kAcknowledgeEvery;
 }
 
 void Link::read(const FrameHeader& header, Now now) {
+  clock_.catch_up(Time(header.stamp), now);
+  const Time clock = clock_.read(now);
   out.acknowledge(header.acked);
+  bypass.read(header);
+  peer_crowded_ = header.crowded != 0;
   peer_era_ = std::max(peer_era_, header.era);
   if (Time(header.stamp) > peer_stamp_) {
     peer_stamp_ = Time(header.stamp);
     peer_stamp_at_ = now;
   }
-  const Time echo = std::clamp(Time(header.echo), kLongAgo, now.real);
-  if (header.promise != 0) lease_until_ = std::max(lease_until_, echo + kLease);
+  const Time echo = std::clamp(Time(header.echo), kLongAgo, clock);
+  if (header.promise != 0) lease_until_ = std::max(lease_until_, echo + timing::kLease);
   echo_ = std::max(echo_, echo);
   // A stale answer completes no round trip, so it would end the probing but not the suspicion.
-  if (echo >= probed_at_ && !probe_due_ && now.real - echo < kLease) stalled_since_.reset();
-  unacknowledged_ += sizeof(FrameHeader) + header.payload_bytes;
+  if (echo >= probed_at_ && !probe_due_ && clock - echo < timing::kLease) stalled_since_.reset();
+  invariant(lease_until_ <= echo_ + timing::kLease && echo_ <= clock,
+            "a lease runs from a past echo");
+  unacknowledged_ += sizeof(FrameHeader);
+  if (header.probe != 0) peer_probed_at_ = now.real;
   answer_due_ |= header.probe != 0 || unacknowledged_ >= kAcknowledgeEvery;
-}
-
-void Link::restart() {
-  in.restart();
-  out.restart();
 }
 
 void Link::probe_at_once(Now now) {
@@ -72,28 +98,40 @@ void Link::probe_at_once(Now now) {
   crept_ = false;
 }
 
+// Probes must leave room for the round trip that they are after, however many machines wait for
+// one.
 void Link::probe(Now now) {
-  if (now.real - probed_at_ >= kProbeEvery) probe_at_once(now);
+  const Time gap = stalled_since_ ? std::max(pace_, timing::kProbeEvery) : timing::kProbeEvery;
+  if (clock_.read(now) - probed_at_ >= gap) probe_at_once(now);
 }
 
 void Link::check(Now now) {
-  if (now.real - echo_ >= kProbeEvery) probe(now);
-}
-
-void Link::tick(Now now) {
-  const auto waiting = out.waiting_since();
-  const bool overdue = waiting && now.running - *waiting >= kProbeEvery;
-  if (stalled_since_ || overdue || in.holding()) probe(now);
-  if (now.real - peer_stamp_at_.real > kIdleAfter) {
-    in.trim();
-    out.trim();
+  if (stalled_since_) {
+    // While the peer probes, its frames show whether ours arrive.
+    if (now.real - peer_probed_at_ > std::max(pace_, timing::kProbeEvery) + timing::kTick)
+      probe(now);
+  } else if (clock_.read(now) - echo_ >=
+             std::clamp(pace_, timing::kProbeEvery, timing::kLatestProbe)) {
+    probe(now);
   }
 }
 
+void Link::tick(Now now) {
+  bypass.tick();
+  const auto waiting = out.waiting_since();
+  if (in.holding()) {
+    probe(now);
+  } else if (stalled_since_ || (waiting && now.running - *waiting >= timing::kProbeEvery)) {
+    check(now);
+  }
+  if (now.real - peer_stamp_at_.real > timing::kIdleAfter) out.trim();
+}
+
 // In running time, because a gap may be a jump of this clock, while the peer's lease stood still.
-bool Link::promised(Now now) const { return now.running - promised_at_ < kPromise; }
+bool Link::promised(Now now) const { return now.running - promised_at_ < timing::kPromise; }
 
 void Link::start_era(std::uint32_t era, Now now) {
+  invariant(era > era_ && withholding_ && !promised(now), "an era begins after the last promise");
   era_ = era;
   withholding_ = false;
   probe_at_once(now);  // carries the news when contact returns

@@ -4,22 +4,29 @@
 // The lease keeps an abandoned request from landing late. Each frame echoes the other side's clock,
 // and promises not to give up on it for kPromise. The other side acts on requests only within
 // kLease of the echoed instant. Past that it holds them and probes, and the answer says whether
-// they were abandoned. Only the rates of the two clocks matter.
+// they were abandoned. The clocks are those of lease_clock.hpp.
 #pragma once
 
+#include "protocol/link/bypass.hpp"
 #include "protocol/link/inbound.hpp"
+#include "protocol/link/lease_clock.hpp"
 #include "protocol/link/outbound.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::protocol {
 
 class Link {
  public:
-  static constexpr Time kLease = 850ms;
-  // Longer by what a jump of the clock can add to the running time, and by 15% for its rate.
-  static constexpr Time kPromise = kLease + 350ms;
-  static constexpr Time kProbeEvery = 500ms;
+  static constexpr std::size_t kAcknowledgeEvery = 256 * 1024;
 
-  explicit Link(std::uint32_t era) : era_(era) {}
+  // All the links of a machine share one clock.
+  Link(std::uint32_t era, LeaseClock& clock, std::size_t machines, DatagramTerms terms = {})
+      : bypass(terms), clock_(clock), pace_(timing::retry_pace(machines)), era_(era) {}
+
+  // The least time between two tries that bring no answer.
+  Time pace() const { return pace_; }
+  // A new connection carries the link, from its first frame that is not acknowledged.
+  void connected(Now now);
 
   // Space for one record, valid until the next call.
   std::byte* append(std::size_t bytes, Now now) {
@@ -28,14 +35,18 @@ class Link {
   }
   // Turns the records, and any probe or answer that is due, into a frame for `out`.
   void flush(Now now);
-  // Takes in bytes that were written to in.space(). `now` must be read after they were.
-  // Returns whether they completed a round trip that began moments ago.
-  bool received(std::size_t bytes, Now now);
-  // A new connection has replaced the old one.
-  void restart();
+  // Takes in whole frames, which must last until in.keep(). `now` must be read after they came.
+  void received(Bytes frames, Now now);
+  // Of in.front(), only `rest` is left.
+  void acted_on_all_but(Bytes rest);
+  // Whether a round trip that began moments ago has ended since the last call, and `within` that.
+  bool take_round_trip(Now now, Time within) {
+    return now.real - std::exchange(round_trip_at_, kLongAgo) <= within;
+  }
   void tick(Now now);
 
-  bool leased(Now now) const { return now.real < lease_until_; }
+  // Any other link may end the lease, so ask just before acting.
+  bool leased(Now now) const { return clock_.read(now) < lease_until_; }
   std::uint32_t peer_era() const { return peer_era_; }
 
   void probe_at_once(Now now);
@@ -43,9 +54,24 @@ class Link {
   void probe(Now now);
   // The same, unless there has been a probe or a round trip lately.
   void check(Now now);
+  void answer() { answer_due_ = true; }
   bool frame_due() const { return probe_due_ || answer_due_; }
   // The running time since which a probe has gone unanswered.
   std::optional<Time> stalled_since() const { return stalled_since_; }
+  // Its bytes are moving, so it is only slow.
+  void moved(Time running) {
+    if (stalled_since_) stalled_since_ = running;
+  }
+  bool is_stalled(Now now) const {
+    return stalled_since_ && now.running - *stalled_since_ >= timing::kProbeEvery;
+  }
+
+  void announce_crowd(bool crowded) { crowded_ = crowded; }
+  bool peer_is_crowded(Now now) const {
+    return peer_crowded_ && now.real - peer_stamp_at_.real < timing::kCrowdMemory;
+  }
+  // The age of the newest frame that has come.
+  Time transit(Now now) const { return clock_.read(now) - peer_stamp_; }
 
   // Giving up takes two steps: stop promising, and when the last promise has run out, start an era.
   void withhold_promises(bool withhold) {
@@ -57,11 +83,16 @@ class Link {
 
   Inbound in;
   Outbound out;
+  Bypass bypass;
 
  private:
   void seal(Now now);
+  void take(Bytes frames, Now now);
   void read(const FrameHeader& header, Now now);
 
+  LeaseClock& clock_;
+  const Time pace_;
+  bool was_connected_ = false;
   std::uint32_t era_;
   std::uint32_t peer_era_ = 0;
 
@@ -69,14 +100,19 @@ class Link {
   Now peer_stamp_at_{kLongAgo, kLongAgo};  // when it arrived
   Time promised_at_ = kLongAgo;            // in running time
   bool withholding_ = false;
+  bool crowded_ = false;
+  bool peer_crowded_ = false;
 
+  // These three are on the lease clock.
   Time echo_ = kLongAgo;  // the newest of our stamps that has come back
   Time lease_until_ = kLongAgo;
   Time probed_at_ = kLongAgo;
   std::optional<Time> stalled_since_;
   bool crept_ = false;  // the echo has advanced during this stall
 
-  std::size_t unacknowledged_ = 0;  // bytes received since our last frame
+  Time peer_probed_at_ = kLongAgo;  // in real time
+  Time round_trip_at_ = kLongAgo;   // in real time
+  std::size_t unacknowledged_ = 0;  // bytes acted on since our last frame
   bool probe_due_ = false;
   bool answer_due_ = false;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/invariant.hpp"
+
 namespace tidelock::protocol {
 
 std::byte* Outbound::append(std::size_t bytes) {
@@ -15,49 +17,56 @@ std::byte* Outbound::append(std::size_t bytes) {
 void Outbound::seal(FrameHeader header, Time running) {
   append(0);
   header.payload_bytes = static_cast<std::uint32_t>(open_.size() - sizeof(FrameHeader));
+  invariant(header.payload_bytes <= kMaxFramePayload, "a frame is sealed before it overflows");
   header.sequence = first_ + frames_.size();
   wire::put(open_.data(), header);
-  backlog_ += open_.capacity();
+  backlog_ += open_.size();
   frames_.push_back({std::exchange(open_, std::exchange(spare_, {})), running});
 }
 
 void Outbound::acknowledge(std::uint64_t sequence) {
-  acked_ = std::max(acked_, std::min(sequence, first_ + frames_.size() - 1));
-  drop_acknowledged();
-}
-
-void Outbound::drop_acknowledged() {
-  // A frame that is being written again must be finished, or the connection loses its framing.
-  while (first_ <= acked_ && (next_ > 0 || written_ == 0)) {
-    backlog_ -= frames_.front().bytes.capacity();
-    spare_ = std::move(frames_.front().bytes);
+  for (; first_ <= sequence && !frames_.empty(); ++first_) {
+    Buffer& bytes = frames_.front().bytes;
+    backlog_ -= bytes.size();
+    acknowledged_bytes_ += bytes.size();
+    if (bytes.capacity() > spare_.capacity()) spare_ = std::move(bytes);
     spare_.clear();
     frames_.pop_front();
-    ++first_;
-    if (next_ > 0) --next_;
+    if (next_ > 0) {
+      --next_;
+    } else if (withheld_ > 0) {
+      --withheld_;
+    }
   }
+  invariant(frames_.empty() == (backlog_ == 0), "the backlog is that of the frames kept");
 }
 
-std::size_t Outbound::unsent(std::span<Bytes> pieces) const {
-  const std::size_t count = std::min(pieces.size(), frames_.size() - next_);
-  for (std::size_t i = 0; i < count; ++i) {
-    pieces[i] = frames_[next_ + i].bytes.view().subspan(i == 0 ? written_ : 0);
-  }
+void Outbound::sent(std::size_t frames) {
+  next_ += frames;
+  withheld_ = 0;
+  invariant(next_ <= frames_.size(), "a transport takes only frames that it was offered");
+}
+
+std::size_t Outbound::unsent(std::span<Bytes> frames) const {
+  if (!has_unsent()) return 0;
+  const std::size_t count = std::min(frames.size(), frames_.size() - next_);
+  for (std::size_t i = 0; i < count; ++i) frames[i] = frames_[next_ + i].bytes.view();
   return count;
 }
 
-void Outbound::sent(std::size_t bytes) {
-  written_ += bytes;
-  while (has_unsent() && written_ >= frames_[next_].bytes.size()) {
-    written_ -= frames_[next_++].bytes.size();
+std::optional<Bytes> Outbound::lone_short_frame() {
+  const std::uint64_t newest = first_ + frames_.size() - 1;
+  if (next_ + withheld_ + 1 != frames_.size() || std::exchange(offered_, newest) == newest ||
+      frames_.back().bytes.size() > kMostShortFrame || withheld_ == kMostWithheld) {
+    return std::nullopt;
   }
-  drop_acknowledged();
+  return frames_.back().bytes.view();
 }
 
-void Outbound::restart() {
-  next_ = 0;
-  written_ = 0;
-  drop_acknowledged();
+bool Outbound::release_overdue(Time sealed_by) {
+  const bool overdue = withheld_ > 0 && frames_[next_].sealed <= sealed_by;
+  if (overdue) withheld_ = 0;
+  return overdue;
 }
 
 std::optional<Time> Outbound::waiting_since() const {

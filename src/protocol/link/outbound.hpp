@@ -1,5 +1,5 @@
-// The sending half of a stream. It keeps each frame until it is acknowledged, so that a new
-// connection can carry on where a broken one stopped.
+// The sending half of a link. It keeps each frame until it is acknowledged, so that it can be sent
+// again if the transport loses it.
 #pragma once
 
 #include <deque>
@@ -12,6 +12,8 @@ namespace tidelock::protocol {
 
 class Outbound {
  public:
+  static constexpr std::size_t kMostWithheld = 15;
+
   bool fits(std::size_t bytes) const {
     return open_.size() + bytes <= sizeof(FrameHeader) + kMaxFramePayload;
   }
@@ -22,16 +24,28 @@ class Outbound {
   void seal(FrameHeader header, Time running);
   void acknowledge(std::uint64_t sequence);
 
-  // Fills `pieces` with the bytes to write next, and returns how many it used.
-  std::size_t unsent(std::span<Bytes> pieces) const;
-  bool has_unsent() const { return next_ < frames_.size(); }
-  void sent(std::size_t bytes);
-  void restart();
+  // Fills `frames` with those to send next, and returns how many it used.
+  std::size_t unsent(std::span<Bytes> frames) const;
+  bool has_unsent() const { return next_ + withheld_ < frames_.size(); }
+  void sent(std::size_t frames);
+  void restart() { next_ = withheld_ = 0; }
 
+  // Offers the newest frame once, if it is short and no other waits to be sent.
+  std::optional<Bytes> lone_short_frame();
+  // That frame has left another way. It is sent only along with a later one, or once it is overdue.
+  void withhold() { ++withheld_; }
+  // Returns whether any was sealed by then.
+  bool release_overdue(Time sealed_by);
+
+  // The bytes of the frames that are kept, and of those that no longer are.
   std::size_t backlog() const { return backlog_; }
+  std::uint64_t acknowledged_bytes() const { return acknowledged_bytes_; }
   // When the oldest unacknowledged frame with records was sealed.
   std::optional<Time> waiting_since() const;
-  void trim() { spare_ = {}; }
+  void trim() {
+    spare_ = {};
+    if (open_.empty()) open_ = {};
+  }
 
  private:
   struct Frame {
@@ -39,16 +53,15 @@ class Outbound {
     Time sealed;
   };
 
-  void drop_acknowledged();
-
   Buffer open_;
   Buffer spare_;
   std::deque<Frame> frames_;
-  std::uint64_t first_ = 1;  // the sequence number of frames_[0]
-  std::uint64_t acked_ = 0;
-  std::size_t next_ = 0;  // the frame being written
-  std::size_t written_ = 0;
+  std::uint64_t first_ = 1;    // the sequence number of frames_[0]
+  std::size_t next_ = 0;       // the first frame that the transport has not taken
+  std::size_t withheld_ = 0;   // from that one on
+  std::uint64_t offered_ = 0;  // the sequence number of the last lone frame
   std::size_t backlog_ = 0;
+  std::uint64_t acknowledged_bytes_ = 0;
 };
 
 }  // namespace tidelock::protocol

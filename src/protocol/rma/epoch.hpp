@@ -4,14 +4,24 @@
 #include <boost/intrusive/list.hpp>
 
 #include "base/buffer.hpp"
+#include "protocol/gate/gatekeeper.hpp"
 #include "protocol/rma/ledger.hpp"
 
 namespace tidelock::protocol {
 
+struct Origin;
 struct Target;
 
-// The fence: an operation is applied only if its origin and epoch id name an Epoch that is kHeld.
-struct Epoch : boost::intrusive::list_base_hook<> {
+// Something leaves its list when it is destroyed, or by unlink().
+using Hook =
+    boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+template <class Item, Hook Item::*Member>
+using ListOf = boost::intrusive::list<Item, boost::intrusive::member_hook<Item, Hook, Member>,
+                                      boost::intrusive::constant_time_size<false>>;
+
+// The fence: an operation is applied only if its origin and epoch id name an Epoch that is kHeld,
+// and is not doomed.
+struct Epoch {
   enum class State : std::uint8_t {
     kWaiting,
     kHeld,
@@ -20,30 +30,54 @@ struct Epoch : boost::intrusive::list_base_hook<> {
     kUnlocked,  // has no lock; keeps its ranges until the origin says whether the answer came
   };
 
+  Hook at_target;  // among its waiters, its holders, or those that need no lock
+  Hook as_joiner;
+  Hook of_origin;  // or, once doomed, in the target's list of those
+
   Target* target = nullptr;
+  Origin* from = nullptr;
   Rank origin = 0;
   wire::EpochId id = 0;
   wire::Mode mode{};
   bool direct = false;
   bool far = false;
   State state = State::kWaiting;
-  Cause cause{};  // of the revocation
+  Cause cause{};          // of the revocation or the doom
+  bool doomed = false;    // its origin is lost, and it is ended in a later slice
+  bool in_doubt = false;  // and a Confirm may be lost too
 
   wire::ReportId seen = 0;
   wire::ReportId unseen = 0;  // a report that must be told before any operation is applied
+
+  bool wants_seat = false;                 // in the target's gate
+  std::size_t seat = Gatekeeper::kNobody;  // while it can act there
+  Gatekeeper::Sight sight;                 // the last of that seat
 
   Buffer parked;  // records that came before the grant
   Writer writer;
   std::uint64_t rejected = 0;
   bool rejecting = false;  // the rest of a call, once one of its fragments is outside the window
 
+  bool applied = false;        // any operation
+  bool arrived_whole = true;   // no record has come since then
+  std::uint64_t delivery = 0;  // of its last record
+
   Time since{};  // waiting or held
   Time last_used{};
-  std::optional<Time> first_applied;
   bool named = false;  // as held for long
 
   bool locks() const { return mode != wire::Mode::kActive; }
   bool exclusive() const { return mode == wire::Mode::kExclusive; }
+  bool seated() const { return seat != Gatekeeper::kNobody; }
+  bool in_queue() const { return locks() && state != State::kUnlocked; }
+};
+
+// What a server knows of a rank that uses its targets.
+struct Origin {
+  ListOf<Epoch, &Epoch::of_origin> epochs;
+  bool paused = false;
+  bool ended = false;
+  std::unique_ptr<LockEvent> fenced;  // its last loss, until it tries to go on
 };
 
 }  // namespace tidelock::protocol

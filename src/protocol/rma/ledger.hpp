@@ -1,91 +1,122 @@
 // Which bytes of one target each holder has written and not yet saved, and the reports that
 // reclaims have left there.
 //
-// A write costs one append to a log, and most logs are thrown away unread at the next flush or
-// unlock. Only after a reclaim, or once it has grown long, is a log folded into exact ranges, and
-// then a slice at a time: one put can have millions of blocks, and the engine must stay responsive.
+// A write costs one append to a log, whatever its shape, and most logs are thrown away unread at
+// the next flush or unlock. Only what overflows the log, or what a report's reader needs, is folded
+// into tiles. Saving, reclaiming and retiring touch neither: they change what a batch's id stands
+// for.
 #pragma once
 
-#include <boost/intrusive/list.hpp>
-#include <deque>
+#include <memory>
 
+#include "base/fifo.hpp"
 #include "protocol/observation.hpp"
-#include "protocol/rma/range_map.hpp"
-#include "wire/rma.hpp"
+#include "protocol/rma/tiles.hpp"
 
 namespace tidelock::protocol {
 
-struct Mark {
-  wire::Ticket position = 0;  // any flush with a later ticket covers the write
-  std::uint64_t flags = 0;
-  bool operator==(const Mark&) const = default;
-};
-
 // One holder's account.
-struct Writer : boost::intrusive::list_base_hook<> {
-  std::uint64_t serial = 0;
-  wire::Ticket position = 0;      // of the last sync
-  wire::Ticket acknowledged = 0;  // of the last flush
-  wire::Ticket confirmed = 0;     // of the last flush that is known to have returned
-  RangeMap<Mark> unsaved;         // the folded part
+struct Writer {
+  wire::Ticket acknowledged = 0;  // the last flush or unlock
+  BatchId first = 0;              // of those that are not known to be saved
+  BatchId last = 0;
+  bool last_is_open = false;  // it takes the next write
+
+  void acknowledge(wire::Ticket ticket) {
+    acknowledged = ticket;
+    last_is_open = false;
+  }
 };
 
 struct Report {
   wire::ReportId id = 0;
-  Rank origin = 0;
-  Cause cause{};
-  RangeMap<Mark> ranges;  // the folded part
-
-  // Which entries of the log are still to join it.
-  std::uint64_t writer = 0;
-  wire::Ticket confirmed = 0;
-  wire::Ticket in_doubt_before = 0;
-
-  Mark mark(wire::Ticket position, std::uint64_t flags = 0) const {
-    return {.flags = flags | (position < in_doubt_before ? std::uint64_t{wire::kInDoubt} : 0)};
-  }
+  ReportSummary summary;  // its sizes are upper bounds until it has been read
+  BatchId first = 0;
 };
 
 class Ledger {
  public:
-  void open(Writer& writer);
-  void record(const Writer& writer, const Run& run);
+  // Gives the ranges of one report, a slice at a time. It keeps a report that is retired meanwhile,
+  // and takes in no write that came after it was made, so writers cannot hold it up.
+  class Reader {
+   public:
+    Reader(Ledger& ledger, std::shared_ptr<Report> report);
+
+    const Report& report() const { return *report_; }
+    // Replaces `ranges` by the next ones, which may be none. Returns whether they are the last.
+    bool read(std::vector<wire::Ranges>& ranges, Effort& allowance);
+
+   private:
+    Ledger* ledger_;
+    std::shared_ptr<Report> report_;
+    std::uint64_t horizon_;
+    std::int64_t next_tile_ = 0;
+    RangePacker packer_;
+    std::uint64_t ranges_ = 0;
+    std::uint64_t bytes_ = 0;
+  };
+
+  Ledger() = default;
+  Ledger(const Ledger&) = delete;
+  Ledger& operator=(const Ledger&) = delete;
+
+  void open() { ++accounts_; }
+  void record(Writer& writer, const Run& run);
+  // A write that no report can have, though it may rewrite what one has.
+  void record_saved(const Run& run);
   void confirm(Writer& writer, wire::Ticket ticket);
+  // Confirms all its writes so far.
+  void save(Writer& writer);
   void close(Writer& writer);
 
   // Reports the writer's unsaved bytes. `in_doubt` says that a Confirm may have been lost.
-  const Report& file(const Writer& writer, Rank origin, Cause cause, bool in_doubt);
+  const Report& file(Writer& writer, Rank origin, Cause cause, bool in_doubt, Effort& allowance);
   // Reports all `size` bytes, for a holder that could store directly.
   const Report& file_direct(std::int64_t size, Rank origin, Cause cause);
   void retire(wire::ReportId through);
 
-  // Whether no account and no report is open, so that writes need not be recorded.
-  bool idle() const { return writers_.empty() && reports_.empty(); }
+  // Whether a holder or a report has bytes that a write could rewrite.
+  bool has_unsaved() const { return !batches_.empty(); }
+  // An interval that holds those bytes. It is tight while only reports have any.
+  Stretch unsaved() const {
+    return batches_.size() == reported_batches_ ? reported_ : Stretch{INT64_MIN, INT64_MAX};
+  }
   // Zero if no report is open.
-  wire::ReportId newest() const { return reports_.empty() ? 0 : reports_.back().id; }
-  // Folds a slice of the log. Returns whether reports() are now complete.
-  bool settle();
-  const std::deque<Report>& reports() const { return reports_; }
-  // An upper bound until the ledger has settled.
-  ReportSummary summary(const Report& report) const;
+  wire::ReportId newest() const { return reports_.empty() ? 0 : reports_.back()->id; }
+  const std::vector<std::shared_ptr<Report>>& reports() const { return reports_; }
+
+  // Whether it has tiles that nothing needs any more.
+  bool has_litter() const { return folded_batches_ == 0 && !tiles_.empty(); }
+  void sweep(Effort& allowance);
 
  private:
   struct Entry {
-    Run run;
-    std::uint64_t writer;
-    wire::Ticket position;
+    Run run;  // its blocks ascend and do not touch; it has none if a later entry repeats it
+    BatchId batch;
   };
 
-  void shorten();
-  void drop_repeats();
-  std::size_t slice(std::size_t most_entries, std::int64_t most_blocks) const;
-  void fold(std::size_t count);
-  bool has_ranges(std::uint64_t except) const;
+  bool idle() const { return accounts_ == 0 && reports_.empty(); }
+  void append(const Run& run, BatchId batch);
+  void drop_what_the_last_repeats();
+  bool fold(std::uint64_t horizon, Effort& allowance);
+  BatchId release(BatchId first, wire::Ticket before);
+  void trim();
+  void drop_oldest();
+  Report& add_report(Rank origin, Cause cause, BatchId first);
+  std::uint64_t logged() const { return removed_ + log_.size(); }
 
-  boost::intrusive::list<Writer> writers_;
-  std::vector<Entry> log_;
-  std::deque<Report> reports_;
-  std::uint64_t serials_ = 0;
+  Batches batches_;
+  std::size_t folded_batches_ = 0;
+  std::size_t reported_batches_ = 0;
+  Stretch reported_;  // by any of them, since there were none
+  std::size_t accounts_ = 0;
+  Fifo<Entry> log_;
+  std::int64_t blocks_ = 0;            // of its entries
+  std::uint64_t removed_ = 0;          // entries, from the front of the log
+  std::uint64_t horizon_ = 0;          // of the newest reader, which needs every entry before it
+  std::vector<std::uint64_t> latest_;  // by the hash of a strided run, where the log last had one
+  Tiles tiles_;
+  std::vector<std::shared_ptr<Report>> reports_;  // each gives up its batches when it goes
   wire::ReportId report_ids_ = 0;
 };
 

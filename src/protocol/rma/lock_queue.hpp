@@ -7,26 +7,29 @@ namespace tidelock::protocol {
 
 class LockQueue {
  public:
-  using List = boost::intrusive::list<Epoch>;
+  using List = ListOf<Epoch, &Epoch::at_target>;
 
   void enqueue(Epoch& epoch) {
+    invariant(epoch.locks() && epoch.state == Epoch::State::kWaiting, "only a new lock is queued");
     waiters_.push_back(epoch);
-    joiners_ += epoch.mode == wire::Mode::kSharedAll ? 1 : 0;
+    ++waiting_;
+    if (epoch.mode == wire::Mode::kSharedAll) joiners_.push_back(epoch);
   }
 
   void grant(Epoch& epoch) {
+    invariant(epoch.state == Epoch::State::kWaiting, "only a waiter is granted");
+    invariant(admits(epoch.mode), "an exclusive holder is the only one");
     remove(epoch);
     holders_.push_back(epoch);
+    ++holding_;
     epoch.state = Epoch::State::kHeld;
   }
 
   void remove(Epoch& epoch) {
-    if (epoch.state != Epoch::State::kWaiting) {
-      holders_.erase(holders_.iterator_to(epoch));
-      return;
-    }
-    waiters_.erase(waiters_.iterator_to(epoch));
-    joiners_ -= epoch.mode == wire::Mode::kSharedAll ? 1 : 0;
+    invariant(epoch.in_queue() && epoch.at_target.is_linked(), "an epoch leaves the queue once");
+    epoch.at_target.unlink();
+    epoch.as_joiner.unlink();
+    --(epoch.state == Epoch::State::kWaiting ? waiting_ : holding_);
   }
 
   // The first waiter, if the holders allow it; or else one from lock_all that may join them.
@@ -34,24 +37,26 @@ class LockQueue {
   Epoch* next(Ready ready) {
     if (waiters_.empty()) return nullptr;
     Epoch& first = waiters_.front();
-    if (holders_.empty() || (shared() && !first.exclusive())) {
-      return ready(first) ? &first : nullptr;
-    }
-    if (joiners_ == 0 || !shared()) return nullptr;
-    const auto joiner = std::ranges::find_if(
-        waiters_, [&](Epoch& each) { return each.mode == wire::Mode::kSharedAll && ready(each); });
-    return joiner == waiters_.end() ? nullptr : &*joiner;
+    if (admits(first.mode)) return ready(first) ? &first : nullptr;
+    if (holders_.front().exclusive()) return nullptr;
+    const auto joiner = std::ranges::find_if(joiners_, ready);
+    return joiner == joiners_.end() ? nullptr : &*joiner;
   }
 
   List& holders() { return holders_; }
   List& waiters() { return waiters_; }
+  std::size_t waiting() const { return waiting_; }
+  std::size_t holding() const { return holding_; }
+  bool admits(wire::Mode mode) const {
+    return holders_.empty() || (!holders_.front().exclusive() && mode != wire::Mode::kExclusive);
+  }
 
  private:
-  bool shared() const { return !holders_.front().exclusive(); }
-
   List holders_;
   List waiters_;
-  std::size_t joiners_ = 0;  // waiters from lock_all
+  ListOf<Epoch, &Epoch::as_joiner> joiners_;  // the waiters from lock_all
+  std::size_t waiting_ = 0;
+  std::size_t holding_ = 0;
 };
 
 }  // namespace tidelock::protocol

@@ -1,9 +1,11 @@
 // The bytes of one window, as its target's engine reaches them.
 #pragma once
 
+#include <functional>
 #include <memory>
 
-#include "protocol/rma/gate.hpp"
+#include "data/strided.hpp"
+#include "protocol/gate/gatekeeper.hpp"
 
 namespace tidelock::protocol {
 
@@ -17,8 +19,18 @@ class Memory {
 
   virtual ~Memory() = default;
 
-  // Where the engine has the window mapped, if it has. Otherwise it uses the methods below.
-  std::byte* base() const { return base_; }
+  // Where the engine has the window mapped, if it can. Otherwise it uses the methods below.
+  // The first call must have returned before another thread makes one.
+  std::byte* base() {
+    if (!sought_) [[unlikely]] {
+      base_ = map();
+      sought_ = true;
+    }
+    return base_;
+  }
+
+  // Whether the window is dynamic and has all these bytes. It learns of the latest changes first.
+  virtual bool has_attached(std::span<const Run> /*runs*/) { return false; }
 
   // These two copy between `runs`, which are within the window, and their packed bytes.
   virtual Result read(std::span<const Run> /*runs*/, std::byte* /*packed*/) {
@@ -28,14 +40,30 @@ class Memory {
     return Result::kFault;
   }
 
+  // As write(), but for any window.
+  Result store(std::span<const Run> runs, const std::byte* packed) {
+    if (base() == nullptr) return write(runs, packed);
+    for (const Run& run : runs) {
+      scatter(base_, run, packed);
+      packed += run.bytes();
+    }
+    return Result::kDone;
+  }
+
   // Null if local ranks cannot get there by themselves.
-  virtual std::unique_ptr<Gate> make_gate() { return nullptr; }
+  virtual std::unique_ptr<GateSite> make_gate() { return nullptr; }
+
+  // Called once writes are complete, so that the owner need not wake for each.
+  std::function<void()> on_written;
 
  protected:
-  explicit Memory(std::byte* base) : base_(base) {}
+  explicit Memory(std::byte* base) : base_(base), sought_(base != nullptr) {}
 
  private:
+  virtual std::byte* map() { return nullptr; }
+
   std::byte* base_;
+  bool sought_;
 };
 
 }  // namespace tidelock::protocol

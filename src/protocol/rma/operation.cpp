@@ -8,23 +8,18 @@ namespace {
 using Result = Memory::Result;
 using wire::Action;
 
-// Small enough that no sum over a fragment's blocks can overflow.
-bool is_sane(const Run& run) {
-  constexpr std::int64_t kFar = std::int64_t{1} << 60;
-  std::int64_t reach = 0;
-  return run.length > 0 && run.length <= wire::kFragmentBytes && run.count > 0 &&
-         run.count <= wire::kFragmentBytes && run.offset > -kFar && run.offset < kFar &&
-         !__builtin_mul_overflow(run.count - 1, run.stride, &reach) && reach > -kFar &&
-         reach < kFar;
-}
-
 }  // namespace
+
+Operation& Operation::scratch() {
+  thread_local const auto operation = std::make_unique<Operation>();
+  return *operation;
+}
 
 [[gnu::always_inline]] inline bool Operation::decode_runs(Bytes& body) {
   if (header_.runs == 0 || header_.runs > runs_.size()) return false;
   bytes_ = 0;
   for (Run& run : std::span(runs_).first(header_.runs)) {
-    if (!wire::take_into(run, body) || !is_sane(run)) return false;
+    if (!wire::take_into(run, body) || !wire::is_sane(run)) return false;
     bytes_ += run.bytes();
   }
   return bytes_ <= wire::kFragmentBytes;
@@ -59,12 +54,7 @@ Result Operation::read(Memory& memory, std::byte* packed) const {
 }
 
 Operation::Outcome Operation::write(Memory& memory, const std::byte* packed) const {
-  if (memory.base() == nullptr) return {memory.write(runs(), packed), true};
-  for (const Run& run : runs()) {
-    scatter(memory.base(), run, packed);
-    packed += run.bytes();
-  }
-  return {Result::kDone, true};
+  return {memory.store(runs(), packed), true};
 }
 
 Operation::Outcome Operation::accumulate(Memory& memory) {

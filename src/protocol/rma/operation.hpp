@@ -16,13 +16,16 @@ class Operation {
     bool wrote = false;
   };
 
+  // One for each thread, for whoever has no other.
+  static Operation& scratch();
+
   // Returns false if the record's body is malformed. The operand is used in place.
   bool decode(Bytes body);
 
   std::span<const Run> runs() const { return std::span(runs_).first(header_.runs); }
   std::size_t bytes() const { return bytes_; }
   bool reads() const { return wire::reads(header_.action); }
-  bool repeatable() const { return header_.action == wire::Action::kPut; }
+  bool is_put() const { return header_.action == wire::Action::kPut; }
   bool continued() const { return header_.continued != 0; }
 
   // If the operation reads, `fetched` gets the bytes() that were there before.

@@ -1,10 +1,16 @@
 // What the server tells those who ask: ranks about reports and sizes, and people about locks.
+#include <boost/range/adaptor/reversed.hpp>
+
 #include "protocol/rma/server.hpp"
 
 namespace tidelock::protocol {
 namespace {
 
-constexpr std::size_t kRangesPerRecord = 2048;
+constexpr std::size_t kRangesPerRecord = 1536;
+static_assert(sizeof(wire::Report) + kRangesPerRecord * sizeof(wire::Ranges) <=
+              wire::kMaxBodyBytes);
+constexpr Effort kPerReport = 200;
+constexpr Effort kPerRangeSent = 20;
 
 std::vector<LockUser> users_of(const LockQueue::List& epochs, Time now) {
   std::vector<LockUser> users;
@@ -16,7 +22,7 @@ std::vector<LockUser> users_of(const LockQueue::List& epochs, Time now) {
 
 }  // namespace
 
-void Server::answer(const wire::Record& request, Epoch* epoch) {
+void Server::answer(const wire::Record& request) {
   const auto query = request.as<wire::Query>();
   if (!query) return;
   const Rank rank = request.header.destination;
@@ -25,50 +31,77 @@ void Server::answer(const wire::Record& request, Epoch* epoch) {
   if (target == nullptr) {
     reply(rank, origin, wire::Geometry{query->query, -1});
   } else if (query->topic != wire::Topic::kReports) {
-    if (query->topic == wire::Topic::kDoor && !target->gate) {
-      target->gate = target->memory->make_gate();
-      deferred_.emplace(rank, query->window);  // which opens it
-    }
+    if (query->topic == wire::Topic::kGate && !target->gate) add_gate(*target);
     reply(rank, origin,
           wire::Geometry{query->query, target->bounds.size(), target->unit,
-                         target->gate ? target->gate->door() : wire::Door{}});
-  } else if (!target->ledger.settle()) {
-    unanswered_.emplace_back(request.header, *query);
-  } else {
-    for (const Report& report : target->ledger.reports()) {
-      send_report(request.header, query->query, report);
-    }
-    reply(rank, origin, wire::Report{query->query});
-    if (epoch != nullptr && epoch->target == target) epoch->unseen = 0;
+                         target->gate ? target->gate->address() : wire::GateAddress{}});
+  } else if (Answer answer{origin, *query}; !continue_answer(*target, answer)) {
+    target->answers.push_back(std::move(answer));
   }
 }
 
-void Server::send_report(const wire::Header& request, std::uint64_t query, const Report& report) {
-  const wire::Report head{query, report.id, report.origin,
-                          static_cast<std::uint32_t>(report.cause)};
-  auto piece = report.ranges.pieces().begin();
-  std::size_t left = report.ranges.pieces().size();
-  do {
-    const std::size_t count = std::min(left, kRangesPerRecord);
-    std::byte* place =
-        reply(request.destination, request.source, head, count * sizeof(wire::Range));
-    for (std::size_t i = 0; i < count; ++i, ++piece) {
-      const auto& [end, mark] = piece->second;
-      place = wire::put(place, wire::Range{piece->first, end - piece->first, mark.flags});
+// Each answer that has had a share goes to the back.
+void Server::continue_answers(Target& target) {
+  std::list<Answer>& answers = target.answers;
+  for (std::size_t left = answers.size(); left > 0; --left) {
+    if (allowance_ <= 0) return schedule(target);
+    if (continue_answer(target, answers.front())) {
+      answers.pop_front();
+    } else {
+      answers.splice(answers.end(), answers, answers.begin());
     }
-    left -= count;
-  } while (left > 0);
+  }
+}
+
+// Returns true once the answer is complete. Otherwise the target will be attended to again.
+bool Server::continue_answer(Target& target, Answer& answer) {
+  shut_gate(target);
+  if (!answer.begun && !target.doomed.empty()) return false;
+  if (!std::exchange(answer.begun, true)) {
+    for (const auto& report : boost::adaptors::reverse(target.ledger.reports())) {
+      answer.readers.emplace_back(target.ledger, report);
+    }
+  }
+  std::vector<wire::Ranges> ranges;
+  while (!answer.readers.empty()) {
+    if (allowance_ <= 0 || host_.congested(answer.origin)) {
+      allowance_ <= 0 ? schedule(target) : watch(target);
+      return false;
+    }
+    Ledger::Reader& reader = answer.readers.back();
+    const bool done = reader.read(ranges, allowance_);
+    allowance_ -= kPerReport + kPerRangeSent * std::ssize(ranges);
+    if (ranges.empty() && !done) continue;
+    const Report& report = reader.report();
+    const wire::Report head{answer.query.query, report.id, report.summary.origin,
+                            static_cast<std::uint32_t>(report.summary.cause)};
+    std::span rest(ranges);
+    do {
+      const auto part = std::as_bytes(rest.first(std::min(rest.size(), kRangesPerRecord)));
+      std::ranges::copy(part, reply(target.rank, answer.origin, head, part.size()));
+      rest = rest.subspan(part.size() / sizeof(wire::Ranges));
+    } while (!rest.empty());
+    if (done) answer.readers.pop_back();
+  }
+  reply(target.rank, answer.origin, wire::Report{answer.query.query});
+  const auto epoch = epochs_.find({answer.origin, answer.query.epoch});
+  if (epoch != epochs_.end() && epoch->second.target == &target) epoch->second.unseen = 0;
+  return true;
 }
 
 void Server::describe(Snapshot& snapshot) {
-  snapshot.counters = counters_;
+  snapshot.counters.operations += counters_.operations;
+  snapshot.counters.bytes += counters_.bytes;
+  snapshot.counters.epochs += counters_.epochs;
+  snapshot.counters.reclaims += counters_.reclaims;
+  snapshot.counters.refusals += counters_.refusals;
   for (auto& [key, target] : targets_) {
-    if (target.lock.waiters().empty() && target.ledger.newest() == 0) continue;
+    if (target.lost || (target.lock.waiting() == 0 && target.ledger.newest() == 0)) continue;
+    shut_gate(target);
     TargetSnapshot& entry = snapshot.targets.emplace_back(
         TargetSnapshot{target.window, target.rank, users_of(target.lock.holders(), now_),
                        users_of(target.lock.waiters(), now_)});
-    for (const Report& report : target.ledger.reports())
-      entry.reports.push_back(target.ledger.summary(report));
+    for (const auto& report : target.ledger.reports()) entry.reports.push_back(report->summary);
   }
 }
 

@@ -1,175 +1,217 @@
 // What the server does when origins or targets die, stop or fall silent.
+#include <limits>
+
 #include "protocol/rma/server.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::protocol {
 namespace {
 
 using wire::Ending;
 
-constexpr Time kHeldLong = 30s;
-constexpr Time kWorthAProbe = 500ms;
+constexpr Effort kPerHolderSeen = 20;
+constexpr Effort kPerEpochEnded = 200;
+constexpr Effort kPerEvent = 10'000;  // the host writes it out
 
 }  // namespace
 
 void Server::withdraw(Rank rank, ContextId window) {
   const auto found = targets_.find({rank, window});
-  if (found != targets_.end()) remove_target(found->second, Ending::kLockLost);
+  if (found == targets_.end()) return;
+  Effort unlimited = std::numeric_limits<Effort>::max();  // the caller frees the memory next
+  remove_gate(found->second);
+  end_all(found->second, Ending::kLockLost, unlimited);
+  targets_.erase(found);
 }
 
 void Server::owner_ended(Rank rank) {
-  for (auto place = targets_.begin(); place != targets_.end();) {
-    Target& target = (place++)->second;
-    if (target.rank == rank) remove_target(target, Ending::kTargetFailed);
+  for (auto& [key, target] : targets_) {
+    if (target.rank == rank) lose(target);
   }
+  spend_allowance();
 }
 
-void Server::remove_target(Target& target, Ending ending) {
-  for (auto place = epochs_.begin(); place != epochs_.end();) {
-    Epoch& epoch = (place++)->second;
-    if (epoch.target == &target) end(epoch, ending);
-  }
-  targets_.erase({target.rank, target.window});
+void Server::lose(Target& target) {
+  target.lost = true;
+  remove_gate(target);
+  schedule(target);
 }
 
-void Server::origin_changed(Rank origin, wire::Condition condition) {
-  if (condition == wire::Condition::kPaused) {
-    paused_.insert(origin);
-  } else {
-    paused_.erase(origin);
-  }
-  if (condition == wire::Condition::kFailed) {
-    ended_.insert(origin);
-    fenced_.erase(origin);
-    // Its engine has passed on every Confirm, so nothing is in doubt.
-    end_epochs([&](Rank each) { return each == origin; }, Cause::kFailed, false);
-    return;
-  }
-  for (const auto& [rank, window] : std::set(contended_)) {
-    if (Target* target = find_target(rank, window)) advance(*target);
-  }
-}
-
-void Server::origins_lost(const std::function<bool(Rank)>& lost, Cause cause) {
-  if (cause == Cause::kFailed) {
-    std::erase_if(paused_, lost);
-    std::erase_if(fenced_, [&](const auto& each) { return lost(each.first); });
-  }
-  end_epochs(lost, cause, true);
-}
-
-// One pass removes holders and waiters alike, and only then is anything granted.
-void Server::end_epochs(const std::function<bool(Rank)>& pick, Cause cause, bool in_doubt) {
-  std::vector<Epoch*> picked;
-  for (auto& [key, epoch] : epochs_) {
-    const bool in_queue = epoch.locks() && epoch.state != Epoch::State::kUnlocked;
-    if (pick(epoch.origin) && (in_queue || cause == Cause::kFailed)) picked.push_back(&epoch);
-  }
-  std::ranges::sort(picked, {}, [](Epoch* each) { return Key(each->origin, each->id); });
-
-  std::vector<Target*> targets;
-  for (Epoch* epoch : picked) {
-    targets.push_back(epoch->target);
-    if (!epoch->locks() || epoch->state == Epoch::State::kUnlocked) {
-      close(*epoch);
-    } else if (epoch->state == Epoch::State::kWaiting) {
-      drop_waiter(*epoch, cause, Ending::kLockLost);
-    } else {
-      if (cause != Cause::kFailed) {
-        reply(epoch->target->rank, epoch->origin, wire::Over{epoch->id, Ending::kLockLost});
-      }
-      reclaim(*epoch, cause, in_doubt);
+// Returns whether it got through all the target's epochs.
+bool Server::end_all(Target& target, Ending ending, Effort& allowance) {
+  for (LockQueue::List* epochs :
+       {&target.lock.waiters(), &target.lock.holders(), &target.lockless}) {
+    for (; !epochs->empty(); allowance -= kPerEpochEnded) {
+      if (allowance <= 0) return false;
+      end(epochs->front(), ending);
     }
   }
-  for (Target* target : targets) advance(*target);
+  for (const Answer& answer : target.answers) {
+    reply(target.rank, answer.origin, wire::Geometry{answer.query.query, -1});
+  }
+  return true;
+}
+
+void Server::origin_changed(Rank rank, wire::Condition condition) {
+  Origin& origin = origins_[rank];
+  paused_ -= origin.paused ? 1 : 0;
+  origin.paused = condition == wire::Condition::kPaused;
+  paused_ += origin.paused ? 1 : 0;
+  if (condition == wire::Condition::kFailed) {
+    origin.ended = true;
+    take_gates_of_dead(rank);
+    // Its engine has passed on every Confirm, so nothing is in doubt.
+    doom_epochs(origin, Cause::kFailed, false);
+  }
+  for (Epoch& epoch : origin.epochs) {
+    if (!epoch.target->contended_since) continue;
+    epoch.target->review_due = true;
+    schedule(*epoch.target);
+  }
+  spend_allowance();
+}
+
+void Server::origin_lost(Rank rank, Cause cause) {
+  if (cause == Cause::kFailed) take_gates_of_dead(rank);
+  const auto found = origins_.find(rank);
+  if (found != origins_.end()) doom_epochs(found->second, cause, true);
+  spend_allowance();
+}
+
+// Holders and waiters alike are fenced first, and only then is anything granted.
+void Server::origins_lost(const std::function<bool(Rank)>& lost, Cause cause) {
+  std::vector<Rank> ranks;
+  for (const auto& [rank, origin] : origins_) {
+    if (lost(rank)) ranks.push_back(rank);
+  }
+  std::ranges::sort(ranks);
+  for (const Rank rank : ranks) doom_epochs(origins_[rank], cause, true);
+  spend_allowance();
+}
+
+void Server::doom_epochs(Origin& origin, Cause cause, bool in_doubt) {
+  if (cause == Cause::kFailed) {
+    paused_ -= std::exchange(origin.paused, false) ? 1 : 0;
+    origin.fenced.reset();
+  }
+  for (auto place = origin.epochs.begin(); place != origin.epochs.end();) {
+    Epoch& epoch = *place++;
+    if (!epoch.in_queue() && cause != Cause::kFailed) continue;
+    epoch.doomed = true;
+    epoch.cause = cause;
+    epoch.in_doubt = in_doubt;
+    epoch.of_origin.unlink();
+    epoch.target->doomed.push_back(epoch);
+    schedule(*epoch.target);
+  }
+}
+
+void Server::carry_out_doom(Epoch& epoch) {
+  allowance_ -= kPerEpochEnded;
+  unseat(epoch);
+  if (!epoch.in_queue()) return close(epoch);
+  if (epoch.state == Epoch::State::kWaiting) {
+    return drop_waiter(epoch, epoch.cause, Ending::kLockLost);
+  }
+  if (epoch.cause != Cause::kFailed) {
+    reply(epoch.target->rank, epoch.origin, wire::Over{epoch.id, Ending::kLockLost});
+  }
+  reclaim(epoch, epoch.cause, epoch.in_doubt);
 }
 
 void Server::revoke_done(Rank origin, wire::EpochId id) {
   Epoch* epoch = find_epoch(origin, id);
   if (epoch == nullptr || epoch->state != Epoch::State::kRevoking) return;
   Target& target = *epoch->target;
+  shut_gate(target);
   reclaim(*epoch, epoch->cause, false);
   advance(target);
 }
 
 void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
+  invariant(epoch.locks() && epoch.state != Epoch::State::kWaiting, "a report is of a holder");
+  invariant(!epoch.seated() && epoch.target->is_shut(), "a report is of one who can write no more");
   Target& target = *epoch.target;
   Ledger& ledger = target.ledger;
   const Report& report = epoch.direct
                              ? ledger.file_direct(target.bounds.size(), epoch.origin, cause)
-                             : ledger.file(epoch.writer, epoch.origin, cause, in_doubt);
-  ledger.settle();
+                             : ledger.file(epoch.writer, epoch.origin, cause, in_doubt, allowance_);
   LockEvent event = event_for(epoch, LockEvent::Kind::kReclaimed, cause);
-  event.bytes = ledger.summary(report).bytes;
+  event.bytes = report.summary.bytes;
   if (epoch.state == Epoch::State::kUnlocked) event.unlocked = epoch.id;
-  host_.lock_event(event);
-  if (cause != Cause::kFailed && event.unlocked == 0) fenced_[epoch.origin] = event;
+  announce(event);
+  if (cause != Cause::kFailed && event.unlocked == 0) {
+    epoch.from->fenced = std::make_unique<LockEvent>(event);
+  }
   ++counters_.reclaims;
   close(epoch);
 }
 
 void Server::drop_waiter(Epoch& epoch, Cause cause, Ending ending) {
-  host_.lock_event(event_for(epoch, LockEvent::Kind::kWaiterDropped, cause));
+  announce(event_for(epoch, LockEvent::Kind::kWaiterDropped, cause));
   end(epoch, ending);
 }
 
 // A paused waiter is never granted, and keeps its place only while it holds nobody up.
 void Server::drop_paused_waiters(Target& target) {
   LockQueue::List& waiters = target.lock.waiters();
-  while (waiters.size() > 1 && paused_.contains(waiters.front().origin)) {
+  while (target.lock.waiting() > 1 && waiters.front().from->paused) {
     drop_waiter(waiters.front(), Cause::kPaused, Ending::kLockLost);
   }
 }
 
+void Server::review_holders(Target& target) {
+  if (!target.contended_since) return;
+  watch(target);
+  for (Epoch& holder : target.lock.holders()) {
+    allowance_ -= kPerHolderSeen;
+    if (now_ - holder.last_used >= timing::kProbeEvery) host_.depend_on(holder.origin);
+    if (!holder.named &&
+        now_ - std::max(holder.since, *target.contended_since) >= timing::kHeldLong) {
+      holder.named = true;
+      announce(event_for(holder, LockEvent::Kind::kHeldLong, {}));
+    }
+  }
+  judge_holders(target);
+}
+
 // Takes the lock from each holder that keeps others waiting for no good reason.
 void Server::judge_holders(Target& target) {
+  look_at_seats(target);
   LockQueue::List& waiters = target.lock.waiters();
-  for (Epoch& holder : target.lock.holders()) {
+  for (auto place = target.lock.holders().begin(); place != target.lock.holders().end();) {
+    Epoch& holder = *place++;
     if (waiters.empty() || !target.contended_since) break;
     if (holder.state == Epoch::State::kRevoking) continue;
     const Time unused = now_ - std::max(holder.last_used, *target.contended_since);
-    const bool paused = paused_.contains(holder.origin);
+    const bool paused = holder.from->paused;
     if (!paused && (hold_limit_ == 0s || unused < hold_limit_)) continue;
     holder.cause = paused ? Cause::kPaused : Cause::kHeldTooLong;
     if (holder.direct) {
       while (!waiters.empty()) drop_waiter(waiters.front(), holder.cause, Ending::kUnreachable);
       target.contended_since.reset();
-    } else {
-      holder.state = Epoch::State::kRevoking;
-      reply(target.rank, holder.origin, wire::Revoke{holder.id});
-    }
-  }
-}
-
-void Server::tick() {
-  for (const auto& [header, query] : std::exchange(unanswered_, {})) {
-    answer({header, wire::bytes_of(query)}, find_epoch(header.source, query.epoch));
-  }
-  retry();
-  for (auto place = contended_.begin(); place != contended_.end();) {
-    Target* target = find_target(place->first, place->second);
-    if (target == nullptr || !target->contended_since) {
-      place = contended_.erase(place);
       continue;
     }
-    ++place;
-    for (Epoch& holder : target->lock.holders()) {
-      if (now_ - holder.last_used >= kWorthAProbe) host_.depend_on(holder.origin);
-      if (!holder.named && now_ - std::max(holder.since, *target->contended_since) >= kHeldLong) {
-        holder.named = true;
-        host_.lock_event(event_for(holder, LockEvent::Kind::kHeldLong, {}));
-      }
-    }
-    judge_holders(*target);
+    unseat(holder);
+    if (holder.state == Epoch::State::kUnlocked) continue;
+    holder.state = Epoch::State::kRevoking;
+    reply(target.rank, holder.origin, wire::Revoke{holder.id});
   }
 }
 
 void Server::note_refusal(const wire::Header& request) {
   ++counters_.refusals;
-  const auto found = fenced_.find(request.source);
-  if (found == fenced_.end() || found->second.target != request.destination) return;
-  found->second.kind = LockEvent::Kind::kRefused;
-  host_.lock_event(found->second);
-  fenced_.erase(found);
+  const auto found = origins_.find(request.source);
+  if (found == origins_.end()) return;
+  std::unique_ptr<LockEvent>& fenced = found->second.fenced;
+  if (!fenced || fenced->target != request.destination) return;
+  fenced->kind = LockEvent::Kind::kRefused;
+  announce(*std::exchange(fenced, nullptr));
+}
+
+void Server::announce(const LockEvent& event) {
+  allowance_ -= kPerEvent;
+  host_.lock_event(event);
 }
 
 LockEvent Server::event_for(const Epoch& epoch, LockEvent::Kind kind, Cause cause) const {
@@ -179,7 +221,7 @@ LockEvent Server::event_for(const Epoch& epoch, LockEvent::Kind kind, Cause caus
           .target = epoch.target->rank,
           .origin = epoch.origin,
           .idle = now_ - epoch.last_used,
-          .waiters = epoch.target->lock.waiters().size()};
+          .waiters = epoch.target->lock.waiting()};
 }
 
 }  // namespace tidelock::protocol

@@ -1,17 +1,27 @@
 #include "protocol/rma/server.hpp"
 
 namespace tidelock::protocol {
+namespace {
 
 using wire::Ending;
 using wire::Kind;
 using wire::Purpose;
 
-Server::Server(Host& host, const Time& now, Time hold_limit)
-    : host_(host), now_(now), hold_limit_(hold_limit), operation_(new Operation) {}
+constexpr std::size_t kSpareEpochs = 64;
+constexpr std::size_t kSpareParking = 1024;  // bytes, for each of those
 
-Server::~Server() {
-  targets_.clear();  // their lists point into the epochs
+// Of the operation that was decoded last.
+Effort effort_of(const Operation& operation, Memory& memory) {
+  const bool mapped = memory.base() != nullptr;
+  Effort effort = (mapped ? 30 : 1500) + static_cast<Effort>(operation.bytes()) / 4;
+  for (const Run& run : operation.runs()) effort += run.count * (mapped ? 5 : 200);
+  return effort;
 }
+
+}  // namespace
+
+Server::Server(Host& host, const Time& now, Time hold_limit)
+    : host_(host), now_(now), hold_limit_(hold_limit) {}
 
 bool Server::expose(Rank rank, const wire::Expose& window, std::unique_ptr<Memory> memory) {
   const auto [place, added] = targets_.try_emplace({rank, window.window});
@@ -25,71 +35,109 @@ bool Server::expose(Rank rank, const wire::Expose& window, std::unique_ptr<Memor
   return true;
 }
 
-bool Server::change_region(Rank rank, const wire::Region& region) {
-  Target* target = find_target(rank, region.window);
-  if (target == nullptr || target->memory->base() != nullptr) return false;
-  return region.size < 0 ? target->bounds.detach(region.address)
-                         : target->bounds.attach(region.address, region.size);
+void Server::read_regions(Rank rank, ContextId window) {
+  if (Target* target = find_target(rank, window)) target->memory->has_attached({});
+}
+
+std::pair<std::shared_ptr<Memory>, std::int64_t> Server::share_memory(Rank rank, ContextId window) {
+  const Target* target = find_target(rank, window);
+  if (target == nullptr) return {};
+  target->memory->base();  // for the thread that will share it
+  return {target->memory, target->bounds.size()};
 }
 
 Target* Server::find_target(Rank rank, ContextId window) {
   const auto found = targets_.find({rank, window});
-  return found == targets_.end() || found->second.owner_gone ? nullptr : &found->second;
+  return found == targets_.end() || found->second.lost ? nullptr : &found->second;
 }
 
+// One that is doomed, or whose target is lost, ends as soon as anybody asks for it.
 Epoch* Server::find_epoch(Rank origin, wire::EpochId id) {
-  if (recent_ != nullptr && recent_->id == id && recent_->origin == origin) return recent_;
-  const auto found = epochs_.find({origin, id});
-  return recent_ = found == epochs_.end() ? nullptr : &found->second;
+  if (recent_ == nullptr || recent_->id != id || recent_->origin != origin) {
+    const auto found = epochs_.find({origin, id});
+    if (found == epochs_.end()) return nullptr;
+    recent_ = &found->second;
+  }
+  if (recent_->target->lost) [[unlikely]] {
+    end(*recent_, Ending::kTargetFailed);
+  } else if (recent_->doomed) [[unlikely]] {
+    Epoch& doomed = *recent_;
+    shut_gate(*doomed.target);
+    carry_out_doom(doomed);
+  }
+  return recent_;
 }
 
-void Server::handle(const wire::Record& request, std::uint32_t era) {
-  if (request.header.kind == Kind::kLock) return open(request, era);
+// Null if there is such an epoch already.
+Epoch* Server::add_epoch(Target& target, Rank origin, const wire::Lock& lock) {
+  Epoch* added = nullptr;
+  if (spare_.empty()) {
+    const auto [place, is_new] = epochs_.try_emplace({origin, lock.epoch});
+    if (is_new) added = &place->second;
+  } else {
+    spare_.back().key() = {origin, lock.epoch};
+    const auto result = epochs_.insert(std::move(spare_.back()));
+    spare_.pop_back();
+    if (result.inserted) added = &result.position->second;
+  }
+  if (added == nullptr) return nullptr;
+  Epoch& epoch = *added;
+  epoch.target = &target;
+  epoch.from = &origins_[origin];
+  epoch.from->epochs.push_back(epoch);
+  epoch.origin = origin;
+  epoch.id = lock.epoch;
+  epoch.mode = lock.mode;
+  epoch.direct = lock.direct != 0;
+  epoch.far = lock.far != 0 && epoch.locks();
+  epoch.wants_seat = lock.seating == wire::Seating::kWanted;
+  epoch.seen = lock.seen;
+  epoch.since = epoch.last_used = now_;
+  ++counters_.epochs;
+  return added;
+}
+
+void Server::handle(const wire::Record& request, Arrival arrival) {
+  if (request.header.kind == Kind::kLock) return open(request, arrival);
   const auto id = request.as<wire::EpochId>();
   if (!id) return;
   Epoch* epoch = find_epoch(request.header.source, *id);
   if (epoch == nullptr) {
     // The origin has been told that the epoch is over, or has given it up.
-    if (request.header.kind == Kind::kQuery) return answer(request, nullptr);
+    if (request.header.kind == Kind::kQuery) return answer(request);
     return note_refusal(request.header);
   }
+  if (std::exchange(epoch->delivery, arrival.delivery) != arrival.delivery && epoch->applied) {
+    epoch->arrived_whole = false;
+  }
   Target& target = *epoch->target;
+  shut_gate(target);
   if (epoch->state == Epoch::State::kWaiting) return park(*epoch, request);
+  if (epoch->seated()) follow(*epoch, target.gate->look(epoch->seat));
   if (!step(*epoch, request)) advance(target);
 }
 
-void Server::open(const wire::Record& request, std::uint32_t era) {
+void Server::open(const wire::Record& request, Arrival arrival) {
   const auto lock = request.as<wire::Lock>();
   const Rank origin = request.header.source;
   if (!lock || lock->mode > wire::Mode::kActive) return;
-  if (lock->era != era && lock->mode != wire::Mode::kActive) return;  // given up already
-  if (!ended_.empty() && ended_.contains(origin)) return;
+  if (lock->era != arrival.era && lock->mode != wire::Mode::kActive) return;  // given up already
+  if (origins_[origin].ended) return;
   Target* target = find_target(request.header.destination, lock->window);
   if (target == nullptr) {
     reply(request.header.destination, origin, wire::Over{lock->epoch, Ending::kTargetFailed});
     return;
   }
-  const auto [place, added] = epochs_.try_emplace({origin, lock->epoch});
-  if (!added) return;
-  Epoch& epoch = *(recent_ = &place->second);
-  epoch.target = target;
-  epoch.origin = origin;
-  epoch.id = lock->epoch;
-  epoch.mode = lock->mode;
-  epoch.direct = lock->direct != 0;
-  epoch.far = lock->far != 0 && epoch.locks();
-  epoch.seen = lock->seen;
-  epoch.since = epoch.last_used = now_;
-  ++counters_.epochs;
+  shut_gate(*target);
+  if (lock->seating == wire::Seating::kTaken) return;  // found there, unless it has been reclaimed
+  recent_ = add_epoch(*target, origin, *lock);
+  if (recent_ == nullptr) return;
+  Epoch& epoch = *recent_;
   if (!epoch.locks()) {
     epoch.state = Epoch::State::kHeld;
-    return;
+    return target->lockless.push_back(epoch);
   }
   target->lock.enqueue(epoch);
-  if (target->gate_open && target->gate->take_over_from(origin)) {
-    target->gate_open = false;
-    grant(epoch);  // it has had the lock all along
-  }
   advance(*target);
 }
 
@@ -105,60 +153,63 @@ void Server::park(Epoch& epoch, const wire::Record& request) {
   std::ranges::copy(request.body, wire::start_record(place, request.header));
 }
 
-// Grants for as long as it can. An epoch that has arrived whole comes and goes within the loop.
 void Server::advance(Target& target) {
-  const auto ready = [&](const Epoch& epoch) {
-    if (!paused_.empty() && paused_.contains(epoch.origin)) return false;
-    if (host_.leased(epoch.origin)) return true;
-    deferred_.emplace(target.rank, target.window);
-    return false;
-  };
-  if (target.gate_open && !target.gate->shut()) {
-    deferred_.emplace(target.rank, target.window);
-    return;
-  }
-  target.gate_open = false;
-  while (!target.lock.waiters().empty()) {
-    if (!paused_.empty()) drop_paused_waiters(target);
-    Epoch* next = target.lock.next(ready);
-    if (next == nullptr) break;
-    grant(*next);
-  }
-  if (target.lock.waiters().empty()) {
-    target.contended_since.reset();
-    target.gate_open = target.gate && target.ledger.idle();
-    if (target.gate_open) target.gate->open();
-    return;
-  }
-  if (!target.contended_since) {
-    target.contended_since = now_;
-    contended_.emplace(target.rank, target.window);
-  }
-  if (!paused_.empty()) judge_holders(target);
+  grant_waiters(target);
+  target.tell_owner();
 }
 
-void Server::retry() {
-  for (const auto& [rank, window] : std::exchange(deferred_, {})) {
-    if (Target* target = find_target(rank, window)) advance(*target);
+// Grants for as long as it can. An epoch that has arrived whole comes and goes within the loop.
+void Server::grant_waiters(Target& target) {
+  const auto ready = [&](const Epoch& epoch) {
+    if (epoch.from->paused) return false;
+    if (host_.leased(epoch.origin)) return true;
+    defer(target);
+    return false;
+  };
+  while (target.lock.waiting() > 0) {
+    if (target.lost || !target.doomed.empty()) return;  // it is scheduled
+    if (paused_ > 0) drop_paused_waiters(target);
+    Epoch* next = target.lock.next(ready);
+    if (next == nullptr) break;
+    if (allowance_ <= 0 && !next->parked.empty()) return schedule(target);
+    grant(*next);
+  }
+  if (target.lock.waiting() == 0) {
+    target.contended_since.reset();
+  } else if (!target.contended_since) {
+    target.contended_since = now_;
+    watch(target);
+    if (paused_ > 0 && target.doomed.empty()) judge_holders(target);
   }
 }
 
 void Server::grant(Epoch& epoch) {
   Target& target = *epoch.target;
+  invariant(target.is_shut() && !epoch.doomed, "a grant finds the gate shut and its origin there");
   target.lock.grant(epoch);
-  target.ledger.open(epoch.writer);
+  target.ledger.open();
+  target.seats_wanted |= epoch.wants_seat;
   epoch.since = epoch.last_used = now_;
   if (target.ledger.newest() > epoch.seen) epoch.unseen = target.ledger.newest();
+  if (epoch.parked.empty()) return;
 
-  const Buffer parked = std::move(epoch.parked);
+  Buffer parked = std::move(epoch.parked);
   Bytes rest = parked.view();
   bool open = true;
   while (const auto request = wire::take_record(rest)) {
-    if (open) {
-      open = step(epoch, request);
-    } else if (request.header.kind == Kind::kQuery) {
-      answer(request, nullptr);
+    if (!open) {
+      if (request.header.kind == Kind::kQuery) answer(request);
+      continue;
     }
+    const std::uint64_t bytes_before = counters_.bytes;
+    open = step(epoch, request);
+    allowance_ -=
+        counters_.bytes == bytes_before ? 50 : effort_of(Operation::scratch(), *target.memory);
+  }
+  // The epoch has probably come and gone, and the next to use its place will be parked too.
+  if (!spare_.empty() && parked.capacity() <= kSpareParking) {
+    parked.clear();
+    spare_.back().mapped().parked = std::move(parked);
   }
 }
 
@@ -178,6 +229,7 @@ bool Server::step(Epoch& epoch, const wire::Record& request) {
     case Kind::kConfirm:
       if (const auto confirm = request.as<wire::Confirm>(); confirm && epoch.locks()) {
         epoch.target->ledger.confirm(epoch.writer, confirm->ticket);
+        if (epoch.target->ledger.has_litter()) schedule(*epoch.target);
       }
       return true;
     case Kind::kRepair:
@@ -186,7 +238,7 @@ bool Server::step(Epoch& epoch, const wire::Record& request) {
       }
       return true;
     case Kind::kQuery:
-      answer(request, &epoch);
+      answer(request);
       return true;
     default:
       return true;
@@ -195,24 +247,26 @@ bool Server::step(Epoch& epoch, const wire::Record& request) {
 
 bool Server::operate(Epoch& epoch, Bytes body) {
   Target& target = *epoch.target;
-  Operation& operation = *operation_;
-  if (!epoch.first_applied) epoch.first_applied = now_;
+  Operation& operation = Operation::scratch();
+  invariant(target.is_shut(), "no rank writes through the gate while the engine does");
+  epoch.applied = true;
   if (!operation.decode(body)) {
     ++epoch.rejected;
     return true;
   }
+  const auto within = [&](const Run& run) { return target.bounds.contain(run); };
   epoch.rejecting = (epoch.rejecting && operation.continued()) ||
-                    !std::ranges::all_of(operation.runs(), [&](const Run& run) {
-                      return target.bounds.contain(run);
-                    });
+                    !(std::ranges::all_of(operation.runs(), within) ||
+                      target.memory->has_attached(operation.runs()));
   std::byte* fetched = nullptr;
   if (operation.reads()) {
     fetched = reply(target.rank, epoch.origin, wire::Data{epoch.id, 1}, operation.bytes());
   }
   const auto outcome = epoch.rejecting ? Operation::Outcome{Memory::Result::kFault}
                                        : operation.apply(*target.memory, fetched);
-  if (outcome.wrote && epoch.locks()) {
-    for (const Run& run : operation.runs()) target.ledger.record(epoch.writer, run);
+  target.written |= outcome.wrote;
+  for (const Run& run : outcome.wrote ? operation.runs() : std::span<const Run>()) {
+    epoch.locks() ? target.ledger.record(epoch.writer, run) : target.ledger.record_saved(run);
   }
   if (outcome.result == Memory::Result::kDone) {
     counters_.operations += operation.continued() ? 0 : 1;
@@ -225,7 +279,7 @@ bool Server::operate(Epoch& epoch, Bytes body) {
   }
   ++epoch.rejected;
   if (outcome.result != Memory::Result::kOwnerGone) return true;
-  target.owner_gone = true;
+  lose(target);
   end(epoch, Ending::kTargetFailed);
   return false;
 }
@@ -243,24 +297,21 @@ bool Server::synchronize(Epoch& epoch, const wire::Sync& sync) {
   if (epoch.state != Epoch::State::kHeld) return true;
   if (epoch.unseen != 0 && sync.purpose != Purpose::kProgress) return refuse(epoch);
 
-  // An epoch that was applied within one turn of the engine had arrived whole, and needs no report.
-  const bool kept =
-      sync.purpose == Purpose::kUnlock && epoch.far && epoch.first_applied.value_or(now_) != now_;
+  // An epoch that had arrived whole before any of it was applied needs no report.
+  const bool kept = sync.purpose == Purpose::kUnlock && epoch.far && !epoch.arrived_whole;
   reply(epoch.target->rank, epoch.origin,
         wire::Ack{epoch.id, sync.ticket, std::exchange(epoch.rejected, 0), kept});
   if (kept) {
-    epoch.target->lock.remove(epoch);
-    epoch.state = Epoch::State::kUnlocked;
-    epoch.writer.acknowledged = sync.ticket;
+    unlock(epoch);
+    epoch.writer.acknowledge(sync.ticket);
     return false;
   }
   if (sync.purpose == Purpose::kUnlock) {
     close(epoch);
     return false;
   }
-  if (sync.purpose == Purpose::kFlush) {
-    epoch.writer.position = epoch.writer.acknowledged = sync.ticket;
-  }
+  if (sync.purpose == Purpose::kFlush) epoch.writer.acknowledge(sync.ticket);
+  epoch.target->tell_owner();
   return true;
 }
 
@@ -276,18 +327,32 @@ bool Server::refuse(Epoch& epoch) {
   return false;
 }
 
+// The lock passes on, and the epoch waits for its release.
+void Server::unlock(Epoch& epoch) {
+  epoch.target->lock.remove(epoch);
+  epoch.state = Epoch::State::kUnlocked;
+  epoch.target->lockless.push_back(epoch);
+}
+
 void Server::end(Epoch& epoch, Ending ending) {
   reply(epoch.target->rank, epoch.origin, wire::Over{epoch.id, ending});
   close(epoch);
 }
 
 void Server::close(Epoch& epoch) {
-  if (epoch.locks()) {
-    if (epoch.state != Epoch::State::kUnlocked) epoch.target->lock.remove(epoch);
-    if (epoch.state != Epoch::State::kWaiting) epoch.target->ledger.close(epoch.writer);
+  Target& target = *epoch.target;
+  unseat(epoch);
+  if (epoch.in_queue()) target.lock.remove(epoch);
+  if (epoch.locks() && epoch.state != Epoch::State::kWaiting) {
+    target.ledger.close(epoch.writer);
+    if (target.ledger.has_litter()) schedule(target);
   }
   recent_ = nullptr;
-  epochs_.erase({epoch.origin, epoch.id});
+  auto node = epochs_.extract({epoch.origin, epoch.id});
+  if (spare_.size() == kSpareEpochs) return;
+  std::destroy_at(&epoch);
+  std::construct_at(&epoch);
+  spare_.push_back(std::move(node));
 }
 
 }  // namespace tidelock::protocol

@@ -1,12 +1,12 @@
-// The target side of every epoch on one machine. Granting, applying and reclaiming all happen here,
-// one after another, which is what makes the fence exact. server.cpp has the life of a healthy
-// epoch, reclaim.cpp what faults do to it, and queries.cpp what others may ask.
+// The target side of every epoch on some ranks' windows. Granting, applying and reclaiming all
+// happen here, one after another, which is what makes the fence exact. server.cpp has the life of a
+// healthy epoch, reclaim.cpp what faults do to it, queries.cpp what others may ask, seats.cpp what
+// local ranks do through gates, and slices.cpp the jobs that are too long for one call.
 #pragma once
 
 #include <boost/container_hash/hash.hpp>
-#include <set>
+#include <functional>
 #include <unordered_map>
-#include <unordered_set>
 
 #include "protocol/rma/operation.hpp"
 #include "protocol/rma/target.hpp"
@@ -20,6 +20,8 @@ class Server {
    public:
     // Space for the body of a record, valid until the next call.
     virtual std::byte* send(const wire::Header& header) = 0;
+    // Whether so much is queued for `origin` that a long answer should wait for the next tick.
+    virtual bool congested(Rank origin) const = 0;
     // Whether `origin` is sure not to have given up on its requests. If not, the host finds out,
     // and then calls retry().
     virtual bool leased(Rank origin) = 0;
@@ -31,27 +33,48 @@ class Server {
     ~Host() = default;
   };
 
+  // How a record came.
+  struct Arrival {
+    std::uint32_t era = 0;  // the current one of the origin's machine
+    // Two records of one origin share a number only if both had reached this machine before either
+    // was handled, as those of one frame have.
+    std::uint64_t delivery = 0;
+  };
+
   // `now` is the running time, which the host keeps current.
   Server(Host& host, const Time& now, Time hold_limit);
-  ~Server();
 
   bool expose(Rank rank, const wire::Expose& window, std::unique_ptr<Memory> memory);
-  bool change_region(Rank rank, const wire::Region& region);
+  void read_regions(Rank rank, ContextId window);
+  // The memory of a window, or null, and its size.
+  std::pair<std::shared_ptr<Memory>, std::int64_t> share_memory(Rank rank, ContextId window);
   void withdraw(Rank rank, ContextId window);
   void owner_ended(Rank rank);
 
-  // `era` is the current one of the origin's machine.
-  void handle(const wire::Record& request, std::uint32_t era);
+  void handle(const wire::Record& request, Arrival arrival);
   void revoke_done(Rank origin, wire::EpochId id);
 
+  // Whatever touches a target shuts its gate. The host calls this before it turns to other things.
+  void open_gates() {
+    if (!shut_.empty()) open_shut_gates();
+  }
+
   void origin_changed(Rank origin, wire::Condition condition);
-  // Ends the epochs of every origin that `lost` picks, with no last word from their engines.
+  // These end the epochs of an origin, or of each that `lost` picks, with no last word from its
+  // engine.
+  void origin_lost(Rank origin, Cause cause);
   void origins_lost(const std::function<bool(Rank)>& lost, Cause cause);
 
-  bool has_deferred() const { return !deferred_.empty(); }
   void retry();
   void tick();
 
+  // Between two calls of work(), all other calls together spend about one slice on long jobs:
+  // releasing parked epochs, ending those of the lost, and answering with reports. The rest waits,
+  // already fenced. While busy(), the host must call work() again soon, and not sleep.
+  bool busy() const { return !busy_.empty(); }
+  void work();
+
+  // Adds to the snapshot.
   void describe(Snapshot& snapshot);
 
  private:
@@ -62,30 +85,61 @@ class Server {
   // server.cpp
   Target* find_target(Rank rank, ContextId window);
   Epoch* find_epoch(Rank origin, wire::EpochId id);
-  void open(const wire::Record& request, std::uint32_t era);
+  Epoch* add_epoch(Target& target, Rank origin, const wire::Lock& lock);
+  void open(const wire::Record& request, Arrival arrival);
   void park(Epoch& epoch, const wire::Record& request);
   void advance(Target& target);
+  void grant_waiters(Target& target);
   void grant(Epoch& epoch);
   bool step(Epoch& epoch, const wire::Record& request);
   bool operate(Epoch& epoch, Bytes body);
   bool synchronize(Epoch& epoch, const wire::Sync& sync);
   bool refuse(Epoch& epoch);
+  void unlock(Epoch& epoch);
   void end(Epoch& epoch, wire::Ending ending);
   void close(Epoch& epoch);
 
   // reclaim.cpp
+  void lose(Target& target);
+  bool end_all(Target& target, wire::Ending ending, Effort& allowance);
+  void doom_epochs(Origin& origin, Cause cause, bool in_doubt);
+  void carry_out_doom(Epoch& epoch);
   void drop_paused_waiters(Target& target);
+  void review_holders(Target& target);
   void judge_holders(Target& target);
   void drop_waiter(Epoch& epoch, Cause cause, wire::Ending ending);
   void reclaim(Epoch& epoch, Cause cause, bool in_doubt);
-  void end_epochs(const std::function<bool(Rank)>& pick, Cause cause, bool in_doubt);
-  void remove_target(Target& target, wire::Ending ending);
   void note_refusal(const wire::Header& request);
+  void announce(const LockEvent& event);
   LockEvent event_for(const Epoch& epoch, LockEvent::Kind kind, Cause cause) const;
 
   // queries.cpp
-  void answer(const wire::Record& request, Epoch* epoch);
-  void send_report(const wire::Header& request, std::uint64_t query, const Report& report);
+  void answer(const wire::Record& request);
+  void continue_answers(Target& target);
+  bool continue_answer(Target& target, Answer& answer);
+
+  // seats.cpp
+  void add_gate(Target& target);
+  void remove_gate(Target& target);
+  void shut_gate(Target& target) {
+    if (target.gate && !target.shut.is_linked()) take_gate(target, Gatekeeper::kNobody);
+  }
+  void take_gate(Target& target, std::size_t dead);
+  void take_gates_of_dead(Rank origin);
+  void open_shut_gates();
+  void adopt(Target& target, std::size_t seat, const wire::Lock& lock, Gatekeeper::Sight sight);
+  void offer_seats(Target& target);
+  static void seat_epoch(Epoch& epoch, std::size_t seat, Gatekeeper::Sight sight);
+  void unseat(Epoch& epoch);
+  void look_at_seats(Target& target);
+  void follow(Epoch& epoch, Gatekeeper::Sight sight);
+
+  // slices.cpp
+  void schedule(Target& target);
+  void defer(Target& target);
+  void watch(Target& target);
+  void spend_allowance();
+  void attend(Target& target);
 
   template <wire::Plain Body>
   std::byte* reply(Rank target, Rank origin, const Body& body, std::size_t tail_bytes = 0) {
@@ -97,16 +151,19 @@ class Server {
   Time hold_limit_;
 
   Table<Target> targets_;
+  std::unordered_map<Rank, Origin> origins_;
+  std::size_t paused_ = 0;  // origins
   Table<Epoch> epochs_;
-  Epoch* recent_ = nullptr;  // records of one epoch come in a row
-  std::set<Key> contended_;  // targets
-  std::set<Key> deferred_;   // targets whose next grant waits for a lease, or for their gate
-  std::vector<std::pair<wire::Header, wire::Query>> unanswered_;  // until their ledger settles
-  std::unordered_set<Rank> paused_;
-  std::unordered_set<Rank> ended_;
-  std::unordered_map<Rank, LockEvent> fenced_;  // each origin's last loss, until it tries to go on
+  std::vector<Table<Epoch>::node_type> spare_;  // so that an epoch allocates nothing
+  Epoch* recent_ = nullptr;                     // records of one epoch come in a row
 
-  std::unique_ptr<Operation> operation_;
+  ListOf<Target, &Target::busy> busy_;
+  ListOf<Target, &Target::deferred> deferred_;  // the next grant waits for a lease
+  ListOf<Target, &Target::watched> watched_;    // contended, or with an answer that has to wait
+  ListOf<Target, &Target::gated> gated_;
+  ListOf<Target, &Target::shut> shut_;  // their gates
+  Effort allowance_ = kSlice;
+
   Counters counters_;
 };
 

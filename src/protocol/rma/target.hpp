@@ -1,6 +1,8 @@
 // One local rank's part of one window.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <list>
 #include <memory>
 
 #include "protocol/rma/bounds.hpp"
@@ -9,20 +11,47 @@
 
 namespace tidelock::protocol {
 
+// A question about reports whose answer is not yet complete.
+struct Answer {
+  Rank origin = 0;
+  wire::Query query;
+  bool begun = false;
+  std::vector<Ledger::Reader> readers;  // the newest report first
+};
+
 struct Target {
   Rank rank = 0;
   ContextId window = 0;
   std::int64_t unit = 1;
   Bounds bounds{0};
-  std::unique_ptr<Memory> memory;
-  bool owner_gone = false;  // found out by touching its memory, before the news came
+  std::shared_ptr<Memory> memory;
+  bool lost = false;  // its owner has ended, and its epochs are ended in later slices
 
-  std::unique_ptr<Gate> gate;  // once a local rank has asked for it
-  bool gate_open = false;
+  void tell_owner() {
+    if (std::exchange(written, false) && memory && memory->on_written) memory->on_written();
+  }
+  bool written = false;  // since its owner was last told
+
+  std::optional<Gatekeeper> gate;                          // once a local rank has asked for it
+  boost::container::flat_map<std::size_t, Epoch*> seated;  // the holders that it is known to have
+  bool seats_wanted = false;                               // by other holders
 
   LockQueue lock;
+  LockQueue::List lockless;                 // epochs that need no lock, or have let go of it
+  ListOf<Epoch, &Epoch::of_origin> doomed;  // nothing is granted or answered until they are ended
   Ledger ledger;
+  std::list<Answer> answers;
   std::optional<Time> contended_since;
+  bool review_due = false;  // of its holders
+
+  // In the server's lists.
+  Hook busy;
+  Hook deferred;
+  Hook watched;
+  Hook gated;
+  Hook shut;
+
+  bool is_shut() const { return !gate || shut.is_linked(); }
 };
 
 }  // namespace tidelock::protocol

@@ -1,22 +1,21 @@
-"""Judges the records of a cargo run: python3 -m audit.cargo.check FOLDER."""
+"""Examines the records of a cargo run."""
 
-import sys
 from collections import Counter, defaultdict
 
-from audit import check, record
+from audit import common_rules, faults, record
 from audit.cargo import goods
 from audit.cargo.goods import EPOCHS, UNREAD, stamp_of, stray
 from audit.cargo.slots import Slot
+from audit.common_rules import Findings
 from audit.history import Roster
-from audit.outages import Outages
 from audit.record import NOTHING, PROC_FAILED, SUCCESS, UNREACHABLE
 
 
 class Ledger(Roster):
-    def __init__(self, diaries, outages=None):
-        super().__init__(diaries)
-        self.outages = outages or Outages()
-        self.trips = [trip for diary in diaries.values() for trip in diary.entries]
+    def __init__(self, folder, slack):
+        super().__init__(record.read_folder(folder, goods.parse))
+        self.faults = faults.read(folder, self, slack)
+        self.trips = [trip for diary in self.diaries.values() for trip in diary.entries]
         self.words = max(trip.stop for trip in self.trips if trip.kind in ("survey", "dump"))
         self.series = defaultdict(list)  # (kind, origin, window, route): in the order of issue
         for trip in self.trips:
@@ -66,7 +65,7 @@ def sums(ledger):
                 yield "sums", trip, "it is not the sum of what the ranks gave"
 
 
-def _is_explained(ledger, trip):
+def _is_explained(ledger, trip, limits):
     """Messages and sums ride out all but a loss."""
     if trip.kind in ("dump", "fork"):
         return False
@@ -80,15 +79,19 @@ def _is_explained(ledger, trip):
     if all(map(ledger.survived, needed)):
         return False
     if trip.result == UNREACHABLE:
-        return any(ledger.outages.may_give_up(trip.origin, peer, trip.ended) for peer in needed)
+        return any(
+            faults.may_give_up(ledger.faults, limits, trip.origin, peer, trip.ended)
+            for peer in needed
+            if not ledger.survived(peer)
+        )
     return trip.result == PROC_FAILED
 
 
-def outcomes(ledger, longest, gentle):
+def outcomes(ledger, limits):
     told = {trip.origin: trip for trip in ledger.trips if trip.kind == "told"}
     for trip in ledger.trips:
         if trip.result not in (SUCCESS, NOTHING):
-            if gentle or not _is_explained(ledger, trip):
+            if limits.gentle or not _is_explained(ledger, trip, limits):
                 yield "true causes", trip, "an error that no fault explains"
             if trip.flush_result not in (NOTHING, SUCCESS, trip.result):
                 yield "lasting errors", trip, "the unlock did not repeat the error"
@@ -99,12 +102,7 @@ def outcomes(ledger, longest, gentle):
                 yield "expulsion", trip, "a call succeeded after the rank was told"
         if trip.kind == "told" and trip.result not in (UNREACHABLE, record.LOCK_LOST):
             yield "expulsion", trip, "it was told with the wrong error"
-        if (wait := check.wait_of(ledger, trip)) > longest:
-            yield "bounded waits", trip, f"waited {wait:.2f} s"
-
-
-def violations(ledger, longest=5.0, gentle=False):
-    return [*slots(ledger), *messages(ledger), *sums(ledger), *outcomes(ledger, longest, gentle)]
+    yield from common_rules.waits(ledger, ledger.trips, limits)
 
 
 def counts(ledger):
@@ -133,15 +131,7 @@ def counts(ledger):
     return +tally
 
 
-def judge(folder, longest=5.0, gentle=False):
-    """Returns whether the run kept every promise, and the text that says so."""
-    diaries = record.read_folder(folder, goods.parse)
-    if not diaries:
-        return False, f"FAIL: no records under {folder}"
-    ledger = Ledger(diaries, Outages.read(folder))
-    wait = max(check.wait_of(ledger, trip) for trip in ledger.trips)
-    return check.verdict(diaries, violations(ledger, longest, gentle), counts(ledger), wait)
-
-
-if __name__ == "__main__":
-    sys.exit(check.main(judge))
+def examine(folder, limits):
+    ledger = Ledger(folder, limits.slack)
+    broken = [*slots(ledger), *messages(ledger), *sums(ledger), *outcomes(ledger, limits)]
+    return Findings(ledger, ledger.trips, broken, counts(ledger))

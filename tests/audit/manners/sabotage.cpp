@@ -31,7 +31,10 @@ int MPI_Win_lock(int type, int target, int assertion, MPI_Win win) {
 
 int MPI_Fetch_and_op(const void* data, void* old, MPI_Datatype type, int target, MPI_Aint at,
                      MPI_Op op, MPI_Win win) {
-  return withhold([=] { return PMPI_Fetch_and_op(data, old, type, target, at, op, win); });
+  const int result =
+      withhold([=] { return PMPI_Fetch_and_op(data, old, type, target, at, op, win); });
+  if (wanted("lock_unannounced")) release();  // or the queues would find a defect too
+  return result;
 }
 
 int MPI_Win_flush(int target, MPI_Win win) { return release(), PMPI_Win_flush(target, win); }

@@ -22,13 +22,21 @@ inline Grove grove_for(const Islands& islands, std::size_t message_bytes) {
   return {islands, radix_for(message_bytes)};
 }
 
+// Whether small totals go from every island to every other in one step, of two packets a rank.
+inline bool can_trade_at_once(const Islands& islands) {
+  return islands.count() <= std::min(2 * islands.smallest(), 8);
+}
+
+// A board costs as much as some dozens of small collectives, so a short-lived communicator has
+// none.
+inline constexpr std::uint64_t kCallsBeforeBoard = 8;
+// Of all its members' values together. Beyond this, each member of a board folds only a slice.
+inline constexpr std::size_t kMostFoldedByAll = 8192;
+// Without a board, one more member takes a slice for each so many bytes of them.
+inline constexpr std::size_t kMostFoldedByOne = 32 * 1024;
+
 // For algorithms that move the same number of bytes whatever the radix.
 inline constexpr Radix kWideRadix{.between = 8, .within = 16};
-
-// Ranks on one machine fetch large data themselves, side by side, so a wide tree suits any size.
-inline Radix radix_down(std::size_t message_bytes) {
-  return {radix_for(message_bytes).between, kWideRadix.within};
-}
 
 // From here on, a reduction or broadcast is cut into slices that take different ways.
 inline constexpr std::size_t kSlicedBytes = 32 * 1024;
@@ -40,6 +48,10 @@ inline constexpr std::size_t kPieceBytes = 4 << 20;
 inline constexpr std::size_t kLargestRelayedBlock = 2048;
 // Up to this many ranks, so does every block of uneven size, and every block of an all-to-all.
 inline constexpr int kFewRanks = 16;
+// Unless their machines' leaders can save many packets.
+inline bool is_worth_routing(const Islands& islands) {
+  return islands.ranks() > kFewRanks || (islands.count() > 1 && islands.smallest() >= 4);
+}
 // A larger block of an all-to-all goes straight to its rank.
 inline constexpr std::size_t kLargestRoutedBlock = 256;
 // The most that one rank relays for its machine in an all-to-all.

@@ -3,6 +3,7 @@
 
 #include "mpi/collective/algorithm/butterflies.hpp"
 #include "mpi/collective/algorithm/tuning.hpp"
+#include "mpi/collective/island/steps.hpp"
 
 namespace tidelock::mpi::collective::whole_group {
 namespace {
@@ -37,8 +38,7 @@ struct Slicing {
 Routine fold_shares(Exchange& exchange, const Slicing& slicing, const Fold& fold, Bytes mine,
                     MutableBytes work) {
   if (slicing.neighbours.size > 1) {
-    co_await fold_scatter(exchange, slicing.neighbours, kWideRadix.within, fold, slicing.slices,
-                          mine, work);
+    co_await island::fold_slices(exchange, fold, slicing.slices, mine, work);
     mine = slicing.slice;
   }
   if (slicing.in_lane) {
@@ -91,21 +91,67 @@ Routine reduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBy
   }
 }
 
-Routine allreduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
-  const Islands& islands = exchange.islands();
-  if (worth_slicing(fold, mine.size())) {
-    const Slicing slicing(islands, fold, result);
-    co_await fold_shares(exchange, slicing, fold, mine, result);
-    if (slicing.in_lane) {
-      co_await spread(exchange, slicing.lane, kWideRadix.between, slicing.shares, slicing.slice);
-    }
-    co_await spread(exchange, slicing.neighbours, kWideRadix.within, slicing.slices, result);
-    co_return;
+Routine allreduce_in_slices(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
+  const Slicing slicing(exchange.islands(), fold, result);
+  co_await fold_shares(exchange, slicing, fold, mine, result);
+  if (slicing.in_lane) {
+    co_await spread(exchange, slicing.lane, kWideRadix.between, slicing.shares, slicing.slice);
   }
-  const Grove grove = grove_for(islands, mine.size());
-  co_await fan_in(exchange, grove.tree(), fold, mine, result);
-  if (grove.tree().is_root()) co_await fold_all(exchange, grove.roots(), fold, result);
-  co_await fan_out(exchange, grove.tree(), result);
+  co_await island::allgather(exchange, slicing.slices, result);
+}
+
+// The islands' first few ranks share out the pairings. In pairing p, islands i and p - i trade
+// their totals, so both use one connection, whose packets acknowledge each other.
+Routine allreduce_in_one_step(Exchange& exchange, const Fold& fold, Bytes mine,
+                              MutableBytes result) {
+  const Islands& islands = exchange.islands();
+  const int count = islands.count();
+  const int me = islands.neighbours().me;
+  const std::size_t size = mine.size();
+  co_await island::allreduce(exchange, fold, mine, result);
+
+  const Scratch totals(count * size);  // by pairing
+  const Offsets shares = shared_among(std::min(islands.smallest(), count), count * size, size);
+  const Team lane = islands.lane(me);
+  for (std::size_t pairing = shares(me) / size; pairing < shares(me + 1) / size; ++pairing) {
+    const int partner = (static_cast<int>(pairing) + count - lane.me) % count;
+    if (partner == lane.me) {
+      copy_bytes(totals.piece(pairing, size), result);
+    } else {
+      exchange.send(lane.rank(partner), result);
+      exchange.receive(lane.rank(partner), totals.piece(pairing, size));
+    }
+  }
+  co_await exchange.round();
+  co_await island::allgather(exchange, shares, totals.bytes());
+
+  const auto total_of = [&](int island) { return totals.piece((island + lane.me) % count, size); };
+  copy_bytes(result, total_of(count - 1));
+  for (int island = count - 1; island-- > 0;) fold(result, total_of(island));
+}
+
+Routine allreduce_by_leaders(Exchange& exchange, const Fold& fold, Bytes mine,
+                             MutableBytes result) {
+  const Islands& islands = exchange.islands();
+  const Offsets all_to_first = shared_among(1, mine.size(), fold.item_bytes);
+  co_await island::fold_slices(exchange, fold, all_to_first, mine, result);
+  if (islands.neighbours().me == 0 && mine.size() <= kSmallBytes && can_trade_at_once(islands)) {
+    co_await fold_all(exchange, islands.lane(0), fold, result);  // gives the bits of the above
+  } else if (islands.neighbours().me == 0) {
+    const Grove grove(islands, {radix_for(mine.size()).between, 0});
+    co_await fan_in(exchange, grove.tree(), fold, result, result);
+    if (grove.tree().is_root()) co_await fold_all(exchange, grove.roots(), fold, result);
+    co_await fan_out(exchange, grove.tree(), result);
+  }
+  co_await island::bcast(exchange, result, 0);
+}
+
+Routine allreduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
+  const int islands = exchange.islands().count();
+  if (islands == 1) return island::allreduce(exchange, fold, mine, result);
+  if (worth_slicing(fold, mine.size())) return allreduce_in_slices(exchange, fold, mine, result);
+  const bool shared = exchange.shares_network_step() && mine.size() <= kSmallBytes;
+  return (shared ? allreduce_in_one_step : allreduce_by_leaders)(exchange, fold, mine, result);
 }
 
 Routine scan_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result,
@@ -135,28 +181,33 @@ Routine in_pieces(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes
   return piece_by_piece<kReduce>(exchange, fold, mine, result, more...);
 }
 
-}  // namespace
-
-Routine bcast(Exchange& exchange, MutableBytes data, int root) {
+Routine bcast_by_leaders(Exchange& exchange, MutableBytes data, int root) {
   const Islands& islands = exchange.islands();
-  const Radix radix = radix_down(data.size());
-  if (data.size() < kSlicedBytes || islands.count() <= 2) {
-    const Tree tree = tree_of(islands, root, radix);
-    co_await fan_out(exchange, tree, data);
-    co_return;
-  }
-  // The root's machine sends the data twice, rather than once for each level of a tree.
   const Team leaders = islands.leaders(root);
   const int leader = leaders.rank(leaders.me);
-  if (leader == exchange.rank()) {
+  // The root's neighbours need not wait while it sends postcards.
+  const bool ours_first = root == exchange.rank() && data.size() < kSlicedBytes;
+  const int local_root = leader - islands.neighbours().offset;
+  if (ours_first) co_await island::bcast(exchange, data, local_root);
+  if (leader == exchange.rank() && (data.size() < kSlicedBytes || islands.count() <= 2)) {
+    const Tree tree = tree_of(leaders, leaders.replaced, radix_for(data.size()).between);
+    co_await fan_out(exchange, tree, data);
+  } else if (leader == exchange.rank()) {
+    // The root's machine sends the data twice, rather than once for each level of a tree.
     const Offsets shares = shared_among(leaders.size, data.size(), 1);
     const Tree tree = tree_of(leaders, leaders.replaced, kWideRadix.between);
     co_await scatter_down(exchange, tree, shares, subtree_in(data, shares, tree));
     co_await spread(exchange, leaders, kWideRadix.between, shares, data, leaders.replaced);
   }
-  const Team neighbours = islands.neighbours();
-  const Tree tree = tree_of(neighbours, leader - neighbours.offset, radix.within);
-  co_await fan_out(exchange, tree, data);
+  if (!ours_first) co_await island::bcast(exchange, data, local_root);
+}
+
+Routine do_nothing() { co_return; }
+
+}  // namespace
+
+Routine bcast(Exchange& exchange, MutableBytes data, int root) {
+  return (exchange.islands().count() == 1 ? island::bcast : bcast_by_leaders)(exchange, data, root);
 }
 
 Routine reduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result, int root) {
@@ -164,6 +215,7 @@ Routine reduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes re
 }
 
 Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
+  if (mine.empty()) return do_nothing();
   return in_pieces<allreduce_piece>(exchange, fold, mine, result);
 }
 
@@ -179,16 +231,20 @@ Routine reduce_scatter(Exchange& exchange, const Fold& fold, const Offsets& offs
     co_await scatter(exchange, offsets, work, 0);
     co_return;
   }
-  if (islands.count() == 1 || islands.count() == islands.ranks()) {
-    const int radix = islands.count() == 1 ? kWideRadix.within : kWideRadix.between;
-    co_await fold_scatter(exchange, islands.everyone(), radix, fold, offsets, mine, work);
+  if (islands.count() == 1) {
+    co_await island::fold_slices(exchange, fold, offsets, mine, work);
+    co_return;
+  }
+  if (islands.count() == islands.ranks()) {
+    co_await fold_scatter(exchange, islands.everyone(), kWideRadix.between, fold, offsets, mine,
+                          work);
     co_return;
   }
   // Each island folds its ranks' data first, so that it leaves the machine only once.
   const Team neighbours = islands.neighbours();
   const Tree tree = tree_of(neighbours, 0, kWideRadix.within);
   const Offsets slices = shared_among(neighbours.size, work.size(), fold.item_bytes);
-  co_await fold_scatter(exchange, neighbours, kWideRadix.within, fold, slices, mine, work);
+  co_await island::fold_slices(exchange, fold, slices, mine, work);
   co_await gather_up(exchange, tree, slices, subtree_in(work, slices, tree));
   if (tree.is_root()) {
     const Offsets shares = by_island(islands, offsets);
@@ -201,6 +257,10 @@ Routine reduce_scatter(Exchange& exchange, const Fold& fold, const Offsets& offs
 
 Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes blocks) {
   const Islands& islands = exchange.islands();
+  if (islands.count() == 1 && (exchange.board() != nullptr || blocks.size() >= kSlicedBytes)) {
+    co_await island::allgather(exchange, offsets, blocks);
+    co_return;
+  }
   if (blocks.size() < kSlicedBytes) {
     const Grove grove = grove_for(islands, blocks.size());
     const Tree& tree = grove.tree();
@@ -212,10 +272,6 @@ Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes block
     co_await fan_out(exchange, tree, blocks);
     co_return;
   }
-  if (islands.count() == 1) {
-    co_await spread(exchange, islands.everyone(), kWideRadix.within, offsets, blocks);
-    co_return;
-  }
   const Tree tree = tree_of(islands.neighbours(), 0, kWideRadix.within);
   const Offsets ours = by_neighbour(islands, offsets);
   co_await gather_up(exchange, tree, ours,
@@ -224,7 +280,7 @@ Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes block
     const Offsets shares = by_island(islands, offsets);
     co_await spread(exchange, islands.lane(0), kWideRadix.between, shares, blocks);
   }
-  co_await fan_out(exchange, tree, blocks);
+  co_await island::bcast(exchange, blocks, 0);
 }
 
 Routine scatter(Exchange& exchange, const Offsets& offsets, MutableBytes blocks, int root) {

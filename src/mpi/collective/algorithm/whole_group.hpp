@@ -11,7 +11,6 @@ Routine bcast(Exchange& exchange, MutableBytes data, int root);
 // `result` matters only at the root, and may be empty elsewhere. Here and below it may be `mine`.
 Routine reduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result, int root);
 
-// Without any data, it is a barrier.
 Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result);
 
 Routine scan(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result, Prefix prefix);

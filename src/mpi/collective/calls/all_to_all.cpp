@@ -82,7 +82,7 @@ auto plan_all_to_all(Trade trade) {
   return [trade = std::move(trade)](Exchange& exchange) {
     const std::size_t block = trade.incoming.size(0);
     const bool routed = trade.equal && !exchange.comm().inter() && block > 0 &&
-                        block <= kLargestRoutedBlock && exchange.comm().size() > kFewRanks;
+                        block <= kLargestRoutedBlock && is_worth_routing(exchange.islands());
     return routed ? trade_by_routing(exchange, trade) : trade_directly(exchange, trade);
   };
 }

@@ -44,6 +44,7 @@ Tree tree_over(const Islands& islands, int from, int to, int root, Radix radix) 
     grow(tree, leaders, leaders.replaced, radix.between,
          [&](int member) { return islands.first(from + member); });
   }
+  if (radix.within == 0) return tree;
   grow(tree, neighbours, leader - neighbours.offset, radix.within,
        [&](int member) { return neighbours.rank(member); });
   return tree;

@@ -33,7 +33,7 @@ Tree tree_of(const Team& team, int root, int radix);
 
 struct Radix {
   int between;  // islands
-  int within;
+  int within;   // 0 for a tree of the islands' leaders alone
 };
 
 // A tree over the whole group that enters each island once. Its members are the ranks.

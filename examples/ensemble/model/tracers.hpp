@@ -1,0 +1,50 @@
+// The layered tracers of one tile, which are most of a model's memory and arithmetic.
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "model/coast.hpp"
+
+namespace ensemble {
+
+class Tracers {
+ public:
+  // By Side: the share of that neighbour's water that flows into each cell in one step. Each is a
+  // plane of the tile and one ring of halo cells, by rows.
+  using Inflows = std::array<std::vector<double>, 4>;
+
+  Tracers(const Coast& coast, int width, int height);
+
+  int layers() const { return layers_; }  // of all tracers together
+  // All layers of one cell, which may be in the halo.
+  std::span<double> column(int x, int y) { return {cells_[at(x, y)].layer, std::size_t(layers_)}; }
+  std::span<const double> column(int x, int y) const {
+    return {cells_[at(x, y)].layer, std::size_t(layers_)};
+  }
+
+  std::span<double> all() {
+    return {cells_[at(-1, -1)].layer, (at(-1, height_ + 1) - at(-1, -1)) * kBlock};
+  }
+
+  void carry(const Inflows& inflow);  // needs the halo on each side that has a neighbour
+
+ private:
+  static constexpr int kBlock = 8;
+  struct alignas(kBlock * sizeof(double)) Block {
+    double layer[kBlock];
+  };
+
+  std::size_t at(int x, int y) const {
+    return (static_cast<std::size_t>(y + 1 + raised_) * (width_ + 2) + x + 1) * shear_.size();
+  }
+
+  int width_, height_;
+  int layers_;
+  std::vector<Block> shear_;  // of each layer
+  std::vector<Block> cells_;  // with one row to spare
+  bool raised_ = false;       // whether the spare row is the first
+};
+
+}  // namespace ensemble

@@ -1,0 +1,47 @@
+#include "engine/liveness_thread.hpp"
+
+#include <poll.h>
+#include <pthread.h>
+
+#include "base/clock.hpp"
+
+namespace tidelock::engine {
+namespace {
+
+using protocol::Machine;
+
+}  // namespace
+
+LivenessThread::LivenessThread(Machine& machine, DatagramSocket& datagrams,
+                               std::function<Time()> last_turn)
+    : machine_(machine),
+      datagrams_(datagrams),
+      last_turn_(std::move(last_turn)),
+      thread_([this] { run(); }) {}
+
+LivenessThread::~LivenessThread() {
+  stopping_ = true;
+  thread_.join();
+}
+
+void LivenessThread::run() {
+  pthread_setname_np(pthread_self(), "tidelock-beat");
+  Time next_beat = read_clock();
+  while (!stopping_) {
+    if (machine_.clock().now().running - last_turn_() > timing::kStuckAfter) {
+      std::this_thread::sleep_for(timing::kTick);
+      continue;
+    }
+    pollfd socket{.fd = datagrams_.fd(), .events = POLLIN};
+    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(next_beat - read_clock());
+    if (poll(&socket, 1, std::max(0, static_cast<int>(wait.count()))) > 0) {
+      datagrams_.receive([this](MachineId from, Bytes bytes) { machine_.datagram(from, bytes); });
+    }
+    if (const Time now = read_clock(); now >= next_beat) {
+      next_beat = now + timing::kTick;
+      machine_.beat();
+    }
+  }
+}
+
+}  // namespace tidelock::engine

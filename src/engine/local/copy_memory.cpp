@@ -1,0 +1,71 @@
+#include "engine/local/copy_memory.hpp"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <atomic>
+#include <filesystem>
+#include <fstream>
+
+#include "base/memory_limits.hpp"
+#include "engine/local/control_groups.hpp"
+
+namespace tidelock::engine {
+namespace {
+
+constexpr std::size_t kHugePage = 2 << 20;
+constexpr std::int64_t kLeftToOthers = 32 << 20;
+
+// The number after `key` in a file, or its first number.
+std::optional<std::int64_t> number_in(const std::filesystem::path& path,
+                                      std::string_view key = {}) {
+  std::ifstream file(path);
+  for (std::string word; !key.empty() && file >> word && word != key;) {
+  }
+  std::int64_t number = 0;
+  return file >> number ? std::optional(number) : std::nullopt;
+}
+
+bool has_room_for(std::int64_t bytes) {
+  static const std::vector<ControlGroup> groups = limiting_groups();
+  const auto fits = [&](const ControlGroup& group) {
+    const std::int64_t room = group.limit - number_in(group.usage).value_or(0);
+    return bytes <= room ||
+           bytes <=
+               room + number_in(group.usage.parent_path() / "memory.stat", group.cache).value_or(0);
+  };
+  const auto available = number_in("/proc/meminfo", "MemAvailable:");
+  return (!available || bytes <= *available * 1024) && std::ranges::all_of(groups, fits);
+}
+
+// Looks again after each few megabytes, far fewer than it leaves to others.
+bool may_take(std::size_t bytes) {
+  constexpr std::int64_t kBetweenLooks = 4 * kHugePage;
+  static std::atomic<std::int64_t> unseen = 0;
+  if ((unseen += static_cast<std::int64_t>(bytes)) < kBetweenLooks) return true;
+  const bool room = has_room_for(kLeftToOthers) && has_addresses_to_spare(kLeftToOthers);
+  if (room) unseen = 0;
+  return room;
+}
+
+}  // namespace
+
+protocol::checkpoint::Block allocate_for_copies(std::size_t bytes) {
+  if (!may_take(bytes)) return nullptr;
+  if (bytes < kHugePage)
+    return {new (std::nothrow) std::byte[bytes], std::default_delete<std::byte[]>()};
+  const std::size_t wide = whole_pages(bytes) + kHugePage;
+  void* place = mmap(nullptr, wide, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (place == MAP_FAILED) return nullptr;
+  // The highest aligned part, which adjoins the last block, so that the kernel joins their
+  // mappings.
+  auto* const low = static_cast<std::byte*>(place);
+  const std::size_t below = kHugePage - reinterpret_cast<std::uintptr_t>(low) % kHugePage;
+  munmap(low, below);
+  if (below < kHugePage) munmap(low + below + whole_pages(bytes), kHugePage - below);
+  madvise(low + below, bytes, MADV_HUGEPAGE);
+  madvise(low + below, bytes, MADV_DONTDUMP);
+  return {low + below, [bytes](std::byte* block) { munmap(block, bytes); }};
+}
+
+}  // namespace tidelock::engine

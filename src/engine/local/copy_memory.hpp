@@ -1,0 +1,12 @@
+// Memory for the copies of checkpoints.
+#pragma once
+
+#include "protocol/checkpoint/host.hpp"
+
+namespace tidelock::engine {
+
+// Null if the machine, or the job's control group, is short. The kernel would grant it all the
+// same, and then kill a rank. Any thread may call this.
+protocol::checkpoint::Block allocate_for_copies(std::size_t bytes);
+
+}  // namespace tidelock::engine

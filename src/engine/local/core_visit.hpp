@@ -1,0 +1,33 @@
+// Proves that a restartable sequence is over, with no right to inspect the thread that ran it.
+//
+// A sequence runs on one core from its check to its last store. Once a thread of ours has run on
+// that core, whatever ran there before has lost the core, and must repeat its check.
+#pragma once
+
+#include <sched.h>
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+
+namespace tidelock::engine {
+
+class CoreVisit {
+ public:
+  // The cores that a visit can reach, whatever this process's own affinity.
+  static cpu_set_t reachable();
+
+  // Returns at once: a busy core may keep a visitor waiting for a scheduler's slice.
+  explicit CoreVisit(std::uint32_t core);
+
+  bool arrived() const { return *state_ == State::kArrived; }
+  // For lack of threads, or because the core is out of reach. Another visit may do better.
+  bool failed() const { return *state_ == State::kFailed; }
+
+ private:
+  enum class State : std::uint8_t { kUnderWay, kArrived, kFailed };
+
+  std::shared_ptr<std::atomic<State>> state_;
+};
+
+}  // namespace tidelock::engine

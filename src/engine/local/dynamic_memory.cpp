@@ -1,0 +1,34 @@
+#include "engine/local/dynamic_memory.hpp"
+
+namespace tidelock::engine {
+
+using wire::RegionLog;
+
+// A rank that writes nonsense in its log exposes only its own memory.
+bool DynamicMemory::has_attached(std::span<const Run> runs) {
+  const std::uint64_t unread = log().written.load() - read_;
+  for (std::uint64_t i = 0; i < std::min<std::uint64_t>(unread, RegionLog::kChanges); ++i) {
+    const auto [address, size] = log().changes[read_++ % RegionLog::kChanges];
+    size < 0 ? regions_.detach(address) : regions_.attach(address, size);
+  }
+  if (unread != 0) log().read.store(read_, std::memory_order_release);
+  return std::ranges::all_of(runs, [this](const Run& run) { return regions_.contain(run); });
+}
+
+template <class Transfer>
+DynamicMemory::Result DynamicMemory::visit(std::span<const Run> runs, Transfer transfer) {
+  ++log().visits;
+  const Result result = has_attached(runs) ? transfer() : Result::kFault;
+  ++log().visits;
+  return result;
+}
+
+DynamicMemory::Result DynamicMemory::read(std::span<const Run> runs, std::byte* packed) {
+  return visit(runs, [&] { return ProcessMemory::read(runs, packed); });
+}
+
+DynamicMemory::Result DynamicMemory::write(std::span<const Run> runs, const std::byte* packed) {
+  return visit(runs, [&] { return ProcessMemory::write(runs, packed); });
+}
+
+}  // namespace tidelock::engine

@@ -1,0 +1,29 @@
+// A dynamic window: those parts of a program's memory that its log says are attached.
+#pragma once
+
+#include "engine/local/window_memory.hpp"
+#include "protocol/rma/bounds.hpp"
+#include "wire/regions.hpp"
+
+namespace tidelock::engine {
+
+class DynamicMemory final : public ProcessMemory {
+ public:
+  DynamicMemory(Gates& gates, pid_t pid, Mapping log)
+      : ProcessMemory(gates, pid, 0, 0), log_(std::move(log)) {}
+
+  bool has_attached(std::span<const Run> runs) override;
+  Result read(std::span<const Run> runs, std::byte* packed) override;
+  Result write(std::span<const Run> runs, const std::byte* packed) override;
+
+ private:
+  wire::RegionLog& log() const { return *log_.as<wire::RegionLog>(); }
+  template <class Transfer>
+  Result visit(std::span<const Run> runs, Transfer transfer);
+
+  Mapping log_;
+  std::uint64_t read_ = 0;
+  protocol::Bounds regions_{0};
+};
+
+}  // namespace tidelock::engine

@@ -1,0 +1,79 @@
+#include "engine/local/gates.hpp"
+
+#include "base/clock.hpp"
+#include "base/memory_limits.hpp"
+#include "engine/local/core_visit.hpp"
+#include "protocol/timing.hpp"
+
+namespace tidelock::engine {
+
+using wire::Gate;
+
+class Gates::Site final : public protocol::GateSite {
+ public:
+  Site(Gates& gates, Stored stored, const wire::GateAddress& address)
+      : gates_(gates), stored_(std::move(stored)), address_(address) {}
+  ~Site() override {
+    const std::lock_guard lock(gates_.mutex_);
+    gates_.returned_.push_back(std::move(stored_));
+  }
+
+  Gate& gate() override { return *stored_.mapping.as<Gate>(); }
+  wire::GateAddress address() const override { return address_; }
+  std::span<const Rank> ranks() const override { return gates_.ranks_; }
+  const wire::Stage& stage(std::size_t seat) const override { return gates_.ports_[seat].stage(); }
+
+  void linger() override {
+    const auto is_inside = [&] { return Gate::Occupant::in(gate().word.load()) != 0; };
+    for (const Time began = read_clock();
+         is_inside() && read_clock() - began < timing::kGateStep;) {
+    }
+  }
+
+  // Whichever comes first will do: the rank's own word, or a turn on its core.
+  void halt(std::size_t seat) override {
+    const std::uint32_t core = stage(seat).core.load();
+    std::optional<CoreVisit> visit;
+    while ((gate().word.load() & Gate::kYielded) == 0) {
+      // A number that is no core was not left by a guarded store.
+      if (core >= CPU_SETSIZE || static_cast<std::uint32_t>(sched_getcpu()) == core) return;
+      if (!visit || visit->failed()) visit.emplace(core);
+      if (visit->arrived()) return;
+      sched_yield();
+    }
+  }
+
+ private:
+  Gates& gates_;
+  Stored stored_;
+  const wire::GateAddress address_;
+};
+
+Gates::Gates(const Arena& arena, const std::deque<RankPort>& ports) : arena_(arena), ports_(ports) {
+  for (const RankPort& port : ports) {
+    if (ranks_.size() < Gate::kSeats) ranks_.push_back(port.rank());
+  }
+  arena.page().fenceable = CoreVisit::reachable();
+}
+
+std::optional<Gates::Stored> Gates::make() const {
+  const std::uint64_t bytes = whole_pages(sizeof(Gate));
+  const auto offset = arena_.page().take_shared(bytes);
+  if (!offset || !commit(arena_.fd(), *offset, bytes)) return std::nullopt;
+  try {
+    return Stored{*offset, arena_.map(*offset, bytes)};
+  } catch (const std::system_error&) {
+    return std::nullopt;
+  }
+}
+
+std::unique_ptr<protocol::GateSite> Gates::lend(std::uint64_t window) {
+  const std::lock_guard lock(mutex_);
+  std::optional<Stored> stored = returned_.empty() ? make() : std::move(returned_.back());
+  if (!returned_.empty()) returned_.pop_back();
+  if (!stored) return nullptr;
+  const wire::GateAddress address{++tokens_, stored->offset, window, ranks_.size()};
+  return std::make_unique<Site>(*this, *std::move(stored), address);
+}
+
+}  // namespace tidelock::engine

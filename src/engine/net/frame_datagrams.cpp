@@ -1,0 +1,76 @@
+#include "engine/net/frame_datagrams.hpp"
+
+#include <sodium.h>
+#include <sys/socket.h>
+
+namespace tidelock::engine {
+namespace {
+
+struct Label {
+  MachineId from;
+  MachineId to;
+  std::uint64_t strand;
+};
+
+constexpr std::size_t kProofBytes = crypto_shorthash_BYTES;
+using Datagram = std::array<std::byte, kProofBytes + sizeof(Label) + protocol::kMostShortFrame>;
+
+// A thread sends from the socket that it read last, since another core is polling any other.
+thread_local std::size_t last_read = 0;
+
+}  // namespace
+
+FrameDatagrams::FrameDatagrams(const Job& job, MachineId self, const Key& session_key,
+                               std::uint32_t ip, std::size_t sets)
+    : job_(job),
+      self_(self),
+      key_(keyed_hash(session_key, std::as_bytes(std::span(std::string_view("frames"))))) {
+  while (sockets_.size() < std::min<std::size_t>(sets, protocol::DataPath::most_strands(job))) {
+    Fd fd(checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {ip}};
+    socklen_t size = sizeof address;
+    checked(bind(fd.get(), reinterpret_cast<const sockaddr*>(&address), size), "bind");
+    checked(getsockname(fd.get(), reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
+    // Packets that may be fragmented are numbered from a counter, for which all cores contend.
+    const int whole = IP_PMTUDISC_DO;
+    setsockopt(fd.get(), IPPROTO_IP, IP_MTU_DISCOVER, &whole, sizeof whole);
+    sockets_.push_back({std::move(fd), ntohs(address.sin_port)});
+  }
+}
+
+// SipHash, which is quicker on short texts than the envelopes' BLAKE2b.
+std::uint64_t FrameDatagrams::proof_of(Bytes text) const {
+  std::uint64_t proof = 0;
+  static_assert(sizeof proof == kProofBytes && crypto_shorthash_KEYBYTES <= sizeof(Key));
+  crypto_shorthash(reinterpret_cast<unsigned char*>(&proof),
+                   reinterpret_cast<const unsigned char*>(text.data()), text.size(), key_.data());
+  return proof;
+}
+
+bool FrameDatagrams::send(protocol::LinkId link, std::uint16_t port, Bytes frame) const {
+  Datagram datagram;
+  std::byte* text = datagram.data() + kProofBytes;
+  std::byte* end =
+      std::ranges::copy(frame, wire::put(text, Label{self_, link.peer, link.strand})).out;
+  wire::put(datagram.data(), proof_of({text, end}));
+  sockaddr_in address = job_.machines[link.peer].address;
+  address.sin_port = htons(port);
+  return sendto(fd(last_read), datagram.data(), end - datagram.data(), 0,
+                reinterpret_cast<const sockaddr*>(&address), sizeof address) > 0;
+}
+
+bool FrameDatagrams::read(protocol::DataPath& data, protocol::Turn& turn, std::size_t set) const {
+  alignas(std::uint64_t) Datagram datagram;
+  last_read = set;
+  const ssize_t size = recv(fd(set), datagram.data(), datagram.size(), 0);
+  if (size < 0) return false;
+  Bytes rest = Bytes(datagram).first(size);
+  const auto proof = wire::take<std::uint64_t>(rest);
+  if (proof != proof_of(rest)) return true;
+  if (const auto label = wire::take<Label>(rest); label && label->to == self_) {
+    data.receive_datagram(turn, {label->from, static_cast<std::uint32_t>(label->strand)}, rest);
+  }
+  return true;
+}
+
+}  // namespace tidelock::engine

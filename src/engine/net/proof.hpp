@@ -1,0 +1,46 @@
+// How machines show each other that they have a key: by a hash of their words under it. No I/O.
+#pragma once
+
+#include <optional>
+
+#include "base/job.hpp"
+
+namespace tidelock::engine {
+
+// BLAKE2b. Serves as a proof, and as a new key that only holders of `key` can make.
+Key keyed_hash(const Key& key, Bytes text);
+
+// Wraps messages between the engines of one run, so that each is accepted once, by its receiver
+// alone, and only as it was sent. Datagrams travel so, and so do the greetings on a connection.
+class Envelopes {
+ public:
+  static constexpr std::size_t kOverhead = 32;
+
+  struct Letter {
+    MachineId from;
+    Bytes payload;
+  };
+
+  // An envelope that was made for one `use` is no good for another.
+  Envelopes(const Key& session_key, std::string_view use, MachineId self, std::size_t machines);
+
+  // Valid until the next call.
+  Bytes wrap(MachineId to, Bytes payload);
+  std::optional<Letter> unwrap(Bytes envelope);
+
+ private:
+  struct Peer {
+    std::uint64_t sent = 0;
+    std::uint64_t newest = 0;  // the highest serial number received
+    std::uint64_t seen = 0;    // bit i stands for newest - i, which allows for some reordering
+
+    bool accept(std::uint64_t serial);
+  };
+
+  Key key_;
+  MachineId self_;
+  std::vector<Peer> peers_;
+  std::vector<std::byte> outgoing_;
+};
+
+}  // namespace tidelock::engine

@@ -1,0 +1,18 @@
+// What the kernel knows of a connection's health.
+#pragma once
+
+#include <cstdint>
+
+#include "base/fd.hpp"
+
+namespace tidelock::engine {
+
+struct TcpState {
+  int timeouts = 0;           // in a row
+  std::uint64_t carried = 0;  // the bytes that have arrived, at either end
+  int unacknowledged = 0;     // the bytes that the other kernel has yet to take
+};
+
+TcpState tcp_state(const Fd& socket);
+
+}  // namespace tidelock::engine

@@ -1,0 +1,202 @@
+#include "engine/workers/crew.hpp"
+
+#include <pthread.h>
+#include <sched.h>
+
+#include "base/clock.hpp"
+#include "engine/workers/scheduling.hpp"
+
+namespace tidelock::engine {
+namespace {
+
+using protocol::DataPath;
+using wire::WorkerState;
+
+// A worker that is never idle would otherwise starve the ranks that share its core.
+constexpr int kTurnsPerYield = 4;
+constexpr std::size_t kLooksPerTurn = 16;  // at other workers
+constexpr unsigned kTurnsPerStandIn = 4;
+
+}  // namespace
+
+Crew::Crew(const Parts& parts, const std::vector<Placement>& placements)
+    : parts_(parts), awake_(placements.size()) {
+  for (const Placement& placement : placements) {
+    const std::size_t number = workers_.size();
+    Worker& worker = workers_.emplace_back(parts_.page.workers[number]);
+    worker.set = number * parts_.transport.sets() / placements.size();
+    worker.processors = placement.processors;
+    for (const std::size_t rank : placement.ranks) {
+      worker.ports.push_back(&parts_.ports[rank]);
+      parts_.ports[rank].assign_worker(number);
+    }
+  }
+}
+
+Crew::~Crew() { stop(); }
+
+void Crew::start() {
+  for (Worker& worker : workers_) worker.thread = std::thread([this, &worker] { run(worker); });
+}
+
+void Crew::stop() {
+  stopping_ = true;
+  for (Worker& worker : workers_) worker.state.wake(parts_.bell);
+  for (Worker& worker : workers_) {
+    if (worker.thread.joinable()) worker.thread.join();
+  }
+}
+
+void Crew::rouse() {
+  if (Worker* listener = listener_.load(); listener != nullptr && awake_ == 0) {
+    listener->state.wake(parts_.bell);
+  }
+}
+
+Time Crew::last_turn() const {
+  Time oldest = Time::max();
+  for (const Worker& worker : workers_) oldest = std::min(oldest, worker.turn_at.load());
+  return oldest;
+}
+
+void Crew::run(Worker& worker) {
+  pthread_setname_np(pthread_self(), "tidelock-worker");
+  bind_to(worker.processors);
+  while (!stopping_.load(std::memory_order_relaxed)) {
+    const bool active = take_turn(worker);
+    const protocol::Now now = parts_.clock.now();
+    worker.now = now.real;
+    worker.turn_at.store(now.running, std::memory_order_relaxed);
+    if (active) worker.active_at = worker.now;
+    if (!worker.merging.waits(worker.now)) parts_.data.flush(worker.turn);
+    rest(worker, active, show_mail(worker));
+  }
+  parts_.data.flush(worker.turn);
+}
+
+// Returns whether there was anything to do.
+bool Crew::take_turn(Worker& worker) {
+  bool active = serve_ranks(worker, worker);
+  // With nothing to merge it with, a request should not wait behind what the network brings.
+  if (active && worker.ports.size() == 1) parts_.data.flush(worker.turn);
+  active |= poll(worker, worker);
+  if (parts_.data.has_chore_for(worker.turn, worker.now)) {
+    parts_.data.do_chore(worker.turn);
+    active = true;
+  }
+  // Nobody else reads the links of a worker that sleeps, so even a busy one must.
+  const bool may_stand_in = !active || ++worker.turns % kTurnsPerStandIn == 0;
+  return (may_stand_in && stand_in(worker)) || active;
+}
+
+bool Crew::serve_ranks(Worker& worker, const Worker& owner) {
+  bool active = false;
+  for (RankPort* port : owner.ports) {
+    if (!port->take_call()) continue;
+    active = true;
+    worker.merging.called(port->rank());
+    parts_.data.drain(worker.turn, port->rank(), DataPath::Reach::kUntilCongested);
+    if (port->has_backlog()) parts_.data.republish(worker.turn, port->rank());
+  }
+  return active;
+}
+
+bool Crew::poll(Worker& worker, const Worker& owner) {
+  // An answer should not wait for other requests, unless it can share their packets.
+  const int most = worker.ports.size() == 1 ? 1 : TcpTransport::kMostEvents;
+  return parts_.transport.poll(parts_.data, worker.turn, owner.set, most);
+}
+
+// Does the work of one other worker that is away.
+bool Crew::stand_in(Worker& worker) {
+  for (std::size_t i = 0; i < std::min(workers_.size(), kLooksPerTurn); ++i) {
+    Worker& other = workers_[++worker.looks % workers_.size()];
+    if (worker.now - timing::kAwayAfter < other.left_at.load(std::memory_order_relaxed)) continue;
+    if (serve_ranks(worker, other)) return true;
+    if (other.set == worker.set || !poll(worker, other)) return false;
+    parts_.data.flush(worker.turn);
+    if (has_free_core(other)) other.state.wake(parts_.bell);
+    return true;
+  }
+  return false;
+}
+
+// Returns whether any of the worker's own ranks has been sent something, by any worker.
+bool Crew::show_mail(Worker& worker) {
+  parts_.data.publish(worker.turn);
+  bool answered = false;
+  for (RankPort* port : worker.ports) {
+    if (!port->take_news_of_mail()) continue;
+    answered = true;
+    if (worker.ports.size() > 1) worker.merging.answered(port->rank(), worker.now);
+  }
+  return answered;
+}
+
+// A yield is the quickest way to hand the core to a rank that waits. But a yield to anything that
+// computes lasts a tick of the scheduler, whereas a sleeper gets the core back as soon as it wakes.
+void Crew::rest(Worker& worker, bool active, bool answered) {
+  const bool may_yield = !worker.displaced || has_free_core(worker);
+  if (std::exchange(worker.short_slices, !may_yield) == may_yield) use_short_slices(!may_yield);
+  const bool polls = worker.now - worker.active_at <= parts_.page.pacing.poll_for;
+  if (may_yield && polls) {
+    if (!answered && !is_worth_yielding(worker)) return;
+    if (!active || answered || ++worker.busy_turns >= kTurnsPerYield) yield(worker);
+  } else if (!active) {
+    sleep(worker);
+  }
+}
+
+// A rank that waits for a target's answer would only give the core back.
+bool Crew::is_worth_yielding(const Worker& worker) const {
+  return parts_.page.pacing.crowded || worker.now - worker.yielded_at >= timing::kLongestCoreHold ||
+         !std::ranges::all_of(worker.ports, &RankPort::awaits_answer);
+}
+
+bool Crew::has_free_core(const Worker& worker) {
+  return std::ranges::all_of(worker.ports, &RankPort::is_waiting);
+}
+
+void Crew::yield(Worker& worker) {
+  worker.busy_turns = 0;
+  const Time before = read_clock();
+  worker.left_at.store(before, std::memory_order_relaxed);
+  sched_yield();
+  worker.left_at.store(Time::max(), std::memory_order_relaxed);
+  worker.yielded_at = read_clock();
+  worker.displaced = worker.yielded_at - before > timing::kLongYield;
+}
+
+bool Crew::is_needed(const Worker& worker) const {
+  return stopping_ || parts_.data.has_chores() ||
+         std::ranges::any_of(worker.ports, &RankPort::is_calling);
+}
+
+void Crew::sleep(Worker& worker) {
+  parts_.data.flush(worker.turn);
+  worker.left_at = Time::zero();
+  Worker* nobody = nullptr;
+  const bool listens = --awake_ == 0 && listener_.compare_exchange_strong(nobody, &worker);
+  worker.state.sleep = listens ? WorkerState::kListening : WorkerState::kOnFutex;
+  std::optional<std::size_t> ready;
+  if (!is_needed(worker)) {
+    if (listens) {
+      ready = parts_.transport.listen(parts_.bell, timing::kLongestSleep);
+    } else {
+      futex_wait(worker.state.sleep, WorkerState::kOnFutex, timing::kLongestSleep);
+    }
+  }
+  // One that was called, and not merely timed out, polls for a while.
+  if (worker.state.sleep.exchange(WorkerState::kAwake) == WorkerState::kAwake || ready) {
+    worker.active_at = read_clock();
+  }
+  if (listens) listener_ = nullptr;
+  ++awake_;
+  worker.left_at = Time::max();
+  if (ready && *ready != worker.set) {
+    parts_.transport.poll(parts_.data, worker.turn, *ready, TcpTransport::kMostEvents);
+    parts_.data.flush(worker.turn);
+  }
+}
+
+}  // namespace tidelock::engine

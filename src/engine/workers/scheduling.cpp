@@ -1,0 +1,42 @@
+#include "engine/workers/scheduling.hpp"
+
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdint>
+
+namespace tidelock::engine {
+namespace {
+
+// The kernel's sched_attr, which the C library declares only from 2.41.
+struct Attributes {
+  std::uint32_t size;
+  std::uint32_t policy;
+  std::uint64_t flags;
+  std::int32_t nice;
+  std::uint32_t priority;
+  std::uint64_t runtime_ns;
+  std::uint64_t deadline_ns;
+  std::uint64_t period_ns;
+};
+
+constexpr std::uint64_t kShortestSliceNs = 100'000;
+
+}  // namespace
+
+void bind_to(const std::vector<int>& processors) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  for (const int processor : processors) CPU_SET(processor, &set);
+  if (!processors.empty()) sched_setaffinity(0, sizeof set, &set);
+}
+
+void use_short_slices(bool wanted) {
+  Attributes attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  attributes.runtime_ns = wanted ? kShortestSliceNs : 0;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+}  // namespace tidelock::engine

@@ -1,0 +1,115 @@
+#include "launch/machine/event_recorder.hpp"
+
+#include <algorithm>
+
+#include "launch/system/process.hpp"
+#include "launch/watch/words.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+using protocol::MachineState;
+
+// The first live machine may have been silent this long before another takes over from it.
+constexpr Time kHandover = 5s;
+
+double rounded_seconds(Time time) {
+  return static_cast<double>(std::chrono::round<std::chrono::milliseconds>(time).count()) / 1000;
+}
+
+}  // namespace
+
+EventRecorder::EventRecorder(const Plan& plan, MachineId self)
+    : plan_(plan), self_(self), states_(plan.hosts.size()), suspected_at_(plan.hosts.size()) {}
+
+Json EventRecorder::record(std::string_view event, MachineId subject) const {
+  return {{"time", rounded_seconds(std::chrono::system_clock::now().time_since_epoch())},
+          {"event", event},
+          {"host", plan_.hosts[subject].name},
+          {"seen_by", plan_.hosts[self_].name}};
+}
+
+bool EventRecorder::is_first_live() const {
+  return std::ranges::find(states_, MachineState::kLive) == states_.begin() + self_;
+}
+
+void EventRecorder::machine_changed(MachineId machine, MachineState state, Time now) {
+  Json change = record("machine_" + name_of(state), machine);
+  change["ranks"] = plan_.ranks_on(machine);
+  if (std::exchange(states_[machine], state) == MachineState::kLive) {
+    suspected_at_[machine] = now;
+  } else {
+    change["seconds"] = rounded_seconds(now - suspected_at_[machine]);
+  }
+  left_to_others_.push_back({now, std::move(change)});
+  while (now - left_to_others_.front().at > kHandover) left_to_others_.pop_front();
+  if (!is_first_live()) return;
+  for (Heard& heard : std::exchange(left_to_others_, {})) fresh_.push_back(std::move(heard.record));
+}
+
+void EventRecorder::link_stuck(MachineId machine, const std::string& seen) {
+  Json entry = record("link_stuck", machine);
+  entry["cause"] = seen;
+  fresh_.push_back(std::move(entry));
+}
+
+void EventRecorder::rank_failed(const protocol::RankEnd& end) {
+  failed_ranks_.emplace_back(end.rank, end.wait_status);
+  if (plan_.machine_of[end.rank] != self_) return;
+  Json failure = record("rank_failed", self_);
+  failure["rank"] = end.rank;
+  failure["cause"] = describe_wait_status(end.wait_status);
+  fresh_.push_back(std::move(failure));
+}
+
+void EventRecorder::rank_halted(Rank rank, Halt halt, Time lasted) {
+  Json entry = record(halt == Halt::kNone ? "rank_resumed" : "rank_stopped", self_);
+  entry.update({{"rank", rank}, {"seconds", rounded_seconds(lasted)}});
+  if (halt != Halt::kNone) entry["cause"] = name_of(halt);
+  fresh_.push_back(std::move(entry));
+}
+
+void EventRecorder::lock_event(const protocol::LockEvent& event) {
+  using Kind = protocol::LockEvent::Kind;
+  constexpr std::array kNames{"lock_reclaimed", "waiter_dropped", "operation_refused",
+                              "lock_held_long"};
+  Json entry =
+      record(kNames.at(static_cast<std::size_t>(event.kind)), plan_.machine_of[event.origin]);
+  entry.update({{"rank", event.origin},
+                {"target", event.target},
+                {"window", name_of_window(event.window)},
+                {"seconds", rounded_seconds(event.idle)},
+                {"waiters", event.waiters}});
+  if (event.kind == Kind::kReclaimed || event.kind == Kind::kWaiterDropped) {
+    entry["cause"] = name_of(event.cause);
+  }
+  if (event.kind == Kind::kReclaimed) entry["bytes"] = event.bytes;
+  fresh_.push_back(std::move(entry));
+}
+
+void EventRecorder::checkpoint_event(const protocol::CheckpointEvent& event) {
+  constexpr std::array kNames{"checkpoint_lost", "checkpoint_at_risk", "checkpoint_safe"};
+  Json entry = record(kNames.at(event.copies), self_);
+  entry.update({{"name", event.name}, {"step", event.step}});
+  fresh_.push_back(std::move(entry));
+}
+
+Json EventRecorder::take() { return std::exchange(fresh_, Json::array()); }
+
+Json EventRecorder::outcome(const protocol::Verdict& verdict) const {
+  Json lost_machines = Json::array();
+  std::size_t voters = 0;
+  for (MachineId machine = 0; machine < states_.size(); ++machine) {
+    if (states_[machine] != MachineState::kLive)
+      lost_machines.push_back({machine, states_[machine]});
+    if (!is_final(states_[machine])) ++voters;
+  }
+  const std::size_t live = states_.size() - lost_machines.size();
+  const bool expelled = is_final(states_[self_]);
+  return {{"status", verdict.status},      {"reason", verdict.reason},
+          {"expelled", expelled},          {"majority", !expelled && 2 * live > voters},
+          {"first_live", is_first_live()}, {"failed_ranks", failed_ranks_},
+          {"lost_machines", lost_machines}};
+}
+
+}  // namespace tidelock::launch

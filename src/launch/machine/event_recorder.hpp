@@ -1,0 +1,47 @@
+// Turns what an engine hears into records for the user, so that the job as a whole tells each once.
+// A machine tells of its own ranks, locks and links. The first live machine tells of machines.
+#pragma once
+
+#include <deque>
+
+#include "launch/link/json.hpp"
+#include "launch/system/process_state.hpp"
+#include "protocol/observation.hpp"
+
+namespace tidelock::launch {
+
+class EventRecorder {
+ public:
+  EventRecorder(const Plan& plan, MachineId self);
+
+  void machine_changed(MachineId machine, protocol::MachineState state, Time now);
+  void link_stuck(MachineId machine, const std::string& seen);
+  void rank_failed(const protocol::RankEnd& end);
+  void rank_halted(Rank rank, Halt halt, Time lasted);
+  void lock_event(const protocol::LockEvent& event);
+  void checkpoint_event(const protocol::CheckpointEvent& event);
+
+  // The records since the last call.
+  Json take();
+  // This machine's account of the job's end.
+  Json outcome(const protocol::Verdict& verdict) const;
+
+ private:
+  struct Heard {
+    Time at;
+    Json record;
+  };
+
+  Json record(std::string_view event, MachineId subject) const;
+  bool is_first_live() const;
+
+  const Plan& plan_;
+  MachineId self_;
+  std::vector<protocol::MachineState> states_;
+  std::vector<Time> suspected_at_;
+  std::vector<std::pair<Rank, int>> failed_ranks_;
+  std::deque<Heard> left_to_others_;
+  Json fresh_ = Json::array();
+};
+
+}  // namespace tidelock::launch

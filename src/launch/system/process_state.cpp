@@ -1,0 +1,137 @@
+#include "launch/system/process_state.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <filesystem>
+
+#include "base/fd.hpp"
+#include "base/format.hpp"
+#include "launch/system/text.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+// Empty if it cannot be read.
+std::string kernel_file(const std::string& path) {
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 4096> buffer;
+  std::string text;
+  for (ssize_t count = 0; (count = read(file.get(), buffer.data(), buffer.size())) > 0;) {
+    text.append(buffer.data(), count);
+  }
+  return text;
+}
+
+// One thread's "status" file.
+class Status {
+ public:
+  explicit Status(const std::string& folder) : text_(kernel_file(folder + "/status")) {}
+
+  explicit operator bool() const { return has("State"); }
+  bool has(std::string_view field) const { return *value(field) != '\0'; }
+  std::uint64_t number(std::string_view field) const {
+    return std::strtoull(value(field), nullptr, 10);
+  }
+  char state() const { return *value("State"); }
+  bool dead() const { return state() == 'Z' || state() == 'X'; }
+  std::uint64_t switches() const {
+    return number("voluntary_ctxt_switches") + number("nonvoluntary_ctxt_switches");
+  }
+
+  Halt halt() const {
+    if (number("CoreDumping") != 0) return Halt::kCoreDump;
+    // Its end is reported only once all its memory has been given back.
+    if (!has("VmSize")) return Halt::kExiting;
+    const std::uint64_t pending = std::strtoull(value("ShdPnd"), nullptr, 16);
+    if ((pending >> (SIGKILL - 1) & 1) != 0) return state() == 'R' ? Halt::kExiting : Halt::kStuck;
+    if (state() == 'T') return Halt::kSignal;
+    return state() == 't' ? Halt::kDebugger : Halt::kNone;
+  }
+
+ private:
+  const char* value(std::string_view field) const {
+    const std::size_t at = text_.find(formatted("\n{}:\t", field));
+    return at == std::string::npos ? "" : text_.c_str() + at + field.size() + 3;
+  }
+
+  std::string text_;
+};
+
+// The first thread stands for all, unless it has ended, or a debugger may have stopped another.
+Status telling_thread(const std::string& folder, Status first) {
+  if (first.number("Threads") == 1 || (!first.dead() && first.number("TracerPid") == 0)) {
+    return first;
+  }
+  const auto weight = [](const Status& thread) {
+    if (!thread || thread.dead()) return 0;
+    return thread.halt() == Halt::kExiting ? 1 : thread.halt() == Halt::kNone ? 2 : 3;
+  };
+  std::error_code gone;
+  for (std::filesystem::directory_iterator entry(folder + "/task", gone), end; entry != end;
+       entry.increment(gone)) {
+    if (Status thread(entry->path()); weight(thread) > weight(first)) first = std::move(thread);
+  }
+  return first;
+}
+
+// The file that says whether a control group is frozen is named differently in each version.
+struct Freezer {
+  std::string hierarchy;  // as in /proc/PID/cgroup
+  std::string mount;
+  std::string file;
+  std::string sign;
+};
+
+std::vector<Freezer> find_freezers() {
+  std::vector<Freezer> freezers;
+  for (const std::string& line : split(kernel_file("/proc/mounts"), "\n")) {
+    const Strings words = split(line, " ,");
+    if (words.at(2) == "cgroup2") freezers.push_back({"", words[1], "cgroup.events", "frozen 1"});
+    if (words[2] == "cgroup" && std::ranges::count(words, "freezer") > 0) {
+      freezers.push_back({"freezer", words[1], "freezer.state", "FROZEN"});
+    }
+  }
+  return freezers;
+}
+
+bool is_frozen(const std::string& folder) {
+  static const std::string own_groups = kernel_file("/proc/self/cgroup");
+  const std::string groups = kernel_file(folder + "/cgroup");
+  if (groups == own_groups) return false;
+  static const std::vector<Freezer> freezers = find_freezers();
+  return std::ranges::any_of(freezers, [&](const Freezer& freezer) {
+    const std::size_t line = groups.find(formatted(":{}:/", freezer.hierarchy));
+    if (line == std::string::npos) return false;
+    const std::size_t start = groups.find('/', line);
+    const std::string group = groups.substr(start, groups.find('\n', start) - start);
+    return kernel_file(formatted("{}{}/{}", freezer.mount, group, freezer.file))
+               .find(freezer.sign) != std::string::npos;
+  });
+}
+
+}  // namespace
+
+std::optional<pid_t> parent_of(pid_t pid) {
+  const Status status(formatted("/proc/{}", pid));
+  return status ? std::optional(static_cast<pid_t>(status.number("PPid"))) : std::nullopt;
+}
+
+std::optional<ProcessProbe::Sight> ProcessProbe::look() {
+  const std::string folder = formatted("/proc/{}", pid_);
+  const Status first(folder);
+  if (first ? first.dead() && first.number("Threads") <= 1 : kill(pid_, 0) < 0 && errno == ESRCH) {
+    return Sight{Halt::kEnded};
+  }
+  if (!first) return std::nullopt;
+  const Status thread = telling_thread(folder, first);
+  const Halt halt = thread.halt();
+  if (halt >= Halt::kCoreDump) return Sight{halt};
+  const bool has_run = std::exchange(switches_, thread.switches()) != thread.switches();
+  const bool sleeps = halt == Halt::kNone && thread.state() != 'R';
+  return Sight{sleeps && is_frozen(folder) ? Halt::kFrozen : halt, has_run};
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,45 @@
+// What /proc tells of a process. The kernel tells a parent of a stop by a signal, but nobody of a
+// debugger's stop, a core dump or a freeze, and nothing at all of a wrapper script's child.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+
+namespace tidelock::launch {
+
+// What keeps a process from running its program.
+enum class Halt : std::uint8_t {
+  kNone,
+  kSignal,
+  kDebugger,
+  kFrozen,
+  // From here on it will never run its program again.
+  kCoreDump,
+  kExiting,
+  kStuck,  // killed, but held in the kernel, as by a dead file server
+  kEnded,
+};
+
+std::optional<pid_t> parent_of(pid_t pid);
+
+class ProcessProbe {
+ public:
+  struct Sight {
+    Halt halt = Halt::kNone;
+    bool has_run = false;  // since the last look, as one does that a tracer stops at every call
+  };
+
+  explicit ProcessProbe(pid_t pid) : pid_(pid) {}
+
+  pid_t pid() const { return pid_; }
+  // Empty if the process exists, but /proc hides it.
+  std::optional<Sight> look();
+
+ private:
+  pid_t pid_;
+  std::uint64_t switches_ = 0;
+};
+
+}  // namespace tidelock::launch

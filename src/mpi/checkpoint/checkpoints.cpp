@@ -1,0 +1,163 @@
+// Saving, restoring and dropping checkpoints. The vaults do the work. The ranks only check that
+// they mean the same, keep others out of their segments, and agree on the result.
+#include <mpi-ext.h>
+
+#include <bit>
+
+#include "base/memory_limits.hpp"
+#include "mpi/binding/api.hpp"
+#include "mpi/checkpoint/vault_call.hpp"
+#include "mpi/collective/collective.hpp"
+#include "mpi/message/agreement.hpp"
+#include "mpi/message/progress.hpp"
+#include "mpi/rma/own_epoch.hpp"
+
+namespace tidelock::mpi::checkpoint {
+namespace {
+
+using Name = wire::CheckpointName;
+using Outcome = wire::CheckpointOutcome;
+using Task = wire::CheckpointTask;
+using rma::attempt;
+using rma::Window;
+
+// If ranks have different errors, all give the one that comes first here.
+constexpr std::array kErrors{MPI_ERR_ARG,
+                             MPI_ERR_RMA_FLAVOR,
+                             MPI_ERR_RMA_SYNC,
+                             MPIX_ERR_PROC_FAILED,
+                             MPIX_ERR_REVOKED,
+                             MPIX_ERR_UNREACHABLE,
+                             MPI_ERR_SIZE,
+                             MPIX_ERR_LOCK_RECLAIMED,
+                             MPIX_ERR_NO_CHECKPOINT,
+                             MPI_ERR_NO_MEM,
+                             MPI_ERR_OTHER};
+
+Name checked_name(const char* text) {
+  const std::size_t length = text == nullptr ? 0 : strnlen(text, Name::kLongest + 1);
+  if (length == 0 || length > Name::kLongest) {
+    throw Error(MPI_ERR_ARG, "the name of a checkpoint has 1 to {} bytes", Name::kLongest);
+  }
+  return Name::of({text, length});
+}
+
+void check(Outcome outcome, const Name& name) {
+  switch (outcome) {
+    case Outcome::kDone:
+      return;
+    case Outcome::kMissing:
+      throw Error(MPIX_ERR_NO_CHECKPOINT, "there is no checkpoint '{}', or it is lost",
+                  name.text());
+    case Outcome::kWrongSize:
+      throw Error(MPI_ERR_SIZE, "checkpoint '{}' has other ranks or sizes than this window",
+                  name.text());
+    case Outcome::kReported:
+      throw Error(MPIX_ERR_LOCK_RECLAIMED, "a segment has an open report, so nothing was saved");
+    case Outcome::kNoMemory:
+      throw Error(MPI_ERR_NO_MEM, "a machine has too little memory for the copies of '{}'{}",
+                  name.text(), memory_limits());
+    case Outcome::kFault:
+      throw Error(MPI_ERR_OTHER, "the memory of a segment is no longer mapped");
+    default:
+      throw Error(MPIX_ERR_UNREACHABLE, "a rank has given the call up");
+  }
+}
+
+// What one rank asks for, or all of them.
+struct Wish {
+  wire::CheckpointCall call;
+  bool unanimous = true;
+  bool sound = true;
+};
+
+Wish combine(const Wish& lower, const Wish& higher) {
+  Wish both = lower;
+  both.sound &= higher.sound;
+  both.unanimous &= higher.unanimous && lower.call.name == higher.call.name &&
+                    lower.call.step == higher.call.step && lower.call.task == higher.call.task;
+  return both;
+}
+
+void check_window(const Window& window) {
+  if (window.flavor != MPI_WIN_FLAVOR_ALLOCATE && window.flavor != MPI_WIN_FLAVOR_CREATE) {
+    throw Error(MPI_ERR_RMA_FLAVOR, "the window is not from MPI_Win_allocate or MPI_Win_create");
+  }
+  if (rma::has_epoch(window)) throw Error(MPI_ERR_RMA_SYNC, "the window has an open epoch");
+}
+
+// Throws the same class at every survivor, or at none.
+void agree_on(Comm& comm, const std::optional<Error>& error) {
+  const int mine = error ? error->error_class() : MPI_SUCCESS;
+  const auto place = std::ranges::find(kErrors.begin(), kErrors.end() - 1, mine) - kErrors.begin();
+  Agreement agreement;
+  agreement.start(comm, kCreationSeries, comm.everyone,
+                  Ballot{.flags = ~(std::uint64_t{error.has_value()} << place)});
+  agreement.wait();
+  const Ballot& decision = agreement.decision;
+  if (!decision.failed.empty()) {
+    throw Error(MPIX_ERR_PROC_FAILED, "rank {} has failed", decision.failed.front());
+  }
+  if (~decision.flags == 0) return;
+  const int first = kErrors.at(std::countr_one(decision.flags));
+  if (first == mine) throw Error(*error);
+  throw Error(first, "the call failed at another rank");
+}
+
+// Returns the step.
+std::int64_t run(Window& window, Task task, const char* name, std::int64_t step) {
+  message::begin_call();
+  Comm& comm = *window.comm;
+  std::optional<Error> error;
+  Wish wish{{.call = fresh_contexts(1), .task = task, .window = comm.context, .step = step}};
+  attempt(error, [&] {
+    wish.call.name = checked_name(name);
+    if (step < 0) throw Error(MPI_ERR_ARG, "step {} is negative", step);
+    check_window(window);
+  });
+  wish.sound = !error;
+  attempt(error, [&] {
+    wish = collective::allreduce_value(comm, wish, combine);
+    if (!wish.unanimous) throw Error(MPI_ERR_ARG, "the ranks gave different names or steps");
+  });
+
+  std::optional<VaultCall> call;  // it ends only once every rank has its result
+  const auto take_part = [&] {
+    rma::OwnEpoch epoch(window);
+    wish.call.member = comm.rank();
+    wish.call.members = comm.size();
+    if (task == Task::kSave && epoch.has_reports()) wish.call.veto = Outcome::kReported;
+    const wire::CheckpointResult result = call.emplace(wish.call).await(&comm);
+    check(result.outcome, wish.call.name);
+    if (task == Task::kRestore) epoch.retire_reports();
+    step = result.step;
+  };
+  if (!error && wish.sound) attempt(error, take_part);
+  agree_on(comm, error);
+  return step;
+}
+
+}  // namespace
+}  // namespace tidelock::mpi::checkpoint
+
+namespace tidelock::api {
+
+using namespace mpi::checkpoint;  // NOLINT(google-build-using-namespace)
+
+void Win_checkpoint(MPI_Win win, const char* name, MPI_Count step) {
+  run(mpi::rma::windows.get(win), Task::kSave, name, step);
+}
+
+void Win_restore(MPI_Win win, const char* name, MPI_Count* step) {
+  *step = run(mpi::rma::windows.get(win), Task::kRestore, name, 0);
+}
+
+void Checkpoint_drop(const char* name) {
+  mpi::message::begin_call();
+  const wire::CheckpointCall request{
+      .call = mpi::fresh_contexts(1), .task = Task::kDrop, .name = checked_name(name)};
+  VaultCall call(request);
+  check(call.await(nullptr).outcome, request.name);
+}
+
+}  // namespace tidelock::api

@@ -1,0 +1,59 @@
+#include "mpi/checkpoint/vault_call.hpp"
+
+#include <mpi-ext.h>
+
+#include "mpi/message/progress.hpp"
+#include "mpi/message/transfer.hpp"
+#include "mpi/port/listeners.hpp"
+
+namespace tidelock::mpi::checkpoint {
+namespace {
+
+// By call, of those that have not ended.
+auto& results = *new std::map<ContextId, wire::CheckpointResult>;
+
+void take_result(const wire::Record& record) {
+  const auto result = record.as<wire::CheckpointResult>().value();
+  if (const auto found = results.find(result.call); found != results.end()) found->second = result;
+}
+
+std::optional<Error> obstacle(const Comm* members) {
+  if (auto error = message::obstacle(members ? members->context : kNoContext, message::kAnyPeer)) {
+    return error;
+  }
+  if (members != nullptr && !members->failed().empty()) {
+    return message::obstacle(members->context, members->failed().front());
+  }
+  // Any machine may hold a copy or a directory.
+  const auto silent = message::first_cut_off(*comm_of(MPI_COMM_WORLD).group);
+  return silent ? message::obstacle(kNoContext, *silent) : std::nullopt;
+}
+
+}  // namespace
+
+VaultCall::VaultCall(const wire::CheckpointCall& call) : id_(call.call) {
+  port::listeners.checkpoints = take_result;
+  results[id_] = {};
+  port::tell_engine(call);
+}
+
+VaultCall::~VaultCall() { end(); }
+
+void VaultCall::end() {
+  if (results.erase(id_) == 0) return;
+  port::tell_engine(wire::CheckpointEnd{id_});
+  port::await_done();
+}
+
+wire::CheckpointResult VaultCall::await(const Comm* members) {
+  const wire::CheckpointResult& result = results.at(id_);
+  for (; result.outcome == wire::CheckpointOutcome::kNone; port::wait()) {
+    if (auto error = obstacle(members)) {
+      end();
+      throw *std::move(error);
+    }
+  }
+  return result;
+}
+
+}  // namespace tidelock::mpi::checkpoint

@@ -1,0 +1,158 @@
+// Each post carries the size of the whole step. So where sizes disagree, every member sees that at
+// the first meeting, and they leave the step together.
+#include "mpi/collective/island/on_board.hpp"
+
+#include "base/prefetch.hpp"
+#include "mpi/collective/algorithm/tuning.hpp"
+
+namespace tidelock::mpi::collective::on_board {
+namespace {
+
+// Like an empty message, a size of zero passes an error on.
+Exchange::Round meet(Exchange& exchange, std::size_t total) {
+  exchange.board()->end_post(exchange.error() ? 0 : total);
+  return exchange.watch_board();
+}
+
+bool all_agree(Exchange& exchange, std::size_t total) {
+  Board& board = *exchange.board();
+  board.wake_sleepers();
+  for (int member = 0; member < board.size(); ++member) {
+    if (board.number_of(member) != total)
+      return exchange.check_size(board.number_of(member), total);
+  }
+  return true;
+}
+
+// Folds the part of everybody's post of `posted` bytes that starts at `start`.
+void fold_posts(const Board& board, const Fold& fold, std::size_t posted, std::size_t start,
+                MutableBytes result) {
+  const auto part = [&](int member) {
+    return board.bytes_of(member, posted).subspan(start, result.size());
+  };
+  if (result.empty()) return;
+  for (int member = 0; member < board.size(); ++member) prefetch(part(member));
+  copy_bytes(result, part(board.size() - 1));
+  for (int member = board.size() - 1; member-- > 0;) fold(result, part(member));
+}
+
+// What is left of a block after `done` bytes, up to `most`.
+template <class Span>
+Span portion(Span block, std::size_t done, std::size_t most) {
+  const Span rest = block.subspan(std::min(done, block.size()));
+  return rest.first(std::min(most, rest.size()));
+}
+
+// Copies each other member's whole post to `place(member)`.
+template <class Place>
+void copy_posts(const Board& board, Place place) {
+  const auto post = [&](int member) { return board.bytes_of(member, place(member).size()); };
+  for (int member = 0; member < board.size(); ++member) prefetch(post(member));
+  for (int step = 1; step < board.size(); ++step) {
+    const int member = (board.me() + step) % board.size();
+    copy_bytes(place(member), post(member));
+  }
+}
+
+Routine allreduce_whole(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
+  Board& board = *exchange.board();
+  copy_bytes(board.begin_post(mine.size()), mine);
+  co_await meet(exchange, mine.size());
+  if (all_agree(exchange, mine.size())) fold_posts(board, fold, mine.size(), 0, result);
+}
+
+Routine allreduce_in_slices(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
+  Board& board = *exchange.board();
+  const std::size_t most = Board::kPostBytes / fold.item_bytes * fold.item_bytes;
+  // Whole cache lines, where the items allow.
+  const std::size_t unit = 64 % fold.item_bytes == 0 ? 64 : fold.item_bytes;
+  for (std::size_t done = 0; done < mine.size(); done += most) {
+    const MutableBytes out = portion(result, done, most);
+    const std::size_t each = ((out.size() - 1) / unit / board.size() + 1) * unit;
+    const auto slice_of = [&](int member) { return portion(out, member * each, each); };
+    copy_bytes(board.begin_post(out.size()), portion(mine, done, most));
+    co_await meet(exchange, mine.size());
+    if (!all_agree(exchange, mine.size())) co_return;
+
+    const MutableBytes slice = slice_of(board.me());
+    fold_posts(board, fold, out.size(), slice.data() - out.data(), slice);
+    copy_bytes(board.begin_post(slice.size()), slice);
+    co_await meet(exchange, mine.size());
+    board.wake_sleepers();
+    copy_posts(board, slice_of);
+  }
+}
+
+std::size_t longest_block(const Offsets& offsets, int members) {
+  std::size_t longest = 0;
+  for (int i = 0; i < members; ++i) longest = std::max(longest, offsets(i + 1) - offsets(i));
+  return longest;
+}
+
+}  // namespace
+
+std::size_t longest_item(const Board& board) { return Board::kPostBytes / board.size(); }
+
+Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
+  const bool few = mine.size() * exchange.board()->size() <= kMostFoldedByAll;
+  return (few ? allreduce_whole : allreduce_in_slices)(exchange, fold, mine, result);
+}
+
+// Each meeting moves a portion of every slice.
+Routine fold_slices(Exchange& exchange, const Fold& fold, const Offsets& slices, Bytes mine,
+                    MutableBytes work) {
+  Board& board = *exchange.board();
+  int owners = 1;
+  while (slices(owners) < mine.size()) ++owners;
+  const std::size_t longest = longest_block(slices, owners);
+  const std::size_t most =
+      std::min(longest, Board::kPostBytes / owners / fold.item_bytes * fold.item_bytes);
+  const MutableBytes slice = blocks_in(work, slices, board.me(), board.me() + 1);
+  for (std::size_t done = 0; done < longest; done += most) {
+    const MutableBytes post = board.begin_post(owners * most);
+    for (int owner = 0; owner < owners; ++owner) {
+      copy_bytes(post.subspan(owner * most),
+                 portion(blocks_in(mine, slices, owner, owner + 1), done, most));
+    }
+    co_await meet(exchange, mine.size());
+    if (!all_agree(exchange, mine.size())) co_return;
+    fold_posts(board, fold, post.size(), board.me() * most, portion(slice, done, most));
+  }
+}
+
+Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes blocks) {
+  Board& board = *exchange.board();
+  const std::size_t longest = longest_block(offsets, board.size());
+  for (std::size_t done = 0; done < longest; done += Board::kPostBytes) {
+    const auto part_of = [&](int member) {
+      return portion(blocks_in(blocks, offsets, member, member + 1), done, Board::kPostBytes);
+    };
+    copy_bytes(board.begin_post(part_of(board.me()).size()), part_of(board.me()));
+    co_await meet(exchange, blocks.size());
+    if (!all_agree(exchange, blocks.size())) co_return;
+    copy_posts(board, part_of);
+  }
+}
+
+// The readers follow the root's size, whatever their own is.
+Routine bcast(Exchange& exchange, MutableBytes data, int root) {
+  Board& board = *exchange.board();
+  std::size_t total = exchange.error() ? 0 : data.size();
+  std::size_t done = 0;
+  do {
+    root == board.me() ? board.await_room() : board.await_piece(root);
+    co_await exchange.watch_board();
+    if (root != board.me()) total = board.piece_number();
+    const MutableBytes piece = board.piece(total - done);
+    if (root == board.me()) {
+      copy_bytes(piece, data.subspan(done, piece.size()));
+      board.publish_piece(total);
+    } else if (exchange.check_size(total, data.size())) {
+      copy_bytes(data.subspan(done), piece);
+    }
+    board.pass_piece(piece.size());
+    done += piece.size();
+  } while (done < total);
+}
+
+}  // namespace tidelock::mpi::collective::on_board

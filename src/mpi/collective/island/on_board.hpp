@@ -1,0 +1,17 @@
+// The steps of island/steps.hpp, for an exchange that has a board.
+#pragma once
+
+#include "mpi/collective/exchange.hpp"
+
+namespace tidelock::mpi::collective::on_board {
+
+// The most that a board folds at once. An item must fit.
+std::size_t longest_item(const Board& board);
+
+Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result);
+Routine fold_slices(Exchange& exchange, const Fold& fold, const Offsets& slices, Bytes mine,
+                    MutableBytes work);
+Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes blocks);
+Routine bcast(Exchange& exchange, MutableBytes data, int root);
+
+}  // namespace tidelock::mpi::collective::on_board

@@ -1,0 +1,226 @@
+// Duplicating and dividing communicators.
+#include "mpi/creation/creation.hpp"
+
+#include <algorithm>
+#include <boost/container_hash/hash.hpp>
+
+#include "mpi/binding/api.hpp"
+#include "mpi/message/operands.hpp"
+#include "mpi/message/progress.hpp"
+#include "mpi/port/port.hpp"
+
+namespace tidelock::mpi {
+namespace {
+
+constexpr const char* kResourceKey = "mpi_hw_resource_type";
+constexpr const char* kMachineResource = "mpi_shared_memory";
+
+class PendingDuplicate final : public PendingCreation {
+ public:
+  using PendingCreation::PendingCreation;
+
+ private:
+  void on_decision() override {
+    child->context = decision.context;
+    if (std::optional<Error> error = absence(decision, *child->everyone)) fail(std::move(*error));
+  }
+};
+
+void inherit(const Comm& parent, Comm& child, const Info& info) {
+  child.topology = parent.topology;
+  apply_hints(child, info);
+  try {
+    parent.attributes.copy_to(parent.handle, child.attributes);
+  } catch (const Error&) {
+    free_handle(child.handle);
+    throw;
+  }
+}
+
+void check_subgroup(const Comm& parent, const Group& group) {
+  for (int rank = 0; rank < group.size(); ++rank) {
+    if (parent.group->contains(group.world_rank(rank))) continue;
+    throw Error(MPI_ERR_GROUP, "rank {} of the group is not in the communicator", rank);
+  }
+}
+
+// Those of `chosen` that belong to `side`, in their order.
+GroupPtr members_on(const Group& side, const Group& everyone,
+                    const std::vector<Ballot::Entry>& chosen) {
+  std::vector<Rank> members;
+  for (const Ballot::Entry& entry : chosen) {
+    const Rank rank = everyone.world_rank(static_cast<int>(entry.member));
+    if (side.contains(rank)) members.push_back(rank);
+  }
+  return Group::of(std::move(members));
+}
+
+bool on_one_machine(const Group& group) {
+  const MachineId here = port::machine_of(port::my_rank());
+  return std::ranges::all_of(group.members(),
+                             [&](Rank rank) { return port::machine_of(rank) == here; });
+}
+
+// A machine is the only unit of hardware that Tidelock knows.
+bool splits_by_machine(const Comm& comm, int split_type, const Info& info) {
+  switch (split_type) {
+    case MPI_COMM_TYPE_SHARED:
+      return true;
+    case MPI_COMM_TYPE_HW_GUIDED:
+    case MPI_COMM_TYPE_RESOURCE_GUIDED:
+      return info.get(kResourceKey) == kMachineResource;
+    case MPI_COMM_TYPE_HW_UNGUIDED:
+      return !on_one_machine(*comm.everyone);
+    case MPI_UNDEFINED:
+      return false;
+    default:
+      throw Error(MPI_ERR_ARG, "{} is not a split type", split_type);
+  }
+}
+
+}  // namespace
+
+std::optional<Error> absence(const Ballot& decision, const Group& members) {
+  if (decision.failed.empty()) return std::nullopt;
+  return Error(MPIX_ERR_PROC_FAILED, "world rank {} has failed",
+               members.world_rank(static_cast<int>(decision.failed.front())));
+}
+
+Ballot agree_to_create(Comm& parent, Ballot ballot, GroupPtr members, std::uint64_t series) {
+  if (!members) members = parent.everyone;
+  message::begin_call();
+  Agreement agreement;
+  agreement.start(parent, series, members, std::move(ballot));
+  agreement.wait();
+  if (std::optional<Error> error = absence(agreement.decision, *members)) throw Error(*error);
+  return std::move(agreement.decision);
+}
+
+Ballot agree_within(Comm& parent, const GroupPtr& members, const std::string& tag, Ballot ballot) {
+  std::size_t series = boost::hash_value(members->members());
+  boost::hash_combine(series, tag);
+  series |= std::size_t{1} << 63;  // apart from the series that everyone joins
+  return agree_to_create(parent, std::move(ballot), members, series);
+}
+
+CommPtr child_of(const Comm& parent, ContextId context, GroupPtr local, GroupPtr remote) {
+  auto child = std::make_shared<Comm>(context, std::move(local), std::move(remote));
+  child->errhandler = parent.errhandler;
+  return child;
+}
+
+PendingCreation::PendingCreation(Comm& parent)
+    : child(child_of(parent, kNoContext, parent.group, parent.remote_group)) {
+  comm = parent.shared_from_this();
+  new_handle(child);
+}
+
+void PendingCreation::on_free() {
+  if (error() != nullptr && detail::comms.find(child->handle) == child.get()) {
+    free_handle(child->handle);
+  }
+}
+
+CommPtr duplicate(Comm& parent) {
+  return child_of(parent, agree_to_create(parent).context, parent.group, parent.remote_group);
+}
+
+CommPtr create_from_group(Comm& parent, GroupPtr group) {
+  check_subgroup(parent, *group);
+  const bool member = group->my_rank() != MPI_UNDEFINED;
+  if (parent.inter()) return split(parent, member ? 0 : MPI_UNDEFINED, group->my_rank());
+  const ContextId first = agree_to_create(parent).context;
+  if (!member) return nullptr;
+  const ContextId context = first + parent.group->rank_of(group->world_rank(0));
+  return child_of(parent, context, std::move(group));
+}
+
+CommPtr split(Comm& parent, int color, int key) {
+  const Group& everyone = *parent.everyone;
+  Ballot ballot;
+  if (color != MPI_UNDEFINED)
+    ballot.entries = {{static_cast<Member>(everyone.my_rank()), color, key}};
+  Ballot decision = agree_to_create(parent, std::move(ballot));
+  if (color == MPI_UNDEFINED) return nullptr;
+
+  std::vector<Ballot::Entry>& chosen = decision.entries;
+  std::erase_if(chosen, [&](const Ballot::Entry& entry) { return entry.first != color; });
+  const ContextId context = decision.context + chosen.front().member;
+  std::ranges::stable_sort(chosen, {}, &Ballot::Entry::second);
+  GroupPtr remote = parent.inter() ? members_on(*parent.remote_group, everyone, chosen) : nullptr;
+  if (remote && remote->size() == 0) return nullptr;
+  return child_of(parent, context, members_on(*parent.group, everyone, chosen), std::move(remote));
+}
+
+}  // namespace tidelock::mpi
+
+namespace tidelock::api {
+
+using namespace mpi;
+
+void Comm_dup(MPI_Comm comm, MPI_Comm* newcomm) {
+  Comm_dup_with_info(comm, MPI_INFO_NULL, newcomm);
+}
+
+void Comm_dup_with_info(MPI_Comm comm, MPI_Info info, MPI_Comm* newcomm) {
+  Comm& parent = comm_of(comm);
+  const Info& hints = info_of(info);
+  *newcomm = MPI_COMM_NULL;
+  const CommPtr child = duplicate(parent);
+  new_handle(child);
+  inherit(parent, *child, hints);
+  *newcomm = child->handle;
+}
+
+void Comm_idup(MPI_Comm comm, MPI_Comm* newcomm, MPI_Request* request) {
+  Comm_idup_with_info(comm, MPI_INFO_NULL, newcomm, request);
+}
+
+void Comm_idup_with_info(MPI_Comm comm, MPI_Info info, MPI_Comm* newcomm, MPI_Request* request) {
+  Comm& parent = comm_of(comm);
+  const Info& hints = info_of(info);
+  *newcomm = MPI_COMM_NULL;
+  message::begin_call();
+  auto pending = std::make_shared<PendingDuplicate>(parent);
+  // Joining comes first, so that a failed copy callback here leaves nobody waiting.
+  pending->start(parent, kCreationSeries, parent.everyone, {});
+  inherit(parent, *pending->child, hints);
+  *newcomm = pending->child->handle;
+  *request = new_handle(std::move(pending));
+}
+
+void Comm_create(MPI_Comm comm, MPI_Group group, MPI_Comm* newcomm) {
+  *newcomm = MPI_COMM_NULL;
+  *newcomm = new_handle(create_from_group(comm_of(comm), group_of(group)));
+}
+
+void Comm_create_group(MPI_Comm comm, MPI_Group group, int tag, MPI_Comm* newcomm) {
+  Comm& parent = intracomm_of(comm);
+  const GroupPtr members = group_of(group);
+  check_subgroup(parent, *members);
+  message::checked_tag(tag);
+  *newcomm = MPI_COMM_NULL;
+  if (members->my_rank() == MPI_UNDEFINED) return;
+  const ContextId context = agree_within(parent, members, std::to_string(tag)).context;
+  *newcomm = new_handle(child_of(parent, context, members));
+}
+
+void Comm_split(MPI_Comm comm, int color, int key, MPI_Comm* newcomm) {
+  Comm& parent = comm_of(comm);
+  if (color < 0 && color != MPI_UNDEFINED) throw Error(MPI_ERR_ARG, "color {} is negative", color);
+  *newcomm = MPI_COMM_NULL;
+  *newcomm = new_handle(split(parent, color, key));
+}
+
+void Comm_split_type(MPI_Comm comm, int split_type, int key, MPI_Info info, MPI_Comm* newcomm) {
+  const bool joins = splits_by_machine(comm_of(comm), split_type, info_of(info));
+  const auto machine = static_cast<int>(port::machine_of(port::my_rank()));
+  Comm_split(comm, joins ? machine : MPI_UNDEFINED, key, newcomm);
+  if (*newcomm == MPI_COMM_NULL) return;
+  apply_hints(comm_of(*newcomm), info_of(info));
+  if (split_type == MPI_COMM_TYPE_HW_UNGUIDED && info != MPI_INFO_NULL) {
+    Info_set(info, kResourceKey, kMachineResource);
+  }
+}
+
+}  // namespace tidelock::api

@@ -1,0 +1,67 @@
+// Communicators made from groups alone, with no parent.
+#include "mpi/binding/api.hpp"
+#include "mpi/creation/creation.hpp"
+
+namespace tidelock::mpi {
+namespace {
+
+// Stands in for the parent, so that these calls work when MPI_COMM_WORLD is revoked.
+Comm& origin() {
+  static const CommPtr& comm =
+      *new CommPtr(std::make_shared<Comm>(kParentlessContext, Group::world()));
+  return *comm;
+}
+
+// Calls build(Comm&) to finish a communicator of `group`. Its errors go to `handler`.
+template <class Build>
+MPI_Comm create(MPI_Group group, MPI_Info info, MPI_Errhandler handler, Build build) {
+  if (group == MPI_GROUP_EMPTY) return MPI_COMM_NULL;
+  const auto comm = std::make_shared<Comm>(kNoContext, group_of(group));
+  comm->errhandler.set(MPI_COMM_NULL, handler);
+  MPI_Comm handle = new_handle(comm);
+  try {
+    if (comm->rank() == MPI_UNDEFINED) throw Error(MPI_ERR_GROUP, "this rank is not in the group");
+    apply_hints(*comm, info_of(info));
+    build(*comm);
+  } catch (const Error& error) {
+    free_handle(handle);
+    throw_on(*comm, error);
+  }
+  if (comm->context != kNoContext) return handle;
+  free_handle(handle);
+  return MPI_COMM_NULL;
+}
+
+}  // namespace
+}  // namespace tidelock::mpi
+
+namespace tidelock::api {
+
+using namespace mpi;
+
+void Comm_create_from_group(MPI_Group group, const char* stringtag, MPI_Info info,
+                            MPI_Errhandler errhandler, MPI_Comm* newcomm) {
+  *newcomm = MPI_COMM_NULL;
+  *newcomm = create(group, info, errhandler, [&](Comm& comm) {
+    comm.context = agree_within(origin(), comm.group, &deref(stringtag, "stringtag")).context;
+  });
+}
+
+// Each leader tells its group who the others are, and then both groups agree together.
+void Intercomm_create_from_groups(MPI_Group local_group, int local_leader, MPI_Group remote_group,
+                                  int /*remote_leader*/, const char* stringtag, MPI_Info info,
+                                  MPI_Errhandler errhandler, MPI_Comm* newintercomm) {
+  *newintercomm = MPI_COMM_NULL;
+  *newintercomm = create(local_group, info, errhandler, [&](Comm& comm) {
+    const std::string tag = &deref(stringtag, "stringtag");
+    check_leader(*comm.group, local_leader);
+    Ballot ballot;
+    if (comm.rank() == local_leader) ballot.entries = as_entries(group_of(remote_group)->members());
+    ballot = agree_within(origin(), comm.group, tag, std::move(ballot));
+    if (ballot.entries.empty()) return;
+    comm.set_groups(comm.group, remote_group_in(ballot, *comm.group));
+    comm.context = agree_within(origin(), comm.everyone, tag).context;
+  });
+}
+
+}  // namespace tidelock::api

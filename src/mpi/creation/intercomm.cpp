@@ -1,0 +1,121 @@
+// Joining two groups in an intercommunicator, and merging them.
+#include <algorithm>
+
+#include "mpi/binding/api.hpp"
+#include "mpi/creation/creation.hpp"
+#include "mpi/message/operands.hpp"
+#include "mpi/message/progress.hpp"
+
+namespace tidelock::mpi {
+namespace {
+
+// The leaders swap a fresh context and their groups. Returns what this leader tells its group: the
+// lower context as the flags, and the remote group as the entries.
+Ballot meet_remote_leader(const Group& local, const Comm& bridge, int remote_leader, int tag) {
+  message::Route to = message::route_to(bridge, remote_leader, tag);
+  if (to.peer == message::kNoPeer) throw Error(MPI_ERR_RANK, "the remote leader is MPI_PROC_NULL");
+  if (local.contains(to.peer)) throw Error(MPI_ERR_RANK, "the remote leader is in the local group");
+  message::Route from = message::route_from(bridge, remote_leader, tag);
+  to.envelope.channel = from.envelope.channel = Channel::kLeaders;
+
+  std::vector<std::uint64_t> mine{fresh_contexts(1)};
+  std::ranges::copy(local.members(), std::back_inserter(mine));
+  std::vector<std::uint64_t> theirs(port::world_size() + 1);
+  message::Receive receive;
+  message::Send send;
+  receive.start(from, std::as_writable_bytes(std::span(theirs)));
+  send.start(to, std::as_bytes(std::span(mine)));
+  receive.wait();
+  send.wait();
+
+  theirs.resize(status_bytes(receive.status) / sizeof(theirs[0]));
+  return {.flags = std::min(mine[0], theirs[0]),
+          .entries = as_entries({theirs.begin() + 1, theirs.end()})};
+}
+
+// A leader that fails to meet the other passes on the class of its error, in place of the group.
+Ballot lead(const Group& local, MPI_Comm bridge, int remote_leader, int tag,
+            std::optional<Error>& failure) {
+  try {
+    return meet_remote_leader(local, comm_of(bridge), remote_leader, tag);
+  } catch (const Error& error) {
+    failure = error;
+    return {.flags = kNoContext, .entries = {{0, error.error_class(), 0}}};
+  }
+}
+
+}  // namespace
+
+void check_leader(const Group& local, int leader) {
+  check_rank(leader, local.size(), MPI_ERR_RANK, "leader");
+}
+
+std::vector<Ballot::Entry> as_entries(const std::vector<Rank>& remote) {
+  std::vector<Ballot::Entry> entries;
+  entries.reserve(remote.size());
+  for (Member i = 0; i < remote.size(); ++i)
+    entries.push_back({i, static_cast<std::int32_t>(remote[i]), 0});
+  return entries;
+}
+
+GroupPtr remote_group_in(const Ballot& decision, const Group& local) {
+  std::vector<Rank> members;
+  for (const Ballot::Entry& entry : decision.entries) {
+    members.push_back(entry.first);
+    if (!local.contains(entry.first)) continue;
+    throw Error(MPI_ERR_COMM, "world rank {} is in both groups", entry.first);
+  }
+  return Group::of(std::move(members));
+}
+
+}  // namespace tidelock::mpi
+
+namespace tidelock::api {
+
+using namespace mpi;
+
+void Intercomm_create(MPI_Comm local_comm, int local_leader, MPI_Comm peer_comm, int remote_leader,
+                      int tag, MPI_Comm* newintercomm) {
+  Comm& local = intracomm_of(local_comm);
+  check_leader(*local.group, local_leader);
+  *newintercomm = MPI_COMM_NULL;
+  message::begin_call();
+  std::optional<Error> failure;
+  Ballot ballot;
+  if (local.rank() == local_leader)
+    ballot = lead(*local.group, peer_comm, remote_leader, tag, failure);
+  const ContextId proposed = ballot.flags;
+  try {
+    ballot = agree_to_create(local, std::move(ballot));
+  } catch (const Error&) {
+    // The other group may have succeeded, and must not wait for this one.
+    if (local.rank() == local_leader && !failure) port::revoke(proposed);
+    throw;
+  }
+  if (failure) throw Error(*failure);
+  if (ballot.flags == kNoContext) {
+    throw Error(ballot.entries[0].first, "the leader could not reach the remote leader");
+  }
+  *newintercomm =
+      new_handle(child_of(local, ballot.flags, local.group, remote_group_in(ballot, *local.group)));
+}
+
+void Intercomm_merge(MPI_Comm intercomm, int high, MPI_Comm* newintracomm) {
+  Comm& parent = intercomm_of(intercomm);
+  *newintracomm = MPI_COMM_NULL;
+  // Each side clears its own bit to say that it is high.
+  constexpr std::uint64_t kFirst = 1;
+  constexpr std::uint64_t kSecond = 2;
+  const bool first = parent.local_first();
+  Ballot ballot;
+  if (high != 0) ballot.flags = first ? ~kFirst : ~kSecond;
+  const Ballot decision = agree_to_create(parent, std::move(ballot));
+  GroupPtr merged = parent.everyone;
+  if ((decision.flags & (kFirst | kSecond)) == kSecond) {
+    merged = first ? concatenate(*parent.remote_group, *parent.group)
+                   : concatenate(*parent.group, *parent.remote_group);
+  }
+  *newintracomm = new_handle(child_of(parent, decision.context, std::move(merged)));
+}
+
+}  // namespace tidelock::api

@@ -1,0 +1,170 @@
+// Starting and ending MPI in this process, and what a program can ask about its surroundings.
+#include <stdio_ext.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <ctime>
+#include <filesystem>
+#include <thread>
+
+#include "mpi/binding/api.hpp"
+#include "mpi/core/error.hpp"
+#include "mpi/core/info.hpp"
+#include "mpi/core/phase.hpp"
+#include "mpi/core/strings.hpp"
+#include "mpi/datatype/predefined.hpp"
+#include "mpi/memory/adoption.hpp"
+#include "mpi/message/progress.hpp"
+#include "mpi/port/port.hpp"
+#include "mpi/rma/finish.hpp"
+#include "mpi/rma/grants.hpp"
+#include "wire/arena.hpp"
+#include "wire/other_mpis.hpp"
+
+namespace tidelock::mpi {
+namespace {
+
+int thread_level = MPI_THREAD_SINGLE;
+std::thread::id main_thread;
+
+const char* name_of_thread_level(int level) {
+  switch (level) {
+    case MPI_THREAD_SINGLE:
+      return "MPI_THREAD_SINGLE";
+    case MPI_THREAD_FUNNELED:
+      return "MPI_THREAD_FUNNELED";
+    case MPI_THREAD_SERIALIZED:
+      return "MPI_THREAD_SERIALIZED";
+    case MPI_THREAD_MULTIPLE:
+      return "MPI_THREAD_MULTIPLE";
+    default:
+      throw Error(MPI_ERR_ARG, "{} is not a level of thread support", level);
+  }
+}
+
+// The same before, during and after MPI.
+Info describe_environment(int argc, char** argv) {
+  Info info;
+  const auto set = [&](const char* key, const std::string& value) {
+    info.set(key, value.substr(0, MPI_MAX_INFO_VAL - 1));
+  };
+  if (argv != nullptr && argc > 0) set("command", argv[0]);
+  if (argv != nullptr && argc > 1) {
+    set("argv", fmt::to_string(fmt::join(argv + 1, argv + argc, " ")));
+  }
+  std::error_code removed;
+  set("wdir", std::filesystem::current_path(removed));
+  return info;
+}
+
+// Standard output is a pipe, so a rank that is killed would lose whatever it had buffered.
+void flush_output_by_line() {
+  const bool unbuffered = __fbufsize(stdout) == 1;
+  if (!unbuffered) std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  std::fflush(stdout);
+}
+
+double seconds(int (*read_clock)(clockid_t, timespec*)) {
+  timespec time{};
+  read_clock(CLOCK_MONOTONIC, &time);
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
+// Follows mpiexec's --initial-errhandler.
+void set_initial_errhandler(Info& info) {
+  const char* chosen = std::getenv("TIDELOCK_INITIAL_ERRHANDLER");
+  const std::string_view name = chosen != nullptr ? chosen : "mpi_errors_are_fatal";
+  info.set("mpi_initial_errhandler", name);
+  if (name != "mpi_errors_return" && name != "mpi_errors_abort") return;
+  for (MPI_Comm comm : {MPI_COMM_WORLD, MPI_COMM_SELF}) {
+    api::Comm_set_errhandler(comm,
+                             name == "mpi_errors_return" ? MPI_ERRORS_RETURN : MPI_ERRORS_ABORT);
+  }
+}
+
+}  // namespace
+
+}  // namespace tidelock::mpi
+
+namespace tidelock::api {
+using namespace mpi;
+
+void Init_thread(int* argc, char*** argv, int required, int* provided) {
+  if (phase != Phase::kBeforeInit) throw Error(MPI_ERR_OTHER, "MPI can be initialized only once");
+  const char* level = name_of_thread_level(required);
+  flush_output_by_line();
+  port::attach();
+  unsetenv(wire::kMpichVariable);  // a tool that this rank runs may use any MPI
+  unsetenv(wire::kOpenMpiVariable);
+  if (const char* number = std::getenv(wire::kProgramVariable)) program_number = std::stoi(number);
+  unsetenv(wire::kProgramVariable);  // a program that this one starts is a job of its own
+  define_predefined_types();
+  message::start();
+  port::await_grant = rma::await_pending_grant;
+  if (required != MPI_THREAD_SINGLE) memory::forbid_adoption();
+  if (required == MPI_THREAD_MULTIPLE) port::enable_threads();
+  *provided = thread_level = required;
+  main_thread = std::this_thread::get_id();
+  phase = Phase::kRunning;
+  const bool has_arguments = argc != nullptr && argv != nullptr;
+  Info info = has_arguments ? describe_environment(*argc, *argv) : describe_environment(0, nullptr);
+  info.set("maxprocs", std::to_string(port::world_size()));
+  info.set("host", port::machine_name());
+  info.set("thread_level", level);
+  set_initial_errhandler(info);
+  set_environment_info(std::move(info));
+}
+
+void Init(int* argc, char*** argv) {
+  int provided = 0;
+  Init_thread(argc, argv, MPI_THREAD_SINGLE, &provided);
+}
+
+void Finalize() {
+  // Delete callbacks come first, because they may still use windows.
+  message::finish();
+  rma::finish();
+  port::finalize();
+  if (!port::expelled()) memory::unpin_all();  // every rank has stopped using the windows left over
+  phase = Phase::kFinalized;
+}
+
+void Abort(MPI_Comm /*comm*/, int errorcode) {
+  // An aborted job never looks successful, whatever the code's low byte is.
+  const int status = errorcode & 0xff;
+  end_job(status != 0 ? status : EXIT_FAILURE, formatted("MPI_Abort with code {}", errorcode));
+}
+
+void Initialized(int* flag) { *flag = phase != Phase::kBeforeInit; }
+
+void Finalized(int* flag) { *flag = phase == Phase::kFinalized; }
+
+void Query_thread(int* provided) { *provided = thread_level; }
+
+void Is_thread_main(int* flag) { *flag = std::this_thread::get_id() == main_thread; }
+
+void Info_create_env(int argc, char** argv, MPI_Info* info) {
+  *info = new_handle(describe_environment(argc, argv));
+}
+
+// Tidelock names no kinds of hardware resource, which the standard allows.
+void Get_hw_resource_info(MPI_Info* hw_info) { *hw_info = new_handle(Info()); }
+
+void Get_processor_name(char* name, int* resultlen) {
+  *resultlen = copy_string(port::machine_name(), name, MPI_MAX_PROCESSOR_NAME);
+}
+
+void Get_version(int* version, int* subversion) {
+  *version = MPI_VERSION;
+  *subversion = MPI_SUBVERSION;
+}
+
+void Get_library_version(char* version, int* resultlen) {
+  *resultlen = copy_string("Tidelock " TIDELOCK_VERSION, version, MPI_MAX_LIBRARY_VERSION_STRING);
+}
+
+double Wtime() { return seconds(clock_gettime); }
+
+double Wtick() { return seconds(clock_getres); }
+
+}  // namespace tidelock::api

@@ -1,0 +1,72 @@
+// Turns exceptions into calls of error handlers.
+#include "mpi/entry/wrapper.hpp"
+
+#include <cstdio>
+#include <new>
+#include <stdexcept>
+#include <string_view>
+
+#include "mpi/core/errhandler.hpp"
+
+namespace tidelock::mpi::entry {
+namespace {
+
+Error as_error(const std::exception& cause) {
+  if (const auto* error = dynamic_cast<const Error*>(&cause)) return *error;
+  if (dynamic_cast<const std::bad_alloc*>(&cause) != nullptr ||
+      dynamic_cast<const std::length_error*>(&cause) != nullptr) {
+    return {MPI_ERR_NO_MEM, "out of memory"};
+  }
+  return {MPI_ERR_OTHER, "{}", cause.what()};
+}
+
+template <class Handle>
+int raise_on(const char* function, const Handle& owner, const std::exception& cause) {
+  Error error = as_error(cause);
+  error.in(function);
+  if (error.win() != MPI_WIN_NULL) return raise(error.win(), error);
+  if (error.file() != MPI_FILE_NULL) return raise(file::owner_of(error.file()), error);
+  if (error.comm() != MPI_COMM_NULL) return raise(error.comm(), error);
+  return raise(owner, error);
+}
+
+Error missing(const char* function) {
+  return Error(MPI_ERR_UNSUPPORTED_OPERATION, "Tidelock does not provide {}", function)
+      .in(function);
+}
+
+}  // namespace
+
+int fail(const char* function, MPI_Comm owner, const std::exception& cause) {
+  return raise_on(function, owner, cause);
+}
+
+int fail(const char* function, MPI_Win owner, const std::exception& cause) {
+  return raise_on(function, owner, cause);
+}
+
+int fail(const char* function, const file::Owner& owner, const std::exception& cause) {
+  return raise_on(function, owner, cause);
+}
+
+int unsupported(const char* function, MPI_Comm owner) {
+  const port::Entry entry;
+  return raise(owner, missing(function));
+}
+
+int unsupported(const char* function) {
+  const port::Entry entry;
+  const Error error = missing(function);
+  // Many programs ignore what a routine returns, and would go on without a word.
+  static bool warned = false;
+  if (!std::string_view(function).starts_with("MPI_T_") && !std::exchange(warned, true)) {
+    fmt::print(stderr, "{}\n", error.message());
+  }
+  return record(error);
+}
+
+void reject_null(const char* parameter) {
+  throw Error(MPI_ERR_ARG, "{} is a null pointer", parameter);
+}
+
+}  // namespace tidelock::mpi::entry

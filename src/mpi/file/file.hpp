@@ -1,0 +1,56 @@
+// Open files, and the lookup from their handles.
+#pragma once
+
+#include <optional>
+
+#include "mpi/comm/comm.hpp"
+#include "mpi/file/shared_pointer.hpp"
+#include "mpi/file/storage.hpp"
+#include "mpi/file/view.hpp"
+#include "mpi/message/request.hpp"
+
+namespace tidelock::mpi::file {
+
+// docs/files.md describes them. A collective call follows those of rank 0.
+struct Hints {
+  void adopt(const Info& info);
+
+  bool merges = true;
+  std::int64_t chunk_bytes = 1 << 20;
+  std::int64_t most_mergers = 256;
+};
+
+struct File : std::enable_shared_from_this<File> {
+  void require_readable() const;
+  void require_writable() const;
+  void require_seekable() const;
+  // Finishes the nonblocking collective calls.
+  void drain();
+
+  MPI_File handle = MPI_FILE_NULL;
+  CommPtr comm;
+  std::string name;  // as the program gave it
+  int mode = 0;
+  std::optional<Storage> storage;
+  ErrhandlerSlot errhandler;
+  Hints hints;
+  std::vector<int> mergers;  // all ranks, in the order in which they are asked to merge
+
+  std::shared_ptr<const View> view;
+  MPI_Offset pointer = 0;  // in etypes
+  SharedPointer shared_pointer;
+  bool atomic = false;
+  std::optional<MPI_Status> split;  // of a split collective call that has not been ended
+  std::vector<std::weak_ptr<Request>> pending;
+};
+
+// Others may have taken over an expelled rank's work, and so it changes no file once it knows.
+void refuse_if_expelled();
+
+// Never destroyed, because ending a communicator sends messages.
+inline auto& files = *new HandleTable<MPI_File, File>(MPI_FILE_NULL, MPI_ERR_FILE, "file");
+
+// The handler of MPI_FILE_NULL, which new files inherit.
+ErrhandlerSlot& default_errhandler();
+
+}  // namespace tidelock::mpi::file

@@ -1,0 +1,97 @@
+#include "mpi/file/joint_access.hpp"
+
+#include "mpi/collective/algorithm/whole_group.hpp"
+#include "mpi/file/merge.hpp"
+
+namespace tidelock::mpi::file {
+namespace {
+
+using collective::Exchange;
+using collective::Routine;
+
+// Merging copies each byte about this often, and costs each rank as much again as reading so many.
+constexpr std::int64_t kCopiesInMerge = 3;
+constexpr std::int64_t kBytesPerMerge = 128 << 10;
+
+// What all ranks must know to choose the same way.
+struct Outlook {
+  void add(const Outlook& lower) {
+    survey.add(lower.survey);
+    hints = lower.hints;
+    atomic |= lower.atomic;
+    refused |= lower.refused;
+    writers += lower.writers;
+    active += lower.active;
+  }
+
+  bool favours_merging(int ranks) const {
+    if (!hints.merges || atomic || !survey.ascends || active < 2) return false;
+    if (writers > 0) return survey.bytes / survey.blocks < hints.chunk_bytes / 4;
+    return survey.bytes_with_gaps > kCopiesInMerge * survey.bytes + ranks * kBytesPerMerge;
+  }
+
+  Survey survey;
+  Hints hints;
+  bool atomic = false;
+  bool refused = false;
+  int writers = 0;
+  int active = 0;  // ranks that have any bytes
+};
+
+template <class T>
+Routine share(Exchange& exchange, T& value) {
+  const collective::Fold fold{
+      [](MutableBytes higher, Bytes lower) {
+        reinterpret_cast<T*>(higher.data())->add(*reinterpret_cast<const T*>(lower.data()));
+      },
+      sizeof value, false};
+  const MutableBytes bytes = std::as_writable_bytes(std::span(&value, 1));
+  Routine routine = collective::whole_group::allreduce(exchange, fold, bytes, bytes);
+  co_await routine;
+}
+
+}  // namespace
+
+JointAccess::JointAccess(File& file, const Operands& operands)
+    : file_(file.shared_from_this()), verdict_(*file.comm) {
+  verdict_.attempt([&] { access_.emplace(file, operands); });
+}
+
+void JointAccess::place(const std::function<MPI_Offset()>& find) {
+  verdict_.attempt([&] {
+    access_->place_at(find());
+    // A merger could not tell this rank where the file ends without a message more.
+    if (access_->direction == Direction::kRead && !access_->atomic && !access_->walk.done()) {
+      access_->walk.stop_at(file_->storage->size());
+    }
+  });
+}
+
+Routine JointAccess::run(Exchange& exchange) {
+  const int ranks = file_->comm->size();
+  Outlook all{.hints = file_->hints, .refused = !verdict_.good()};
+  if (verdict_.good()) {
+    all.survey = Survey::of(access_->walk);
+    all.atomic = access_->atomic;
+    all.writers = access_->direction == Direction::kWrite ? 1 : 0;
+    all.active = access_->walk.done() ? 0 : 1;
+  }
+  co_await share(exchange, all);
+  if (!all.refused && all.writers % ranks != 0) {
+    verdict_.note(Error(MPI_ERR_NOT_SAME, "some ranks read while others write"));
+  } else if (!all.refused && all.favours_merging(ranks)) {
+    Merge merge(exchange, *file_, *access_, all.hints, all.survey.span, verdict_);
+    co_await merge.run();
+  } else if (!all.refused) {
+    verdict_.attempt([&] { access_->run_alone(*file_->storage); });
+    if (all.writers == 0) co_return;  // nobody's result depends on another's
+  }
+  co_await share(exchange, verdict_);
+}
+
+std::int64_t JointAccess::finish() {
+  verdict_.throw_if_bad(*file_->comm);
+  return access_->payload.finish();
+}
+
+}  // namespace tidelock::mpi::file

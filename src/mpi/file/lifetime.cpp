@@ -1,0 +1,207 @@
+// Opening, flushing, resizing, closing and deleting files.
+#include <fcntl.h>
+#include <sys/random.h>
+
+#include <bit>
+#include <charconv>
+#include <filesystem>
+#include <map>
+#include <numeric>
+
+#include "mpi/binding/api.hpp"
+#include "mpi/creation/creation.hpp"
+#include "mpi/file/file.hpp"
+#include "mpi/file/verdict.hpp"
+#include "mpi/message/progress.hpp"
+
+namespace tidelock::mpi::file {
+namespace {
+
+// Programs written for ROMIO may name their file system. The program may change directory later.
+std::string path_of(std::string_view name) {
+  for (const std::string_view prefix : {"ufs:", "nfs:", "lustre:", "gpfs:", "xfs:", "panfs:"}) {
+    if (name.starts_with(prefix)) name.remove_prefix(prefix.size());
+  }
+  if (name.empty()) throw Error(MPI_ERR_BAD_FILE, "the file's name is empty");
+  std::error_code no_directory;
+  const std::filesystem::path path = std::filesystem::absolute(name, no_directory);
+  return no_directory ? std::string(name) : path.string();
+}
+
+int flags_of(int mode) {
+  constexpr int kAccess = MPI_MODE_RDONLY | MPI_MODE_RDWR | MPI_MODE_WRONLY;
+  constexpr int kKnown = kAccess | MPI_MODE_CREATE | MPI_MODE_EXCL | MPI_MODE_DELETE_ON_CLOSE |
+                         MPI_MODE_UNIQUE_OPEN | MPI_MODE_SEQUENTIAL | MPI_MODE_APPEND;
+  const auto has = [&](int bits) { return (mode & bits) != 0; };
+  if (has(~kKnown) || !std::has_single_bit<unsigned>(mode & kAccess) ||
+      (has(MPI_MODE_RDONLY) && has(MPI_MODE_CREATE | MPI_MODE_EXCL)) ||
+      (has(MPI_MODE_RDWR) && has(MPI_MODE_SEQUENTIAL))) {
+    throw Error(MPI_ERR_AMODE, "{:#x} is not a possible access mode", mode);
+  }
+  return (has(MPI_MODE_WRONLY) ? O_WRONLY : O_RDONLY) | (has(MPI_MODE_RDWR) ? O_RDWR : 0) |
+         (has(MPI_MODE_CREATE) ? O_CREAT : 0) |
+         (has(MPI_MODE_CREATE) && has(MPI_MODE_EXCL) ? O_EXCL : 0);
+}
+
+int permissions_in(const Info& info) {
+  const std::string_view text = info.get("file_perm").value_or("");
+  int permissions = 0666;
+  std::from_chars(text.data(), text.data() + text.size(), permissions, 8);
+  return permissions & 0777;
+}
+
+// Every machine's first rank, then every machine's second, and so on.
+std::vector<int> order_mergers(const Group& group) {
+  std::map<MachineId, int> seen;
+  std::vector<int> places(group.size());
+  for (int rank = 0; rank < group.size(); ++rank) {
+    places[rank] = seen[port::machine_of(group.world_rank(rank))]++;
+  }
+  std::vector<int> ranks(group.size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  std::ranges::stable_sort(ranks, {}, [&](int rank) { return places[rank]; });
+  return ranks;
+}
+
+// Rank 0 goes first, so that it alone creates the file.
+void open_everywhere(File& file, MPI_Info info) {
+  Comm& comm = *file.comm;
+  struct Start {
+    Verdict verdict;
+    int mode;
+    std::uint64_t token = 0;
+    MPI_Offset pointer = 0;
+  } first{Verdict(comm), file.mode};
+  const auto open = [&](int mask) {
+    file.hints.adopt(info_of(info));
+    file.storage.emplace(path_of(file.name), flags_of(file.mode) & mask,
+                         permissions_in(info_of(info)));
+  };
+  if (comm.rank() == 0) {
+    first.verdict.attempt([&] {
+      open(~0);
+      std::ignore = getrandom(&first.token, sizeof first.token, 0);
+      if ((file.mode & MPI_MODE_APPEND) != 0) first.pointer = file.storage->size();
+    });
+  }
+  first = collective::bcast_value(comm, first, 0);
+  first.verdict.throw_if_bad(comm);
+  together(comm, [&] {
+    if (file.mode != first.mode) throw Error(MPI_ERR_NOT_SAME, "the access mode is not rank 0's");
+    // NFS may remember that a name was missing, unless it is asked to create it.
+    if (comm.rank() != 0) open(~O_EXCL);
+  });
+  file.pointer = first.pointer;
+  file.shared_pointer = SharedPointer(file.storage->path(), first.token, first.pointer);
+}
+
+// A collective that fails may do so at only some ranks. This ends alike at every survivor.
+Ballot settle(Comm& comm, Verdict& verdict) {
+  Ballot outcome = agree(comm, verdict.good() ? 1 : 0);
+  if (const std::optional<Error> error = absence(outcome, *comm.group)) verdict.note(*error);
+  if (outcome.flags == 0) verdict.note(Error(MPI_ERR_IO, "the call failed at another rank"));
+  return outcome;
+}
+
+int first_survivor(const Ballot& outcome) {
+  Member rank = 0;
+  while (std::ranges::binary_search(outcome.failed, rank)) ++rank;
+  return static_cast<int>(rank);
+}
+
+void close_everywhere(File& file) {
+  Comm& comm = *file.comm;
+  const bool deletes = (file.mode & MPI_MODE_DELETE_ON_CLOSE) != 0;
+  file.drain();
+  Verdict verdict(comm);
+  verdict.attempt([&] {
+    if (!deletes) file.storage->sync();
+    file.storage->close();
+  });
+  try {
+    verdict.share(comm);
+  } catch (const Error& error) {
+    verdict.note(error);
+  }
+  const bool last_out = first_survivor(settle(comm, verdict)) == comm.rank();
+  if (last_out) file.shared_pointer.remove();
+  if (deletes) {
+    // Another handle on the same file may have deleted it.
+    if (last_out && unlink(file.storage->path().c_str()) != 0 && errno != ENOENT) {
+      verdict.attempt([&] { throw_errno("delete", file.storage->path()); });
+    }
+    settle(comm, verdict);
+  }
+  verdict.throw_if_bad(comm);
+}
+
+// Rank 0 waits for the others' earlier writes, and they wait for it.
+void change_size(MPI_File handle, MPI_Offset size, void (Storage::*change)(std::int64_t)) {
+  File& file = files.get(handle);
+  file.drain();
+  require_same(*file.comm, size, "sizes");
+  together(*file.comm, [&] {
+    if (size < 0) throw Error(MPI_ERR_ARG, "size {} is negative", size);
+    file.require_writable();
+    file.require_seekable();
+    if (file.comm->rank() == 0) (*file.storage.*change)(size);
+  });
+}
+
+}  // namespace
+}  // namespace tidelock::mpi::file
+
+namespace tidelock::api {
+
+using namespace mpi;
+using namespace mpi::file;  // NOLINT(google-build-using-namespace)
+
+void File_open(MPI_Comm comm, const char* filename, int amode, MPI_Info info, MPI_File* fh) {
+  *fh = MPI_FILE_NULL;
+  const auto file = std::make_shared<File>();
+  message::begin_call();
+  file->comm = duplicate(intracomm_of(comm));
+  file->name = filename;
+  file->mode = amode;
+  Verdict verdict(*file->comm);
+  verdict.attempt([&] { open_everywhere(*file, info); });
+  settle(*file->comm, verdict);
+  verdict.throw_if_bad(*file->comm);
+  file->errhandler = default_errhandler();
+  file->mergers = order_mergers(*file->comm->group);
+  file->view = std::make_shared<View>(0, datatype_of(MPI_BYTE), datatype_of(MPI_BYTE), "native");
+  *fh = file->handle = files.insert(file);
+}
+
+// The handle ends even if the call fails.
+void File_close(MPI_File* fh) {
+  message::begin_call();
+  const std::shared_ptr<File> file = files.erase(*fh);
+  *fh = MPI_FILE_NULL;
+  close_everywhere(*file);
+}
+
+void File_delete(const char* filename, MPI_Info info) {
+  info_of(info);
+  message::begin_call();
+  refuse_if_expelled();
+  const std::string path = path_of(filename);
+  if (unlink(path.c_str()) != 0) throw_errno("delete", path);
+}
+
+void File_sync(MPI_File fh) {
+  File& file = files.get(fh);
+  file.drain();
+  together(*file.comm, [&] { file.storage->sync(); });
+}
+
+void File_set_size(MPI_File fh, MPI_Offset size) { change_size(fh, size, &Storage::resize); }
+
+void File_preallocate(MPI_File fh, MPI_Offset size) { change_size(fh, size, &Storage::reserve); }
+
+void File_get_size(MPI_File fh, MPI_Offset* size) {
+  message::begin_call();
+  *size = files.get(fh).storage->size();
+}
+
+}  // namespace tidelock::api

@@ -1,0 +1,57 @@
+#include "mpi/file/payload.hpp"
+
+#include "mpi/datatype/external32.hpp"
+
+namespace tidelock::mpi::file {
+
+Payload::Payload(const void* buffer, std::int64_t count, const Datatype& type, Direction direction,
+                 bool external32)
+    : buffer_(const_cast<void*>(buffer)),
+      type_(type.share()),
+      direction_(direction),
+      external32_(external32 && count > 0 && type.size > 0),
+      bytes_(type.checked_bytes(buffer, count)) {
+  if (external32_) {
+    bytes_ = count * external32_size(type);
+    whole_ = scratch_.take(bytes_).data();
+    if (direction == Direction::kRead) return;
+    Scratch native;
+    const MutableBytes packed = native.take(count * type.size);
+    Cursor(type, count).pack(buffer, packed);
+    to_external32(type, count, packed.data(), whole_);
+  } else if (type.dense || bytes_ == 0) {
+    whole_ = byte_at(buffer, type.true_lb);
+  } else {
+    cursor_ = Cursor(type, count);
+  }
+}
+
+MutableBytes Payload::room(std::int64_t bytes) {
+  return batch_ =
+             cursor_.done() ? MutableBytes(byte_at(whole_, done_), bytes) : scratch_.take(bytes);
+}
+
+Bytes Payload::take(std::int64_t bytes) {
+  cursor_.pack(buffer_, room(bytes));
+  done_ += bytes;
+  return batch_;
+}
+
+void Payload::fill(std::int64_t bytes) {
+  cursor_.unpack(buffer_, batch_.first(bytes));
+  done_ += bytes;
+}
+
+std::int64_t Payload::finish() {
+  if (!external32_) return done_;
+  const std::int64_t count = done_ / external32_size(*type_);
+  if (direction_ == Direction::kRead) {
+    Scratch native;
+    const MutableBytes packed = native.take(count * type_->size);
+    from_external32(*type_, count, whole_, packed.data());
+    Cursor(*type_, count).unpack(buffer_, packed);
+  }
+  return count * type_->size;
+}
+
+}  // namespace tidelock::mpi::file

@@ -1,0 +1,39 @@
+// Working memory that is kept between calls, since fresh pages cost more than copying to them.
+#pragma once
+
+#include <vector>
+
+#include "base/buffer.hpp"
+
+namespace tidelock::mpi::file {
+
+class Scratch {
+ public:
+  Scratch() = default;
+  ~Scratch() {
+    if (buffer_.capacity() > 0 && buffer_.capacity() <= kLargestKept && spares.size() < kMostKept) {
+      spares.push_back(std::move(buffer_));
+    }
+  }
+  Scratch(const Scratch&) = delete;
+  Scratch& operator=(const Scratch&) = delete;
+
+  // Its earlier contents are lost.
+  MutableBytes take(std::size_t bytes) {
+    if (buffer_.capacity() == 0 && bytes > 0 && !spares.empty()) {
+      buffer_ = std::move(spares.back());
+      spares.pop_back();
+    }
+    buffer_.clear();
+    return {buffer_.extend(bytes), bytes};
+  }
+
+ private:
+  static constexpr std::size_t kLargestKept = 4 << 20;
+  static constexpr std::size_t kMostKept = 4;
+  static inline thread_local std::vector<Buffer> spares;
+
+  Buffer buffer_;
+};
+
+}  // namespace tidelock::mpi::file

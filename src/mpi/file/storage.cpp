@@ -1,0 +1,148 @@
+#include "mpi/file/storage.hpp"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <cstring>
+
+namespace tidelock::mpi::file {
+namespace {
+
+constexpr unsigned kXfs = 0x58465342;
+
+int class_of(int number) {
+  switch (number) {
+    case ENOENT:
+      return MPI_ERR_NO_SUCH_FILE;
+    case EEXIST:
+      return MPI_ERR_FILE_EXISTS;
+    case EACCES:
+    case EPERM:
+      return MPI_ERR_ACCESS;
+    case EROFS:
+      return MPI_ERR_READ_ONLY;
+    case ENOSPC:
+      return MPI_ERR_NO_SPACE;
+    case EDQUOT:
+      return MPI_ERR_QUOTA;
+    case EBUSY:
+    case ETXTBSY:
+      return MPI_ERR_FILE_IN_USE;
+    case EISDIR:
+    case ENOTDIR:
+    case ENAMETOOLONG:
+    case ELOOP:
+      return MPI_ERR_BAD_FILE;
+    default:
+      return MPI_ERR_IO;
+  }
+}
+
+// A lock of the open file, and not of the process, so that closing another descriptor keeps it.
+int set_lock(int fd, int type, ByteSpan bytes) {
+  struct flock lock {};
+  lock.l_type = static_cast<short>(type);
+  lock.l_start = bytes.begin;
+  lock.l_len = bytes.end - bytes.begin;
+  return fcntl(fd, F_OFD_SETLKW, &lock);
+}
+
+}  // namespace
+
+void throw_errno(const char* action, const std::string& path) {
+  const int number = errno;
+  throw Error(class_of(number), "cannot {} {}: {}", action, path, std::strerror(number));
+}
+
+template <class Call>
+auto Storage::insist(const char* action, Call call) const {
+  while (true) {
+    if (const auto result = call(); result >= 0) return result;
+    if (errno != EINTR) throw_errno(action, path_);
+  }
+}
+
+Storage::Storage(std::string path, int flags, int permissions) : path_(std::move(path)) {
+  const auto open_with = [&](int how) { return open(path_.c_str(), how | O_CLOEXEC, permissions); };
+  // Even to write through a mapping, one must be allowed to read.
+  if ((flags & O_ACCMODE) == O_WRONLY) {
+    fd_ = Fd(open_with((flags & ~O_ACCMODE) | O_RDWR));
+    readable_ = static_cast<bool>(fd_);
+  }
+  if (!fd_) fd_ = Fd(insist("open", [&] { return open_with(flags); }));
+  struct stat file {};
+  struct statfs system {};
+  insist("examine", [&] { return fstat(fd_.get(), &file) | fstatfs(fd_.get(), &system); });
+  if (S_ISDIR(file.st_mode)) throw Error(MPI_ERR_BAD_FILE, "{} is a directory", path_);
+  on_nfs_ = system.f_type == NFS_SUPER_MAGIC;
+  const auto is = [&](unsigned type) { return system.f_type == type; };
+  local_ = S_ISREG(file.st_mode) && (is(EXT4_SUPER_MAGIC) || is(kXfs) || is(BTRFS_SUPER_MAGIC) ||
+                                     is(TMPFS_MAGIC) || is(OVERLAYFS_SUPER_MAGIC));
+}
+
+void Storage::write(std::int64_t offset, Bytes bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written =
+        insist("write", [&] { return pwrite(fd_.get(), bytes.data(), bytes.size(), offset); });
+    if (written == 0) throw Error(MPI_ERR_IO, "{} takes no more bytes at {}", path_, offset);
+    changed_ = true;
+    offset += written;
+    bytes = bytes.subspan(written);
+  }
+}
+
+std::int64_t Storage::read(std::int64_t offset, MutableBytes bytes) {
+  std::int64_t total = 0;
+  while (total < std::ssize(bytes)) {
+    const ssize_t got = insist("read", [&] {
+      return pread(fd_.get(), &bytes[total], bytes.size() - total, offset + total);
+    });
+    if (got == 0) break;
+    total += got;
+  }
+  return total;
+}
+
+std::int64_t Storage::size() {
+  const Guard guard(*this, {0, 1}, readable_ ? Guard::Use::kRead : Guard::Use::kWrite, false);
+  struct stat file {};
+  insist("examine", [&] { return fstat(fd_.get(), &file); });
+  return file.st_size;
+}
+
+void Storage::resize(std::int64_t bytes) {
+  insist("resize", [&] { return ftruncate(fd_.get(), bytes); });
+  changed_ = true;
+}
+
+void Storage::reserve(std::int64_t bytes) {
+  if (bytes == 0) return;
+  insist("reserve space for", [&] { return -(errno = posix_fallocate(fd_.get(), 0, bytes)); });
+  changed_ = true;
+}
+
+// A device that keeps nothing, such as /dev/null, answers EINVAL.
+void Storage::sync() {
+  if (!changed_.exchange(false)) return;
+  insist("flush", [&] { return fdatasync(fd_.get()) == 0 || errno == EINVAL ? 0 : -1; });
+}
+
+void Storage::close() {
+  if (::close(fd_.release()) != 0 && errno != EINTR) throw_errno("close", path_);
+}
+
+Storage::Guard::Guard(Storage& storage, ByteSpan bytes, Use use, bool atomic) : storage_(storage) {
+  if ((!atomic && !storage.on_nfs_) || bytes.end <= bytes.begin) return;
+  among_threads_ = std::unique_lock(storage.mutex_);
+  storage.insist("lock", [&] {
+    return set_lock(storage.fd_.get(), use == Use::kRead ? F_RDLCK : F_WRLCK, bytes);
+  });
+}
+
+Storage::Guard::~Guard() {
+  if (among_threads_) set_lock(storage_.fd_.get(), F_UNLCK, {});
+}
+
+}  // namespace tidelock::mpi::file

@@ -1,0 +1,177 @@
+#include "mpi/file/view.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "mpi/datatype/external32.hpp"
+
+namespace tidelock::mpi::file {
+namespace {
+
+// Bounds each of the three terms of an offset: displacement, tiles, and the place in a tile.
+constexpr std::int64_t kFar = Walk::kBeyond / 4;
+
+// Whether its displacements count items, and not bytes.
+bool is_portable(const Datatype& type) {
+  switch (type.recipe.combiner) {
+    case MPI_COMBINER_HVECTOR:
+    case MPI_COMBINER_HINDEXED:
+    case MPI_COMBINER_HINDEXED_BLOCK:
+    case MPI_COMBINER_STRUCT:
+    case MPI_COMBINER_RESIZED:
+      return false;
+    default:
+      return std::ranges::all_of(type.recipe.types, [](auto& part) { return is_portable(*part); });
+  }
+}
+
+}  // namespace
+
+Tile Tile::of(const Datatype& type, bool external32) {
+  Tile tile{type.layout, type.size, type.extent};
+  if (!external32 || type.size == 0) return tile;
+  tile.size = external32_size(type);
+  if (type.predefined) return {{{{0, tile.size}}}, tile.size, tile.size};
+  if (tile.size == type.size) return tile;
+  if (!is_portable(type) || !type.basic->parts.empty()) {
+    throw Error(MPI_ERR_UNSUPPORTED_DATAREP,
+                "external32 cannot lay out longs or wide characters at displacements in bytes");
+  }
+  const std::int64_t shrinkage = type.size / tile.size;
+  tile.extent /= shrinkage;
+  tile.layout.period /= shrinkage;
+  for (Run& run : tile.layout.runs) {
+    run = {run.offset / shrinkage, run.length / shrinkage, run.count, run.stride / shrinkage};
+  }
+  return tile;
+}
+
+void check_order(const Datatype& type, bool may_overlap) {
+  const Layout& layout = type.layout;
+  std::int64_t least = 0;
+  for (std::int64_t repeat = 0; repeat < std::min<std::int64_t>(layout.repeats, 2); ++repeat) {
+    for (const Run& run : layout.runs) {
+      const std::int64_t start = run.offset + repeat * layout.period;
+      const std::int64_t step = may_overlap ? 0 : run.length;
+      if (start < least || (run.count > 1 && run.stride < step)) {
+        throw Error(MPI_ERR_IO, "a view's types cannot have negative or falling displacements{}",
+                    may_overlap ? "" : ", or overlap in a file that is open to write");
+      }
+      least = start + (run.count - 1) * run.stride + step;
+    }
+  }
+}
+
+View::View(std::int64_t displacement, const Datatype& etype, const Datatype& filetype,
+           std::string_view representation)
+    : displacement(displacement),
+      etype(etype.share()),
+      filetype(filetype.share()),
+      representation(representation),
+      etype_bytes_(external32() ? external32_size(etype) : etype.size),
+      tile_(Tile::of(filetype, external32())) {
+  if (representation != "native" && representation != "internal" && !external32()) {
+    throw Error(MPI_ERR_UNSUPPORTED_DATAREP, "there is no data representation '{}'",
+                representation);
+  }
+  if (displacement < 0 || displacement > kFar) {
+    throw Error(MPI_ERR_ARG, "a view cannot start at byte {}", displacement);
+  }
+  if (empty()) return;
+  if (etype_bytes_ == 0 || tile_.size % etype_bytes_ != 0) {
+    throw Error(MPI_ERR_TYPE, "a filetype of {} bytes is not made of etypes of {}", tile_.size,
+                etype_bytes_);
+  }
+  if (tile_.extent < 0 || std::max(tile_.extent, tile_.size) > kFar ||
+      filetype.true_lb + filetype.true_extent > kFar) {
+    throw Error(MPI_ERR_TYPE, "the filetype reaches outside any file");
+  }
+  const std::int64_t tiles = kFar / std::max(tile_.extent, tile_.size);
+  length_ = tiles * tile_.size;
+  if (tile_.layout.single_run()) {
+    if (const auto all = fold(tile_.layout.runs[0], tiles, tile_.extent))
+      tile_ = {{{*all}}, length_};
+  }
+  for (const Run& run : tile_.layout.runs) starts_.push_back(starts_.back() + run.bytes());
+}
+
+std::int64_t View::position_of(MPI_Offset etypes, std::int64_t bytes) const {
+  if (etypes >= 0 && empty()) return 0;
+  if (etypes < 0 || bytes > length_ || etypes > (length_ - bytes) / etype_bytes_) {
+    throw Error(MPI_ERR_ARG, "{} bytes at offset {} lie outside any file", bytes, etypes);
+  }
+  return etypes * etype_bytes_;
+}
+
+std::int64_t View::offset_of(MPI_Offset etypes) const {
+  const std::int64_t position = position_of(etypes, 1);
+  return empty() ? displacement : Walk(*this, position, 1).offset();
+}
+
+MPI_Offset View::first_etype_from(std::int64_t offset) const {
+  MPI_Offset low = 0;
+  for (MPI_Offset high = empty() ? 0 : length_ / etype_bytes_; low < high;) {
+    const MPI_Offset middle = low + (high - low) / 2;
+    if (offset_of(middle) < offset) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return low;
+}
+
+Walk::Walk(const View& view, std::int64_t position, std::int64_t bytes)
+    : view_(&view), remaining_(bytes) {
+  if (done()) return;
+  const std::vector<std::int64_t>& starts = view.starts_;
+  copy_ = position / starts.back();
+  position %= starts.back();
+  index_ = std::ranges::upper_bound(starts, position) - starts.begin() - 1;
+  position -= starts[index_];
+  load_run();
+  run_.offset += position / run_.length * run_.stride;
+  run_.count -= position / run_.length;
+  taken_ = position % run_.length;
+}
+
+void Walk::load_run() {
+  const Layout& layout = view_->tile_.layout;
+  run_ = layout.runs[index_];
+  run_.offset += view_->displacement + copy_ / layout.repeats * view_->tile_.extent +
+                 copy_ % layout.repeats * layout.period;
+}
+
+Run Walk::peek(std::int64_t end) const {
+  const std::int64_t room = std::min(remaining_, end - offset());
+  if (taken_ > 0 || run_.length > room) return {offset(), std::min(run_.length - taken_, room)};
+  if (run_.count == 1 || run_.stride <= 0) return {run_.offset, run_.length};
+  const std::int64_t below_end = (end - run_.length - run_.offset) / run_.stride + 1;
+  return {run_.offset, run_.length, std::min({run_.count, remaining_ / run_.length, below_end}),
+          run_.stride};
+}
+
+Run Walk::next(std::int64_t end) {
+  const Run piece = peek(end);
+  remaining_ -= piece.bytes();
+  taken_ += piece.length;
+  if (taken_ < run_.length || done()) return piece;
+  taken_ = 0;
+  run_.offset += piece.count * run_.stride;
+  run_.count -= piece.count;
+  if (run_.count > 0) return piece;
+  if (++index_ == view_->tile_.layout.runs.size()) {
+    index_ = 0;
+    ++copy_;
+  }
+  load_run();
+  return piece;
+}
+
+void Walk::stop_at(std::int64_t end) {
+  Walk rest = *this;
+  while (!rest.done() && rest.offset() < end) rest.next(end);
+  remaining_ -= rest.remaining_;
+}
+
+}  // namespace tidelock::mpi::file

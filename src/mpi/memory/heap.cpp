@@ -1,0 +1,128 @@
+#include "mpi/memory/heap.hpp"
+
+#include <fcntl.h>
+
+#include <bit>
+#include <charconv>
+#include <map>
+
+#include "base/memory_limits.hpp"
+#include "mpi/core/error.hpp"
+#include "mpi/memory/forks.hpp"
+#include "mpi/port/channel.hpp"
+
+namespace tidelock::mpi::memory {
+namespace {
+
+using port::channel;
+
+auto& blocks = *new std::map<const std::byte*, const Block*>;
+std::uint64_t own_heap_used = 0;
+
+Error no_memory(std::int64_t bytes) {
+  return {MPI_ERR_NO_MEM, "{} bytes of memory cannot be had{}", bytes, memory_limits()};
+}
+
+// The arena is sparse and would accept any size, so ask the kernel if it would allow malloc this.
+void check_plausible(std::int64_t bytes) {
+  if (bytes == 0) return;
+  void* trial = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (trial == MAP_FAILED) throw no_memory(bytes);
+  munmap(trial, bytes);
+}
+
+std::optional<std::uint64_t> take_own(std::uint64_t pages) {
+  const wire::Heaps& heaps = channel.page->heaps;
+  if (pages > heaps.own_bytes - own_heap_used) return std::nullopt;
+  return heaps.own_start(channel.index) + std::exchange(own_heap_used, own_heap_used + pages);
+}
+
+std::optional<std::uint64_t> take_shared(std::uint64_t pages) {
+  return channel.page->take_shared(pages);
+}
+
+}  // namespace
+
+std::size_t alignment_in(const Info& hints) {
+  const auto text = hints.get("mpi_minimum_memory_alignment");
+  if (!text) return 1;
+  std::int64_t bytes = -1;
+  const char* end = text->data() + text->size();
+  if (std::from_chars(text->data(), end, bytes).ptr != end || bytes < 0 ||
+      std::popcount<std::uint64_t>(bytes) > 1) {
+    throw Error(MPI_ERR_INFO_VALUE, "mpi_minimum_memory_alignment is {}, and not a power of two",
+                *text);
+  }
+  return std::max<std::size_t>(bytes, 1);
+}
+
+std::uint64_t Block::reserve(std::int64_t bytes, Owner owner) {
+  check_plausible(bytes);
+  const auto offset = (owner == Owner::kThisRank ? take_own : take_shared)(whole_pages(bytes));
+  if (!offset) throw no_memory(bytes);
+  return *offset;
+}
+
+std::optional<std::uint64_t> Block::find(const void* address, std::int64_t bytes) {
+  const auto* start = static_cast<const std::byte*>(address);
+  const auto after = blocks.upper_bound(start);
+  if (after == blocks.begin()) return std::nullopt;
+  const Block& block = *std::prev(after)->second;
+  const auto within = static_cast<std::uint64_t>(start - block.data());
+  if (within + bytes > block.mapping_.size()) return std::nullopt;
+  return *block.offset_ + within;
+}
+
+Block::Block(std::int64_t bytes, std::size_t alignment) {
+  check_plausible(bytes);
+  offset_ = take_own(whole_pages(bytes));
+  map(bytes, Owner::kThisRank, alignment);
+}
+
+Block::Block(std::uint64_t offset, std::int64_t bytes, Owner owner, std::size_t alignment)
+    : offset_(offset) {
+  map(bytes, owner, alignment);
+}
+
+void Block::map(std::int64_t bytes, Owner owner, std::size_t alignment) {
+  const std::lock_guard lock(page_move_lock);
+  const bool own = owner == Owner::kThisRank;
+  const std::uint64_t pages = whole_pages(bytes);
+  try {
+    mapping_ = offset_ ? Mapping(channel.arena, *offset_, pages,
+                                 own ? Mapping::Use::kOwn : Mapping::Use::kShared, alignment)
+                       : Mapping::unshared(pages, alignment);
+  } catch (const std::system_error&) {
+    throw no_memory(bytes);
+  }
+  if (bytes == 0 || !offset_) return;
+  if ((own && !withhold_from_children(data(), pages)) || !commit(channel.arena, *offset_, pages)) {
+    mapping_ = {};
+    throw no_memory(bytes);
+  }
+  blocks.emplace(data(), this);
+  counted_ = own ? pages : 0;
+  channel.mailbox->own_bytes += counted_;
+}
+
+Block::~Block() {
+  const std::lock_guard lock(page_move_lock);
+  const Mapping mapping = std::move(mapping_);
+  // A forked child frees only its copy.
+  if (blocks.erase(mapping.data()) == 0 || getpid() != process_) return;
+  channel.mailbox->own_bytes -= counted_;
+  fallocate(channel.arena, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(*offset_),
+            static_cast<off_t>(mapping.size()));
+}
+
+void Block::forbid(std::int64_t start, std::int64_t bytes) const {
+  if (mprotect(data() + start, bytes, PROT_NONE) == 0) return;
+  throw Error(MPI_ERR_NO_MEM, "the process has as many mappings as vm.max_map_count allows");
+}
+
+void Block::show_in_core_file(std::int64_t start, std::int64_t bytes) const {
+  const std::size_t lead = start % page_bytes();
+  if (bytes > 0) madvise(data() + start - lead, lead + bytes, MADV_DODUMP);
+}
+
+}  // namespace tidelock::mpi::memory

@@ -1,0 +1,48 @@
+// Memory that the engine can map: for MPI_Alloc_mem, MPI_Win_allocate and its shared form.
+#pragma once
+
+#include <optional>
+
+#include "base/mapping.hpp"
+#include "mpi/core/info.hpp"
+
+namespace tidelock::mpi::memory {
+
+// What "mpi_minimum_memory_alignment" asks for. Throws MPI_ERR_INFO_VALUE.
+std::size_t alignment_in(const Info& hints);
+
+// Whole pages of the arena, which go back to the system with the object. Their offsets are never
+// used again, so a late access by a process that was stopped can hurt nobody.
+class Block {
+ public:
+  enum class Owner : std::uint8_t { kThisRank, kAllWhoMapIt };
+
+  // Returns the arena offset of `bytes` of new memory. Throws MPI_ERR_NO_MEM.
+  static std::uint64_t reserve(std::int64_t bytes, Owner owner);
+  // The arena offset of [address, address + bytes), if one of this process's Blocks holds it.
+  static std::optional<std::uint64_t> find(const void* address, std::int64_t bytes);
+
+  // Both throw MPI_ERR_NO_MEM. The first gives this rank new memory, which is outside the arena if
+  // `ulimit -f` has left no room there. The second maps what some rank has reserved.
+  Block(std::int64_t bytes, std::size_t alignment);
+  Block(std::uint64_t offset, std::int64_t bytes, Owner owner, std::size_t alignment = 1);
+  ~Block();
+  Block(const Block&) = delete;
+  Block& operator=(const Block&) = delete;
+
+  std::byte* data() const { return mapping_.data(); }
+
+  // For a block of several ranks. The first makes whole pages fault, and throws MPI_ERR_NO_MEM.
+  void forbid(std::int64_t start, std::int64_t bytes) const;
+  void show_in_core_file(std::int64_t start, std::int64_t bytes) const;
+
+ private:
+  void map(std::int64_t bytes, Owner owner, std::size_t alignment);
+
+  std::optional<std::uint64_t> offset_;
+  std::uint64_t counted_ = 0;  // in the mailbox
+  pid_t process_ = getpid();
+  Mapping mapping_;
+};
+
+}  // namespace tidelock::mpi::memory

@@ -1,0 +1,228 @@
+// Runs the consensus state machine over the port, for every series of every communicator.
+#include "mpi/message/agreement.hpp"
+
+#include <algorithm>
+#include <list>
+#include <map>
+
+#include "mpi/message/ballot_frames.hpp"
+#include "mpi/message/progress.hpp"
+#include "mpi/message/transfer.hpp"
+#include "protocol/agreement/consensus.hpp"
+
+namespace tidelock::mpi {
+namespace {
+
+using message::send_ballot;
+using protocol::Consensus;
+using protocol::ConsensusMessage;
+using Kind = ConsensusMessage::Kind;
+using SeriesKey = std::pair<ContextId, std::uint64_t>;
+
+// Followed by a ballot.
+struct AgreementFrame {
+  message::FrameKind frame_kind = message::FrameKind::kAgreement;
+  ContextId context = 0;
+  std::uint64_t series = 0;
+  std::uint64_t round = 0;
+  Member from = 0;
+  Kind kind = Kind::kVote;
+  std::uint64_t closing = 0;  // the round is the one that retires the series
+};
+static_assert(sizeof(AgreementFrame) == 48);
+
+bool ended_by_revocation(const SeriesKey& key) {
+  return key.second != kRecoverySeries && port::revoked(key.first);
+}
+
+}  // namespace
+
+class Series final : Consensus::Host {
+ public:
+  explicit Series(SeriesKey key) : key_(std::move(key)) {}
+  ~Series() = default;
+  Series(const Series&) = delete;
+  Series& operator=(const Series&) = delete;
+
+  // False while it only holds early messages from others.
+  bool joined() const { return members_ != nullptr; }
+  bool over() const { return (closing_ && rounds_.empty()) || ended_by_revocation(key_); }
+
+  void join(const GroupPtr& members, Agreement& request, Ballot ballot) {
+    members_ = members;
+    request.series_ = this;
+    rounds_.push_back({&request, std::move(ballot)});
+    advance();
+    fail_if_cut_off();
+  }
+
+  // A last round, which nobody waits for. Once it is decided nobody needs an earlier decision, and
+  // its own has no content, so a member that has forgotten the series can still give it.
+  void close() {
+    closing_ = true;
+    rounds_.push_back({nullptr, Ballot{}});
+    advance();
+  }
+
+  // The round goes on without its request, because the other members still count on this one.
+  void detach(Agreement& request) {
+    request.series_ = nullptr;
+    for (Round& round : rounds_) {
+      if (round.request == &request) round.request = nullptr;
+    }
+  }
+
+  void receive(const AgreementFrame& frame, const Ballot& ballot) {
+    consensus_.receive(frame.from, {frame.kind, frame.round, ballot});
+    advance();
+  }
+
+  std::vector<Rank> awaited() const {
+    std::vector<Rank> ranks;
+    for (const Member member : consensus_.awaited()) ranks.push_back(members_->world_rank(member));
+    return ranks;
+  }
+
+  void on_news() {
+    if (rounds_.empty()) return;
+    if (ended_by_revocation(key_)) return fail_all();
+    consensus_.on_failures();
+    advance();
+    fail_if_cut_off();
+  }
+
+ private:
+  struct Round {
+    Agreement* request;
+    Ballot ballot;
+  };
+
+  bool failed(Member member) const override { return port::failed(members_->world_rank(member)); }
+
+  void send(Member to, const ConsensusMessage& message) override {
+    if (failed(to)) return;
+    const AgreementFrame frame{.context = key_.first,
+                               .series = key_.second,
+                               .round = message.round,
+                               .from = static_cast<Member>(members_->my_rank()),
+                               .kind = message.kind,
+                               .closing = closing_ && rounds_.size() == 1};
+    send_ballot(members_->world_rank(to), frame, message.ballot);
+  }
+
+  void seal(Ballot& decision) override { decision.context = fresh_contexts(members_->size()); }
+
+  void advance() {
+    while (!rounds_.empty()) {
+      if (!std::exchange(voted_, true)) {
+        consensus_.vote(members_->my_rank(), members_->size(), rounds_.front().ballot);
+      }
+      if (consensus_.voting()) return;
+      // The program must find every failure that the decision names in its own list.
+      const Ballot& decision = consensus_.decision();
+      if (!std::ranges::all_of(decision.failed, [this](Member m) { return failed(m); })) return;
+      if (Agreement* request = rounds_.front().request) {
+        request->series_ = nullptr;
+        request->decision = decision;
+        request->on_decision();
+        request->complete();
+      }
+      rounds_.pop_front();
+      voted_ = false;
+    }
+  }
+
+  void fail_if_cut_off() {
+    if (port::expelled() || message::first_cut_off(*members_)) fail_all();
+  }
+
+  void fail_all() {
+    for (Round& round : rounds_) {
+      if (round.request == nullptr) continue;
+      const Rank peer = message::first_cut_off(*members_).value_or(message::kAnyPeer);
+      const ContextId revocable = key_.second == kRecoverySeries ? kNoContext : key_.first;
+      round.request->fail(message::obstacle(revocable, peer).value());
+      detach(*round.request);
+    }
+  }
+
+  SeriesKey key_;
+  GroupPtr members_;
+  Consensus consensus_{*this};
+  std::list<Round> rounds_;  // joined here and not finished, run one at a time
+  bool voted_ = false;       // in the first of them
+  bool closing_ = false;
+};
+
+namespace {
+
+// Never destroyed, because requests may outlive any static object.
+auto& all_series = *new std::map<SeriesKey, Series>;
+
+void dispatch(Rank source, const AgreementFrame& frame, const Ballot& ballot) {
+  const SeriesKey key{frame.context, frame.series};
+  if (ended_by_revocation(key)) return;
+  auto series = all_series.find(key);
+  if (series == all_series.end() || !series->second.joined()) {
+    if (frame.kind == Kind::kDecision) return;
+    // A later round proves that this member took part in the first, and so has retired the series.
+    if (frame.round > 0) {
+      AgreementFrame reply = frame;
+      reply.kind = Kind::kDecision;
+      if (frame.closing != 0) send_ballot(source, reply, Ballot{});
+      return;
+    }
+    series = all_series.try_emplace(key, key).first;
+  }
+  series->second.receive(frame, ballot);
+  if (series->second.over()) all_series.erase(series);
+}
+
+}  // namespace
+
+Agreement::~Agreement() {
+  if (series_ != nullptr) series_->detach(*this);
+}
+
+port::Awaited Agreement::awaited() const {
+  return {port::Activity::kCollective,
+          series_ != nullptr ? series_->awaited() : std::vector<Rank>{}};
+}
+
+void Agreement::start(Comm& on, std::uint64_t series, const GroupPtr& members, Ballot ballot) {
+  reset();
+  const SeriesKey key{on.context, series};
+  if (port::expelled() || ended_by_revocation(key)) {
+    fail(message::obstacle(on.context, message::kAnyPeer).value());
+    return;
+  }
+  all_series.try_emplace(key, key).first->second.join(members, *this, std::move(ballot));
+}
+
+Ballot agree(Comm& comm, std::uint64_t flags) {
+  Agreement agreement;
+  agreement.start(comm, kRecoverySeries, comm.everyone, Ballot{.flags = flags});
+  agreement.wait();
+  return std::move(agreement.decision);
+}
+
+void agreements::on_frame(Rank source, Bytes frame) {
+  const auto head = message::take_frame<AgreementFrame>(frame);
+  dispatch(source, head, Ballot::parse(frame));
+}
+
+void agreements::on_news() {
+  for (auto& [key, series] : all_series) series.on_news();
+  std::erase_if(all_series, [](const auto& entry) { return entry.second.over(); });
+}
+
+void agreements::retire(ContextId context) {
+  auto series = all_series.lower_bound({context, 0});
+  while (series != all_series.end() && series->first.first == context) {
+    if (series->second.joined()) series->second.close();
+    series = !series->second.joined() || series->second.over() ? all_series.erase(series)
+                                                               : std::next(series);
+  }
+}
+
+}  // namespace tidelock::mpi

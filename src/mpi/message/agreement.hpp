@@ -1,0 +1,56 @@
+// Agreement among the members of a communicator, which gives every survivor the same result
+// whoever fails meanwhile. Without failures it takes one trip up a tree and one down.
+#pragma once
+
+#include <cstdint>
+
+#include "mpi/comm/comm.hpp"
+#include "mpi/message/request.hpp"
+#include "protocol/agreement/ballot.hpp"
+
+namespace tidelock::mpi {
+
+using protocol::Ballot;
+using protocol::Member;
+
+// Collective, and works on a revoked communicator. In the result, `flags` is the AND over the
+// survivors (and perhaps some who failed), and `failed` lists, as ranks of `comm.everyone`, at
+// least all who failed before they took part. port::failed() holds for each of those on return.
+// Throws only if a member is cut off or this rank is expelled.
+Ballot agree(Comm& comm, std::uint64_t flags);
+
+// The agreements on a communicator form series, and all members join a series' rounds in one order.
+// Revoking the communicator ends every series but the first.
+inline constexpr std::uint64_t kRecoverySeries = 0;
+inline constexpr std::uint64_t kCreationSeries = 1;
+
+// One round, as a request.
+class Agreement : public Request {
+ public:
+  ~Agreement() override;
+
+  // `members` is `on.everyone`, or a part of it that has a series of its own.
+  void start(Comm& on, std::uint64_t series, const GroupPtr& members, Ballot ballot);
+
+  port::Awaited awaited() const override;
+
+  Ballot decision;
+
+ protected:
+  // Uses `decision`, and may fail the request. It must not wait or throw.
+  virtual void on_decision() {}
+
+ private:
+  friend class Series;
+  class Series* series_ = nullptr;  // while it is unfinished
+};
+
+namespace agreements {
+
+void on_frame(Rank source, Bytes frame);
+void on_news();
+// Forgets a communicator's decisions once every member has ended it and so cannot need them.
+void retire(ContextId context);
+
+}  // namespace agreements
+}  // namespace tidelock::mpi

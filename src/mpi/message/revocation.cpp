@@ -1,0 +1,15 @@
+#include "mpi/message/revocation.hpp"
+
+#include "mpi/message/progress.hpp"
+#include "mpi/message/transfer.hpp"
+
+namespace tidelock::mpi {
+
+void revoke_context(ContextId context) {
+  message::begin_call();
+  if (port::expelled()) throw message::obstacle(context, message::kAnyPeer).value();
+  port::revoke(context);
+  port::wake_threads();
+}
+
+}  // namespace tidelock::mpi

@@ -1,0 +1,55 @@
+#include "mpi/port/bulletin.hpp"
+
+#include <boost/container_hash/hash.hpp>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "mpi/port/channel.hpp"
+
+namespace tidelock::mpi::port {
+namespace {
+
+using Subject = std::pair<std::uint64_t, Rank>;
+
+// Never destroyed: programs call MPI_Finalize from exit handlers.
+auto& versions = *new std::unordered_map<Subject, std::uint32_t, boost::hash<Subject>>;
+auto& silent_machines = *new std::unordered_set<MachineId>;
+std::uint64_t noted = 0;
+
+}  // namespace
+
+std::uint32_t version_of(std::uint64_t topic, Rank rank) {
+  if (versions.empty()) return 0;
+  const auto found = versions.find({topic, rank});
+  return found == versions.end() ? 0 : found->second;
+}
+
+void note_version(const wire::RankNews& news) {
+  std::uint32_t& version = versions[{news.topic, news.rank}];
+  noted += news.version > version ? 1 : 0;
+  version = std::max(version, news.version);
+}
+
+void announce_version(std::uint64_t topic, std::uint32_t version) {
+  const wire::RankNews news{topic, my_rank(), version};
+  note_version(news);
+  tell_engine(news);
+}
+
+std::uint64_t versions_noted() { return noted; }
+
+bool paused(Rank rank) { return version_of(wire::RankNews::kPaused, rank) % 2 == 1; }
+
+bool silent(Rank rank) {
+  return !silent_machines.empty() && silent_machines.contains(machine_of(rank));
+}
+
+void note_silence(const wire::Silence& silence) {
+  if (silence.silent != 0) {
+    silent_machines.insert(silence.machine);
+  } else {
+    silent_machines.erase(silence.machine);
+  }
+}
+
+}  // namespace tidelock::mpi::port

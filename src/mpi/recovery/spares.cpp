@@ -1,0 +1,144 @@
+// Runs the spares' protocol over the port, for MPIX_Comm_spare and MPIX_Comm_replace.
+#include "protocol/spares/spares.hpp"
+
+#include <mpi-ext.h>
+
+#include "mpi/binding/api.hpp"
+#include "mpi/creation/creation.hpp"
+#include "mpi/message/ballot_frames.hpp"
+#include "mpi/message/progress.hpp"
+#include "mpi/message/transfer.hpp"
+#include "mpi/port/bulletin.hpp"
+#include "mpi/port/waiting.hpp"
+
+namespace tidelock::mpi {
+namespace {
+
+using namespace protocol::spares;  // NOLINT(google-build-using-namespace)
+
+struct SparesFrame {
+  message::FrameKind kind = message::FrameKind::kSpares;
+  Letter letter;
+};
+
+class Runner final : public Host, message::Task {
+ public:
+  Runner() { schedule(); }
+
+  Spares spares{*this};
+
+ private:
+  Rank self() const override { return port::my_rank(); }
+  Presence presence(Rank rank) const override {
+    if (port::failed(rank)) return Presence::kFailed;
+    if (port::version_of(wire::RankNews::kFinalized, rank) != 0) return Presence::kFinalized;
+    return port::paused(rank) || port::silent(rank) ? Presence::kAway : Presence::kLive;
+  }
+  void send(Rank to, const Letter& letter, const Ballot& ballot) override {
+    if (!port::failed(to)) message::send_ballot(to, SparesFrame{.letter = letter}, ballot);
+  }
+  std::uint32_t version(ContextId pool, Rank rank) const override {
+    return port::version_of(pool, rank);
+  }
+  void note_version(ContextId pool, Rank rank, std::uint32_t version) override {
+    port::note_version({pool, rank, version});
+  }
+  void announce_version(ContextId pool, std::uint32_t version) override {
+    port::announce_version(pool, version);
+  }
+  ContextId fresh_context() override { return fresh_contexts(1); }
+  bool revoked(ContextId context) const override { return port::revoked(context); }
+  void revoke(ContextId context) override { port::revoke(context); }
+
+  void advance() override {
+    const auto news = [] { return message::news_count + port::versions_noted(); };
+    while (std::exchange(news_seen_, news()) != news()) spares.on_news();
+  }
+
+  std::uint64_t news_seen_ = 0;
+};
+
+// Never destroyed, because others may ask until this rank ends.
+Spares& spares() {
+  static Runner& runner = *new Runner;
+  return runner.spares;
+}
+
+// A letter may come before this rank's first call.
+[[maybe_unused]] const auto listener = message::on_spares_frame = [](Rank source, Bytes frame) {
+  const auto head = message::take_frame<SparesFrame>(frame);
+  spares().receive(source, head.letter, Ballot::parse(frame));
+};
+
+std::optional<Error> lost_majority(const Group& group) {
+  return message::obstacle(kNoContext, message::first_cut_off(group).value_or(message::kAnyPeer));
+}
+
+MPI_Comm join(const Comm& pool, const Plan& plan) {
+  std::vector<Rank> members;
+  for (const Ballot::Entry& entry : plan.entries) members.push_back(entry.first);
+  const CommPtr comm = child_of(pool, plan.context, Group::of(std::move(members)));
+  comm->name = plan.name;
+  return new_handle(comm);
+}
+
+}  // namespace
+}  // namespace tidelock::mpi
+
+namespace tidelock::api {
+
+using namespace mpi;
+
+void Comm_spare(MPI_Comm pool, MPI_Comm* newcomm) {
+  const CommPtr all = intracomm_of(pool).shared_from_this();
+  *newcomm = MPI_COMM_NULL;
+  message::begin_call();
+  port::poll();
+  if (auto error = message::obstacle(all->context, message::kAnyPeer)) throw *std::move(error);
+  Pool& waits = spares().pool(all->context, all->group->members());
+  waits.wait();
+  const auto is_over = [&] { return waits.state() != Pool::State::kWaiting; };
+  port::wait_until([&] { return is_over() || lost_majority(*all->group); },
+                   [] { return port::Awaited{port::Activity::kSpare}; });
+  if (!is_over()) {
+    waits.give_up();
+    throw lost_majority(*all->group).value();
+  }
+  if (waits.state() == Pool::State::kRevoked) throw Error(MPIX_ERR_REVOKED, "the pool was revoked");
+  if (waits.state() == Pool::State::kTaken) *newcomm = join(*all, waits.plan());
+}
+
+void Comm_replace(MPI_Comm comm, MPI_Comm pool, MPI_Comm* newcomm) {
+  const CommPtr old = intracomm_of(comm).shared_from_this();
+  const CommPtr all = intracomm_of(pool).shared_from_this();
+  *newcomm = MPI_COMM_NULL;
+  const std::vector<Rank> members = old->group->members();
+  for (const Rank rank : members) {
+    if (!all->group->contains(rank))
+      throw Error(MPI_ERR_COMM, "the pool lacks world rank {}", rank);
+  }
+  message::begin_call();
+  port::poll();
+  if (auto error = lost_majority(*old->group)) throw *std::move(error);
+  Replacement& replacement = spares().replacement(old->context);
+  replacement.start(spares().pool(all->context, all->group->members()), members, old->name);
+
+  // The program must find every rank that was replaced in its own list of failures.
+  const auto is_over = [&] {
+    const std::optional<Plan>& plan = replacement.plan();
+    return !replacement.running() &&
+           (!plan || std::ranges::all_of(plan->entries, [&](const Ballot::Entry& entry) {
+             return entry.second == 0 || port::failed(members[entry.member]);
+           }));
+  };
+  port::wait_until([&] { return is_over() || lost_majority(*all->group); },
+                   [] { return port::Awaited{port::Activity::kCollective}; });
+  if (replacement.running()) {
+    replacement.give_up();
+    throw lost_majority(*all->group).value();
+  }
+  if (!replacement.plan()) throw Error(MPIX_ERR_NO_SPARE, "too few spares are waiting in the pool");
+  *newcomm = join(*all, *replacement.plan());
+}
+
+}  // namespace tidelock::api

@@ -1,0 +1,112 @@
+// This rank's way to a target on its own machine: the gate and the window, mapped, and how long to
+// wait there. What fails here has changed nothing, and is left to the engine.
+#pragma once
+
+#include "base/mapping.hpp"
+#include "data/checked_copy.hpp"
+#include "data/reduce.hpp"
+#include "mpi/port/channel.hpp"
+#include "mpi/rma/gate_wait.hpp"
+
+namespace tidelock::mpi::rma {
+
+class LocalGate {
+ public:
+  using Answer = protocol::GateUser::Answer;
+
+  static constexpr std::int64_t kPlainBytes = wire::Stage::kPieceBytes;
+
+  // Where a put's bytes are. They lie packed from `start`, which may be the Stage's own, or else as
+  // they will in the window.
+  struct Source {
+    const std::byte* start = nullptr;
+    bool is_packed = true;
+  };
+
+  // An accumulate, or a compare-and-swap, whose operand is the new value and then
+  // the expected one.
+  struct Update {
+    Reducer reducer = nullptr;
+    std::size_t elements = 0;
+    const std::byte* operand = nullptr;
+    std::byte* fetched = nullptr;  // if wanted. After any answer but kYes it holds nonsense.
+    bool compares = false;
+  };
+
+  // `own` is the base of this rank's own window, or null. Throws std::system_error.
+  LocalGate(const wire::Geometry& window, void* own);
+
+  protocol::GateUser& user() { return user_; }
+  // Whether operations can be tried here. The first call maps the window.
+  bool reaches_window() { return base_ != nullptr || map_window(); }
+  // The offset of a block, if it is within the window.
+  std::optional<std::int64_t> locate(std::int64_t displacement, std::int64_t bytes) const {
+    std::int64_t offset = 0;
+    const bool overflows = __builtin_mul_overflow(displacement, unit_, &offset);
+    if (overflows || offset < 0 || offset > window_bytes_ - bytes) return {};
+    return offset;
+  }
+
+  // The engine must first have read the outbox up to `earlier`, or the lock would overtake that.
+  bool lock(const wire::Lock& lock, std::uint64_t earlier);
+
+  // Each takes at most one piece, and a write needs can_guard(). Unless a put answers kYes, only
+  // its first written() bytes have been put.
+  Answer put_block(wire::EpochId epoch, std::int64_t offset, std::int64_t length,
+                   const std::byte* from);
+  Answer put(wire::EpochId epoch, std::span<const Run> runs, Source source);
+  static std::int64_t written() { return port::channel.mailbox->stage.progress.load().written; }
+  [[gnu::always_inline]] Answer get(wire::EpochId epoch, std::span<const Run> runs,
+                                    std::byte* fetched) {
+    if (const auto counts = user_.begin_read(epoch)) {
+      load(runs, fetched);
+      if ((*counts)()) return Answer::kYes;
+    }
+    return get_inside(epoch, runs, fetched);
+  }
+  // A put of a lockless epoch, which no report will have, so that it needs no Stage. If it fails,
+  // part of it may have been stored.
+  bool put_straight(std::span<const Run> runs, const std::byte* packed);
+  // A get of one block that does not wait. If it fails, the bytes that it has delivered are true.
+  [[gnu::always_inline]] bool get_block(wire::EpochId epoch, std::int64_t offset,
+                                        std::int64_t length, std::byte* to) {
+    const auto counts = user_.begin_read(epoch);
+    if (!counts) return false;
+    if (length >= kCheckedCopyStep) return copy_while(to, base_ + offset, length, *counts);
+    std::array<std::byte, kCheckedCopyStep> aside;
+    copy_block(aside.data(), base_ + offset, length);
+    if (!(*counts)()) return false;
+    copy_block(to, aside.data(), length);
+    return true;
+  }
+  Answer update(wire::EpochId epoch, std::span<const Run> runs, const Update& update);
+
+ private:
+  bool map_window();
+  [[gnu::always_inline]] void load(std::span<const Run> runs, std::byte* packed) {
+    if (runs.size() != 1 || runs[0].count != 1) return gather(packed, base_, runs);
+    copy_cached(packed, base_ + runs[0].offset, runs[0].length);
+  }
+  // Writers could spoil every try from outside, so this keeps them out.
+  Answer get_inside(wire::EpochId epoch, std::span<const Run> runs, std::byte* fetched);
+  Answer begin_write(wire::EpochId epoch, std::size_t runs);
+  template <class Prepare>
+  bool store(std::span<const Run> runs, const std::byte* packed, Prepare prepare);
+  bool store_packed(std::span<const Run> runs, const std::byte* packed,
+                    wire::Stage::Progress progress);
+  bool leave_armed();
+  Answer end_write(std::span<const Run> runs, bool stored);
+
+  Mapping mapping_;
+  wire::Gate& gate_;
+  protocol::GateUser user_;
+  Turn lock_turn_{&gate_.for_lock};
+  Turn entry_turn_{&gate_.for_entry};
+  std::uint64_t window_offset_;  // 0 once the window is known to be out of reach
+  std::int64_t window_bytes_;
+  std::int64_t unit_;
+  Mapping window_;
+  std::byte* base_;
+};
+
+}  // namespace tidelock::mpi::rma

@@ -1,0 +1,70 @@
+#include "mpi/rma/regions.hpp"
+
+#include <thread>
+
+#include "mpi/binding/api.hpp"
+#include "mpi/memory/adoption.hpp"
+#include "mpi/port/channel.hpp"
+#include "mpi/rma/window.hpp"
+
+namespace tidelock::mpi::rma {
+namespace {
+
+using memory::Block;
+using wire::RegionLog;
+
+Regions& regions_of(MPI_Win win) {
+  auto& regions = windows.get(win).regions;
+  if (!regions) throw Error(MPI_ERR_RMA_FLAVOR, "the window is not from MPI_Win_create_dynamic");
+  return *regions;
+}
+
+}  // namespace
+
+Regions::Regions(ContextId window)
+    : window_(window),
+      offset_(Block::reserve(sizeof(RegionLog), Block::Owner::kAllWhoMapIt)),
+      block_(offset_, sizeof(RegionLog), Block::Owner::kAllWhoMapIt) {}
+
+void Regions::append(RegionLog::Change change) {
+  const std::uint64_t written = log().written.load(std::memory_order_relaxed);
+  if (written - log().read.load(std::memory_order_acquire) == RegionLog::kChanges) {
+    port::tell_engine(wire::ReadRegions{window_});
+    port::await_done();
+  }
+  log().changes[written % RegionLog::kChanges] = change;
+  log().written.store(written + 1);
+}
+
+void Regions::attach(const void* base, std::int64_t size) {
+  const auto address = static_cast<std::int64_t>(value_of(base));
+  if (!attached_.attach(address, size)) {
+    throw Error(MPI_ERR_RMA_ATTACH, "the memory at {} overlaps memory that is already attached",
+                base);
+  }
+  memory::pin(window_, base, size);
+  append({address, size});
+}
+
+void Regions::detach(const void* base) {
+  const auto address = static_cast<std::int64_t>(value_of(base));
+  if (!attached_.detach(address))
+    throw Error(MPI_ERR_BASE, "the memory at {} is not attached", base);
+  append({address, -1});
+  const std::uint64_t visit = log().visits.load();
+  while (visit % 2 != 0 && log().visits.load() == visit) std::this_thread::sleep_for(1us);
+  memory::unpin(window_, base);
+}
+
+}  // namespace tidelock::mpi::rma
+
+namespace tidelock::api {
+
+void Win_attach(MPI_Win win, void* base, MPI_Aint size) {
+  if (size < 0) throw mpi::Error(MPI_ERR_SIZE, "size {} is negative", size);
+  mpi::rma::regions_of(win).attach(base, size);
+}
+
+void Win_detach(MPI_Win win, const void* base) { mpi::rma::regions_of(win).detach(base); }
+
+}  // namespace tidelock::api

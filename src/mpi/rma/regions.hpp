@@ -1,0 +1,31 @@
+// The memory that this rank has attached to a dynamic window.
+#pragma once
+
+#include "mpi/memory/heap.hpp"
+#include "protocol/rma/bounds.hpp"
+#include "wire/regions.hpp"
+
+namespace tidelock::mpi::rma {
+
+class Regions {
+ public:
+  // Throws MPI_ERR_NO_MEM.
+  explicit Regions(ContextId window);
+
+  std::uint64_t log_offset() const { return offset_; }
+
+  void attach(const void* base, std::int64_t size);
+  // Once this returns, the engine never touches the memory again.
+  void detach(const void* base);
+
+ private:
+  wire::RegionLog& log() const { return *reinterpret_cast<wire::RegionLog*>(block_.data()); }
+  void append(wire::RegionLog::Change change);
+
+  ContextId window_;
+  std::uint64_t offset_;
+  memory::Block block_;
+  protocol::Bounds attached_{0};
+};
+
+}  // namespace tidelock::mpi::rma

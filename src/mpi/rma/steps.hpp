@@ -1,0 +1,72 @@
+// Cuts scattered stores into steps, and fetches the cache lines of each ahead. The stores alone
+// would wait for other cores' lines almost one at a time.
+#pragma once
+
+#include <algorithm>
+
+#include "data/claim_line.hpp"
+#include "data/strided.hpp"
+#include "wire/queue.hpp"
+
+namespace tidelock::mpi::rma {
+
+inline constexpr std::int64_t kLineBytes = wire::kCacheLine;
+inline constexpr std::int64_t kStepLines = 64;
+
+class Steps {
+ public:
+  explicit Steps(std::span<const Run> runs) : runs_(runs) {}
+
+  // After the last, one with no blocks.
+  [[gnu::always_inline]] Run next() {
+    if (runs_.empty()) return {.count = 0};
+    const Run& run = runs_.front();
+    const std::int64_t offset = run.offset + taken_ * run.stride;
+    const std::int64_t lines = (run.length + kLineBytes - 1) / kLineBytes;
+    std::int64_t count = run.count - taken_;
+    if (count > 1 && count * lines > kStepLines) {
+      count = std::max<std::int64_t>(kStepLines / lines, 1);
+      taken_ += count;
+    } else {
+      runs_ = runs_.subspan(1);
+      taken_ = 0;
+    }
+    return {offset, run.length, count, run.stride};
+  }
+
+ private:
+  std::span<const Run> runs_;
+  std::int64_t taken_ = 0;  // blocks of the first
+};
+
+[[gnu::always_inline]] inline void claim_lines(const std::byte* base, const Run& step) {
+  // The processor fetches the rest of a long block by itself.
+  const std::int64_t last = std::min(step.length, kStepLines * kLineBytes) - 1;
+  const std::byte* block = base + step.offset;
+  for (std::int64_t i = 0; i < step.count; ++i, block += step.stride) {
+    for (std::int64_t at = 0; at < last - 7; at += kLineBytes) claim_line(block + at);
+    claim_line(block + last);
+  }
+}
+
+// gather() and claim_lines(). Columns of words take turns at the two, so that neither waits.
+[[gnu::always_inline]] inline void gather_and_claim(std::byte* packed, const std::byte* source,
+                                                    const Run& step, const std::byte* base,
+                                                    const Run& next) {
+  constexpr std::int64_t kWord = 8;
+  if (step.length != kWord || next.length != kWord || next.count != step.count) {
+    claim_lines(base, next);
+    return gather(packed, source, step);
+  }
+  const auto [offset, length, count, stride] = step;
+  const std::int64_t stride_ahead = next.stride;
+  const std::byte* from = byte_at(source, offset);
+  const std::byte* ahead = base + next.offset;
+#pragma GCC unroll 4
+  for (std::int64_t i = 0; i < count; ++i, from += stride, ahead += stride_ahead) {
+    std::memcpy(packed + i * kWord, from, kWord);
+    claim_line(ahead);
+  }
+}
+
+}  // namespace tidelock::mpi::rma

@@ -1,0 +1,53 @@
+#include "protocol/checkpoint/calls.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+void Calls::begin(const wire::CheckpointCall& call, Window window) {
+  const Join note{call.call, call.task, call.member, call.members, window.size, call.step};
+  const auto [place, added] =
+      calls_.try_emplace(call.call, Call{call.name, note, std::move(window.memory)});
+  if (!added) return;
+  if (call.veto != Outcome::kNone) receive({{call.call, call.step, call.veto}});
+  join(place->second);
+}
+
+void Calls::join(Call& call) {
+  call.registrar = post_.registrar(call.name);
+  post_.send(call.registrar, call.name, call.join);
+}
+
+void Calls::end(CallId id) {
+  if (const auto ended = calls_.extract(id)) {
+    post_.send(ended.mapped().registrar, ended.mapped().name, Leave{id});
+  }
+}
+
+void Calls::end_all() {
+  while (!calls_.empty()) end(calls_.begin()->first);
+}
+
+void Calls::receive(const Result& note) {
+  const auto found = calls_.find(note.result.call);
+  if (found == calls_.end() || found->second.join.outcome != Outcome::kNone) return;
+  Call& call = found->second;
+  call.join.outcome = note.result.outcome;
+  call.join.step = note.result.step;
+  call.memory.reset();
+  wire::put(post_.host.send(wire::header_for<wire::CheckpointResult>(post_.self, post_.self)),
+            note.result);
+}
+
+// A call that has its result joins too, since the registrar may not have told every member.
+void Calls::machines_failed() {
+  for (auto& [id, call] : calls_) {
+    if (post_.failed(call.registrar)) join(call);
+  }
+}
+
+Memory* Calls::memory(CallId id, std::int64_t size) const {
+  const auto found = calls_.find(id);
+  return found == calls_.end() || found->second.join.size != size ? nullptr
+                                                                  : found->second.memory.get();
+}
+
+}  // namespace tidelock::protocol::checkpoint

@@ -1,0 +1,45 @@
+// Which copies make up the checkpoint of one name. Replacing it is what saves a checkpoint.
+#pragma once
+
+#include "protocol/checkpoint/post.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+struct Copy {
+  Serial serial = 0;  // 0 for none
+  Rank vault = 0;
+  std::uint32_t unused = 0;
+
+  bool survives(const Post& post) const { return serial != 0 && !post.failed(vault); }
+};
+
+struct Segment {
+  std::int64_t size = 0;
+  std::array<Copy, 2> copies;  // on two machines
+
+  Copy* copy_at(Rank vault) {
+    const auto found = std::ranges::find_if(
+        copies, [&](const Copy& copy) { return copy.serial != 0 && copy.vault == vault; });
+    return found == copies.end() ? nullptr : &*found;
+  }
+  int surviving(const Post& post) const {
+    return int{copies[0].survives(post)} + int{copies[1].survives(post)};
+  }
+};
+
+struct Directory {
+  std::vector<Segment> segments;  // none if the name has no checkpoint
+  std::int64_t step = 0;
+  Time saved_at{};
+  bool lost = false;  // it had one
+
+  bool blank() const { return segments.empty() && !lost; }
+  // Of the segment that has fewest.
+  int surviving(const Post& post) const {
+    int fewest = lost ? 0 : 2;
+    for (const Segment& segment : segments) fewest = std::min(fewest, segment.surviving(post));
+    return fewest;
+  }
+};
+
+}  // namespace tidelock::protocol::checkpoint

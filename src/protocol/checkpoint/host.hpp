@@ -1,0 +1,34 @@
+// What a vault needs from its engine.
+#pragma once
+
+#include <memory>
+
+#include "protocol/observation.hpp"
+#include "protocol/rma/memory.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+// Memory for copies. Its bytes start out unset.
+using Block = std::shared_ptr<std::byte>;
+
+// One rank's segment of a window.
+struct Window {
+  std::shared_ptr<Memory> memory;
+  std::int64_t size = 0;
+};
+
+class Host {
+ public:
+  // Space for the body of a record to a rank or to a vault, which may be this one. It is valid
+  // until the next call. Records from one vault to another arrive once and in order, until either's
+  // machine fails.
+  virtual std::byte* send(const wire::Header& header) = 0;
+  // Null if memory is short.
+  virtual Block allocate(std::size_t bytes) = 0;
+  virtual void checkpoint_event(const CheckpointEvent& event) = 0;
+
+ protected:
+  ~Host() = default;
+};
+
+}  // namespace tidelock::protocol::checkpoint

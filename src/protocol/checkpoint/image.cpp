@@ -1,0 +1,115 @@
+#include "protocol/checkpoint/image.hpp"
+
+#include "base/invariant.hpp"
+#include "data/strided.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+Effort effort_of(const Changes& changes) {
+  return static_cast<Effort>(changes.bytes() / 8 + changes.patches() * 20);
+}
+
+void Image::discard(Blocks& blocks) {
+  for (std::int64_t i = 0; i < std::ssize(extents); ++i) {
+    blocks.give_back(std::move(extents[i]), std::min(kExtentBytes, size - i * kExtentBytes));
+  }
+  *this = {};
+}
+
+Draft::Draft(std::int64_t size, const Image* base)
+    : base_(base), fresh_{size, std::vector<Block>((size + kExtentBytes - 1) / kExtentBytes)} {
+  invariant(base == nullptr || base->size == size, "a draft has the size of its base");
+}
+
+std::int64_t Draft::extent_end(std::int64_t offset) const {
+  return std::min((offset / kExtentBytes + 1) * kExtentBytes, size());
+}
+
+// Gives the last fresh extent its unchanged bytes, as far as `offset`.
+void Draft::fill_to(std::int64_t offset) {
+  while (filled_ && *filled_ < offset) {
+    const std::int64_t start = *filled_;
+    const std::int64_t end = std::min({offset, size(), (start / kPieceBytes + 1) * kPieceBytes});
+    std::memcpy(fresh_.extents[start / kExtentBytes].get() + start % kExtentBytes, before(start),
+                end - start);
+    filled_ = end == extent_end(start) ? std::nullopt : std::optional(end);
+  }
+}
+
+bool Draft::add(const Changes& changes, Blocks& blocks, Effort& allowance) {
+  const std::int64_t offset = changes.offset();
+  invariant(offset >= reached_ && offset < size(), "a draft takes its pieces in order");
+  reached_ = std::min(offset + kPieceBytes, size());
+  if (changes.patches() == 0) return true;
+  allowance -= effort_of(changes);
+  const std::int64_t index = offset / kExtentBytes;
+  Block& extent = fresh_.extents[index];
+  if (!extent) {
+    const std::int64_t start = index * kExtentBytes;
+    const bool dense = offset == start && std::cmp_greater(2 * changes.bytes(), reached_ - offset);
+    if (!dense && base_ != nullptr && base_->extents[index]) return log(changes, blocks, allowance);
+    fill_to(start);
+    extent = blocks.take(extent_end(start) - start, allowance);
+    if (!extent) return false;
+    filled_ = start;
+  }
+  changes.for_each([&](std::int64_t at, Bytes bytes) {
+    fill_to(at);
+    copy_block(extent.get() + at % kExtentBytes, bytes.data(), std::ssize(bytes));
+    const std::int64_t end = at + std::ssize(bytes);
+    filled_ = end == extent_end(at) ? std::nullopt : std::optional(end);
+  });
+  return true;
+}
+
+bool Draft::log(const Changes& changes, Blocks& blocks, Effort& allowance) {
+  const auto bytes = static_cast<std::int64_t>(changes.packed_bytes());
+  if (log_.empty() || log_.back().used + bytes > log_.back().size) {
+    // The pages grow, so that a few changes take little memory.
+    const std::int64_t last = log_.empty() ? 0 : log_.back().size;
+    const std::int64_t size = std::min(std::max(4 * last, 4 * bytes), kExtentBytes);
+    Block block = blocks.take(size, allowance);
+    if (!block) return false;
+    log_.push_back({std::move(block), size});
+  }
+  changes.pack(log_.back().block.get() + log_.back().used);
+  log_.back().used += bytes;
+  return true;
+}
+
+void Draft::finish() {
+  fill_to(size());
+  reached_ = size();
+}
+
+bool Draft::merge(Image& image, Blocks& blocks, Effort& allowance) {
+  while (!log_.empty()) {
+    if (allowance <= 0) return false;
+    Page& page = log_.back();
+    Bytes rest(page.block.get() + merged_, page.used - merged_);
+    const auto changes = Changes::unpack(rest, size());
+    invariant(changes.has_value(), "a draft logs only sound changes");
+    std::byte* extent = image.extents[changes->offset() / kExtentBytes].get();
+    changes->for_each([&](std::int64_t at, Bytes bytes) {
+      copy_block(extent + at % kExtentBytes, bytes.data(), std::ssize(bytes));
+    });
+    allowance -= effort_of(*changes);
+    merged_ = rest.empty() ? 0 : page.used - std::ssize(rest);
+    if (!rest.empty()) continue;
+    blocks.give_back(std::move(page.block), page.size);
+    log_.pop_back();
+  }
+  for (std::size_t i = 0; base_ != nullptr && i < image.extents.size(); ++i) {
+    if (!fresh_.extents[i]) fresh_.extents[i] = std::move(image.extents[i]);
+  }
+  image.discard(blocks);
+  image = std::exchange(fresh_, {});
+  return true;
+}
+
+void Draft::discard(Blocks& blocks) {
+  fresh_.discard(blocks);
+  for (Page& page : std::exchange(log_, {})) blocks.give_back(std::move(page.block), page.size);
+}
+
+}  // namespace tidelock::protocol::checkpoint

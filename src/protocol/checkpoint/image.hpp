@@ -1,0 +1,66 @@
+// A copy of one segment, and the draft of the next, which leaves it untouched until it is settled.
+#pragma once
+
+#include "protocol/checkpoint/blocks.hpp"
+#include "protocol/checkpoint/changes.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+struct Image {
+  std::int64_t size = 0;
+  std::vector<Block> extents;  // null for one that has only ever been zeros
+
+  // From `offset` to the end of its piece.
+  const std::byte* at(std::int64_t offset) const {
+    const auto index = static_cast<std::size_t>(offset / kExtentBytes);
+    return index < extents.size() && extents[index] ? extents[index].get() + offset % kExtentBytes
+                                                    : zeros();
+  }
+  void discard(Blocks& blocks);
+};
+
+// An extent that seems to have changed throughout is written afresh, and later takes the old one's
+// place. Other changes are logged, and later applied. So a draft costs about what has changed.
+class Draft {
+ public:
+  // `base` is null to start from zeros. Otherwise it must stay as it is until merge().
+  Draft(std::int64_t size, const Image* base);
+
+  std::int64_t size() const { return fresh_.size; }
+  const std::byte* before(std::int64_t offset) const {
+    return base_ == nullptr ? zeros() : base_->at(offset);
+  }
+  bool has_base() const { return base_ != nullptr; }
+  // The first byte that it may yet take changes for.
+  std::int64_t reached() const { return reached_; }
+
+  // Takes a piece at or after reached(). Returns false if memory is short.
+  bool add(const Changes& changes, Blocks& blocks, Effort& allowance);
+  void finish();
+
+  // Makes `image`, which is the base if there is one, the finished copy. Returns whether it has.
+  bool merge(Image& image, Blocks& blocks, Effort& allowance);
+  void discard(Blocks& blocks);
+
+ private:
+  struct Page {
+    Block block;
+    std::int64_t size = 0;
+    std::int64_t used = 0;
+  };
+
+  std::int64_t extent_end(std::int64_t offset) const;
+  void fill_to(std::int64_t offset);
+  bool log(const Changes& changes, Blocks& blocks, Effort& allowance);
+
+  const Image* base_;
+  Image fresh_;
+  std::int64_t reached_ = 0;
+  std::optional<std::int64_t> filled_;  // how far the last fresh extent is written, unless wholly
+  std::vector<Page> log_;
+  std::int64_t merged_ = 0;  // bytes, of the log's last page
+};
+
+Effort effort_of(const Changes& changes);
+
+}  // namespace tidelock::protocol::checkpoint

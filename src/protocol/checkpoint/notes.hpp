@@ -1,0 +1,149 @@
+// What vaults say to each other. Each record is an Envelope, and then the note that it names.
+#pragma once
+
+#include "wire/checkpoint.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+using Name = wire::CheckpointName;
+using Outcome = wire::CheckpointOutcome;
+using Task = wire::CheckpointTask;
+using CallId = ContextId;
+// Names one round of a registrar's orders, and the copies that it makes. Never 0, and never reused.
+using Serial = std::uint64_t;
+
+inline constexpr std::int64_t kLargestSegment = std::int64_t{1} << 42;
+
+constexpr bool is_size(std::int64_t bytes) { return bytes >= 0 && bytes <= kLargestSegment; }
+
+enum class Topic : std::uint32_t {
+  kJoin,
+  kLeave,
+  kResult,
+  kOrder,
+  kAnswer,
+  kHolding,
+  kReplica,
+  kReplicated,
+  kPull,
+  kCredit,
+  kPiece,
+  kLast,
+};
+
+struct Envelope {
+  static constexpr wire::Kind kKind = wire::Kind::kVault;
+  Topic topic{};
+  // How many of the name's line of registrars the sender knows to have failed. So nobody acts on a
+  // registrar's word after hearing from its successor, or from anybody who has.
+  std::uint32_t term = 0;
+  Name name;
+};
+
+// From a member of a call to the registrar, and again to each successor.
+struct Join {
+  static constexpr Topic kTopic = Topic::kJoin;
+  CallId call = 0;
+  Task task{};
+  std::uint32_t member = 0;
+  std::uint32_t members = 0;
+  std::int64_t size = 0;
+  std::int64_t step = 0;
+  Outcome outcome{};  // a veto, or what an earlier registrar said
+  std::uint32_t unused = 0;
+};
+
+struct Leave {
+  static constexpr Topic kTopic = Topic::kLeave;
+  CallId call = 0;
+};
+
+struct Result {
+  static constexpr Topic kTopic = Topic::kResult;
+  wire::CheckpointResult result;
+};
+
+// From the registrar, about one segment. Each gets one Answer.
+struct Order {
+  static constexpr Topic kTopic = Topic::kOrder;
+  enum class Verb : std::uint32_t {
+    kBegin,     // a copy of the member's own window, which is filled as its partner pulls
+    kComplete,  // that copy, for want of a partner
+    kCopy,      // from `source`
+    kSettle,    // on the copy `keep`, and free any other
+    kFetch,     // into the member's window, from `source`
+  };
+  Verb verb{};
+  std::uint32_t segment = 0;
+  Serial serial = 0;
+  Serial keep = 0;  // the copy that the directory lists at this vault, if any
+  CallId call = 0;  // none when copying again
+  std::int64_t size = 0;
+  Serial source_copy = 0;
+  Rank source = 0;
+  std::uint32_t changes_only = 0;  // since `keep`
+};
+
+struct Answer {
+  static constexpr Topic kTopic = Topic::kAnswer;
+  Serial serial = 0;
+  std::uint32_t segment = 0;
+  Outcome outcome{};
+  std::uint64_t source_failed = 0;  // its machine
+};
+
+// Tells a new registrar of a copy, which it may not know of and would then never free.
+struct Holding {
+  static constexpr Topic kTopic = Topic::kHolding;
+  std::uint32_t segment = 0;
+  std::uint32_t settled = 0;
+};
+
+// A directory for a successor, followed by some of its Segments.
+struct Replica {
+  static constexpr Topic kTopic = Topic::kReplica;
+  Serial serial = 0;
+  std::int64_t step = 0;
+  std::int64_t age = 0;
+  std::uint64_t lost = 0;
+  std::uint32_t first = 0;
+  std::uint32_t segments = 0;  // in all
+};
+
+struct Replicated {
+  static constexpr Topic kTopic = Topic::kReplicated;
+  Serial serial = 0;
+};
+
+// Starts a transfer, which the serial and segment of the receiver's order name.
+struct Pull {
+  static constexpr Topic kTopic = Topic::kPull;
+  enum class Shape : std::uint32_t { kChanges, kAllButZeros, kAll };
+  Serial serial = 0;
+  std::uint32_t segment = 0;
+  Shape shape{};
+  Serial copy = 0;
+};
+
+struct Credit {
+  static constexpr Topic kTopic = Topic::kCredit;
+  Serial serial = 0;
+  std::uint32_t segment = 0;
+  std::uint32_t bytes = 0;  // none ends the transfer
+};
+
+// Followed by packed Changes.
+struct Piece {
+  static constexpr Topic kTopic = Topic::kPiece;
+  Serial serial = 0;
+  std::uint64_t segment = 0;
+};
+
+struct Last {
+  static constexpr Topic kTopic = Topic::kLast;
+  Serial serial = 0;
+  std::uint32_t segment = 0;
+  Outcome outcome{};
+};
+
+}  // namespace tidelock::protocol::checkpoint

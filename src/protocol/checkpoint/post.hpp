@@ -1,0 +1,57 @@
+// One vault's view of the others: which of their machines are left, and how to reach them.
+#pragma once
+
+#include <map>
+
+#include "protocol/checkpoint/host.hpp"
+#include "protocol/checkpoint/layout.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+class Post {
+ public:
+  Post(Rank vault, const Layout& its_layout, Host& its_host, const Time& its_now)
+      : self(vault), layout(its_layout), host(its_host), now(its_now) {}
+
+  void machine_changed(MachineId machine, MachineState state);
+  // For what another vault knew first. Failure is final and never mistaken, so hearsay will do.
+  void hear_failed(Rank vault) {
+    machine_changed(layout.machine_of(vault), MachineState::kCrashed);
+  }
+  void hear_term(const Name& name, std::uint32_t term);
+  // Whether a machine has failed since news was last taken.
+  bool has_news() const { return news_; }
+  bool take_news() { return std::exchange(news_, false); }
+
+  bool failed(Rank vault) const { return is_final(state_of(vault)); }
+  std::uint32_t term(const Name& name) const;
+  Rank registrar(const Name& name) const { return layout.registrar(name, term(name)); }
+  // The next in line after the registrar.
+  std::vector<Rank> successors(const Name& name) const;
+  // A vault for a second copy, if there is another machine.
+  std::optional<Rank> partner(const Name& name, Rank first, std::uint64_t draw) const;
+
+  Serial next_serial(const Name& name) { return Serial{term(name)} << 44 | ++serials_; }
+
+  // Returns the space for `tail_bytes` more.
+  template <wire::Plain Note>
+  std::byte* send(Rank to, const Name& name, const Note& note, std::size_t tail_bytes = 0) {
+    const Envelope envelope{Note::kTopic, term(name), name};
+    std::byte* place = host.send(wire::header_for<Envelope>(self, to, sizeof note + tail_bytes));
+    return wire::put(wire::put(place, envelope), note);
+  }
+
+  const Rank self;
+  const Layout& layout;
+  Host& host;
+  const Time& now;
+
+ private:
+  MachineState state_of(Rank vault) const;
+
+  std::map<MachineId, MachineState> not_live_;
+  bool news_ = false;
+  Serial serials_ = 0;
+};
+
+}  // namespace tidelock::protocol::checkpoint

@@ -1,0 +1,167 @@
+#include "protocol/checkpoint/registrar.hpp"
+
+namespace tidelock::protocol::checkpoint {
+namespace {
+
+constexpr std::size_t kSegmentsPerRecord = 1024;
+static_assert(kSegmentsPerRecord * sizeof(Segment) < wire::kMaxBodyBytes - 1024);
+
+}  // namespace
+
+Registrar::Registrar(Post& post, const Name& name) : post_(post), name_(name) {
+  if (post_.registrar(name_) == post_.self) take_over();
+}
+
+// The last registrar may have sent a later directory to some successors, and told only some
+// holders.
+void Registrar::take_over() {
+  leading_ = true;
+  incoming_.clear();
+  successors_ = post_.successors(name_);
+  if (post_.term(name_) > 0) replicate();
+  unsettle_all();
+  review_at_ = post_.now;
+}
+
+void Registrar::receive(Rank from, const Join& join) {
+  if (!leading_ || join.call == 0 || join.member >= join.members) return;
+  Call& call =
+      calls_.try_emplace(join.call, Call{join.task, join.members, join.step}).first->second;
+  if (join.members != call.size ||
+      !call.members.try_emplace(join.member, Member{from, join.size}).second) {
+    return;
+  }
+  call.present.insert(from);
+  if (call.outcome != Outcome::kNone) {
+    post_.send(from, name_, Result{{join.call, call.step, call.outcome}});
+  } else if (join.outcome != Outcome::kNone) {
+    call.step = join.step;
+    conclude(join.call, join.outcome);
+  } else if (call.members.size() == call.size) {
+    queue_.push_back(join.call);
+  }
+}
+
+void Registrar::receive(Rank from, const Leave& leave) { depart(leave.call, from); }
+
+// A member that goes ends the call, unless the directory has been replaced by then.
+void Registrar::depart(CallId id, Rank vault) {
+  const auto found = calls_.find(id);
+  if (found == calls_.end() || found->second.present.erase(vault) == 0) return;
+  const bool committed =
+      id == serving_ && (phase_ == Phase::kCommitting || phase_ == Phase::kDropping);
+  if (!committed) conclude(id, Outcome::kAbandoned);
+  if (found->second.present.empty()) calls_.erase(found);
+}
+
+void Registrar::conclude(CallId id, Outcome outcome) {
+  if (id == serving_) {
+    serving_ = 0;
+    phase_ = Phase::kIdle;
+    awaited_.clear();
+    next_ = {};
+  }
+  const auto found = calls_.find(id);
+  if (found == calls_.end() || found->second.outcome != Outcome::kNone) return;
+  Call& call = found->second;
+  call.outcome = outcome;
+  for (const Rank vault : call.present) post_.send(vault, name_, Result{{id, call.step, outcome}});
+}
+
+void Registrar::receive(Rank from, const Answer& answer) {
+  if (answer.serial != round_) return;
+  const auto given = awaited_.extract({from, answer.segment});
+  if (given && answer.outcome != Outcome::kDone) note_failure(from, given.mapped(), answer);
+}
+
+void Registrar::receive(Rank from, const Holding& holding) {
+  if (!leading_) return;
+  unsettled_.emplace(from, holding.segment);
+  if (holding.settled == 0 || !directory_.blank() || phase_ != Phase::kIdle) return;
+  // Every vault that had the directory has failed.
+  commit({.step = -1, .saved_at = post_.now, .lost = true});
+  announce(0);
+}
+
+void Registrar::machines_failed() {
+  if (!leading_) {
+    if (post_.registrar(name_) == post_.self) take_over();
+    return;
+  }
+  std::vector<std::pair<CallId, Rank>> gone;
+  for (const auto& [id, call] : calls_) {
+    for (const Rank vault : call.present) {
+      if (post_.failed(vault)) gone.emplace_back(id, vault);
+    }
+  }
+  for (const auto& [id, vault] : gone) depart(id, vault);
+  std::erase_if(awaited_, [&](const auto& each) { return post_.failed(each.first.first); });
+  if (std::exchange(successors_, post_.successors(name_)) != successors_) replicate();
+  review_at_ = post_.now;
+  announce(directory_.surviving(post_));
+}
+
+void Registrar::commit(Directory directory) {
+  unsettle_all();
+  directory_ = std::move(directory);
+  replicate();
+}
+
+void Registrar::replicate() {
+  replica_ = post_.next_serial(name_);
+  behind_ = {successors_.begin(), successors_.end()};
+  const std::span<const Segment> all = directory_.segments;
+  for (const Rank vault : successors_) {
+    std::size_t first = 0;
+    do {
+      const auto part = all.subspan(first, std::min(all.size() - first, kSegmentsPerRecord));
+      const Replica note{replica_,
+                         directory_.step,
+                         (post_.now - directory_.saved_at).count(),
+                         directory_.lost,
+                         static_cast<std::uint32_t>(first),
+                         static_cast<std::uint32_t>(all.size())};
+      std::ranges::copy(std::as_bytes(part), post_.send(vault, name_, note, part.size_bytes()));
+      first += part.size();
+    } while (first < all.size());
+  }
+}
+
+void Registrar::receive(Rank from, const Replica& replica, Bytes segments) {
+  if (leading_) return;
+  if (replica.first == 0) incoming_.clear();
+  while (const auto segment = wire::take<Segment>(segments)) {
+    const auto is_vault = [&](const Copy& copy) { return copy.vault < post_.layout.vaults(); };
+    if (std::ranges::all_of(segment->copies, is_vault)) incoming_.push_back(*segment);
+  }
+  if (incoming_.size() != replica.segments) return;
+  directory_ = {std::exchange(incoming_, {}), replica.step,
+                post_.now - std::clamp<Time>(Time(replica.age), 0s, Time::max() / 2),
+                replica.lost != 0};
+  announced_ = directory_.lost ? 0 : 2;
+  post_.send(from, name_, Replicated{replica.serial});
+}
+
+void Registrar::receive(Rank from, const Replicated& replicated) {
+  if (replicated.serial == replica_) behind_.erase(from);
+}
+
+bool Registrar::unneeded() const {
+  return directory_.blank() && incoming_.empty() && calls_.empty() && phase_ == Phase::kIdle &&
+         behind_.empty() && awaited_.empty() && unsettled_.empty();
+}
+
+void Registrar::announce(int copies) {
+  if (directory_.blank() || std::exchange(announced_, copies) == copies) return;
+  post_.host.checkpoint_event({std::string(name_.text()), directory_.step, copies});
+}
+
+void Registrar::describe(Snapshot& snapshot) const {
+  if (!leading_ || directory_.blank()) return;
+  CheckpointSnapshot& entry = snapshot.checkpoints.emplace_back(
+      CheckpointSnapshot{std::string(name_.text()), directory_.step, directory_.surviving(post_),
+                         post_.now - directory_.saved_at, directory_.segments.size()});
+  for (const Segment& segment : directory_.segments) entry.bytes += segment.size;
+}
+
+}  // namespace tidelock::protocol::checkpoint

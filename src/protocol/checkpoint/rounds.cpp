@@ -1,0 +1,242 @@
+// The rounds of orders by which a registrar saves, restores, drops and copies again. A round ends
+// when each order is answered or its vault has failed. The next then orders whatever is still
+// lacking.
+#include "protocol/checkpoint/registrar.hpp"
+
+#include "protocol/timing.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+using Verb = Order::Verb;
+
+void Registrar::advance() {
+  while (leading_ && awaited_.empty() && behind_.empty()) {
+    switch (phase_) {
+      case Phase::kIdle:
+        if (!start_something()) return;
+        break;
+      case Phase::kSaving:
+        continue_save();
+        break;
+      case Phase::kFetching:
+        continue_restore();
+        break;
+      case Phase::kRepairing:
+        commit(std::exchange(next_, {}));
+        phase_ = Phase::kIdle;
+        break;
+      case Phase::kCommitting:
+        conclude(serving_, Outcome::kDone);
+        break;
+      case Phase::kDropping:
+        unsettled_.empty() ? conclude(serving_, Outcome::kDone) : settle(Phase::kDropping);
+        break;
+    }
+  }
+}
+
+bool Registrar::start_something() {
+  if (!unsettled_.empty()) {
+    settle(Phase::kIdle);
+    return true;
+  }
+  if (review_at_ && *review_at_ <= post_.now && review()) return true;
+  for (; !queue_.empty() && serving_ == 0; queue_.pop_front()) {
+    const auto found = calls_.find(queue_.front());
+    if (found != calls_.end() && found->second.outcome == Outcome::kNone) serving_ = found->first;
+  }
+  if (serving_ == 0) return false;
+  const Call& call = calls_.at(serving_);
+  if (call.task == Task::kSave) {
+    start_save(call);
+  } else if (call.task == Task::kRestore) {
+    start_restore(call);
+  } else {
+    if (!directory_.blank()) commit({});
+    phase_ = Phase::kDropping;
+  }
+  return true;
+}
+
+// Returns whether it has started on something.
+bool Registrar::review() {
+  review_at_.reset();
+  if (directory_.segments.empty()) return false;
+  const int copies = directory_.surviving(post_);
+  announce(copies);
+  if (copies == 0) commit({.step = directory_.step, .saved_at = directory_.saved_at, .lost = true});
+  return copies == 0 || (copies == 1 && start_repair());
+}
+
+void Registrar::start_round(Phase phase) {
+  phase_ = phase;
+  round_ = post_.next_serial(name_);
+}
+
+void Registrar::order(Rank vault, Order order) {
+  if (post_.failed(vault)) return;
+  order.serial = round_;
+  order.call = serving_;
+  order.keep = listed(vault, order.segment);
+  if (order.verb == Verb::kBegin || order.verb == Verb::kCopy) {
+    unsettled_.emplace(vault, order.segment);
+  }
+  awaited_.emplace(Holder{vault, order.segment}, order);
+  post_.send(vault, name_, order);
+}
+
+Serial Registrar::listed(Rank vault, std::uint32_t segment) {
+  const Copy* copy =
+      segment < directory_.segments.size() ? directory_.segments[segment].copy_at(vault) : nullptr;
+  return copy == nullptr ? 0 : copy->serial;
+}
+
+void Registrar::unsettle_all() {
+  for (std::uint32_t i = 0; i < directory_.segments.size(); ++i) {
+    for (const Copy& copy : directory_.segments[i].copies) {
+      if (copy.survives(post_)) unsettled_.emplace(copy.vault, i);
+    }
+  }
+}
+
+void Registrar::settle(Phase phase) {
+  start_round(phase);
+  for (const auto& [vault, segment] : std::exchange(unsettled_, {})) {
+    order(vault, {.verb = Verb::kSettle, .segment = segment});
+  }
+}
+
+void Registrar::start_save(const Call& call) {
+  start_round(Phase::kSaving);
+  next_ = {.step = call.step};
+  done_.assign(call.size, false);
+  for (const auto& [i, member] : call.members) {
+    next_.segments.push_back({member.size, {Copy{round_, member.vault}}});
+    const bool has_base =
+        listed(member.vault, i) != 0 && directory_.segments[i].size == member.size;
+    order(member.vault,
+          {.verb = Verb::kBegin, .segment = i, .size = member.size, .changes_only = has_base});
+  }
+}
+
+void Registrar::continue_save() {
+  start_round(Phase::kSaving);
+  for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
+    auto& [size, copies] = next_.segments[i];
+    if (copies[1].survives(post_) || done_[i]) continue;
+    const Rank member = copies[0].vault;
+    // If the last checkpoint has a copy here, the holder of its other copy needs only the changes.
+    if (listed(member, i) != 0 && directory_.segments[i].size == size) {
+      const auto& last = directory_.segments[i].copies;
+      const Copy& other = last[last[0].serial != 0 && last[0].vault == member ? 1 : 0];
+      if (other.survives(post_)) {
+        order_copy(i, other.vault, true);
+        continue;
+      }
+    }
+    if (const auto partner = post_.partner(name_, member, i)) {
+      order_copy(i, *partner, false);
+    } else {
+      done_[i] = true;
+      copies[1] = {};
+      order(member, {.verb = Verb::kComplete, .segment = i, .source_copy = copies[0].serial});
+    }
+  }
+  if (!awaited_.empty()) return;
+  next_.saved_at = post_.now;
+  commit(std::exchange(next_, {}));
+  announced_ = directory_.surviving(post_);
+  phase_ = Phase::kCommitting;
+}
+
+void Registrar::order_copy(std::uint32_t segment, Rank partner, bool changes_only) {
+  auto& [size, copies] = next_.segments[segment];
+  copies[1] = {round_, partner};
+  order(partner, {.verb = Verb::kCopy,
+                  .segment = segment,
+                  .size = size,
+                  .source_copy = copies[0].serial,
+                  .source = copies[0].vault,
+                  .changes_only = changes_only});
+}
+
+bool Registrar::start_repair() {
+  start_round(Phase::kRepairing);
+  next_ = directory_;
+  for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
+    Segment& segment = next_.segments[i];
+    if (segment.surviving(post_) == 2) continue;
+    if (!segment.copies[0].survives(post_)) segment.copies = {segment.copies[1], Copy{}};
+    // With the round in the draw, one that had no memory is passed over in the end.
+    const auto partner = post_.partner(name_, segment.copies[0].vault, i + round_);
+    if (partner) order_copy(i, *partner, false);
+  }
+  if (awaited_.empty()) {
+    phase_ = Phase::kIdle;
+    next_ = {};
+    return false;
+  }
+  review_at_ = post_.now;
+  return true;
+}
+
+// No byte moves until every holder has shown that it is still there, or is known to have failed.
+void Registrar::start_restore(const Call& call) {
+  const std::vector<Segment>& segments = directory_.segments;
+  if (segments.empty()) return conclude(serving_, Outcome::kMissing);
+  const auto fits = [&](const auto& each) { return segments[each.first].size == each.second.size; };
+  if (call.size != segments.size() || !std::ranges::all_of(call.members, fits)) {
+    return conclude(serving_, Outcome::kWrongSize);
+  }
+  done_.assign(call.size, false);
+  unsettle_all();
+  settle(Phase::kFetching);
+}
+
+void Registrar::continue_restore() {
+  Call& call = calls_.at(serving_);
+  const bool fetched = std::ranges::count(done_, false) == 0;
+  if (fetched) call.step = directory_.step;
+  if (fetched || directory_.surviving(post_) == 0) {
+    return conclude(serving_, fetched ? Outcome::kDone : Outcome::kMissing);
+  }
+  start_round(Phase::kFetching);
+  for (const auto& [i, member] : call.members) {
+    if (done_[i]) continue;
+    done_[i] = true;
+    const auto& [first, second] = directory_.segments[i].copies;
+    const bool nearer =
+        post_.layout.machine_of(second.vault) == post_.layout.machine_of(member.vault);
+    const Copy& copy =
+        !first.survives(post_) || (nearer && second.survives(post_)) ? second : first;
+    order(member.vault, {.verb = Verb::kFetch,
+                         .segment = i,
+                         .size = member.size,
+                         .source_copy = copy.serial,
+                         .source = copy.vault});
+  }
+}
+
+void Registrar::note_failure(Rank vault, const Order& order, const Answer& answer) {
+  if (answer.source_failed != 0) post_.hear_failed(order.source);
+  const auto strike = [&](Rank holder, Directory& directory) {
+    if (order.segment >= directory.segments.size()) return;
+    if (Copy* copy = directory.segments[order.segment].copy_at(holder)) *copy = {};
+    review_at_ = std::max(review_at_.value_or(post_.now), post_.now);
+  };
+  const bool source_lacks_it = answer.outcome == Outcome::kMissing;
+  if (order.verb == Verb::kSettle) {
+    strike(vault, directory_);
+  } else if (phase_ == Phase::kRepairing) {
+    strike(vault, next_);
+    if (source_lacks_it) strike(order.source, next_);
+    if (!source_lacks_it) review_at_ = post_.now + timing::kCopyAgainAfter;
+  } else if (phase_ == Phase::kFetching && source_lacks_it) {
+    strike(order.source, directory_);
+    done_[order.segment] = false;
+  } else {
+    conclude(serving_, source_lacks_it ? Outcome::kAbandoned : answer.outcome);
+  }
+}
+
+}  // namespace tidelock::protocol::checkpoint

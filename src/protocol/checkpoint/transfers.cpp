@@ -1,0 +1,190 @@
+// How segments move: from a window or a copy, to another vault's draft or to its window.
+#include "protocol/checkpoint/store.hpp"
+
+namespace tidelock::protocol::checkpoint {
+namespace {
+
+using Shape = Pull::Shape;
+using Verb = Order::Verb;
+
+constexpr Effort kPerPieceCompared = 6000;
+
+bool write(Memory& memory, std::int64_t offset, Bytes bytes) {
+  if (memory.base() != nullptr) {
+    std::ranges::copy(bytes, memory.base() + offset);
+    return true;
+  }
+  const Run run{offset, std::ssize(bytes)};
+  return memory.write({&run, 1}, bytes.data()) == Memory::Result::kDone;
+}
+
+// Null if the bytes cannot be had.
+const std::byte* read(Memory& memory, const Run& run, Buffer& spare) {
+  if (memory.base() != nullptr) return memory.base() + run.offset;
+  spare.resize(kPieceBytes);
+  return memory.read({&run, 1}, spare.data()) == Memory::Result::kDone ? spare.data() : nullptr;
+}
+
+}  // namespace
+
+void Store::start_inflow(const Duty& duty) {
+  const Order& order = duty.order;
+  if (post_.failed(order.source)) return answer(duty, Outcome::kMissing, true);
+  const Shape shape = order.verb == Verb::kFetch ? Shape::kAll
+                      : order.changes_only != 0  ? Shape::kChanges
+                                                 : Shape::kAllButZeros;
+  post_.send(order.source, duty.name, Pull{order.serial, order.segment, shape, order.source_copy});
+  inflows_.push_back(duty);
+}
+
+Store::Inflow Store::find_inflow(Rank from, const Name& name, Serial serial,
+                                 std::uint64_t segment) {
+  return std::ranges::find_if(inflows_, [&](const Duty& each) {
+    return each.order.serial == serial && each.order.segment == segment &&
+           each.order.source == from && each.name == name;
+  });
+}
+
+Draft* Store::draft_for(const Duty& inflow) {
+  Slot* slot = find(inflow.name, inflow.order.segment);
+  return slot != nullptr && slot->drafted == inflow.order.serial ? &*slot->draft : nullptr;
+}
+
+void Store::receive(Rank from, const Name& name, const Piece& piece, Bytes packed) {
+  const auto inflow = find_inflow(from, name, piece.serial, piece.segment);
+  if (inflow == inflows_.end()) return;
+  inflow->uncredited += packed.size();
+  const auto changes = Changes::unpack(packed, inflow->order.size);
+  const Outcome outcome = changes ? take(*inflow, *changes) : Outcome::kFault;
+  if (outcome != Outcome::kNone) return end_inflow(inflow, outcome);
+  if (inflow->uncredited < 2 * kPieceBytes) return;
+  post_.send(from, name,
+             Credit{piece.serial, inflow->order.segment, std::exchange(inflow->uncredited, 0)});
+}
+
+// Returns kNone unless the transfer must end.
+Outcome Store::take(const Duty& inflow, const Changes& changes) {
+  if (inflow.order.verb == Verb::kCopy) {
+    Draft* draft = draft_for(inflow);
+    if (draft == nullptr || changes.offset() < draft->reached()) return Outcome::kAbandoned;
+    Effort unmetered = 0;  // the host bounds how many records a turn takes
+    return draft->add(changes, blocks_, unmetered) ? Outcome::kNone : Outcome::kNoMemory;
+  }
+  Memory* memory = calls_.memory(inflow.order.call, inflow.order.size);
+  if (memory == nullptr) return Outcome::kAbandoned;
+  bool written = true;
+  changes.for_each([&](std::int64_t at, Bytes bytes) { written &= write(*memory, at, bytes); });
+  return written ? Outcome::kNone : Outcome::kFault;
+}
+
+void Store::receive(Rank from, const Name& name, const Last& last) {
+  const auto inflow = find_inflow(from, name, last.serial, last.segment);
+  if (inflow == inflows_.end()) return;
+  Outcome outcome = last.outcome;
+  if (outcome == Outcome::kDone && inflow->order.verb == Verb::kCopy) {
+    if (Draft* draft = draft_for(*inflow)) {
+      draft->finish();
+      find(name, last.segment)->complete = true;
+    } else {
+      outcome = Outcome::kAbandoned;
+    }
+  }
+  answer(*inflow, outcome);
+  inflows_.erase(inflow);
+}
+
+void Store::end_inflow(Inflow inflow, Outcome outcome, bool source_failed) {
+  post_.send(inflow->order.source, inflow->name,
+             Credit{inflow->order.serial, inflow->order.segment, 0});
+  answer(*inflow, outcome, source_failed);
+  inflows_.erase(inflow);
+}
+
+void Store::receive(Rank from, const Name& name, const Pull& pull) {
+  outflows_.push_back({.name = name, .to = from, .pull = pull, .credit = credit_});
+}
+
+void Store::receive(Rank from, const Name& name, const Credit& credit) {
+  const auto outflow = std::ranges::find_if(outflows_, [&](const Outflow& each) {
+    return each.pull.serial == credit.serial && each.pull.segment == credit.segment &&
+           each.to == from && each.name == name;
+  });
+  if (outflow == outflows_.end()) return;
+  outflow->credit += credit.bytes;
+  if (credit.bytes == 0) outflows_.erase(outflow);
+}
+
+// Each transfer that has had a share goes to the back.
+void Store::send_pieces(Effort& allowance) {
+  for (std::size_t left = outflows_.size(); left > 0 && allowance > 0; --left) {
+    Outflow& outflow = outflows_.front();
+    Outcome outcome = Outcome::kNone;
+    while (outcome == Outcome::kNone && outflow.credit > 0 && allowance > 0) {
+      outcome = send_piece(outflow, allowance);
+    }
+    if (outcome == Outcome::kNone) {
+      outflows_.splice(outflows_.end(), outflows_, outflows_.begin());
+      continue;
+    }
+    if (outflow.duty) {
+      answer(*outflow.duty, outcome);
+    } else {
+      post_.send(outflow.to, outflow.name,
+                 Last{outflow.pull.serial, outflow.pull.segment, outcome});
+    }
+    outflows_.pop_front();
+  }
+}
+
+// Returns kNone unless the transfer is over. One pass over a window fills both of its copies.
+Outcome Store::send_piece(Outflow& outflow, Effort& allowance) {
+  const Pull& pull = outflow.pull;
+  Slot* slot = find(outflow.name, pull.segment);
+  if (slot == nullptr || pull.copy == 0) return Outcome::kMissing;
+  Draft* own = slot->drafted == pull.copy ? &*slot->draft : nullptr;
+  Memory* memory = own ? calls_.memory(slot->call, own->size()) : nullptr;
+  if (own != nullptr && memory == nullptr) return Outcome::kAbandoned;
+  if (own == nullptr && (slot->settled != pull.copy || slot->merging)) return Outcome::kMissing;
+  if (pull.shape == Shape::kChanges && (own == nullptr || !own->has_base()))
+    return Outcome::kMissing;
+
+  const std::int64_t offset = outflow.next;
+  const std::int64_t length =
+      std::min(kPieceBytes, (own ? own->size() : slot->image.size) - offset);
+  if (length == 0) {
+    if (own != nullptr) own->finish();
+    slot->complete |= own != nullptr;
+    return Outcome::kDone;
+  }
+  const std::byte* now = own ? read(*memory, {offset, length}, piece_) : slot->image.at(offset);
+  if (now == nullptr) return Outcome::kFault;
+  outflow.next += length;
+
+  const std::byte* compared = nullptr;
+  const auto changes_since = [&](const std::byte* before) {
+    if (std::exchange(compared, before) != before) {
+      compare(Bytes(now, length), before, patches_);
+      allowance -= kPerPieceCompared;
+    }
+    return Changes(offset, patches_, now);
+  };
+  if (own != nullptr && own->reached() == offset &&
+      !own->add(changes_since(own->before(offset)), blocks_, allowance)) {
+    return Outcome::kNoMemory;
+  }
+  if (outflow.duty) return Outcome::kNone;
+
+  const Patch all{0, static_cast<std::uint32_t>(length)};
+  const Changes changes =
+      pull.shape == Shape::kAll
+          ? Changes(offset, {&all, 1}, now)
+          : changes_since(pull.shape == Shape::kChanges ? slot->image.at(offset) : zeros());
+  if (changes.patches() == 0) return Outcome::kNone;
+  const std::size_t bytes = changes.packed_bytes();
+  changes.pack(post_.send(outflow.to, outflow.name, Piece{pull.serial, pull.segment}, bytes));
+  outflow.credit -= static_cast<std::int64_t>(bytes);
+  allowance -= effort_of(changes);
+  return Outcome::kNone;
+}
+
+}  // namespace tidelock::protocol::checkpoint

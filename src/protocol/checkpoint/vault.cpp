@@ -1,0 +1,92 @@
+#include "protocol/checkpoint/vault.hpp"
+
+namespace tidelock::protocol::checkpoint {
+namespace {
+
+// Calls `action` with the note and what follows it, if the note is a `Note`.
+template <wire::Plain Note, class Action>
+void on(const Envelope& envelope, Bytes body, Action action) {
+  if (envelope.topic != Note::kTopic) return;
+  if (const auto note = wire::take<Note>(body)) action(*note, body);
+}
+
+}  // namespace
+
+void Vault::begin_call(const wire::CheckpointCall& call, Window window) {
+  if (!expelled()) calls_.begin(call, std::move(window));
+}
+
+void Vault::end_call(CallId id) { calls_.end(id); }
+
+void Vault::rank_ended() { calls_.end_all(); }
+
+void Vault::receive(const wire::Record& record) {
+  const Rank from = record.header.source;
+  Bytes body = record.body;
+  const auto envelope = wire::take<Envelope>(body);
+  if (!envelope || post_.failed(from)) return;
+  post_.hear_term(envelope->name, envelope->term);
+  spread_news();
+  if (!expelled()) dispatch(from, *envelope, body);
+}
+
+void Vault::dispatch(Rank from, const Envelope& envelope, Bytes body) {
+  const Name& name = envelope.name;
+  const auto to_store = [&](const auto& note, Bytes) { store_.receive(from, name, note); };
+  on<Order>(envelope, body, to_store);
+  on<Pull>(envelope, body, to_store);
+  on<Credit>(envelope, body, to_store);
+  on<Last>(envelope, body, to_store);
+  on<Piece>(envelope, body,
+            [&](const Piece& piece, Bytes packed) { store_.receive(from, name, piece, packed); });
+  on<Result>(envelope, body, [&](const Result& result, Bytes) { calls_.receive(result); });
+
+  const auto to_registrar = [&](const auto&... arguments) {
+    const auto registrar = registrars_.try_emplace(name, post_, name).first;
+    registrar->second.receive(from, arguments...);
+    post_.has_news() ? spread_news() : advance(registrar);
+  };
+  const auto without_tail = [&](const auto& note, Bytes) { to_registrar(note); };
+  on<Join>(envelope, body, without_tail);
+  on<Holding>(envelope, body, without_tail);
+  on<Replica>(envelope, body, to_registrar);
+  if (!registrars_.contains(name)) return;
+  on<Leave>(envelope, body, without_tail);
+  on<Answer>(envelope, body, without_tail);
+  on<Replicated>(envelope, body, without_tail);
+}
+
+void Vault::machine_changed(MachineId machine, MachineState state) {
+  post_.machine_changed(machine, state);
+  spread_news();
+}
+
+void Vault::spread_news() {
+  if (!post_.take_news() || expelled()) return;
+  calls_.machines_failed();
+  store_.machines_failed();
+  for (auto& [name, registrar] : registrars_) registrar.machines_failed();
+  review_due_ = true;
+  tick();
+}
+
+void Vault::tick() {
+  if (!std::exchange(review_due_, false) || expelled()) return;
+  for (auto next = registrars_.begin(); next != registrars_.end();) advance(next++);
+}
+
+void Vault::advance(Registrars::iterator registrar) {
+  registrar->second.advance();
+  review_due_ |= registrar->second.has_review_due();
+  if (registrar->second.unneeded()) registrars_.erase(registrar);
+}
+
+void Vault::work(Effort allowance) {
+  if (!expelled()) store_.work(allowance);
+}
+
+void Vault::describe(Snapshot& snapshot) const {
+  for (const auto& [name, registrar] : registrars_) registrar.describe(snapshot);
+}
+
+}  // namespace tidelock::protocol::checkpoint

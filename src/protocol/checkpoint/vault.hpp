@@ -1,0 +1,51 @@
+// The part of an engine that keeps checkpoints, with no I/O. There is one beside each rank, which
+// lasts as long as the machine does. Vaults share nothing, so a machine's can all run at once.
+//
+// A vault has three roles. Calls speaks for its own rank, Store holds copies of anybody's segments,
+// and a Registrar keeps the directory of a name.
+#pragma once
+
+#include "protocol/checkpoint/registrar.hpp"
+#include "protocol/checkpoint/store.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+class Vault {
+ public:
+  // `now` is the running time, which the host keeps current.
+  Vault(Rank rank, const Layout& layout, Host& host, const Time& now)
+      : post_(rank, layout, host, now) {}
+
+  // For its own rank. A drop has no window. After either end, no window of the call is touched.
+  void begin_call(const wire::CheckpointCall& call, Window window);
+  void end_call(CallId id);
+  void rank_ended();
+
+  // From another vault, or from itself.
+  void receive(const wire::Record& record);
+  void machine_changed(MachineId machine, MachineState state);
+  bool wants_tick() const { return review_due_ || store_.wants_tick(); }
+  void tick();
+
+  // Only work() compares, sends, merges and frees copies, and about `allowance` of that each time.
+  bool busy() const { return !expelled() && store_.busy(); }
+  void work(Effort allowance = kSlice);
+
+  void describe(Snapshot& snapshot) const;
+
+ private:
+  using Registrars = std::map<Name, Registrar>;
+
+  bool expelled() const { return post_.failed(post_.self); }
+  void dispatch(Rank from, const Envelope& envelope, Bytes body);
+  void spread_news();
+  void advance(Registrars::iterator registrar);
+
+  Post post_;
+  Calls calls_{post_};
+  Store store_{post_, calls_};
+  Registrars registrars_;
+  bool review_due_ = false;  // at one of them
+};
+
+}  // namespace tidelock::protocol::checkpoint

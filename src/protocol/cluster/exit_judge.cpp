@@ -1,0 +1,175 @@
+// Merging the machines' progress, and the rules for a job's exit status.
+#include "protocol/cluster/exit_judge.hpp"
+
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/format.hpp"
+#include "base/tree.hpp"
+
+namespace tidelock::protocol::cluster {
+namespace {
+
+// Lower for the loss that more likely caused the others.
+auto blame_order(Rank rank, std::int32_t status) {
+  return std::tuple(!WIFSIGNALED(status), status == 0, rank, status);
+}
+
+std::string describe_end(std::int32_t status) {
+  if (!WIFSIGNALED(status)) {
+    return formatted("exited with status {} without calling MPI_Finalize", WEXITSTATUS(status));
+  }
+  return formatted("was killed by signal {} ({})", WTERMSIG(status), strsignal(WTERMSIG(status)));
+}
+
+int exit_status_for(std::int32_t status) {
+  return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : std::max(WEXITSTATUS(status), 1);
+}
+
+std::optional<LostMachine> lowest(std::optional<LostMachine> a, std::optional<LostMachine> b) {
+  return a && b ? std::min(a, b) : std::max(a, b);
+}
+
+}  // namespace
+
+ExitJudge::ExitJudge(const Job& job, MachineId self)
+    : job_(job), self_(self), has_ranks_(job.machines.size()) {
+  progress_.finalized = progress_.ended = has_ranks_;
+  for (const MachineId machine : job.machine_of) has_ranks_.set(machine);
+}
+
+bool ExitJudge::merge(const JobProgress& other) {
+  if (other == progress_) return false;
+  const JobProgress before = progress_;
+  progress_.initialized |= other.initialized;
+  progress_.tolerant |= other.tolerant;
+  progress_.window_handler |= other.window_handler;
+  progress_.noticed |= other.noticed;
+  progress_.any_survivor |= other.any_survivor;
+  progress_.finalized |= other.finalized;
+  progress_.ended |= other.ended;
+  progress_.lost_machine = lowest(progress_.lost_machine, other.lost_machine);
+  note_exit(other.exit_machine, other.exit_code);
+  if (other.any_lost) note_rank_end({other.lost_rank, other.lost_status});
+  return progress_ != before;
+}
+
+void ExitJudge::set_local(const LocalProgress& progress) {
+  local_ = progress;
+  progress_.initialized |= progress.initialized;
+  progress_.tolerant |= progress.tolerant;
+  progress_.window_handler |= progress.window_handler;
+  progress_.noticed |= progress.noticed;
+  progress_.any_survivor |= progress.any_survivor;
+  if (progress.all_finalized) progress_.finalized.set(self_);
+  note_exit(self_, progress.exit_code);
+}
+
+void ExitJudge::note_exit(MachineId machine, std::int32_t code) {
+  if (code == 0 || (progress_.exit_code != 0 && progress_.exit_machine <= machine)) return;
+  progress_.exit_machine = machine;
+  progress_.exit_code = code;
+}
+
+void ExitJudge::note_rank_end(const RankEnd& end) {
+  if (progress_.any_lost && blame_order(progress_.lost_rank, progress_.lost_status) <=
+                                blame_order(end.rank, end.wait_status)) {
+    return;
+  }
+  progress_.any_lost = true;
+  progress_.lost_rank = end.rank;
+  progress_.lost_status = end.wait_status;
+}
+
+// A program that handles losses is excused this one, which no survivor can notice any more.
+void ExitJudge::note_late_end(const RankEnd& end) {
+  if (WIFSIGNALED(end.wait_status) && !progress_.tolerant) note_rank_end(end);
+}
+
+// The loss travels with the end that rests on it. Whoever hears of the one must count the other,
+// even if it has also heard the lost machine finalize.
+void ExitJudge::note_ended(const MachineSet& final, const MachineSet& crashed) {
+  if (!progress_.ended.test_set(self_)) progress_.lost_machine = lost_machine(final, crashed);
+}
+
+bool ExitJudge::is_failure(const RankEnd& end) const {
+  return progress_.initialized || WIFSIGNALED(end.wait_status);
+}
+
+std::optional<MachineId> ExitJudge::parent_if_done(const MachineSet& done,
+                                                   const MachineSet& final) const {
+  if (!done[self_]) return std::nullopt;
+  std::vector<MachineId> tree;
+  for_each_machine(~final, [&](MachineId machine) { tree.push_back(machine); });
+  const std::uint32_t place = std::find(tree.begin(), tree.end(), self_) - tree.begin();
+  if (place == 0) return std::nullopt;
+  // Each level of a subtree is one run of positions.
+  for (std::uint32_t first = place, end = place + 1; first < end;) {
+    const auto is_done = [&](MachineId machine) { return done[machine]; };
+    if (!std::all_of(tree.begin() + first, tree.begin() + end, is_done)) return std::nullopt;
+    first = tree_children(first, tree.size()).first;
+    end = tree_children(end - 1, tree.size()).second;
+  }
+  return tree[tree_parent(place)];
+}
+
+std::optional<LostMachine> ExitJudge::lost_machine(const MachineSet& final,
+                                                   const MachineSet& crashed) const {
+  const auto machine = ((final & has_ranks_) - progress_.finalized).find_first();
+  if (machine == MachineSet::npos) return progress_.lost_machine;
+  return lowest(progress_.lost_machine,
+                LostMachine{static_cast<MachineId>(machine), !crashed[machine]});
+}
+
+std::optional<Verdict> ExitJudge::loss(const MachineSet& final, const MachineSet& crashed) const {
+  if (progress_.any_lost && is_failure({progress_.lost_rank, progress_.lost_status})) {
+    return Verdict{
+        exit_status_for(progress_.lost_status),
+        formatted("rank {} on {} {}", progress_.lost_rank,
+                  name(job_.machine_of[progress_.lost_rank]), describe_end(progress_.lost_status))};
+  }
+  const std::optional<LostMachine> lost = lost_machine(final, crashed);
+  if (!lost) return std::nullopt;
+  const auto [machine, expelled] = *lost;
+  const auto& homes = job_.machine_of;
+  return Verdict{
+      1, formatted("rank {} on {} was lost when that machine {}",
+                   std::find(homes.begin(), homes.end(), machine) - homes.begin(), name(machine),
+                   expelled ? "fell silent and was expelled" : "crashed")};
+}
+
+std::optional<Verdict> ExitJudge::fatal_loss(const MachineSet& final,
+                                             const MachineSet& crashed) const {
+  if (progress_.tolerant) return std::nullopt;
+  std::optional<Verdict> lost = loss(final, crashed);
+  if (lost && progress_.initialized) lost->reason += ", and the program has set no error handler";
+  return lost;
+}
+
+Verdict ExitJudge::verdict(const MachineSet& final, const MachineSet& crashed) const {
+  if (auto fatal = fatal_loss(final, crashed)) return *fatal;
+  if (progress_.exit_code != 0) {
+    return {progress_.exit_code, formatted("a rank on {} exited with status {}",
+                                           name(progress_.exit_machine), progress_.exit_code)};
+  }
+  std::optional<Verdict> lost = loss(final, crashed);
+  if (!lost || (progress_.any_survivor && progress_.noticed)) return {};
+  lost->reason += progress_.any_survivor
+                      ? ", and no survivor noticed: the results may be incomplete"
+                      : ", and no rank survived to finalize";
+  return *lost;
+}
+
+Verdict ExitJudge::cut_off_verdict(const MachineSet& missing) const {
+  return {1, formatted("lost contact with {} of {} machines, {} among them, and no majority is "
+                       "left to expel them",
+                       missing.count(), missing.size(), name(missing.find_first()))};
+}
+
+Verdict ExitJudge::expelled_verdict() const {
+  return {1, formatted("{} was expelled from the job, which could not reach it", name(self_))};
+}
+
+}  // namespace tidelock::protocol::cluster

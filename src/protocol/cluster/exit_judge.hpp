@@ -1,0 +1,52 @@
+// How far the job's ranks have come, and what its exit status should be.
+#pragma once
+
+#include "protocol/cluster/datagram.hpp"
+#include "protocol/cluster/membership.hpp"
+
+namespace tidelock::protocol::cluster {
+
+class ExitJudge {
+ public:
+  ExitJudge(const Job& job, MachineId self);
+
+  const JobProgress& progress() const { return progress_; }
+  const LocalProgress& local() const { return local_; }
+
+  // Returns whether the progress changed.
+  bool merge(const JobProgress& other);
+  void set_local(const LocalProgress& progress);
+  void note_rank_end(const RankEnd& end);
+  void note_late_end(const RankEnd& end);
+  // Only once this machine knows that all have finalized. So whoever can see a connection close
+  // because the job is over already knows that this may happen.
+  void note_ended(const MachineSet& final, const MachineSet& crashed);
+
+  // In a program that never calls MPI_Init, a rank that exits has not failed.
+  bool is_failure(const RankEnd& end) const;
+
+  // This machine's parent in a tree of the machines that are not final, once it and all below it
+  // are in `done`. Gossip would bring the progress to the root too, but not within milliseconds.
+  std::optional<MachineId> parent_if_done(const MachineSet& done, const MachineSet& final) const;
+
+  // The verdict on a program without error handlers, if it has lost a rank or a machine.
+  std::optional<Verdict> fatal_loss(const MachineSet& final, const MachineSet& crashed) const;
+  // The verdict once every machine has ended or is final.
+  Verdict verdict(const MachineSet& final, const MachineSet& crashed) const;
+  Verdict cut_off_verdict(const MachineSet& missing) const;
+  Verdict expelled_verdict() const;
+
+ private:
+  std::optional<LostMachine> lost_machine(const MachineSet& final, const MachineSet& crashed) const;
+  std::optional<Verdict> loss(const MachineSet& final, const MachineSet& crashed) const;
+  void note_exit(MachineId machine, std::int32_t code);
+  const std::string& name(MachineId machine) const { return job_.machines[machine].name; }
+
+  const Job& job_;
+  const MachineId self_;
+  MachineSet has_ranks_;
+  LocalProgress local_;
+  JobProgress progress_;
+};
+
+}  // namespace tidelock::protocol::cluster

@@ -1,0 +1,190 @@
+#include "protocol/cluster/termination.hpp"
+
+namespace tidelock::protocol::cluster {
+
+bool Termination::must_reset_on_leaving(MachineId machine) const {
+  if (machine == self_) return false;
+  return roster_.state(machine) != MachineState::kLive ||
+         (farewell_ && farewell_->may_miss_a_failure(machine));
+}
+
+void Termination::receive(MachineId from, const Datagram& datagram, Time now) {
+  if (is_running()) {
+    if (datagram.progress) progressed_ |= judge_.merge(*datagram.progress);
+    if (datagram.notice) begin_farewell(*datagram.notice, now);
+  }
+  if (farewell_) farewell_->receive(from, datagram, now);
+}
+
+void Termination::machine_changed(MachineId machine) {
+  if (farewell_) farewell_->gone(machine);
+  progressed_ = true;
+}
+
+void Termination::rank_failed(const RankEnd& end) {
+  judge_.note_rank_end(end);
+  progressed_ = true;
+}
+
+// An exit closes connections just as a crash does.
+void Termination::connection_closed(MachineId machine, Time now) {
+  if (farewell_) {
+    farewell_->gone(machine);
+    if (farewell_->may_miss_a_failure(machine)) witnesses_.reset(machine);
+  } else if (all_finalized_) {
+    closes_.emplace_back(machine, now);
+  } else if (is_running() && !is_final(roster_.state(machine))) {
+    gossip_.learn({NewsItem::Kind::kCrashed, machine}, now);
+  }
+}
+
+void Termination::own_rank_failed(const RankEnd& end) {
+  rank_failed(end);
+  unannounced_.push_back(end);
+}
+
+void Termination::set_progress(const LocalProgress& progress) {
+  judge_.set_local(progress);
+  progressed_ = true;
+}
+
+void Termination::abort(const Verdict& verdict, Time now) {
+  if (is_running()) {
+    end_job(verdict, true, now);
+  } else if (!farewell_ && !verdict_) {
+    verdict_ = verdict;
+  }
+}
+
+void Termination::tick(Time now) {
+  if (farewell_ && !verdict_) {
+    for (const MachineId machine : gossip_.overlay().links()) farewell_->include(machine, now);
+    farewell_->tick(now, shared_clock(now));
+    if (farewell_->is_over(now) && now - reminded_at_ >= timing::kVerdictSpread &&
+        majority_may_miss_a_failure(now)) {
+      reminded_at_ = now;  // those that have an abort of their own send no heartbeats to answer
+      for_each_machine(unaware(), [&](MachineId machine) { farewell_->remind(machine); });
+    }
+  }
+  if (!is_running()) return;
+  for (; !closes_.empty() && now - closes_.front().second >= timing::kVerdictWait;
+       closes_.pop_front()) {
+    gossip_.learn({NewsItem::Kind::kCrashed, closes_.front().first}, now);
+  }
+  if (is_running() && loss_clock_ && !all_finalized_) abort_if_intolerant(now);
+}
+
+// Only with word from every reachable machine that was sent after the grace: a handler that was
+// set behind a short cut must count.
+void Termination::abort_if_intolerant(Time now) {
+  if (judge_.progress().tolerant || (!roster_.has_majority() && roster_.cut_off().none())) return;
+  const Time due = *loss_clock_ + timing::kHandlerGrace;
+  bool is_due = shared_clock(now) >= due;
+  for_each_machine(roster_.live().reset(self_), [&](MachineId machine) {
+    is_due &= gossip_.detector().known_until(machine) >= due;
+  });
+  if (!is_due) return;
+  if (const auto verdict = judge_.fatal_loss(roster_.final(), roster_.crashed())) {
+    end_job(*verdict, true, now);
+  }
+}
+
+void Termination::advance(Time now) {
+  if (verdict_) return;
+  if (std::exchange(progressed_, false) && is_running()) follow_progress(now);
+  if (gossip_.is_expelled()) follow_expulsion(now);
+  if (farewell_ && farewell_->is_over(now) && !majority_may_miss_a_failure(now)) {
+    verdict_ = {farewell_->notice().status, farewell_->notice().reason};
+  } else if (exit_ && now >= exit_->at) {
+    verdict_ = exit_->verdict;
+  } else if (farewell_ && farewell_->is_drawn_out(now)) {
+    dismisses_ranks_ = true;
+  }
+}
+
+// They would expel this machine and could then succeed, so it stays for as long as they would wait.
+// Neighbours are a sample of the job, and all of a small one.
+bool Termination::majority_may_miss_a_failure(Time now) const {
+  return 2 * unaware().count() > witnesses_.count() + 1 && now < latest_leave_;
+}
+
+MachineSet Termination::unaware() const {
+  MachineSet found(witnesses_.size());
+  for_each_machine(witnesses_ - roster_.cut_off(), [&](MachineId machine) {
+    found[machine] = farewell_->may_miss_a_failure(machine);
+  });
+  return found;
+}
+
+void Termination::follow_progress(Time now) {
+  std::erase_if(unannounced_, [&](const RankEnd& end) {
+    if (!judge_.is_failure(end)) return false;
+    const auto status = static_cast<std::uint32_t>(end.wait_status);
+    gossip_.learn({NewsItem::Kind::kRankFailed, end.rank, status}, now);
+    return true;
+  });
+  const MachineSet& final = roster_.final();
+  if (!loss_clock_ && judge_.fatal_loss(final, roster_.crashed())) loss_clock_ = shared_clock(now);
+  const JobProgress& progress = judge_.progress();
+  all_finalized_ |= (progress.finalized | final | roster_.cut_off()).all();
+  if (all_finalized_ && judge_.local().all_ended) judge_.note_ended(final, roster_.crashed());
+  share_progress();
+
+  MachineSet missing = ~(progress.ended | final);
+  // Once a machine has been given up, what a minority knows of it may never have reached the
+  // rest. Then only their verdict counts.
+  if (missing.none() && progress.lost_machine && !roster_.has_majority()) {
+    missing = ~(roster_.live() | final);
+  }
+  if (missing.none() && roster_.live().find_first() == self_) {
+    end_job(judge_.verdict(final, roster_.crashed()), false, now);
+  } else if (missing.none() || !missing.is_subset_of(roster_.cut_off())) {
+    exit_.reset();  // contact came back in time, so this machine still has a vote
+  } else if (!exit_) {
+    gossip_.flood({.progress = progress});
+    exit_ = {now + 2 * timing::kVerdictSpread, judge_.cut_off_verdict(missing)};
+  }
+}
+
+// Heartbeats carry the progress too. This only makes the steps that ranks wait for quick.
+void Termination::share_progress() {
+  const JobProgress& progress = judge_.progress();
+  const std::array milestones{progress.initialized, progress.tolerant, progress.window_handler,
+                              all_finalized_};
+  if (std::exchange(flooded_, milestones) != milestones) gossip_.flood({.progress = progress});
+  const MachineSet& done = all_finalized_ ? progress.ended : progress.finalized;
+  if (const auto parent = judge_.parent_if_done(done, roster_.final())) {
+    const std::pair report(*parent, all_finalized_);
+    if (std::exchange(reported_, report) != report) gossip_.send(*parent, {.progress = progress});
+  }
+}
+
+void Termination::follow_expulsion(Time now) {
+  if (!exit_) exit_ = {now + timing::kExpelledStay, judge_.expelled_verdict()};
+  all_finalized_ |= judge_.local().all_finalized;
+  if (judge_.local().all_ended) exit_->at = now;
+}
+
+void Termination::end_job(const Verdict& verdict, bool aborted, Time now) {
+  begin_farewell({.clock_ns = shared_clock(now).count(),
+                  .origin = self_,
+                  .aborted = aborted,
+                  .status = verdict.status,
+                  .reason = verdict.reason.substr(0, VerdictNotice::kLongestReason),
+                  .settled = !aborted},
+                 now);
+}
+
+void Termination::begin_farewell(const VerdictNotice& notice, Time now) {
+  MachineSet audience(roster_.final().size());
+  for (const MachineId machine : gossip_.overlay().neighbours()) audience.set(machine);
+  witnesses_ = audience;
+  latest_leave_ = now + roster_.expel_after();
+  for (const MachineId machine : gossip_.overlay().links()) audience.set(machine);
+  const auto send = [this](MachineId to, const Datagram& datagram) { gossip_.send(to, datagram); };
+  farewell_.emplace(notice, audience, audience & roster_.reachable(), send, now);
+  for (const auto& [machine, when] : closes_) connection_closed(machine, when);
+  exit_.reset();
+}
+
+}  // namespace tidelock::protocol::cluster

@@ -1,0 +1,80 @@
+// How a job ends on one machine: finalizing, a verdict, and then a farewell or a lone exit.
+#pragma once
+
+#include <deque>
+
+#include "protocol/cluster/exit_judge.hpp"
+#include "protocol/cluster/farewell.hpp"
+#include "protocol/cluster/gossip.hpp"
+
+namespace tidelock::protocol::cluster {
+
+class Termination {
+ public:
+  Termination(MachineId self, ExitJudge& judge, Gossip& gossip)
+      : self_(self), judge_(judge), gossip_(gossip), roster_(gossip.roster()) {}
+
+  // What has come of it. None of these is ever taken back.
+  bool all_finalized() const { return all_finalized_; }
+  bool dismisses_ranks() const { return dismisses_ranks_; }
+  const std::optional<Verdict>& verdict() const { return verdict_; }
+  bool must_reset_on_leaving(MachineId machine) const;
+
+  // Ranks run on into the farewell, so their calls must still fail in time.
+  bool is_watching() const { return !verdict_ && !gossip_.is_expelled(); }
+  bool is_running() const { return is_watching() && !farewell_; }
+
+  void receive(MachineId from, const Datagram& datagram, Time now);
+  void machine_changed(MachineId machine);
+  void rank_failed(const RankEnd& end);
+  void connection_closed(MachineId machine, Time now);
+
+  // From this machine's ranks.
+  void own_rank_failed(const RankEnd& end);
+  void set_progress(const LocalProgress& progress);
+  void abort(const Verdict& verdict, Time now);
+
+  void tick(Time now);
+  // Must follow every input.
+  void advance(Time now);
+
+ private:
+  // The end of the job on this machine alone.
+  struct Exit {
+    Time at;
+    Verdict verdict;
+  };
+
+  void abort_if_intolerant(Time now);
+  void follow_progress(Time now);
+  void share_progress();
+  MachineSet unaware() const;
+  bool majority_may_miss_a_failure(Time now) const;
+  void follow_expulsion(Time now);
+  void end_job(const Verdict& verdict, bool aborted, Time now);
+  void begin_farewell(const VerdictNotice& notice, Time now);
+  Time shared_clock(Time now) const { return gossip_.detector().shared_clock(now); }
+
+  const MachineId self_;
+  ExitJudge& judge_;
+  Gossip& gossip_;
+  const Roster& roster_;
+
+  bool all_finalized_ = false;
+  bool dismisses_ranks_ = false;
+  std::optional<Verdict> verdict_;
+  std::optional<Farewell> farewell_;
+  MachineSet witnesses_;  // of the farewell: the neighbours, less those that crashed unaware of it
+  Time latest_leave_{};
+  Time reminded_at_{};
+  std::optional<Exit> exit_;
+
+  bool progressed_ = false;
+  std::vector<RankEnd> unannounced_;  // exits, until it is known that the program uses MPI
+  std::deque<std::pair<MachineId, Time>> closes_;  // of connections, since all finalized
+  std::optional<Time> loss_clock_;                 // the shared clock at the first fatal loss
+  std::array<bool, 4> flooded_{};
+  std::optional<std::pair<MachineId, bool>> reported_;  // to which parent, and which step
+};
+
+}  // namespace tidelock::protocol::cluster

@@ -1,0 +1,265 @@
+// Carries records between local ranks, their targets and the links to other machines. No I/O, and
+// any number of threads may run it at once. Each local rank has a Server of its own under a mutex,
+// so the fence is serial for each target.
+//
+// Each source file of this folder says what part it does. Locks are taken in this order: a link's
+// input, a rank's outbox, a rank's server or vault, the table of links, and last a link's state or
+// a rank's inbox.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/mutex.hpp"
+#include "protocol/checkpoint/host.hpp"
+#include "protocol/data/crowd_meter.hpp"
+#include "protocol/data/outbox.hpp"
+#include "protocol/engine_clock.hpp"
+#include "protocol/link/link.hpp"
+#include "protocol/link/transport.hpp"
+#include "protocol/rma/server.hpp"
+#include "wire/queue.hpp"
+
+namespace tidelock::protocol {
+
+namespace checkpoint {
+class Layout;
+class Vault;
+}  // namespace checkpoint
+
+class DataPath {
+  struct LocalVault;
+  struct LocalRank;
+  struct SharedLink;
+
+ public:
+  class Host {
+   public:
+    virtual Outbox& outbox(Rank rank) = 0;
+    // Space for one record to a local rank, valid until the next call for that rank.
+    virtual std::byte* deliver(Rank rank, std::size_t bytes) = 0;
+    // Shows the rank what was delivered.
+    virtual void publish(Rank rank) = 0;
+    // has_chores() has become true.
+    virtual void chores_waiting() = 0;
+    // For the copies of checkpoints. Null if memory is short.
+    virtual checkpoint::Block allocate(std::size_t /*bytes*/) { return nullptr; }
+
+   protected:
+    ~Host() = default;
+  };
+
+  // What one thread has done and not yet sent. No lock is held between its calls.
+  class Turn {
+    friend DataPath;
+    Now now_;
+    Time served_at_{};             // when a request, a reply or a message last came
+    LocalRank* target_ = nullptr;  // whose server is locked
+    Mutex* writing_ = nullptr;     // the lock of the space that was last handed out
+    std::vector<SharedLink*> links_;
+    std::vector<LocalRank*> inboxes_;
+    Buffer loopback_;  // engine-to-engine records for this machine itself
+    Buffer void_;      // takes records that have nowhere to go
+  };
+
+  // The control plane, as any thread of the data path may call it.
+  class Control {
+   public:
+    // A record for the engine itself. Returns false if no rank may send it.
+    virtual bool from_rank(Turn& turn, const wire::Record& record) = 0;
+    virtual void lock_event(const LockEvent& event) = 0;
+    virtual void checkpoint_event(const CheckpointEvent& /*event*/) {}
+    virtual void silent_machine_awaited(MachineId machine) = 0;
+
+   protected:
+    ~Control() = default;
+  };
+
+  enum class Reach : std::uint8_t { kUntilCongested, kEverything };
+
+  struct Parts {
+    const EngineClock& clock;
+    LeaseClock& lease_clock;
+    Host& host;
+    Transport& transport;
+    Control& control;
+  };
+
+  // The local ranks' traffic to each other machine is spread over up to `strands` links.
+  DataPath(const Job& job, MachineId self, std::size_t strands, const Parts& parts);
+  ~DataPath();
+
+  // The most strands that any machine of the job uses.
+  static std::uint32_t most_strands(const Job& job);
+
+  // Passes on what a local rank has published. Returns whether there was any.
+  bool drain(Turn& turn, Rank rank, Reach reach);
+  // Has the host publish again, for a rank that has made room in its inbox.
+  void republish(Turn& turn, Rank rank);
+
+  // Takes in whole frames. They may be reused once this returns.
+  void receive(Turn& turn, LinkId id, Bytes frames, std::optional<MachineId> relay = {});
+  void receive_datagram(Turn& turn, LinkId id, Bytes frame);
+  // The transport has room again. If it `lost` frames, those not yet acknowledged are sent again.
+  void resume(Turn& turn, LinkId id, bool lost);
+
+  // Long jobs proceed in slices, between which the caller serves others.
+  bool has_chores() const { return chore_count_.load() != 0; }
+  void do_chore(Turn& turn);
+  // Whether this thread should do one. While it serves ranks, it gives idle threads some time to
+  // take the slices of checkpoints.
+  bool has_chore_for(const Turn& turn, Time now) const;
+
+  // Shows local ranks what they have been sent.
+  void publish(Turn& turn);
+  // The same, and ends a batch of input: whatever is ready for one link leaves in one frame.
+  void flush(Turn& turn);
+
+  // The rest is for the control plane.
+  void tick(Turn& turn);
+
+  template <wire::Plain Body>
+  void tell(Turn& turn, Rank rank, const Body& body) {
+    wire::put(send(turn, wire::header_for<Body>(rank, rank)), body);
+    stop_writing(turn);
+  }
+  // Passes on the last records of a rank that has ended.
+  void close_outbox(Turn& turn, Rank rank);
+  // Tells every target that the rank has used, after all that the rank has published.
+  void tell_targets(Turn& turn, Rank rank, wire::Condition condition);
+  // Whether those machines have acted on all that the rank had sent by then.
+  bool has_delivered(Rank rank, Time by);
+
+  void with_server(Turn& turn, Rank rank, const std::function<void(Server&)>& action);
+  void each_server(Turn& turn, const std::function<void(Server&)>& action);
+  // These pass over links that were never used, or are closed.
+  void with_link(Turn& turn, LinkId id, const std::function<void(Link&)>& action);
+  void each_link(Turn& turn, MachineId peer, const std::function<void(Link&)>& action);
+  std::vector<MachineId> linked_machines();
+
+  // Requests of a machine that is not live are held. A final state closes its links, and every link
+  // if it is this machine.
+  void set_state(MachineId machine, MachineState state);
+  // Stops promising. Once the last promise has run out, starts the era and returns true.
+  bool start_era(Turn& turn, MachineId peer, std::uint32_t era);
+  // Makes sure that a broken path between the two is noticed.
+  void depend_on(Turn& turn, Rank origin, Rank target);
+
+  // A rank's own record for its vault. Returns false if it makes no sense.
+  bool call_vault(Turn& turn, const wire::Record& record);
+  // Once this returns, no vault touches the rank's windows.
+  void end_vault_calls(Turn& turn, Rank rank);
+  void describe_vaults(Turn& turn, Snapshot& snapshot);
+
+ private:
+  struct Peer {
+    std::atomic<MachineState> state = MachineState::kLive;
+    std::uint32_t era = 0;  // these two under links_mutex_
+    bool linked = false;
+    std::atomic<std::uint32_t> counted_in = 0;  // a window of the crowd's meter
+  };
+
+  // routing.cpp
+  LocalRank& local(Rank rank) { return *locals_[local_index_[rank]]; }
+  bool is_local(Rank rank) const { return job_.machine_of[rank] == self_; }
+  LinkId link_between(Rank origin, Rank target) const;
+  LinkId link_from(Rank remote) const { return link_between(remote, remote); }
+  void enter(Turn& turn, LocalRank& target);
+  void leave(Turn& turn);
+  static void start_writing(Turn& turn, Mutex& mutex);
+  static void stop_writing(Turn& turn);
+  void accept(Turn& turn, const wire::Record& record, Server::Arrival arrival);
+  void forward(Turn& turn, const wire::Record& record);
+  std::byte* send(Turn& turn, const wire::Header& header);
+  std::byte* append(Turn& turn, LinkId id, const wire::Header& header);
+  void add_chore(std::function<void(Turn&)> chore, Time patience = {});
+  void count_chores();
+
+  // outboxes.cpp
+  bool drain_locked(Turn& turn, LocalRank& sender, Reach reach, const SharedLink* admitted_to);
+  SharedLink* link_for(Turn& turn, LocalRank& sender, const wire::Header& header);
+  wire::Record send_share(Turn& turn, SharedLink& shared, LocalRank& sender, wire::Record record);
+  bool pass(Turn& turn, const wire::Record& record);
+  bool must_wait(Turn& turn, SharedLink& shared, Rank sender);
+  bool is_congested(const SharedLink& shared, Now now) const;
+  bool is_backed_up(Turn& turn, Rank origin);
+  void move_line_if_due(SharedLink& shared, Now now);
+  void move_line(Turn& turn, SharedLink& shared);
+  void revoke(Turn& turn, const wire::Header& request, wire::EpochId epoch);
+
+  // vaults.cpp
+  LocalVault& vault_of(Rank rank);
+  void with_vault(Turn& turn, Rank rank, const std::function<void(checkpoint::Vault&)>& action);
+  std::byte* mail_vault(Turn& turn, const wire::Header& header);
+  void accept_for_vault(Turn& turn, const wire::Record& record);
+  void tell_vaults(MachineId machine);
+  void tick_vaults();
+
+  // links.cpp
+  std::atomic<SharedLink*>& slot(LinkId id) { return table_[id.peer * most_strands_ + id.strand]; }
+  std::vector<SharedLink*> links();
+  SharedLink* open_link(Turn& turn, LinkId id);
+  static void mark(Turn& turn, SharedLink& shared);
+  void transmit(Turn& turn, SharedLink& shared);
+  void try_bypass(SharedLink& shared);
+  bool may_act(const SharedLink& shared, Now now) const;
+  bool may_apply(const SharedLink& shared, Now now) const;
+  bool leased(Turn& turn, Rank origin);
+  void apply_held(Turn& turn, SharedLink& shared);
+  Bytes apply(Turn& turn, SharedLink& shared, Bytes records, Server::Arrival arrival);
+
+  // relays.cpp
+  std::optional<MachineId> relay_to(MachineId crowded) const;
+  bool reroute(SharedLink& shared, Now now);
+  static bool keeps_batch_back(SharedLink& shared, Now now);
+  void note_arrival(SharedLink& shared, std::size_t bytes, std::optional<MachineId> relay, Now now);
+  std::size_t send_by_relay(const SharedLink& shared, std::span<const Bytes> frames);
+  void take_relayed(Turn& turn, SharedLink& trunk, const wire::Record& record);
+  bool pass_relayed(Turn& turn);
+  void put_on_trunk(Turn& turn, MachineId next, const wire::Record& record);
+
+  const Job& job_;
+  const MachineId self_;
+  const EngineClock& clock_;
+  LeaseClock& lease_clock_;
+  Host& host_;
+  Transport& transport_;
+  Control& control_;
+
+  std::vector<std::unique_ptr<LocalRank>> locals_;
+  std::vector<std::uint32_t> local_index_;  // by rank
+  // By rank. That of another machine's rank is learned from its records.
+  std::vector<std::atomic<std::uint8_t>> strand_of_;
+
+  std::vector<Peer> peers_;
+  std::atomic<bool> expelled_ = false;
+  std::atomic<bool> over_budget_ = false;  // the backlogs of all links, at the last tick
+
+  const std::uint32_t most_strands_;
+  std::vector<std::atomic<SharedLink*>> table_;
+  Mutex links_mutex_;
+  std::vector<std::unique_ptr<SharedLink>> links_;
+  std::vector<MachineId> linked_;
+
+  Mutex vaults_mutex_;  // for making one
+  std::shared_ptr<const checkpoint::Layout> layout_;
+  std::vector<std::shared_ptr<LocalVault>> vaults_;
+  alignas(wire::kCacheLine) CrowdMeter crowd_;
+  alignas(wire::kCacheLine) std::atomic<bool> has_relayed_ = false;
+  Mutex relayed_mutex_;  // taken last of all
+  Buffer relayed_;
+  bool passing_relayed_ = false;
+
+  struct Chore {
+    std::function<void(Turn&)> action;
+    bool patient;
+  };
+  alignas(wire::kCacheLine) std::atomic<std::size_t> chore_count_ = 0;
+  std::atomic<Time> chore_due_{};  // for a thread that is busy
+  Mutex chores_mutex_;
+  std::multimap<Time, Chore> chores_;  // by when their patience ends
+};
+
+using Turn = DataPath::Turn;
+
+}  // namespace tidelock::protocol

@@ -1,0 +1,250 @@
+// Applies what other machines sent, under their leases, and hands frames to the transport.
+#include "protocol/data/local_rank.hpp"
+#include "protocol/data/shared_link.hpp"
+
+namespace tidelock::protocol {
+
+using wire::Kind;
+
+DataPath::SharedLink* DataPath::open_link(Turn& turn, LinkId id) {
+  if (SharedLink* shared = slot(id).load(std::memory_order_acquire)) return shared;
+  stop_writing(turn);
+  const std::lock_guard lock(links_mutex_);
+  Peer& peer = peers_[id.peer];
+  if (slot(id).load() == nullptr && !is_final(peer.state) && !expelled_) {
+    links_.push_back(std::make_unique<SharedLink>(id, peer.era, lease_clock_, peers_.size(),
+                                                  transport_.datagram_terms(id.strand)));
+    slot(id) = links_.back().get();
+    if (!std::exchange(peer.linked, true)) linked_.push_back(id.peer);
+  }
+  return slot(id).load();
+}
+
+std::vector<DataPath::SharedLink*> DataPath::links() {
+  const std::lock_guard lock(links_mutex_);
+  std::vector<SharedLink*> all(links_.size());
+  std::ranges::transform(links_, all.begin(), [](const auto& shared) { return shared.get(); });
+  return all;
+}
+
+std::vector<MachineId> DataPath::linked_machines() {
+  const std::lock_guard lock(links_mutex_);
+  return linked_;
+}
+
+void DataPath::with_link(Turn& turn, LinkId id, const std::function<void(Link&)>& action) {
+  if (SharedLink* shared = slot(id).load()) {
+    start_writing(turn, shared->mutex);
+    if (shared->link) action(*shared->link);
+    if (shared->link && shared->link->frame_due()) mark(turn, *shared);
+  }
+  stop_writing(turn);
+}
+
+void DataPath::each_link(Turn& turn, MachineId peer, const std::function<void(Link&)>& action) {
+  for (std::uint32_t strand = 0; strand < most_strands_; ++strand) {
+    with_link(turn, {peer, strand}, action);
+  }
+}
+
+void DataPath::mark(Turn& turn, SharedLink& shared) {
+  if (std::exchange(shared.to_flush, &turn) != &turn) turn.links_.push_back(&shared);
+}
+
+void DataPath::transmit(Turn& turn, SharedLink& shared) {
+  const std::lock_guard lock(shared.mutex);
+  shared.to_flush = nullptr;
+  if (!shared.link) return;
+  if (keeps_batch_back(shared, turn.now_)) return;
+  shared.link->flush(turn.now_);
+  reroute(shared, turn.now_);
+  if (!shared.route.relay) try_bypass(shared);
+  Outbound& out = shared.link->out;
+  std::array<Bytes, 16> frames;
+  while (const std::size_t count = out.unsent(frames)) {
+    const std::span<const Bytes> burst(frames.data(), count);
+    const std::size_t taken =
+        shared.route.relay ? send_by_relay(shared, burst) : transport_.send(shared.id, burst);
+    out.sent(taken);
+    if (taken < count) return;
+  }
+}
+
+void DataPath::try_bypass(SharedLink& shared) {
+  Link& link = *shared.link;
+  const std::optional<Bytes> frame = link.out.lone_short_frame();
+  const Bypass::Use use = frame ? link.bypass.choose() : Bypass::Use::kNone;
+  if (use == Bypass::Use::kNone) return;
+  const bool left = transport_.send_datagram(shared.id, link.bypass.peer_port(), *frame);
+  if (left && use == Bypass::Use::kAlone) link.out.withhold();
+}
+
+void DataPath::resume(Turn& turn, LinkId id, bool lost) {
+  SharedLink* shared = open_link(turn, id);
+  if (shared == nullptr) return;
+  turn.now_ = clock_.now();
+  const std::lock_guard lock(shared->mutex);
+  if (shared->link && lost) shared->link->connected(turn.now_);
+  mark(turn, *shared);
+}
+
+void DataPath::set_state(MachineId machine, MachineState state) {
+  {
+    const std::lock_guard lock(links_mutex_);
+    peers_[machine].state = state;
+    if (machine == self_ && is_final(state)) expelled_ = true;
+  }
+  tell_vaults(machine);
+  if (!is_final(state)) return;
+  for (SharedLink* shared : links()) {
+    if (shared->id.peer != machine && machine != self_) continue;
+    const std::lock_guard input(shared->input_mutex);
+    const std::lock_guard lock(shared->mutex);
+    shared->link.reset();
+  }
+}
+
+bool DataPath::start_era(Turn& turn, MachineId peer, std::uint32_t era) {
+  const std::lock_guard lock(links_mutex_);  // a new link would make new promises
+  bool promised = false;
+  each_link(turn, peer, [&](Link& link) {
+    link.withhold_promises(true);
+    promised |= link.promised(turn.now_ = clock_.now());
+  });
+  if (promised) return false;
+  each_link(turn, peer, [&](Link& link) { link.start_era(era, turn.now_); });
+  peers_[peer].era = era;
+  return true;
+}
+
+void DataPath::depend_on(Turn& turn, Rank origin, Rank target) {
+  const LinkId id = link_between(origin, target);
+  if (id.peer == self_ || open_link(turn, id) == nullptr) return;
+  bool is_silent = peers_[id.peer].state != MachineState::kLive;
+  with_link(turn, id, [&](Link& link) {
+    is_silent |= link.stalled_since().has_value();
+    link.check(turn.now_);
+  });
+  if (is_silent) control_.silent_machine_awaited(id.peer);
+}
+
+// Whether the peer is sure not to have given up on what it sent.
+bool DataPath::may_act(const SharedLink& shared, Now now) const {
+  return shared.link && shared.link->leased(now) && shared.reclaimed_era == shared.link->peer_era();
+}
+
+bool DataPath::may_apply(const SharedLink& shared, Now now) const {
+  return may_act(shared, now) && peers_[shared.id.peer].state == MachineState::kLive;
+}
+
+bool DataPath::leased(Turn& turn, Rank origin) {
+  if (is_local(origin)) return !expelled_;  // whose ranks have been told that their epochs are over
+  SharedLink* shared = open_link(turn, link_from(origin));
+  if (shared == nullptr) return false;
+  start_writing(turn, shared->mutex);
+  // A local rank may have run a later epoch since the clock was last read.
+  if (may_act(*shared, turn.now_ = clock_.now())) return true;
+  if (!shared->link) return false;
+  shared->lease_wanted = true;
+  shared->link->probe(turn.now_);
+  if (shared->link->frame_due()) mark(turn, *shared);
+  return false;
+}
+
+void DataPath::receive(Turn& turn, LinkId id, Bytes frames, std::optional<MachineId> relay) {
+  SharedLink* shared = open_link(turn, id);
+  if (shared == nullptr) return;
+  const std::lock_guard input(shared->input_mutex);
+  std::unique_lock state(shared->mutex);
+  if (!shared->link) return;
+  Link& link = *shared->link;
+  link.received(frames, turn.now_ = clock_.now());
+  note_arrival(*shared, frames.size(), relay, turn.now_);
+  move_line_if_due(*shared, turn.now_);
+  if (const std::uint32_t era = link.peer_era(); era != shared->reclaimed_era) {
+    // Before anything that was held is applied: the peer may have given up on it.
+    state.unlock();
+    const auto sent_here = [&](Rank rank) { return !is_local(rank) && link_from(rank) == id; };
+    each_server(turn, [&](Server& server) { server.origins_lost(sent_here, Cause::kUnreachable); });
+    state.lock();
+    shared->reclaimed_era = era;
+  }
+  const bool retry = may_act(*shared, turn.now_) && std::exchange(shared->lease_wanted, false);
+  const bool waits_its_turn = shared->input_queued;
+  state.unlock();
+  if (retry) each_server(turn, [](Server& server) { server.retry(); });
+  if (!waits_its_turn) apply_held(turn, *shared);
+  state.lock();
+  link.in.keep();
+  if (link.frame_due() || shared->route.batch_kept) mark(turn, *shared);
+}
+
+void DataPath::receive_datagram(Turn& turn, LinkId id, Bytes frame) {
+  if (id.peer >= peers_.size() || id.strand >= most_strands_ || !are_whole_frames(frame)) return;
+  with_link(turn, id, [&](Link& link) {
+    if (link.bypass.note_arrival(clock_.now().running)) link.answer();
+  });
+  receive(turn, id, frame);
+}
+
+void DataPath::apply_held(Turn& turn, SharedLink& shared) {
+  const Time until = turn.now_.real + timing::kLongestInput;
+  start_writing(turn, shared.mutex);
+  const Server::Arrival arrival{shared.reclaimed_era, ++shared.deliveries};
+  while (may_apply(shared, turn.now_) && shared.link->in.holding()) {
+    if (turn.now_.real >= until) {
+      shared.input_queued = true;
+      add_chore([this, &shared](Turn& later) {
+        const std::lock_guard input(shared.input_mutex);
+        start_writing(later, shared.mutex);
+        shared.input_queued = false;
+        apply_held(later, shared);
+      });
+      break;
+    }
+    const Bytes rest = apply(turn, shared, shared.link->in.front(), arrival);
+    start_writing(turn, shared.mutex);
+    shared.link->acted_on_all_but(rest);
+    if (shared.link->in.holding()) turn.now_ = clock_.now();
+  }
+  if (shared.link && shared.link->frame_due()) mark(turn, shared);
+  leave(turn);
+}
+
+// Returns the records that must wait for a new lease.
+Bytes DataPath::apply(Turn& turn, SharedLink& shared, Bytes records, Server::Arrival arrival) {
+  const auto is_on = [&](Rank rank, MachineId machine) {
+    return rank < job_.machine_of.size() && job_.machine_of[rank] == machine;
+  };
+  const LinkId id = shared.id;
+  for (Bytes rest = records; const auto record = wire::take_record(rest); records = rest) {
+    const wire::Header& header = record.header;
+    if (header.kind == Kind::kRelayed) {
+      take_relayed(turn, shared, record);
+      continue;
+    }
+    if (!is_on(header.source, id.peer)) continue;
+    if (header.kind == Kind::kOriginState) {
+      const auto state = record.as<wire::OriginState>();
+      if (!state) continue;
+      each_server(turn,
+                  [&](Server& each) { each.origin_changed(header.source, state->condition); });
+      continue;
+    }
+    if (!is_on(header.destination, self_)) continue;
+    if (wire::is_request(header.kind)) {
+      std::atomic<std::uint8_t>& strand = strand_of_[header.source];
+      if (strand.load(std::memory_order_relaxed) != id.strand) strand = id.strand;
+      if (LocalRank& target = local(header.destination); turn.target_ != &target) {
+        enter(turn, target);
+        start_writing(turn, shared.mutex);
+        if (!may_apply(shared, turn.now_)) return records;
+        stop_writing(turn);
+      }
+    }
+    accept(turn, record, arrival);
+  }
+  return {};
+}
+
+}  // namespace tidelock::protocol

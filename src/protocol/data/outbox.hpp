@@ -1,0 +1,27 @@
+// A local rank's queue of records, as the data path reads it: from one thread at a time.
+#pragma once
+
+#include "wire/record.hpp"
+
+namespace tidelock::protocol {
+
+class Outbox {
+ public:
+  // Looks for new records. These two return the oldest unread one, which is false if none is left.
+  virtual wire::Record refresh() = 0;
+  virtual wire::Record pop(const wire::Record& read) = 0;
+  // Lets the rank reuse the space of all that was popped.
+  virtual void release() = 0;
+  // After either, the rank is heard no more. The second says that it sent what no rank may.
+  virtual void close() = 0;
+  virtual void condemn() = 0;
+
+  // Warns the rank that a Revoked is coming. What it published before is found by refresh().
+  virtual void warn_of_revocation() = 0;
+  virtual std::uint64_t position() const = 0;
+
+ protected:
+  ~Outbox() = default;
+};
+
+}  // namespace tidelock::protocol

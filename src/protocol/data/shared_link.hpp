@@ -1,0 +1,43 @@
+// A link as the data path's threads share it: with its locks, its route and its line of senders.
+#pragma once
+
+#include <deque>
+
+#include "protocol/data/data_path.hpp"
+
+namespace tidelock::protocol {
+
+// The way of a link's frames. A trunk is a link that carries those of others.
+struct Route {
+  std::optional<MachineId> relay;
+  std::optional<MachineId> arrived_by;
+  Time direct_until = kLongAgo;
+  Time trunk_until = kLongAgo;
+  bool batch_kept = false;  // in a trunk's open frame
+  bool batch_under_way = false;
+
+  void use_as_trunk(Time now) { direct_until = trunk_until = now + timing::kDirectFor; }
+};
+
+struct DataPath::SharedLink {
+  SharedLink(LinkId its_id, std::uint32_t era, LeaseClock& clock, std::size_t machines,
+             DatagramTerms terms)
+      : id(its_id), link(std::in_place, era, clock, machines, terms) {}
+
+  const LinkId id;
+  Mutex input_mutex;  // also keeps what link->in holds in place
+  std::uint64_t deliveries = 0;
+
+  alignas(wire::kCacheLine) Mutex mutex;
+  std::optional<Link> link;
+  std::uint32_t reclaimed_era = 0;  // the epochs of earlier ones have been reclaimed
+  bool lease_wanted = false;        // by a server, for a grant
+  const Turn* to_flush = nullptr;   // a turn that will
+  Route route;
+  std::deque<Rank> line;           // local ranks that found it congested
+  std::uint64_t line_paid_at = 0;  // the bytes acknowledged when the line last moved
+  bool input_queued = false;       // as chores
+  bool line_queued = false;
+};
+
+}  // namespace tidelock::protocol

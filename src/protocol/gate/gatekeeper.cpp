@@ -1,0 +1,142 @@
+#include "protocol/gate/gatekeeper.hpp"
+
+#include <algorithm>
+
+#include "data/strided.hpp"
+
+namespace tidelock::protocol {
+
+using wire::Gate;
+using wire::Seat;
+
+Gatekeeper::Gatekeeper(std::unique_ptr<GateSite> site)
+    : site_(std::move(site)), gate_(site_->gate()), ranks_(site_->ranks()) {
+  shut();
+  finished();
+  gate_.token.store(site_->address().token);
+}
+
+// The window's memory may go at once, so nobody may be left storing to it, or count what it reads.
+Gatekeeper::~Gatekeeper() {
+  shut();
+  gate_.token.store(0);
+  meet_newcomers([](std::size_t, const wire::Lock&, Sight) {});
+  for (std::size_t first = 0; first < ranks_.size(); first += 64) {
+    for (std::uint64_t bits = gate_.present[first / 64].load(); bits != 0; bits &= bits - 1) {
+      vacate(first + std::countr_zero(bits));
+    }
+  }
+  finished();
+  open({});
+}
+
+std::size_t Gatekeeper::seat_of(Rank rank) const {
+  const auto found = std::ranges::lower_bound(ranks_, rank);
+  return found != ranks_.end() && *found == rank ? found - ranks_.begin() : kNobody;
+}
+
+bool Gatekeeper::is_used_by(std::size_t seat) const {
+  const bool present = (gate_.present[seat / 64].load() >> seat % 64 & 1) != 0;
+  return present || Gate::Occupant::in(gate_.word.load()) == seat + 1;
+}
+
+std::size_t Gatekeeper::occupant() const {
+  const std::size_t seat = Gate::Occupant::in(found_)-1;
+  return seat < ranks_.size() ? seat : kNobody;
+}
+
+void Gatekeeper::shut(std::size_t dead) {
+  dead_ = dead;
+  found_ = gate_.word.fetch_or(Gate::kWanted);
+  if (occupant() == kNobody || (found_ & Gate::kFenced) != 0) return;
+  if (occupant() != dead) site_->linger();
+  found_ = gate_.word.load();
+  while (occupant() != kNobody &&
+         !gate_.word.compare_exchange_weak(found_, found_ | Gate::kFenced)) {
+  }
+  if (occupant() != kNobody && occupant() != dead && (found_ & Gate::kArmed) != 0) {
+    site_->halt(occupant());
+  }
+}
+
+std::optional<Gatekeeper::Interrupted> Gatekeeper::interrupted_write() const {
+  if (occupant() == kNobody || (found_ & Gate::kArmed) == 0) return {};
+  const wire::Stage& stage = site_->stage(occupant());
+  const auto [written, last, place] = stage.progress.load();
+  const std::size_t count = std::min<std::size_t>(stage.run_count.load(), stage.runs.size());
+  const std::vector runs(stage.runs.begin(), stage.runs.begin() + count);
+  if (last == 0 || last > written || place + last > wire::Stage::kPieceBytes ||
+      !std::ranges::all_of(runs, wire::is_sane)) {
+    return {};
+  }
+  return Interrupted{slice(runs, 0, written), slice(runs, written - last, written),
+                     &stage.bytes[place]};
+}
+
+// A fenced rank stays inside until it has noticed, so that its unguarded stores hit nothing in use.
+void Gatekeeper::finished() {
+  const bool gone = occupant() == dead_;
+  if (gone && dead_ != kNobody && (found_ & Gate::kAdmitting) != 0) {
+    std::atomic<std::uint64_t>& state = gate_.seats[dead_].state;
+    if ((state.load() & Seat::kKnown) == 0) state.store(Seat::vacated(state.load()));
+  }
+  const std::uint64_t over = gone ? Gate::kOccupancy : Gate::kArmed;
+  if ((found_ & over) != 0) gate_.word.fetch_and(~over);
+  found_ &= ~(over | Gate::kAdmitted | Gate::Count::kMask);
+}
+
+void Gatekeeper::open(const Terms& terms) {
+  gate_.newest_report.store(terms.newest_report, std::memory_order_relaxed);
+  gate_.kept_begin.store(terms.unsaved.begin, std::memory_order_relaxed);
+  gate_.kept_end.store(terms.unsaved.end, std::memory_order_relaxed);
+  const std::uint64_t word =
+      Gate::Writes::set(0, Gate::Writes::in(found_) + 1) | (terms.barred ? Gate::kBarred : 0) |
+      (terms.for_long ? Gate::kForLong : 0) | (terms.unsaved.empty() ? 0 : Gate::kKeepLog);
+  if (occupant() == kNobody) return gate_.word.store(word, std::memory_order_release);
+  std::uint64_t seen = gate_.word.load();
+  while (!gate_.word.compare_exchange_weak(seen, word | (seen & Gate::kOccupancy))) {
+  }
+}
+
+Gatekeeper::Sight Gatekeeper::sight_of(std::size_t seat, std::uint64_t state) const {
+  constexpr std::uint64_t kOurs = Seat::kHeld | Seat::kKnown;
+  return {(state & kOurs) == kOurs, Seat::round_of(state),
+          gate_.seats[seat].uses.load(std::memory_order_relaxed)};
+}
+
+std::optional<wire::Lock> Gatekeeper::get_to_know(std::size_t seat, Sight& sight) {
+  if (seat >= ranks_.size() || (seat == occupant() && (found_ & Gate::kAdmitting) != 0)) return {};
+  Seat& place = gate_.seats[seat];
+  std::uint64_t state = place.state.load();
+  do {
+    if ((state & (Seat::kHeld | Seat::kKnown)) != Seat::kHeld) return {};
+  } while (!place.state.compare_exchange_weak(state, state | Seat::kKnown));
+  sight = sight_of(seat, state | Seat::kKnown);
+  return wire::Lock{
+      .epoch = place.epoch.load(),
+      .mode = (state & Seat::kExclusive) != 0 ? wire::Mode::kExclusive : wire::Mode::kShared,
+      .direct = place.direct.load() != 0};
+}
+
+std::optional<Gatekeeper::Sight> Gatekeeper::offer(std::size_t seat, wire::EpochId epoch,
+                                                   wire::Mode mode) {
+  Seat& place = gate_.seats[seat];
+  const std::uint64_t state = place.state.load();
+  if (occupant() != kNobody || (state & Seat::kHeld) != 0) return {};
+  const std::uint64_t taken = Seat::taken(state, mode) | Seat::kKnown;
+  gate_.present[seat / 64].fetch_or(std::uint64_t{1} << seat % 64);
+  gate_.has_exclusive.store(mode == wire::Mode::kExclusive);
+  place.epoch.store(epoch, std::memory_order_relaxed);
+  place.state.store(taken, std::memory_order_release);
+  return sight_of(seat, taken);
+}
+
+Gatekeeper::Sight Gatekeeper::vacate(std::size_t seat) {
+  std::atomic<std::uint64_t>& state = gate_.seats[seat].state;
+  std::uint64_t seen = state.load();
+  while (sight_of(seat, seen).held && !state.compare_exchange_weak(seen, Seat::vacated(seen))) {
+  }
+  return sight_of(seat, seen);
+}
+
+}  // namespace tidelock::protocol

@@ -1,0 +1,120 @@
+// The engine's side of one gate. It trusts nothing that it finds there.
+#pragma once
+
+#include <bit>
+#include <memory>
+#include <vector>
+
+#include "wire/gate.hpp"
+
+namespace tidelock::protocol {
+
+// A gate's memory, and the ranks that can reach it.
+class GateSite {
+ public:
+  virtual ~GateSite() = default;
+
+  // It may have served another target before.
+  virtual wire::Gate& gate() = 0;
+  virtual wire::GateAddress address() const = 0;
+  // By seat, in ascending order.
+  virtual std::span<const Rank> ranks() const = 0;
+  virtual const wire::Stage& stage(std::size_t seat) const = 0;
+
+  // Gives a running occupant the time to end its step.
+  virtual void linger() = 0;
+  // Returns once the occupant, which has been fenced, can make no more guarded stores.
+  virtual void halt(std::size_t seat) = 0;
+};
+
+class Gatekeeper {
+ public:
+  struct Terms {
+    bool barred = false;
+    bool for_long = false;
+    Stretch unsaved;  // where a write may rewrite what a holder or a report has
+    wire::ReportId newest_report = 0;
+  };
+
+  // A seat at one instant.
+  struct Sight {
+    bool held = false;  // by the epoch that the engine knows there
+    std::uint64_t round = 0;
+    std::uint64_t uses = 0;
+  };
+
+  // The part of a fenced or dead rank's piece that counts.
+  struct Interrupted {
+    std::vector<Run> written;
+    std::vector<Run> unfinished;  // the last of those bytes, which may not be in the window yet
+    const std::byte* packed = nullptr;  // their values
+  };
+
+  static constexpr std::size_t kNobody = wire::Gate::kSeats;
+
+  // The gate starts shut, and ends with no seat held.
+  explicit Gatekeeper(std::unique_ptr<GateSite> site);
+  ~Gatekeeper();
+
+  wire::GateAddress address() const { return site_->address(); }
+  Rank rank_at(std::size_t seat) const { return ranks_[seat]; }
+  std::size_t seat_of(Rank rank) const;
+  bool is_used_by(std::size_t seat) const;
+
+  // Once this returns no rank locks or writes, though holders may still flush and unlock. `dead` is
+  // the seat of a rank that has ended.
+  void shut(std::size_t dead = kNobody);
+  void open(const Terms& terms);
+
+  // What ranks did while it was open, to be asked for in this order.
+  bool has_newcomers() const { return (found_ & wire::Gate::kAdmitted) != 0; }
+  // Calls `take` with the seat, the request and a sight of each holder that was not known.
+  template <class Take>
+  void meet_newcomers(Take take);
+  // Calls `take` with the seat, the round and the run of each write, oldest first.
+  template <class Take>
+  void read_log(Take take) const;
+  std::optional<Interrupted> interrupted_write() const;
+  std::size_t occupant() const;
+  // That write is in the window, and its rank may go on.
+  void finished();
+
+  Sight look(std::size_t seat) const { return sight_of(seat, gate_.seats[seat].state.load()); }
+  // Gives a seat to an epoch that the engine has granted, if that is possible now.
+  std::optional<Sight> offer(std::size_t seat, wire::EpochId epoch, wire::Mode mode);
+  // Takes a known epoch's seat away. Returns how it was.
+  Sight vacate(std::size_t seat);
+
+ private:
+  Sight sight_of(std::size_t seat, std::uint64_t state) const;
+  std::optional<wire::Lock> get_to_know(std::size_t seat, Sight& sight);
+
+  const std::unique_ptr<GateSite> site_;
+  wire::Gate& gate_;
+  const std::span<const Rank> ranks_;
+  std::uint64_t found_ = 0;  // the word, when the gate was shut
+  std::size_t dead_ = kNobody;
+};
+
+template <class Take>
+void Gatekeeper::meet_newcomers(Take take) {
+  for (std::size_t first = 0; first < ranks_.size(); first += 64) {
+    for (std::uint64_t bits = gate_.present[first / 64].load(); bits != 0; bits &= bits - 1) {
+      const std::size_t seat = first + std::countr_zero(bits);
+      Sight sight;
+      if (const auto lock = get_to_know(seat, sight)) take(seat, *lock, sight);
+    }
+  }
+}
+
+template <class Take>
+void Gatekeeper::read_log(Take take) const {
+  const std::uint64_t count = std::min(wire::Gate::Count::in(found_), wire::Gate::kLogEntries);
+  for (std::uint64_t i = 0; i < count; ++i) {
+    const wire::Gate::Entry entry = gate_.entry(found_, i);
+    const std::size_t seat = entry.writer % wire::Seat::kRound;
+    if (seat < ranks_.size()) take(seat, wire::Seat::round_of(entry.writer), entry.run);
+  }
+}
+
+}  // namespace tidelock::protocol

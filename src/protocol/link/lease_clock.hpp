@@ -1,0 +1,46 @@
+// The clock by which one machine's leases run out.
+//
+// It runs with the machine's own clock, and is never behind a reading that another machine has sent
+// here. The machine's own clock may stand still while a hypervisor pauses it. But an origin gives
+// up only once its lease clock has passed the end of the lease, so any word that could tell of that
+// also ends the lease here.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+
+#include "protocol/now.hpp"
+
+namespace tidelock::protocol {
+
+// Any thread may use it.
+class LeaseClock {
+ public:
+  // Starts at zero, so that the clocks of a new job already agree.
+  explicit LeaseClock(Time real = {}) : offset_(-real) {}
+
+  Time read(Now now) const { return now.real + offset_.load(); }
+
+  // Must come before anything is done with what the reading came with.
+  void catch_up(Time reading, Now now) {
+    const Time wanted = std::clamp(reading, kLongAgo, kLatest) - now.real;
+    raise(offset_, wanted);
+    if (shown_ != nullptr) raise(*shown_, wanted);
+  }
+
+  // Keeps its lead over the machine's own clock in `place` too. Call it before any thread runs.
+  void show_in(std::atomic<Time>& place) { *(shown_ = &place) = offset_.load(); }
+
+ private:
+  static constexpr Time kLatest = Time::max() / 4;  // leaves room for any sum
+
+  static void raise(std::atomic<Time>& offset, Time wanted) {
+    for (Time seen = offset.load(); seen < wanted && !offset.compare_exchange_weak(seen, wanted);) {
+    }
+  }
+
+  std::atomic<Time> offset_;
+  std::atomic<Time>* shown_ = nullptr;
+};
+
+}  // namespace tidelock::protocol

@@ -1,0 +1,73 @@
+// How the server takes turns among the targets that have more to do than one call may.
+#include "protocol/rma/server.hpp"
+
+namespace tidelock::protocol {
+namespace {
+
+constexpr Effort kPerTarget = 50;
+constexpr Effort kPerWindowUnmapped = 20'000;
+
+}  // namespace
+
+void Server::schedule(Target& target) {
+  if (!target.busy.is_linked()) busy_.push_back(target);
+}
+
+void Server::defer(Target& target) {
+  if (!target.deferred.is_linked()) deferred_.push_back(target);
+}
+
+void Server::watch(Target& target) {
+  if (!target.watched.is_linked()) watched_.push_back(target);
+}
+
+void Server::retry() {
+  for (; !deferred_.empty(); deferred_.pop_front()) schedule(deferred_.front());
+  spend_allowance();
+}
+
+void Server::tick() {
+  for (; !watched_.empty(); watched_.pop_front()) {
+    watched_.front().review_due = true;
+    schedule(watched_.front());
+  }
+  allowance_ = kSlice;
+  retry();
+}
+
+void Server::work() {
+  allowance_ = kSlice;
+  spend_allowance();
+}
+
+void Server::spend_allowance() {
+  while (!busy_.empty() && allowance_ > 0) {
+    Target& target = busy_.front();
+    busy_.pop_front();
+    attend(target);
+    allowance_ -= kPerTarget;
+  }
+}
+
+// Whatever is left undone puts the target at the back of the line.
+void Server::attend(Target& target) {
+  if (target.lost) {
+    if (!end_all(target, wire::Ending::kTargetFailed, allowance_)) return schedule(target);
+    targets_.erase({target.rank, target.window});
+    allowance_ -= kPerWindowUnmapped;
+    return;
+  }
+  shut_gate(target);
+  while (!target.doomed.empty()) {
+    if (allowance_ <= 0) return schedule(target);
+    carry_out_doom(target.doomed.front());
+  }
+  advance(target);
+  if (target.lost) return;
+  if (std::exchange(target.review_due, false)) review_holders(target);
+  continue_answers(target);
+  target.ledger.sweep(allowance_);
+  if (target.ledger.has_litter()) schedule(target);
+}
+
+}  // namespace tidelock::protocol

@@ -1,0 +1,99 @@
+// What the spares' protocol needs from the rank that runs it, and what ranks send each other.
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/agreement/consensus.hpp"
+
+namespace tidelock::protocol::spares {
+
+// One leader's try at a plan, in one round of a communicator's replacements.
+struct Attempt {
+  auto operator<=>(const Attempt&) const = default;
+
+  ContextId comm = 0;
+  std::uint64_t round = 0;
+  std::uint64_t leader = 0;
+};
+
+struct Letter {
+  enum class Kind : std::uint16_t {
+    kPlanning,   // a step of the consensus among a communicator's members
+    kClosing,    // a step of the consensus among a pool's members
+    kReserve,    // leader to spare; the ballot's entries are whom to ask for the outcome, in order
+    kGrant,      // spare to leader
+    kAskMember,  // a spare wants the outcome
+    kAskSpare,
+    kRelease,  // to a spare
+    kCommit,   // to a spare; the ballot is the plan
+  };
+
+  Kind kind{};
+  std::uint16_t step = 0;     // a ConsensusMessage::Kind
+  std::uint32_t number = 0;   // in a consensus, the sender's; otherwise the reservation's
+  std::uint64_t version = 0;  // of the spare, in a kReserve
+  ContextId pool = 0;
+  Attempt attempt;
+};
+
+// A rank's version in a pool counts the times that it has begun and ceased to wait there.
+inline bool is_waiting(std::uint32_t version) { return version % 2 == 1; }
+
+// A rank is away while it is paused or its machine is silent.
+enum class Presence : std::uint8_t { kLive, kAway, kFinalized, kFailed };
+
+class Host {
+ public:
+  virtual Rank self() const = 0;
+  // The last two are final and never mistaken.
+  virtual Presence presence(Rank rank) const = 0;
+  // Letters arrive in order, and none from a rank that its receiver knows to have failed.
+  virtual void send(Rank to, const Letter& letter, const Ballot& ballot) = 0;
+
+  // The highest version that has been heard of or noted.
+  virtual std::uint32_t version(ContextId pool, Rank rank) const = 0;
+  virtual void note_version(ContextId pool, Rank rank, std::uint32_t version) = 0;
+  // Notes this rank's own, and lets every rank hear of it in the end, in no set order.
+  virtual void announce_version(ContextId pool, std::uint32_t version) = 0;
+
+  virtual ContextId fresh_context() = 0;
+  virtual bool revoked(ContextId context) const = 0;
+  virtual void revoke(ContextId context) = 0;
+
+  bool failed(Rank rank) const { return presence(rank) == Presence::kFailed; }
+
+ protected:
+  ~Host() = default;
+};
+
+// A decided ballot as a plan: its `context` and `name` are the new communicator's, and it has an
+// entry for each member, whose `first` is the rank. For a spare, `second` is its version.
+using Plan = Ballot;
+
+// For a member or spare that has learned that a plan stands. Its spares no longer wait, though the
+// news of that is yet to come.
+inline void note_taken(Host& host, ContextId pool, const Plan& plan) {
+  for (const auto& [member, rank, version] : plan.entries) {
+    if (version != 0) host.note_version(pool, rank, version + 1);
+  }
+}
+
+// Tells the plan's first spare from this place on.
+inline void commit_next(Host& host, Letter letter, const Plan& plan, std::size_t from) {
+  const auto rest = std::span(plan.entries).subspan(from);
+  const auto next = std::ranges::find_if(rest, &Ballot::Entry::second);
+  letter.kind = Letter::Kind::kCommit;
+  if (next != rest.end()) host.send(next->first, letter, plan);
+}
+
+// Answers a spare's question about an attempt that has ended. `plans` are those that stand.
+inline void tell_outcome(Host& host, Rank spare, Letter question,
+                         const std::map<Attempt, Plan>& plans) {
+  const auto found = plans.find(question.attempt);
+  const bool is_taken = found != plans.end() && std::ranges::count(found->second.entries, spare,
+                                                                   &Ballot::Entry::first) != 0;
+  question.kind = is_taken ? Letter::Kind::kCommit : Letter::Kind::kRelease;
+  host.send(spare, question, is_taken ? found->second : Ballot{});
+}
+
+}  // namespace tidelock::protocol::spares

@@ -1,0 +1,82 @@
+// One member's part in replacing the failed ranks of one communicator, in rounds of consensus.
+//
+// The first round finds who has failed. The lowest of the others reserves spares, and puts its plan
+// into the next round; if it dies, that round finds so, and the next lowest tries. A last round
+// proves that every survivor has the plan, and only then are its spares told.
+//
+// Leaders reserve in the pool's order, and wait their turn at each spare. So they never deadlock,
+// and two never both fail for want of what the other holds.
+#pragma once
+
+#include <string>
+
+#include "protocol/spares/pool.hpp"
+
+namespace tidelock::protocol::spares {
+
+class Replacement final : Consensus::Host {
+ public:
+  Replacement(spares::Host& host, ContextId comm) : host_(host), comm_(comm) {}
+
+  // Letters may arrive before this. If a call was given up and is still running, resumes that one.
+  void start(const Pool& pool, std::vector<Rank> members, std::string name);
+  // The others still count on this member, so it goes on, but revokes what comes of it.
+  void give_up() { wanted_ = false; }
+  bool running() const { return stage_ != Stage::kIdle; }
+  const std::optional<Plan>& plan() const { return plan_; }  // afterwards; none if too few waited
+
+  void receive(Rank from, const Letter& letter, const Ballot& ballot);
+  void on_news();
+
+ private:
+  enum class Stage : std::uint8_t { kIdle, kReserving, kPlanning, kConfirming };
+  static constexpr std::uint64_t kPlanned =
+      1;  // as the flags of a ballot, which has all by default
+  static constexpr std::uint64_t kTooFew = 0;
+
+  struct Spare {
+    bool operator==(const Spare& other) const {
+      return rank == other.rank && version == other.version;
+    }
+    Rank rank;
+    std::uint32_t version;
+    std::uint32_t reservation;
+  };
+
+  bool failed(Member member) const override { return host_.failed(members_[member]); }
+  void send(Member to, const ConsensusMessage& message) override;
+  void seal(Ballot& decision) override;
+
+  void advance();
+  void vote(Stage stage, Ballot ballot = {});
+  void follow_decision();
+  void finish();
+  void reserve();
+  std::vector<Spare> choose() const;
+  Ballot listing() const;
+  void answer_questions();
+  Letter letter(Letter::Kind kind) const;
+
+  spares::Host& host_;
+  const ContextId comm_;
+  const Pool* pool_ = nullptr;
+  std::vector<Rank> members_;
+  Member me_ = 0;
+  std::string name_;
+  bool wanted_ = false;
+
+  Stage stage_ = Stage::kIdle;
+  Consensus consensus_{*this};
+  std::optional<Plan> plan_;
+  Member planner_ = 0;             // the leader of the latest round
+  std::map<Attempt, Plan> plans_;  // that stand, and have spares
+  std::vector<std::pair<Rank, Letter>> questions_;
+
+  // The leader's.
+  std::vector<Member> vacancies_;
+  std::vector<Spare> asked_;  // all but the last have granted
+  bool last_granted_ = false;
+  std::uint32_t reservations_ = 0;
+};
+
+}  // namespace tidelock::protocol::spares

@@ -1,0 +1,26 @@
+// How a rank tells its engine, without waiting for it, what is attached to a dynamic window.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "wire/queue.hpp"
+
+namespace tidelock::wire {
+
+struct RegionLog {
+  struct Change {
+    std::int64_t address;
+    std::int64_t size;  // negative to detach
+  };
+  static constexpr std::size_t kChanges = 4000;
+
+  alignas(kCacheLine) std::atomic<std::uint64_t> written;
+  alignas(kCacheLine) std::atomic<std::uint64_t> read;
+  // Odd from before the engine reads the log until it has finished with the memory. The rank writes
+  // a detach and then reads this, so either the engine sees that, or the rank waits for it.
+  std::atomic<std::uint64_t> visits;
+  alignas(kCacheLine) std::array<Change, kChanges> changes;  // a ring
+};
+
+}  // namespace tidelock::wire

@@ -1,0 +1,71 @@
+"""Checkpoints in the memory of other machines."""
+
+import pytest
+
+from contract.matrix import QUICK_EXPULSION, each
+
+SIX = {"ranks": 6, "machines": 6}
+
+
+@each(
+    "layout, window",
+    [("together", "allocate"), ("holder_with_target", "malloc"), ("apart", "alloc_mem")],
+)
+@each("size", [24, 5_000_000])
+def test_checkpoint_outlives_its_window_until_it_is_dropped(case, layout, window, size):
+    case("checkpoint_outlives_its_window_until_it_is_dropped", layout, window=window, bytes=size)
+
+
+@each("layout", ["together", "apart"])
+@each(
+    "name",
+    [
+        "checkpoint_has_the_puts_of_a_closed_fence",
+        "misuse_of_a_checkpoint_fails_everywhere_and_changes_nothing",
+        "open_report_stops_a_checkpoint_and_a_restore_retires_it",
+        "revoking_the_window_ends_a_checkpoint",
+    ],
+)
+def test_rules_of_the_calls(case, layout, name):
+    case(name, layout)
+
+
+@each(
+    "fault, victim",
+    [
+        *(("crash", victim) for victim in range(5)),
+        ("kill", 2),
+        ("pause", 0),
+        ("freeze", 0),
+        ("freeze", 3),
+    ],
+)
+def test_fault_during_saves_leaves_one_whole_checkpoint(case, fault, victim):
+    settings = {"fault": fault, "victim": victim, "delay": 0.013 * victim, "bytes": 4_000_000}
+    name = "fault_during_saves_leaves_one_whole_checkpoint"
+    case(name, **SIX, **settings, options=QUICK_EXPULSION)
+
+
+def test_checkpoint_survives_one_machine_after_another(case):
+    case("checkpoint_survives_one_machine_after_another", ranks=8, machines=8)
+
+
+def test_checkpoint_that_loses_both_copies_is_missing(case):
+    case("checkpoint_that_loses_both_copies_is_missing", **SIX, options=QUICK_EXPULSION)
+
+
+def test_checkpoint_calls_fail_without_a_majority(case):
+    case("checkpoint_calls_fail_without_a_majority", ranks=2, machines=2, options=QUICK_EXPULSION)
+
+
+def test_groups_that_share_a_name_are_served_in_turn(case):
+    case("groups_that_share_a_name_are_served_in_turn", ranks=6, machines=3)
+
+
+@pytest.mark.unsanitized
+@each(
+    "name",
+    ["engines_hold_two_copies_and_free_them", "checkpoint_that_finds_no_memory_keeps_the_old_one"],
+)
+def test_memory_of_the_copies(case, name):
+    case(name, bytes=64_000_000)

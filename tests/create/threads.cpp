@@ -1,0 +1,210 @@
+// Threads that start after MPI_Win_create and are there at MPI_Win_free. The cases named "declared"
+// ask MPI for threads. The rest do not, as many programs with OpenMP do not, so their pages move.
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <pthread.h>
+#include <semaphore.h>
+
+#include <algorithm>
+#include <atomic>
+#include <functional>
+#include <future>
+#include <thread>
+#include <utility>
+
+#include "create/pages.hpp"
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// Returns once the new thread sleeps in `body`.
+template <class Body>
+std::future<void> start_sleeper(Body body) {
+  std::promise<pid_t> started;
+  std::future<pid_t> id = started.get_future();
+  auto ended = std::async(std::launch::async, [body, started = std::move(started)]() mutable {
+    started.set_value(gettid());
+    body();
+  });
+  const std::string path = "/proc/self/task/" + std::to_string(id.get()) + "/stat";
+  for (std::string line; line.find(") S ") == std::string::npos; std::this_thread::sleep_for(1ms)) {
+    std::getline(std::ifstream(path), line);
+  }
+  return ended;
+}
+
+void must_end(const std::future<void>& thread) {
+  CHECK_MSG(thread.wait_for(20s) == std::future_status::ready, "a thread was never woken");
+}
+
+pthread_mutex_t* robust_mutex_at(std::uint64_t& place, int protocol = PTHREAD_PRIO_NONE) {
+  pthread_mutexattr_t kind;
+  pthread_mutexattr_init(&kind);
+  pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
+  pthread_mutexattr_setprotocol(&kind, protocol);
+  auto* mutex = reinterpret_cast<pthread_mutex_t*>(&place);
+  CHECK_EQ(pthread_mutex_init(mutex, &kind), 0);
+  return mutex;
+}
+
+void pass_through(pthread_mutex_t* mutex) {
+  CHECK_EQ(pthread_mutex_lock(mutex), 0);
+  CHECK_EQ(pthread_mutex_unlock(mutex), 0);
+}
+
+void sleepers_beside_and_inside_a_window_are_woken() {
+  const Words words = map_pages(16);
+  pthread_mutex_t* beside = robust_mutex_at(words[0]);
+  auto* inside = reinterpret_cast<sem_t*>(&words[8 * kPageWords]);
+  CHECK_EQ(sem_init(inside, 1, 0), 0);
+  MPI_Win win = create(words.subspan(64));
+  CHECK(is_adopted(beside));
+  CHECK_EQ(pthread_mutex_lock(beside), 0);
+  const auto locker = start_sleeper([&] { pass_through(beside); });
+  const auto waiter = start_sleeper([&] { CHECK_EQ(sem_wait(inside), 0); });
+  CHECK_MPI(MPI_Win_free(&win));
+  CHECK(!is_adopted(beside));
+  CHECK_EQ(pthread_mutex_unlock(beside), 0);
+  CHECK_EQ(sem_post(inside), 0);
+  must_end(locker);
+  must_end(waiter);
+}
+
+// One of two threads is always asleep, or on its way there.
+void threads_that_keep_waking_each_other_go_on() {
+  std::vector<std::pair<MPI_Win, sem_t*>> windows;
+  for (int i = 0; i < 20; ++i) {
+    const Words words = map_pages(2);
+    windows.emplace_back(create(words), reinterpret_cast<sem_t*>(words.data()));
+    CHECK(is_adopted(words.data()));
+  }
+  for (auto& window : windows) {
+    sem_t* turns = window.second;
+    CHECK(sem_init(turns, 1, 1) == 0 && sem_init(turns + 1, 1, 0) == 0);
+    std::atomic<bool> over = false;
+    const auto play = [&](int side) {
+      for (bool last = false; !last; sem_post(turns + 1 - side)) {
+        CHECK_EQ(sem_wait(turns + side), 0);
+        last = over;
+      }
+    };
+    const auto first = std::async(std::launch::async, play, 0);
+    const auto second = std::async(std::launch::async, play, 1);
+    CHECK_MPI(MPI_Win_free(&window.first));
+    over = true;
+    must_end(first);
+    must_end(second);
+  }
+}
+
+void a_lock_that_lends_priority_keeps_its_page() {
+  const Words words = map_pages(4);
+  pthread_mutex_t* mutex = robust_mutex_at(words[0], PTHREAD_PRIO_INHERIT);
+  MPI_Win win = create(words.subspan(64));
+  CHECK_EQ(pthread_mutex_lock(mutex), 0);
+  const auto locker = start_sleeper([&] { pass_through(mutex); });
+  while ((std::atomic_ref(words[0]) & FUTEX_WAITERS) == 0) std::this_thread::sleep_for(1ms);
+  CHECK_MPI(MPI_Win_free(&win));
+  CHECK(is_adopted(mutex));
+  CHECK_EQ(pthread_mutex_unlock(mutex), 0);
+  must_end(locker);
+  win = create(map_pages(4));
+  CHECK_MPI(MPI_Win_free(&win));
+  CHECK(!is_adopted(mutex));
+}
+
+void pages_first_touched_afterwards_leak_nothing() {
+  const Words words = map_pages(4096);
+  MPI_Win win = create(words);
+  CHECK(is_adopted(words.data()));
+  const long before = arena_kib();
+  std::promise<void> over;
+  const auto idler = start_sleeper([&] { over.get_future().wait(); });
+  CHECK_MPI(MPI_Win_free(&win));
+  fill(words, 1);
+  CHECK_MPI(MPI_Barrier(world));
+  CHECK(arena_kib() < before + 4096);
+  over.set_value();
+}
+
+// The disk writes to whatever pages the buffer had when the read began.
+void free_during_direct_reads(bool adopted) {
+  constexpr std::size_t kPages = 8;
+  std::vector<std::uint64_t> expected(kPages * kPageWords);
+  std::ifstream("/proc/self/exe").read(reinterpret_cast<char*>(expected.data()), kPages * kPage);
+  std::vector<std::pair<MPI_Win, Words>> windows;
+  for (int i = 0; i < 10; ++i) {
+    const Words words = map_pages(kPages);
+    windows.emplace_back(create(words), words);
+    CHECK_EQ(is_adopted(words.data()), adopted);
+  }
+  const int file = open("/proc/self/exe", O_RDONLY | O_DIRECT);
+  CHECK(file >= 0 || errno == EINVAL);
+  for (auto& window : windows) {
+    const Words words = window.second;
+    std::atomic<bool> reading = false;
+    const std::jthread reader([&](const std::stop_token& stop) {
+      while (file >= 0 && !stop.stop_requested()) {
+        std::ranges::fill(words, 0);
+        reading = true;
+        CHECK(pread(file, words.data(), words.size_bytes(), 0) == kPages * kPage);
+        CHECK_MSG(std::ranges::equal(words, expected), "a direct read was lost");
+      }
+    });
+    while (file >= 0 && !reading) std::this_thread::yield();
+    CHECK_MPI(MPI_Win_free(&window.first));
+  }
+  close(file);
+}
+
+void declared_threads_lose_no_direct_read() { free_during_direct_reads(false); }
+void undeclared_threads_lose_no_direct_read() { free_during_direct_reads(true); }
+
+// Ends this thread, and runs `next` in another once it is gone.
+void hand_over(std::function<void()> next) {
+  pthread_t thread{};
+  static pthread_t before;
+  static std::function<void()> body;
+  before = pthread_self();
+  body = std::move(next);
+  const auto start = [](void*) -> void* {
+    CHECK_EQ(pthread_join(before, nullptr), 0);
+    std::exchange(body, {})();
+    return nullptr;
+  };
+  CHECK_EQ(pthread_create(&thread, nullptr, start, nullptr), 0);
+  pthread_exit(nullptr);
+}
+
+// The engine reaches memory that stays through one of the process's threads.
+void declared_threads_keep_a_window_beyond_the_first() {
+  static const Words words = map_pages(4, MAP_SHARED | MAP_ANONYMOUS);
+  static MPI_Win win = create(words);
+  hand_over([] {
+    exchange(win, words, 2);
+    hand_over([] {
+      exchange(win, words, 3);
+      live_through(map_pages(4, MAP_SHARED | MAP_ANONYMOUS), false);
+      CHECK_MPI(MPI_Win_free(&win));
+      CHECK_MPI(MPI_Finalize());
+      dprintf(STDOUT_FILENO, "rank %d passed\n", me);
+      _exit(0);
+    });
+  });
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const bool declared = argc > 1 && std::string_view(argv[1]).starts_with("declared");
+  return run_cases(
+      argc, argv,
+      {CASE(sleepers_beside_and_inside_a_window_are_woken),
+       CASE(threads_that_keep_waking_each_other_go_on),
+       CASE(a_lock_that_lends_priority_keeps_its_page),
+       CASE(pages_first_touched_afterwards_leak_nothing),
+       CASE(declared_threads_lose_no_direct_read), CASE(undeclared_threads_lose_no_direct_read),
+       CASE(declared_threads_keep_a_window_beyond_the_first)},
+      declared ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE);
+}

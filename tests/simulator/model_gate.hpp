@@ -1,0 +1,31 @@
+// A gate in plain memory, for the real Gatekeeper and GateUser to share.
+#pragma once
+
+#include <vector>
+
+#include "protocol/gate/gatekeeper.hpp"
+
+namespace tidelock::simulator {
+
+class World;
+
+class ModelGate final : public protocol::GateSite {
+ public:
+  // `gate` outlives this, as ranks keep their mappings.
+  ModelGate(World& world, Rank owner, wire::Gate& gate);
+
+  wire::Gate& gate() override { return gate_; }
+  wire::GateAddress address() const override { return {.token = 1, .seats = ranks_.size()}; }
+  std::span<const Rank> ranks() const override { return ranks_; }
+  const wire::Stage& stage(std::size_t seat) const override;
+  void linger() override;
+  void halt(std::size_t seat) override;
+
+ private:
+  World& world_;
+  Rank owner_;
+  wire::Gate& gate_;
+  std::vector<Rank> ranks_;
+};
+
+}  // namespace tidelock::simulator

@@ -1,0 +1,169 @@
+// Two data paths on a wire whose pace the test sets: who gets to send, and how long a turn is.
+#include "protocol/data/data_path.hpp"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "harness/memory_outbox.hpp"
+#include "protocol/checkpoint/notes.hpp"
+
+namespace tidelock::protocol {
+namespace {
+
+using Blob = std::vector<std::byte>;
+constexpr Rank kEach = 24;  // ranks on each of two machines
+constexpr std::size_t kBulk = 32 * 1024;
+
+class Side final : DataPath::Host, DataPath::Control, Transport {
+ public:
+  Side(const Job& job, MachineId self, Time& time)
+      : time_(time), data(job, self, 1, {clock_, lease_clock_, *this, *this, *this}) {}
+
+  void send_messages(Rank from, int count, std::size_t bytes) {
+    const wire::Header header{static_cast<std::uint32_t>(bytes), wire::Kind::kMessage, from,
+                              (from + kEach) % (2 * kEach)};
+    for (int i = 0; i < count; ++i) outboxes[from].post(header, Blob(bytes));
+    data.drain(turn, from, DataPath::Reach::kUntilCongested);
+    data.flush(turn);
+  }
+
+  void do_chores() {
+    clock_.advance();
+    while (data.has_chores()) data.do_chore(turn);
+    data.flush(turn);
+  }
+
+  // Takes in up to `frames` of what the other side has sent, in one burst.
+  void receive(Side& other, MachineId from, std::size_t frames) {
+    Blob burst;
+    for (; frames > 0 && !other.sent_.empty(); --frames, other.sent_.pop_front()) {
+      burst.insert(burst.end(), other.sent_.front().begin(), other.sent_.front().end());
+    }
+    data.receive(turn, {from, 0}, burst);
+    data.flush(turn);
+  }
+
+ private:
+  Outbox& outbox(Rank rank) override { return outboxes[rank]; }
+  std::byte* deliver(Rank rank, std::size_t bytes) override {
+    time_ += cost;
+    ++delivered[rank % kEach];
+    space_.resize(bytes);
+    return space_.data();
+  }
+  void publish(Rank /*rank*/) override {}
+  void chores_waiting() override {}
+  bool from_rank(Turn& /*turn*/, const wire::Record& /*record*/) override { return false; }
+  void lock_event(const LockEvent& /*event*/) override {}
+  void silent_machine_awaited(MachineId /*machine*/) override {}
+  std::size_t send(LinkId /*link*/, std::span<const Bytes> frames) override {
+    for (const Bytes frame : frames) sent_.emplace_back(frame.begin(), frame.end());
+    return frames.size();
+  }
+
+  Time& time_;
+  EngineClock clock_{[this] { return time_; }};
+  LeaseClock lease_clock_{time_};
+  std::deque<Blob> sent_;
+  Blob space_;
+
+ public:
+  std::map<Rank, harness::MemoryOutbox> outboxes;
+  std::array<int, kEach> delivered{};  // by the sender's number on its machine
+  Time cost{};                         // of each record
+  DataPath data;
+  Turn turn;
+};
+
+class DataPathTest : public testing::Test {
+ protected:
+  DataPathTest() {
+    here.send_messages(0, 1, 8);
+    there.send_messages(kEach, 1, 8);
+    for (int i = 0; i < 4; ++i) step();  // until each has a lease
+    there.delivered = {};
+  }
+
+  // The wire carries one frame out, and everything back.
+  void step() {
+    time += 1ms;
+    there.receive(here, 0, 1);
+    there.do_chores();
+    here.receive(there, 1, SIZE_MAX);
+    here.do_chores();
+  }
+
+  static Job make_job() {
+    Job made{.machines = {{"here"}, {"there"}}, .machine_of = std::vector<MachineId>(kEach)};
+    made.machine_of.resize(2 * std::size_t{kEach}, 1);
+    return made;
+  }
+
+  const Job job = make_job();
+  Time time = 100s;
+  Side here{job, 0, time};
+  Side there{job, 1, time};
+};
+
+TEST_F(DataPathTest, RanksShareACongestedLinkEqually) {
+  for (Rank rank = 0; rank < kEach; ++rank) here.send_messages(rank, 400, kBulk);
+  for (int i = 0; i < 200; ++i) step();  // what went in before there was a line
+  there.delivered = {};
+  for (int i = 0; i < 600; ++i) step();
+  const auto [least, most] = std::ranges::minmax(std::span(there.delivered).subspan(1));
+  EXPECT_GT(least, 40);
+  EXPECT_LE(most - least, 4);
+}
+
+TEST_F(DataPathTest, TheLastRankGetsAWordInAmongBulk) {
+  for (Rank rank = 0; rank + 1 < kEach; ++rank) here.send_messages(rank, 400, kBulk);
+  for (int i = 0; i < 200; ++i) step();
+  here.send_messages(kEach - 1, 3, 8);
+  for (int i = 0; i < 150; ++i) step();
+  EXPECT_EQ(there.delivered.back(), 3);
+}
+
+TEST_F(DataPathTest, APausedRanksRecordsDoNotStayBehindTheNewsOfIt) {
+  for (Rank rank = 0; rank < 3; ++rank) here.send_messages(rank, 300, kBulk);
+  ASSERT_TRUE(here.outboxes[2].refresh());
+  here.data.tell_targets(here.turn, 2, wire::Condition::kPaused);
+  EXPECT_FALSE(here.outboxes[2].refresh());
+}
+
+TEST_F(DataPathTest, SlowInputIsAppliedInSlices) {
+  there.cost = 1ms;
+  here.send_messages(0, 200, kBulk);
+  Time longest{};
+  for (Time before = time; there.delivered[0] < 200; before = time) {
+    there.receive(here, 0, SIZE_MAX);
+    there.data.do_chore(there.turn);
+    longest = std::max(longest, time - before);
+    ASSERT_GT(time, before);
+  }
+  EXPECT_LE(longest, 6ms);  // two frames
+}
+
+struct Settle : checkpoint::Envelope {
+  checkpoint::Order order{.verb = checkpoint::Order::Verb::kSettle, .serial = 1};
+};
+
+TEST_F(DataPathTest, AThreadThatServesRanksLeavesACheckpointToOthersForAWhile) {
+  here.send_messages(0, 1, 8);
+  there.receive(here, 0, SIZE_MAX);
+  ASSERT_EQ(there.delivered[0], 1);
+  there.data.tell(there.turn, kEach, Settle{{.topic = checkpoint::Order::kTopic}});
+  ASSERT_TRUE(there.data.has_chore_for(there.turn, time));  // the mail, which queues a slice
+  there.data.do_chore(there.turn);
+  EXPECT_FALSE(there.data.has_chore_for(there.turn, time));
+  EXPECT_TRUE(there.data.has_chore_for(Turn{}, time));
+  EXPECT_TRUE(there.data.has_chore_for(there.turn, time + 1ms));  // it has been idle since
+
+  time += 3ms;
+  here.send_messages(0, 1, 8);
+  there.receive(here, 0, SIZE_MAX);
+  EXPECT_TRUE(there.data.has_chore_for(there.turn, time));
+}
+
+}  // namespace
+}  // namespace tidelock::protocol

@@ -1,0 +1,137 @@
+// A rank scribbles over a target's gate and its own stage. No byte outside the window may change,
+// and once the gate's users are gone an honest rank must be served.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "protocol/rma/server.hpp"
+
+namespace tidelock::protocol {
+namespace {
+
+constexpr std::array<Rank, 3> kRanks{0, 1, 2};
+constexpr Rank kHonest = 3;  // on another machine
+constexpr std::int64_t kWindowBytes = 4096;
+constexpr std::byte kGuard{0xa5};
+
+struct Shared {
+  wire::Gate gate;
+  wire::Stage stage;
+};
+
+struct Site final : GateSite {
+  explicit Site(Shared& its_shared) : shared(its_shared) {}
+  wire::Gate& gate() override { return shared.gate; }
+  wire::GateAddress address() const override { return {.token = 1, .seats = kRanks.size()}; }
+  std::span<const Rank> ranks() const override { return kRanks; }
+  const wire::Stage& stage(std::size_t) const override { return shared.stage; }
+  void linger() override {}
+  void halt(std::size_t) override {}
+  Shared& shared;
+};
+
+struct GatedMemory final : Memory {
+  GatedMemory(std::byte* base, Shared& its_shared) : Memory(base), shared(its_shared) {}
+  std::unique_ptr<GateSite> make_gate() override { return std::make_unique<Site>(shared); }
+  Shared& shared;
+};
+
+class Bench final : Server::Host {
+ public:
+  explicit Bench(std::uint64_t seed) : random_(seed) {
+    server_.expose(0, {.window = 1, .size = kWindowBytes},
+                   std::make_unique<GatedMemory>(memory_.data() + kWindowBytes, *shared_));
+    pass(1, wire::Query{.window = 1, .topic = wire::Topic::kGate});
+  }
+
+  void scribble() {
+    wire::Gate& gate = shared_->gate;
+    gate.word = wire::Gate::Occupant::set(random_(), random_() % 5);
+    gate.present[0] = random_() % 16;
+    wire::Seat& seat = gate.seats[random_() % 4];
+    seat.state = random_() % 3 * wire::Seat::kRound + random_() % 8;
+    seat.epoch = random_() % 4;
+    seat.direct = random_() % 8 == 0;
+    for (int i = 0; i < 50; ++i) {
+      gate.log[random_() % gate.log.size()] = {run(),
+                                               wire::Seat::round_of(seat.state) + random_() % 4};
+    }
+    wire::Stage& stage = shared_->stage;
+    stage.describe(std::array{run(), run()});
+    stage.bytes.fill(std::byte{1});
+    stage.progress = {static_cast<std::uint32_t>(number(300)),
+                      static_cast<std::uint16_t>(number(100)),
+                      static_cast<std::uint16_t>(number(stage.bytes.size()))};
+    if (random_() % 10 == 0) stage.run_count = random_();
+
+    const Rank origin = kRanks[random_() % kRanks.size()];
+    pass(origin, wire::Lock{.epoch = random_() % 4,
+                            .window = 1,
+                            .mode = static_cast<wire::Mode>(random_() % 4),
+                            .seating = static_cast<wire::Seating>(random_() % 3)});
+    pass(origin, wire::Sync{random_() % 4, 8, static_cast<wire::Purpose>(random_() % 5)});
+    now_ += 20ms;
+    server_.tick();
+    server_.open_gates();
+  }
+
+  // Returns whether the nonsense reached the window.
+  bool check_recovery() {
+    for (const Rank rank : kRanks) server_.origin_changed(rank, wire::Condition::kFailed);
+    while (server_.busy()) server_.work();
+    pass(kHonest, wire::Lock{.epoch = 1, .window = 1, .seen = ~wire::ReportId{0}});
+    pass(kHonest, wire::Sync{1, 77, wire::Purpose::kUnlock});
+    EXPECT_TRUE(last_.kind == wire::Kind::kAck && last_.destination == kHonest);
+    const auto guards = [&](std::int64_t third) {
+      return std::count(&memory_[third * kWindowBytes],
+                        &memory_[third * kWindowBytes] + kWindowBytes, kGuard);
+    };
+    EXPECT_EQ(guards(0) + guards(2), 2 * kWindowBytes);
+    return guards(1) < kWindowBytes;
+  }
+
+ private:
+  std::int64_t number(std::uint64_t usual) {
+    if (random_() % 8 != 0) return static_cast<std::int64_t>(random_() % usual);
+    return static_cast<std::int64_t>(random_()) >> random_() % 64;
+  }
+  Run run() { return {number(kWindowBytes), number(64), number(8), number(200)}; }
+
+  template <class Body>
+  void pass(Rank origin, const Body& body) {
+    server_.handle({wire::header_for<Body>(origin, 0), wire::bytes_of(body)}, {});
+    server_.open_gates();
+  }
+
+  std::byte* send(const wire::Header& header) override {
+    last_ = header;
+    body_.resize(header.body_bytes);
+    return body_.data();
+  }
+  bool congested(Rank) const override { return false; }
+  bool leased(Rank) override { return true; }
+  void depend_on(Rank) override {}
+  void lock_event(const LockEvent&) override {}
+
+  std::mt19937_64 random_;
+  std::vector<std::byte> memory_ = std::vector(3 * kWindowBytes, kGuard);
+  std::unique_ptr<Shared> shared_ = std::make_unique<Shared>();
+  wire::Header last_;
+  std::vector<std::byte> body_;
+  Time now_ = 1s;
+  Server server_{*this, now_, 100ms};
+};
+
+TEST(Fuzz, Gate) {
+  int reached = 0;
+  for (std::uint64_t seed = 0; seed < 100 && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Bench bench(seed);
+    for (int i = 0; i < 60; ++i) bench.scribble();
+    reached += bench.check_recovery() ? 1 : 0;
+  }
+  EXPECT_GT(reached, 50) << "the nonsense no longer reaches the window";
+}
+
+}  // namespace
+}  // namespace tidelock::protocol

@@ -1,0 +1,164 @@
+// The target's long jobs: each proceeds in slices, is fenced meanwhile, and comes to the same end.
+#include "protocol/rma/server.hpp"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "wire/ranges.hpp"
+
+namespace tidelock::protocol {
+namespace {
+
+using wire::Kind;
+using wire::Mode;
+using wire::Purpose;
+
+class ServerTest : public testing::Test, Server::Host {
+ protected:
+  struct Plain final : Memory {
+    explicit Plain(std::byte* bytes) : Memory(bytes) {}
+  };
+
+  void expose(ContextId window) {
+    server.expose(0, {.window = window, .size = std::ssize(bytes)},
+                  std::make_unique<Plain>(bytes.data()));
+  }
+
+  template <wire::Plain Body>
+  void post(Rank origin, const Body& body, Bytes tail = {}) {
+    std::vector<std::byte> all(sizeof body + tail.size());
+    std::ranges::copy(tail, wire::put(all.data(), body));
+    server.handle({wire::header_for<Body>(origin, 0, tail.size()), all}, {0, delivery});
+  }
+
+  // An origin's epoch has the number of its window.
+  void lock(Rank origin, ContextId window, Mode mode) {
+    post(origin, wire::Lock{.epoch = window, .window = window, .mode = mode, .far = 1});
+  }
+  void put(Rank origin, ContextId window, const tidelock::Run& run) {
+    std::vector<std::byte> tail(sizeof run + run.bytes(), static_cast<std::byte>(origin));
+    wire::put(tail.data(), run);
+    post(origin, wire::Operation{.epoch = window, .runs = 1}, tail);
+  }
+  void sync(Rank origin, ContextId window, Purpose purpose) {
+    post(origin, wire::Sync{window, 1, purpose});
+  }
+
+  // The most that `progress` grows in one slice.
+  std::int64_t finish(const std::function<std::int64_t()>& progress) {
+    std::int64_t most = progress();
+    while (server.busy()) {
+      const std::int64_t before = progress();
+      server.work();
+      most = std::max(most, progress() - before);
+    }
+    return most;
+  }
+
+  std::int64_t sent(Kind kind) { return std::ssize(replies[kind]); }
+  wire::Ack last_ack() {
+    Bytes body = replies[Kind::kAck].back();
+    return wire::take<wire::Ack>(body).value();
+  }
+
+  std::byte* send(const wire::Header& header) override {
+    return replies[header.kind].emplace_back(header.body_bytes).data();
+  }
+  bool congested(Rank /*origin*/) const override { return backed_up; }
+  bool leased(Rank /*origin*/) override { return true; }
+  void depend_on(Rank /*origin*/) override {}
+  void lock_event(const LockEvent& /*event*/) override { ++events; }
+
+  std::vector<std::byte> bytes = std::vector<std::byte>(8 << 20);
+  std::map<Kind, std::vector<std::vector<std::byte>>> replies;
+  std::int64_t events = 0;
+  std::uint64_t delivery = 0;
+  bool backed_up = false;
+  Time now{};
+  Server server{*this, now, 0s};
+};
+
+TEST_F(ServerTest, ADeathWithManyWindowsIsFencedAtOnceAndReclaimedInSlices) {
+  constexpr ContextId kWindows = 1500;
+  for (ContextId window = 1; window <= kWindows; ++window) {
+    expose(window);
+    for (Rank origin = 1; origin < 5; ++origin) lock(origin, window, Mode::kSharedAll);
+  }
+  server.origins_lost([](Rank origin) { return origin <= 2; }, Cause::kUnreachable);
+  put(1, kWindows, {0, 8});
+  EXPECT_EQ(bytes[0], std::byte{0});
+  post(3, wire::Query{.query = 1, .window = kWindows, .topic = wire::Topic::kReports});
+  EXPECT_LT(finish([&] { return events; }), 100);
+  EXPECT_EQ(sent(Kind::kOver), 2 * kWindows);
+  EXPECT_EQ(sent(Kind::kReport), 3);  // both, though one was not filed when the question came
+}
+
+TEST_F(ServerTest, ADeadOwnersEpochsAreEndedInSlices) {
+  for (ContextId window = 1; window <= 300; ++window) {
+    expose(window);
+    for (Rank origin = 1; origin <= 100; ++origin) lock(origin, window, Mode::kSharedAll);
+  }
+  server.owner_ended(0);
+  for (ContextId window = 1; window <= 300; ++window) put(1, window, {0, 8});
+  EXPECT_EQ(bytes[0], std::byte{0});
+  EXPECT_LT(finish([&] { return sent(Kind::kOver); }), 3000);
+  EXPECT_EQ(sent(Kind::kOver), 30'000);
+}
+
+TEST_F(ServerTest, AGrantReleasesParkedEpochsInSlicesAndInOrder) {
+  expose(1);
+  lock(1, 1, Mode::kExclusive);
+  for (Rank origin = 2; origin < 250; ++origin) {
+    lock(origin, 1, Mode::kExclusive);
+    put(origin, 1, {0, 8, 8192, 64});
+    sync(origin, 1, Purpose::kUnlock);
+  }
+  sync(1, 1, Purpose::kUnlock);
+  lock(250, 1, Mode::kExclusive);
+  put(250, 1, {0, 8});
+  EXPECT_LT(finish([&] { return sent(Kind::kAck); }), 20);
+  EXPECT_EQ(sent(Kind::kAck), 249);
+  EXPECT_EQ(bytes[0], std::byte{250});
+  EXPECT_EQ(bytes[64], std::byte{249});
+}
+
+TEST_F(ServerTest, AHugeReportLeavesInSlicesAndWaitsForABusyLink) {
+  constexpr std::int64_t kRanges = 400'000;
+  expose(1);
+  lock(1, 1, Mode::kExclusive);
+  for (std::int64_t i = 0; i < kRanges; ++i) put(1, 1, {16 * i, 1 + i % 7});
+  server.origin_changed(1, wire::Condition::kFailed);
+  backed_up = true;
+  post(2, wire::Query{.query = 1, .window = 1, .topic = wire::Topic::kReports});
+  EXPECT_EQ(finish([&] { return sent(Kind::kReport); }), 0);
+  backed_up = false;
+  server.tick();
+  EXPECT_LT(finish([&] { return sent(Kind::kReport); }), 20);
+  wire::RangeList ranges;
+  for (const Bytes body : replies[Kind::kReport]) ranges.append(body.subspan(sizeof(wire::Report)));
+  EXPECT_EQ(ranges.size(), kRanges);
+}
+
+TEST_F(ServerTest, WhetherAnEpochArrivedWholeDependsOnItsDeliveriesAndNotOnTheClock) {
+  expose(1);
+  lock(1, 1, Mode::kExclusive);
+  put(1, 1, {0, 8});
+  now += 1s;
+  sync(1, 1, Purpose::kUnlock);
+  EXPECT_FALSE(last_ack().kept);
+
+  lock(2, 1, Mode::kExclusive);
+  put(2, 1, {0, 8});
+  lock(3, 1, Mode::kExclusive);
+  put(3, 1, {0, 8});
+  ++delivery;
+  sync(3, 1, Purpose::kUnlock);
+  sync(2, 1, Purpose::kUnlock);
+  EXPECT_FALSE(last_ack().kept);  // in two pieces, but both before its grant
+  replies[Kind::kAck].pop_back();
+  EXPECT_TRUE(last_ack().kept);
+}
+
+}  // namespace
+}  // namespace tidelock::protocol

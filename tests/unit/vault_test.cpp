@@ -1,0 +1,358 @@
+// Checkpoints in a simulated job, with faults at each step of saving, restoring and copying again.
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "unit/vault_world.hpp"
+
+namespace tidelock::protocol::checkpoint {
+namespace {
+
+enum class Fault : std::uint8_t { kCrash, kSilence, kExpulsion, kRankDeath, kRevocation };
+enum class Work : std::uint8_t { kFirstSave, kSave, kRestore, kDrop, kCopyAgain };
+
+// Every byte depends on its place, and a third of them on the step. None is zero.
+Contents contents_at(std::int64_t step, std::size_t segment, std::size_t size) {
+  Contents bytes(size);
+  for (std::size_t at = 0; at < size; at += 100) {
+    const std::size_t value = at / 100 + segment + ((at / 100 + step) % 3 == 0 ? step * 7 : 0);
+    std::memset(&bytes[at], static_cast<int>(1 + value % 255),
+                std::min<std::size_t>(100, size - at));
+  }
+  return bytes;
+}
+
+struct Story : VaultWorld {
+  Story(std::uint64_t seed, MachineId its_machines, Rank its_ranks_each,
+        std::vector<std::size_t> its_sizes)
+      : VaultWorld(seed, its_machines, its_ranks_each),
+        machines(its_machines),
+        ranks_each(its_ranks_each),
+        sizes(std::move(its_sizes)) {}
+
+  std::vector<Contents> all_at(std::int64_t step) const {
+    std::vector<Contents> all;
+    for (const std::size_t size : sizes) all.push_back(contents_at(step, all.size(), size));
+    return all;
+  }
+  std::int64_t bytes() const {
+    return static_cast<std::int64_t>(std::reduce(sizes.begin(), sizes.end()));
+  }
+
+  // Living ranks, from `first` on.
+  std::vector<Rank> group(Rank first) const {
+    std::vector<Rank> ranks;
+    for (Rank i = 0; i < machines * ranks_each && ranks.size() < sizes.size(); ++i) {
+      const Rank rank = (first + i) % (machines * ranks_each);
+      if (is_alive(rank)) ranks.push_back(rank);
+    }
+    return ranks;
+  }
+
+  ModelCall& save(std::int64_t step, Rank first = 0) {
+    return call(Task::kSave, group(first), all_at(step), step);
+  }
+  ModelCall& restore(Rank first) { return call(Task::kRestore, group(first), all_at(kUnsaved)); }
+  ModelCall& drop(Rank first) { return call(Task::kDrop, {group(first)[0]}, {Contents{}}); }
+
+  bool holds(const ModelCall& done, std::int64_t step) const {
+    return std::ranges::equal(done.members, all_at(step), {},
+                              [](const auto& member) { return member.window->bytes; });
+  }
+
+  // The step that a finished restore gave, whose bytes are checked, or kMissing.
+  std::int64_t restored(const ModelCall& done) const {
+    if (done.outcome == Outcome::kMissing) return kMissing;
+    EXPECT_EQ(done.outcome, Outcome::kDone);
+    EXPECT_TRUE(holds(done, done.step));
+    return done.step;
+  }
+
+  Outcome finish(const ModelCall& started) {
+    run();
+    return started.outcome;
+  }
+
+  // What the name has once all is quiet. Its copies must be complete, and nothing else be kept.
+  std::int64_t settled_step(int copies = 2) {
+    run();
+    const ModelCall& check = restore(static_cast<Rank>(below(machines * ranks_each)));
+    run();
+    const std::int64_t step = restored(check);
+    EXPECT_TRUE(step != kMissing || holds(check, kUnsaved));
+    EXPECT_EQ(memory(), step == kMissing ? 0 : copies * bytes());
+    const auto shown = status();
+    EXPECT_TRUE(step == kMissing
+                    ? shown.empty() || (shown.size() == 1 && shown[0].copies == 0)
+                    : shown.size() == 1 && shown[0].step == step && shown[0].copies == copies);
+    return step;
+  }
+
+  void strike(Fault fault, MachineId machine, ModelCall* during) {
+    if (fault == Fault::kCrash) crash(machine);
+    if (fault == Fault::kRankDeath) kill(machine * ranks_each);
+    if (fault == Fault::kRevocation && during != nullptr) during->revoked = true;
+    if (fault != Fault::kSilence && fault != Fault::kExpulsion) return;
+    silence(machine, true);
+    run(static_cast<int>(below(100)));
+    fault == Fault::kSilence ? silence(machine, false) : expel(machine);
+  }
+
+  static constexpr std::int64_t kUnsaved = 1000;
+  static constexpr std::int64_t kMissing = -1;
+  const MachineId machines;
+  const Rank ranks_each;
+  const std::vector<std::size_t> sizes;
+};
+
+class EachStep : public testing::TestWithParam<std::tuple<Work, Fault>> {};
+
+TEST_P(EachStep, LeavesOneWholeCheckpoint) {
+  const auto [work, fault] = GetParam();
+  constexpr MachineId kMachines = 5;
+  std::set<std::int64_t> ends;
+  for (int at = 0, reached = 0; reached >= at - 1; ++at) {
+    for (MachineId victim = 0; victim < kMachines; ++victim) {
+      SCOPED_TRACE(testing::Message() << "step " << at << ", machine " << victim);
+      Story story(at * kMachines + victim, kMachines, 2, {66'000, 0, 999});
+      if (work != Work::kFirstSave) {
+        ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+      }
+      ModelCall* during = work <= Work::kSave      ? &story.save(2)
+                          : work == Work::kRestore ? &story.restore(3)
+                          : work == Work::kDrop    ? &story.drop(5)
+                                                   : nullptr;
+      if (work == Work::kCopyAgain) story.crash((victim + 1 + at % 4) % kMachines);
+      reached = std::max(reached, story.run(at));
+      story.strike(fault, victim, during);
+      story.run();
+
+      const bool harmed = during != nullptr &&
+                          (during->revoked || std::ranges::any_of(during->members, [&](auto& each) {
+                             return !story.is_alive(each.rank);
+                           }));
+      const bool succeeded = during != nullptr && during->outcome == Outcome::kDone;
+      ASSERT_TRUE(during == nullptr || succeeded ||
+                  (harmed && during->outcome == Outcome::kAbandoned));
+      const std::int64_t before = work == Work::kFirstSave ? Story::kMissing : 1;
+      const std::int64_t after = work <= Work::kSave   ? 2
+                                 : work == Work::kDrop ? Story::kMissing
+                                                       : 1;
+      if (work == Work::kRestore && succeeded) {
+        ASSERT_EQ(story.restored(*during), 1);
+      }
+      const std::int64_t step = story.settled_step();
+      const bool second_loss =
+          work == Work::kCopyAgain && (fault == Fault::kCrash || fault == Fault::kExpulsion);
+      if (second_loss && step == Story::kMissing) {
+        ASSERT_EQ(story.events.back().copies, 0);
+      } else {
+        ASSERT_TRUE(step == after || (step == before && !succeeded)) << step;
+      }
+      ASSERT_FALSE(HasFailure());
+      ends.insert(step);
+    }
+  }
+  if (work == Work::kSave && fault != Fault::kSilence) {
+    EXPECT_EQ(ends.size(), 2);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Vaults, EachStep,
+    testing::Combine(testing::Values(Work::kFirstSave, Work::kSave, Work::kRestore, Work::kDrop,
+                                     Work::kCopyAgain),
+                     testing::Values(Fault::kCrash, Fault::kSilence, Fault::kExpulsion,
+                                     Fault::kRankDeath, Fault::kRevocation)));
+
+// Groups share a name, while machines go one at a time, or in bursts.
+TEST(Vaults, ServeRivalsInSomeOrderThroughManyLosses) {
+  const char* seeds = std::getenv("VAULT_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  for (int seed = 0; seed < (seeds == nullptr ? 150 : std::stoi(seeds)); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    constexpr MachineId kMachines = 9;
+    Story story(seed, kMachines, 2, {3000, seed % 5 == 0 ? 140'000U : 8U, 500});
+    ASSERT_EQ(story.finish(story.save(0)), Outcome::kDone);
+    std::int64_t settled = 0;
+    int left = kMachines;
+    for (std::int64_t round = 1; round < 6; ++round) {
+      const auto anywhere = [&] { return static_cast<Rank>(story.below(2) * story.below(18)); };
+      const std::array saves{&story.save(2 * round, anywhere()),
+                             &story.save(2 * round + 1, anywhere())};
+      const ModelCall& restore = story.restore(anywhere());
+      int losses = 0;
+      for (auto faults = story.below(4); faults > 0 && left > 4; --faults) {
+        story.run(static_cast<int>(story.below(150)));
+        const auto fault = static_cast<Fault>(story.below(5));
+        const auto victim = static_cast<MachineId>(story.below(kMachines));
+        if (!story.is_alive(2 * victim + 1)) continue;
+        story.strike(fault, victim, saves[0]);
+        losses += story.is_alive(2 * victim + 1) ? 0 : 1;
+        left -= story.is_alive(2 * victim + 1) ? 0 : 1;
+      }
+      story.run();
+      const auto may_be = [&](std::int64_t step, bool old_too) {
+        return step / 2 == round || (old_too && step == settled) ||
+               (step == Story::kMissing && losses > 1);
+      };
+      ASSERT_TRUE(restore.outcome == Outcome::kAbandoned || may_be(story.restored(restore), true));
+      ASSERT_TRUE(saves[0]->outcome != Outcome::kNone && saves[1]->outcome != Outcome::kNone);
+      const std::int64_t step = story.settled_step();
+      ASSERT_TRUE(
+          may_be(step, saves[0]->outcome != Outcome::kDone && saves[1]->outcome != Outcome::kDone));
+      ASSERT_FALSE(HasFailure());
+      settled = step;
+    }
+  }
+}
+
+// The restore starts as soon as the ranks have given up, while their records are still under way.
+TEST(Vaults, LetNoInterruptedSaveTakeEffectAfterARestore) {
+  for (int seed = 0; seed < 600; ++seed) {
+    Story story(seed, 5, 2, {900, 900});
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    ModelCall& interrupted = story.save(2);
+    story.run(seed % 60);
+    interrupted.revoked = true;
+    if (seed % 2 == 0) story.crash(static_cast<MachineId>(story.below(5)));
+    while (interrupted.outcome == Outcome::kNone) story.step();
+    const ModelCall& restore = story.restore(4);
+    story.run();
+    ASSERT_EQ(story.restored(restore), story.settled_step()) << "seed " << seed;
+  }
+}
+
+// The first may have sent its last directory to only one of its successors.
+TEST(Vaults, KeepWhatWasRestoredThroughTheLossOfTwoRegistrars) {
+  for (int seed = 0; seed < 1500; ++seed) {
+    Story story(seed, 9, 1, {900});
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    ModelCall& interrupted = story.save(2);
+    story.run(10 + seed % 20);
+    interrupted.revoked = true;
+    story.crash(story.registrar(0));
+    const std::int64_t step = story.settled_step();
+    story.crash(story.registrar(1));
+    ASSERT_EQ(story.settled_step(), step) << "seed " << seed;
+  }
+}
+
+TEST(Vaults, ChangeNoByteIfACopyWasLostUnnoticedBeforeTheRestore) {
+  for (int seed = 0; seed < 200; ++seed) {
+    Story story(seed, 8, 1, {900, 900});
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    story.crash(0);
+    story.crash(4);
+    const ModelCall& restore = story.restore(1);
+    ASSERT_EQ(story.finish(restore), Outcome::kMissing);
+    ASSERT_TRUE(story.holds(restore, Story::kUnsaved));
+    ASSERT_EQ(story.memory(), 0);
+  }
+}
+
+// A call may then hang or give a wrong result, but no vault may crash or stray outside its memory.
+TEST(Vaults, SurviveDamagedRecords) {
+  for (int seed = 0; seed < 1500; ++seed) {
+    Story story(seed, 3, 1, {seed % 4 == 0 ? 70'000U : 900U});
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    seed % 2 == 0 ? story.save(2) : story.restore(1);
+    story.restore(2);
+    for (int i = 0; i < 8; ++i, story.run(static_cast<int>(story.below(8))))
+      story.damage_a_record();
+    if (seed % 3 == 0) story.crash(story.registrar(0));
+    story.run(2000);
+  }
+}
+
+TEST(Vaults, OutliveAllMachinesButOne) {
+  Story story(1, 6, 2, {5000, 70'000});
+  ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+  for (MachineId machine = 0; machine < 5; ++machine) {
+    story.crash(machine);
+    ASSERT_EQ(story.settled_step(machine == 4 ? 1 : 2), 1);
+  }
+  EXPECT_EQ(story.events.back().copies, 1);
+  EXPECT_EQ(story.finish(story.save(2)), Outcome::kDone);
+  EXPECT_EQ(story.settled_step(1), 2);
+}
+
+TEST(Vaults, KeepTheOldCheckpointWhenMemoryIsShort) {
+  for (MachineId scarce : {0, 2}) {
+    Story story(scarce, 4, 2, {70'000, 70'000});
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    story.limit_memory(scarce, story.memory(scarce) + 100'000);
+    EXPECT_EQ(story.finish(story.save(2)), Outcome::kNoMemory);
+    EXPECT_EQ(story.settled_step(), 1);
+  }
+}
+
+TEST(Vaults, CopyAgainElsewhereWhenOneMachineHasNoMemory) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Story story(seed, 4, 2, {700, 700});
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    story.limit_memory(1, 0);
+    story.crash(0);
+    for (int seconds = 0; seconds < 30; ++seconds, story.run()) story.pass_time(1s);
+    EXPECT_EQ(story.settled_step(), 1);
+  }
+}
+
+TEST(Vaults, RefuseAWindowOfAnotherShape) {
+  Story story(1, 3, 2, {700, 700});
+  ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+  for (const std::vector<Contents>& contents :
+       {std::vector(1, Contents(700)), {Contents(700), Contents(701)}}) {
+    std::vector<Rank> ranks(contents.size());
+    std::iota(ranks.begin(), ranks.end(), 2);
+    const ModelCall& restore = story.call(Task::kRestore, ranks, contents);
+    EXPECT_EQ(story.finish(restore), Outcome::kWrongSize);
+    EXPECT_TRUE(restore.members[0].window->bytes == contents[0]);
+  }
+}
+
+TEST(Vaults, SpreadCopiesEvenlyWithRecordsInProportionToTheRanks) {
+  constexpr MachineId kMachines = 16;
+  constexpr Rank kEach = 16;
+  Story story(1, kMachines, kEach, std::vector<std::size_t>(std::size_t{kMachines} * kEach, 100));
+  ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+  EXPECT_LT(story.records, 20 * kMachines * kEach);
+  for (MachineId machine = 0; machine < kMachines; ++machine) {
+    EXPECT_EQ(story.memory(machine), 2 * kEach * 100);
+  }
+  story.crash(3);
+  story.run();
+  EXPECT_EQ(story.memory(), 2 * story.bytes());
+  for (MachineId machine = 0; machine < kMachines; ++machine) {
+    EXPECT_LE(story.memory(machine), (2 * kEach + 5) * 100);
+  }
+}
+
+// Changes of every density, across the borders of pieces and extents.
+TEST(Vaults, SendOnlyWhatChangedAndKeepNoZeros) {
+  constexpr std::size_t kSize = 3 * kExtentBytes + 70'001;
+  Story story(1, 2, 1, {kSize});
+  Contents bytes(kSize);
+  for (int step = 0; step < 24; ++step) {
+    const std::size_t stretch = step < 2 ? 1 : std::size_t{1} << story.below(23);
+    const std::size_t stretches =
+        step < 2 ? step : 1 + story.below(std::min<std::size_t>(3000, kSize / stretch));
+    for (std::size_t i = 0; i < stretches; ++i) {
+      const std::size_t at = story.below(kSize);
+      std::memset(&bytes[at], step, std::min(stretch, kSize - at));
+    }
+    const std::int64_t sent = story.bytes_between_machines;
+    ASSERT_EQ(story.finish(story.call(Task::kSave, {0}, {bytes}, step)), Outcome::kDone);
+    EXPECT_LT(story.bytes_between_machines - sent, 2 * stretches * (stretch + 64) + 20'000);
+    story.pass_time(1s);
+    story.run();
+    EXPECT_LE(story.memory(), 2 * std::min<std::int64_t>(step * kExtentBytes * step, kSize));
+    const ModelCall& restore =
+        story.call(Task::kRestore, {static_cast<Rank>(step % 2)}, {Contents(kSize, std::byte{99})});
+    ASSERT_EQ(story.finish(restore), Outcome::kDone);
+    ASSERT_TRUE(restore.members[0].window->bytes == bytes) << "step " << step;
+    restore.members[0].window->bytes = Contents();
+  }
+}
+
+}  // namespace
+}  // namespace tidelock::protocol::checkpoint

@@ -1,0 +1,260 @@
+#include "unit/vault_world.hpp"
+
+#include <gtest/gtest.h>
+
+#include <limits>
+
+namespace tidelock::protocol::checkpoint {
+namespace {
+
+using State = ModelCall::Member::State;
+
+Job job_of(MachineId machines, Rank ranks_each) {
+  Job job{std::vector<MachineEntry>(machines)};
+  for (Rank rank = 0; rank < machines * ranks_each; ++rank) {
+    job.machine_of.push_back(rank / ranks_each);
+  }
+  return job;
+}
+
+}  // namespace
+
+Memory::Result ModelWindow::read(std::span<const Run> runs, std::byte* packed) {
+  EXPECT_TRUE(lent && runs[0].offset + runs[0].length <= std::ssize(bytes));
+  std::memcpy(packed, &bytes.at(runs[0].offset), runs[0].length);
+  return Result::kDone;
+}
+
+Memory::Result ModelWindow::write(std::span<const Run> runs, const std::byte* packed) {
+  EXPECT_TRUE(lent && runs[0].offset + runs[0].length <= std::ssize(bytes));
+  std::memcpy(&bytes.at(runs[0].offset), packed, runs[0].length);
+  return Result::kDone;
+}
+
+VaultWorld::Node::Node(VaultWorld& its_world, Rank its_rank)
+    : world(its_world),
+      rank(its_rank),
+      machine(world.job_.machine_of[rank]),
+      vault(rank, world.layout_, *this, world.now_) {}
+
+std::byte* VaultWorld::Node::send(const wire::Header& header) {
+  EXPECT_LE(header.body_bytes, wire::kMaxBodyBytes);
+  ++world.records;
+  if (world.job_.machine_of[header.destination] != machine) {
+    world.bytes_between_machines += header.body_bytes;
+  }
+  Buffer& record = world.queues_[{rank, header.destination}].emplace_back();
+  return wire::start_record(record.extend(wire::record_bytes(header.body_bytes)), header);
+}
+
+Block VaultWorld::Node::allocate(std::size_t bytes) {
+  const auto size = static_cast<std::int64_t>(bytes);
+  std::int64_t& used = world.used_[machine];
+  if (size > world.limits_[machine] - used) return nullptr;
+  used += size;
+  auto* block = new std::byte[bytes];
+  std::memset(block, 0xEE, bytes);
+  return {block, [&used, size](const std::byte* freed) {
+            used -= size;
+            delete[] freed;
+          }};
+}
+
+VaultWorld::VaultWorld(std::uint64_t seed, MachineId machines, Rank ranks_each)
+    : name(Name::of("name " + std::to_string(seed))),
+      random_(seed),
+      lag_(random_()),
+      job_(job_of(machines, ranks_each)),
+      layout_(job_),
+      used_(machines),
+      limits_(machines, std::numeric_limits<std::int64_t>::max()),
+      crashed_(machines),
+      lost_(machines),
+      silent_(machines),
+      killed_(job_.machine_of.size()) {
+  for (Rank rank = 0; rank < job_.machine_of.size(); ++rank) nodes_.emplace_back(*this, rank);
+}
+
+ModelCall& VaultWorld::call(Task task, const std::vector<Rank>& ranks,
+                            std::vector<Contents> contents, std::int64_t step) {
+  ModelCall& added = calls_.emplace_back(ModelCall{calls_.size() + 1, task, step});
+  for (std::size_t i = 0; i < ranks.size(); ++i) {
+    added.members.push_back({ranks[i], std::make_shared<ModelWindow>(std::move(contents.at(i)))});
+  }
+  return added;
+}
+
+// Some paths, and some vaults' news, lag far behind the rest.
+bool VaultWorld::is_slow(Rank from, Rank to) const {
+  return ((lag_ + from) * lag_ + to) * 0x9e3779b97f4a7c15 >> 62 == 0;
+}
+
+bool VaultWorld::step() {
+  std::vector<Action> actions;
+  std::vector<Action> slow;
+  for (const auto& [pair, queue] : queues_) {
+    const MachineId from = job_.machine_of[pair.first];
+    const MachineId to = job_.machine_of[pair.second];
+    if (crashed_[to] || (from != to && (silent_[from] || silent_[to]))) continue;
+    (is_slow(pair.first, pair.second) ? slow : actions).emplace_back([this, both = pair] {
+      deliver(both.first, both.second);
+    });
+  }
+  for (Node& node : nodes_) {
+    if (crashed_[node.machine]) continue;
+    if (node.vault.busy()) actions.emplace_back([&node] { node.vault.work(1); });
+    if (node.news.empty() || silent_[node.machine]) continue;
+    (is_slow(node.rank, ~Rank{0}) ? slow : actions).emplace_back([&node] {
+      node.vault.machine_changed(node.news.front().first, node.news.front().second);
+      node.news.pop_front();
+    });
+  }
+  for (ModelCall& each : calls_) offer_moves(each, actions);
+  if (!slow.empty() && (actions.empty() || below(100) == 0)) actions.swap(slow);
+  if (actions.empty()) return false;
+  actions[below(actions.size())]();
+  return true;
+}
+
+int VaultWorld::run(int most) {
+  int steps = 0;
+  while (steps < most && step()) ++steps;
+  return steps;
+}
+
+void VaultWorld::pass_time(Time time) {
+  now_ += time;
+  for (Node& node : nodes_) {
+    if (!crashed_[node.machine] && node.vault.wants_tick()) node.vault.tick();
+  }
+}
+
+void VaultWorld::deliver(Rank from, Rank to) {
+  std::deque<Buffer>& queue = queues_[{from, to}];
+  const Buffer buffer = std::move(queue.front());
+  queue.pop_front();
+  if (queue.empty()) queues_.erase({from, to});
+  Bytes bytes = buffer.view();
+  const wire::Record record = wire::take_record(bytes);
+  if (record.header.kind == wire::Kind::kVault) return nodes_[to].vault.receive(record);
+  const auto result = record.as<wire::CheckpointResult>().value();
+  ModelCall& answered = *std::ranges::find(calls_, result.call, &ModelCall::id);
+  ModelCall::Member& member = *std::ranges::find(answered.members, to, &ModelCall::Member::rank);
+  if (member.state != State::kWaiting) return;
+  member.result = result;
+  member.state = State::kAnswered;
+  member.window->lent = false;
+}
+
+void VaultWorld::offer_moves(ModelCall& call, std::vector<Action>& actions) {
+  if (call.outcome != Outcome::kNone) return;
+  const bool broken = call.revoked || std::ranges::any_of(call.members, [&](const auto& member) {
+                        return !is_alive(member.rank);
+                      });
+  bool ready = true;
+  for (ModelCall::Member& member : call.members) {
+    if (killed_[member.rank] || crashed_[job_.machine_of[member.rank]]) continue;
+    const bool unfinished = member.state == State::kDue || member.state == State::kWaiting;
+    ready &= !is_alive(member.rank) || !unfinished;
+    if (unfinished && broken && is_alive(member.rank)) {
+      actions.emplace_back([&] { leave(call, member); });
+    }
+    if (member.state != State::kDue) continue;
+    actions.emplace_back([&] {
+      member.state = State::kWaiting;
+      member.window->lent = true;
+      nodes_[member.rank].vault.begin_call(
+          {.call = call.id,
+           .task = call.task,
+           .member = static_cast<std::uint32_t>(&member - call.members.data()),
+           .members = static_cast<std::uint32_t>(call.members.size()),
+           .step = call.step,
+           .name = name},
+          {member.window, std::ssize(member.window->bytes)});
+    });
+  }
+  if (ready) actions.emplace_back([&] { agree(call); });
+}
+
+void VaultWorld::leave(ModelCall& call, ModelCall::Member& member) {
+  nodes_[member.rank].vault.end_call(call.id);
+  member.state = State::kGone;
+  member.window->lent = false;
+}
+
+void VaultWorld::agree(ModelCall& call) {
+  call.outcome = Outcome::kDone;
+  for (ModelCall::Member& member : call.members) {
+    if (!is_alive(member.rank) || member.state == State::kGone) {
+      call.outcome = Outcome::kAbandoned;
+    } else if (call.outcome == Outcome::kDone) {
+      call.outcome = member.result.outcome;
+    }
+    if (is_alive(member.rank)) leave(call, member);
+  }
+  if (call.outcome != Outcome::kDone) return;
+  call.step = call.members[0].result.step;
+  for (const auto& member : call.members) EXPECT_EQ(member.result.step, call.step);
+}
+
+void VaultWorld::announce(MachineId machine, MachineState state) {
+  for (Node& node : nodes_) {
+    if (node.machine != machine || is_final(state)) node.news.emplace_back(machine, state);
+  }
+}
+
+void VaultWorld::crash(MachineId machine) {
+  crashed_[machine] = lost_[machine] = true;
+  for (auto& [pair, queue] : queues_) {
+    if (job_.machine_of[pair.first] == machine) queue.resize(below(queue.size() + 1));
+  }
+  std::erase_if(queues_, [](const auto& each) { return each.second.empty(); });
+  announce(machine, MachineState::kCrashed);
+}
+
+void VaultWorld::silence(MachineId machine, bool silent) {
+  silent_[machine] = silent;
+  announce(machine, silent ? MachineState::kUnreachable : MachineState::kLive);
+}
+
+void VaultWorld::expel(MachineId machine) {
+  lost_[machine] = true;
+  silent_[machine] = false;
+  announce(machine, MachineState::kExpelled);
+}
+
+void VaultWorld::kill(Rank rank) {
+  killed_[rank] = true;
+  if (!crashed_[job_.machine_of[rank]]) nodes_[rank].vault.rank_ended();
+  for (ModelCall& each : calls_) {
+    for (ModelCall::Member& member : each.members) member.window->lent &= member.rank != rank;
+  }
+}
+
+void VaultWorld::damage_a_record() {
+  if (queues_.empty()) return;
+  Buffer& record = std::next(queues_.begin(), static_cast<int>(below(queues_.size())))->second[0];
+  Bytes bytes = record.view();
+  if (wire::take_record(bytes).header.kind != wire::Kind::kVault) return;
+  const std::size_t note = sizeof(wire::Header) + sizeof(Envelope);
+  const std::size_t words = std::min<std::size_t>(record.size() - note, 96) / 4;
+  const std::array<std::uint64_t, 4> values{0, below(12), below(200'000), random_()};
+  std::memcpy(record.data() + (below(8) == 0 ? sizeof(wire::Header) : note + 4 * below(words)),
+              &values.at(below(4)), 4);
+}
+
+std::int64_t VaultWorld::memory() const {
+  std::int64_t all = 0;
+  for (MachineId machine = 0; machine < used_.size(); ++machine) all += memory(machine);
+  return all;
+}
+
+std::vector<CheckpointSnapshot> VaultWorld::status() const {
+  Snapshot snapshot;
+  for (const Node& node : nodes_) {
+    if (!lost_[node.machine]) node.vault.describe(snapshot);
+  }
+  return snapshot.checkpoints;
+}
+
+}  // namespace tidelock::protocol::checkpoint

@@ -1,0 +1,119 @@
+// A simulated job of real vaults. One seed decides the order of every record, slice and piece of
+// news.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <random>
+
+#include "protocol/checkpoint/vault.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+using Contents = std::vector<std::byte>;
+
+// A window that may be touched only during a call.
+struct ModelWindow final : Memory {
+  explicit ModelWindow(Contents first) : Memory(nullptr), bytes(std::move(first)) {}
+  Result read(std::span<const Run> runs, std::byte* packed) override;
+  Result write(std::span<const Run> runs, const std::byte* packed) override;
+
+  Contents bytes;
+  bool lent = false;
+};
+
+// One call by a group of ranks, which behave as the library does.
+struct ModelCall {
+  struct Member {
+    enum class State : std::uint8_t { kDue, kWaiting, kAnswered, kGone };
+    Rank rank = 0;
+    std::shared_ptr<ModelWindow> window;
+    State state = State::kDue;
+    wire::CheckpointResult result;
+  };
+
+  CallId id = 0;
+  Task task{};
+  std::int64_t step = 0;
+  std::vector<Member> members;
+  bool revoked = false;
+  Outcome outcome = Outcome::kNone;  // once the survivors have agreed
+};
+
+class VaultWorld {
+ public:
+  VaultWorld(std::uint64_t seed, MachineId machines, Rank ranks_each);
+
+  // A drop has one rank, and no contents that matter.
+  ModelCall& call(Task task, const std::vector<Rank>& ranks, std::vector<Contents> contents,
+                  std::int64_t step = 0);
+  // Returns false if nothing can happen.
+  bool step();
+  // Returns how many steps there were.
+  int run(int most = 1'000'000);
+  void pass_time(Time time);
+
+  void crash(MachineId machine);
+  void silence(MachineId machine, bool silent);
+  // It runs on, and reaches those that have not yet heard.
+  void expel(MachineId machine);
+  void kill(Rank rank);
+  // Changes one field of a record that is under way between two vaults.
+  void damage_a_record();
+  bool is_alive(Rank rank) const { return !killed_[rank] && !lost_[job_.machine_of[rank]]; }
+  MachineId registrar(std::uint32_t term) const {
+    return layout_.machine_of(layout_.registrar(name, term));
+  }
+  void limit_memory(MachineId machine, std::int64_t bytes) { limits_[machine] = bytes; }
+
+  std::int64_t memory(MachineId machine) const { return lost_[machine] ? 0 : used_[machine]; }
+  std::int64_t memory() const;
+  std::vector<CheckpointSnapshot> status() const;
+  std::uint64_t below(std::uint64_t limit) { return random_() % limit; }
+
+  Name name;
+  std::vector<CheckpointEvent> events;
+  std::int64_t records = 0;
+  std::int64_t bytes_between_machines = 0;
+
+ private:
+  struct Node final : Host {
+    Node(VaultWorld& its_world, Rank its_rank);
+    std::byte* send(const wire::Header& header) override;
+    Block allocate(std::size_t bytes) override;
+    void checkpoint_event(const CheckpointEvent& event) override { world.events.push_back(event); }
+
+    VaultWorld& world;
+    Rank rank;
+    MachineId machine;
+    std::deque<std::pair<MachineId, MachineState>> news;
+    Vault vault;
+  };
+
+  using Action = std::function<void()>;
+
+  bool is_slow(Rank from, Rank to) const;
+  void announce(MachineId machine, MachineState state);
+  void deliver(Rank from, Rank to);
+  void offer_moves(ModelCall& call, std::vector<Action>& actions);
+  void leave(ModelCall& call, ModelCall::Member& member);
+  void agree(ModelCall& call);
+
+  std::mt19937_64 random_;
+  std::uint64_t lag_;
+  Job job_;
+  Layout layout_;
+  Time now_{};
+  std::vector<std::int64_t> used_;
+  std::vector<std::int64_t> limits_;
+  std::vector<bool> crashed_;
+  std::vector<bool> lost_;
+  std::vector<bool> silent_;
+  std::vector<bool> killed_;
+  std::deque<Node> nodes_;
+  std::map<std::pair<Rank, Rank>, std::deque<Buffer>> queues_;
+  std::list<ModelCall> calls_;
+};
+
+}  // namespace tidelock::protocol::checkpoint
