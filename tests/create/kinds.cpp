@@ -21,7 +21,7 @@ void heap_neighbours_survive() {
   const std::array arrays = {allocate(300), allocate(3000), allocate(300)};
   fill(arrays[0], 7);
   fill(arrays[2], 8);
-  live_through(arrays[1], true);
+  outlast_cost_of([&] { live_through(arrays[1], true); });
   CHECK(holds(arrays[0], 7) && holds(arrays[2], 8));
   for (const Words array : arrays) free(array.data());
   malloc_trim(0);
@@ -137,12 +137,14 @@ void locked_pages_stay() {
 // Moving back would cut whoever pinned the pages off from the program.
 void pages_pinned_later_wait() {
   const Words words = map_pages(4);
-  MPI_Win win = create(words);
-  exchange(win, words, 3);
   aio_context_t context = 0;
-  CHECK_EQ(syscall(SYS_io_setup, 1, &context), 0);
-  live_through(map_pages(4), false);
-  CHECK_MPI(MPI_Win_free(&win));
+  outlast_cost_of([&] {
+    MPI_Win win = create(words);
+    exchange(win, words, 3);
+    CHECK_EQ(syscall(SYS_io_setup, 1, &context), 0);
+    live_through(map_pages(4), false);
+    CHECK_MPI(MPI_Win_free(&win));
+  });
   CHECK(is_adopted(words.data()));
   CHECK_EQ(syscall(SYS_io_destroy, context), 0);
   live_through(map_pages(4), true);

@@ -5,9 +5,11 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <chrono>
 #include <fstream>
 #include <span>
 #include <string>
+#include <thread>
 
 #include "messaging/cases.hpp"
 
@@ -90,6 +92,20 @@ inline void exchange(MPI_Win win, Words words, std::uint64_t seed) {
   CHECK_MPI(MPI_Win_unlock(other, win));
   CHECK_MPI(MPI_Barrier(world));
   CHECK(holds(words, seed));
+}
+
+// Runs `earlier`, and returns once the next window must move. Each move, refusal or return of pages
+// holds up later moves for 50 times its processor time, less a second.
+template <class Earlier>
+void outlast_cost_of(Earlier earlier) {
+  const auto used = [] {
+    timespec time{};
+    CHECK_EQ(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time), 0);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  };
+  const auto before = used();
+  earlier();
+  std::this_thread::sleep_for(50 * (used() - before) - std::chrono::seconds(1));
 }
 
 // A window's whole life. The contents must survive both ends of it.

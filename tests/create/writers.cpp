@@ -169,7 +169,7 @@ void attached_regions_count_as_windows() {
   MPI_Win dynamic;
   CHECK_MPI(MPI_Win_create_dynamic(MPI_INFO_NULL, world, &dynamic));
   CHECK_MPI(MPI_Win_attach(dynamic, words.data(), 8));
-  live_through(words, false);
+  outlast_cost_of([&] { live_through(words, false); });
   CHECK_MPI(MPI_Win_detach(dynamic, words.data()));
   MPI_Win win = create_alone(words);
   CHECK_MPI(MPI_Win_attach(dynamic, words.data(), 8));
