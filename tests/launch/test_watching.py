@@ -117,6 +117,18 @@ def test_many_deaths_share_a_line(mpi, tool, go):
     assert len(records("rank_failed")) == 127
 
 
+def test_ranks_whose_deaths_end_the_job_are_all_listed(mpi, go):
+    job = mpi.start(SUBJECT, "wait", go, ranks=16, machines=2)
+    ranks = ready(job, 16)
+    os.killpg(ranks[8]["group"], signal.SIGSTOP)
+    for rank in range(8, 16):
+        os.kill(ranks[rank]["pid"], signal.SIGKILL)
+    go.touch()
+    eventually(lambda: job.output.count("done rank") == 8)
+    os.killpg(ranks[8]["group"], signal.SIGCONT)
+    assert "lost 8 ranks (8-15)" in job.wait().stderr
+
+
 def test_spares_and_checkpoints_show_in_the_status_and_events(mpi, tool, go):
     job = mpi.start(SUBJECT, "save", go, ranks=4, machines=4, options=["--events", "events"])
     ready(job, 1)

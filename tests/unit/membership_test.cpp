@@ -261,6 +261,39 @@ TEST_F(MembershipTest, NewsIsBatchedAndOutlivesItsAnnouncer) {
   }
 }
 
+// More ranks than one flush of news can carry, on a machine that is not linked to its parent.
+class LastMomentLosses : public MembershipTest {
+ protected:
+  static constexpr Rank kRanksEach = 400;
+  static constexpr MachineId kLoser = 99;
+
+  void SetUp() override {
+    start(kLoser + 1, kRanksEach, kTolerant);
+    for (Rank place = 0; place < kRanksEach; ++place) {
+      at(kLoser).announce_rank_failed({kLoser * kRanksEach + place, SIGKILL}, now_);
+    }
+  }
+
+  void expect_all_losses_known() {
+    for (const Machine& machine : machines_) {
+      EXPECT_EQ(machine.failed.size(), kRanksEach) << "m" << machine.id;
+    }
+  }
+};
+
+TEST_F(LastMomentLosses, AreKnownEverywhereWhenTheJobEnds) {
+  announce_everywhere(finished({.initialized = true, .tolerant = true, .noticed = true}));
+  expect_verdict(0, "");
+  expect_all_losses_known();
+}
+
+TEST_F(LastMomentLosses, AreKnownEverywhereAfterTheirMachineAborts) {
+  at(kLoser).announce_abort({3, "three"}, now_);
+  run(500ms);
+  expect_verdict(3, "three");
+  expect_all_losses_known();
+}
+
 TEST_F(MembershipTest, AStuckPairIsStillNoticedWhileAnAbortIsPassedOn) {
   start(3, 1, kRunning);
   const Time stalled = now_;

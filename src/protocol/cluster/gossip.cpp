@@ -141,6 +141,7 @@ void Gossip::send_heartbeat(Time now) {
     random_() % 2 == 0 ? datagram.ballot.reset() : datagram.progress.reset();
     payload = encode(datagram);
   }
+  send_news_ahead_of(datagram, turn->to);
   owner_.send(turn->to, payload);
 }
 
@@ -148,6 +149,12 @@ void Gossip::send_news(MachineId to) {
   for (int batch = 0; batch < kBatchesAtOnce && news_.has_unsent(to); ++batch) {
     send(to, {.news = news_.next_batch(to)});
   }
+}
+
+// A machine that hears of the job's end stops listening, and lists the losses that it knows of.
+void Gossip::send_news_ahead_of(const Datagram& datagram, MachineId to) {
+  const bool may_end_job = datagram.notice || (datagram.progress && datagram.progress->ended.any());
+  while (may_end_job && news_.has_unsent(to)) send_news(to);
 }
 
 void Gossip::flush_news() {
@@ -158,9 +165,13 @@ void Gossip::flush_news() {
   for (const MachineId to : links) send_news(to);
 }
 
-void Gossip::flood(const Datagram& datagram) const {
-  const std::vector<std::byte> payload = encode(datagram);
-  for (const MachineId to : overlay_.links()) owner_.send(to, payload);
+void Gossip::send(MachineId to, const Datagram& datagram) {
+  send_news_ahead_of(datagram, to);
+  owner_.send(to, encode(datagram));
+}
+
+void Gossip::flood(const Datagram& datagram) {
+  for (const MachineId to : overlay_.links()) send(to, datagram);
 }
 
 }  // namespace tidelock::protocol::cluster

@@ -30,8 +30,8 @@ class Gossip {
   // Sends the news that is waiting, unless a burst has used up this tick's allowance.
   void flush_news();
 
-  void send(MachineId to, const Datagram& datagram) const { owner_.send(to, encode(datagram)); }
-  void flood(const Datagram& datagram) const;
+  void send(MachineId to, const Datagram& datagram);
+  void flood(const Datagram& datagram);
 
   const Roster& roster() const { return roster_; }
   void woke(Time slept, Time now) { detector_.woke(slept, now); }
@@ -48,6 +48,7 @@ class Gossip {
   void review(Time now);
   void send_heartbeat(Time now);
   void send_news(MachineId to);
+  void send_news_ahead_of(const Datagram& datagram, MachineId to);
   View view() const { return {expulsion_.view(), ~expulsion_.members(), roster_.crashed()}; }
 
   const MachineId self_;
