@@ -40,6 +40,48 @@ None was a fault of the runtime.
 Two of the three showed in whole runs, so about one in eight failed before these changes. The three whole runs since have passed, which proves little.
 The better evidence is each test's repeats. Cases that pause 0.5 s for a request to arrive remain; none failed at any of these loads.
 
+## A second window that did not move
+
+CI then failed one test of 1,358: `heap_neighbours_survive`, sanitized. Pages stop moving once moves have cost 20 ms of processor time, and the case demands that a second window moves.
+On an idle host, it and the two other cases of its kind failed 3 of 612 runs. A probe that timed one window and then made another confirmed the cause:
+
+| Build | Processor time to create and free 6 pages: median; range | Second windows refused, of 1,600 |
+|---|--:|--:|
+| Plain | 2.6 ms; 1.2 to 9.8 | 0 |
+| Sanitized | 14 ms; 7.3 to 33.6 | 3, each after a first that took over 30 ms |
+
+| Option | Outcome |
+|---|---|
+| Link fmt as a library when sanitizing, so that `smaps` has fewer dirty pages to count | Built and dropped. A rank's anonymous memory fell from 28.5 to 25.2 MB, the median went from 13.9 to 15.2 ms, and a window was still refused. `base/format.cpp` had already taken most of this gain |
+| Charge a move by its size, and not by its measured time | Not built. The verdict would be repeatable, but the survey of `smaps` grows with the process, so the 2% would no longer hold |
+| Wait before every window of the tests | Not kept. It would hide the rule that lasting windows never hold up others |
+| **Each of the three cases waits out what it has spent** | Chosen. 1,800 runs of 1,800 passed. Another reader found the wait sufficient and every check unchanged (model-labelled) |
+
+Left: in a sanitized run, a later check that pages do not move can pass because the allowance is spent.
+
+## Lost ranks that were not listed
+
+`test_many_deaths_share_a_line` failed once in eight whole runs, and not in 200 repeats by itself. The closing line named only some of 127 killed ranks. **This one was a fault of the runtime.**
+News leaves at once only three times a tick, and the rest waits for the next. Progress and the verdict never wait, and a machine that has the verdict stops listening.
+
+My first staging of it, with 127 survivors waiting in `MPI_Finalize`, passed 100 of 100 on the old code, probably because their exits outlast a tick. With 8 survivors it failed 252 of 300, and listed 3 ranks of 8 in the run that I read.
+
+| Option | Why not, or why |
+|---|---|
+| `mpiexec` merges all the machines' lists | With `--self`, each launcher hears only one |
+| A machine counts as ended only once its news has left | The next machine on the way may hold it back, while progress takes the tree |
+| Acknowledge news before ending | It would also cover a lost datagram, but gossip would have to run on through the farewell. Not built |
+| **Any datagram that can end the job is preceded by the news that its receiver has not been sent** | Chosen. It holds hop by hop, at any size. 300 of 300 passed |
+
+A job with no news sends nothing more. Otherwise a machine's parent in the tree gets its log once, as each link already does.
+
+A checker who wrote none of it then ran the audit (seed 4817, 94 of 94) and 18,000 fresh simulator seeds (from 948100001, no failure). It found two things, which are **left**:
+
+- A machine that aborts stops listening too. With 8 ranks killed together and an `MPI_Abort` elsewhere at the first error, 6 runs of 10 listed only 3 or 4. The status was right. Taking news of lost ranks during the farewell should mend it.
+- With 4,096 items in the log, as in a job of that size with spares, the root of 256 machines gets 880 datagrams at the end, against 48 with none. That can overflow its socket, and the end would then wait for heartbeats.
+
+While repeating that test I ran 16 sanitized copies at once, 6,096 ranks in all. They used up the host's 125 GiB, and 48 of 100 runs failed. Two at a time, 10 of 10 passed.
+
 ## CI's length
 
 It took 1,049 s. CPU seconds of its first phase, from a fresh clone with no compiler cache, one run each on a loaded host:
