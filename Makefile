@@ -1,8 +1,12 @@
 # The entry points. Each installs what is missing, then builds what it needs with CMake.
 BUILD ?= build
 JOBS ?= $(shell nproc)
-# A test is a job of several processes, but most of them spend their time waiting for a timeout.
-TEST_JOBS ?= $(shell echo $$(($(JOBS) < 8 ? 4 : $(JOBS) / 2)))
+# Each test waits for cores of its own, so this only limits how many can run at once.
+TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
+# Part of a test's name, and for `make repeat` how often and since when. See tests/README.md.
+export T
+TIMES ?= 20
+SINCE ?= main
 SANITIZE ?=
 PYTEST_FLAGS ?=
 PYTHON ?= $(if $(CONDA_BUILD_SYSROOT),python3,/usr/bin/python3)
@@ -10,8 +14,9 @@ PYTHON ?= $(if $(CONDA_BUILD_SYSROOT),python3,/usr/bin/python3)
 INSTALL = scripts/install-packages.sh packages/build.txt $(if $(filter f77,$(FC)),packages/fortran.txt)
 CONFIGURE = cmake -S . -B $(BUILD) -G Ninja -DTIDELOCK_SANITIZE=$(SANITIZE)
 COMPILE = $(CONFIGURE) && cmake --build $(BUILD) --parallel $(JOBS) --target
+PYTEST = $(PYTHON) -m pytest --build=$(BUILD) -n $(TEST_JOBS) -q --only="$$T" $(PYTEST_FLAGS)
 
-.PHONY: all package everything test demo bench lint clean
+.PHONY: all package everything test repeat demo bench lint clean
 .NOTPARALLEL:
 
 all:
@@ -27,7 +32,10 @@ everything:
 	$(COMPILE) all
 
 test: everything
-	$(PYTHON) -m pytest --build=$(BUILD) -n $(TEST_JOBS) -q $(PYTEST_FLAGS)
+	$(PYTEST)
+
+repeat: everything
+	$(PYTEST) --count=$(TIMES) $(if $(T),,--touched-since=$(SINCE))
 
 demo:
 	$(INSTALL) packages/demo.txt

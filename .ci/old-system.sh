@@ -26,6 +26,6 @@ case $1 in
     shift
     (($#)) || set -- tests/{create,fortran,memory} tests/contract/test_{departures,turns}.py
     build-old/tests/memory/without ENOSYS newer -- \
-      /usr/bin/python3 -m pytest --build=build-old -n "$(($(nproc) < 8 ? 4 : $(nproc) / 2))" -q "$@"
+      /usr/bin/python3 -m pytest --build=build-old -n "$((($(nproc) + 3) / 4))" -q "$@"
     ;;
 esac

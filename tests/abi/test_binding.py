@@ -58,6 +58,7 @@ def test_wrapper_works_from_a_moved_tree(mpi, tmp_path, wrapper, language):
     mpi.run(tmp_path / "hello")
 
 
+@pytest.mark.computing
 @pytest.mark.unsanitized
 def test_cmake_finds_all_three_languages(mpi, tmp_path):
     (tmp_path / "hello.c").write_text(HELLO)

@@ -7,6 +7,7 @@ from harness.launcher import ROOT
 FUZZERS = ["fuzz_datagrams", "fuzz_frames", "fuzz_records"]
 
 
+@pytest.mark.computing
 @pytest.mark.unsanitized  # it makes a sanitized build of its own
 def test_no_input_hurts_an_engine(mpi, tmp_path):
     build = mpi.build / "fuzz"

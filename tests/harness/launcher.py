@@ -1,6 +1,8 @@
 """Runs MPI programs under the mpiexec of one build folder."""
 
 import os
+import tempfile
+from itertools import pairwise
 from pathlib import Path
 
 from harness.process import Process
@@ -18,14 +20,17 @@ class Launcher:
     def __init__(self, build=None):
         self.build = Path(build).resolve() if build else default_build()
         self.mpiexec = self.build / "bin/mpiexec"
-        self._processes = []
+        self.processes = []
 
     def __enter__(self):
+        self._folder = tempfile.TemporaryDirectory(prefix="tidelock-events-")
+        os.chmod(self._folder.name, 0o777)  # some jobs run as another user
         return self
 
     def __exit__(self, *_):
-        for process in self._processes:
+        for process in self.processes:
             process.kill()
+        self._folder.cleanup()
 
     @property
     def sanitizers(self):
@@ -39,15 +44,18 @@ class Launcher:
 
     def spawn(self, *command, **settings):
         """Starts any command. The settings are those of Process."""
-        self._processes.append(Process(command, **settings))
-        return self._processes[-1]
+        self.processes.append(Process(command, **settings))
+        return self.processes[-1]
 
     def start(self, program, *arguments, ranks=2, machines=None, options=(), prefix=(), **settings):
         """Starts a job. `options` go to mpiexec, and `prefix` stands before it."""
         layout = ["-n", ranks] + (["--machines", machines] if machines else [])
-        return self.spawn(
-            *prefix, self.mpiexec, *layout, *options, self.program(program), *arguments, **settings
-        )
+        events = Path(self._folder.name) / str(len(self.processes))
+        options = [*layout, "--events", events, *options]  # a later --events wins
+        command = [*prefix, self.mpiexec, *options, self.program(program), *arguments]
+        job = self.spawn(*command, **settings)
+        job.events = Path(settings.get("cwd") or ".", dict(pairwise(options))["--events"])
+        return job
 
     def run(self, program, *arguments, timeout=60, check=True, **settings):
         """Runs a job to its end. With `check`, its status must be 0."""

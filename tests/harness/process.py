@@ -74,6 +74,7 @@ class Process:
     def __init__(self, command, env=None, cwd=None, stdin=""):
         words = [str(word) for word in command]
         self.command = shlex.join(words)
+        self.events = None  # a job's event log
         self._stdout = tempfile.TemporaryFile("a+b")
         self._stderr = tempfile.TemporaryFile("a+b")
         self._started = time.monotonic()

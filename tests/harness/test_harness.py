@@ -1,9 +1,20 @@
-"""The harness must notice failures, clean up, and really cut the network."""
+"""The harness must notice and explain failures, keep tests apart, clean up, and really cut."""
 
+import os
+import re
+import shutil
+import signal
 import sys
+import time
+from pathlib import Path
 
 import pytest
 
+from harness.launcher import ROOT
+from harness.process import eventually, state
+from harness.selection import touched_by
+
+TESTS = ROOT / "tests"
 ECHO = """
 import socket, sys
 s = socket.socket(type=socket.SOCK_DGRAM)
@@ -15,6 +26,30 @@ while True:
 SEND = """
 import socket, sys
 socket.socket(type=socket.SOCK_DGRAM).sendto(sys.argv[2].encode(), (sys.argv[1], 7000))
+"""
+CLAIM = """
+import os, signal, sys
+from harness.cores import own_cores
+print("asks", flush=True)
+with own_cores(int(sys.argv[1]), sys.argv[2] == "1"):
+    print("has", *os.sched_getaffinity(0), flush=True)
+    signal.pause()
+"""
+STALL = """
+import os, signal
+from harness.stalls import StallMeter
+with StallMeter() as meter:
+    os.kill(os.getpid(), signal.SIGSTOP)
+print(meter.longest)
+"""
+HANGS = """
+from harness.process import send_signal
+from launch.support import SUBJECT, ready
+def test_it(mpi):
+    job = mpi.start(SUBJECT, "wait", "never")
+    send_signal([ready(job, 2)[1]["pid"]], 9)
+    job.wait_for("tidelock: .*rank 1")
+    job.wait(timeout=0)
 """
 
 
@@ -53,3 +88,72 @@ def test_a_one_way_cut_loses_one_direction_until_healed(mpi, network):
     listeners[0].wait_for("reverse")
     listeners[1].wait_for("healed")
     assert "lost" not in listeners[1].output
+
+
+def test_tests_at_once_share_no_core_and_wait_their_turn(mpi, tmp_path):
+    def claim(count, computing=False):
+        command = [sys.executable, "-c", CLAIM, count, int(computing)]
+        return mpi.spawn(*command, cwd=TESTS, env={"TMPDIR": str(tmp_path)})
+
+    def is_blocked_on_a_lock(pid):
+        return re.search(rf"-> FLOCK .* {pid} ", Path("/proc/locks").read_text())
+
+    def cores_of(process):
+        return set(map(int, process.wait_for(r"^has (.*)$")[1].split()))
+
+    mine = os.sched_getaffinity(0)
+    one, others = claim(1), claim(len(mine) - 1)
+    assert cores_of(one) ^ cores_of(others) == mine
+    third = claim(1)
+    third.wait_for("asks")
+    one.kill()
+    assert cores_of(third) == cores_of(one)
+    third.kill()
+
+    simulation = claim(1, computing=True)
+    eventually(lambda: is_blocked_on_a_lock(simulation.pid))
+    others.kill()
+    assert len(cores_of(simulation)) == 1
+
+
+def test_the_stall_meter_sees_a_stop(mpi):
+    process = mpi.spawn(sys.executable, "-c", STALL, cwd=TESTS)
+    eventually(lambda: state(process.pid) == "T")
+    time.sleep(0.5)
+    process.signal_all(signal.SIGCONT)
+    assert float(process.wait().stdout) > 0.45
+
+
+def test_a_change_touches_its_own_tests():
+    assert touched_by(["src/engine/engine.cpp", "tests/README.md"]) == ()
+    assert touched_by(["tests/files/test_files.py"]) == ("tests/files/test_files.py::",)
+    assert touched_by(["tests/audit/cargo/hold.hpp"]) == ("tests/audit/",)
+    assert touched_by(["tests/conftest.py", "tests/harness/check.h"]) == ("tests/",)
+
+
+def run_suite(mpi, folder, source, *options):
+    """Runs one file of tests under our conftest.py, on the cores that this test already has."""
+    (folder / "test_inner.py").write_text(source)
+    shutil.copy(TESTS / "conftest.py", folder)
+    env = {"PYTHONPATH": str(TESTS), "PYTEST_ADDOPTS": "", "TMPDIR": str(folder)}
+    command = [sys.executable, "-m", "pytest", f"--build={mpi.build}", *options]
+    return mpi.spawn(*command, cwd=folder, env=env).wait(check=False)
+
+
+def test_a_skip_can_be_forbidden(mpi, tmp_path):
+    source = "import pytest\ndef test_it(): pytest.skip('no way')"
+    assert run_suite(mpi, tmp_path, source).returncode == 0
+    result = run_suite(mpi, tmp_path, source, "--no-skips")
+    assert result.returncode == 1 and "may not be skipped" in result.stdout, result
+
+
+def test_a_failure_explains_itself(mpi, tmp_path):
+    report = run_suite(mpi, tmp_path, HANGS).stdout
+    kept = Path(re.search(r"^Kept in (.*)$", report, re.MULTILINE)[1])
+    texts = {path.suffix: path.read_text() for path in kept.iterdir()}
+    shutil.rmtree(kept)
+    assert '"rank_failed"' in texts[".events"] and '"rank_failed"' in report
+    assert re.search(r"^Job \w+", texts[".status"]), texts[".status"]
+    assert re.search(r"^#\d+ .* main$", texts[".stacks"], re.MULTILINE), texts[".stacks"]
+    assert re.search(r"longest stall: \d+\.\d+ s", report)
+    assert re.search(r"Run it again: make test .*T=test_inner.py::test_it$", report, re.MULTILINE)

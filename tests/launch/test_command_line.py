@@ -102,6 +102,7 @@ def test_by_default_each_rank_gets_an_equal_share_of_the_processors(mpi, loopbac
     assert allowed("-n", 1) == [both]
 
 
+@pytest.mark.cores(16)  # eight, even if each has two hardware threads
 def test_spare_cores_are_shared_out_unless_threads_need_more(mpi):
     topology = "/sys/devices/system/cpu/cpu{}/topology/thread_siblings_list"
     cores = {Path(topology.format(cpu)).read_text(): cpu for cpu in os.sched_getaffinity(0)}

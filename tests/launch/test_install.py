@@ -62,6 +62,7 @@ mpiexec -n 12 --machines 3 ./ensemble --members 4 --steps 10 --tile 16 --fault k
 """
 
 pytestmark = [
+    pytest.mark.computing,
     pytest.mark.unsanitized,
     pytest.mark.skipif(os.geteuid() != 0, reason="changing user and hiding folders need root"),
 ]

@@ -7,7 +7,7 @@ import pytest
 
 from harness.launcher import ROOT
 
-pytestmark = pytest.mark.unsanitized  # the build under test plays no part
+pytestmark = [pytest.mark.computing, pytest.mark.unsanitized]  # the build under test plays no part
 
 
 def configure(mpi, folder, *options, **settings):

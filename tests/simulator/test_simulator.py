@@ -4,6 +4,8 @@ import re
 
 import pytest
 
+pytestmark = [pytest.mark.computing, pytest.mark.cores(1)]
+
 
 @pytest.fixture(autouse=True)
 def short_stacks(monkeypatch):
@@ -76,9 +78,9 @@ def test_a_pause_of_the_last_machine_is_a_suspension_of_the_job(mpi, seed):
     assert figure(simulate(mpi, "--patient", "--seed", seed), "failures") == 0
 
 
-@pytest.mark.unsanitized
-def test_a_cut_between_one_pair_fails_calls_within_10_s(mpi):
-    output = simulate(mpi, "cut-pair", "--machines", 4, "--seeds", 1000)
+@pytest.mark.parametrize("first", range(1, 1001, 125))
+def test_a_cut_between_one_pair_fails_calls_within_10_s(mpi, first):
+    output = simulate(mpi, "cut-pair", "--machines", 4, "--seed", first, "--seeds", 125)
     assert figure(output, "UNREACHABLE") > 0
     assert 8 < figure(output, "longest call, s", "most") < 10
 
