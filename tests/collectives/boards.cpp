@@ -1,6 +1,4 @@
 // Blocking collectives on communicators that have been busy enough to get a board.
-//
-//   boards SCENARIO
 #include <mpi-ext.h>
 #include <signal.h>
 #include <sys/resource.h>
@@ -10,15 +8,14 @@
 
 #include <cmath>
 #include <fstream>
-#include <map>
 #include <string>
 
 #include "collectives/cases.hpp"
+#include "harness/program.hpp"
+
+using namespace test;
 
 namespace {
-
-int rank = 0;
-int size = 0;
 
 MPI_Comm busy_comm() {
   MPI_Comm comm;
@@ -29,15 +26,16 @@ MPI_Comm busy_comm() {
 
 void check_sum(MPI_Comm comm, int count) {
   std::vector<Item> values(count);
-  std::iota(values.begin(), values.end(), rank);
+  std::iota(values.begin(), values.end(), me);
   CHECK_MPI(MPI_Allreduce(MPI_IN_PLACE, values.data(), count, MPI_UINT64_T, MPI_SUM, comm));
-  for (int i = 0; i < count; ++i) CHECK_EQ(values[i], Item{1} * size * i + size * (size - 1) / 2);
+  for (int i = 0; i < count; ++i)
+    CHECK_EQ(values[i], Item{1} * ranks * i + ranks * (ranks - 1) / 2);
 }
 
 void check_bcast(MPI_Comm comm, int count, int root, Item first) {
   std::vector<Item> expected(count);
   std::iota(expected.begin(), expected.end(), first);
-  std::vector<Item> values = rank == root ? expected : std::vector<Item>(count);
+  std::vector<Item> values = me == root ? expected : std::vector<Item>(count);
   CHECK_MPI(MPI_Bcast(values.data(), count, MPI_UINT64_T, root, comm));
   CHECK(values == expected);
 }
@@ -52,9 +50,9 @@ std::int64_t shared_bytes() {
 }
 
 // A sum whose rounding depends on its order is the same with a board, before it, and as a request.
-void same_bits() {
+CASE(same_bits) {
   MPI_Comm busy = busy_comm();
-  std::mt19937_64 random(rank);
+  std::mt19937_64 random(me);
   for (const int count : {1, 7, 100, 256, 3000, 50000, 600000}) {
     std::vector<double> values(count);
     for (double& value : values) {
@@ -77,32 +75,32 @@ void same_bits() {
 }
 
 // Roots run ahead of a slow reader, and pieces of every size meet the end of the stream.
-void long_stream() {
+CASE(long_stream) {
   MPI_Comm comm = busy_comm();
   std::mt19937 random(1);
   for (int i = 0; i < 3000; ++i) {
-    if (i % 500 == 0 && rank == size - 1) usleep(20000);
+    if (i % 500 == 0 && me == ranks - 1) usleep(20000);
     const int count = static_cast<int>(random() % (i % 20 == 0 ? 100000 : 10));
-    check_bcast(comm, count, i / 400 % size, i);
+    check_bcast(comm, count, i / 400 % ranks, i);
   }
 }
 
 // A rank that had to sleep is woken, and does not wait for its half-second timeout.
-void sleepers() {
+CASE(sleepers) {
   MPI_Comm comm = busy_comm();
   const double start = MPI_Wtime();
   for (int i = 0; i < 40; ++i) {
-    if (rank == i % size) usleep(8000);
-    i % 2 == 0 ? check_sum(comm, 1) : check_bcast(comm, 1, i % size, i);
+    if (me == i % ranks) usleep(8000);
+    i % 2 == 0 ? check_sum(comm, 1) : check_bcast(comm, 1, i % ranks, i);
   }
   CHECK(MPI_Wtime() - start < 8);
 }
 
-void stopped_member() {
+CASE(stopped_member) {
   MPI_Comm comm = busy_comm();
   int pid = getpid();
   CHECK_MPI(MPI_Bcast(&pid, 1, MPI_INT, 1, comm));
-  if (rank == 0 && fork() == 0) {
+  if (me == 0 && fork() == 0) {
     for (int i = 0; i < 10; ++i) {
       kill(pid, SIGSTOP);
       usleep(20000);
@@ -113,16 +111,16 @@ void stopped_member() {
   }
   for (int i = 0; i < 300; ++i) {
     check_sum(comm, i % 3 == 0 ? 40000 : 2);
-    check_bcast(comm, i % 5 == 0 ? 100000 : 1, i % size, i);
+    check_bcast(comm, i % 5 == 0 ? 100000 : 1, i % ranks, i);
   }
-  if (rank == 0) CHECK(wait(nullptr) > 0);
+  if (me == 0) CHECK(wait(nullptr) > 0);
 }
 
 // Each call meets the death on a board of its own. Whatever the dead rank had finished stands.
-void dead_member() {
-  const int victim = size - 1;
+CASE(dead_member) {
+  const int victim = ranks - 1;
   const std::array comms{busy_comm(), busy_comm(), busy_comm(), busy_comm(), busy_comm()};
-  if (rank == victim) {
+  if (me == victim) {
     check_bcast(comms[0], 1000, victim, 5);
     raise(SIGKILL);
   }
@@ -136,19 +134,19 @@ void dead_member() {
   CHECK_CLASS(MPI_Bcast(values.data(), 1, MPI_UINT64_T, victim, comms[3]), MPIX_ERR_PROC_FAILED);
   // The root's stream fills up behind the dead reader.
   const int code = MPI_Bcast(values.data(), 200000, MPI_UINT64_T, victim - 1, comms[4]);
-  if (rank == victim - 1) CHECK_CLASS(code, MPIX_ERR_PROC_FAILED);
+  if (me == victim - 1) CHECK_CLASS(code, MPIX_ERR_PROC_FAILED);
   MPI_Comm rest;
   CHECK_MPI(MPIX_Comm_shrink(comms[1], &rest));
-  --size;
+  --ranks;
   for (int i = 0; i < 20; ++i) check_sum(rest, 1 + i * 1000);
 }
 
-void revoked() {
+CASE(revoked) {
   for (const int count : {1, 100000}) {
     MPI_Comm comm = busy_comm();
     CHECK_MPI(MPI_Barrier(MPI_COMM_WORLD));
     std::vector<Item> values(count);
-    if (rank == 1) {
+    if (me == 1) {
       usleep(30000);
       CHECK_MPI(MPIX_Comm_revoke(comm));
     }
@@ -161,85 +159,71 @@ void revoked() {
 }
 
 // On one machine, even sizes that take different numbers of pieces leave the communicator usable.
-void disagreement() {
+CASE(disagreement) {
   MPI_Comm comm = busy_comm();
   std::vector<Item> values(100000);
   for (const int odd : {1, 3, 100000}) {
-    const int count = rank == 2 ? odd : 2;
+    const int count = me == 2 ? odd : 2;
     CHECK(MPI_Allreduce(MPI_IN_PLACE, values.data(), count, MPI_UINT64_T, MPI_SUM, comm) !=
           MPI_SUCCESS);
     const int code = MPI_Bcast(values.data(), count, MPI_UINT64_T, 2, comm);
-    CHECK_CLASS(code, rank == 2 ? MPI_SUCCESS : odd > 2 ? MPI_ERR_TRUNCATE : MPI_ERR_COUNT);
+    CHECK_CLASS(code, me == 2 ? MPI_SUCCESS : odd > 2 ? MPI_ERR_TRUNCATE : MPI_ERR_COUNT);
     check_sum(comm, 5000);
     check_bcast(comm, 5000, 0, odd);
   }
 }
 
 // More communicators than may have a board, of which one rank holds more than the others.
-void many_communicators() {
+CASE(many_communicators) {
   check_sum(busy_comm(), 1);
   for (int i = 0; i < 12; ++i) check_sum(MPI_COMM_WORLD, 1);
   MPI_Comm pair;
-  MPI_Comm_split(MPI_COMM_WORLD, rank == 1 || rank == 2, 0, &pair);
+  MPI_Comm_split(MPI_COMM_WORLD, me == 1 || me == 2, 0, &pair);
   for (int i = 0; i < 12; ++i) CHECK_MPI(MPI_Barrier(pair));
-  if (rank != 1 && rank != 2) MPI_Comm_free(&pair);
+  if (me != 1 && me != 2) MPI_Comm_free(&pair);
 
   const std::int64_t before = shared_bytes();
   std::vector<MPI_Comm> comms(100);
   for (MPI_Comm& comm : comms) comm = busy_comm();
   for (MPI_Comm comm : comms) check_sum(comm, 16000);
   const std::int64_t most = shared_bytes();
-  CHECK(most - before > std::int64_t{50} * size * 128000);
-  CHECK(most - before < std::int64_t{80} * size * 160000);
+  CHECK(most - before > std::int64_t{50} * ranks * 128000);
+  CHECK(most - before < std::int64_t{80} * ranks * 160000);
   for (MPI_Comm& comm : comms) MPI_Comm_free(&comm);
   CHECK_MSG(shared_bytes() - before < (most - before) / 8, "boards were left behind");
 }
 
 // One rank can map neither a board nor its neighbours' shelves.
-void no_addresses() {
+CASE(no_addresses) {
   std::size_t pages = 0;
   std::ifstream("/proc/self/statm") >> pages;
   const rlimit tight{pages * getpagesize() + (16 << 20), RLIM_INFINITY};
-  if (rank == 1) CHECK(setrlimit(RLIMIT_AS, &tight) == 0);
+  if (me == 1) CHECK(setrlimit(RLIMIT_AS, &tight) == 0);
   MPI_Comm comm = busy_comm();
   for (const int count : {1, 100, 50000}) {
     check_sum(comm, count);
-    for (int root = 0; root < size; ++root) check_bcast(comm, count, root, count);
+    for (int root = 0; root < ranks; ++root) check_bcast(comm, count, root, count);
   }
 }
 
 // Every pair of ranks trades messages, and a pair costs a page or two, not its messages' size.
-void every_pair() {
+CASE(every_pair) {
   constexpr int kCount = 2000;
-  std::vector<Item> out(kCount, rank);
+  std::vector<Item> out(kCount, me);
   std::vector<Item> in(kCount);
-  for (int step = 1; step < size; ++step) {
-    const int from = (rank + size - step) % size;
-    CHECK_MPI(MPI_Sendrecv(out.data(), kCount, MPI_UINT64_T, (rank + step) % size, 0, in.data(),
+  for (int step = 1; step < ranks; ++step) {
+    const int from = (me + ranks - step) % ranks;
+    CHECK_MPI(MPI_Sendrecv(out.data(), kCount, MPI_UINT64_T, (me + step) % ranks, 0, in.data(),
                            kCount, MPI_UINT64_T, from, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE));
     CHECK(in == std::vector<Item>(kCount, from));
     check_sum(MPI_COMM_WORLD, 1);
   }
-  const std::int64_t each = shared_bytes() / size;
-  CHECK_MSG(each < 200000 + std::int64_t{2} * getpagesize() * size, "%ld bytes a rank", each);
+  const std::int64_t each = shared_bytes() / ranks;
+  CHECK_MSG(each < 200000 + std::int64_t{2} * getpagesize() * ranks, "%ld bytes a rank", each);
   check_sum(MPI_COMM_WORLD, 100000);
-  check_bcast(MPI_COMM_WORLD, 100000, size - 1, 0);
+  check_bcast(MPI_COMM_WORLD, 100000, ranks - 1, 0);
 }
 
 }  // namespace
 
-int main(int argc, char** argv) {
-  MPI_Init(&argc, &argv);
-  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  MPI_Comm_size(MPI_COMM_WORLD, &size);
-  const std::map<std::string, void (*)()> scenarios = {
-      {"same_bits", same_bits},       {"long_stream", long_stream},
-      {"sleepers", sleepers},         {"stopped_member", stopped_member},
-      {"dead_member", dead_member},   {"revoked", revoked},
-      {"disagreement", disagreement}, {"many_communicators", many_communicators},
-      {"no_addresses", no_addresses}, {"every_pair", every_pair}};
-  scenarios.at(argv[1])();
-  puts("done");
-  MPI_Finalize();
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

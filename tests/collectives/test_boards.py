@@ -2,41 +2,42 @@
 
 import pytest
 
+from harness.cases import everyone, passed
 
-def finished(mpi, scenario, ranks, machines=1):
-    result = mpi.run("collectives/boards", scenario, ranks=ranks, machines=machines)
-    return result.stdout.count("done")
+
+def finished(mpi, case, ranks, machines=1):
+    return passed(mpi.run("collectives/boards", case, ranks=ranks, machines=machines))
 
 
 # Islands that are many, few, uneven, and single ranks among larger ones.
 @pytest.mark.parametrize("ranks, machines", [(3, 1), (19, 1), (7, 2), (5, 3), (15, 5), (20, 10)])
 def test_a_sum_has_the_same_bits_in_every_form(mpi, ranks, machines):
-    assert finished(mpi, "same_bits", ranks, machines) == ranks
+    assert finished(mpi, "same_bits", ranks, machines) == everyone(ranks)
 
 
 @pytest.mark.parametrize("machines", [1, 2])
-@pytest.mark.parametrize("scenario", ["long_stream", "sleepers", "stopped_member", "revoked"])
-def test_slow_and_absent_members(mpi, scenario, machines):
-    assert finished(mpi, scenario, 6, machines) == 6
+@pytest.mark.parametrize("case", ["long_stream", "sleepers", "stopped_member", "revoked"])
+def test_slow_and_absent_members(mpi, case, machines):
+    assert finished(mpi, case, 6, machines) == everyone(6)
 
 
 def test_a_dead_member_fails_only_what_needs_it(mpi):
-    assert finished(mpi, "dead_member", 5) == 4
+    assert finished(mpi, "dead_member", 5) == everyone(5, but=[4])
 
 
 def test_sizes_that_disagree_spoil_nothing_later(mpi):
-    assert finished(mpi, "disagreement", 5) == 5
+    assert finished(mpi, "disagreement", 5) == everyone(5)
 
 
 def test_boards_are_limited_and_given_back(mpi):
-    assert finished(mpi, "many_communicators", 4) == 4
+    assert finished(mpi, "many_communicators", 4) == everyone(4)
 
 
 @pytest.mark.unsanitized
 def test_a_rank_that_can_map_nothing_more_still_takes_part(mpi):
-    assert finished(mpi, "no_addresses", 4) == 4
+    assert finished(mpi, "no_addresses", 4) == everyone(4)
 
 
 @pytest.mark.unsanitized
 def test_128_ranks_on_a_machine(mpi):
-    assert finished(mpi, "every_pair", 128) == 128
+    assert finished(mpi, "every_pair", 128) == everyone(128)

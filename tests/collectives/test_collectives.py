@@ -5,6 +5,8 @@ import time
 
 import pytest
 
+from harness.cases import everyone, passed
+
 PROC_FAILED = 101
 UNREACHABLE = 104
 
@@ -30,29 +32,40 @@ def test_results_match_the_model(mpi, ranks, machines, communicators, most_items
     assert f"{48 * communicators} calls agreed" in result.stdout
 
 
+def semantics(mpi, words, **shape):
+    result = mpi.run("collectives/semantics", *words.split(), **shape)
+    assert passed(result) == everyone(shape["ranks"])
+    return result
+
+
 @pytest.mark.parametrize("machines", [1, 3])
 @pytest.mark.parametrize(
-    "scenario", ["barrier", "overlap", "persistent", "threads", "bad_arguments", "disagreement"]
+    "words",
+    [
+        "late_members errors=fatal",
+        "overlap errors=fatal",
+        "persistent errors=fatal",
+        "threads errors=fatal threads=1",
+        "bad_arguments",
+        "disagreement",
+    ],
 )
-def test_semantics(mpi, scenario, machines):
-    result = mpi.run("collectives/semantics", scenario, ranks=6, machines=machines)
-    assert result.stdout.count("done") == 6
+def test_semantics(mpi, words, machines):
+    semantics(mpi, words, ranks=6, machines=machines)
 
 
 def test_a_sum_has_the_same_bits_on_every_rank_and_run(mpi):
-    runs = [mpi.run("collectives/semantics", "equal_bits", ranks=11, machines=3) for _ in range(3)]
+    runs = [semantics(mpi, "equal_bits errors=fatal", ranks=11, machines=3) for _ in range(3)]
     assert len({re.search(r"digest \w+", run.stdout)[0] for run in runs}) == 1
 
 
 def test_reductions_of_several_pieces(mpi):
-    result = mpi.run("collectives/semantics", "long_vectors", ranks=5, machines=2)
-    assert result.stdout.count("done") == 5
+    semantics(mpi, "long_vectors errors=fatal", ranks=5, machines=2)
 
 
 @pytest.mark.unsanitized
 def test_more_than_two_billion_items(mpi):
-    result = mpi.run("collectives/semantics", "huge", ranks=2, machines=2, timeout=120)
-    assert result.stdout.count("done") == 2
+    semantics(mpi, "huge errors=fatal", ranks=2, machines=2, timeout=120)
 
 
 @pytest.mark.parametrize("machines", [1, 4])
@@ -62,43 +75,45 @@ def test_topologies(mpi, machines):
 
 
 def survivors(mpi, *arguments, **layout):
-    return mpi.run("collectives/faults", *arguments, **layout).stdout.count("survived")
+    return passed(mpi.run("collectives/faults", *arguments, **layout))
 
 
 @pytest.mark.parametrize("seed, ranks, machines", [(1, 7, 1), (2, 9, 3), (3, 10, 10), (4, 22, 2)])
 def test_deaths_in_random_collectives(mpi, seed, ranks, machines):
-    assert survivors(mpi, "random_deaths", seed, ranks=ranks, machines=machines) == ranks - 4
+    left = survivors(mpi, "random_deaths", f"seed={seed}", ranks=ranks, machines=machines)
+    assert len(left) == ranks - 4
 
 
 @pytest.mark.parametrize("form", [0, 1, 2])
 def test_nobody_waits_for_a_rank_that_has_moved_on(mpi, form):
-    assert survivors(mpi, "absent_neighbour", form, ranks=6, machines=2) == 5
+    left = survivors(mpi, "absent_neighbour", f"form={form}", ranks=6, machines=2)
+    assert left == everyone(6, but=[1])
 
 
 @pytest.mark.parametrize("machines", [1, 4])
 def test_a_death_just_after_a_collective_does_not_fail_it(mpi, machines):
-    assert survivors(mpi, "death_afterwards", ranks=8, machines=machines) == 1
+    assert survivors(mpi, "death_afterwards", ranks=8, machines=machines) == [0]
 
 
 def test_revocation_ends_a_collective(mpi):
-    assert survivors(mpi, "revoked", ranks=6, machines=2) == 6
+    assert survivors(mpi, "revoked", ranks=6, machines=2) == everyone(6)
 
 
 @pytest.mark.unsanitized
 def test_failed_collectives_leak_nothing(mpi):
-    assert survivors(mpi, "stubborn", ranks=6, machines=2) == 5
+    assert survivors(mpi, "stubborn", ranks=6, machines=2) == everyone(6, but=[1])
 
 
 @pytest.mark.unsanitized
 def test_one_rank_runs_out_of_memory(mpi):
-    assert survivors(mpi, "short_of_memory", ranks=4, machines=2) == 4
+    assert survivors(mpi, "short_of_memory", ranks=4, machines=2) == everyone(4)
 
 
 def start_on(hosts, mpi, rounds, expel_after):
     options = ["--expel-after", expel_after]
     ranks = 2 * len(hosts.hosts)
     jobs = hosts.start(
-        mpi, "collectives/faults", "until_error", rounds, ranks=ranks, options=options
+        mpi, "collectives/faults", "until_error", f"rounds={rounds}", ranks=ranks, options=options
     )
     jobs[0].wait_for("running")
     return jobs

@@ -9,6 +9,8 @@
 
 #include "create/pages.hpp"
 
+using namespace test;
+
 namespace {
 
 constexpr std::size_t kWords = 4 * kPageWords;
@@ -52,9 +54,9 @@ void fork_and_scribble(Words words) {
   CHECK_EQ(status_of(child), 0);
 }
 
-void fork_gives_a_copy() { on_each_kind(fork_and_scribble); }
+CASE(fork_gives_a_copy) { on_each_kind(fork_and_scribble); }
 
-void a_child_without_fork_handlers_cannot_write() {
+CASE(a_child_without_fork_handlers_cannot_write) {
   on_each_kind([](Words words) {
     for (const bool raw : {false, true}) {
       const auto child =
@@ -73,7 +75,7 @@ void a_child_without_fork_handlers_cannot_write() {
   });
 }
 
-void commands_still_start() {
+CASE(commands_still_start) {
   on_each_kind([](Words) {
     CHECK_EQ(system("true"), 0);
     std::FILE* pipe = popen("echo x", "r");
@@ -87,7 +89,7 @@ void commands_still_start() {
   });
 }
 
-void a_child_frees_only_its_copy() {
+CASE(a_child_frees_only_its_copy) {
   std::uint64_t* base = nullptr;
   CHECK_MPI(MPI_Alloc_mem(kWords * 8, MPI_INFO_NULL, static_cast<void*>(&base)));
   fill({base, kWords}, 2);
@@ -98,7 +100,7 @@ void a_child_frees_only_its_copy() {
 }
 
 // In a threaded process, the C library resets each stream's lock before any fork handler runs.
-void a_stream_on_a_windows_page_keeps_its_lock() {
+CASE(a_stream_on_a_windows_page_keeps_its_lock) {
   std::FILE* stream = std::fopen("/dev/null", "w");
   const auto page = reinterpret_cast<std::uintptr_t>(stream) / kPage * kPage;
   const std::vector<char> rest_of_the_heap(4 * kPage);
@@ -129,9 +131,4 @@ void a_stream_on_a_windows_page_keeps_its_lock() {
 
 }  // namespace
 
-int main(int argc, char** argv) {
-  return run_cases(argc, argv,
-                   {CASE(fork_gives_a_copy), CASE(a_child_without_fork_handlers_cannot_write),
-                    CASE(commands_still_start), CASE(a_child_frees_only_its_copy),
-                    CASE(a_stream_on_a_windows_page_keeps_its_lock)});
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

@@ -11,13 +11,15 @@
 
 #include "create/pages.hpp"
 
+using namespace test;
+
 namespace {
 
 Words allocate(std::size_t words) {
   return {static_cast<std::uint64_t*>(malloc(words * 8)), words};
 }
 
-void heap_neighbours_survive() {
+CASE(heap_neighbours_survive) {
   const std::array arrays = {allocate(300), allocate(3000), allocate(300)};
   fill(arrays[0], 7);
   fill(arrays[2], 8);
@@ -30,22 +32,22 @@ void heap_neighbours_survive() {
   free(again.data());
 }
 
-void a_static_array_moves() {
+CASE(a_static_array_moves) {
   static std::array<std::uint64_t, 8 * kPageWords> array;
   live_through(Words(array).subspan(2 * kPageWords + 1), true);
 }
 
-void a_thread_local_array_stays() {
+CASE(a_thread_local_array_stays) {
   static thread_local std::array<std::uint64_t, 2 * kPageWords> array;
   live_through(array, false);
 }
 
-void the_stack_stays() {
+CASE(the_stack_stays) {
   std::array<std::uint64_t, 8 * kPageWords> array{};
   live_through(array, false);
 }
 
-void a_stack_on_the_heap_stays() {
+CASE(a_stack_on_the_heap_stays) {
   static ucontext_t caller;
   ucontext_t coroutine;
   getcontext(&coroutine);
@@ -61,7 +63,7 @@ void a_stack_on_the_heap_stays() {
   CHECK_EQ(swapcontext(&caller, &coroutine), 0);
 }
 
-void a_shared_file_gets_the_writes() {
+CASE(a_shared_file_gets_the_writes) {
   const int file = fileno(tmpfile());
   CHECK_EQ(ftruncate(file, 4 * kPage), 0);
   live_through(map_pages(4, MAP_SHARED, file), false);
@@ -70,7 +72,7 @@ void a_shared_file_gets_the_writes() {
   live_through(map_pages(4, MAP_SHARED | MAP_ANONYMOUS), false);
 }
 
-void advised_and_read_only_pages_stay() {
+CASE(advised_and_read_only_pages_stay) {
   const Words advised = map_pages(4);
   CHECK_EQ(madvise(&advised[3 * kPageWords], kPage, MADV_DONTFORK), 0);
   live_through(advised, false);
@@ -81,7 +83,7 @@ void advised_and_read_only_pages_stay() {
   CHECK_MPI(MPI_Win_free(&win));
 }
 
-void pages_with_a_numa_policy_or_a_key_stay() {
+CASE(pages_with_a_numa_policy_or_a_key_stay) {
   const Words bound = map_pages(4);
   if (syscall(SYS_mbind, bound.data(), 4 * kPage, MPOL_LOCAL, nullptr, 0, 0) == 0) {
     live_through(bound, false);
@@ -110,7 +112,7 @@ std::vector<int> nodes_of(Words words) {
 }
 
 // The first half is zeroed from each processor in turn, and the second is left for later.
-void first_touch_is_kept() {
+CASE(first_touch_is_kept) {
   const Words words = map_pages(256);
   cpu_set_t allowed;
   CHECK_EQ(sched_getaffinity(0, sizeof allowed, &allowed), 0);
@@ -128,14 +130,14 @@ void first_touch_is_kept() {
   CHECK(nodes_of(words) == before);
 }
 
-void locked_pages_stay() {
+CASE(locked_pages_stay) {
   const Words words = map_pages(4);
   CHECK_EQ(syscall(SYS_mlock, words.data(), kPage), 0);  // a sanitizer's mlock does nothing
   live_through(words, false);
 }
 
 // Moving back would cut whoever pinned the pages off from the program.
-void pages_pinned_later_wait() {
+CASE(pages_pinned_later_wait) {
   const Words words = map_pages(4);
   aio_context_t context = 0;
   outlast_cost_of([&] {
@@ -151,7 +153,7 @@ void pages_pinned_later_wait() {
   CHECK(!is_adopted(words.data()) && holds(words, 3));
 }
 
-void freed_pages_are_ordinary_again() {
+CASE(freed_pages_are_ordinary_again) {
   const Words words = map_pages(8);
   MPI_Win win = create(words);
   exchange(win, words, 4);
@@ -166,7 +168,7 @@ void freed_pages_are_ordinary_again() {
 }
 
 // The standard forbids this order and the next, but programs do it, and other libraries let them.
-void unmapping_first_spares_the_next_owner() {
+CASE(unmapping_first_spares_the_next_owner) {
   const Words words = map_pages(8);
   MPI_Win old = create(words);
   exchange(old, words, 5);
@@ -178,7 +180,7 @@ void unmapping_first_spares_the_next_owner() {
   CHECK(holds(reused, 2) && !is_adopted(&words.back()));
 }
 
-void unmapping_first_leaks_nothing() {
+CASE(unmapping_first_leaks_nothing) {
   const Words words = map_pages(4096);
   fill(words, 1);
   const long before = arena_kib();
@@ -192,7 +194,7 @@ void unmapping_first_leaks_nothing() {
   CHECK_EQ(words.back(), (std::uint64_t{1} << 32) + words.size() - 1);
 }
 
-void growing_first_spares_other_windows() {
+CASE(growing_first_spares_other_windows) {
   const Words first = allocate(1 << 17);
   const Words second = allocate(1 << 17);
   fill(first, 5);
@@ -207,7 +209,7 @@ void growing_first_spares_other_windows() {
   free(second.data());
 }
 
-void finalizing_gives_pages_back() {
+CASE(finalizing_gives_pages_back) {
   static const Words words = map_pages(4);
   exchange(create(words), words, 9);
   CHECK(is_adopted(words.data()));
@@ -215,22 +217,22 @@ void finalizing_gives_pages_back() {
 }
 
 // Half of the array is never touched, and must cost nothing.
-void a_large_array_is_never_held_twice() {
+CASE(a_large_array_is_never_held_twice) {
   constexpr long kHalfKib = 64 << 10;
   constexpr long kSlackKib = 16 << 10;
   const Words words = map_pages(me == 0 ? kHalfKib / 2 : 1);
   fill(words.first(words.size() / 2), 3);
-  const long peak = status_kib("VmHWM:");
+  const long peak = memory_kib(getpid(), "VmHWM");
   MPI_Win win = create(words);
   CHECK(me != 0 || (is_adopted(&words.back()) && arena_kib() < kHalfKib + kSlackKib));
   CHECK_MPI(MPI_Win_free(&win));
   CHECK(me != 0 || arena_kib() < kSlackKib);
-  CHECK(status_kib("VmHWM:") < peak + kSlackKib);
+  CHECK(memory_kib(getpid(), "VmHWM") < peak + kSlackKib);
   CHECK(holds(words.first(words.size() / 2), 3));
   CHECK_EQ(std::ranges::count(words, 0), words.size() / 2);
 }
 
-void short_lived_windows_stop_moving() {
+CASE(short_lived_windows_stop_moving) {
   const Words words = map_pages(4096);
   fill(words, 1);
   int moves = 0;
@@ -243,7 +245,7 @@ void short_lived_windows_stop_moving() {
 }
 
 // The engine joins nearby blocks of memory that stays, and must neither read nor write amiss.
-void strides_on_memory_that_stays() {
+CASE(strides_on_memory_that_stays) {
   const Words words = map_pages(256, MAP_SHARED | MAP_ANONYMOUS);
   MPI_Win win = create(words);
   for (const int stride : {1, 2, 66, 257, 258, 600, -1, -3}) {
@@ -269,15 +271,4 @@ void strides_on_memory_that_stays() {
 
 }  // namespace
 
-int main(int argc, char** argv) {
-  return run_cases(
-      argc, argv,
-      {CASE(heap_neighbours_survive), CASE(a_static_array_moves), CASE(a_thread_local_array_stays),
-       CASE(the_stack_stays), CASE(a_stack_on_the_heap_stays), CASE(a_shared_file_gets_the_writes),
-       CASE(advised_and_read_only_pages_stay), CASE(pages_with_a_numa_policy_or_a_key_stay),
-       CASE(first_touch_is_kept), CASE(unmapping_first_leaks_nothing), CASE(locked_pages_stay),
-       CASE(pages_pinned_later_wait), CASE(freed_pages_are_ordinary_again),
-       CASE(unmapping_first_spares_the_next_owner), CASE(growing_first_spares_other_windows),
-       CASE(finalizing_gives_pages_back), CASE(a_large_array_is_never_held_twice),
-       CASE(short_lived_windows_stop_moving), CASE(strides_on_memory_that_stays)});
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

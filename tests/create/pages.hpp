@@ -11,7 +11,9 @@
 #include <string>
 #include <thread>
 
-#include "messaging/cases.hpp"
+#include "messaging/support.hpp"
+
+namespace test {
 
 using Words = std::span<std::uint64_t>;
 inline constexpr std::size_t kPage = 4096;
@@ -33,16 +35,6 @@ inline bool is_adopted(const void* place) {
     }
   }
   return false;
-}
-
-inline long status_kib(const std::string& field) {
-  std::ifstream status("/proc/self/status");
-  for (std::string word; status >> word && word != field;) {
-  }
-  long kib = -1;
-  status >> kib;
-  CHECK(kib >= 0);
-  return kib;
 }
 
 inline long arena_kib() {
@@ -119,3 +111,5 @@ inline void live_through(Words words, bool adopted) {
   CHECK(!is_adopted(&words.front()) && !is_adopted(&words.back()));
   CHECK(holds(words, 2));
 }
+
+}  // namespace test

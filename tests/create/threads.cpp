@@ -14,6 +14,8 @@
 
 #include "create/pages.hpp"
 
+using namespace test;
+
 namespace {
 
 using namespace std::chrono_literals;
@@ -53,7 +55,7 @@ void pass_through(pthread_mutex_t* mutex) {
   CHECK_EQ(pthread_mutex_unlock(mutex), 0);
 }
 
-void sleepers_beside_and_inside_a_window_are_woken() {
+CASE(sleepers_beside_and_inside_a_window_are_woken) {
   const Words words = map_pages(16);
   pthread_mutex_t* beside = robust_mutex_at(words[0]);
   auto* inside = reinterpret_cast<sem_t*>(&words[8 * kPageWords]);
@@ -72,7 +74,7 @@ void sleepers_beside_and_inside_a_window_are_woken() {
 }
 
 // One of two threads is always asleep, or on its way there.
-void threads_that_keep_waking_each_other_go_on() {
+CASE(threads_that_keep_waking_each_other_go_on) {
   std::vector<std::pair<MPI_Win, sem_t*>> windows;
   for (int i = 0; i < 20; ++i) {
     const Words words = map_pages(2);
@@ -98,7 +100,7 @@ void threads_that_keep_waking_each_other_go_on() {
   }
 }
 
-void a_lock_that_lends_priority_keeps_its_page() {
+CASE(a_lock_that_lends_priority_keeps_its_page) {
   const Words words = map_pages(4);
   pthread_mutex_t* mutex = robust_mutex_at(words[0], PTHREAD_PRIO_INHERIT);
   MPI_Win win = create(words.subspan(64));
@@ -114,7 +116,7 @@ void a_lock_that_lends_priority_keeps_its_page() {
   CHECK(!is_adopted(mutex));
 }
 
-void pages_first_touched_afterwards_leak_nothing() {
+CASE(pages_first_touched_afterwards_leak_nothing) {
   const Words words = map_pages(4096);
   MPI_Win win = create(words);
   CHECK(is_adopted(words.data()));
@@ -158,8 +160,8 @@ void free_during_direct_reads(bool adopted) {
   close(file);
 }
 
-void declared_threads_lose_no_direct_read() { free_during_direct_reads(false); }
-void undeclared_threads_lose_no_direct_read() { free_during_direct_reads(true); }
+CASE(declared_threads_lose_no_direct_read) { free_during_direct_reads(false); }
+CASE(undeclared_threads_lose_no_direct_read) { free_during_direct_reads(true); }
 
 // Ends this thread, and runs `next` in another once it is gone.
 void hand_over(std::function<void()> next) {
@@ -178,7 +180,7 @@ void hand_over(std::function<void()> next) {
 }
 
 // The engine reaches memory that stays through one of the process's threads.
-void declared_threads_keep_a_window_beyond_the_first() {
+CASE(declared_threads_keep_a_window_beyond_the_first) {
   static const Words words = map_pages(4, MAP_SHARED | MAP_ANONYMOUS);
   static MPI_Win win = create(words);
   hand_over([] {
@@ -187,24 +189,11 @@ void declared_threads_keep_a_window_beyond_the_first() {
       exchange(win, words, 3);
       live_through(map_pages(4, MAP_SHARED | MAP_ANONYMOUS), false);
       CHECK_MPI(MPI_Win_free(&win));
-      CHECK_MPI(MPI_Finalize());
-      dprintf(STDOUT_FILENO, "rank %d passed\n", me);
-      _exit(0);
+      _exit(leave_job());
     });
   });
 }
 
 }  // namespace
 
-int main(int argc, char** argv) {
-  const bool declared = argc > 1 && std::string_view(argv[1]).starts_with("declared");
-  return run_cases(
-      argc, argv,
-      {CASE(sleepers_beside_and_inside_a_window_are_woken),
-       CASE(threads_that_keep_waking_each_other_go_on),
-       CASE(a_lock_that_lends_priority_keeps_its_page),
-       CASE(pages_first_touched_afterwards_leak_nothing),
-       CASE(declared_threads_lose_no_direct_read), CASE(undeclared_threads_lose_no_direct_read),
-       CASE(declared_threads_keep_a_window_beyond_the_first)},
-      declared ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE);
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

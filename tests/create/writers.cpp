@@ -9,6 +9,8 @@
 
 #include "create/pages.hpp"
 
+using namespace test;
+
 namespace {
 
 constexpr std::size_t kPages = 1024;
@@ -38,7 +40,7 @@ std::jthread keep_writing(Tally& tally) {
   return thread;
 }
 
-void a_thread_prevents_the_move() {
+CASE(a_thread_prevents_the_move) {
   Tally tally;
   {
     const std::jthread writer = keep_writing(tally);
@@ -49,7 +51,7 @@ void a_thread_prevents_the_move() {
   tally.check();
 }
 
-void a_later_thread_loses_nothing() {
+CASE(a_later_thread_loses_nothing) {
   Tally tally;
   MPI_Win win = create(tally.words);
   CHECK(is_adopted(tally.words.data()));
@@ -64,7 +66,7 @@ void a_later_thread_loses_nothing() {
   CHECK_EQ(tally.words[1], 0);
 }
 
-void a_signal_handler_loses_nothing() {
+CASE(a_signal_handler_loses_nothing) {
   static Tally tally;
   const auto handler = [](int) { tally.step(); };
   for (std::size_t page = 0; page < kPages; ++page) tally.step();
@@ -106,7 +108,7 @@ MPI_Win create_alone(Words words) {
   return win;
 }
 
-void an_older_window_prevents_the_move() {
+CASE(an_older_window_prevents_the_move) {
   const Words words = map_pages(kPages);
   fill(words, 1);
   MPI_Win older = create(words.first(1));
@@ -118,7 +120,7 @@ void an_older_window_prevents_the_move() {
   CHECK_MPI(MPI_Win_free(&older));
 }
 
-void a_newer_window_keeps_its_pages() {
+CASE(a_newer_window_keeps_its_pages) {
   const Words words = map_pages(kPages);
   const Words front = words.first(4 * kPageWords + 9);
   MPI_Win older = create_alone(front);
@@ -134,7 +136,7 @@ void a_newer_window_keeps_its_pages() {
   CHECK(!is_adopted(&back.front()) && holds(back, 3));
 }
 
-void a_window_inside_another_outlives_it() {
+CASE(a_window_inside_another_outlives_it) {
   const Words words = map_pages(16);
   const Words inner = words.subspan(3 * kPageWords + 5, 4 * kPageWords);
   std::array wins = {create(words), create(inner)};
@@ -147,7 +149,7 @@ void a_window_inside_another_outlives_it() {
   CHECK(!is_adopted(inner.data()) && holds(inner, 4) && holds(words.first(3 * kPageWords), 2));
 }
 
-void arrays_that_share_edge_pages_all_move() {
+CASE(arrays_that_share_edge_pages_all_move) {
   constexpr std::size_t kWords = 3 * kPageWords + 77;
   const Words words = map_pages(16);
   const auto array = [&](int i) { return words.subspan(i * kWords, kWords); };
@@ -164,7 +166,7 @@ void arrays_that_share_edge_pages_all_move() {
   for (int i = 0; i < 5; ++i) CHECK(holds(array(i), 10 + i) && !is_adopted(array(i).data()));
 }
 
-void attached_regions_count_as_windows() {
+CASE(attached_regions_count_as_windows) {
   const Words words = map_pages(16);
   MPI_Win dynamic;
   CHECK_MPI(MPI_Win_create_dynamic(MPI_INFO_NULL, world, &dynamic));
@@ -182,7 +184,7 @@ void attached_regions_count_as_windows() {
   CHECK_MPI(MPI_Win_free(&dynamic));
 }
 
-void messages_leave_moving_pages_intact() {
+CASE(messages_leave_moving_pages_intact) {
   constexpr int kMessages = 24;
   const Words words = map_pages(2 * kPages);
   const int count = static_cast<int>(words.size());
@@ -205,7 +207,7 @@ void messages_leave_moving_pages_intact() {
   CHECK_MPI(MPI_Waitall(kMessages, sends.data(), MPI_STATUSES_IGNORE));
 }
 
-void a_forked_child_has_its_own_copy() {
+CASE(a_forked_child_has_its_own_copy) {
   std::vector<std::uint64_t> before(100, 1);
   std::vector<std::uint64_t> words(3000);
   MPI_Win win = create(words);
@@ -231,7 +233,7 @@ void a_forked_child_has_its_own_copy() {
 }
 
 // The engine frees a dead rank's part of the arena.
-void a_child_outlives_its_rank() {
+CASE(a_child_outlives_its_rank) {
   const Words words = map_pages(16);
   MPI_Win win = create(words);
   exchange(win, words, 2);
@@ -239,7 +241,7 @@ void a_child_outlives_its_rank() {
   if (me == 1) {
     if (fork() != 0) raise(SIGKILL);
     sleep(1);
-    dprintf(STDOUT_FILENO, "child %s\n", holds(words, 2) ? "passed" : "failed");
+    dprintf(STDOUT_FILENO, "rank 1 %s\n", holds(words, 2) ? "passed" : "failed");
     _exit(0);
   }
   CHECK_CLASS(MPI_Recv(nullptr, 0, MPI_BYTE, 1, 0, world, MPI_STATUS_IGNORE), MPIX_ERR_PROC_FAILED);
@@ -250,13 +252,4 @@ void a_child_outlives_its_rank() {
 
 }  // namespace
 
-int main(int argc, char** argv) {
-  return run_cases(
-      argc, argv,
-      {CASE(a_thread_prevents_the_move), CASE(a_later_thread_loses_nothing),
-       CASE(a_signal_handler_loses_nothing), CASE(an_older_window_prevents_the_move),
-       CASE(a_newer_window_keeps_its_pages), CASE(a_window_inside_another_outlives_it),
-       CASE(arrays_that_share_edge_pages_all_move), CASE(attached_regions_count_as_windows),
-       CASE(messages_leave_moving_pages_intact), CASE(a_forked_child_has_its_own_copy),
-       CASE(a_child_outlives_its_rank)});
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

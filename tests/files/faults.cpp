@@ -5,6 +5,8 @@
 
 #include "files/support.hpp"
 
+using namespace test;
+
 namespace {
 
 constexpr int kBytes = 1 << 20;
@@ -14,7 +16,7 @@ int write_all(MPI_File file, const Data& data) {
 }
 
 // Only a rank that merges meets the limit, and its first write there is merely short.
-void a_short_write_fails_at_every_rank() {
+CASE(a_short_write_fails_at_every_rank) {
   MPI_File file = open_file("short");
   const Data data = pattern(kBytes, me);
   deal(file, 256);
@@ -31,7 +33,7 @@ void a_short_write_fails_at_every_rank() {
   CHECK_MPI(MPI_File_close(&file));
 }
 
-void a_full_disk_fails_every_form() {
+CASE(a_full_disk_fails_every_form) {
   MPI_File file = open_file("/dev/full", MPI_MODE_WRONLY);
   const Data data(kBytes);
   for (const int block : {256, kBytes}) {
@@ -47,7 +49,7 @@ void a_full_disk_fails_every_form() {
 }
 
 // The folder is a file system of 1 MiB.
-void a_disk_fills_under_small_blocks() {
+CASE(a_disk_fills_under_small_blocks) {
   MPI_File file = open_file("small", MPI_MODE_CREATE | MPI_MODE_WRONLY);
   const Data data = pattern(kBytes, me);
   CHECK_MPI(MPI_File_set_view(file, me, MPI_BYTE, resized(MPI_BYTE, 16), "native", MPI_INFO_NULL));
@@ -58,9 +60,9 @@ void a_disk_fills_under_small_blocks() {
 }
 
 // Every write that succeeded anywhere must be in the file whole, the dead rank's part included.
-void a_rank_dies_in_a_call() {
-  const int victim = std::stoi(arguments[0]);
-  const int block = std::stoi(arguments[1]);
+CASE(a_rank_dies_in_a_call) {
+  const int victim = static_cast<int>(number("victim", 0));
+  const int block = static_cast<int>(number("block", 64));
   MPI_File file = open_file("death", kNew | MPI_MODE_DELETE_ON_CLOSE);
   deal(file, block);
   Data data = pattern(kBytes, 0);
@@ -92,12 +94,12 @@ void a_rank_dies_in_a_call() {
 }
 
 // Survivors must agree on whether they have a file, or some would wait for the others to close it.
-void a_rank_dies_while_files_open_and_close() {
+CASE(a_rank_dies_while_files_open_and_close) {
   int opened = 0;
   MPI_File file = MPI_FILE_NULL;
   while (MPI_File_open(world, "brief", kNew | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL, &file) ==
          MPI_SUCCESS) {
-    if (++opened == 3 && me == std::stoi(arguments[0])) ualarm(100 + getpid() % 1000, 0);
+    if (++opened == 3 && me == number("victim", 0)) ualarm(100 + getpid() % 1000, 0);
     MPI_File_write_ordered(file, &me, 1, MPI_INT, MPI_STATUS_IGNORE);
     MPI_File_close(&file);
     CHECK(file == MPI_FILE_NULL);
@@ -109,7 +111,7 @@ void a_rank_dies_while_files_open_and_close() {
   CHECK(size_of(survivors) == 3 && opened == most);
 }
 
-void a_rank_dies_before_a_nonblocking_call() {
+CASE(a_rank_dies_before_a_nonblocking_call) {
   MPI_File file = open_file("absent");
   CHECK_MPI(MPI_Barrier(world));
   if (me == 1) {
@@ -127,9 +129,5 @@ void a_rank_dies_before_a_nonblocking_call() {
 
 int main(int argc, char** argv) {
   signal(SIGALRM, [](int) { raise(SIGKILL); });
-  return run_cases(
-      argc, argv,
-      {CASE(a_short_write_fails_at_every_rank), CASE(a_full_disk_fails_every_form),
-       CASE(a_disk_fills_under_small_blocks), CASE(a_rank_dies_in_a_call),
-       CASE(a_rank_dies_while_files_open_and_close), CASE(a_rank_dies_before_a_nonblocking_call)});
+  return run_program(argc, argv);
 }

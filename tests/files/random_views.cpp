@@ -5,6 +5,8 @@
 
 #include "files/support.hpp"
 
+using namespace test;
+
 namespace {
 
 std::mt19937 shared_random;  // alike at every rank
@@ -149,14 +151,14 @@ void play_round(MPI_File file, Data& model, int round) {
   CHECK_MPI(MPI_File_set_size(file, std::ssize(model)));
 }
 
-void play() {
-  shared_random.seed(std::stoul(arguments[0]));
+CASE(play) {
+  shared_random.seed(static_cast<int>(number("seed", 1)));
   MPI_File file = open_file("random", kNew | MPI_MODE_DELETE_ON_CLOSE);
   Data model;
-  for (int round = 0; round < std::stoi(arguments[1]); ++round) play_round(file, model, round);
+  for (int round = 0; round < number("rounds", 1); ++round) play_round(file, model, round);
   CHECK_MPI(MPI_File_close(&file));
 }
 
 }  // namespace
 
-int main(int argc, char** argv) { return run_cases(argc, argv, {CASE(play)}); }
+int main(int argc, char** argv) { return run_program(argc, argv); }

@@ -6,6 +6,8 @@
 
 #include "files/support.hpp"
 
+using namespace test;
+
 namespace {
 
 void refuse_to_open(const char* name, int mode, int error_class) {
@@ -14,7 +16,7 @@ void refuse_to_open(const char* name, int mode, int error_class) {
   CHECK(file == MPI_FILE_NULL);
 }
 
-void modes() {
+CASE(modes) {
   refuse_to_open("modes", MPI_MODE_RDWR, MPI_ERR_NO_SUCH_FILE);
   refuse_to_open("modes", MPI_MODE_CREATE | MPI_MODE_RDONLY, MPI_ERR_AMODE);
   refuse_to_open("modes", MPI_MODE_RDWR | MPI_MODE_WRONLY, MPI_ERR_AMODE);
@@ -35,7 +37,7 @@ void modes() {
   CHECK_CLASS(MPI_File_delete("modes", MPI_INFO_NULL), MPI_ERR_NO_SUCH_FILE);
 }
 
-void sizes_and_seeks() {
+CASE(sizes_and_seeks) {
   MPI_File file = open_file("sizes");
   CHECK_MPI(MPI_File_preallocate(file, 1000));
   CHECK_MPI(MPI_File_preallocate(file, 10));
@@ -60,7 +62,7 @@ void sizes_and_seeks() {
   CHECK_MPI(MPI_File_close(&file));
 }
 
-void one_ranks_bad_arguments_fail_the_call_everywhere() {
+CASE(one_ranks_bad_arguments_fail_the_call_everywhere) {
   MPI_File file = open_file("bad");
   const int value = 7;
   const auto write = [&](MPI_Offset offset, int count) {
@@ -92,7 +94,7 @@ void note_error(MPI_File* file, int* /*code*/, ...) {  // NOLINT(cert-dcl50-cpp)
   blamed = *file;
 }
 
-void handlers() {
+CASE(handlers) {
   MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
   CHECK_MPI(MPI_File_create_errhandler(note_error, &handler));
   CHECK_CLASS(MPI_Comm_set_errhandler(world, handler), MPI_ERR_ERRHANDLER);
@@ -108,7 +110,7 @@ void handlers() {
   CHECK_MPI(MPI_File_close(&file));
 }
 
-void the_shared_pointer() {
+CASE(the_shared_pointer) {
   constexpr int kEach = 50;
   std::filesystem::create_directory("shared");
   MPI_File file = open_file("shared/log");
@@ -138,7 +140,7 @@ void the_shared_pointer() {
   CHECK_EQ(std::ranges::distance(std::filesystem::directory_iterator("shared")), 1);
 }
 
-void external32() {
+CASE(external32) {
   MPI_File file = open_file("external");
   MPI_Datatype column = MPI_DATATYPE_NULL;
   MPI_Type_vector(2, 1, ranks, MPI_LONG, &column);
@@ -157,7 +159,7 @@ void external32() {
 }
 
 // Every thread of every rank writes its own value over the same scattered bytes.
-void atomic_accesses_never_mix() {
+CASE(atomic_accesses_never_mix) {
   MPI_File file = open_file("atomic");
   CHECK_MPI(MPI_File_set_view(file, 0, MPI_BYTE, resized(MPI_BYTE, 3), "native", MPI_INFO_NULL));
   CHECK_MPI(MPI_File_set_atomicity(file, 1));
@@ -177,7 +179,7 @@ void atomic_accesses_never_mix() {
 }
 
 // Two ranks write together, while the others write the bytes between theirs alone.
-void no_write_touches_its_gaps() {
+CASE(no_write_touches_its_gaps) {
   constexpr int kBytes = 2000;
   MPI_Comm pair = MPI_COMM_NULL;
   MPI_File file = MPI_FILE_NULL;
@@ -197,7 +199,7 @@ void no_write_touches_its_gaps() {
 }
 
 // Rank 0 starts its calls only once rank 1 has started all of its own.
-void nonblocking_collectives_wait_for_nobody() {
+CASE(nonblocking_collectives_wait_for_nobody) {
   MPI_File file = open_file("nonblocking");
   deal(file, 100);
   const Data mine = pattern(300000, me);
@@ -219,11 +221,4 @@ void nonblocking_collectives_wait_for_nobody() {
 
 }  // namespace
 
-int main(int argc, char** argv) {
-  return run_cases(
-      argc, argv,
-      {CASE(modes), CASE(sizes_and_seeks), CASE(one_ranks_bad_arguments_fail_the_call_everywhere),
-       CASE(handlers), CASE(the_shared_pointer), CASE(external32), CASE(atomic_accesses_never_mix),
-       CASE(no_write_touches_its_gaps), CASE(nonblocking_collectives_wait_for_nobody)},
-      MPI_THREAD_MULTIPLE);
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

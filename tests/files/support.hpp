@@ -6,7 +6,9 @@
 #include <iterator>
 #include <string>
 
-#include "messaging/cases.hpp"
+#include "messaging/support.hpp"
+
+namespace test {
 
 using Data = std::vector<std::uint8_t>;
 inline constexpr int kNew = MPI_MODE_CREATE | MPI_MODE_RDWR;
@@ -51,3 +53,5 @@ inline MPI_Offset position_of(MPI_File file) {
   CHECK_MPI(MPI_File_get_position(file, &position));
   return position;
 }
+
+}  // namespace test

@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from harness.cases import everyone, passed
+
 pytestmark = pytest.mark.parametrize("machines", [1, 4])
 
 
@@ -13,46 +15,50 @@ def survivors(mpi, machines, tmp_path):
     def run(program, *arguments, ranks=4, prefix=()):
         layout = {"ranks": ranks, "machines": machines, "prefix": prefix}
         job = mpi.run(f"files/{program}", *arguments, **layout, cwd=tmp_path)
-        return job.stdout.count(" passed\n")
+        return passed(job)
 
     return run
 
 
 def test_semantics(survivors):
-    assert survivors("semantics") == 4
+    assert survivors("semantics", "all", "threads=1") == everyone(4)
 
 
 def test_random_views_match_a_model(survivors, machines):
-    assert survivors("random_views", "play", machines, 150, ranks=5) == 5
+    assert survivors("random_views", "play", f"seed={machines}", "rounds=150", ranks=5) == everyone(
+        5
+    )
 
 
 @pytest.mark.parametrize(
-    "case, left",
+    "case, dead",
     [
-        ("a_short_write_fails_at_every_rank", 4),
-        ("a_full_disk_fails_every_form", 4),
-        ("a_rank_dies_before_a_nonblocking_call", 3),
+        ("a_short_write_fails_at_every_rank", []),
+        ("a_full_disk_fails_every_form", []),
+        ("a_rank_dies_before_a_nonblocking_call", [1]),
     ],
 )
-def test_faults(survivors, case, left):
-    assert survivors("faults", case) == left
+def test_faults(survivors, case, dead):
+    assert survivors("faults", case) == everyone(4, but=dead)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 def test_a_disk_that_fills(survivors):
     script = 'mkdir disk && mount -t tmpfs -o size=1m tmpfs disk && cd disk && exec "$@"'
     prefix = ["unshare", "--mount", "sh", "-c", script, "sh"]
-    assert survivors("faults", "a_disk_fills_under_small_blocks", prefix=prefix) == 4
+    assert survivors("faults", "a_disk_fills_under_small_blocks", prefix=prefix) == everyone(4)
 
 
 @pytest.mark.parametrize("victim, block", [(0, 64), (2, 64), (3, 1 << 20)])
 def test_a_death_fails_the_call_and_loses_no_finished_write(survivors, victim, block):
-    assert survivors("faults", "a_rank_dies_in_a_call", victim, block) == 3
+    left = survivors("faults", "a_rank_dies_in_a_call", f"victim={victim}", f"block={block}")
+    assert left == everyone(4, but=[victim])
 
 
 @pytest.mark.parametrize("victim", [0, 2])
 def test_a_death_never_leaves_a_file_half_open(survivors, victim):
-    assert survivors("faults", "a_rank_dies_while_files_open_and_close", victim) == 3
+    left = survivors("faults", "a_rank_dies_while_files_open_and_close", f"victim={victim}")
+    assert left == everyone(4, but=[victim])
 
 
 def test_fortran(mpi, machines, tmp_path):

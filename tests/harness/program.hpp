@@ -1,4 +1,5 @@
 // The frame of a C++ test program with many cases: `program CASE name=value ...`.
+// The case `all` runs the others in the order of their definitions.
 #pragma once
 
 #include <mpi.h>
@@ -9,6 +10,7 @@
 #include <map>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "harness/check.h"
 
@@ -17,7 +19,7 @@ namespace test {
 inline int me = 0;
 inline int ranks = 0;
 inline std::map<std::string, std::string> options;
-inline std::map<std::string, void (*)()> cases;
+inline std::vector<std::pair<std::string, void (*)()>> cases;
 
 inline std::string option(const std::string& name, const std::string& otherwise) {
   const auto found = options.find(name);
@@ -83,7 +85,10 @@ inline void join_job(int argc, char** argv) {
   read_options(argc, argv);
   setvbuf(stdout, nullptr, _IOLBF, 0);
   int provided = 0;
-  const int level = number("threads", 0) != 0 ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;
+  const std::string threads = option("threads", "0");
+  const int level = threads == "0"            ? MPI_THREAD_SINGLE
+                    : threads == "serialized" ? MPI_THREAD_SERIALIZED
+                                              : MPI_THREAD_MULTIPLE;
   CHECK_MPI(MPI_Init_thread(&argc, &argv, level, &provided));
   CHECK_EQ(provided, level);
   MPI_Comm_rank(MPI_COMM_WORLD, &me);
@@ -95,13 +100,33 @@ inline void join_job(int argc, char** argv) {
 }
 
 inline void run_case(int argc, char** argv) {
-  CHECK_MSG(argc > 1 && cases.contains(argv[1]), "the first argument must name a case");
-  cases[argv[1]]();
+  const std::string wanted = argc > 1 ? argv[1] : "";
+  for (const auto& [name, run] : cases) {
+    if (name == wanted) return run();
+  }
+  CHECK_MSG(wanted == "all", "the first argument must name a case");
+  for (const auto& [name, run] : cases) {
+    run();
+    barrier();
+  }
+}
+
+inline int leave_job() {
+  CHECK_MPI(MPI_Finalize());
+  printf("rank %d passed\n", me);
+  return 0;
+}
+
+// All that most programs' main() has to do.
+inline int run_program(int argc, char** argv) {
+  join_job(argc, argv);
+  run_case(argc, argv);
+  return leave_job();
 }
 
 }  // namespace test
 
-#define CASE(name)                                                             \
-  static void name();                                                          \
-  static const bool name##_is_known = test::cases.emplace(#name, name).second; \
+#define CASE(name)                                                                   \
+  static void name();                                                                \
+  static const bool name##_is_known = (test::cases.emplace_back(#name, name), true); \
   static void name()

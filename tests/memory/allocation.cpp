@@ -160,9 +160,4 @@ CASE(a_windows_pages_exist_from_the_start) {
   CHECK(arena_mib() >= 64L * ranks);
 }
 
-int main(int argc, char** argv) {
-  join_job(argc, argv);
-  run_case(argc, argv);
-  printf("passed\n");
-  return MPI_Finalize();
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

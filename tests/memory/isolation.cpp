@@ -171,9 +171,4 @@ CASE(a_dead_ranks_memory_is_freed) {
   }
 }
 
-int main(int argc, char** argv) {
-  join_job(argc, argv);
-  run_case(argc, argv);
-  printf("passed\n");
-  return MPI_Finalize();
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

@@ -72,9 +72,4 @@ CASE(no_put_lands_after_a_detach) {
   }
 }
 
-int main(int argc, char** argv) {
-  join_job(argc, argv);
-  run_case(argc, argv);
-  printf("passed\n");
-  return MPI_Finalize();
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

@@ -4,6 +4,8 @@ import os
 
 import pytest
 
+from harness.cases import everyone, passed
+
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root")
 
 
@@ -11,9 +13,9 @@ def under(setup):
     return ["bash", "-c", f'{setup} && exec "$@"', "-"]
 
 
-def passes(mpi, program, *arguments, ranks=3, deaths=0, **settings):
+def passes(mpi, program, *arguments, ranks=3, dead=(), **settings):
     result = mpi.run(f"memory/{program}", *arguments, ranks=ranks, **settings)
-    assert result.stdout.count("passed") == ranks - deaths, str(result)
+    assert passed(result) == everyone(ranks, but=dead), str(result)
     return result
 
 
@@ -22,13 +24,13 @@ def passes(mpi, program, *arguments, ranks=3, deaths=0, **settings):
 @pytest.mark.parametrize("origin", ["array", "window"])
 def test_overrun(mpi, origin, step):
     case = "an_overrun_reaches_no_other_window"
-    passes(mpi, "isolation", case, f"from={origin}", f"step={step}", deaths=1)
+    passes(mpi, "isolation", case, f"from={origin}", f"step={step}", dead=[2])
 
 
 @pytest.mark.parametrize("step", [1, -1, 100000, -100000])
 def test_overrun_of_a_shared_segment(mpi, step):
     case = "an_overrun_stops_at_the_end_of_a_noncontiguous_segment"
-    passes(mpi, "isolation", case, f"step={step}", deaths=1)
+    passes(mpi, "isolation", case, f"step={step}", dead=[1])
 
 
 @pytest.mark.unsanitized
@@ -54,7 +56,7 @@ def test_regions(mpi, case, machines):
 
 
 def test_memory_of_the_dead(mpi):
-    passes(mpi, "isolation", "a_dead_ranks_memory_is_freed", deaths=1)
+    passes(mpi, "isolation", "a_dead_ranks_memory_is_freed", dead=[1])
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,9 @@
 #include <algorithm>
 #include <string>
 
-#include "messaging/cases.hpp"
+#include "messaging/support.hpp"
+
+using namespace test;
 
 namespace {
 
@@ -29,7 +31,7 @@ void use_and_free(MPI_Comm comm, const std::vector<int>& members) {
   CHECK_MPI(MPI_Comm_free(&comm));
 }
 
-void duplicates_keep_their_messages_apart() {
+CASE(duplicates_keep_their_messages_apart) {
   MPI_Comm comms[3];
   MPI_Request requests[2];
   CHECK_MPI(MPI_Comm_idup(world, &comms[0], &requests[0]));
@@ -47,7 +49,7 @@ void duplicates_keep_their_messages_apart() {
   }
 }
 
-void a_split_orders_by_key() {
+CASE(a_split_orders_by_key) {
   MPI_Comm comm;
   CHECK_MPI(MPI_Comm_split(world, me == 1 ? MPI_UNDEFINED : me % 3, -me, &comm));
   CHECK((comm == MPI_COMM_NULL) == (me == 1));
@@ -57,7 +59,7 @@ void a_split_orders_by_key() {
   use_and_free(comm, members);
 }
 
-void a_shared_split_follows_machines() {
+CASE(a_shared_split_follows_machines) {
   char name[MPI_MAX_PROCESSOR_NAME];
   int length = 0;
   MPI_Get_processor_name(name, &length);
@@ -69,7 +71,7 @@ void a_shared_split_follows_machines() {
   use_and_free(comm, world_ranks_where([&](int rank) { return machines[rank] == mine; }));
 }
 
-void groups_become_communicators() {
+CASE(groups_become_communicators) {
   const auto members = world_ranks_where([](int rank) { return rank % 2 == me % 2; });
   MPI_Group everyone;
   MPI_Group half;
@@ -88,7 +90,7 @@ void groups_become_communicators() {
   MPI_Group_free(&everyone);
 }
 
-void groups_alone_are_enough() {
+CASE(groups_alone_are_enough) {
   MPI_Group everyone;
   MPI_Group halves[2];
   MPI_Comm_group(world, &everyone);
@@ -109,7 +111,7 @@ void groups_alone_are_enough() {
   for (MPI_Group* group : {&everyone, &halves[0], &halves[1]}) MPI_Group_free(group);
 }
 
-void intercommunicators_join_and_merge() {
+CASE(intercommunicators_join_and_merge) {
   const bool odd = me % 2 == 1;
   MPI_Comm half;
   MPI_Comm inter;
@@ -134,7 +136,7 @@ void intercommunicators_join_and_merge() {
   for (MPI_Comm* comm : {&copy, &inter, &half}) CHECK_MPI(MPI_Comm_free(comm));
 }
 
-void a_request_outlives_its_communicator() {
+CASE(a_request_outlives_its_communicator) {
   MPI_Comm comm;
   MPI_Request request;
   int values[2] = {1, 2};
@@ -150,7 +152,7 @@ void a_request_outlives_its_communicator() {
   for (MPI_Comm other : {world, MPI_COMM_SELF}) MPI_Comm_set_errhandler(other, MPI_ERRORS_RETURN);
 }
 
-void freed_communicators_leave_no_memory() {
+CASE(freed_communicators_leave_no_memory) {
   const auto churn = [](int rounds) {
     for (int round = 0; round < rounds; ++round) {
       MPI_Comm comm;
@@ -168,11 +170,4 @@ void freed_communicators_leave_no_memory() {
 
 }  // namespace
 
-int main(int argc, char** argv) {
-  return run_cases(
-      argc, argv,
-      {CASE(duplicates_keep_their_messages_apart), CASE(a_split_orders_by_key),
-       CASE(a_shared_split_follows_machines), CASE(groups_become_communicators),
-       CASE(groups_alone_are_enough), CASE(intercommunicators_join_and_merge),
-       CASE(a_request_outlives_its_communicator), CASE(freed_communicators_leave_no_memory)});
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

@@ -1,14 +1,11 @@
 // Messages across a network that the test cuts once every rank has printed "ready".
-#include "messaging/cases.hpp"
+#include "messaging/support.hpp"
+
+using namespace test;
 
 namespace {
 
 constexpr int kBytes = 4 << 20;
-
-void announce(const char* word) {
-  printf("%s\n", word);
-  fflush(stdout);
-}
 
 // Returns the error that ends the passing of numbered messages to and from `peer`, if any does.
 int trade(int peer, const char* stop_file) {
@@ -21,34 +18,34 @@ int trade(int peer, const char* stop_file) {
                                           MPI_ANY_TAG, world, &status);
     if (code != MPI_SUCCESS) return code;
     CHECK(data == pattern(bytes, round + peer));
-    if (round == 0) announce("ready");
+    if (round == 0) puts("ready");
     if (stop || status.MPI_TAG) return MPI_SUCCESS;
     usleep(5'000);
   }
 }
 
 // Two ranks. The test creates the file when the network is whole again.
-void a_cut_that_heals_is_ridden_out() {
-  CHECK_MPI(trade(1 - me, arguments[0]));
+CASE(a_cut_that_heals_is_ridden_out) {
+  CHECK_MPI(trade(1 - me, option("healed", "").c_str()));
   int flag = 1;
   CHECK_MPI(MPIX_Comm_agree(world, &flag));
 }
 
 // Two ranks, neither a majority. The test creates the file well after the network is whole again.
-void a_long_cut_loses_only_what_was_given_up() {
+CASE(a_long_cut_loses_only_what_was_given_up) {
   auto data = pattern(kBytes, me);
   MPI_Request request;
   if (me == 0) {
     CHECK_MPI(MPI_Isend(data.data(), kBytes, MPI_BYTE, 1, 0, world, &request));
-    announce("ready");
+    puts("ready");
     CHECK_CLASS(MPI_Wait(&request, MPI_STATUS_IGNORE), MPIX_ERR_UNREACHABLE);
   } else {
     CHECK_MPI(MPI_Probe(0, 0, world, MPI_STATUS_IGNORE));
-    announce("ready");
+    puts("ready");
     CHECK_CLASS(MPI_Probe(0, 1, world, MPI_STATUS_IGNORE), MPIX_ERR_UNREACHABLE);
   }
-  announce("told");
-  while (access(arguments[0], F_OK) != 0) usleep(10'000);
+  puts("told");
+  while (access(option("healed", "").c_str(), F_OK) != 0) usleep(10'000);
   CHECK_MPI(MPI_Sendrecv_replace(data.data(), kBytes, MPI_BYTE, 1 - me, 2, 1 - me, 2, world,
                                  MPI_STATUS_IGNORE));
   CHECK(data == pattern(kBytes, 1 - me));
@@ -59,10 +56,10 @@ void a_long_cut_loses_only_what_was_given_up() {
 }
 
 // Three ranks, of which the last is cut off for good.
-void the_majority_goes_on_and_the_minority_is_told() {
+CASE(the_majority_goes_on_and_the_minority_is_told) {
   const int expected = me == 2 ? MPIX_ERR_UNREACHABLE : MPIX_ERR_PROC_FAILED;
   if (me == 1) {
-    announce("ready");
+    puts("ready");
     CHECK_CLASS(MPI_Probe(MPI_ANY_SOURCE, 0, world, MPI_STATUS_IGNORE), expected);
   } else {
     CHECK_CLASS(trade(2 - me, nullptr), expected);
@@ -71,7 +68,7 @@ void the_majority_goes_on_and_the_minority_is_told() {
   if (me == 2) {
     CHECK_CLASS(MPIX_Comm_shrink(world, &rest), expected);
     CHECK_CLASS(MPI_Probe(MPI_ANY_SOURCE, 7, world, MPI_STATUS_IGNORE), expected);
-    announce("told");
+    puts("told");
   } else {
     CHECK_MPI(MPIX_Comm_shrink(world, &rest));
     CHECK_EQ(size_of(rest), 2);
@@ -80,10 +77,4 @@ void the_majority_goes_on_and_the_minority_is_told() {
 
 }  // namespace
 
-int main(int argc, char** argv) {
-  CHECK(argc > 1);
-  return run_cases(
-      argc, argv,
-      {CASE(a_cut_that_heals_is_ridden_out), CASE(a_long_cut_loses_only_what_was_given_up),
-       CASE(the_majority_goes_on_and_the_minority_is_told)});
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

@@ -4,7 +4,9 @@
 #include <algorithm>
 #include <random>
 
-#include "messaging/cases.hpp"
+#include "messaging/support.hpp"
+
+using namespace test;
 
 namespace {
 
@@ -32,7 +34,7 @@ std::vector<int> failed_in(MPI_Comm comm) {
   return world_ranks(group);
 }
 
-void calls_on_a_dead_peer_fail() {
+CASE(calls_on_a_dead_peer_fail) {
   int value = 7;
   MPI_Request pending[2];
   if (me == kVictim) CHECK_MPI(MPI_Send(&value, 1, MPI_INT, 0, 1, world));
@@ -80,10 +82,10 @@ void a_death_ends_a_stream(bool to_victim) {
   CHECK_CLASS(MPI_Wait(&request, MPI_STATUS_IGNORE), MPIX_ERR_PROC_FAILED);
 }
 
-void the_receiver_of_a_stream_dies() { a_death_ends_a_stream(true); }
-void the_sender_of_a_stream_dies() { a_death_ends_a_stream(false); }
+CASE(the_receiver_of_a_stream_dies) { a_death_ends_a_stream(true); }
+CASE(the_sender_of_a_stream_dies) { a_death_ends_a_stream(false); }
 
-void wildcards_wait_for_an_acknowledgment() {
+CASE(wildcards_wait_for_an_acknowledgment) {
   int value = 0;
   MPI_Request request;
   MPI_Status status;
@@ -108,7 +110,7 @@ void wildcards_wait_for_an_acknowledgment() {
   CHECK(value == 1 && status.MPI_SOURCE == 1);
 }
 
-void waitall_returns_at_the_first_failure() {
+CASE(waitall_returns_at_the_first_failure) {
   int values[2] = {};
   MPI_Request requests[2];
   MPI_Status statuses[2];
@@ -131,7 +133,7 @@ void waitall_returns_at_the_first_failure() {
 }
 
 // Rank 0 dies straight after it revokes.
-void a_revocation_outlives_its_rank() {
+CASE(a_revocation_outlives_its_rank) {
   MPI_Comm comm;
   CHECK_MPI(MPI_Comm_dup(world, &comm));
   if (me == 0) {
@@ -154,7 +156,7 @@ void a_revocation_outlives_its_rank() {
   CHECK_MPI(MPI_Barrier(other));
 }
 
-void calls_that_keep_failing_still_hear_of_a_revocation() {
+CASE(calls_that_keep_failing_still_hear_of_a_revocation) {
   MPI_Comm comm;
   CHECK_MPI(MPI_Comm_dup(world, &comm));
   lose_victim();
@@ -174,7 +176,7 @@ void calls_that_keep_failing_still_hear_of_a_revocation() {
 }
 
 // Rank 1's bytes are on their way when rank 0's receive fails.
-void a_failed_receive_leaves_its_buffer_alone() {
+CASE(a_failed_receive_leaves_its_buffer_alone) {
   MPI_Comm comm;
   CHECK_MPI(MPI_Comm_dup(world, &comm));
   std::vector<std::uint8_t> data(kHuge, me);
@@ -194,7 +196,7 @@ void a_failed_receive_leaves_its_buffer_alone() {
 }
 
 // Rank 0 has not heard of the revocation when it takes a message whose buffer has been reused.
-void a_failed_send_gives_no_later_bytes_away() {
+CASE(a_failed_send_gives_no_later_bytes_away) {
   MPI_Comm comm;
   CHECK_MPI(MPI_Comm_dup(world, &comm));
   std::vector<std::uint8_t> data(kHuge, 1);
@@ -221,7 +223,7 @@ void a_failed_send_gives_no_later_bytes_away() {
   }
 }
 
-void agreement_reports_a_death_until_all_acknowledge() {
+CASE(agreement_reports_a_death_until_all_acknowledge) {
   lose_victim();
   for (const int acknowledging : {0, 2, 3}) {
     int flag = ~(1 << me);
@@ -238,8 +240,8 @@ void agreement_reports_a_death_until_all_acknowledge() {
 
 // Any number of ranks. Two in three die at random moments, the roots of the tree among them, while
 // all agree, split and shrink. Survivors print a digest of everything that they were told.
-void recovery_survives_deaths_midway() {
-  std::mt19937 random(atoi(arguments[0]) * 10'000 + me);
+CASE(recovery_survives_deaths_midway) {
+  std::mt19937 random(static_cast<int>(number("seed", 1)) * 10'000 + me);
   MPI_Comm comm;
   CHECK_MPI(MPIX_Comm_shrink(world, &comm));
   if (me % 3 != 2) {
@@ -268,16 +270,4 @@ void recovery_survives_deaths_midway() {
 
 }  // namespace
 
-int main(int argc, char** argv) {
-  CHECK(argc > 1);
-  return run_cases(
-      argc, argv,
-      {CASE(calls_on_a_dead_peer_fail), CASE(the_receiver_of_a_stream_dies),
-       CASE(the_sender_of_a_stream_dies), CASE(wildcards_wait_for_an_acknowledgment),
-       CASE(waitall_returns_at_the_first_failure), CASE(a_revocation_outlives_its_rank),
-       CASE(calls_that_keep_failing_still_hear_of_a_revocation),
-       CASE(a_failed_receive_leaves_its_buffer_alone),
-       CASE(a_failed_send_gives_no_later_bytes_away),
-       CASE(agreement_reports_a_death_until_all_acknowledge),
-       CASE(recovery_survives_deaths_midway)});
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

@@ -3,7 +3,9 @@
 #include <numeric>
 #include <random>
 
-#include "messaging/cases.hpp"
+#include "messaging/support.hpp"
+
+using namespace test;
 
 namespace {
 
@@ -12,7 +14,7 @@ constexpr int kLarge = 1'600'000;  // too long to be sent eagerly
 int partner() { return me ^ 1; }
 bool sending() { return me % 2 == 0; }
 
-void every_size_arrives_whole() {
+CASE(every_size_arrives_whole) {
   for (const int bytes : {0, 1, 7, 4096, 16384, 16385, 65536, 65537, 262144, 262145, 1536 << 10,
                           2 << 20, (9 << 20) + 3}) {
     const auto out = pattern(bytes, me);
@@ -32,7 +34,7 @@ void every_size_arrives_whole() {
 }
 
 // Sizes on both sides of each limit, with receives posted before, during and after the arrival.
-void mixed_sizes_keep_their_order() {
+CASE(mixed_sizes_keep_their_order) {
   constexpr int kMessages = 300;
   std::mt19937 random(11);
   std::vector<std::vector<std::uint8_t>> buffers;
@@ -54,7 +56,7 @@ void mixed_sizes_keep_their_order() {
   for (int i = 0; i < kMessages; ++i) CHECK(buffers[i] == pattern(buffers[i].size(), i));
 }
 
-void strided_types_may_be_freed_at_once() {
+CASE(strided_types_may_be_freed_at_once) {
   for (const int blocks : {10, 50'000}) {
     MPI_Datatype type;
     MPI_Type_vector(blocks, 3, sending() ? 4 : 5, MPI_INT, &type);
@@ -76,7 +78,7 @@ void strided_types_may_be_freed_at_once() {
 }
 
 // Random tags, sizes and wildcards, against the standard's rule applied to plain lists.
-void matching_follows_the_order_of_sending_and_posting() {
+CASE(matching_follows_the_order_of_sending_and_posting) {
   constexpr int kMessages = 3000;
   std::mt19937 random(7);
   std::vector<int> tags(kMessages);
@@ -115,7 +117,7 @@ void matching_follows_the_order_of_sending_and_posting() {
 }
 
 // A search of either queue from its front would take 20,000,000,000 steps.
-void long_queues_match_in_reverse() {
+CASE(long_queues_match_in_reverse) {
   constexpr int kMessages = 200'000;
   std::vector<int> numbers(kMessages);
   std::vector<MPI_Request> requests(kMessages);
@@ -133,7 +135,7 @@ void long_queues_match_in_reverse() {
   for (int i = 0; i < kMessages; ++i) CHECK_EQ(numbers[i], i);
 }
 
-void a_long_message_is_truncated_with_an_error() {
+CASE(a_long_message_is_truncated_with_an_error) {
   for (const int bytes : {100, 200'000, 1'000'000, kLarge, 4 * kLarge}) {
     auto data = pattern(bytes, 1);
     if (sending()) {
@@ -148,7 +150,7 @@ void a_long_message_is_truncated_with_an_error() {
   }
 }
 
-void a_synchronous_send_waits_for_its_receive() {
+CASE(a_synchronous_send_waits_for_its_receive) {
   int value = 42;
   if (sending()) {
     MPI_Request request;
@@ -167,7 +169,7 @@ void a_synchronous_send_waits_for_its_receive() {
   }
 }
 
-void a_matched_probe_hides_its_message() {
+CASE(a_matched_probe_hides_its_message) {
   const auto data = pattern(kLarge, 3);
   if (sending()) {
     CHECK_MPI(MPI_Send(data.data(), kLarge, MPI_BYTE, partner(), 8, world));
@@ -185,7 +187,7 @@ void a_matched_probe_hides_its_message() {
   CHECK(in == data && message == MPI_MESSAGE_NULL);
 }
 
-void cancelled_operations_move_nothing() {
+CASE(cancelled_operations_move_nothing) {
   int value = sending() ? 1 : 0;
   MPI_Request request;
   MPI_Status status;
@@ -211,7 +213,7 @@ void cancelled_operations_move_nothing() {
   }
 }
 
-void a_send_to_oneself_is_cancelled_at_once() {
+CASE(a_send_to_oneself_is_cancelled_at_once) {
   MPI_Request request;
   MPI_Status status;
   int flag = 0;
@@ -223,7 +225,7 @@ void a_send_to_oneself_is_cancelled_at_once() {
   CHECK(flag);
 }
 
-void persistent_and_partitioned_requests_restart() {
+CASE(persistent_and_partitioned_requests_restart) {
   int out[4] = {};
   int in[4];
   MPI_Request requests[4];
@@ -250,7 +252,7 @@ void persistent_and_partitioned_requests_restart() {
   for (MPI_Request& request : requests) CHECK_MPI(MPI_Request_free(&request));
 }
 
-void buffered_sends_need_room_and_no_receiver() {
+CASE(buffered_sends_need_room_and_no_receiver) {
   auto data = pattern(kLarge, me);
   CHECK_CLASS(MPI_Bsend(data.data(), 1, MPI_BYTE, partner(), 0, world), MPI_ERR_BUFFER);
   std::vector<char> buffer(kLarge + MPI_BSEND_OVERHEAD);
@@ -266,7 +268,7 @@ void buffered_sends_need_room_and_no_receiver() {
   CHECK(address == buffer.data() && size == kLarge + MPI_BSEND_OVERHEAD);
 }
 
-void a_freed_send_still_arrives() {
+CASE(a_freed_send_still_arrives) {
   auto data = pattern(kLarge, sending() ? 9 : 0);
   if (sending()) {
     MPI_Request request;
@@ -280,7 +282,7 @@ void a_freed_send_still_arrives() {
   }
 }
 
-void a_generalized_request_runs_its_callbacks() {
+CASE(a_generalized_request_runs_its_callbacks) {
   int frees = 0;
   MPI_Request request;
   MPI_Status status;
@@ -296,7 +298,7 @@ void a_generalized_request_runs_its_callbacks() {
   CHECK(count_of(status, MPI_INT) == 3 && frees == 1);
 }
 
-void bad_arguments_are_refused() {
+CASE(bad_arguments_are_refused) {
   int value = 0;
   MPI_Status status;
   MPI_Request request;
@@ -315,7 +317,7 @@ void bad_arguments_are_refused() {
 }
 
 // The receiver takes nothing, so the sends that finish are exactly the ones that were buffered.
-void credit_is_generous_and_bounded() {
+CASE(credit_is_generous_and_bounded) {
   constexpr int kMessages = 4096;
   constexpr int kBytes = 4096;
   auto data = pattern(kBytes, 2);
@@ -344,7 +346,7 @@ void credit_is_generous_and_bounded() {
 }
 
 // Nobody is in a call while these leave, so they overflow the lanes and then the sender's shelf.
-void sleeping_receivers_get_everything_in_order() {
+CASE(sleeping_receivers_get_everything_in_order) {
   constexpr int kMessages = 180;
   const auto bytes_of = [](int i) { return i % 3 == 0 ? 16 : 16384 - i; };
   CHECK_MPI(MPI_Barrier(world));
@@ -364,17 +366,4 @@ void sleeping_receivers_get_everything_in_order() {
 
 }  // namespace
 
-int main(int argc, char** argv) {
-  return run_cases(
-      argc, argv,
-      {CASE(every_size_arrives_whole), CASE(mixed_sizes_keep_their_order),
-       CASE(strided_types_may_be_freed_at_once),
-       CASE(matching_follows_the_order_of_sending_and_posting), CASE(long_queues_match_in_reverse),
-       CASE(a_long_message_is_truncated_with_an_error),
-       CASE(a_synchronous_send_waits_for_its_receive), CASE(a_matched_probe_hides_its_message),
-       CASE(cancelled_operations_move_nothing), CASE(a_send_to_oneself_is_cancelled_at_once),
-       CASE(persistent_and_partitioned_requests_restart),
-       CASE(buffered_sends_need_room_and_no_receiver), CASE(a_freed_send_still_arrives),
-       CASE(a_generalized_request_runs_its_callbacks), CASE(bad_arguments_are_refused),
-       CASE(credit_is_generous_and_bounded), CASE(sleeping_receivers_get_everything_in_order)});
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

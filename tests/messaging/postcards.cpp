@@ -1,5 +1,6 @@
 // Messages that go straight between ranks of different machines. This program stands in for
-// sendmsg(), so it sees each postcard leave, and decides its fate.
+// sendmsg(), so it sees each postcard leave, and decides its fate. Its cues are files in the
+// current folder.
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -9,7 +10,9 @@
 #include <string>
 #include <thread>
 
-#include "messaging/cases.hpp"
+#include "messaging/support.hpp"
+
+using namespace test;
 
 namespace {
 
@@ -84,17 +87,15 @@ void await_end_of(pid_t process) {
   while (access(program.c_str(), F_OK) == 0) usleep(1'000);
 }
 
-void touch(const std::string& name) {
-  fclose(fopen((std::string(arguments[0]) + "/" + name).c_str(), "w"));
-}
+void touch(const std::string& name) { fclose(fopen(name.c_str(), "w")); }
 
 void await_file(const std::string& name) {
-  while (access((std::string(arguments[0]) + "/" + name).c_str(), F_OK) != 0) usleep(1'000);
+  while (access(name.c_str(), F_OK) != 0) usleep(1'000);
 }
 
 // All ranks draw the same lengths and partners.
 void trade_at_random(int rounds) {
-  std::mt19937 random(std::stoi(arguments[0]));
+  std::mt19937 random(static_cast<int>(number("seed", 1)));
   for (int round = 0; round < rounds; ++round) {
     const int shift = 1 + static_cast<int>(random() % (ranks - 1));
     const int from = (me + ranks - shift) % ranks;
@@ -121,10 +122,10 @@ void trade_at_random(int rounds) {
   }
 }
 
-void traffic_keeps_its_order_on_a_bad_network() {
+CASE(traffic_keeps_its_order_on_a_bad_network) {
   if (me < 2) talk_until_postcards();
   fate = [](const Datagram& datagram) {
-    static std::mt19937 random(std::stoi(arguments[0]) + me);
+    static std::mt19937 random(static_cast<int>(number("seed", 1)) + me);
     static Datagram old;
     if (random() % 10 == 0) old = datagram;
     if (random() % 10 == 0) old.send();
@@ -134,7 +135,7 @@ void traffic_keeps_its_order_on_a_bad_network() {
 }
 
 // A long message is cut into packets and joined again, and needs no engine either.
-void long_postcards_pass_while_the_engines_are_stopped() {
+CASE(long_postcards_pass_while_the_engines_are_stopped) {
   talk_until_postcards();
   kill(getppid(), SIGSTOP);
   for (int bytes = 1000; bytes < 40'000; bytes += 1001) {
@@ -154,13 +155,13 @@ void long_postcards_pass_while_the_engines_are_stopped() {
   kill(getppid(), SIGCONT);
 }
 
-void traffic_needs_no_datagrams() {
+CASE(traffic_needs_no_datagrams) {
   fate = lose;
   trade_at_random(200);
   CHECK(datagrams > 0 && datagrams < 10 * ranks);
 }
 
-void a_lost_postcard_arrives_while_its_sender_is_away() {
+CASE(a_lost_postcard_arrives_while_its_sender_is_away) {
   talk_until_postcards();
   if (me == 0) {
     fate = lose;
@@ -172,7 +173,7 @@ void a_lost_postcard_arrives_while_its_sender_is_away() {
   }
 }
 
-void a_lost_postcard_arrives_before_the_news_of_its_senders_death() {
+CASE(a_lost_postcard_arrives_before_the_news_of_its_senders_death) {
   talk_until_postcards();
   if (me == 0) {
     fate = lose;
@@ -186,7 +187,7 @@ void a_lost_postcard_arrives_before_the_news_of_its_senders_death() {
   CHECK_CLASS(MPI_Probe(0, 0, world, MPI_STATUS_IGNORE), MPIX_ERR_PROC_FAILED);
 }
 
-void postcards_outlive_the_crash_of_their_machine() {
+CASE(postcards_outlive_the_crash_of_their_machine) {
   const pid_t other = talk_until_postcards();
   if (me == 0) {
     await_file("away");
@@ -200,7 +201,7 @@ void postcards_outlive_the_crash_of_their_machine() {
 }
 
 // Rank 0 runs on without its engine, and so is never told. Rank 1 is outside MPI meanwhile.
-void an_expelled_machines_postcard_is_refused() {
+CASE(an_expelled_machines_postcard_is_refused) {
   if (me < 2) talk_until_postcards();
   if (me == 0) {
     await_file("away");
@@ -222,7 +223,7 @@ void an_expelled_machines_postcard_is_refused() {
   }
 }
 
-void a_postcard_with_another_token_is_refused() {
+CASE(a_postcard_with_another_token_is_refused) {
   talk_until_postcards();
   fate = [](const Datagram& datagram) {
     Datagram forged = datagram;
@@ -239,7 +240,7 @@ void a_postcard_with_another_token_is_refused() {
 
 // No copy can leave while the sender's engine is stopped. If the receiver woke only by itself,
 // twice a second, that machine would fall silent first.
-void a_postcard_wakes_its_receiver() {
+CASE(a_postcard_wakes_its_receiver) {
   talk_until_postcards();
   if (me == 0) kill(getppid(), SIGSTOP);
   for (int number = 0; number < 12; ++number) {
@@ -251,7 +252,7 @@ void a_postcard_wakes_its_receiver() {
   if (me == 0) kill(getppid(), SIGCONT);
 }
 
-void threads_share_the_socket() {
+CASE(threads_share_the_socket) {
   talk_until_postcards();
   const int before = datagrams;
   std::vector<std::jthread> threads;
@@ -285,18 +286,4 @@ extern "C" [[gnu::visibility("default")]] ssize_t sendmsg(int fd, const msghdr* 
   return fate(datagram);
 }
 
-int main(int argc, char** argv) {
-  CHECK(argc > 2);
-  const bool threaded = std::string_view(argv[1]).starts_with("threads");
-  return run_cases(
-      argc, argv,
-      {CASE(traffic_keeps_its_order_on_a_bad_network), CASE(traffic_needs_no_datagrams),
-       CASE(long_postcards_pass_while_the_engines_are_stopped),
-       CASE(a_lost_postcard_arrives_while_its_sender_is_away),
-       CASE(a_lost_postcard_arrives_before_the_news_of_its_senders_death),
-       CASE(postcards_outlive_the_crash_of_their_machine),
-       CASE(an_expelled_machines_postcard_is_refused),
-       CASE(a_postcard_with_another_token_is_refused), CASE(a_postcard_wakes_its_receiver),
-       CASE(threads_share_the_socket)},
-      threaded ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE);
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

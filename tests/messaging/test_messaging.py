@@ -5,17 +5,17 @@ import time
 
 import pytest
 
+from harness.cases import everyone, passed
+
 LAYOUTS = pytest.mark.parametrize("machines", [1, 4])
 
 
-def passed(result):
-    return len(re.findall(r"^rank \d+ passed$", result.stdout, re.M))
-
-
 @LAYOUTS
-@pytest.mark.parametrize("program", ["messages", "threads"])
-def test_live_ranks(mpi, program, machines):
-    assert passed(mpi.run(f"messaging/{program}", ranks=4, machines=machines)) == 4
+@pytest.mark.parametrize("program, threads", [("messages", 0), ("threads", 1)])
+def test_live_ranks(mpi, program, threads, machines):
+    words = ["all", f"threads={threads}"]
+    result = mpi.run(f"messaging/{program}", *words, ranks=4, machines=machines)
+    assert passed(result) == everyone(4)
 
 
 def test_the_launcher_chooses_the_initial_error_handler(mpi):
@@ -26,34 +26,37 @@ def test_the_launcher_chooses_the_initial_error_handler(mpi):
 
 @pytest.mark.parametrize("ranks, machines", [(4, 1), (11, 4)])
 def test_communicators(mpi, ranks, machines):
-    assert passed(mpi.run("messaging/communicators", ranks=ranks, machines=machines)) == ranks
+    result = mpi.run("messaging/communicators", "all", ranks=ranks, machines=machines)
+    assert passed(result) == everyone(ranks)
 
 
 @LAYOUTS
 @pytest.mark.parametrize(
-    "case, survivors",
+    "case, dead",
     [
-        ("calls_on_a_dead_peer_fail", 3),
-        ("the_receiver_of_a_stream_dies", 3),
-        ("the_sender_of_a_stream_dies", 3),
-        ("wildcards_wait_for_an_acknowledgment", 3),
-        ("waitall_returns_at_the_first_failure", 3),
-        ("a_revocation_outlives_its_rank", 3),
-        ("calls_that_keep_failing_still_hear_of_a_revocation", 3),
-        ("a_failed_receive_leaves_its_buffer_alone", 4),
-        ("a_failed_send_gives_no_later_bytes_away", 4),
-        ("agreement_reports_a_death_until_all_acknowledge", 3),
+        ("calls_on_a_dead_peer_fail", [3]),
+        ("the_receiver_of_a_stream_dies", [3]),
+        ("the_sender_of_a_stream_dies", [3]),
+        ("wildcards_wait_for_an_acknowledgment", [3]),
+        ("waitall_returns_at_the_first_failure", [3]),
+        ("a_revocation_outlives_its_rank", [0]),
+        ("calls_that_keep_failing_still_hear_of_a_revocation", [3]),
+        ("a_failed_receive_leaves_its_buffer_alone", []),
+        ("a_failed_send_gives_no_later_bytes_away", []),
+        ("agreement_reports_a_death_until_all_acknowledge", [3]),
     ],
 )
-def test_deaths(mpi, case, survivors, machines):
-    assert passed(mpi.run("messaging/deaths", case, ranks=4, machines=machines)) == survivors
+def test_deaths(mpi, case, dead, machines):
+    result = mpi.run("messaging/deaths", case, ranks=4, machines=machines)
+    assert passed(result) == everyone(4, but=dead)
 
 
 @pytest.mark.parametrize("seed, ranks, machines", [(1, 12, 1), (2, 12, 6), (3, 24, 4), (4, 84, 7)])
 def test_survivors_are_told_the_same(mpi, seed, ranks, machines):
     case = "recovery_survives_deaths_midway"
-    result = mpi.run("messaging/deaths", case, seed, ranks=ranks, machines=machines)
+    result = mpi.run("messaging/deaths", case, f"seed={seed}", ranks=ranks, machines=machines)
     digests = re.findall(r"^digest (\w+)$", result.stdout, re.M)
+    assert passed(result) == [*range(2, ranks, 3)]
     assert len(digests) == ranks // 3
     assert len(set(digests)) == 1
 
@@ -61,21 +64,23 @@ def test_survivors_are_told_the_same(mpi, seed, ranks, machines):
 def test_a_cut_that_heals_is_ridden_out(mpi, network, tmp_path):
     net = network(2)
     healed = tmp_path / "healed"
-    hosts = net.start(mpi, "messaging/cuts", "a_cut_that_heals_is_ridden_out", healed, ranks=2)
+    case = "a_cut_that_heals_is_ridden_out"
+    hosts = net.start(mpi, "messaging/cuts", case, f"healed={healed}", ranks=2)
     for host in hosts:
         host.wait_for("ready")
     net.isolate(1)
     time.sleep(7)
     net.heal()
     healed.touch()
-    assert [passed(host.wait()) for host in hosts] == [1, 1]
+    assert [passed(host.wait()) for host in hosts] == [[0], [1]]
 
 
 def test_a_long_cut_loses_only_what_was_given_up(mpi, network, tmp_path):
     net = network(2)
     healed = tmp_path / "healed"
     case = "a_long_cut_loses_only_what_was_given_up"
-    hosts = net.start(mpi, "messaging/cuts", case, healed, ranks=2, options=["--expel-after", 5])
+    shape = {"ranks": 2, "options": ["--expel-after", 5]}
+    hosts = net.start(mpi, "messaging/cuts", case, f"healed={healed}", **shape)
     for host in hosts:
         host.wait_for("ready")
     net.isolate(1)
@@ -84,7 +89,7 @@ def test_a_long_cut_loses_only_what_was_given_up(mpi, network, tmp_path):
     net.heal()
     time.sleep(5)  # the contract's bound for a machine that returns
     healed.touch()
-    assert [passed(host.wait()) for host in hosts] == [1, 1]
+    assert [passed(host.wait()) for host in hosts] == [[0], [1]]
 
 
 def test_the_majority_goes_on_and_the_minority_is_told(mpi, network):
@@ -95,4 +100,4 @@ def test_the_majority_goes_on_and_the_minority_is_told(mpi, network):
         host.wait_for("ready")
     net.isolate(2)
     hosts[2].wait_for("told")
-    assert [passed(host.wait()) for host in hosts[:2]] == [1, 1]
+    assert [passed(host.wait()) for host in hosts[:2]] == [[0], [1]]

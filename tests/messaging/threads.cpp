@@ -2,7 +2,9 @@
 #include <atomic>
 #include <thread>
 
-#include "messaging/cases.hpp"
+#include "messaging/support.hpp"
+
+using namespace test;
 
 namespace {
 
@@ -14,7 +16,7 @@ void in_threads(Work work) {
   for (int thread = 0; thread < kThreads; ++thread) threads[thread] = std::jthread(work, thread);
 }
 
-void threads_create_and_use_communicators_at_once() {
+CASE(threads_create_and_use_communicators_at_once) {
   MPI_Comm parents[kThreads];
   for (MPI_Comm& parent : parents) CHECK_MPI(MPI_Comm_dup(world, &parent));
   in_threads([&](int thread) {
@@ -33,7 +35,7 @@ void threads_create_and_use_communicators_at_once() {
   });
 }
 
-void each_probed_message_goes_to_one_thread() {
+CASE(each_probed_message_goes_to_one_thread) {
   constexpr int kEach = 200;
   std::atomic<int> sum = 0;
   in_threads([&](int thread) {
@@ -49,7 +51,7 @@ void each_probed_message_goes_to_one_thread() {
   CHECK_EQ(sum, kThreads * kEach * (kThreads * kEach - 1) / 2);
 }
 
-void a_revocation_wakes_the_other_threads() {
+CASE(a_revocation_wakes_the_other_threads) {
   MPI_Comm comm;
   CHECK_MPI(MPI_Comm_dup(MPI_COMM_SELF, &comm));
   in_threads([&](int thread) {
@@ -65,10 +67,4 @@ void a_revocation_wakes_the_other_threads() {
 
 }  // namespace
 
-int main(int argc, char** argv) {
-  return run_cases(
-      argc, argv,
-      {CASE(threads_create_and_use_communicators_at_once),
-       CASE(each_probed_message_goes_to_one_thread), CASE(a_revocation_wakes_the_other_threads)},
-      MPI_THREAD_MULTIPLE);
-}
+int main(int argc, char** argv) { return run_program(argc, argv); }

@@ -1,4 +1,4 @@
-// What the messaging tests share: a main() that runs one named case, and patterned buffers.
+// What the messaging tests share: patterned buffers, and short forms of common calls.
 #pragma once
 
 #include <mpi-ext.h>
@@ -7,46 +7,13 @@
 #include <unistd.h>
 
 #include <cstdint>
-#include <initializer_list>
-#include <string_view>
 #include <vector>
 
-#include "harness/check.h"
+#include "harness/program.hpp"
 
-inline int me = 0;
-inline int ranks = 0;
-inline char** arguments = nullptr;  // those after the case's name
+namespace test {
+
 inline const MPI_Comm world = MPI_COMM_WORLD;
-
-struct Case {
-  std::string_view name;
-  void (*run)();
-};
-#define CASE(function) (Case{#function, function})
-
-// Runs the case that the first argument names, or every case if there is none.
-inline int run_cases(int argc, char** argv, std::initializer_list<Case> cases,
-                     int threads = MPI_THREAD_SINGLE) {
-  int provided = 0;
-  MPI_Init_thread(&argc, &argv, threads, &provided);
-  CHECK(provided >= threads);
-  MPI_Comm_set_errhandler(world, MPI_ERRORS_RETURN);
-  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
-  MPI_Comm_rank(world, &me);
-  MPI_Comm_size(world, &ranks);
-  arguments = argv + 2;
-  bool ran = false;
-  for (const Case& one : cases) {
-    if (argc > 1 && one.name != argv[1]) continue;
-    one.run();
-    if (argc == 1) CHECK_MPI(MPI_Barrier(world));
-    ran = true;
-  }
-  CHECK(ran);
-  CHECK_MPI(MPI_Finalize());
-  printf("rank %d passed\n", me);
-  return 0;
-}
 
 inline std::vector<std::uint8_t> pattern(std::size_t bytes, unsigned seed) {
   std::vector<std::uint8_t> data(bytes);
@@ -95,3 +62,5 @@ inline void tell(int rank) { CHECK_MPI(MPI_Send(nullptr, 0, MPI_BYTE, rank, 999,
 inline void hear(int rank) {
   CHECK_MPI(MPI_Recv(nullptr, 0, MPI_BYTE, rank, 999, world, MPI_STATUS_IGNORE));
 }
+
+}  // namespace test
