@@ -11,7 +11,7 @@
 #include <string>
 
 #include "collectives/cases.hpp"
-#include "harness/program.hpp"
+#include "harness/sleepers.hpp"
 
 using namespace test;
 
@@ -90,30 +90,35 @@ CASE(sleepers) {
   MPI_Comm comm = busy_comm();
   const double start = MPI_Wtime();
   for (int i = 0; i < 40; ++i) {
-    if (me == i % ranks) usleep(8000);
+    let_others_fall_asleep(i % ranks);
     i % 2 == 0 ? check_sum(comm, 1) : check_bcast(comm, 1, i % ranks, i);
   }
   CHECK(MPI_Wtime() - start < 8);
 }
 
+// The calls go on until the last stop is over.
 CASE(stopped_member) {
   MPI_Comm comm = busy_comm();
   int pid = getpid();
   CHECK_MPI(MPI_Bcast(&pid, 1, MPI_INT, 1, comm));
   if (me == 0 && fork() == 0) {
     for (int i = 0; i < 10; ++i) {
-      kill(pid, SIGSTOP);
+      stop_process(pid);
       usleep(20000);
       kill(pid, SIGCONT);
       usleep(2000);
     }
     _exit(0);
   }
-  for (int i = 0; i < 300; ++i) {
+  int status = 0;
+  for (int i = 0, over = 0; over == 0; ++i) {
     check_sum(comm, i % 3 == 0 ? 40000 : 2);
     check_bcast(comm, i % 5 == 0 ? 100000 : 1, i % ranks, i);
+    if (i < 299) continue;
+    if (me == 0) over = waitpid(-1, &status, WNOHANG);
+    CHECK_MPI(MPI_Bcast(&over, 1, MPI_INT, 0, comm));
+    CHECK(over >= 0 && status == 0);
   }
-  if (me == 0) CHECK(wait(nullptr) > 0);
 }
 
 // Each call meets the death on a board of its own. Whatever the dead rank had finished stands.
@@ -146,10 +151,8 @@ CASE(revoked) {
     MPI_Comm comm = busy_comm();
     CHECK_MPI(MPI_Barrier(MPI_COMM_WORLD));
     std::vector<Item> values(count);
-    if (me == 1) {
-      usleep(30000);
-      CHECK_MPI(MPIX_Comm_revoke(comm));
-    }
+    let_others_fall_asleep(1);
+    if (me == 1) CHECK_MPI(MPIX_Comm_revoke(comm));
     CHECK_CLASS(
         count == 1 ? MPI_Bcast(values.data(), count, MPI_UINT64_T, 1, comm)
                    : MPI_Allreduce(MPI_IN_PLACE, values.data(), count, MPI_UINT64_T, MPI_SUM, comm),

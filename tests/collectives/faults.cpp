@@ -10,7 +10,7 @@
 #include <string>
 
 #include "collectives/cases.hpp"
-#include "harness/program.hpp"
+#include "harness/sleepers.hpp"
 
 using namespace test;
 
@@ -95,10 +95,8 @@ CASE(revoked) {
     MPI_Comm_dup(MPI_COMM_WORLD, &comm);
     MPI_Barrier(MPI_COMM_WORLD);
     std::vector<int> values(100000);
-    if (me == 1) {
-      usleep(50000);
-      CHECK_MPI(MPIX_Comm_revoke(comm));
-    }
+    let_others_fall_asleep(1);
+    if (me == 1) CHECK_MPI(MPIX_Comm_revoke(comm));
     CHECK_CLASS(IN_FORM(form, Allreduce, Iallreduce, MPI_IN_PLACE, values.data(), 100000, MPI_INT,
                         MPI_SUM, comm),
                 MPIX_ERR_REVOKED);
@@ -140,19 +138,20 @@ CASE(short_of_memory) {
   CHECK_MPI(Case(fresh, 0, 1, 1000).run(2));
 }
 
-// Runs collectives while the test cuts the network, and stops at the first error.
-// Prints how each rank ended.
+// Runs collectives while the test cuts the network. Stops at the first error, or once it has done
+// `rounds=` and the file `healed=` exists. Prints how each rank ended.
 CASE(until_error) {
   MPI_Barrier(MPI_COMM_WORLD);
   if (me == 0) puts("running");
-  fflush(stdout);
   int code = MPI_SUCCESS;
-  for (int i = 0; i < number("rounds", 0) && code == MPI_SUCCESS; ++i) {
+  for (int i = 0, over = 0; over == 0 && code == MPI_SUCCESS; ++i) {
     code = Case(MPI_COMM_WORLD, 0, i, 1000).run(i % Case::kNames.size());
     usleep(10000);
+    if (code != MPI_SUCCESS || i + 1 < number("rounds", 0)) continue;
+    over = std::filesystem::exists(option("healed", ""));
+    code = MPI_Bcast(&over, 1, MPI_INT, 0, MPI_COMM_WORLD);
   }
   printf("rank %d ended with class %d\n", me, error_class_of(code));
-  fflush(stdout);
 }
 
 }  // namespace

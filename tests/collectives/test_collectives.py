@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness.cases import everyone, passed
+from harness.process import eventually
 
 PROC_FAILED = 101
 UNREACHABLE = 104
@@ -109,11 +110,11 @@ def test_one_rank_runs_out_of_memory(mpi):
     assert survivors(mpi, "short_of_memory", ranks=4, machines=2) == everyone(4)
 
 
-def start_on(hosts, mpi, rounds, expel_after):
+def start_on(hosts, mpi, *words, expel_after):
     options = ["--expel-after", expel_after]
     ranks = 2 * len(hosts.hosts)
     jobs = hosts.start(
-        mpi, "collectives/faults", "until_error", f"rounds={rounds}", ranks=ranks, options=options
+        mpi, "collectives/faults", "until_error", *words, ranks=ranks, options=options
     )
     jobs[0].wait_for("running")
     return jobs
@@ -124,12 +125,14 @@ def endings(job):
     return [int(group) for group in job.wait_for(f"(?s){pattern}.*{pattern}").groups()]
 
 
-def test_collectives_ride_out_a_cut(mpi, network):
+def test_collectives_ride_out_a_cut(mpi, network, tmp_path):
     hosts = network(3)
-    jobs = start_on(hosts, mpi, rounds=200, expel_after=30)
+    jobs = start_on(hosts, mpi, "rounds=200", f"healed={tmp_path}/healed", expel_after=30)
     hosts.isolate(2)
     time.sleep(6)
+    eventually(lambda: any("is unreachable" in job.output for job in jobs))
     hosts.heal()
+    (tmp_path / "healed").touch()
     for job in jobs:
         job.wait()
         assert endings(job) == [0, 0]
@@ -137,6 +140,6 @@ def test_collectives_ride_out_a_cut(mpi, network):
 
 def test_a_lasting_cut_fails_both_sides(mpi, network):
     hosts = network(3)
-    jobs = start_on(hosts, mpi, rounds=10**6, expel_after=5)
+    jobs = start_on(hosts, mpi, "rounds=1000000", expel_after=5)
     hosts.isolate(2)
     assert [endings(job) for job in jobs] == [[PROC_FAILED] * 2] * 2 + [[UNREACHABLE] * 2]

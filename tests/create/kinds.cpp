@@ -66,16 +66,18 @@ CASE(a_stack_on_the_heap_stays) {
 CASE(a_shared_file_gets_the_writes) {
   const int file = fileno(tmpfile());
   CHECK_EQ(ftruncate(file, 4 * kPage), 0);
-  live_through(map_pages(4, MAP_SHARED, file), false);
-  CHECK(holds(map_pages(4, MAP_SHARED, file), 2));
-  live_through(map_pages(4, MAP_PRIVATE, file), false);
+  outlast_cost_of([&] {
+    outlast_cost_of([&] { live_through(map_pages(4, MAP_SHARED, file), false); });
+    CHECK(holds(map_pages(4, MAP_SHARED, file), 2));
+    live_through(map_pages(4, MAP_PRIVATE, file), false);
+  });
   live_through(map_pages(4, MAP_SHARED | MAP_ANONYMOUS), false);
 }
 
 CASE(advised_and_read_only_pages_stay) {
   const Words advised = map_pages(4);
   CHECK_EQ(madvise(&advised[3 * kPageWords], kPage, MADV_DONTFORK), 0);
-  live_through(advised, false);
+  outlast_cost_of([&] { live_through(advised, false); });
   const Words constant = map_pages(4);
   CHECK_EQ(mprotect(constant.data(), kPage, PROT_READ), 0);
   MPI_Win win = create(constant);
@@ -86,7 +88,7 @@ CASE(advised_and_read_only_pages_stay) {
 CASE(pages_with_a_numa_policy_or_a_key_stay) {
   const Words bound = map_pages(4);
   if (syscall(SYS_mbind, bound.data(), 4 * kPage, MPOL_LOCAL, nullptr, 0, 0) == 0) {
-    live_through(bound, false);
+    outlast_cost_of([&] { live_through(bound, false); });
   }
   const Words keyed = map_pages(4);
   if (const int key = pkey_alloc(0, 0); key > 0) {

@@ -7,6 +7,7 @@
 #include <array>
 #include <chrono>
 #include <fstream>
+#include <optional>
 #include <span>
 #include <string>
 #include <thread>
@@ -25,29 +26,39 @@ inline Words map_pages(std::size_t pages, int flags = MAP_PRIVATE | MAP_ANONYMOU
   return {static_cast<std::uint64_t*>(start), pages * kPageWords};
 }
 
-// Whether the page at `place` is shared with the engine.
-inline bool is_adopted(const void* place) {
+// Where `place` lies in the arena, if its page is shared with the engine.
+inline std::optional<std::uint64_t> arena_offset(const void* place) {
   const auto address = reinterpret_cast<std::uintptr_t>(place);
+  const auto hex = [](const std::string& text) { return std::stoull(text, nullptr, 16); };
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
-    if (address < std::stoull(line.substr(line.find('-') + 1), nullptr, 16)) {
-      return line.find("s ") < line.find(':') && line.find("memfd:tidelock") != std::string::npos;
-    }
+    if (address >= hex(line.substr(line.find('-') + 1))) continue;
+    const std::size_t shared = line.find("s ");
+    if (shared > line.find(':') || line.find("memfd:tidelock") == std::string::npos) break;
+    return hex(line.substr(shared + 2)) + address - hex(line);
   }
-  return false;
+  return std::nullopt;
 }
 
-inline long arena_kib() {
+inline bool is_adopted(const void* place) { return arena_offset(place).has_value(); }
+
+inline int arena_file() {
   struct stat file {};
   for (int fd = 0; fd < 1024; ++fd) {
     std::array<char, 64> name{};
     if (readlink(("/proc/self/fd/" + std::to_string(fd)).c_str(), name.data(), 63) > 0 &&
         std::string_view(name.data()).starts_with("/memfd:tidelock") && fstat(fd, &file) == 0 &&
         file.st_size > std::int64_t{1} << 40) {
-      return file.st_blocks / 2;
+      return fd;
     }
   }
   CHECK(false);
+}
+
+inline long arena_kib() {
+  struct stat file {};
+  CHECK_EQ(fstat(arena_file(), &file), 0);
+  return file.st_blocks / 2;
 }
 
 inline MPI_Win create(Words words) {
@@ -86,8 +97,8 @@ inline void exchange(MPI_Win win, Words words, std::uint64_t seed) {
   CHECK(holds(words, seed));
 }
 
-// Runs `earlier`, and returns once the next window must move. Each move, refusal or return of pages
-// holds up later moves for 50 times its processor time, less a second.
+// Runs `earlier`, and returns once its cost cannot keep the next window from moving. Each move,
+// refusal or return of pages holds up later moves for 50 times its processor time, less a second.
 template <class Earlier>
 void outlast_cost_of(Earlier earlier) {
   const auto used = [] {

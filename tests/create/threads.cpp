@@ -13,28 +13,13 @@
 #include <utility>
 
 #include "create/pages.hpp"
+#include "harness/sleepers.hpp"
 
 using namespace test;
 
 namespace {
 
 using namespace std::chrono_literals;
-
-// Returns once the new thread sleeps in `body`.
-template <class Body>
-std::future<void> start_sleeper(Body body) {
-  std::promise<pid_t> started;
-  std::future<pid_t> id = started.get_future();
-  auto ended = std::async(std::launch::async, [body, started = std::move(started)]() mutable {
-    started.set_value(gettid());
-    body();
-  });
-  const std::string path = "/proc/self/task/" + std::to_string(id.get()) + "/stat";
-  for (std::string line; line.find(") S ") == std::string::npos; std::this_thread::sleep_for(1ms)) {
-    std::getline(std::ifstream(path), line);
-  }
-  return ended;
-}
 
 void must_end(const std::future<void>& thread) {
   CHECK_MSG(thread.wait_for(20s) == std::future_status::ready, "a thread was never woken");

@@ -53,13 +53,13 @@ CASE(a_thread_prevents_the_move) {
 
 CASE(a_later_thread_loses_nothing) {
   Tally tally;
-  MPI_Win win = create(tally.words);
-  CHECK(is_adopted(tally.words.data()));
-  {
+  outlast_cost_of([&] {
+    MPI_Win win = create(tally.words);
+    CHECK(is_adopted(tally.words.data()));
     const std::jthread writer = keep_writing(tally);
     CHECK_MPI(MPI_Win_free(&win));
     CHECK(!is_adopted(tally.words.data()));
-  }
+  });
   tally.check();
   live_through(tally.words, false);
   CHECK_EQ(madvise(tally.words.data(), kPage, MADV_DONTNEED), 0);
@@ -232,20 +232,34 @@ CASE(a_forked_child_has_its_own_copy) {
   CHECK_MPI(MPI_Win_free(&win));
 }
 
-// The engine frees a dead rank's part of the arena.
+// The engine frees a dead rank's part of the arena. The child then gives the rank's verdict, and
+// rank 0 keeps the job alive until it has.
 CASE(a_child_outlives_its_rank) {
   const Words words = map_pages(16);
   MPI_Win win = create(words);
   exchange(win, words, 2);
   CHECK(is_adopted(words.data()));
+  sigset_t cue;
+  sigemptyset(&cue);
+  sigaddset(&cue, SIGUSR1);
+  sigprocmask(SIG_BLOCK, &cue, nullptr);
+  pid_t survivor = getpid();
+  CHECK_MPI(MPI_Bcast(&survivor, 1, MPI_INT, 0, world));
   if (me == 1) {
+    const off_t last = arena_offset(&words.back()).value_or(0);
+    const auto shared_word = [last, file = arena_file()] {
+      std::uint64_t word = 0;
+      CHECK_EQ(pread(file, &word, sizeof word, last), sizeof word);
+      return word;
+    };
+    CHECK_EQ(shared_word(), words.back());
     if (fork() != 0) raise(SIGKILL);
-    sleep(1);
+    while (shared_word() != 0) sleep_for(0.001);
     dprintf(STDOUT_FILENO, "rank 1 %s\n", holds(words, 2) ? "passed" : "failed");
-    _exit(0);
+    _exit(kill(survivor, SIGUSR1));
   }
   CHECK_CLASS(MPI_Recv(nullptr, 0, MPI_BYTE, 1, 0, world, MPI_STATUS_IGNORE), MPIX_ERR_PROC_FAILED);
-  sleep(3);
+  CHECK_EQ(sigwaitinfo(&cue, nullptr), SIGUSR1);
   CHECK_MPI(MPI_Win_free(&win));
   CHECK(holds(words, 2));
 }

@@ -23,6 +23,7 @@ int main(int argc, char** argv) {
     announce_ready();
     if (me < aborting) {
       sleep_for(await_instant() + (aborting - 1 - me) * number("stagger", 0) - now());
+      printf("aborts at %.3f\n", now());
       MPI_Abort(MPI_COMM_WORLD, 10 + me);
     }
     const int target = me == ranks - 1 ? me - 1 : ranks - 1;

@@ -1,6 +1,8 @@
 """Fixtures for the launcher's tests."""
 
+import contextlib
 import secrets
+import socket
 
 import pytest
 
@@ -38,8 +40,12 @@ def key_file(tmp_path):
 @pytest.fixture
 def loopback():
     """Four loopback addresses that no other test uses, so that their ports are all free."""
-    subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
-    return [f"{subnet}.{host}" for host in range(1, 5)]
+    with socket.socket(socket.AF_UNIX) as claim:
+        while not claim.getsockname():
+            subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}"
+            with contextlib.suppress(OSError):  # another test has it
+                claim.bind(f"\0tidelock-test-{subnet}")
+        yield [f"{subnet}.{host}" for host in range(1, 5)]
 
 
 @pytest.fixture

@@ -1,12 +1,15 @@
 """What the launcher's tests share."""
 
 import json
+import os
 import re
+import signal
 import time
 
-from harness.process import eventually
+from harness.process import eventually, state
 
 SUBJECT = "launch/subject"
+GREETING_AND_PROOF = 52 + 4 + 16  # the bytes that each end of a connection sends to anyone
 
 
 def reports(output, word):
@@ -38,6 +41,17 @@ def ready(job, count):
     found = reports(job.output, "ready")
     assert len(found) >= count, job.output
     return found
+
+
+def stop(pid):
+    os.kill(pid, signal.SIGSTOP)
+    eventually(lambda: state(pid) == "T")
+
+
+def stop_machine(rank):
+    """Stops the engine and all ranks of the machine of a rank from reports()."""
+    os.killpg(rank["group"], signal.SIGSTOP)
+    eventually(lambda: state(rank["group"]) == state(rank["pid"]) == "T")
 
 
 def only_message(result):

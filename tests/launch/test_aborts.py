@@ -44,6 +44,12 @@ def abort_while_the_last_is_cut_off(mpi, net, go, wrapper=()):
     return job
 
 
+def heal_after_the_abort(net, hosts, seconds):
+    aborted = float(hosts[0].wait_for(r"aborts at (\S+)\n")[1])
+    time.sleep(max(0, aborted + seconds - time.monotonic()))
+    net.heal()
+
+
 def verdict_of(host):
     """The status, and the last line, which gives the reason."""
     result = host.wait(timeout=30, check=False)
@@ -74,8 +80,7 @@ def test_rival_aborts_give_every_host_one_status_and_reason(mpi, network, go, co
 def test_an_abort_reaches_a_host_behind_a_short_cut(mpi, network, go):
     net = network(3)
     hosts = abort_while_the_last_is_cut_off(mpi, net, go).processes
-    time.sleep(1)
-    net.heal()
+    heal_after_the_abort(net, hosts, 1)
     check_that_all_name_one_abort(net, hosts, aborting=1)
 
 
@@ -84,8 +89,7 @@ def test_a_host_that_just_misses_an_abort_does_not_succeed(mpi, network, go, awa
     """The others leave after 2.5 s, when they do not yet count it as unreachable."""
     net = network(3)
     hosts = abort_while_the_last_is_cut_off(mpi, net, go).processes
-    time.sleep(away)
-    net.heal()
+    heal_after_the_abort(net, hosts, away)
     check_that_all_name_one_abort(net, hosts[:2], aborting=1)
     status, reason = verdict_of(hosts[2])
     # On a busy host the others may be late enough to tell it after all.
@@ -109,8 +113,7 @@ def test_an_abort_behind_a_long_cut_fails_the_majority_if_that_has_not_expelled_
     hosts = Job(mpi, "launch/aborts", f"go={go}", "aborting=1", **shape).processes
     net.isolate(0)
     abort_at(go, time.monotonic())
-    time.sleep(LONGEST_STAY + SLACK)
-    net.heal()
+    heal_after_the_abort(net, hosts, LONGEST_STAY + SLACK)
     check_that_all_name_one_abort(net, hosts, aborting=1)
 
 

@@ -10,7 +10,7 @@ import pytest
 
 from harness.process import eventually, state
 from launch.holds import Debugger, frozen
-from launch.support import SUBJECT, only_message, ready, reports
+from launch.support import SUBJECT, only_message, ready, reports, stop
 
 LINGERING = ["sh", "-c", '"$@"; until [ -e go ]; do sleep .1; done', "wrapper"]
 
@@ -19,7 +19,8 @@ def contend(mpi, go, wrapper=(), prefix=()):
     """Returns a job, and the process of its rank 1, which holds a lock that rank 2 waits for."""
     command = [*wrapper, mpi.program(SUBJECT), "contend", go]
     job = mpi.spawn(*prefix, mpi.mpiexec, "-n", 4, "--machines", 2, *command)
-    job.wait_for("waiting rank 2")
+    waiter = int(job.wait_for(r"waiting rank 2 .* pid (\d+) ")[1])
+    eventually(lambda: state(waiter) == "S")  # so it has asked
     return job, ready(job, 3)[1]["pid"]
 
 
@@ -88,8 +89,7 @@ def strand(mpi, go, machines):
 @pytest.mark.parametrize("machines, answer", [(3, "refused"), (1, "served")])
 def test_a_rank_whose_engine_is_stopped_gets_an_answer(mpi, go, machines, answer):
     job, engine = strand(mpi, go, machines)
-    os.kill(engine, signal.SIGSTOP)
-    eventually(lambda: state(engine) == "T")
+    stop(engine)
     go.touch()
     assert job.wait_for(r"(served|refused) rank 2", timeout=30)[1] == answer
     finish(job, Path("end"))

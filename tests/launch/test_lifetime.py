@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness.process import eventually, state
-from launch.support import SUBJECT, hosts_by_rank, only_message, ready, reports
+from launch.support import SUBJECT, hosts_by_rank, only_message, ready, reports, stop, stop_machine
 
 
 def test_a_program_that_never_calls_mpi_init_just_runs(mpiexec):
@@ -41,17 +41,16 @@ def test_a_death_under_the_default_handler_ends_the_job_and_is_named(mpi):
 def test_a_signal_ends_everything_even_what_is_stopped(mpi, go, run_dir, number):
     job = mpi.start(SUBJECT, "wait", go, ranks=6, machines=3)
     ranks = ready(job, 6)
-    os.killpg(ranks[0]["group"], signal.SIGSTOP)
-    os.kill(ranks[3]["pid"], signal.SIGSTOP)
+    stop_machine(ranks[0])
+    stop(ranks[3]["pid"])
     os.kill(job.pid, number)
     assert job.wait(check=False).returncode == 128 + number
     assert not job.pids() and not list(run_dir.iterdir())
 
 
 def test_ranks_may_tidy_up_but_not_linger_and_their_daemons_end_too(mpi):
-    script = (
-        'trap "echo tidy" TERM; (setsid sleep 600 & echo "daemon $!"); while :; do sleep .1; done'
-    )
+    detach = "setsid sh -c 'echo daemon $$; exec sleep 600'"
+    script = f'trap "echo tidy" TERM; ({detach} &); while :; do sleep .1; done'
     job = mpi.spawn(mpi.mpiexec, "sh", "-c", script)
     daemon = int(job.wait_for(r"daemon (\d+)")[1])
     os.kill(job.pid, signal.SIGTERM)
@@ -87,7 +86,7 @@ def test_ctrl_z_suspends_the_whole_job(mpi, go):
 def test_a_frozen_machine_is_left_alone_until_the_job_ends(mpi, go):
     job = mpi.start(SUBJECT, "wait", go, ranks=6, machines=3, options=["--expel-after", 5])
     frozen = ready(job, 6)[0]
-    os.killpg(frozen["group"], signal.SIGSTOP)
+    stop_machine(frozen)
     job.wait_for("was expelled")
     assert state(frozen["pid"]) == "T"
     go.touch()
@@ -99,7 +98,7 @@ def test_a_frozen_machine_is_left_alone_until_the_job_ends(mpi, go):
 
 def test_the_launcher_exits_when_no_majority_is_left(mpi, go):
     job = mpi.start(SUBJECT, "wait", go, ranks=2, machines=2, options=["--expel-after", 5])
-    os.killpg(ready(job, 2)[1]["group"], signal.SIGSTOP)
+    stop_machine(ready(job, 2)[1])
     go.touch()
     assert "no majority" in job.wait(check=False).stderr
     assert not job.pids()
@@ -139,7 +138,7 @@ def test_a_stopped_launcher_neither_blocks_nor_repeats_output(mpi, go):
     script = 'echo set; until [ -e go ]; do sleep .1; done; seq 500000; touch "end$TIDELOCK_RANK"'
     job = mpi.spawn(mpi.mpiexec, "-n", 2, "--machines", 2, "sh", "-c", script)
     eventually(lambda: job.output.count("set") == 2)
-    os.kill(job.pid, signal.SIGSTOP)
+    stop(job.pid)
     go.touch()
     eventually(lambda: Path("end0").exists() and Path("end1").exists())
     os.kill(job.pid, signal.SIGCONT)
@@ -151,7 +150,7 @@ def test_a_job_without_its_launcher_can_be_found_and_stopped(mpi, tool, go):
     job = mpi.start(SUBJECT, "wait", go, ranks=3, machines=3, options=["--expel-after", 5])
     frozen = ready(job, 3)[0]
     os.kill(job.pid, signal.SIGKILL)
-    os.killpg(frozen["group"], signal.SIGSTOP)
+    stop_machine(frozen)
     (listed,) = tool.json("jobs")
     assert listed["ranks"] == 3 and listed["program"].endswith("subject")
     assert f"no answer from {frozen['host']}" in tool("stop", "--job", listed["job"]).stdout
@@ -187,7 +186,7 @@ def test_a_frozen_share_ends_with_the_job_and_events_are_told_once(mpi, key_file
     shares = [start_share(mpi, hosts, h, key_file, "wait", go, options=options) for h in hosts]
     for share in shares:
         ready(share, 2)
-    os.killpg(ready(shares[0], 2)[0]["group"], signal.SIGSTOP)
+    stop_machine(ready(shares[0], 2)[0])
     go.touch()
     assert "".join(share.wait().stderr for share in shares[1:]).count("was expelled, ") == 1
     assert shares[0].wait(check=False).returncode == 1

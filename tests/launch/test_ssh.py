@@ -4,13 +4,20 @@ import os
 import re
 import signal
 import sys
-import time
 
 import pytest
 
 from harness.process import eventually, send_signal, state
 from launch.sites import SshSite
-from launch.support import SUBJECT, hosts_by_rank, only_message, ready, reports
+from launch.support import (
+    GREETING_AND_PROOF,
+    SUBJECT,
+    hosts_by_rank,
+    only_message,
+    ready,
+    reports,
+    stop,
+)
 
 
 @pytest.fixture
@@ -142,6 +149,12 @@ def test_a_host_that_calls_after_the_start_has_failed_is_sent_away(mpi, tmp_path
     def has_ended(pid):
         return not job.running() or (pid and state(pid) == "Z")
 
+    def is_answered(pid):
+        """Only an agent that the launcher has admitted is sent its beats."""
+        sockets = mpi.spawn("ss", "-HOtinp").wait().stdout
+        received = re.search(rf"pid={pid},.* bytes_received:(\d+)", sockets)
+        return received and int(received[1]) > GREETING_AND_PROOF
+
     (tmp_path / "shell.sh").write_text(GATED_SHELL)
     slow, failing, late = loopback[:3]
     shell = ["--launcher", "ssh", "--launcher-exec", "sh shell.sh"]
@@ -149,8 +162,8 @@ def test_a_host_that_calls_after_the_start_has_failed_is_sent_away(mpi, tmp_path
     job = mpi.spawn(mpi.mpiexec, *shell, "--host", f"{slow},{failing},{late}", *programs)
     # A host that has called and does not hang up keeps the launcher listening.
     slow_agent = eventually(lambda: agent_of(slow))
-    time.sleep(1)
-    os.kill(slow_agent, signal.SIGSTOP)
+    eventually(lambda: is_answered(slow_agent))
+    stop(slow_agent)
     for host in failing, late:
         eventually(lambda: has_ended(agent_of(host)), timeout=30)
     send_signal([slow_agent], signal.SIGCONT)

@@ -49,7 +49,8 @@ def test_only_rank_0_gets_the_input(mpiexec):
 def test_bytes_pass_unchanged_to_a_slow_reader(mpi, tmp_path):
     data = os.urandom(20 << 20)
     (tmp_path / "in").write_bytes(data)
-    mpi.spawn("sh", "-c", f"{mpi.mpiexec} cat in | (sleep 1; cat > out)").wait()
+    reader = "dd bs=1 count=1 status=none; sleep 1; cat"  # it rests once the bytes have begun
+    mpi.spawn("sh", "-c", f"{mpi.mpiexec} cat in | ({reader}) > out").wait()
     assert (tmp_path / "out").read_bytes() == data
 
 

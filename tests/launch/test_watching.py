@@ -10,7 +10,7 @@ import threading
 import pytest
 
 from harness.process import eventually, state
-from launch.support import SUBJECT, only_message, ready, reports
+from launch.support import GREETING_AND_PROOF, SUBJECT, only_message, ready, reports, stop_machine
 
 
 @pytest.fixture
@@ -105,7 +105,7 @@ def test_many_deaths_share_a_line(mpi, tool, go):
     ranks = ready(job, 3 * 127)
     tool("fault", "kill", "--machine", 0)
     job.wait_for("crashed")
-    os.killpg(ranks[127]["group"], signal.SIGSTOP)  # so that its engine finds them all at once
+    stop_machine(ranks[127])  # so that its engine finds them all at once
     for rank in range(127, 254):
         os.kill(ranks[rank]["pid"], signal.SIGKILL)
     os.killpg(ranks[127]["group"], signal.SIGCONT)
@@ -120,7 +120,7 @@ def test_many_deaths_share_a_line(mpi, tool, go):
 def test_ranks_whose_deaths_end_the_job_are_all_listed(mpi, go):
     job = mpi.start(SUBJECT, "wait", go, ranks=16, machines=2)
     ranks = ready(job, 16)
-    os.killpg(ranks[8]["group"], signal.SIGSTOP)
+    stop_machine(ranks[8])
     for rank in range(8, 16):
         os.kill(ranks[rank]["pid"], signal.SIGKILL)
     go.touch()
@@ -189,8 +189,7 @@ def test_a_recorded_request_gets_no_answer_when_replayed(job, tool):
         threading.Thread(target=relay, args=[listener], daemon=True).start()
         tool("status", "--port", listener.getsockname()[1], "--key-file", "key")
 
-    greeting_and_proof = 52 + 4 + 16
-    assert len(recording) > greeting_and_proof
+    assert len(recording) > GREETING_AND_PROOF
     with socket.create_connection(("127.0.0.1", port), timeout=60) as replay:
         replay.sendall(recording)
-        assert len(replay.makefile("rb").read()) <= greeting_and_proof
+        assert len(replay.makefile("rb").read()) <= GREETING_AND_PROOF

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <random>
 
+#include "harness/sleepers.hpp"
 #include "messaging/support.hpp"
 
 using namespace test;
@@ -349,14 +350,16 @@ CASE(credit_is_generous_and_bounded) {
 CASE(sleeping_receivers_get_everything_in_order) {
   constexpr int kMessages = 180;
   const auto bytes_of = [](int i) { return i % 3 == 0 ? 16 : 16384 - i; };
+  pid_t sender = getpid();
   CHECK_MPI(MPI_Barrier(world));
+  CHECK_MPI(MPI_Bcast(&sender, 1, MPI_INT, 0, world));
   for (int i = 0; me == 0 && i < kMessages; ++i) {
     for (int to = 1; to < ranks; ++to) {
       CHECK_MPI(MPI_Send(pattern(bytes_of(i), i + to).data(), bytes_of(i), MPI_BYTE, to, 0, world));
     }
   }
   if (me == 0) return;
-  usleep(200'000);
+  await_state(sender, 'S');  // it has sent all that it can
   for (int i = 0; i < kMessages; ++i) {
     std::vector<std::uint8_t> data(bytes_of(i));
     CHECK_MPI(MPI_Recv(data.data(), bytes_of(i), MPI_BYTE, 0, 0, world, MPI_STATUS_IGNORE));

@@ -10,6 +10,7 @@
 #include <string>
 #include <thread>
 
+#include "harness/sleepers.hpp"
 #include "messaging/support.hpp"
 
 using namespace test;
@@ -137,7 +138,7 @@ CASE(traffic_keeps_its_order_on_a_bad_network) {
 // A long message is cut into packets and joined again, and needs no engine either.
 CASE(long_postcards_pass_while_the_engines_are_stopped) {
   talk_until_postcards();
-  kill(getppid(), SIGSTOP);
+  stop_process(getppid());
   for (int bytes = 1000; bytes < 40'000; bytes += 1001) {
     auto data = pattern(bytes, bytes);
     if (me == 0) CHECK_MPI(MPI_Send(data.data(), bytes, MPI_BYTE, 1, 0, world));
@@ -205,7 +206,7 @@ CASE(an_expelled_machines_postcard_is_refused) {
   if (me < 2) talk_until_postcards();
   if (me == 0) {
     await_file("away");
-    kill(getppid(), SIGSTOP);
+    stop_process(getppid());
     await_file("expelled");
     send_postcard(7, 1);
     touch("sent");
@@ -241,11 +242,11 @@ CASE(a_postcard_with_another_token_is_refused) {
 // No copy can leave while the sender's engine is stopped. If the receiver woke only by itself,
 // twice a second, that machine would fall silent first.
 CASE(a_postcard_wakes_its_receiver) {
-  talk_until_postcards();
-  if (me == 0) kill(getppid(), SIGSTOP);
+  const pid_t other = talk_until_postcards();
+  if (me == 0) stop_process(getppid());
   for (int number = 0; number < 12; ++number) {
     if (me == 1) CHECK_EQ(receive_number(0), number);
-    if (me == 0) usleep(8'000);
+    if (me == 0) await_state(other, 'S');
     send_postcard(number, 1 - me);
     if (me == 0) CHECK_EQ(spin_for_number(1), number);
   }

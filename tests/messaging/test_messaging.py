@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness.cases import everyone, passed
+from harness.process import eventually
 
 LAYOUTS = pytest.mark.parametrize("machines", [1, 4])
 
@@ -70,6 +71,7 @@ def test_a_cut_that_heals_is_ridden_out(mpi, network, tmp_path):
         host.wait_for("ready")
     net.isolate(1)
     time.sleep(7)
+    eventually(lambda: any("is unreachable" in host.output for host in hosts))
     net.heal()
     healed.touch()
     assert [passed(host.wait()) for host in hosts] == [[0], [1]]

@@ -2,6 +2,7 @@
 #include <atomic>
 #include <thread>
 
+#include "harness/sleepers.hpp"
 #include "messaging/support.hpp"
 
 using namespace test;
@@ -54,14 +55,14 @@ CASE(each_probed_message_goes_to_one_thread) {
 CASE(a_revocation_wakes_the_other_threads) {
   MPI_Comm comm;
   CHECK_MPI(MPI_Comm_dup(MPI_COMM_SELF, &comm));
-  in_threads([&](int thread) {
-    if (thread == 0) {
-      usleep(50'000);
-      CHECK_MPI(MPIX_Comm_revoke(comm));
-    } else {
+  std::vector<std::future<void>> receivers;
+  for (int thread = 1; thread < kThreads; ++thread) {
+    receivers.push_back(start_sleeper([&] {
       CHECK_CLASS(MPI_Recv(nullptr, 0, MPI_INT, 0, 0, comm, MPI_STATUS_IGNORE), MPIX_ERR_REVOKED);
-    }
-  });
+    }));
+  }
+  CHECK_MPI(MPIX_Comm_revoke(comm));
+  receivers.clear();
   CHECK_MPI(MPI_Comm_free(&comm));
 }
 

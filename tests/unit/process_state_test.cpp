@@ -30,6 +30,11 @@ class Child {
 
   void signal(int number) const { kill(probe_.pid(), number); }
   Halt halt() { return probe_.look().value().halt; }
+  bool first_thread_has_ended() const {
+    std::string line;
+    std::getline(std::ifstream("/proc/" + std::to_string(probe_.pid()) + "/stat"), line);
+    return line.find(") Z ") != std::string::npos;
+  }
   // False if it ends first.
   bool reaches(Halt wanted) {
     Halt seen = halt();
@@ -46,7 +51,7 @@ TEST(ProcessProbe, FollowsAProcessWhoseFirstThreadHasEnded) {
     std::thread([] { sleep(60); }).detach();
     syscall(SYS_exit, 0);
   });
-  usleep(100'000);
+  while (!child.first_thread_has_ended()) usleep(1000);
   EXPECT_EQ(child.halt(), Halt::kNone);
   child.signal(SIGSTOP);
   EXPECT_TRUE(child.reaches(Halt::kSignal));
