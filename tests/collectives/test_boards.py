@@ -4,6 +4,8 @@ import pytest
 
 from harness.cases import everyone, passed
 
+pytestmark = pytest.mark.cores(16)  # ranks with a core each take other paths than crowded ones
+
 
 def finished(mpi, case, ranks, machines=1):
     return passed(mpi.run("collectives/boards", case, ranks=ranks, machines=machines))

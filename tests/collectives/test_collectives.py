@@ -8,6 +8,8 @@ import pytest
 from harness.cases import everyone, passed
 from harness.process import eventually
 
+pytestmark = pytest.mark.cores(16)  # ranks with a core each take other paths than crowded ones
+
 PROC_FAILED = 101
 UNREACHABLE = 104
 

@@ -1,9 +1,10 @@
 """The cases of C++ programs that are built on program.hpp."""
 
 import re
-from pathlib import Path
 
-TESTS = Path(__file__).resolve().parents[1]
+from harness.launcher import ROOT
+
+TESTS = ROOT / "tests"
 
 
 def cases_of(program):

@@ -10,11 +10,10 @@ from pathlib import Path
 
 import pytest
 
-from harness.launcher import ROOT
+from harness.cases import TESTS
 from harness.process import eventually, state
 from harness.selection import touched_by
 
-TESTS = ROOT / "tests"
 ECHO = """
 import socket, sys
 s = socket.socket(type=socket.SOCK_DGRAM)

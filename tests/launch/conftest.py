@@ -10,11 +10,8 @@ from launch.support import Tool
 
 
 @pytest.fixture(autouse=True)
-def run_dir(mpi, tmp_path, monkeypatch):
-    """Keeps each test's jobs apart, so that `tidelock` finds no others.
-
-    It asks for `mpi` so that a relative --build is resolved before the directory changes.
-    """
+def run_dir(tmp_path, monkeypatch):
+    """Keeps each test's jobs apart, so that `tidelock` finds no others."""
     monkeypatch.setenv("TIDELOCK_RUN_DIR", str(tmp_path / "run"))
     monkeypatch.chdir(tmp_path)
     return tmp_path / "run"
