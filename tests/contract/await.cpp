@@ -6,11 +6,7 @@
 
 using namespace test;
 
-static int state_of(int rank) {
-  int state = -1;
-  CHECK_MPI(MPIX_Comm_rank_state(MPI_COMM_WORLD, rank, &state));
-  return state;
-}
+static std::string awaiting(int rank) { return "awaiting." + std::to_string(rank); }
 
 // Returns how often it woke.
 template <class Ready>
@@ -47,10 +43,17 @@ CASE(writes_go_back_and_forth) {
   if (stays_open) CHECK_MPI(MPI_Win_lock_all(0, window.win));
   const int other = me == kTarget ? holder : kTarget;
   for (Cell round = 1; round <= 300 && (me == kTarget || me == holder); ++round) {
-    if (round % 100 == 0) sleep_for(0.02);  // long enough for the other to fall asleep
-    if (me == holder) write(window, other, round);
-    await_that(window, [&] { return window.peek(0) == round; });
-    if (me == kTarget) write(window, other, round);
+    const bool finds_sleeper = round % 100 == 0;
+    for (const int writer : {holder, kTarget}) {
+      const std::string turn = awaiting(me == writer ? other : me) + "." + std::to_string(round);
+      if (me == writer) {
+        if (finds_sleeper) await_blocked(turn);
+        write(window, other, round);
+      } else {
+        if (finds_sleeper) cue_call(turn);
+        await_that(window, [&] { return window.peek(0) == round; });
+      }
+    }
   }
   meet("played");
   if (stays_open) CHECK_MPI(MPI_Win_unlock_all(window.win));
@@ -62,9 +65,11 @@ CASE(sleeper_is_left_alone) {
   if (me == kTarget) {
     const auto seconds_used = [] { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; };
     const double before = seconds_used();
+    cue_call(awaiting(me));
     CHECK(await_that(window, [&] { return window.peek(0) == 1; }) <= 2);
     CHECK_MSG(seconds_used() - before < 0.1, "used %.3f s", seconds_used() - before);
   } else if (me == holder) {
+    await_blocked(awaiting(kTarget));
     for (const double start = now(); now() < start + 1; sleep_for(0.001)) {
       Cell value = 0;
       CHECK_MPI(busy.write_epoch(kTarget, 0, 1));
@@ -108,9 +113,10 @@ CASE(revocation_ends_a_wait) {
   CHECK_MPI(MPI_Comm_dup(MPI_COMM_WORLD, &comm));
   meet("duplicated");
   if (me == holder) {
-    sleep_for(0.1);
+    for (const int rank : {kTarget, next, kBystander}) await_blocked(awaiting(rank));
     CHECK_MPI(MPIX_Comm_revoke(comm));
   }
+  cue_call(awaiting(me));
   await_that(window, [&] {
     int revoked = 0;
     CHECK_MPI(MPIX_Comm_is_revoked(comm, &revoked));

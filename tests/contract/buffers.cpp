@@ -82,7 +82,11 @@ void receive_the_first_part(MPI_Comm comm) {
     CHECK_WITHIN(kBound, began);
     make_progress_for(0.01);
   }
-  make_progress_for(kSettle);
+  // Only the sender's library knows where the first part ends, and asking would make it send more.
+  for (std::ptrdiff_t seen = 0; seen != std::ranges::count(buffer, kSent);) {
+    seen = std::ranges::count(buffer, kSent);
+    make_progress_for(kQuiet);
+  }
 
   if (!sender_survives()) doom(kSender);
   if (fault() == "revoke") {
@@ -96,12 +100,12 @@ void receive_the_first_part(MPI_Comm comm) {
   cue("reused");
 
   if (fault() == "freeze") {
-    make_progress_for(kSettle);
+    make_progress_for(kQuiet);
     wake(kSender);
   }
   while (!is_fatal(fault()) && !cued("sent")) make_progress_for(0.01);
   if (sender_survives()) receive_word(kSender);
-  make_progress_for(kSettle);
+  make_progress_for(kQuiet);
   check_untouched(buffer);
 }
 

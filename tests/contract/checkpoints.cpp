@@ -278,7 +278,6 @@ CASE(checkpoint_calls_fail_without_a_majority) {
   meet("saved");
   if (me == 0) {
     inject(1, "freeze");
-    sleep_for(2 * kSettle);  // until every thread of its engine has stopped
     CHECK_CLASS(model.save(2), MPIX_ERR_UNREACHABLE);
     model.refuse_restore(MPIX_ERR_UNREACHABLE);
     wake(1, "freeze");
@@ -294,7 +293,7 @@ CASE(revoking_the_window_ends_a_checkpoint) {
   CHECK_MPI(model.save(1));
   meet("saved");
   if (me == 3) {
-    sleep_for(0.2);
+    for (const int rank : {0, 1, 2}) await_waiting(rank);
     CHECK_MPI(MPIX_Win_revoke(model.window.win));
   } else {
     CHECK_CLASS(model.save(2), MPIX_ERR_REVOKED);

@@ -16,11 +16,12 @@ CASE(abandoned_write_does_not_land_after_a_pause_of_the_clock) {
   } else if (me == next) {
     await("muted");
     inject(kTarget, "freeze");
-    sleep_for(await("abandoned") + kSettle - now());
+    sleep_for(3.5);  // the preloaded clock skips only a gap of over 3 s
+    sleep_for(await("abandoned") + kQuiet - now());
     wake(kTarget, "freeze");
     while (window.write_epoch(kTarget, 0, 2) != MPI_SUCCESS) sleep_for(0.005);
     cue("resume");
-    sleep_for(await("resumed") + 1.2 - now());
+    sleep_for(await("resumed") + 1.2 - now());  // for which the old write must not land
     wake(holder, "isolate");
     take_over(window);
     CHECK_EQ(window.read(kTarget, 0), 2);

@@ -30,16 +30,21 @@ CASE(flush_covers_what_another_thread_is_flushing) {
     window.hold(kTarget);
     CHECK_MPI(window.put(kTarget, 0, 5));
     cue("held");
-    sleep_for(await("flushing") + kSettle - now());
+    await_blocked("second");
+    sleep_for(kQuiet);
     CHECK_MPI(window.unlock(kTarget));
   } else if (me == next) {
     await("held");
     Cell value = kUntouched;
     CHECK_MPI(MPI_Win_lock_all(0, window.win));
     CHECK_MPI(window.get(kTarget, 0, &value));
-    std::thread first([&] { CHECK_MPI(MPI_Win_flush_all(window.win)); });
-    cue("flushing");
-    sleep_for(kSettle / 5);
+    std::thread first([&] {
+      cue_call("first");
+      CHECK_MPI(MPI_Win_flush_all(window.win));
+    });
+    await_blocked("first");
+    await_queued(me);
+    cue_call("second");
     CHECK_MPI(complete(window));
     CHECK_EQ(value, 5);
     first.join();

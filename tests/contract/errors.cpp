@@ -214,9 +214,12 @@ CASE(two_sided_calls_fail_with_their_peer) {
   const int victim = static_cast<int>(number("victim", holder));
   if (option("call", "") == "fence") CHECK_MPI(MPI_Win_fence(0, window.win));
   meet("open");
+  if (victim == holder && option("call", "") == "fence") {
+    if (me == holder) window.put(kTarget, 1, 1);
+    if (me == kTarget) await_cell(window, 1, 1);
+  }
   if (me == victim) {
-    if (me == holder && option("call", "") == "fence") window.put(kTarget, 1, 1);
-    sleep_for(kSettle);
+    await_waiting(victim == holder ? kTarget : holder);
     inject(me);
   }
   const int code = call_together(window);
@@ -242,8 +245,8 @@ CASE(revoke_ends_every_wait_on_a_window) {
     window.put(kTarget, 0, 1);
     CHECK_CLASS(window.unlock(kTarget), MPIX_ERR_REVOKED);
   } else if (me == kBystander) {
-    await("held");
-    sleep_for(kSettle);
+    await_queued(next);
+    await_waiting(kTarget);
     CHECK_MPI(MPIX_Win_revoke(window.win));
   } else {
     await("held");

@@ -161,7 +161,7 @@ CASE(second_death_during_recovery) {
   CHECK_CLASS(MPIX_Comm_agree(MPI_COMM_WORLD, &flag), MPIX_ERR_PROC_FAILED);
   CHECK_EQ(flag, 6);
   if (me == kTarget) {
-    sleep_for(kSettle);
+    for (const int rank : {next, kBystander}) await_waiting(rank);
     inject(me, "kill");
   }
   MPI_Comm rest = MPI_COMM_NULL;

@@ -6,15 +6,14 @@
 
 using namespace test;
 
-static std::string asked(int rank) { return "asked." + std::to_string(rank); }
-
+// The first request is given time and is not watched, since a look at it might wake its engine.
 CASE(request_and_operations_leave_without_a_further_call) {
   StagedWindow window;
   if (me == holder) {
     CHECK_MPI(window.lock(kTarget));
     cue("asked");
     await("tried");
-    sleep_for(kSettle);
+    await_queued(next);
     for (Cell value = 1; value <= 3; ++value) {
       CHECK_MPI(window.put(kTarget, 0, value));
       await("seen" + std::to_string(value));
@@ -27,7 +26,7 @@ CASE(request_and_operations_leave_without_a_further_call) {
     }
   } else if (me == next) {
     await("asked");
-    sleep_for(kSettle);
+    sleep_for(kLeavesWithin);
     cue("tried");
     window.hold(kTarget);
     CHECK_EQ(window.read(kTarget, 0), 3);
@@ -63,14 +62,15 @@ CASE(other_calls_wait_for_the_grant) {
     if (me == holder) {
       window.hold(kTarget);
       cue("held" + round);
-      await("asking" + round);
-      sleep_for(0.1);
+      await_blocked("asking" + round);
+      await_queued(next);
+      sleep_for(0.1);  // for which the call must not return
       cue("releasing" + round);
       CHECK_MPI(window.unlock(kTarget));
       await("over" + round);
     } else {
       await("held" + round);
-      cue("asking" + round);
+      cue_call("asking" + round);
       CHECK_MPI(window.lock(kTarget));
       CHECK_MPI(calls[i]());
       CHECK_MSG(cued("releasing" + round), "call %zu returned before the grant", i);
@@ -87,13 +87,13 @@ CASE(a_failed_grant_also_ends_the_wait) {
   if (me == kTarget) {
     window.hold(kTarget);
     cue("held");
-    await("asked");
-    sleep_for(kSettle);
+    await_blocked("asked");
+    await_queued(next);
     inject(me);
   } else if (me == next) {
     await("held");
     CHECK_MPI(window.lock(kTarget));
-    cue("asked");
+    cue_call("asked");
     CHECK_MPI(MPI_Barrier(MPI_COMM_SELF));
     CHECK_CLASS(window.unlock(kTarget), MPIX_ERR_PROC_FAILED);
   }
@@ -123,19 +123,17 @@ CASE(grants_are_first_come_first_served) {
   StagedWindow window;
   if (me == 1) {
     window.hold(kTarget, number("shared", 0) != 0 ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE);
-    cue(asked(me));
-    await(asked(ranks - 1));
-    sleep_for(kSettle);
+    cue("held");
+    await_queued(ranks - 1);
     CHECK_EQ(window.read(kTarget, 0), 0);
     CHECK_MPI(window.unlock(kTarget));
   } else if (me >= 2) {
-    await(asked(me - 1));
-    sleep_for(kSettle);
+    await("held");
+    if (me > 2) await_queued(me - 1);
     const Cell one = 1;
     Cell place = -1;
     CHECK_MPI(window.lock(kTarget, me % 2 == 0 ? MPI_LOCK_EXCLUSIVE : MPI_LOCK_SHARED));
     MPI_Fetch_and_op(&one, &place, MPI_INT64_T, kTarget, 0, MPI_SUM, window.win);
-    cue(asked(me));
     CHECK_MPI(window.unlock(kTarget));
     CHECK_EQ(place, me - 2);
   }
@@ -157,11 +155,9 @@ CASE(lock_all_joins_readers_ahead_of_a_writer) {
     CHECK_MPI(window.unlock(kTarget));
   } else if (me == kBystander) {
     await("held");
-    cue("asked");
     CHECK_MPI(window.write_epoch(kTarget, 0, 1));
   } else if (me == next) {
-    await("asked");
-    sleep_for(kSettle);
+    await_queued(kBystander);
     CHECK_MPI(MPI_Win_lock_all(0, window.win));
     CHECK_EQ(window.read(kTarget, 0), 0);
     cue("joined");
@@ -178,15 +174,13 @@ CASE(lock_all_takes_each_target_at_first_use) {
     cue("opened");
     await("held");
     CHECK_MPI(MPI_Win_flush_all(window.win));
-    cue("using");
     CHECK_EQ(window.read(kTarget, 0), 1);
     CHECK_MPI(MPI_Win_unlock_all(window.win));
   } else if (me == holder) {
     await("opened");
     window.hold(kTarget);
     cue("held");
-    await("using");
-    sleep_for(kSettle);
+    await_queued(next);
     CHECK_MPI(window.put(kTarget, 0, 1));
     CHECK_MPI(window.unlock(kTarget));
   }

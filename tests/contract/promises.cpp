@@ -15,7 +15,6 @@ CASE(lost_holders_lock_passes_on) {
     CHECK_LOCK_LOST(window.unlock(kTarget));
   } else if (me == next) {
     await("held");
-    cue("waiting");
     const auto reports = take_over(window);
     CHECK_MSG(cued("striking"), "granted while the holder was live");
     cue("granted");
@@ -27,8 +26,7 @@ CASE(lost_holders_lock_passes_on) {
     CHECK_MPI(window.unlock(kTarget));
     wake(holder);
   } else if (me == kTarget) {
-    await("waiting");
-    sleep_for(kSettle);
+    await_queued(next);
     cue("striking");
     inject(holder);
   }
@@ -48,16 +46,16 @@ CASE(calls_blocked_on_a_lost_target_fail) {
   await("held");
   if (me == kBystander) {
     CHECK_MPI(window.lock(kTarget));
-    await("blocking.1");
-    await("blocking.2");
-    sleep_for(kSettle);
+    await_blocked("blocking.1");
+    await_blocked("blocking.2");
+    for (const int rank : {holder, next, kBystander}) await_queued(rank);
     inject(kTarget);
     int count = 0;
     CHECK_CLASS(MPIX_Win_reclaim_count(window.win, kTarget, &count), expected);
   } else {
     CHECK_MPI(window.lock(kTarget));
     CHECK_MPI(window.put(kTarget, me, 1));
-    cue("blocking." + std::to_string(me));
+    cue_call("blocking." + std::to_string(me));
     if (me == holder) CHECK_CLASS(window.flush(kTarget), expected);
   }
   CHECK_CLASS(window.unlock(kTarget), expected);
@@ -182,15 +180,18 @@ CASE(report_names_exactly_the_unacknowledged_bytes) {
     open_epoch(window);
     CHECK_MPI(window.put(kTarget, 0, 5));
     CHECK_MPI(window.flush(kTarget));
+    cue("flushed");
     write_a_mixture(window);
+    cue("written");
     await("woken");
     CHECK_LOCK_LOST(close_epoch(window));
   } else if (me == kTarget) {
-    await_cell(window, 40, 5);
-    sleep_for(kSettle);
+    const std::vector<int> written = {0, 2, 3, 4, 10, 13, 16, 20, 22, 40};
+    for (const int cell : written) await_cell(window, cell, 5);
+    await("written");
+    sleep_for(await("flushed") + kLeavesWithin - now());  // until then, cell 0 may be in doubt
     inject(holder);
     await("woken");
-    const std::vector<int> written = {0, 2, 3, 4, 10, 13, 16, 20, 22, 40};
     for (int cell = 0; cell < window.bytes / kCell; ++cell) {
       CHECK_EQ(window.peek(cell), std::ranges::count(written, cell) * 5);
     }

@@ -327,15 +327,14 @@ CASE(acknowledgment_and_report_agree) {
     window.hold(kTarget);
     inject(kTarget, "freeze");
     CHECK_MPI(window.put(kTarget, 1, 7));
-    cue("flushing");
+    cue_call("flushing");
     cue("result", window.flush(kTarget));
     CHECK_CLASS(window.unlock(kTarget), MPIX_ERR_LOCK_LOST);
   } else if (me == next) {
-    await("flushing");
-    sleep_for(kSettle);
+    await_blocked("flushing");
+    sleep_for(kLeavesWithin);  // a frozen target shows nobody what has reached it
     inject(holder);
     wake(kTarget, "freeze");
-    sleep_for(kSettle);
     const Ranges ranges = take_over(window).at(0).ranges;
     const bool applied = window.read(kTarget, 1) == 7;
     CHECK_MPI(window.unlock(kTarget));

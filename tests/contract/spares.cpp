@@ -1,6 +1,5 @@
 // The section "Spares". The first `working=` ranks form groups of `group=`, and the rest are
 // spares.
-#include <csignal>
 #include <ctime>
 
 #include "stage.hpp"
@@ -22,6 +21,7 @@ static MPI_Comm own_group() {
 
 static MPI_Comm wait_as_spare() {
   MPI_Comm comm = MPI_COMM_WORLD;
+  cue_call("spare." + std::to_string(me));
   CHECK_MPI(MPIX_Comm_spare(MPI_COMM_WORLD, &comm));
   return comm;
 }
@@ -39,21 +39,21 @@ static std::vector<int> members_of(MPI_Comm comm, const std::string& expected_na
 }
 
 // "At most 1 s after the call."
-static void let_spares_be_counted() { sleep_for(1); }
-
-static void die() {
-  doom(me);
-  raise(SIGKILL);
+static void let_spares_be_counted(int first, int last) {
+  for (int rank = first; rank <= last; ++rank) await_blocked("spare." + std::to_string(rank));
+  sleep_for(1);
 }
 
+static void die() { inject(me, "kill"); }
+
 // Rank 1 dies, and rank 0 returns once it may ask for a spare. Gives their group.
-static MPI_Comm lose_rank_one() {
+static MPI_Comm lose_rank_one(int last_spare) {
   MPI_Comm group = own_group();
   if (me == 1) {
     die();
   } else if (me == 0) {
     await_failure(1);
-    let_spares_be_counted();
+    let_spares_be_counted(2, last_spare);
   }
   return group;
 }
@@ -65,7 +65,7 @@ CASE(spare_takes_the_number_of_the_dead) {
     inject(0);
   } else if (me == 1) {
     await_failure(0);
-    let_spares_be_counted();
+    let_spares_be_counted(2, 3);
     CHECK_MPI(MPIX_Comm_revoke(group));
     CHECK_MPI(MPIX_Comm_replace(group, MPI_COMM_WORLD, &whole));
   } else {
@@ -89,11 +89,11 @@ CASE(too_few_spares_uses_none_up) {
   } else if (me == 0) {
     await_failure(1);
     await_failure(2);
-    let_spares_be_counted();
+    let_spares_be_counted(4, 4);
     CHECK_CLASS(MPIX_Comm_replace(group, MPI_COMM_WORLD, &whole), MPIX_ERR_NO_SPARE);
     CHECK(whole == MPI_COMM_NULL);
     cue("refused");
-    let_spares_be_counted();
+    let_spares_be_counted(3, 3);
     CHECK_MPI(MPIX_Comm_replace(group, MPI_COMM_WORLD, &whole));
   } else {
     if (me == 3) await("refused");
@@ -103,7 +103,7 @@ CASE(too_few_spares_uses_none_up) {
 }
 
 CASE(absent_spare_is_passed_over) {
-  MPI_Comm group = lose_rank_one();
+  MPI_Comm group = lose_rank_one(3);
   MPI_Comm whole = MPI_COMM_NULL;
   if (me == 0) {
     const double struck = inject(2);
@@ -118,7 +118,7 @@ CASE(absent_spare_is_passed_over) {
 }
 
 CASE(passing_cut_does_not_use_up_the_spares) {
-  MPI_Comm group = lose_rank_one();
+  MPI_Comm group = lose_rank_one(2);
   MPI_Comm whole = MPI_COMM_NULL;
   if (me == 0) {
     inject(0);
@@ -126,7 +126,7 @@ CASE(passing_cut_does_not_use_up_the_spares) {
   } else if (me == 2) {
     whole = wait_as_spare();
   } else {
-    sleep_for(await("fault") + kBound - now());
+    sleep_for(await("isolated") + kBound - now());
     wake(0);
     return;
   }
@@ -144,7 +144,7 @@ CASE(each_spare_goes_to_one_group) {
   } else if (me % size == size - 1) {
     die();
   } else {
-    let_spares_be_counted();
+    let_spares_be_counted(static_cast<int>(number("working", 2)), ranks - 1);
     CHECK_MPI(MPIX_Comm_replace(group, MPI_COMM_WORLD, &whole));
   }
   int leader = me;
@@ -166,7 +166,7 @@ CASE(revoking_the_pool_ends_a_wait) {
   meet("duplicated");
   if (me == 0) {
     CHECK_CLASS(MPIX_Comm_replace(MPI_COMM_WORLD, MPI_COMM_SELF, &whole), MPI_ERR_COMM);
-    sleep_for(kSettle);
+    for (int rank = 1; rank < ranks; ++rank) await_waiting(rank);
     CHECK_MPI(MPIX_Comm_revoke(pool));
   }
   CHECK_CLASS(MPIX_Comm_spare(pool, &whole), MPIX_ERR_REVOKED);

@@ -18,37 +18,42 @@ std::vector<Place> places;
 
 std::filesystem::path path_of(const std::string& cue) { return option("cues", ".") + "/" + cue; }
 
-template <class Condition>
-void poll_until(const std::string& what, Condition condition) {
-  const double began = now();
-  while (!condition()) {
-    CHECK_MSG(now() - began < 90, "waited in vain for %s", what.c_str());
-    sleep_for(0.002);
-  }
-}
+bool strikes_machine(const std::string& kind) { return kind != "kill" && kind != "pause"; }
 
 void send_signal(int victim, const std::string& kind, int number) {
-  const bool alone = kind == "kill" || kind == "pause";
-  CHECK_EQ(kill(alone ? places[victim].pid : -places[victim].group, number), 0);
+  CHECK_EQ(kill(strikes_machine(kind) ? -places[victim].group : places[victim].pid, number), 0);
+}
+
+// The kernel's letter for the state of a thread. One that is gone counts as a zombie.
+char thread_state(const std::string& thread) {
+  std::ifstream status("/proc/" + thread + "/status");
+  std::string word;
+  while (status >> word && word != "State:") continue;
+  return status >> word ? word[0] : 'Z';
 }
 
 // A stop reaches a process's other threads only once one of them has had a core.
 bool has_stopped(int pid) {
   std::error_code gone;
-  const std::string tasks = "/proc/" + std::to_string(pid) + "/task";
-  for (const auto& task : std::filesystem::directory_iterator(tasks, gone)) {
-    std::ifstream status(task.path() / "status");
-    std::string word;
-    while (status >> word && word != "State:") continue;
-    if (status >> word && (word == "R" || word == "S" || word == "D")) return false;
+  const std::string process = std::to_string(pid);
+  for (const auto& task : std::filesystem::directory_iterator("/proc/" + process + "/task", gone)) {
+    const char state = thread_state(task.path().filename());
+    if (state != 'T' && state != 'Z') return false;
   }
-  return true;
+  return thread_state(process) == 'T';
+}
+
+// The stagehand removes the cue once the job's status shows the fact.
+void await_in_status(const std::string& fact, int rank) {
+  const std::string name = "until." + fact + std::to_string(rank) + "." + std::to_string(gettid());
+  cue(name);
+  poll_until(name, [&] { return !cued(name); });
 }
 
 }  // namespace
 
 void cue(const std::string& name, double value) {
-  const auto draft = path_of("draft." + std::to_string(me));
+  const auto draft = path_of("draft." + std::to_string(gettid()));
   std::ofstream(draft) << std::fixed << value;
   std::filesystem::rename(draft, path_of(name));
 }
@@ -67,6 +72,23 @@ void meet(const std::string& name) {
   for (int rank = 0; rank < ranks; ++rank) await(name + "." + std::to_string(rank));
 }
 
+void await_queued(int rank) { await_in_status("queued", rank); }
+void await_waiting(int rank) { await_in_status("waiting", rank); }
+
+void cue_call(const std::string& name) { cue(name, gettid()); }
+
+void await_blocked(const std::string& name) {
+  const std::string thread = std::to_string(static_cast<int>(await(name)));
+  poll_until("a sleep after " + name, [&] { return thread_state(thread) == 'S'; });
+}
+
+void await_stopped(int victim, const std::string& kind) {
+  const Place place = places[victim];
+  poll_until("the " + kind + " of rank " + std::to_string(victim), [&] {
+    return has_stopped(place.pid) && (!strikes_machine(kind) || has_stopped(place.group));
+  });
+}
+
 void doom(int rank) { cue("doomed." + std::to_string(rank)); }
 bool process_lives(int rank) { return kill(places[rank].pid, 0) == 0; }
 bool same_machine(int a, int b) { return places[a].group == places[b].group; }
@@ -75,6 +97,8 @@ double inject(int victim, const std::string& kind) {
   for (int rank = 0; rank < ranks; ++rank) {
     if (kind == "crash" ? same_machine(rank, victim) : kind == "kill" && rank == victim) doom(rank);
   }
+  CHECK_MSG(thread_state(std::to_string(places[victim].pid)) != 'Z', "rank %d had ended", victim);
+  cue("struck." + kind + "." + std::to_string(victim));
   if (kind == "isolate") {
     cue("isolate", victim);
     cue("fault", await("isolated"));
@@ -83,10 +107,12 @@ double inject(int victim, const std::string& kind) {
   const double time = now();
   if (victim == me) cue("fault", time);
   send_signal(victim, kind, is_fatal(kind) ? SIGKILL : SIGSTOP);
-  if (kind == "freeze" && !same_machine(victim, me)) {
-    poll_until("the engine to stop", [&] { return has_stopped(places[victim].group); });
+  if (victim == me) {
+    CHECK_MSG(cued("waking." + std::to_string(me)), "ran on after its own %s", kind.c_str());
+  } else {
+    if (!is_fatal(kind)) await_stopped(victim, kind);
+    cue("fault", time);
   }
-  if (victim != me) cue("fault", time);
   return time;
 }
 
@@ -95,6 +121,8 @@ double wake(int victim, const std::string& kind) {
     cue("heal");
     await("healed");
   } else if (!is_fatal(kind)) {
+    await_stopped(victim, kind);
+    cue("waking." + std::to_string(victim));
     send_signal(victim, kind, SIGCONT);
   }
   cue("woken");
@@ -116,6 +144,12 @@ void await_failure_at_target(int rank) {
   await_failure(rank);
   if (me == kTarget) cue(name);
   await(name);
+}
+
+int state_of(int rank) {
+  int state = -1;
+  CHECK_MPI(MPIX_Comm_rank_state(MPI_COMM_WORLD, rank, &state));
+  return state;
 }
 
 void await_cell(const Window& window, int cell, Cell value) {

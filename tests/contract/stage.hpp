@@ -16,8 +16,10 @@ inline int next = 2;
 inline constexpr int kBystander = 3;
 
 inline constexpr double kBound = 5;  // seconds, from the fault
-// Long enough for a request to have reached its target on a busy host. The contract says 50 ms.
-inline constexpr double kSettle = 0.5;
+// For a request, an operation or the word of a flush to leave by itself. The contract says 50 ms.
+inline constexpr double kLeavesWithin = 0.5;
+// How long a case watches for something that must not happen.
+inline constexpr double kQuiet = 0.5;
 inline constexpr Cell kUntouched = 0x5a5a5a5a5a5a5a5a;
 
 void cue(const std::string& name, double value = now());
@@ -25,6 +27,19 @@ bool cued(const std::string& name);
 double await(const std::string& name);
 // A barrier that no fault can fail, as long as every rank reaches it.
 void meet(const std::string& name);
+
+// The observations below make no MPI call, and so neither send anything nor wait for a grant.
+// These two ask `tidelock status`, which is slow while a machine is silent.
+// The target has the rank's request, and somebody is waiting for its lock.
+void await_queued(int rank);
+// The rank has long been in a send, a receive, a collective, a fence or MPIX_Comm_spare.
+void await_waiting(int rank);
+// For the calls that the status does not show. A thread gives this cue just before its call...
+void cue_call(const std::string& name);
+// ...and this returns once that thread is asleep.
+void await_blocked(const std::string& name);
+// The pause or freeze has taken hold of every thread.
+void await_stopped(int victim, const std::string& kind);
 
 // A window that every rank has finished creating before any goes on.
 struct StagedWindow : Window {
@@ -37,21 +52,34 @@ struct StagedWindow : Window {
 // Faults: kill and pause strike one process; crash, freeze and isolate strike its machine.
 inline std::string fault() { return option("fault", "kill"); }
 inline bool is_fatal(const std::string& kind) { return kind == "kill" || kind == "crash"; }
-// Also gives the cue "fault", and returns its time.
+// Also gives the cue "fault", and returns its time. Another process's stop or cut is complete by
+// then. Its death may not be, so that calls can race with it.
 double inject(int victim, const std::string& kind = fault());
-// Ends a fault that can end. Also gives the cue "woken", and returns its time.
+// Ends a fault that can end, and must have lasted. Also gives the cue "woken", and returns its
+// time.
 double wake(int victim, const std::string& kind = fault());
-// Says that the rank is not expected to finish.
+// Says that the rank must not finish.
 void doom(int rank);
 bool process_lives(int rank);
 bool same_machine(int a, int b);
 int cause_of(const std::string& kind);
+
+template <class Condition>
+void poll_until(const std::string& what, Condition condition) {
+  const double began = now();
+  while (!condition()) {
+    CHECK_MSG(now() - began < 90, "waited in vain for %s", what.c_str());
+    sleep_for(0.002);
+  }
+}
 
 // Returns once MPI has told this rank of the other's failure.
 void await_failure(int rank);
 // The same, and once the target has been told too: its machine may hear later than this one. The
 // target must also call this.
 void await_failure_at_target(int rank);
+// This rank's view of another, as MPIX_Comm_rank_state gives it.
+int state_of(int rank);
 // Watches this rank's own memory.
 void await_cell(const Window& window, int cell, Cell value);
 

@@ -1,7 +1,12 @@
 """Runs one case of the contract's program, and plays the outside world."""
 
+import json
+import os
 import signal
+import subprocess
 import time
+
+from harness.process import eventually, send_signal, state
 
 PROGRAM = "contract/cases"
 # Ranks 0 to 3 are the target, the holder, the next holder and a bystander.
@@ -18,7 +23,7 @@ class Cues:
 
     def __init__(self, folder):
         self.folder = folder
-        self._served = set()
+        self.served = set()
 
     def give(self, name):
         draft = self.folder / "draft"
@@ -28,15 +33,69 @@ class Cues:
     def given(self, name):
         return (self.folder / name).exists()
 
+    def matching(self, pattern):
+        return list(self.folder.glob(pattern))
+
     def value(self, name):
         """What came with the cue: by default, the time at which it was given."""
         return float((self.folder / name).read_text())
 
     def is_new(self, name):
-        new = name not in self._served and self.given(name)
+        new = name not in self.served and self.given(name)
         if new:
-            self._served.add(name)
+            self.served.add(name)
         return new
+
+
+def facts_in_status(launcher, net, env):
+    """What `tidelock status` shows, in the words of await_queued() and await_waiting()."""
+    command = [launcher.build / "bin/tidelock", "status", "--json", "--interval", "0"]
+    if net:
+        command = [*net.prefix(0), *command, "--host", net.addresses[0], "--key-file", net.key_file]
+    asked = subprocess.run(command, env={**os.environ, **env}, stdout=subprocess.PIPE)
+    if asked.returncode != 0:  # as when a failed check has ended the job, which says more
+        return
+    status = json.loads(asked.stdout)
+    for lock in status["locks"]:
+        if lock["target"] == 0 and lock["waiters"]:
+            yield from (f"queued{user['rank']}" for user in lock["holders"] + lock["waiters"])
+    for rank in status["rank_states"]:
+        if rank["state"] in ("waiting", "spare"):
+            yield f"waiting{rank['rank']}"
+
+
+def answer(cues, facts):
+    """Removes each cue "until.FACT.THREAD" that is among `facts`, which are gathered after it."""
+    if questions := cues.matching("until.*"):
+        found = set(facts)
+        for question in questions:
+            if question.name.split(".")[1] in found:
+                question.unlink()
+
+
+def suspend(job, seconds):
+    pids = job.pids()
+
+    def stopped():
+        return all(state(pid) == "T" for pid in pids)
+
+    send_signal(pids, signal.SIGSTOP)
+    eventually(stopped)
+    time.sleep(seconds)
+    assert stopped() and job.pids() == pids, "some of the job ran during its suspension"
+    send_signal(pids, signal.SIGCONT)
+
+
+def check_faults_fired(cues, settings):
+    """The case met the fault that its settings name, and no doomed rank got away."""
+    fault = settings.get("fault")
+    if fault in ("kill", "crash", "pause", "freeze", "isolate"):
+        victim = settings.get("victim", "*")
+        assert cues.matching(f"struck.{fault}.{victim}"), f"no {fault} struck rank {victim}"
+    if fault in ("isolate", "cut", "suspend"):
+        assert cues.served - {"heal", "resume"}, f"no {fault} was made"
+    for doomed in cues.matching("doomed.*"):
+        assert not cues.given(f"done{doomed.suffix}"), f"{doomed.name} finished"
 
 
 def serve(cues, jobs, net):
@@ -66,9 +125,7 @@ def serve(cues, jobs, net):
         net.heal()
         cues.give("healed")
     if cues.is_new("suspend"):
-        jobs[0].signal_all(signal.SIGSTOP)
-        time.sleep(8)
-        jobs[0].signal_all(signal.SIGCONT)
+        suspend(jobs[0], seconds=8)
         cues.give("woken")
 
 
@@ -88,16 +145,18 @@ def run_case(
     """Passes only if every rank that should finish does. Cuts need `network`, which makes hosts."""
     settings = {**LAYOUTS[layout], **settings, "cues": cues.folder}
     words = [name, *(f"{key}={value}" for key, value in settings.items())]
+    env = {"TIDELOCK_RUN_DIR": str(cues.folder)}  # so that `tidelock` finds this job and no other
     if settings.get("fault") in ("isolate", "cut"):
         net = network(ranks)
-        jobs = net.start(launcher, PROGRAM, *words, ranks=ranks, options=options)
+        jobs = net.start(launcher, PROGRAM, *words, ranks=ranks, options=options, env=env)
     else:
         net = None
         shape = {"ranks": ranks, "machines": settings["machines"]}
-        jobs = [launcher.start(PROGRAM, *words, **shape, options=options, prefix=prefix)]
+        jobs = [launcher.start(PROGRAM, *words, **shape, options=options, prefix=prefix, env=env)]
     deadline = time.monotonic() + timeout
     while any(job.running() for job in jobs) and time.monotonic() < deadline:
         serve(cues, jobs, net)
+        answer(cues, facts_in_status(launcher, net, env))
         time.sleep(0.005)
     results = [job.wait(timeout=0, check=False) for job in jobs]
     story = "\n".join(map(str, results))
@@ -105,4 +164,6 @@ def run_case(
         if not cues.given(f"doomed.{rank}"):
             assert cues.given(f"done.{rank}"), f"rank {rank} did not finish: {story}"
             assert results[rank if net else 0].returncode == 0, story
+    assert check or cues.matching("doomed.*"), f"the job ended before its fault: {story}"
+    check_faults_fired(cues, settings)
     return results[0]

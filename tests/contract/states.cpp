@@ -23,13 +23,11 @@ CASE(short_absence_changes_nothing) {
     CHECK_MPI(window.unlock(kTarget));
   } else if (me == next) {
     await("held");
-    cue("waiting");
     CHECK_EQ(take_over(window).size(), 0);
     CHECK_EQ(window.read(kTarget, 0), await("additions"));
     CHECK_MPI(window.unlock(kTarget));
   } else if (me == kBystander) {
-    await("waiting");
-    sleep_for(kSettle);
+    await_queued(next);
     if (fault() == "suspend") return cue("suspend");
     sleep_for(inject(victim) + 2 - now());
     wake(victim);
@@ -45,7 +43,7 @@ CASE(paused_holder_keeps_a_lock_that_nobody_wants) {
     CHECK_MPI(window.unlock(kTarget));
     CHECK_EQ(window.reports(kTarget).size(), 0);
   } else if (me == next) {
-    await("fault");
+    await_stopped(holder, "pause");
     sleep_for(kBound + 1);
     wake(holder, "pause");
   }
@@ -59,7 +57,7 @@ CASE(paused_holder_loses_its_lock_when_someone_first_waits) {
     CHECK_CLASS(window.flush(kTarget), MPIX_ERR_LOCK_LOST);
     CHECK_CLASS(window.unlock(kTarget), MPIX_ERR_LOCK_LOST);
   } else if (me == next) {
-    await("fault");
+    await_stopped(holder, "pause");
     sleep_for(kBound);
     const double asked = now();
     CHECK_EQ(take_over(window).size(), 1);
@@ -115,11 +113,16 @@ CASE(lost_waiter_loses_its_place) {
   if (me == holder) {
     window.hold(kTarget);
     cue("held");
-    await("second");
-    sleep_for(kSettle);
-    inject(next);
-    sleep_for(is_fatal(fault()) ? kSettle : kBound - 1);
+    await_queued(kBystander);
+    const double struck = inject(next);
+    await("noticed");
+    // News of a pause takes one way to ranks and another to locks, so it gets nearly all its time.
+    if (fault() == "pause") sleep_for(struck + kBound - 1 - now());
     CHECK_MPI(window.unlock(kTarget));
+  } else if (me == kTarget) {
+    await("fault");
+    poll_until("news of the waiter", [] { return state_of(next) != MPIX_RANK_LIVE; });
+    cue("noticed");
   } else if (me == next) {
     await("held");
     CHECK_MPI(window.lock(kTarget));
@@ -130,8 +133,7 @@ CASE(lost_waiter_loses_its_place) {
     cue("told");
   } else if (me == kBystander) {
     await("first");
-    sleep_for(kSettle);
-    cue("second");
+    await_queued(next);
     const auto reports = take_over(window);
     CHECK_WITHIN(kBound, await("fault"));
     CHECK_EQ(reports.size(), 0);
@@ -153,7 +155,7 @@ CASE(faults_together_cost_one_bound) {
     CHECK_CLASS(window.unlock(kTarget), MPIX_ERR_LOCK_LOST);
   } else if (me == next) {
     for (int rank = 3; rank < ranks; ++rank) await("asked." + std::to_string(rank));
-    sleep_for(kSettle);
+    for (int rank = 3; rank < ranks; ++rank) await_queued(rank);
     const double struck = now();
     for (int rank = 3; rank < ranks; ++rank) inject(rank, kinds[rank % 4]);
     CHECK(!take_over(window).empty());
@@ -273,7 +275,6 @@ CASE(one_of_a_pair_that_cannot_talk_is_expelled) {
   if (me == holder) cue("cut");
   const double struck = await("severed");
   if (me == holder || me == kTarget) {
-    doom(me);
     CHECK_CLASS(window.write_epoch(me == holder ? kTarget : holder, 0, 1), MPIX_ERR_UNREACHABLE);
     CHECK_WITHIN(10 + 1, struck);
     cue("told." + std::to_string(me));
@@ -290,6 +291,7 @@ CASE(one_of_a_pair_that_cannot_talk_is_expelled) {
     CHECK(now() - struck > expel_after - 1);
     sleep_for(2);
     CHECK_EQ(window.failed().size(), 1);
+    doom(window.failed()[0]);
     cue("expelled", window.failed()[0]);
   }
 }

@@ -58,10 +58,15 @@ CASE(answered_unlock_is_never_reported) {
   } else if (me == next) {
     sleep_for(await("fault") + kBound - now());
     wake(holder);
-    sleep_for(2 * kSettle);
+    await("back");
+    sleep_for(2 * kQuiet);
     CHECK_EQ(take_over(window).size(), 0);
     CHECK_EQ(window.read(kTarget, 1), 2);
     CHECK_MPI(window.unlock(kTarget));
+  } else if (me == kTarget) {
+    await("woken");
+    poll_until("the holder's fate", [] { return state_of(holder) != MPIX_RANK_UNREACHABLE; });
+    cue("back");
   }
 }
 
@@ -70,14 +75,15 @@ CASE(expelled_rank_is_not_told_that_an_applied_epoch_lost_its_lock) {
   StagedWindow window;
   if (me == holder) {
     await("held");
-    cue("asking");
+    cue_call("asking");
     CHECK_CLASS(window.write_epoch(kTarget, 0, 7), MPIX_ERR_UNREACHABLE);
     cue("told");
     await("never");
   } else if (me == kTarget) {
     window.hold(kTarget);
     cue("held");
-    sleep_for(await("asking") + kSettle - now());
+    await_blocked("asking");
+    await_queued(holder);
     doom(holder);
     inject(holder, "freeze");
     CHECK_MPI(window.unlock(kTarget));
@@ -124,7 +130,6 @@ CASE(expelled_holder_that_counts_reports_has_lost_its_lock) {
   } else if (me == kTarget) {
     await_failure(holder);
     wake(holder, "freeze");
-    cue("woken");
     await("told");
   }
 }
