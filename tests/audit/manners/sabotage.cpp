@@ -12,6 +12,8 @@ using audit::wanted;
 namespace {
 
 std::vector<std::function<int()>> withheld;
+int told_by = MPI_PROC_NULL;
+int told = MPI_PROC_NULL;
 
 int withhold(const std::function<int()>& call) {
   if (!wanted("lock_unannounced") && !wanted("request_withheld")) return call();
@@ -21,6 +23,15 @@ int withhold(const std::function<int()>& call) {
 
 void release() {
   for (const auto& call : std::exchange(withheld, {})) call();
+}
+
+// Lets the rank that was told of this one's lock draw first, so that the very first meeting fails.
+void draw_after_the_told(int target, MPI_Win win) {
+  constexpr int kCue = 1;
+  PMPI_Recv(nullptr, 0, MPI_BYTE, told, kCue, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  release();
+  PMPI_Win_flush(target, win);
+  PMPI_Send(nullptr, 0, MPI_BYTE, told_by, kCue, MPI_COMM_WORLD);
 }
 
 }  // namespace
@@ -33,7 +44,7 @@ int MPI_Fetch_and_op(const void* data, void* old, MPI_Datatype type, int target,
                      MPI_Op op, MPI_Win win) {
   const int result =
       withhold([=] { return PMPI_Fetch_and_op(data, old, type, target, at, op, win); });
-  if (wanted("lock_unannounced")) release();  // or the queues would find a defect too
+  if (wanted("lock_unannounced")) draw_after_the_told(target, win);
   return result;
 }
 
@@ -42,7 +53,14 @@ int MPI_Win_unlock(int target, MPI_Win win) { return release(), PMPI_Win_unlock(
 
 int MPI_Send(const void* data, int count, MPI_Datatype type, int peer, int tag, MPI_Comm comm) {
   if (!wanted("lock_unannounced")) release();
+  told = peer;
   return PMPI_Send(data, count, type, peer, tag, comm);
+}
+
+int MPI_Recv(void* data, int count, MPI_Datatype type, int peer, int tag, MPI_Comm comm,
+             MPI_Status* status) {
+  told_by = peer;
+  return PMPI_Recv(data, count, type, peer, tag, comm, status);
 }
 
 int MPI_Win_fence(int assertion, MPI_Win win) {
