@@ -24,7 +24,9 @@ def await_that(ready):
 
 if world.rank == 0:
     group.Set_name("the pair")
-    time.sleep(1)
+    while not os.path.exists("spares_have_called"):
+        time.sleep(0.01)
+    time.sleep(1)  # within which a spare that has called counts as waiting
     world.send("die", 1)
     await_that(lambda: tidelock.rank_state(world, 1) == tidelock.State.FAILED)
     whole = tidelock.replace(group, world)

@@ -7,25 +7,27 @@ from pathlib import Path
 import pytest
 
 from harness.launcher import ROOT
+from harness.process import eventually
+from launch.support import Tool
 
 
 @pytest.fixture
-def output_of(mpi):
+def start(mpi):
     if "MPI4PY_PYTHON" not in os.environ:
         pytest.skip("needs MPI4PY_PYTHON")
     settings = {"PYTHONPATH": str(ROOT / "python"), "LD_LIBRARY_PATH": str(mpi.build / "lib")}
 
-    def run(name, **layout):
+    def start_script(name, **layout):
         python, script = os.environ["MPI4PY_PYTHON"], Path(__file__).with_name(name)
-        return mpi.run(python, "-Bm", "mpi4py", script, **layout, env=settings).stdout
+        return mpi.start(python, "-Bm", "mpi4py", script, **layout, env=settings)
 
-    return run
+    return start_script
 
 
 @pytest.mark.unsanitized
 @pytest.mark.parametrize("machines", [1, 3])
-def test_next_holder_reads_and_repairs_a_report(output_of, machines):
-    assert output_of("recover.py", ranks=3, machines=machines) == "repaired\n"
+def test_next_holder_reads_and_repairs_a_report(start, machines):
+    assert start("recover.py", ranks=3, machines=machines).wait().stdout == "repaired\n"
 
 
 def test_constants_are_those_of_the_headers(mpi):
@@ -36,10 +38,15 @@ def test_constants_are_those_of_the_headers(mpi):
 
 
 @pytest.mark.unsanitized
-def test_other_ranks_resume_from_a_checkpoint(output_of):
-    assert output_of("resume.py", ranks=4, machines=2) == "resumed\n"
+def test_other_ranks_resume_from_a_checkpoint(start):
+    assert start("resume.py", ranks=4, machines=2).wait().stdout == "resumed\n"
 
 
 @pytest.mark.unsanitized
-def test_a_spare_stands_in(output_of):
-    assert output_of("stand_in.py", ranks=4, machines=2) == "rank 2 is number 1 of the pair\n"
+def test_a_spare_stands_in(mpi, start, tmp_path, monkeypatch):
+    monkeypatch.setenv("TIDELOCK_RUN_DIR", str(tmp_path / "run"))
+    job = start("stand_in.py", ranks=4, machines=2, cwd=tmp_path)
+    tool = Tool(mpi)
+    eventually(lambda: "Spares: 2 ranks (2-3)" in tool("status", check=False).stdout)
+    (tmp_path / "spares_have_called").touch()
+    assert job.wait().stdout == "rank 2 is number 1 of the pair\n"
