@@ -22,7 +22,7 @@ add_executable(unit_tests ${unit_sources})
 target_include_directories(unit_tests PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(unit_tests PRIVATE tidelock_launch GTest::gtest_main Threads::Threads)
 precompile_headers(unit_tests <gtest/gtest.h>)
-# The thread sanitizer's build needs no more than this.
+# The only unit tests that the thread sanitizer's build needs.
 add_executable(queue_tests EXCLUDE_FROM_ALL unit/queue_test.cpp)
 target_link_libraries(queue_tests PRIVATE tidelock_common GTest::gtest_main Threads::Threads)
 set_target_properties(unit_tests queue_tests PROPERTIES
