@@ -158,5 +158,5 @@ CASE(crowd) {
 int main(int argc, char** argv) {
   test::join_job(argc, argv);
   test::run_case(argc, argv);
-  MPI_Finalize();
+  MPI_Finalize();  // fails on an expelled rank
 }

@@ -27,10 +27,15 @@ class Launcher:
         os.chmod(self._folder.name, 0o777)  # some jobs run as another user
         return self
 
-    def __exit__(self, *_):
-        for process in self.processes:
-            process.kill()
-        self._folder.cleanup()
+    def __exit__(self, failure, *_):
+        unchecked = [process for process in self.processes if not (failure or process.is_checked)]
+        try:
+            for process in unchecked:  # before the killing, which could upset them
+                process.check_for_defects()
+        finally:
+            for process in self.processes:
+                process.kill()
+            self._folder.cleanup()
 
     @property
     def sanitizers(self):

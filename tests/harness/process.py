@@ -74,6 +74,7 @@ class Process:
     def __init__(self, command, env=None, cwd=None, stdin=""):
         words = [str(word) for word in command]
         self.command = shlex.join(words)
+        self.is_checked = False
         self.events = None  # a job's event log
         self._stdout = tempfile.TemporaryFile("a+b")
         self._stderr = tempfile.TemporaryFile("a+b")
@@ -136,10 +137,14 @@ class Process:
             self._popen.wait(timeout)
         result = self._result()
         assert result.returncode is not None, f"still running: {result}"
-        defect = DEFECT.search(result.output)
-        assert not defect, f"{result.output[defect.start():][:3000]}\n{result}"
+        self.check_for_defects()
         assert not check or result.returncode == 0, str(result)
         return result
+
+    def check_for_defects(self):
+        self.is_checked = True
+        defect = DEFECT.search(output := self.output)
+        assert not defect, f"{output[defect.start():][:3000]}\n{self._result()}"
 
     def kill(self):
         while pids := self.pids():

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness.cases import TESTS
+from harness.launcher import Launcher
 from harness.process import eventually, state
 from harness.selection import touched_by
 
@@ -55,6 +56,11 @@ def test_it(mpi):
 def test_a_failed_check_fails_even_with_status_zero(mpi):
     with pytest.raises(AssertionError):
         mpi.spawn("echo", "CHECK failed").wait()
+
+
+def test_a_failed_check_fails_in_a_process_that_nobody_waits_for(mpi):
+    with pytest.raises(AssertionError), Launcher(mpi.build) as launcher:
+        launcher.spawn("echo", "CHECK failed").wait_for("failed")
 
 
 def test_kill_ends_orphans(mpi):
