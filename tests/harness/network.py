@@ -16,8 +16,13 @@ def _run(*command, script=""):
 _FILTER = """
 table ip faults {
   set unheard { type ipv4_addr; }
+  counter dropped { }
   chain loss { }
-  chain input { type filter hook input priority 0; ip saddr @unheard drop; iifname eth0 jump loss; }
+  chain input {
+    type filter hook input priority 0
+    ip saddr @unheard counter name dropped drop
+    iifname eth0 jump loss
+  }
 }
 """
 
@@ -84,10 +89,16 @@ class Network:
     def cut(self, these, those, one_way=False):
         """Loses what `these` hosts send to `those`, and the reverse unless `one_way`."""
         unheard = ", ".join(self.addresses[host] for host in these)
+        script = f"reset counter ip faults dropped; add element ip faults unheard {{ {unheard} }}"
         for host in those:
-            self.nft(host, f"add element ip faults unheard {{ {unheard} }}")
+            self.nft(host, script)
         if not one_way:
             self.cut(those, these, one_way=True)
+
+    def has_dropped(self, hosts):
+        """Whether any of the hosts has missed a packet since its latest cut began."""
+        listings = (self.nft(host, "list counter ip faults dropped") for host in hosts)
+        return any("packets 0 " not in listing for listing in listings)
 
     def isolate(self, *hosts):
         self.cut(hosts, [host for host in self.hosts if host not in hosts])

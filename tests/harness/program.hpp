@@ -63,14 +63,13 @@ inline std::string machine_name() {
   return name;
 }
 
-// Tells whoever injects faults where this rank runs. Collective; rank 0 then prints "ready".
+// Tells whoever injects faults where this rank runs. Collective; rank 0 also prints "ready".
+// Once every rank has printed its line, no fault can find one still in the barrier.
 inline void announce_ready() {
-  printf("rank %d is process %d in group %d on %s\n", me, getpid(), getpgrp(),
-         machine_name().c_str());
+  const std::string machine = machine_name();
   barrier();
-  if (me != 0) return;
-  sleep_for(0.2);  // so that no fault finds another rank still in the barrier
-  printf("ready\n");
+  printf("rank %d is process %d in group %d on %s\n", me, getpid(), getpgrp(), machine.c_str());
+  if (me == 0) printf("ready\n");
 }
 
 inline void read_options(int argc, char** argv) {

@@ -8,7 +8,11 @@ from harness.network import Network
 _FILTER = """
 table bridge cuts {
   set pairs { type ipv4_addr . ipv4_addr; flags timeout; }
-  chain passing { type filter hook forward priority 0; ip saddr . ip daddr @pairs drop; }
+  counter dropped { }
+  chain passing {
+    type filter hook forward priority 0
+    ip saddr . ip daddr @pairs counter name dropped drop
+  }
 }
 """
 
@@ -27,7 +31,12 @@ class SwitchedNetwork(Network):
         pairs += [] if one_way else [pair[::-1] for pair in pairs]
         timeout = f" timeout {round(1000 * seconds)}ms" if seconds else ""
         listed = ", ".join(" . ".join(pair) + timeout for pair in pairs)
-        self.nft("switch", f"add element bridge cuts pairs {{ {listed} }}")
+        script = f"reset counter bridge cuts dropped; add element bridge cuts pairs {{ {listed} }}"
+        self.nft("switch", script)
+
+    def has_dropped(self, hosts):
+        """The switch has one count for all hosts."""
+        return "packets 0 " not in self.nft("switch", "list counter bridge cuts dropped")
 
     def heal(self):
         """Ends the cuts. Loss goes on."""

@@ -1,36 +1,60 @@
 """Scenarios in which ranks or machines go away and come back."""
 
+import contextlib
 import random
 import re
 import signal
 import time
+from pathlib import Path
 
-from harness.faults import hosts_if
 from harness.network import Network
+from harness.process import eventually
 from harness.switch import SwitchedNetwork
-from scenarios.common import PROGRAM, QUICK_EXPULSION, figures_of, start
+from scenarios.common import QUICK_EXPULSION, figures_of, sleep_until, start
 
 
 def short_pauses(launcher, rounds=34, network=False, seed=1):
     """In each round, one machine and two ranks on others are away for two seconds."""
     choose = random.Random(seed)
-    with hosts_if(network, 4) as net:
+    with SwitchedNetwork(4) if network else contextlib.nullcontext() as net:
         job = start(launcher, "load", ranks=12, machines=4, net=net, seconds=2.5 * rounds + 1)
-        began = time.monotonic()
+        job.await_work()
         for index in range(rounds):
-            time.sleep(max(0, began + 2.5 * index + 0.3 - time.monotonic()))
-            kinds = ["pause", "pause", "isolate" if network else "freeze"]
-            victims = [choose.choice(job.ranks_on(each)) for each in choose.sample(range(4), 3)]
-            faults = list(zip(kinds, victims))
-            struck = time.monotonic()
+            time.sleep(0.5 if index else 0.3)
+            *two, third = [choose.choice(job.ranks_on(each)) for each in choose.sample(range(4), 3)]
+            if net:
+                job.isolate([job.machine_of[third]], seconds=2)
+            faults = [("pause", *two)] + ([] if net else [("freeze", third)])
             for fault in faults:
                 job.strike(*fault)
-            time.sleep(max(0, struck + 2 - time.monotonic()))
+            time.sleep(2)
             for fault in faults:
                 job.wake(*fault)
-        figures = figures_of(job.wait(timeout=60), "load")
+        figures = figures_of(job.finish(rest=1.2, timeout=60), "load")
     assert figures["longest_s"] > 1.5, f"the pauses held nobody up: {figures}"
     return {"trials": 3 * rounds, **figures}
+
+
+def _datagrams_read(pid):
+    """By the programs of the process's host. It starts no command, which would lengthen a gap."""
+    return re.search(r"^Udp: (\d+)", Path(f"/proc/{pid}/net/snmp").read_text(), re.MULTILINE)[1]
+
+
+def _flap(job, away, back):
+    """One cut of host 1, and the gap after it. Returns whether that gap had to be lengthened.
+
+    A gap in which no engine ran is no gap, so it lasts until host 1 has read a datagram. It never
+    waits for a stream: one that resumes late must be caught by the next cut."""
+    began = job.isolate([1], seconds=away)
+    sleep_until(began + away / 2)  # what arrived before the cut has been read by then
+    before = _datagrams_read(job.groups[1])
+    sampled_in_the_cut = time.monotonic() < began + away
+    sleep_until(began + away + back)
+    if sampled_in_the_cut and _datagrams_read(job.groups[1]) != before:
+        return False
+    eventually(lambda: _datagrams_read(job.groups[1]) != before, timeout=5)
+    time.sleep(back)
+    return True
 
 
 def flapping(launcher, away, back, rounds=30):
@@ -38,12 +62,15 @@ def flapping(launcher, away, back, rounds=30):
     with SwitchedNetwork(4) as net:
         seconds = (away + back) * rounds + 1
         job = start(launcher, "load", ranks=12, machines=4, net=net, seconds=seconds)
-        for _ in range(rounds):
-            time.sleep(back)
-            net.cut([1], [0, 2, 3], seconds=away)
-            time.sleep(away)
-        figures = figures_of(job.wait(timeout=60), "load")
-    assert 0.75 * away < figures["longest_s"] < 5, figures
+        job.await_work()
+        time.sleep(back)
+        # A lengthened gap does not count. A stall of the host may explain one, but not a habit.
+        lengthened = sum(_flap(job, away, back) for _ in range(rounds))
+        if lengthened == 1:
+            lengthened += _flap(job, away, back)
+        figures = figures_of(job.finish(rest=1, timeout=60), "load")
+    figures["lengthened_gaps"] = lengthened
+    assert 0.75 * away < figures["longest_s"] < 5 and lengthened <= 1, figures
     return figures
 
 
@@ -52,33 +79,44 @@ def jostle(launcher, machines, cells, seconds=10, case="jostle"):
     choose = random.Random(cells)
     shape = {"ranks": 4 * machines, "machines": machines}
     job = start(launcher, case, **shape, near=4, cells=cells, seconds=seconds)
-    stops, end = 0, time.monotonic() + seconds - 0.5
-    while time.monotonic() < end:
-        victim = choose.randrange(4)
+    job.await_work()
+    stops, left = 0, seconds - 0.5
+    while left > 0:
+        victim, away = choose.randrange(4), choose.choice([0, 0.001, 0.001, 0.05])
         job.strike("pause", victim)
-        time.sleep(choose.choice([0, 0.001, 0.001, 0.05]))
+        time.sleep(away)
         job.wake("pause", victim)
         time.sleep(0.002)
-        stops += 1
-    return {"stops": stops, **figures_of(job.wait(timeout=60), "jostle")}
+        stops, left = stops + 1, left - away - 0.002
+    return {"stops": stops, **figures_of(job.finish(rest=0.5, timeout=60), "jostle")}
 
 
-def sleeper(launcher, kind, machines=3, seconds=10):
-    job = start(launcher, "sleeper", ranks=3, machines=machines)
-    time.sleep(random.uniform(0.2, 0.4))
-    job.strike(kind, 2)
+def put_the_holder_to_sleep(job, kind, lead, seconds):
+    """Strikes a `sleeper` job `lead` seconds after its three parts have begun."""
+    holder = job.ranks[-1]
+    job.await_work([0, holder])
+    job.await_waiters(0, [1])
+    time.sleep(lead)
+    job.strike(kind, holder)
     time.sleep(seconds)
-    job.wake(kind, 2)
+    job.wake(kind, holder)
+
+
+def sleeper(launcher, kind, machines=3, seconds=10, seed=1):
+    job = start(launcher, "sleeper", ranks=3, machines=machines)
+    put_the_holder_to_sleep(job, kind, random.Random(seed).uniform(0.2, 0.4), seconds)
     return figures_of(job.wait(timeout=60), "sleeper")
 
 
 def suspension(launcher, seconds=60):
     job = start(launcher, "load", ranks=8, machines=4, options=QUICK_EXPULSION, seconds=seconds + 5)
+    job.await_work()
     time.sleep(0.5)
-    job.processes[0].signal_all(signal.SIGSTOP)
+    everything = job.processes[0].pids()
+    job.signal(signal.SIGSTOP, everything)
     time.sleep(seconds)
-    job.processes[0].signal_all(signal.SIGCONT)
-    return figures_of(job.wait(timeout=60), "load")
+    job.signal(signal.SIGCONT, everything)
+    return figures_of(job.finish(rest=4.5, timeout=60), "load")
 
 
 def _listed_as_failed(output):
@@ -101,13 +139,13 @@ def partition(launcher, direction, heal, expel_after=10):
             options=options,
             seconds=length + 4,
         )
+        job.await_work()
         time.sleep(0.5)
         sides = (many, few) if direction == "inward" else (few, many)
-        net.cut(*sides, one_way=direction != "both")
-        time.sleep(length)
+        sleep_until(job.cut(*sides, one_way=direction != "both") + length)
         if heal != "never":
             net.heal()
-        job.wait(timeout=90, lost=[] if heal == "before" else few)
+        job.finish(rest=3.5, timeout=90, lost=[] if heal == "before" else few)
         for host in few if heal != "before" else []:
             assert job.processes[host].wait(timeout=90, check=False).returncode != 0, job.output
     figures = figures_of(job.output, "majority")
@@ -125,16 +163,17 @@ def restart(launcher, cut_another):
     with Network(3) as net:
         shape = {"ranks": 3, "options": QUICK_EXPULSION}
         job = start(launcher, "partition", **shape, machines=3, net=net, seconds=16)
-        net.isolate(2)
+        job.await_work()
+        job.isolate([2])
         job.processes[2].kill()
-        again = net.start_host(launcher, 2, PROGRAM, "partition", **shape)
+        again = net.start_host(launcher, 2, *job.words, **shape)
         net.heal()
         if cut_another:
-            net.cut([1], [0, 2])
+            job.isolate([1])
         time.sleep(9)
         net.heal()
-        output = job.wait(timeout=90, lost=[2])
         refusal = again.wait(timeout=90, check=False)
+        output = job.finish(rest=7, timeout=90, lost=[2])
     assert refusal.returncode != 0 and "is process" not in refusal.stdout, refusal
     assert _listed_as_failed(output) <= {2}, output
     figures = figures_of(output, "majority")

@@ -3,7 +3,6 @@
 import random
 import re
 import tempfile
-import time
 
 from scenarios.common import PROGRAM, QUICK_EXPULSION, figures_of, start
 
@@ -23,16 +22,28 @@ def _victim_machines(launcher, machines, count, choice, seed):
     return chosen[:count]
 
 
+def await_queue(job):
+    """In a `queue` job: rank 0 has seen the holder beat, and all others wait for its lock."""
+    job.await_work([0])
+    job.await_waiters(0, job.ranks[1:-1])
+
+
+def await_flushes(job):
+    """In a `flush` job: rank 0 has heard the target beat, and all others wait for its lock."""
+    job.await_work([0])
+    job.await_waiters(job.ranks[-1], job.ranks[1:-1])
+
+
 def queue(launcher, kind, choice="random", origins=500, machines=167, dead=30, limit=5, seed=1):
     shape = {"ranks": origins + 1, "machines": machines, "options": QUICK_EXPULSION}
     job = start(launcher, "queue", **shape, limit=limit)
     chosen = _victim_machines(launcher, machines, dead, choice, seed)
-    time.sleep(1)  # for every origin to join the queue
+    await_queue(job)
     # The holder goes last, or a waiter could be served before it is struck.
-    for machine in reversed(chosen):
-        job.strike(kind, job.ranks_on(machine)[-1])
+    victims = [job.ranks_on(machine)[-1] for machine in reversed(chosen)]
+    job.strike(kind, *victims)
     figures = figures_of(job.wait(timeout=120), "queue")
-    struck = [job.ranks_struck(kind, job.ranks_on(machine)[-1]) for machine in chosen]
+    struck = [job.ranks_struck(kind, victim) for victim in victims]
     assert figures["lost"] == sum(map(len, struck)), figures
     return figures
 
@@ -40,7 +51,7 @@ def queue(launcher, kind, choice="random", origins=500, machines=167, dead=30, l
 def flush(launcher, kind, origins=200, machines=101):
     ranks = origins + 2 + (kind != "kill")  # one more origin dies with the target's machine
     job = start(launcher, "flush", ranks=ranks, machines=machines, options=QUICK_EXPULSION)
-    time.sleep(1)
+    await_flushes(job)
     job.strike(kind, ranks - 1)
     figures = figures_of(job.wait(timeout=120), "flush")
     assert figures["origins"] == ranks - 1 - len(job.ranks_struck(kind, ranks - 1)), figures
@@ -74,6 +85,7 @@ def lifecycle(launcher, phase, seed):
     result = launcher.run("scenarios/lifecycle", *words, **shape, check=False, timeout=25)
     answers = dict(re.findall(r"^rank (\d+) answered, with (\d+) left$", result.stdout, re.M))
     struck = {victim, victim ^ whole_machine}
+    assert str(victim) not in answers, result
     if result.returncode == 0:
         assert {int(rank) for rank in answers} >= set(range(8)) - struck, result
         assert len(set(answers.values())) == 1, result

@@ -24,6 +24,7 @@ double last_beat(int target) {
   double last = 0;
   for (double time = 0;; last = time) {
     if (MPI_Recv(&time, 1, MPI_DOUBLE, target, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)) return last;
+    announce_work();
   }
 }
 

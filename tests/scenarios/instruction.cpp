@@ -7,6 +7,7 @@
 #include <atomic>
 #include <complex>
 #include <random>
+#include <span>
 
 #include "scenario.hpp"
 #include "timer.hpp"
@@ -19,7 +20,8 @@ using Element = std::complex<double>;  // 16 bytes, so that no single store writ
 
 struct Progress {
   std::atomic<int> pid;
-  std::atomic<int> saved;  // the last round that a flush or unlock returned success for
+  std::atomic<int> started;  // those of the pair that have left the window's barrier
+  std::atomic<int> saved;    // the last round that a flush or unlock returned success for
   std::atomic<bool> checked;
   std::atomic<int> last_error;
   std::atomic<bool> finished;
@@ -168,7 +170,11 @@ CASE(instruction) {
   const Style style(random);
   if (me >= pairs) progress.pid = getpid();
   Window window((style.calls * style.count * style.stride + 8) * MPI_Aint{sizeof(Element)});
-  sleep_for(0.1 + 0.004 * pair);  // out of the barrier, and few at a time so that they really run
+  ++progress.started;
+  for (const Progress& other : std::span(static_cast<Progress*>(board), pairs)) {
+    while (other.started < 2) sleep_for(0.005);
+  }
+  sleep_for(0.004 * pair);  // few at a time, so that they really run
   std::vector<Report> reports;
   if (me < pairs) {
     reports = examine(window, me + pairs, style, progress);

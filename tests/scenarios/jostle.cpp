@@ -1,6 +1,7 @@
-// For `seconds=`, ranks race to run short whole epochs on two targets, while signal handlers and
-// brief stops from outside interrupt them. Each writer adds one to all of a target's cells, so any
-// epoch must find them equal, and no two writers may find the same value.
+// For `seconds=`, and on while the file `while=` exists, ranks race to run short whole epochs on
+// two targets. Signal handlers and brief stops from outside interrupt them. Each writer adds one to
+// all of a target's cells, so any epoch must find them equal, and no two writers may find the same
+// value.
 #include <signal.h>
 #include <sys/time.h>
 
@@ -69,11 +70,12 @@ CASE(jostle) {
   start_dawdling();
   Cell totals[2][2] = {};  // for each target: epochs that wrote, and the sum of what they found
   Cell least[2] = {};
-  for (const double end = now() + number("seconds", 10); now() < end;) {
+  for (const Stint stint = stint_of(number("seconds", 10)); stint.lasts();) {
     // Ranks of other machines come seldom, or the targets' engine would never stand aside.
     if (me >= number("near", ranks)) sleep_for(0.002);
     const int target = static_cast<int>(jostler.random() % 2);
     const auto [value, wrote] = jostler.run_epoch(target);
+    announce_work();
     CHECK(value >= least[target]);
     least[target] = value + (wrote ? 1 : 0);
     totals[target][0] += wrote ? 1 : 0;
@@ -94,7 +96,7 @@ static void put_between_fences(const Window& window, int cells, double seconds) 
   std::vector<Cell> values(cells);
   std::vector<Cell> found(cells);
   int more = 1;
-  for (const double end = now() + seconds; more != 0;) {
+  for (const Stint stint = stint_of(seconds); more != 0;) {
     std::iota(values.begin(), values.end(), values.back() + 1);
     CHECK_MPI(
         MPI_Put(values.data(), cells, MPI_INT64_T, target, 0, cells, MPI_INT64_T, window.win));
@@ -102,7 +104,7 @@ static void put_between_fences(const Window& window, int cells, double seconds) 
     CHECK_MPI(MPI_Get(found.data(), cells, MPI_INT64_T, target, 0, cells, MPI_INT64_T, window.win));
     CHECK_MPI(MPI_Win_fence(0, window.win));
     CHECK(me == 0 || found == values);
-    more = now() < end ? 1 : 0;
+    more = stint.lasts() ? 1 : 0;
     CHECK_MPI(MPI_Bcast(&more, 1, MPI_INT, 0, MPI_COMM_WORLD));
   }
 }
@@ -120,6 +122,7 @@ CASE(jostle_sums) {
     CHECK_MPI(MPI_Accumulate(ones.data(), cells, MPI_INT64_T, 0, 0, cells, MPI_INT64_T, MPI_SUM,
                              window.win));
     ++added;
+    announce_work();
   };
   announce_ready();
   start_dawdling();

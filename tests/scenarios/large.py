@@ -11,7 +11,6 @@ from audit import record
 from audit.job import Job
 from audit.judge import judge
 from audit.trials import Trial
-from harness.process import send_signal
 from scenarios import deaths
 from scenarios.common import figures_of, start
 from scenarios.strain import Strain
@@ -30,10 +29,10 @@ class RestingJob(Job):
         far = ranks // 2 + 1
         victims = {r for r in self.living if self.machine_of[(r + far) % ranks] in machines}
         groups = [-self.groups[machine] for machine in machines]
-        send_signal(groups, signal.SIGSTOP)
+        self.signal(signal.SIGSTOP, groups)
         time.sleep(1)
-        send_signal([self.pids[rank] for rank in victims], number)
-        send_signal(groups, signal.SIGCONT)
+        self.signal(number, [self.pids[rank] for rank in victims])
+        self.signal(signal.SIGCONT, groups)
         return victims
 
     def kill_holders(self):
@@ -42,7 +41,7 @@ class RestingJob(Job):
     def pause_holders(self):
         victims = self._strike_holders(signal.SIGSTOP)
         time.sleep(5)
-        send_signal([self.pids[rank] for rank in victims], signal.SIGCONT)
+        self.signal(signal.SIGCONT, [self.pids[rank] for rank in victims])
 
 
 def cargo(launcher, ranks, seed=1):
@@ -87,8 +86,7 @@ def windows(launcher, ranks, every=64):
         machines = ranks // RANKS_EACH
         job = start(launcher, "wide_windows", ranks=ranks, machines=machines, every=every)
         victims = job.ranks[every - 1 :: every]
-        for victim in victims:
-            job.strike("kill", victim)
+        job.strike("kill", *victims)
         figures = figures_of(job.wait(timeout=120), "wide_windows")
     assert figures["lost"] == figures["reports"] == len(victims), figures
     return {**figures, **strain.figures}

@@ -12,11 +12,14 @@ using namespace test;
 
 namespace {
 
+bool doomed = false;
+
 void crash_machine(int /*signal*/) { kill(0, SIGKILL); }
 
 void enter(const std::string& phase) {
   if (me != number("victim", 0) || phase != option("phase", "")) return;
   std::mt19937 random(static_cast<unsigned>(number("seed", 1)));
+  doomed = true;
   signal(SIGALRM, crash_machine);
   // From 1 microsecond to 4 ms, since phases differ that much in length.
   const long delay = static_cast<long>(random() % (1000UL << random() % 13));
@@ -67,5 +70,6 @@ int main(int argc, char** argv) {
   MPI_Comm_free(&rest);
   enter("finalize");
   CHECK_MPI(MPI_Finalize());
+  while (doomed) pause();  // its signal may be due only now
   printf("rank %d answered, with %d left\n", me, size);
 }

@@ -65,10 +65,10 @@ CASE(load) {
   const double rest = number("rest", 0);
   const double tally = number("tally", 1e9);
   announce_ready();
-  const double end = now() + number("seconds", 60);
-  const std::string reason = option("while", "");
-  for (double tally_due = now() + tally; now() < end || access(reason.c_str(), F_OK) == 0;) {
+  const Stint stint = stint_of(number("seconds", 60));
+  for (double tally_due = now() + tally; stint.lasts();) {
     load.step();
+    announce_work();
     if (rest > 0) sleep_for(rest);
     if (now() < tally_due) continue;
     printf("tally %d %.0f %.0f\n", me, 2 * load.epochs, load.reports);

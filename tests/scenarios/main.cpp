@@ -18,10 +18,12 @@ void verdict(const std::string& name, bool passed, const std::map<std::string, d
 
 }  // namespace test
 
-// Nothing but heartbeats for `seconds=`.
+// Nothing but heartbeats for `seconds=`, and while the file `while=` exists.
 CASE(idle) {
   test::announce_ready();
-  test::sleep_for(test::number("seconds", 10));
+  for (const test::Stint stint = test::stint_of(test::number("seconds", 10)); stint.lasts();) {
+    test::sleep_for(stint.seconds_left());
+  }
 }
 
 int main(int argc, char** argv) {

@@ -1,5 +1,6 @@
-// All ranks read and write each other's windows for `seconds=`, while the network is cut or a
-// machine is restarted. Each side prints a verdict; with no majority, one for each of its machines.
+// All ranks read and write each other's windows for `seconds=`, and on while the file `while=`
+// exists. Meanwhile the network is cut or a machine is restarted. Each side prints a verdict; with
+// no majority, one for each of its machines.
 #include <random>
 
 #include "scenario.hpp"
@@ -15,7 +16,7 @@ double visit_everyone(Window& window) {
   std::mt19937 random(me);
   double longest = 0;
   std::size_t listed = 0;
-  for (const double end = now() + number("seconds", 30); now() < end; sleep_for(0.002)) {
+  for (const Stint stint = stint_of(number("seconds", 30)); stint.lasts(); sleep_for(0.002)) {
     const int target = static_cast<int>(random() % ranks);
     const double began = now();
     Cell mark = kMark;
@@ -25,6 +26,7 @@ double visit_everyone(Window& window) {
       window.add(target, 1, 1);
     });
     longest = std::max(longest, now() - began);
+    announce_work();
     CHECK_MSG(mark == kMark, "rank %d served an empty window (error %d)", target, error);
     if (const std::vector<int> failed = window.failed(); failed.size() != listed) {
       std::string line;

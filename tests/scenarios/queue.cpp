@@ -21,6 +21,7 @@ struct Watch {
       if (window.peek(kBeat) != beat) {
         beat = window.peek(kBeat);
         last_beat = last_change = time;
+        announce_work();
       }
       if (window.peek(kServed) == served) continue;
       if (served == 0) first_grant = time - last_beat;

@@ -45,6 +45,7 @@ def stuck_link(launcher, fault):
     """Returns what host 0 says of its link to host 1, once `fault` has struck the network."""
     with Network(3) as net:
         job = start(launcher, "load", ranks=3, machines=3, net=net, seconds=600, tolerant=1)
+        job.await_work()
         fault(net)
         line = f"the link from {net.addresses[0]} to {net.addresses[1]} is stuck: (.*)\n"
         return eventually(lambda: re.search(line, job.processes[0].output))[1]

@@ -33,7 +33,7 @@ def scenarios(repeats):
     yield "flapping", [partial(absences.flapping, away=a, back=b) for a, b in RHYTHMS]
     for kind, machines in (("pause", 1), ("pause", 3), ("freeze", 3)):
         sleeper = partial(absences.sleeper, kind=kind, machines=machines)
-        yield f"sleeper-{kind}-{machines}", [sleeper] * repeats
+        yield f"sleeper-{kind}-{machines}", [partial(sleeper, seed=seed) for seed in range(repeats)]
     yield "heartbeats-1000", [traffic.heartbeats]
     yield "heartbeats-64x16", [partial(traffic.heartbeats, machines=64, ranks_each=16)]
     for direction in ("both", "inward", "outward"):

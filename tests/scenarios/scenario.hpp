@@ -3,7 +3,9 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
+#include "harness/stint.hpp"
 #include "harness/window.hpp"
 
 namespace test {
@@ -11,6 +13,15 @@ namespace test {
 inline constexpr double kBound = 5;
 
 void verdict(const std::string& name, bool passed, const std::map<std::string, double>& figures);
+
+// For `seconds`, and then on while the file `while=` exists.
+inline Stint stint_of(double seconds) { return Stint(seconds, option("while", "")); }
+
+// Says once that this rank's work has had a first result, which the faults wait for.
+inline void announce_work() {
+  static bool said = false;
+  if (!std::exchange(said, true)) printf("rank %d is at work\n", me);
+}
 
 // The ranks that are left, once every silent machine has returned or been expelled.
 class Survivors {

@@ -22,7 +22,9 @@ void write_until_told(Window& window) {
   for (int round = 1; error == MPI_SUCCESS && now() < end; ++round) {
     window.put(0, kBeat, static_cast<Cell>(wall_clock() * 1e6));
     error = error_class_of(put_all(window, stale));
-    if (round % 4 == 0) error = window.flush(0);
+    if (round % 4 != 0) continue;
+    error = window.flush(0);
+    announce_work();
   }
   CHECK_CLASS(error, MPIX_ERR_LOCK_LOST);
   CHECK_CLASS(put_all(window, stale), MPIX_ERR_LOCK_LOST);
@@ -54,6 +56,7 @@ std::pair<double, double> add_to_the_holder(Window& window, int holder) {
   double doubtful = 0;
   for (int woke = 0; woke == 0; sleep_for(0.005)) {
     ++(window.epoch(holder, [&] { window.add(holder, 0, 1); }) == MPI_SUCCESS ? saved : doubtful);
+    announce_work();
     CHECK_MPI(MPI_Iprobe(holder, 0, MPI_COMM_WORLD, &woke, MPI_STATUS_IGNORE));
   }
   CHECK_MPI(MPI_Recv(nullptr, 0, MPI_BYTE, holder, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE));

@@ -15,7 +15,7 @@ from audit.trials import Trial
 from scenarios.common import figures_of, footprint, start
 
 RANKS, MACHINES, KILLS = 24, 4, 6
-ROUND = 5  # seconds
+ROUND, AWAY = 5, 3.7  # seconds
 
 
 def _totals(job):
@@ -62,21 +62,19 @@ def soak(launcher, seconds=1800, seed=1):
     living = [rank for rank in job.ranks if rank not in doomed]
     rounds = seconds // ROUND
     kills = {(index + 1) * rounds // (KILLS + 1): rank for index, rank in enumerate(doomed)}
-    began = time.monotonic()
+    job.await_work()
     samples = []
     for index in range(rounds):
         if index in kills:
             job.strike("kill", kills[index])
-        faults = [("pause", rank) for rank in choose.sample(living, 4)]
-        faults = [("freeze", choose.choice(living))] if index % 3 == 2 else faults
-        for fault in faults:
-            job.strike(*fault)
-        time.sleep(3.7)
-        for fault in faults:
-            job.wake(*fault)
-        time.sleep(max(0, began + ROUND * (index + 1) - time.monotonic()))
+        fault = ("pause", *choose.sample(living, 4))
+        fault = ("freeze", choose.choice(living)) if index % 3 == 2 else fault
+        job.strike(*fault)
+        time.sleep(AWAY)
+        job.wake(*fault)
+        time.sleep(ROUND - AWAY)
         samples.append(_sample(job, living))
-    assert figures_of(job.wait(timeout=60), "load")["lost"] == len(kills)
+    assert figures_of(job.finish(rest=8, timeout=60), "load")["lost"] == len(kills)
     figures = _growth(samples[rounds // 3], samples[-1], ROUND * (rounds - 1 - rounds // 3))
     for who in ("engines", "ranks"):
         assert figures[f"{who}_more_descriptors"] <= 2, figures

@@ -15,15 +15,14 @@ RELAYS = [7, 14]  # the first machine of each group of seven serves machine 0
 def test_no_draw_is_lost_or_repeated_when_relays_fail(mpi, kind):
     shape = {"ranks": 2 * MACHINES, "machines": MACHINES}
     job = start(mpi, "load", **shape, hot=1, seconds=4, tolerant=1)
+    job.await_work()
     time.sleep(1.5)
     victims = [job.ranks_on(machine)[0] for machine in RELAYS]
-    for victim in victims:
-        job.strike(kind, victim)
+    job.strike(kind, *victims)
     if kind == "freeze":
         time.sleep(1.5)
-        for victim in victims:
-            job.wake(kind, victim)
-    figures = figures_of(job.wait(timeout=60), "load")
+        job.wake(kind, *victims)
+    figures = figures_of(job.finish(rest=1 if kind == "freeze" else 2.5, timeout=60), "load")
     assert figures["longest_s"] < 5
     if kind == "freeze":
         assert figures["errors"] == 0 and figures["counted"] == figures["epochs"]

@@ -37,7 +37,7 @@ def heartbeats(launcher, machines=1000, ranks_each=1, seconds=10):
         net.nft(0, "flush chain ip tally count")
         elapsed = time.monotonic() - began
         listing = subprocess.check_output([*net.prefix(0), "nft", "-j", "list table ip tally"])
-        job.wait(timeout=120)
+        job.finish(rest=0, timeout=120)
     items = [next(iter(item.values())) for item in json.loads(listing)["nftables"]]
     named = {item.get("name"): item for item in items}
     figures = {"stream_packets_per_s": named["stream"]["packets"] / elapsed / machines}
@@ -62,6 +62,7 @@ def strangers(launcher, seconds=8):
         recorder = _stranger(launcher, net, 1, "replay", target, seconds)
         recorder.wait_for("recording")
         job = start(launcher, "load", ranks=6, machines=3, net=net, seconds=seconds + 5, rest=0.001)
+        job.await_work()
         before = footprint(job.groups[0])
         noise = _stranger(launcher, net, 2, "noise", target, seconds)
         key = net.key_file.read_text()
@@ -72,7 +73,7 @@ def strangers(launcher, seconds=8):
         noise.wait_for("holding")
         during = footprint(job.groups[0])
         sent = noise.wait(timeout=60).stdout + recorder.wait(timeout=60).stdout
-        output = job.wait(timeout=60)
+        output = job.finish(rest=4.5, timeout=60)
         assert "is process" not in rival.output, "a job with another key got to run"
         rival.kill()
     assert key not in output and all(key not in line for line in command_lines)
