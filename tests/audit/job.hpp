@@ -8,6 +8,7 @@
 #include <map>
 
 #include "audit/diary.hpp"
+#include "harness/stint.hpp"
 
 namespace audit {
 
@@ -15,8 +16,8 @@ using Settings = std::map<std::string, std::string>;
 
 // `settings` holds the defaults of those that only one workload has.
 inline Settings read_settings(int argc, char** argv, Settings settings) {
-  settings.insert(
-      {{"folder", "audit"}, {"seconds", "30"}, {"seed", "1"}, {"rest", "0"}, {"bursts", "0"}});
+  settings.insert({{"folder", "audit"}, {"seed", "1"}, {"rest", "0"}});
+  settings.insert({{"seconds", "30"}, {"while", ""}, {"bursts", "0"}});
   for (int i = 1; i < argc; i++) {
     const std::string word = argv[i];
     const size_t equals = word.find('=');
@@ -24,6 +25,11 @@ inline Settings read_settings(int argc, char** argv, Settings settings) {
     settings[word.substr(0, equals)] = word.substr(equals + 1);
   }
   return settings;
+}
+
+// For `seconds`, and then on while the file `while` exists.
+inline test::Stint stint_of(const Settings& settings) {
+  return test::Stint(std::stod(settings.at("seconds")), settings.at("while"));
 }
 
 inline bool is_shared(const void* address) {
@@ -53,6 +59,13 @@ inline Place find_place() {
   MPI_Allgather(&place.rank, 1, MPI_INT, place.mates.data(), 1, MPI_INT, machine);
   MPI_Comm_free(&machine);
   return place;
+}
+
+// A rank may die once it has left the barrier, while others are still in it.
+inline void announce_ready(const Place& place) {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  if (const int error = MPI_Barrier(MPI_COMM_WORLD)) CHECK_CLASS(error, MPIX_ERR_PROC_FAILED);
+  if (place.rank == 0) puts("ready"), fflush(stdout);
 }
 
 inline bool survivors_meet() {

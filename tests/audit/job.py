@@ -5,6 +5,7 @@ import os
 import random
 import re
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,8 +13,10 @@ from audit import faults as fault_list
 from audit import record
 from audit.nemesis import Nemesis
 from audit.weather import SHORTCUTS, Weather
-from harness.process import send_signal
+from harness.faults import deliver
+from harness.process import eventually
 
+LEAST_REST = 1  # seconds of work after the last fault
 # An ordinary user with little of anything.
 HUMBLE = (
     "prlimit --nofile=256 --as=4000000000 --fsize=1000000000 --memlock=0 --stack=1048576 --core=0"
@@ -30,15 +33,20 @@ def stand_ins(trial, chance):
 
 
 class Job:
-    """A running workload, and the faults that can strike it."""
+    """A running workload, and the faults that can strike it. It works until wait() is called.
+
+    `missed` lists the faults that had no effect. Only a trial whose faults overlap unaimed, or
+    whose ranks strike themselves, may have any."""
 
     def __init__(self, launcher, net, trial, seed, folder):
         self.launcher, self.net, self.random = launcher, net, random.Random(seed)
         self.folder, self.expel_after, self.aimed = folder, trial.expel_after, trial.aimed
         self.seconds = trial.seconds
+        self.unfinished = folder / "unfinished"
+        self.unfinished.touch()
         words = [f"folder={folder}", f"seconds={trial.seconds}", f"seed={seed}"]
         program = f"audit/{trial.words.format(folder=folder)}".split()
-        self.words = [*program, *words, f"rest={trial.rest}"]
+        self.words = [*program, *words, f"rest={trial.rest}", f"while={self.unfinished}"]
         options = [
             "--expel-after",
             trial.expel_after,
@@ -71,9 +79,9 @@ class Job:
         self.lost_hosts, self.stopped = set(), set()
         (folder / fault_list.FILE).touch()
         self.outcasts, self.rivals, self.replacements = [], [], []  # whose exit status is checked
-        # Until every rank has left the first barrier, a death would end the job.
-        while not all(record.read_header(path)[1] > 7 for path in folder.glob("*.audit")):
-            time.sleep(0.01)
+        self.missed, self._begun, self._signalling = [], threading.Event(), threading.Lock()
+        # Every record has an entry, by which a fault can be aimed.
+        eventually(lambda: all(record.read_header(path)[1] > 7 for path in folder.glob("*.audit")))
 
     def _some_ranks(self, count, whole_machine=False):
         if not self.aimed:
@@ -134,23 +142,34 @@ class Job:
             victim = ("machine", machines[pid]) if pid < 0 else ("rank", self.pids.index(pid))
             fault_list.append(self.folder, began, seconds, *victim, *cut)
 
+    def signal(self, number, pids):
+        with self._signalling:  # or another fault could undo this one before it is seen
+            self.missed += [(number.name, pid) for pid in deliver(number, pids)]
+        if number != signal.SIGCONT:
+            self._begun.set()
+
     def end(self, pid):
         self._log([pid], time.time(), "killed")
-        send_signal([pid], signal.SIGKILL)
+        self.signal(signal.SIGKILL, [pid])
 
     def stop(self, pids, seconds):
         began = time.time()
         self.stopped.update(pids)
-        send_signal(pids, signal.SIGSTOP)
+        self.signal(signal.SIGSTOP, pids)
         time.sleep(seconds)
-        send_signal(pids, signal.SIGCONT)
+        self.signal(signal.SIGCONT, pids)
         self._log(pids, began, time.time() - began)
         self.stopped.difference_update(pids)
 
     def cut(self, these, those, seconds, one_way=False):
         began = time.time()
         self.net.cut(these, those, one_way)
-        time.sleep(seconds)
+        self._begun.set()
+        end = time.monotonic() + seconds
+        time.sleep(seconds / 2)
+        if not self.net.has_dropped(those):
+            self.missed.append(("cut", these, those))
+        time.sleep(max(0, end - time.monotonic()))
         self.net.heal()
         few, many = sorted([these, those], key=len)
         kind = "cut" if len(many) > 1 else "pair"
@@ -360,12 +379,17 @@ class Job:
         with ThreadPoolExecutor() as pool:
             started = []
             for fault in faults:
+                if started and self.aimed:  # two that aim at once could choose the same rank
+                    eventually(lambda: self._begun.is_set() or started[-1].done())
                 time.sleep(self.random.uniform(0, 2) if started else 0)
+                self._begun.clear()
                 started.append(pool.submit(getattr(self, fault)))
             for future in started:
                 future.result()
 
     def wait(self, timeout):
+        time.sleep(LEAST_REST)
+        self.unfinished.unlink()
         for host, process in enumerate(self.processes):
             if not (self.net and host in self.lost_hosts):
                 process.wait(timeout)

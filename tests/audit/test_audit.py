@@ -21,7 +21,8 @@ def assert_breaks(found, expected):
 
 
 def test_promises_hold_through_deaths_and_pauses(mpi, tmp_path):
-    run(mpi, Trial(8, 2, 10, "kill pause kill", rest=100), seed=1, folder=tmp_path)
+    job = run(mpi, Trial(8, 2, 10, "kill pause kill", rest=100), seed=1, folder=tmp_path)
+    assert not job.missed
     passed, text = judge("workload", tmp_path, Limits(HUNG))
     assert passed and ", 6 survivors" in text, text
 
@@ -51,7 +52,8 @@ def test_the_checker_finds_a_planted_defect(mpi, tmp_path, defect):
 
 
 def test_large_transfers_stay_exact_through_deaths(mpi, tmp_path):
-    run(mpi, Trial(8, 2, 3, "kill kill", rest=200, slot=320), seed=1, folder=tmp_path)
+    job = run(mpi, Trial(8, 2, 3, "kill kill", rest=200, slot=320), seed=1, folder=tmp_path)
+    assert not job.missed
     passed, text = judge("cargo_workload", tmp_path, Limits(HUNG))
     assert passed and ", 6 survivors" in text, text
 

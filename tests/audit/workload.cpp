@@ -1,7 +1,8 @@
 // Uneven recorded load on three windows, for check.py to judge. Faults come from outside.
 // Usage: workload folder=DIR [seconds=30] [seed=1] [kib=900] [rest=0] [bursts=0] [doze=0]
 // `kib` bounds the records of one machine, and `rest` is the least microseconds between epochs.
-// A rank works for `seconds`, and then on until it has made `bursts`.
+// A rank works for `seconds`, and then on while the file `while` exists, or until it has made
+// `bursts`.
 // Now and then it sleeps for `doze` microseconds while it holds a lock.
 #include <random>
 
@@ -47,17 +48,16 @@ class Chooser {
   int rest_us_, doze_us_;
 };
 
-void work(const Place& place, Diary& diary, std::deque<Origin>& origins, Chooser& chooser, Word end,
-          int bursts) {
+void work(const Place& place, Diary& diary, std::deque<Origin>& origins, Chooser& chooser,
+          const test::Stint& stint, int bursts) {
   const size_t reserve = 4000 + 30 * place.ranks;  // for the closing censuses
-  for (Word time = now(); (--bursts >= 0 || time < end) && diary.words_left() > reserve;
-       time = now()) {
+  while ((--bursts >= 0 || stint.lasts()) && diary.words_left() > reserve) {
     Origin& origin = origins[chooser.below(origins.size())];
     const int target = chooser.target(), second = chooser.target();
     // Bursts last as long as it takes for the record to reach the end of the run.
-    const Word slot =
-        std::max<Word>(2000, (std::max(end, time) - time) * 50 / (diary.words_left() - reserve));
-    Plan plan = chooser.plan(target, time + slot);
+    const Word slot = std::max<Word>(
+        2000, Word(stint.seconds_left() * 1e6) * 50 / (diary.words_left() - reserve));
+    Plan plan = chooser.plan(target, now() + slot);
     if (origin.lost(target) && chooser.below(20)) {
       usleep(100);
     } else if (plan.kind == kCensus || origin.needs_census(target)) {
@@ -70,7 +70,7 @@ void work(const Place& place, Diary& diary, std::deque<Origin>& origins, Chooser
       origin.burst(plan);
     }
   }
-  while (now() < end) usleep(10'000);
+  while (stint.lasts()) usleep(10'000);
 }
 
 void run(Settings settings) {
@@ -98,14 +98,11 @@ void run(Settings settings) {
     MPI_Win_set_errhandler(windows[index], MPI_ERRORS_RETURN);
     origins.emplace_back(diary, index, windows[index], memory[index], place.rank, place.ranks);
   }
-  MPI_Barrier(MPI_COMM_WORLD);
-  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-  if (place.rank == 0) puts("ready"), fflush(stdout);
+  announce_ready(place);
 
   Chooser chooser(place, std::stoi(settings["seed"]), std::stoi(settings["rest"]),
                   std::stoi(settings["doze"]));
-  work(place, diary, origins, chooser, now() + Word(std::stod(settings["seconds"]) * 1e6),
-       std::stoi(settings["bursts"]));
+  work(place, diary, origins, chooser, stint_of(settings), std::stoi(settings["bursts"]));
 
   const bool met = survivors_meet();
   std::set<int> everyone;

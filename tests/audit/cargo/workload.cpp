@@ -39,10 +39,10 @@ void work(Carrier& carrier, std::deque<Hold>& holds, Settings& settings) {
   for (int route = 0; route < kRoutes; route++) {
     for (Kind kind : {kSend, kReceive}) series.emplace_back(carrier, kind, route);
   }
-  Word end = now() + Word(std::stod(settings["seconds"]) * 1e6);
+  test::Stint stint = stint_of(settings);
   const Word rest = std::stoul(settings["rest"]);
   bool told = false;
-  for (int epochs = std::stoi(settings["bursts"]); --epochs >= 0 || now() < end;) {
+  for (int epochs = std::stoi(settings["bursts"]); --epochs >= 0 || stint.lasts();) {
     holds[carrier.below(kWindows)].epoch(static_cast<int>(carrier.below(kRoutes)));
     if (carrier.below(4) == 0) advance_all(series, false);
     if (carrier.below(500) == 0) fork_a_vandal(carrier, holds);
@@ -53,7 +53,7 @@ void work(Carrier& carrier, std::deque<Hold>& holds, Settings& settings) {
     carrier.diary.add(Trip{kTold}).end(answer);
     for (Hold& hold : holds) hold.dump(false);
     told = true;
-    end = now() + 1'000'000;
+    stint = test::Stint(1);
   }
   while (advance_all(series, true)) usleep(200);
 }
@@ -65,9 +65,7 @@ void run(Settings settings) {
                   std::mt19937_64(std::stoi(settings["seed"]) * 100'003 + place.rank)};
   std::deque<Hold> holds;
   for (int index = 0; index < kWindows; index++) holds.emplace_back(carrier, index);
-  MPI_Barrier(MPI_COMM_WORLD);
-  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-  if (place.rank == 0) puts("ready"), fflush(stdout);
+  announce_ready(place);
 
   work(carrier, holds, settings);
   const bool met = survivors_meet();

@@ -91,6 +91,7 @@ inline Settings start(int argc, char** argv, Settings defaults) {
   int provided = 0;
   MPI_Init_thread(&argc, &argv, level, &provided);
   CHECK(provided >= level);
+  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
   return settings;
 }
 
@@ -98,13 +99,6 @@ inline Settings start(int argc, char** argv, Settings defaults) {
 inline void list_fault(const std::string& folder, const std::string& what, int number) {
   std::ofstream(folder + "/faults.txt", std::ios::app)
       << std::to_string(double(now()) / 1e6) + " " + what + " " + std::to_string(number) + "\n";
-}
-
-inline void announce_ready(const Place& place) {
-  MPI_Barrier(MPI_COMM_WORLD);
-  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
-  if (place.rank == 0) puts("ready"), fflush(stdout);
 }
 
 // A word that shows who wrote it, where and in which round. Round 0 is the untouched word.

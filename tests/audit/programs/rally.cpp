@@ -37,11 +37,11 @@ class Player {
   }
 
   // False if this rank is cut off.
-  bool play_until(Word end, int games) {
+  bool play_for(const test::Stint& stint, int games) {
     constexpr int kSound = 1, kDone = 2;
     for (int game = 1;; game++) {
       if (const int error = play(); error && error != MPIX_ERR_PROC_FAILED) return false;
-      int flags = (collectives() ? 0 : kSound) | (game >= games && now() >= end ? kDone : 0);
+      int flags = (collectives() ? 0 : kSound) | (game >= games && !stint.lasts() ? kDone : 0);
       int error = noted(kAgree, [&] { return MPIX_Comm_agree(team_, &flags); });
       if (error == MPIX_ERR_UNREACHABLE) return false;
       if (flags & kDone) return true;
@@ -228,8 +228,8 @@ void run(Settings settings) {
   announce_ready(place);
   const std::jthread watcher =
       settings["threads"] != "1" ? watch_states(notes, place) : std::jthread();
-  const Word end = now() + Word(std::stod(settings["seconds"]) * 1e6);
-  const bool met = player.play_until(end, std::stoi(settings["bursts"])) && survivors_meet();
+  const bool met =
+      player.play_for(stint_of(settings), std::stoi(settings["bursts"])) && survivors_meet();
   diary.finish(met ? Diary::kAgreed : Diary::kOutcast);
 }
 

@@ -83,10 +83,7 @@ class Keeper {
 class Runner {
  public:
   Runner(Notes& notes, Settings& settings, const Place& place)
-      : notes_(notes),
-        settings_(settings),
-        jinx_(settings, place),
-        end_(now() + Word(std::stod(settings["seconds"]) * 1e6)) {}
+      : notes_(notes), settings_(settings), jinx_(settings, place), stint_(stint_of(settings)) {}
 
   // Stays with a group until it has finished, or has given up. False if this rank is cut off.
   bool serve(MPI_Comm comm) {
@@ -180,7 +177,7 @@ class Runner {
       const bool rare = std::has_single_bit(unsigned(burst / 4)) && burst % 4 == 0;
       if (!error && rare) error = burst % 3 == 1 ? keeper.restore(kLatest) : keeper.save_and_drop();
       if (rest) usleep(rest);
-      going = burst < bursts || now() < end_;
+      going = burst < bursts || stint_.lasts();
       if (!error) error = crew.vote(going);
     }
     return error ? error : keeper.restore(kKeepsake);
@@ -207,7 +204,8 @@ class Runner {
   Notes& notes_;
   Settings& settings_;
   Jinx jinx_;
-  Word began_ = now(), end_;
+  Word began_ = now();
+  test::Stint stint_;
   bool failed_in_common_ = false;
 };
 

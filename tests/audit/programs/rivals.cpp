@@ -36,11 +36,11 @@ class Rival {
   }
 
   // Returns the error that stopped it.
-  int work_until(Word end, Word turns, int rest) {
+  int work_for(const test::Stint& stint, Word turns, int rest) {
     int error = 0, going = 1;
     for (Word turn = 1; !error && going; turn++) {
       fight();
-      going = turn < turns || now() < end;
+      going = turn < turns || stint.lasts();
       error = MPI_Allreduce(MPI_IN_PLACE, &going, 1, MPI_INT, MPI_MAX, comm_);
       if (!error) error = take_turn(turn);
       if (rest) usleep(rest);
@@ -108,8 +108,8 @@ void run(Settings settings) {
   diary.start_pulse();
   Rival rival(notes, settings, place);
   announce_ready(place);
-  const int error = rival.work_until(now() + Word(std::stod(settings["seconds"]) * 1e6),
-                                     std::stoul(settings["bursts"]), std::stoi(settings["rest"]));
+  const int error = rival.work_for(stint_of(settings), std::stoul(settings["bursts"]),
+                                   std::stoi(settings["rest"]));
   const bool met = error != MPIX_ERR_UNREACHABLE && survivors_meet();
   diary.finish(met ? Diary::kAgreed : Diary::kOutcast);
 }

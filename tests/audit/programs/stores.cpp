@@ -140,9 +140,9 @@ void run(Settings settings) {
 
   std::deque<Worker> workers;
   const int rest = std::stoi(settings["rest"]), bursts = std::stoi(settings["bursts"]);
-  const Word end = now() + Word(std::stod(settings["seconds"]) * 1e6);
+  const test::Stint stint = stint_of(settings);
   const auto work = [&](int thread) {
-    for (int left = bursts; left > 0 || now() < end; left -= left > 0) {
+    for (int left = bursts; left > 0 || stint.lasts(); left -= left > 0) {
       workers[thread].visit();
       if (rest) usleep(rest);
     }

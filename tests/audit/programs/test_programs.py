@@ -22,7 +22,7 @@ def broken(book, struck=(), limits=PATIENT):
 
 
 def passing_run(mpi, folder, trial):
-    run(mpi, trial, seed=1, folder=folder)
+    assert not run(mpi, trial, seed=1, folder=folder).missed
     passed, text = judge(trial.words.split()[0], folder, PATIENT)
     assert passed, text
     book = Book(folder)

@@ -24,7 +24,7 @@ def test_tickets_keep_the_promises(mpi, tmp_path, request, machines, window, str
     if hosts:
         request.getfixturevalue("network")  # skips where namespaces cannot be made
     trial = tickets(window, 10, machines, 20, struck, hosts=hosts)
-    run(mpi, trial, seed=1, folder=tmp_path)
+    assert not run(mpi, trial, seed=1, folder=tmp_path).missed
     _, _, broken, tally = examine(tmp_path, trial.limits)
     assert not broken, broken[:3]
     assert tally["cells compared"] > 1000, tally

@@ -67,11 +67,11 @@ class Workload {
 
   void run() {
     start_ = &diary_.add(Start{kOther, bulk_.size()});
-    const double end = now() + number("seconds", 10);
+    const Stint stint(number("seconds", 10), option("while", ""));
     const double rate = number("rate", 200) * (me % 3 == 0 ? 2 : 0.5);
-    while (now() < end) {
+    while (stint.lasts()) {
       const int burst = 1 + below(20);
-      for (int i = 0; i < burst && now() < end; ++i) {
+      for (int i = 0; i < burst && stint.lasts(); ++i) {
         // Half of all epochs go to two hot ranks, and a quarter to a neighbour.
         const int hot = below(2) * (ranks / 2);
         const int target = chance(50) ? hot : chance(50) ? (me ^ 1) % ranks : below(ranks);
