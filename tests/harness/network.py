@@ -12,6 +12,12 @@ def _run(*command, script=""):
     return done.stdout
 
 
+def snmp_counter(table, protocol, name):
+    """`table` is the text of /proc/net/snmp."""
+    names, values = (line.split() for line in table.splitlines() if line.startswith(f"{protocol}:"))
+    return int(values[names.index(name)])
+
+
 # Packets are dropped where they arrive, so that a sender sees only silence.
 _FILTER = """
 table ip faults {
@@ -113,11 +119,12 @@ class Network:
         some = f"meta l4proto tcp meta length > 1000 numgen random mod {one_in} == 0"
         self.nft(host, f"add rule ip faults loss {some} counter reject with tcp reset")
 
+    def kernel_counter(self, host, protocol, name):
+        """One of the counters that the host's kernel keeps, such as Udp's InDatagrams."""
+        return snmp_counter(_run(*self.prefix(host), "cat", "/proc/net/snmp"), protocol, name)
+
     def tcp_counter(self, host, name):
-        """One of the counters that the host's kernel keeps, such as ActiveOpens."""
-        table = _run(*self.prefix(host), "cat", "/proc/net/snmp")
-        names, values = (line.split() for line in table.splitlines() if line.startswith("Tcp:"))
-        return int(values[names.index(name)])
+        return self.kernel_counter(host, "Tcp", name)
 
     def muffle(self, host):
         """Lets only TCP's bare acknowledgments reach the host, until heal(). Unlike a one-way cut,

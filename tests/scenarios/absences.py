@@ -7,7 +7,7 @@ import signal
 import time
 from pathlib import Path
 
-from harness.network import Network
+from harness.network import Network, snmp_counter
 from harness.process import eventually
 from harness.switch import SwitchedNetwork
 from scenarios.common import QUICK_EXPULSION, figures_of, sleep_until, start
@@ -37,7 +37,7 @@ def short_pauses(launcher, rounds=34, network=False, seed=1):
 
 def _datagrams_read(pid):
     """By the programs of the process's host. It starts no command, which would lengthen a gap."""
-    return re.search(r"^Udp: (\d+)", Path(f"/proc/{pid}/net/snmp").read_text(), re.MULTILINE)[1]
+    return snmp_counter(Path(f"/proc/{pid}/net/snmp").read_text(), "Udp", "InDatagrams")
 
 
 def _flap(job, away, back):

@@ -3,12 +3,14 @@
 import time
 
 from harness.network import Network
+from harness.process import eventually
 from launch.support import only_message, times_of_ending
 from scenarios.common import PROGRAM
 
 HOSTS = 20  # hosts 1 to 16 answer to host 0, and the rest to host 1
 PLACES = {"root": 0, "branch": 1, "leaf": 17}
 LIMIT = 10
+CALLS = 10  # once every leaf has read so many, all relatives have long answered each other
 
 
 def death(launcher, victim):
@@ -17,7 +19,8 @@ def death(launcher, victim):
         shares = [
             net.start_host(launcher, host, PROGRAM, "idle", ranks=HOSTS) for host in net.hosts[:-1]
         ]
-        time.sleep(2)  # for all of them to answer
+        for host in net.hosts[:-1]:
+            eventually(lambda: net.kernel_counter(host, "Udp", "InDatagrams") >= CALLS)
         struck = time.monotonic()
         shares.pop(victim).kill()
         waits = [end - struck for end in times_of_ending(shares, timeout=3 * LIMIT)]
