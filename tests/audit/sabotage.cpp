@@ -14,25 +14,43 @@ using audit::wanted;
 
 namespace {
 
-bool exclusive = false, wrote = false;
+bool exclusive = false, wrote = false, fetched = false;
 int rounds = 0;
+
+// Returns once the epoch's earlier operations have been applied too.
+audit::Word read_word(int target, MPI_Aint at, MPI_Win win) {
+  audit::Word word = 0;
+  MPI_Request request;
+  PMPI_Rget(&word, 1, MPI_UINT64_T, target, at, 1, MPI_UINT64_T, win, &request);
+  PMPI_Wait(&request, MPI_STATUS_IGNORE);
+  return word;
+}
 
 }  // namespace
 
 int MPI_Win_lock(int type, int target, int assertion, MPI_Win win) {
   exclusive = type == MPI_LOCK_EXCLUSIVE;
-  wrote = false;
+  wrote = fetched = false;
   return PMPI_Win_lock(type, target, assertion, win);
 }
 
 int MPI_Win_flush(int target, MPI_Win win) {
   const int result = PMPI_Win_flush(target, win);
   if (wanted("lock_let_go") && exclusive && result == MPI_SUCCESS) {
+    const audit::Word entered = read_word(target, audit::kEntered, win);
     PMPI_Win_unlock(target, win);
     usleep(1000);
     PMPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, win);
+    // Only rounds that fetch can see that another holder came in.
+    if (fetched && read_word(target, audit::kEntered, win) != entered) audit::planted();
   }
   return result;
+}
+
+int MPI_Fetch_and_op(const void* data, void* old, MPI_Datatype type, int target, MPI_Aint at,
+                     MPI_Op op, MPI_Win win) {
+  fetched = true;
+  return PMPI_Fetch_and_op(data, old, type, target, at, op, win);
 }
 
 int MPI_Win_unlock(int target, MPI_Win win) {
@@ -52,10 +70,7 @@ int MPI_Put(const void* data, int count, MPI_Datatype type, int target, MPI_Aint
   // The defects of reports need a holder that dies with its writes applied.
   const bool doomed = std::string_view(getenv("SABOTAGE")).starts_with("report_") && my_rank() == 1;
   if (at >= audit::kLanes && ++rounds > 20 && doomed && exclusive && target != 1) {
-    audit::Word word = 0;
-    MPI_Request request;
-    PMPI_Rget(&word, 1, MPI_UINT64_T, target, audit::kTotal, 1, MPI_UINT64_T, win, &request);
-    PMPI_Wait(&request, MPI_STATUS_IGNORE);
+    read_word(target, audit::kTotal, win);
     raise(SIGKILL);
   }
   return result;

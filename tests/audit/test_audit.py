@@ -9,6 +9,7 @@ from audit.cargo import check as cargo_check
 from audit.judge import judge
 from audit.limits import Limits
 from audit.run import run
+from audit.sabotage import run_sabotaged
 from audit.trials import Trial
 
 HUNG = 30  # seconds; a busy host must not fail the suite, so audit.run holds the real bound
@@ -45,8 +46,7 @@ DEFECTS = {
 
 @pytest.mark.parametrize("defect", DEFECTS)
 def test_the_checker_finds_a_planted_defect(mpi, tmp_path, defect):
-    words = [f"folder={tmp_path}", "seconds=0", "bursts=300", "rest=100"]
-    mpi.run("audit/sabotaged", *words, ranks=3, env={"SABOTAGE": defect})
+    run_sabotaged(mpi, "sabotaged", defect, tmp_path, "bursts=300", "rest=100")
     found = check.examine(tmp_path, Limits(1.5 if defect == "long_wait" else HUNG)).broken
     assert_breaks(found, DEFECTS[defect])
 
@@ -83,8 +83,7 @@ CARGO_DEFECTS = {
 
 @pytest.mark.parametrize("defect", CARGO_DEFECTS)
 def test_the_cargo_checker_finds_a_planted_defect(mpi, tmp_path, defect):
-    words = [f"folder={tmp_path}", "seconds=0", "bursts=1500", "slot=32"]
-    mpi.run("audit/cargo_sabotaged", *words, ranks=3, env={"SABOTAGE": defect})
+    run_sabotaged(mpi, "cargo_sabotaged", defect, tmp_path, "bursts=1500", "slot=32")
     found = cargo_check.examine(tmp_path, Limits(1.5 if defect == "long_wait" else HUNG)).broken
     assert_breaks(found, CARGO_DEFECTS[defect])
 
@@ -119,8 +118,9 @@ MANNERS_DEFECTS = {
 
 @pytest.mark.parametrize("defect", MANNERS_DEFECTS)
 def test_the_staged_meetings_find_a_planted_defect(mpi, defect):
-    # The gap is wide, and the meetings are left out where they are not needed, for a busy host.
-    words = [f"bursts={20 if 'overtaken' in MANNERS_DEFECTS[defect] else 0}", "gap=200000"]
+    # A queue is judged only by requests that were a gap apart, so a busy host can waste a meeting.
+    meetings = {"lock_unannounced": 1, "request_withheld": 20}.get(defect, 0)
+    words = [f"bursts={meetings}", "gap=200000"]
     job = mpi.start(
         "audit/manners_sabotaged", *words, ranks=6, machines=2, env={"SABOTAGE": defect}
     )

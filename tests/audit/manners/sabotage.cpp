@@ -11,9 +11,9 @@ using audit::wanted;
 
 namespace {
 
+constexpr int kOvertaken = 1;  // a tag
 std::vector<std::function<int()>> withheld;
-int told_by = MPI_PROC_NULL;
-int told = MPI_PROC_NULL;
+int announcer = MPI_PROC_NULL;  // the rank that said it had the lock, and waits to be overtaken
 
 int withhold(const std::function<int()>& call) {
   if (!wanted("lock_unannounced") && !wanted("request_withheld")) return call();
@@ -25,15 +25,6 @@ void release() {
   for (const auto& call : std::exchange(withheld, {})) call();
 }
 
-// Lets the rank that was told of this one's lock draw first, so that the very first meeting fails.
-void draw_after_the_told(int target, MPI_Win win) {
-  constexpr int kCue = 1;
-  PMPI_Recv(nullptr, 0, MPI_BYTE, told, kCue, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-  release();
-  PMPI_Win_flush(target, win);
-  PMPI_Send(nullptr, 0, MPI_BYTE, told_by, kCue, MPI_COMM_WORLD);
-}
-
 }  // namespace
 
 int MPI_Win_lock(int type, int target, int assertion, MPI_Win win) {
@@ -42,25 +33,29 @@ int MPI_Win_lock(int type, int target, int assertion, MPI_Win win) {
 
 int MPI_Fetch_and_op(const void* data, void* old, MPI_Datatype type, int target, MPI_Aint at,
                      MPI_Op op, MPI_Win win) {
-  const int result =
-      withhold([=] { return PMPI_Fetch_and_op(data, old, type, target, at, op, win); });
-  if (wanted("lock_unannounced")) draw_after_the_told(target, win);
-  return result;
+  return withhold([=] { return PMPI_Fetch_and_op(data, old, type, target, at, op, win); });
 }
 
 int MPI_Win_flush(int target, MPI_Win win) { return release(), PMPI_Win_flush(target, win); }
-int MPI_Win_unlock(int target, MPI_Win win) { return release(), PMPI_Win_unlock(target, win); }
 
-int MPI_Send(const void* data, int count, MPI_Datatype type, int peer, int tag, MPI_Comm comm) {
-  if (!wanted("lock_unannounced")) release();
-  told = peer;
-  return PMPI_Send(data, count, type, peer, tag, comm);
+int MPI_Win_unlock(int target, MPI_Win win) {
+  release();
+  const int result = PMPI_Win_unlock(target, win);
+  const int waiting = std::exchange(announcer, MPI_PROC_NULL);
+  PMPI_Send(nullptr, 0, MPI_BYTE, waiting, kOvertaken, MPI_COMM_WORLD);
+  return result;
 }
 
 int MPI_Recv(void* data, int count, MPI_Datatype type, int peer, int tag, MPI_Comm comm,
              MPI_Status* status) {
-  told_by = peer;
+  if (wanted("lock_unannounced")) announcer = peer;
   return PMPI_Recv(data, count, type, peer, tag, comm, status);
+}
+
+int MPI_Send(const void* data, int count, MPI_Datatype type, int peer, int tag, MPI_Comm comm) {
+  if (!wanted("lock_unannounced")) return release(), PMPI_Send(data, count, type, peer, tag, comm);
+  PMPI_Send(data, count, type, peer, tag, comm);
+  return PMPI_Recv(nullptr, 0, MPI_BYTE, peer, kOvertaken, comm, MPI_STATUS_IGNORE);
 }
 
 int MPI_Win_fence(int assertion, MPI_Win win) {

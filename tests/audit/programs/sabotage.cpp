@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string>
+#include <utility>
 
 #include "audit/defect.hpp"
 
@@ -11,6 +12,10 @@ using audit::once;
 using audit::wanted;
 
 namespace {
+
+// What an exclusive holder put in the token, and what it found there as it took that out.
+std::uint64_t token_put = 0;
+const std::uint64_t* token_found = nullptr;
 
 // From the twentieth call on, since a later write may hide a single slip.
 bool often(std::string_view defect) {
@@ -30,6 +35,16 @@ int MPI_Win_lock(int type, int target, int assertion, MPI_Win win) {
   return PMPI_Win_lock(weak ? MPI_LOCK_SHARED : type, target, assertion, win);
 }
 
+int MPI_Fetch_and_op(const void* data, void* old, MPI_Datatype type, int target, MPI_Aint at,
+                     MPI_Op op, MPI_Win win) {
+  if (wanted("lock_shared") && op == MPI_REPLACE) {
+    const std::uint64_t token = *static_cast<const std::uint64_t*>(data);
+    if (token != 0) token_put = token;
+    token_found = token != 0 ? nullptr : static_cast<const std::uint64_t*>(old);
+  }
+  return PMPI_Fetch_and_op(data, old, type, target, at, op, win);
+}
+
 int MPI_Win_flush(int target, MPI_Win win) {
   if (once("flush_fails_alone")) return MPIX_ERR_LOCK_LOST;
   return PMPI_Win_flush(target, win);
@@ -37,6 +52,8 @@ int MPI_Win_flush(int target, MPI_Win win) {
 
 int MPI_Win_unlock(int target, MPI_Win win) {
   const int result = PMPI_Win_unlock(target, win);
+  const std::uint64_t* found = std::exchange(token_found, nullptr);
+  if (found && *found != token_put) audit::planted();
   if (once("long_wait")) sleep(2);
   if (once("false_death")) return MPIX_ERR_PROC_FAILED;
   if (once("false_silence")) return MPIX_ERR_UNREACHABLE;

@@ -12,6 +12,7 @@ from audit.programs import check, relay, rivals, states, stores
 from audit.programs.notes import Book
 from audit.record import LOCK_LOST, LOCK_RECLAIMED, PROC_FAILED
 from audit.run import run
+from audit.sabotage import run_sabotaged
 from audit.trials import Trial
 
 PATIENT = Limits(longest=30, expel_after=30)  # audit.run holds the real bound
@@ -218,8 +219,7 @@ def test_the_checker_finds_a_planted_defect(mpi, tmp_path, case):
         "rally": "bursts=60 game=0",
         "rivals": "bursts=200 words=99",
     }
-    arguments = [f"folder={tmp_path}", "seconds=0", *words[program].split()]
-    mpi.run(f"audit/{program}_sabotaged", *arguments, ranks=3, env={"SABOTAGE": defect})
+    run_sabotaged(mpi, f"{program}_sabotaged", defect, tmp_path, *words[program].split())
     limits = Limits(longest=1.5 if defect == "long_wait" else PATIENT.longest, one_clock=True)
     found = broken(Book(tmp_path), limits=limits)
     assert DEFECTS[case] in found if DEFECTS[case] else not found, found
