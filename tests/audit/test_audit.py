@@ -21,6 +21,7 @@ def assert_breaks(found, expected):
     assert broken & set(expected.split("|")) if expected else not broken, found[:3]
 
 
+@pytest.mark.cores(8)
 def test_promises_hold_through_deaths_and_pauses(mpi, tmp_path):
     job = run(mpi, Trial(8, 2, 10, "kill pause kill", rest=100), seed=1, folder=tmp_path)
     assert not job.missed
@@ -51,6 +52,7 @@ def test_the_checker_finds_a_planted_defect(mpi, tmp_path, defect):
     assert_breaks(found, DEFECTS[defect])
 
 
+@pytest.mark.cores(8)
 def test_large_transfers_stay_exact_through_deaths(mpi, tmp_path):
     job = run(mpi, Trial(8, 2, 3, "kill kill", rest=200, slot=320), seed=1, folder=tmp_path)
     assert not job.missed

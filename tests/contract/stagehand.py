@@ -86,7 +86,7 @@ def suspend(job, seconds):
     send_signal(pids, signal.SIGCONT)
 
 
-def check_faults_fired(cues, settings):
+def check_faults_fired(cues, settings, net):
     """The case met the fault that its settings name, and no doomed rank got away."""
     fault = settings.get("fault")
     if fault in ("kill", "crash", "pause", "freeze", "isolate"):
@@ -94,6 +94,8 @@ def check_faults_fired(cues, settings):
         assert cues.matching(f"struck.{fault}.{victim}"), f"no {fault} struck rank {victim}"
     if fault in ("isolate", "cut", "suspend"):
         assert cues.served - {"heal", "resume"}, f"no {fault} was made"
+    if cues.served & {"isolate", "cut", "deafen", "mute"}:
+        assert net.has_dropped(net.hosts), "the cut lost no packet"
     for doomed in cues.matching("doomed.*"):
         assert not cues.given(f"done{doomed.suffix}"), f"{doomed.name} finished"
 
@@ -165,5 +167,5 @@ def run_case(
             assert cues.given(f"done.{rank}"), f"rank {rank} did not finish: {story}"
             assert results[rank if net else 0].returncode == 0, story
     assert check or cues.matching("doomed.*"), f"the job ended before its fault: {story}"
-    check_faults_fired(cues, settings)
+    check_faults_fired(cues, settings, net)
     return results[0]

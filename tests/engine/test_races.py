@@ -112,5 +112,6 @@ def test_lost_connections(busy_job, network):
     job.finish(RANKS)
 
 
+@pytest.mark.cores(8)
 def test_a_crowd_that_uses_relays(mpi):
     mpi.run("engine/races", "crowd", ranks=88, machines=44, options=SEVERAL_WORKERS)

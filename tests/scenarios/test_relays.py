@@ -10,6 +10,7 @@ MACHINES = 49
 RELAYS = [7, 14]  # the first machine of each group of seven serves machine 0
 
 
+@pytest.mark.cores(8)
 @pytest.mark.unsanitized
 @pytest.mark.parametrize("kind", ["freeze", "crash"])
 def test_no_draw_is_lost_or_repeated_when_relays_fail(mpi, kind):

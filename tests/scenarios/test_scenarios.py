@@ -10,10 +10,12 @@ from scenarios.run import CHOICES, PHASES
 
 each = pytest.mark.parametrize
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+under_load = pytest.mark.cores(8)
 
 
 @each("choice", CHOICES)
 @each("kind", ["kill", "crash", "freeze"])
+@under_load
 def test_queue_stalls_for_one_detection(mpi, kind, choice):
     deaths.queue(mpi, kind, choice, origins=41, machines=21, dead=9)
 
@@ -24,6 +26,7 @@ def test_origins_blocked_in_flush_fail(mpi, kind):
 
 
 @each("network", [False, pytest.param(True, marks=needs_root)])
+@under_load
 def test_two_second_pauses_at_peak_load(mpi, network):
     absences.short_pauses(mpi, rounds=3, network=network)
 
@@ -85,16 +88,19 @@ def test_restarted_machine_is_a_stranger(mpi, cut_another):
 
 
 @each("signal, jobs", [("kill", 8), ("stop", 2)])
+@under_load
 def test_fault_at_a_random_instruction(mpi, signal, jobs):
     assert deaths.random_instruction(mpi, signal, jobs, pairs=25)["reports"] > 0
 
 
 @each("machines, cells", [(1, 1), (1, 2000), (2, 100)])
+@under_load
 def test_interrupted_short_epochs_stay_whole(mpi, machines, cells):
     absences.jostle(mpi, machines, cells, seconds=2)
 
 
 @each("machines, cells", [(1, 1), (2, 2000)])
+@under_load
 def test_interrupted_accumulates_are_added_once(mpi, machines, cells):
     absences.jostle(mpi, machines, cells, seconds=2, case="jostle_sums")
 

@@ -37,6 +37,7 @@ def assert_doctored_records_fail(book, struck, doctors):
         assert promise in broken(forged, struck), doctor.__name__
 
 
+@pytest.mark.cores(8)
 def test_threads_keep_the_promises_through_deaths(mpi, tmp_path):
     trial = Trial(6, 2, 3, "kill kill", rest=100, kib=9000, program="stores threads=2")
     book, struck = passing_run(mpi, tmp_path, trial)
@@ -56,6 +57,7 @@ def test_threads_keep_the_promises_through_deaths(mpi, tmp_path):
     assert_doctored_records_fail(book, struck, doctors)
 
 
+@pytest.mark.cores(8)
 def test_mates_and_remote_ranks_keep_the_promises_through_deaths(mpi, tmp_path):
     trial = Trial(6, 2, 3, "kill kill", rest=100, kib=9000, program="stores")
     book, struck = passing_run(mpi, tmp_path, trial)
@@ -91,6 +93,7 @@ def test_mates_and_remote_ranks_keep_the_promises_through_deaths(mpi, tmp_path):
     assert_doctored_records_fail(book, struck, [(doctor, "exact reports") for doctor in doctors])
 
 
+@pytest.mark.cores(8)
 def test_groups_resume_with_spares_through_deaths(mpi, tmp_path):
     words = "relay spares=2 files={folder} words=3000"
     trial = Trial(6, 3, 6, "kill kill kill", rest=1000, kib=9000, program=words)
