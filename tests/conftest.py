@@ -50,11 +50,18 @@ def pytest_collection_modifyitems(config, items):
     items.sort(key=lambda item: not item.get_closest_marker("computing"))
 
 
+def _cores_wanted(item):
+    """Ranks that share cores take other paths, so a parameter `ranks` gets a core for each."""
+    marker = item.get_closest_marker("cores")
+    parameters = item.callspec.params if hasattr(item, "callspec") else {}
+    return max(marker.args[0] if marker else 4, parameters.get("ranks", 1))
+
+
 @pytest.fixture(autouse=True)
 def stall_meter(request):
     """Runs the test on cores of its own, and watches them."""
-    wish, computing = map(request.node.get_closest_marker, ("cores", "computing"))
-    with own_cores(wish.args[0] if wish else 4, bool(computing)), StallMeter() as meter:
+    computing = bool(request.node.get_closest_marker("computing"))
+    with own_cores(_cores_wanted(request.node), computing), StallMeter() as meter:
         yield meter
 
 

@@ -64,7 +64,10 @@ inline Place find_place() {
 // A rank may die once it has left the barrier, while others are still in it.
 inline void announce_ready(const Place& place) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-  if (const int error = MPI_Barrier(MPI_COMM_WORLD)) CHECK_CLASS(error, MPIX_ERR_PROC_FAILED);
+  if (const int error = MPI_Barrier(MPI_COMM_WORLD)) {
+    CHECK_CLASS(error, MPIX_ERR_PROC_FAILED);
+    puts("a death failed the first barrier"), fflush(stdout);
+  }
   if (place.rank == 0) puts("ready"), fflush(stdout);
 }
 

@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+from audit import faults as fault_list
 from audit.job import Job, stand_ins
 from audit.judge import judge
 from audit.trials import TRIALS
@@ -29,7 +30,12 @@ def run(launcher, trial, seed, folder, kind=Job):
                 job.strike(fault.split("+"))
             job.wait(trial.seconds + 40)
         finally:
-            (folder / "output").write_text("".join(process.output for process in job.processes))
+            output = "".join(process.output for process in job.processes)
+            (folder / "output").write_text(output)
+    if "a death failed the first barrier" in output:
+        assert "killed" in (folder / fault_list.FILE).read_text(), output
+    if trial.aimed and "jinx=" not in trial.words:
+        assert not job.missed, f"these faults missed: {job.missed}"
     return job
 
 

@@ -119,6 +119,7 @@ MANNERS_DEFECTS = {
 
 
 @pytest.mark.parametrize("defect", MANNERS_DEFECTS)
+@pytest.mark.cores(6)
 def test_the_staged_meetings_find_a_planted_defect(mpi, defect):
     # A queue is judged only by requests that were a gap apart, so a busy host can waste a meeting.
     meetings = {"lock_unannounced": 1, "request_withheld": 20}.get(defect, 0)
@@ -127,6 +128,8 @@ def test_the_staged_meetings_find_a_planted_defect(mpi, defect):
         "audit/manners_sabotaged", *words, ranks=6, machines=2, env={"SABOTAGE": defect}
     )
     job.wait_for(MANNERS_DEFECTS[defect])
+    with pytest.raises(AssertionError, match="CHECK failed"):
+        job.check_for_defects()
 
 
 @pytest.mark.parametrize("machines", [1, 2])

@@ -4,7 +4,7 @@ import pytest
 
 from harness.cases import everyone, passed
 
-pytestmark = pytest.mark.cores(16)  # ranks with a core each take other paths than crowded ones
+pytestmark = pytest.mark.cores(13)
 
 
 def finished(mpi, case, ranks, machines=1):

@@ -8,7 +8,7 @@ import pytest
 from harness.cases import everyone, passed
 from harness.process import eventually
 
-pytestmark = pytest.mark.cores(16)  # ranks with a core each take other paths than crowded ones
+pytestmark = pytest.mark.cores(13)
 
 PROC_FAILED = 101
 UNREACHABLE = 104

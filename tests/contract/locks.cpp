@@ -14,6 +14,7 @@ CASE(request_and_operations_leave_without_a_further_call) {
     cue("asked");
     await("tried");
     await_queued(next);
+    sleep_for(kQuiet);  // so that the first put meets an idle engine
     for (Cell value = 1; value <= 3; ++value) {
       CHECK_MPI(window.put(kTarget, 0, value));
       await("seen" + std::to_string(value));

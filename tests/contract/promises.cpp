@@ -187,7 +187,10 @@ CASE(report_names_exactly_the_unacknowledged_bytes) {
     CHECK_LOCK_LOST(close_epoch(window));
   } else if (me == kTarget) {
     const std::vector<int> written = {0, 2, 3, 4, 10, 13, 16, 20, 22, 40};
+    await_cell(window, written.back(), 5);
+    const double last_landed = now();
     for (const int cell : written) await_cell(window, cell, 5);
+    CHECK_WITHIN(kLeavesWithin, last_landed);
     await("written");
     sleep_for(await("flushed") + kLeavesWithin - now());  // until then, cell 0 may be in doubt
     inject(holder);

@@ -21,7 +21,7 @@ static MPI_Comm own_group() {
 
 static MPI_Comm wait_as_spare() {
   MPI_Comm comm = MPI_COMM_WORLD;
-  cue_call("spare." + std::to_string(me));
+  cue("spare." + std::to_string(me));
   CHECK_MPI(MPIX_Comm_spare(MPI_COMM_WORLD, &comm));
   return comm;
 }
@@ -40,8 +40,9 @@ static std::vector<int> members_of(MPI_Comm comm, const std::string& expected_na
 
 // "At most 1 s after the call."
 static void let_spares_be_counted(int first, int last) {
-  for (int rank = first; rank <= last; ++rank) await_blocked("spare." + std::to_string(rank));
-  sleep_for(1);
+  for (int rank = first; rank <= last; ++rank) {
+    sleep_for(await("spare." + std::to_string(rank)) + 1 - now());
+  }
 }
 
 static void die() { inject(me, "kill"); }

@@ -52,7 +52,7 @@ def facts_in_status(launcher, net, env):
     command = [launcher.build / "bin/tidelock", "status", "--json", "--interval", "0"]
     if net:
         command = [*net.prefix(0), *command, "--host", net.addresses[0], "--key-file", net.key_file]
-    asked = subprocess.run(command, env={**os.environ, **env}, stdout=subprocess.PIPE)
+    asked = subprocess.run(command, env={**os.environ, **env}, stdout=subprocess.PIPE, timeout=60)
     if asked.returncode != 0:  # as when a failed check has ended the job, which says more
         return
     status = json.loads(asked.stdout)

@@ -115,9 +115,13 @@ CASE(lost_waiter_loses_its_place) {
     cue("held");
     await_queued(kBystander);
     const double struck = inject(next);
-    await("noticed");
-    // News of a pause takes one way to ranks and another to locks, so it gets nearly all its time.
-    if (fault() == "pause") sleep_for(struck + kBound - 1 - now());
+    const double allowed = is_fatal(fault()) ? kLeavesWithin : kBound - 1;
+    // News of a pause takes one way to ranks and another to locks, so it gets all that time.
+    if (fault() == "pause") {
+      sleep_for(struck + allowed - now());
+    } else {
+      CHECK(await("noticed") - struck < allowed);
+    }
     CHECK_MPI(window.unlock(kTarget));
   } else if (me == kTarget) {
     await("fault");

@@ -40,16 +40,19 @@ def test_rules_of_the_calls(case, layout, name):
         ("freeze", 3),
     ],
 )
+@pytest.mark.cores(6)
 def test_fault_during_saves_leaves_one_whole_checkpoint(case, fault, victim):
     settings = {"fault": fault, "victim": victim, "delay": 0.013 * victim, "bytes": 4_000_000}
     name = "fault_during_saves_leaves_one_whole_checkpoint"
     case(name, **SIX, **settings, options=QUICK_EXPULSION)
 
 
+@pytest.mark.cores(8)
 def test_checkpoint_survives_one_machine_after_another(case):
     case("checkpoint_survives_one_machine_after_another", ranks=8, machines=8)
 
 
+@pytest.mark.cores(6)
 def test_checkpoint_that_loses_both_copies_is_missing(case):
     case("checkpoint_that_loses_both_copies_is_missing", **SIX, options=QUICK_EXPULSION)
 
@@ -58,6 +61,7 @@ def test_checkpoint_calls_fail_without_a_majority(case):
     case("checkpoint_calls_fail_without_a_majority", ranks=2, machines=2, options=QUICK_EXPULSION)
 
 
+@pytest.mark.cores(6)
 def test_groups_that_share_a_name_are_served_in_turn(case):
     case("groups_that_share_a_name_are_served_in_turn", ranks=6, machines=3)
 

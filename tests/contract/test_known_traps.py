@@ -45,5 +45,6 @@ def test_memory_levels_off(case, machines, kind, steps):
     case("memory_levels_off", ranks=2, machines=machines, steps=steps, **{"in": kind})
 
 
+@pytest.mark.cores(5)
 def test_two_machines_lose_power_in_turn(case):
     case("two_machines_lose_power_in_turn", ranks=5, machines=5, options=QUICK_EXPULSION)

@@ -1,5 +1,7 @@
 """Locks."""
 
+import pytest
+
 from contract.matrix import LAYOUTS, each
 
 
@@ -22,11 +24,13 @@ def test_rule(case, rule, layout):
 
 @each("shared", [0, 1])
 @each("machines", [1, 2])
+@pytest.mark.cores(8)
 def test_grants_are_first_come_first_served(case, machines, shared):
     case("grants_are_first_come_first_served", ranks=8, machines=machines, shared=shared)
 
 
 @each("window", ["allocate", "malloc"])
 @each("machines", [1, 2, 6])
+@pytest.mark.cores(6)
 def test_exclusive_epochs_exclude_all_others(case, machines, window):
     case("exclusive_epochs_exclude_all_others", ranks=6, machines=machines, window=window)

@@ -1,5 +1,7 @@
 """States of a rank."""
 
+import pytest
+
 from contract.matrix import ABSENCES, DEATHS, QUICK_EXPULSION, each
 
 NEAR_AND_FAR = each("layout", ["together", "apart"])
@@ -44,6 +46,7 @@ def test_lost_waiter_loses_its_place(case, layout, fault):
     case("lost_waiter_loses_its_place", layout, fault=fault)
 
 
+@pytest.mark.cores(15)
 def test_faults_together_cost_one_bound(case):
     case("faults_together_cost_one_bound", ranks=15, machines=15)
 

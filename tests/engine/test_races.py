@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-from pathlib import Path
 
 import pytest
 
@@ -16,8 +15,8 @@ SEVERAL_WORKERS = ["--bind-to", "hwthread"]
 
 
 def count_workers(engine):
-    names = Path(f"/proc/{engine}/task").glob("*/comm")
-    return sum(name.read_text() == "tidelock-worker\n" for name in names)
+    names = subprocess.check_output(["ps", "-L", "-o", "comm=", "-p", str(engine)], text=True)
+    return names.split().count("tidelock-worker")
 
 
 class BusyJob(Job):

@@ -8,7 +8,7 @@ import pytest
 from ensemble.pacing import Leash, has_struck
 from harness.process import eventually
 
-pytestmark = pytest.mark.cores(8)  # one for each rank, so that each machine has several workers
+pytestmark = pytest.mark.cores(10)
 
 MEMBERS = 12
 MODEL = ["--tile", 12, "--layers", "1,3", "--steps", 100, "--members", MEMBERS]

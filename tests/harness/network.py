@@ -12,12 +12,6 @@ def _run(*command, script=""):
     return done.stdout
 
 
-def snmp_counter(table, protocol, name):
-    """`table` is the text of /proc/net/snmp."""
-    names, values = (line.split() for line in table.splitlines() if line.startswith(f"{protocol}:"))
-    return int(values[names.index(name)])
-
-
 # Packets are dropped where they arrive, so that a sender sees only silence.
 _FILTER = """
 table ip faults {
@@ -121,7 +115,9 @@ class Network:
 
     def kernel_counter(self, host, protocol, name):
         """One of the counters that the host's kernel keeps, such as Udp's InDatagrams."""
-        return snmp_counter(_run(*self.prefix(host), "cat", "/proc/net/snmp"), protocol, name)
+        table = _run(*self.prefix(host), "cat", "/proc/net/snmp").splitlines()
+        names, values = (line.split() for line in table if line.startswith(f"{protocol}:"))
+        return int(values[names.index(name)])
 
     def tcp_counter(self, host, name):
         return self.kernel_counter(host, "Tcp", name)

@@ -1,8 +1,10 @@
 """Finds the tests that a change touched."""
 
+import re
 import subprocess
 from pathlib import PurePath
 
+from harness.cases import TESTS
 from harness.launcher import ROOT
 
 
@@ -19,6 +21,14 @@ def changed_files(since):
     ]
 
 
+def _folders_that_use(folder):
+    """It, and those that include, import or run any of its files."""
+    mention = re.compile(rf'"(tests/)?{folder}/|^from {folder}\b', re.MULTILINE)
+    sources = (path for path in TESTS.glob("*/**/*") if path.suffix in (".py", ".cpp", ".hpp"))
+    users = (path for path in sources if mention.search(path.read_text()))
+    return {folder, *(path.relative_to(TESTS).parts[0] for path in users)}
+
+
 def touched_by(files):
     """The beginnings of the names of the tests that these files are part of."""
     touched = set()
@@ -30,5 +40,5 @@ def touched_by(files):
         elif len(path.parts) == 2 or path.parts[1] == "harness":
             touched.add("tests/")
         else:
-            touched.add(f"tests/{path.parts[1]}/")
+            touched.update(f"tests/{folder}/" for folder in _folders_that_use(path.parts[1]))
     return tuple(touched)

@@ -132,7 +132,8 @@ def test_the_stall_meter_sees_a_stop(mpi):
 def test_a_change_touches_its_own_tests():
     assert touched_by(["src/engine/engine.cpp", "tests/README.md"]) == ()
     assert touched_by(["tests/files/test_files.py"]) == ("tests/files/test_files.py::",)
-    assert touched_by(["tests/audit/cargo/hold.hpp"]) == ("tests/audit/",)
+    assert "tests/contract/" in touched_by(["tests/preload/still_clock.cpp"])
+    assert "tests/fortran/" not in touched_by(["tests/preload/still_clock.cpp"])
     assert touched_by(["tests/conftest.py", "tests/harness/check.h"]) == ("tests/",)
 
 

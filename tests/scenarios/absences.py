@@ -5,10 +5,8 @@ import random
 import re
 import signal
 import time
-from pathlib import Path
 
-from harness.network import Network, snmp_counter
-from harness.process import eventually
+from harness.network import Network
 from harness.switch import SwitchedNetwork
 from scenarios.common import QUICK_EXPULSION, figures_of, sleep_until, start
 
@@ -25,36 +23,15 @@ def short_pauses(launcher, rounds=34, network=False, seed=1):
             if net:
                 job.isolate([job.machine_of[third]], seconds=2)
             faults = [("pause", *two)] + ([] if net else [("freeze", third)])
+            struck = time.monotonic()
             for fault in faults:
                 job.strike(*fault)
-            time.sleep(2)
+            sleep_until(struck + 2)
             for fault in faults:
                 job.wake(*fault)
         figures = figures_of(job.finish(rest=1.2, timeout=60), "load")
     assert figures["longest_s"] > 1.5, f"the pauses held nobody up: {figures}"
     return {"trials": 3 * rounds, **figures}
-
-
-def _datagrams_read(pid):
-    """By the programs of the process's host. It starts no command, which would lengthen a gap."""
-    return snmp_counter(Path(f"/proc/{pid}/net/snmp").read_text(), "Udp", "InDatagrams")
-
-
-def _flap(job, away, back):
-    """One cut of host 1, and the gap after it. Returns whether that gap had to be lengthened.
-
-    A gap in which no engine ran is no gap, so it lasts until host 1 has read a datagram. It never
-    waits for a stream: one that resumes late must be caught by the next cut."""
-    began = job.isolate([1], seconds=away)
-    sleep_until(began + away / 2)  # what arrived before the cut has been read by then
-    before = _datagrams_read(job.groups[1])
-    sampled_in_the_cut = time.monotonic() < began + away
-    sleep_until(began + away + back)
-    if sampled_in_the_cut and _datagrams_read(job.groups[1]) != before:
-        return False
-    eventually(lambda: _datagrams_read(job.groups[1]) != before, timeout=5)
-    time.sleep(back)
-    return True
 
 
 def flapping(launcher, away, back, rounds=30):
@@ -64,13 +41,11 @@ def flapping(launcher, away, back, rounds=30):
         job = start(launcher, "load", ranks=12, machines=4, net=net, seconds=seconds)
         job.await_work()
         time.sleep(back)
-        # A lengthened gap does not count. A stall of the host may explain one, but not a habit.
-        lengthened = sum(_flap(job, away, back) for _ in range(rounds))
-        if lengthened == 1:
-            lengthened += _flap(job, away, back)
+        # Waiting for traffic in a gap would hide an engine that is too slow to use it.
+        for _ in range(rounds):
+            sleep_until(job.isolate([1], seconds=away) + away + back)
         figures = figures_of(job.finish(rest=1, timeout=60), "load")
-    figures["lengthened_gaps"] = lengthened
-    assert 0.75 * away < figures["longest_s"] < 5 and lengthened <= 1, figures
+    assert 0.75 * away < figures["longest_s"] < 5, figures
     return figures
 
 

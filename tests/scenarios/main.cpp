@@ -20,6 +20,7 @@ void verdict(const std::string& name, bool passed, const std::map<std::string, d
 
 // Nothing but heartbeats for `seconds=`, and while the file `while=` exists.
 CASE(idle) {
+  printf("rank %d has joined\n", test::me);
   test::announce_ready();
   for (const test::Stint stint = test::stint_of(test::number("seconds", 10)); stint.lasts();) {
     test::sleep_for(stint.seconds_left());

@@ -10,23 +10,23 @@ from scenarios.run import CHOICES, PHASES
 
 each = pytest.mark.parametrize
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
-under_load = pytest.mark.cores(8)
 
 
 @each("choice", CHOICES)
 @each("kind", ["kill", "crash", "freeze"])
-@under_load
+@pytest.mark.cores(8)
 def test_queue_stalls_for_one_detection(mpi, kind, choice):
     deaths.queue(mpi, kind, choice, origins=41, machines=21, dead=9)
 
 
 @each("kind", ["kill", "crash", "freeze"])
+@pytest.mark.cores(21)
 def test_origins_blocked_in_flush_fail(mpi, kind):
     deaths.flush(mpi, kind, origins=18, machines=10)
 
 
 @each("network", [False, pytest.param(True, marks=needs_root)])
-@under_load
+@pytest.mark.cores(12)
 def test_two_second_pauses_at_peak_load(mpi, network):
     absences.short_pauses(mpi, rounds=3, network=network)
 
@@ -77,6 +77,7 @@ def test_partition(mpi, direction, heal):
     absences.partition(mpi, direction, heal)
 
 
+@pytest.mark.cores(8)
 def test_suspension(mpi):
     absences.suspension(mpi, seconds=7)
 
@@ -88,24 +89,25 @@ def test_restarted_machine_is_a_stranger(mpi, cut_another):
 
 
 @each("signal, jobs", [("kill", 8), ("stop", 2)])
-@under_load
+@pytest.mark.cores(8)
 def test_fault_at_a_random_instruction(mpi, signal, jobs):
     assert deaths.random_instruction(mpi, signal, jobs, pairs=25)["reports"] > 0
 
 
 @each("machines, cells", [(1, 1), (1, 2000), (2, 100)])
-@under_load
+@pytest.mark.cores(8)
 def test_interrupted_short_epochs_stay_whole(mpi, machines, cells):
     absences.jostle(mpi, machines, cells, seconds=2)
 
 
 @each("machines, cells", [(1, 1), (2, 2000)])
-@under_load
+@pytest.mark.cores(8)
 def test_interrupted_accumulates_are_added_once(mpi, machines, cells):
     absences.jostle(mpi, machines, cells, seconds=2, case="jostle_sums")
 
 
 @each("phase", PHASES)
+@pytest.mark.cores(8)
 def test_death_during_a_collective_phase(mpi, phase):
     for seed in range(16):
         deaths.lifecycle(mpi, phase, seed)
@@ -123,9 +125,11 @@ def test_strangers_change_nothing(mpi):
     traffic.strangers(mpi, seconds=4)
 
 
+@pytest.mark.cores(32)
 def test_holders_die_in_windows_of_256_mib(mpi):
     large.windows(mpi, ranks=32, every=8)
 
 
+@pytest.mark.cores(24)
 def test_soak(mpi):
     soak.soak(mpi, seconds=20)

@@ -74,7 +74,7 @@ def strangers(launcher, seconds=8):
         during = footprint(job.groups[0])
         sent = noise.wait(timeout=60).stdout + recorder.wait(timeout=60).stdout
         output = job.finish(rest=4.5, timeout=60)
-        assert "is process" not in rival.output, "a job with another key got to run"
+        assert "has joined" not in rival.output, "a job with another key got to run"
         rival.kill()
     assert key not in output and all(key not in line for line in command_lines)
     growth = {"engine_growth_kib": during[0] - before[0], "engine_descriptors": during[1]}

@@ -19,6 +19,7 @@ PATIENT = Limits(longest=30, one_clock=True)  # the list of faults holds a wait 
         (5, "allocate", "pause+kill isolate+nap kill"),
     ],
 )
+@pytest.mark.cores(10)
 def test_tickets_keep_the_promises(mpi, tmp_path, request, machines, window, struck):
     hosts = "isolate" in struck
     if hosts:
