@@ -36,6 +36,13 @@ def _name(item):
     return name
 
 
+def _cores_wanted(item):
+    """Ranks that share cores take other paths, so a parameter `ranks` gets a core for each."""
+    marker = item.get_closest_marker("cores")
+    parameters = item.callspec.params if hasattr(item, "callspec") else {}
+    return max(marker.args[0] if marker else 4, parameters.get("ranks", 1))
+
+
 def pytest_collection_modifyitems(config, items):
     since, sanitized = config.option.touched_since, Launcher(config.option.build).sanitizers
     touched = touched_by(changed_files(since)) if since else ""  # every name starts with ""
@@ -46,15 +53,8 @@ def pytest_collection_modifyitems(config, items):
         and item.nodeid.startswith(touched)
         and not (sanitized and item.get_closest_marker("unsanitized"))
     ]
-    # The two kinds wait for each other, so they should alternate only once.
-    items.sort(key=lambda item: not item.get_closest_marker("computing"))
-
-
-def _cores_wanted(item):
-    """Ranks that share cores take other paths, so a parameter `ranks` gets a core for each."""
-    marker = item.get_closest_marker("cores")
-    parameters = item.callspec.params if hasattr(item, "callspec") else {}
-    return max(marker.args[0] if marker else 4, parameters.get("ranks", 1))
+    # Cores stand idle while a test waits for the other kind to end, or for many smaller ones.
+    items.sort(key=lambda item: (not item.get_closest_marker("computing"), -_cores_wanted(item)))
 
 
 @pytest.fixture(autouse=True)

@@ -4,7 +4,7 @@ import pytest
 
 from harness.cases import everyone, passed
 
-pytestmark = pytest.mark.cores(13)
+pytestmark = pytest.mark.cores(8)
 
 
 def finished(mpi, case, ranks, machines=1):

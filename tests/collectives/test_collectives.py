@@ -8,7 +8,7 @@ import pytest
 from harness.cases import everyone, passed
 from harness.process import eventually
 
-pytestmark = pytest.mark.cores(13)
+pytestmark = pytest.mark.cores(8)
 
 PROC_FAILED = 101
 UNREACHABLE = 104
@@ -57,6 +57,7 @@ def test_semantics(mpi, words, machines):
     semantics(mpi, words, ranks=6, machines=machines)
 
 
+@pytest.mark.cores(11)
 def test_a_sum_has_the_same_bits_on_every_rank_and_run(mpi):
     runs = [semantics(mpi, "equal_bits errors=fatal", ranks=11, machines=3) for _ in range(3)]
     assert len({re.search(r"digest \w+", run.stdout)[0] for run in runs}) == 1
@@ -72,6 +73,7 @@ def test_more_than_two_billion_items(mpi):
 
 
 @pytest.mark.parametrize("machines", [1, 4])
+@pytest.mark.cores(13)
 def test_topologies(mpi, machines):
     result = mpi.run("collectives/topologies", ranks=13, machines=machines)
     assert result.stdout.count("done") == 13

@@ -8,7 +8,7 @@ import pytest
 from ensemble.pacing import Leash, has_struck
 from harness.process import eventually
 
-pytestmark = pytest.mark.cores(10)
+pytestmark = pytest.mark.cores(8)
 
 MEMBERS = 12
 MODEL = ["--tile", 12, "--layers", "1,3", "--steps", 100, "--members", MEMBERS]
@@ -198,6 +198,7 @@ def test_a_silent_machine_is_expelled(ensemble, fault):
 SAVING = {"ranks": 10, "machines": 5, "extra": ["--checkpoint-every", 30, "--spares", 2]}
 
 
+@pytest.mark.cores(10)
 def test_checkpoints_and_idle_spares_change_nothing(ensemble):
     summary = ensemble(**SAVING)
     assert summary["members_computed"] == MEMBERS
@@ -217,6 +218,7 @@ def test_checkpoints_and_idle_spares_change_nothing(ensemble):
         (["silence:3:step:75"], [2, 3], 60),
     ],
 )
+@pytest.mark.cores(10)
 def test_a_member_resumes_with_a_spare(ensemble, faults, lost, step):
     """A spare may take a second to count as waiting, so the group starts that late."""
     summary = ensemble("pause:1:step:1:1", *faults, **SAVING, expel_after=5)
@@ -235,6 +237,7 @@ def test_a_group_with_no_spare_goes_on_with_fewer_ranks(ensemble):
     assert summary["lost_ranks"] == [3]
 
 
+@pytest.mark.cores(10)
 def test_a_group_that_saves_waits_for_a_paused_rank(ensemble):
     summary = ensemble("pause:3:halo-lock:150:5", **SAVING)
     assert summary["lost_ranks"] == summary["dropped_survivors"] == []

@@ -20,7 +20,7 @@ def test_queue_stalls_for_one_detection(mpi, kind, choice):
 
 
 @each("kind", ["kill", "crash", "freeze"])
-@pytest.mark.cores(21)
+@pytest.mark.cores(8)
 def test_origins_blocked_in_flush_fail(mpi, kind):
     deaths.flush(mpi, kind, origins=18, machines=10)
 
@@ -130,6 +130,6 @@ def test_holders_die_in_windows_of_256_mib(mpi):
     large.windows(mpi, ranks=32, every=8)
 
 
-@pytest.mark.cores(24)
+@pytest.mark.cores(8)
 def test_soak(mpi):
     soak.soak(mpi, seconds=20)
