@@ -38,7 +38,7 @@ None was a fault of the runtime.
 | Order of grants when waiters die | The holder heard of a crash before the target did. Other cases made the same assumption, and now wait for the target too |
 
 Two of the three showed in whole runs, so about one in eight failed before these changes. The three whole runs since have passed, which proves little.
-The better evidence is each test's repeats. Cases that pause 0.5 s for a request to arrive remain; none failed at any of these loads.
+The better evidence is each test's repeats.
 
 ## A second window that did not move
 
@@ -57,7 +57,7 @@ On an idle host, it and the two other cases of its kind failed 3 of 612 runs. A 
 | Wait before every window of the tests | Not kept. It would hide the rule that lasting windows never hold up others |
 | **Each of the three cases waits out what it has spent** | Chosen. 1,800 runs of 1,800 passed. Another reader found the wait sufficient and every check unchanged (model-labelled) |
 
-Left: in a sanitized run, a later check that pages do not move can pass because the allowance is spent.
+In a sanitized run, a later check that pages do not move could pass because the allowance was spent. Those four cases now wait too.
 
 ## Lost ranks that were not listed
 
@@ -82,6 +82,40 @@ A checker who wrote none of it then ran the audit (seed 4817, 94 of 94) and 18,0
 
 While repeating that test I ran 16 sanitized copies at once, 6,096 ranks in all. They used up the host's 125 GiB, and 48 of 100 runs failed. Two at a time, 10 of 10 passed.
 
+## From sleeps to events
+
+A sleep that stands for "queued" fails a correct runtime on a slow host, and on a quick one hides that the fault came too late. So each became a wait for the event.
+
+| The sleep stood for | Now watched |
+|---|---|
+| A request is queued; a rank waits | `tidelock status`. It calls no MPI in the rank, so it cannot push a lazy request out |
+| A rank is blocked, stopped or dead | Its threads' states in `/proc` |
+| A write has landed | The cell |
+| The job outlasts its faults | It runs its seconds, and then on until the driver removes a file |
+| A cut has taken effect | The firewall's count of dropped packets |
+| Two ranks have met, so that a planted defect shows | The job runs until the saboteur has seen it happen |
+
+Two readers who wrote none of it compared each test with its old form (model-labelled). No case, parameter or seed was lost, but **waiting for an event had quietly removed bounds**. All were put back:
+
+- A dead waiter had to be dropped within 0.5 s, since the holder unlocked then. Waiting until it was dropped left only the 5 s. The same had happened to the landing of writes, and to a spare's one second.
+- `flapping` was made to lengthen a gap in which no datagram had been read, once a run. That forgives the very fault that it once caught, slow heartbeats. It has its fixed rhythm again, with cuts that the kernel ends. With hurried dials crippled, the lengthening form had failed 3 of 3.
+- A status query wakes every engine, so a put that was meant to meet an idle one no longer did.
+- A rival job's line had moved behind a barrier, so one that joined and hung would have passed.
+
+Not built: waiting in `inject` until a death is complete. It would remove the races between calls and deaths that the cases are for.
+
+Sleeps that still stand for something unseen:
+
+| Where | For | Why it stays |
+|---|---|---|
+| `kLeavesWithin`, 0.5 s | The 50 ms in which a request or a flush's word leaves | It is the promise under test, and looking could push the request out |
+| `contract/buffers.cpp` | Arrivals have stopped | Asking the sender makes it send more |
+| `redials` and `heartbeats`, 2 s; `stranger.py`, 0.5 s; `instruction`, 0.2 s | Lifelines are up; start-up traffic is over; the job is under way | No event for them was built |
+| Three tests of the ensemble with `--seconds` | A fault comes within the budget of 0.6, 5 or 8 s | The budget is part of the test. A missed fault fails it |
+| `request_withheld` | One inversion in 20 timed meetings | It judges requests that were a gap apart |
+
+Nothing in the status shows a relay, so the relays' tests cannot check that one was used.
+
 ## CI's length
 
 It took 1,049 s. CPU seconds of its first phase, from a fresh clone with no compiler cache, one run each on a loaded host:
@@ -99,5 +133,3 @@ It took 1,049 s. CPU seconds of its first phase, from a fresh clone with no comp
 That is 420 s of 32 cores. I first blamed lint, but the phase could not end before its longest chain: the sanitized build, with a fifth of the cores, and then
 the simulator's four longest tests, which pytest dealt out in pairs. Now that build has the most cores, each test has a process, and lint takes what is left.
 Half of the sanitized simulator's time went to recording the stack of each allocation: 50 seeds took 36 s, and 18 s with stacks of two frames. Leaks are still found.
-
-mpi4py's tests are still skipped. conda-forge's builds of 4.1.2 link to MPICH's or Open MPI's own ABI, and not to the standard one.
