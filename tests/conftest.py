@@ -98,7 +98,8 @@ def _explanation(item):
 
 
 def _forbid_skip(report, config):
-    if report.skipped and config.option.no_skips:
+    # pytest counts an expected failure as a skip, though the test ran.
+    if report.skipped and config.option.no_skips and not hasattr(report, "wasxfail"):
         report.outcome, report.longrepr = "failed", f"may not be skipped: {report.longrepr}"
 
 
@@ -107,7 +108,7 @@ def pytest_make_collect_report(collector):
     _forbid_skip((yield).get_result(), collector.config)
 
 
-@pytest.hookimpl(hookwrapper=True)
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)  # so that it sees the verdict on an xfail mark
 def pytest_runtest_makereport(item):
     report = (yield).get_result()
     if report.failed and report.when != "teardown" and "mpi" in item.funcargs:

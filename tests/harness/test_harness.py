@@ -153,6 +153,13 @@ def test_a_skip_can_be_forbidden(mpi, tmp_path):
     assert result.returncode == 1 and "may not be skipped" in result.stdout, result
 
 
+def test_an_expected_failure_is_no_skip(mpi, tmp_path):
+    marked = "import pytest\n@pytest.mark.xfail(strict=True)\ndef test_it(): "
+    assert "1 xfailed" in run_suite(mpi, tmp_path, marked + "assert 0", "--no-skips").stdout
+    result = run_suite(mpi, tmp_path, marked + "pytest.skip('no way')", "--no-skips")
+    assert result.returncode == 1 and "may not be skipped" in result.stdout, result
+
+
 def test_a_failure_explains_itself(mpi, tmp_path):
     report = run_suite(mpi, tmp_path, HANGS).stdout
     kept = Path(re.search(r"^Kept in (.*)$", report, re.MULTILINE)[1])
