@@ -11,8 +11,6 @@
 
 #define MADV_POPULATE_READ 22
 #define MADV_POPULATE_WRITE 23
-#define UDP_SEGMENT 103
-#define UDP_GRO 104
 
 #if !__GLIBC_PREREQ(2, 30)
 inline pid_t gettid() { return static_cast<pid_t>(syscall(SYS_gettid)); }

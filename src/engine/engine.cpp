@@ -8,7 +8,6 @@
 
 #include "base/format.hpp"
 #include "engine/liveness_thread.hpp"
-#include "engine/local/alarms.hpp"
 #include "engine/local/arena.hpp"
 #include "engine/local/copy_memory.hpp"
 #include "engine/local/dynamic_memory.hpp"
@@ -51,14 +50,11 @@ class Loop final : public Engine, Machine::Host {
   Verdict run();
 
   Poller& poller() override { return poller_; }
-  std::vector<int> rank_descriptors() const override {
-    return {arena_.fd(), bell_.get(), alarms_.fd()};
-  }
+  std::vector<int> rank_descriptors() const override { return {arena_.fd(), bell_.get()}; }
   std::vector<std::string> rank_environment(Rank rank) const override {
     return {formatted("{}={}", wire::kRankVariable, rank),
             formatted("{}={}", wire::kArenaVariable, arena_.fd()),
-            formatted("{}={}", wire::kBellVariable, bell_.get()),
-            formatted("{}={}", wire::kAlarmsVariable, alarms_.fd())};
+            formatted("{}={}", wire::kBellVariable, bell_.get())};
   }
   void rank_stopped(Rank rank) override { machine_.rank_stopped(rank); }
   void rank_continued(Rank rank) override { machine_.rank_continued(rank); }
@@ -94,7 +90,6 @@ class Loop final : public Engine, Machine::Host {
   RankPort& local(Rank rank) { return locals_[index_of_[rank]]; }
   void start_ranks_if_watched();
   void tick();
-  void shun_unless_live(MachineId machine, MachineState state);
 
   Job job_;
   MachineId self_;
@@ -106,7 +101,6 @@ class Loop final : public Engine, Machine::Host {
   Fd bell_ = make_bell();  // for the worker that listens
   Fd errand_bell_ = make_bell();
   std::deque<RankPort> locals_;
-  Alarms alarms_{poller_, locals_};
   std::vector<std::uint32_t> index_of_;  // by rank
   std::atomic<Time> turn_at_{};
   OomScores oom_scores_;
@@ -141,8 +135,6 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
       crew_({machine_.data(), machine_.clock(), transport_, locals_, arena_.page(), bell_.get()},
             placements_) {
   for (std::uint32_t i = 0; i < locals_.size(); ++i) index_of_[locals_[i].rank()] = i;
-  machine_.lease_clock().show_in(arena_.page().lease_offset);
-  arena_.page().bound_ip = datagrams_.bound_ip();
   poller_.watch(errand_bell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
 }
 
@@ -176,7 +168,6 @@ void Loop::start_ranks_if_watched() {
 
 void Loop::tick() {
   for (RankPort& each : locals_) {
-    each.tick();
     if (each.corrupted() && !std::exchange(each.denounced, true)) {
       supervisor_.rank_corrupted(each.rank());
     }
@@ -214,24 +205,12 @@ void Loop::rank_attached(Rank rank, std::int64_t pid) {
 }
 
 void Loop::rank_ended(Rank rank, int wait_status) {
-  local(rank).note_end();
   machine_.rank_ended(rank, wait_status);
   arena_.scrap(index_of_[rank]);
   trim_at_ = read_clock() + timing::kTrimAfterDeath;
 }
 
-// What a machine sent before it crashed still counts, but not what it sends once it is expelled.
-void Loop::shun_unless_live(MachineId machine, MachineState state) {
-  const bool expelled_here = is_final(machine_.state(self_));
-  if (!expelled_here && (machine == self_ || state == MachineState::kCrashed)) return;
-  for (Rank rank = 0; rank < job_.machine_of.size(); ++rank) {
-    if (!expelled_here && job_.machine_of[rank] != machine) continue;
-    arena_.page().shunned()[rank] = expelled_here || state != MachineState::kLive;
-  }
-}
-
 void Loop::machine_changed(MachineId machine, MachineState state) {
-  shun_unless_live(machine, state);
   if (is_final(state)) streams_.drop(machine);
   if (is_final(state)) trim_at_ = read_clock() + timing::kTrimAfterDeath;
   supervisor_.machine_changed(machine, state);

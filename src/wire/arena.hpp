@@ -18,11 +18,10 @@ namespace tidelock::wire {
 inline constexpr const char* kRankVariable = "TIDELOCK_RANK";
 inline constexpr const char* kArenaVariable = "TIDELOCK_ARENA_FD";
 inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd: wakes the engine
-inline constexpr const char* kAlarmsVariable = "TIDELOCK_ALARMS_FD";  // an epoll set: wakes ranks
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 8;
+inline constexpr std::uint32_t kArenaVersion = 9;
 
 // Offsets in the arena. A rank's `index` is its number among its machine's.
 struct Heaps {
@@ -34,7 +33,7 @@ struct Heaps {
   std::uint64_t own_start(std::size_t index) const { return start + index * own_bytes; }
 };
 
-// Followed by two arrays, each with an entry for every rank of the job.
+// Followed by the machine of every rank of the job.
 struct MachinePage {
   std::uint32_t version;
   Rank ranks;
@@ -44,15 +43,12 @@ struct MachinePage {
   Heaps heaps;
   cpu_set_t fenceable;  // the cores on which the engine can end a rank's guarded store
   std::array<char, 256> name;
-  std::uint32_t bound_ip;   // where the engine listens, in network order
-  std::uint32_t public_ip;  // where other machines reach it
 
-  std::atomic<Time> lease_offset;  // from the machine's clock to its lease clock
   std::atomic<std::uint64_t> shared_heap_used;
   std::array<WorkerState, kMostWorkers> workers;
 
   static std::size_t bytes_for(std::size_t ranks) {
-    return sizeof(MachinePage) + ranks * (sizeof(MachineId) + sizeof(std::atomic<bool>));
+    return sizeof(MachinePage) + ranks * sizeof(MachineId);
   }
   // Takes whole pages of the shared heap, for good.
   std::optional<std::uint64_t> take_shared(std::uint64_t bytes) {
@@ -63,10 +59,6 @@ struct MachinePage {
     return heaps.shared_start + used;
   }
   MachineId* machine_of() { return reinterpret_cast<MachineId*>(this + 1); }
-  // Whether the engine would now hold back or refuse what the rank sends.
-  std::atomic<bool>* shunned() {
-    return reinterpret_cast<std::atomic<bool>*>(machine_of() + ranks);
-  }
 };
 
 struct Mailbox {
@@ -90,7 +82,6 @@ struct Mailbox {
   Stage stage;
   Queue outbox;
   Queue inbox;
-  Queue copies;  // of postcards; the rank writes both its positions
   alignas(kCacheLine) std::atomic<std::uint32_t> lanes_claimed;
   std::array<Lane, kLanes> lanes;
   Shelf shelf;

@@ -314,7 +314,7 @@ class Job:
         self.drizzle()
 
     def firewall(self):
-        """One machine gets no short frames or postcards, for longer than any bound."""
+        """One machine gets no short frames, for longer than any bound."""
         self._lose_shortcuts([self._a_machine()], one_in=1)
         time.sleep(6)
         self.drizzle()
@@ -397,7 +397,7 @@ class Job:
             self._check_the_lost(timeout)
         if self.weather:
             taken = self.weather.shortcuts_taken()
-            assert taken > 1000, f"only {taken} short frames and postcards went as datagrams"
+            assert taken > 1000, f"only {taken} short frames went as datagrams"
 
     def _check_the_lost(self, timeout):
         def ending(host):

@@ -197,7 +197,7 @@ TRIALS |= {
     "relay-humble": _program(_RELAY, 12, 4, 12, "kill pause crash", humble=True),
 }
 
-# Few ranks in tight loops, so that short frames and messages go as datagrams.
+# Few ranks in tight loops, so that short frames go as datagrams.
 _HOT = {"hosts": True, "hot": True, "expel_after": 8}
 _WEATHER = "drizzle echo flicker_tcp downpour flicker_udp firewall+flicker_tcp blink flicker"
 _STORM = "drizzle echo isolate kill isolate_udp pause+downpour deafen freeze exile"

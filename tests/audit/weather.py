@@ -5,7 +5,7 @@ import sys
 
 from audit import echo
 
-# All but the heartbeats: short frames and postcards.
+# All but the heartbeats: short frames.
 SHORTCUTS = "udp dport != 7460"
 _TABLE = f"""
 table ip weather {{

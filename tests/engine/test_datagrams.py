@@ -36,8 +36,6 @@ def test_every_addition_counts_once(mpi, network, tmp_path, fate):
 
     eventually(some_were_counted, story=lambda: [job.output for job in jobs])
     time.sleep(2)
-    if fate == "sometimes forged":
-        net.end_loss()  # the ranks' closing sums may be postcards, which rely on the checksum
     untried.unlink()
     figures = figures_of("".join(job.wait(60).output for job in jobs), "load")
     assert figures["counted"] == figures["epochs"] > 0

@@ -45,7 +45,6 @@ Arena::Arena(const Job& job, MachineId self, wire::Pacing pacing)
   page().pid_namespace = pid_namespace();
   page().pacing = pacing;
   page().heaps = heaps_;
-  page().public_ip = job.machines[self].address.sin_addr.s_addr;
   job.machines[self].name.copy(page().name.data(), page().name.size() - 1);
   std::ranges::copy(job.machine_of, page().machine_of());
 }

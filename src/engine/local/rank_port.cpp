@@ -13,7 +13,6 @@ RankPort::RankPort(Rank rank, Mapping mailbox)
       mapping_(std::move(mailbox)),
       mailbox_(mapping_.as<wire::Mailbox>()),
       outbox_(&mailbox_->outbox),
-      copies_(mailbox_->copies),
       inbox_(&mailbox_->inbox) {}
 
 bool RankPort::take_call() {
@@ -22,7 +21,6 @@ bool RankPort::take_call() {
 }
 
 wire::Record RankPort::front() {
-  if (const wire::Record copy = copies_.front()) return copy;
   if (outbox_.empty()) return {};
   const wire::Record record = outbox_.front();
   if (!record) condemn();
@@ -36,7 +34,6 @@ wire::Record RankPort::refresh() {
 }
 
 wire::Record RankPort::pop(const wire::Record& read) {
-  if (copies_.pop(read)) return front();
   outbox_.pop(read);
   asked_.store(read.header.kind == wire::Kind::kSync, std::memory_order_relaxed);
   if (outbox_.position() - released_ >= kStride) {

@@ -7,7 +7,6 @@
 #include "base/buffer.hpp"
 #include "base/mapping.hpp"
 #include "protocol/data/outbox.hpp"
-#include "protocol/postcard/copies.hpp"
 #include "wire/arena.hpp"
 
 namespace tidelock::engine {
@@ -19,7 +18,6 @@ class RankPort final : public protocol::Outbox {
   // Any thread may call these.
   Rank rank() const { return rank_; }
   void written(ContextId window) { mailbox_->written(window); }
-  void wake() { mailbox_->wake(wire::Mailbox::kForInput); }
   const wire::WaitNotice& wait_notice() const { return mailbox_->wait_notice; }
   bool corrupted() const { return corrupted_; }
   bool is_waiting() const { return closed_ || mailbox_->waiters.load() != 0; }
@@ -35,10 +33,6 @@ class RankPort final : public protocol::Outbox {
   bool awaits_answer() const { return asked_.load(std::memory_order_relaxed) && is_waiting(); }
   // Whether the rank has been shown records since the last call.
   bool take_news_of_mail() { return mailed_.load() && mailed_.exchange(false); }
-
-  // These are for the control thread. The copies of postcards that are due join the outbox.
-  void tick() { copies_.tick(); }
-  void note_end() { copies_.make_all_due(); }
 
   // The outbox.
   wire::Record refresh() override;
@@ -70,7 +64,6 @@ class RankPort final : public protocol::Outbox {
 
   alignas(wire::kCacheLine) std::atomic<std::uint64_t> urgent_seen_ = 0;
   wire::QueueReader<> outbox_;
-  protocol::postcard::CopyReader copies_;
   std::uint64_t released_ = 0;
   std::atomic<bool> asked_ = false;  // its last record wants an answer, and none has come
 

@@ -8,9 +8,7 @@
 #include "base/format.hpp"
 #include "base/pid_namespace.hpp"
 #include "mpi/port/lanes.hpp"
-#include "mpi/port/postcards.hpp"
 #include "mpi/port/singleton.hpp"
-#include "protocol/postcard/format.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
@@ -61,7 +59,6 @@ void attach() {
   channel.rank = number_in(wire::kRankVariable);
   channel.arena = descriptor_in(wire::kArenaVariable);
   channel.bell = descriptor_in(wire::kBellVariable);
-  channel.alarms = descriptor_in(wire::kAlarmsVariable);
   unsetenv(wire::kRankVariable);
 
   const Mapping head(channel.arena, 0, sizeof(wire::MachinePage), Mapping::Use::kNeeded);
@@ -80,7 +77,6 @@ void attach() {
   channel.worker = &channel.page->workers[mailbox->worker];
   channel.outbox = wire::QueueWriter(&mailbox->outbox);
   channel.inbox = wire::QueueReader(&mailbox->inbox);
-  postcards::start();
   tell_engine(identify());
 }
 
@@ -105,21 +101,16 @@ void hurry() {
 }
 
 MutableBytes begin_message(Rank destination, std::size_t bytes) {
-  static_assert(kMaxMessageBytes + sizeof(protocol::postcard::Stamp) <= wire::kMaxBodyBytes);
-  writing_afar = !is_neighbour(destination);
-  if (writing_afar) return {postcards::begin(destination, bytes), bytes};
+  static_assert(kMaxMessageBytes <= wire::kMaxBodyBytes);
   const wire::Header header{static_cast<std::uint32_t>(bytes), wire::Kind::kMessage, channel.rank,
                             destination};
-  std::byte* body = lanes::begin(destination, bytes);
+  writing_afar = !is_neighbour(destination);
+  std::byte* body = writing_afar ? nullptr : lanes::begin(destination, bytes);
   return {body != nullptr ? body : begin_record(header), bytes};
 }
 
 void end_message() {
-  if (writing_afar) return postcards::end();
-  if (!lanes::end()) end_letter();
-}
-
-void end_letter() {
+  if (!writing_afar && lanes::end()) return;
   channel.last_message_end = channel.outbox.position();
   channel.outbox.publish();
   hurry();

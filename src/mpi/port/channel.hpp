@@ -14,7 +14,6 @@ struct Channel {
   bool shares_pids = false;  // with its engine
   int arena = -1;
   int bell = -1;
-  int alarms = -1;
   wire::MachinePage* page = nullptr;
   std::size_t index = 0;  // among its machine's ranks
   wire::Mailbox* mailbox = nullptr;
@@ -50,9 +49,6 @@ inline void end_record() {
   channel.outbox.publish();
   if (channel.outbox.position() - channel.hurried >= kWorthSending) hurry();
 }
-
-// Ends a record that holds a message.
-void end_letter();
 
 template <wire::Plain Body>
 [[gnu::always_inline]] inline void post(Rank destination, const Body& body) {

@@ -3,7 +3,6 @@
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/news.hpp"
 #include "mpi/port/patience.hpp"
-#include "mpi/port/postcards.hpp"
 #include "mpi/port/threads.hpp"
 
 namespace tidelock::mpi::port {
@@ -31,9 +30,8 @@ void dispatch(const wire::Record& record) {
   const Kind kind = record.header.kind;
   if (kind == Kind::kMessage) {
     spread_news();
-    if (!is_neighbour(record.header.source)) return postcards::deliver(record);
     listeners.messages->on_message(record.header.source, record.body);
-    lanes::note_detour(record.header.source);
+    if (is_neighbour(record.header.source)) lanes::note_detour(record.header.source);
   } else if (wire::is_reply(kind) || kind == Kind::kRevoked) {
     spread_news();  // no reply may complete an epoch that earlier news has ended
     listeners.windows->on_reply(record);
@@ -45,8 +43,6 @@ void dispatch(const wire::Record& record) {
   } else if (kind == Kind::kAllFinalized) {
     all_finalized = true;
   } else {
-    // Last words come before the news.
-    if (kind == Kind::kMachineChanged || kind == Kind::kRankFailed) postcards::deliver_all();
     hear(record);
     if (kind == Kind::kMachineChanged) spread_news();  // each change, since one may undo another
   }
@@ -83,23 +79,16 @@ void rest_until(std::uint32_t reason, Ready ready, Condition* condition = nullpt
   if (condition != nullptr) condition->before_sleep();
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (comes_within(kLongestStore)) return;
-  std::optional<postcards::Alarm> alarm;
-  if (reason == Mailbox::kForInput) alarm.emplace();
   futex_wait(asleep, expected, kLongestSleep);
 }
 
-// A rank that waits takes one datagram at a time, and so saves the look that would find no more.
-enum class Datagrams : std::uint8_t { kOne, kAll };
-
-bool handle_input(Datagrams datagrams) {
+bool handle_input() {
   if (handling) return false;
   const bool from_engine = channel.inbox.refresh();
-  const bool by_post = postcards::any_unread();
-  if (!lanes::any_unread() && !from_engine && !by_post) return false;
+  if (!lanes::any_unread() && !from_engine) return false;
   handling = true;
   if (Entry::threaded) events.fetch_add(1);
   lanes::deliver(*listeners.messages);
-  if (by_post) datagrams == Datagrams::kOne ? postcards::deliver_found() : postcards::deliver_all();
   while (!channel.inbox.empty()) {
     const wire::Record record = channel.inbox.front();
     dispatch(record);
@@ -119,7 +108,7 @@ bool handle_input(Datagrams datagrams) {
 void set_listener(Listener& listener) { listeners.messages = &listener; }
 void set_window_listener(WindowListener& listener) { listeners.windows = &listener; }
 
-bool poll() { return handle_input(Datagrams::kAll); }
+bool poll() { return handle_input(); }
 
 void poll_engine() {
   if (!handling && channel.inbox.refresh()) poll();
@@ -132,43 +121,35 @@ void news_made_here() {
 }
 
 void poll_politely() {
-  postcards::end_burst();
   if (poll() || (!shares_core() && !Entry::threaded)) return;
   const Absence absence;
   sched_yield();
 }
 
 void see_messages_off() {
-  postcards::end_burst();
   if (channel.page->pacing.crowded || channel.outbox.is_read_up_to(channel.last_message_end))
     return;
   if (channel.worker->is_awake()) sched_yield();
 }
 
 void wait(Condition* condition) {
-  postcards::begin_wait();
-  if (handle_input(Datagrams::kOne)) return;
+  if (handle_input()) return;
   const std::uint64_t read = channel.inbox.position();
   const std::uint64_t seen = events.load(std::memory_order_relaxed);
-  const auto ready_here = [&] {
+  const auto ready = [&] {
     return (condition != nullptr && condition->holds()) || lanes::any_unread() ||
            channel.mailbox->inbox.published.load(std::memory_order_relaxed) != read ||
            events.load(std::memory_order_relaxed) != seen;
-  };
-  const auto ready = [&] {
-    const bool idle = condition == nullptr && !shares_core();
-    return ready_here() ||
-           postcards::any_unread(idle ? postcards::Look::kNow : postcards::Look::kIfDue);
   };
   {
     const Absence absence;
     // A condition is the neighbours' doing, for which the worker is not needed.
     const bool must_yield = condition != nullptr ? channel.page->pacing.crowded : shares_core();
     int looks = must_yield ? 0 : kQuickLooks;
-    while (looks > 0 && !ready_here()) --looks;
+    while (looks > 0 && !ready()) --looks;
     if (looks == 0) rest_until(Mailbox::kForInput, ready, condition);
   }
-  handle_input(Datagrams::kOne);
+  handle_input();
 }
 
 void wake_threads() {

@@ -24,23 +24,15 @@ class LeaseClock {
   // Must come before anything is done with what the reading came with.
   void catch_up(Time reading, Now now) {
     const Time wanted = std::clamp(reading, kLongAgo, kLatest) - now.real;
-    raise(offset_, wanted);
-    if (shown_ != nullptr) raise(*shown_, wanted);
+    for (Time seen = offset_.load();
+         seen < wanted && !offset_.compare_exchange_weak(seen, wanted);) {
+    }
   }
-
-  // Keeps its lead over the machine's own clock in `place` too. Call it before any thread runs.
-  void show_in(std::atomic<Time>& place) { *(shown_ = &place) = offset_.load(); }
 
  private:
   static constexpr Time kLatest = Time::max() / 4;  // leaves room for any sum
 
-  static void raise(std::atomic<Time>& offset, Time wanted) {
-    for (Time seen = offset.load(); seen < wanted && !offset.compare_exchange_weak(seen, wanted);) {
-    }
-  }
-
   std::atomic<Time> offset_;
-  std::atomic<Time>* shown_ = nullptr;
 };
 
 }  // namespace tidelock::protocol

@@ -185,7 +185,7 @@ Routine bcast_by_leaders(Exchange& exchange, MutableBytes data, int root) {
   const Islands& islands = exchange.islands();
   const Team leaders = islands.leaders(root);
   const int leader = leaders.rank(leaders.me);
-  // The root's neighbours need not wait while it sends postcards.
+  // The root's neighbours need not wait while it sends to other machines.
   const bool ours_first = root == exchange.rank() && data.size() < kSlicedBytes;
   const int local_root = leader - islands.neighbours().offset;
   if (ours_first) co_await island::bcast(exchange, data, local_root);
