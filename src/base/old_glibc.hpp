@@ -9,7 +9,6 @@
 
 #include <csignal>
 
-#define MADV_POPULATE_READ 22
 #define MADV_POPULATE_WRITE 23
 
 #if !__GLIBC_PREREQ(2, 30)

@@ -28,8 +28,6 @@ target_include_directories(mpi_abi
 target_link_libraries(mpi_abi PRIVATE tidelock_protocol)
 precompile_headers(mpi_abi)
 make_lean_library(mpi_abi ${CMAKE_CURRENT_SOURCE_DIR}/entry/exports.map)
-# A forked child may lack the heap pages that binding a symbol at its first call would read.
-target_link_options(mpi_abi PRIVATE LINKER:-z,now)
 
 # The compiler wrappers find the headers and libraries from where they are, so the tree can move.
 function(add_compiler_wrapper name compiler language libraries)

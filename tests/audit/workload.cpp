@@ -77,16 +77,20 @@ void run(Settings settings) {
   const Place place = find_place();
   Diary diary = open_diary(settings, place);
 
-  // A created window is reached in one way if its process had one thread, and else in another.
+  // A created window is reached in one way if its memory is from MPI_Alloc_mem, and else in
+  // another.
   const int words = lane_of(place.ranks);
   std::array<Word*, 3> memory{};
   std::array<MPI_Win, 3> windows{};
   MPI_Win_allocate(words * 8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &memory[0], &windows[0]);
-  std::array<std::vector<Word>, 2> blocks;
+  std::vector<Word> heap(words + 2 * kGuard);
+  Word* pooled = nullptr;
+  MPI_Alloc_mem(MPI_Aint(heap.size() * 8), MPI_INFO_NULL, &pooled);
+  const std::array<std::span<Word>, 2> blocks{std::span(pooled, heap.size()), heap};
+  diary.start_pulse();
   for (int index : {1, 2}) {
-    blocks[index - 1].assign(words + 2 * kGuard, kUnit);
+    std::ranges::fill(blocks[index - 1], kUnit);
     memory[index] = blocks[index - 1].data() + kGuard;
-    if (index == 2) diary.start_pulse();
     MPI_Win_create(memory[index], words * 8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &windows[index]);
   }
   CHECK(is_shared(memory[1] + words / 2) && !is_shared(memory[2] + words / 2));
@@ -112,9 +116,10 @@ void run(Settings settings) {
     if (origin.needs_census(place.rank)) origin.census(place.rank, everyone);
   }
   diary.finish(met ? Diary::kAgreed : Diary::kOutcast);
-  const auto before = blocks;
+  const auto contents = [&] { return std::pair(std::vector(pooled, pooled + heap.size()), heap); };
+  const auto before = contents();
   for (MPI_Win& window : windows) CHECK_MPI(MPI_Win_free(&window));
-  CHECK(!met || blocks == before);
+  CHECK(!met || contents() == before);
   for (const auto& block : blocks) {
     for (int i = 0; i < kGuard; i++) CHECK(block[i] == kUnit && block[kGuard + words + i] == kUnit);
   }

@@ -4,9 +4,6 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
-#include <atomic>
-#include <thread>
-
 #include "create/pages.hpp"
 
 using namespace test;
@@ -18,16 +15,13 @@ constexpr std::size_t kWords = 4 * kPageWords;
 template <class Body>
 void on_each_kind(Body body) {
   const auto with = [&](MPI_Win win, Words words) {
-    CHECK(is_adopted(words.data()));
+    CHECK(is_in_arena(words.data()));
     fill(words, 2);
     body(words);
     CHECK(holds(words, 2));
     exchange(win, words, 5);
     CHECK_MPI(MPI_Win_free(&win));
   };
-  std::vector<std::uint64_t> own(kWords);
-  with(create(own), own);
-
   std::uint64_t* base = nullptr;
   MPI_Win win = MPI_WIN_NULL;
   CHECK_MPI(MPI_Win_allocate(kWords * 8, 8, MPI_INFO_NULL, world, static_cast<void*>(&base), &win));
@@ -89,44 +83,85 @@ CASE(commands_still_start) {
   });
 }
 
-CASE(a_child_frees_only_its_copy) {
+Words allocate() {
   std::uint64_t* base = nullptr;
   CHECK_MPI(MPI_Alloc_mem(kWords * 8, MPI_INFO_NULL, static_cast<void*>(&base)));
-  fill({base, kWords}, 2);
-  const pid_t child = fork();
-  if (child == 0) _exit(MPI_Free_mem(base));
-  CHECK_EQ(status_of(child), 0);
-  CHECK(holds({base, kWords}, 2));
+  return {base, kWords};
 }
 
-// In a threaded process, the C library resets each stream's lock before any fork handler runs.
-CASE(a_stream_on_a_windows_page_keeps_its_lock) {
-  std::FILE* stream = std::fopen("/dev/null", "w");
-  const auto page = reinterpret_cast<std::uintptr_t>(stream) / kPage * kPage;
-  const std::vector<char> rest_of_the_heap(4 * kPage);
-  MPI_Win win = create({reinterpret_cast<std::uint64_t*>(page), 2 * kPageWords});
-  CHECK(is_adopted(stream));
+CASE(a_child_frees_only_its_copy) {
+  const Words words = allocate();
+  fill(words, 2);
+  const pid_t child = fork();
+  if (child == 0) _exit(MPI_Free_mem(words.data()));
+  CHECK_EQ(status_of(child), 0);
+  CHECK(holds(words, 2));
+}
+
+CASE(any_child_inherits_the_programs_own_array) {
+  std::vector<std::uint64_t> words(kWords);
+  MPI_Win win = create(words);
+  exchange(win, words, 2);
+  fork_and_scribble(words);
+  const auto child = static_cast<pid_t>(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0));
+  if (child == 0) _exit(holds(words, 2) ? 0 : 1);
+  CHECK_EQ(status_of(child), 0);
+  CHECK(holds(words, 2));
+  CHECK_MPI(MPI_Win_free(&win));
+}
+
+// The handler is registered before any library is initialized, so it runs first in the child.
+Words read_early;
+bool was_whole = false;
+[[gnu::section(".preinit_array"), gnu::used]] void (*const kRegisterEarly)() = [] {
+  pthread_atfork(nullptr, nullptr, [] { was_whole = holds(read_early, 2); });
+};
+
+CASE(an_older_fork_handler_finds_the_copy) {
+  read_early = allocate();
+  fill(read_early, 2);
   struct sigaction action {};
   sigaction(SIGSEGV, nullptr, &action);
   const auto handler = action.sa_handler;
-
-  std::atomic<int> step = 0;
-  std::thread locker([&] {
-    flockfile(stream);
-    for (step = 1; step == 1;) std::this_thread::yield();
-    funlockfile(stream);
-  });
-  while (step == 0) std::this_thread::yield();
   const auto handler_is_back = [&] {
     return sigaction(SIGSEGV, nullptr, &action) == 0 && action.sa_handler == handler;
   };
   const pid_t child = fork();
-  if (child == 0) _exit(ftrylockfile(stream) == 0 && handler_is_back() ? 0 : 1);
+  if (child == 0) _exit(was_whole && handler_is_back() ? 0 : 1);
   CHECK_EQ(status_of(child), 0);
-  CHECK(ftrylockfile(stream) != 0 && handler_is_back());
-  step = 2;
-  locker.join();
+  CHECK(handler_is_back());
+}
+
+// The engine frees a dead rank's part of the arena. The child then gives the rank's verdict, and
+// rank 0 keeps the job alive until it has.
+CASE(a_child_outlives_its_rank) {
+  const Words words = allocate();
+  MPI_Win win = create(words);
+  exchange(win, words, 2);
+  CHECK(is_in_arena(words.data()));
+  sigset_t cue;
+  sigemptyset(&cue);
+  sigaddset(&cue, SIGUSR1);
+  sigprocmask(SIG_BLOCK, &cue, nullptr);
+  pid_t survivor = getpid();
+  CHECK_MPI(MPI_Bcast(&survivor, 1, MPI_INT, 0, world));
+  if (me == 1) {
+    const off_t last = arena_offset(&words.back()).value_or(0);
+    const auto shared_word = [last, file = arena_file()] {
+      std::uint64_t word = 0;
+      CHECK_EQ(pread(file, &word, sizeof word, last), sizeof word);
+      return word;
+    };
+    CHECK_EQ(shared_word(), words.back());
+    if (fork() != 0) raise(SIGKILL);
+    while (shared_word() != 0) sleep_for(0.001);
+    dprintf(STDOUT_FILENO, "rank 1 %s\n", holds(words, 2) ? "passed" : "failed");
+    _exit(kill(survivor, SIGUSR1));
+  }
+  CHECK_CLASS(MPI_Recv(nullptr, 0, MPI_BYTE, 1, 0, world, MPI_STATUS_IGNORE), MPIX_ERR_PROC_FAILED);
+  CHECK_EQ(sigwaitinfo(&cue, nullptr), SIGUSR1);
   CHECK_MPI(MPI_Win_free(&win));
+  CHECK(holds(words, 2));
 }
 
 }  // namespace

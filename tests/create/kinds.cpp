@@ -1,9 +1,6 @@
-// Which memory moves to the arena, and that it behaves as the program's own before and after.
-#include <linux/aio_abi.h>
-#include <linux/mempolicy.h>
+// Every kind of memory can be a window, and behaves as the program's own meanwhile and afterwards.
 #include <malloc.h>
 #include <sys/syscall.h>
-#include <ucontext.h>
 
 #include <algorithm>
 #include <array>
@@ -23,80 +20,37 @@ CASE(heap_neighbours_survive) {
   const std::array arrays = {allocate(300), allocate(3000), allocate(300)};
   fill(arrays[0], 7);
   fill(arrays[2], 8);
-  outlast_cost_of([&] { live_through(arrays[1], true); });
+  live_through(arrays[1]);
   CHECK(holds(arrays[0], 7) && holds(arrays[2], 8));
   for (const Words array : arrays) free(array.data());
   malloc_trim(0);
   const Words again = allocate(3000);
-  live_through(again, true);
+  live_through(again);
   free(again.data());
 }
 
-CASE(a_static_array_moves) {
+CASE(a_static_array) {
   static std::array<std::uint64_t, 8 * kPageWords> array;
-  live_through(Words(array).subspan(2 * kPageWords + 1), true);
+  live_through(Words(array).subspan(2 * kPageWords + 1));
 }
 
-CASE(a_thread_local_array_stays) {
+CASE(a_thread_local_array) {
   static thread_local std::array<std::uint64_t, 2 * kPageWords> array;
-  live_through(array, false);
+  live_through(array);
 }
 
-CASE(the_stack_stays) {
+CASE(the_stack) {
   std::array<std::uint64_t, 8 * kPageWords> array{};
-  live_through(array, false);
-}
-
-CASE(a_stack_on_the_heap_stays) {
-  static ucontext_t caller;
-  ucontext_t coroutine;
-  getcontext(&coroutine);
-  static const Words memory = map_pages(64);
-  coroutine.uc_stack = {memory.data(), 0, memory.size_bytes()};
-  coroutine.uc_link = &caller;
-  const auto body = [] {
-    MPI_Win win = create(memory);
-    CHECK(!is_adopted(memory.data()));
-    CHECK_MPI(MPI_Win_free(&win));
-  };
-  makecontext(&coroutine, body, 0);
-  CHECK_EQ(swapcontext(&caller, &coroutine), 0);
+  live_through(array);
 }
 
 CASE(a_shared_file_gets_the_writes) {
   const int file = fileno(tmpfile());
   CHECK_EQ(ftruncate(file, 4 * kPage), 0);
-  outlast_cost_of([&] {
-    outlast_cost_of([&] { live_through(map_pages(4, MAP_SHARED, file), false); });
-    CHECK(holds(map_pages(4, MAP_SHARED, file), 2));
-    live_through(map_pages(4, MAP_PRIVATE, file), false);
-  });
-  live_through(map_pages(4, MAP_SHARED | MAP_ANONYMOUS), false);
-}
-
-CASE(advised_and_read_only_pages_stay) {
-  const Words advised = map_pages(4);
-  CHECK_EQ(madvise(&advised[3 * kPageWords], kPage, MADV_DONTFORK), 0);
-  outlast_cost_of([&] { live_through(advised, false); });
-  const Words constant = map_pages(4);
-  CHECK_EQ(mprotect(constant.data(), kPage, PROT_READ), 0);
-  MPI_Win win = create(constant);
-  CHECK(!is_adopted(&constant.back()));
-  CHECK_MPI(MPI_Win_free(&win));
-}
-
-CASE(pages_with_a_numa_policy_or_a_key_stay) {
-  const Words bound = map_pages(4);
-  if (syscall(SYS_mbind, bound.data(), 4 * kPage, MPOL_LOCAL, nullptr, 0, 0) == 0) {
-    outlast_cost_of([&] { live_through(bound, false); });
-  }
-  const Words keyed = map_pages(4);
-  if (const int key = pkey_alloc(0, 0); key > 0) {
-    CHECK_EQ(pkey_mprotect(keyed.data(), 4 * kPage, PROT_READ | PROT_WRITE, key), 0);
-    MPI_Win win = create(keyed);
-    CHECK(!is_adopted(keyed.data()));
-    CHECK_MPI(MPI_Win_free(&win));
-  }
+  live_through(map_pages(4, MAP_SHARED, file));
+  CHECK(holds(map_pages(4, MAP_SHARED, file), 2));
+  live_through(map_pages(4, MAP_PRIVATE, file));
+  live_through(map_pages(4, MAP_SHARED | MAP_ANONYMOUS));
 }
 
 // The node of each page, or -1 if it has not been touched. A kernel without NUMA has one node.
@@ -127,37 +81,23 @@ CASE(first_touch_is_kept) {
   }
   const std::vector<int> before = nodes_of(words);
   MPI_Win win = create(words);
-  CHECK(is_adopted(words.data()) && nodes_of(words) == before);
+  CHECK(nodes_of(words) == before);
   CHECK_MPI(MPI_Win_free(&win));
   CHECK(nodes_of(words) == before);
 }
 
-CASE(locked_pages_stay) {
+CASE(locked_pages) {
   const Words words = map_pages(4);
   CHECK_EQ(syscall(SYS_mlock, words.data(), kPage), 0);  // a sanitizer's mlock does nothing
-  live_through(words, false);
+  live_through(words);
 }
 
-// Moving back would cut whoever pinned the pages off from the program.
-CASE(pages_pinned_later_wait) {
-  const Words words = map_pages(4);
-  aio_context_t context = 0;
-  outlast_cost_of([&] {
-    MPI_Win win = create(words);
-    exchange(win, words, 3);
-    CHECK_EQ(syscall(SYS_io_setup, 1, &context), 0);
-    live_through(map_pages(4), false);
-    CHECK_MPI(MPI_Win_free(&win));
-  });
-  CHECK(is_adopted(words.data()));
-  CHECK_EQ(syscall(SYS_io_destroy, context), 0);
-  live_through(map_pages(4), true);
-  CHECK(!is_adopted(words.data()) && holds(words, 3));
-}
-
-CASE(freed_pages_are_ordinary_again) {
+CASE(pages_stay_ordinary) {
   const Words words = map_pages(8);
   MPI_Win win = create(words);
+  exchange(win, words, 3);
+  CHECK_EQ(madvise(words.data(), kPage, MADV_DONTNEED), 0);
+  CHECK_EQ(words[1], 0);
   exchange(win, words, 4);
   CHECK_EQ(mprotect(&words[7 * kPageWords], kPage, PROT_READ), 0);
   CHECK_MPI(MPI_Win_free(&win));
@@ -177,23 +117,9 @@ CASE(unmapping_first_spares_the_next_owner) {
   CHECK(mmap(words.data(), 4 * kPage, PROT_READ | PROT_WRITE,
              MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == words.data());
   const Words reused = words.first(4 * kPageWords);
-  live_through(reused, false);
+  live_through(reused);
   CHECK_MPI(MPI_Win_free(&old));
-  CHECK(holds(reused, 2) && !is_adopted(&words.back()));
-}
-
-CASE(unmapping_first_leaks_nothing) {
-  const Words words = map_pages(4096);
-  fill(words, 1);
-  const long before = arena_kib();
-  CHECK_MPI(MPI_Barrier(world));
-  MPI_Win win = create(words);
-  CHECK(is_adopted(words.data()));
-  CHECK_EQ(munmap(words.data(), 4000 * kPage), 0);
-  CHECK_MPI(MPI_Win_free(&win));
-  CHECK_MPI(MPI_Barrier(world));
-  CHECK(arena_kib() < before + 4096);
-  CHECK_EQ(words.back(), (std::uint64_t{1} << 32) + words.size() - 1);
+  CHECK(holds(reused, 2));
 }
 
 CASE(growing_first_spares_other_windows) {
@@ -202,20 +128,12 @@ CASE(growing_first_spares_other_windows) {
   fill(first, 5);
   fill(second, 6);
   std::array wins = {create(first), create(second)};
-  CHECK(is_adopted(first.data()) && is_adopted(second.data()));
   const Words grown(static_cast<std::uint64_t*>(realloc(first.data(), 256 << 20)), 32 << 20);
   for (std::size_t i = 1 << 17; i < grown.size(); i += 1 << 15) grown[i] = 7;
   for (MPI_Win& win : wins) CHECK_MPI(MPI_Win_free(&win));
   CHECK(holds(second, 6) && holds(grown.first(1 << 17), 5));
   free(grown.data());
   free(second.data());
-}
-
-CASE(finalizing_gives_pages_back) {
-  static const Words words = map_pages(4);
-  exchange(create(words), words, 9);
-  CHECK(is_adopted(words.data()));
-  atexit([] { CHECK(!is_adopted(words.data()) && holds(words, 9)); });
 }
 
 // Half of the array is never touched, and must cost nothing.
@@ -226,28 +144,14 @@ CASE(a_large_array_is_never_held_twice) {
   fill(words.first(words.size() / 2), 3);
   const long peak = memory_kib(getpid(), "VmHWM");
   MPI_Win win = create(words);
-  CHECK(me != 0 || (is_adopted(&words.back()) && arena_kib() < kHalfKib + kSlackKib));
   CHECK_MPI(MPI_Win_free(&win));
-  CHECK(me != 0 || arena_kib() < kSlackKib);
   CHECK(memory_kib(getpid(), "VmHWM") < peak + kSlackKib);
   CHECK(holds(words.first(words.size() / 2), 3));
   CHECK_EQ(std::ranges::count(words, 0), words.size() / 2);
 }
 
-CASE(short_lived_windows_stop_moving) {
-  const Words words = map_pages(4096);
-  fill(words, 1);
-  int moves = 0;
-  for (int round = 0; round < 100; ++round) {
-    MPI_Win win = create(words);
-    moves += is_adopted(words.data()) ? 1 : 0;
-    CHECK_MPI(MPI_Win_free(&win));
-  }
-  CHECK_MSG(moves > 0 && moves < 50, "%d moves", moves);
-}
-
-// The engine joins nearby blocks of memory that stays, and must neither read nor write amiss.
-CASE(strides_on_memory_that_stays) {
+// The engine joins nearby blocks of such memory, and must neither read nor write amiss.
+CASE(strides) {
   const Words words = map_pages(256, MAP_SHARED | MAP_ANONYMOUS);
   MPI_Win win = create(words);
   for (const int stride : {1, 2, 66, 257, 258, 600, -1, -3}) {

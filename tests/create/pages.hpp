@@ -5,12 +5,10 @@
 #include <sys/stat.h>
 
 #include <array>
-#include <chrono>
 #include <fstream>
 #include <optional>
 #include <span>
 #include <string>
-#include <thread>
 
 #include "messaging/support.hpp"
 
@@ -40,7 +38,7 @@ inline std::optional<std::uint64_t> arena_offset(const void* place) {
   return std::nullopt;
 }
 
-inline bool is_adopted(const void* place) { return arena_offset(place).has_value(); }
+inline bool is_in_arena(const void* place) { return arena_offset(place).has_value(); }
 
 inline int arena_file() {
   struct stat file {};
@@ -53,12 +51,6 @@ inline int arena_file() {
     }
   }
   CHECK(false);
-}
-
-inline long arena_kib() {
-  struct stat file {};
-  CHECK_EQ(fstat(arena_file(), &file), 0);
-  return file.st_blocks / 2;
 }
 
 inline MPI_Win create(Words words) {
@@ -97,29 +89,14 @@ inline void exchange(MPI_Win win, Words words, std::uint64_t seed) {
   CHECK(holds(words, seed));
 }
 
-// Runs `earlier`, and returns once its cost cannot keep the next window from moving. Each move,
-// refusal or return of pages holds up later moves for 50 times its processor time, less a second.
-template <class Earlier>
-void outlast_cost_of(Earlier earlier) {
-  const auto used = [] {
-    timespec time{};
-    CHECK_EQ(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time), 0);
-    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-  };
-  const auto before = used();
-  earlier();
-  std::this_thread::sleep_for(50 * (used() - before) - std::chrono::seconds(1));
-}
-
 // A window's whole life. The contents must survive both ends of it.
-inline void live_through(Words words, bool adopted) {
+inline void live_through(Words words) {
   fill(words, 1);
   MPI_Win win = create(words);
   CHECK(holds(words, 1));
-  CHECK_EQ(is_adopted(&words[words.size() / 2]), adopted);
+  CHECK(!is_in_arena(&words[words.size() / 2]));
   exchange(win, words, 2);
   CHECK_MPI(MPI_Win_free(&win));
-  CHECK(!is_adopted(&words.front()) && !is_adopted(&words.back()));
   CHECK(holds(words, 2));
 }
 

@@ -1,7 +1,6 @@
 // Threads that start after MPI_Win_create and are there at MPI_Win_free. The cases named "declared"
-// ask MPI for threads. The rest do not, as many programs with OpenMP do not, so their pages move.
+// ask MPI for threads. The rest do not, as many programs with OpenMP do not.
 #include <fcntl.h>
-#include <linux/futex.h>
 #include <pthread.h>
 #include <semaphore.h>
 
@@ -25,11 +24,10 @@ void must_end(const std::future<void>& thread) {
   CHECK_MSG(thread.wait_for(20s) == std::future_status::ready, "a thread was never woken");
 }
 
-pthread_mutex_t* robust_mutex_at(std::uint64_t& place, int protocol = PTHREAD_PRIO_NONE) {
+pthread_mutex_t* robust_mutex_at(std::uint64_t& place) {
   pthread_mutexattr_t kind;
   pthread_mutexattr_init(&kind);
   pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
-  pthread_mutexattr_setprotocol(&kind, protocol);
   auto* mutex = reinterpret_cast<pthread_mutex_t*>(&place);
   CHECK_EQ(pthread_mutex_init(mutex, &kind), 0);
   return mutex;
@@ -46,77 +44,18 @@ CASE(sleepers_beside_and_inside_a_window_are_woken) {
   auto* inside = reinterpret_cast<sem_t*>(&words[8 * kPageWords]);
   CHECK_EQ(sem_init(inside, 1, 0), 0);
   MPI_Win win = create(words.subspan(64));
-  CHECK(is_adopted(beside));
   CHECK_EQ(pthread_mutex_lock(beside), 0);
   const auto locker = start_sleeper([&] { pass_through(beside); });
   const auto waiter = start_sleeper([&] { CHECK_EQ(sem_wait(inside), 0); });
   CHECK_MPI(MPI_Win_free(&win));
-  CHECK(!is_adopted(beside));
   CHECK_EQ(pthread_mutex_unlock(beside), 0);
   CHECK_EQ(sem_post(inside), 0);
   must_end(locker);
   must_end(waiter);
 }
 
-// One of two threads is always asleep, or on its way there.
-CASE(threads_that_keep_waking_each_other_go_on) {
-  std::vector<std::pair<MPI_Win, sem_t*>> windows;
-  for (int i = 0; i < 20; ++i) {
-    const Words words = map_pages(2);
-    windows.emplace_back(create(words), reinterpret_cast<sem_t*>(words.data()));
-    CHECK(is_adopted(words.data()));
-  }
-  for (auto& window : windows) {
-    sem_t* turns = window.second;
-    CHECK(sem_init(turns, 1, 1) == 0 && sem_init(turns + 1, 1, 0) == 0);
-    std::atomic<bool> over = false;
-    const auto play = [&](int side) {
-      for (bool last = false; !last; sem_post(turns + 1 - side)) {
-        CHECK_EQ(sem_wait(turns + side), 0);
-        last = over;
-      }
-    };
-    const auto first = std::async(std::launch::async, play, 0);
-    const auto second = std::async(std::launch::async, play, 1);
-    CHECK_MPI(MPI_Win_free(&window.first));
-    over = true;
-    must_end(first);
-    must_end(second);
-  }
-}
-
-CASE(a_lock_that_lends_priority_keeps_its_page) {
-  const Words words = map_pages(4);
-  pthread_mutex_t* mutex = robust_mutex_at(words[0], PTHREAD_PRIO_INHERIT);
-  MPI_Win win = create(words.subspan(64));
-  CHECK_EQ(pthread_mutex_lock(mutex), 0);
-  const auto locker = start_sleeper([&] { pass_through(mutex); });
-  while ((std::atomic_ref(words[0]) & FUTEX_WAITERS) == 0) std::this_thread::sleep_for(1ms);
-  CHECK_MPI(MPI_Win_free(&win));
-  CHECK(is_adopted(mutex));
-  CHECK_EQ(pthread_mutex_unlock(mutex), 0);
-  must_end(locker);
-  win = create(map_pages(4));
-  CHECK_MPI(MPI_Win_free(&win));
-  CHECK(!is_adopted(mutex));
-}
-
-CASE(pages_first_touched_afterwards_leak_nothing) {
-  const Words words = map_pages(4096);
-  MPI_Win win = create(words);
-  CHECK(is_adopted(words.data()));
-  const long before = arena_kib();
-  std::promise<void> over;
-  const auto idler = start_sleeper([&] { over.get_future().wait(); });
-  CHECK_MPI(MPI_Win_free(&win));
-  fill(words, 1);
-  CHECK_MPI(MPI_Barrier(world));
-  CHECK(arena_kib() < before + 4096);
-  over.set_value();
-}
-
 // The disk writes to whatever pages the buffer had when the read began.
-void free_during_direct_reads(bool adopted) {
+CASE(no_direct_read_is_lost) {
   constexpr std::size_t kPages = 8;
   std::vector<std::uint64_t> expected(kPages * kPageWords);
   std::ifstream("/proc/self/exe").read(reinterpret_cast<char*>(expected.data()), kPages * kPage);
@@ -124,7 +63,6 @@ void free_during_direct_reads(bool adopted) {
   for (int i = 0; i < 10; ++i) {
     const Words words = map_pages(kPages);
     windows.emplace_back(create(words), words);
-    CHECK_EQ(is_adopted(words.data()), adopted);
   }
   const int file = open("/proc/self/exe", O_RDONLY | O_DIRECT);
   CHECK(file >= 0 || errno == EINVAL);
@@ -145,9 +83,6 @@ void free_during_direct_reads(bool adopted) {
   close(file);
 }
 
-CASE(declared_threads_lose_no_direct_read) { free_during_direct_reads(false); }
-CASE(undeclared_threads_lose_no_direct_read) { free_during_direct_reads(true); }
-
 // Ends this thread, and runs `next` in another once it is gone.
 void hand_over(std::function<void()> next) {
   pthread_t thread{};
@@ -164,7 +99,7 @@ void hand_over(std::function<void()> next) {
   pthread_exit(nullptr);
 }
 
-// The engine reaches memory that stays through one of the process's threads.
+// The engine reaches a program's own memory through one of the process's threads.
 CASE(declared_threads_keep_a_window_beyond_the_first) {
   static const Words words = map_pages(4, MAP_SHARED | MAP_ANONYMOUS);
   static MPI_Win win = create(words);
@@ -172,7 +107,7 @@ CASE(declared_threads_keep_a_window_beyond_the_first) {
     exchange(win, words, 2);
     hand_over([] {
       exchange(win, words, 3);
-      live_through(map_pages(4, MAP_SHARED | MAP_ANONYMOUS), false);
+      live_through(map_pages(4, MAP_SHARED | MAP_ANONYMOUS));
       CHECK_MPI(MPI_Win_free(&win));
       _exit(leave_job());
     });

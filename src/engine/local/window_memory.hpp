@@ -9,7 +9,7 @@
 
 namespace tidelock::engine {
 
-// Memory that its rank allocated in the arena or moved there. The engine maps it at first use,
+// Memory that its rank allocated in the arena. The engine maps it at first use,
 // because its threads would queue in the kernel to map a new window together. Where it is short of
 // addresses, it reads and writes the arena's file.
 class ArenaMemory : public protocol::Memory {

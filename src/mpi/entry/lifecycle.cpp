@@ -13,7 +13,6 @@
 #include "mpi/core/phase.hpp"
 #include "mpi/core/strings.hpp"
 #include "mpi/datatype/predefined.hpp"
-#include "mpi/memory/adoption.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/rma/finish.hpp"
@@ -101,7 +100,6 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   define_predefined_types();
   message::start();
   port::await_grant = rma::await_pending_grant;
-  if (required != MPI_THREAD_SINGLE) memory::forbid_adoption();
   if (required == MPI_THREAD_MULTIPLE) port::enable_threads();
   *provided = thread_level = required;
   main_thread = std::this_thread::get_id();
@@ -125,7 +123,6 @@ void Finalize() {
   message::finish();
   rma::finish();
   port::finalize();
-  if (!port::expelled()) memory::unpin_all();  // every rank has stopped using the windows left over
   phase = Phase::kFinalized;
 }
 

@@ -3,17 +3,22 @@
 #include <pthread.h>
 #include <sys/mman.h>
 
-#include "mpi/memory/page_moves.hpp"
+#include <map>
+
 #include "mpi/port/channel.hpp"
 
 namespace tidelock::mpi::memory {
 namespace {
 
-bool any_withheld = false;
+struct Withheld {
+  MutableBytes pages;
+  std::uint64_t offset = 0;   // in the arena
+  std::byte* copy = nullptr;  // private, for the child of the fork that is under way
+};
+auto& withheld = *new std::map<const std::byte*, Withheld>;
 
 // These describe the fork that is under way.
-Snapshots snapshots;
-bool snapshots_whole = true;
+bool copies_whole = true;
 pid_t parent = 0;
 std::atomic<bool> catching = false;  // on_fault() stands in for the program's action
 struct sigaction programs_action {};
@@ -22,15 +27,52 @@ void restore_action() {
   if (catching.exchange(false)) sigaction(SIGSEGV, &programs_action, nullptr);
 }
 
+// Holes stay holes, so untouched pages cost nothing.
+bool make_copy(Withheld& block) {
+  void* room =
+      mmap(nullptr, block.pages.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (room == MAP_FAILED) return false;
+  block.copy = static_cast<std::byte*>(room);
+  const int arena = port::channel.arena;
+  const auto first = static_cast<off_t>(block.offset);
+  const off_t end = first + std::ssize(block.pages);
+  for (off_t at = first; at < end;) {
+    at = lseek(arena, at, SEEK_DATA);
+    if (at < 0) return errno == ENXIO;
+    if (at >= end) break;
+    const off_t hole = std::min(lseek(arena, at, SEEK_HOLE), end);
+    if (hole < 0) return false;
+    madvise(block.copy + (at - first), hole - at, MADV_POPULATE_WRITE);  // cheaper than faults
+    while (at < hole) {  // one call reads under 2 GiB
+      const ssize_t bytes = pread(arena, block.copy + (at - first), hole - at, at);
+      if (bytes <= 0) return false;
+      at += bytes;
+    }
+  }
+  return true;
+}
+
+bool install_copy(Withheld& block) {
+  const std::size_t bytes = block.pages.size();
+  return block.copy == nullptr ||
+         mremap(std::exchange(block.copy, nullptr), bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED,
+                block.pages.data()) != MAP_FAILED;
+}
+
+template <class Step>
+bool for_every_block(Step step) {
+  return std::ranges::all_of(withheld, [&](auto& entry) { return step(entry.second); });
+}
+
 void furnish_child() {
-  if (snapshots_whole && snapshots.install()) return;
+  if (copies_whole && for_every_block(install_copy)) return;
   constexpr std::string_view kWhy = "tidelock: cannot copy the windows for a forked child\n";
   std::ignore = write(STDERR_FILENO, kWhy.data(), kWhy.size());
   _exit(EXIT_FAILURE);
 }
 
-// The C library and older fork handlers run in the child before in_child(), and their data may lie
-// on a window's first or last page. A fault with any other cause recurs, for the program to see.
+// Older fork handlers run in the child before in_child(), and their data may lie
+// in a window. A fault with any other cause recurs, for the program to see.
 void on_fault(int /*signal*/) {
   if (getpid() != parent) furnish_child();
   restore_action();
@@ -51,37 +93,32 @@ void catch_early_faults() {
 }
 
 void before_fork() {
-  page_move_lock.lock();
-  snapshots_whole = true;
-  if (!any_withheld) return;
-  // Freeing this later would change the heap after its snapshot.
-  static auto& space = *new std::optional<AddressSpace>;
-  space = AddressSpace::survey(port::channel.arena);
-  snapshots_whole = space && std::ranges::all_of(space->extents, [](const Extent& pages) {
-                      return !pages.withheld || snapshots.add(port::channel.arena, pages);
-                    });
-  catch_early_faults();
+  fork_lock.lock();
+  copies_whole = for_every_block(make_copy);
+  if (!withheld.empty()) catch_early_faults();
 }
 
 void in_parent() {
   restore_action();
-  snapshots.discard();
-  page_move_lock.unlock();
+  for (auto& [start, block] : withheld) {
+    if (block.copy != nullptr) munmap(std::exchange(block.copy, nullptr), block.pages.size());
+  }
+  fork_lock.unlock();
 }
 
 void in_child() {
   furnish_child();
   restore_action();
-  any_withheld = false;
-  page_move_lock.unlock();
+  withheld.clear();
+  fork_lock.unlock();
 }
 
-// At load, so that the snapshot follows the program's own handlers, and the child's come after it.
+// At load, so that the copy follows the program's own handlers, and the child's come after it.
 const bool forks_are_handled = pthread_atfork(before_fork, in_parent, in_child) == 0;
 
 }  // namespace
 
-void PageMoveLock::lock() {
+void ForkLock::lock() {
   sigset_t all;
   sigset_t before;
   sigfillset(&all);
@@ -90,15 +127,18 @@ void PageMoveLock::lock() {
   before_ = before;
 }
 
-void PageMoveLock::unlock() {
+void ForkLock::unlock() {
   const sigset_t before = before_;
   mutex_.unlock();
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
-bool withhold_from_children(void* start, std::size_t bytes) {
-  any_withheld = true;
-  return forks_are_handled && madvise(start, bytes, MADV_DONTFORK) == 0;
+bool withhold_from_children(MutableBytes pages, std::uint64_t offset) {
+  if (!forks_are_handled || madvise(pages.data(), pages.size(), MADV_DONTFORK) != 0) return false;
+  withheld.emplace(pages.data(), Withheld{pages, offset});
+  return true;
 }
+
+void forget_withheld(const std::byte* start) { withheld.erase(start); }
 
 }  // namespace tidelock::mpi::memory

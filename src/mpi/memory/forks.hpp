@@ -3,14 +3,15 @@
 #pragma once
 
 #include <csignal>
-#include <cstddef>
+#include <cstdint>
 #include <mutex>
+
+#include "base/ids.hpp"
 
 namespace tidelock::mpi::memory {
 
-// Held while such pages come or go. It keeps out signal handlers, which might write to a moving
-// page, and other threads' forks.
-class PageMoveLock {
+// Held while such pages come or go. It keeps out the forks of other threads and of signal handlers.
+class ForkLock {
  public:
   void lock();
   void unlock();
@@ -19,10 +20,11 @@ class PageMoveLock {
   std::mutex mutex_;
   sigset_t before_{};
 };
-inline PageMoveLock page_move_lock;
+inline ForkLock fork_lock;
 
-// For a mapping of the arena, with page_move_lock held. Returns false if children would still share
-// it.
-bool withhold_from_children(void* start, std::size_t bytes);
+// Both need fork_lock. The first is for a mapping of the arena at `offset`, and returns false if
+// children would still share it. The second comes before that is unmapped.
+bool withhold_from_children(MutableBytes pages, std::uint64_t offset);
+void forget_withheld(const std::byte* start);
 
 }  // namespace tidelock::mpi::memory

@@ -85,7 +85,7 @@ Block::Block(std::uint64_t offset, std::int64_t bytes, Owner owner, std::size_t 
 }
 
 void Block::map(std::int64_t bytes, Owner owner, std::size_t alignment) {
-  const std::lock_guard lock(page_move_lock);
+  const std::lock_guard lock(fork_lock);
   const bool own = owner == Owner::kThisRank;
   const std::uint64_t pages = whole_pages(bytes);
   try {
@@ -96,7 +96,8 @@ void Block::map(std::int64_t bytes, Owner owner, std::size_t alignment) {
     throw no_memory(bytes);
   }
   if (bytes == 0 || !offset_) return;
-  if ((own && !withhold_from_children(data(), pages)) || !commit(channel.arena, *offset_, pages)) {
+  if (!commit(channel.arena, *offset_, pages) ||
+      (own && !withhold_from_children({data(), pages}, *offset_))) {
     mapping_ = {};
     throw no_memory(bytes);
   }
@@ -106,8 +107,9 @@ void Block::map(std::int64_t bytes, Owner owner, std::size_t alignment) {
 }
 
 Block::~Block() {
-  const std::lock_guard lock(page_move_lock);
+  const std::lock_guard lock(fork_lock);
   const Mapping mapping = std::move(mapping_);
+  forget_withheld(mapping.data());
   // A forked child frees only its copy.
   if (blocks.erase(mapping.data()) == 0 || getpid() != process_) return;
   channel.mailbox->own_bytes -= counted_;

@@ -13,8 +13,6 @@
 namespace tidelock::mpi::port {
 namespace {
 
-bool writing_afar = false;
-
 int number_in(const char* variable) {
   const char* text = std::getenv(variable);
   if (text == nullptr) throw std::runtime_error(formatted("{} is not set", variable));
@@ -104,13 +102,12 @@ MutableBytes begin_message(Rank destination, std::size_t bytes) {
   static_assert(kMaxMessageBytes <= wire::kMaxBodyBytes);
   const wire::Header header{static_cast<std::uint32_t>(bytes), wire::Kind::kMessage, channel.rank,
                             destination};
-  writing_afar = !is_neighbour(destination);
-  std::byte* body = writing_afar ? nullptr : lanes::begin(destination, bytes);
+  std::byte* body = is_neighbour(destination) ? lanes::begin(destination, bytes) : nullptr;
   return {body != nullptr ? body : begin_record(header), bytes};
 }
 
 void end_message() {
-  if (!writing_afar && lanes::end()) return;
+  if (lanes::end()) return;
   channel.last_message_end = channel.outbox.position();
   channel.outbox.publish();
   hurry();

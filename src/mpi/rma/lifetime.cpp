@@ -7,7 +7,6 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/collective.hpp"
 #include "mpi/creation/creation.hpp"
-#include "mpi/memory/adoption.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/queries.hpp"
 #include "mpi/rma/segments.hpp"
@@ -40,9 +39,7 @@ int offer(const Window& window, wire::Backing backing, std::uint64_t place) {
 }
 
 int offer_memory(const Window& window) {
-  auto offset = window.size == 0 ? 0 : memory::Block::find(window.base, window.size);
-  if (!offset) offset = memory::adopt(window.base, window.size);
-  memory::pin(window.comm->context, window.base, window.size);
+  const auto offset = window.size == 0 ? 0 : memory::Block::find(window.base, window.size);
   return offset ? offer(window, wire::Backing::kArena, *offset)
                 : offer(window, wire::Backing::kProcess, value_of(window.base));
 }
@@ -68,7 +65,6 @@ void expose(const Window& window) {
 void withdraw(const Window& window) {
   port::tell_engine(wire::Withdraw{window.comm->context});
   port::await_done();
-  memory::unpin(window.comm->context);
 }
 
 // Every survivor gets a window, or every survivor gets an error, whoever's fault it was.

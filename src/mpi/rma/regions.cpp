@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "mpi/binding/api.hpp"
-#include "mpi/memory/adoption.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/rma/window.hpp"
 
@@ -42,7 +41,6 @@ void Regions::attach(const void* base, std::int64_t size) {
     throw Error(MPI_ERR_RMA_ATTACH, "the memory at {} overlaps memory that is already attached",
                 base);
   }
-  memory::pin(window_, base, size);
   append({address, size});
 }
 
@@ -53,7 +51,6 @@ void Regions::detach(const void* base) {
   append({address, -1});
   const std::uint64_t visit = log().visits.load();
   while (visit % 2 != 0 && log().visits.load() == visit) std::this_thread::sleep_for(1us);
-  memory::unpin(window_, base);
 }
 
 }  // namespace tidelock::mpi::rma

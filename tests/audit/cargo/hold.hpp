@@ -10,7 +10,7 @@ namespace audit::cargo {
 
 class Hold {
  public:
-  enum Memory { kAllocated, kMoved, kUnmoved, kDynamic };
+  enum Memory { kAllocated, kAllocMem, kHeap, kDynamic };
 
   Hold(Carrier& carrier, int index) : carrier_(carrier), index_(index), bases_(carrier.ranks) {
     create();
@@ -107,8 +107,12 @@ class Hold {
       MPI_Win_allocate(size, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &memory_, &win_);
       return;
     }
-    block_.resize(size);
-    memory_ = block_.data();
+    if (index_ == kAllocMem) {
+      MPI_Alloc_mem(size, MPI_INFO_NULL, &memory_);
+    } else {
+      block_.resize(size);
+      memory_ = block_.data();
+    }
     if (index_ == kDynamic) {
       MPI_Aint base = 0;
       MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_WORLD, &win_);
@@ -117,9 +121,9 @@ class Hold {
       MPI_Allgather(&base, 1, MPI_AINT, bases_.data(), 1, MPI_AINT, MPI_COMM_WORLD);
       return;
     }
-    if (index_ == kUnmoved) carrier_.diary.start_pulse();  // pages move only without threads
+    if (index_ == kHeap) carrier_.diary.start_pulse();
     MPI_Win_create(memory_, size, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &win_);
-    CHECK(is_shared(memory_ + size / 2) == (index_ == kMoved));
+    CHECK(is_shared(memory_ + size / 2) == (index_ == kAllocMem));
   }
 
   Trip trip_for(Kind kind, int route, int peer) const {

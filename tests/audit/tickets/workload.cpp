@@ -62,7 +62,7 @@ class Workload {
   explicit Workload(audit::Diary& diary) : diary_(diary) {
     MPI_Type_vector(2, 1, 2, MPI_INT64_T, &strided_);
     MPI_Type_commit(&strided_);
-    diary_.start_pulse();  // only now, so that the window is made by a process with one thread
+    diary_.start_pulse();
   }
 
   void run() {
