@@ -62,7 +62,7 @@ std::vector<int> nodes_of(Words words) {
     int node = 0;
     CHECK_EQ(mincore(page, kPage, &resident), 0);
     syscall(SYS_move_pages, 0, 1, &page, nullptr, &node, 0);
-    nodes.push_back(resident != 0 ? node : -1);
+    nodes.push_back(resident != 0 ? std::max(node, -1) : -1);  // the page of zeros has no node
   }
   return nodes;
 }

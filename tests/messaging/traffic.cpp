@@ -3,6 +3,7 @@
 #include <string>
 #include <thread>
 
+#include "harness/sleepers.hpp"
 #include "messaging/support.hpp"
 
 using namespace test;
