@@ -6,6 +6,8 @@
 // Now and then it sleeps for `doze` microseconds while it holds a lock.
 #include <random>
 
+#include <span>
+
 #include "audit/job.hpp"
 #include "audit/origin.hpp"
 
