@@ -169,9 +169,16 @@ void Access::nudge(Time& nudged) const {
 }
 
 Access::Completion::Completion(Access& access, Purpose purpose) : access_(access) {
+  access.completions_.push_back(*this);
+  if (access.would_split_a_call(purpose)) [[unlikely]] {
+    ++access.flushes_waiting_;
+    port::wait_until([&] { return access.calls_under_way_ == 0; });
+    --access.flushes_waiting_;
+    port::wake_threads();
+    if (!is_linked()) return;
+  }
   access.sync(purpose);
   call_ = access.epoch.call(purpose);
-  access.completions_.push_back(*this);
 }
 
 std::optional<Error> Access::Completion::conclude() {

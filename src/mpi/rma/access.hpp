@@ -54,6 +54,21 @@ class Access {
     std::optional<Error> result_;  // once the epoch is closed
   };
 
+  // Marks a call that may wait, and so let other threads in, with part of its operation issued. A
+  // flush that came between the parts would save only some of them, so it waits for the call.
+  class UnderWay {
+   public:
+    explicit UnderWay(Access& access) : access_(access) { ++access.calls_under_way_; }
+    ~UnderWay() {
+      if (--access_.calls_under_way_ == 0 && access_.flushes_waiting_ != 0) port::wake_threads();
+    }
+    UnderWay(const UnderWay&) = delete;
+    UnderWay& operator=(const UnderWay&) = delete;
+
+   private:
+    Access& access_;
+  };
+
   Access(ContextId window, int target, Rank peer);
   ~Access();
   Access(const Access&) = delete;
@@ -89,6 +104,10 @@ class Access {
   int obstacle(wire::Mode mode) const;
   Error describe(int error_class) const;
 
+  // Comes before an operation, so that overlapping calls cannot keep a flush waiting for ever.
+  void give_way_to_flushes() const {
+    port::wait_until([&] { return flushes_waiting_ == 0; });
+  }
   // Must come before any record of the epoch is sent.
   void announce() {
     if (const auto lock = epoch.announce(gate.has_value())) port::post(peer, *lock);
@@ -113,7 +132,8 @@ class Access {
   void wrote_in_gate() { epoch.wrote(), owner_untold_ = true; }
   // Completes the epoch's operations without the engine, if it can. The caller has polled.
   bool complete_in_gate(wire::Purpose purpose) {
-    const bool completed = gate && epoch.complete_in(gate->user(), purpose);
+    const bool completed =
+        gate && !would_split_a_call(purpose) && epoch.complete_in(gate->user(), purpose);
     tell_owner();
     return completed;
   }
@@ -164,6 +184,9 @@ class Access {
     if (owner_ == nullptr) owner_ = &port::mailbox_of(peer);
     owner_->written_and_fenced(window);
   }
+  bool would_split_a_call(wire::Purpose purpose) const {
+    return calls_under_way_ != 0 && purpose != wire::Purpose::kProgress;
+  }
   protocol::Outlook outlook() const;
   void earn(std::size_t bytes, std::size_t planned);
   void nudge(Time& nudged) const;
@@ -176,6 +199,8 @@ class Access {
   wire::Mailbox* owner_ = nullptr;  // the target's
   bool owner_untold_ = false;       // of a write in the gate
   std::uint64_t last_record_ = 0;   // of an epoch that the engine may still have, in the outbox
+  int calls_under_way_ = 0;
+  int flushes_waiting_ = 0;  // for those
   Fifo<Destination> reads_;
   Fifo<Watcher> watchers_;
   boost::intrusive::list<Completion, boost::intrusive::constant_time_size<false>> completions_;

@@ -106,10 +106,12 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
       throw Error(MPI_ERR_DISP, "displacement {} is negative", displacement);
     }
     await_grants(access.id());
+    access.give_way_to_flushes();
     if (!access.is_open()) open_implicitly(window, access);
     if (access.epoch.is_leaving()) [[unlikely]] {
       throw Error(MPI_ERR_RMA_SYNC, "the unlock of rank {} has begun", access.target);
     }
+    const Access::UnderWay under_way(access);
     access.epoch.use();
     const std::uint64_t rejected = access.epoch.rejected();
     access.check();

@@ -254,6 +254,7 @@ bool can_pass(Access& access, const Transfer& transfer, bool starts) {
 
 void send_rest(Access& access, std::span<const Run> runs, LocalGate::Source source,
                LocalGate::Answer answer, std::int64_t later, bool continued) {
+  const Access::UnderWay under_way(access);
   const std::int64_t written = LocalGate::written();
   if (written > 0) access.wrote_in_gate();
   const std::vector<Run> rest = slice(runs, written, packed_bytes(runs));
