@@ -39,3 +39,17 @@ def test_the_ordinary_program_ends_at_a_death(shell):
     assert result.returncode != 0
     assert "rank 2" in result.stderr
     assert "stations" not in result.stdout
+
+
+def test_a_death_just_before_the_last_output_is_made_good(mpi, shell, tmp_path):
+    build, launch, _ = SESSIONS[3]
+    if not list((mpi.build / "lib").glob("*fortran*")):
+        pytest.skip("needs the Fortran bindings")
+    model = tmp_path / "channel.f90"
+    # No checkpoint follows this last step, so only the agreement can notice.
+    source = model.read_text().replace("steps = 200", "steps = 210")
+    death = "if (me == 0 .and. step == steps) call kill(getpid(), 9)\n"
+    model.write_text(source.replace("if (err /= 0) return\n", f"if (err /= 0) return\n{death}"))
+    shell(build)
+    result = shell(launch.removesuffix(" die"))
+    assert "rank 0" in result.stderr and "highest water" in result.stdout, result
