@@ -297,6 +297,63 @@ TEST(Vaults, CopyAgainElsewhereWhenOneMachineHasNoMemory) {
   }
 }
 
+// With an odd number of vaults, the one opposite the surviving copy is alive.
+TEST(Vaults, CopyAgainElsewhereWhicheverMachineHasNoMemory) {
+  for (MachineId full : {1, 3, 4}) {
+    Story story(full, 5, 1, {700});
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    story.limit_memory(full, 0);
+    story.crash(0);
+    for (int seconds = 0; seconds < 30; ++seconds, story.run()) story.pass_time(1s);
+    EXPECT_EQ(story.settled_step(), 1);
+  }
+}
+
+// The second copy's machine crashes at some step of a save during which the program stores. Then
+// the first copy's does, so the second restore shows what the other partner was given.
+TEST(Vaults, KeepBothCopiesTheSameWhileTheWindowChanges) {
+  for (int seed = 0; seed < 120; ++seed) {
+    Story story(seed, 6, 1, {300'000});
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    Contents bytes = story.all_at(seed % 2 == 0 ? 1 : 2)[0];
+    bytes[70'000] = std::byte{0};
+    const ModelCall& save = story.call(Task::kSave, {0}, {bytes}, 2);
+    save.members[0].window->restless = true;
+    story.run(seed / 2);
+    story.crash(3);
+    ASSERT_EQ(story.finish(save), Outcome::kDone);
+    const ModelCall& first = story.restore(0);
+    ASSERT_EQ(story.finish(first), Outcome::kDone);
+    story.crash(0);
+    const ModelCall& second = story.restore(1);
+    ASSERT_EQ(story.finish(second), Outcome::kDone);
+    ASSERT_TRUE(first.members[0].window->bytes == second.members[0].window->bytes) << seed;
+  }
+}
+
+// A restore has seen the drop, and a save has followed, but the dropper has not had its answer.
+TEST(Vaults, DropOnlyOnce) {
+  int staged = 0;
+  for (int seed = 0; seed < 1500; ++seed) {
+    Story story(seed, 9, 1, {900});
+    const MachineId registrar = story.registrar(0);
+    const Rank dropper = story.registrar(3);
+    const Rank saver = story.registrar(4);
+    ASSERT_EQ(story.finish(story.save(1, saver)), Outcome::kDone);
+    const ModelCall& drop = story.drop(dropper);
+    story.run(seed % 15);
+    story.silence(dropper, true);
+    if (story.finish(story.restore(saver)) != Outcome::kMissing) continue;
+    if (story.finish(story.save(2, saver)) != Outcome::kDone) continue;
+    staged += drop.outcome == Outcome::kNone ? 1 : 0;
+    story.crash(registrar);
+    story.silence(dropper, false);
+    ASSERT_EQ(story.finish(drop), Outcome::kDone);
+    ASSERT_EQ(story.settled_step(), 2) << "seed " << seed;
+  }
+  EXPECT_GT(staged, 100);
+}
+
 TEST(Vaults, RefuseAWindowOfAnotherShape) {
   Story story(1, 3, 2, {700, 700});
   ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);

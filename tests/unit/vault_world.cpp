@@ -22,6 +22,7 @@ Job job_of(MachineId machines, Rank ranks_each) {
 Memory::Result ModelWindow::read(std::span<const Run> runs, std::byte* packed) {
   EXPECT_TRUE(lent && runs[0].offset + runs[0].length <= std::ssize(bytes));
   std::memcpy(packed, &bytes.at(runs[0].offset), runs[0].length);
+  if (restless) bytes.at(runs[0].offset) ^= std::byte{0x80};
   return Result::kDone;
 }
 

@@ -21,6 +21,7 @@ struct ModelWindow final : Memory {
 
   Contents bytes;
   bool lent = false;
+  bool restless = false;  // the program stores into each piece after it is read
 };
 
 // One call by a group of ranks, which behave as the library does.

@@ -101,7 +101,7 @@ void Crew::drop(int seat) {
     throw Broken{};
   }
   await_majority();
-  if (is_live(seat)) throw NewOrder{};
+  if (is_live(seat)) return;  // the other side has kept its place too
   events::dropped(ranks_[seat]);
   // If an absentee has outlived the whole crew, it takes over.
   issue(seats_.size() > 1 ? order_.without(seat) : order_.then(member()).without(seat));

@@ -28,9 +28,9 @@ constexpr std::array kErrors{MPI_ERR_ARG,
                              MPIX_ERR_PROC_FAILED,
                              MPIX_ERR_REVOKED,
                              MPIX_ERR_UNREACHABLE,
+                             MPIX_ERR_NO_CHECKPOINT,
                              MPI_ERR_SIZE,
                              MPIX_ERR_LOCK_RECLAIMED,
-                             MPIX_ERR_NO_CHECKPOINT,
                              MPI_ERR_NO_MEM,
                              MPI_ERR_OTHER};
 

@@ -30,11 +30,15 @@ void Calls::receive(const Result& note) {
   const auto found = calls_.find(note.result.call);
   if (found == calls_.end() || found->second.join.outcome != Outcome::kNone) return;
   Call& call = found->second;
-  call.join.outcome = note.result.outcome;
-  call.join.step = note.result.step;
+  wire::CheckpointResult result = note.result;
+  // A successor starts the call again, perhaps after a save of another shape. kWrongSize would say
+  // that no byte has changed, but the checkpoint that the call was reading is gone.
+  if (call.written && result.outcome == Outcome::kWrongSize) result.outcome = Outcome::kMissing;
+  call.join.outcome = result.outcome;
+  call.join.step = result.step;
   call.memory.reset();
   wire::put(post_.host.send(wire::header_for<wire::CheckpointResult>(post_.self, post_.self)),
-            note.result);
+            result);
 }
 
 // A call that has its result joins too, since the registrar may not have told every member.

@@ -18,6 +18,8 @@ class Calls {
   // Null once the call has a result or has ended, because the program may then use the memory.
   // Null too unless the window has that size.
   Memory* memory(CallId id, std::int64_t size) const;
+  // A restore has begun to fill that memory.
+  void note_written(CallId id) { calls_.at(id).written = true; }
 
  private:
   struct Call {
@@ -25,6 +27,7 @@ class Calls {
     Join join;
     std::shared_ptr<Memory> memory;
     Rank registrar = 0;
+    bool written = false;
   };
 
   void join(Call& call);

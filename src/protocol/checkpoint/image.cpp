@@ -4,6 +4,15 @@
 #include "data/strided.hpp"
 
 namespace tidelock::protocol::checkpoint {
+namespace {
+
+void patch_piece(const Changes& changes, std::byte* piece) {
+  changes.for_each([&](std::int64_t at, Bytes bytes) {
+    copy_block(piece + (at - changes.offset()), bytes.data(), std::ssize(bytes));
+  });
+}
+
+}  // namespace
 
 Effort effort_of(const Changes& changes) {
   return static_cast<Effort>(changes.bytes() / 8 + changes.patches() * 20);
@@ -39,14 +48,35 @@ void Draft::fill_to(std::int64_t offset) {
 bool Draft::add(const Changes& changes, Blocks& blocks, Effort& allowance) {
   const std::int64_t offset = changes.offset();
   invariant(offset >= reached_ && offset < size(), "a draft takes its pieces in order");
+  if (changes.patches() != 0 && !keep(changes, blocks, allowance)) return false;
   reached_ = std::min(offset + kPieceBytes, size());
-  if (changes.patches() == 0) return true;
+  return true;
+}
+
+const std::byte* Draft::piece(std::int64_t offset, Buffer& spare) {
+  invariant(offset < reached_, "a draft gives only pieces that it has passed");
+  const std::int64_t end = std::min(offset + kPieceBytes, size());
+  if (fresh_.extents[offset / kExtentBytes]) {
+    fill_to(end);
+    return fresh_.at(offset);
+  }
+  const auto changes = std::ranges::lower_bound(logged_, offset, {}, &Changes::offset);
+  if (changes == logged_.end() || changes->offset() != offset) return before(offset);
+  spare.resize(kPieceBytes);
+  std::memcpy(spare.data(), before(offset), end - offset);
+  patch_piece(*changes, spare.data());
+  return spare.data();
+}
+
+bool Draft::keep(const Changes& changes, Blocks& blocks, Effort& allowance) {
+  const std::int64_t offset = changes.offset();
   allowance -= effort_of(changes);
   const std::int64_t index = offset / kExtentBytes;
   Block& extent = fresh_.extents[index];
   if (!extent) {
     const std::int64_t start = index * kExtentBytes;
-    const bool dense = offset == start && std::cmp_greater(2 * changes.bytes(), reached_ - offset);
+    const bool dense = offset == start && std::cmp_greater(2 * changes.bytes(),
+                                                           std::min(kPieceBytes, size() - offset));
     if (!dense && base_ != nullptr && base_->extents[index]) return log(changes, blocks, allowance);
     fill_to(start);
     extent = blocks.take(extent_end(start) - start, allowance);
@@ -72,8 +102,11 @@ bool Draft::log(const Changes& changes, Blocks& blocks, Effort& allowance) {
     if (!block) return false;
     log_.push_back({std::move(block), size});
   }
-  changes.pack(log_.back().block.get() + log_.back().used);
+  std::byte* place = log_.back().block.get() + log_.back().used;
+  changes.pack(place);
   log_.back().used += bytes;
+  Bytes packed(place, bytes);
+  logged_.push_back(Changes::unpack(packed, size()).value());
   return true;
 }
 
@@ -83,32 +116,24 @@ void Draft::finish() {
 }
 
 bool Draft::merge(Image& image, Blocks& blocks, Effort& allowance) {
-  while (!log_.empty()) {
+  for (; !logged_.empty(); logged_.pop_back()) {
     if (allowance <= 0) return false;
-    Page& page = log_.back();
-    Bytes rest(page.block.get() + merged_, page.used - merged_);
-    const auto changes = Changes::unpack(rest, size());
-    invariant(changes.has_value(), "a draft logs only sound changes");
-    std::byte* extent = image.extents[changes->offset() / kExtentBytes].get();
-    changes->for_each([&](std::int64_t at, Bytes bytes) {
-      copy_block(extent + at % kExtentBytes, bytes.data(), std::ssize(bytes));
-    });
-    allowance -= effort_of(*changes);
-    merged_ = rest.empty() ? 0 : page.used - std::ssize(rest);
-    if (!rest.empty()) continue;
-    blocks.give_back(std::move(page.block), page.size);
-    log_.pop_back();
+    const std::int64_t offset = logged_.back().offset();
+    patch_piece(logged_.back(), image.extents[offset / kExtentBytes].get() + offset % kExtentBytes);
+    allowance -= effort_of(logged_.back());
   }
   for (std::size_t i = 0; base_ != nullptr && i < image.extents.size(); ++i) {
     if (!fresh_.extents[i]) fresh_.extents[i] = std::move(image.extents[i]);
   }
   image.discard(blocks);
   image = std::exchange(fresh_, {});
+  discard(blocks);
   return true;
 }
 
 void Draft::discard(Blocks& blocks) {
   fresh_.discard(blocks);
+  logged_.clear();
   for (Page& page : std::exchange(log_, {})) blocks.give_back(std::move(page.block), page.size);
 }
 

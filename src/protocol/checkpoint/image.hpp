@@ -1,6 +1,7 @@
 // A copy of one segment, and the draft of the next, which leaves it untouched until it is settled.
 #pragma once
 
+#include "base/buffer.hpp"
 #include "protocol/checkpoint/blocks.hpp"
 #include "protocol/checkpoint/changes.hpp"
 
@@ -34,8 +35,10 @@ class Draft {
   // The first byte that it may yet take changes for.
   std::int64_t reached() const { return reached_; }
 
-  // Takes a piece at or after reached(). Returns false if memory is short.
+  // Takes a piece at or after reached(). Returns false, and takes none of it, if memory is short.
   bool add(const Changes& changes, Blocks& blocks, Effort& allowance);
+  // The piece at `offset`, which is before reached(), as the finished copy will have it.
+  const std::byte* piece(std::int64_t offset, Buffer& spare);
   void finish();
 
   // Makes `image`, which is the base if there is one, the finished copy. Returns whether it has.
@@ -51,6 +54,7 @@ class Draft {
 
   std::int64_t extent_end(std::int64_t offset) const;
   void fill_to(std::int64_t offset);
+  bool keep(const Changes& changes, Blocks& blocks, Effort& allowance);
   bool log(const Changes& changes, Blocks& blocks, Effort& allowance);
 
   const Image* base_;
@@ -58,7 +62,7 @@ class Draft {
   std::int64_t reached_ = 0;
   std::optional<std::int64_t> filled_;  // how far the last fresh extent is written, unless wholly
   std::vector<Page> log_;
-  std::int64_t merged_ = 0;  // bytes, of the log's last page
+  std::vector<Changes> logged_;  // in those pages, in ascending order
 };
 
 Effort effort_of(const Changes& changes);

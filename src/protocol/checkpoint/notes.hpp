@@ -99,15 +99,23 @@ struct Holding {
   std::uint32_t settled = 0;
 };
 
-// A directory for a successor, followed by some of its Segments.
+// A drop that has taken effect, and whose member may yet join it again at a successor.
+struct Drop {
+  CallId call = 0;
+  Rank vault = 0;
+  std::uint32_t unused = 0;
+};
+
+// A directory for a successor. It is followed by part of a list of Drops and then Segments.
 struct Replica {
   static constexpr Topic kTopic = Topic::kReplica;
   Serial serial = 0;
   std::int64_t step = 0;
   std::int64_t age = 0;
   std::uint64_t lost = 0;
-  std::uint32_t first = 0;
-  std::uint32_t segments = 0;  // in all
+  std::uint64_t first = 0;  // byte of that list
+  std::uint32_t drops = 0;  // in all
+  std::uint32_t segments = 0;
 };
 
 struct Replicated {

@@ -45,23 +45,26 @@ std::vector<Rank> Post::successors(const Name& name) const {
   return found;
 }
 
+bool Post::is_good_partner(Rank first, Rank vault) const {
+  return layout.machine_of(vault) != layout.machine_of(first) &&
+         state_of(vault) == MachineState::kLive;
+}
+
 std::optional<Rank> Post::partner(const Name& name, Rank first, std::uint64_t draw) const {
-  const auto possible = [&](Rank vault) {
-    return layout.machine_of(vault) != layout.machine_of(first) && !failed(vault);
-  };
-  const auto good = [&](Rank vault) {
-    return possible(vault) && state_of(vault) == MachineState::kLive;
-  };
-  if (good(layout.opposite(first))) return layout.opposite(first);
+  const Rank opposite = layout.opposite(first);
+  return is_good_partner(first, opposite) ? opposite : draw_partner(name, first, draw);
+}
+
+std::optional<Rank> Post::draw_partner(const Name& name, Rank first, std::uint64_t draw) const {
   for (std::uint64_t i = 0; i < kDraws; ++i) {
     const Rank vault = layout.spread(name, draw * (2 * i + 1) + i * layout.vaults());
-    if (good(vault)) return vault;
+    if (is_good_partner(first, vault)) return vault;
   }
   std::optional<Rank> silent;
   for (std::uint32_t i = 0; i < layout.machines(); ++i) {
     const Rank vault = layout.registrar(name, (draw + i) % layout.machines());
-    if (good(vault)) return vault;
-    if (possible(vault)) silent = vault;
+    if (is_good_partner(first, vault)) return vault;
+    if (layout.machine_of(vault) != layout.machine_of(first) && !failed(vault)) silent = vault;
   }
   return silent;
 }

@@ -28,8 +28,9 @@ class Post {
   Rank registrar(const Name& name) const { return layout.registrar(name, term(name)); }
   // The next in line after the registrar.
   std::vector<Rank> successors(const Name& name) const;
-  // A vault for a second copy, if there is another machine.
+  // A vault for a second copy, if there is another machine: the opposite one, or else a drawn one.
   std::optional<Rank> partner(const Name& name, Rank first, std::uint64_t draw) const;
+  std::optional<Rank> draw_partner(const Name& name, Rank first, std::uint64_t draw) const;
 
   Serial next_serial(const Name& name) { return Serial{term(name)} << 44 | ++serials_; }
 
@@ -48,6 +49,7 @@ class Post {
 
  private:
   MachineState state_of(Rank vault) const;
+  bool is_good_partner(Rank first, Rank vault) const;
 
   std::map<MachineId, MachineState> not_live_;
   bool news_ = false;

@@ -3,8 +3,8 @@
 namespace tidelock::protocol::checkpoint {
 namespace {
 
-constexpr std::size_t kSegmentsPerRecord = 1024;
-static_assert(kSegmentsPerRecord * sizeof(Segment) < wire::kMaxBodyBytes - 1024);
+constexpr std::size_t kPartBytes = 1024 * sizeof(Segment);  // of a replica
+static_assert(kPartBytes < wire::kMaxBodyBytes - 1024);
 
 }  // namespace
 
@@ -18,6 +18,7 @@ void Registrar::take_over() {
   leading_ = true;
   incoming_.clear();
   successors_ = post_.successors(name_);
+  forget_lost_drops();
   if (post_.term(name_) > 0) replicate();
   unsettle_all();
   review_at_ = post_.now;
@@ -42,7 +43,10 @@ void Registrar::receive(Rank from, const Join& join) {
   }
 }
 
-void Registrar::receive(Rank from, const Leave& leave) { depart(leave.call, from); }
+void Registrar::receive(Rank from, const Leave& leave) {
+  depart(leave.call, from);
+  if (leading_ && drops_.erase(leave.call) != 0) replicate();
+}
 
 // A member that goes ends the call, unless the directory has been replaced by then.
 void Registrar::depart(CallId id, Rank vault) {
@@ -96,9 +100,16 @@ void Registrar::machines_failed() {
   }
   for (const auto& [id, vault] : gone) depart(id, vault);
   std::erase_if(awaited_, [&](const auto& each) { return post_.failed(each.first.first); });
-  if (std::exchange(successors_, post_.successors(name_)) != successors_) replicate();
+  const bool fewer_drops = forget_lost_drops();
+  if (std::exchange(successors_, post_.successors(name_)) != successors_ || fewer_drops)
+    replicate();
   review_at_ = post_.now;
   announce(directory_.surviving(post_));
+}
+
+// Returns whether there were any.
+bool Registrar::forget_lost_drops() {
+  return std::erase_if(drops_, [&](const auto& drop) { return post_.failed(drop.second); }) != 0;
 }
 
 void Registrar::commit(Directory directory) {
@@ -110,32 +121,49 @@ void Registrar::commit(Directory directory) {
 void Registrar::replicate() {
   replica_ = post_.next_serial(name_);
   behind_ = {successors_.begin(), successors_.end()};
-  const std::span<const Segment> all = directory_.segments;
+  std::vector<std::byte> all(drops_.size() * sizeof(Drop) +
+                             directory_.segments.size() * sizeof(Segment));
+  std::byte* place = all.data();
+  for (const auto& [call, vault] : drops_) place = wire::put(place, Drop{call, vault});
+  for (const Segment& segment : directory_.segments) place = wire::put(place, segment);
   for (const Rank vault : successors_) {
     std::size_t first = 0;
     do {
-      const auto part = all.subspan(first, std::min(all.size() - first, kSegmentsPerRecord));
+      const Bytes part = Bytes(all).subspan(first, std::min(all.size() - first, kPartBytes));
       const Replica note{replica_,
                          directory_.step,
                          (post_.now - directory_.saved_at).count(),
                          directory_.lost,
-                         static_cast<std::uint32_t>(first),
-                         static_cast<std::uint32_t>(all.size())};
-      std::ranges::copy(std::as_bytes(part), post_.send(vault, name_, note, part.size_bytes()));
+                         first,
+                         static_cast<std::uint32_t>(drops_.size()),
+                         static_cast<std::uint32_t>(directory_.segments.size())};
+      std::ranges::copy(part, post_.send(vault, name_, note, part.size()));
       first += part.size();
     } while (first < all.size());
   }
 }
 
-void Registrar::receive(Rank from, const Replica& replica, Bytes segments) {
+void Registrar::receive(Rank from, const Replica& replica, Bytes part) {
   if (leading_) return;
   if (replica.first == 0) incoming_.clear();
-  while (const auto segment = wire::take<Segment>(segments)) {
-    const auto is_vault = [&](const Copy& copy) { return copy.vault < post_.layout.vaults(); };
-    if (std::ranges::all_of(segment->copies, is_vault)) incoming_.push_back(*segment);
+  incoming_.insert(incoming_.end(), part.begin(), part.end());
+  if (incoming_.size() != replica.drops * sizeof(Drop) + replica.segments * sizeof(Segment)) return;
+  const std::vector<std::byte> all = std::exchange(incoming_, {});
+  Bytes rest = all;
+  const auto is_vault = [&](const auto& each) { return each.vault < post_.layout.vaults(); };
+  std::map<CallId, Rank> drops;
+  for (std::uint32_t i = 0; i < replica.drops; ++i) {
+    const Drop drop = wire::take<Drop>(rest).value();
+    if (!is_vault(drop)) return;
+    drops.emplace(drop.call, drop.vault);
   }
-  if (incoming_.size() != replica.segments) return;
-  directory_ = {std::exchange(incoming_, {}), replica.step,
+  std::vector<Segment> segments;
+  while (const auto segment = wire::take<Segment>(rest)) {
+    if (!std::ranges::all_of(segment->copies, is_vault)) return;
+    segments.push_back(*segment);
+  }
+  drops_ = std::move(drops);
+  directory_ = {std::move(segments), replica.step,
                 post_.now - std::clamp<Time>(Time(replica.age), 0s, Time::max() / 2),
                 replica.lost != 0};
   announced_ = directory_.lost ? 0 : 2;
@@ -147,8 +175,8 @@ void Registrar::receive(Rank from, const Replicated& replicated) {
 }
 
 bool Registrar::unneeded() const {
-  return directory_.blank() && incoming_.empty() && calls_.empty() && phase_ == Phase::kIdle &&
-         behind_.empty() && awaited_.empty() && unsettled_.empty();
+  return directory_.blank() && drops_.empty() && incoming_.empty() && calls_.empty() &&
+         phase_ == Phase::kIdle && behind_.empty() && awaited_.empty() && unsettled_.empty();
 }
 
 void Registrar::announce(int copies) {

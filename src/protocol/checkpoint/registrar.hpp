@@ -1,7 +1,7 @@
 // The keeper of one name: the first vault in the name's line whose machine has not failed. It
 // serves one call at a time, in rounds of orders, and acts on a directory only once its successors
-// have it. So a successor can go on from what it has, and calls that it finds unfinished just start
-// again.
+// have it. So a successor can go on from what it has, and calls that it finds unfinished start
+// again, except for drops that have taken effect.
 //
 // registrar.cpp follows calls, failures and successors. rounds.cpp saves, restores and copies
 // again.
@@ -23,7 +23,7 @@ class Registrar {
   void receive(Rank from, const Leave& leave);
   void receive(Rank from, const Answer& answer);
   void receive(Rank from, const Holding& holding);
-  void receive(Rank from, const Replica& replica, Bytes segments);
+  void receive(Rank from, const Replica& replica, Bytes part);
   void receive(Rank from, const Replicated& replicated);
   void machines_failed();
   // Does whatever the last input, or the time, has made possible.
@@ -50,7 +50,15 @@ class Registrar {
   };
 
   // What the last round was for.
-  enum class Phase : std::uint8_t { kIdle, kSaving, kCommitting, kRepairing, kFetching, kDropping };
+  enum class Phase : std::uint8_t {
+    kIdle,
+    kSaving,
+    kCommitting,
+    kRepairing,
+    kChecking,
+    kFetching,
+    kDropping
+  };
 
   using Holder = std::pair<Rank, std::uint32_t>;  // a vault, and a segment
 
@@ -58,6 +66,7 @@ class Registrar {
   void take_over();
   void conclude(CallId id, Outcome outcome);
   void depart(CallId id, Rank vault);
+  bool forget_lost_drops();
   void commit(Directory directory);
   void replicate();
   void announce(int copies);
@@ -83,7 +92,8 @@ class Registrar {
   bool leading_ = false;
 
   Directory directory_;
-  std::vector<Segment> incoming_;  // of a replica
+  std::map<CallId, Rank> drops_;     // replicated with it: see Drop
+  std::vector<std::byte> incoming_;  // of a replica
   std::vector<Rank> successors_;
   std::set<Rank> behind_;  // those that have yet to confirm `replica_`
   Serial replica_ = 0;

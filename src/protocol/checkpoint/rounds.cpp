@@ -18,6 +18,9 @@ void Registrar::advance() {
       case Phase::kSaving:
         continue_save();
         break;
+      case Phase::kChecking:
+        start_restore(calls_.at(serving_));
+        break;
       case Phase::kFetching:
         continue_restore();
         break;
@@ -50,9 +53,13 @@ bool Registrar::start_something() {
   if (call.task == Task::kSave) {
     start_save(call);
   } else if (call.task == Task::kRestore) {
-    start_restore(call);
+    // A successor that has taken over does not answer, so an expelled registrar gets no further.
+    replicate();
+    phase_ = Phase::kChecking;
   } else {
-    if (!directory_.blank()) commit({});
+    if (!directory_.blank() && drops_.try_emplace(serving_, call.members.at(0).vault).second) {
+      commit({});
+    }
     phase_ = Phase::kDropping;
   }
   return true;
@@ -168,7 +175,7 @@ bool Registrar::start_repair() {
     if (segment.surviving(post_) == 2) continue;
     if (!segment.copies[0].survives(post_)) segment.copies = {segment.copies[1], Copy{}};
     // With the round in the draw, one that had no memory is passed over in the end.
-    const auto partner = post_.partner(name_, segment.copies[0].vault, i + round_);
+    const auto partner = post_.draw_partner(name_, segment.copies[0].vault, i + round_);
     if (partner) order_copy(i, *partner, false);
   }
   if (awaited_.empty()) {

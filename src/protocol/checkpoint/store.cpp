@@ -12,7 +12,7 @@ constexpr std::size_t kMostCredit = 2 << 20;
 
 }  // namespace
 
-Store::Store(Post& post, const Calls& calls)
+Store::Store(Post& post, Calls& calls)
     : post_(post),
       calls_(calls),
       credit_(std::clamp(kMachineCredit / post.layout.vaults_beside(post.self), kLeastCredit,

@@ -12,7 +12,7 @@ namespace tidelock::protocol::checkpoint {
 
 class Store {
  public:
-  Store(Post& post, const Calls& calls);
+  Store(Post& post, Calls& calls);
 
   void receive(Rank from, const Name& name, const Order& order);
   void receive(Rank from, const Name& name, const Pull& pull);
@@ -74,7 +74,7 @@ class Store {
   void send_pieces(Effort& allowance);
 
   Post& post_;
-  const Calls& calls_;
+  Calls& calls_;
   const std::uint32_t credit_;  // of each transfer
 
   std::map<Key, Slot> slots_;
@@ -84,7 +84,7 @@ class Store {
   Blocks blocks_{post_};
 
   std::vector<Patch> patches_;
-  Buffer piece_;  // of a window that is not mapped
+  Buffer piece_;  // of a window that is not mapped, or of a draft
 };
 
 }  // namespace tidelock::protocol::checkpoint

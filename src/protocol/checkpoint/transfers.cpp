@@ -72,6 +72,7 @@ Outcome Store::take(const Duty& inflow, const Changes& changes) {
   }
   Memory* memory = calls_.memory(inflow.order.call, inflow.order.size);
   if (memory == nullptr) return Outcome::kAbandoned;
+  calls_.note_written(inflow.order.call);
   bool written = true;
   changes.for_each([&](std::int64_t at, Bytes bytes) { written &= write(*memory, at, bytes); });
   return written ? Outcome::kNone : Outcome::kFault;
@@ -136,7 +137,7 @@ void Store::send_pieces(Effort& allowance) {
   }
 }
 
-// Returns kNone unless the transfer is over. One pass over a window fills both of its copies.
+// Returns kNone unless the transfer is over. The window is read only into its vault's own copy.
 Outcome Store::send_piece(Outflow& outflow, Effort& allowance) {
   const Pull& pull = outflow.pull;
   Slot* slot = find(outflow.name, pull.segment);
@@ -156,30 +157,31 @@ Outcome Store::send_piece(Outflow& outflow, Effort& allowance) {
     slot->complete |= own != nullptr;
     return Outcome::kDone;
   }
-  const std::byte* now = own ? read(*memory, {offset, length}, piece_) : slot->image.at(offset);
-  if (now == nullptr) return Outcome::kFault;
   outflow.next += length;
 
-  const std::byte* compared = nullptr;
-  const auto changes_since = [&](const std::byte* before) {
-    if (std::exchange(compared, before) != before) {
-      compare(Bytes(now, length), before, patches_);
-      allowance -= kPerPieceCompared;
-    }
-    return Changes(offset, patches_, now);
+  const std::byte* compared = nullptr;  // what `patches_` are changes to
+  const auto compare_with = [&](const std::byte* now, const std::byte* before) {
+    compare(Bytes(now, length), compared = before, patches_);
+    allowance -= kPerPieceCompared;
   };
-  if (own != nullptr && own->reached() == offset &&
-      !own->add(changes_since(own->before(offset)), blocks_, allowance)) {
-    return Outcome::kNoMemory;
+  if (own != nullptr && own->reached() == offset) {
+    const std::byte* live = read(*memory, {offset, length}, piece_);
+    if (live == nullptr) return Outcome::kFault;
+    compare_with(live, own->before(offset));
+    if (!own->add(Changes(offset, patches_, live), blocks_, allowance)) return Outcome::kNoMemory;
   }
   if (outflow.duty) return Outcome::kNone;
 
-  const Patch all{0, static_cast<std::uint32_t>(length)};
-  const Changes changes =
-      pull.shape == Shape::kAll
-          ? Changes(offset, {&all, 1}, now)
-          : changes_since(pull.shape == Shape::kChanges ? slot->image.at(offset) : zeros());
-  if (changes.patches() == 0) return Outcome::kNone;
+  // The window may have changed by now, and later saves rely on the two copies being the same.
+  const std::byte* now = own ? own->piece(offset, piece_) : slot->image.at(offset);
+  const std::byte* before = pull.shape == Shape::kChanges ? slot->image.at(offset) : zeros();
+  if (pull.shape == Shape::kAll) {
+    patches_.assign(1, Patch{0, static_cast<std::uint32_t>(length)});
+  } else if (before != compared) {
+    compare_with(now, before);
+  }
+  if (patches_.empty()) return Outcome::kNone;
+  const Changes changes(offset, patches_, now);
   const std::size_t bytes = changes.packed_bytes();
   changes.pack(post_.send(outflow.to, outflow.name, Piece{pull.serial, pull.segment}, bytes));
   outflow.credit -= static_cast<std::int64_t>(bytes);
