@@ -72,6 +72,58 @@ CASE(flush_all_outlasts_another_threads_unlock) {
   if (me == kTarget) CHECK_EQ(window.peek(0), 300);
 }
 
+// A flush waits for the puts that other threads have begun, and two of them always overlap here.
+CASE(flush_gets_its_turn_among_long_puts) {
+  constexpr int kBytes = 4 << 20;
+  StagedWindow window(2 * kBytes);
+  if (me != holder) return;
+  const std::vector<char> bytes(kBytes, 1);
+  std::atomic<int> puts = 0;
+  std::atomic<bool> finished = false;
+  const auto keep_putting = [&](MPI_Aint offset) {
+    for (; !finished; ++puts) {
+      CHECK_MPI(MPI_Put(bytes.data(), kBytes, MPI_BYTE, kTarget, window.at(kTarget, offset), kBytes,
+                        MPI_BYTE, window.win));
+    }
+  };
+  CHECK_MPI(MPI_Win_lock_all(0, window.win));
+  std::thread first(keep_putting, 0);
+  std::thread second(keep_putting, kBytes);
+  for (int flushes = 0; flushes < 10; ++flushes) {
+    poll_until("another put", [&, before = puts.load()] { return puts > before; });
+    CHECK_MPI(complete(window));
+  }
+  finished = true;
+  first.join();
+  second.join();
+  CHECK_MPI(MPI_Win_unlock_all(window.win));
+}
+
+CASE(spinning_on_win_sync_ends_at_a_revocation) {
+  StagedWindow window;
+  if (me == holder) CHECK_MPI(MPIX_Win_revoke(window.win));
+  poll_until("the revocation", [&] { return MPI_Win_sync(window.win) != MPI_SUCCESS; });
+  CHECK_CLASS(MPI_Win_sync(window.win), MPIX_ERR_REVOKED);
+}
+
+CASE(a_threads_store_wakes_its_own_rank) {
+  StagedWindow window;
+  if (me != kTarget) return;
+  Cell& cell = *reinterpret_cast<Cell*>(window.base);
+  MPI_Count events = 0;
+  CHECK_MPI(MPI_Win_lock_all(0, window.win));
+  CHECK_MPI(MPIX_Win_await(window.win, &events));
+  std::thread waiter([&] {
+    cue_call("await");
+    while (std::atomic_ref(cell) != 1) CHECK_MPI(MPIX_Win_await(window.win, &events));
+  });
+  await_blocked("await");
+  std::atomic_ref(cell).store(1);
+  CHECK_MPI(complete(window));
+  waiter.join();
+  CHECK_MPI(MPI_Win_unlock_all(window.win));
+}
+
 CASE(refused_write_fails_flush_all_until_each_thread_asks) {
   StagedWindow window;
   leave_report(window);

@@ -24,6 +24,21 @@ def test_calls_on_all_targets(case, layout, name):
     case(name, layout, threads=1)
 
 
+@BOTH
+@each("by", ["flush", "flush_all"])
+def test_flush_gets_its_turn_among_long_puts(case, layout, by):
+    case("flush_gets_its_turn_among_long_puts", layout, by=by, threads=1)
+
+
+def test_spinning_on_win_sync_ends_at_a_revocation(case):
+    case("spinning_on_win_sync_ends_at_a_revocation")
+
+
+@each("by", ["flush", "flush_all"])
+def test_a_threads_store_wakes_its_own_rank(case, by):
+    case("a_threads_store_wakes_its_own_rank", "together", window="shared", by=by, threads=1)
+
+
 @each("lock", ["exclusive", "all"])
 def test_rejected_write_fails_every_threads_flush_and_the_unlock(case, lock):
     name = "rejected_write_fails_every_threads_flush_and_the_unlock"

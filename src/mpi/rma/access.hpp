@@ -137,6 +137,17 @@ class Access {
     tell_owner();
     return completed;
   }
+  // Ends the target's MPIX_Win_await, if this rank may have written without the engine.
+  void tell_owner() {
+    if (epoch.lock().direct != 0 && (peer != port::channel.rank || port::Entry::threaded)) {
+      std::atomic_thread_fence(std::memory_order_seq_cst);  // leaving a gate has done this already
+    } else if (!owner_untold_) {
+      return;
+    }
+    owner_untold_ = false;
+    if (owner_ == nullptr) owner_ = &port::mailbox_of(peer);
+    owner_->written_and_fenced(window);
+  }
 
   // Sends a sync, without hurry, unless the epoch is over.
   void sync(wire::Purpose purpose);
@@ -173,17 +184,6 @@ class Access {
     RequestPtr request;
   };
 
-  // Ends the target's MPIX_Win_await, if this rank may have written without the engine.
-  void tell_owner() {
-    if (epoch.lock().direct != 0 && peer != port::channel.rank) {
-      std::atomic_thread_fence(std::memory_order_seq_cst);  // leaving a gate has done this already
-    } else if (!owner_untold_) {
-      return;
-    }
-    owner_untold_ = false;
-    if (owner_ == nullptr) owner_ = &port::mailbox_of(peer);
-    owner_->written_and_fenced(window);
-  }
   bool would_split_a_call(wire::Purpose purpose) const {
     return calls_under_way_ != 0 && purpose != wire::Purpose::kProgress;
   }

@@ -1,6 +1,7 @@
 // The put, get and atomic calls: their arguments, their epoch and their bounds.
 #include "mpi/binding/api.hpp"
 #include "mpi/datatype/op.hpp"
+#include "mpi/rma/gate_polling.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/guard.hpp"
 #include "mpi/rma/queries.hpp"
@@ -106,6 +107,7 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
       throw Error(MPI_ERR_DISP, "displacement {} is negative", displacement);
     }
     await_grants(access.id());
+    if (watcher && access.gate) poll_for_gate();
     access.give_way_to_flushes();
     if (!access.is_open()) open_implicitly(window, access);
     if (access.epoch.is_leaving()) [[unlikely]] {

@@ -4,8 +4,8 @@
 #include <boost/container/small_vector.hpp>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/rma/gate_polling.hpp"
 #include "mpi/rma/grants.hpp"
-#include "mpi/rma/transfer.hpp"
 #include "mpi/rma/window.hpp"
 
 namespace tidelock::mpi::rma {
@@ -33,20 +33,6 @@ void check_passive(const Window& window) {
 
 void check_locked(const Access& access) {
   if (!access.is_open()) throw Error(MPI_ERR_RMA_SYNC, "rank {} is not locked", access.target);
-}
-
-[[gnu::always_inline]] inline void hear_engine() {
-  if (port::channel.inbox.refresh()) port::poll();
-}
-
-// A call that a gate completes never waits, and a program may repeat it until some value changes.
-// So it hears the engine's news, and now and then attends to messages. If it has been reading, it
-// then also lets others have the core, and the library.
-[[gnu::always_inline]] inline void poll_for_gate() {
-  constexpr unsigned kCallsPerPoll = 32;
-  static unsigned calls = 0;
-  if (++calls % kCallsPerPoll != 0) return hear_engine();
-  std::exchange(read_in_gate, false) ? port::poll_politely() : void(port::poll());
 }
 
 // Even the local form asks the target, because it must report a lock that has been lost.
@@ -78,7 +64,7 @@ std::optional<Error> complete_used(Window& window, Purpose purpose) {
   poll_for_gate();
   boost::container::small_vector<Access*, 16> used;
   for (Access* access : window.opened) {
-    if (access->is_due(purpose)) used.push_back(access);
+    access->is_due(purpose) ? used.push_back(access) : access->tell_owner();
   }
   if (used.empty()) {
     await_grants();
@@ -220,10 +206,11 @@ void Win_flush_all(MPI_Win win) { flush_all(win, Purpose::kFlush); }
 void Win_flush_local_all(MPI_Win win) { flush_all(win, Purpose::kProgress); }
 
 void Win_sync(MPI_Win win) {
-  windows.get(win);
+  const tidelock::ContextId context = windows.get(win).comm->context;
   await_grants();
   mpi::port::poll_politely();
   std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (mpi::port::revoked(context)) throw Error(MPIX_ERR_REVOKED, "the window was revoked");
 }
 
 }  // namespace tidelock::api
