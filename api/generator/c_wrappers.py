@@ -84,7 +84,7 @@ def body(routine: Routine, large: bool) -> Iterator[str]:
     yield "try {"
     if "anytime" not in routine.marks:
         yield "  require_running();"
-    if name.startswith("MPIX_"):
+    if name.startswith("MPIX_") and name != "MPIX_Comm_spare":  # which counts once it is taken
         yield "  port::note_failure_noticed();"
     for parameter in routine.parameters:
         yield from (f"  {check}" for check in pointer_check(routine, parameter))

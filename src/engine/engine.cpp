@@ -211,8 +211,8 @@ void Loop::rank_ended(Rank rank, int wait_status) {
 }
 
 void Loop::machine_changed(MachineId machine, MachineState state) {
-  if (is_final(state)) streams_.drop(machine);
-  if (is_final(state)) trim_at_ = read_clock() + timing::kTrimAfterDeath;
+  if (is_parted(state)) streams_.drop(machine);
+  if (is_parted(state)) trim_at_ = read_clock() + timing::kTrimAfterDeath;
   supervisor_.machine_changed(machine, state);
   if (state != MachineState::kUnreachable) return;
   if (const auto seen = streams_.describe_stall(machine)) supervisor_.link_stuck(machine, *seen);

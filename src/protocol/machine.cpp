@@ -75,6 +75,8 @@ void Machine::crash_confirmed(MachineId peer) {
   tell_membership(&Membership::crash_confirmed, peer);
 }
 
+void Machine::trial_passed() { tell_membership(&Membership::trial_passed); }
+
 void Machine::abort_job(const Verdict& verdict) {
   tell_membership(&Membership::announce_abort, verdict);
 }

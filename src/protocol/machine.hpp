@@ -65,6 +65,7 @@ class Machine : Membership::Host, DataPath::Control {
   bool rank_finalized(Rank rank) const { return locals_[local_index_[rank]].finalized; }
   void abort_job(const Verdict& verdict);
   void crash_confirmed(MachineId peer);
+  void trial_passed();
 
   void tick();
   // Runs what was posted, and sends what is ready. Every other call must be followed by this one.

@@ -20,11 +20,10 @@ void Machine::follow_machine(MachineId machine, MachineState state) {
       link.probe_at_once(clock_.now());
     });
     if (std::exchange(peer.given_up, false)) tell_reach(machine);
-  } else if (before == MachineState::kLive) {
+  } else {
+    peer.given_up = false;  // a cut-off ends lockless epochs too, so it waits for the promises anew
     giving_up_.push_back(machine);
     give_up_when_allowed(machine);
-  } else if (peer.given_up) {
-    tell_reach(machine);
   }
   if (!is_final(state) && (before == MachineState::kLive) != (state == MachineState::kLive))
     tell_all(wire::Silence{machine, state != MachineState::kLive});
@@ -57,6 +56,7 @@ void Machine::give_up_when_allowed(MachineId machine) {
     reclaim_machine(machine, Cause::kUnreachable);
   }
   if (!data_.start_era(turn_, machine, peer.era + 1)) return;
+  if (peer.state == MachineState::kCutOff) data_.close_links(machine);
   ++peer.era;
   peer.given_up = true;
   tell_reach(machine);

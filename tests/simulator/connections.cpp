@@ -168,7 +168,7 @@ void Connections::abandon(DialPtr dial) {
 
 void Connections::established(const SocketPtr& socket, MachineId id, const Hello& hello) {
   const bool is_stream = hello.strand != kLifeline;
-  if (is_final(node_.state_of(id)) || is_final(node_.state_of(node_.id))) return socket->reset();
+  if (is_parted(node_.state_of(id)) || is_final(node_.state_of(node_.id))) return socket->reset();
   protocol::Machine& machine = node_.machine();
   const LinkId link{id, hello.strand};
   if (is_stream) {

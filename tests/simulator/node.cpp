@@ -152,7 +152,7 @@ std::unique_ptr<protocol::Memory> Node::open_memory(Rank rank, const wire::Expos
 }
 
 void Node::machine_changed(MachineId machine, protocol::MachineState state) {
-  if (is_final(state)) connections_.drop(machine);
+  if (is_parted(state)) connections_.drop(machine);
   world_.membership.machine_changed(id, machine, state);
 }
 

@@ -32,6 +32,16 @@ constexpr std::uint32_t kHandshakeEvents = EPOLLIN | EPOLLRDHUP | EPOLLET;
 
 using Envelope = std::array<std::byte, sizeof(Hello) + Envelopes::kOverhead>;
 
+// After a trial's envelope, which therefore travels in a full packet, even a jumbo one.
+constexpr std::size_t kTrialPadding = 9000;
+
+std::uint64_t endpoint(const Fd& socket, decltype(getsockname) ask) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  ask(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
+  return std::uint64_t{address.sin_addr.s_addr} << 16 | address.sin_port;
+}
+
 }  // namespace
 
 void reset_connection(Fd& socket) {
@@ -91,11 +101,12 @@ void Connector::dial(LinkId link, std::uint64_t generation) {
     dials_[link].last_error = error;
     return;
   }
+  const Hello hello{self_, link.strand, generation, endpoint(socket, getsockname)};
   begin(link,
         {.socket = std::move(socket),
          .stage = Stage::kConnecting,
          .peer = link.peer,
-         .hello = {self_, link.strand, generation}},
+         .hello = hello},
         kHandshakeEvents | EPOLLOUT);
 }
 
@@ -149,8 +160,9 @@ void Connector::resume(Id id) {
 
 bool Connector::send_hello(const Attempt& attempt) {
   const Bytes envelope = envelopes_.wrap(attempt.peer, wire::bytes_of(attempt.hello));
-  return send(attempt.socket.get(), envelope.data(), envelope.size(), MSG_NOSIGNAL) ==
-         std::ssize(envelope);
+  std::vector<std::byte> bytes(envelope.begin(), envelope.end());
+  if (attempt.hello.strand == Hello::kTrial) bytes.resize(bytes.size() + kTrialPadding);
+  return send(attempt.socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) >= std::ssize(envelope);
 }
 
 Connector::Step Connector::proceed(Attempt& attempt) {
@@ -170,13 +182,15 @@ Connector::Step Connector::proceed(Attempt& attempt) {
   recv(attempt.socket.get(), envelope.data(), envelope.size(), 0);
   auto letter = envelopes_.unwrap(envelope);
   if (!letter) return Step::kFailed;
+  const Hello hello = wire::take<Hello>(letter->payload).value_or(Hello{});
   if (ours) {
-    const bool echoed = letter->from == attempt.peer &&
-                        std::ranges::equal(letter->payload, wire::bytes_of(attempt.hello));
+    if (!hello.is_direct()) attempt.hello.source = 0;
+    const bool echoed = letter->from == attempt.peer && hello == attempt.hello;
     return echoed ? Step::kEstablished : Step::kFailed;
   }
   attempt.peer = letter->from;
-  attempt.hello = wire::take<Hello>(letter->payload).value_or(Hello{});
+  attempt.hello = hello;
+  if (hello.source != endpoint(attempt.socket, getpeername)) attempt.hello.source = 0;
   return attempt.hello.dialler == attempt.peer && send_hello(attempt) ? Step::kEstablished
                                                                       : Step::kFailed;
 }

@@ -18,10 +18,18 @@ void reset_connection(Fd& socket);
 struct Hello {
   // A lifeline carries nothing, so a crash always closes it in order and never resets it.
   static constexpr std::uint32_t kLifeline = UINT32_MAX;
+  // A trial is only a handshake, in packets of the largest size.
+  static constexpr std::uint32_t kTrial = kLifeline - 1;
 
   MachineId dialler = 0;
-  std::uint32_t strand = 0;      // of the link, or kLifeline
+  std::uint32_t strand = 0;      // of the link, or one of the above
   std::uint64_t generation = 0;  // of a link's connections, the highest wins
+  // The dialler's address and port. The answer has 0 if the other end sees another: a relay may then
+  // stand between them, and a close says only that it has gone.
+  std::uint64_t source = 0;
+
+  bool is_direct() const { return source != 0; }
+  friend bool operator==(const Hello&, const Hello&) = default;
 };
 
 class Connector {

@@ -1,5 +1,6 @@
 #include "engine/net/streams.hpp"
 
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
@@ -12,6 +13,13 @@ using protocol::Membership;
 using State = TcpTransport::State;
 
 constexpr int kTimeoutsOfBackOff = 5;  // each doubles a wait of at least 20 ms
+
+// A firewall forgets a connection that is idle, and would then drop its close. A probe that fails
+// proves nothing, and the lifeline is dialled again.
+constexpr std::array<int, 3> kLifelineOptions[] = {{SOL_SOCKET, SO_KEEPALIVE, 1},
+                                                   {IPPROTO_TCP, TCP_KEEPIDLE, 2},
+                                                   {IPPROTO_TCP, TCP_KEEPINTVL, 2},
+                                                   {IPPROTO_TCP, TCP_KEEPCNT, 127}};
 
 Streams::Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
                  protocol::Machine& machine, TcpTransport& transport, std::function<void(Fd)> admin)
@@ -32,11 +40,12 @@ Streams::~Streams() {
 }
 
 void Streams::established(Fd socket, MachineId id, const Hello& hello) {
-  if (is_final(machine_.state(id)) || is_final(machine_.state(self_)) ||
+  if (hello.strand == Hello::kTrial && hello.dialler == self_) machine_.trial_passed();
+  if (is_parted(machine_.state(id)) || is_final(machine_.state(self_)) ||
       (hello.strand >= strands_ && hello.strand != Hello::kLifeline)) {
     reset_connection(socket);
   } else if (hello.strand == Hello::kLifeline) {
-    adopt_lifeline(id, std::move(socket), hello.dialler == self_);
+    adopt_lifeline(id, std::move(socket), hello);
   } else {
     adopt_stream({id, hello.strand}, std::move(socket), hello);
   }
@@ -44,27 +53,36 @@ void Streams::established(Fd socket, MachineId id, const Hello& hello) {
 
 void Streams::adopt_stream(LinkId link, Fd socket, const Hello& hello) {
   const State state = transport_.state(link);
-  if (state == State::kClosed) crash_confirmed(link.peer);
+  if (shows_crash(link, state)) crash_confirmed(link.peer);
   if (!dialers_[link].adopt(hello.generation, hello.dialler, state == State::kOpen,
                             machine_.clock().now().running)) {
     return reset_connection(socket);
   }
+  direct_.erase(link);
+  if (hello.is_direct()) direct_.insert(link);
   transport_.replace(link, std::move(socket));
   machine_.data().resume(machine_.turn(), link, true);
 }
 
-void Streams::adopt_lifeline(MachineId id, Fd socket, bool ours) {
-  Fd& lifeline = lifelines_[id][ours ? 1 : 0];
+void Streams::adopt_lifeline(MachineId id, Fd socket, const Hello& hello) {
+  Fd& lifeline = lifelines_[id][hello.dialler == self_ ? 1 : 0];
   disconnect(lifeline);
   lifeline = std::move(socket);
   has_had_lifeline_ = true;
-  poller_.watch(lifeline.get(), EPOLLIN, [this, id, &lifeline](std::uint32_t) {
+  for (const auto& [level, option, value] : kLifelineOptions) {
+    setsockopt(lifeline.get(), level, option, &value, sizeof value);
+  }
+  poller_.watch(lifeline.get(), EPOLLIN, [this, id, hello, &lifeline](std::uint32_t) {
     char byte = 0;
     const ssize_t count = recv(lifeline.get(), &byte, 1, 0);
     if (count < 0 && errno == EAGAIN) return;
     disconnect(lifeline);
-    if (count == 0) crash_confirmed(id);
+    if (count == 0 && hello.is_direct()) crash_confirmed(id);
   });
+}
+
+bool Streams::shows_crash(LinkId link, State state) const {
+  return state == State::kClosed && direct_.contains(link);
 }
 
 void Streams::crash_confirmed(MachineId id) {
@@ -78,8 +96,8 @@ void Streams::care_for(LinkId link) {
   const State state = transport_.state(link);
   if (state == State::kOpen) return;
   if (state != State::kNone) transport_.replace(link, {});
-  if (state == State::kClosed) return crash_confirmed(link.peer);
-  dial_if_due(link, dialers_[link]);
+  if (shows_crash(link, state)) return crash_confirmed(link.peer);
+  if (!is_parted(machine_.state(link.peer))) dial_if_due(link, dialers_[link]);
 }
 
 void Streams::dial_if_due(LinkId id, Dialer& dialer) {
@@ -136,6 +154,12 @@ void Streams::tick() {
   connector_.tick(now);
   transport_.tick(now);
   for (auto& [link, dialer] : dialers_) dial_if_due(link, dialer);
+  if (now - tried_at_ >= timing::kProbeEvery) {
+    tried_at_ = now;
+    for (const MachineId id : machine_.ask_membership(std::mem_fn(&Membership::witnesses))) {
+      connector_.dial({id, Hello::kTrial}, 0);
+    }
+  }
   if (now - lifelines_checked_at_ < timing::kRedialEvery) return;
   lifelines_checked_at_ = now;
   if (is_final(machine_.state(self_))) return;

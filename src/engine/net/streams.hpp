@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "engine/net/connector.hpp"
 #include "engine/net/tcp_transport.hpp"
@@ -20,7 +21,7 @@ class Streams {
 
   // The link has no connection, or the one that it had has ended.
   void care_for(LinkId link);
-  // Ends all connections to a failed machine, or to every machine if it is this one.
+  // Ends all connections to a machine that has failed or is cut off, or to every machine if it is this one.
   void drop(MachineId machine);
   void tick();
 
@@ -34,8 +35,9 @@ class Streams {
  private:
   void established(Fd socket, MachineId id, const Hello& hello);
   void adopt_stream(LinkId link, Fd socket, const Hello& hello);
-  void adopt_lifeline(MachineId id, Fd socket, bool ours);
+  void adopt_lifeline(MachineId id, Fd socket, const Hello& hello);
   void dial_if_due(LinkId link, protocol::Dialer& dialer);
+  bool shows_crash(LinkId link, TcpTransport::State state) const;
   void crash_confirmed(MachineId id);
   void disconnect(Fd& lifeline);
 
@@ -46,6 +48,8 @@ class Streams {
   TcpTransport& transport_;
   Connector connector_;
   std::map<LinkId, protocol::Dialer> dialers_;
+  std::set<LinkId> direct_;  // whose latest connection passes no relay
+  Time tried_at_ = protocol::kLongAgo;
   std::vector<std::array<Fd, 2>> lifelines_;  // by machine: theirs, and ours
   Time lifelines_checked_at_ = protocol::kLongAgo;
   bool has_had_lifeline_ = false;

@@ -105,7 +105,9 @@ void Comm_spare(MPI_Comm pool, MPI_Comm* newcomm) {
     throw lost_majority(*all->group).value();
   }
   if (waits.state() == Pool::State::kRevoked) throw Error(MPIX_ERR_REVOKED, "the pool was revoked");
-  if (waits.state() == Pool::State::kTaken) *newcomm = join(*all, waits.plan());
+  if (waits.state() != Pool::State::kTaken) return;
+  port::note_failure_noticed();
+  *newcomm = join(*all, waits.plan());
 }
 
 void Comm_replace(MPI_Comm comm, MPI_Comm pool, MPI_Comm* newcomm) {

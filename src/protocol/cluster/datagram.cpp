@@ -30,7 +30,7 @@ void fields(auto& io, Is<JobProgress> auto& s) {
      s.lost_rank, s.lost_status, s.finalized, s.ended, s.lost_machine, s.window_handler);
 }
 void fields(auto& io, Is<VerdictNotice> auto& s) {
-  io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason, s.settled);
+  io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason, s.settled, s.resigned);
 }
 void fields(auto& io, Is<Datagram> auto& s) {
   io(s.heartbeat, s.ballot, s.view, s.news, s.progress, s.notice);
@@ -137,6 +137,7 @@ class Reader {
 bool is_valid(const NewsItem& item, std::size_t machines, std::size_t ranks) {
   switch (item.kind) {
     case NewsItem::Kind::kCrashed:
+    case NewsItem::Kind::kResigned:
       return item.subject < machines;
     case NewsItem::Kind::kRankFailed:
     case NewsItem::Kind::kRank:
@@ -144,6 +145,7 @@ bool is_valid(const NewsItem& item, std::size_t machines, std::size_t ranks) {
     case NewsItem::Kind::kRevoked:
       return true;
     case NewsItem::Kind::kStall:
+    case NewsItem::Kind::kCleared:
       return item.subject < machines && (item.detail >> 32) < machines;
   }
   return false;

@@ -62,6 +62,8 @@ struct NewsItem {
     kRevoked,     // detail: the context
     kStall,       // subject: the complainant; detail: the other machine above a version
     kRank,        // a wire::RankNews. subject: the rank; detail: the topic
+    kCleared,     // as the kStall that it answers; version: the end whose streams work elsewhere
+    kResigned,    // subject: a machine that has been without a majority for --expel-after
   };
   Kind kind{};
   std::uint32_t subject = 0;
@@ -79,7 +81,8 @@ struct NewsBatch {
   std::vector<NewsItem> items;
 };
 
-// A machine that became final before its ranks were known to have finalized.
+// A machine that became final before its ranks were known to have finalized, or without an error
+// handler to have ended.
 struct LostMachine {
   MachineId machine = 0;
   bool expelled = false;  // or else it crashed
@@ -116,8 +119,10 @@ struct VerdictNotice {
   std::int32_t status = 0;
   std::string reason;
   bool settled = false;  // some machine may leave with it
+  bool resigned = false;  // its origin had, so an abort ends only the machines that have too
 };
 
+// One with no section only asks whether its sender has been expelled.
 struct Datagram {
   std::optional<Heartbeat> heartbeat;
   std::optional<Ballot> ballot;

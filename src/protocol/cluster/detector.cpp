@@ -78,6 +78,10 @@ void Detector::woke(Time slept, Time now) {
 }
 
 bool Detector::heard_directly(MachineId machine, Time now) {
+  // News, votes and the job's end travel only in datagrams, so streams alone do not make a member.
+  const bool lacks_datagrams =
+      stamps_[machine] != 0 && beat(now) - stamps_[machine] > beats(timing::kPairBound);
+  if (forgotten_[machine] || lacks_datagrams) return false;
   const Time began = now - timing::kLongestRoundTrip;
   heard_[machine] = std::max(heard_[machine], own_beat(began));
   // This ends its start-up grace everywhere. It never extends it, since the shared clock may have
@@ -95,7 +99,7 @@ bool Detector::tick(Time now) {
   const Beat current = own_beat(now);
   bool changed = false;
   for_each_machine(silent_, [&](MachineId machine) {
-    if (current - last_heard(machine) > beats(timing::kRevivingAge)) return;
+    if (forgotten_[machine] || current - last_heard(machine) > beats(timing::kRevivingAge)) return;
     set_silent(machine, false, now);
     changed = true;
   });
@@ -119,6 +123,11 @@ bool Detector::tick(Time now) {
 void Detector::forget(MachineId machine) {
   forgotten_.set(machine);
   silent_.reset(machine);
+}
+
+void Detector::give_up(MachineId machine, Time now) {
+  forgotten_.set(machine);
+  if (!silent_[machine]) set_silent(machine, true, now);
 }
 
 bool Detector::link_works(MachineId machine, Time now) const {

@@ -23,6 +23,7 @@ class Detector {
   bool heard_directly(MachineId machine, Time now);
   bool tick(Time now);
   void forget(MachineId machine);  // it is final
+  void give_up(MachineId machine, Time now);  // it stays silent, whatever is heard of it
 
   const MachineSet& silent() const { return silent_; }
   // When the machine's present silence began, or its last one ended.

@@ -117,7 +117,10 @@ std::optional<MachineId> ExitJudge::parent_if_done(const MachineSet& done,
 
 std::optional<LostMachine> ExitJudge::lost_machine(const MachineSet& final,
                                                    const MachineSet& crashed) const {
-  const auto machine = ((final & has_ranks_) - progress_.finalized).find_first();
+  // As for a rank's late end: results are often written after MPI_Finalize.
+  const bool must_end = progress_.initialized && !progress_.tolerant;
+  const MachineSet& done = must_end ? progress_.ended : progress_.finalized;
+  const auto machine = ((final & has_ranks_) - done).find_first();
   if (machine == MachineSet::npos) return progress_.lost_machine;
   return lowest(progress_.lost_machine,
                 LostMachine{static_cast<MachineId>(machine), !crashed[machine]});

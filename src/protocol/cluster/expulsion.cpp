@@ -42,14 +42,15 @@ bool Expulsion::receive(const View& view) {
 }
 
 bool Expulsion::tick(const Opinion& opinion, Time now) {
-  // The lowest live machine proposes. Rival proposers cost time, never safety.
-  if (opinion.live.find_first() != self_ || !is_quorum(opinion.live, opinion.crashed)) return false;
+  // Rival proposers cost time, never safety.
+  if (!is_quorum(opinion.live, opinion.crashed)) return false;
+  const bool is_first = opinion.deference == 0s;
   if (ballot_) {
     const bool can_finish =
         opinion.live[proposer(*ballot_)] && is_quorum(opinion.live, ballot_->crashed);
-    if (can_finish && now - voted_at_ < patience_) return false;
-  } else if (!opinion.crashed.intersects(members_) &&
-             (opinion.overdue.none() || now < rest_until_)) {
+    if ((can_finish || !is_first) && now - voted_at_ < patience_ + opinion.deference) return false;
+  } else if (!(is_first && opinion.crashed.intersects(members_)) &&
+             (opinion.overdue.none() || now - opinion.deference < rest_until_)) {
     return false;
   }
   const std::uint64_t round = ballot_ ? (ballot_->number >> 32) + 1 : 1;

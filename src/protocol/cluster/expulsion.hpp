@@ -15,6 +15,7 @@ class Expulsion {
     MachineSet live;
     MachineSet suspects;  // whose expulsion it would vote for
     MachineSet overdue;   // whose expulsion it would propose
+    Time deference{};     // for which it leaves proposing to lower machines
   };
 
   Expulsion(std::size_t machines, MachineId self);
@@ -26,6 +27,7 @@ class Expulsion {
   bool tick(const Opinion& opinion, Time now);
 
   bool is_quorum(const MachineSet& voters, const MachineSet& crashed) const;
+  Time patience() const { return patience_; }
   std::uint32_t view() const { return view_; }
   const MachineSet& members() const { return members_; }
   const std::optional<Ballot>& ballot() const { return ballot_; }

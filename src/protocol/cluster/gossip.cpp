@@ -19,12 +19,12 @@ Gossip::Gossip(const Job& job, MachineId self, Owner owner, Time now)
       overlay_(job.machines.size(), self, detector_, now),
       stalls_(self, detector_),
       expulsion_(job.machines.size(), self),
-      roster_(job, detector_, stalls_, expulsion_, owner_.machine_changed),
+      roster_(job, self, detector_, stalls_, expulsion_, owner_.machine_changed),
       news_(job.machines.size()),
       random_(self + 1) {}
 
 void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
-  if (roster_.final()[from]) return receive_from_final(from, datagram, now);
+  if (is_parted(roster_.state(from))) return receive_from_parted(from, datagram, now);
   if (datagram.news) receive_news(from, *datagram.news, now);
   if (datagram.heartbeat) receive_heartbeat(from, *datagram.heartbeat, now);
   if (datagram.view) {
@@ -39,12 +39,15 @@ void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
   }
 }
 
-void Gossip::receive_from_final(MachineId from, const Datagram& datagram, Time now) {
-  if (datagram.heartbeat) send(from, {.view = view()});
-  if (roster_.state(from) == MachineState::kExpelled) return;
+void Gossip::receive_from_parted(MachineId from, const Datagram& datagram, Time now) {
+  const MachineState state = roster_.state(from);
+  const bool asks = datagram.heartbeat || !(datagram.view || datagram.ballot || datagram.news ||
+                                            datagram.progress || datagram.notice);
+  if (asks && is_final(state)) send(from, {.view = view()});
+  if (state == MachineState::kExpelled) return;
   // A closing connection can overtake a crashed machine's last datagrams. Its news still counts,
   // but not its votes and views (see Expulsion::is_quorum), except to make this machine stop.
-  if (datagram.news) receive_news(from, *datagram.news, now);
+  if (datagram.news && state == MachineState::kCrashed) receive_news(from, *datagram.news, now);
   if (datagram.view && datagram.view->removed[self_]) {
     roster_.make_final(self_, MachineState::kExpelled);
   }
@@ -71,7 +74,9 @@ void Gossip::learn(const NewsItem& item, Time now) {
     roster_.make_final(item.subject,
                        item.subject == self_ ? MachineState::kExpelled : MachineState::kCrashed);
     overlay_.relink(roster_.final());
-  } else if (item.kind == NewsItem::Kind::kStall) {
+  } else if (item.kind == NewsItem::Kind::kResigned) {
+    roster_.note_resigned(item.subject);
+  } else if (item.kind == NewsItem::Kind::kStall || item.kind == NewsItem::Kind::kCleared) {
     stalls_.apply(item, now);
     roster_.review(now);
   } else {
@@ -104,14 +109,18 @@ void Gossip::review(Time now) {
 void Gossip::watch(Time now) {
   if (detector_.tick(now)) overlay_.relink(roster_.final());
   roster_.review(now);
+  // Its side may yet regain a majority, which must then expel it.
+  if (roster_.has_resigned()) learn({NewsItem::Kind::kResigned, self_}, now);
 }
 
 void Gossip::tick(Time now) {
   flushes_ = 0;
   watch(now);
   const bool is_calm = !expulsion_.ballot() && roster_.live() == expulsion_.members() &&
-                       stalls_.involved(roster_.final(), now).none();
-  if (!is_calm && expulsion_.tick(roster_.opinion(now), now)) follow_expulsion(now);
+                       stalls_.involved(roster_.final(), now).none() && roster_.resigned().none();
+  if (!is_calm && !roster_.has_resigned() && expulsion_.tick(roster_.opinion(now), now)) {
+    follow_expulsion(now);
+  }
   if (!is_expelled()) send_heartbeat(now);
 }
 
@@ -125,6 +134,17 @@ void Gossip::stream_recovered(MachineId machine, Time now) {
 
 void Gossip::stream_stalled(MachineId machine, Time since, Time now) {
   if (const auto item = stalls_.stalled(machine, since, now)) learn(*item, now);
+}
+
+std::vector<MachineId> Gossip::witnesses() const {
+  if (stalls_.clearances(roster_.final()).empty()) return {};
+  std::vector<MachineId> found = overlay_.links();
+  std::erase_if(found, [&](MachineId each) { return roster_.state(each) != MachineState::kLive; });
+  return found;
+}
+
+void Gossip::trial_passed(Time now) {
+  for (const NewsItem& item : stalls_.clearances(roster_.final())) learn(item, now);
 }
 
 void Gossip::send_heartbeat(Time now) {
@@ -142,7 +162,11 @@ void Gossip::send_heartbeat(Time now) {
     payload = encode(datagram);
   }
   send_news_ahead_of(datagram, turn->to);
-  owner_.send(turn->to, payload);
+  transmit(turn->to, payload);
+}
+
+void Gossip::transmit(MachineId to, Bytes payload) {
+  roster_.cut_off()[to] ? owner_.send(to, encode({})) : owner_.send(to, payload);
 }
 
 void Gossip::send_news(MachineId to) {
@@ -167,7 +191,7 @@ void Gossip::flush_news() {
 
 void Gossip::send(MachineId to, const Datagram& datagram) {
   send_news_ahead_of(datagram, to);
-  owner_.send(to, encode(datagram));
+  transmit(to, encode(datagram));
 }
 
 void Gossip::flood(const Datagram& datagram) {

@@ -27,6 +27,8 @@ class Gossip {
   void round_trip_completed(MachineId machine, Time now);
   void stream_stalled(MachineId machine, Time since, Time now);
   void stream_recovered(MachineId machine, Time now);
+  std::vector<MachineId> witnesses() const;
+  void trial_passed(Time now);
   // Sends the news that is waiting, unless a burst has used up this tick's allowance.
   void flush_news();
 
@@ -41,12 +43,13 @@ class Gossip {
 
  private:
   void receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now);
-  void receive_from_final(MachineId from, const Datagram& datagram, Time now);
+  void receive_from_parted(MachineId from, const Datagram& datagram, Time now);
   void receive_news(MachineId from, const NewsBatch& batch, Time now);
   void learn_crashes(const MachineSet& crashed, Time now);
   void follow_expulsion(Time now);
   void review(Time now);
   void send_heartbeat(Time now);
+  void transmit(MachineId to, Bytes payload);
   void send_news(MachineId to);
   void send_news_ahead_of(const Datagram& datagram, MachineId to);
   View view() const { return {expulsion_.view(), ~expulsion_.members(), roster_.crashed()}; }

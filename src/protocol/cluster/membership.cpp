@@ -84,7 +84,7 @@ void Membership::receive(MachineId from, Bytes payload, Time now) {
   const Job& job = parts_->job;
   const auto datagram = decode(payload, job.machines.size(), job.machine_of.size());
   if (!datagram || from == parts_->self) return;
-  const bool is_heeded = state(from) != MachineState::kExpelled;
+  const bool is_heeded = state(from) != MachineState::kExpelled && !parts_->gossip.roster().cut_off()[from];
   if (parts_->termination.is_running()) parts_->gossip.receive(from, *datagram, now);
   if (is_heeded) parts_->termination.receive(from, *datagram, now);
   parts_->settle(now);
@@ -109,8 +109,12 @@ MachineState Membership::state(MachineId machine) const {
 bool Membership::is_patient() const { return !parts_->judge.progress().window_handler; }
 
 std::vector<MachineId> Membership::lifelines() const {
-  return parts_->gossip.overlay().neighbours();
+  std::vector<MachineId> found = parts_->gossip.overlay().neighbours();
+  std::erase_if(found, [this](MachineId machine) { return is_parted(state(machine)); });
+  return found;
 }
+
+std::vector<MachineId> Membership::witnesses() const { return parts_->gossip.witnesses(); }
 
 bool Membership::must_reset_on_leaving(MachineId machine) const {
   return parts_->termination.must_reset_on_leaving(machine);
@@ -133,6 +137,11 @@ void Membership::stream_recovered(MachineId machine, Time now) {
 
 void Membership::crash_confirmed(MachineId machine, Time now) {
   parts_->termination.connection_closed(machine, now);
+  parts_->settle(now);
+}
+
+void Membership::trial_passed(Time now) {
+  if (parts_->termination.is_running()) parts_->gossip.trial_passed(now);
   parts_->settle(now);
 }
 

@@ -14,12 +14,14 @@ namespace tidelock::protocol {
 enum class MachineState : std::uint8_t {
   kLive,
   kUnreachable,  // silent for too long; may return
-  kCutOff,       // silent for --expel-after, and this side has no majority; may return
+  kCutOff,       // given up for good by a side without a majority. It may be alive
   kCrashed,      // final: its own kernel said so
   kExpelled,     // final: a majority said so. May be said of this machine itself
 };
 
 inline bool is_final(MachineState state) { return state >= MachineState::kCrashed; }
+// This machine never talks to that one again.
+inline bool is_parted(MachineState state) { return state >= MachineState::kCutOff; }
 
 // How a rank's process ended, if it had not finalized.
 struct RankEnd {
@@ -42,6 +44,8 @@ struct LocalProgress {
 struct Verdict {
   int status = 0;      // for the launcher to exit with
   std::string reason;  // empty if the status is 0
+  // An abort from before any cut-off. It fails the job even if a majority never heard of it.
+  bool binds_all = false;
 };
 
 class Membership {
@@ -80,6 +84,8 @@ class Membership {
   bool is_patient() const;
   // A few machines to keep an idle connection to, so that their kernels can confirm a crash.
   std::vector<MachineId> lifelines() const;
+  // While a complaint names this machine: a few others, on which to try whether its streams work.
+  std::vector<MachineId> witnesses() const;
   // Whether this machine must reset its connections to that one as it leaves. An orderly close
   // passes for a crash, which lets a machine that missed the job's end carry on without a majority.
   bool must_reset_on_leaving(MachineId machine) const;
@@ -89,6 +95,7 @@ class Membership {
   void stream_stalled(MachineId machine, Time since, Time now);  // repeated while it lasts
   void stream_recovered(MachineId machine, Time now);            // no link is stalled
   void crash_confirmed(MachineId machine, Time now);
+  void trial_passed(Time now);  // full packets went to a witness and back, on a new connection
 
   // News from this machine's ranks, for every machine.
   void announce_rank_failed(const RankEnd& end, Time now);

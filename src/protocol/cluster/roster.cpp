@@ -1,11 +1,14 @@
 // Deriving each machine's state, and this machine's opinion on expulsions.
 #include "protocol/cluster/roster.hpp"
 
+#include <bit>
+
 namespace tidelock::protocol::cluster {
 
-Roster::Roster(const Job& job, Detector& detector, const Stalls& stalls, const Expulsion& expulsion,
+Roster::Roster(const Job& job, MachineId self, Detector& detector, const Stalls& stalls, const Expulsion& expulsion,
                Report report)
-    : expel_after_(job.expel_after),
+    : self_(self),
+ expel_after_(job.expel_after),
       detector_(detector),
       stalls_(stalls),
       expulsion_(expulsion),
@@ -14,7 +17,8 @@ Roster::Roster(const Job& job, Detector& detector, const Stalls& stalls, const E
       final_(states_.size()),
       crashed_(final_),
       unreachable_(final_),
-      cut_off_(final_) {}
+      cut_off_(final_),
+ resigned_(final_) {}
 
 void Roster::set_state(MachineId machine, MachineState state) {
   if (states_[machine] == state) return;
@@ -32,41 +36,56 @@ void Roster::make_final(MachineId machine, MachineState state) {
   set_state(machine, state);
 }
 
-MachineSet Roster::long_silent(Time now) const {
+MachineSet Roster::silent_for(Time age, Time now) const {
   MachineSet found(states_.size());
   for_each_machine(detector_.silent(), [&](MachineId machine) {
-    found[machine] = now - detector_.since(machine) >= expel_after_;
+    found[machine] = now - detector_.since(machine) >= age;
   });
   return found;
 }
 
+// Calls that fail at a cut-off leave votes and puts behind that cannot be recalled. So it is final,
+// and comes only once those that have been silent for --expel-after leave no majority.
 void Roster::review(Time now) {
   const MachineSet out_of_reach = detector_.silent() | stalls_.partners(final_, 0s, now);
   if (out_of_reach.none() && unreachable_.none() && has_majority()) return;
-  MachineSet hopeless(states_.size());
-  if (!expulsion_.is_quorum(live(), crashed_)) {
+  if (has_resigned() || !expulsion_.is_quorum(live(), crashed_)) {
     majority_since_.reset();
-    hopeless = long_silent(now) | stalls_.partners(final_, expel_after_, now);
+    const MachineSet long_silent = silent_for(expel_after_, now);
+    if (long_silent.any() && !expulsion_.is_quorum(~(final_ | long_silent), crashed_)) {
+      note_resigned(self_);
+    }
+    if (has_resigned()) {
+      const MachineSet hopeless = long_silent | stalls_.partners(final_, expel_after_, now);
+      for_each_machine(hopeless - cut_off_, [&](MachineId machine) {
+        detector_.give_up(machine, now);
+        set_state(machine, MachineState::kCutOff);
+      });
+    }
   } else if (!has_majority()) {
     majority_since_ = now;
   }
-  for_each_machine((out_of_reach ^ unreachable_) | (hopeless ^ cut_off_), [&](MachineId machine) {
-    const MachineState away =
-        hopeless[machine] ? MachineState::kCutOff : MachineState::kUnreachable;
-    set_state(machine, out_of_reach[machine] ? away : MachineState::kLive);
+  for_each_machine((out_of_reach ^ unreachable_) - cut_off_, [&](MachineId machine) {
+    set_state(machine, out_of_reach[machine] ? MachineState::kUnreachable : MachineState::kLive);
   });
 }
 
 MachineSet Roster::suspects(Time now) const {
-  return detector_.silent() | stalls_.involved(~live(), now);
+  return detector_.silent() | stalls_.involved(~live(), now) | resigned();
 }
 
 Expulsion::Opinion Roster::opinion(Time now) const {
   Expulsion::Opinion opinion{crashed_, live(), suspects(now), MachineSet(states_.size())};
-  if (has_majority() && *majority_since_ <= now - timing::kNewMajorityWait) {
-    // The first complaint must wait for the others, which show the end that is at fault.
-    const Time age = std::max(expel_after_, timing::kPairBound);
-    opinion.overdue = long_silent(now) | stalls_.culprits(~opinion.live, age, now);
+  // The lowest live machine may see things otherwise, so the others follow in widening waves.
+  MachineSet lower = opinion.live - resigned_;
+  lower.resize(self_);
+  opinion.deference = static_cast<int>(std::bit_width(lower.count())) * expulsion_.patience();
+  if (has_majority() && *majority_since_ <= now - opinion.deference - timing::kNewMajorityWait) {
+    // The first complaint must wait for the trials, which show the end that is at fault.
+    const Time age = std::max(expel_after_, timing::kPairBound) + opinion.deference;
+    opinion.overdue = silent_for(expel_after_ + opinion.deference, now) |
+                      stalls_.culprits(~opinion.live | resigned_, age, now);
+    if (lower.none()) opinion.overdue |= resigned();
   }
   return opinion;
 }

@@ -13,13 +13,16 @@ class Roster {
  public:
   using Report = std::function<void(MachineId machine, MachineState state)>;
 
-  Roster(const Job& job, Detector& detector, const Stalls& stalls, const Expulsion& expulsion,
+  Roster(const Job& job, MachineId self, Detector& detector, const Stalls& stalls, const Expulsion& expulsion,
          Report report);
 
   MachineState state(MachineId machine) const { return states_[machine]; }
   const MachineSet& final() const { return final_; }
   const MachineSet& crashed() const { return crashed_; }
   const MachineSet& cut_off() const { return cut_off_; }
+  // Those that have cut others off, and so can never be part of a majority's work again.
+  MachineSet resigned() const { return resigned_ - final_; }
+  bool has_resigned() const { return resigned_[self_]; }
   MachineSet live() const { return ~(final_ | detector_.silent()); }
   // The live machines, less those with which this one forms a stuck pair.
   MachineSet reachable() const { return live() - unreachable_; }
@@ -27,6 +30,7 @@ class Roster {
   bool has_majority() const { return majority_since_.has_value(); }
 
   void make_final(MachineId machine, MachineState state);
+  void note_resigned(MachineId machine) { resigned_.set(machine); }
   // Brings the states that are not final up to date.
   void review(Time now);
 
@@ -34,9 +38,10 @@ class Roster {
   Expulsion::Opinion opinion(Time now) const;
 
  private:
-  MachineSet long_silent(Time now) const;
+  MachineSet silent_for(Time age, Time now) const;
   void set_state(MachineId machine, MachineState state);
 
+  const MachineId self_;
   const Time expel_after_;
   Detector& detector_;
   const Stalls& stalls_;
@@ -47,6 +52,7 @@ class Roster {
   MachineSet crashed_;
   MachineSet unreachable_;  // includes those cut off
   MachineSet cut_off_;
+  MachineSet resigned_;
   std::optional<Time> majority_since_ = Time::min();
 };
 

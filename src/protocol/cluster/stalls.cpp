@@ -2,6 +2,7 @@
 #include "protocol/cluster/stalls.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace tidelock::protocol::cluster {
 
@@ -31,7 +32,27 @@ std::optional<NewsItem> Stalls::recovered(MachineId machine) const {
 void Stalls::apply(const NewsItem& item, Time now) {
   Complaint& complaint = complaints_[{item.subject, item.detail >> 32}];
   const auto version = static_cast<std::uint32_t>(item.detail);
-  if (version > complaint.version) complaint = {version, now};
+  if (item.kind == NewsItem::Kind::kCleared) {
+    std::uint32_t& cleared = complaint.cleared[item.version == item.subject ? 0 : 1];
+    cleared = std::max(cleared, version);
+  } else if (version > complaint.version) {
+    complaint.version = version;
+    complaint.since = now;
+  }
+}
+
+std::vector<NewsItem> Stalls::clearances(const MachineSet& absent) const {
+  std::vector<NewsItem> found;
+  for (const auto& [pair, complaint] : complaints_) {
+    const auto [a, b] = pair;
+    if (complaint.version % 2 == 0 || absent[a] || absent[b] || (a != self_ && b != self_) ||
+        complaint.cleared[a == self_ ? 0 : 1] == complaint.version) {
+      continue;
+    }
+    found.push_back(
+        {NewsItem::Kind::kCleared, a, std::uint64_t{b} << 32 | complaint.version, self_});
+  }
+  return found;
 }
 
 std::vector<Stalls::Pair> Stalls::pairs(const MachineSet& absent, Time age, Time now) const {
@@ -61,13 +82,24 @@ MachineSet Stalls::involved(const MachineSet& absent, Time now) const {
 }
 
 MachineSet Stalls::culprits(const MachineSet& absent, Time age, Time now) const {
-  // Younger complaints count too: they show which end of an older one is at fault.
+  // Younger complaints count too, and so do those whose other end has gone for it.
   std::map<MachineId, int> mentions;
-  for (const auto& [a, b] : pairs(absent, 0s, now)) ++mentions[a], ++mentions[b];
+  std::set<MachineId> cleared;
+  for (const auto& [pair, complaint] : complaints_) {
+    if (complaint.version % 2 == 0) continue;
+    const auto [a, b] = pair;
+    ++mentions[a], ++mentions[b];
+    if (absent[a] || absent[b]) continue;
+    if (complaint.cleared[0] == complaint.version) cleared.insert(a);
+    if (complaint.cleared[1] == complaint.version) cleared.insert(b);
+  }
+  const auto blame = [&](MachineId each) {
+    return std::tuple(!cleared.contains(each), mentions[each], each);
+  };
   MachineSet found(absent.size());
   for (const auto& [a, b] : pairs(absent, age, now)) {
     if (found[a] || found[b]) continue;
-    found.set(std::pair(mentions[a], a) > std::pair(mentions[b], b) ? a : b);
+    found.set(blame(a) > blame(b) ? a : b);
   }
   return found;
 }

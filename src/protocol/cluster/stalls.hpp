@@ -1,7 +1,9 @@
 // Pairs of machines whose stream is stuck although both are heard by the rest of the job. The one
-// that notices complains to everybody, and withdraws the complaint if the stream recovers.
+// that notices complains to everybody, and withdraws the complaint if the stream recovers. One pair
+// says nothing about which end is at fault, so each tries its streams on others and clears itself.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "protocol/cluster/detector.hpp"
@@ -15,6 +17,8 @@ class Stalls {
   // These return the news to announce, if any.
   std::optional<NewsItem> stalled(MachineId machine, Time since, Time now) const;
   std::optional<NewsItem> recovered(MachineId machine) const;
+  // The news that clears this machine, for each standing complaint in which it is not yet cleared.
+  std::vector<NewsItem> clearances(const MachineSet& absent) const;
 
   void apply(const NewsItem& item, Time now);
 
@@ -31,6 +35,7 @@ class Stalls {
   struct Complaint {
     std::uint32_t version = 0;  // odd while it stands
     Time since{};
+    std::array<std::uint32_t, 2> cleared{};  // for each end, of which version
   };
 
   std::uint32_t own_version(MachineId machine) const;

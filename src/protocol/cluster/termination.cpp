@@ -9,9 +9,11 @@ bool Termination::must_reset_on_leaving(MachineId machine) const {
 }
 
 void Termination::receive(MachineId from, const Datagram& datagram, Time now) {
+  const std::optional<VerdictNotice>& notice = datagram.notice;
+  if (notice && notice->aborted && notice->resigned && !roster_.has_resigned()) return;
   if (is_running()) {
     if (datagram.progress) progressed_ |= judge_.merge(*datagram.progress);
-    if (datagram.notice) begin_farewell(*datagram.notice, now);
+    if (notice) begin_farewell(*notice, now);
   }
   if (farewell_) farewell_->receive(from, datagram, now);
 }
@@ -94,7 +96,8 @@ void Termination::advance(Time now) {
   if (std::exchange(progressed_, false) && is_running()) follow_progress(now);
   if (gossip_.is_expelled()) follow_expulsion(now);
   if (farewell_ && farewell_->is_over(now) && !majority_may_miss_a_failure(now)) {
-    verdict_ = {farewell_->notice().status, farewell_->notice().reason};
+    const VerdictNotice& notice = farewell_->notice();
+    verdict_ = {notice.status, notice.reason, notice.aborted && !notice.resigned};
   } else if (exit_ && now >= exit_->at) {
     verdict_ = exit_->verdict;
   } else if (farewell_ && farewell_->is_drawn_out(now)) {
@@ -139,7 +142,7 @@ void Termination::follow_progress(Time now) {
   if (missing.none() && roster_.live().find_first() == self_) {
     end_job(judge_.verdict(final, roster_.crashed()), false, now);
   } else if (missing.none() || !missing.is_subset_of(roster_.cut_off())) {
-    exit_.reset();  // contact came back in time, so this machine still has a vote
+    exit_.reset();  // its side has heard more, and may yet bring a verdict
   } else if (!exit_) {
     gossip_.flood({.progress = progress});
     exit_ = {now + 2 * timing::kVerdictSpread, judge_.cut_off_verdict(missing)};
@@ -171,7 +174,8 @@ void Termination::end_job(const Verdict& verdict, bool aborted, Time now) {
                   .aborted = aborted,
                   .status = verdict.status,
                   .reason = verdict.reason.substr(0, VerdictNotice::kLongestReason),
-                  .settled = !aborted},
+                  .settled = !aborted,
+ .resigned = roster_.has_resigned()},
                  now);
 }
 

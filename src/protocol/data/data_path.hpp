@@ -140,6 +140,7 @@ class DataPath {
   // Requests of a machine that is not live are held. A final state closes its links, and every link
   // if it is this machine.
   void set_state(MachineId machine, MachineState state);
+  void close_links(MachineId machine);
   // Stops promising. Once the last promise has run out, starts the era and returns true.
   bool start_era(Turn& turn, MachineId peer, std::uint32_t era);
   // Makes sure that a broken path between the two is noticed.

@@ -11,7 +11,7 @@ DataPath::SharedLink* DataPath::open_link(Turn& turn, LinkId id) {
   stop_writing(turn);
   const std::lock_guard lock(links_mutex_);
   Peer& peer = peers_[id.peer];
-  if (slot(id).load() == nullptr && !is_final(peer.state) && !expelled_) {
+  if (slot(id).load() == nullptr && !is_parted(peer.state) && !expelled_) {
     links_.push_back(std::make_unique<SharedLink>(id, peer.era, lease_clock_, peers_.size(),
                                                   transport_.datagram_terms(id.strand)));
     slot(id) = links_.back().get();
@@ -95,7 +95,10 @@ void DataPath::set_state(MachineId machine, MachineState state) {
     if (machine == self_ && is_final(state)) expelled_ = true;
   }
   tell_vaults(machine);
-  if (!is_final(state)) return;
+  if (is_final(state)) close_links(machine);
+}
+
+void DataPath::close_links(MachineId machine) {
   for (SharedLink* shared : links()) {
     if (shared->id.peer != machine && machine != self_) continue;
     const std::lock_guard input(shared->input_mutex);
@@ -112,6 +115,7 @@ bool DataPath::start_era(Turn& turn, MachineId peer, std::uint32_t era) {
     promised |= link.promised(turn.now_ = clock_.now());
   });
   if (promised) return false;
+  if (is_parted(peers_[peer].state)) return true;  // its links make no promise again
   each_link(turn, peer, [&](Link& link) { link.start_era(era, turn.now_); });
   peers_[peer].era = era;
   return true;
