@@ -48,6 +48,12 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
                           [&](Server& server) { server.withdraw(rank, withdraw.window); });
         data_.tell(turn, rank, wire::Done{});
       });
+    case Kind::kRevokeWindow:
+      return with<wire::RevokeWindow>(record, [&](const auto& revoke) {
+        data_.fence_window(turn, revoke.window);
+        post([=, this] { tell_membership(&Membership::announce_revoked, revoke.window); });
+        data_.tell(turn, rank, wire::Done{});
+      });
     case Kind::kCheckpointCall:
     case Kind::kCheckpointEnd:
       return data_.call_vault(turn, record);
@@ -127,13 +133,13 @@ void Machine::rank_ended(Rank rank, int wait_status) {
     progress_.exit_code = WEXITSTATUS(wait_status);
   }
   data_.with_server(turn_, rank, [&](Server& server) { server.owner_ended(rank); });
-  if (!ended.finalized) {
+  if (!ended.finalized || !all_finalized_) {
     data_.tell_targets(turn_, rank, Condition::kFailed);
     data_.flush(turn_);
-    unannounced_.push_back({{rank, wait_status}, running()});
+    unannounced_.push_back({{rank, wait_status, ended.finalized}, running()});
   } else {
     // MPI_Finalize releases every lock, but that is only the rank's word.
-    reclaim_rank(rank);
+    data_.each_server(turn_, [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
     const std::lock_guard lock(membership_mutex_);
     membership_.announce_late_end({rank, wait_status});
   }
@@ -152,15 +158,17 @@ void Machine::tick_ranks() {
   }
 }
 
-// The news must not overtake a dead rank's last records. So whoever hears it has received the
-// rank's last messages, and finds the reports of all its locks.
+// The news waits a little for a dead rank's last records to arrive. It then says which machines
+// still lack some, and those wait on by themselves.
 void Machine::announce_ends() {
   std::erase_if(unannounced_, [&](const PendingEnd& pending) {
-    if (running() - pending.since < timing::kLastWordsLimit &&
-        !data_.has_delivered(pending.end.rank, pending.since)) {
-      return false;
+    RankEnd end = pending.end;
+    const bool may_wait = running() - pending.since < timing::kLastWordsLimit;
+    for (const MachineId machine : data_.still_owed(end.rank, pending.since)) {
+      if (may_wait && peers_[machine].state == MachineState::kLive) return false;
+      end.owed |= RankEnd::bit_of(machine);
     }
-    tell_membership(&Membership::announce_rank_failed, pending.end);
+    tell_membership(&Membership::announce_rank_failed, end);
     return true;
   });
   announce_progress();

@@ -12,6 +12,7 @@ Machine::Machine(const Job& job, MachineId self, std::size_t strands, Host& host
       peers_(job.machines.size()),
       local_index_(job.machine_of.size()),
       failed_(job.machine_of.size()),
+      heard_out_(job.machine_of.size()),
       data_(job, self, strands, {clock_, lease_clock_, host, transport, *this}),
       membership_(job, self, *this, running()) {
   for (Rank rank = 0; rank < job.machine_of.size(); ++rank) {
@@ -88,11 +89,17 @@ void Machine::rank_failed(const RankEnd& end) {
 }
 
 void Machine::context_revoked(ContextId context) {
-  post([=, this] { tell_all(wire::RevokeContext{context}); });
+  post([=, this] {
+    data_.fence_window(turn_, context);
+    tell_all(wire::RevokeContext{context});
+  });
 }
 
 void Machine::all_finalized() {
-  post([this] { tell_all(wire::AllFinalized{}); });
+  post([this] {
+    all_finalized_ = true;
+    tell_all(wire::AllFinalized{});
+  });
 }
 
 void Machine::dismiss_ranks() {
@@ -115,6 +122,7 @@ void Machine::tick() {
   run_errands();
   data_.tick(turn_);
   tick_peers();
+  tick_rumours();
   tick_ranks();
 }
 

@@ -4,7 +4,7 @@
 // One thread runs it, and may wait for the data path's locks. Membership has a lock of its own and
 // never waits, so that another thread can keep the heartbeats going. What other threads have for
 // the control plane, they post. machine.cpp joins the parts, local_ranks.cpp follows this machine's
-// ranks, and peers.cpp follows the other machines.
+// ranks, peers.cpp the other machines, and failures.cpp tells of the failures of single ranks.
 #pragma once
 
 #include "protocol/cluster/membership.hpp"
@@ -133,15 +133,21 @@ class Machine : Membership::Host, DataPath::Control {
   void announce_finalized();
   void rank_news(const wire::RankNews& news) override;
 
+  // failures.cpp
+  void end_passed_on(const wire::End& end) override;
+  void last_words_came(Rank rank) override;
+  void follow_failure(const RankEnd& end);
+  void await_last_words(Rank rank);
+  void tell_failure(Rank rank);
+  void tick_rumours();
+
   // peers.cpp
   void silent_machine_awaited(MachineId machine) override;
   void follow_machine(MachineId machine, MachineState state);
-  void follow_failure(const RankEnd& end);
   void tick_peers();
   void watch_links(MachineId machine);
   bool waits_out(const Peer& peer);
   void give_up_when_allowed(MachineId machine);
-  void reclaim_rank(Rank rank);
   void reclaim_machine(MachineId machine, Cause cause);
   void tell_reach(MachineId machine);
 
@@ -167,8 +173,11 @@ class Machine : Membership::Host, DataPath::Control {
   LocalProgress progress_;
   bool job_has_spares_ = false;
   std::vector<PendingEnd> unannounced_;
-  std::vector<bool> failed_;                     // by rank, as local ranks have been told
-  std::vector<std::pair<Rank, Time>> rumoured_;  // failed; their last words may be stuck
+  bool all_finalized_ = false;  // so local ranks may leave MPI_Finalize
+  // These two are by rank.
+  std::vector<bool> failed_;       // as local ranks have been told
+  std::vector<bool> heard_out_;    // its last words have come
+  std::map<Rank, Time> rumoured_;  // failed, and their last words are awaited
 
   DataPath data_;
   Turn turn_;

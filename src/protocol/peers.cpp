@@ -1,4 +1,4 @@
-// What a machine does when other machines or their ranks fall silent, return or fail.
+// What a machine does when other machines fall silent, return or fail.
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
@@ -6,11 +6,11 @@ namespace tidelock::protocol {
 void Machine::follow_machine(MachineId machine, MachineState state) {
   Peer& peer = peers_[machine];
   const MachineState before = std::exchange(peer.state, state);
+  if (is_final(state)) data_.fence_machine(turn_, machine);
   data_.set_state(machine, state);
   if (machine == self_) {
     if (is_final(state)) tell_reach(machine);
   } else if (is_final(state)) {
-    reclaim_machine(machine, Cause::kFailed);
     tell_reach(machine);
   } else if (state == MachineState::kLive) {
     peer.reclaimed = false;
@@ -62,10 +62,6 @@ void Machine::give_up_when_allowed(MachineId machine) {
   tell_reach(machine);
 }
 
-void Machine::reclaim_rank(Rank rank) {
-  data_.each_server(turn_, [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
-}
-
 void Machine::reclaim_machine(MachineId machine, Cause cause) {
   if (is_final(peers_[self_].state)) return;
   const auto lost = [&](Rank rank) { return job_.machine_of[rank] == machine; };
@@ -79,13 +75,6 @@ void Machine::tell_reach(MachineId machine) {
                             : peer.state == MachineState::kUnreachable ? wire::Reach::kUnreachable
                                                                        : wire::Reach::kLive;
   tell_all(wire::MachineChanged{machine, peer.era, reach});
-}
-
-void Machine::follow_failure(const RankEnd& end) {
-  failed_[end.rank] = true;
-  rumoured_.emplace_back(end.rank, running());
-  tell_all(wire::RankFailed{end.rank});
-  host_.rank_failed(end);
 }
 
 // Gives membership the evidence of the links to one machine. Any link shows that it lives, and any
@@ -123,11 +112,6 @@ void Machine::tick_peers() {
     give_up_when_allowed(machine);
     const Peer& peer = peers_[machine];
     return peer.given_up || peer.state == MachineState::kLive || is_final(peer.state);
-  });
-  std::erase_if(rumoured_, [&](const auto& rumour) {
-    if (running() - rumour.second < timing::kRumourLimit) return false;
-    reclaim_rank(rumour.first);
-    return true;
   });
 }
 

@@ -123,7 +123,7 @@ inline constexpr Time kJustWoken = 1s;    // a later jump of the shared clock ha
 
 // A dead rank.
 inline constexpr Time kLastWordsLimit = 1s;   // for its records to arrive before the news does
-inline constexpr Time kRumourLimit = 2500ms;  // for its engine to say which of its flushes returned
+inline constexpr Time kRumourLimit = 2500ms;  // for those that are late, after the news
 static_assert(kRumourLimit > kHarmless && kLastWordsLimit + kRumourLimit < kBound);
 
 // The end of the job.

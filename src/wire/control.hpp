@@ -18,7 +18,7 @@ enum class Backing : std::uint64_t {
   kDynamic,  // `place` is the offset of a RegionLog, and the size is 0
 };
 
-// Expose, ReadRegions and Withdraw are each answered by one Done.
+// Expose, ReadRegions, Withdraw and RevokeWindow are each answered by one Done.
 struct Expose {
   static constexpr Kind kKind = Kind::kExpose;
   ContextId window = 0;
@@ -36,6 +36,12 @@ struct ReadRegions {
 
 struct Withdraw {
   static constexpr Kind kKind = Kind::kWithdraw;
+  ContextId window = 0;
+};
+
+// Once it is answered, nothing more lands in the window on this machine.
+struct RevokeWindow {
+  static constexpr Kind kKind = Kind::kRevokeWindow;
   ContextId window = 0;
 };
 

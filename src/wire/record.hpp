@@ -30,6 +30,7 @@ enum class Kind : std::uint32_t {
   kRevoke,
   kRevokeDone,
   kOriginState,
+  kEnd,
   kRelayed,
   kVault,
   // Rank to its own engine.
@@ -37,6 +38,7 @@ enum class Kind : std::uint32_t {
   kExpose,
   kReadRegions,
   kWithdraw,
+  kRevokeWindow,
   kNudge,
   kNote,
   kRevokeContext,  // also the other way

@@ -1,6 +1,8 @@
 // The bodies of the records that make up an epoch. Each starts with the epoch's id.
 #pragma once
 
+#include <compare>
+
 #include "data/reduce.hpp"
 #include "data/run.hpp"
 #include "wire/record.hpp"
@@ -139,9 +141,10 @@ struct Ack {
   std::uint64_t kept = 0;      // the unlocked epoch's ranges, until a release or an abandonment
 };
 
-enum class Ending : std::uint64_t { kTargetFailed = 1, kUnreachable, kLockLost, kUnseenReport };
+enum class Ending : std::uint64_t { kWindowFreed = 1, kUnreachable, kLockLost, kUnseenReport };
 
-// The target has ended the epoch, and ignores the rest of it.
+// The target has ended the epoch, and ignores the rest of it. A window that is revoked, or whose
+// owner has ended, answers nothing: the origin has that news from its own engine.
 struct Over {
   static constexpr Kind kKind = Kind::kOver;
   EpochId epoch = 0;
@@ -160,7 +163,7 @@ struct GateAddress {
 struct Geometry {
   static constexpr Kind kKind = Kind::kGeometry;
   std::uint64_t query = 0;
-  std::int64_t size = 0;  // negative if the window is lost, in answer to either topic
+  std::int64_t size = 0;  // negative if the window is freed, in answer to either topic
   std::int64_t unit = 0;
   GateAddress gate;
 };
@@ -213,6 +216,17 @@ enum class Condition : std::uint64_t { kRunning, kPaused, kFailed };
 struct OriginState {
   static constexpr Kind kKind = Kind::kOriginState;
   Condition condition{};
+};
+
+// A failure or a revocation that the sender's ranks may know of when they send what follows.
+struct End {
+  static constexpr Kind kKind = Kind::kEnd;
+  enum class Of : std::uint64_t { kRank, kMachine, kWindow };
+
+  Of of{};
+  std::uint64_t subject = 0;
+
+  auto operator<=>(const End&) const = default;
 };
 
 }  // namespace tidelock::wire

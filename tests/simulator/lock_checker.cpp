@@ -134,6 +134,17 @@ void LockChecker::check_may_act(const EpochRecord& epoch, Target& target) {
   require(epoch.outcome != Failure::kUnseenReport, "{} acted although it was refused", name(epoch));
   require(epoch.failed == 0 || target.newest_start < std::pair(epoch.failed_at, epoch.failed),
           "{} acted after an epoch that began after it had failed", name(epoch));
+  require(!target.known_failed.contains(epoch.origin),
+          "{} acted after an epoch that knew of its origin's failure", name(epoch));
+  for (const Rank failed : epoch.known_failed) {
+    if (failed == epoch.origin || !target.known_failed.insert(failed).second) continue;
+    world_.statistics.count("epochs that knew of a failure");
+  }
+  for (const EpochRecord* other : target.acting) {
+    require(other == &epoch || !epoch.known_failed.contains(other->origin) || other->reclaimed ||
+                may_have_left_quietly(*other),
+            "{} knew of a failure, and acted before the report of {}", name(epoch), name(*other));
+  }
   std::erase_if(target.acting, [&](EpochRecord* other) {
     if (other == &epoch) return false;
     if (!epoch.exclusive && !other->exclusive && other->origin != epoch.origin) return false;

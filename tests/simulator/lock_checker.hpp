@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "protocol/observation.hpp"
 #include "protocol/origin/origin_epoch.hpp"
@@ -53,6 +54,7 @@ struct EpochRecord {
   Time began_at{};
   Moment began = 0;
   Time known_start{};  // earlier than began_at, if its machine had slept and could not yet know
+  std::set<Rank> known_failed;  // to its origin, when it began
   std::vector<OperationRecord*> operations;
 
   // Each of these is a number of operations from the start of the epoch.
@@ -131,6 +133,7 @@ class LockChecker {
     std::array<std::vector<const OperationRecord*>, kCells> writers;
     std::vector<EpochRecord*> acting;      // have acted, and are not superseded
     std::pair<Time, Moment> newest_start;  // of an epoch that has acted
+    std::set<Rank> known_failed;           // to an epoch that has acted
     std::vector<Report> reports;
     wire::ReportId repaired = 0;  // some holder has asked to retire those up to here
     std::map<Rank, wire::ReportId> told;

@@ -29,13 +29,19 @@ void ModelRank::lock() {
   const bool far = world_.plan.job.machine_of[target] != world_.plan.job.machine_of[rank];
   access_ = &accesses_.try_emplace(target, far).first->second;
   record_ = &world_.locks.begin_epoch(rank, target, mode);
+  record_->known_failed = heard_failed_;
   reads_answered_ = 0;
   repairing_ = false;
   epoch().open(record_->id, mode, false, outlook(target));
   if (epoch().failed()) return next(&ModelRank::fail, 30ms);
 
+  // A message is its number, and then the failures that its sender knows of.
   const std::uint64_t number = ++messages_sent_[target];
-  outbox.post({sizeof number, wire::Kind::kMessage, rank, target}, wire::bytes_of(number), {});
+  const std::vector<Rank> failed(heard_failed_.begin(), heard_failed_.end());
+  const Bytes tail = std::as_bytes(std::span(failed));
+  outbox.post(
+      {static_cast<std::uint32_t>(sizeof number + tail.size()), wire::Kind::kMessage, rank, target},
+      wire::bytes_of(number), tail);
   if (random.chance(0.02)) post(rank, wire::RevokeContext{kWindow + 1 + random.below(20)});
   if (!far && !access_->gate && random.chance(0.7)) {
     post(target, wire::Query{.window = kWindow, .topic = wire::Topic::kGate});
@@ -215,10 +221,7 @@ void ModelRank::hear_reply(const wire::Record& record) {
 void ModelRank::hear_geometry(const wire::Record& record) {
   const auto geometry = record.as<wire::Geometry>().value();
   const Rank target = record.header.source;
-  if (geometry.size < 0) {
-    failed_.insert(target);
-    return follow_news();
-  }
+  require(geometry.size >= 0, "rank {} was told that rank {} had freed its window", rank, target);
   const std::vector<ModelRank*>& neighbours = node_.ranks;
   const auto seat =
       static_cast<std::size_t>(std::ranges::find(neighbours, this) - neighbours.begin());

@@ -151,11 +151,19 @@ void ModelRank::hear(const wire::Record& record) {
     require(record.as<std::uint64_t>() == ++messages_received_[record.header.source],
             "a message from rank {} to {} was lost, repeated or reordered", record.header.source,
             rank);
+    Bytes failed = record.body.subspan(sizeof(std::uint64_t));
+    while (const auto other = wire::take<Rank>(failed)) heard_failed_.insert(*other);
   } else if (kind == Kind::kRankFailed) {
-    failed_.insert(record.as<wire::RankFailed>().value().rank);
+    const auto other = static_cast<Rank>(record.as<wire::RankFailed>().value().rank);
+    failed_.insert(other);
+    heard_failed_.insert(other);
   } else if (kind == Kind::kMachineChanged) {
     const auto change = record.as<wire::MachineChanged>().value();
     machines_[change.machine] = change;
+    if (change.reach == wire::Reach::kFailed && change.machine != node_.id) {
+      for (const ModelRank* other : world_.nodes[change.machine].ranks)
+        heard_failed_.insert(other->rank);
+    }
   } else if (kind == Kind::kRevokeContext) {
     require(revoked_.insert(record.as<wire::RevokeContext>().value().context).second,
             "rank {} heard of a revocation twice", rank);

@@ -39,6 +39,7 @@ def test_random_faults_break_no_promise(mpi, first):
         "live machines expelled",
         "expelled machines told",
         "news checked",
+        "epochs that knew of a failure",
         "frames sent as datagrams",
     ]:
         assert figure(output, branch) > 0

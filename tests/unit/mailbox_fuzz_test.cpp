@@ -27,6 +27,14 @@ struct PlainMemory : protocol::Memory {
   explicit PlainMemory(std::byte* base) : Memory(base) {}
 };
 
+// Any rank may do that, and the window then rightly serves nobody.
+bool revokes_the_window(Bytes bytes) {
+  const wire::Record record = wire::take_record(bytes);
+  const wire::Kind kind = record.header.kind;
+  return (kind == wire::Kind::kRevokeWindow || kind == wire::Kind::kRevokeContext) &&
+         record.as<ContextId>() == 1;
+}
+
 class Bench final : Machine::Host, protocol::Transport {
  public:
   Bench() { send(wire::Expose{.window = 1, .size = kWindowBytes}); }
@@ -34,6 +42,7 @@ class Bench final : Machine::Host, protocol::Transport {
   // What a rank would have to do to its own mailbox.
   void scribble(Nonsense& nonsense) {
     const Blob record = nonsense.record(kSuspect);
+    if (revokes_the_window(record)) return;
     if (std::byte* place = writer_.reserve(record.size())) std::ranges::copy(record, place);
     writer_.publish();
     if (nonsense.one_in(1000)) mailbox_->outbox.published = nonsense.number(1 << 20);

@@ -102,8 +102,44 @@ TEST_F(ServerTest, ADeadOwnersEpochsAreEndedInSlices) {
   server.owner_ended(0);
   for (ContextId window = 1; window <= 300; ++window) put(1, window, {0, 8});
   EXPECT_EQ(bytes[0], std::byte{0});
-  EXPECT_LT(finish([&] { return sent(Kind::kOver); }), 3000);
-  EXPECT_EQ(sent(Kind::kOver), 30'000);
+  int slices = 0;
+  for (; server.busy(); ++slices) server.work();
+  EXPECT_GT(slices, 10);
+  lock(1, 1, Mode::kExclusive);
+  EXPECT_TRUE(replies.empty());  // origins have the news from their own engines
+}
+
+TEST_F(ServerTest, AFencedOriginWritesNoMoreAndNewcomersWaitForItsReport) {
+  expose(1);
+  expose(2);
+  lock(1, 1, Mode::kShared);
+  lock(1, 2, Mode::kActive);
+  server.fence_origin(1);
+  put(1, 1, {0, 8});
+  put(1, 2, {0, 8});
+  EXPECT_EQ(bytes[0], std::byte{0});
+  lock(2, 1, Mode::kShared);
+  sync(2, 1, Purpose::kProgress);
+  post(3, wire::Query{.query = 1, .window = 1, .topic = wire::Topic::kReports});
+  EXPECT_EQ(sent(Kind::kAck) + sent(Kind::kReport), 0);
+  server.origin_changed(1, wire::Condition::kFailed);
+  EXPECT_EQ(sent(Kind::kAck), 1);
+  EXPECT_EQ(sent(Kind::kReport), 2);  // the report, and the end of the answer
+}
+
+TEST_F(ServerTest, NothingLandsInARevokedWindow) {
+  expose(1);
+  lock(1, 1, Mode::kShared);
+  lock(2, 1, Mode::kActive);
+  EXPECT_FALSE(server.revoke_window(0, 2));
+  EXPECT_TRUE(server.revoke_window(0, 1));
+  lock(3, 1, Mode::kShared);
+  for (Rank origin = 1; origin <= 3; ++origin) {
+    put(origin, 1, {0, 8});
+    sync(origin, 1, Purpose::kUnlock);
+  }
+  EXPECT_EQ(bytes[0], std::byte{0});
+  EXPECT_TRUE(replies.empty());
 }
 
 TEST_F(ServerTest, AGrantReleasesParkedEpochsInSlicesAndInOrder) {

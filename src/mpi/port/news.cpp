@@ -22,6 +22,14 @@ struct Heard {
 // Never destroyed: programs call MPI_Finalize from exit handlers.
 Heard& heard = *new Heard;
 
+void hear_failed(Rank rank) {
+  if (failed(rank)) return;
+  heard.failed.resize(world_size());
+  heard.failed[rank] = true;
+  heard.failed_in_order.push_back(rank);
+  heard.fresh = true;
+}
+
 void hear_machine(const wire::MachineChanged& change) {
   if (change.machine == machine_of(my_rank())) {
     heard.expelled = true;
@@ -55,14 +63,6 @@ void hear(const wire::Record& record) {
   } else if (record.header.kind == wire::Kind::kRevokeContext) {
     heard.revoked.insert(record.as<wire::RevokeContext>().value().context);
   }
-}
-
-void hear_failed(Rank rank) {
-  if (failed(rank)) return;
-  heard.failed.resize(world_size());
-  heard.failed[rank] = true;
-  heard.failed_in_order.push_back(rank);
-  heard.fresh = true;
 }
 
 void settle_news() {

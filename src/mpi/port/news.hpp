@@ -17,8 +17,6 @@ Standing standing_of(Rank rank);
 
 // Takes in a record of news from the engine.
 void hear(const wire::Record& record);
-// For a failure that a reply has shown before the news of it came.
-void hear_failed(Rank rank);
 // For the end of a batch. A cut-off counts only then, so that one which came and went while the
 // rank was outside MPI fails no call.
 void settle_news();

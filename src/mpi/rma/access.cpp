@@ -215,9 +215,7 @@ void Access::on_reply(const wire::Record& record) {
   } else if (kind == wire::Kind::kRevoked) {
     epoch.hear(record.as<wire::Revoked>().value());
   } else if (kind == wire::Kind::kOver) {
-    const auto over = record.as<wire::Over>().value();
-    epoch.hear(over);
-    if (over.ending == wire::Ending::kTargetFailed) port::hear_failed(peer);
+    epoch.hear(record.as<wire::Over>().value());
   } else if (!epoch.failed()) {
     Bytes data = record.body;
     const bool valid = wire::take<wire::Data>(data).value().valid != 0;
@@ -260,7 +258,7 @@ Error Access::describe(int error_class) const {
     case MPIX_ERR_LOCK_RECLAIMED:
       return {error_class, "rank {} has a report of a reclaimed lock; nothing was applied", target};
     case MPIX_ERR_REVOKED:
-      return {error_class, "the window was revoked"};
+      return {error_class, "the window was revoked, or rank {} has freed it", target};
     default:
       return {error_class, "the epoch on rank {} was left unfinished", target};
   }

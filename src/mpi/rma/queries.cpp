@@ -4,8 +4,6 @@
 
 #include <list>
 
-#include "mpi/port/news.hpp"
-
 namespace tidelock::mpi::rma {
 namespace {
 
@@ -41,7 +39,7 @@ class Replies final : public port::WindowListener {
     if (kind == wire::Kind::kReport) return take_report(*question, record.body);
     question->geometry = record.as<wire::Geometry>().value();
     question->answered = question->geometry.size >= 0;
-    if (!question->answered) port::hear_failed(record.header.source);
+    if (!question->answered) question->error = MPIX_ERR_REVOKED;
   }
 
   void on_news() override {

@@ -75,7 +75,8 @@ void Win_get_failed(MPI_Win win, MPI_Group* failedgrp) {
 
 void Win_revoke(MPI_Win win) {
   const ContextId context = windows.get(win).comm->context;
-  mpi::port::poll();
+  mpi::port::tell_engine(wire::RevokeWindow{context});
+  mpi::port::await_done();
   mpi::revoke_context(context);
 }
 

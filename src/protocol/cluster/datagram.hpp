@@ -58,7 +58,7 @@ struct View {
 struct NewsItem {
   enum class Kind : std::uint8_t {
     kCrashed,     // subject: the machine
-    kRankFailed,  // subject: the rank; detail: its wait status
+    kRankFailed,  // a RankEnd. detail: `finalizing` above its wait status; version: `owed`
     kRevoked,     // detail: the context
     kStall,       // subject: the complainant; detail: the other machine above a version
     kRank,        // a wire::RankNews. subject: the rank; detail: the topic

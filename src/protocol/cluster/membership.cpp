@@ -35,7 +35,8 @@ struct Membership::Parts {
       calls.emplace_back([=, this] { host.rank_news({item.detail, item.subject, item.version}); });
       return;
     }
-    const RankEnd end{item.subject, static_cast<std::int32_t>(item.detail)};
+    const RankEnd end{item.subject, static_cast<std::int32_t>(item.detail), item.detail >> 32 != 0,
+                      item.version};
     termination.rank_failed(end);
     if (!gossip.roster().final()[job.machine_of[end.rank]]) {
       calls.emplace_back([=, this] { host.rank_failed(end); });

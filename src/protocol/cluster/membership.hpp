@@ -21,10 +21,14 @@ enum class MachineState : std::uint8_t {
 
 inline bool is_final(MachineState state) { return state >= MachineState::kCrashed; }
 
-// How a rank's process ended, if it had not finalized.
+// How a rank's process ended, if it had not left MPI_Finalize.
 struct RankEnd {
+  static constexpr std::uint32_t bit_of(MachineId machine) { return 1U << machine % 32; }
+
   Rank rank = 0;
   std::int32_t wait_status = 0;  // as from waitpid
+  bool finalizing = false;
+  std::uint32_t owed = 0;  // the bits of the machines that may lack some of its last records
 };
 
 // The state of this machine's ranks. Every field only ever moves away from its default.
@@ -92,7 +96,7 @@ class Membership {
 
   // News from this machine's ranks, for every machine.
   void announce_rank_failed(const RankEnd& end, Time now);
-  // The rank had finalized, so no other needs to know; but a signal may still fail the job.
+  // The rank had left MPI_Finalize, so no other needs to know; but a signal may still fail the job.
   void announce_late_end(const RankEnd& end);
   void announce_revoked(ContextId context, Time now);
   void announce_rank_news(const wire::RankNews& news, Time now);

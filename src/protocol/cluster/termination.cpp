@@ -22,7 +22,7 @@ void Termination::machine_changed(MachineId machine) {
 }
 
 void Termination::rank_failed(const RankEnd& end) {
-  judge_.note_rank_end(end);
+  end.finalizing ? judge_.note_late_end(end) : judge_.note_rank_end(end);
   progressed_ = true;
 }
 
@@ -119,8 +119,9 @@ MachineSet Termination::unaware() const {
 void Termination::follow_progress(Time now) {
   std::erase_if(unannounced_, [&](const RankEnd& end) {
     if (!judge_.is_failure(end)) return false;
-    const auto status = static_cast<std::uint32_t>(end.wait_status);
-    gossip_.learn({NewsItem::Kind::kRankFailed, end.rank, status}, now);
+    const auto how =
+        std::uint64_t{end.finalizing} << 32 | static_cast<std::uint32_t>(end.wait_status);
+    gossip_.learn({NewsItem::Kind::kRankFailed, end.rank, how, end.owed}, now);
     return true;
   });
   const MachineSet& final = roster_.final();

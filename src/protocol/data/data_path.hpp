@@ -3,12 +3,13 @@
 // so the fence is serial for each target.
 //
 // Each source file of this folder says what part it does. Locks are taken in this order: a link's
-// input, a rank's outbox, a rank's server or vault, the table of links, and last a link's state or
-// a rank's inbox.
+// input, a rank's outbox, a rank's server or vault, the table of links, a link's state or a
+// rank's inbox, and last the log of ends.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/mutex.hpp"
 #include "protocol/checkpoint/host.hpp"
@@ -70,6 +71,10 @@ class DataPath {
     virtual void lock_event(const LockEvent& event) = 0;
     virtual void checkpoint_event(const CheckpointEvent& /*event*/) {}
     virtual void silent_machine_awaited(MachineId machine) = 0;
+    // A link has brought it before the gossip has. The servers are fenced already.
+    virtual void end_passed_on(const wire::End& /*end*/) {}
+    // All that a dead rank had sent here has been acted on.
+    virtual void last_words_came(Rank /*rank*/) {}
 
    protected:
     ~Control() = default;
@@ -127,8 +132,14 @@ class DataPath {
   void close_outbox(Turn& turn, Rank rank);
   // Tells every target that the rank has used, after all that the rank has published.
   void tell_targets(Turn& turn, Rank rank, wire::Condition condition);
-  // Whether those machines have acted on all that the rank had sent by then.
-  bool has_delivered(Rank rank, Time by);
+  // Those of their machines that have yet to act on some of what the rank had sent by then.
+  std::vector<MachineId> still_owed(Rank rank, Time by);
+
+  // Each must come before any rank is told. Afterwards no write of that rank or machine, or to that
+  // window, lands here, or on any machine that has had a later record from here.
+  void fence_rank(Turn& turn, Rank rank);
+  void fence_machine(Turn& turn, MachineId machine);
+  void fence_window(Turn& turn, ContextId context);  // ignores a context that is no window's
 
   void with_server(Turn& turn, Rank rank, const std::function<void(Server&)>& action);
   void each_server(Turn& turn, const std::function<void(Server&)>& action);
@@ -187,6 +198,12 @@ class DataPath {
   void move_line(Turn& turn, SharedLink& shared);
   void revoke(Turn& turn, const wire::Header& request, wire::EpochId epoch);
 
+  // ends.cpp
+  bool knows(const wire::End& end);
+  void log(const wire::End& end);
+  void take_end(Turn& turn, const wire::End& end);
+  std::byte* append_to(SharedLink& shared, const wire::Header& header, Now now);
+
   // vaults.cpp
   LocalVault& vault_of(Rank rank);
   void with_vault(Turn& turn, Rank rank, const std::function<void(checkpoint::Vault&)>& action);
@@ -230,6 +247,12 @@ class DataPath {
   std::vector<std::uint32_t> local_index_;  // by rank
   // By rank. That of another machine's rank is learned from its records.
   std::vector<std::atomic<std::uint8_t>> strand_of_;
+
+  std::vector<std::atomic<bool>> fenced_;  // by rank: it opens no more epochs here
+  Mutex ends_mutex_;
+  std::vector<wire::End> ends_;
+  std::set<wire::End> known_ends_;
+  std::atomic<std::size_t> end_count_ = 0;
 
   std::vector<Peer> peers_;
   std::atomic<bool> expelled_ = false;

@@ -223,12 +223,17 @@ Bytes DataPath::apply(Turn& turn, SharedLink& shared, Bytes records, Server::Arr
       take_relayed(turn, shared, record);
       continue;
     }
+    if (header.kind == Kind::kEnd) {
+      if (const auto end = record.as<wire::End>()) take_end(turn, *end);
+      continue;
+    }
     if (!is_on(header.source, id.peer)) continue;
     if (header.kind == Kind::kOriginState) {
       const auto state = record.as<wire::OriginState>();
       if (!state) continue;
       each_server(turn,
                   [&](Server& each) { each.origin_changed(header.source, state->condition); });
+      if (state->condition == wire::Condition::kFailed) control_.last_words_came(header.source);
       continue;
     }
     if (!is_on(header.destination, self_)) continue;

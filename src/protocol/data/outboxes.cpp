@@ -77,13 +77,9 @@ wire::Record DataPath::send_share(Turn& turn, SharedLink& shared, LocalRank& sen
   mark(turn, shared);
   std::size_t sent = 0;
   do {
-    const std::size_t bytes = wire::record_bytes(record.header.body_bytes);
     record.header.source = sender.rank;
-    if (shared.link) {
-      std::byte* place = wire::start_record(shared.link->append(bytes, turn.now_), record.header);
-      std::ranges::copy(record.body, place);
-    }
-    sent += bytes;
+    if (shared.link) std::ranges::copy(record.body, append_to(shared, record.header, turn.now_));
+    sent += wire::record_bytes(record.header.body_bytes);
     record = outbox.pop(record);
   } while (sent < kShare && is_for_rank(record.header.kind) &&
            record.header.destination == destination);
@@ -186,17 +182,18 @@ void DataPath::tell_targets(Turn& turn, Rank rank, wire::Condition condition) {
   }
 }
 
-bool DataPath::has_delivered(Rank rank, Time by) {
+std::vector<MachineId> DataPath::still_owed(Rank rank, Time by) {
+  std::vector<MachineId> owed;
   LocalRank& origin = local(rank);
   const std::lock_guard lock(origin.outbox_mutex);
   for (MachineId machine = 0; machine < peers_.size(); ++machine) {
     SharedLink* shared = origin.touched[machine] ? slot({machine, origin.strand}).load() : nullptr;
-    if (shared == nullptr || peers_[machine].state != MachineState::kLive) continue;
+    if (shared == nullptr) continue;
     const std::lock_guard state(shared->mutex);
     const auto waiting = shared->link ? shared->link->out.waiting_since() : std::nullopt;
-    if (waiting && *waiting <= by) return false;
+    if (waiting && *waiting <= by) owed.push_back(machine);
   }
-  return true;
+  return owed;
 }
 
 void DataPath::tick(Turn& turn) {

@@ -42,6 +42,7 @@ DataPath::DataPath(const Job& job, MachineId self, std::size_t strands, const Pa
       control_(parts.control),
       local_index_(job.machine_of.size()),
       strand_of_(job.machine_of.size()),
+      fenced_(job.machine_of.size()),
       peers_(job.machines.size()),
       most_strands_(most_strands(job)),
       table_(peers_.size() * most_strands_) {
@@ -118,6 +119,7 @@ void DataPath::accept(Turn& turn, const wire::Record& record, Server::Arrival ar
   if (header.kind != Kind::kVault) turn.served_at_ = turn.now_.real;
   if (wire::is_request(header.kind)) {
     if (turn.target_ != &target) enter(turn, target);
+    if (header.kind == Kind::kLock && fenced_[header.source].load()) return;
     target.server.handle(record, arrival);
   } else if (header.kind == Kind::kMessage || wire::is_reply(header.kind)) {
     forward(turn, record);
@@ -157,16 +159,15 @@ std::byte* DataPath::send(Turn& turn, const wire::Header& header) {
 }
 
 std::byte* DataPath::append(Turn& turn, LinkId id, const wire::Header& header) {
-  const std::size_t bytes = wire::record_bytes(header.body_bytes);
   if (SharedLink* shared = open_link(turn, id)) {
     start_writing(turn, shared->mutex);
     if (shared->link) {
       mark(turn, *shared);
-      return wire::start_record(shared->link->append(bytes, turn.now_), header);
+      return append_to(*shared, header, turn.now_);
     }
   }
   turn.void_.clear();
-  return turn.void_.extend(bytes);
+  return turn.void_.extend(wire::record_bytes(header.body_bytes));
 }
 
 void DataPath::republish(Turn& turn, Rank rank) { turn.inboxes_.push_back(&local(rank)); }

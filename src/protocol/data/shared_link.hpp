@@ -31,6 +31,7 @@ struct DataPath::SharedLink {
   alignas(wire::kCacheLine) Mutex mutex;
   std::optional<Link> link;
   std::uint32_t reclaimed_era = 0;  // the epochs of earlier ones have been reclaimed
+  std::size_t ends_sent = 0;        // of the log
   bool lease_wanted = false;        // by a server, for a grant
   const Turn* to_flush = nullptr;   // a turn that will
   Route route;

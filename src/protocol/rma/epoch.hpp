@@ -43,6 +43,7 @@ struct Epoch {
   bool far = false;
   State state = State::kWaiting;
   Cause cause{};          // of the revocation or the doom
+  bool dying = false;     // its origin has failed, and its last Confirms may still come
   bool doomed = false;    // its origin is lost, and it is ended in a later slice
   bool in_doubt = false;  // and a Confirm may be lost too
 

@@ -28,6 +28,7 @@ void Server::answer(const wire::Record& request) {
   const Rank rank = request.header.destination;
   const Rank origin = request.header.source;
   Target* target = find_target(rank, query->window);
+  if (is_mute(rank, target)) return;
   if (target == nullptr) {
     reply(rank, origin, wire::Geometry{query->query, -1});
   } else if (query->topic != wire::Topic::kReports) {
@@ -56,7 +57,7 @@ void Server::continue_answers(Target& target) {
 // Returns true once the answer is complete. Otherwise the target will be attended to again.
 bool Server::continue_answer(Target& target, Answer& answer) {
   shut_gate(target);
-  if (!answer.begun && !target.doomed.empty()) return false;
+  if (!answer.begun && (!target.doomed.empty() || target.dying > 0)) return false;
   if (!std::exchange(answer.begun, true)) {
     for (const auto& report : boost::adaptors::reverse(target.ledger.reports())) {
       answer.readers.emplace_back(target.ledger, report);

@@ -18,13 +18,28 @@ constexpr Effort kPerEvent = 10'000;  // the host writes it out
 void Server::withdraw(Rank rank, ContextId window) {
   const auto found = targets_.find({rank, window});
   if (found == targets_.end()) return;
-  Effort unlimited = std::numeric_limits<Effort>::max();  // the caller frees the memory next
-  remove_gate(found->second);
-  end_all(found->second, Ending::kLockLost, unlimited);
+  evict(found->second, Ending::kLockLost);
   targets_.erase(found);
 }
 
+bool Server::revoke_window(Rank rank, ContextId window) {
+  Target* target = find_target(rank, window);
+  if (target == nullptr) return false;
+  target->revoked = true;
+  shut_gate(*target);  // finishes a step that it interrupts
+  evict(*target, std::nullopt);
+  return true;
+}
+
+// Not in slices, because the owner may reuse the memory next.
+void Server::evict(Target& target, std::optional<Ending> ending) {
+  Effort unlimited = std::numeric_limits<Effort>::max();
+  remove_gate(target);
+  end_all(target, ending, unlimited);
+}
+
 void Server::owner_ended(Rank rank) {
+  ended_owners_.insert(rank);
   for (auto& [key, target] : targets_) {
     if (target.rank == rank) lose(target);
   }
@@ -33,21 +48,23 @@ void Server::owner_ended(Rank rank) {
 
 void Server::lose(Target& target) {
   target.lost = true;
+  ended_owners_.insert(target.rank);
   remove_gate(target);
   schedule(target);
 }
 
-// Returns whether it got through all the target's epochs.
-bool Server::end_all(Target& target, Ending ending, Effort& allowance) {
+// Returns whether it got through all the target's epochs. With no ending, their origins are not
+// told.
+bool Server::end_all(Target& target, std::optional<Ending> ending, Effort& allowance) {
   for (LockQueue::List* epochs :
        {&target.lock.waiters(), &target.lock.holders(), &target.lockless}) {
     for (; !epochs->empty(); allowance -= kPerEpochEnded) {
       if (allowance <= 0) return false;
-      end(epochs->front(), ending);
+      ending ? end(epochs->front(), *ending) : close(epochs->front());
     }
   }
-  for (const Answer& answer : target.answers) {
-    reply(target.rank, answer.origin, wire::Geometry{answer.query.query, -1});
+  for (const Answer& answer : std::exchange(target.answers, {})) {
+    if (ending) reply(target.rank, answer.origin, wire::Geometry{answer.query.query, -1});
   }
   return true;
 }
@@ -67,6 +84,24 @@ void Server::origin_changed(Rank rank, wire::Condition condition) {
     if (!epoch.target->contended_since) continue;
     epoch.target->review_due = true;
     schedule(*epoch.target);
+  }
+  spend_allowance();
+}
+
+void Server::fence_origin(Rank rank) {
+  const auto found = origins_.find(rank);
+  if (found == origins_.end()) return;
+  auto& epochs = found->second.epochs;
+  for (auto place = epochs.begin(); place != epochs.end();) {
+    Epoch& epoch = *place++;
+    if (!epoch.in_queue() || epoch.state == Epoch::State::kWaiting) {
+      doom(epoch, Cause::kFailed, false);
+    } else if (!std::exchange(epoch.dying, true)) {
+      ++epoch.target->dying;
+      if (std::exchange(epoch.state, Epoch::State::kRevoking) != Epoch::State::kRevoking) {
+        epoch.cause = Cause::kFailed;
+      }
+    }
   }
   spend_allowance();
 }
@@ -96,14 +131,17 @@ void Server::doom_epochs(Origin& origin, Cause cause, bool in_doubt) {
   }
   for (auto place = origin.epochs.begin(); place != origin.epochs.end();) {
     Epoch& epoch = *place++;
-    if (!epoch.in_queue() && cause != Cause::kFailed) continue;
-    epoch.doomed = true;
-    epoch.cause = cause;
-    epoch.in_doubt = in_doubt;
-    epoch.of_origin.unlink();
-    epoch.target->doomed.push_back(epoch);
-    schedule(*epoch.target);
+    if (epoch.in_queue() || cause == Cause::kFailed) doom(epoch, cause, in_doubt);
   }
+}
+
+void Server::doom(Epoch& epoch, Cause cause, bool in_doubt) {
+  epoch.doomed = true;
+  epoch.cause = cause;
+  epoch.in_doubt = in_doubt;
+  epoch.of_origin.unlink();
+  epoch.target->doomed.push_back(epoch);
+  schedule(*epoch.target);
 }
 
 void Server::carry_out_doom(Epoch& epoch) {

@@ -51,6 +51,11 @@ Target* Server::find_target(Rank rank, ContextId window) {
   return found == targets_.end() || found->second.lost ? nullptr : &found->second;
 }
 
+// An answer would tell the origin of a failure or a revocation before its engine is ready to.
+bool Server::is_mute(Rank rank, const Target* target) const {
+  return target == nullptr ? ended_owners_.contains(rank) : target->revoked;
+}
+
 // One that is doomed, or whose target is lost, ends as soon as anybody asks for it.
 Epoch* Server::find_epoch(Rank origin, wire::EpochId id) {
   if (recent_ == nullptr || recent_->id != id || recent_->origin != origin) {
@@ -59,7 +64,7 @@ Epoch* Server::find_epoch(Rank origin, wire::EpochId id) {
     recent_ = &found->second;
   }
   if (recent_->target->lost) [[unlikely]] {
-    end(*recent_, Ending::kTargetFailed);
+    close(*recent_);
   } else if (recent_->doomed) [[unlikely]] {
     Epoch& doomed = *recent_;
     shut_gate(*doomed.target);
@@ -124,8 +129,9 @@ void Server::open(const wire::Record& request, Arrival arrival) {
   if (lock->era != arrival.era && lock->mode != wire::Mode::kActive) return;  // given up already
   if (origins_[origin].ended) return;
   Target* target = find_target(request.header.destination, lock->window);
+  if (is_mute(request.header.destination, target)) return;
   if (target == nullptr) {
-    reply(request.header.destination, origin, wire::Over{lock->epoch, Ending::kTargetFailed});
+    reply(request.header.destination, origin, wire::Over{lock->epoch, Ending::kWindowFreed});
     return;
   }
   shut_gate(*target);
@@ -170,7 +176,7 @@ void Server::grant_waiters(Target& target) {
     if (target.lost || !target.doomed.empty()) return;  // it is scheduled
     if (paused_ > 0) drop_paused_waiters(target);
     Epoch* next = target.lock.next(ready);
-    if (next == nullptr) break;
+    if (next == nullptr || target.dying > 0) break;
     if (allowance_ <= 0 && !next->parked.empty()) return schedule(target);
     grant(*next);
   }
@@ -280,7 +286,7 @@ bool Server::operate(Epoch& epoch, Bytes body) {
   ++epoch.rejected;
   if (outcome.result != Memory::Result::kOwnerGone) return true;
   lose(target);
-  end(epoch, Ending::kTargetFailed);
+  close(epoch);
   return false;
 }
 
@@ -342,6 +348,7 @@ void Server::end(Epoch& epoch, Ending ending) {
 void Server::close(Epoch& epoch) {
   Target& target = *epoch.target;
   unseat(epoch);
+  if (epoch.dying && --target.dying == 0) schedule(target);
   if (epoch.in_queue()) target.lock.remove(epoch);
   if (epoch.locks() && epoch.state != Epoch::State::kWaiting) {
     target.ledger.close(epoch.writer);

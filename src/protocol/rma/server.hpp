@@ -6,6 +6,7 @@
 
 #include <boost/container_hash/hash.hpp>
 #include <functional>
+#include <set>
 #include <unordered_map>
 
 #include "protocol/rma/operation.hpp"
@@ -49,6 +50,8 @@ class Server {
   // The memory of a window, or null, and its size.
   std::pair<std::shared_ptr<Memory>, std::int64_t> share_memory(Rank rank, ContextId window);
   void withdraw(Rank rank, ContextId window);
+  // Returns whether there is such a window.
+  bool revoke_window(Rank rank, ContextId window);
   void owner_ended(Rank rank);
 
   void handle(const wire::Record& request, Arrival arrival);
@@ -60,6 +63,9 @@ class Server {
   }
 
   void origin_changed(Rank origin, wire::Condition condition);
+  // The origin has failed, but its last records may be on their way. None of them is applied, and
+  // each target that it holds serves no newcomer until origin_changed() or origin_lost() follows.
+  void fence_origin(Rank origin);
   // These end the epochs of an origin, or of each that `lost` picks, with no last word from its
   // engine.
   void origin_lost(Rank origin, Cause cause);
@@ -84,6 +90,7 @@ class Server {
 
   // server.cpp
   Target* find_target(Rank rank, ContextId window);
+  bool is_mute(Rank rank, const Target* target) const;
   Epoch* find_epoch(Rank origin, wire::EpochId id);
   Epoch* add_epoch(Target& target, Rank origin, const wire::Lock& lock);
   void open(const wire::Record& request, Arrival arrival);
@@ -101,7 +108,9 @@ class Server {
 
   // reclaim.cpp
   void lose(Target& target);
-  bool end_all(Target& target, wire::Ending ending, Effort& allowance);
+  void evict(Target& target, std::optional<wire::Ending> ending);
+  bool end_all(Target& target, std::optional<wire::Ending> ending, Effort& allowance);
+  void doom(Epoch& epoch, Cause cause, bool in_doubt);
   void doom_epochs(Origin& origin, Cause cause, bool in_doubt);
   void carry_out_doom(Epoch& epoch);
   void drop_paused_waiters(Target& target);
@@ -151,6 +160,7 @@ class Server {
   Time hold_limit_;
 
   Table<Target> targets_;
+  std::set<Rank> ended_owners_;
   std::unordered_map<Rank, Origin> origins_;
   std::size_t paused_ = 0;  // origins
   Table<Epoch> epochs_;

@@ -52,7 +52,7 @@ void Server::spend_allowance() {
 // Whatever is left undone puts the target at the back of the line.
 void Server::attend(Target& target) {
   if (target.lost) {
-    if (!end_all(target, wire::Ending::kTargetFailed, allowance_)) return schedule(target);
+    if (!end_all(target, std::nullopt, allowance_)) return schedule(target);
     targets_.erase({target.rank, target.window});
     allowance_ -= kPerWindowUnmapped;
     return;

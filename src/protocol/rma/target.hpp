@@ -25,7 +25,8 @@ struct Target {
   std::int64_t unit = 1;
   Bounds bounds{0};
   std::shared_ptr<Memory> memory;
-  bool lost = false;  // its owner has ended, and its epochs are ended in later slices
+  bool lost = false;     // its owner has ended, and its epochs are ended in later slices
+  bool revoked = false;  // it serves nobody, and stays only until its owner frees it
 
   void tell_owner() {
     if (std::exchange(written, false) && memory && memory->on_written) memory->on_written();
@@ -39,6 +40,7 @@ struct Target {
   LockQueue lock;
   LockQueue::List lockless;                 // epochs that need no lock, or have let go of it
   ListOf<Epoch, &Epoch::of_origin> doomed;  // nothing is granted or answered until they are ended
+  std::size_t dying = 0;                    // holders; likewise
   Ledger ledger;
   std::list<Answer> answers;
   std::optional<Time> contended_since;

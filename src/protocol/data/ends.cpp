@@ -1,0 +1,84 @@
+// Keeps news from overtaking the writes that it ends. Before any rank here is told of a failure or
+// of a window's revocation, the servers here are fenced and the End is logged. Every link then
+// carries it ahead of its next record, so whatever follows from the news finds the fence in place.
+#include "protocol/data/local_rank.hpp"
+#include "protocol/data/shared_link.hpp"
+
+namespace tidelock::protocol {
+
+using wire::End;
+
+bool DataPath::knows(const End& end) {
+  const std::lock_guard lock(ends_mutex_);
+  return known_ends_.contains(end);
+}
+
+// Only once its fence is complete, because another thread that finds it here goes straight on.
+void DataPath::log(const End& end) {
+  const std::lock_guard lock(ends_mutex_);
+  if (!known_ends_.insert(end).second) return;
+  ends_.push_back(end);
+  end_count_ = ends_.size();
+}
+
+void DataPath::fence_rank(Turn& turn, Rank rank) {
+  const End end{End::Of::kRank, rank};
+  if (knows(end)) return;
+  if (!is_local(rank)) {  // the servers have had a local rank's last records already
+    fenced_[rank] = true;
+    each_server(turn, [&](Server& server) { server.fence_origin(rank); });
+  }
+  log(end);
+}
+
+void DataPath::fence_machine(Turn& turn, MachineId machine) {
+  const End end{End::Of::kMachine, machine};
+  if (machine == self_ || expelled_ || knows(end)) return;
+  const auto is_there = [&](Rank rank) { return job_.machine_of[rank] == machine; };
+  for (Rank rank = 0; rank < fenced_.size(); ++rank) {
+    if (is_there(rank)) fenced_[rank] = true;
+  }
+  each_server(turn, [&](Server& server) { server.origins_lost(is_there, Cause::kFailed); });
+  log(end);
+}
+
+void DataPath::fence_window(Turn& turn, ContextId context) {
+  const End end{End::Of::kWindow, context};
+  if (knows(end)) return;
+  bool is_window = false;
+  for (const auto& each : locals_) {
+    with_server(turn, each->rank,
+                [&](Server& server) { is_window |= server.revoke_window(each->rank, context); });
+  }
+  if (is_window) log(end);
+}
+
+void DataPath::take_end(Turn& turn, const End& end) {
+  if (knows(end)) return;
+  if (end.of == End::Of::kRank && end.subject < fenced_.size()) {
+    fence_rank(turn, static_cast<Rank>(end.subject));
+  } else if (end.of == End::Of::kMachine && end.subject < peers_.size()) {
+    fence_machine(turn, static_cast<MachineId>(end.subject));
+  } else if (end.of == End::Of::kWindow) {
+    fence_window(turn, end.subject);
+    log(end);  // even with no such window here: a rank may pass the word on
+  } else {
+    return;
+  }
+  control_.end_passed_on(end);
+}
+
+std::byte* DataPath::append_to(SharedLink& shared, const wire::Header& header, Now now) {
+  const auto start = [&](const wire::Header& its) {
+    return wire::start_record(shared.link->append(wire::record_bytes(its.body_bytes), now), its);
+  };
+  if (shared.ends_sent != end_count_.load(std::memory_order_acquire)) [[unlikely]] {
+    const std::lock_guard lock(ends_mutex_);
+    for (; shared.ends_sent < ends_.size(); ++shared.ends_sent) {
+      wire::put(start(wire::header_for<End>(0, 0)), ends_[shared.ends_sent]);
+    }
+  }
+  return start(header);
+}
+
+}  // namespace tidelock::protocol
