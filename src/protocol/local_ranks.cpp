@@ -102,7 +102,7 @@ int Machine::expose(Turn& turn, Rank rank, const wire::Expose& window) {
 void Machine::note(LocalRank& rank, wire::Milestone milestone) {
   bool& flag = milestone == wire::Milestone::kTolerant        ? progress_.tolerant
                : milestone == wire::Milestone::kWindowHandler ? progress_.window_handler
-               : milestone == wire::Milestone::kNoticed       ? progress_.noticed
+               : milestone == wire::Milestone::kNoticed       ? rank.noticed
                                                               : rank.finalized;
   if (!std::exchange(flag, true)) announce_progress();
   announce_finalized();
@@ -177,6 +177,8 @@ void Machine::announce_ends() {
 // A rank counts as ended only once its failure is announced, or the job could end without it.
 void Machine::announce_progress() {
   progress_.any_survivor = std::ranges::any_of(locals_, &LocalRank::finalized);
+  progress_.noticed = std::ranges::any_of(
+      locals_, [](const LocalRank& rank) { return rank.noticed && rank.finalized; });
   if (unannounced_.empty()) {
     progress_.all_ended = std::ranges::all_of(locals_, &LocalRank::ended);
     progress_.all_finalized = std::ranges::all_of(

@@ -88,6 +88,7 @@ class Machine : Membership::Host, DataPath::Control {
     std::optional<Time> stopped_since;
     bool paused = false;       // and its targets have been told so
     std::uint32_t pauses = 0;  // begun and ended, as the job has been told
+    bool noticed = false;
     bool finalized = false;
     bool finalized_announced = false;
     bool ended = false;

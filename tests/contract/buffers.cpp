@@ -36,12 +36,9 @@ void once_reachable(Call call) {
 }
 
 // The word arrives after all that its sender has sent before.
-void send_word(int to) {
-  once_reachable([&] { return MPI_Send(nullptr, 0, MPI_BYTE, to, 1, MPI_COMM_WORLD); });
-}
+void send_word(int to) { CHECK_MPI(MPI_Send(nullptr, 0, MPI_BYTE, to, 1, MPI_COMM_WORLD)); }
 void receive_word(int from) {
-  once_reachable(
-      [&] { return MPI_Recv(nullptr, 0, MPI_BYTE, from, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE); });
+  CHECK_MPI(MPI_Recv(nullptr, 0, MPI_BYTE, from, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE));
 }
 
 // Of two ranks on two machines, neither has the majority to expel the other.
@@ -68,7 +65,7 @@ void send_in_two_parts(MPI_Comm comm) {
   MPI_Type_free(&halves);
   cue("sent");
   if (!sender_survives()) await("never");
-  send_word(kReceiver);
+  if (fault() == "revoke") send_word(kReceiver);
 }
 
 void receive_the_first_part(MPI_Comm comm) {
@@ -104,7 +101,7 @@ void receive_the_first_part(MPI_Comm comm) {
     wake(kSender);
   }
   while (!is_fatal(fault()) && !cued("sent")) make_progress_for(0.01);
-  if (sender_survives()) receive_word(kSender);
+  if (fault() == "revoke") receive_word(kSender);
   make_progress_for(kQuiet);
   check_untouched(buffer);
 }

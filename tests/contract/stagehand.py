@@ -142,9 +142,11 @@ def run_case(
     prefix=(),
     network=None,
     timeout=120,
+    cut_off=False,
     **settings,
 ):
-    """Passes only if every rank that should finish does. Cuts need `network`, which makes hosts."""
+    """Passes only if every rank that should finish does. Cuts need `network`, which makes hosts.
+    With `cut_off` the job must then fail for want of a majority."""
     settings = {**LAYOUTS[layout], **settings, "cues": cues.folder}
     words = [name, *(f"{key}={value}" for key, value in settings.items())]
     env = {"TIDELOCK_RUN_DIR": str(cues.folder)}  # so that `tidelock` finds this job and no other
@@ -165,7 +167,9 @@ def run_case(
     for rank in range(ranks if check else 0):
         if not cues.given(f"doomed.{rank}"):
             assert cues.given(f"done.{rank}"), f"rank {rank} did not finish: {story}"
-            assert results[rank if net else 0].returncode == 0, story
+            result = results[rank if net else 0]
+            assert result.returncode == (1 if cut_off else 0), story
+            assert not cut_off or "no majority" in result.stderr, story
     assert check or cues.matching("doomed.*"), f"the job ended before its fault: {story}"
     check_faults_fired(cues, settings, net)
     return results[0]

@@ -192,14 +192,14 @@ CASE(silent_machine_is_expelled) {
   CHECK_EQ(std::ranges::count(window.failed(), holder), 1);
 }
 
-// Two machines of four fall silent, so neither half has a majority.
+// Two machines of four fall silent, so neither half has a majority. They wake too late.
 CASE(side_without_a_majority_expels_nobody) {
   StagedWindow window;
   if (me == holder) {
     window.hold(kTarget);
     cue("held");
     await("woken");
-    CHECK_CLASS(window.unlock(kTarget), MPIX_ERR_LOCK_LOST);
+    CHECK_CLASS(window.unlock(kTarget), MPIX_ERR_UNREACHABLE);
   } else if (me == next) {
     await("held");
     const double struck = inject(holder, "freeze");
@@ -215,14 +215,18 @@ CASE(side_without_a_majority_expels_nobody) {
     CHECK(window.failed().empty());
     wake(kBystander, "freeze");
     sleep_for(wake(holder, "freeze") + kBound - now());
-    CHECK_MPI(MPI_Send(nullptr, 0, MPI_BYTE, holder, 1, MPI_COMM_WORLD));
-    for (const int rank : {holder, kBystander}) CHECK_MPI(window.write_epoch(rank, 0, 1));
+    CHECK_CLASS(MPI_Ssend(nullptr, 0, MPI_BYTE, holder, 1, MPI_COMM_WORLD), MPIX_ERR_UNREACHABLE);
+    for (const int rank : {holder, kBystander}) {
+      CHECK_CLASS(window.write_epoch(rank, 0, 1), MPIX_ERR_UNREACHABLE);
+    }
+    CHECK_MPI(window.write_epoch(kTarget, 0, 1));
   }
   meet("together");
   if (me == holder) {
-    CHECK_MPI(MPI_Recv(nullptr, 0, MPI_BYTE, next, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE));
+    CHECK_CLASS(MPI_Recv(nullptr, 0, MPI_BYTE, next, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE),
+                MPIX_ERR_UNREACHABLE);
   }
-  barrier();  // the target's first call since the others were cut off and came back
+  CHECK_CLASS(MPI_Barrier(MPI_COMM_WORLD), MPIX_ERR_UNREACHABLE);
   CHECK(window.failed().empty());
 }
 

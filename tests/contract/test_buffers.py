@@ -20,7 +20,7 @@ def test_failed_receive_leaves_its_buffer_alone(case, layout, fault):
 
 def test_failed_receive_leaves_its_buffer_alone_when_a_cut_off_sender_returns(case):
     name = "failed_receive_leaves_its_buffer_alone"
-    case(name, ranks=2, machines=2, fault="freeze", options=QUICK_EXPULSION)
+    case(name, ranks=2, machines=2, fault="freeze", options=QUICK_EXPULSION, cut_off=True)
 
 
 @each("unlocked", [0, 1])

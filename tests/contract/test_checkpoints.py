@@ -58,7 +58,13 @@ def test_checkpoint_that_loses_both_copies_is_missing(case):
 
 
 def test_checkpoint_calls_fail_without_a_majority(case):
-    case("checkpoint_calls_fail_without_a_majority", ranks=2, machines=2, options=QUICK_EXPULSION)
+    case(
+        "checkpoint_calls_fail_without_a_majority",
+        ranks=2,
+        machines=2,
+        options=QUICK_EXPULSION,
+        cut_off=True,
+    )
 
 
 @pytest.mark.cores(6)

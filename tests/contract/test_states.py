@@ -62,7 +62,7 @@ def test_expel_after_is_at_least_five_seconds(mpi):
 
 
 def test_side_without_a_majority_expels_nobody(case):
-    case("side_without_a_majority_expels_nobody", options=QUICK_EXPULSION)
+    case("side_without_a_majority_expels_nobody", options=QUICK_EXPULSION, cut_off=True)
 
 
 @SILENT

@@ -32,7 +32,7 @@ CASE(a_cut_that_heals_is_ridden_out) {
 }
 
 // Two ranks, neither a majority. The test creates the file well after the network is whole again.
-CASE(a_long_cut_loses_only_what_was_given_up) {
+CASE(a_cut_off_outlasts_the_cut) {
   auto data = pattern(kBytes, me);
   MPI_Request request;
   if (me == 0) {
@@ -46,9 +46,10 @@ CASE(a_long_cut_loses_only_what_was_given_up) {
   }
   puts("told");
   while (access(option("healed", "").c_str(), F_OK) != 0) usleep(10'000);
-  CHECK_MPI(MPI_Sendrecv_replace(data.data(), kBytes, MPI_BYTE, 1 - me, 2, 1 - me, 2, world,
-                                 MPI_STATUS_IGNORE));
-  CHECK(data == pattern(kBytes, 1 - me));
+  CHECK_CLASS(MPI_Sendrecv_replace(data.data(), kBytes, MPI_BYTE, 1 - me, 2, 1 - me, 2, world,
+                                   MPI_STATUS_IGNORE),
+              MPIX_ERR_UNREACHABLE);
+  CHECK(data == pattern(kBytes, me));
   if (me == 1) {
     CHECK_CLASS(MPI_Recv(data.data(), kBytes, MPI_BYTE, 0, 0, world, MPI_STATUS_IGNORE),
                 MPIX_ERR_UNREACHABLE);

@@ -77,10 +77,10 @@ def test_a_cut_that_heals_is_ridden_out(mpi, network, tmp_path):
     assert [passed(host.wait()) for host in hosts] == [[0], [1]]
 
 
-def test_a_long_cut_loses_only_what_was_given_up(mpi, network, tmp_path):
+def test_a_cut_off_outlasts_the_cut(mpi, network, tmp_path):
     net = network(2)
     healed = tmp_path / "healed"
-    case = "a_long_cut_loses_only_what_was_given_up"
+    case = "a_cut_off_outlasts_the_cut"
     shape = {"ranks": 2, "options": ["--expel-after", 5]}
     hosts = net.start(mpi, "messaging/cuts", case, f"healed={healed}", **shape)
     for host in hosts:
@@ -91,7 +91,9 @@ def test_a_long_cut_loses_only_what_was_given_up(mpi, network, tmp_path):
     net.heal()
     time.sleep(5)  # the contract's bound for a machine that returns
     healed.touch()
-    assert [passed(host.wait()) for host in hosts] == [[0], [1]]
+    results = [host.wait(check=False) for host in hosts]
+    assert [passed(result) for result in results] == [[0], [1]]
+    assert all(result.returncode == 1 and "no majority" in result.stderr for result in results)
 
 
 def test_the_majority_goes_on_and_the_minority_is_told(mpi, network):

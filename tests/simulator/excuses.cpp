@@ -59,6 +59,7 @@ bool Excuses::is_stranded(const std::vector<const Fault*>& faults, MachineId obs
 bool Excuses::for_losing_contact(MachineId observer, MachineId subject, Time since) const {
   const MachineSet& expelled = world_.membership.expelled();
   if (world_.nodes[subject].is_gone() || expelled[subject] || expelled[observer]) return true;
+  if (world_.membership.have_parted(observer, subject)) return true;
   const std::vector<const Fault*> faults = recent(since, observer, subject);
   std::vector<const Fault*> lesser;
   for (const Fault* fault : faults) {

@@ -21,7 +21,8 @@ MembershipChecker::MembershipChecker(World& world)
     : world_(world),
       expelled_(world.plan.nobody()),
       expelled_by_(expelled_.size(), expelled_),
-      final_at_(expelled_by_) {}
+      final_at_(expelled_by_),
+      cut_off_by_(expelled_by_) {}
 
 void MembershipChecker::start() {
   Scheduler& scheduler = world_.scheduler;
@@ -58,7 +59,8 @@ void MembershipChecker::machine_changed(MachineId observer, MachineId subject, M
   world_.scheduler.trace("m{} sees m{} as {}", observer, subject, kNames[static_cast<int>(state)]);
   require(!final_at_[observer][subject], "m{} changed the final state of m{}", observer, subject);
   final_at_[observer][subject] = is_final(state);
-  if (state == MachineState::kCutOff) saw_cut_off_.insert(observer);
+  require(!cut_off_by_[observer][subject] || is_final(state), "m{} took back its cut-off of m{}",
+          observer, subject);
   if (state == MachineState::kUnreachable) world_.statistics.count("suspicions");
   measure(observer, subject, state);
   if (state == MachineState::kExpelled) {
@@ -76,19 +78,27 @@ void MembershipChecker::machine_changed(MachineId observer, MachineId subject, M
             "m{} suspects m{} for no reason", observer, subject);
     follow_pair(observer, subject);
   }
+  if (state != MachineState::kCutOff) return;
+  require(has_had_trouble_for_long() || std::ranges::any_of(world_.nodes, &Node::is_gone),
+          "m{} cut m{} off too soon", observer, subject);
+  saw_cut_off_.insert(observer);
+  cut_off_by_[observer].set(subject);
+}
+
+// The faults must add up to --expel-after, less the time to notice that one has ended.
+bool MembershipChecker::has_had_trouble_for_long() const {
+  Time trouble{};
+  const Time now = world_.scheduler.now();
+  for (const Fault& fault : world_.plan.faults) {
+    if (fault.at > now || fault.hits_ranks() || fault.kind == Kind::kSuspend) continue;
+    trouble += std::min(fault.end(), now) - fault.at + 2s;
+  }
+  return trouble >= world_.plan.soonest(world_.plan.job.expel_after);
 }
 
 void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
   if (!expelled_[subject] && !world_.nodes[subject].is_gone()) {
-    // Its faults must add up to --expel-after, less the time to notice that one has ended.
-    Time trouble{};
-    const Time now = world_.scheduler.now();
-    for (const Fault& fault : world_.plan.faults) {
-      if (fault.at > now || fault.hits_ranks() || fault.kind == Kind::kSuspend) continue;
-      trouble += std::min(fault.end(), now) - fault.at + 2s;
-    }
-    require(trouble >= world_.plan.soonest(world_.plan.job.expel_after),
-            "m{} expelled m{} too soon", observer, subject);
+    require(has_had_trouble_for_long(), "m{} expelled m{} too soon", observer, subject);
     world_.statistics.count("live machines expelled");
   }
   expelled_.set(subject);
@@ -211,13 +221,20 @@ void MembershipChecker::check_recovered() {
   if (is_calm) check_news();
 }
 
+bool MembershipChecker::is_in_contact(MachineId machine) const {
+  const auto has_parted = [&](const Node& other) {
+    return is_member(other.id) && have_parted(machine, other.id);
+  };
+  return is_member(machine) && std::ranges::none_of(world_.nodes, has_parted);
+}
+
 // What one rank in contact with the others has known for a while, all know.
 void MembershipChecker::check_news() {
   std::set<ContextId> revoked;
   std::set<Rank> failed;
   bool has_handler = false;
   for (const ModelRank& rank : world_.ranks) {
-    if (!rank.is_running() || !is_member(world_.plan.job.machine_of[rank.rank])) continue;
+    if (!rank.is_running() || !is_in_contact(world_.plan.job.machine_of[rank.rank])) continue;
     has_handler |= !world_.nodes[world_.plan.job.machine_of[rank.rank]].is_patient();
     revoked.insert(rank.revoked().begin(), rank.revoked().end());
     for (const Rank lost : world_.outcome.lost_ranks()) {
@@ -229,7 +246,7 @@ void MembershipChecker::check_news() {
       return;
     if (!revoked.empty() || !failed.empty()) world_.statistics.count("news checked");
     for (const ModelRank& rank : world_.ranks) {
-      if (!rank.is_running() || !is_member(world_.plan.job.machine_of[rank.rank])) continue;
+      if (!rank.is_running() || !is_in_contact(world_.plan.job.machine_of[rank.rank])) continue;
       const auto knows = [&](Rank lost) { return rank.knows_failed(lost); };
       require(std::ranges::includes(rank.revoked(), revoked) && std::ranges::all_of(failed, knows),
               "rank {} has missed some news", rank.rank);

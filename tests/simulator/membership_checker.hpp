@@ -21,12 +21,18 @@ class MembershipChecker {
 
   const MachineSet& expelled() const { return expelled_; }  // by anybody
   bool any_cut_off() const { return !saw_cut_off_.empty(); }
+  // One has cut the other off, which is final.
+  bool have_parted(MachineId a, MachineId b) const {
+    return cut_off_by_[a][b] || cut_off_by_[b][a];
+  }
   bool has_seen_cut_off(MachineId observer) const { return saw_cut_off_.contains(observer); }
 
  private:
   bool is_member(MachineId machine) const;  // is running and, as far as anybody knows, not expelled
   void check_expulsion(MachineId observer, MachineId subject);
   void measure(MachineId observer, MachineId subject, protocol::MachineState state);
+  bool is_in_contact(MachineId machine) const;
+  bool has_had_trouble_for_long() const;
   void check_noticed(const Fault& fault);
   void check_settled(const Fault& fault);
   void follow_pair(MachineId a, MachineId b);
@@ -38,6 +44,7 @@ class MembershipChecker {
   MachineSet expelled_;
   std::vector<MachineSet> expelled_by_;
   std::vector<MachineSet> final_at_;
+  std::vector<MachineSet> cut_off_by_;
   std::set<MachineId> saw_cut_off_;
 };
 

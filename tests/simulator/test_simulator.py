@@ -61,7 +61,7 @@ def test_faults_inside_gates_break_no_promise(mpi, first):
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(6834, id="a cut-off machine stays if contact returns"),
+        pytest.param(6834, id="contact returns just after a cut-off"),
         pytest.param(1224097, id="unheard machines do not exit with 0 alone"),
         pytest.param(611583865, id="a pause does not postdate a first round trip"),
         pytest.param(770062062, id="a suspension does not use up the hold limit"),
@@ -77,6 +77,10 @@ def test_seeds_that_once_failed(mpi, seed):
 @pytest.mark.parametrize("seed", [914401512, 914413248])
 def test_a_pause_of_the_last_machine_is_a_suspension_of_the_job(mpi, seed):
     assert figure(simulate(mpi, "--patient", "--seed", seed), "failures") == 0
+
+
+def test_an_expulsion_does_not_wait_for_a_lowest_machine_that_slept(mpi):
+    assert figure(simulate(mpi, "--patient", "--seed", 612007054), "failures") == 0
 
 
 @pytest.mark.parametrize("first", range(1, 1001, 125))

@@ -66,11 +66,13 @@ class Chaos {
   }
 
   // Returns the number of the newest view, or nothing if two living machines differ on any view.
+  // A machine that an earlier view removed has no part in a later one, even if it hears of it.
   std::optional<std::uint32_t> agreed_view() const {
     std::map<std::uint32_t, MachineSet> views{{0, ~MachineSet(size_)}};
     for (MachineId id = 0; id < size_; ++id) {
       if (dead_[id]) continue;
       for (const auto& [number, members] : machines_[id].views) {
+        if (was_removed_before(id, number)) continue;
         if (views.emplace(number, members).first->second != members) return std::nullopt;
       }
     }
@@ -88,6 +90,15 @@ class Chaos {
     std::optional<Ballot> ballot;
     View view;
   };
+
+  bool was_removed_before(MachineId id, std::uint32_t view) const {
+    for (MachineId other = 0; other < size_; ++other) {
+      for (const auto& [number, members] : machines_[other].views) {
+        if (!dead_[other] && number < view && !members[id]) return true;
+      }
+    }
+    return false;
+  }
 
   MachineSet any_set() { return MachineSet(size_, random_()); }
 

@@ -73,6 +73,7 @@ class MembershipTest : public testing::Test {
     for (; !packets_.empty(); packets_.pop_front()) {
       const auto& [from, to, bytes] = packets_.front();
       if (isolated_.contains(from) || isolated_.contains(to) || machines_[to].verdict) continue;
+      if (deaf_.contains(to) && !deaf_.contains(from)) continue;
       if (unheard_.contains(from) && !unheard_.contains(to)) continue;
       at(to).receive(from, bytes, now_);
     }
@@ -119,6 +120,7 @@ class MembershipTest : public testing::Test {
   std::deque<Machine> machines_;
   std::deque<std::tuple<MachineId, MachineId, std::vector<std::byte>>> packets_;
   std::set<MachineId> isolated_;
+  std::set<MachineId> deaf_;     // everybody hears them, but they hear only each other
   std::set<MachineId> unheard_;  // they hear everybody, but only they hear each other
 };
 
@@ -156,6 +158,18 @@ TEST_F(MembershipTest, ACrashAfterFinalizingStillFailsAProgramWithoutHandlers) {
   expect_verdict(139,
                  "rank 1 on m1 was killed by signal 11 (Segmentation fault), and the program has "
                  "set no error handler");
+}
+
+TEST_F(MembershipTest, SoDoesTheCrashOfAMachine) {
+  start(3, 1, kRunning);
+  announce_everywhere({.initialized = true, .all_finalized = true, .any_survivor = true});
+  isolated_ = {1};
+  at(0).crash_confirmed(1, now_);
+  for (const MachineId id : {0, 2}) at(id).announce_progress(finished(kRunning), now_);
+  run(2s);
+  expect_verdict(
+      1,
+      "rank 1 on m1 was lost when that machine crashed, and the program has set no error handler");
 }
 
 TEST_F(MembershipTest, AHandlerSetBehindAShortCutSavesTheJob) {
@@ -213,15 +227,90 @@ TEST_F(MembershipTest, ACutOffMachineWithoutRanksLeaves) {
   EXPECT_FALSE(machines_[0].verdict);
 }
 
-TEST_F(MembershipTest, ACutOffMachineStaysIfContactReturnsBeforeItHasLeft) {
+TEST_F(MembershipTest, ACutOffOutlastsTheCut) {
   cut_off_an_idle_machine();
   isolated_.clear();
   at(1).round_trip_completed(0, now_);
   run(5s);
-  ASSERT_FALSE(machines_[1].verdict);
+  EXPECT_EQ(at(1).state(0), MachineState::kCutOff);
+  EXPECT_EQ(at(0).state(1), MachineState::kCutOff);
   at(0).announce_progress(finished(kTolerant), now_);
   run(1s);
-  expect_verdict(0, "");
+  for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.value().status, 1);
+}
+
+TEST_F(MembershipTest, ABriefLossOfTheMajorityCutsNobodyOff) {
+  start(5, 1, kTolerant);
+  isolated_ = {4};
+  run(1s);
+  isolated_ = {2, 3, 4};
+  run(4500ms);
+  ASSERT_EQ(at(0).state(2), MachineState::kUnreachable);
+  isolated_.clear();
+  run(5s);
+  for (MachineId id = 0; id < 4; ++id) EXPECT_EQ(at(0).state(id), MachineState::kLive);
+}
+
+// m0 has given up on the rest when the cut heals, and m1, through which all hear of it, has not.
+TEST_F(MembershipTest, AMachineThatHasResignedIsExpelledAndItsAbortIsItsOwn) {
+  start(5, 1, kTolerant);
+  deaf_ = {0, 1};
+  while (at(0).state(2) != MachineState::kCutOff && now_ < 10s) {
+    for (const MachineId id : {2, 3, 4}) {
+      at(1).round_trip_completed(id, now_);
+      at(id).round_trip_completed(1, now_);
+    }
+    run(20ms);
+  }
+  ASSERT_NE(at(1).state(2), MachineState::kCutOff);
+  deaf_.clear();
+  at(0).announce_abort({3, "three"}, now_);
+  run(15s);
+  EXPECT_EQ(machines_[0].verdict.value().status, 3);
+  EXPECT_FALSE(machines_[0].verdict.value().binds_all);
+  for (MachineId id = 1; id < 5; ++id) {
+    EXPECT_FALSE(machines_[id].verdict);
+    EXPECT_EQ(at(id).state(0), MachineState::kExpelled);
+    EXPECT_EQ(at(id).state(1), MachineState::kLive);
+  }
+}
+
+TEST_F(MembershipTest, TheAbortOfADeafSideDoesNotEndTheMajority) {
+  start(5, 1, kTolerant);
+  deaf_ = {0, 1};
+  while (at(0).state(2) != MachineState::kCutOff && now_ < 10s) run(20ms);
+  at(0).announce_abort({3, "three"}, now_);
+  run(10s);
+  for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.has_value(), machine.id < 2);
+}
+
+TEST_F(MembershipTest, OfAStuckPairTheEndThatFailsItsTrialsIsExpelled) {
+  start(5, 1, kTolerant);
+  const Time stalled = now_;
+  run(8s);
+  EXPECT_TRUE(at(4).witnesses().empty());
+  at(1).stream_stalled(4, stalled, now_);
+  run(100ms);
+  EXPECT_EQ(at(4).witnesses(), (std::vector<MachineId>{0, 2, 3}));
+  at(4).trial_passed(now_);
+  EXPECT_TRUE(at(4).witnesses().empty());
+  run(4s);
+  EXPECT_EQ(at(0).state(1), MachineState::kExpelled);
+  EXPECT_EQ(at(0).state(4), MachineState::kLive);
+}
+
+TEST_F(MembershipTest, ASickMachineThatPassesItsTrialsCostsOneHealthyOneAtMost) {
+  start(5, 1, kTolerant);
+  for (const MachineId partner : {4, 3}) {
+    const Time stalled = now_;
+    run(8s);
+    at(1).stream_stalled(partner, stalled, now_);
+    run(100ms);
+    for (const MachineId id : {MachineId{1}, partner}) at(id).trial_passed(now_);
+    run(4s);
+  }
+  EXPECT_EQ(at(0).state(1), MachineState::kExpelled);
+  EXPECT_EQ(at(0).state(3), MachineState::kLive);
 }
 
 TEST_F(MembershipTest, MachinesThatAreNotHeardFailAJobThatTheRestFail) {

@@ -102,12 +102,10 @@ void Connector::dial(LinkId link, std::uint64_t generation) {
     return;
   }
   const Hello hello{self_, link.strand, generation, endpoint(socket, getsockname)};
-  begin(link,
-        {.socket = std::move(socket),
-         .stage = Stage::kConnecting,
-         .peer = link.peer,
-         .hello = hello},
-        kHandshakeEvents | EPOLLOUT);
+  begin(
+      link,
+      {.socket = std::move(socket), .stage = Stage::kConnecting, .peer = link.peer, .hello = hello},
+      kHandshakeEvents | EPOLLOUT);
 }
 
 void Connector::accept_some() {
@@ -162,7 +160,8 @@ bool Connector::send_hello(const Attempt& attempt) {
   const Bytes envelope = envelopes_.wrap(attempt.peer, wire::bytes_of(attempt.hello));
   std::vector<std::byte> bytes(envelope.begin(), envelope.end());
   if (attempt.hello.strand == Hello::kTrial) bytes.resize(bytes.size() + kTrialPadding);
-  return send(attempt.socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) >= std::ssize(envelope);
+  return send(attempt.socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) >=
+         std::ssize(envelope);
 }
 
 Connector::Step Connector::proceed(Attempt& attempt) {

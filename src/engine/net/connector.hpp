@@ -24,8 +24,8 @@ struct Hello {
   MachineId dialler = 0;
   std::uint32_t strand = 0;      // of the link, or one of the above
   std::uint64_t generation = 0;  // of a link's connections, the highest wins
-  // The dialler's address and port. The answer has 0 if the other end sees another: a relay may then
-  // stand between them, and a close says only that it has gone.
+  // The dialler's address and port. The answer has 0 if the other end sees another: a relay may
+  // then stand between them, and a close says only that it has gone.
   std::uint64_t source = 0;
 
   bool is_direct() const { return source != 0; }

@@ -21,7 +21,8 @@ class Streams {
 
   // The link has no connection, or the one that it had has ended.
   void care_for(LinkId link);
-  // Ends all connections to a machine that has failed or is cut off, or to every machine if it is this one.
+  // Ends all connections to a machine that has failed or is cut off, or to every machine if it is
+  // this one.
   void drop(MachineId machine);
   void tick();
 

@@ -25,8 +25,8 @@ std::optional<Error> obstacle(const Comm* members) {
     return message::obstacle(members->context, members->failed().front());
   }
   // Any machine may hold a copy or a directory.
-  const auto silent = message::first_cut_off(*comm_of(MPI_COMM_WORLD).group);
-  return silent ? message::obstacle(kNoContext, *silent) : std::nullopt;
+  if (!port::lost_majority()) return std::nullopt;
+  return Error(MPIX_ERR_UNREACHABLE, "this machine is cut off, and has no majority");
 }
 
 }  // namespace

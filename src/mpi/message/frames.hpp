@@ -41,7 +41,6 @@ enum class FrameKind : std::uint64_t {
   kAccept,        // StreamFrame: send this many more bytes
   kData,          // StreamFrame, then that many bytes
   kStop,          // StreamFrame: the context is revoked, which you will hear; send no more of this
-  kWithdrawn,     // StreamFrame: the sender gave up while it was cut off
   kEagerCredit,   // StreamFrame, with bytes alone
   kStreamCredit,  // StreamFrame, with bytes alone
   kWake,          // nothing more: the receiver has slept through something on a board

@@ -58,8 +58,6 @@ class Dispatcher final : public port::Listener {
       }
       case FrameKind::kStop:
         return sender.on_stop(take_frame<StreamFrame>(payload));
-      case FrameKind::kWithdrawn:
-        return receiver.on_withdrawn(take_frame<StreamFrame>(payload));
       case FrameKind::kEagerCredit:
       case FrameKind::kStreamCredit:
         return sender.on_credit(source, take_frame<StreamFrame>(payload));

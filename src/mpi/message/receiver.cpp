@@ -102,14 +102,6 @@ void Receiver::fill(std::uint64_t offer, Bytes payload) {
   }
 }
 
-void Receiver::on_withdrawn(const StreamFrame& frame) {
-  const auto stream = streams_.find(frame.id);
-  if (stream == streams_.end()) return;
-  stream->second->abort(Error(MPIX_ERR_UNREACHABLE,
-                              "world rank {} gave up this message while the network was cut",
-                              stream->second->route_.peer));
-}
-
 void Receiver::on_news() {
   std::erase_if(incomplete_, [](const auto& entry) { return port::failed(entry.first); });
   std::vector<Receive*> receives = matcher_.all_posted();

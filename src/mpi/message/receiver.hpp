@@ -38,7 +38,6 @@ class Receiver {
   void on_cancel(Rank source, const StreamFrame& frame);
   void on_early(Rank source, const StreamFrame& frame, Bytes payload);
   void on_data(Rank source, const StreamFrame& frame, Bytes payload);
-  void on_withdrawn(const StreamFrame& frame);
   void on_news();
 
  private:

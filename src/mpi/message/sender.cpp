@@ -74,12 +74,7 @@ void Sender::forget(Send& send) {
 
 void Sender::on_accept(Rank source, const StreamFrame& frame) {
   const auto offer = offers_.find(frame.id);
-  if (offer == offers_.end()) {
-    if (withdrawn_.erase(frame.id) > 0) {
-      send_frame(source, StreamFrame{FrameKind::kWithdrawn, frame.id});
-    }
-    return;
-  }
+  if (offer == offers_.end()) return;
   Send& send = *offer->second;
   if (frame.bytes == 0) return finish(send);
   Peer& peer = peers_[source];
@@ -137,14 +132,6 @@ void Sender::on_news() {
   for (Send* send : sends) {
     std::optional<Error> error = obstacle(send->route_.envelope.context, send->route_.peer);
     if (!error) continue;
-    // The receiver hears of a failure or a revocation itself, but a cut may heal unnoticed there.
-    if (error->error_class() == MPIX_ERR_UNREACHABLE) {
-      if (send->is_linked()) {
-        send_frame(send->route_.peer, StreamFrame{FrameKind::kWithdrawn, send->id_});
-      } else {
-        withdrawn_.insert(send->id_);
-      }
-    }
     send->abort(std::move(*error));
   }
 }

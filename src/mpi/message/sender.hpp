@@ -3,7 +3,6 @@
 
 #include <boost/intrusive/list.hpp>
 #include <unordered_map>
-#include <unordered_set>
 
 #include "mpi/message/frames.hpp"
 #include "mpi/message/transfer.hpp"
@@ -40,7 +39,6 @@ class Sender {
 
   port::ByRank<Peer> peers_;
   std::unordered_map<std::uint64_t, Send*> offers_;  // until their last byte has left
-  std::unordered_set<std::uint64_t> withdrawn_;      // offers whose receiver may yet return
   std::uint64_t offers_made_ = 0;
 };
 

@@ -49,7 +49,6 @@ void dispatch(const wire::Record& record) {
 }
 
 void end_batch() {
-  settle_news();
   spread_news();
   do {
     if (listeners.messages != nullptr) listeners.messages->on_batch_end();

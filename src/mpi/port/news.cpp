@@ -13,8 +13,8 @@ struct Heard {
   std::vector<bool> failed;  // by rank; empty until the first failure
   std::vector<Rank> failed_in_order;
   std::unordered_map<MachineId, Standing> machines;
-  std::unordered_set<MachineId> newly_cut_off;  // in this batch, which may yet bring them back
   std::unordered_set<ContextId> revoked;
+  bool lost_majority = false;
   bool expelled = false;
   bool fresh = false;
 };
@@ -35,10 +35,8 @@ void hear_machine(const wire::MachineChanged& change) {
     heard.expelled = true;
     return;
   }
-  const bool cut_off = change.reach == wire::Reach::kCutOff;
-  heard.machines[change.machine] = {cut_off ? wire::Reach::kUnreachable : change.reach, change.era};
-  heard.newly_cut_off.erase(change.machine);
-  if (cut_off) heard.newly_cut_off.insert(change.machine);
+  heard.machines[change.machine] = {change.reach, change.era};
+  heard.lost_majority |= change.reach == wire::Reach::kCutOff;
   if (change.reach != wire::Reach::kFailed) return;
   for (Rank rank = 0; rank < world_size(); ++rank) {
     if (machine_of(rank) == change.machine) hear_failed(rank);
@@ -65,15 +63,6 @@ void hear(const wire::Record& record) {
   }
 }
 
-void settle_news() {
-  if (heard.newly_cut_off.empty()) return;
-  for (const MachineId machine : heard.newly_cut_off) {
-    heard.machines[machine].reach = wire::Reach::kCutOff;
-  }
-  heard.newly_cut_off.clear();
-  heard.fresh = true;
-}
-
 bool spread_news() {
   if (!heard.fresh) return false;
   while (std::exchange(heard.fresh, false)) {
@@ -97,6 +86,7 @@ Standing standing_of(Rank rank) {
 bool failed(Rank rank) { return !heard.failed.empty() && heard.failed[rank]; }
 const std::vector<Rank>& failed_ranks() { return heard.failed_in_order; }
 bool cut_off(Rank rank) { return standing_of(rank).reach == wire::Reach::kCutOff; }
+bool lost_majority() { return heard.lost_majority; }
 bool expelled() { return heard.expelled; }
 bool revoked(ContextId context) {
   return !heard.revoked.empty() && heard.revoked.contains(context);

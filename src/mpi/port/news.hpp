@@ -17,9 +17,6 @@ Standing standing_of(Rank rank);
 
 // Takes in a record of news from the engine.
 void hear(const wire::Record& record);
-// For the end of a batch. A cut-off counts only then, so that one which came and went while the
-// rank was outside MPI fails no call.
-void settle_news();
 // Calls the listeners if anything has been heard since the last time. Returns whether it had.
 bool spread_news();
 

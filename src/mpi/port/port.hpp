@@ -87,6 +87,7 @@ bool failed(Rank rank);
 const std::vector<Rank>& failed_ranks();  // in the order heard
 // The rank's machine has been silent for --expel-after, and this side has no majority to expel it.
 bool cut_off(Rank rank);
+bool lost_majority();  // some machine is cut off, whether or not it has ranks left
 // This rank's own machine has been expelled.
 bool expelled();
 

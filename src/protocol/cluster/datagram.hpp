@@ -118,7 +118,7 @@ struct VerdictNotice {
   bool wants_reply = false;
   std::int32_t status = 0;
   std::string reason;
-  bool settled = false;  // some machine may leave with it
+  bool settled = false;   // some machine may leave with it
   bool resigned = false;  // its origin had, so an abort ends only the machines that have too
 };
 

@@ -22,7 +22,7 @@ class Detector {
   // These return whether silent() changed.
   bool heard_directly(MachineId machine, Time now);
   bool tick(Time now);
-  void forget(MachineId machine);  // it is final
+  void forget(MachineId machine);             // it is final
   void give_up(MachineId machine, Time now);  // it stays silent, whatever is heard of it
 
   const MachineSet& silent() const { return silent_; }

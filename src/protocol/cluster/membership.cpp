@@ -85,7 +85,8 @@ void Membership::receive(MachineId from, Bytes payload, Time now) {
   const Job& job = parts_->job;
   const auto datagram = decode(payload, job.machines.size(), job.machine_of.size());
   if (!datagram || from == parts_->self) return;
-  const bool is_heeded = state(from) != MachineState::kExpelled && !parts_->gossip.roster().cut_off()[from];
+  const bool is_heeded =
+      state(from) != MachineState::kExpelled && !parts_->gossip.roster().cut_off()[from];
   if (parts_->termination.is_running()) parts_->gossip.receive(from, *datagram, now);
   if (is_heeded) parts_->termination.receive(from, *datagram, now);
   parts_->settle(now);

@@ -38,7 +38,7 @@ struct LocalProgress {
   bool initialized = false;     // some rank has called MPI_Init
   bool tolerant = false;        // some rank has set an error handler
   bool window_handler = false;  // on a window
-  bool noticed = false;         // some rank has had an MPIX_ error or called an MPIX_ function
+  bool noticed = false;         // a survivor has had an MPIX_ error or called an MPIX_ function
   bool all_finalized = false;   // every rank has finalized or ended
   bool all_ended = false;       // every rank's process has ended
   bool any_survivor = false;    // some rank has finalized

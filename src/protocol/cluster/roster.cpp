@@ -5,10 +5,10 @@
 
 namespace tidelock::protocol::cluster {
 
-Roster::Roster(const Job& job, MachineId self, Detector& detector, const Stalls& stalls, const Expulsion& expulsion,
-               Report report)
+Roster::Roster(const Job& job, MachineId self, Detector& detector, const Stalls& stalls,
+               const Expulsion& expulsion, Report report)
     : self_(self),
- expel_after_(job.expel_after),
+      expel_after_(job.expel_after),
       detector_(detector),
       stalls_(stalls),
       expulsion_(expulsion),
@@ -18,7 +18,7 @@ Roster::Roster(const Job& job, MachineId self, Detector& detector, const Stalls&
       crashed_(final_),
       unreachable_(final_),
       cut_off_(final_),
- resigned_(final_) {}
+      resigned_(final_) {}
 
 void Roster::set_state(MachineId machine, MachineState state) {
   if (states_[machine] == state) return;

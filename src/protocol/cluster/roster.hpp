@@ -13,8 +13,8 @@ class Roster {
  public:
   using Report = std::function<void(MachineId machine, MachineState state)>;
 
-  Roster(const Job& job, MachineId self, Detector& detector, const Stalls& stalls, const Expulsion& expulsion,
-         Report report);
+  Roster(const Job& job, MachineId self, Detector& detector, const Stalls& stalls,
+         const Expulsion& expulsion, Report report);
 
   MachineState state(MachineId machine) const { return states_[machine]; }
   const MachineSet& final() const { return final_; }

@@ -176,7 +176,7 @@ void Termination::end_job(const Verdict& verdict, bool aborted, Time now) {
                   .status = verdict.status,
                   .reason = verdict.reason.substr(0, VerdictNotice::kLongestReason),
                   .settled = !aborted,
- .resigned = roster_.has_resigned()},
+                  .resigned = roster_.has_resigned()},
                  now);
 }
 

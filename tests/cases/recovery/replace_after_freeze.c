@@ -35,7 +35,7 @@ int main(int argc, char** argv) {
     if (fork() == 0) sleep(frozen_for), kill(-other_machine, SIGCONT), _exit(0);
   }
   if (rank == 3) MPIX_Comm_spare(MPI_COMM_WORLD, &group);
-  for (int tries = 0, mended = rank == 3; group != MPI_COMM_NULL && tries < 8;
+  for (int tries = 0, mended = rank == 3; group != MPI_COMM_NULL && tries < 3;
        tries++, mended = 0) {
     error = mended ? MPI_SUCCESS : MPIX_Comm_replace(group, MPI_COMM_WORLD, &whole);
     if (!mended) printf("rank %d: replace gave %d\n", rank, error);
@@ -45,7 +45,9 @@ int main(int argc, char** argv) {
       MPIX_Comm_rank_state(MPI_COMM_WORLD, 2, &state);
   }
   alarm(0);
-  if (rank == 0) printf("RESULT name=replace_after_freeze ok=1 error=%d\n", error);
+  if (group != MPI_COMM_NULL)
+    printf("RESULT name=replace_after_freeze ok=%d error=%d\n", (error == 0) == (frozen_for == 4),
+           error);
   MPI_Finalize();
   return 0;
 }

@@ -1,6 +1,7 @@
 /* One of two machines is frozen for longer than --expel-after while its rank waits in a save, and
- * then returns. Nobody is expelled, so both ranks must leave that call, and a later save must work.
- * mpiexec -n 2 --machines 2 --expel-after 5. "early": frozen before the call. "control": for 4 s.
+ * then returns. The cut-off is final, so both ranks must leave that call with an error, and no
+ * later save may succeed. mpiexec -n 2 --machines 2 --expel-after 5. "early": frozen before the
+ * call. "control": for 4 s.
  */
 #include <mpi-ext.h>
 #include <mpi.h>
@@ -42,13 +43,12 @@ int main(int argc, char** argv) {
   }
   int error = MPIX_Win_checkpoint(win, "state", 2);
   printf("rank %d: the save gave %d\n", rank, error);
-  for (int seen = MPIX_RANK_UNREACHABLE; seen != MPIX_RANK_LIVE; sleep(1))
-    MPIX_Comm_rank_state(MPI_COMM_WORLD, 1 - rank, &seen);
-  for (int step = 3; step < 8; step++, sleep(1)) error = MPIX_Win_checkpoint(win, "state", step);
+  const int expected = control ? MPI_SUCCESS : MPIX_ERR_UNREACHABLE;
+  for (int step = 3; step < 8 && (ok = error == expected); step++, sleep(1))
+    error = MPIX_Win_checkpoint(win, "state", step);
   alarm(0);
-  if (rank == 0)
-    printf("RESULT name=save_after_freeze ok=%d the fifth save after the return gave %d\n",
-           ok = !error, error);
+  printf("RESULT name=save_after_freeze ok=%d the last save gave %d\n", ok &= error == expected,
+         error);
   MPI_Win_free(&win);
   MPI_Finalize();
   return !ok;
