@@ -7,11 +7,14 @@ execute_process(
   COMMAND_ERROR_IS_FATAL ANY)
 file(GLOB wrappers ${CMAKE_BINARY_DIR}/generated/mpi/binding/*.cpp)
 
-# Makes a shared library export only what a version script names, and cheap to load.
+# Makes a shared library export only what a version script names, cheap to load, and lasting.
 function(make_lean_library target exports)
   set_target_properties(${target} PROPERTIES
     SOVERSION 1 LINK_DEPENDS ${exports} BUILD_RPATH_USE_ORIGIN ON INSTALL_RPATH $ORIGIN)
   target_link_options(${target} PRIVATE LINKER:--version-script=${exports},--gc-sections,-O1)
+  # dlclose() must leave it too, since the kernel keeps pointers into it.
+  target_sources(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src/mpi/entry/lasting_state.cpp)
+  target_link_options(${target} PRIVATE LINKER:--wrap=__cxa_atexit,-z,nodelete)
   if(NOT TIDELOCK_SANITIZE)
     # A routine without an implementation fails here, not in a user's link.
     target_link_options(${target} PRIVATE LINKER:-z,defs)

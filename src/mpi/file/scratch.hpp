@@ -1,6 +1,7 @@
 // Working memory that is kept between calls, since fresh pages cost more than copying to them.
 #pragma once
 
+#include <mutex>
 #include <vector>
 
 #include "base/buffer.hpp"
@@ -11,16 +12,17 @@ class Scratch {
  public:
   Scratch() = default;
   ~Scratch() {
-    if (buffer_.capacity() > 0 && buffer_.capacity() <= kLargestKept && spares.size() < kMostKept) {
-      spares.push_back(std::move(buffer_));
-    }
+    if (buffer_.capacity() == 0 || buffer_.capacity() > kLargestKept) return;
+    const std::lock_guard lock(mutex);
+    if (spares.size() < kMostKept) spares.push_back(std::move(buffer_));
   }
   Scratch(const Scratch&) = delete;
   Scratch& operator=(const Scratch&) = delete;
 
   // Its earlier contents are lost.
   MutableBytes take(std::size_t bytes) {
-    if (buffer_.capacity() == 0 && bytes > 0 && !spares.empty()) {
+    if (const std::lock_guard lock(mutex);
+        buffer_.capacity() == 0 && bytes > 0 && !spares.empty()) {
       buffer_ = std::move(spares.back());
       spares.pop_back();
     }
@@ -31,7 +33,8 @@ class Scratch {
  private:
   static constexpr std::size_t kLargestKept = 4 << 20;
   static constexpr std::size_t kMostKept = 4;
-  static inline thread_local std::vector<Buffer> spares;
+  static inline std::mutex mutex;  // files are read and written outside the library's lock
+  static inline std::vector<Buffer> spares;
 
   Buffer buffer_;
 };

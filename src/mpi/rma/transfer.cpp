@@ -194,9 +194,9 @@ bool can_pass(Access& access, const Transfer& transfer, bool starts) {
   Cursor operand = cursor_over(transfer.operand);
   Cursor result = cursor_over(transfer.result);
   const std::int64_t given = operand.remaining();
-  std::int64_t done = 0;  // bytes
-  static thread_local std::vector<Run> of_thread;
-  std::vector<Run>& runs = of_thread;
+  std::int64_t done = 0;          // bytes
+  static std::vector<Run> spare;  // taken, because another thread may come while this one waits
+  std::vector<Run> runs = std::move(spare);
   const auto mirror = mirror_of(transfer);
   const auto pack = [&](MutableBytes out) {
     const auto& [address, count, type] = transfer.operand;
@@ -232,6 +232,7 @@ bool can_pass(Access& access, const Transfer& transfer, bool starts) {
            : send(access, transfer, fragment, pack, expect);
     while (left > 0 && bytes > 0 && !result.done()) bytes -= result.next(bytes).bytes();
   }
+  spare = std::move(runs);
 }
 
 // The buffer's first `bytes`, if one run plainly holds them. Otherwise its length is 0.
