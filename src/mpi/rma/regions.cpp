@@ -25,17 +25,23 @@ Regions::Regions(ContextId window)
       offset_(Block::reserve(sizeof(RegionLog), Block::Owner::kAllWhoMapIt)),
       block_(offset_, sizeof(RegionLog), Block::Owner::kAllWhoMapIt) {}
 
-void Regions::append(RegionLog::Change change) {
-  const std::uint64_t written = log().written.load(std::memory_order_relaxed);
-  if (written - log().read.load(std::memory_order_acquire) == RegionLog::kChanges) {
+// Other threads may change the regions during the wait, so it comes before anything else.
+void Regions::await_room() {
+  while (log().written.load() - log().read.load() == RegionLog::kChanges) {
     port::tell_engine(wire::ReadRegions{window_});
     port::await_done();
   }
+}
+
+void Regions::append(RegionLog::Change change) {
+  const std::uint64_t written = log().written.load(std::memory_order_relaxed);
   log().changes[written % RegionLog::kChanges] = change;
   log().written.store(written + 1);
 }
 
 void Regions::attach(const void* base, std::int64_t size) {
+  if (size == 0) return void(empty_.insert(base));
+  await_room();
   const auto address = static_cast<std::int64_t>(value_of(base));
   if (!attached_.attach(address, size)) {
     throw Error(MPI_ERR_RMA_ATTACH, "the memory at {} overlaps memory that is already attached",
@@ -44,7 +50,10 @@ void Regions::attach(const void* base, std::int64_t size) {
   append({address, size});
 }
 
+// Of several regions at one address the empty ones go first, so that no bytes go too early.
 void Regions::detach(const void* base) {
+  if (empty_.extract(base)) return;
+  await_room();
   const auto address = static_cast<std::int64_t>(value_of(base));
   if (!attached_.detach(address))
     throw Error(MPI_ERR_BASE, "the memory at {} is not attached", base);

@@ -1,6 +1,8 @@
 // The memory that this rank has attached to a dynamic window.
 #pragma once
 
+#include <set>
+
 #include "mpi/memory/heap.hpp"
 #include "protocol/rma/bounds.hpp"
 #include "wire/regions.hpp"
@@ -20,12 +22,14 @@ class Regions {
 
  private:
   wire::RegionLog& log() const { return *reinterpret_cast<wire::RegionLog*>(block_.data()); }
+  void await_room();
   void append(wire::RegionLog::Change change);
 
   ContextId window_;
   std::uint64_t offset_;
   memory::Block block_;
   protocol::Bounds attached_{0};
+  std::multiset<const void*> empty_;  // they overlap nothing, and the engine need not know them
 };
 
 }  // namespace tidelock::mpi::rma
