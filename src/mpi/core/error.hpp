@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <exception>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -56,6 +57,16 @@ class Error : public std::exception {
   MPI_Win win_ = MPI_WIN_NULL;
   MPI_File file_ = MPI_FILE_NULL;
 };
+
+// Runs `step`, and keeps its error unless there is one already.
+template <class Step>
+void attempt(std::optional<Error>& first, Step step) {
+  try {
+    step();
+  } catch (const Error& error) {
+    if (!first) first = error;
+  }
+}
 
 // Returns what an argument points to: `deref(size, "size") = 4`.
 template <class T>

@@ -125,6 +125,18 @@ CommPtr duplicate(Comm& parent) {
   return child_of(parent, agree_to_create(parent).context, parent.group, parent.remote_group);
 }
 
+CommPtr duplicate_unless(Comm& parent, const std::optional<Error>& error) {
+  Ballot ballot{.flags = error ? 0U : 1U};
+  // Even a rank that voted before it died is then listed, so that all report the same.
+  for (const Rank rank : error ? parent.failed() : std::vector<Rank>()) {
+    ballot.add_failed({static_cast<Member>(parent.everyone->rank_of(rank))});
+  }
+  const Ballot decision = agree_to_create(parent, std::move(ballot));
+  if (error) throw Error(*error);
+  if (decision.flags == 0) throw Error(MPI_ERR_OTHER, "another rank could not do its part");
+  return child_of(parent, decision.context, parent.group, parent.remote_group);
+}
+
 CommPtr create_from_group(Comm& parent, GroupPtr group) {
   check_subgroup(parent, *group);
   const bool member = group->my_rank() != MPI_UNDEFINED;

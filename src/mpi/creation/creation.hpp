@@ -7,10 +7,12 @@
 
 namespace tidelock::mpi {
 
-// These three are collective over `parent` and wait. They succeed at all survivors or
+// These four are collective over `parent` and wait. They succeed at all survivors or
 // throw MPIX_ERR_PROC_FAILED at all, unless `parent` is revoked meanwhile. The result has the
 // parent's error handler, and no handle, attribute or topology.
 CommPtr duplicate(Comm& parent);
+// Fails at all survivors, too, if any of them brings an error from an earlier step.
+CommPtr duplicate_unless(Comm& parent, const std::optional<Error>& error);
 // Ranks pass the same group or disjoint ones. Null for a rank outside the group that it passed.
 CommPtr create_from_group(Comm& parent, GroupPtr group);
 // Null where `color` is MPI_UNDEFINED.

@@ -91,16 +91,6 @@ void adopt_hints(Window& window, const Info& hints);
 // Throws MPI_ERR_ASSERT unless `given` has only bits of `allowed`.
 void check_assertions(int given, int allowed);
 
-// Runs `step`, and keeps its error unless there is one already.
-template <class Step>
-void attempt(std::optional<Error>& first, Step step) {
-  try {
-    step();
-  } catch (const Error& error) {
-    if (!first) first = error;
-  }
-}
-
 // Completes all of `accesses` at once, and returns the first error. The caller has polled.
 std::optional<Error> complete_all(std::span<Access* const> accesses, wire::Purpose purpose);
 

@@ -83,13 +83,17 @@ void Dist_graph_create(MPI_Comm comm_old, int n, const int* sources, const int* 
   Comm& parent = intracomm_of(comm_old);
   info_of(info);
   collective::Parcels parcels = address_edges(parent, n, sources, degrees, destinations, weights);
-  CommPtr comm = duplicate(parent);
-  collective::run(*comm, [&](collective::Exchange& exchange) {
-    return deliver(exchange, parcels, collective::Way::kThroughEveryone);
-  });
+  *comm_dist_graph = MPI_COMM_NULL;
   Topology graph{.kind = MPI_DIST_GRAPH, .weighted = weights != MPI_UNWEIGHTED};
-  add_edges(graph, parcels);
-  *comm_dist_graph = new_handle(std::move(comm), std::move(graph));
+  // The routing can fail at some ranks only, so the agreement comes after it.
+  std::optional<Error> error;
+  attempt(error, [&] {
+    collective::run(parent, [&](collective::Exchange& exchange) {
+      return deliver(exchange, parcels, collective::Way::kThroughEveryone);
+    });
+    add_edges(graph, parcels);
+  });
+  *comm_dist_graph = new_handle(duplicate_unless(parent, error), std::move(graph));
 }
 
 void Dist_graph_create_adjacent(MPI_Comm comm_old, int indegree, const int* sources,
