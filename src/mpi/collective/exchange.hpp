@@ -36,6 +36,8 @@ class Exchange {
   const Islands& islands() const { return comm_.collectives->islands; }
   int rank() const { return islands().my_rank(); }
   Board* board() const { return board_; }  // may be null
+  Board::Call call() const { return {static_cast<std::uint32_t>(sequence_), parts_}; }
+  void set_parts(std::size_t parts) { parts_ = static_cast<std::uint32_t>(parts); }
   bool shares_network_step() const {
     return form_ == Form::kBlocking && comm_.collectives->shares_network_step;
   }
@@ -95,6 +97,7 @@ class Exchange {
   Comm& comm_;
   Form form_;
   std::uint64_t sequence_;
+  std::uint32_t parts_ = 1;
   Watch watch_;
   Board* board_ = nullptr;
   bool awaits_board_ = false;

@@ -167,11 +167,13 @@ Routine piece_by_piece(Exchange& exchange, const Fold& fold, Bytes mine, Mutable
                        More... more) {
   const std::size_t most =
       std::max<std::size_t>(kPieceBytes / fold.item_bytes, 1) * fold.item_bytes;
+  exchange.set_parts((mine.size() - 1) / most + 1);
   for (std::size_t done = 0; done < mine.size(); done += most) {
     const std::size_t size = std::min(most, mine.size() - done);
     const MutableBytes piece = result.empty() ? result : result.subspan(done, size);
     co_await kReduce(exchange, fold, mine.subspan(done, size), piece, more...);
   }
+  exchange.set_parts(1);
 }
 
 template <auto kReduce, class... More>

@@ -91,7 +91,8 @@ MutableBytes Board::begin_post(std::size_t bytes) {
   return space_of(me_, bytes);
 }
 
-void Board::end_post(std::uint64_t number) {
+void Board::end_post(Call call, std::uint64_t number) {
+  post_of(me_).call = call;
   post_of(me_).number = number;
   post_of(me_).turn.store(meetings_, std::memory_order_release);
   wait_ = {&post_of(0), 0, size(), meetings_};
@@ -113,7 +114,8 @@ MutableBytes Board::piece(std::size_t rest) const {
   return {stream_ + start, std::min({rest, kPieceBytes, kStreamBytes - start})};
 }
 
-void Board::publish_piece(std::uint64_t number) {
+void Board::publish_piece(Call call, std::uint64_t number) {
+  next_piece().call = call;
   next_piece().number = number;
   next_piece().turn.store(place_ + 1, std::memory_order_release);
 }

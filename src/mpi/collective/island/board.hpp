@@ -19,6 +19,14 @@ class Board final : public port::Condition {
   static constexpr std::size_t kPostBytes = 128 * 1024;
   static constexpr std::size_t kPieceBytes = 32 * 1024;
 
+  // The call that a post or a piece is for. Members whose counts differ can get out of step.
+  struct Call {
+    std::uint32_t sequence = 0;
+    std::uint32_t parts = 1;  // of a long reduction
+
+    bool operator==(const Call&) const = default;
+  };
+
   // The arena offset of a new board, unless there is no room.
   static std::optional<std::uint64_t> reserve(int members);
   // Null if this process has too many boards, or cannot map it. `ranks` are of the world.
@@ -34,7 +42,8 @@ class Board final : public port::Condition {
   // A meeting: every member posts up to kPostBytes and a number, and waits for all the others.
   // The posts can then be read until the next meeting.
   MutableBytes begin_post(std::size_t bytes);
-  void end_post(std::uint64_t number);
+  void end_post(Call call, std::uint64_t number);
+  Call call_of(int member) const { return post_of(member).call; }
   std::uint64_t number_of(int member) const { return post_of(member).number; }
   Bytes bytes_of(int member, std::size_t bytes) const { return space_of(member, bytes); }
 
@@ -45,7 +54,8 @@ class Board final : public port::Condition {
   // Of the next piece, given that this many bytes are left.
   MutableBytes piece(std::size_t rest) const;
   std::uint64_t piece_number() const { return next_piece().number; }
-  void publish_piece(std::uint64_t number);
+  Call piece_call() const { return next_piece().call; }
+  void publish_piece(Call call, std::uint64_t number);
   void pass_piece(std::size_t bytes);
 
   // Whether the last wait is over. Any thread may ask.
@@ -58,9 +68,10 @@ class Board final : public port::Condition {
 
  private:
   struct alignas(64) Post {
-    static constexpr std::size_t kLongest = 48;
+    static constexpr std::size_t kLongest = 40;
 
     std::atomic<std::uint64_t> turn;  // written last
+    Call call;
     std::uint64_t number;
     std::array<std::byte, kLongest> bytes;
   };

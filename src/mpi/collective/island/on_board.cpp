@@ -1,5 +1,6 @@
 // Each post carries the size of the whole step. So where sizes disagree, every member sees that at
-// the first meeting, and they leave the step together.
+// the first meeting, and they leave the step together. It names its call too, so that a member
+// which has skipped a step is never taken for one that is in it.
 #include "mpi/collective/island/on_board.hpp"
 
 #include "base/prefetch.hpp"
@@ -10,13 +11,19 @@ namespace {
 
 // Like an empty message, a size of zero passes an error on.
 Exchange::Round meet(Exchange& exchange, std::size_t total) {
-  exchange.board()->end_post(exchange.error() ? 0 : total);
+  exchange.board()->end_post(exchange.call(), exchange.error() ? 0 : total);
   return exchange.watch_board();
+}
+
+void check_call(const Exchange& exchange, Board::Call call) {
+  if (call == exchange.call()) return;
+  throw Error(MPI_ERR_COUNT, "the ranks disagree on a count, in this collective or an earlier one");
 }
 
 bool all_agree(Exchange& exchange, std::size_t total) {
   Board& board = *exchange.board();
   board.wake_sleepers();
+  for (int member = 0; member < board.size(); ++member) check_call(exchange, board.call_of(member));
   for (int member = 0; member < board.size(); ++member) {
     if (board.number_of(member) != total)
       return exchange.check_size(board.number_of(member), total);
@@ -142,11 +149,14 @@ Routine bcast(Exchange& exchange, MutableBytes data, int root) {
   do {
     root == board.me() ? board.await_room() : board.await_piece(root);
     co_await exchange.watch_board();
-    if (root != board.me()) total = board.piece_number();
+    if (root != board.me()) {
+      check_call(exchange, board.piece_call());
+      total = board.piece_number();
+    }
     const MutableBytes piece = board.piece(total - done);
     if (root == board.me()) {
       copy_bytes(piece, data.subspan(done, piece.size()));
-      board.publish_piece(total);
+      board.publish_piece(exchange.call(), total);
     } else if (exchange.check_size(total, data.size())) {
       copy_bytes(data.subspan(done), piece);
     }
