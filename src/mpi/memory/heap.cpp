@@ -111,7 +111,7 @@ Block::~Block() {
   const Mapping mapping = std::move(mapping_);
   forget_withheld(mapping.data());
   // A forked child frees only its copy.
-  if (blocks.erase(mapping.data()) == 0 || getpid() != process_) return;
+  if (blocks.erase(mapping.data()) == 0 || getpid() != process_ || left_to_others_) return;
   channel.mailbox->own_bytes -= counted_;
   fallocate(channel.arena, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(*offset_),
             static_cast<off_t>(mapping.size()));

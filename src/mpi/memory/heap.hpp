@@ -35,12 +35,15 @@ class Block {
   // For a block of several ranks. The first makes whole pages fault, and throws MPI_ERR_NO_MEM.
   void forbid(std::int64_t start, std::int64_t bytes) const;
   void show_in_core_file(std::int64_t start, std::int64_t bytes) const;
+  // The others may still be using it, so its pages stay when this object goes.
+  void leave_to_others() { left_to_others_ = true; }
 
  private:
   void map(std::int64_t bytes, Owner owner, std::size_t alignment);
 
   std::optional<std::uint64_t> offset_;
   std::uint64_t counted_ = 0;  // in the mailbox
+  bool left_to_others_ = false;
   pid_t process_ = getpid();
   Mapping mapping_;
 };

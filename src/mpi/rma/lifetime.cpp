@@ -169,6 +169,7 @@ void Win_free(MPI_Win* win) {
   std::optional<Error>
       cut_off;  // the others cannot be waited for, and the window goes all the same
   attempt(cut_off, [&] { mpi::agree(*window->comm, 1); });
+  if (cut_off && window->flavor == MPI_WIN_FLAVOR_SHARED) window->block->leave_to_others();
   withdraw(*window);
   windows.erase(*win);
   *win = MPI_WIN_NULL;
