@@ -91,6 +91,8 @@ void adopt_hints(Window& window, const Info& hints);
 // Throws MPI_ERR_ASSERT unless `given` has only bits of `allowed`.
 void check_assertions(int given, int allowed);
 
+using mpi::attempt;
+
 // Completes all of `accesses` at once, and returns the first error. The caller has polled.
 std::optional<Error> complete_all(std::span<Access* const> accesses, wire::Purpose purpose);
 
