@@ -17,14 +17,15 @@ inline std::byte* byte_at(const void* base, std::int64_t offset) {
   return reinterpret_cast<std::byte*>(reinterpret_cast<std::uintptr_t>(base) + offset);
 }
 
-// memcpy, but a short block is two moves that may overlap, which cost far less than the call.
+// memcpy, but a short block is two moves that may overlap, which cost far less than the call. A
+// single word is stored only once, since its reader may answer the first store with one of its own.
 [[gnu::always_inline]] inline void copy_block(std::byte* to, const std::byte* from,
                                               std::int64_t length) {
   const auto both_ends = [=](std::int64_t width) __attribute__((always_inline)) {
     std::memcpy(to, from, width);
-    std::memcpy(to + length - width, from + length - width, width);
+    if (length > width) std::memcpy(to + length - width, from + length - width, width);
   };
-  if (length < 4 || length > 32) {
+  if (length < 2 || length > 32) {
     // For a length with a known bound, GCC would use a string instruction, which starts slowly.
     if (__builtin_constant_p(length) == 0) asm("" : "+r"(length));
     std::memcpy(to, from, static_cast<std::size_t>(length));
@@ -32,8 +33,10 @@ inline std::byte* byte_at(const void* base, std::int64_t offset) {
     both_ends(16);
   } else if (length >= 8) {
     both_ends(8);
-  } else {
+  } else if (length >= 4) {
     both_ends(4);
+  } else {
+    both_ends(2);
   }
 }
 

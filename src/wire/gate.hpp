@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 
 #include "wire/queue.hpp"
 #include "wire/rma.hpp"
@@ -111,6 +112,13 @@ struct Stage {
     return {static_cast<std::uint32_t>(to), static_cast<std::uint16_t>(to - from),
             static_cast<std::uint16_t>(from)};
   }
+
+  // A piece of one word lies at the start of `bytes`. It takes one store, which nobody repeats,
+  // because its reader may have seen it and stored something else. The window shows if it was made.
+  static bool is_one_word(const Run& run) {
+    return run.count == 1 && run.length <= 8 && std::has_single_bit<std::uint64_t>(run.length);
+  }
+  static Progress one_word(std::int64_t length) { return {static_cast<std::uint32_t>(length)}; }
 
   void clear() { progress.store({}, std::memory_order_relaxed); }
   // Comes before the first step.

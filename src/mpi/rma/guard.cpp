@@ -122,6 +122,30 @@ refused:
 
 namespace {
 
+// The store is the last instruction, so a sequence that has made it is over, and is not restarted.
+template <class Word>
+[[gnu::always_inline]] inline bool store_word(const wire::Gate& gate, std::uint64_t permit,
+                                              std::byte* to) {
+  wire::Stage& stage = port::channel.mailbox->stage;
+  Word value = 0;
+  std::memcpy(&value, stage.bytes.data(), sizeof value);
+  asm goto(TIDELOCK_BEGIN_SEQUENCE
+           "movq %[progress], %c[at_progress](%[stage])\n"
+           "mov %[value], (%[to])\n"
+           "2:\n"
+           :
+           : [area] "r"(sequence_area), [stage] "r"(&stage), [word] "m"(gate.word),
+             [permit] "rm"(permit),
+             [progress] "r"(std::bit_cast<std::uint64_t>(wire::Stage::one_word(sizeof value))),
+             [at_progress] "i"(offsetof(wire::Stage, progress)), [value] "r"(value), [to] "r"(to)
+           : "rax", "cc", "memory"
+           : refused);
+  return true;
+refused:
+  stage.clear();
+  return false;
+}
+
 // A move for each of the registers that hold a step.
 #define TIDELOCK_EACH(before, after)                                                  \
   ".if %c[move] == 64\n .irp i,0,1,2,3,4,5,6,7\n vmovups " before "%%zmm\\i" after    \
@@ -132,11 +156,12 @@ namespace {
 
 // The steps use two places in turn. The progress is the sum of rdx, which is where the step ends,
 // and rcx. A sequence that is restarted (6) first repeats the stores of the step that counts. The
-// first and the last step may overlap the others, whose stores are aligned.
+// first and the last step may overlap the others, whose stores are aligned unless that would
+// split an element.
 template <int Move>
 [[gnu::always_inline]] inline bool stream(const wire::Gate& gate, std::uint64_t permit,
-                                          std::byte* to, const std::byte* from,
-                                          std::int64_t length) {
+                                          std::byte* to, const std::byte* from, std::int64_t length,
+                                          const std::byte* anchor) {
   using Progress = wire::Stage::Progress;
   constexpr std::uint16_t kStep = kStreamStep;
   constexpr auto kFirst = std::bit_cast<std::uint64_t>(Progress{.last = kStep});
@@ -151,7 +176,8 @@ template <int Move>
            TIDELOCK_EACH(TIDELOCK_IN_STAGE ", ", "")
            "jmp 9f\n .p2align 5\n"
 
-           "7: leaq %c[step](%[to],%%rdx), %%rdx\n andq $-%c[move], %%rdx\n subq %[to], %%rdx\n"
+           "7: leaq %c[step](%[anchor],%%rdx), %%rdx\n andq $-%c[move], %%rdx\n"
+           "subq %[anchor], %%rdx\n"
            "cmpq %[length], %%rdx\n cmovg %[length], %%rdx\n"
            "xorq %[other], %%rcx\n xorl %[step], %%esi\n"
            "8:\n"
@@ -168,7 +194,7 @@ template <int Move>
              [first] "i"(kFirst), [other] "r"(kOtherPlace),
              [at_progress] "i"(offsetof(wire::Stage, progress)),
              [at_bytes] "i"(offsetof(wire::Stage, bytes)), [to] "r"(to), [from] "r"(from),
-             [length] "r"(length)
+             [length] "r"(length), [anchor] "r"(anchor)
            : "rax", "rcx", "rdx", "rsi", "cc", "memory", TIDELOCK_VECTORS
            : refused);
   // clang-format on
@@ -179,11 +205,21 @@ refused:
 
 }  // namespace
 
+bool guarded_word(const wire::Gate& gate, std::uint64_t permit, std::byte* to,
+                  std::int64_t length) {
+  if (length == 8) return store_word<std::uint64_t>(gate, permit, to);
+  if (length == 4) return store_word<std::uint32_t>(gate, permit, to);
+  return length == 2 ? store_word<std::uint16_t>(gate, permit, to)
+                     : store_word<std::uint8_t>(gate, permit, to);
+}
+
 bool guarded_stream(const wire::Gate& gate, std::uint64_t permit, std::byte* to,
-                    const std::byte* from, std::int64_t length) {
+                    const std::byte* from, std::int64_t length, std::int64_t element) {
+  const bool aligned = (reinterpret_cast<std::intptr_t>(to) & (element - 1)) == 0;
+  const std::byte* anchor = aligned ? to : nullptr;
   static_assert(kStreamStep == 8L * 64);
-  return kWidestMove == 64 ? stream<64>(gate, permit, to, from, length)
-                           : stream<32>(gate, permit, to, from, length);
+  return kWidestMove == 64 ? stream<64>(gate, permit, to, from, length, anchor)
+                           : stream<32>(gate, permit, to, from, length, anchor);
 }
 
 #else  // Elsewhere the engine makes every write.
@@ -193,7 +229,9 @@ bool guarded_scatter(const wire::Gate&, std::uint64_t, wire::Stage::Progress, st
                      const Run&, const std::byte*) {
   return false;
 }
-bool guarded_stream(const wire::Gate&, std::uint64_t, std::byte*, const std::byte*, std::int64_t) {
+bool guarded_word(const wire::Gate&, std::uint64_t, std::byte*, std::int64_t) { return false; }
+bool guarded_stream(const wire::Gate&, std::uint64_t, std::byte*, const std::byte*, std::int64_t,
+                    std::int64_t) {
   return false;
 }
 

@@ -17,17 +17,21 @@ bool find_sequence_area();
 // Whether the calling thread can make them.
 inline bool can_guard() { return sequence_area != nullptr || find_sequence_area(); }
 
-// Both store only while the gate's word is `permit`, wanted or not. Otherwise they stop part of the
+// All store only while the gate's word is `permit`, wanted or not. Otherwise they stop part of the
 // way, and return false.
 
 // As tidelock::scatter, after giving the Stage this progress.
 bool guarded_scatter(const wire::Gate& gate, std::uint64_t permit, wire::Stage::Progress progress,
                      std::byte* base, const Run& run, const std::byte* packed);
 
-// Copies a piece that is one block. Each step goes from registers to the Stage and then to the
+// Stores the word at the start of the Stage, at most once however it is interrupted.
+bool guarded_word(const wire::Gate& gate, std::uint64_t permit, std::byte* to, std::int64_t length);
+
+// Copies a piece that is one block, and ends steps only between its elements, whose size is a power
+// of two up to 32. Each step goes from registers to the Stage and then to the
 // window, so the source is read once and the Stage takes up almost no cache.
 bool guarded_stream(const wire::Gate& gate, std::uint64_t permit, std::byte* to,
-                    const std::byte* from, std::int64_t length);
+                    const std::byte* from, std::int64_t length, std::int64_t element);
 inline constexpr std::int64_t kStreamStep = 512;
 inline bool can_stream(std::int64_t length) { return length >= kStreamStep && kWidestMove >= 32; }
 

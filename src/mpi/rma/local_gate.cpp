@@ -92,20 +92,27 @@ template <class Prepare>
   });
 }
 
+// For a piece that lies whole in the Stage, and counts all at once.
+[[gnu::always_inline]] inline bool LocalGate::store_staged(std::span<const Run> runs,
+                                                           std::int64_t bytes) {
+  if (runs.size() == 1 && wire::Stage::is_one_word(runs[0])) {
+    return guarded_word(gate_, user_.permit(), base_ + runs[0].offset, bytes);
+  }
+  return store_packed(runs, channel.mailbox->stage.bytes.data(), wire::Stage::step(0, bytes));
+}
+
 Answer LocalGate::put_block(wire::EpochId epoch, std::int64_t offset, std::int64_t length,
-                            const std::byte* from) {
+                            const std::byte* from, std::int64_t element) {
   const Run block{offset, length};
   if (const Answer answer = begin_write(epoch, 1); answer != Answer::kYes) return answer;
   wire::Stage& stage = channel.mailbox->stage;
   stage.describe({&block, 1});
   if (can_stream(block.length)) {
     return end_write({&block, 1}, guarded_stream(gate_, user_.permit(), base_ + block.offset, from,
-                                                 block.length));
+                                                 block.length, element));
   }
   copy_block(stage.bytes.data(), from, block.length);
-  return end_write({&block, 1},
-                   guarded_scatter(gate_, user_.permit(), wire::Stage::step(0, block.length), base_,
-                                   block, stage.bytes.data()));
+  return end_write({&block, 1}, store_staged({&block, 1}, block.length));
 }
 
 // Each step is packed while the cache lines of the next are on their way.
@@ -165,7 +172,7 @@ Answer LocalGate::update(wire::EpochId epoch, std::span<const Run> runs, const U
           return leave_armed() ? Answer::kYes : Answer::kSoon;
         }
         stage.describe(runs);
-        return end_write(runs, store_packed(runs, values, wire::Stage::step(0, bytes)));
+        return end_write(runs, store_staged(runs, bytes));
       });
 }
 

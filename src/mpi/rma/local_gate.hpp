@@ -53,7 +53,7 @@ class LocalGate {
   // Each takes at most one piece, and a write needs can_guard(). Unless a put answers kYes, only
   // its first written() bytes have been put.
   Answer put_block(wire::EpochId epoch, std::int64_t offset, std::int64_t length,
-                   const std::byte* from);
+                   const std::byte* from, std::int64_t element);
   Answer put(wire::EpochId epoch, std::span<const Run> runs, Source source);
   static std::int64_t written() { return port::channel.mailbox->stage.progress.load().written; }
   [[gnu::always_inline]] Answer get(wire::EpochId epoch, std::span<const Run> runs,
@@ -94,6 +94,7 @@ class LocalGate {
   bool store(std::span<const Run> runs, const std::byte* packed, Prepare prepare);
   bool store_packed(std::span<const Run> runs, const std::byte* packed,
                     wire::Stage::Progress progress);
+  bool store_staged(std::span<const Run> runs, std::int64_t bytes);
   bool leave_armed();
   Answer end_write(std::span<const Run> runs, bool stored);
 

@@ -266,7 +266,7 @@ void Put(const void* origin_addr, MPI_Count origin_count, MPI_Datatype origin_da
   const auto plain = as_plain(origin_addr, origin_count, origin_datatype, target_rank, target_disp,
                               target_count, target_datatype, win);
   if (plain && plain->access.epoch.locks() && can_guard()) {
-    return put_plainly(plain->access, plain->block, byte_at(origin_addr, 0));
+    return put_plainly(plain->access, plain->block, byte_at(origin_addr, 0), plain->type.size);
   }
   Rput(origin_addr, origin_count, origin_datatype, target_rank, target_disp, target_count,
        target_datatype, win, nullptr);

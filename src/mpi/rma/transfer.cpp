@@ -19,6 +19,11 @@ Cursor cursor_over(const TypedBuffer& buffer) {
   return buffer.type != nullptr ? Cursor(*buffer.type, buffer.count) : Cursor();
 }
 
+std::int64_t element_bytes(const Transfer& transfer) {
+  const Datatype* basic = transfer.target.type->basic;
+  return basic != nullptr ? basic->size : 1;
+}
+
 std::size_t operand_bytes(const Transfer& transfer, const Fragment& fragment) {
   const std::size_t copies = transfer.action == wire::Action::kCompareSwap ? 2 : 1;
   return transfer.operand.type != nullptr ? copies * fragment.bytes : 0;
@@ -112,7 +117,8 @@ template <class Pack>
   }
   const LocalGate::Answer answer =
       dense && is_one_block(fragment)
-          ? access.gate->put_block(epoch, fragment.runs[0].offset, fragment.bytes, source.start)
+          ? access.gate->put_block(epoch, fragment.runs[0].offset, fragment.bytes, source.start,
+                                   element_bytes(transfer))
           : access.gate->put(epoch, fragment.runs, source);
   if (answer == LocalGate::Answer::kYes) return access.wrote_in_gate();
   send_rest(access, fragment.runs, source, answer, fragment.later, fragment.continued);
@@ -169,8 +175,11 @@ std::int64_t piece_bytes(const Transfer& transfer) {
   return straight ? wire::kFragmentBytes : kPieceBytes;
 }
 
+// The steps of a put could end within a pair such as MPI_SHORT_INT.
 bool suits_gate(const Access& access, const Transfer& transfer) {
-  return access.gate && (transfer.operand.type == nullptr || can_guard());
+  return access.gate && (transfer.operand.type == nullptr || can_guard()) &&
+         (transfer.action != wire::Action::kPut ||
+          std::has_single_bit<std::uint64_t>(element_bytes(transfer)));
 }
 
 // A long call on this machine is worth a wait for the records before it, to get back to the gate.
@@ -188,8 +197,7 @@ bool can_pass(Access& access, const Transfer& transfer, bool starts) {
 // of its operand, a fetching accumulate turns into one that only fetches.
 [[gnu::noinline]] void send_fragments(Access& access, Transfer& transfer, bool continued) {
   constexpr std::size_t kRunsPerElement = 2;
-  const Datatype* basic = transfer.target.type->basic;
-  const std::int64_t element = basic != nullptr ? basic->size : 1;
+  const std::int64_t element = element_bytes(transfer);
   Cursor target = cursor_over(transfer.target);
   Cursor operand = cursor_over(transfer.operand);
   Cursor result = cursor_over(transfer.result);

@@ -40,9 +40,9 @@ void send_rest(Access& access, std::span<const Run> runs, LocalGate::Source sour
 
 // Short cuts for at most LocalGate::kPlainBytes, where the gate may be used.
 [[gnu::always_inline]] inline void put_plainly(Access& access, const Run& block,
-                                               const std::byte* from) {
+                                               const std::byte* from, std::int64_t element) {
   const LocalGate::Answer answer =
-      access.gate->put_block(access.id(), block.offset, block.length, from);
+      access.gate->put_block(access.id(), block.offset, block.length, from, element);
   if (answer == LocalGate::Answer::kYes) return access.wrote_in_gate();
   access.epoch.use();
   const Run copy = block;

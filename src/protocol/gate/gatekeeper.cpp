@@ -65,6 +65,10 @@ std::optional<Gatekeeper::Interrupted> Gatekeeper::interrupted_write() const {
   const auto [written, last, place] = stage.progress.load();
   const std::size_t count = std::min<std::size_t>(stage.run_count.load(), stage.runs.size());
   const std::vector runs(stage.runs.begin(), stage.runs.begin() + count);
+  if (last == 0 && written > 0 && count == 1 && runs[0].length == written &&
+      wire::Stage::is_one_word(runs[0]) && wire::is_sane(runs[0])) {
+    return Interrupted{runs, {}, stage.bytes.data(), true};
+  }
   if (last == 0 || last > written || place + last > wire::Stage::kPieceBytes ||
       !std::ranges::all_of(runs, wire::is_sane)) {
     return {};

@@ -48,6 +48,7 @@ class Gatekeeper {
     std::vector<Run> written;
     std::vector<Run> unfinished;  // the last of those bytes, which may not be in the window yet
     const std::byte* packed = nullptr;  // their values
+    bool is_one_word = false;           // which counts only if it is in the window already
   };
 
   static constexpr std::size_t kNobody = wire::Gate::kSeats;
