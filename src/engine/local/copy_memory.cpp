@@ -14,6 +14,7 @@ namespace tidelock::engine {
 namespace {
 
 constexpr std::size_t kHugePage = 2 << 20;
+constexpr std::size_t kLeastMapped = 64 << 10;  // the heap keeps what is freed in it
 constexpr std::int64_t kLeftToOthers = 32 << 20;
 
 // The number after `key` in a file, or its first number.
@@ -52,17 +53,19 @@ bool may_take(std::size_t bytes) {
 
 protocol::checkpoint::Block allocate_for_copies(std::size_t bytes) {
   if (!may_take(bytes)) return nullptr;
-  if (bytes < kHugePage)
+  if (bytes < kLeastMapped)
     return {new (std::nothrow) std::byte[bytes], std::default_delete<std::byte[]>()};
-  const std::size_t wide = whole_pages(bytes) + kHugePage;
+  const std::size_t alignment = bytes < kHugePage ? 0 : kHugePage;
+  const std::size_t wide = whole_pages(bytes) + alignment;
   void* place = mmap(nullptr, wide, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (place == MAP_FAILED) return nullptr;
   // The highest aligned part, which adjoins the last block, so that the kernel joins their
   // mappings.
   auto* const low = static_cast<std::byte*>(place);
-  const std::size_t below = kHugePage - reinterpret_cast<std::uintptr_t>(low) % kHugePage;
-  munmap(low, below);
-  if (below < kHugePage) munmap(low + below + whole_pages(bytes), kHugePage - below);
+  const std::size_t below =
+      alignment == 0 ? 0 : alignment - reinterpret_cast<std::uintptr_t>(low) % alignment;
+  if (below > 0) munmap(low, below);
+  if (below < alignment) munmap(low + below + whole_pages(bytes), alignment - below);
   madvise(low + below, bytes, MADV_HUGEPAGE);
   madvise(low + below, bytes, MADV_DONTDUMP);
   return {low + below, [bytes](std::byte* block) { munmap(block, bytes); }};

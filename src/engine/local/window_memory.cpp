@@ -47,6 +47,12 @@ std::byte* ArenaMemory::map() {
   return mapping_.data();
 }
 
+bool ArenaMemory::is_hole(std::int64_t offset, std::int64_t length) const {
+  const auto start = static_cast<off_t>(place_ + offset);
+  const off_t data = lseek(arena_.fd(), start, SEEK_DATA);
+  return data < 0 ? errno == ENXIO : data >= start + length;
+}
+
 template <class Call, class Byte>
 ArenaMemory::Result ArenaMemory::transfer(Call call, std::span<const Run> runs,
                                           Byte* packed) const {

@@ -17,6 +17,7 @@ class ArenaMemory : public protocol::Memory {
   // Throws std::system_error unless those bytes are all in the heaps.
   ArenaMemory(Gates& gates, const Arena& arena, std::uint64_t place, std::int64_t size);
 
+  bool is_hole(std::int64_t offset, std::int64_t length) const override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
   Result write(std::span<const Run> runs, const std::byte* packed) override;
   std::unique_ptr<protocol::GateSite> make_gate() override { return gates_.lend(place_); }

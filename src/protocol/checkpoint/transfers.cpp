@@ -10,6 +10,10 @@ using Verb = Order::Verb;
 constexpr Effort kPerPieceCompared = 6000;
 
 bool write(Memory& memory, std::int64_t offset, Bytes bytes) {
+  if (std::memcmp(bytes.data(), zeros(), bytes.size()) == 0 &&
+      memory.is_hole(offset, std::ssize(bytes))) {
+    return true;
+  }
   if (memory.base() != nullptr) {
     std::ranges::copy(bytes, memory.base() + offset);
     return true;
@@ -20,6 +24,7 @@ bool write(Memory& memory, std::int64_t offset, Bytes bytes) {
 
 // Null if the bytes cannot be had.
 const std::byte* read(Memory& memory, const Run& run, Buffer& spare) {
+  if (memory.is_hole(run.offset, run.length)) return zeros();
   if (memory.base() != nullptr) return memory.base() + run.offset;
   spare.resize(kPieceBytes);
   return memory.read({&run, 1}, spare.data()) == Memory::Result::kDone ? spare.data() : nullptr;

@@ -32,6 +32,9 @@ class Memory {
   // Whether the window is dynamic and has all these bytes. It learns of the latest changes first.
   virtual bool has_attached(std::span<const Run> /*runs*/) { return false; }
 
+  // Whether these bytes are known to be zeros that take no memory, as they would once read.
+  virtual bool is_hole(std::int64_t /*offset*/, std::int64_t /*length*/) const { return false; }
+
   // These two copy between `runs`, which are within the window, and their packed bytes.
   virtual Result read(std::span<const Run> /*runs*/, std::byte* /*packed*/) {
     return Result::kFault;

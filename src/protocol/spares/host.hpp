@@ -22,6 +22,7 @@ struct Letter {
     kClosing,    // a step of the consensus among a pool's members
     kReserve,    // leader to spare; the ballot's entries are whom to ask for the outcome, in order
     kGrant,      // spare to leader
+    kHeld,       // spare to leader: it must wait behind another
     kAskMember,  // a spare wants the outcome
     kAskSpare,
     kRelease,  // to a spare

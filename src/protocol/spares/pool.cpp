@@ -40,7 +40,7 @@ void Pool::receive(Rank from, const Letter& letter, const Ballot& ballot) {
     if (!failed(letter.number))
       closing_.receive(letter.number, {step, letter.attempt.round, ballot});
   } else if (letter.kind == Kind::kReserve) {
-    if (letter.version == version_) claims_.push_back({letter, ballot.entries});
+    if (letter.version == version_) queue_claim({letter, ballot.entries});
   } else if (letter.kind == Kind::kAskSpare) {
     questions_.emplace_back(from, letter);
   } else {
@@ -56,6 +56,13 @@ void Pool::on_news() {
   answer_questions();
   closing_.on_failures();
   follow_closing();
+}
+
+void Pool::queue_claim(Claim claim) {
+  Letter held = claim.request;
+  held.kind = Kind::kHeld;
+  if (!claims_.empty()) host_.send(static_cast<Rank>(held.attempt.leader), held, {});
+  claims_.push_back(std::move(claim));
 }
 
 void Pool::follow_outcome(Rank from, const Letter& letter, const Plan& plan) {

@@ -45,6 +45,7 @@ class Pool final : Consensus::Host {
   void send(Member to, const ConsensusMessage& message) override;
   void seal(Ballot&) override {}
 
+  void queue_claim(Claim claim);
   void follow_outcome(Rank from, const Letter& letter, const Plan& plan);
   void serve_claims();
   void answer_questions();

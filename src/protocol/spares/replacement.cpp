@@ -24,6 +24,8 @@ void Replacement::receive(Rank from, const Letter& letter, const Ballot& ballot)
     consensus_.receive(letter.number, {step, letter.attempt.round, ballot});
   } else if (letter.kind == Kind::kGrant) {
     last_granted_ |= letter.number == reservations_;
+  } else if (letter.kind == Kind::kHeld) {
+    held_.insert(from);
   } else {
     questions_.emplace_back(from, letter);
   }
@@ -64,6 +66,7 @@ void Replacement::follow_decision() {
     for (planner_ = 0; std::ranges::binary_search(decision.failed, planner_);) ++planner_;
     if (planner_ != me_) return vote(Stage::kPlanning);
     vacancies_ = decision.failed;
+    held_.clear();
     stage_ = Stage::kReserving;
   }
 }
@@ -116,16 +119,18 @@ void Replacement::reserve() {
   vote(Stage::kPlanning, std::move(plan));
 }
 
-// One spare for each vacancy, or none. One that is away is waited for only if it is needed: the
-// silence may be this machine's own.
+// One spare for each vacancy, or none. One that is held, or else away, is waited for only if it is
+// needed: the silence may be this machine's own.
 std::vector<Replacement::Spare> Replacement::choose() const {
   if (vacancies_.empty() || host_.revoked(pool_->id())) return {};
-  for (const Presence worst : {Presence::kLive, Presence::kAway}) {
+  using enum Presence;
+  for (const auto& [worst, held_too] : {std::pair{kLive, false}, {kLive, true}, {kAway, true}}) {
     std::vector<Spare> chosen;
     for (const Rank rank : pool_->members()) {
       const std::uint32_t version = host_.version(pool_->id(), rank);
       // A member's own wait has ended, though the news of that may not have come.
       if (!is_waiting(version) || host_.presence(rank) > worst ||
+          (!held_too && held_.contains(rank)) ||
           std::ranges::find(members_, rank) != members_.end()) {
         continue;
       }

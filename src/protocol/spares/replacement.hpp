@@ -5,9 +5,11 @@
 // proves that every survivor has the plan, and only then are its spares told.
 //
 // Leaders reserve in the pool's order, and wait their turn at each spare. So they never deadlock,
-// and two never both fail for want of what the other holds.
+// and two never both fail for want of what the other holds. A spare that another leader holds is
+// passed over if enough others wait, since that leader's group may be stopped.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "protocol/spares/pool.hpp"
@@ -76,6 +78,7 @@ class Replacement final : Consensus::Host {
   std::vector<Member> vacancies_;
   std::vector<Spare> asked_;  // all but the last have granted
   bool last_granted_ = false;
+  std::set<Rank> held_;  // by other leaders, when they were asked
   std::uint32_t reservations_ = 0;
 };
 

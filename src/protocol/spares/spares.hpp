@@ -19,7 +19,8 @@ class Spares {
 
   void receive(Rank from, const Letter& letter, const Ballot& ballot) {
     using enum Letter::Kind;
-    if (letter.kind == kPlanning || letter.kind == kGrant || letter.kind == kAskMember) {
+    if (letter.kind == kPlanning || letter.kind == kGrant || letter.kind == kHeld ||
+        letter.kind == kAskMember) {
       replacement(letter.attempt.comm).receive(from, letter, ballot);
     } else {
       pools_.at(letter.pool).receive(from, letter, ballot);  // it has been seen waiting there

@@ -28,6 +28,8 @@ int main(int argc, char** argv) {
   if (rank == 0) memset(state, 1, 4 << 20);
   long before = rank == 0 ? resident_mib(state) : 0;
   if (!control) MPIX_Win_checkpoint(win, "state", 1);
+  MPI_Count step;
+  if (!control) MPIX_Win_restore(win, "state", &step);
   sleep(2);
   if (rank == 0)
     printf("RESULT name=sparse_save ok=%d resident_before=%ld MiB, after=%ld MiB\n",
