@@ -176,6 +176,23 @@ CASE(disagreement) {
   }
 }
 
+// Rank 1 skips a step, or takes one more. Nothing later may succeed with another call's data.
+CASE(steps_that_slip) {
+  constexpr int kPart = (4 << 20) / sizeof(Item);
+  for (const auto& [usual, odd] : {std::pair(1, 0), {kPart, 2 * kPart}, {2 * kPart, kPart}}) {
+    MPI_Comm comm = busy_comm();
+    const std::vector<Item> values(2 * kPart, 1);
+    std::vector<Item> sums(values.size());
+    const int count = me == 1 ? odd : usual;
+    const int code = MPI_Allreduce(values.data(), sums.data(), count, MPI_UINT64_T, MPI_SUM, comm);
+    CHECK(code != MPI_SUCCESS || count == 0);
+    CHECK(MPI_Allreduce(values.data(), sums.data(), usual, MPI_UINT64_T, MPI_SUM, comm) !=
+          MPI_SUCCESS);
+    CHECK_MPI(MPI_Comm_free(&comm));
+  }
+  check_sum(busy_comm(), 5000);
+}
+
 // More communicators than may have a board, of which one rank holds more than the others.
 CASE(many_communicators) {
   check_sum(busy_comm(), 1);

@@ -31,6 +31,11 @@ def test_sizes_that_disagree_spoil_nothing_later(mpi):
     assert finished(mpi, "disagreement", 5) == everyone(5)
 
 
+@pytest.mark.parametrize("machines", [1, 2])
+def test_steps_that_slip_fail_everywhere(mpi, machines):
+    assert finished(mpi, "steps_that_slip", 6, machines) == everyone(6)
+
+
 def test_boards_are_limited_and_given_back(mpi):
     assert finished(mpi, "many_communicators", 4) == everyone(4)
 
