@@ -1,5 +1,7 @@
 # Making `MPI_Win_create` memory as fast as `MPI_Win_allocate`
 
+Page moves have since been [removed](bugs/page_moves.md).
+
 ## The problem
 
 The engine reached a program's own array by `process_vm_readv` and `_writev`. The kernel pins pages anew for
