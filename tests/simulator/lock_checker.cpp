@@ -51,7 +51,7 @@ class LockChecker::Window final : public protocol::Memory {
     return Result::kDone;
   }
 
-  Result write(std::span<const Run> runs, const std::byte* packed) override {
+  Moved write(std::span<const Run> runs, const std::byte* packed) override {
     const OperationRecord& operation = checker_.operations_.at(runs[0].stride);
     if (operation.staged) {
       checker_.world_.statistics.count("writes finished by the engine");
@@ -63,7 +63,7 @@ class LockChecker::Window final : public protocol::Memory {
     for (std::size_t i = 0; !bytes.empty(); ++i) {
       checker_.store(operation, i, wire::take<std::uint64_t>(bytes).value());
     }
-    return Result::kDone;
+    return {};
   }
 
   std::unique_ptr<protocol::GateSite> make_gate() override {
@@ -119,7 +119,7 @@ OperationRecord& LockChecker::touch(Rank rank, std::span<const Run> runs) {
   require(std::ranges::equal(std::as_bytes(runs), wire::bytes_of(operation.runs)),
           "an operation of {} touched other bytes than it named", name(epoch));
   Target& target = targets_[rank];
-  check_may_act(epoch, target);
+  check_may_act(operation, target);
   operation.applied = ++moment_;
   for (const std::size_t cell : operation.cells()) operation.before.push_back(target.cells[cell]);
   if (std::ranges::count(target.acting, &epoch) == 0) target.acting.push_back(&epoch);
@@ -128,11 +128,15 @@ OperationRecord& LockChecker::touch(Rank rank, std::span<const Run> runs) {
   return operation;
 }
 
-void LockChecker::check_may_act(const EpochRecord& epoch, Target& target) {
+void LockChecker::check_may_act(const OperationRecord& operation, Target& target) {
+  const EpochRecord& epoch = *operation.epoch;
+  // Only the lease stops a late get, whose bytes go nowhere.
+  const bool is_excused = world_.plan.true_time && operation.action == Action::kGet;
   require(!target.lost, "{} acted on a dead rank's window", name(epoch));
   require(!epoch.reclaimed && !epoch.superseded, "{} acted after losing its lock", name(epoch));
   require(epoch.outcome != Failure::kUnseenReport, "{} acted although it was refused", name(epoch));
-  require(epoch.failed == 0 || target.newest_start < std::pair(epoch.failed_at, epoch.failed),
+  require(epoch.failed == 0 || is_excused ||
+              target.newest_start < std::pair(epoch.failed_at, epoch.failed),
           "{} acted after an epoch that began after it had failed", name(epoch));
   require(!target.known_failed.contains(epoch.origin),
           "{} acted after an epoch that knew of its origin's failure", name(epoch));

@@ -142,7 +142,7 @@ class LockChecker {
 
   // lock_checker.cpp
   OperationRecord& touch(Rank rank, std::span<const Run> runs);
-  void check_may_act(const EpochRecord& epoch, Target& target);
+  void check_may_act(const OperationRecord& operation, Target& target);
   void write(Rank rank, std::span<const Run> runs, const std::byte* packed);
   void require_stored(Rank rank);
   bool has_excuse(Rank origin, Rank target, Time since) const;

@@ -115,7 +115,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--fatal-errors", options.fatal_errors, "A rank aborts at its first error");
   app.add_flag("--patient", options.patient, "No rank sets an error handler on a window");
   app.add_flag("--bypass", options.bypass, "Short frames travel as datagrams in every seed");
-  app.add_flag("--true-time", options.true_time, "Expect a still clock to be known at once");
+  app.add_flag("--true-time", options.true_time, "Expect no late write, whatever the clocks do");
   app.add_flag("--verbose", options.verbose, "Print every step that matters");
   CLI11_PARSE(app, argc, argv);
   if (options.scenario != "random" && options.victims >= options.machines) {

@@ -24,10 +24,10 @@ struct Draft final : protocol::Memory {
     std::ranges::copy(std::as_bytes(std::span(before)), packed);
     return Result::kDone;
   }
-  Result write(std::span<const Run> runs, const std::byte* packed) override {
+  Moved write(std::span<const Run> runs, const std::byte* packed) override {
     after.resize(cells_of(runs).size());
     std::memcpy(after.data(), packed, after.size() * kCellBytes);
-    return Result::kDone;
+    return {};
   }
 
   World& world;

@@ -100,10 +100,9 @@ def test_no_abandoned_request_lands_while_clock_rates_differ_by_15_percent(mpi, 
     assert figure(output, "UNREACHABLE") > 0
 
 
-def test_an_abandoned_request_lands_on_a_woken_machine_that_has_heard_nothing_newer(mpi):
+def test_no_abandoned_write_lands_on_a_woken_machine_that_has_heard_nothing_newer(mpi):
     arguments = ["clock-still", "--machines", 2, "--seeds", 200, "--true-time"]
-    run = mpi.spawn(mpi.program("simulator/simulator"), *arguments).wait(timeout=900, check=False)
-    assert "acted after an epoch that began after it had failed" in run.stdout
+    assert figure(simulate(mpi, *arguments), "UNREACHABLE") > 0
 
 
 def test_no_abandoned_request_lands_after_a_pause_that_stops_the_targets_clock(mpi):

@@ -108,7 +108,9 @@ class Bench final : Server::Host {
     body_.resize(header.body_bytes);
     return body_.data();
   }
-  bool congested(Rank) const override { return false; }
+  bool has_room(Rank, std::uint64_t&) override { return true; }
+  Time lease_time() override { return {}; }
+  Time wanted_at(Rank, Time needed) override { return needed; }
   bool leased(Rank) override { return true; }
   void depend_on(Rank) override {}
   void lock_event(const LockEvent&) override {}

@@ -29,7 +29,7 @@ class ServerTest : public testing::Test, Server::Host {
   void post(Rank origin, const Body& body, Bytes tail = {}) {
     std::vector<std::byte> all(sizeof body + tail.size());
     std::ranges::copy(tail, wire::put(all.data(), body));
-    server.handle({wire::header_for<Body>(origin, 0, tail.size()), all}, {0, delivery});
+    server.handle({wire::header_for<Body>(origin, 0, tail.size()), all}, {0, delivery, origin});
   }
 
   // An origin's epoch has the number of its window.
@@ -65,7 +65,11 @@ class ServerTest : public testing::Test, Server::Host {
   std::byte* send(const wire::Header& header) override {
     return replies[header.kind].emplace_back(header.body_bytes).data();
   }
-  bool congested(Rank /*origin*/) const override { return backed_up; }
+  bool has_room(Rank /*origin*/, std::uint64_t& /*place*/) override { return !backed_up; }
+  Time lease_time() override { return now; }
+  Time wanted_at(Rank origin, Time /*needed*/) override {
+    return silent == origin ? kLongAgo : now;
+  }
   bool leased(Rank /*origin*/) override { return true; }
   void depend_on(Rank /*origin*/) override {}
   void lock_event(const LockEvent& /*event*/) override { ++events; }
@@ -75,6 +79,7 @@ class ServerTest : public testing::Test, Server::Host {
   std::int64_t events = 0;
   std::uint64_t delivery = 0;
   bool backed_up = false;
+  std::optional<Rank> silent;  // its machine, which has it alone
   Time now{};
   Server server{*this, now, 0s};
 };
@@ -167,13 +172,56 @@ TEST_F(ServerTest, AHugeReportLeavesInSlicesAndWaitsForABusyLink) {
   server.origin_changed(1, wire::Condition::kFailed);
   backed_up = true;
   post(2, wire::Query{.query = 1, .window = 1, .topic = wire::Topic::kReports});
-  EXPECT_EQ(finish([&] { return sent(Kind::kReport); }), 0);
+  const std::int64_t share = finish([&] { return sent(Kind::kReport); });
+  EXPECT_LT(share, 20);
+  server.tick();
+  EXPECT_EQ(sent(Kind::kReport), share);
   backed_up = false;
   server.tick();
-  EXPECT_LT(finish([&] { return sent(Kind::kReport); }), 20);
+  EXPECT_LT(finish([&] { return sent(Kind::kReport) - share; }), 20);
   wire::RangeList ranges;
   for (const Bytes body : replies[Kind::kReport]) ranges.append(body.subspan(sizeof(wire::Report)));
   EXPECT_EQ(ranges.size(), kRanges);
+}
+
+TEST_F(ServerTest, GetsWaitForABusyLinkAndKeepTheirOrder) {
+  expose(1);
+  lock(1, 1, Mode::kShared);
+  backed_up = true;
+  const tidelock::Run run{0, wire::kFragmentBytes};
+  for (int i = 0; i < 10; ++i) {
+    post(1, wire::Operation{.epoch = 1, .runs = 1, .action = wire::Action::kGet},
+         wire::bytes_of(run));
+  }
+  put(1, 1, {0, 8});
+  sync(1, 1, Purpose::kFlush);
+  EXPECT_EQ(sent(Kind::kData), 1);
+  EXPECT_EQ(sent(Kind::kAck), 0);
+  backed_up = false;
+  server.retry();
+  EXPECT_EQ(sent(Kind::kData), 10);
+  EXPECT_EQ(replies[Kind::kData].back()[sizeof(wire::Data)], std::byte{0});
+  EXPECT_EQ(sent(Kind::kAck), 1);
+}
+
+TEST_F(ServerTest, ASharedHoldersWriteFollowsALaterEpochOnlyIfItIsStillWanted) {
+  expose(1);
+  lock(1, 1, Mode::kShared);
+  silent = 1;
+  put(1, 1, {0, 8});
+  EXPECT_EQ(bytes[0], std::byte{1});
+  lock(2, 1, Mode::kShared);
+  put(2, 1, {0, 8});
+  put(1, 1, {0, 8});
+  lock(3, 1, Mode::kShared);
+  put(3, 1, {8, 8});
+  server.tick();
+  EXPECT_EQ(bytes[0], std::byte{2});
+  EXPECT_EQ(bytes[8], std::byte{0});  // or newcomers could keep the write waiting for ever
+  silent.reset();
+  server.retry();
+  EXPECT_EQ(bytes[0], std::byte{1});
+  EXPECT_EQ(bytes[8], std::byte{3});
 }
 
 TEST_F(ServerTest, WhetherAnEpochArrivedWholeDependsOnItsDeliveriesAndNotOnTheClock) {

@@ -26,10 +26,10 @@ Memory::Result ModelWindow::read(std::span<const Run> runs, std::byte* packed) {
   return Result::kDone;
 }
 
-Memory::Result ModelWindow::write(std::span<const Run> runs, const std::byte* packed) {
+Memory::Moved ModelWindow::write(std::span<const Run> runs, const std::byte* packed) {
   EXPECT_TRUE(lent && runs[0].offset + runs[0].length <= std::ssize(bytes));
   std::memcpy(&bytes.at(runs[0].offset), packed, runs[0].length);
-  return Result::kDone;
+  return {};
 }
 
 VaultWorld::Node::Node(VaultWorld& its_world, Rank its_rank)

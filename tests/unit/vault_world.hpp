@@ -17,7 +17,7 @@ using Contents = std::vector<std::byte>;
 struct ModelWindow final : Memory {
   explicit ModelWindow(Contents first) : Memory(nullptr), bytes(std::move(first)) {}
   Result read(std::span<const Run> runs, std::byte* packed) override;
-  Result write(std::span<const Run> runs, const std::byte* packed) override;
+  Moved write(std::span<const Run> runs, const std::byte* packed) override;
 
   Contents bytes;
   bool lent = false;

@@ -16,18 +16,18 @@ bool DynamicMemory::has_attached(std::span<const Run> runs) {
 }
 
 template <class Transfer>
-DynamicMemory::Result DynamicMemory::visit(std::span<const Run> runs, Transfer transfer) {
+DynamicMemory::Moved DynamicMemory::visit(std::span<const Run> runs, Transfer transfer) {
   ++log().visits;
-  const Result result = has_attached(runs) ? transfer() : Result::kFault;
+  const Moved moved = has_attached(runs) ? transfer() : Moved{Result::kFault};
   ++log().visits;
-  return result;
+  return moved;
 }
 
 DynamicMemory::Result DynamicMemory::read(std::span<const Run> runs, std::byte* packed) {
-  return visit(runs, [&] { return ProcessMemory::read(runs, packed); });
+  return visit(runs, [&] { return Moved{ProcessMemory::read(runs, packed)}; }).result;
 }
 
-DynamicMemory::Result DynamicMemory::write(std::span<const Run> runs, const std::byte* packed) {
+DynamicMemory::Moved DynamicMemory::write(std::span<const Run> runs, const std::byte* packed) {
   return visit(runs, [&] { return ProcessMemory::write(runs, packed); });
 }
 

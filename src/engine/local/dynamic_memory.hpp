@@ -14,12 +14,12 @@ class DynamicMemory final : public ProcessMemory {
 
   bool has_attached(std::span<const Run> runs) override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
-  Result write(std::span<const Run> runs, const std::byte* packed) override;
+  Moved write(std::span<const Run> runs, const std::byte* packed) override;
 
  private:
   wire::RegionLog& log() const { return *log_.as<wire::RegionLog>(); }
   template <class Transfer>
-  Result visit(std::span<const Run> runs, Transfer transfer);
+  Moved visit(std::span<const Run> runs, Transfer transfer);
 
   Mapping log_;
   std::uint64_t read_ = 0;

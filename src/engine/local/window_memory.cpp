@@ -54,22 +54,24 @@ bool ArenaMemory::is_hole(std::int64_t offset, std::int64_t length) const {
 }
 
 template <class Call, class Byte>
-ArenaMemory::Result ArenaMemory::transfer(Call call, std::span<const Run> runs,
-                                          Byte* packed) const {
+ArenaMemory::Moved ArenaMemory::transfer(Call call, std::span<const Run> runs, Byte* packed) const {
+  const Byte* const start = packed;
   for (const Run& run : runs) {
     for (std::int64_t i = 0; i < run.count; ++i, packed += run.length) {
       const auto at = static_cast<off_t>(place_ + run.offset + i * run.stride);
-      if (call(arena_.fd(), packed, run.length, at) != run.length) return Result::kFault;
+      const ssize_t moved = call(arena_.fd(), packed, run.length, at);
+      if (moved != run.length)
+        return {Result::kFault, packed - start + std::max<ssize_t>(moved, 0)};
     }
   }
-  return Result::kDone;
+  return {};
 }
 
 ArenaMemory::Result ArenaMemory::read(std::span<const Run> runs, std::byte* packed) {
-  return transfer(pread, runs, packed);
+  return transfer(pread, runs, packed).result;
 }
 
-ArenaMemory::Result ArenaMemory::write(std::span<const Run> runs, const std::byte* packed) {
+ArenaMemory::Moved ArenaMemory::write(std::span<const Run> runs, const std::byte* packed) {
   return transfer(pwrite, runs, packed);
 }
 
@@ -79,17 +81,17 @@ ProcessMemory::ProcessMemory(Gates& gates, pid_t pid, std::uint64_t address, std
       .offset = 0, .length = 1, .count = 2, .stride = std::max<std::int64_t>(size - 1, 0)};
   std::array<std::byte, 2> bytes{};
   errno = EFAULT;  // a partial read sets none
-  const bool read = transfer(process_vm_readv, 0, {&ends, 1}, bytes.data()) == Result::kDone;
+  const bool read = transfer(process_vm_readv, 0, {&ends, 1}, bytes.data()).result == Result::kDone;
   // A dynamic window has no bytes yet, but the system may refuse to let any be read.
   checked(read || (size == 0 && errno == EFAULT) ? 0 : -1, "read");
 }
 
 ProcessMemory::Result ProcessMemory::read(std::span<const Run> runs, std::byte* packed) {
-  return transfer(process_vm_readv, kWidestGap, runs, packed);
+  return transfer(process_vm_readv, kWidestGap, runs, packed).result;
 }
 
 // The program may be writing the gaps, so only blocks that touch are joined.
-ProcessMemory::Result ProcessMemory::write(std::span<const Run> runs, const std::byte* packed) {
+ProcessMemory::Moved ProcessMemory::write(std::span<const Run> runs, const std::byte* packed) {
   return transfer(process_vm_writev, 0, runs, const_cast<std::byte*>(packed));
 }
 
@@ -108,11 +110,12 @@ bool ProcessMemory::try_other_threads(Test is_alive) {
 }
 
 template <class Call>
-ProcessMemory::Result ProcessMemory::transfer(Call call, std::size_t widest_gap,
-                                              std::span<const Run> runs, std::byte* packed) {
+ProcessMemory::Moved ProcessMemory::transfer(Call call, std::size_t widest_gap,
+                                             std::span<const Run> runs, std::byte* packed) {
   Pieces local;
   Pieces remote;
   std::array<std::byte, kWidestGap> discarded;
+  std::int64_t total = 0;
   const auto move_blocks = [&] {
     const auto attempt = [&] {
       // The number of a thread that has ended may have gone to another process.
@@ -125,13 +128,14 @@ ProcessMemory::Result ProcessMemory::transfer(Call call, std::size_t widest_gap,
       return Result::kOwnerGone;
     }
     local.count = remote.count = 0;
+    total += std::max<ssize_t>(moved, 0);
     return moved == std::exchange(local.bytes, 0) ? Result::kDone : Result::kFault;
   };
   std::uint64_t end = 0;  // of the block before
   for (const Run& run : runs) {
     for (std::int64_t i = 0; i < run.count; ++i) {
       if (std::max(local.count, remote.count) + 2 > IOV_MAX) {
-        if (const Result result = move_blocks(); result != Result::kDone) return result;
+        if (const Result result = move_blocks(); result != Result::kDone) return {result, total};
       }
       const std::uint64_t place = address_ + run.offset + i * run.stride;
       const std::size_t gap = remote.count > 0 && place - end <= widest_gap ? place - end : 0;
@@ -141,7 +145,8 @@ ProcessMemory::Result ProcessMemory::transfer(Call call, std::size_t widest_gap,
       end = place + run.length;
     }
   }
-  return move_blocks();
+  const Result result = move_blocks();
+  return {result, total};
 }
 
 }  // namespace tidelock::engine

@@ -19,13 +19,13 @@ class ArenaMemory : public protocol::Memory {
 
   bool is_hole(std::int64_t offset, std::int64_t length) const override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
-  Result write(std::span<const Run> runs, const std::byte* packed) override;
+  Moved write(std::span<const Run> runs, const std::byte* packed) override;
   std::unique_ptr<protocol::GateSite> make_gate() override { return gates_.lend(place_); }
 
  private:
   std::byte* map() override;
   template <class Call, class Byte>
-  Result transfer(Call call, std::span<const Run> runs, Byte* packed) const;
+  Moved transfer(Call call, std::span<const Run> runs, Byte* packed) const;
 
   Gates& gates_;
   const Arena& arena_;
@@ -41,12 +41,12 @@ class ProcessMemory : public protocol::Memory {
   ProcessMemory(Gates& gates, pid_t pid, std::uint64_t address, std::int64_t size);
 
   Result read(std::span<const Run> runs, std::byte* packed) override;
-  Result write(std::span<const Run> runs, const std::byte* packed) override;
+  Moved write(std::span<const Run> runs, const std::byte* packed) override;
   std::unique_ptr<protocol::GateSite> make_gate() override { return gates_.lend(0); }
 
  private:
   template <class Call>
-  Result transfer(Call call, std::size_t widest_gap, std::span<const Run> runs, std::byte* packed);
+  Moved transfer(Call call, std::size_t widest_gap, std::span<const Run> runs, std::byte* packed);
   template <class Test>
   bool try_other_threads(Test is_alive);
 

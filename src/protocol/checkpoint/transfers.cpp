@@ -19,7 +19,7 @@ bool write(Memory& memory, std::int64_t offset, Bytes bytes) {
     return true;
   }
   const Run run{offset, std::ssize(bytes)};
-  return memory.write({&run, 1}, bytes.data()) == Memory::Result::kDone;
+  return memory.write({&run, 1}, bytes.data()).result == Memory::Result::kDone;
 }
 
 // Null if the bytes cannot be had.

@@ -193,7 +193,8 @@ class DataPath {
   bool pass(Turn& turn, const wire::Record& record);
   bool must_wait(Turn& turn, SharedLink& shared, Rank sender);
   bool is_congested(const SharedLink& shared, Now now) const;
-  bool is_backed_up(Turn& turn, Rank origin);
+  bool is_backed_up(const Outbound& out, std::size_t most, Now now) const;
+  bool has_room(Turn& turn, Rank origin, Rank target, std::uint64_t& place);
   void move_line_if_due(SharedLink& shared, Now now);
   void move_line(Turn& turn, SharedLink& shared);
   void revoke(Turn& turn, const wire::Header& request, wire::EpochId epoch);
@@ -221,7 +222,8 @@ class DataPath {
   void try_bypass(SharedLink& shared);
   bool may_act(const SharedLink& shared, Now now) const;
   bool may_apply(const SharedLink& shared, Now now) const;
-  bool leased(Turn& turn, Rank origin);
+  bool leased(Turn& turn, Rank origin, Rank target);
+  Time wanted_at(Turn& turn, Rank origin, Rank target, Time needed);
   void apply_held(Turn& turn, SharedLink& shared);
   Bytes apply(Turn& turn, SharedLink& shared, Bytes records, Server::Arrival arrival);
 

@@ -1,4 +1,6 @@
 // Applies what other machines sent, under their leases, and hands frames to the transport.
+#include <boost/container/small_vector.hpp>
+
 #include "protocol/data/local_rank.hpp"
 #include "protocol/data/shared_link.hpp"
 
@@ -137,7 +139,7 @@ bool DataPath::may_apply(const SharedLink& shared, Now now) const {
   return may_act(shared, now) && peers_[shared.id.peer].state == MachineState::kLive;
 }
 
-bool DataPath::leased(Turn& turn, Rank origin) {
+bool DataPath::leased(Turn& turn, Rank origin, Rank target) {
   if (is_local(origin)) return !expelled_;  // whose ranks have been told that their epochs are over
   SharedLink* shared = open_link(turn, link_from(origin));
   if (shared == nullptr) return false;
@@ -145,10 +147,27 @@ bool DataPath::leased(Turn& turn, Rank origin) {
   // A local rank may have run a later epoch since the clock was last read.
   if (may_act(*shared, turn.now_ = clock_.now())) return true;
   if (!shared->link) return false;
-  shared->lease_wanted = true;
+  shared->to_retry.insert(target);
   shared->link->probe(turn.now_);
   if (shared->link->frame_due()) mark(turn, *shared);
   return false;
+}
+
+Time DataPath::wanted_at(Turn& turn, Rank origin, Rank target, Time needed) {
+  if (is_local(origin)) return needed;
+  SharedLink* shared = open_link(turn, link_from(origin));
+  if (shared == nullptr) return kLongAgo;
+  start_writing(turn, shared->mutex);
+  if (!shared->link) return kLongAgo;
+  Link& link = *shared->link;
+  // An echo that came with a new era vouches for no epoch of the old one.
+  const Time echo = shared->reclaimed_era == link.peer_era() ? link.echo() : kLongAgo;
+  if (echo < needed) {
+    shared->to_retry.insert(target);
+    link.ask_for_echo(needed);
+    if (link.frame_due()) mark(turn, *shared);
+  }
+  return echo;
 }
 
 void DataPath::receive(Turn& turn, LinkId id, Bytes frames, std::optional<MachineId> relay) {
@@ -169,10 +188,14 @@ void DataPath::receive(Turn& turn, LinkId id, Bytes frames, std::optional<Machin
     state.lock();
     shared->reclaimed_era = era;
   }
-  const bool retry = may_act(*shared, turn.now_) && std::exchange(shared->lease_wanted, false);
+  boost::container::small_vector<Rank, 8> to_retry;
+  if (may_act(*shared, turn.now_)) {
+    to_retry.assign(shared->to_retry.begin(), shared->to_retry.end());
+    shared->to_retry.clear();
+  }
   const bool waits_its_turn = shared->input_queued;
   state.unlock();
-  if (retry) each_server(turn, [](Server& server) { server.retry(); });
+  for (const Rank rank : to_retry) with_server(turn, rank, [](Server& server) { server.retry(); });
   if (!waits_its_turn) apply_held(turn, *shared);
   state.lock();
   link.in.keep();
@@ -190,7 +213,8 @@ void DataPath::receive_datagram(Turn& turn, LinkId id, Bytes frame) {
 void DataPath::apply_held(Turn& turn, SharedLink& shared) {
   const Time until = turn.now_.real + timing::kLongestInput;
   start_writing(turn, shared.mutex);
-  const Server::Arrival arrival{shared.reclaimed_era, ++shared.deliveries};
+  const Source source = Source{shared.id.peer + 1} << 32 | shared.reclaimed_era;
+  const Server::Arrival arrival{shared.reclaimed_era, ++shared.deliveries, source};
   while (may_apply(shared, turn.now_) && shared.link->in.holding()) {
     if (turn.now_.real >= until) {
       shared.input_queued = true;

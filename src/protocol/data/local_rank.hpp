@@ -9,8 +9,14 @@ struct DataPath::LocalRank final : Server::Host {
   LocalRank(DataPath& path, Rank id, std::uint32_t its_strand);
 
   std::byte* send(const wire::Header& header) override { return data.send(*turn, header); }
-  bool congested(Rank origin) const override { return data.is_backed_up(*turn, origin); }
-  bool leased(Rank origin) override { return data.leased(*turn, origin); }
+  bool has_room(Rank origin, std::uint64_t& place) override {
+    return data.has_room(*turn, origin, rank, place);
+  }
+  bool leased(Rank origin) override { return data.leased(*turn, origin, rank); }
+  Time lease_time() override { return data.lease_clock_.read(turn->now_ = data.clock_.now()); }
+  Time wanted_at(Rank origin, Time needed) override {
+    return data.wanted_at(*turn, origin, rank, needed);
+  }
   void depend_on(Rank origin) override { data.depend_on(*turn, origin, rank); }
   void lock_event(const LockEvent& event) override { data.control_.lock_event(event); }
 

@@ -12,6 +12,7 @@ using wire::Kind;
 // together stay within a budget.
 constexpr std::size_t kSmallBacklog = 2 * Link::kAcknowledgeEvery;
 constexpr std::size_t kLargeBacklog = 8 << 20;
+constexpr std::size_t kLargeBacklogOfAnswers = 2 << 20;
 constexpr std::size_t kBacklogBudget = 32 << 20;
 
 constexpr std::size_t kShare = 64 * 1024;  // for the rank at the head of a line
@@ -109,21 +110,29 @@ bool DataPath::must_wait(Turn& turn, SharedLink& shared, Rank sender) {
 
 bool DataPath::is_congested(const SharedLink& shared, Now now) const {
   if (!shared.link) return false;
-  const Outbound& out = shared.link->out;
-  if (out.backlog() < kSmallBacklog) return false;
   // A link that may be broken must not hold up the rank's traffic to others.
-  if (peers_[shared.id.peer].state != MachineState::kLive || shared.link->is_stalled(now)) {
-    return false;
-  }
-  return out.backlog() >= kLargeBacklog || over_budget_.load(std::memory_order_relaxed) ||
+  return is_backed_up(shared.link->out, kLargeBacklog, now) &&
+         peers_[shared.id.peer].state == MachineState::kLive && !shared.link->is_stalled(now);
+}
+
+bool DataPath::is_backed_up(const Outbound& out, std::size_t most, Now now) const {
+  if (out.backlog() < kSmallBacklog) return false;
+  return out.backlog() >= most || over_budget_.load(std::memory_order_relaxed) ||
          now.running - out.waiting_since().value_or(now.running) >= timing::kLongestQueueing;
 }
 
-bool DataPath::is_backed_up(Turn& turn, Rank origin) {
+bool DataPath::has_room(Turn& turn, Rank origin, Rank target, std::uint64_t& place) {
   SharedLink* shared = is_local(origin) ? nullptr : slot(link_from(origin)).load();
-  if (shared == nullptr) return false;
+  if (shared == nullptr) return true;
   start_writing(turn, shared->mutex);
-  return is_congested(*shared, turn.now_);
+  if (!shared->link) return true;
+  const Outbound& out = shared->link->out;
+  if (out.acknowledged_bytes() < place && is_backed_up(out, kLargeBacklogOfAnswers, turn.now_)) {
+    shared->to_retry.insert(target);
+    return false;
+  }
+  place = out.acknowledged_bytes() + out.backlog();
+  return true;
 }
 
 // Answers alone can keep a link congested. The line then gets half of what the link carries.

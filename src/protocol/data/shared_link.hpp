@@ -1,6 +1,7 @@
 // A link as the data path's threads share it: with its locks, its route and its line of senders.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <deque>
 
 #include "protocol/data/data_path.hpp"
@@ -30,10 +31,10 @@ struct DataPath::SharedLink {
 
   alignas(wire::kCacheLine) Mutex mutex;
   std::optional<Link> link;
-  std::uint32_t reclaimed_era = 0;  // the epochs of earlier ones have been reclaimed
-  std::size_t ends_sent = 0;        // of the log
-  bool lease_wanted = false;        // by a server, for a grant
-  const Turn* to_flush = nullptr;   // a turn that will
+  std::uint32_t reclaimed_era = 0;            // the epochs of earlier ones have been reclaimed
+  std::size_t ends_sent = 0;                  // of the log
+  boost::container::flat_set<Rank> to_retry;  // whose servers wait for its next frame
+  const Turn* to_flush = nullptr;             // a turn that will
   Route route;
   std::deque<Rank> line;           // local ranks that found it congested
   std::uint64_t line_paid_at = 0;  // the bytes acknowledged when the line last moved

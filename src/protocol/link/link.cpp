@@ -20,12 +20,14 @@ void Link::flush(Now now) {
 void Link::seal(Now now) {
   if (!withholding_) promised_at_ = peer_stamp_at_.running;
   if (probe_due_) probed_at_ = clock_.read(now);
+  const bool asks = probe_due_ || must_ask();
+  if (asks) asked_at_ = std::max(asked_at_, clock_.read(now));
   FrameHeader header{.era = era_,
                      .acked = in.delivered(),
                      .stamp = clock_.read(now).count(),
                      .echo = peer_stamp_.count(),
                      .promise = !withholding_,
-                     .probe = probe_due_,
+                     .probe = asks,
                      .crowded = crowded_};
   bypass.describe(header, now.running);
   out.seal(header, now.running);
@@ -121,7 +123,8 @@ void Link::tick(Now now) {
   const auto waiting = out.waiting_since();
   if (in.holding()) {
     probe(now);
-  } else if (stalled_since_ || (waiting && now.running - *waiting >= timing::kProbeEvery)) {
+  } else if (stalled_since_ || echo_ < echo_wanted_ ||
+             (waiting && now.running - *waiting >= timing::kProbeEvery)) {
     check(now);
   }
   if (now.real - peer_stamp_at_.real > timing::kIdleAfter) out.trim();

@@ -49,13 +49,18 @@ class Link {
   bool leased(Now now) const { return clock_.read(now) < lease_until_; }
   std::uint32_t peer_era() const { return peer_era_; }
 
+  // The newest of our stamps that the peer had seen when it sent a frame of peer_era().
+  Time echo() const { return echo_; }
+  // Has the peer answer a frame that is stamped no earlier than `stamp`, which has passed.
+  void ask_for_echo(Time stamp) { echo_wanted_ = std::max(echo_wanted_, stamp); }
+
   void probe_at_once(Now now);
   // The same, unless there has been a probe lately.
   void probe(Now now);
   // The same, unless there has been a probe or a round trip lately.
   void check(Now now);
   void answer() { answer_due_ = true; }
-  bool frame_due() const { return probe_due_ || answer_due_; }
+  bool frame_due() const { return probe_due_ || answer_due_ || must_ask(); }
   // The running time since which a probe has gone unanswered.
   std::optional<Time> stalled_since() const { return stalled_since_; }
   // Its bytes are moving, so it is only slow.
@@ -86,6 +91,7 @@ class Link {
   Bypass bypass;
 
  private:
+  bool must_ask() const { return echo_wanted_ > std::max(asked_at_, echo_); }
   void seal(Now now);
   void take(Bytes frames, Now now);
   void read(const FrameHeader& header, Now now);
@@ -103,8 +109,10 @@ class Link {
   bool crowded_ = false;
   bool peer_crowded_ = false;
 
-  // These three are on the lease clock.
+  // These five are on the lease clock.
   Time echo_ = kLongAgo;  // the newest of our stamps that has come back
+  Time echo_wanted_ = kLongAgo;
+  Time asked_at_ = kLongAgo;
   Time lease_until_ = kLongAgo;
   Time probed_at_ = kLongAgo;
   std::optional<Time> stalled_since_;

@@ -5,6 +5,7 @@
 
 #include "base/buffer.hpp"
 #include "protocol/gate/gatekeeper.hpp"
+#include "protocol/rma/beginnings.hpp"
 #include "protocol/rma/ledger.hpp"
 
 namespace tidelock::protocol {
@@ -19,6 +20,12 @@ template <class Item, Hook Item::*Member>
 using ListOf = boost::intrusive::list<Item, boost::intrusive::member_hook<Item, Hook, Member>,
                                       boost::intrusive::constant_time_size<false>>;
 
+// What one reader has lately put on its link.
+struct Share {
+  std::size_t bytes = 0;
+  std::uint64_t place = 0;  // where in the link's stream those began
+};
+
 // The fence: an operation is applied only if its origin and epoch id name an Epoch that is kHeld,
 // and is not doomed.
 struct Epoch {
@@ -32,6 +39,7 @@ struct Epoch {
 
   Hook at_target;  // among its waiters, its holders, or those that need no lock
   Hook as_joiner;
+  Hook as_held;    // granted, but its records wait
   Hook of_origin;  // or, once doomed, in the target's list of those
 
   Target* target = nullptr;
@@ -40,7 +48,8 @@ struct Epoch {
   wire::EpochId id = 0;
   wire::Mode mode{};
   bool direct = false;
-  bool far = false;
+  bool remote = false;
+  bool far = false;  // and it has a lock
   State state = State::kWaiting;
   Cause cause{};          // of the revocation or the doom
   bool dying = false;     // its origin has failed, and its last Confirms may still come
@@ -54,7 +63,14 @@ struct Epoch {
   std::size_t seat = Gatekeeper::kNobody;  // while it can act there
   Gatekeeper::Sight sight;                 // the last of that seat
 
-  Buffer parked;  // records that came before the grant
+  Source source = kOwnMachine;
+  // These two are on the lease clock.
+  Time arrived_by = kLongAgo;
+  Time wanted_at = kLongAgo;  // its machine had not given it up by then
+  bool asked = false;         // for a later such instant, while it waited
+  Share share;
+
+  Buffer parked;  // records that came before the grant, or are held back
   Writer writer;
   std::uint64_t rejected = 0;
   bool rejecting = false;  // the rest of a call, once one of its fragments is outside the window
@@ -66,6 +82,11 @@ struct Epoch {
   Time since{};  // waiting or held
   Time last_used{};
   bool named = false;  // as held for long
+
+  void park(const wire::Record& request) {
+    std::byte* place = parked.extend(wire::record_bytes(request.body.size()));
+    std::ranges::copy(request.body, wire::start_record(place, request.header));
+  }
 
   bool locks() const { return mode != wire::Mode::kActive; }
   bool exclusive() const { return mode == wire::Mode::kExclusive; }

@@ -17,6 +17,11 @@ class Memory {
     kOwnerGone,  // the process has ended
   };
 
+  struct Moved {
+    Result result = Result::kDone;
+    std::int64_t before_fault = 0;  // of the packed bytes, unless it is done
+  };
+
   virtual ~Memory() = default;
 
   // Where the engine has the window mapped, if it can. Otherwise it uses the methods below.
@@ -39,18 +44,18 @@ class Memory {
   virtual Result read(std::span<const Run> /*runs*/, std::byte* /*packed*/) {
     return Result::kFault;
   }
-  virtual Result write(std::span<const Run> /*runs*/, const std::byte* /*packed*/) {
-    return Result::kFault;
+  virtual Moved write(std::span<const Run> /*runs*/, const std::byte* /*packed*/) {
+    return {Result::kFault};
   }
 
   // As write(), but for any window.
-  Result store(std::span<const Run> runs, const std::byte* packed) {
+  Moved store(std::span<const Run> runs, const std::byte* packed) {
     if (base() == nullptr) return write(runs, packed);
     for (const Run& run : runs) {
       scatter(base_, run, packed);
       packed += run.bytes();
     }
-    return Result::kDone;
+    return {};
   }
 
   // Null if local ranks cannot get there by themselves.

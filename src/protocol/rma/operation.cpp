@@ -54,7 +54,8 @@ Result Operation::read(Memory& memory, std::byte* packed) const {
 }
 
 Operation::Outcome Operation::write(Memory& memory, const std::byte* packed) const {
-  return {memory.store(runs(), packed), true};
+  const auto [result, before_fault] = memory.store(runs(), packed);
+  return {result, result == Result::kDone || before_fault > 0, before_fault};
 }
 
 Operation::Outcome Operation::accumulate(Memory& memory) {

@@ -14,6 +14,7 @@ class Operation {
   struct Outcome {
     Memory::Result result = Memory::Result::kDone;
     bool wrote = false;
+    std::int64_t before_fault = 0;  // all that it wrote, unless it is done
   };
 
   // One for each thread, for whoever has no other.

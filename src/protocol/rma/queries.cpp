@@ -65,8 +65,8 @@ bool Server::continue_answer(Target& target, Answer& answer) {
   }
   std::vector<wire::Ranges> ranges;
   while (!answer.readers.empty()) {
-    if (allowance_ <= 0 || host_.congested(answer.origin)) {
-      allowance_ <= 0 ? schedule(target) : watch(target);
+    if (allowance_ <= 0 || !may_send(answer.origin, answer.share)) {
+      allowance_ <= 0 ? schedule(target) : defer(target);
       return false;
     }
     Ledger::Reader& reader = answer.readers.back();
@@ -80,6 +80,7 @@ bool Server::continue_answer(Target& target, Answer& answer) {
     do {
       const auto part = std::as_bytes(rest.first(std::min(rest.size(), kRangesPerRecord)));
       std::ranges::copy(part, reply(target.rank, answer.origin, head, part.size()));
+      answer.share.bytes += wire::record_bytes(sizeof head + part.size());
       rest = rest.subspan(part.size() / sizeof(wire::Ranges));
     } while (!rest.empty());
     if (done) answer.readers.pop_back();

@@ -35,6 +35,9 @@ void Server::take_gate(Target& target, std::size_t dead) {
   shut_.push_back(target);
   gate.shut(dead);
   if (gate.has_newcomers()) {
+    const Time by = host_.lease_time();
+    target.arrived.note(kOwnMachine, by);
+    target.granted.note(kOwnMachine, by);
     look_at_seats(target);
     gate.meet_newcomers([&](std::size_t seat, const wire::Lock& lock, Gatekeeper::Sight sight) {
       adopt(target, seat, lock, sight);

@@ -94,7 +94,6 @@ Epoch* Server::add_epoch(Target& target, Rank origin, const wire::Lock& lock) {
   epoch.id = lock.epoch;
   epoch.mode = lock.mode;
   epoch.direct = lock.direct != 0;
-  epoch.far = lock.far != 0 && epoch.locks();
   epoch.wants_seat = lock.seating == wire::Seating::kWanted;
   epoch.seen = lock.seen;
   epoch.since = epoch.last_used = now_;
@@ -139,10 +138,15 @@ void Server::open(const wire::Record& request, Arrival arrival) {
   recent_ = add_epoch(*target, origin, *lock);
   if (recent_ == nullptr) return;
   Epoch& epoch = *recent_;
+  epoch.remote = lock->far != 0;
+  epoch.far = epoch.remote && epoch.locks();
   if (!epoch.locks()) {
     epoch.state = Epoch::State::kHeld;
     return target->lockless.push_back(epoch);
   }
+  epoch.source = arrival.source;
+  epoch.arrived_by = host_.lease_time();
+  target->arrived.note(epoch.source, epoch.arrived_by);
   target->lock.enqueue(epoch);
   advance(*target);
 }
@@ -155,8 +159,8 @@ void Server::park(Epoch& epoch, const wire::Record& request) {
     end(epoch, Ending::kLockLost);
     return advance(target);
   }
-  std::byte* place = epoch.parked.extend(wire::record_bytes(request.body.size()));
-  std::ranges::copy(request.body, wire::start_record(place, request.header));
+  epoch.park(request);
+  ask_early(epoch, request);
 }
 
 void Server::advance(Target& target) {
@@ -166,9 +170,9 @@ void Server::advance(Target& target) {
 
 // Grants for as long as it can. An epoch that has arrived whole comes and goes within the loop.
 void Server::grant_waiters(Target& target) {
-  const auto ready = [&](const Epoch& epoch) {
+  const auto ready = [&](Epoch& epoch) {
     if (epoch.from->paused) return false;
-    if (host_.leased(epoch.origin)) return true;
+    if (host_.leased(epoch.origin) && (!epoch.exclusive() || is_still_wanted(epoch))) return true;
     defer(target);
     return false;
   };
@@ -176,7 +180,7 @@ void Server::grant_waiters(Target& target) {
     if (target.lost || !target.doomed.empty()) return;  // it is scheduled
     if (paused_ > 0) drop_paused_waiters(target);
     Epoch* next = target.lock.next(ready);
-    if (next == nullptr || target.dying > 0) break;
+    if (next == nullptr || target.dying > 0 || !target.unsure.empty()) break;
     if (allowance_ <= 0 && !next->parked.empty()) return schedule(target);
     grant(*next);
   }
@@ -193,12 +197,16 @@ void Server::grant(Epoch& epoch) {
   Target& target = *epoch.target;
   invariant(target.is_shut() && !epoch.doomed, "a grant finds the gate shut and its origin there");
   target.lock.grant(epoch);
+  target.granted.note(epoch.source, epoch.arrived_by);
   target.ledger.open();
   target.seats_wanted |= epoch.wants_seat;
   epoch.since = epoch.last_used = now_;
   if (target.ledger.newest() > epoch.seen) epoch.unseen = target.ledger.newest();
-  if (epoch.parked.empty()) return;
+  if (!epoch.parked.empty()) replay(epoch);
+}
 
+void Server::replay(Epoch& epoch) {
+  Target& target = *epoch.target;
   Buffer parked = std::move(epoch.parked);
   Bytes rest = parked.view();
   bool open = true;
@@ -223,6 +231,7 @@ void Server::grant(Epoch& epoch) {
 bool Server::step(Epoch& epoch, const wire::Record& request) {
   // A use that comes too late to keep the lock must not hide how long it lay unused.
   if (epoch.state != Epoch::State::kRevoking) epoch.last_used = now_;
+  if (epoch.remote && hold_back(epoch, request)) return true;
   const bool held = epoch.state == Epoch::State::kHeld;
   switch (request.header.kind) {
     case Kind::kOperation:
@@ -267,18 +276,23 @@ bool Server::operate(Epoch& epoch, Bytes body) {
   std::byte* fetched = nullptr;
   if (operation.reads()) {
     fetched = reply(target.rank, epoch.origin, wire::Data{epoch.id, 1}, operation.bytes());
+    epoch.share.bytes += wire::record_bytes(sizeof(wire::Data) + operation.bytes());
   }
   const auto outcome = epoch.rejecting ? Operation::Outcome{Memory::Result::kFault}
                                        : operation.apply(*target.memory, fetched);
   target.written |= outcome.wrote;
-  for (const Run& run : outcome.wrote ? operation.runs() : std::span<const Run>()) {
-    epoch.locks() ? target.ledger.record(epoch.writer, run) : target.ledger.record_saved(run);
-  }
+  const auto record = [&](std::span<const Run> runs) {
+    for (const Run& run : runs) {
+      epoch.locks() ? target.ledger.record(epoch.writer, run) : target.ledger.record_saved(run);
+    }
+  };
   if (outcome.result == Memory::Result::kDone) {
+    if (outcome.wrote) record(operation.runs());
     counters_.operations += operation.continued() ? 0 : 1;
     counters_.bytes += operation.bytes();
     return true;
   }
+  if (outcome.wrote) record(slice(operation.runs(), 0, outcome.before_fault));
   if (fetched != nullptr) {
     wire::put(fetched - sizeof(wire::Data), wire::Data{epoch.id, 0});
     std::memset(fetched, 0, operation.bytes());  // so that no stale buffer leaves the engine
@@ -305,18 +319,19 @@ bool Server::synchronize(Epoch& epoch, const wire::Sync& sync) {
 
   // An epoch that had arrived whole before any of it was applied needs no report.
   const bool kept = sync.purpose == Purpose::kUnlock && epoch.far && !epoch.arrived_whole;
-  reply(epoch.target->rank, epoch.origin,
-        wire::Ack{epoch.id, sync.ticket, std::exchange(epoch.rejected, 0), kept});
+  // A call that has a rejection fails, so it leaves nothing in doubt.
+  const std::uint64_t rejected = std::exchange(epoch.rejected, 0);
+  reply(epoch.target->rank, epoch.origin, wire::Ack{epoch.id, sync.ticket, rejected, kept});
   if (kept) {
     unlock(epoch);
-    epoch.writer.acknowledge(sync.ticket);
+    if (rejected == 0) epoch.writer.acknowledge(sync.ticket);
     return false;
   }
   if (sync.purpose == Purpose::kUnlock) {
     close(epoch);
     return false;
   }
-  if (sync.purpose == Purpose::kFlush) epoch.writer.acknowledge(sync.ticket);
+  if (sync.purpose == Purpose::kFlush && rejected == 0) epoch.writer.acknowledge(sync.ticket);
   epoch.target->tell_owner();
   return true;
 }

@@ -1,7 +1,8 @@
 // The target side of every epoch on some ranks' windows. Granting, applying and reclaiming all
 // happen here, one after another, which is what makes the fence exact. server.cpp has the life of a
 // healthy epoch, reclaim.cpp what faults do to it, queries.cpp what others may ask, seats.cpp what
-// local ranks do through gates, and slices.cpp the jobs that are too long for one call.
+// local ranks do through gates, holding.cpp why records wait, and slices.cpp the jobs that are too
+// long for one call.
 #pragma once
 
 #include <boost/container_hash/hash.hpp>
@@ -21,8 +22,13 @@ class Server {
    public:
     // Space for the body of a record, valid until the next call.
     virtual std::byte* send(const wire::Header& header) = 0;
-    // Whether so much is queued for `origin` that a long answer should wait for the next tick.
-    virtual bool congested(Rank origin) const = 0;
+    // Whether the link to `origin` is not backed up, or has delivered all before `place`. If so,
+    // `place` becomes its end. If not, the host calls retry() when it has moved.
+    virtual bool has_room(Rank origin, std::uint64_t& place) = 0;
+    virtual Time lease_time() = 0;
+    // The latest lease time by which `origin` is known not to have given up on its requests. If
+    // that is before `needed`, the host asks, and then calls retry().
+    virtual Time wanted_at(Rank origin, Time needed) = 0;
     // Whether `origin` is sure not to have given up on its requests. If not, the host finds out,
     // and then calls retry().
     virtual bool leased(Rank origin) = 0;
@@ -40,6 +46,7 @@ class Server {
     // Two records of one origin share a number only if both had reached this machine before either
     // was handled, as those of one frame have.
     std::uint64_t delivery = 0;
+    Source source = kOwnMachine;
   };
 
   // `now` is the running time, which the host keeps current.
@@ -98,6 +105,7 @@ class Server {
   void advance(Target& target);
   void grant_waiters(Target& target);
   void grant(Epoch& epoch);
+  void replay(Epoch& epoch);
   bool step(Epoch& epoch, const wire::Record& request);
   bool operate(Epoch& epoch, Bytes body);
   bool synchronize(Epoch& epoch, const wire::Sync& sync);
@@ -105,6 +113,14 @@ class Server {
   void unlock(Epoch& epoch);
   void end(Epoch& epoch, wire::Ending ending);
   void close(Epoch& epoch);
+
+  // holding.cpp
+  bool is_still_wanted(Epoch& epoch);
+  void ask_early(Epoch& waiter, const wire::Record& request);
+  bool may_send(Rank origin, Share& share);
+  Target::Held* line_for(Epoch& epoch, const wire::Record& request);
+  bool hold_back(Epoch& epoch, const wire::Record& request);
+  void resume_held(Target& target);
 
   // reclaim.cpp
   void lose(Target& target);
@@ -168,8 +184,9 @@ class Server {
   Epoch* recent_ = nullptr;                     // records of one epoch come in a row
 
   ListOf<Target, &Target::busy> busy_;
-  ListOf<Target, &Target::deferred> deferred_;  // the next grant waits for a lease
-  ListOf<Target, &Target::watched> watched_;    // contended, or with an answer that has to wait
+  ListOf<Target, &Target::deferred>
+      deferred_;                              // a grant or a record waits for word from its origin
+  ListOf<Target, &Target::watched> watched_;  // contended
   ListOf<Target, &Target::gated> gated_;
   ListOf<Target, &Target::shut> shut_;  // their gates
   Effort allowance_ = kSlice;

@@ -62,6 +62,7 @@ void Server::attend(Target& target) {
     if (allowance_ <= 0) return schedule(target);
     carry_out_doom(target.doomed.front());
   }
+  resume_held(target);
   advance(target);
   if (target.lost) return;
   if (std::exchange(target.review_due, false)) review_holders(target);

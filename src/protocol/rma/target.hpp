@@ -16,10 +16,13 @@ struct Answer {
   Rank origin = 0;
   wire::Query query;
   bool begun = false;
+  Share share;
   std::vector<Ledger::Reader> readers;  // the newest report first
 };
 
 struct Target {
+  using Held = ListOf<Epoch, &Epoch::as_held>;
+
   Rank rank = 0;
   ContextId window = 0;
   std::int64_t unit = 1;
@@ -41,6 +44,10 @@ struct Target {
   LockQueue::List lockless;                 // epochs that need no lock, or have let go of it
   ListOf<Epoch, &Epoch::of_origin> doomed;  // nothing is granted or answered until they are ended
   std::size_t dying = 0;                    // holders; likewise
+  Held unsure;         // holders that may have been given up; nothing is granted meanwhile
+  Held backed_up;      // readers that wait for their links
+  Beginnings arrived;  // of epochs with locks
+  Beginnings granted;  // of those that have had their turn
   Ledger ledger;
   std::list<Answer> answers;
   std::optional<Time> contended_since;

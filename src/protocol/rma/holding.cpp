@@ -1,0 +1,108 @@
+// Why a granted epoch's records may have to wait, and how they go on.
+//
+// An abandoned write must not land after an epoch that began after its error. So before a write
+// follows another source's epoch, its origin's machine must have echoed a stamp that is no older
+// than that epoch's arrival. It had not given up by then, whatever any clock says. Meanwhile no
+// later epoch is granted, or the write could be overtaken for ever.
+//
+// Fetched bytes must not pile up ahead of the records that reclaim locks. So on a link that is
+// backed up, each reader waits until its earlier share has been acknowledged.
+#include "protocol/rma/server.hpp"
+
+namespace tidelock::protocol {
+namespace {
+
+using wire::Action;
+using wire::Kind;
+
+constexpr std::size_t kShareBytes = 32 * 1024;
+
+// These concern only what the origin has been answered, and must count even if the epoch ends.
+bool may_overtake(const wire::Record& request) {
+  const Kind kind = request.header.kind;
+  if (kind != Kind::kSync) return kind == Kind::kConfirm || kind == Kind::kQuery;
+  return request.as<wire::Sync>().value_or(wire::Sync{}).purpose == wire::Purpose::kRelease;
+}
+
+std::optional<wire::Operation> operation_in(const wire::Record& request) {
+  return request.header.kind == Kind::kOperation ? request.as<wire::Operation>() : std::nullopt;
+}
+
+bool may_write(const wire::Operation& operation) {
+  const bool only_fetches =
+      operation.action == Action::kGetAccumulate && operation.op == Operator::kNoOp;
+  return operation.action != Action::kGet && operation.action != Action::kCheck && !only_fetches;
+}
+
+}  // namespace
+
+bool Server::is_still_wanted(Epoch& epoch) {
+  const Time needed = epoch.target->granted.latest_apart_from(epoch.source);
+  if (epoch.far && epoch.wanted_at < needed)
+    epoch.wanted_at = host_.wanted_at(epoch.origin, needed);
+  return !epoch.far || epoch.wanted_at >= needed;
+}
+
+// So that the questions of a queue overlap, and its answers are there when the turns come.
+void Server::ask_early(Epoch& waiter, const wire::Record& request) {
+  if (!waiter.far || waiter.asked) return;
+  const auto operation = operation_in(request);
+  if (!waiter.exclusive() && !(operation && may_write(*operation))) return;
+  waiter.asked = true;
+  waiter.wanted_at =
+      host_.wanted_at(waiter.origin, waiter.target->arrived.latest_apart_from(waiter.source));
+}
+
+bool Server::may_send(Rank origin, Share& share) {
+  if (share.bytes < kShareBytes) return true;
+  if (!host_.has_room(origin, share.place)) return false;
+  share.bytes = 0;
+  return true;
+}
+
+// Null if the record need not wait.
+Target::Held* Server::line_for(Epoch& epoch, const wire::Record& request) {
+  const auto operation = operation_in(request);
+  if (!operation || epoch.state != Epoch::State::kHeld || epoch.unseen != 0) return nullptr;
+  if (may_write(*operation) && !is_still_wanted(epoch)) return &epoch.target->unsure;
+  const bool waits = wire::reads(operation->action) && !may_send(epoch.origin, epoch.share);
+  return waits ? &epoch.target->backed_up : nullptr;
+}
+
+// Returns whether it has parked the record.
+bool Server::hold_back(Epoch& epoch, const wire::Record& request) {
+  if (!epoch.as_held.is_linked()) {
+    Target::Held* line = line_for(epoch, request);
+    if (line == nullptr) return false;
+    line->push_back(epoch);
+    defer(*epoch.target);
+  } else if (may_overtake(request)) {
+    return false;
+  }
+  epoch.park(request);
+  return true;
+}
+
+void Server::resume_held(Target& target) {
+  Target::Held due;
+  due.splice(due.end(), target.unsure);
+  due.splice(due.end(), target.backed_up);
+  while (!due.empty() && !target.lost) {
+    Epoch& epoch = due.front();
+    due.pop_front();
+    Bytes parked = epoch.parked.view();
+    Target::Held* line = line_for(epoch, wire::take_record(parked));
+    if (line == nullptr && (allowance_ <= 0 || !host_.leased(epoch.origin))) {
+      line = &target.backed_up;
+      if (allowance_ <= 0) schedule(target);
+    }
+    if (line == nullptr) {
+      replay(epoch);
+    } else {
+      line->push_back(epoch);
+      defer(target);
+    }
+  }
+}
+
+}  // namespace tidelock::protocol
