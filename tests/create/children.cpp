@@ -98,6 +98,22 @@ CASE(a_child_frees_only_its_copy) {
   CHECK(holds(words, 2));
 }
 
+CASE(a_child_can_ask_but_not_communicate) {
+  const pid_t child = fork();
+  if (child == 0) {
+    int rank = -1;
+    int over = 0;
+    CHECK_MPI(MPI_Comm_rank(world, &rank));
+    CHECK_MPI(MPI_Finalized(&over));
+    CHECK(rank == me && over != 0);
+    CHECK_CLASS(MPI_Send(&rank, 1, MPI_INT, 1 - me, 0, world), MPI_ERR_OTHER);
+    _exit(MPI_Finalize());
+  }
+  CHECK_EQ(status_of(child), 0);
+  const Words words = map_pages(1);
+  live_through(words);
+}
+
 CASE(any_child_inherits_the_programs_own_array) {
   std::vector<std::uint64_t> words(kWords);
   MPI_Win win = create(words);

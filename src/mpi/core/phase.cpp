@@ -1,5 +1,7 @@
 #include "mpi/core/phase.hpp"
 
+#include <algorithm>
+#include <array>
 #include <cstdio>
 #include <cstdlib>
 
@@ -7,8 +9,50 @@
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi {
+namespace {
 
-void throw_not_running() {
+// How their names begin.
+constexpr std::array kLocalRoutines{"Cart_coords",
+                                    "Cart_get",
+                                    "Cart_rank",
+                                    "Cart_shift",
+                                    "Cartdim_get",
+                                    "Comm_compare",
+                                    "Comm_get_",
+                                    "Comm_group",
+                                    "Comm_rank",
+                                    "Comm_remote_",
+                                    "Comm_size",
+                                    "Comm_test_inter",
+                                    "Dims_create",
+                                    "Finalize",
+                                    "Free_mem",
+                                    "Get_address",
+                                    "Get_count",
+                                    "Get_elements",
+                                    "Get_processor_name",
+                                    "Group_",
+                                    "Is_thread_main",
+                                    "Op_",
+                                    "Pack",
+                                    "Query_thread",
+                                    "Reduce_local",
+                                    "Status_",
+                                    "Topo_test",
+                                    "Type_",
+                                    "Unpack",
+                                    "Win_get_"};
+
+}  // namespace
+
+void check_outside_rank(std::string_view routine) {
+  if (phase == Phase::kForked) {
+    const auto fits = [&](const char* start) {
+      return routine.starts_with(formatted("PMPI_{}", start));
+    };
+    if (std::ranges::any_of(kLocalRoutines, fits)) return;
+    throw Error(MPI_ERR_OTHER, "called in a forked child of rank {}", port::my_rank());
+  }
   throw Error(MPI_ERR_OTHER, "called {}",
               phase == Phase::kBeforeInit ? "before MPI_Init" : "after MPI_Finalize");
 }

@@ -1,4 +1,5 @@
 // Starting and ending MPI in this process, and what a program can ask about its surroundings.
+#include <pthread.h>
 #include <stdio_ext.h>
 
 #include <cstdio>
@@ -69,6 +70,12 @@ double seconds(int (*read_clock)(clockid_t, timespec*)) {
   return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
 }
 
+// The thread that held the library's lock is not in the child.
+void note_fork() {
+  if (phase == Phase::kRunning) phase = Phase::kForked;
+  port::Entry::threaded = false;
+}
+
 // Follows mpiexec's --initial-errhandler.
 void set_initial_errhandler(Info& info) {
   const char* chosen = std::getenv("TIDELOCK_INITIAL_ERRHANDLER");
@@ -104,6 +111,7 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   *provided = thread_level = required;
   main_thread = std::this_thread::get_id();
   phase = Phase::kRunning;
+  pthread_atfork(nullptr, nullptr, note_fork);
   const bool has_arguments = argc != nullptr && argv != nullptr;
   Info info = has_arguments ? describe_environment(*argc, *argv) : describe_environment(0, nullptr);
   info.set("maxprocs", std::to_string(port::world_size()));
@@ -119,6 +127,7 @@ void Init(int* argc, char*** argv) {
 }
 
 void Finalize() {
+  if (phase == Phase::kForked) return;  // as from an inherited exit handler
   // Delete callbacks come first, because they may still use windows.
   message::finish();
   rma::finish();
@@ -134,7 +143,7 @@ void Abort(MPI_Comm /*comm*/, int errorcode) {
 
 void Initialized(int* flag) { *flag = phase != Phase::kBeforeInit; }
 
-void Finalized(int* flag) { *flag = phase == Phase::kFinalized; }
+void Finalized(int* flag) { *flag = phase == Phase::kFinalized || phase == Phase::kForked; }
 
 void Query_thread(int* provided) { *provided = thread_level; }
 
