@@ -77,7 +77,17 @@ Routine fold_scatter(Exchange& exchange, Team team, int radix, const Fold& fold,
     co_await exchange.round();
 
     const Bytes own = part_in(source, offsets, split, split.my_part);
-    lands ? fold(ours, own) : copy_bytes(ours, own);
+    if (lands) {
+      fold(ours, own);
+    } else if (&split == &splits.front() && !senders.empty()) {
+      // In place, in the order that landing gives, so that the bits are the same.
+      senders.pop_back();
+      const MutableBytes last = values.piece(senders.size(), ours.size());
+      fold(last, own);
+      copy_bytes(ours, last);
+    } else {
+      copy_bytes(ours, own);
+    }
     for (std::size_t i = 0; i < senders.size(); ++i) fold(ours, values.piece(i, ours.size()));
     source = work;
   }
