@@ -1,6 +1,7 @@
 #include "mpi/collective/island/board.hpp"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <bit>
@@ -43,17 +44,26 @@ std::unique_ptr<Board> Board::join(std::uint64_t offset, const std::vector<Rank>
   } catch (const std::system_error&) {
     // No addresses to spare.
   }
-  leave(offset, ranks, me);
+  decline(offset, ranks, me);
   return nullptr;
 }
 
+// A write past a lowered `ulimit -f` would raise SIGXFSZ. The board then stays until the job ends.
+void Board::decline(std::uint64_t offset, const std::vector<Rank>& ranks, int me) {
+  const std::uint64_t flag = offset + sizeof(Head) + me * sizeof(Seat) + offsetof(Seat, has_left);
+  const bool yes = true;
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  if (flag >= limit.rlim_cur ||
+      pwrite(port::channel.arena, &yes, sizeof yes, static_cast<off_t>(flag)) < 0)
+    return;
+  free_if_last(offset, ranks);
+}
+
 // Through the file, which needs no mapping, and whose holes can be read without filling them.
-void Board::leave(std::uint64_t offset, const std::vector<Rank>& ranks, int me) {
+void Board::free_if_last(std::uint64_t offset, const std::vector<Rank>& ranks) {
   const int arena = port::channel.arena;
   const auto start = static_cast<off_t>(offset + sizeof(Head));
-  const auto my_flag = start + static_cast<off_t>(me * sizeof(Seat) + offsetof(Seat, has_left));
-  const bool yes = true;
-  if (pwrite(arena, &yes, sizeof yes, my_flag) < 0) return;
   std::atomic_thread_fence(std::memory_order_seq_cst);
   std::vector<Seat> seats(ranks.size());
   if (pread(arena, seats.data(), seats.size() * sizeof(Seat), start) < 0) return;
@@ -77,7 +87,8 @@ Board::Board(std::uint64_t offset, std::vector<Rank> ranks, int me)
 
 Board::~Board() {
   --boards;
-  leave(offset_, ranks_, me_);
+  seats_[me_].has_left = true;
+  free_if_last(offset_, ranks_);
 }
 
 MutableBytes Board::space_of(int member, std::size_t bytes) const {
