@@ -19,17 +19,22 @@ cpu_set_t CoreVisit::reachable() {
 CoreVisit::CoreVisit(std::uint32_t core)
     : state_(std::make_shared<std::atomic<State>>(State::kUnderWay)) {
   try {
-    std::thread([core, state = state_] {
-      cpu_set_t only;
-      CPU_ZERO(&only);
-      CPU_SET(core, &only);
-      const bool there = sched_setaffinity(0, sizeof only, &only) == 0 &&
-                         static_cast<std::uint32_t>(sched_getcpu()) == core;
-      *state = there ? State::kArrived : State::kFailed;
-    }).detach();
+    std::thread([core, state = state_] { *state = go_to(core); }).detach();
   } catch (const std::system_error&) {
-    *state_ = State::kFailed;
+    cpu_set_t home;
+    sched_getaffinity(0, sizeof home, &home);
+    *state_ = go_to(core);
+    sched_setaffinity(0, sizeof home, &home);
   }
+}
+
+CoreVisit::State CoreVisit::go_to(std::uint32_t core) {
+  cpu_set_t only;
+  CPU_ZERO(&only);
+  CPU_SET(core, &only);
+  const bool there = sched_setaffinity(0, sizeof only, &only) == 0 &&
+                     static_cast<std::uint32_t>(sched_getcpu()) == core;
+  return there ? State::kArrived : State::kFailed;
 }
 
 }  // namespace tidelock::engine

@@ -17,15 +17,18 @@ class CoreVisit {
   // The cores that a visit can reach, whatever this process's own affinity.
   static cpu_set_t reachable();
 
-  // Returns at once: a busy core may keep a visitor waiting for a scheduler's slice.
+  // Returns at once: a busy core may keep a visitor waiting for a scheduler's slice. But if no
+  // thread can be had, the caller goes there itself.
   explicit CoreVisit(std::uint32_t core);
 
   bool arrived() const { return *state_ == State::kArrived; }
-  // For lack of threads, or because the core is out of reach. Another visit may do better.
+  // The core is out of reach. Another visit may do better.
   bool failed() const { return *state_ == State::kFailed; }
 
  private:
   enum class State : std::uint8_t { kUnderWay, kArrived, kFailed };
+
+  static State go_to(std::uint32_t core);
 
   std::shared_ptr<std::atomic<State>> state_;
 };
