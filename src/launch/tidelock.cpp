@@ -11,6 +11,14 @@
 namespace tidelock::launch {
 namespace {
 
+// Left to itself, CLI11 would read 010 as octal.
+const CLI::Validator kDecimal(
+    [](std::string& text) {
+      text = std::to_string(parse_integer(text, "a rank or port", 0, kMaxRanks));
+      return std::string();
+    },
+    "");
+
 CLI::App* add_job_command(CLI::App& app, Choice& choice, const char* name, const char* purpose) {
   CLI::App* command = app.add_subcommand(name, purpose);
   auto* job =
@@ -18,7 +26,9 @@ CLI::App* add_job_command(CLI::App& app, Choice& choice, const char* name, const
   command->add_option("--host", choice.host, "The machine to ask (default: any that answers)");
   auto* key = command->add_option("--key-file", choice.key_file,
                                   "The job's key, to ask --host from anywhere");
-  command->add_option("--port", choice.port, "The port of --host (default: 7460)")->needs(key);
+  command->add_option("--port", choice.port, "The port of --host (default: 7460)")
+      ->transform(kDecimal)
+      ->needs(key);
   key->excludes(job);
   return command;
 }
@@ -72,7 +82,9 @@ int run(int argc, char** argv) {
   Fault failure{.kind = "kill"};
   CLI::App* fail =
       add_job_command(app, choice, "fail", "Make a hung rank fail, so that the others go on");
-  fail->add_option("rank", failure.rank, "A rank of MPI_COMM_WORLD")->required();
+  fail->add_option("rank", failure.rank, "A rank of MPI_COMM_WORLD")
+      ->transform(kDecimal)
+      ->required();
   fail->callback([&] { fmt::print("{}\n", inject_fault(contact_job(choice), failure)); });
 
   add_job_command(app, choice, "stop", "End a job on every machine, with or without its mpiexec")
@@ -85,7 +97,7 @@ int run(int argc, char** argv) {
       ->required()
       ->check(CLI::IsMember({"kill", "pause", "silence"}));
   auto* victim = inject->add_option_group("victim");
-  victim->add_option("--rank", fault.rank, "A rank of MPI_COMM_WORLD");
+  victim->add_option("--rank", fault.rank, "A rank of MPI_COMM_WORLD")->transform(kDecimal);
   victim->add_option("--machine", fault.machine, "A machine's name, or its number from 0");
   victim->require_option(1);
   inject->add_option("--for", fault.seconds, "Seconds until a pause or silence ends; 0 for never")

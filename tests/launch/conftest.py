@@ -30,6 +30,7 @@ def go(tmp_path):
 
 @pytest.fixture
 def key_file(tmp_path):
+    (tmp_path / "key").touch(mode=0o600)
     (tmp_path / "key").write_text(secrets.token_hex(32) + "\n")
     return tmp_path / "key"
 

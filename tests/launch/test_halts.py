@@ -86,12 +86,12 @@ def strand(mpi, go, machines):
     return job, ready(job, 3)[2]["group"]
 
 
-@pytest.mark.parametrize("machines, answer", [(3, "refused"), (1, "served")])
-def test_a_rank_whose_engine_is_stopped_gets_an_answer(mpi, go, machines, answer):
+@pytest.mark.parametrize("machines", [3, 1])
+def test_a_rank_whose_engine_is_stopped_is_served_within_5_s(mpi, go, machines):
     job, engine = strand(mpi, go, machines)
     stop(engine)
     go.touch()
-    assert job.wait_for(r"(served|refused) rank 2", timeout=30)[1] == answer
+    assert job.wait_for(r"(served|refused) rank 2", timeout=5)[1] == "served"
     finish(job, Path("end"))
 
 

@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -54,7 +55,11 @@ def test_ranks_may_tidy_up_but_not_linger_and_their_daemons_end_too(mpi):
     job = mpi.spawn(mpi.mpiexec, "sh", "-c", script)
     daemon = int(job.wait_for(r"daemon (\d+)")[1])
     os.kill(job.pid, signal.SIGTERM)
-    assert "tidy" in job.wait(check=False).stdout
+    job.wait_for("tidy")
+    time.sleep(1.5)  # a signal within a second of the first counts as the same
+    assert job.running()
+    os.kill(job.pid, signal.SIGTERM)
+    assert job.wait(timeout=10, check=False).returncode == 143
     assert not job.pids() and state(daemon) == "Z"
 
 
@@ -194,6 +199,7 @@ def test_a_frozen_share_ends_with_the_job_and_events_are_told_once(mpi, key_file
 
 
 def test_a_share_with_the_wrong_key_or_none_gets_one_message(mpi, key_file, loopback, tmp_path):
+    (tmp_path / "other").touch(mode=0o600)
     (tmp_path / "other").write_text("another secret")
     options = ["--start-timeout", 3]
     right = start_share(mpi, loopback[:2], loopback[0], key_file, options=options)

@@ -28,21 +28,20 @@ def site(mpi, network, tmp_path):
 
 
 def launch(site, *arguments, hosts=range(5), **settings):
-    """From host 0. With a fanout of 2, node1 starts node3 and node4."""
+    """From host 0. It logs in to two hosts at a time."""
     names = ",".join(site.names[host] for host in hosts)
     options = [*site.options, "--fanout", 2, "--expel-after", 5, "--host", names]
     return site.mpi.spawn(*site.on(0), site.mpi.mpiexec, *options, *arguments, **settings)
 
 
-def test_hosts_start_as_a_tree_despite_a_bridge_with_the_same_address_on_each(mpi, site):
+def test_the_launcher_starts_every_host_despite_a_bridge_with_the_same_address_on_each(mpi, site):
     for host in site.net.hosts:
         steps = "link add docker0 up type bridge\naddress add 172.17.0.1/16 dev docker0\n"
         mpi.spawn("ip", "-n", site.net.namespace(host), "-batch", "-", stdin=steps).wait()
     result = launch(site, "-n", 10, mpi.program(SUBJECT)).wait()
     assert hosts_by_rank(result.stdout) == sorted(site.names * 2) and result.stderr == ""
     callers = [re.findall(r"Accepted .* from (\S+)", daemon.output) for daemon in site.daemons]
-    first, second = site.net.addresses[:2]
-    assert callers == [[], [first], [first], [second], [second]]
+    assert callers == [[]] + [[site.net.addresses[0]]] * 4
     eventually(lambda: not site.tidelock_pids(site.net.hosts))
     assert hosts_by_rank(launch(site, "-iface", "eth0", mpi.program(SUBJECT)).wait().stdout)
 
@@ -78,7 +77,7 @@ def test_a_signal_or_an_abort_ends_every_host(mpi, site, go):
     assert not [note for host in site.net.hosts for note in site.notes(host).iterdir()]
 
 
-def test_losing_an_inner_host_of_the_tree_loses_no_other_hosts_output(mpi, site, go):
+def test_losing_a_host_loses_no_other_hosts_output(mpi, site, go):
     job = launch(site, mpi.program(SUBJECT), "wait", go)
     ready(job, 5)
     site.cut_power(1)

@@ -6,6 +6,7 @@
 #include <sodium.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 #include "base/clock.hpp"
@@ -23,20 +24,30 @@ using Kind = Message::Kind;
 
 constexpr int kFailureCopies = 3;  // nobody stays to repeat a failure that was lost
 
-Key digest_of(const Job& job) {
+// A digest has a part for each of these, so that a refusal can say which differs.
+constexpr std::array kAspects{"hosts or ranks", "time limits", "programs, arguments or variables",
+                              "scheduler's job ids"};
+constexpr std::size_t kAspectBytes = sizeof(Key) / kAspects.size();
+
+Key digest_of(const Job& job, const Launch& launch) {
   // Addresses are left out, because a host's name may resolve differently on the host itself.
-  std::string text = formatted("{} {} {}", job.expel_after.count(), job.hold_limit.count(),
-                               fmt::join(job.machine_of, ","));
+  std::string hosts = formatted("{}", fmt::join(job.machine_of, ","));
   for (const MachineEntry& machine : job.machines) {
-    text += formatted("\n{} {}", machine.name, machine.address.sin_port);
+    hosts += formatted("\n{} {}", machine.name, machine.address.sin_port);
   }
-  return keyed_hash({}, std::as_bytes(std::span(text)));
+  const std::string limits = formatted("{} {}", job.expel_after.count(), job.hold_limit.count());
+  Key digest{};
+  auto* part = digest.data();
+  for (const std::string& text : {hosts, limits, launch.programs, launch.scheduler_job}) {
+    part = std::copy_n(keyed_hash({}, std::as_bytes(std::span(text))).data(), kAspectBytes, part);
+  }
+  return digest;
 }
 
 class RollCall {
  public:
-  RollCall(int socket, const Job& job, MachineId self, const Key& job_key)
-      : socket_(socket), job_(job), self_(self), digest_(digest_of(job)) {
+  RollCall(int socket, const Job& job, MachineId self, const Key& job_key, const Launch& launch)
+      : socket_(socket), job_(job), self_(self), digest_(digest_of(job, launch)) {
     session_.job_key = job_key;
     randombytes_buf(session_.nonce.data(), session_.nonce.size());
     if (self != 0) relatives_[tree_parent(self)];
@@ -233,9 +244,9 @@ class RollCall {
       reason = formatted("{} runs Tidelock version {}, but {} runs version {}", other,
                          text_of(message.version), name(self_), TIDELOCK_VERSION);
     } else if (message.job_digest != digest_) {
-      reason = formatted(
-          "{} and {} were given different jobs: hosts, ranks and time limits must be the same",
-          other, name(self_));
+      const auto first = std::ranges::mismatch(digest_, message.job_digest).in1 - digest_.begin();
+      reason = formatted("{} and {} were given different jobs: their {} differ", other, name(self_),
+                         kAspects.at(first / kAspectBytes));
     } else {
       return;
     }
@@ -267,9 +278,9 @@ class RollCall {
 }  // namespace
 
 Session roll_call(int datagram_socket, const Job& job, MachineId self, const Key& job_key,
-                  Time limit) {
+                  Time limit, const Launch& launch) {
   if (sodium_init() < 0) throw std::runtime_error("cannot initialise libsodium");
-  return RollCall(datagram_socket, job, self, job_key).run(limit);
+  return RollCall(datagram_socket, job, self, job_key, launch).run(limit);
 }
 
 }  // namespace tidelock::engine

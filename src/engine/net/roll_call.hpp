@@ -5,10 +5,16 @@
 
 namespace tidelock::engine {
 
+// What must be the same on every machine, beside the Job.
+struct Launch {
+  std::string programs;
+  std::string scheduler_job;
+};
+
 // Blocks until every machine has answered on `datagram_socket`. A machine that starts after the job
 // has formed never learns the session key. Throws std::runtime_error, with a message for the user,
 // if the job cannot form within `limit`.
 Session roll_call(int datagram_socket, const Job& job, MachineId self, const Key& job_key,
-                  Time limit);
+                  Time limit, const Launch& launch = {});
 
 }  // namespace tidelock::engine

@@ -1,16 +1,18 @@
 #include "launch/agent/agent.hpp"
 
 #include <sys/prctl.h>
+#include <sys/stat.h>
 
 #include <csignal>
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
 #include "launch/agent/engine_process.hpp"
-#include "launch/agent/job_end_probe.hpp"
+#include "launch/agent/leftovers.hpp"
+#include "launch/agent/other_shares.hpp"
 #include "launch/agent/rank_streams.hpp"
 #include "launch/agent/uplink.hpp"
-#include "launch/link/remote_start.hpp"
+#include "launch/link/job_end_probe.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
 #include "launch/watch/registry.hpp"
@@ -21,6 +23,17 @@ namespace tidelock::launch {
 namespace {
 
 constexpr Time kTurn = 100ms;
+// How long the ranks' filters may take after a job that succeeded, and after one that failed.
+constexpr Time kTimeForFilters = 30s;
+constexpr Time kHurriedTimeForFilters = 2s;
+
+void take_on(const Inheritance& inheritance) {
+  umask(inheritance.umask);
+  rlimit stack{};
+  getrlimit(RLIMIT_STACK, &stack);
+  stack.rlim_cur = std::min<rlim_t>(inheritance.stack_bytes, stack.rlim_max);
+  setrlimit(RLIMIT_STACK, &stack);
+}
 
 class Agent {
  public:
@@ -30,11 +43,14 @@ class Agent {
         signals_(poller_, {SIGCHLD, SIGTERM, SIGINT}, [this](int signal) { on_signal(signal); }),
         uplink_(plan_, self, poller_, clock_, std::move(launcher),
                 {[this](const auto& type, const auto& message) { on_order(type, message); },
-                 [this](const std::string& why, int) { on_launcher_lost(why); }}),
-        job_end_(plan_, self, poller_) {}
+                 [this] { repeat_state(); },
+                 [this](const std::string& why) { on_launcher_gone(why); }}),
+        job_end_(plan_, poller_),
+        others_(plan_, poller_) {
+    job_end_.machine_gone(self);
+  }
 
   int run() {
-    uplink_.send("hello", {{"machine", self_}});
     try {
       prepare();
       while (!told_to_start_ && !called_off_ && uplink_.may_answer()) turn();
@@ -63,9 +79,7 @@ class Agent {
     require_descriptors((links + 1) * plan_.hosts.size() + 4 * ranks,
                         formatted("{} with {} here", counted(plan_.hosts.size(), "machine"),
                                   counted(ranks, "rank")));
-    starter_.emplace(plan_, self_, poller_, [this](const std::string& reason) {
-      if (!engine_) uplink_.send("failed", {{"reason", reason}, {"status", 1}});
-    });
+    if (!plan_.hosts[self_].local && !plan_.remote.by_srun) take_on(plan_.inheritance);
     Address address = plan_.hosts[self_].address;
     if (!plan_.interface.empty() && !plan_.on_loopback()) {
       address.ip = interface_address(plan_.interface);
@@ -80,7 +94,9 @@ class Agent {
     };
     streams_.emplace(plan_, parts_.ranks, poller_,
                      RankStreams::Sink{output, [this] { return uplink_.has_room(); },
-                                       [this] { uplink_.send("input_wanted"); }});
+                                       [this](std::uint64_t piece) {
+                                         uplink_.send("input_wanted", {{"piece", piece}});
+                                       }});
     dup2(open_null().get(), STDIN_FILENO);
     uplink_.send("ready", {{"address", address}});
   }
@@ -94,21 +110,76 @@ class Agent {
     engine_.emplace(plan_, std::move(parts_), poller_, clock_,
                     [this](const auto& type, const auto& message) { on_report(type, message); });
     registration_.emplace(plan_, true, !plan_.hosts[self_].local);
-    if (streams_->takes_input()) uplink_.send("input_wanted");
+    streams_->ask_for_input();
   }
 
   void serve() {
     while (!engine_->ended()) {
+      const Time before = clock_.running();
       turn();
+      if (!engine_->suspended()) job_time_ += clock_.running() - before;
       engine_->tick();
+      others_.tick(clock_.running());
+      if (others_.leader_has_resumed() && !launcher_suspended_) engine_->suspend(false);
       watch_stopped_engine();
+      stand_in_for_launcher();
     }
+    Json outcome = engine_->outcome();
+    if (outcome.contains("status")) await_filters(outcome);
     kill_descendants();
     streams_->drain();
     registration_.reset();
-    uplink_.send("done", {{"outcome", engine_->outcome()}});
+    outcome_ = std::move(outcome);
+    repeat_state();
     while (!released_ && uplink_.may_answer()) turn();
-    if (!released_) uplink_.conclude_alone(engine_->outcome());
+    if (released_) return;
+    uplink_.conclude_alone(outcome_);
+    // The launcher still wants the status, if the cut heals.
+    const Time limit = clock_.running() + kSilentAfter + from_seconds(plan_.limits.expel_after_s);
+    while (!released_ && !called_off_ && !uplink_.launcher_gone() && clock_.running() < limit)
+      turn();
+  }
+
+  void await_filters(Json& outcome) {
+    Time left = outcome.at("status") == 0 ? kTimeForFilters : kHurriedTimeForFilters;
+    Leftovers leftovers;
+    while ((leftovers = kill_all_but_filters(streams_->input_identity())).any && left > 0s) {
+      const Time before = clock_.running();
+      turn();
+      if (hurried_) left = std::min(left, kHurriedTimeForFilters);
+      if (uplink_.has_room() || hurried_) left -= clock_.running() - before;
+    }
+    if (!leftovers.filters) return;
+    outcome["flaw"] = {
+        {"status", 1},
+        {"reason", formatted("output may be lost: on {}, a process that read from a rank's pipe "
+                             "had to be killed; make the rank's script wait for it",
+                             plan_.hosts[self_].name)}};
+  }
+
+  void repeat_state() {
+    if (!outcome_.is_null()) return uplink_.send("done", {{"outcome", outcome_}});
+    uplink_.send("stopped", {{"stopped", told_stopped_}});
+    if (streams_) streams_->ask_for_input();
+  }
+
+  void stand_in_for_launcher() {
+    const double limit = plan_.limits.run_timeout_s;
+    if (!uplink_.attended() && limit > 0 && job_time_ > from_seconds(limit)) {
+      engine_->abort_job({{"status", kTimeLimitStatus}, {"reason", time_limit_reason(limit)}});
+    }
+    // A pipe cannot give an error, and an end of file would pass for the input's own.
+    if (uplink_.launcher_gone() && streams_->input_is_used_up()) {
+      engine_->abort_job(
+          {{"status", 1}, {"reason", "mpiexec was lost, and with it the rest of rank 0's input"}});
+    }
+  }
+
+  void suspend_with_launcher(bool suspended) {
+    if (std::exchange(launcher_suspended_, suspended) == suspended) return;
+    uplink_.expect_silence(suspended);
+    engine_->suspend(suspended);
+    suspended ? others_.suspend() : others_.resume();
   }
 
   void turn() {
@@ -140,43 +211,59 @@ class Agent {
     } else if (type == "release") {
       released_ = true;
     } else if (!engine_) {
-      called_off_ = called_off_ || type == "abort" || type == "finish";
+      called_off_ = called_off_ || type == "abort" || type == "finish" || type == "warn";
     } else if (type == "input") {
-      streams_->give_input(message.at("text"));
+      streams_->give_input(message.at("piece"), message.at("text"));
     } else if (type == "abort") {
+      hurried_ = true;
       engine_->abort_job(message);
+    } else if (type == "warn") {
+      engine_->warn(message);
+      others_.warn(message, clock_.running());
     } else if (type == "finish") {
       engine_->finish();
     } else if (type == "signal_ranks") {
       engine_->signal_ranks(message.at("signal"));
-    } else if (type == "signal_machine") {
-      engine_->signal_machine(message.at("signal"));
+    } else if (type == "suspend") {
+      suspend_with_launcher(message.at("suspended"));
     }
   }
 
   void on_report(const std::string& type, const Json& message) {
     if (type == "events") uplink_.publish(type, message);
     if (type == "gone") job_end_.machine_gone(message.at("machine"));
+    if (type == "warn") {
+      engine_->warn(message);
+      others_.warned_by_another();
+    } else if (type == "follow") {
+      engine_->suspend(true);
+      others_.follow(message.at("leader"));
+    }
   }
 
-  void on_launcher_lost(const std::string& why) {
+  void on_launcher_gone(const std::string& why) {
     launcher_trouble_ = why;
-    if (streams_) streams_->give_input({});
+    if (!engine_) return;
+    suspend_with_launcher(false);
+    if (streams_->takes_input() && (plan_.interactive || !streams_->has_had_input())) {
+      if (!plan_.interactive) uplink_.say_here("mpiexec was lost before rank 0 had any input");
+      streams_->end_input();
+    }
     // With one machine there is no other for the job to outlive.
-    if (engine_ && plan_.hosts.size() == 1 && plan_.hosts[self_].local) {
+    if (plan_.hosts.size() == 1 && plan_.hosts[self_].local) {
       engine_->abort_job({{"status", 1}, {"reason", "mpiexec was killed"}});
     }
   }
 
   // A scheduler that drains this host, or its shutdown, must cost the job only this machine.
   void on_signal(int signal) {
+    if (signal == SIGINT && plan_.remote.by_srun && !plan_.hosts[self_].local) return;  // scancel's
     if (signal != SIGCHLD) {
       called_off_ = true;
-      if (engine_) engine_->finish();
+      if (engine_) signal == SIGTERM ? engine_->evict() : engine_->finish();
       return;
     }
     reap_children([this](pid_t pid, int wait_status) {
-      if (starter_) starter_->child_changed(pid, wait_status);
       if (engine_) engine_->child_changed(pid, wait_status);
     });
   }
@@ -188,12 +275,16 @@ class Agent {
   Signals signals_;
   Uplink uplink_;
   JobEndProbe job_end_;
+  OtherShares others_;
   MachineParts parts_;
-  std::optional<RemoteStarter> starter_;
   std::optional<RankStreams> streams_;
   std::optional<EngineProcess> engine_;
   std::optional<Registration> registration_;
   std::string launcher_trouble_ = "it does not answer";
+  Json outcome_;
+  Time job_time_{};  // less suspensions
+  bool launcher_suspended_ = false;
+  bool hurried_ = false;
   bool heard_launcher_ = false;
   bool told_to_start_ = false;
   bool called_off_ = false;
@@ -205,7 +296,7 @@ class Agent {
 
 int run_agent(Plan plan, MachineId self, Fd launcher) {
   prctl(PR_SET_NAME, "tidelock-agent");
-  block_signals({SIGHUP, SIGPIPE, SIGTTOU, SIGUSR1, SIGUSR2});
+  block_outside_signals();
   adopt_orphans();
   return Agent(std::move(plan), self, std::move(launcher)).run();
 }

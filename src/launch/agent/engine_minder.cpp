@@ -5,9 +5,9 @@
 namespace tidelock::launch {
 namespace {
 
-constexpr Time kLookInterval = 1s;
-// For the others to expel the machine, and then for the engine to resume.
-constexpr Time kAllowance = 3s;
+constexpr Time kLookInterval = 500ms;
+constexpr Time kResumeAfter = 1500ms;
+constexpr Time kAllowance = 6s;  // for the others to expel the machine
 
 }  // namespace
 
@@ -19,12 +19,19 @@ void EngineMinder::rank_runs_in(Rank rank, pid_t pid) {
   if (pid != 0) ranks_.emplace(rank, pid);
 }
 
+std::vector<pid_t> EngineMinder::rank_pids() const {
+  std::vector<pid_t> pids;
+  pids.reserve(ranks_.size());
+  for (const auto& [rank, probe] : ranks_) pids.push_back(probe.pid());
+  return pids;
+}
+
 EngineMinder::Remedy EngineMinder::check(Time now) {
   if (now < next_look_) return Remedy::kNone;
   next_look_ = now + kLookInterval;
   if (!ranks_are_stranded()) last_well_ = now;
-  if (now - last_well_ <= patience_) return Remedy::kNone;
-  return now - last_well_ <= patience_ + kAllowance ? Remedy::kResume : Remedy::kKill;
+  if (now - last_well_ <= kResumeAfter) return Remedy::kNone;
+  return now - last_well_ <= patience_ ? Remedy::kResume : Remedy::kKill;
 }
 
 // A machine that is stopped as a whole is left alone.

@@ -1,6 +1,6 @@
 // Ends the wait of ranks that run on while their engine is halted, and so can be told nothing.
-// Once the machine is due to be expelled, the engine is resumed, and finds out what has happened.
-// If a debugger or a freezer holds it, the machine is killed.
+// It is resumed before the others take it for silent. If a debugger or a freezer holds it, the
+// machine is killed once they have expelled it.
 #pragma once
 
 #include <map>
@@ -18,6 +18,7 @@ class EngineMinder {
 
   // `pid` is 0 once the rank has ended.
   void rank_runs_in(Rank rank, pid_t pid);
+  std::vector<pid_t> rank_pids() const;
   // To be called often, with the agent's running time.
   Remedy check(Time now);
 

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
 
 namespace tidelock::launch {
@@ -16,7 +17,13 @@ constexpr Time kGrace = 4s;
 EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Poller& poller,
                              const RunningClock& clock,
                              std::function<void(const std::string&, const Json&)> on_message)
-    : clock_(clock), on_message_(std::move(on_message)) {
+    : clock_(clock),
+      on_message_(std::move(on_message)),
+      is_share_(plan.self.has_value()),
+      ranks_left_(parts.ranks.size()) {
+  Pipe lifeline = make_pipe();
+  parts.lifeline = std::move(lifeline.read);
+  lifeline_ = std::move(lifeline.write);
   auto [own_end, engine_end] = socket_pair();
   parts.agent = std::move(engine_end);
   // The parts are closed here on return, so that the engine's death closes its port.
@@ -38,6 +45,7 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
     outcome_ = {{"lost", message.at("reason")}, {"started", running_}};
   } else if (type == "process") {
     minder_->rank_runs_in(message.at("rank"), message.at("pid"));
+    if (message.at("pid") == 0) --ranks_left_;
   } else if (type == "abort") {
     abort_job(message);
   } else if (type == "fault") {
@@ -59,25 +67,39 @@ void EngineProcess::child_changed(pid_t pid, int wait_status) {
 }
 
 void EngineProcess::on_exit(int wait_status) {
-  kill_group(pid_);
   ended_ = true;
   channel_->drain();
+  if (outcome_.contains("status")) {
+    if (warned_at_)
+      outcome_.update({{"status", warning_.at("status")}, {"reason", warning_.at("reason")}});
+    return;
+  }
+  kill_group(pid_);
   if (!outcome_.is_null()) return;
   // SIGKILL is how machines crash, which the other machines report. Anything else is news.
   const bool plain = running_ && WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL;
   const std::string why = plain ? "" : "its engine " + describe_wait_status(wait_status);
   outcome_ = {{"lost", why}, {"started", running_}};
+  if (!ordered_.is_null()) outcome_["ordered"] = ordered_;
+}
+
+void EngineProcess::keep_deadlines() {
+  const Time now = clock_.running();
+  if (warned_at_ && now - *warned_at_ >= kTimeToSave) abort_job(warning_);
+  if (evicted_at_ && !warned_at_ && (ranks_left_ == 0 || now - *evicted_at_ >= kTimeToSave))
+    finish();
 }
 
 void EngineProcess::tick() {
+  keep_deadlines();
   if (kill_at_ && (clock_.running() >= *kill_at_ || stopped_ || !running_)) signal_machine(SIGKILL);
   if (resume_at_ && clock_.running() >= *resume_at_) {
     signal_machine(SIGCONT);
     resume_at_.reset();
   }
   const EngineMinder::Remedy remedy =
-      ended_ ? EngineMinder::Remedy::kNone : minder_->check(clock_.running());
-  if (remedy == EngineMinder::Remedy::kResume) kill(pid_, SIGCONT);
+      ended_ || suspended_ ? EngineMinder::Remedy::kNone : minder_->check(clock_.running());
+  if (remedy == EngineMinder::Remedy::kResume && stopped_) kill(pid_, SIGCONT);
   if (remedy == EngineMinder::Remedy::kKill) {
     outcome_ = {{"lost", "its engine was held stopped while its ranks ran"}, {"started", true}};
     signal_machine(SIGKILL);
@@ -85,7 +107,11 @@ void EngineProcess::tick() {
 }
 
 void EngineProcess::abort_job(const Json& verdict) {
-  channel_->send("abort", verdict);
+  if (!ordered_.is_null() || ended_) return;
+  ordered_ = {{"status", verdict.at("status")}, {"reason", verdict.at("reason")}};
+  // Only the engine can tell the other hosts.
+  if (is_share_ && std::exchange(stopped_, false)) kill(pid_, SIGCONT);
+  channel_->send("abort", ordered_);
   finish();
 }
 
@@ -93,10 +119,36 @@ void EngineProcess::finish() {
   if (!kill_at_) kill_at_ = clock_.running() + kGrace;
 }
 
+void EngineProcess::warn(const Json& verdict) {
+  if (warned_at_ || ended_) return;
+  warned_at_ = clock_.running();
+  warning_ = verdict;
+  if (suspended_ || (is_share_ && stopped_)) suspend(false);
+  // Whoever sent SIGTERM to this process has sent it to the ranks too.
+  channel_->send("warn", {{"signalled", evicted_at_.has_value()}});
+  if (stopped_ || !running_) finish();
+}
+
+void EngineProcess::evict() {
+  if (!evicted_at_) evicted_at_ = clock_.running();
+  if (stopped_ || !running_ || clock_.running() - *evicted_at_ > kSameSignal) finish();
+}
+
+void EngineProcess::suspend(bool suspended) {
+  suspended_ = suspended;
+  signal_machine(suspended ? SIGSTOP : SIGCONT);
+  if (!suspended) stopped_ = false;
+}
+
 void EngineProcess::signal_ranks(int signal) { channel_->send("signal", {{"signal", signal}}); }
 
 void EngineProcess::signal_machine(int signal) const {
-  if (!ended_) kill(-pid_, signal);
+  if (ended_) return;
+  // A wrapper such as `timeout` takes its rank out of the machine's process group.
+  for (const pid_t rank : minder_->rank_pids()) {
+    if (getpgid(rank) != pid_ && getsid(rank) == getsid(0)) kill(rank, signal);
+  }
+  kill(-pid_, signal);
 }
 
 }  // namespace tidelock::launch

@@ -22,26 +22,43 @@ class EngineProcess {
   void abort_job(const Json& verdict);
   // The job has ended elsewhere, so the machine gets only a moment to end by itself.
   void finish();
+  // The ranks get SIGTERM and time to save their work. The job ends with `verdict` in any case.
+  void warn(const Json& verdict);
+  // This host has had SIGTERM. The machine ends with its ranks, or when their time is up.
+  void evict();
   void signal_ranks(int signal);
-  void signal_machine(int signal) const;
+  // Stops or resumes the machine along with the rest of the job.
+  void suspend(bool suspended);
 
-  bool stopped() const { return stopped_; }
+  bool suspended() const { return suspended_; }
+  bool stopped() const { return stopped_ && !suspended_; }
   bool ended() const { return ended_; }
-  // Once ended: the engine's own account, or "lost" and why if it gave none.
+  // Once ended: the engine's own account, or "lost" and why if it gave none. In that case
+  // "ordered" is the verdict that it was told to give, if any.
   const Json& outcome() const { return outcome_; }
 
  private:
   void on_message(const std::string& type, const Json& message);
   void on_exit(int wait_status);
+  void signal_machine(int signal) const;
+  void keep_deadlines();
 
   const RunningClock& clock_;
   std::function<void(const std::string&, const Json&)> on_message_;
+  bool is_share_;  // no launcher hears the whole job
+  std::size_t ranks_left_;
+  Fd lifeline_;
   pid_t pid_ = 0;
   std::optional<Channel> channel_;
   std::optional<EngineMinder> minder_;
   bool running_ = false;  // the roll call is over
   bool stopped_ = false;
+  bool suspended_ = false;
   bool ended_ = false;
+  std::optional<Time> warned_at_;
+  std::optional<Time> evicted_at_;
+  Json warning_;
+  Json ordered_;
   std::optional<Time> kill_at_;
   std::optional<Time> resume_at_;
   Json outcome_;

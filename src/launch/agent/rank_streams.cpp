@@ -1,13 +1,16 @@
 #include "launch/agent/rank_streams.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 
 #include <boost/algorithm/string/replace.hpp>
 #include <cstring>
 #include <filesystem>
 
 #include "base/clock.hpp"
+#include "base/file_identity.hpp"
 #include "base/format.hpp"
 #include "launch/system/files.hpp"
 
@@ -22,7 +25,7 @@ Fd open_rank_file(std::string path, Rank rank, const std::string& host) {
   boost::replace_all(path, "%h", host);
   std::error_code ignored;  // open() gives the better message
   std::filesystem::create_directories(std::filesystem::path(path).parent_path(), ignored);
-  Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0666));
+  Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
   if (!file) throw UserError(formatted("cannot write {}: {}", path, std::strerror(errno)), 1);
   return file;
 }
@@ -44,6 +47,7 @@ RankStreams::RankStreams(const Plan& plan, std::vector<RankSpec>& ranks, engine:
       input_ = std::move(pipe.write);
       set_nonblocking(input_.get());
     }
+    input_identity_ = file_identity(spec.input.get());
   }
 }
 
@@ -98,8 +102,9 @@ void RankStreams::tick(Time now) {
   }
   // Somebody at a terminal must see rank 0's prompt, which has no newline.
   for (Source& source : sources_) {
-    if (source.rank != 0 || !plan_.interactive) break;
-    if (now - source.last_read > kPromptDelay) pass_on(source, source.unfinished_line.size());
+    if (source.rank != 0) break;
+    if (plan_.output.shows_prompts.at(source.stream) && now - source.last_read > kPromptDelay)
+      pass_on(source, source.unfinished_line.size());
   }
 }
 
@@ -111,24 +116,40 @@ void RankStreams::drain() {
   }
 }
 
-void RankStreams::give_input(std::string text) {
-  if (!input_) return;
-  if (!unwritten_input_.empty()) poller_.forget(input_.get());
+void RankStreams::ask_for_input() const {
+  if (input_ && unwritten_input_.empty()) sink_.input_wanted(pieces_);
+}
+
+bool RankStreams::input_is_used_up() const {
+  if (!input_ || !unwritten_input_.empty()) return false;
+  pollfd closed{.fd = input_.get()};
+  int unread = 0;
+  return poll(&closed, 1, 0) == 0 && ioctl(input_.get(), FIONREAD, &unread) == 0 && unread == 0;
+}
+
+void RankStreams::end_input() {
+  if (input_ && !unwritten_input_.empty()) poller_.forget(input_.get());
+  input_.reset();
+}
+
+void RankStreams::give_input(std::uint64_t piece, std::string text) {
+  if (!input_ || piece != pieces_) return;
+  if (text.empty()) return end_input();
+  ++pieces_;
   unwritten_input_ = std::move(text);
-  if (unwritten_input_.empty()) return input_.reset();
   poller_.watch(input_.get(), EPOLLOUT, [this](std::uint32_t) { write_input(); });
 }
 
 void RankStreams::write_input() {
   const ssize_t count = write(input_.get(), unwritten_input_.data(), unwritten_input_.size());
   if (count < 0) {
-    if (errno != EAGAIN) give_input({});
+    if (errno != EAGAIN) end_input();
     return;
   }
   unwritten_input_.erase(0, count);
   if (!unwritten_input_.empty()) return;
   poller_.forget(input_.get());
-  sink_.input_wanted();
+  ask_for_input();
 }
 
 }  // namespace tidelock::launch

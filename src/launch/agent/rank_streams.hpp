@@ -13,15 +13,22 @@ class RankStreams {
   struct Sink {
     std::function<void(Rank rank, int stream, std::string text)> output;
     std::function<bool()> has_room;
-    std::function<void()> input_wanted;
+    std::function<void(std::uint64_t piece)> input_wanted;
   };
 
   // Gives each of `ranks` its descriptors. Throws UserError.
   RankStreams(const Plan& plan, std::vector<RankSpec>& ranks, engine::Poller& poller, Sink sink);
 
+  // Asks for the next piece of rank 0's input, if it is due. Asking again does no harm.
+  void ask_for_input() const;
+  // Empty text ends the input.
+  void give_input(std::uint64_t piece, std::string text);
+  void end_input();
   bool takes_input() const { return static_cast<bool>(input_); }
-  // For rank 0, once for each input_wanted. Empty text ends its input.
-  void give_input(std::string text);
+  bool has_had_input() const { return pieces_ > 0; }
+  // Rank 0 has read all that it has been given, and there was to be more.
+  bool input_is_used_up() const;
+  const std::string& input_identity() const { return input_identity_; }
 
   void tick(Time now);
   // Passes on all that is left, once the ranks have ended.
@@ -48,7 +55,9 @@ class RankStreams {
   std::list<Source> sources_;
   std::vector<Source*> parked_;  // unread until the sink has room, which holds up their ranks
   Fd input_;
+  std::string input_identity_;
   std::string unwritten_input_;
+  std::uint64_t pieces_ = 0;
 };
 
 }  // namespace tidelock::launch

@@ -2,35 +2,80 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "base/clock.hpp"
-#include "base/format.hpp"
 #include "launch/system/process_state.hpp"
 
 namespace tidelock::launch {
 namespace {
 
-constexpr std::size_t kWindowBytes = 1 << 20;
-constexpr std::size_t kBytesPerRecord = 256;  // about
+constexpr std::size_t kBytesPerRecord = 256;   // about
+constexpr std::size_t kProbeBytes = 16 << 10;  // more than any packet
+// The launcher's host is then taken to be lost, as TCP by itself would take it.
+constexpr Time kLongestCut = 900s;
 
-std::optional<Cipher> cipher_for(const Plan& plan, MachineId self) {
-  if (plan.hosts[self].local) return std::nullopt;
-  return Cipher(plan.key, Cipher::Side::kCaller);
+// The launcher holds every agent's window while its reader is slow.
+std::size_t window_bytes(const Plan& plan) {
+  return std::clamp<std::size_t>((32 << 20) / plan.hosts.size(), 64 << 10, 4 << 20);
 }
 
 }  // namespace
 
 Uplink::Uplink(const Plan& plan, MachineId self, engine::Poller& poller, const RunningClock& clock,
-               Fd socket, Channel::Handlers handlers)
-    : plan_(plan),
-      self_(self),
-      clock_(clock),
-      handlers_(std::move(handlers)),
-      channel_(poller, std::move(socket),
-               {[this](const auto& type, const auto& message) { on_message(type, message); },
-                handlers_.lost},
-               cipher_for(plan, self)) {}
+               Fd socket, Handlers handlers)
+    : plan_(plan), self_(self), poller_(poller), clock_(clock), handlers_(std::move(handlers)) {
+  connect(std::move(socket));
+}
 
-void Uplink::send(std::string_view type, Json message) { channel_.send(type, std::move(message)); }
+void Uplink::connect(Fd socket) {
+  channel_.emplace(
+      poller_, std::move(socket),
+      Channel::Handlers{
+          [this](const auto& type, const auto& message) { on_message(type, message); },
+          [this](const std::string& why, int error) { on_break(why, error); }},
+      is_local() ? std::nullopt : std::optional(Cipher(plan_.key, Cipher::Side::kCaller)));
+  channel_->send("hello", {{"machine", self_}});
+}
+
+void Uplink::redial() {
+  dialled_at_ = clock_.running();
+  try {
+    connect(start_connecting(plan_.remote.launcher));
+  } catch (const std::system_error& error) {
+    on_break(error.code().message(), error.code().value());
+  }
+}
+
+// A firewall that is being reloaded also refuses calls, but not for long.
+void Uplink::on_break(const std::string& why, int error) {
+  const Time now = clock_.running();
+  const bool hung_up = !std::exchange(broken_, true) && error == 0;
+  probe_.reset();
+  if (now - dialled_at_ > 2 * kSilentAfter) last_connected_ = now;  // a dial fails sooner
+  if (error != ECONNREFUSED && error != EKEYREJECTED && error != EPROTO) {
+    refused_since_.reset();
+  } else if (!refused_since_) {
+    refused_since_ = now;
+  }
+  const bool gone = hung_up || is_local() || !job_started_ ||
+                    now - refused_since_.value_or(now) > kSilentAfter ||
+                    now - last_connected_ > kLongestCut;
+  if (!gone || std::exchange(gone_, true)) return;
+  spooling_ = true;
+  handlers_.launcher_gone(why);
+}
+
+void Uplink::send(std::string_view type, Json message) {
+  if (broken_) return;
+  if (has_spooled_ && !is_local()) message["spooled"] = true;
+  channel_->send(type, std::move(message));
+}
+
+std::uint64_t Uplink::next_number() {
+  if (received_ == published_) last_progress_ = clock_.running();
+  return ++published_;
+}
 
 void Uplink::publish(const std::string& type, Json message) {
   if (!attended()) {
@@ -40,39 +85,74 @@ void Uplink::publish(const std::string& type, Json message) {
   const std::size_t bytes =
       type == "output" ? kBytesPerRecord + message["text"].get_ref<const std::string&>().size()
                        : kBytesPerRecord * message["records"].size();
-  channel_.send(type, message);
-  ++published_;
+  message["number"] = next_number();
+  send(type, message);
   unacknowledged_bytes_ += bytes;
-  unacknowledged_.push_back({type, std::move(message), bytes});
+  unacknowledged_.push_back({published_, type, std::move(message), bytes});
+}
+
+void Uplink::expect_silence(bool expected) {
+  silence_expected_ = expected;
+  last_progress_ = clock_.running();
 }
 
 bool Uplink::has_room() {
-  if (attended()) return unacknowledged_bytes_ < kWindowBytes;
+  if (attended()) return unacknowledged_bytes_ < window_bytes(plan_);
   return !transcript_ || transcript_->console().has_room();
 }
 
 void Uplink::on_message(const std::string& type, const Json& message) {
-  last_heard_ = clock_.running();
-  if (std::exchange(silent_, false) && transcript_ && !is_local()) channel_.send("resumed");
-  if (type != "beat") return handlers_.message(type, message);
-  const std::uint64_t outstanding = published_ - message.at("shown").get<std::uint64_t>();
-  for (; unacknowledged_.size() > outstanding; unacknowledged_.pop_front()) {
+  last_connected_ = last_heard_ = clock_.running();
+  job_started_ = job_started_ || type == "start";
+  if (std::exchange(broken_, false)) {
+    gone_ = false;
+    refused_since_.reset();
+    for (const Published& kept : unacknowledged_) send(kept.type, kept.message);
+    handlers_.reconnected();
+  }
+  if (type == "beat") return on_beat(message);
+  handlers_.message(type, message);
+}
+
+void Uplink::on_beat(const Json& beat) {
+  if (const std::uint64_t received = beat.at("received"); received > received_) {
+    received_ = received;
+    last_progress_ = clock_.running();
+  }
+  const std::uint64_t shown = beat.at("shown");
+  for (; !unacknowledged_.empty() && unacknowledged_.front().number <= shown;
+       unacknowledged_.pop_front()) {
     unacknowledged_bytes_ -= unacknowledged_.front().bytes;
+  }
+  if (!spooling_) return;
+  // A path may carry beats and still lose large packets, so output waits for proof.
+  if (is_local() || (probe_ && received_ >= *probe_)) {
+    spooling_ = false;
+    probe_.reset();
+  } else if (!probe_) {
+    probe_ = next_number();
+    send("probe", {{"number", *probe_}, {"padding", std::string(kProbeBytes, ' ')}});
   }
 }
 
-bool Uplink::launcher_is_silent() const {
-  if (!channel_.is_open() || clock_.running() - last_heard_ <= kSilentAfter) return false;
-  if (!is_local()) return true;
+bool Uplink::nothing_gets_through() const {
+  if (silence_expected_) return false;
+  const Time now = clock_.running();
+  const bool silent = now - last_heard_ > kSilentAfter;
+  if (!is_local()) return silent || (received_ < published_ && now - last_progress_ > kSilentAfter);
+  if (!silent) return false;
   const auto sight = ProcessProbe(parent_).look();  // on a crowded host it may merely be slow
   return sight && sight->halt != Halt::kNone;
 }
 
 void Uplink::tick() {
   const Time now = clock_.running();
-  silent_ = launcher_is_silent();
-  if (now >= next_beat_ && channel_.unsent_bytes() == 0) {
-    channel_.send("beat");
+  spooling_ = spooling_ || nothing_gets_through();
+  if (job_started_ && !is_local() && !channel_->is_open() &&
+      now - dialled_at_ >= (gone_ ? kSilentAfter : kBeatInterval))
+    redial();
+  if (now >= next_beat_ && channel_->unsent_bytes() == 0) {
+    send("beat");
     next_beat_ = now + kBeatInterval;
   }
   if (!attended()) write_unacknowledged();
@@ -96,17 +176,18 @@ void Uplink::conclude_alone(const Json& outcome) {
 
 Transcript& Uplink::own_transcript() {
   if (transcript_) return *transcript_;
+  has_spooled_ = true;
   // On another host the standard descriptors lead back to the launcher. Here they cannot be
   // written, which sends everything to the spool file.
   if (!is_local()) {
     const Fd unwritable(open("/dev/null", O_RDONLY | O_CLOEXEC));
     for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) dup2(unwritable.get(), stream);
   }
-  const std::string name = formatted("tidelock-{}.{}.out", plan_.job_id(), plan_.hosts[self_].name);
+  const std::string name = plan_.spool_name(plan_.hosts[self_].name);
   const Strings spool_paths{plan_.programs[0].directory + "/" + name, "/tmp/" + name};
   Fd events_file;
   try {
-    events_file = open_events_file(plan_.output.events_file);
+    events_file = open_events_file(plan_.output.events_file, O_NONBLOCK);
   } catch (const UserError&) {  // NOLINT(bugprone-empty-catch): the lines are still written
   }
   return transcript_.emplace(plan_, std::move(events_file), spool_paths);

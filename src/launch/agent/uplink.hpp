@@ -1,5 +1,6 @@
-// An agent's link to the launcher. Output is kept until the launcher has acknowledged it, and is
-// written on this host instead whenever the launcher is gone or silent.
+// An agent's link to the launcher, which it dials again whenever it breaks. Output is numbered and
+// kept until the launcher has acknowledged it, and is written on this host instead whenever the
+// launcher is gone, or nothing has got through to it for a while.
 #pragma once
 
 #include <deque>
@@ -12,46 +13,76 @@ namespace tidelock::launch {
 
 class Uplink {
  public:
+  struct Handlers {
+    std::function<void(const std::string& type, const Json& message)> message;
+    // What send() was given since the break, or just before it, has been lost.
+    std::function<void()> reconnected;
+    std::function<void(const std::string& why)> launcher_gone;
+  };
+
   Uplink(const Plan& plan, MachineId self, engine::Poller& poller, const RunningClock& clock,
-         Fd socket, Channel::Handlers handlers);
+         Fd socket, Handlers handlers);
 
   void send(std::string_view type, Json message = Json::object());
   // For "output" and "events".
   void publish(const std::string& type, Json message);
+  // Writes a line on this host.
+  void say_here(std::string_view line) { own_transcript().console().say(line); }
+  // A launcher that has suspended the job is stopped too, and will take up its output in order.
+  void expect_silence(bool expected);
   bool has_room();
   void tick();
 
-  bool attended() const { return channel_.is_open() && !silent_; }
+  bool attended() const { return !spooling_; }
+  bool launcher_gone() const { return gone_; }
   // A launcher on this host is worth waiting for however long it is silent: it is only stopped.
-  bool may_answer() const { return attended() || (is_local() && channel_.is_open()); }
+  bool may_answer() const { return attended() || (is_local() && !gone_); }
   // Writes here what the launcher has not acknowledged, and the outcome if this machine tells it.
   void conclude_alone(const Json& outcome);
 
  private:
   struct Published {
+    std::uint64_t number;
     std::string type;
     Json message;
     std::size_t bytes;
   };
 
+  void connect(Fd socket);
+  void redial();
   void on_message(const std::string& type, const Json& message);
+  void on_beat(const Json& beat);
+  void on_break(const std::string& why, int error);
+  std::uint64_t next_number();
   bool is_local() const { return plan_.hosts[self_].local; }
-  bool launcher_is_silent() const;
+  bool nothing_gets_through() const;
   void write_unacknowledged();
   Transcript& own_transcript();
 
   const Plan& plan_;
   MachineId self_;
+  engine::Poller& poller_;
   const RunningClock& clock_;
-  Channel::Handlers handlers_;
-  Channel channel_;
+  Handlers handlers_;
+  std::optional<Channel> channel_;
   std::deque<Published> unacknowledged_;
   std::size_t unacknowledged_bytes_ = 0;
   std::uint64_t published_ = 0;
+  std::uint64_t received_ = 0;  // by the launcher, whose reader may have yet to take it
+  std::optional<std::uint64_t> probe_;
   pid_t parent_ = getppid();
   Time last_heard_{};
+  Time last_progress_{};
   Time next_beat_{};
-  bool silent_ = false;
+  Time dialled_at_{};
+  Time last_connected_{};
+  std::optional<Time> refused_since_;
+  bool job_started_ = false;
+  bool silence_expected_ = false;
+  bool broken_ = false;  // until the launcher has answered a new connection
+  bool gone_ = false;
+  bool spooling_ = false;
+  bool has_spooled_ = false;
   std::optional<Transcript> transcript_;
 };
 

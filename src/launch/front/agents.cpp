@@ -18,7 +18,8 @@ namespace tidelock::launch {
 Agents::Agents(Plan& plan, engine::Poller& poller, const RunningClock& clock, Handlers handlers)
     : plan_(plan), poller_(poller), clock_(clock), handlers_(std::move(handlers)) {
   const std::size_t count = plan.self ? 1 : plan.hosts.size();
-  require_descriptors(count + std::min(count, plan.remote.fanout), "the job's machines");
+  require_descriptors(plan.stand_ins || plan.remote.by_srun ? count : 2 * count,
+                      "the job's machines");
   for (MachineId id = 0; id < plan.hosts.size(); ++id) {
     if (plan.self && id != *plan.self) continue;
     Entry& agent = entries_[id];
@@ -29,7 +30,7 @@ Agents::Agents(Plan& plan, engine::Poller& poller, const RunningClock& clock, Ha
   listener_ = listen_on(plan.remote.launcher);
   plan.remote.launcher = local_address(listener_);
   poller.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_caller(); });
-  starter_.emplace(plan, std::nullopt, poller, handlers_.start_failed);
+  starter_.emplace(plan, poller, handlers_.start_failed);
 }
 
 void Agents::fork_agent(Entry& agent) {
@@ -49,15 +50,18 @@ void Agents::accept_caller() {
   Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket) return;
   // The oldest stranger makes room, so that idle connections cannot use up the descriptors.
-  if (callers_.size() > entries_.size() + 64) {
+  callers_.remove_if([](const Caller& old) { return old.channel && !old.channel->is_open(); });
+  if (callers_.size() > 2 * entries_.size() + 64) {
     callers_.erase(std::ranges::find(callers_, nullptr, &Caller::agent));
   }
   Caller& caller = callers_.emplace_back();
   const auto heard = [this, &caller](const auto& type, const auto& message) {
     on_caller_message(caller, type, message);
   };
-  const auto lost = [this, &caller](const std::string&, int) {
-    if (caller.agent != nullptr) handlers_.lost(*caller.agent);
+  const auto lost = [this, &caller](const std::string&, int error) {
+    if (caller.agent == nullptr) return;
+    caller.agent->hung_up = error == 0;
+    handlers_.lost(*caller.agent);
   };
   caller.channel =
       std::make_unique<Channel>(poller_, std::move(socket), Channel::Handlers{heard, lost},
@@ -67,15 +71,23 @@ void Agents::accept_caller() {
 void Agents::on_caller_message(Caller& caller, const std::string& type, const Json& message) {
   if (caller.agent == nullptr) {
     Entry& agent = entries_.at(message.at("machine"));
-    if (agent.channel) return caller.channel->close();
     agent.channel = std::move(caller.channel);
+    callers_.remove_if([&](const Caller& earlier) { return earlier.agent == &agent; });
     caller.agent = &agent;
+    agent.hung_up = false;
+    beat(agent);
+    starter_->has_called(agent.machine);
   }
   on_message(*caller.agent, type, message);
 }
 
 void Agents::on_message(Entry& agent, const std::string& type, const Json& message) {
   agent.last_heard = clock_.running();
+  if (message.contains("number")) {
+    // After a break, an agent repeats all that it has not had acknowledged.
+    if (message.at("number") <= agent.received) return;
+    agent.received = message.at("number");
+  }
   handlers_.message(agent, type, message);
 }
 
@@ -90,27 +102,35 @@ void Agents::broadcast(std::string_view type, const Json& message) {
 // A local agent is only ever slow, since this host's kernel would report its end.
 bool Agents::silent(const Entry& agent) const {
   if (plan_.hosts[agent.machine].local) return false;
-  return !agent.channel || !agent.channel->is_open() ||
-         clock_.running() - agent.last_heard > kSilentAfter;
+  return !agent.channel || agent.hung_up || clock_.running() - agent.last_heard > kSilentAfter;
 }
 
-void Agents::stop_listening() {
-  if (listener_) poller_.forget(listener_.get());
-  listener_.reset();
+void Agents::start_no_more() {
+  if (starter_) starter_->start_no_more();
+}
+
+void Agents::beat(Entry& agent) {
+  send(agent, "beat", {{"received", agent.received}, {"shown", agent.acknowledged}});
 }
 
 void Agents::wake_agents() const {
   for (const pid_t agent : local_agents_) kill(agent, SIGCONT);
 }
 
-void Agents::tick(bool has_room) {
+void Agents::tick(std::uint64_t written) {
   const bool due = clock_.running() >= next_beat_;
   if (due) next_beat_ = clock_.running() + kBeatInterval;
   for (auto& [id, agent] : entries_) {
-    const bool news = has_room && agent.acknowledged < agent.shown;
-    if (news) agent.acknowledged = agent.shown;
+    bool news = false;
+    for (; !agent.unwritten.empty() && agent.unwritten.front().second <= written;
+         agent.unwritten.pop_front()) {
+      agent.acknowledged = agent.unwritten.front().first;
+      news = true;
+    }
+    if (agent.unwritten.empty() && std::exchange(agent.awaits_release, false))
+      send(agent, "release");
     if (news || (due && agent.channel && agent.channel->unsent_bytes() == 0)) {
-      send(agent, "beat", {{"shown", agent.acknowledged}});
+      beat(agent);
     }
   }
 }
@@ -131,12 +151,15 @@ void Agents::wait_for_children(Time limit) {
 }
 
 void Agents::dismiss(bool by_force) {
-  stop_listening();
+  if (listener_) poller_.forget(listener_.get());
+  listener_.reset();
   wait_for_children(1s);
   if (!by_force) return;
-  if (starter_) starter_->terminate();
+  if (starter_) starter_->signal_all(SIGTERM);
   wait_for_children(1s);
-  kill_descendants();
+  // This process may have other children, such as the reader of its output.
+  if (starter_) starter_->signal_all(SIGKILL);
+  for (const pid_t agent : local_agents_) kill_group(agent);
 }
 
 }  // namespace tidelock::launch

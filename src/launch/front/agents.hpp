@@ -1,6 +1,7 @@
 // The launcher's agents: how they are started, and its link to each.
 #pragma once
 
+#include <deque>
 #include <list>
 #include <set>
 
@@ -16,8 +17,13 @@ class Agents {
     MachineId machine = 0;
     std::unique_ptr<Channel> channel;  // empty until it has called
     Time last_heard{};
-    std::uint64_t shown = 0;  // of its messages of output and events
+    std::uint64_t received = 0;  // the number of its latest message of output or events
     std::uint64_t acknowledged = 0;
+    // For each message in between, its number and where it ends in all that is to be written.
+    std::deque<std::pair<std::uint64_t, std::uint64_t>> unwritten;
+    bool awaits_release = false;
+    bool hung_up = false;
+    bool spool_told = false;
     bool ready = false;
     bool stopped = false;
     bool ended = false;
@@ -29,7 +35,7 @@ class Agents {
     RemoteStarter::Failure start_failed;
   };
 
-  // Forks, so this process must not have started a thread.
+  // Forks until every agent has called, so no thread may be started before that.
   Agents(Plan& plan, engine::Poller& poller, const RunningClock& clock, Handlers handlers);
 
   std::map<MachineId, Entry>& entries() { return entries_; }
@@ -37,11 +43,16 @@ class Agents {
   void broadcast(std::string_view type, const Json& message = Json::object());
   bool silent(const Entry& agent) const;
 
-  void stop_listening();
+  bool srun_has_ended() const {
+    return plan_.remote.by_srun && starter_ && !starter_->any_running();
+  }
+
+  // Calls off the logins that have not begun.
+  void start_no_more();
   // In case they were stopped along with the whole job, which now has to end.
   void wake_agents() const;
-  // Output is acknowledged only if there is room for more.
-  void tick(bool has_room);
+  // An agent keeps its output until it is `written`, since this process may yet be killed.
+  void tick(std::uint64_t written);
   void reap();
   // Waits a moment for local agents, ssh and srun to exit. If `by_force`, then ends them.
   void dismiss(bool by_force);
@@ -52,6 +63,7 @@ class Agents {
     Entry* agent = nullptr;
   };
 
+  static void beat(Entry& agent);
   void fork_agent(Entry& agent);
   void accept_caller();
   void on_caller_message(Caller& caller, const std::string& type, const Json& message);

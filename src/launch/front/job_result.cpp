@@ -2,15 +2,27 @@
 
 namespace tidelock::launch {
 
-void JobResult::add(const Json& outcome) {
+void JobResult::add(const std::string& host, const Json& outcome) {
   ++ended_;
   if (outcome.contains("lost")) return;
-  const Weight weight = outcome.at("expelled")   ? kExpelled
-                        : outcome.at("majority") ? kMajority
-                                                 : kMinority;
-  if (weight <= best_weight_) return;
-  best_weight_ = weight;
-  best_ = outcome;
+  if (outcome.contains("flaw") && !flaw_) flaw_ = outcome.at("flaw");
+  if (outcome.at("majority")) {
+    if (!majority_) majority_ = outcome;
+  } else if (!outcome.at("expelled")) {
+    minorities_.emplace_back(host, outcome);
+  } else if (!expelled_) {
+    expelled_ = outcome;
+  }
+}
+
+void JobResult::outlived(const std::string& host) { outlived_.insert(host); }
+
+const Json* JobResult::verdict() const {
+  if (majority_) return &*majority_;
+  for (const auto& [host, outcome] : minorities_) {
+    if (!outlived_.contains(host) || ended_ == machines_) return &outcome;
+  }
+  return nullptr;
 }
 
 void JobResult::impose(int status, const std::string& reason) {
@@ -20,21 +32,23 @@ void JobResult::impose(int status, const std::string& reason) {
 // A job whose machines are all stopped is suspended, unless some side has given up on them.
 bool JobResult::nothing_runs(std::size_t stopped, std::size_t silent) const {
   if (ended_ + stopped + silent < machines_) return false;
-  return stopped == 0 || best_weight_ >= kMinority;
+  return stopped == 0 || has_verdict();
 }
 
 Json JobResult::get() const {
-  if (imposed_) {
-    Json result = best_weight_ == kNone ? Json::object() : best_;
-    result.update(*imposed_);
-    return result;
-  }
-  if (best_weight_ >= kMinority || (best_weight_ == kExpelled && ended_ == machines_)) return best_;
-  const char* reason = ended_ < machines_
-                           ? "lost contact with the job, which may still be running; "
-                             "see tidelock jobs"
-                       : machines_ == 1 ? "this machine was lost, with all its ranks"
-                                        : "every machine crashed, so all ranks were lost";
+  Json result = own_account();
+  if (flaw_ && result.at("status") == 0) result.update(*flaw_);
+  if (foretold_) result.update(*foretold_);
+  if (imposed_) result.update(*imposed_);
+  return result;
+}
+
+Json JobResult::own_account() const {
+  if (const Json* best = verdict()) return *best;
+  if (expelled_ && (imposed_ || ended_ == machines_)) return *expelled_;
+  const char* reason = ended_ < machines_ ? "the job ended while mpiexec had no contact with it"
+                       : machines_ == 1   ? "this machine was lost, with all its ranks"
+                                          : "every machine crashed, so all ranks were lost";
   return {{"status", 1}, {"reason", reason}};
 }
 

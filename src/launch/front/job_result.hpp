@@ -1,6 +1,8 @@
 // Decides, from what the agents report, whether the job has ended and with what result. No I/O.
 #pragma once
 
+#include <set>
+
 #include "launch/link/json.hpp"
 
 namespace tidelock::launch {
@@ -11,25 +13,36 @@ class JobResult {
   explicit JobResult(std::size_t machines) : machines_(machines) {}
 
   // A machine has ended, with its engine's outcome or with "lost".
-  void add(const Json& outcome);
+  void add(const std::string& host, const Json& outcome);
+  // Others have gone on without that machine, so its giving up on them says nothing of the job.
+  void outlived(const std::string& host);
   // The launcher ends the job itself. The first such verdict stands.
   void impose(int status, const std::string& reason);
+  // The same, but the job is left to end by itself.
+  void foretell(const Json& verdict) { foretold_ = verdict; }
 
   // The result can no longer change, so machines that are still there are only leftovers.
-  bool settled() const { return imposed_ || best_weight_ == kMajority; }
-  bool has_verdict() const { return best_weight_ >= kMinority; }
+  bool settled() const { return imposed_ || majority_; }
+  const std::optional<Json>& imposed() const { return imposed_; }
+  const std::optional<Json>& foretold() const { return foretold_; }
+  bool has_verdict() const { return verdict() != nullptr; }
   // Of the machines that have not ended, `stopped` are stopped and `silent` cannot be heard.
   bool nothing_runs(std::size_t stopped, std::size_t silent) const;
   Json get() const;
 
  private:
-  enum Weight : std::uint8_t { kNone, kExpelled, kMinority, kMajority };
+  const Json* verdict() const;
+  Json own_account() const;
 
   std::size_t machines_;
   std::size_t ended_ = 0;
-  Weight best_weight_ = kNone;
-  Json best_;
+  std::optional<Json> majority_;
+  std::vector<std::pair<std::string, Json>> minorities_;  // in order of arrival
+  std::optional<Json> expelled_;
+  std::set<std::string> outlived_;
   std::optional<Json> imposed_;
+  std::optional<Json> foretold_;
+  std::optional<Json> flaw_;  // known to one machine alone, and enough to fail a job
 };
 
 }  // namespace tidelock::launch

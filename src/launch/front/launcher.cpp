@@ -9,6 +9,7 @@
 #include "launch/front/agents.hpp"
 #include "launch/front/job_result.hpp"
 #include "launch/front/stdin_feed.hpp"
+#include "launch/link/job_end_probe.hpp"
 #include "launch/system/process.hpp"
 #include "launch/watch/registry.hpp"
 #include "launch/watch/transcript.hpp"
@@ -39,14 +40,26 @@ class Launcher {
                  }}),
         transcript_(plan_, std::move(events_file_)),
         result_(agents_.entries().size()),
-        stdin_(poller_, [this](std::string text) {
-          Agents::send(agents_.entries().at(plan_.machine_of[0]), "input", {{"text", text}});
-        }) {}
+        stdin_(poller_, {[this](std::uint64_t piece, const std::string& text) {
+                           Agents::send(agents_.entries().at(plan_.machine_of[0]), "input",
+                                        {{"piece", piece}, {"text", text}});
+                         },
+                         [this](int error) {
+                           end_job(1, formatted("cannot read the input: {}", std::strerror(error)));
+                         }}),
+        job_end_(plan_, poller_) {}
 
   int run() {
     while (!is_over()) turn();
     const Json result = result_.get();
+    tell_of_unheard(result);
     transcript_.show_outcome(result);
+    while (interrupted_by_ == 0 && count([](auto& one) { return one.awaits_release; }) > 0 &&
+           transcript_.console().error() != EPIPE)
+      turn();
+    for (auto& [id, agent] : agents_.entries()) {
+      if (agent.ended) Agents::send(agent, "release");
+    }
     const bool may_go_on = !result_.settled() && count(unended) > 0;
     if (may_go_on && registration_) registration_->abandon();
     agents_.dismiss(!may_go_on);
@@ -64,18 +77,20 @@ class Launcher {
   }
 
   void turn() {
-    const bool ready = poller_.wait(transcript_.console().has_room() ? 50ms : 2ms);
+    const bool ready = poller_.wait(transcript_.console().idle() ? 50ms : 2ms);
     clock_.advance();
     if (ready) poller_.dispatch();
-    agents_.tick(transcript_.console().has_room());
+    const std::uint64_t written = transcript_.console().writer().written();
+    agents_.tick(transcript_.console().error() == EPIPE ? 0 : written);
     transcript_.tick(read_clock());
     stdin_.tick();
     if (!started_ && clock_.running() > from_seconds(plan_.limits.start_timeout_s))
       give_up_starting();
     if (const double limit = plan_.limits.run_timeout_s;
         limit > 0 && clock_.running() > from_seconds(limit)) {
-      end_job(124, formatted("the job reached its time limit of {} s", limit));
+      end_job(kTimeLimitStatus, time_limit_reason(limit));
     }
+    if (warned_at_ && clock_.running() - *warned_at_ > kTimeToSave) end_job(*result_.foretold());
     if (transcript_.console().error() == EPIPE) on_reader_gone();
   }
 
@@ -85,16 +100,21 @@ class Launcher {
     if (result_.settled()) {
       if (!farewell_at_) {
         farewell_at_ = clock_.running() + kFarewell;
+        agents_.start_no_more();
         agents_.wake_agents();
         agents_.broadcast("finish");
       }
+      // A slow reader may be all that holds up the ranks' filters.
+      if (!transcript_.console().idle() && interrupted_by_ == 0 && !result_.imposed())
+        farewell_at_ = clock_.running() + kFarewell;
       return count(unended) == silent || (clock_.running() > *farewell_at_ && !hears_leftovers());
     }
     const auto frozen = [&](auto& one) {
       return !one.ended && one.stopped && !agents_.silent(one);
     };
     if (!started_ || !result_.nothing_runs(count(frozen), silent)) {
-      last_running_ = clock_.running();
+      job_end_.rest();
+      told_no_contact_ = false;
       return false;
     }
     if (count(frozen) > 0) {
@@ -103,9 +123,30 @@ class Launcher {
       }
       return false;
     }
-    // This host may be the one that is cut off, and the cut may heal.
-    return result_.has_verdict() ||
-           clock_.running() - last_running_ > from_seconds(plan_.limits.expel_after_s);
+    if (result_.has_verdict() || agents_.srun_has_ended()) return true;
+    // The job may be suspended, or this host cut off. Only closed ports prove that it has ended.
+    if (!std::exchange(told_no_contact_, true)) {
+      transcript_.console().say(formatted(
+          "no host of the job answers; still waiting. If it runs on, its output goes to {}",
+          plan_.spool_name("HOST")));
+    }
+    return job_end_.job_has_ended(clock_.running());
+  }
+
+  void tell_of_unheard(const Json& result) {
+    if (!started_) return;
+    std::set<MachineId> lost;
+    for (const Json& entry : result.value("lost_machines", Json::array())) {
+      lost.insert(entry.at(0).get<MachineId>());
+    }
+    Strings unheard;
+    for (const auto& [id, agent] : agents_.entries()) {
+      if (!agent.ended && !lost.contains(id) && !plan_.hosts[id].local)
+        unheard.push_back(name(agent));
+    }
+    if (unheard.empty()) return;
+    transcript_.console().say(formatted("no last word from {}; any further output is there, in {}",
+                                        list_names(unheard), plan_.spool_name("HOST")));
   }
 
   // Freeing large windows takes time, and an agent that is doing so still has output to send.
@@ -115,12 +156,17 @@ class Launcher {
   }
 
   void on_message(Entry& agent, const std::string& type, const Json& message) {
+    if (message.contains("spooled") && !std::exchange(agent.spool_told, true)) {
+      transcript_.console().say(
+          formatted("{} could not reach mpiexec for a while; its output from then is there, in {}",
+                    name(agent), plan_.spool_name(name(agent))));
+    }
     if (type == "output" || type == "events") {
       transcript_.show(type, message);
-      ++agent.shown;
+      agent.unwritten.emplace_back(agent.received, transcript_.console().writer().taken());
+      if (type == "events") note_losses(message.at("records"));
     } else if (type == "hello") {
-      // It has missed the order to end, and would wait for one as long as the launcher does for it.
-      if (result_.settled()) Agents::send(agent, "finish");
+      repeat_orders(agent);
     } else if (type == "ready") {
       on_ready(agent, message.at("address"));
     } else if (type == "failed") {
@@ -129,17 +175,28 @@ class Launcher {
               (own ? "on " + name(agent) + ": " : "") + message.at("reason").get<std::string>());
     } else if (type == "done") {
       on_ended(agent, message.at("outcome"));
-      Agents::send(agent, "release");
+      agent.awaits_release = true;
     } else if (type == "stopped") {
       agent.stopped = message.at("stopped");
     } else if (type == "input_wanted") {
-      stdin_.want();
-    } else if (type == "resumed") {
-      transcript_.console().say(
-          formatted("{0} could not reach mpiexec for a while; its output from then is there, in "
-                    "tidelock-{1}.{0}.out",
-                    name(agent), plan_.job_id()));
+      stdin_.want(message.at("piece"));
     }
+  }
+
+  void note_losses(const Json& records) {
+    for (const Json& record : records) {
+      if (record.at("event") == "machine_expelled" || record.at("event") == "machine_crashed") {
+        result_.outlived(record.at("host"));
+      }
+    }
+  }
+
+  // For an agent that calls late, or again.
+  void repeat_orders(Entry& agent) const {
+    if (started_) Agents::send(agent, "suspend", {{"suspended", false}});
+    if (result_.foretold()) Agents::send(agent, "warn", *result_.foretold());
+    if (result_.imposed()) Agents::send(agent, "abort", *result_.imposed());
+    if (result_.settled()) Agents::send(agent, "finish");
   }
 
   void on_ready(Entry& agent, Address address) {
@@ -147,7 +204,6 @@ class Launcher {
     agent.ready = true;
     if (result_.settled() || count([](const Entry& one) { return !one.ready; }) > 0) return;
     started_ = true;
-    agents_.stop_listening();
     registration_.emplace(plan_, std::ranges::all_of(plan_.hosts, &Host::local) || plan_.self,
                           true);
     if (!registration_->problem().empty()) {
@@ -161,7 +217,9 @@ class Launcher {
 
   void on_ended(Entry& agent, const Json& outcome) {
     if (std::exchange(agent.ended, true)) return;
-    result_.add(outcome);
+    result_.add(name(agent), outcome);
+    job_end_.machine_gone(agent.machine);
+    if (outcome.contains("ordered")) end_job(outcome.at("ordered"));
     const std::string why = outcome.value("lost", "");
     if (why.empty() || result_.settled()) return;
     const std::string line = formatted("on {}: {}", name(agent), why);
@@ -187,6 +245,8 @@ class Launcher {
                          plan_.limits.start_timeout_s));
   }
 
+  void end_job(const Json& verdict) { end_job(verdict.at("status"), verdict.at("reason")); }
+
   void end_job(int status, const std::string& reason) {
     if (result_.settled()) return;
     result_.impose(status, reason);
@@ -205,21 +265,39 @@ class Launcher {
     } else if (signal == SIGUSR1 || signal == SIGUSR2) {
       if (started_) agents_.broadcast("signal_ranks", {{"signal", signal}});
     } else if (signal == SIGTSTP) {
-      if (started_) agents_.broadcast("signal_machine", {{"signal", SIGSTOP}});
+      if (started_) agents_.broadcast("suspend", {{"suspended", true}});
       raise(SIGSTOP);
-      if (started_) agents_.broadcast("signal_machine", {{"signal", SIGCONT}});
+      if (started_) agents_.broadcast("suspend", {{"suspended", false}});
     } else {
-      interrupted_ = true;
-      end_job(128 + signal, formatted("the job was ended by signal {} ({}) to mpiexec", signal,
-                                      strsignal(signal)));
+      interrupt(signal);
+    }
+  }
+
+  // SIGTERM is a scheduler's warning, on which ranks may save their work.
+  void interrupt(int signal) {
+    interrupted_by_ = signal;
+    const Json verdict{{"status", 128 + signal},
+                       {"reason", formatted("the job was ended by signal {} ({}) to mpiexec",
+                                            signal, strsignal(signal))}};
+    if (result_.settled()) {
+      agents_.broadcast("abort", verdict);  // so that none waits for its ranks' filters
+    } else if (signal != SIGTERM || !started_ ||
+               (warned_at_ && clock_.running() - *warned_at_ > kSameSignal)) {
+      end_job(verdict);
+    } else if (!warned_at_) {
+      warned_at_ = clock_.running();
+      result_.foretell(verdict);
+      agents_.broadcast("warn", verdict);
     }
   }
 
   // Waits for a slow reader, though not against the user's wish.
   int finish_output(int status) {
+    transcript_.close_events();
     const Time patience = read_clock() + 1s;
     while (!transcript_.console().idle()) {
-      if (interrupted_ && read_clock() > patience) _exit(status);
+      if (interrupted_by_ != 0 && read_clock() > patience)
+        _exit(status != 0 ? status : 128 + interrupted_by_);
       if (poller_.wait(1ms)) poller_.dispatch();
     }
     const int error = transcript_.console().error();
@@ -239,10 +317,12 @@ class Launcher {
   Transcript transcript_;
   JobResult result_;
   StdinFeed stdin_;
+  JobEndProbe job_end_;
   std::optional<Registration> registration_;
   bool started_ = false;
-  bool interrupted_ = false;
-  Time last_running_{};
+  bool told_no_contact_ = false;
+  int interrupted_by_ = 0;
+  std::optional<Time> warned_at_;
   std::optional<Time> farewell_at_;
 };
 
@@ -250,7 +330,6 @@ class Launcher {
 
 int run_launcher(Plan plan) {
   block_signals({SIGPIPE});
-  adopt_orphans();
   return Launcher(std::move(plan)).run();
 }
 

@@ -5,6 +5,11 @@
 
 namespace tidelock::launch {
 
+void StdinFeed::want(std::uint64_t piece) {
+  if (piece == pieces_) wanted_ = true;
+  if (piece + 1 == pieces_) handlers_.deliver(piece, latest_);
+}
+
 void StdinFeed::tick() {
   // In the background, what is typed is meant for the shell.
   if (!wanted_ || watching_ ||
@@ -25,9 +30,14 @@ void StdinFeed::read_piece() {
   std::string text(65536, '\0');
   const ssize_t count = read(STDIN_FILENO, text.data(), text.size());
   if (count < 0 && errno == EAGAIN) return;
-  text.resize(std::max<ssize_t>(count, 0));
   wanted_ = false;
-  deliver_(std::move(text));
+  // nohup leaves an input that cannot be read, and a terminal that has closed gives an error.
+  if (const int error = errno; count < 0 && error != EBADF && !is_terminal_) {
+    return handlers_.failed(error);
+  }
+  text.resize(std::max<ssize_t>(count, 0));
+  latest_ = std::move(text);
+  handlers_.deliver(pieces_++, latest_);
 }
 
 }  // namespace tidelock::launch

@@ -1,4 +1,4 @@
-// Reads the launcher's standard input for rank 0, one piece each time it is asked.
+// Reads the launcher's standard input for rank 0, one numbered piece each time it is asked.
 #pragma once
 
 #include <functional>
@@ -10,18 +10,27 @@ namespace tidelock::launch {
 
 class StdinFeed {
  public:
-  // `deliver` gets empty text at the end of the input.
-  StdinFeed(engine::Poller& poller, std::function<void(std::string text)> deliver)
-      : poller_(poller), deliver_(std::move(deliver)) {}
+  struct Handlers {
+    // Gets empty text at the end of the input.
+    std::function<void(std::uint64_t piece, const std::string& text)> deliver;
+    std::function<void(int error)> failed;
+  };
 
-  void want() { wanted_ = true; }
+  StdinFeed(engine::Poller& poller, Handlers handlers)
+      : poller_(poller), handlers_(std::move(handlers)) {}
+
+  // The next piece, or the latest again.
+  void want(std::uint64_t piece);
   void tick();
 
  private:
   void read_piece();
 
   engine::Poller& poller_;
-  std::function<void(std::string)> deliver_;
+  Handlers handlers_;
+  std::uint64_t pieces_ = 0;
+  std::string latest_;
+  bool is_terminal_ = isatty(STDIN_FILENO) != 0;
   bool wanted_ = false;
   bool watching_ = false;
 };

@@ -93,7 +93,7 @@ bool Channel::receive() {
     parse();
   } catch (const std::exception& error) {
     if (!is_open()) throw;
-    fail(error.what(), 0);
+    fail(error.what(), dynamic_cast<const WrongKey*>(&error) != nullptr ? EKEYREJECTED : EPROTO);
   }
   return true;
 }

@@ -14,7 +14,7 @@ class Channel {
   // A handler may close the channel, but not destroy it.
   struct Handlers {
     std::function<void(const std::string& type, const Json& message)> message;
-    // The other side has gone or misbehaved. `error` is an errno, or 0.
+    // The other side has gone or misbehaved. `error` is an errno, or 0 if it hung up.
     std::function<void(const std::string& why, int error)> lost;
   };
 

@@ -65,7 +65,7 @@ std::string Cipher::open(std::string_view sealed) {
   if (crypto_aead_chacha20poly1305_ietf_decrypt(writable(plain), nullptr, nullptr, raw(sealed),
                                                 sealed.size(), nullptr, 0, in_.nonce.data(),
                                                 in_.key.data()) != 0) {
-    throw std::runtime_error("its job has a different key");
+    throw WrongKey();
   }
   sodium_increment(in_.nonce.data(), in_.nonce.size());
   plain.resize(sealed.size() - kTagBytes);

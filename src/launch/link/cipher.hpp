@@ -2,12 +2,17 @@
 // number, and both numbers go into the connection's keys, so a recording is of no use later.
 #pragma once
 
+#include <stdexcept>
 #include <string>
 #include <string_view>
 
 #include "base/job.hpp"
 
 namespace tidelock::launch {
+
+struct WrongKey : std::runtime_error {
+  WrongKey() : std::runtime_error("its job has a different key") {}
+};
 
 class Cipher {
  public:

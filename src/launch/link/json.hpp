@@ -13,13 +13,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, ip, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlurmShare, component, gpus, needs_own_step)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, login, address, local, slurm)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, command, ranks, environment, directory)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputOptions, label, stdout_pattern, stderr_pattern,
-                                   events_file)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Limits, expel_after_s, hold_limit_s, start_timeout_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputOptions, label, shows_prompts, stdout_pattern,
+                                   stderr_pattern, events_file)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Limits, expel_after_s, hold_limit_s, start_timeout_s,
+                                   run_timeout_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inheritance, umask, stack_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteStart, by_srun, shell, fanout, mpiexec, launcher)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, key, hosts, machine_of, programs, environment, output,
-                                   limits, remote, bind_to, interface, stand_ins, reads_stdin,
-                                   interactive)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, key, hosts, machine_of, programs, environment, inheritance,
+                                   commands, scheduler_job, output, limits, remote, bind_to,
+                                   units_per_rank, interface, stand_ins, reads_stdin, interactive)
 
 // MessagePack, whose strings may hold any bytes.
 std::string pack(const Json& value);

@@ -9,4 +9,9 @@ namespace tidelock::launch {
 inline constexpr Time kBeatInterval = 1s;
 inline constexpr Time kSilentAfter = 10s;
 
+// How long ranks may go on after SIGTERM, to save their work. Slurm's SIGKILL follows after 30 s.
+inline constexpr Time kTimeToSave = 25s;
+// A second SIGTERM ends that time, unless it comes this soon: `timeout` sends each signal twice.
+inline constexpr Time kSameSignal = 1s;
+
 }  // namespace tidelock::launch

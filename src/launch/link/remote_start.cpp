@@ -41,32 +41,40 @@ Strings ssh_command(const Plan& plan, MachineId machine) {
 
 }  // namespace
 
-RemoteStarter::RemoteStarter(const Plan& plan, std::optional<MachineId> parent,
-                             engine::Poller& poller, Failure on_exit)
-    : poller_(poller), on_exit_(std::move(on_exit)) {
+RemoteStarter::RemoteStarter(const Plan& plan, engine::Poller& poller, Failure on_exit)
+    : plan_(plan),
+      poller_(poller),
+      on_exit_(std::move(on_exit)),
+      invitation_(pack({{"version", TIDELOCK_VERSION}, {"plan", plan}})) {
   const std::vector<MachineId> machines = remote_machines(plan);
-  if (machines.empty() || (parent && (plan.remote.by_srun || plan.hosts[*parent].local))) return;
-  const std::string invitation = pack({{"version", TIDELOCK_VERSION}, {"plan", plan}});
   if (plan.remote.by_srun) {
     const Strings agent{plan.remote.mpiexec, std::string(kAgentOption), std::string(kBySlurmName)};
     for (const Strings& command : slurm::srun_commands(plan, machines, agent)) {
-      start(command, "the hosts with srun", invitation);
+      start(command, "the hosts with srun");
     }
     return;
   }
-  const std::size_t place =
-      parent ? std::ranges::find(machines, *parent) - machines.begin() + 1 : 0;
-  const std::size_t first = place * plan.remote.fanout;
-  for (std::size_t i = first; i < std::min(first + plan.remote.fanout, machines.size()); ++i) {
-    start(ssh_command(plan, machines[i]), plan.hosts[machines[i]].name, invitation);
+  waiting_.assign(machines.begin(), machines.end());
+  log_in();
+}
+
+void RemoteStarter::has_called(MachineId machine) {
+  logging_in_.erase(machine);
+  log_in();
+}
+
+void RemoteStarter::log_in() {
+  for (; !waiting_.empty() && logging_in_.size() < plan_.remote.fanout; waiting_.pop_front()) {
+    logging_in_.insert(waiting_.front());
+    start(ssh_command(plan_, waiting_.front()), plan_.hosts[waiting_.front()].name);
   }
 }
 
-void RemoteStarter::start(const Strings& command, std::string what, const std::string& invitation) {
+void RemoteStarter::start(const Strings& command, std::string what) {
   Pipe errors = make_pipe();
   set_nonblocking(errors.read.get());
   const pid_t pid =
-      spawn(command, file_holding(invitation).get(), open_null().get(), errors.write.get());
+      spawn(command, file_holding(invitation_).get(), open_null().get(), errors.write.get());
   Command& started = commands_.emplace_back(Command{std::move(what), pid, std::move(errors.read)});
   poller_.watch(started.errors.get(), EPOLLIN,
                 [this, &started](std::uint32_t) { listen_to(started); });
@@ -101,9 +109,9 @@ bool RemoteStarter::any_running() const {
   return std::ranges::any_of(commands_, [](const Command& command) { return command.pid != 0; });
 }
 
-void RemoteStarter::terminate() {
+void RemoteStarter::signal_all(int signal) {
   for (const Command& command : commands_) {
-    if (command.pid != 0) kill(-command.pid, SIGTERM);
+    if (command.pid != 0) kill(-command.pid, signal);
   }
 }
 

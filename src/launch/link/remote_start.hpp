@@ -1,8 +1,11 @@
-// Starts agents on other hosts: over ssh as a tree, or with one srun. Each gets the plan, which
-// holds the key, on its standard input, and then calls the launcher directly.
+// Starts agents on other hosts: with an ssh for each, or with srun. Each gets the plan, which holds
+// the key, on its standard input, and then calls the launcher directly. No host starts another,
+// since a login may end with the host that it came from.
 #pragma once
 
+#include <deque>
 #include <list>
+#include <set>
 
 #include "engine/poller.hpp"
 #include "launch/plan/plan.hpp"
@@ -15,15 +18,16 @@ class RemoteStarter {
  public:
   using Failure = std::function<void(const std::string& reason)>;
 
-  // Starts the children of `parent` in the tree, whose root is the launcher. `on_exit` hears of
-  // each ssh or srun that fails, which matters only until the job has started.
-  RemoteStarter(const Plan& plan, std::optional<MachineId> parent, engine::Poller& poller,
-                Failure on_exit);
+  // `on_exit` hears of each ssh or srun that fails, which matters only until the job has started.
+  RemoteStarter(const Plan& plan, engine::Poller& poller, Failure on_exit);
 
+  // Only so many logins are under way at once.
+  void has_called(MachineId machine);
+  void start_no_more() { waiting_.clear(); }
   void child_changed(pid_t pid, int wait_status);
   bool any_running() const;
-  // Ends the commands. That ends no agent under ssh, and every agent under srun.
-  void terminate();
+  // Ending the commands ends no agent under ssh, and every agent under srun.
+  void signal_all(int signal);
 
  private:
   struct Command {
@@ -33,11 +37,16 @@ class RemoteStarter {
     std::string said;
   };
 
-  void start(const Strings& command, std::string what, const std::string& invitation);
+  void start(const Strings& command, std::string what);
+  void log_in();
   bool listen_to(Command& command);
 
+  const Plan& plan_;
   engine::Poller& poller_;
   Failure on_exit_;
+  std::string invitation_;
+  std::deque<MachineId> waiting_;
+  std::set<MachineId> logging_in_;
   std::list<Command> commands_;
 };
 

@@ -8,21 +8,30 @@
 
 namespace tidelock::launch {
 
-Survey::Survey(engine::Poller& poller, const Key& key, const std::vector<Address>& addresses)
+std::vector<Callee> callees_of(const std::string& job, const std::vector<Host>& hosts) {
+  std::vector<Callee> callees;
+  callees.reserve(hosts.size());
+  for (MachineId id = 0; id < hosts.size(); ++id) callees.push_back({hosts[id].address, job, id});
+  return callees;
+}
+
+Survey::Survey(engine::Poller& poller, const Key& key, const std::vector<Callee>& callees)
     : poller_(poller) {
-  require_descriptors(addresses.size(), "the machines to ask");
-  for (const Address& address : addresses) {
+  require_descriptors(callees.size(), "the machines to ask");
+  for (const Callee& callee : callees) {
     Respondent& respondent = respondents_.emplace_back();
-    respondent.address = address;
-    const auto answered = [&respondent](const std::string&, const Json& answer) {
-      respondent.answers.push_back(answer);
-    };
+    respondent.callee = callee;
     const auto lost = [&respondent](const std::string& why, int error) {
       respondent.failure = why;
-      respondent.refused = error == ECONNREFUSED;
+      respondent.error = error;
+    };
+    const auto answered = [&respondent, lost](const std::string& type, const Json& answer) {
+      if (type != "misdirected") return respondent.answers.push_back(answer);
+      lost(answer.at("why"), answer.at("same_job") ? EHOSTUNREACH : ECONNREFUSED);
+      respondent.channel->close();
     };
     try {
-      respondent.channel.emplace(poller, start_connecting(address),
+      respondent.channel.emplace(poller, start_connecting(callee.address),
                                  Channel::Handlers{answered, lost},
                                  Cipher(key, Cipher::Side::kCaller));
     } catch (const std::system_error& error) {
@@ -34,7 +43,10 @@ Survey::Survey(engine::Poller& poller, const Key& key, const std::vector<Address
 void Survey::ask(std::string_view type, const Json& question) {
   ++questions_;
   for (Respondent& respondent : respondents_) {
-    if (respondent.channel) respondent.channel->send(type, question);
+    Json addressed = question;
+    if (!respondent.callee.job.empty()) addressed["for_job"] = respondent.callee.job;
+    if (respondent.callee.machine) addressed["for_machine"] = *respondent.callee.machine;
+    if (respondent.channel) respondent.channel->send(type, std::move(addressed));
   }
 }
 
@@ -45,12 +57,14 @@ void Survey::run_until(Time limit, const std::function<bool()>& done) {
   }
 }
 
-void Survey::wait(Time limit, std::size_t enough) {
-  const auto pending = [this](const Respondent& respondent) {
+bool Survey::complete() const {
+  return std::ranges::none_of(respondents_, [this](const Respondent& respondent) {
     return respondent.answers.size() < questions_ && respondent.failure.empty();
-  };
-  run_until(limit,
-            [&] { return answered() >= enough || std::ranges::none_of(respondents_, pending); });
+  });
+}
+
+void Survey::wait(Time limit, std::size_t enough) {
+  run_until(limit, [&] { return answered() >= enough || complete(); });
 }
 
 void Survey::wait_for_hangups(Time limit) {
@@ -67,7 +81,7 @@ std::size_t Survey::answered() const {
 }
 
 bool Survey::job_is_gone() const {
-  const std::size_t closed = std::ranges::count(respondents_, true, &Respondent::refused);
+  const std::size_t closed = std::ranges::count_if(respondents_, &Respondent::refused);
   return answered() == 0 && 2 * closed > respondents_.size();
 }
 

@@ -51,6 +51,7 @@ Json describe(const protocol::CheckpointSnapshot& checkpoint) {
 AdminDesk::AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine,
                      engine::Poller& poller, RankProcesses& ranks, Channel& agent)
     : plan_(plan),
+      job_id_(plan.job_id()),
       self_(self),
       engine_(engine),
       poller_(poller),
@@ -71,6 +72,12 @@ void AdminDesk::admit(Fd connection) {
   visitor.arrived = read_clock();
   const auto serve = [this, &visitor](const std::string& type, const Json& request) {
     if (visitor.channel->unsent_bytes() > kMostUnsentBytes) return visitor.channel->close();
+    const bool same_job = request.value("for_job", job_id_) == job_id_;
+    if (!same_job || request.value("for_machine", self_) != self_) {
+      const std::string why =
+          same_job ? "its address leads to " + plan_.hosts[self_].name : "another job has its port";
+      return visitor.channel->send("misdirected", {{"why", why}, {"same_job", same_job}});
+    }
     visitor.channel->send(type, answer(type, request));
   };
   visitor.channel.emplace(poller_, std::move(connection), Channel::Handlers{serve},
@@ -79,13 +86,15 @@ void AdminDesk::admit(Fd connection) {
 
 void AdminDesk::tick(Time now) {
   // Only the agent can resume a machine. It is told after the tool has had its answer.
-  if (machine_fault_) agent_.send("fault", *std::exchange(machine_fault_, std::nullopt));
+  for (const Json& order : std::exchange(orders_, {})) {
+    agent_.send(order.at("type").get<std::string>(), order);
+  }
   visitors_.remove_if([&](const Visitor& visitor) {
     return !visitor.channel->is_open() || now - visitor.arrived > kLongestVisit;
   });
   std::erase_if(resume_at_, [&](const auto& entry) {
     if (entry.second > now) return false;
-    ranks_.signal(entry.first, SIGCONT);
+    ranks_.strike(entry.first, SIGCONT);
     return true;
   });
 }
@@ -94,6 +103,10 @@ Json AdminDesk::answer(const std::string& type, const Json& request) {
   if (type == "job") return describe_job();
   if (type == "machine") return describe_machine();
   if (type == "fault") return fault(request);
+  if (type == "warn" || type == "follow") {
+    orders_.push_back(request);  // from the launcher of another share
+    return Json::object();
+  }
   if (type != "stop") return {{"error", "unknown request"}};
   // Through the agent, which ends this machine by force if need be.
   agent_.send("abort", {{"status", 128 + SIGTERM}, {"reason", "ended by tidelock stop"}});
@@ -108,7 +121,7 @@ Json AdminDesk::describe_job() const {
                         {"address", plan_.hosts[id].address},
                         {"state", name_of(snapshot.machines.at(id))}});
   }
-  return {{"job", plan_.job_id()},
+  return {{"job", job_id_},
           {"program", plan_.programs[0].command[0]},
           {"seconds", to_seconds(read_clock() - started_)},
           {"self", self_},
@@ -126,7 +139,7 @@ Json AdminDesk::describe_rank(const RankProcesses::View& view) const {
                  {"cause", name_of(view.halt)},
                  {"seconds", to_seconds(view.halted_for)}});
   } else if (engine_.rank_finalized(view.rank)) {
-    rank["state"] = "finalized";
+    rank.update({{"state", "finalized"}, {"seconds", to_seconds(view.finalized_for)}});
   } else if (activity == wire::Activity::kSpare) {
     rank["state"] = "spare";
   } else if (activity != wire::Activity::kNone) {
@@ -153,6 +166,7 @@ Json AdminDesk::describe_machine() const {
   const protocol::Counters& counters = snapshot.counters;
   return {{"seconds", to_seconds(read_clock() - started_)},
           {"ranks", ranks},
+          {"ended", ranks_.ended()},
           {"locks", locks},
           {"checkpoints", checkpoints},
           {"totals",
@@ -165,11 +179,11 @@ Json AdminDesk::describe_machine() const {
 
 Json AdminDesk::fault(const Json& request) {
   if (!request.contains("rank")) {
-    machine_fault_ = request;
+    orders_.push_back(request);
     return Json::object();
   }
   const Rank rank = request.at("rank");
-  if (!ranks_.signal(rank, request.at("kill") ? SIGKILL : SIGSTOP)) {
+  if (!ranks_.strike(rank, request.at("kill") ? SIGKILL : SIGSTOP)) {
     return {{"error", formatted("rank {} is not running", rank)}};
   }
   resume_at_.erase(rank);

@@ -29,6 +29,7 @@ class AdminDesk {
   Json fault(const Json& request);
 
   const Plan& plan_;
+  std::string job_id_;
   MachineId self_;
   engine::Engine& engine_;
   engine::Poller& poller_;
@@ -37,7 +38,7 @@ class AdminDesk {
   Time started_;
   std::list<Visitor> visitors_;
   std::map<Rank, Time> resume_at_;
-  std::optional<Json> machine_fault_;
+  std::vector<Json> orders_;  // for the agent
 };
 
 }  // namespace tidelock::launch

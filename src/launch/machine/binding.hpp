@@ -15,6 +15,7 @@ class Binding {
 
  private:
   bool automatic_;
+  std::size_t units_per_rank_;
   std::vector<Rank> ranks_on_host_;  // those of other machines too, if they share it
   std::vector<Processors> units_;
 };

@@ -10,7 +10,8 @@ namespace {
 
 using protocol::MachineState;
 
-// The first live machine may have been silent this long before another takes over from it.
+// The first live machine may have been silent this long before another takes over from it. After
+// several handovers it can be longer, so a loss is kept for good.
 constexpr Time kHandover = 5s;
 
 double rounded_seconds(Time time) {
@@ -41,8 +42,9 @@ void EventRecorder::machine_changed(MachineId machine, MachineState state, Time 
   } else {
     change["seconds"] = rounded_seconds(now - suspected_at_[machine]);
   }
-  left_to_others_.push_back({now, std::move(change)});
-  while (now - left_to_others_.front().at > kHandover) left_to_others_.pop_front();
+  std::erase_if(left_to_others_,
+                [&](const Heard& heard) { return !heard.final && now - heard.at > kHandover; });
+  left_to_others_.push_back({now, is_final(state), std::move(change)});
   if (!is_first_live()) return;
   for (Heard& heard : std::exchange(left_to_others_, {})) fresh_.push_back(std::move(heard.record));
 }

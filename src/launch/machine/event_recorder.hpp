@@ -29,6 +29,7 @@ class EventRecorder {
  private:
   struct Heard {
     Time at;
+    bool final;
     Json record;
   };
 

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/file_identity.hpp"
 #include "base/format.hpp"
 
 namespace tidelock::launch {
@@ -46,11 +47,16 @@ void RankProcesses::prepare(const Plan& plan, engine::Engine& engine) {
   child_signals_.emplace(poller, std::initializer_list<int>{SIGCHLD}, [this](int) { reap(); });
 }
 
-void RankProcesses::start() {
+void RankProcesses::start(int lifeline) {
   std::vector<int> inherited = engine_->rank_descriptors();
   Strings for_all;
+  for_all.reserve(inherited.size());
+  for (const int fd : inherited) for_all.push_back(identity_variable(fd) + "=" + file_identity(fd));
+  inherited.push_back(lifeline);
   if (trap_) trap_->set_for(inherited, for_all);
   for (RankSpec& spec : unstarted_) {
+    // Only now, since a start that is refused must leave an earlier one's output alone.
+    for (const Fd* stream : {&spec.output, &spec.errors}) std::ignore = ftruncate(stream->get(), 0);
     for (const Strings& more : {engine_->rank_environment(spec.rank), for_all}) {
       spec.settings.insert(spec.settings.end(), more.begin(), more.end());
     }
@@ -111,7 +117,12 @@ void RankProcesses::on_child(pid_t pid, int wait_status) {
   if (process.inner_running) kill(process.inner, SIGKILL);
   forget_inner(process);
   if (process.inner != 0 && !engine_->rank_finalized(process.rank)) {
-    wait_status = wait_status_of(process.inner_watch).value_or(unwrap(wait_status));
+    wait_status = wait_status_of(process.inner_watch)
+                      .value_or(process.wait_status.value_or(unwrap(wait_status)));
+  }
+  if (const int code = WEXITSTATUS(wait_status);
+      process.status_guessed && WIFEXITED(wait_status) && code != 0 && code < 128) {
+    late_exit_ = {code, formatted("rank {} {}", process.rank, describe_wait_status(wait_status))};
   }
   set_ended(process, wait_status);
 }
@@ -119,6 +130,8 @@ void RankProcesses::on_child(pid_t pid, int wait_status) {
 void RankProcesses::attached(Rank rank, pid_t pid) {
   read_reports();
   Process& process = processes_.at(rank);
+  process.attached = true;
+  if (process.ended) kill(pid, SIGKILL);  // failure is final
   if (pid == process.child || process.inner != 0 || process.ended) return;
   process.inner = pid;
   process.inner_running = true;
@@ -132,6 +145,7 @@ void RankProcesses::attached(Rank rank, pid_t pid) {
 
 // The status goes to a wrapper or a debugger, which may be in no hurry to pass it on.
 void RankProcesses::on_unreaped_end(Process& process) {
+  if (process.probe) process.wait_status = zombie_status(process.probe->pid());
   forget_inner(process);
   process.ended_at = read_clock();
 }
@@ -168,20 +182,33 @@ void RankProcesses::look_at(Process& process) {
 }
 
 std::vector<RankProcesses::View> RankProcesses::views() const {
+  const Time now = clock_.running();
   std::vector<View> all;
   for (const auto& [rank, process] : processes_) {
     if (process.ended || process.child == 0) continue;
     const pid_t pid = process.probe ? process.probe->pid() : process.child;
-    all.push_back({rank, pid, process.halt, clock_.running() - process.halted_at});
+    all.push_back({rank, pid, process.halt, now - process.halted_at,
+                   now - process.finalized_at.value_or(now)});
   }
   return all;
 }
 
+std::vector<Rank> RankProcesses::ended() const {
+  std::vector<Rank> ranks;
+  for (const auto& [rank, process] : processes_) {
+    if (process.ended) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
 void RankProcesses::tick(Time now) {
   clock_.advance();
+  if (warned_) dismiss();
   for (auto& [rank, process] : processes_) {
     if (process.probe && now >= process.next_look) {
       look_at(process);
+      if (!process.finalized_at && engine_->rank_finalized(rank))
+        process.finalized_at = clock_.running();
       const bool running_child = process.inner == 0 && process.halt == Halt::kNone;
       process.next_look = now + (running_child ? kChildLookInterval : kLookInterval);
     }
@@ -194,7 +221,9 @@ void RankProcesses::tick(Time now) {
       process.ended_at.reset();
       // After MPI_Finalize the wrapper may have work of its own, which the job waits for.
       if (engine_->rank_finalized(rank)) continue;
-      set_ended(process, wait_status_of(process.inner_watch).value_or(W_EXITCODE(0, SIGKILL)));
+      if (!process.wait_status) process.wait_status = wait_status_of(process.inner_watch);
+      process.status_guessed = !process.wait_status && !process.ended;
+      set_ended(process, process.wait_status.value_or(W_EXITCODE(0, SIGKILL)));
     }
   }
 }
@@ -226,6 +255,23 @@ bool RankProcesses::signal(Rank rank, int signal) {
   return pid != 0 && kill(pid, signal) == 0;
 }
 
+bool RankProcesses::strike(Rank rank, int signal) {
+  const auto found = processes_.find(rank);
+  if (found == processes_.end() || found->second.ended) return false;
+  Process& process = found->second;
+  std::vector<pid_t> family;
+  if (signal == SIGCONT) {
+    family = std::exchange(process.paused, {});
+  } else if (!process.attached && process.child != 0) {
+    family = descendants_of(process.child);
+    family.push_back(process.child);
+    if (signal == SIGSTOP) process.paused = family;
+  }
+  const bool struck = this->signal(rank, signal);
+  for (const pid_t pid : family) kill(pid, signal);
+  return struck;
+}
+
 void RankProcesses::signal_all(int signal) {
   for (const auto& [rank, process] : processes_) this->signal(rank, signal);
 }
@@ -235,6 +281,14 @@ void RankProcesses::dismiss() {
     if (!process.dismissed)
       process.dismissed = signal(rank, process.halt != Halt::kNone ? SIGKILL : SIGTERM);
   }
+}
+
+void RankProcesses::warn(bool signalled) {
+  warned_ = true;
+  for (auto& [rank, process] : processes_) {
+    process.dismissed |= signalled && process.child != 0 && process.halt == Halt::kNone;
+  }
+  dismiss();
 }
 
 void RankProcesses::terminate() {

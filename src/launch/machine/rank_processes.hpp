@@ -28,22 +28,30 @@ class RankProcesses {
     pid_t pid;
     Halt halt;
     Time halted_for;
+    Time finalized_for;
   };
 
   RankProcesses(std::vector<RankSpec> specs, Handlers handlers);
 
   void prepare(const Plan& plan, engine::Engine& engine);
-  void start();
+  void start(int lifeline);
   void tick(Time now);
   void attached(Rank rank, pid_t pid);
   // Of the ranks that have started and not ended.
   std::vector<View> views() const;
+  std::vector<Rank> ended() const;
 
   // Signals the process that called MPI_Init, if any has. False if the rank is not running here.
   bool signal(Rank rank, int signal);
+  // The same for a fault. Until a rank has called MPI_Init, it takes in all that the rank started.
+  bool strike(Rank rank, int signal);
   void signal_all(int signal);
   // Asks each running rank to end, unless it has been asked before.
   void dismiss();
+  // Dismisses every rank, also those that have yet to start, unless they have been `signalled`.
+  void warn(bool signalled);
+  // A rank's own exit status, which its wrapper gave only after the engine had been told a guess.
+  const std::optional<protocol::Verdict>& late_exit() const { return late_exit_; }
   // Once the engine has returned: dismisses the ranks that are left, and gives them a moment.
   void terminate();
 
@@ -57,10 +65,15 @@ class RankProcesses {
     Fd inner_watch;
     bool inner_running = false;
     std::optional<Time> ended_at;
+    std::optional<int> wait_status;  // of the process that was last probed
+    bool status_guessed = false;
     std::optional<ProcessProbe> probe;  // of the inner process, or else the child
     Time next_look{};
     Halt halt = Halt::kNone;
     Time halted_at{};  // in running time
+    std::optional<Time> finalized_at;
+    bool attached = false;
+    std::vector<pid_t> paused;  // by strike()
     bool halt_told = false;
     bool dismissed = false;
     bool ended = false;
@@ -85,6 +98,8 @@ class RankProcesses {
   std::map<pid_t, Process*> by_child_;
   std::optional<Signals> child_signals_;
   std::optional<OtherMpiTrap> trap_;
+  bool warned_ = false;
+  std::optional<protocol::Verdict> late_exit_;
   Fd reports_;
   std::optional<RankStarter> starter_;
 };

@@ -81,8 +81,7 @@ int serve_singleton(pid_t rank, int descriptor_floor) {
     for (const int fd : open_descriptors()) {
       if (fd > STDERR_FILENO) close(fd);
     }
-    while (open_null().release() < descriptor_floor) {
-    }
+    occupy_descriptors_below(descriptor_floor);
     EnginePort port = bind_engine_port({INADDR_LOOPBACK, 0}, 0);
     const Plan plan{.hosts = {{.name = host_name(), .address = local_address(port.listener)}},
                     .machine_of = {0}};

@@ -32,6 +32,7 @@ class MachineSupervisor final : public engine::Supervisor {
   MachineSupervisor(const Plan& plan, MachineParts& parts)
       : plan_(plan),
         self_(parts.self),
+        lifeline_(parts.lifeline.get()),
         agent_(poller_, std::move(parts.agent),
                {[this](const auto& type, const auto& message) { on_order(type, message); }}),
         home_(plan.stand_ins ? home_among(parts.ranks) : Processors{}),
@@ -56,7 +57,7 @@ class MachineSupervisor final : public engine::Supervisor {
     ranks_.prepare(plan_, engine);
   }
 
-  void start_ranks() override { ranks_.start(); }
+  void start_ranks() override { ranks_.start(lifeline_); }
 
   void tick() override {
     const Time now = read_clock();
@@ -88,7 +89,11 @@ class MachineSupervisor final : public engine::Supervisor {
 
   void finish(const protocol::Verdict& verdict) {
     send_events();
-    tell_last("outcome", events_.outcome(verdict));
+    Json outcome = events_.outcome(verdict);
+    if (const auto& late = ranks_.late_exit()) {
+      outcome["flaw"] = {{"status", late->status}, {"reason", late->reason}};
+    }
+    tell_last("outcome", std::move(outcome));
     ranks_.terminate();
   }
 
@@ -105,6 +110,7 @@ class MachineSupervisor final : public engine::Supervisor {
   void on_order(const std::string& type, const Json& message) {
     if (engine_ == nullptr) return;
     if (type == "abort") engine_->abort_job({message.at("status"), message.at("reason")});
+    if (type == "warn") ranks_.warn(message.at("signalled"));
     if (type == "signal") ranks_.signal_all(message.at("signal"));
   }
 
@@ -116,6 +122,7 @@ class MachineSupervisor final : public engine::Supervisor {
 
   const Plan& plan_;
   MachineId self_;
+  int lifeline_;
   engine::Poller poller_;  // for the channels, which outlive the engine
   engine::Engine* engine_ = nullptr;
   Channel agent_;
@@ -136,7 +143,7 @@ std::size_t count_host_processes(const Plan& plan, MachineId self) {
 }  // namespace
 
 std::vector<int> MachineParts::descriptors() const {
-  std::vector<int> all{port.listener.get(), port.datagrams.get(), agent.get()};
+  std::vector<int> all{port.listener.get(), port.datagrams.get(), agent.get(), lifeline.get()};
   for (const RankSpec& spec : ranks) {
     all.insert(all.end(), {spec.input.get(), spec.output.get(), spec.errors.get()});
   }
@@ -147,7 +154,11 @@ void run_machine(const Plan& plan, MachineParts parts) {
   prctl(PR_SET_NAME, "tidelock-engine");
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   unblock_all_signals();
-  block_signals({SIGPIPE, SIGTTOU, SIGHUP, SIGINT, SIGUSR1, SIGUSR2, SIGCHLD});
+  block_outside_signals();
+  leave_terminal();  // or one process that reads it would stop the whole group
+  // A wrapper script's children would not die with their parent.
+  kill_own_group_on_hangup(parts.lifeline);
+  occupy_descriptors_below(10);  // a script's redirections use those
   dup2(open_null().get(), STDIN_FILENO);
 
   std::vector<Processors> rank_processors;
@@ -160,7 +171,8 @@ void run_machine(const Plan& plan, MachineParts parts) {
         .job = job,
         .self = parts.self,
         .session = engine::roll_call(parts.port.datagrams.get(), job, parts.self, plan.key,
-                                     from_seconds(plan.limits.start_timeout_s)),
+                                     from_seconds(plan.limits.start_timeout_s),
+                                     {plan.commands, plan.scheduler_job}),
         .listener = std::move(parts.port.listener),
         .datagrams = std::move(parts.port.datagrams),
         .host_processes = count_host_processes(plan, parts.self),

@@ -9,7 +9,8 @@ namespace tidelock::launch {
 struct MachineParts {
   MachineId self = 0;
   EnginePort port;
-  Fd agent;  // a socket to the parent
+  Fd agent;     // a socket to the parent
+  Fd lifeline;  // the reading end of a pipe that only the parent can write
   std::vector<RankSpec> ranks;
 
   std::vector<int> descriptors() const;

@@ -17,6 +17,7 @@ struct CommandLine {
   std::string launcher;
   std::uint16_t port = 0;
   Strings environment;  // NAME=VALUE for every program
+  Strings exported;     // those of them that -x took from this host
   std::string directory;
 };
 

@@ -1,5 +1,7 @@
 #include "launch/plan/hostfile.hpp"
 
+#include <arpa/inet.h>
+
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <map>
@@ -10,13 +12,32 @@
 namespace tidelock::launch {
 namespace {
 
-void set_slots(HostEntry& entry, std::string_view text) {
-  entry.slots = parse_integer(text, "a slot count", 0, kMaxRanks);
+// An entry as it stands on its line, where the settings come in any order.
+struct Written : HostEntry {
+  bool has_slots = false;
+};
+
+Rank parse_slots(std::string_view text) {
+  return parse_integer(text, "a slot count", 0, kMaxRanks);
+}
+
+void set_slots(Written& entry, std::string_view text) {
+  const Rank slots = parse_slots(text);
+  if (std::exchange(entry.has_slots, true) && slots != entry.slots) {
+    throw UserError(formatted("{} is given both {} and {} slots", entry.name, entry.slots, slots));
+  }
+  entry.slots = slots;
+}
+
+// The resolver would take "2.0" for the address 2.0.0.0, and read "10.0.0.010" as octal.
+bool is_stray_number(const std::string& name) {
+  in_addr address{};
+  return inet_aton(name.c_str(), &address) != 0 && inet_pton(AF_INET, name.c_str(), &address) != 1;
 }
 
 // NAME, USER@NAME or NAME:SLOTS.
-HostEntry parse_name(std::string word) {
-  HostEntry entry;
+Written parse_name(std::string word) {
+  Written entry;
   if (const auto at = word.find('@'); at != std::string::npos) {
     entry.user = word.substr(0, at);
     word.erase(0, at + 1);
@@ -26,21 +47,22 @@ HostEntry parse_name(std::string word) {
   const auto allowed = [](unsigned char c) {
     return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_';
   };
-  if (entry.name.empty() || entry.name[0] == '-' || !boost::all(entry.name, allowed)) {
+  if (entry.name.empty() || entry.name[0] == '-' || !boost::all(entry.name, allowed) ||
+      is_stray_number(entry.name)) {
     throw UserError(formatted("'{}' is not a host name or an IPv4 address", word));
   }
   if (colon != std::string::npos) set_slots(entry, word.substr(colon + 1));
   return entry;
 }
 
-void apply_setting(HostEntry& entry, const std::string& word, bool has_slots) {
+void apply_setting(Written& entry, const std::string& word) {
   const auto equals = word.find('=');
   const std::string name = boost::to_lower_copy(word.substr(0, equals));
   const std::string value = word.substr(equals + 1);
   if (name == "slots" || name == "cpu" || name == "count") {
     set_slots(entry, value);
   } else if (name == "max_slots" || name == "max-slots") {
-    if (!has_slots) set_slots(entry, value);
+    if (!entry.has_slots) entry.slots = parse_slots(value);
   } else if (name == "port") {
     entry.port = parse_integer(value, "port", 1, 65535);
   } else if (name == "user" || name == "username") {
@@ -50,18 +72,30 @@ void apply_setting(HostEntry& entry, const std::string& word, bool has_slots) {
   }
 }
 
-std::vector<HostEntry> parse_line(std::string line) {
+// Commas and semicolons part words too, except in MPICH's "binding=user:4,6".
+Strings words_of(const std::string& line) {
+  Strings words;
+  for (const std::string& token : split(line, " \t")) {
+    for (const std::string& word : split(token, ",;")) {
+      words.push_back(word);
+      if (boost::istarts_with(word, "binding=")) break;
+    }
+  }
+  return words;
+}
+
+std::vector<Written> parse_line(std::string line) {
   line.erase(std::min(line.find('#'), line.size()));
+  std::erase(line, '"');  // as a spreadsheet saves it
   for (const char* sign : {"=", ":"}) {
     Strings parts = split_keeping_empty(line, sign);
     for (std::string& part : parts) boost::trim(part);
     line = boost::join(parts, sign);
   }
-  const bool has_slots = boost::icontains(line, " slots=") || boost::icontains(line, "\tslots=");
-  std::vector<HostEntry> entries;
-  for (const std::string& word : split(line, " \t,")) {
+  std::vector<Written> entries;
+  for (const std::string& word : words_of(line)) {
     if (!entries.empty() && word.find('=') != std::string::npos) {
-      apply_setting(entries.back(), word, has_slots);
+      apply_setting(entries.back(), word);
     } else if (!entries.empty() && boost::all(word, boost::is_digit())) {
       set_slots(entries.back(), word);
     } else {

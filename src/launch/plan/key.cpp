@@ -1,6 +1,7 @@
 #include "launch/plan/key.hpp"
 
 #include <sodium.h>
+#include <sys/stat.h>
 
 #include "base/format.hpp"
 #include "launch/system/files.hpp"
@@ -18,13 +19,24 @@ Key read_key_file(const std::string& path) {
   std::string secret = read_file(path, "key file");
   secret.erase(secret.find_last_not_of(" \t\r\n") + 1);
   if (secret.empty()) {
-    throw UserError(
-        formatted("the key file {0} is empty; make one with: head -c 32 /dev/urandom > {0}", path));
+    throw UserError(formatted(
+        "the key file {0} is empty; make one with: (umask 077; head -c 32 /dev/urandom > {0})",
+        path));
   }
   Key key;
   crypto_generichash(key.data(), key.size(), reinterpret_cast<const unsigned char*>(secret.data()),
                      secret.size(), nullptr, 0);
   return key;
+}
+
+void require_private(const std::string& path) {
+  struct stat about {};
+  if (stat(path.c_str(), &about) != 0 || !S_ISREG(about.st_mode)) return;
+  if ((about.st_mode & (S_IRWXG | S_IRWXO)) == 0) return;
+  throw UserError(
+      formatted("other users have access to the key file {0}, and could control the job with it; "
+                "make a new one with: rm {0}; (umask 077; head -c 32 /dev/urandom > {0})",
+                path));
 }
 
 }  // namespace tidelock::launch

@@ -1,12 +1,15 @@
 #include "launch/plan/make_plan.hpp"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <cstring>
 #include <filesystem>
 
 #include "base/format.hpp"
+#include "launch/link/json.hpp"
 #include "launch/plan/key.hpp"
 #include "launch/plan/slurm.hpp"
 #include "launch/system/files.hpp"
@@ -144,8 +147,32 @@ void make_addresses_meaningful(Plan& plan) {
   }
 }
 
+// A share that an earlier attempt left waiting has the same hosts and key, and must not join.
+void describe_launch(CommandLine& request) {
+  Plan& plan = request.plan;
+  Strings typed = request.environment;
+  for (const std::string& setting : request.exported) std::erase(typed, setting);
+  Json commands{typed};
+  for (const Program& program : plan.programs) {
+    commands.push_back({program.ranks, program.command, program.environment});
+  }
+  plan.commands = pack(commands);
+  // The parts of an array, or of a heterogeneous job, have ids of their own beside the whole's.
+  for (const char* name : {"SLURM_ARRAY_JOB_ID", "SLURM_JOB_ID_HET_GROUP_0", "SLURM_JOB_ID",
+                           "PBS_JOBID", "LSB_JOBID"}) {
+    if (const char* id = std::getenv(name)) {
+      plan.scheduler_job.assign(id, std::strcspn(id, "["));
+      break;
+    }
+  }
+}
+
 void describe_surroundings(CommandLine& request) {
   Plan& plan = request.plan;
+  rlimit stack{};
+  getrlimit(RLIMIT_STACK, &stack);
+  plan.inheritance = {umask(0), stack.rlim_cur};
+  umask(plan.inheritance.umask);
   plan.environment = own_environment();
   if (slurm::in_allocation() || std::getenv("PBS_NODEFILE") != nullptr) {
     std::erase_if(plan.environment, [](const std::string& setting) {
@@ -162,6 +189,9 @@ void describe_surroundings(CommandLine& request) {
     plan.limits.run_timeout_s = std::max(parse_seconds(timeout, "MPIEXEC_TIMEOUT", -1), 0.0);
   }
   plan.interactive = isatty(STDIN_FILENO) != 0;
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    plan.output.shows_prompts.at(stream) = plan.interactive && isatty(stream) != 0;
+  }
   plan.remote.mpiexec = std::filesystem::read_symlink("/proc/self/exe");
 }
 
@@ -170,6 +200,7 @@ void describe_surroundings(CommandLine& request) {
 Plan make_plan(CommandLine request) {
   check_combination(request);
   Plan& plan = request.plan;
+  if (plan.units_per_rank > 1 && plan.bind_to == "auto") plan.bind_to = "core";
   plan.remote.by_srun = request.launcher != "ssh" && slurm::in_allocation();
   const std::vector<HostEntry> allocated = allocation_for(request);
   if (request.hosts.empty()) request.hosts = allocated;
@@ -179,6 +210,7 @@ Plan make_plan(CommandLine request) {
     plan.stand_ins = true;
   }
   if (!request.self.empty()) plan.self = find_self(request);
+  if (!request.key_file.empty()) require_private(request.key_file);
   plan.key = request.key_file.empty() ? random_key() : read_key_file(request.key_file);
   plan.machine_of = place_ranks(request.hosts, request.order, count_ranks(request));
 
@@ -190,6 +222,7 @@ Plan make_plan(CommandLine request) {
   }
   for (MachineId id = 0; id < used; ++id) plan.hosts.push_back(locate(request, id, allocated));
   make_addresses_meaningful(plan);
+  describe_launch(request);
   describe_surroundings(request);
   return std::move(plan);
 }

@@ -1,8 +1,11 @@
 #include "launch/plan/options.hpp"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <filesystem>
+#include <span>
 
 #include "base/format.hpp"
 #include "launch/system/files.hpp"
@@ -26,20 +29,40 @@ Strings fields(const GivenOption& use) {
   return parts;
 }
 
+// What follows the unit must be harmless to ignore, or say how many units each rank gets.
+void apply_modifiers(GivenOption& use, std::span<const std::string> modifiers) {
+  for (const std::string& modifier : modifiers) {
+    if (modifier.starts_with("pe=") || boost::all(modifier, boost::is_digit())) {
+      use.request.plan.units_per_rank =
+          parse_integer(modifier.substr(modifier.find('=') + 1), use.name, 1, CPU_SETSIZE);
+    } else {
+      one_of(use, modifier,
+             "PE=N, oversubscribe, nooversubscribe, overload-allowed, if-supported, span, "
+             "corecpus, hwtcpus");
+    }
+  }
+}
+
 void map_by(GivenOption& use) {
   const Strings parts = fields(use);
+  std::size_t used = 1;
   if (parts[0] == "ppr" && parts.size() >= 3 && parts[2] == "node") {
     use.request.order.per_host = parse_integer(parts[1], use.name, 1, kMaxRanks);
-    return;
+    used = 3;
+  } else if (use.values[0].starts_with(':') || parts[0] == "oversubscribe") {
+    used = 0;
+  } else {
+    // Within a host, ranks take the units of --bind-to in turn whichever of these is named.
+    const auto choices = "node, slot, core, hwthread, socket, package, numa, ppr:N:node";
+    use.request.order.round_robin = one_of(use, parts[0], choices) == "node";
   }
-  // Within a host, ranks take the units of --bind-to in turn whichever of these is named.
-  const std::string& unit = parts[0];
-  const auto choices = "node, slot, core, hwthread, socket, package, numa, ppr:N:node";
-  if (unit != "oversubscribe") use.request.order.round_robin = one_of(use, unit, choices) == "node";
+  apply_modifiers(use, std::span(parts).subspan(used));
 }
 
 void bind_to(GivenOption& use) {
-  std::string unit = fields(use)[0];
+  const Strings parts = fields(use);
+  apply_modifiers(use, std::span(parts).subspan(1));
+  std::string unit = parts[0];
   if (unit.ends_with('s')) unit.pop_back();
   if (unit == "thread") unit = "hwthread";
   if (unit == "package") unit = "socket";
@@ -55,6 +78,7 @@ void export_variable(GivenOption& use) {
     use.request.environment.push_back(word);
   } else if (const char* value = std::getenv(word.c_str())) {
     use.request.environment.push_back(word + "=" + value);
+    use.request.exported.push_back(use.request.environment.back());
   }
 }
 
@@ -106,7 +130,7 @@ const std::vector<Option> kOptions = {
      [](GivenOption& use) { use.request.launcher = one_of(use, use.values[0], "ssh, slurm"); }},
     {"--launcher-exec", "COMMAND", "use COMMAND, which may have options, in place of ssh",
      [](GivenOption& use) { use.request.plan.remote.shell = split(use.values[0], " "); }},
-    {"--fanout", "N", "each host starts up to N others over ssh (default: 16)",
+    {"--fanout", "N", "log in to up to N hosts at a time (default: 64)",
      [](GivenOption& use) { use.request.plan.remote.fanout = count(use); }},
     {"--start-timeout", "SECONDS", "give up if the hosts are not all up by then (default: 60)",
      [](GivenOption& use) {

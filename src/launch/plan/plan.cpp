@@ -43,12 +43,16 @@ Job Plan::job() const {
 
 // Launchers that a scheduler started never meet, so each must work out the same name by itself.
 std::string Plan::job_id() const {
-  std::string text = "job id";
+  std::string text = formatted("job id {} {}", scheduler_job, commands);
   for (const Host& host : hosts) text += formatted(" {}:{}", host.name, host.address.port);
   std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
   crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
                      text.size(), key.data(), key.size());
   return formatted("{:02x}", fmt::join(hash.begin(), hash.begin() + 4, ""));
+}
+
+std::string Plan::spool_name(const std::string& host) const {
+  return formatted("tidelock-{}.{}.out", job_id(), host);
 }
 
 Time from_seconds(double seconds) {

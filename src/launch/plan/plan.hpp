@@ -46,6 +46,8 @@ struct Program {
 
 struct OutputOptions {
   bool label = false;
+  // By descriptor: somebody sees it at the terminal where they type, so prompts must show.
+  std::array<bool, 3> shows_prompts{};
   std::string stdout_pattern;  // a file for each rank, if not empty
   std::string stderr_pattern;
   std::string events_file;
@@ -55,16 +57,22 @@ struct Limits {
   double expel_after_s = 30;
   double hold_limit_s = 600;
   double start_timeout_s = 60;
-  double run_timeout_s = 0;  // 0 for none; the launcher alone keeps it
+  double run_timeout_s = 0;  // 0 for none
 };
 
 // How hosts other than the launcher's are started, and how they call back.
 struct RemoteStart {
   bool by_srun = false;
   Strings shell{"ssh"};
-  std::size_t fanout = 16;
-  std::string mpiexec;  // its path, which is the same on every host
+  std::size_t fanout = 64;  // logins under way at once
+  std::string mpiexec;      // its path, which is the same on every host
   Address launcher;
+};
+
+// What a child would get from the launcher, and a login on another host does not.
+struct Inheritance {
+  unsigned umask = 0;
+  std::uint64_t stack_bytes = 0;
 };
 
 struct Plan {
@@ -73,10 +81,14 @@ struct Plan {
   std::vector<MachineId> machine_of;  // by rank
   std::vector<Program> programs;      // in order of rank
   Strings environment;
+  Inheritance inheritance;
+  std::string commands;       // as typed, less what may differ between hosts
+  std::string scheduler_job;  // its id, if any
   OutputOptions output;
   Limits limits;
   RemoteStart remote;
   std::string bind_to = "auto";
+  std::size_t units_per_rank = 1;  // of those that bind_to names
   std::string interface;
   bool stand_ins = false;
   bool reads_stdin = true;
@@ -94,6 +106,8 @@ struct Plan {
   // These need every port.
   Job job() const;
   std::string job_id() const;
+  // The file for a host's output while it cannot reach the launcher.
+  std::string spool_name(const std::string& host) const;
 };
 
 Time from_seconds(double seconds);

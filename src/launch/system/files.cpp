@@ -82,6 +82,10 @@ void fill_standard_descriptors() {
   }
 }
 
+void occupy_descriptors_below(int floor) {
+  for (Fd null = open_null(); null.get() < floor; null = open_null()) null.release();
+}
+
 std::vector<int> open_descriptors() {
   std::vector<int> open;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {

@@ -28,6 +28,8 @@ Fd file_holding(std::string_view text);
 Fd open_null();
 // Opens /dev/null on whichever of the standard descriptors is closed, so that nothing else does.
 void fill_standard_descriptors();
+// Takes up every free descriptor below `floor`, for good.
+void occupy_descriptors_below(int floor);
 
 std::vector<int> open_descriptors();
 // Throws UserError unless this process can open `count` more, which it needs for `purpose`.

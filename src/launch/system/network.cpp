@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <ifaddrs.h>
 #include <netdb.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -116,6 +117,13 @@ Address local_address(const Fd& socket) {
 
 Fd start_connecting(Address address) {
   Fd connection = make_socket(SOCK_STREAM);
+  const auto set = [&](int level, int name, int value) {
+    setsockopt(connection.get(), level, name, &value, sizeof value);
+  };
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 5);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
   const int result = call_with(connect, connection, address);
   if (errno != EINPROGRESS) checked(result, "connect");
   return connection;

@@ -32,6 +32,7 @@ std::uint32_t source_address_for(const std::string& name, std::uint32_t ip);
 Fd listen_on(Address address);
 Address local_address(const Fd& socket);
 // The outcome shows when the socket is first used. Throws if the attempt fails at once.
+// The connection fails once the other host has acknowledged nothing for 10 s.
 Fd start_connecting(Address address);
 std::pair<Fd, Fd> socket_pair();
 

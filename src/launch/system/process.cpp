@@ -49,16 +49,30 @@ bool reap_all(pid_t which, Time limit) {
   return true;
 }
 
-std::vector<pid_t> list_children() {
-  std::vector<pid_t> children;
+std::map<pid_t, std::vector<pid_t>> children_by_parent() {
+  std::map<pid_t, std::vector<pid_t>> children;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     const auto pid = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
-    if (parent_of(pid) == getpid()) children.push_back(pid);
+    if (const auto parent = parent_of(pid)) children[*parent].push_back(pid);
   }
   return children;
 }
 
 }  // namespace
+
+std::vector<pid_t> list_children() {
+  if (siginfo_t any{}; waitid(P_ALL, 0, &any, WEXITED | WNOHANG | WNOWAIT) < 0) return {};
+  return children_by_parent()[getpid()];
+}
+
+std::vector<pid_t> descendants_of(pid_t ancestor) {
+  auto children = children_by_parent();
+  std::vector<pid_t> found = std::exchange(children[ancestor], {});
+  for (std::size_t i = 0; i < found.size(); ++i) {
+    for (const pid_t child : std::exchange(children[found[i]], {})) found.push_back(child);
+  }
+  return found;
+}
 
 Strings own_environment() {
   Strings settings;
@@ -114,12 +128,15 @@ pid_t spawn(const Strings& command, int input, int output, int errors) {
 
 std::string output_of(const Strings& command) {
   Pipe pipe = make_pipe();
-  const pid_t child = spawn(command, open_null().get(), pipe.write.get(), pipe.write.get());
+  const Fd errors = file_holding("");
+  const pid_t child = spawn(command, open_null().get(), pipe.write.get(), errors.get());
   pipe.write.reset();
   std::string output = read_to_end(pipe.read.get());
   int status = 0;
   waitpid(child, &status, 0);
   if (status == 0) return output;
+  lseek(errors.get(), 0, SEEK_SET);
+  output += read_to_end(errors.get());
   output.erase(output.find_last_not_of('\n') + 1);
   throw UserError(formatted("'{}' failed: {}", fmt::join(command, " "), output), 1);
 }
@@ -133,6 +150,11 @@ void reap_children(const std::function<void(pid_t, int)>& handler) {
 }
 
 void adopt_orphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
+
+void leave_terminal() {
+  if (const Fd terminal(open("/dev/tty", O_RDONLY | O_CLOEXEC)); terminal)
+    ioctl(terminal.get(), TIOCNOTTY);
+}
 
 void kill_group(pid_t leader) {
   kill(-leader, SIGKILL);
@@ -150,6 +172,12 @@ void kill_descendants() {
     if (children.empty() && waitpid(-1, nullptr, WNOHANG) <= 0) return;
     for (const pid_t child : children) reap_all(child, kTimeToDie);
   }
+}
+
+void kill_own_group_on_hangup(const Fd& pipe) {
+  checked(fcntl(pipe.get(), F_SETOWN, -getpgrp()), "fcntl");
+  checked(fcntl(pipe.get(), F_SETSIG, SIGKILL), "fcntl");
+  checked(fcntl(pipe.get(), F_SETFL, O_ASYNC), "fcntl");
 }
 
 Fd watch_process(pid_t pid) {
@@ -184,6 +212,15 @@ Signals::Signals(engine::Poller& poller, std::initializer_list<int> signals,
 
 void block_signals(std::initializer_list<int> signals) {
   const sigset_t set = signal_set(signals);
+  sigprocmask(SIG_BLOCK, &set, nullptr);
+}
+
+void block_outside_signals() {
+  sigset_t set;
+  sigfillset(&set);
+  for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS, SIGTSTP}) {
+    sigdelset(&set, signal);
+  }
   sigprocmask(SIG_BLOCK, &set, nullptr);
 }
 

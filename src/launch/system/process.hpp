@@ -26,13 +26,20 @@ std::string output_of(const Strings& command);
 
 // Calls `handler` for each child that has ended, stopped or continued.
 void reap_children(const std::function<void(pid_t, int wait_status)>& handler);
+std::vector<pid_t> list_children();
+std::vector<pid_t> descendants_of(pid_t ancestor);
 // Makes this process the parent of descendants that lose their own.
 void adopt_orphans();
+// For a process that does not lead its session.
+void leave_terminal();
 // Kills a child's process group, and reaps those of it that are or soon become children.
 void kill_group(pid_t leader);
 // Kills and reaps every child, and every descendant that this process then adopts. Leaves
 // those that cannot die.
 void kill_descendants();
+// Has the kernel kill this process group once the pipe has no writer, if `pipe`, its reading end,
+// is then still open in any process.
+void kill_own_group_on_hangup(const Fd& pipe);
 
 // A descriptor that becomes readable when the process ends. Empty if it is gone already, and before
 // Linux 5.3.
@@ -51,6 +58,8 @@ class Signals {
 };
 
 void block_signals(std::initializer_list<int> signals);
+// All but faults and SIGTSTP. A scheduler sends its signals, meant for ranks, to every process.
+void block_outside_signals();
 void unblock_all_signals();
 
 }  // namespace tidelock::launch

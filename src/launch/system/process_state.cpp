@@ -119,6 +119,15 @@ std::optional<pid_t> parent_of(pid_t pid) {
   return status ? std::optional(static_cast<pid_t>(status.number("PPid"))) : std::nullopt;
 }
 
+std::optional<int> zombie_status(pid_t pid) {
+  constexpr std::size_t kState = 3;  // fields as numbered in proc(5)
+  constexpr std::size_t kExitCode = 52;
+  const std::string text = kernel_file(formatted("/proc/{}/stat", pid));
+  const Strings fields = split(text.substr(text.rfind(')') + 1), " \n");
+  if (fields.size() <= kExitCode - kState || fields[0] != "Z") return std::nullopt;
+  return std::stoi(fields[kExitCode - kState]);
+}
+
 std::optional<ProcessProbe::Sight> ProcessProbe::look() {
   const std::string folder = formatted("/proc/{}", pid_);
   const Status first(folder);

@@ -23,6 +23,8 @@ enum class Halt : std::uint8_t {
 };
 
 std::optional<pid_t> parent_of(pid_t pid);
+// The wait status of a process that has ended, until it is reaped.
+std::optional<int> zombie_status(pid_t pid);
 
 class ProcessProbe {
  public:

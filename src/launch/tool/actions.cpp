@@ -33,7 +33,7 @@ MachineId find_machine(const Json& job, const Fault& fault) {
 std::string stop_job(const Contact& contact) {
   const std::vector<MachineId> machines = contact.machines_in({"live", "unreachable", "cut_off"});
   engine::Poller poller;
-  Survey survey(poller, contact.key, contact.addresses(machines));
+  Survey survey(poller, contact.key, contact.callees(machines));
   survey.ask("stop");
   survey.wait(kAnswerWithin);
   survey.wait_for_hangups(kStopWithin);
@@ -42,10 +42,15 @@ std::string stop_job(const Contact& contact) {
   auto machine = machines.begin();
   for (const Survey::Respondent& respondent : survey.respondents()) {
     const std::string name = contact.job.at("machines").at(*machine++).at("name");
-    if (respondent.answers.empty() && respondent.failure.empty()) unheard.push_back(name);
+    if (respondent.answers.empty() && !respondent.gone()) unheard.push_back(name);
   }
   const std::string job = contact.job.at("job");
   if (unheard.size() == machines.size()) throw UserError("no machine took the order to stop", 1);
+  if (2 * unheard.size() > machines.size()) {
+    throw UserError(formatted("job {} may run on, since most of its machines did not answer: {}",
+                              job, list_names(unheard)),
+                    1);
+  }
   if (unheard.empty()) return formatted("stopped job {}", job);
   return formatted("stopped job {}; no answer from {}", job, list_names(unheard));
 }
@@ -60,7 +65,7 @@ std::string inject_fault(const Contact& contact, const Fault& fault) {
   Json request{{"kill", kill}, {"seconds", seconds}};
   if (fault.rank) request["rank"] = *fault.rank;
   engine::Poller poller;
-  Survey survey(poller, contact.key, contact.addresses({machine}));
+  Survey survey(poller, contact.key, contact.callees({machine}));
   survey.ask("fault", request);
   survey.wait(kAnswerWithin);
   const Survey::Respondent& respondent = survey.respondents().front();

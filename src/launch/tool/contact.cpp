@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/format.hpp"
-#include "launch/link/survey.hpp"
 #include "launch/plan/key.hpp"
 #include "launch/system/network.hpp"
 
@@ -12,19 +11,13 @@ namespace {
 
 // The description is as large as the job, so only a few machines are asked at a time.
 constexpr std::size_t kAskedAtOnce = 16;
-
-std::vector<Address> addresses_of(const std::vector<Host>& hosts) {
-  std::vector<Address> addresses;
-  addresses.reserve(hosts.size());
-  for (const Host& host : hosts) addresses.push_back(host.address);
-  return addresses;
-}
+constexpr std::chrono::days kKeepNotesFor{30};
 
 // A launcher that was lost leaves its note behind, however the job then ends.
 bool has_ended(const JobNote& note) {
   if (note.attended) return false;
   engine::Poller poller;
-  Survey survey(poller, note.key, addresses_of(note.hosts));
+  Survey survey(poller, note.key, callees_of(note.id, note.hosts));
   survey.ask("machine");
   survey.wait(kAnswerWithin, 1);
   return survey.job_is_gone();
@@ -47,28 +40,37 @@ std::size_t count_live(const Json& job) {
                                [](const Json& machine) { return machine.at("state") == "live"; });
 }
 
-Contact ask(const Key& key, const std::vector<Host>& hosts) {
+// Many systems map their own name to a loopback address, which means another host elsewhere.
+Json description_from(const Survey::Respondent& respondent) {
+  Json job = respondent.answers[0];
+  Json& own = job.at("machines").at(job.at("self").get<MachineId>()).at("address");
+  const Address called = respondent.callee.address;
+  if (is_loopback(own.at("ip")) && !is_loopback(called.ip)) own = called;
+  return job;
+}
+
+Contact ask(const Key& key, const std::vector<Callee>& callees, const std::string& first_name) {
   std::string trouble;
-  for (std::size_t first = 0; first < hosts.size(); first += kAskedAtOnce) {
-    const std::size_t end = std::min(first + kAskedAtOnce, hosts.size());
+  for (std::size_t first = 0; first < callees.size(); first += kAskedAtOnce) {
+    const std::size_t end = std::min(first + kAskedAtOnce, callees.size());
     engine::Poller poller;
-    Survey survey(poller, key, addresses_of({hosts.begin() + first, hosts.begin() + end}));
+    Survey survey(poller, key, {callees.begin() + first, callees.begin() + end});
     survey.ask("job");
     survey.wait(kAnswerWithin, 1);
     survey.wait(100ms);
     // A machine that is cut off knows least.
-    const Json* best = nullptr;
+    const Survey::Respondent* best = nullptr;
     for (const Survey::Respondent& respondent : survey.respondents()) {
       if (respondent.answers.empty()) continue;
-      if (best == nullptr || count_live(respondent.answers[0]) > count_live(*best)) {
-        best = respondent.answers.data();
+      if (best == nullptr || count_live(respondent.answers[0]) > count_live(best->answers[0])) {
+        best = &respondent;
       }
     }
-    if (best != nullptr) return {key, *best};
+    if (best != nullptr) return {key, description_from(*best)};
     if (first == 0) trouble = survey.respondents().front().trouble();
   }
-  throw UserError(formatted("cannot ask {} at {}{}: {}", hosts[0].name, to_string(hosts[0].address),
-                            hosts.size() > 1 ? ", or any other machine" : "", trouble),
+  throw UserError(formatted("cannot ask {} at {}{}: {}", first_name, to_string(callees[0].address),
+                            callees.size() > 1 ? ", or any other machine" : "", trouble),
                   1);
 }
 
@@ -83,17 +85,25 @@ std::vector<MachineId> Contact::machines_in(const Strings& states) const {
   return found;
 }
 
-std::vector<Address> Contact::addresses(const std::vector<MachineId>& machines) const {
-  std::vector<Address> all;
+std::vector<Callee> Contact::callees(const std::vector<MachineId>& machines) const {
+  std::vector<Callee> all;
   all.reserve(machines.size());
-  for (const MachineId id : machines) all.push_back(job.at("machines").at(id).at("address"));
+  for (const MachineId id : machines) {
+    all.push_back({job.at("machines").at(id).at("address"), job.at("job"), id});
+  }
   return all;
 }
 
 std::vector<JobNote> running_jobs() {
   std::vector<JobNote> notes = list_job_notes();
   std::erase_if(notes, [](const JobNote& note) {
-    return has_ended(note) && std::filesystem::remove(note.path);
+    if (!has_ended(note)) return false;
+    // A firewall may be what refused the calls, and the note may hold this host's only key.
+    std::error_code gone;
+    const auto written = std::filesystem::last_write_time(note.path, gone);
+    if (!gone && decltype(written)::clock::now() - written > kKeepNotesFor)
+      std::filesystem::remove(note.path, gone);
+    return true;
   });
   return notes;
 }
@@ -101,17 +111,16 @@ std::vector<JobNote> running_jobs() {
 Contact contact_job(const Choice& choice) {
   if (!choice.key_file.empty()) {
     const std::string name = choice.host.empty() ? "localhost" : choice.host;
-    return ask(read_key_file(choice.key_file),
-               {{.name = name, .address = {resolve(name), choice.port}}});
+    return ask(read_key_file(choice.key_file), {{.address = {resolve(name), choice.port}}}, name);
   }
-  JobNote note = choose_job(choice.job);
-  if (!choice.host.empty()) {
-    std::erase_if(note.hosts, [&](const Host& host) { return host.name != choice.host; });
-    if (note.hosts.empty()) {
-      throw UserError(formatted("job {} has no machine {}", note.id, choice.host));
-    }
+  const JobNote note = choose_job(choice.job);
+  const std::vector<Callee> callees = callees_of(note.id, note.hosts);
+  if (choice.host.empty()) return ask(note.key, callees, note.hosts[0].name);
+  const auto host = std::ranges::find(note.hosts, choice.host, &Host::name);
+  if (host == note.hosts.end()) {
+    throw UserError(formatted("job {} has no machine {}", note.id, choice.host));
   }
-  return ask(note.key, note.hosts);
+  return ask(note.key, {callees[host - note.hosts.begin()]}, host->name);
 }
 
 }  // namespace tidelock::launch

@@ -1,7 +1,7 @@
 // Finds the job that the user means, and gets one machine's description of it.
 #pragma once
 
-#include "launch/link/json.hpp"
+#include "launch/link/survey.hpp"
 #include "launch/watch/registry.hpp"
 
 namespace tidelock::launch {
@@ -20,7 +20,7 @@ struct Contact {
   Json job;  // the answer to "job"
 
   std::vector<MachineId> machines_in(const Strings& states) const;
-  std::vector<Address> addresses(const std::vector<MachineId>& machines) const;
+  std::vector<Callee> callees(const std::vector<MachineId>& machines) const;
 };
 
 // The jobs that this host knows of, less those that turn out to have ended.

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/format.hpp"
+#include "launch/tool/stalls.hpp"
 #include "launch/tool/status.hpp"
 #include "launch/watch/words.hpp"
 
@@ -73,8 +74,10 @@ std::string rank_summary(const Json& status) {
   Strings stalls;
   for (const Json& stall : status.at("stalls")) stalls.push_back(stall_line(status, stall));
   const std::vector<Rank> finalized = ranks_in(status, {"finalized"});
-  const std::vector<Rank> unfinished =
-      ranks_in(status, {"running", "waiting", "stopped", "unknown"});
+  std::vector<Rank> unfinished;
+  for (const Json& rank : status.at("rank_states")) {
+    if (is_unfinished(rank)) unfinished.push_back(rank.at("rank"));
+  }
   if (!finalized.empty() && !unfinished.empty()) {
     stalls.push_back(formatted("{}, in MPI_Finalize\n    held up by {}", list_ranks(finalized),
                                list_ranks(unfinished)));

@@ -1,5 +1,6 @@
 #include "launch/tool/stalls.hpp"
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -13,6 +14,22 @@ struct Wait {
   double seconds = 0;
   std::vector<Rank> awaited;
 };
+
+// Ranks that would take a message from anybody wait for each other, and for all that do not wait.
+void direct_open_waits(std::map<Rank, Wait>& waits, const Json& rank_states) {
+  std::optional<Rank> first;
+  for (auto& [rank, wait] : waits) {
+    if (!wait.awaited.empty()) continue;
+    if (!first) first = rank;
+    wait.awaited.push_back(*first);
+  }
+  if (!first) return;
+  for (const Json& rank : rank_states) {
+    if (is_unfinished(rank) && !waits.contains(rank.at("rank"))) {
+      waits.at(*first).awaited.push_back(rank.at("rank"));
+    }
+  }
+}
 
 std::map<Rank, Wait> long_waits(const Json& rank_states, const Json& locks) {
   std::map<Rank, Wait> waits;
@@ -31,12 +48,28 @@ std::map<Rank, Wait> long_waits(const Json& rank_states, const Json& locks) {
     }
   }
   std::erase_if(waits, [](const auto& entry) {
-    return entry.second.seconds < kLeastSeconds || entry.second.awaited.empty();
+    return entry.second.seconds < kLeastSeconds ||
+           (entry.second.awaited.empty() && entry.second.activity == "lock");
   });
+  direct_open_waits(waits, rank_states);
   return waits;
 }
 
 }  // namespace
+
+bool is_unfinished(const Json& rank) {
+  const std::string state = rank.at("state");
+  return state == "running" || state == "waiting" || state == "stopped" || state == "unknown";
+}
+
+double longest_wait_in_finalize(const Json& rank_states) {
+  double longest = 0;
+  if (std::none_of(rank_states.begin(), rank_states.end(), is_unfinished)) return longest;
+  for (const Json& rank : rank_states) {
+    if (rank.at("state") == "finalized") longest = std::max<double>(longest, rank.at("seconds"));
+  }
+  return longest;
+}
 
 Json find_stalls(const Json& rank_states, const Json& locks) {
   const std::map<Rank, Wait> waits = long_waits(rank_states, locks);

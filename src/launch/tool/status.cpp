@@ -60,6 +60,10 @@ void add_answers(Json& status, Json& machine, const std::vector<Json>& answers) 
   }
   for (const Json& rank : last.at("ranks"))
     status["rank_states"].at(rank.at("rank").get<Rank>()).update(rank);
+  for (const Rank rank : last.at("ended")) {
+    Json& state = status["rank_states"].at(rank).at("state");
+    if (state == "unknown") state = "ended";
+  }
   for (const Json& checkpoint : last.at("checkpoints")) status["checkpoints"].push_back(checkpoint);
   for (Json lock : last.at("locks")) {
     lock["host"] = machine.at("name");
@@ -88,7 +92,7 @@ Json gather_status(const Contact& contact, Time interval) {
 
   const std::vector<MachineId> live = contact.machines_in({"live"});
   engine::Poller poller;
-  Survey survey(poller, contact.key, contact.addresses(live));
+  Survey survey(poller, contact.key, contact.callees(live));
   survey.ask("machine");
   survey.wait(kAnswerWithin);
   const std::size_t answered = survey.answered();

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/format.hpp"
+#include "launch/tool/stalls.hpp"
 #include "launch/tool/status.hpp"
 
 namespace tidelock::launch {
@@ -85,7 +86,7 @@ std::string status_for_prometheus(const Json& status) {
     metrics.add(formatted("{}_ranks", state), formatted("Ranks whose state is {}.", state), "",
                 count);
   }
-  double longest_stall = 0;
+  double longest_stall = longest_wait_in_finalize(status.at("rank_states"));
   for (const Json& stall : status.at("stalls"))
     longest_stall = std::max<double>(longest_stall, stall.at("seconds"));
   metrics.add("stall_seconds", "The longest present wait of one rank for another.", "",

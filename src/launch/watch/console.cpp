@@ -11,8 +11,6 @@
 namespace tidelock::launch {
 namespace {
 
-constexpr std::size_t kRoomBytes = 4 << 20;
-
 bool same_file(int first, int second) {
   struct stat a {};
   struct stat b {};
@@ -34,16 +32,7 @@ Console::Console(bool label, Strings spool_paths)
     : label_(label),
       spool_paths_(std::move(spool_paths)),
       streams_merged_(same_file(STDOUT_FILENO, STDERR_FILENO)),
-      writer_([this] { write_pieces(); }) {}
-
-Console::~Console() {
-  {
-    const std::lock_guard lock(mutex_);
-    closing_ = true;
-  }
-  changed_.notify_one();
-  writer_.join();
-}
+      writer_([this](int stream, std::string_view text) { write_piece(stream, text); }) {}
 
 void Console::rank_output(Rank rank, int stream, std::string_view text) {
   put(stream, rank, label_ ? formatted("[{}] ", rank) : "", text);
@@ -52,8 +41,6 @@ void Console::rank_output(Rank rank, int stream, std::string_view text) {
 void Console::say(std::string_view line) {
   put(STDERR_FILENO, std::nullopt, "tidelock: ", formatted("{}\n", line));
 }
-
-bool Console::has_room() const { return queued_bytes_ < kRoomBytes; }
 
 void Console::put(int stream, std::optional<Rank> author, std::string_view label,
                   std::string_view text) {
@@ -70,30 +57,13 @@ void Console::put(int stream, std::optional<Rank> author, std::string_view label
     text.remove_prefix(length);
     unfinished = shown.back() == '\n' ? std::nullopt : author;
   }
-  queued_bytes_ += shown.size();
-  const std::lock_guard lock(mutex_);
-  queue_.push_back({stream, std::move(shown)});
-  changed_.notify_one();
+  writer_.put(stream, std::move(shown));
 }
 
-void Console::write_pieces() {
-  while (true) {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [this] { return closing_ || !queue_.empty(); });
-    if (queue_.empty()) return;
-    const Piece piece = std::move(queue_.front());
-    queue_.pop_front();
-    lock.unlock();
-    write_piece(piece);
-    queued_bytes_ -= piece.text.size();
-  }
-}
-
-void Console::write_piece(const Piece& piece) {
-  std::string_view rest = piece.text;
+void Console::write_piece(int stream, std::string_view rest) {
   while (!rest.empty()) {
     const std::size_t length = atomic_prefix(rest);
-    if (const int error = write_all(piece.stream, rest.substr(0, length))) {
+    if (const int error = write_all(stream, rest.substr(0, length))) {
       error_ = error;
       break;
     }

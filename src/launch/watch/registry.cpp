@@ -61,9 +61,12 @@ std::vector<JobNote> list_job_notes() {
     if (entry.path().extension() != ".job") continue;
     const Fd file(open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
     if (!file) continue;
-    const Json stored = Json::from_msgpack(read_to_end(file.get()), false, false);
-    if (stored.is_discarded()) continue;  // it is being written
-    JobNote note = stored;
+    JobNote note;
+    try {
+      note = Json::from_msgpack(read_to_end(file.get()), false);
+    } catch (const Json::exception&) {
+      continue;  // it is being written, or another release wrote it
+    }
     note.path = entry.path();
     note.attended = !is_unattended(file);
     if (note.attended || !note.runs_here) {

@@ -1,12 +1,6 @@
 #include "launch/watch/transcript.hpp"
 
-#include <fcntl.h>
-
-#include <cstring>
-
 #include "base/clock.hpp"
-#include "base/format.hpp"
-#include "launch/system/files.hpp"
 #include "launch/watch/narrator.hpp"
 
 namespace tidelock::launch {
@@ -17,17 +11,10 @@ constexpr Time kGatherFor = 250ms;
 
 }  // namespace
 
-Fd open_events_file(const std::string& path) {
-  if (path.empty()) return {};
-  Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
-  if (!file) throw UserError(formatted("cannot write {}: {}", path, std::strerror(errno)));
-  return file;
-}
-
 Transcript::Transcript(const Plan& plan, Fd events_file, Strings spool_paths)
-    : plan_(plan),
-      console_(plan.output.label, std::move(spool_paths)),
-      events_file_(std::move(events_file)) {}
+    : plan_(plan), console_(plan.output.label, std::move(spool_paths)) {
+  if (events_file) events_.emplace(std::move(events_file), plan.output.events_file, console_);
+}
 
 void Transcript::show(const std::string& type, const Json& message) {
   if (type == "output") {
@@ -46,13 +33,14 @@ void Transcript::add_record(const Json& record) {
     if (latest == event || latest == "machine_crashed" || latest == "machine_expelled") return;
     latest = event;
   }
-  if (events_file_) write_all(events_file_.get(), to_text(record) + "\n");
+  if (events_) events_->append(to_text(record) + "\n");
   if (untold_.empty()) tell_at_ = read_clock() + kGatherFor;
   untold_.push_back(record);
 }
 
 void Transcript::tick(Time now) {
   if (now >= tell_at_) flush();
+  if (events_) events_->check();
 }
 
 void Transcript::flush() {

@@ -4,12 +4,9 @@
 #include <map>
 
 #include "launch/link/json.hpp"
-#include "launch/watch/console.hpp"
+#include "launch/watch/event_log.hpp"
 
 namespace tidelock::launch {
-
-// Throws UserError.
-Fd open_events_file(const std::string& path);
 
 class Transcript {
  public:
@@ -22,6 +19,7 @@ class Transcript {
   void show_outcome(const Json& outcome);
   void tick(Time now);
   void flush();
+  void close_events() { events_.reset(); }
 
   Console& console() { return console_; }
 
@@ -30,7 +28,7 @@ class Transcript {
 
   const Plan& plan_;
   Console console_;
-  Fd events_file_;
+  std::optional<EventLog> events_;
   std::vector<Json> untold_;
   Time tell_at_{};
   std::map<std::string, std::string> machine_events_;  // the latest for each host

@@ -59,6 +59,10 @@ std::string list_names(const Strings& names) {
                    names.size() - kMost);
 }
 
+std::string time_limit_reason(double seconds) {
+  return formatted("the job reached its time limit of {} s", seconds);
+}
+
 std::string counted(std::size_t count, std::string_view noun) {
   return formatted("{} {}{}", count, noun, count == 1 ? "" : "s");
 }

@@ -20,6 +20,8 @@ std::string name_of_window(ContextId window);
 std::string list_ranks(std::vector<Rank> ranks, std::size_t most_runs = 12);
 // "a, b, c and 5 more".
 std::string list_names(const Strings& names);
+inline constexpr int kTimeLimitStatus = 124;
+std::string time_limit_reason(double seconds);
 // "1 lock" or "2 locks".
 std::string counted(std::size_t count, std::string_view noun);
 

@@ -1,5 +1,5 @@
-// Finds out, for a machine whose engine is stopped, that the job has ended without it. No launcher
-// says so if a scheduler started each host, or if the launcher is lost.
+// Finds out that a job has ended, for those whom nobody would tell: the agent of a stopped engine
+// whose launcher does not hear the rest of the job, and a launcher that hears no agent.
 #pragma once
 
 #include <set>
@@ -10,12 +10,11 @@ namespace tidelock::launch {
 
 class JobEndProbe {
  public:
-  JobEndProbe(const Plan& plan, MachineId self, engine::Poller& poller)
-      : plan_(plan), gone_{self}, poller_(poller) {}
+  JobEndProbe(const Plan& plan, engine::Poller& poller) : plan_(plan), poller_(poller) {}
 
-  // The engine learned of this loss while it still ran.
+  // Its port will say nothing of the job.
   void machine_gone(MachineId machine) { gone_.insert(machine); }
-  // To be called often, while the engine is stopped.
+  // To be called often, while there is no other news.
   bool job_has_ended(Time now);
   void rest() {
     survey_.reset();

@@ -1,4 +1,4 @@
-#include "launch/agent/job_end_probe.hpp"
+#include "launch/link/job_end_probe.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -14,12 +14,12 @@ bool JobEndProbe::job_has_ended(Time now) {
   if (now < *judge_at_) return false;
   if (survey_ && survey_->job_is_gone()) return true;
   // Spread over the job, because neighbours tend to fail together.
-  std::vector<Address> others;
-  const std::size_t stride = (plan_.hosts.size() + kMostAsked - 1) / kMostAsked;
-  for (MachineId id = 0; id < plan_.hosts.size(); id += stride) {
-    if (!gone_.contains(id)) others.push_back(plan_.hosts[id].address);
-  }
-  survey_.emplace(poller_, plan_.key, others);
+  std::vector<Callee> others = callees_of(plan_.job_id(), plan_.hosts);
+  std::erase_if(others, [&](const Callee& callee) { return gone_.contains(*callee.machine); });
+  std::vector<Callee> asked;
+  const std::size_t stride = (others.size() + kMostAsked - 1) / kMostAsked;
+  for (std::size_t i = 0; i < others.size(); i += stride) asked.push_back(others[i]);
+  survey_.emplace(poller_, plan_.key, asked);
   survey_->ask("machine");
   judge_at_ = now + kRound;
   return false;
