@@ -11,6 +11,9 @@ install(FILES ${CMAKE_BINARY_DIR}/bin/mpirun DESTINATION bin)
 set(bin ${CMAKE_BINARY_DIR}/bin)
 install(PROGRAMS ${bin}/mpicc ${bin}/mpicxx DESTINATION bin)
 install(DIRECTORY ${CMAKE_BINARY_DIR}/include DESTINATION .)
+# The example builds every source that it finds, so none of an earlier release's may stay.
+install(CODE [[file(REMOVE
+  "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/share/tidelock/examples/ensemble/recovery/gathering.cpp")]])
 install(DIRECTORY ../python ../examples DESTINATION share/tidelock
   USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ../docs DESTINATION share/doc/tidelock)

@@ -86,6 +86,7 @@ struct Mailbox {
   std::array<Lane, kLanes> lanes;
   Shelf shelf;
   WaitNotice wait_notice;
+  std::atomic<std::uint32_t> closed;  // the rank has ended, so no process may become it
 
   static std::uint64_t watch_bit(ContextId window) { return std::uint64_t{1} << window % 64; }
   // Call after completing writes to the rank's part of the window.

@@ -61,6 +61,8 @@ def test_several_programs_form_one_job_with_their_own_variables_and_directories(
         ("A:3\nB:1\n", "", "AAAB"),
         ("A\nB\nA\nB\nB", "", "AABBB"),
         ("\ufeff# hosts\r\n\r\n  A\tslots = 2 # big\r\nme@B : 1\r\n", "", "AAB"),
+        ('"A";"2"\r\nB,1\r\n', "", "AAB"),
+        ("A max_slots=8 cpu=2\nB:1 binding=user:4,6\n", "", "AAB"),
         ("A:0\nB:2\nC:4\nD:4\n", "-n 3", "BBC"),
         ("A:1\nB:2\n", "-n 6", "AABBBB"),
         ("A:4\nB:4\n", "-n 4 -ppn 2", "AABB"),
@@ -138,6 +140,12 @@ def test_spare_cores_are_shared_out_unless_threads_need_more(mpi):
         ("-f absent true", 2, "cannot read the hostfile absent"),
         ("-f bad true", 2, "bad, line 2: a slot count"),
         ("-f /dev/null true", 2, "names no host"),
+        ("--host localhost,2.0 --machines 2 true", 2, "'2.0' is not a host name"),
+        ("--host 127.0.0.010 true", 2, "not a host name"),
+        ("--host localhost:2,slots=3 true", 2, "both 2 and 3 slots"),
+        ("--map-by node:nolocal true", 2, "takes one of"),
+        ("--bind-to core:1000 true", 2, "bound to 1000 cores"),
+        ("--key-file bad true", 2, "other users have access"),
         ("--host=-oProxyCommand true", 2, "not a host name"),
         ("--host localhost --machines 2 true", 2, "cannot go with"),
         ("--port 65535 --machines 2 true", 2, "too few ports"),
@@ -153,6 +161,7 @@ def test_spare_cores_are_shared_out_unless_threads_need_more(mpi):
 )
 def test_a_mistake_gets_one_message(mpiexec, tmp_path, arguments, status, message):
     (tmp_path / "bad").write_text("localhost\nlocalhost slots=many\n")
+    (tmp_path / "bad").chmod(0o640)
     (tmp_path / "script").write_text("#!/absent/shell\n")
     (tmp_path / "script").chmod(0o755)
     result = mpiexec(*arguments.split(), check=False)

@@ -212,6 +212,52 @@ def test_a_share_with_the_wrong_key_or_none_gets_one_message(mpi, key_file, loop
     assert loopback[1] in only_message(alone.wait(check=False))
 
 
+@pytest.mark.parametrize(
+    "options, env, differing",
+    [(["-x", "STEPS=2"], {}, "variables"), ([], {"PBS_JOBID": "2"}, "job ids")],
+)
+def test_shares_of_different_launches_do_not_join(mpi, key_file, loopback, options, env, differing):
+    def start(host, *options, env):
+        share = ["--host", ",".join(loopback[:2]), "--self", host, "--key-file", key_file]
+        return mpi.spawn(mpi.mpiexec, *share, *options, "true", env=env)
+
+    for share in start(loopback[0], env={}), start(loopback[1], *options, env=env):
+        assert f"{differing} differ" in only_message(share.wait(check=False))
+
+
+def test_sigterm_to_every_share_lets_its_ranks_save(mpi, key_file, loopback):
+    script = 'trap "echo saved; exit 0" TERM; echo set; while :; do sleep .1; done'
+    options = ["--host", ",".join(loopback[:3]), "--key-file", key_file]
+    shares = [
+        mpi.spawn(mpi.mpiexec, *options, "--self", host, "sh", "-c", script)
+        for host in loopback[:3]
+    ]
+    for share in shares:
+        share.wait_for("set")
+    for share in shares:
+        os.kill(share.pid, signal.SIGTERM)
+    results = [share.wait(timeout=15, check=False) for share in shares]
+    assert [(result.returncode, result.stdout) for result in results] == [(143, "set\nsaved\n")] * 3
+
+
+def test_a_file_in_place_of_the_jobs_descriptor_is_left_alone(mpi, mpiexec):
+    Path("data").write_text("precious")
+    script = f'eval "exec $TIDELOCK_BELL_FD<> data"; exec {mpi.program(SUBJECT)}'
+    result = mpiexec("bash", "-c", script, check=False)
+    assert result.returncode != 0 and "opened a file as descriptor" in result.stderr
+    assert Path("data").read_text() == "precious"
+
+
+def test_a_program_that_outlives_its_wrapper_cannot_become_the_rank(mpi, go):
+    late = f"until [ -e failed ]; do sleep .1; done; {mpi.program(SUBJECT)}; echo late $?"
+    first = ["--initial-errhandler", "mpi_errors_return", mpi.program(SUBJECT), "wait", go]
+    job = mpi.spawn(mpi.mpiexec, *first, ":", "sh", "-c", f"({late}) & kill -9 $$")
+    job.wait_for("rank 1 .* was killed")
+    Path("failed").touch()
+    assert job.wait_for(r"late (\d+)")[1] != "0"
+    assert "rank 1 has already ended" in job.output
+
+
 def test_one_host_listens_on_loopback_only_and_the_key_is_not_on_show(mpi, key_file, go, run_dir):
     job = mpi.start(SUBJECT, "wait", go, machines=2, options=["--key-file", key_file])
     ready(job, 2)

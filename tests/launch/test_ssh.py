@@ -56,6 +56,29 @@ def test_environment_directory_arguments_and_input_are_forwarded(site, tmp_path)
     ]
 
 
+def test_the_umask_and_the_stack_limit_are_forwarded(mpi, site):
+    setup = ["sh", "-c", 'umask 027; ulimit -Ss 4321; exec "$@"', "sh"]
+    command = [mpi.mpiexec, *site.options, "--host", site.names[1], "sh", "-c", "umask; ulimit -s"]
+    assert mpi.spawn(*site.on(0), *setup, *command).wait().stdout.split() == ["0027", "4321"]
+
+
+def test_input_and_output_pass_once_and_in_order_through_resets(mpi, site, tmp_path):
+    text = "".join(f"{number}\n" for number in range(300000))
+    step = "head -c 500000; touch at$n; until [ -e go$n ]; do sleep .01; done"
+    script = f"for n in 1 2 3; do {step}; done; cat"
+    job = launch(site, "sh", "-c", script, hosts=[1], stdin=text)
+    for step in 1, 2, 3:
+        eventually((tmp_path / f"at{step}").exists)
+        rule = "meta l4proto tcp counter reject with tcp reset"
+        site.net.nft(0, f"add rule ip faults loss {rule}")
+        (tmp_path / f"go{step}").touch()
+        listing = ["ip", "netns", "exec", site.net.namespace(0), "nft", "list", "ruleset"]
+        eventually(lambda: re.search("packets [1-9].* reject", mpi.spawn(*listing).wait().stdout))
+        site.net.end_loss()
+    result = job.wait()
+    assert result.stdout == text and result.stderr == ""
+
+
 @pytest.mark.parametrize(
     "allocated, options, elsewhere",
     [(True, [], ""), (True, ["-x", "CUDA_VISIBLE_DEVICES"], "3"), (False, [], "3")],

@@ -54,6 +54,12 @@ def test_bytes_pass_unchanged_to_a_slow_reader(mpi, tmp_path):
     assert (tmp_path / "out").read_bytes() == data
 
 
+def test_a_ranks_filter_is_waited_for_and_its_daemon_is_not(mpi):
+    script = "exec > >(sleep 1; sort -n); sleep 600 & echo 2; echo 1"
+    job = mpi.spawn(mpi.mpiexec, "bash", "-c", script)
+    assert job.wait(timeout=20).output == "1\n2\n" and not job.pids()
+
+
 def test_a_crashing_machine_keeps_its_last_words(mpiexec):
     result = mpiexec("-n", 2, "--machines", 2, "sh", "-c", "echo last; kill -9 0", check=False)
     assert result.stdout == "last\nlast\n"

@@ -67,7 +67,7 @@ def cut_pair(launcher, one_way, seconds=5):
         deadline = time.monotonic() + HANDSHAKE_LIMIT + 2
         while (after := _watch(engines, 0.5, min)) != before and time.monotonic() < deadline:
             continue
-        send_signal([job.processes[0].pid], signal.SIGTERM)
+        send_signal([job.processes[0].pid], signal.SIGINT)
         for process in job.processes:
             process.wait(check=False)
     figures = {"dials": dials, "extra": max(most - old for most, old in zip(during, sockets))}

@@ -38,7 +38,10 @@ class RankPort final : public protocol::Outbox {
   wire::Record refresh() override;
   wire::Record pop(const wire::Record& read) override;
   void release() override;
-  void close() override { closed_ = true; }
+  void close() override {
+    closed_ = true;
+    mailbox_->closed = 1;
+  }
   void condemn() override;
   void warn_of_revocation() override;
   std::uint64_t position() const override { return outbox_.position(); }

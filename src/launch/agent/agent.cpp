@@ -119,7 +119,6 @@ class Agent {
       turn();
       if (!engine_->suspended()) job_time_ += clock_.running() - before;
       engine_->tick();
-      others_.tick(clock_.running());
       if (others_.leader_has_resumed() && !launcher_suspended_) engine_->suspend(false);
       watch_stopped_engine();
       stand_in_for_launcher();
@@ -219,7 +218,6 @@ class Agent {
       engine_->abort_job(message);
     } else if (type == "warn") {
       engine_->warn(message);
-      others_.warn(message, clock_.running());
     } else if (type == "finish") {
       engine_->finish();
     } else if (type == "signal_ranks") {
@@ -232,10 +230,7 @@ class Agent {
   void on_report(const std::string& type, const Json& message) {
     if (type == "events") uplink_.publish(type, message);
     if (type == "gone") job_end_.machine_gone(message.at("machine"));
-    if (type == "warn") {
-      engine_->warn(message);
-      others_.warned_by_another();
-    } else if (type == "follow") {
+    if (type == "follow") {
       engine_->suspend(true);
       others_.follow(message.at("leader"));
     }

@@ -85,9 +85,11 @@ void EngineProcess::on_exit(int wait_status) {
 
 void EngineProcess::keep_deadlines() {
   const Time now = clock_.running();
-  if (warned_at_ && now - *warned_at_ >= kTimeToSave) abort_job(warning_);
-  if (evicted_at_ && !warned_at_ && (ranks_left_ == 0 || now - *evicted_at_ >= kTimeToSave))
-    finish();
+  if (warned_at_ && !is_share_) {
+    if (now - *warned_at_ >= kTimeToSave) abort_job(warning_);
+  } else if (const auto since = warned_at_ ? warned_at_ : evicted_at_) {
+    if (ranks_left_ == 0 || now - *since >= kTimeToSave) finish();
+  }
 }
 
 void EngineProcess::tick() {
@@ -123,7 +125,6 @@ void EngineProcess::warn(const Json& verdict) {
   if (warned_at_ || ended_) return;
   warned_at_ = clock_.running();
   warning_ = verdict;
-  if (suspended_ || (is_share_ && stopped_)) suspend(false);
   // Whoever sent SIGTERM to this process has sent it to the ranks too.
   channel_->send("warn", {{"signalled", evicted_at_.has_value()}});
   if (stopped_ || !running_) finish();

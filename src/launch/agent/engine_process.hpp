@@ -22,7 +22,8 @@ class EngineProcess {
   void abort_job(const Json& verdict);
   // The job has ended elsewhere, so the machine gets only a moment to end by itself.
   void finish();
-  // The ranks get SIGTERM and time to save their work. The job ends with `verdict` in any case.
+  // The ranks get SIGTERM and time to save their work. The job ends with `verdict` in any case,
+  // unless the launcher has only this share, which is then evicted.
   void warn(const Json& verdict);
   // This host has had SIGTERM. The machine ends with its ranks, or when their time is up.
   void evict();

@@ -90,7 +90,7 @@ class Launcher {
         limit > 0 && clock_.running() > from_seconds(limit)) {
       end_job(kTimeLimitStatus, time_limit_reason(limit));
     }
-    if (warned_at_ && clock_.running() - *warned_at_ > kTimeToSave) end_job(*result_.foretold());
+    if (warned_at_ && clock_.running() - *warned_at_ > kTimeToSave) end_warning();
     if (transcript_.console().error() == EPIPE) on_reader_gone();
   }
 
@@ -245,6 +245,13 @@ class Launcher {
                          plan_.limits.start_timeout_s));
   }
 
+  // The shutdown of a host sends SIGTERM too, so with --self it ends only that host's share.
+  void end_warning() {
+    const Json& verdict = *result_.foretold();
+    if (!plan_.self) return end_job(verdict);
+    result_.impose(verdict.at("status"), verdict.at("reason"));
+  }
+
   void end_job(const Json& verdict) { end_job(verdict.at("status"), verdict.at("reason")); }
 
   void end_job(int status, const std::string& reason) {
@@ -276,18 +283,21 @@ class Launcher {
   // SIGTERM is a scheduler's warning, on which ranks may save their work.
   void interrupt(int signal) {
     interrupted_by_ = signal;
+    const bool own_share = plan_.self && signal == SIGTERM;
     const Json verdict{{"status", 128 + signal},
-                       {"reason", formatted("the job was ended by signal {} ({}) to mpiexec",
-                                            signal, strsignal(signal))}};
+                       {"reason", formatted("{} was ended by signal {} ({}) to mpiexec",
+                                            own_share ? "this host's share" : "the job", signal,
+                                            strsignal(signal))}};
     if (result_.settled()) {
-      agents_.broadcast("abort", verdict);  // so that none waits for its ranks' filters
-    } else if (signal != SIGTERM || !started_ ||
-               (warned_at_ && clock_.running() - *warned_at_ > kSameSignal)) {
+      if (!own_share) agents_.broadcast("abort", verdict);  // so that none waits for filters
+    } else if (signal != SIGTERM || !started_) {
       end_job(verdict);
     } else if (!warned_at_) {
       warned_at_ = clock_.running();
       result_.foretell(verdict);
       agents_.broadcast("warn", verdict);
+    } else if (clock_.running() - *warned_at_ > kSameSignal) {
+      end_warning();
     }
   }
 

@@ -103,7 +103,7 @@ Json AdminDesk::answer(const std::string& type, const Json& request) {
   if (type == "job") return describe_job();
   if (type == "machine") return describe_machine();
   if (type == "fault") return fault(request);
-  if (type == "warn" || type == "follow") {
+  if (type == "follow") {
     orders_.push_back(request);  // from the launcher of another share
     return Json::object();
   }

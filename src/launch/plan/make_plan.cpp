@@ -12,6 +12,7 @@
 #include "launch/link/json.hpp"
 #include "launch/plan/key.hpp"
 #include "launch/plan/slurm.hpp"
+#include "launch/system/deadline.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/network.hpp"
 #include "launch/system/process.hpp"
@@ -152,7 +153,7 @@ void describe_launch(CommandLine& request) {
   Plan& plan = request.plan;
   Strings typed = request.environment;
   for (const std::string& setting : request.exported) std::erase(typed, setting);
-  Json commands{typed};
+  Json commands = typed;
   for (const Program& program : plan.programs) {
     commands.push_back({program.ranks, program.command, program.environment});
   }
@@ -200,6 +201,10 @@ void describe_surroundings(CommandLine& request) {
 Plan make_plan(CommandLine request) {
   check_combination(request);
   Plan& plan = request.plan;
+  const Deadline deadline(
+      plan.limits.start_timeout_s,
+      formatted("Slurm or the name service did not answer within {} s (--start-timeout)",
+                plan.limits.start_timeout_s));
   if (plan.units_per_rank > 1 && plan.bind_to == "auto") plan.bind_to = "core";
   plan.remote.by_srun = request.launcher != "ssh" && slurm::in_allocation();
   const std::vector<HostEntry> allocated = allocation_for(request);

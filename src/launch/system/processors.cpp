@@ -1,6 +1,7 @@
 #include "launch/system/processors.hpp"
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -32,11 +33,11 @@ int unit_of(int processor, const std::string& unit) {
 }  // namespace
 
 Processors allowed_processors() {
-  cpu_set_t allowed;
-  checked(sched_getaffinity(0, sizeof allowed, &allowed), "sched_getaffinity");
+  std::array<cpu_set_t, 16> allowed;  // the kernel wants room for all that it could ever have
+  checked(sched_getaffinity(0, sizeof allowed, allowed.data()), "sched_getaffinity");
   Processors processors;
   for (int processor = 0; processor < CPU_SETSIZE; ++processor) {
-    if (CPU_ISSET(processor, &allowed)) processors.push_back(processor);
+    if (CPU_ISSET(processor, allowed.data())) processors.push_back(processor);
   }
   return processors;
 }

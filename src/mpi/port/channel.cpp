@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 
+#include "base/file_identity.hpp"
 #include "base/format.hpp"
 #include "base/pid_namespace.hpp"
 #include "mpi/port/lanes.hpp"
@@ -24,6 +25,13 @@ int descriptor_in(const char* variable) {
   const int fd = number_in(variable);
   checked(fcntl(fd, F_SETFD, FD_CLOEXEC),
           "a program between mpiexec and this one closed the descriptors of the job");
+  const char* given = channel.launched ? std::getenv(identity_variable(fd).c_str()) : nullptr;
+  if (given != nullptr && given != file_identity(fd)) {
+    throw std::runtime_error(formatted(
+        "a program between mpiexec and this one opened a file as descriptor {}, which the job "
+        "needs; use one from 3 to 9",
+        fd));
+  }
   return fd;
 }
 
@@ -70,6 +78,9 @@ void attach() {
       map_for_good<wire::Mailbox>(wire::mailbox_start(channel.index), sizeof(wire::Mailbox));
   if (mailbox->outbox.published.load() != 0) {
     throw std::runtime_error(formatted("rank {} has already run an MPI program", channel.rank));
+  }
+  if (mailbox->closed.load() != 0) {
+    throw std::runtime_error(formatted("rank {} has already ended", channel.rank));
   }
   channel.mailbox = mailbox;
   channel.worker = &channel.page->workers[mailbox->worker];
