@@ -61,7 +61,8 @@ class RollCallTest : public testing::Test {
   int fd(MachineId machine) const { return sockets_[machine].get(); }
 
   std::future<Session> start(MachineId machine, Time limit = 60s, Key key = kJobKey) {
-    return std::async(std::launch::async, roll_call, fd(machine), job_, machine, key, limit);
+    return std::async(std::launch::async, roll_call, fd(machine), job_, machine, key, limit,
+                      Launch{});
   }
 
   std::vector<Session> form() {
