@@ -10,16 +10,21 @@ using Verb = Order::Verb;
 constexpr Effort kPerPieceCompared = 6000;
 
 bool write(Memory& memory, std::int64_t offset, Bytes bytes) {
+  if (std::memcmp(bytes.data(), zeros(), bytes.size()) == 0 &&
+      memory.is_hole(offset, std::ssize(bytes))) {
+    return true;
+  }
   if (memory.base() != nullptr) {
     std::ranges::copy(bytes, memory.base() + offset);
     return true;
   }
   const Run run{offset, std::ssize(bytes)};
-  return memory.write({&run, 1}, bytes.data()) == Memory::Result::kDone;
+  return memory.write({&run, 1}, bytes.data()).result == Memory::Result::kDone;
 }
 
 // Null if the bytes cannot be had.
 const std::byte* read(Memory& memory, const Run& run, Buffer& spare) {
+  if (memory.is_hole(run.offset, run.length)) return zeros();
   if (memory.base() != nullptr) return memory.base() + run.offset;
   spare.resize(kPieceBytes);
   return memory.read({&run, 1}, spare.data()) == Memory::Result::kDone ? spare.data() : nullptr;

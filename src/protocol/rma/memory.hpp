@@ -17,6 +17,11 @@ class Memory {
     kOwnerGone,  // the process has ended
   };
 
+  struct Moved {
+    Result result = Result::kDone;
+    std::int64_t before_fault = 0;  // of the packed bytes, unless it is done
+  };
+
   virtual ~Memory() = default;
 
   // Where the engine has the window mapped, if it can. Otherwise it uses the methods below.
@@ -32,22 +37,25 @@ class Memory {
   // Whether the window is dynamic and has all these bytes. It learns of the latest changes first.
   virtual bool has_attached(std::span<const Run> /*runs*/) { return false; }
 
+  // Whether these bytes are known to be zeros that take no memory, as they would once read.
+  virtual bool is_hole(std::int64_t /*offset*/, std::int64_t /*length*/) const { return false; }
+
   // These two copy between `runs`, which are within the window, and their packed bytes.
   virtual Result read(std::span<const Run> /*runs*/, std::byte* /*packed*/) {
     return Result::kFault;
   }
-  virtual Result write(std::span<const Run> /*runs*/, const std::byte* /*packed*/) {
-    return Result::kFault;
+  virtual Moved write(std::span<const Run> /*runs*/, const std::byte* /*packed*/) {
+    return {Result::kFault};
   }
 
   // As write(), but for any window.
-  Result store(std::span<const Run> runs, const std::byte* packed) {
+  Moved store(std::span<const Run> runs, const std::byte* packed) {
     if (base() == nullptr) return write(runs, packed);
     for (const Run& run : runs) {
       scatter(base_, run, packed);
       packed += run.bytes();
     }
-    return Result::kDone;
+    return {};
   }
 
   // Null if local ranks cannot get there by themselves.
