@@ -140,6 +140,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   } else {
     // MPI_Finalize releases every lock, but that is only the rank's word.
     data_.each_server(turn_, [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
+    if (WIFSIGNALED(wait_status)) host_.rank_failed({rank, wait_status});
     const std::lock_guard lock(membership_mutex_);
     membership_.announce_late_end({rank, wait_status});
   }

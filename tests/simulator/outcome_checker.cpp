@@ -32,6 +32,7 @@ bool OutcomeChecker::has_failed_the_job(MachineId machine) const {
 
 void OutcomeChecker::rank_ended(Rank rank, int wait_status, bool finalized) {
   const bool is_tolerant = world_.plan.program == Plan::Program::kTolerant;
+  if (wait_status != 0) killed_.insert(rank);
   if (wait_status == 0 || (finalized && is_tolerant)) return;
   lost_ranks_.insert(rank);
   if (is_tolerant || world_.plan.faults.size() != 1) return;
@@ -41,7 +42,8 @@ void OutcomeChecker::rank_ended(Rank rank, int wait_status, bool finalized) {
 }
 
 void OutcomeChecker::rank_failed(MachineId observer, Rank rank) {
-  require(lost_ranks_.contains(rank), "m{} says that rank {} has failed", observer, rank);
+  require(lost_ranks_.contains(rank) || (killed_.contains(rank) && observer == home(rank)),
+          "m{} says that rank {} has failed", observer, rank);
   require(failures_heard_.emplace(observer, rank).second, "m{} reported rank {} twice", observer,
           rank);
 }

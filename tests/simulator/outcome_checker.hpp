@@ -42,6 +42,7 @@ class OutcomeChecker {
   World& world_;
   std::map<MachineId, Time> farewell_ends_;  // for one that does not stay on for a majority
   std::set<std::pair<MachineId, Rank>> failures_heard_;
+  std::set<Rank> killed_;  // even after MPI_Finalize
   std::set<Rank> lost_ranks_;
   std::set<Rank> finalizing_;
   Time last_finalize_{};

@@ -108,10 +108,12 @@ Json EventRecorder::outcome(const protocol::Verdict& verdict) const {
   }
   const std::size_t live = states_.size() - lost_machines.size();
   const bool expelled = is_final(states_[self_]);
-  return {{"status", verdict.status},      {"reason", verdict.reason},
-          {"expelled", expelled},          {"majority", !expelled && 2 * live > voters},
-          {"first_live", is_first_live()}, {"failed_ranks", failed_ranks_},
-          {"lost_machines", lost_machines}};
+  Json outcome{{"status", verdict.status},      {"reason", verdict.reason},
+               {"expelled", expelled},          {"majority", !expelled && 2 * live > voters},
+               {"first_live", is_first_live()}, {"failed_ranks", failed_ranks_},
+               {"lost_machines", lost_machines}};
+  if (verdict.binds_all) outcome["flaw"] = {{"status", verdict.status}, {"reason", verdict.reason}};
+  return outcome;
 }
 
 }  // namespace tidelock::launch

@@ -4,6 +4,8 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <array>
+#include <csignal>
 #include <cstring>
 
 #include "base/format.hpp"
@@ -83,9 +85,16 @@ void ExitJudge::note_rank_end(const RankEnd& end) {
   progress_.lost_status = end.wait_status;
 }
 
-// A program that handles losses is excused this one, which no survivor can notice any more.
+// A program that handles losses is excused this one, which no survivor can notice any more. But a
+// signal that the rank brought on itself is as good as an exit code.
 void ExitJudge::note_late_end(const RankEnd& end) {
-  if (WIFSIGNALED(end.wait_status) && !progress_.tolerant) note_rank_end(end);
+  if (!WIFSIGNALED(end.wait_status)) return;
+  if (!progress_.tolerant) return note_rank_end(end);
+  constexpr std::array kOwnFaults{SIGSEGV, SIGBUS, SIGABRT, SIGFPE, SIGILL,
+                                  SIGTRAP, SIGSYS, SIGXFSZ, SIGPIPE};
+  if (std::ranges::count(kOwnFaults, WTERMSIG(end.wait_status)) > 0) {
+    note_exit(job_.machine_of[end.rank], exit_status_for(end.wait_status));
+  }
 }
 
 // The loss travels with the end that rests on it. Whoever hears of the one must count the other,

@@ -48,7 +48,8 @@ struct LocalProgress {
 struct Verdict {
   int status = 0;      // for the launcher to exit with
   std::string reason;  // empty if the status is 0
-  // An abort from before any cut-off. It fails the job even if a majority never heard of it.
+  // After an abort or an exit code from before any cut-off. It fails the job even if a majority
+  // never heard of it.
   bool binds_all = false;
 };
 

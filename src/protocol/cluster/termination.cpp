@@ -47,6 +47,7 @@ void Termination::own_rank_failed(const RankEnd& end) {
 
 void Termination::set_progress(const LocalProgress& progress) {
   judge_.set_local(progress);
+  exited_early_ |= progress.exit_code != 0 && is_running() && !roster_.has_resigned();
   progressed_ = true;
 }
 
@@ -100,6 +101,7 @@ void Termination::advance(Time now) {
     verdict_ = {notice.status, notice.reason, notice.aborted && !notice.resigned};
   } else if (exit_ && now >= exit_->at) {
     verdict_ = exit_->verdict;
+    verdict_->binds_all = exited_early_;
   } else if (farewell_ && farewell_->is_drawn_out(now)) {
     dismisses_ranks_ = true;
   }

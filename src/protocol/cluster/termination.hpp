@@ -70,6 +70,7 @@ class Termination {
   std::optional<Exit> exit_;
 
   bool progressed_ = false;
+  bool exited_early_ = false;  // a rank, with a code of its own, while this machine was a member
   std::vector<RankEnd> unannounced_;  // exits, until it is known that the program uses MPI
   std::deque<std::pair<MachineId, Time>> closes_;  // of connections, since all finalized
   std::optional<Time> loss_clock_;                 // the shared clock at the first fatal loss
