@@ -89,6 +89,7 @@ enum class Purpose : std::uint64_t {
   kUnlock,
   kRelease,  // ends the epoch in any state, with no answer and no report
   kAbandon,  // the unlock failed as unreachable; if the target applied it, it files a report
+  kDesert,   // the holder goes without an unlock, and is reclaimed as if it had died
 };
 
 struct Sync {

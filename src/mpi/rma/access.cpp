@@ -135,6 +135,15 @@ void Access::close() {
   }
 }
 
+void Access::desert() {
+  if (epoch.is_unfinished()) {
+    announce();
+    port::post(peer, epoch.desert());
+    port::hurry();
+  }
+  close();
+}
+
 void Access::earn(std::size_t bytes, std::size_t planned) {
   if (epoch.should_ask_for_credit(bytes, planned)) sync(Purpose::kProgress);
   if (!epoch.has_credit(bytes)) {

@@ -84,6 +84,8 @@ class Access {
   void open(wire::Mode mode, bool direct);
   // Leaves the epoch, and keeps its error. Tells the target, unless an unlock or an error has.
   void close();
+  // The same, for an epoch that the program may never have unlocked. That leaves a report.
+  void desert();
   bool is_open() const { return epoch.is_open(); }
   wire::EpochId id() const { return epoch.id(); }
   wire::Mode mode() const { return epoch.lock().mode; }
@@ -174,6 +176,7 @@ class Access {
   protocol::OriginEpoch epoch;
   std::optional<LocalGate> gate;
   bool gate_sought = false;
+  bool loss_told = false;  // of its segment of a shared window, by MPI_Win_lock_all
   std::vector<CountedReport> reports;
   std::optional<wire::Geometry> geometry;
 

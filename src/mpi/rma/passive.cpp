@@ -170,24 +170,28 @@ void Win_lock_all(int assert, MPI_Win win) {
   // Other targets are taken at first use, but loads and stores give no sign of theirs.
   const bool shared = window.flavor == MPI_WIN_FLAVOR_SHARED;
   const int first = shared ? 0 : window.comm->rank();
-  std::vector<Access*> unseen;
+  std::vector<Access*> untold;  // reports come first
   for (int target = first; target < (shared ? window.comm->size() : first + 1); ++target) {
     Access& access = window.access(target);
     window.prepare(access);
     window.open(access, Mode::kSharedAll);
     await_direct_lock(access);
     if (access.error() == MPIX_ERR_LOCK_RECLAIMED) {
-      unseen.push_back(&access);
-      // Nobody can lock a dead rank's segment, so that one needs no guarding.
-    } else if (access.error() != MPI_SUCCESS && !mpi::port::failed(access.peer)) {
+      untold.insert(untold.begin(), &access);
+    } else if (access.error() == MPIX_ERR_PROC_FAILED) {
+      // A dead rank's segment can still be loaded, but has lost its lock and its reports.
+      if (shared && window.segments[target].size != 0 && !access.loss_told)
+        untold.push_back(&access);
+    } else if (access.error() != MPI_SUCCESS) {
       window.close_all();
       access.check();
     }
   }
-  if (unseen.empty()) return;
+  if (untold.empty()) return;
   window.close_all();
-  for (Access* access : unseen) access->told();
-  unseen.front()->check();
+  for (Access* access : untold)
+    access->loss_told = access->told().error_class() == MPIX_ERR_PROC_FAILED;
+  untold.front()->check();
 }
 
 void Win_unlock_all(MPI_Win win) {

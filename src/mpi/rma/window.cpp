@@ -1,5 +1,7 @@
 #include "mpi/rma/window.hpp"
 
+#include <mpi-ext.h>
+
 #include <list>
 
 #include "mpi/rma/finish.hpp"
@@ -47,7 +49,7 @@ void Window::close(Access& access) {
 }
 
 void Window::close_all() {
-  for (Access* access : opened) access->close();
+  for (Access* access : opened) access->desert();
   opened.clear();
   phase = Phase::kIdle;
 }
@@ -71,7 +73,11 @@ std::optional<Error> complete_all(std::span<Access* const> accesses, wire::Purpo
   std::optional<Error> first;
   for (Access::Completion& completion : completions) {
     auto error = completion.conclude_among_all();
-    if (!first) first = std::move(error);
+    // Any other failure is met again, but a rank is told of a report only once.
+    if (!first || (error && error->error_class() == MPIX_ERR_LOCK_RECLAIMED &&
+                   first->error_class() != MPIX_ERR_LOCK_RECLAIMED)) {
+      first = std::move(error);
+    }
   }
   return first;
 }

@@ -63,6 +63,17 @@ class OriginEpoch {
   std::optional<wire::Lock> announce(bool has_gate);
   // Returns the release that the target needs, if any. The failure stays until the next epoch.
   std::optional<wire::Sync> close();
+  // Whether closing it now, with no unlock, could leave an update half done.
+  bool is_unfinished() const {
+    return phase_ == Phase::kOpen && locks() && !failed() &&
+           (lock_.mode == wire::Mode::kExclusive || has_unsaved_writes());
+  }
+  // Gives such an epoch up, once it is announced. Comes before close().
+  wire::Sync desert() {
+    phase_ = Phase::kUnlocking;
+    presence_ = Presence::kNone;
+    return {id(), issued_, wire::Purpose::kDesert};
+  }
   // Whether others may be waiting for that release.
   bool holds_up_others() const { return presence_ == Presence::kAnnounced; }
 

@@ -1,0 +1,15 @@
+# A holder that left through MPI_Finalize left no report
+
+**Found by** a tester of the core (a model).
+
+**How it showed.** A holder wrote one of two words and called `exit`, with `MPI_Finalize` as an exit handler, as in mpi4py. The next holder read the torn pair with success.
+
+**Cause.** Finalizing closed open epochs with a release, which drops their ranges as an unlock does. So did `MPI_Win_free` after a failure.
+
+**Fix.** Both now desert an epoch that is exclusive or has unsaved writes, and the target reclaims it as it would a dead holder's.
+
+**Other ways.** Reporting every open epoch would end programs that merely forget `MPI_Win_unlock_all` after their last flush, while other ranks still work. So plain stores under a shared lock that is never released leave no report.
+
+**Cost.** A new purpose in the protocol's `Sync` record.
+
+**Tests.** `epochs/finalize_holder`, on one machine and on three.
