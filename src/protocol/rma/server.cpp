@@ -154,7 +154,8 @@ void Server::open(const wire::Record& request, Arrival arrival) {
 void Server::park(Epoch& epoch, const wire::Record& request) {
   Target& target = *epoch.target;
   const auto sync = request.header.kind == Kind::kSync ? request.as<wire::Sync>() : std::nullopt;
-  const bool gives_up = sync && sync->purpose == Purpose::kRelease;
+  const bool gives_up =
+      sync && (sync->purpose == Purpose::kRelease || sync->purpose == Purpose::kDesert);
   if (gives_up || epoch.parked.size() > 2 * wire::kEagerCredit) {
     end(epoch, Ending::kLockLost);
     return advance(target);
@@ -309,6 +310,10 @@ bool Server::synchronize(Epoch& epoch, const wire::Sync& sync) {
   if (sync.purpose == Purpose::kRelease) {
     close(epoch);
     return false;
+  }
+  if (sync.purpose == Purpose::kDesert) {
+    if (!epoch.doomed) doom(epoch, Cause::kFailed, false);
+    return true;
   }
   if (sync.purpose == Purpose::kAbandon && epoch.state == Epoch::State::kUnlocked) {
     reclaim(epoch, Cause::kUnreachable, true);
