@@ -14,8 +14,12 @@ using wire::Mode;
 using wire::Purpose;
 
 void await_pending_grant() {
-  Access* access = Access::of(std::exchange(ungranted_epoch, 0));
-  if (access != nullptr && !access->epoch.granted()) access->reach(Purpose::kProgress);
+  while (ungranted_epoch != 0) {
+    Access* access = Access::of(std::exchange(ungranted_epoch, 0));
+    if (access == nullptr) return;
+    ungranted_epoch = std::exchange(access->overtaken, 0);
+    if (!access->epoch.granted()) access->reach(Purpose::kProgress);
+  }
 }
 
 namespace {
@@ -35,6 +39,17 @@ void check_locked(const Access& access) {
   if (!access.is_open()) throw Error(MPI_ERR_RMA_SYNC, "rank {} is not locked", access.target);
 }
 
+// For a call that goes on to wait for this target, and so for its grant.
+void take_over_grant(Access& access) {
+  if (ungranted_epoch == access.id()) ungranted_epoch = std::exchange(access.overtaken, 0);
+}
+
+// Epochs whose unlocks have begun share a round trip, so a lazy lock does not wait for those.
+wire::EpochId epoch_to_overtake() {
+  const Access* last = ungranted_epoch != 0 ? Access::of(ungranted_epoch) : nullptr;
+  return last != nullptr && last->epoch.is_leaving() ? ungranted_epoch : 0;
+}
+
 // Even the local form asks the target, because it must report a lock that has been lost.
 [[gnu::noinline]] void flush_by_any_means(Window& window, int rank, Purpose purpose) {
   if (rank == MPI_PROC_NULL) return;
@@ -45,7 +60,7 @@ void check_locked(const Access& access) {
   if (window.phase == Phase::kLockAll && !access.is_open()) window.prepare(access);
   if (window.phase == Phase::kLockAll && !access.is_open()) window.open(access, Mode::kSharedAll);
   check_locked(access);
-  ungranted_epoch = 0;
+  take_over_grant(access);
   if (!access.complete_in_gate(purpose)) access.complete(purpose);
 }
 
@@ -89,7 +104,6 @@ void flush_all(MPI_Win win, Purpose purpose) {
     throw Error(MPI_ERR_RMA_SYNC, "the epoch on rank {} is not from MPI_Win_lock", rank);
   }
   await_grants(access.id());
-  ungranted_epoch = 0;
   if (access.gate) hear_engine();
   return access;
 }
@@ -116,7 +130,7 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
   check_assertions(assert, MPI_MODE_NOCHECK);
   if (rank == MPI_PROC_NULL) return;
   Access& access = window.access(rank);
-  await_grants();
+  await_grants(window.is_direct(rank) ? 0 : epoch_to_overtake());
   if (access.gate) {
     poll_for_gate();
   } else {
@@ -131,9 +145,9 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
   if (window.is_direct(rank)) {
     await_direct_lock(access);
   } else {
-    ungranted_epoch = access.id();
+    access.overtaken = std::exchange(ungranted_epoch, access.id());
   }
-  if (access.epoch.failed()) window.close(access);
+  if (access.epoch.failed()) take_over_grant(access), window.close(access);
   access.check();
 }
 
@@ -151,6 +165,7 @@ void Win_unlock(int rank, MPI_Win win) {
   Window& window = windows.get(win);
   if (rank == MPI_PROC_NULL) return;
   Access& access = prepare_unlock(window, rank);
+  take_over_grant(access);
   if (access.complete_in_gate(Purpose::kUnlock)) return window.close(access);
   if (access.is_old()) access.reach(Purpose::kProgress);
   std::optional<Error> error;
