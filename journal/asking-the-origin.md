@@ -23,7 +23,7 @@ A write may land if its link's echo is no older than the arrival of every lock t
 - I first meant to check every kind at its first write. An exclusive epoch that had arrived whole would then leave an empty report if its machine fell silent, so those are checked before the grant.
 - A parked epoch's `Confirm`, `Query` and release overtake. A `Confirm` that waited could be lost to a reclaim, and saved bytes be reported.
 - A gate keeps no times. An epoch there counts as begun when the engine finds it.
-- Gets are not asked about: the bytes of a late one go nowhere. Fence and post/start epochs do not count, since each begins with a message from every origin, which ends its lease.
+- Gets are not asked about: the bytes of a late one go nowhere. Fence and post/start epochs do not count, since MPI lets none overlap a lock, and the message that orders them ends the lease.
 
 ## Cost
 

@@ -5,7 +5,7 @@ from itertools import accumulate
 
 from audit import record
 from audit.limits import SKEW
-from audit.record import COUNT, LOCK_RECLAIMED, NOTHING, SUCCESS, lane_of, units
+from audit.record import COUNT, LOCK_RECLAIMED, NOTHING, PROC_FAILED, SUCCESS, lane_of, units
 
 
 def exclusion(history):
@@ -100,6 +100,25 @@ def others_lanes(history):
                 yield "saved writes", census, f"round {newest} of {origin} is missing"
 
 
+def failed_lanes(history):
+    """No census finds more of a rank's rounds than one that began knowing of its failure."""
+    told = {}
+    for burst in history.bursts:
+        if burst.result == PROC_FAILED:
+            pair = burst.origin, burst.target
+            told[pair] = min(burst.ended, told.get(pair, NOTHING))
+    counts, final = [], {}
+    for census in history.censuses:
+        for origin in census.snapshot.lanes() if census.result == SUCCESS else ():
+            lane, count = (census.place, origin), census.snapshot.word(lane_of(origin) + COUNT)
+            counts.append((census, lane, units(count)))
+            if told.get((census.origin, origin), NOTHING) < census.began:
+                final[lane] = min(units(count), final.get(lane, NOTHING))
+    for census, lane, count in counts:
+        if count > final.get(lane, NOTHING):
+            yield "fencing", census, f"a round of {lane[1]} landed after its failure was known"
+
+
 def _is_closing(history, census):
     """Whether the survivors had met, so that no clock is needed."""
     last = history.by_pair[census.place, census.origin][-1]
@@ -135,4 +154,4 @@ def provenance(history):
                 yield "refused epochs", burst, f"read {stamp:x}"
 
 
-RULES = [exclusion, order, own_lanes, others_lanes, provenance]
+RULES = [exclusion, order, own_lanes, others_lanes, failed_lanes, provenance]

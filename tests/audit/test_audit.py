@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from audit import check, faults
+from audit import check, data_rules, faults, record
 from audit.cargo import check as cargo_check
 from audit.judge import judge
 from audit.limits import Limits
@@ -50,6 +50,20 @@ def test_the_checker_finds_a_planted_defect(mpi, tmp_path, defect):
     run_sabotaged(mpi, "sabotaged", defect, tmp_path, "bursts=300", "rest=100")
     found = check.examine(tmp_path, Limits(1.5 if defect == "long_wait" else HUNG)).broken
     assert_breaks(found, DEFECTS[defect])
+
+
+@pytest.mark.parametrize("told_at, later, broken", [(1, 5, 0), (1, 6, 1), (3, 6, 0)])
+def test_the_checker_finds_a_write_that_the_news_overtook(told_at, later, broken):
+    def census(began, count):
+        at = record.lane_of(1) + record.COUNT
+        snapshot = record.Snapshot(0, [], [(at, at + 1, count * record.UNIT)])
+        return SimpleNamespace(
+            origin=2, place=(0, 0), began=began, result=record.SUCCESS, snapshot=snapshot
+        )
+
+    told = SimpleNamespace(origin=2, target=1, ended=told_at, result=record.PROC_FAILED)
+    history = SimpleNamespace(bursts=[told], censuses=[census(2, 5), census(4, later)])
+    assert len(list(data_rules.failed_lanes(history))) == broken
 
 
 @pytest.mark.cores(8)
