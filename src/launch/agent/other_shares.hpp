@@ -1,0 +1,27 @@
+// Where a scheduler starts a launcher on every host, makes Ctrl-Z to one of them suspend the other
+// hosts too. In any other job it does nothing.
+#pragma once
+
+#include "launch/link/survey.hpp"
+
+namespace tidelock::launch {
+
+class OtherShares {
+ public:
+  OtherShares(const Plan& plan, engine::Poller& poller) : plan_(plan), poller_(poller) {}
+
+  // A stopped engine cannot be told to resume. So the others stop until this one answers again.
+  void suspend();
+  void resume();
+  void follow(MachineId leader);
+  // Once, when the engine that this share followed runs again, or is lost.
+  bool leader_has_resumed();
+
+ private:
+  const Plan& plan_;
+  engine::Poller& poller_;
+  std::optional<Survey> followers_;
+  std::optional<Survey> leader_;
+};
+
+}  // namespace tidelock::launch
