@@ -60,11 +60,9 @@ class Status {
   std::string text_;
 };
 
-// The first thread stands for all, unless it has ended, or a debugger may have stopped another.
+// Any thread may have ended, or have been stopped alone by a debugger.
 Status telling_thread(const std::string& folder, Status first) {
-  if (first.number("Threads") == 1 || (!first.dead() && first.number("TracerPid") == 0)) {
-    return first;
-  }
+  if (first.number("Threads") == 1) return first;
   const auto weight = [](const Status& thread) {
     if (!thread || thread.dead()) return 0;
     return thread.halt() == Halt::kExiting ? 1 : thread.halt() == Halt::kNone ? 2 : 3;

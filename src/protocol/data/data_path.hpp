@@ -190,6 +190,8 @@ class DataPath {
   bool drain_locked(Turn& turn, LocalRank& sender, Reach reach, const SharedLink* admitted_to);
   SharedLink* link_for(Turn& turn, LocalRank& sender, const wire::Header& header);
   wire::Record send_share(Turn& turn, SharedLink& shared, LocalRank& sender, wire::Record record);
+  bool set_aside(Turn& turn, SharedLink& shared, LocalRank& sender, const wire::Record& record);
+  void send_set_aside(Turn& turn, LocalRank& sender, Reach reach, const SharedLink*& admitted_to);
   bool pass(Turn& turn, const wire::Record& record);
   bool must_wait(Turn& turn, SharedLink& shared, Rank sender);
   bool is_congested(const SharedLink& shared, Now now) const;
@@ -259,6 +261,7 @@ class DataPath {
   std::vector<Peer> peers_;
   std::atomic<bool> expelled_ = false;
   std::atomic<bool> over_budget_ = false;  // the backlogs of all links, at the last tick
+  std::atomic<std::size_t> bytes_aside_ = 0;
 
   const std::uint32_t most_strands_;
   std::vector<std::atomic<SharedLink*>> table_;

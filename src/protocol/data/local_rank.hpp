@@ -1,6 +1,8 @@
 // What the data path keeps for a rank of its own machine, with a lock for each part.
 #pragma once
 
+#include <deque>
+
 #include "protocol/data/data_path.hpp"
 
 namespace tidelock::protocol {
@@ -26,6 +28,8 @@ struct DataPath::LocalRank final : Server::Host {
   std::atomic<LocalVault*> vault = nullptr;
 
   alignas(wire::kCacheLine) Mutex outbox_mutex;
+  // Records for links that stood still, taken out of the way of those for others.
+  std::map<LinkId, std::deque<Buffer>> aside;
   std::vector<bool> touched;  // the machines that it has sent to
 
   alignas(wire::kCacheLine) Mutex server_mutex;

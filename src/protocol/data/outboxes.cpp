@@ -15,6 +15,7 @@ constexpr std::size_t kLargeBacklog = 8 << 20;
 constexpr std::size_t kLargeBacklogOfAnswers = 2 << 20;
 constexpr std::size_t kBacklogBudget = 32 << 20;
 
+constexpr std::size_t kAsideBudget = 8 << 20;
 constexpr std::size_t kShare = 64 * 1024;  // for the rank at the head of a line
 
 bool is_for_rank(Kind kind) { return kind == Kind::kMessage || wire::is_request(kind); }
@@ -36,6 +37,7 @@ void DataPath::close_outbox(Turn& turn, Rank rank) {
 
 bool DataPath::drain_locked(Turn& turn, LocalRank& sender, Reach reach,
                             const SharedLink* admitted_to) {
+  if (!sender.aside.empty()) send_set_aside(turn, sender, reach, admitted_to);
   Outbox& outbox = host_.outbox(sender.rank);
   wire::Record record = outbox.refresh();
   if (!record) return false;
@@ -45,9 +47,11 @@ bool DataPath::drain_locked(Turn& turn, LocalRank& sender, Reach reach,
     record.header.source = sender.rank;
     if (SharedLink* shared = link_for(turn, sender, record.header)) {
       const bool admitted = std::exchange(admitted_to, nullptr) == shared;
-      if (!admitted && reach == Reach::kUntilCongested && must_wait(turn, *shared, sender.rank))
-        break;
-      record = send_share(turn, *shared, sender, record);
+      const bool waits =
+          sender.aside.contains(shared->id) ||
+          (!admitted && reach == Reach::kUntilCongested && must_wait(turn, *shared, sender.rank));
+      if (waits && !set_aside(turn, *shared, sender, record)) break;
+      record = waits ? outbox.pop(record) : send_share(turn, *shared, sender, record);
     } else if (pass(turn, record)) {
       record = outbox.pop(record);
     } else {
@@ -85,6 +89,43 @@ wire::Record DataPath::send_share(Turn& turn, SharedLink& shared, LocalRank& sen
   } while (sent < kShare && is_for_rank(record.header.kind) &&
            record.header.destination == destination);
   return record;
+}
+
+// An outbox is one queue, and a machine that is paused must not hold up what is for the others.
+bool DataPath::set_aside(Turn& turn, SharedLink& shared, LocalRank& sender,
+                         const wire::Record& record) {
+  start_writing(turn, shared.mutex);
+  if (!shared.stands_still || bytes_aside_ >= kAsideBudget) return false;
+  const std::size_t bytes = wire::record_bytes(record.body.size());
+  bytes_aside_ += bytes;
+  std::byte* place = sender.aside[shared.id].emplace_back().extend(bytes);
+  std::ranges::copy(record.body, wire::start_record(place, record.header));
+  return true;
+}
+
+// They take the rank's turns in their links' lines.
+void DataPath::send_set_aside(Turn& turn, LocalRank& sender, Reach reach,
+                              const SharedLink*& admitted_to) {
+  turn.now_ = clock_.now();
+  for (auto place = sender.aside.begin(); place != sender.aside.end();) {
+    auto& [id, records] = *place;
+    SharedLink& shared = *slot(id).load();
+    const bool admitted = admitted_to == &shared;
+    if (admitted) admitted_to = nullptr;
+    start_writing(turn, shared.mutex);
+    for (std::size_t sent = 0; !records.empty(); records.pop_front()) {
+      const bool may_go = reach == Reach::kEverything || (admitted && sent < kShare);
+      if (!may_go && must_wait(turn, shared, sender.rank)) break;
+      Bytes bytes = records.front().view();
+      sent += bytes.size();
+      bytes_aside_ -= bytes.size();
+      const wire::Record record = wire::take_record(bytes);
+      if (shared.link) std::ranges::copy(record.body, append_to(shared, record.header, turn.now_));
+      mark(turn, shared);
+    }
+    place = records.empty() ? sender.aside.erase(place) : std::next(place);
+  }
+  stop_writing(turn);
 }
 
 // Acts on a record that takes no link. Returns false if no rank may send it.
@@ -219,6 +260,10 @@ void DataPath::tick(Turn& turn) {
     shared.link->tick(turn.now_);
     shared.route.batch_under_way = false;  // in case no answer comes
     backlog += shared.link->out.backlog();
+    const std::uint64_t acknowledged = shared.link->out.acknowledged_bytes();
+    shared.stands_still =
+        std::exchange(shared.acknowledged_at_tick, acknowledged) == acknowledged &&
+        shared.link->out.backlog() >= kSmallBacklog;
     const bool overdue =
         shared.link->out.release_overdue(turn.now_.running - timing::kDatagramOverdue);
     if (reroute(shared, turn.now_) || overdue || shared.link->frame_due() ||

@@ -38,7 +38,9 @@ struct DataPath::SharedLink {
   Route route;
   std::deque<Rank> line;           // local ranks that found it congested
   std::uint64_t line_paid_at = 0;  // the bytes acknowledged when the line last moved
-  bool input_queued = false;       // as chores
+  std::uint64_t acknowledged_at_tick = 0;
+  bool stands_still = false;  // nothing was acknowledged in the last tick
+  bool input_queued = false;  // as chores
   bool line_queued = false;
 };
 
