@@ -12,4 +12,4 @@
 
 **Cost.** See there.
 
-**Tests.** `epochs/dead_write`, `epochs/behind_reads-late`, `late/dead_fence_put`, `late/crashed_frame`, `ServerTest.AFencedOrigin*`, and two rules of the simulator.
+**Tests.** `epochs/dead_write`, `epochs/behind_reads-late`, `late/dead_fence_put`, `late/crashed_frame`, `ServerTest.AFencedOrigin*`, two rules of the simulator, and `failed_lanes` in the audit.

@@ -12,4 +12,4 @@
 
 **Cost.** `MPIX_Win_revoke` waits for one answer from its own engine.
 
-**Tests.** `late/revoked_refill`, `late/revoked_put`, `late/revoked_holder`, `ServerTest.NothingLandsInARevokedWindow`.
+**Tests.** `late/revoked_refill`, `late/revoked_put`, `late/revoked_holder`, `late/revoked_by_owner`, `ServerTest.NothingLandsInARevokedWindow`.
