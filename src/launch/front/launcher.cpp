@@ -61,7 +61,9 @@ class Launcher {
       if (agent.ended) Agents::send(agent, "release");
     }
     const bool may_go_on = !result_.settled() && count(unended) > 0;
-    if (may_go_on && registration_) registration_->abandon();
+    // Hosts that did not hear the order to end can still be stopped with the note.
+    if (registration_ && count(unended) > 0 && !result.value("majority", false))
+      registration_->abandon();
     agents_.dismiss(!may_go_on);
     registration_.reset();
     return finish_output(result.at("status"));
