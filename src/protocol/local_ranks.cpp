@@ -133,6 +133,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
     progress_.exit_code = WEXITSTATUS(wait_status);
   }
   data_.with_server(turn_, rank, [&](Server& server) { server.owner_ended(rank); });
+  if (ended.finalized && WIFSIGNALED(wait_status)) host_.rank_failed({rank, wait_status});
   if (!ended.finalized || !all_finalized_) {
     data_.tell_targets(turn_, rank, Condition::kFailed);
     data_.flush(turn_);
@@ -140,7 +141,6 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   } else {
     // MPI_Finalize releases every lock, but that is only the rank's word.
     data_.each_server(turn_, [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
-    if (WIFSIGNALED(wait_status)) host_.rank_failed({rank, wait_status});
     const std::lock_guard lock(membership_mutex_);
     membership_.announce_late_end({rank, wait_status});
   }
