@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `epochs/freed_is_failed`.
+**Tests.** `ServerTest.AFreedWindow*`, and `epochs/freed_is_failed`. That case passed with this fix alone. Now that a cut-off is final, it expects every call after the heal to find the rank unreachable.

@@ -132,6 +132,15 @@ TEST_F(ServerTest, AFencedOriginWritesNoMoreAndNewcomersWaitForItsReport) {
   EXPECT_EQ(sent(Kind::kReport), 2);  // the report, and the end of the answer
 }
 
+TEST_F(ServerTest, AFreedWindowIsNotTakenForADeath) {
+  expose(1);
+  server.withdraw(0, 1);
+  lock(1, 1, Mode::kShared);
+  ASSERT_EQ(sent(Kind::kOver), 1);
+  Bytes body = replies[Kind::kOver].back();
+  EXPECT_EQ(wire::take<wire::Over>(body).value().ending, wire::Ending::kWindowFreed);
+}
+
 TEST_F(ServerTest, NothingLandsInARevokedWindow) {
   expose(1);
   lock(1, 1, Mode::kShared);
