@@ -189,10 +189,11 @@ std::unique_ptr<protocol::Memory> Loop::open_memory(Rank rank, const wire::Expos
     memory = std::make_unique<ArenaMemory>(gates_, arena_, window.place, window.size);
   } else if (window.backing == wire::Backing::kDynamic) {
     memory = std::make_unique<DynamicMemory>(
-        gates_, local(rank).pid,
+        gates_, local(rank), window.mark,
         arena_.map(window.place, sizeof(wire::RegionLog), Mapping::Use::kNeeded));
   } else {
-    memory = std::make_unique<ProcessMemory>(gates_, local(rank).pid, window.place, window.size);
+    memory = std::make_unique<ProcessMemory>(gates_, local(rank), window.mark, window.place,
+                                             window.size);
   }
   memory->on_written = [&port = local(rank), id = window.window] { port.written(id); };
   return memory;

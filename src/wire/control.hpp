@@ -26,6 +26,7 @@ struct Expose {
   std::uint64_t place = 0;
   std::int64_t size = 0;
   std::int64_t unit = 1;
+  std::uint64_t mark = 0;  // the address of a spare byte, which is not mapped after an exec
 };
 
 // The window's RegionLog is full.

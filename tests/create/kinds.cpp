@@ -53,6 +53,43 @@ CASE(a_shared_file_gets_the_writes) {
   live_through(map_pages(4, MAP_SHARED | MAP_ANONYMOUS));
 }
 
+// Operations on a file wait for its pages, and must keep their order and spare the other bytes.
+CASE(operations_on_a_file_keep_their_order) {
+  constexpr int kPages = 64;
+  constexpr std::uint64_t kRounds = 3000;
+  const int file = fileno(tmpfile());
+  CHECK_EQ(ftruncate(file, kPages * kPage), 0);
+  const Words words = map_pages(kPages, MAP_SHARED, file);
+  for (const bool dynamic : {false, true}) {
+    fill(words, 0);
+    MPI_Win win = MPI_WIN_NULL;
+    MPI_Aint base = 0;
+    if (dynamic) {
+      CHECK_MPI(MPI_Win_create_dynamic(MPI_INFO_NULL, world, &win));
+      CHECK_MPI(MPI_Win_attach(win, words.data(), words.size_bytes()));
+      CHECK_MPI(MPI_Get_address(words.data(), &base));
+      CHECK_MPI(
+          MPI_Sendrecv_replace(&base, 1, MPI_AINT, 1 - me, 0, 1 - me, 0, world, MPI_STATUS_IGNORE));
+    } else {
+      CHECK_MPI(MPI_Win_create(words.data(), words.size_bytes(), 1, MPI_INFO_NULL, world, &win));
+    }
+    const std::uint64_t one = 1;
+    std::vector<std::uint64_t> found(kRounds);
+    CHECK_MPI(dynamic ? MPI_Win_fence(0, win) : MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1 - me, 0, win));
+    for (std::uint64_t i = 0; i < kRounds; ++i) {
+      const auto place = static_cast<MPI_Aint>(base + i % kPages * kPage);
+      CHECK_MPI(MPI_Fetch_and_op(&one, &found[i], MPI_UINT64_T, 1 - me, place, MPI_SUM, win));
+    }
+    CHECK_MPI(dynamic ? MPI_Win_fence(0, win) : MPI_Win_unlock(1 - me, win));
+    CHECK_MPI(MPI_Win_free(&win));
+    for (std::uint64_t i = 0; i < kRounds; ++i) {
+      CHECK_EQ(found[i], i % kPages * kPageWords + i / kPages);
+      --words[i % kPages * kPageWords];
+    }
+    CHECK(holds(words, 0));
+  }
+}
+
 // The node of each page, or -1 if it has not been touched. A kernel without NUMA has one node.
 std::vector<int> nodes_of(Words words) {
   std::vector<int> nodes;

@@ -83,7 +83,10 @@ class Bench {
   std::deque<RankPort> ports_;
   Gates gates_{arena_, ports_};
   RegionLog* log_ = nullptr;
-  DynamicMemory memory_{gates_, getpid(), make_log()};
+  RankPort owner_{0, arena_.map_mailbox(0)};
+  const pid_t pid_ = owner_.pid = getpid();
+  std::byte mark_{};
+  DynamicMemory memory_{gates_, owner_, reinterpret_cast<std::uintptr_t>(&mark_), make_log()};
 };
 
 TEST(Fuzz, Regions) {

@@ -1,5 +1,7 @@
 #include "engine/local/dynamic_memory.hpp"
 
+#include "base/clock.hpp"
+
 namespace tidelock::engine {
 
 using wire::RegionLog;
@@ -13,6 +15,18 @@ bool DynamicMemory::has_attached(std::span<const Run> runs) {
   }
   if (unread != 0) log().read.store(read_, std::memory_order_release);
   return std::ranges::all_of(runs, [this](const Run& run) { return regions_.contain(run); });
+}
+
+// Surveys take at most a tenth of the time, however often regions change.
+bool DynamicMemory::may_stall() {
+  const std::uint64_t written = log().written.load();
+  if (written != surveyed_ && read_clock() >= next_survey_) {
+    const Time began = read_clock();
+    survey();
+    surveyed_ = written;
+    next_survey_ = began + std::min(10 * (read_clock() - began), Time(100ms));
+  }
+  return files().meet(0, UINT64_MAX);
 }
 
 template <class Transfer>

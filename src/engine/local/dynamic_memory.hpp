@@ -9,10 +9,11 @@ namespace tidelock::engine {
 
 class DynamicMemory final : public ProcessMemory {
  public:
-  DynamicMemory(Gates& gates, pid_t pid, Mapping log)
-      : ProcessMemory(gates, pid, 0, 0), log_(std::move(log)) {}
+  DynamicMemory(Gates& gates, RankPort& owner, std::uint64_t mark, Mapping log)
+      : ProcessMemory(gates, owner, mark, 0, 0), log_(std::move(log)) {}
 
   bool has_attached(std::span<const Run> runs) override;
+  bool may_stall() override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
   Moved write(std::span<const Run> runs, const std::byte* packed) override;
 
@@ -24,6 +25,8 @@ class DynamicMemory final : public ProcessMemory {
   Mapping log_;
   std::uint64_t read_ = 0;
   protocol::Bounds regions_{0};
+  std::uint64_t surveyed_ = 0;  // how much of the log had been written then
+  Time next_survey_{};
 };
 
 }  // namespace tidelock::engine

@@ -19,6 +19,8 @@ class RankPort final : public protocol::Outbox {
   Rank rank() const { return rank_; }
   void written(ContextId window) { mailbox_->written(window); }
   const wire::WaitNotice& wait_notice() const { return mailbox_->wait_notice; }
+  // Has the rank killed. What it has written still counts.
+  void denounce() { corrupted_ = true; }
   bool corrupted() const { return corrupted_; }
   bool is_waiting() const { return closed_ || mailbox_->waiters.load() != 0; }
   bool is_closed() const { return closed_; }

@@ -6,6 +6,7 @@
 #include <array>
 #include <climits>
 
+#include "base/memory_limits.hpp"
 #include "base/threads.hpp"
 #include "data/strided.hpp"
 
@@ -75,15 +76,36 @@ ArenaMemory::Moved ArenaMemory::write(std::span<const Run> runs, const std::byte
   return transfer(pwrite, runs, packed);
 }
 
-ProcessMemory::ProcessMemory(Gates& gates, pid_t pid, std::uint64_t address, std::int64_t size)
-    : Memory(nullptr), gates_(gates), pid_(pid), address_(address) {
-  const Run ends{
-      .offset = 0, .length = 1, .count = 2, .stride = std::max<std::int64_t>(size - 1, 0)};
-  std::array<std::byte, 2> bytes{};
-  errno = EFAULT;  // a partial read sets none
-  const bool read = transfer(process_vm_readv, 0, {&ends, 1}, bytes.data()).result == Result::kDone;
-  // A dynamic window has no bytes yet, but the system may refuse to let any be read.
-  checked(read || (size == 0 && errno == EFAULT) ? 0 : -1, "read");
+ProcessMemory::ProcessMemory(Gates& gates, RankPort& owner, std::uint64_t mark,
+                             std::uint64_t address, std::int64_t size)
+    : Memory(nullptr), gates_(gates), owner_(owner), mark_(mark), address_(address) {
+  const auto check = [&](std::span<const Run> runs) {
+    std::byte byte{};
+    errno = EFAULT;  // a partial read sets none
+    checked(transfer(process_vm_readv, 0, runs, &byte).result == Result::kDone ? 0 : -1, "read");
+  };
+  check({});  // the system may refuse to let any byte be read
+  if (size == 0) return;
+  survey();
+  has_files_ = files_.meet(address, address + size);
+  for (const Run& end : {Run{0, 1}, Run{size - 1, 1}}) {
+    if (!files_.meet(address + end.offset, address + end.offset + 1)) check({&end, 1});
+  }
+}
+
+bool ProcessMemory::is_at_hand(std::span<const Run> runs, bool writes) {
+  Pager::Errand errand{thread_, writes};
+  auto& pages = errand.pages;
+  for (const Run& run : runs) {
+    for (std::int64_t i = 0; i < run.count; ++i) {
+      const std::uint64_t place = address_ + run.offset + i * run.stride;
+      const std::uint64_t start = place & -page_bytes();
+      const std::uint64_t end = whole_pages(place + run.length);
+      if (!pages.empty() && start >= pages.back().first && end <= pages.back().second) continue;
+      if (files_.meet(start, end)) pages.emplace_back(start, end);
+    }
+  }
+  return pages.empty() || pager_.has_done(errand);
 }
 
 ProcessMemory::Result ProcessMemory::read(std::span<const Run> runs, std::byte* packed) {
@@ -115,6 +137,13 @@ ProcessMemory::Moved ProcessMemory::transfer(Call call, std::size_t widest_gap,
   Pieces local;
   Pieces remote;
   std::array<std::byte, kWidestGap> discarded;
+  std::byte spare{};
+  const auto begin_call = [&] {
+    local.count = remote.count = local.bytes = 0;
+    local.add(&spare, 1);
+    remote.add(byte_at(nullptr, static_cast<std::int64_t>(mark_)), 1);
+  };
+  begin_call();
   std::int64_t total = 0;
   const auto move_blocks = [&] {
     const auto attempt = [&] {
@@ -127,9 +156,14 @@ ProcessMemory::Moved ProcessMemory::transfer(Call call, std::size_t widest_gap,
         !try_other_threads([&] { return (moved = attempt()) >= 0 || errno != ESRCH; })) {
       return Result::kOwnerGone;
     }
-    local.count = remote.count = 0;
-    total += std::max<ssize_t>(moved, 0);
-    return moved == std::exchange(local.bytes, 0) ? Result::kDone : Result::kFault;
+    if (moved < 0 && errno == EFAULT) {
+      owner_.denounce();
+      return Result::kOwnerGone;
+    }
+    total += std::max<ssize_t>(moved - 1, 0);
+    const bool whole = moved == local.bytes;
+    begin_call();
+    return whole ? Result::kDone : Result::kFault;
   };
   std::uint64_t end = 0;  // of the block before
   for (const Run& run : runs) {
@@ -138,7 +172,7 @@ ProcessMemory::Moved ProcessMemory::transfer(Call call, std::size_t widest_gap,
         if (const Result result = move_blocks(); result != Result::kDone) return {result, total};
       }
       const std::uint64_t place = address_ + run.offset + i * run.stride;
-      const std::size_t gap = remote.count > 0 && place - end <= widest_gap ? place - end : 0;
+      const std::size_t gap = remote.count > 1 && place - end <= widest_gap ? place - end : 0;
       if (gap > 0) local.add(discarded.data(), gap);
       local.add(std::exchange(packed, packed + run.length), run.length);
       remote.add(byte_at(nullptr, static_cast<std::int64_t>(place - gap)), gap + run.length);

@@ -4,7 +4,9 @@
 #include <sys/types.h>
 
 #include "base/mapping.hpp"
+#include "engine/local/file_pages.hpp"
 #include "engine/local/gates.hpp"
+#include "engine/local/pager.hpp"
 #include "protocol/rma/memory.hpp"
 
 namespace tidelock::engine {
@@ -34,15 +36,24 @@ class ArenaMemory : public protocol::Memory {
   Mapping mapping_;
 };
 
-// A program's own memory, reached by system calls.
+// A program's own memory, reached by system calls. Each first touches the program's mark, so none
+// reaches another program that the process has become by exec.
 class ProcessMemory : public protocol::Memory {
  public:
   // Throws std::system_error if the first or last of `size` bytes cannot be read.
-  ProcessMemory(Gates& gates, pid_t pid, std::uint64_t address, std::int64_t size);
+  ProcessMemory(Gates& gates, RankPort& owner, std::uint64_t mark, std::uint64_t address,
+                std::int64_t size);
 
+  bool may_stall() override { return has_files_; }
+  bool is_at_hand(std::span<const Run> runs, bool writes) override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
   Moved write(std::span<const Run> runs, const std::byte* packed) override;
   std::unique_ptr<protocol::GateSite> make_gate() override { return gates_.lend(0); }
+
+ protected:
+  // Looks again for mapped files.
+  void survey() { files_.survey(thread_); }
+  const FilePages& files() const { return files_; }
 
  private:
   template <class Call>
@@ -51,9 +62,14 @@ class ProcessMemory : public protocol::Memory {
   bool try_other_threads(Test is_alive);
 
   Gates& gates_;
-  pid_t pid_;
+  RankPort& owner_;
+  pid_t pid_ = owner_.pid;
   pid_t thread_ = pid_;  // the calls name a living thread, and the first may end before the others
+  std::uint64_t mark_;
   std::uint64_t address_;
+  FilePages files_;
+  bool has_files_ = false;
+  Pager pager_;
 };
 
 }  // namespace tidelock::engine

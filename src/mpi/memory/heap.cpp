@@ -5,8 +5,10 @@
 #include <bit>
 #include <charconv>
 #include <map>
+#include <random>
 
 #include "base/memory_limits.hpp"
+#include "data/strided.hpp"
 #include "mpi/core/error.hpp"
 #include "mpi/memory/forks.hpp"
 #include "mpi/port/channel.hpp"
@@ -54,6 +56,18 @@ std::size_t alignment_in(const Info& hints) {
                 *text);
   }
   return std::max<std::size_t>(bytes, 1);
+}
+
+std::uint64_t program_mark() {
+  static void* const mark = [] {
+    constexpr std::int64_t kUnused = std::int64_t{1} << 45;
+    const std::int64_t lead = std::random_device()() % (1 << 28) * page_bytes();
+    void* page = mmap(byte_at(nullptr, kUnused + lead), 1, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+    if (page == MAP_FAILED) throw no_memory(1);
+    return page;
+  }();
+  return reinterpret_cast<std::uintptr_t>(mark);
 }
 
 std::uint64_t Block::reserve(std::int64_t bytes, Owner owner) {

@@ -11,6 +11,9 @@ namespace tidelock::mpi::memory {
 // What "mpi_minimum_memory_alignment" asks for. Throws MPI_ERR_INFO_VALUE.
 std::size_t alignment_in(const Info& hints);
 
+// The address of a spare byte, in a random place where no other program will have memory.
+std::uint64_t program_mark();
+
 // Whole pages of the arena, which go back to the system with the object. Their offsets are never
 // used again, so a late access by a process that was stopped can hurt nobody.
 class Block {

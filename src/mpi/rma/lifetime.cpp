@@ -34,7 +34,9 @@ Tally combine(const Tally& lower, const Tally& higher) {
 
 // Returns an errno value.
 int offer(const Window& window, wire::Backing backing, std::uint64_t place) {
-  port::tell_engine(wire::Expose{window.comm->context, backing, place, window.size, window.unit});
+  const std::uint64_t mark = backing == wire::Backing::kArena ? 0 : memory::program_mark();
+  port::tell_engine(
+      wire::Expose{window.comm->context, backing, place, window.size, window.unit, mark});
   return port::await_done();
 }
 

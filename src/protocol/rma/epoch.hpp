@@ -70,7 +70,8 @@ struct Epoch {
   bool asked = false;         // for a later such instant, while it waited
   Share share;
 
-  Buffer parked;  // records that came before the grant, or are held back
+  Buffer parked;          // records that came before the grant, or are held back
+  bool paged_in = false;  // for its next operation
   Writer writer;
   std::uint64_t rejected = 0;
   bool rejecting = false;  // the rest of a call, once one of its fragments is outside the window

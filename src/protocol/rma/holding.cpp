@@ -7,6 +7,8 @@
 //
 // Fetched bytes must not pile up ahead of the records that reclaim locks. So on a link that is
 // backed up, each reader waits until its earlier share has been acknowledged.
+//
+// Nor may the server wait for a disk, so an operation on a mapped file waits for its pages.
 #include "protocol/rma/server.hpp"
 
 namespace tidelock::protocol {
@@ -32,6 +34,14 @@ bool may_write(const wire::Operation& operation) {
   const bool only_fetches =
       operation.action == Action::kGetAccumulate && operation.op == Operator::kNoOp;
   return operation.action != Action::kGet && operation.action != Action::kCheck && !only_fetches;
+}
+
+bool has_pages(Epoch& epoch, const wire::Operation& header, Bytes body) {
+  Memory& memory = *epoch.target->memory;
+  if (epoch.paged_in || header.action == Action::kCheck || !memory.may_stall()) return true;
+  Operation& operation = Operation::scratch();
+  return epoch.paged_in =
+             !operation.decode(body) || memory.is_at_hand(operation.runs(), may_write(header));
 }
 
 }  // namespace
@@ -65,7 +75,9 @@ Target::Held* Server::line_for(Epoch& epoch, const wire::Record& request) {
   const auto operation = operation_in(request);
   if (!operation || epoch.state != Epoch::State::kHeld || epoch.unseen != 0) return nullptr;
   if (may_write(*operation) && !is_still_wanted(epoch)) return &epoch.target->unsure;
-  const bool waits = wire::reads(operation->action) && !may_send(epoch.origin, epoch.share);
+  const bool waits =
+      (epoch.remote && wire::reads(operation->action) && !may_send(epoch.origin, epoch.share)) ||
+      !has_pages(epoch, *operation, request.body);
   return waits ? &epoch.target->backed_up : nullptr;
 }
 
@@ -73,7 +85,7 @@ Target::Held* Server::line_for(Epoch& epoch, const wire::Record& request) {
 bool Server::hold_back(Epoch& epoch, const wire::Record& request) {
   if (!epoch.as_held.is_linked()) {
     Target::Held* line = line_for(epoch, request);
-    if (line == nullptr) return false;
+    if (line == nullptr) return epoch.paged_in = false;
     line->push_back(epoch);
     defer(*epoch.target);
   } else if (may_overtake(request)) {

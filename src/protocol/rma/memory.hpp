@@ -40,6 +40,11 @@ class Memory {
   // Whether these bytes are known to be zeros that take no memory, as they would once read.
   virtual bool is_hole(std::int64_t /*offset*/, std::int64_t /*length*/) const { return false; }
 
+  // Whether some of the window may be on a disk. Each operation then waits until is_at_hand() has
+  // said yes to it, which it does by some later tick.
+  virtual bool may_stall() { return false; }
+  virtual bool is_at_hand(std::span<const Run> /*runs*/, bool /*writes*/) { return true; }
+
   // These two copy between `runs`, which are within the window, and their packed bytes.
   virtual Result read(std::span<const Run> /*runs*/, std::byte* /*packed*/) {
     return Result::kFault;

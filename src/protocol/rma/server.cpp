@@ -231,7 +231,7 @@ void Server::replay(Epoch& epoch) {
 bool Server::step(Epoch& epoch, const wire::Record& request) {
   // A use that comes too late to keep the lock must not hide how long it lay unused.
   if (epoch.state != Epoch::State::kRevoking) epoch.last_used = now_;
-  if (epoch.remote && hold_back(epoch, request)) return true;
+  if (hold_back(epoch, request)) return true;
   const bool held = epoch.state == Epoch::State::kHeld;
   switch (request.header.kind) {
     case Kind::kOperation:
