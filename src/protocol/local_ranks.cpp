@@ -102,7 +102,7 @@ int Machine::expose(Turn& turn, Rank rank, const wire::Expose& window) {
 void Machine::note(LocalRank& rank, wire::Milestone milestone) {
   bool& flag = milestone == wire::Milestone::kTolerant        ? progress_.tolerant
                : milestone == wire::Milestone::kWindowHandler ? progress_.window_handler
-               : milestone == wire::Milestone::kNoticed       ? progress_.noticed
+               : milestone == wire::Milestone::kNoticed       ? rank.noticed
                                                               : rank.finalized;
   if (!std::exchange(flag, true)) announce_progress();
   announce_finalized();
@@ -140,6 +140,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   } else {
     // MPI_Finalize releases every lock, but that is only the rank's word.
     data_.each_server(turn_, [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
+    if (WIFSIGNALED(wait_status)) host_.rank_failed({rank, wait_status});
     const std::lock_guard lock(membership_mutex_);
     membership_.announce_late_end({rank, wait_status});
   }
@@ -177,6 +178,8 @@ void Machine::announce_ends() {
 // A rank counts as ended only once its failure is announced, or the job could end without it.
 void Machine::announce_progress() {
   progress_.any_survivor = std::ranges::any_of(locals_, &LocalRank::finalized);
+  progress_.noticed = std::ranges::any_of(
+      locals_, [](const LocalRank& rank) { return rank.noticed && rank.finalized; });
   if (unannounced_.empty()) {
     progress_.all_ended = std::ranges::all_of(locals_, &LocalRank::ended);
     progress_.all_finalized = std::ranges::all_of(
