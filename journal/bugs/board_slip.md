@@ -12,4 +12,4 @@ Getting back in step was rejected. Meetings could be repeated by whoever is ahea
 
 **Cost.** Up to 40 bytes share a post's cache line, where 48 did.
 
-**Tests.** `cases/messages/board_slip`, `restores/piece_slip`, and `test_steps_that_slip_fail_everywhere`.
+**Tests.** `cases/messages/board_slip`, `reduce_slip`, `restores/piece_slip`, and `test_steps_that_slip_fail_everywhere`.

@@ -1,6 +1,7 @@
 #include "engine/local/pager.hpp"
 
 #include <pthread.h>
+#include <sched.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -53,7 +54,6 @@ struct Pager::Desk {
       fault_in(job->errand);
       lock.lock();
       job->done_at = read_clock();
-      changed.notify_all();
     }
   }
 
@@ -101,7 +101,11 @@ bool Pager::has_done(const Errand& errand) {
     waited_ = {};
   }
   if (!idle || waited_ >= kMostWaitInTick) return false;
-  desk_->changed.wait_for(lock, kLongestWait, [&] { return job->done_at.has_value(); });
+  while (!job->done_at && read_clock() - now < kLongestWait) {
+    lock.unlock();
+    sched_yield();
+    lock.lock();
+  }
   waited_ += read_clock() - now;
   return take(job);
 }

@@ -1,0 +1,17 @@
+# Operations reached the program that a rank had become
+
+**Found by** a tester of clients (a model).
+
+**How it showed.** A rank with a window on a static array called `exec`, which MPI forbids. A peer's get then gave zeros, and its put landed in the new program, both with success.
+
+**Cause.** The engine names a rank's memory by its process, which outlives the program.
+
+**Fix.** A rank maps one spare page at a random address, and each of the engine's system calls touches that first. If it is gone, the call moves nothing, the window is lost, and the process is killed, so that all learn of it.
+
+A close-on-exec lock would need a second call, and leave a gap between the two. A robust futex also fires when only its thread ends.
+
+**What remains.** Until somebody uses such a window, the new program counts as a rank that makes no calls. Its locks go at the hold limit.
+
+**Cost.** Single words put to the heap: 299,000 to 331,000 a second, from 350,000 to 405,000 (runs on a busy host, which include this round's other changes).
+
+**Tests.** `cases/local/exec_zeroes`.
