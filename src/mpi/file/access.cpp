@@ -1,6 +1,7 @@
 #include "mpi/file/access.hpp"
 
 #include "mpi/file/block_writer.hpp"
+#include "mpi/file/guard.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
@@ -131,10 +132,10 @@ void Access::place_at(MPI_Offset etypes) {
 }
 
 void Access::run_alone(Storage& storage) {
-  using enum Storage::Guard::Use;
+  using enum Guard::Use;
   const bool writes = direction == Direction::kWrite;
   const ByteSpan span = atomic || storage.needs_locks() ? Survey::of(walk).span : ByteSpan{};
-  const Storage::Guard guard(storage, span, writes ? kWrite : kRead, atomic);
+  const Guard guard(storage, span, writes ? kWrite : kRead, atomic);
   (writes ? write_alone : read_alone)(storage, walk, payload);
 }
 

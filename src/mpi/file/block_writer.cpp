@@ -53,6 +53,7 @@ bool BlockWriter::store_in_mapping() {
   const std::size_t size = blocks_.back().end() - start;
   void* mapping = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, storage_.fd(), start);
   if (mapping == MAP_FAILED) return false;
+  madvise(mapping, size, MADV_DONTFORK);        // it would keep the file, and its locks, open
   madvise(mapping, size, MADV_POPULATE_WRITE);  // cheaper than a fault for each page
 
   std::array<iovec, IOV_MAX> places;
@@ -70,7 +71,6 @@ bool BlockWriter::store_in_mapping() {
                            source.iov_len);
   }
   munmap(mapping, size);
-  storage_.note_change();
   return whole;
 }
 

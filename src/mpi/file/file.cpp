@@ -5,8 +5,9 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/core/phase.hpp"
+#include "mpi/file/fence.hpp"
 #include "mpi/file/owner.hpp"
-#include "mpi/port/port.hpp"
+#include "mpi/message/progress.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
@@ -36,14 +37,8 @@ void File::require_readable() const {
   if ((mode & MPI_MODE_WRONLY) != 0) throw Error(MPI_ERR_ACCESS, "{} is open only to write", name);
 }
 
-void refuse_if_expelled() {
-  port::poll();
-  if (!port::expelled()) return;
-  throw Error(MPIX_ERR_UNREACHABLE, "an expelled machine may not change files");
-}
-
 void File::require_writable() const {
-  refuse_if_expelled();
+  refuse_if_replaced();
   if ((mode & MPI_MODE_RDONLY) != 0)
     throw Error(MPI_ERR_READ_ONLY, "{} is open only to read", name);
 }
@@ -58,6 +53,15 @@ void File::drain() {
   for (const auto& entry : std::exchange(pending, {})) {
     if (const RequestPtr request = entry.lock()) port::wait_until([&] { return request->check(); });
   }
+}
+
+void File::end_merges() {
+  if (!merges_over) merges_over.emplace().start(*comm, kRecoverySeries, comm->everyone, {});
+}
+
+File& begin_call(MPI_File handle) {
+  message::begin_call();
+  return files.get(handle);
 }
 
 ErrhandlerSlot& default_errhandler() {

@@ -4,10 +4,11 @@
 #include <optional>
 
 #include "mpi/comm/comm.hpp"
+#include "mpi/file/revocation.hpp"
 #include "mpi/file/shared_pointer.hpp"
 #include "mpi/file/storage.hpp"
 #include "mpi/file/view.hpp"
-#include "mpi/message/request.hpp"
+#include "mpi/message/agreement.hpp"
 
 namespace tidelock::mpi::file {
 
@@ -26,15 +27,19 @@ struct File : std::enable_shared_from_this<File> {
   void require_seekable() const;
   // Finishes the nonblocking collective calls.
   void drain();
+  // Promises the other ranks that this one writes none of their bytes again.
+  void end_merges();
 
   MPI_File handle = MPI_FILE_NULL;
   CommPtr comm;
+  std::optional<LinkedRevocation> revocation;
   std::string name;  // as the program gave it
   int mode = 0;
   std::optional<Storage> storage;
   ErrhandlerSlot errhandler;
   Hints hints;
-  std::vector<int> mergers;  // all ranks, in the order in which they are asked to merge
+  std::vector<int> mergers;              // all ranks, in the order in which they are asked to merge
+  std::optional<Agreement> merges_over;  // done once every survivor has called end_merges()
 
   std::shared_ptr<const View> view;
   MPI_Offset pointer = 0;  // in etypes
@@ -44,11 +49,12 @@ struct File : std::enable_shared_from_this<File> {
   std::vector<std::weak_ptr<Request>> pending;
 };
 
-// Others may have taken over an expelled rank's work, and so it changes no file once it knows.
-void refuse_if_expelled();
-
 // Never destroyed, because ending a communicator sends messages.
 inline auto& files = *new HandleTable<MPI_File, File>(MPI_FILE_NULL, MPI_ERR_FILE, "file");
+
+// For a call that reads or changes the file, or its size or shared pointer. A program may guard
+// those with a window's lock, so this waits for the grant.
+File& begin_call(MPI_File handle);
 
 // The handler of MPI_FILE_NULL, which new files inherit.
 ErrhandlerSlot& default_errhandler();

@@ -50,6 +50,16 @@ Routine share(Exchange& exchange, T& value) {
   co_await routine;
 }
 
+// A failed exchange destroys its routine, even while the program is in some other call.
+struct Departure {
+  ~Departure() {
+    if (early) file.end_merges();
+  }
+
+  File& file;
+  bool early = true;
+};
+
 }  // namespace
 
 JointAccess::JointAccess(File& file, const Operands& operands)
@@ -68,6 +78,13 @@ void JointAccess::place(const std::function<MPI_Offset()>& find) {
 }
 
 Routine JointAccess::run(Exchange& exchange) {
+  Departure departure{*file_};
+  Routine routine = transfer(exchange);
+  co_await routine;
+  departure.early = false;
+}
+
+Routine JointAccess::transfer(Exchange& exchange) {
   const int ranks = file_->comm->size();
   Outlook all{.hints = file_->hints, .refused = !verdict_.good()};
   if (verdict_.good()) {
@@ -81,12 +98,15 @@ Routine JointAccess::run(Exchange& exchange) {
     verdict_.note(Error(MPI_ERR_NOT_SAME, "some ranks read while others write"));
   } else if (!all.refused && all.favours_merging(ranks)) {
     Merge merge(exchange, *file_, *access_, all.hints, all.survey.span, verdict_);
+    entrusted_ = all.writers > 0;
     co_await merge.run();
   } else if (!all.refused) {
     verdict_.attempt([&] { access_->run_alone(*file_->storage); });
     if (all.writers == 0) co_return;  // nobody's result depends on another's
   }
   co_await share(exchange, verdict_);
+  // A rank that failed before this point waits for everybody's end_merges(), so none may succeed.
+  if (std::exchange(entrusted_, false)) co_await share(exchange, verdict_);
 }
 
 std::int64_t JointAccess::finish() {

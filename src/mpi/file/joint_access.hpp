@@ -12,18 +12,23 @@ class JointAccess {
   // A rank whose arguments are bad still takes part, so that all get its error.
   JointAccess(File& file, const Operands& operands);
 
-  MPI_Offset etypes() const { return access_ ? access_->etypes() : 0; }
+  MPI_Offset etypes() const { return access_ ? access_->etypes() : -1; }  // negative if refused
   // `find` gives the offset, and may throw.
   void place(const std::function<MPI_Offset()>& find);
 
   collective::Routine run(collective::Exchange& exchange);
+  // If that has failed: whether no live rank can still write this one's bytes.
+  bool is_over() const { return !entrusted_ || file_->merges_over->done(); }
   // After that. Returns how many of the program's bytes it covered, or throws.
   std::int64_t finish();
 
  private:
+  collective::Routine transfer(collective::Exchange& exchange);
+
   std::shared_ptr<File> file_;
   Verdict verdict_;
   std::optional<Access> access_;
+  bool entrusted_ = false;  // mergers may have bytes of this rank's to write
 };
 
 }  // namespace tidelock::mpi::file

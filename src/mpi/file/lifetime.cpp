@@ -10,6 +10,7 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
+#include "mpi/file/fence.hpp"
 #include "mpi/file/file.hpp"
 #include "mpi/file/verdict.hpp"
 #include "mpi/message/progress.hpp"
@@ -63,6 +64,13 @@ std::vector<int> order_mergers(const Group& group) {
   return ranks;
 }
 
+Patience patience_of(const Comm& comm) {
+  MPI_Errhandler handler = comm.errhandler.get();
+  const bool ends_job = handler == MPI_ERRORS_ARE_FATAL || handler == MPI_ERRORS_ABORT;
+  api::Errhandler_free(&handler);
+  return ends_job ? Patience::kEndless : Patience::kBounded;
+}
+
 // Rank 0 goes first, so that it alone creates the file.
 void open_everywhere(File& file, MPI_Info info) {
   Comm& comm = *file.comm;
@@ -75,12 +83,14 @@ void open_everywhere(File& file, MPI_Info info) {
   const auto open = [&](int mask) {
     file.hints.adopt(info_of(info));
     file.storage.emplace(path_of(file.name), flags_of(file.mode) & mask,
-                         permissions_in(info_of(info)));
+                         permissions_in(info_of(info)), patience_of(comm));
+    if (comm.size() > 1)
+      file.shared_pointer.open(*file.storage, first.token, comm.rank() == 0 ? O_CREAT : 0);
   };
   if (comm.rank() == 0) {
     first.verdict.attempt([&] {
-      open(~0);
       std::ignore = getrandom(&first.token, sizeof first.token, 0);
+      open(~0);
       if ((file.mode & MPI_MODE_APPEND) != 0) first.pointer = file.storage->size();
     });
   }
@@ -92,21 +102,27 @@ void open_everywhere(File& file, MPI_Info info) {
     if (comm.rank() != 0) open(~O_EXCL);
   });
   file.pointer = first.pointer;
-  file.shared_pointer = SharedPointer(file.storage->path(), first.token, first.pointer);
+  file.shared_pointer.start_at(first.pointer);
 }
 
-// A collective that fails may do so at only some ranks. This ends alike at every survivor.
-Ballot settle(Comm& comm, Verdict& verdict) {
-  Ballot outcome = agree(comm, verdict.good() ? 1 : 0);
-  if (const std::optional<Error> error = absence(outcome, *comm.group)) verdict.note(*error);
-  if (outcome.flags == 0) verdict.note(Error(MPI_ERR_IO, "the call failed at another rank"));
-  return outcome;
-}
-
-int first_survivor(const Ballot& outcome) {
-  Member rank = 0;
-  while (std::ranges::binary_search(outcome.failed, rank)) ++rank;
-  return static_cast<int>(rank);
+// A collective that fails may do so at only some ranks. This ends alike at every survivor, unless
+// the file is revoked. Returns whether this rank is the first survivor, which is to clean up.
+bool settle(Comm& comm, Verdict& verdict) {
+  Agreement agreement;
+  agreement.start(comm, kCreationSeries, comm.everyone, {.flags = verdict.good() ? 1U : 0U});
+  agreement.wait_until_done();
+  const Ballot& outcome = agreement.decision;
+  if (const Error* error = agreement.error()) {
+    verdict.note(*error);
+    if (error->error_class() != MPIX_ERR_REVOKED) return false;
+  } else if (const std::optional<Error> absent = absence(outcome, *comm.group)) {
+    verdict.note(*absent);
+  } else if (outcome.flags == 0) {
+    verdict.note(Error(MPI_ERR_IO, "the call failed at another rank"));
+  }
+  int first = 0;
+  while (first < comm.rank() && port::failed(comm.group->world_rank(first))) ++first;
+  return first == comm.rank();
 }
 
 void close_everywhere(File& file) {
@@ -123,8 +139,8 @@ void close_everywhere(File& file) {
   } catch (const Error& error) {
     verdict.note(error);
   }
-  const bool last_out = first_survivor(settle(comm, verdict)) == comm.rank();
-  if (last_out) file.shared_pointer.remove();
+  const bool last_out = settle(comm, verdict);
+  if (last_out) file.shared_pointer.remove_name();
   if (deletes) {
     // Another handle on the same file may have deleted it.
     if (last_out && unlink(file.storage->path().c_str()) != 0 && errno != ENOENT) {
@@ -137,7 +153,7 @@ void close_everywhere(File& file) {
 
 // Rank 0 waits for the others' earlier writes, and they wait for it.
 void change_size(MPI_File handle, MPI_Offset size, void (Storage::*change)(std::int64_t)) {
-  File& file = files.get(handle);
+  File& file = begin_call(handle);
   file.drain();
   require_same(*file.comm, size, "sizes");
   together(*file.comm, [&] {
@@ -160,12 +176,17 @@ void File_open(MPI_Comm comm, const char* filename, int amode, MPI_Info info, MP
   *fh = MPI_FILE_NULL;
   const auto file = std::make_shared<File>();
   message::begin_call();
+  const ContextId parent = intracomm_of(comm).context;
   file->comm = duplicate(intracomm_of(comm));
+  file->revocation.emplace(parent, file->comm->context);
   file->name = filename;
   file->mode = amode;
   Verdict verdict(*file->comm);
   verdict.attempt([&] { open_everywhere(*file, info); });
-  settle(*file->comm, verdict);
+  // On a network, an open file that has no name may be lost to the other machines.
+  if (settle(*file->comm, verdict) && (!verdict.good() || file->storage->is_local())) {
+    file->shared_pointer.remove_name();
+  }
   verdict.throw_if_bad(*file->comm);
   file->errhandler = default_errhandler();
   file->mergers = order_mergers(*file->comm->group);
@@ -184,13 +205,13 @@ void File_close(MPI_File* fh) {
 void File_delete(const char* filename, MPI_Info info) {
   info_of(info);
   message::begin_call();
-  refuse_if_expelled();
+  refuse_if_replaced();
   const std::string path = path_of(filename);
   if (unlink(path.c_str()) != 0) throw_errno("delete", path);
 }
 
 void File_sync(MPI_File fh) {
-  File& file = files.get(fh);
+  File& file = begin_call(fh);
   file.drain();
   together(*file.comm, [&] { file.storage->sync(); });
 }
@@ -199,9 +220,6 @@ void File_set_size(MPI_File fh, MPI_Offset size) { change_size(fh, size, &Storag
 
 void File_preallocate(MPI_File fh, MPI_Offset size) { change_size(fh, size, &Storage::reserve); }
 
-void File_get_size(MPI_File fh, MPI_Offset* size) {
-  message::begin_call();
-  *size = files.get(fh).storage->size();
-}
+void File_get_size(MPI_File fh, MPI_Offset* size) { *size = begin_call(fh).storage->size(); }
 
 }  // namespace tidelock::api

@@ -4,6 +4,8 @@
 #include <numeric>
 
 #include "mpi/file/block_writer.hpp"
+#include "mpi/file/guard.hpp"
+#include "mpi/port/port.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
@@ -170,7 +172,10 @@ void Merge::write_chunk() {
   if (chunk.empty()) return;
   const ByteSpan span{unwritten_at_, unwritten_at_ + std::ssize(chunk)};
   verdict_.attempt([&] {
-    const Storage::Guard guard(*file_.storage, span, Storage::Guard::Use::kWrite, false);
+    const Guard guard(*file_.storage, span, Guard::Use::kWrite, false);
+    if (file_.merges_over || port::expelled()) {
+      throw Error(MPI_ERR_IO, "the file's collective calls have failed");
+    }
     BlockWriter writer(*file_.storage);
     coverage_.for_each([&](std::size_t at, std::size_t length) {
       writer.add(span.begin + static_cast<std::int64_t>(at), chunk.subspan(at, length));
@@ -182,7 +187,7 @@ void Merge::write_chunk() {
 void Merge::read_chunk() {
   const ByteSpan span = served_span();
   const MutableBytes chunk = chunk_.take(span.end - span.begin);
-  const Storage::Guard guard(*file_.storage, span, Storage::Guard::Use::kRead, false);
+  const Guard guard(*file_.storage, span, Guard::Use::kRead, false);
   if (file_.storage->read(span.begin, chunk) < std::ssize(chunk)) {
     throw Error(MPI_ERR_IO, "{} ends before byte {}, though it was longer when the call began",
                 file_.storage->path(), span.end);

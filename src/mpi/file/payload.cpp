@@ -3,6 +3,22 @@
 #include "mpi/datatype/external32.hpp"
 
 namespace tidelock::mpi::file {
+namespace {
+
+// The packed size of the whole values among the first `bytes` of external32.
+std::int64_t native_bytes(const Datatype& type, std::int64_t bytes) {
+  const std::int64_t item = external32_size(type);
+  std::int64_t native = bytes / item * type.size;
+  bytes %= item;
+  for (const Datatype::Part& part : type.parts) {
+    const std::int64_t taken = std::min(bytes, part.count * external32_size(*part.type));
+    if (taken > 0) native += native_bytes(*part.type, taken);
+    bytes -= taken;
+  }
+  return native;
+}
+
+}  // namespace
 
 Payload::Payload(const void* buffer, std::int64_t count, const Datatype& type, Direction direction,
                  bool external32)
@@ -44,14 +60,17 @@ void Payload::fill(std::int64_t bytes) {
 
 std::int64_t Payload::finish() {
   if (!external32_) return done_;
-  const std::int64_t count = done_ / external32_size(*type_);
+  const std::int64_t bytes = native_bytes(*type_, done_);
   if (direction_ == Direction::kRead) {
+    const std::int64_t item = external32_size(*type_);
+    const std::int64_t count = (done_ + item - 1) / item;  // the file may end within the last
+    std::fill(whole_ + done_, whole_ + count * item, std::byte{0});
     Scratch native;
     const MutableBytes packed = native.take(count * type_->size);
     from_external32(*type_, count, whole_, packed.data());
-    Cursor(*type_, count).unpack(buffer_, packed);
+    Cursor(*type_, count).unpack(buffer_, packed.first(bytes));
   }
-  return count * type_->size;
+  return bytes;
 }
 
 }  // namespace tidelock::mpi::file

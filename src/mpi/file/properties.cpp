@@ -1,6 +1,7 @@
 // A file's view, pointers, hints and other properties.
 #include "mpi/binding/api.hpp"
 #include "mpi/core/strings.hpp"
+#include "mpi/file/fence.hpp"
 #include "mpi/file/file.hpp"
 #include "mpi/file/verdict.hpp"
 
@@ -36,12 +37,14 @@ void File_set_view(MPI_File fh, MPI_Offset disp, MPI_Datatype etype, MPI_Datatyp
     collective::barrier(*file.comm);
     disp = file.view->offset_of(file.shared_pointer.get());
   }
-  file.shared_pointer.next_view();  // as the ranks do at which the call succeeds
+  const std::int64_t slot = file.shared_pointer.next_slot();
   for (MPI_Datatype type : {etype, filetype}) {
     check_order(datatype_of(type), (file.mode & MPI_MODE_RDONLY) != 0);
   }
-  file.hints.adopt(info_of(info));
+  const Info& hints = info_of(info);
   file.view = std::make_shared<View>(disp, datatype_of(etype), datatype_of(filetype), datarep);
+  file.hints.adopt(hints);
+  file.shared_pointer.move_to(slot);
   file.pointer = 0;
 }
 
@@ -63,7 +66,7 @@ void File_get_byte_offset(MPI_File fh, MPI_Offset offset, MPI_Offset* disp) {
 }
 
 void File_seek(MPI_File fh, MPI_Offset offset, int whence) {
-  File& file = files.get(fh);
+  File& file = begin_call(fh);
   file.pointer = destination(file, file.pointer, offset, whence);
 }
 
@@ -77,13 +80,14 @@ void File_seek_shared(MPI_File fh, MPI_Offset offset, int whence) {
   require_same(*file.comm, offset, "offsets");
   together(*file.comm, [&] {
     if (file.comm->rank() != 0) return;
+    refuse_if_replaced();
     const MPI_Offset current = file.shared_pointer.get();
     file.shared_pointer.advance(destination(file, current, offset, whence) - current);
   });
 }
 
 void File_get_position_shared(MPI_File fh, MPI_Offset* offset) {
-  *offset = files.get(fh).shared_pointer.get();
+  *offset = begin_call(fh).shared_pointer.get();
 }
 
 void File_set_atomicity(MPI_File fh, int flag) {

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "mpi/file/storage.hpp"
+#include "mpi/file/guard.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
@@ -12,7 +12,7 @@ namespace {
 // A slot that was never written reads as zero.
 MPI_Offset add(Storage& storage, std::int64_t slot, MPI_Offset change) {
   const ByteSpan place{slot * 8, slot * 8 + 8};
-  const Storage::Guard guard(storage, place, Storage::Guard::Use::kWrite, true);
+  const Guard guard(storage, place, Guard::Use::kWrite, true);
   MPI_Offset before = 0;
   storage.read(place.begin, std::as_writable_bytes(std::span(&before, 1)));
   const MPI_Offset after = before + change;
@@ -22,22 +22,26 @@ MPI_Offset add(Storage& storage, std::int64_t slot, MPI_Offset change) {
 
 }  // namespace
 
-SharedPointer::SharedPointer(const std::string& beside, std::uint64_t token, MPI_Offset start)
-    : path_(std::filesystem::path(beside).replace_filename(formatted(".pointer-{:x}", token))),
-      start_(start) {}
-
-MPI_Offset SharedPointer::advance(MPI_Offset etypes) const {
-  Storage storage(path_, O_RDWR | O_CREAT, 0600);
-  const MPI_Offset before = start_ + add(storage, slot_, etypes);
-  storage.close();
-  return before;
+void SharedPointer::open(const Storage& beside, std::uint64_t token, int flags) {
+  try {
+    if (!beside.is_regular()) throw Error(MPI_ERR_IO, "{} is not a regular file", beside.path());
+    std::error_code unresolved;
+    std::filesystem::path path = std::filesystem::canonical(beside.path(), unresolved);
+    if (unresolved) throw Error(MPI_ERR_IO, "{}: {}", beside.path(), unresolved.message());
+    path.replace_filename(formatted(".pointer-{:x}", token));
+    storage_.emplace(path, O_RDWR | flags, 0600, beside.patience());
+  } catch (const Error& error) {
+    failure_ = Error(error.error_class(), "the file has no shared pointer: {}", error.message());
+  }
 }
 
-void SharedPointer::next_view() {
-  ++slot_;
-  start_ = 0;
+void SharedPointer::remove_name() const {
+  if (storage_) unlink(storage_->path().c_str());
 }
 
-void SharedPointer::remove() const { unlink(path_.c_str()); }
+MPI_Offset SharedPointer::advance(MPI_Offset etypes) {
+  if (failure_) throw Error(*failure_);
+  return storage_ ? start_ + add(*storage_, slot_, etypes) : std::exchange(start_, start_ + etypes);
+}
 
 }  // namespace tidelock::mpi::file

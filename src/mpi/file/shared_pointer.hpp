@@ -1,28 +1,36 @@
-// The pointer that a file's ranks share. It lives in a hidden file beside the real one, made at its
-// first use, so that it outlives any rank and costs nothing otherwise.
+// The pointer that a file's ranks share. It lives in a hidden file beside the real one, so that it
+// outlives any rank. Every rank opens that with the real one, and never needs its name again.
 #pragma once
 
 #include <mpi.h>
 
-#include <cstdint>
-#include <string>
+#include <optional>
+
+#include "mpi/file/storage.hpp"
 
 namespace tidelock::mpi::file {
 
 class SharedPointer {
  public:
-  SharedPointer() = default;
-  SharedPointer(const std::string& beside, std::uint64_t token, MPI_Offset start);
+  // With O_CREAT at the first rank. Most programs never use it, so a failure waits until then.
+  // A rank that is alone needs no hidden file, and does not call this.
+  void open(const Storage& beside, std::uint64_t token, int flags);
+  void remove_name() const;
+  void start_at(MPI_Offset etypes) { start_ = etypes; }
 
   // Returns where it was.
-  MPI_Offset advance(MPI_Offset etypes) const;
-  MPI_Offset get() const { return advance(0); }
-  // Each view has a pointer of its own, so that setting a view needs no communication.
-  void next_view();
-  void remove() const;
+  MPI_Offset advance(MPI_Offset etypes);
+  MPI_Offset get() { return advance(0); }
+
+  // Each view has a pointer of its own, so that setting a view needs no communication. Every call
+  // takes a slot, as it does at the other ranks, but only one that succeeds moves there.
+  std::int64_t next_slot() { return ++slots_; }
+  void move_to(std::int64_t slot) { slot_ = slot, start_ = 0; }
 
  private:
-  std::string path_;
+  std::optional<Storage> storage_;
+  std::optional<Error> failure_;
+  std::int64_t slots_ = 0;
   std::int64_t slot_ = 0;
   MPI_Offset start_ = 0;
 };

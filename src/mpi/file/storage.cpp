@@ -5,7 +5,10 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <cstdio>
 #include <cstring>
+
+#include "mpi/file/guard.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
@@ -40,15 +43,6 @@ int class_of(int number) {
   }
 }
 
-// A lock of the open file, and not of the process, so that closing another descriptor keeps it.
-int set_lock(int fd, int type, ByteSpan bytes) {
-  struct flock lock {};
-  lock.l_type = static_cast<short>(type);
-  lock.l_start = bytes.begin;
-  lock.l_len = bytes.end - bytes.begin;
-  return fcntl(fd, F_OFD_SETLKW, &lock);
-}
-
 }  // namespace
 
 void throw_errno(const char* action, const std::string& path) {
@@ -64,30 +58,37 @@ auto Storage::insist(const char* action, Call call) const {
   }
 }
 
-Storage::Storage(std::string path, int flags, int permissions) : path_(std::move(path)) {
-  const auto open_with = [&](int how) { return open(path_.c_str(), how | O_CLOEXEC, permissions); };
+Storage::Storage(std::string path, int flags, int permissions, Patience patience)
+    : path_(std::move(path)), patience_(patience), writable_((flags & O_ACCMODE) != O_RDONLY) {
+  const auto open_with = [&](int how) { return fd_.open(path_.c_str(), how, permissions); };
   // Even to write through a mapping, one must be allowed to read.
-  if ((flags & O_ACCMODE) == O_WRONLY) {
-    fd_ = Fd(open_with((flags & ~O_ACCMODE) | O_RDWR));
-    readable_ = static_cast<bool>(fd_);
-  }
-  if (!fd_) fd_ = Fd(insist("open", [&] { return open_with(flags); }));
+  if ((flags & O_ACCMODE) == O_WRONLY) readable_ = open_with((flags & ~O_ACCMODE) | O_RDWR) >= 0;
+  if (fd() < 0) insist("open", [&] { return open_with(flags); });
   struct stat file {};
   struct statfs system {};
   insist("examine", [&] { return fstat(fd_.get(), &file) | fstatfs(fd_.get(), &system); });
   if (S_ISDIR(file.st_mode)) throw Error(MPI_ERR_BAD_FILE, "{} is a directory", path_);
   on_nfs_ = system.f_type == NFS_SUPER_MAGIC;
   const auto is = [&](unsigned type) { return system.f_type == type; };
-  local_ = S_ISREG(file.st_mode) && (is(EXT4_SUPER_MAGIC) || is(kXfs) || is(BTRFS_SUPER_MAGIC) ||
-                                     is(TMPFS_MAGIC) || is(OVERLAYFS_SUPER_MAGIC));
+  regular_ = S_ISREG(file.st_mode);
+  local_ = regular_ && (is(EXT4_SUPER_MAGIC) || is(kXfs) || is(BTRFS_SUPER_MAGIC) ||
+                        is(TMPFS_MAGIC) || is(OVERLAYFS_SUPER_MAGIC));
+}
+
+// File calls only return their errors by default, so a program may never look at this one.
+std::int64_t Storage::write_some(std::int64_t offset, Bytes bytes) try {
+  const ssize_t written =
+      insist("write", [&] { return pwrite(fd_.get(), bytes.data(), bytes.size(), offset); });
+  if (written == 0) throw Error(MPI_ERR_IO, "{} takes no more bytes at {}", path_, offset);
+  return written;
+} catch (const Error& error) {
+  if (!write_failed_.exchange(true)) std::fprintf(stderr, "tidelock: %s\n", error.what());
+  throw;
 }
 
 void Storage::write(std::int64_t offset, Bytes bytes) {
   while (!bytes.empty()) {
-    const ssize_t written =
-        insist("write", [&] { return pwrite(fd_.get(), bytes.data(), bytes.size(), offset); });
-    if (written == 0) throw Error(MPI_ERR_IO, "{} takes no more bytes at {}", path_, offset);
-    changed_ = true;
+    const std::int64_t written = write_some(offset, bytes);
     offset += written;
     bytes = bytes.subspan(written);
   }
@@ -114,35 +115,26 @@ std::int64_t Storage::size() {
 
 void Storage::resize(std::int64_t bytes) {
   insist("resize", [&] { return ftruncate(fd_.get(), bytes); });
-  changed_ = true;
 }
 
 void Storage::reserve(std::int64_t bytes) {
   if (bytes == 0) return;
   insist("reserve space for", [&] { return -(errno = posix_fallocate(fd_.get(), 0, bytes)); });
-  changed_ = true;
 }
 
 // A device that keeps nothing, such as /dev/null, answers EINVAL.
 void Storage::sync() {
-  if (!changed_.exchange(false)) return;
-  insist("flush", [&] { return fdatasync(fd_.get()) == 0 || errno == EINVAL ? 0 : -1; });
+  if (!writable_) return;
+  if (flush_errno_ == 0 && TEMP_FAILURE_RETRY(fdatasync(fd())) != 0 && errno != EINVAL) {
+    flush_errno_ = errno;
+  }
+  if (flush_errno_ == 0) return;
+  errno = flush_errno_;
+  throw_errno("flush", path_);
 }
 
 void Storage::close() {
-  if (::close(fd_.release()) != 0 && errno != EINTR) throw_errno("close", path_);
-}
-
-Storage::Guard::Guard(Storage& storage, ByteSpan bytes, Use use, bool atomic) : storage_(storage) {
-  if ((!atomic && !storage.on_nfs_) || bytes.end <= bytes.begin) return;
-  among_threads_ = std::unique_lock(storage.mutex_);
-  storage.insist("lock", [&] {
-    return set_lock(storage.fd_.get(), use == Use::kRead ? F_RDLCK : F_WRLCK, bytes);
-  });
-}
-
-Storage::Guard::~Guard() {
-  if (among_threads_) set_lock(storage_.fd_.get(), F_UNLCK, {});
+  if (fd_.close() != 0 && errno != EINTR) throw_errno("close", path_);
 }
 
 }  // namespace tidelock::mpi::file

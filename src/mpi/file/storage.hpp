@@ -5,25 +5,31 @@
 #include <mutex>
 #include <string>
 
-#include "base/fd.hpp"
 #include "base/ids.hpp"
 #include "mpi/datatype/datatype.hpp"
+#include "mpi/file/own_fd.hpp"
 
 namespace tidelock::mpi::file {
 
 // Throws the Error that `errno` stands for: "cannot ACTION PATH: why".
 [[noreturn]] void throw_errno(const char* action, const std::string& path);
 
+// Whether to wait for a file lock whose holder is paused or silent. An error would only end a
+// program that handles none, or go unread.
+enum class Patience : std::uint8_t { kEndless, kBounded };
+
 class Storage {
  public:
   // With the flags of open().
-  Storage(std::string path, int flags, int permissions = 0666);
+  Storage(std::string path, int flags, int permissions, Patience patience);
 
   const std::string& path() const { return path_; }
   int fd() const { return fd_.get(); }
   // Whether all who use the file share one copy of each page.
   bool is_local() const { return local_; }
-  void note_change() { changed_ = true; }
+  bool is_regular() const { return regular_; }
+  bool needs_locks() const { return on_nfs_; }
+  Patience patience() const { return patience_; }
 
   // Writes all, or throws.
   void write(std::int64_t offset, Bytes bytes);
@@ -33,39 +39,30 @@ class Storage {
   std::int64_t size();
   void resize(std::int64_t bytes);
   void reserve(std::int64_t bytes);
+  // Flushes what any process here has written. Once it has failed it always does, since the kernel
+  // drops such pages and says so only once.
   void sync();
   void close();
 
-  // Keeps the guards of other ranks and threads off some bytes. An NFS client shares its writes,
-  // and sees others', only at a lock, and may write whole pages without one; so there it always
-  // locks.
-  class Guard {
-   public:
-    enum class Use : std::uint8_t { kRead, kWrite };
-
-    Guard(Storage& storage, ByteSpan bytes, Use use, bool atomic);
-    ~Guard();
-    Guard(const Guard&) = delete;
-    Guard& operator=(const Guard&) = delete;
-
-   private:
-    Storage& storage_;
-    std::unique_lock<std::mutex> among_threads_;
-  };
-  bool needs_locks() const { return on_nfs_; }
+  std::mutex locking;  // the threads share one set of locks
 
  private:
   // Repeats a system call that a signal has interrupted.
   template <class Call>
   auto insist(const char* action, Call call) const;
 
+  std::int64_t write_some(std::int64_t offset, Bytes bytes);
+
   std::string path_;
-  Fd fd_;
+  Patience patience_;
+  OwnFd fd_;
   bool readable_ = true;
+  bool writable_;
+  bool regular_ = false;
   bool on_nfs_ = false;
   bool local_ = false;
-  std::atomic<bool> changed_ = false;  // since the last sync()
-  std::mutex mutex_;
+  int flush_errno_ = 0;
+  std::atomic<bool> write_failed_ = false;
 };
 
 }  // namespace tidelock::mpi::file

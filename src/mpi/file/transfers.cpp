@@ -3,6 +3,7 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/forms.hpp"
+#include "mpi/file/fence.hpp"
 #include "mpi/file/joint_access.hpp"
 #include "mpi/port/threads.hpp"
 
@@ -25,6 +26,7 @@ MPI_Offset own_pointer(File& file, MPI_Offset etypes) {
 }
 
 MPI_Offset shared_pointer(File& file, MPI_Offset etypes) {
+  refuse_if_replaced();
   return file.shared_pointer.advance(etypes);
 }
 
@@ -35,8 +37,7 @@ MPI_Status status_of(std::int64_t bytes) {
 }
 
 MPI_Status alone(MPI_File handle, const Place& place, const Operands& operands) {
-  File& file = files.get(handle);
-  message::begin_call();  // a program may guard its file with a window's lock
+  File& file = begin_call(handle);
   Access access(file, operands);
   access.place_at(place(file, access.etypes()));
   const port::Absence absence;
@@ -53,19 +54,25 @@ MPI_Request start_alone(MPI_File handle, const Place& place, const Operands& ope
 }
 
 MPI_Status run(File& file, JointAccess& access) {
-  collective::run(*file.comm, [&](collective::Exchange& exchange) { return access.run(exchange); });
+  try {
+    collective::run(*file.comm,
+                    [&](collective::Exchange& exchange) { return access.run(exchange); });
+  } catch (const Error&) {
+    port::wait_until([&] { return access.is_over(); });
+    throw;
+  }
   return status_of(access.finish());
 }
 
 MPI_Status jointly(MPI_File handle, const Place& place, const Operands& operands) {
-  File& file = files.get(handle);
+  File& file = begin_call(handle);
   JointAccess access(file, operands);
   access.place([&] { return place(file, access.etypes()); });
   return run(file, access);
 }
 
 MPI_Status in_order(MPI_File handle, const Operands& operands) {
-  File& file = files.get(handle);
+  File& file = begin_call(handle);
   Comm& comm = *file.comm;
   JointAccess access(file, operands);
   const auto sizes = collective::allgather_value(comm, access.etypes(), comm.size());
@@ -73,10 +80,12 @@ MPI_Status in_order(MPI_File handle, const Operands& operands) {
     return std::accumulate(sizes.begin(), sizes.begin() + rank, MPI_Offset{0});
   };
   MPI_Offset start = 0;
-  if (comm.rank() == 0)
+  const bool refused = std::ranges::min(sizes) < 0;  // nothing moves then, nor does the pointer
+  if (comm.rank() == 0 && !refused) {
     access.place([&] { return start = shared_pointer(file, before(comm.size())); });
+  }
   start = collective::bcast_value(comm, start, 0);
-  if (comm.rank() != 0) access.place([&] { return start + before(comm.rank()); });
+  if (comm.rank() != 0 && !refused) access.place([&] { return start + before(comm.rank()); });
   return run(file, access);
 }
 
@@ -92,7 +101,7 @@ class JointRequest final : public Request {
   }
 
   void refresh() override {
-    if (!existing_request(exchange_)->check()) return;
+    if (!existing_request(exchange_)->check() || !access_->is_over()) return;
     try {
       take_request(exchange_)->wait();
       status = status_of(access_->finish());
@@ -109,7 +118,7 @@ class JointRequest final : public Request {
 };
 
 MPI_Request start_jointly(MPI_File handle, const Place& place, const Operands& operands) {
-  File& file = files.get(handle);
+  File& file = begin_call(handle);
   const auto request = std::make_shared<JointRequest>(file, place, operands);
   if (file.pending.size() == file.pending.capacity()) {
     std::erase_if(file.pending, [](const auto& old) { return old.expired(); });

@@ -25,6 +25,15 @@ bool is_portable(const Datatype& type) {
   }
 }
 
+// Where a place in an array of `basic` lies in external32, which has no padding.
+std::int64_t external_offset(const Datatype& basic, std::int64_t offset) {
+  const std::int64_t item = external32_size(basic);
+  const std::int64_t within = offset % basic.extent;
+  const std::int64_t start = offset / basic.extent * item;
+  if (within == 0) return start;
+  return start + (within < basic.true_extent ? external32_size(*basic.parts[0].type) : item);
+}
+
 }  // namespace
 
 Tile Tile::of(const Datatype& type, bool external32) {
@@ -32,16 +41,19 @@ Tile Tile::of(const Datatype& type, bool external32) {
   if (!external32 || type.size == 0) return tile;
   tile.size = external32_size(type);
   if (type.predefined) return {{{{0, tile.size}}}, tile.size, tile.size};
-  if (tile.size == type.size) return tile;
-  if (!is_portable(type) || !type.basic->parts.empty()) {
+  if (!is_portable(type)) {
+    if (tile.size == type.size) return tile;
     throw Error(MPI_ERR_UNSUPPORTED_DATAREP,
                 "external32 cannot lay out longs or wide characters at displacements in bytes");
   }
-  const std::int64_t shrinkage = type.size / tile.size;
-  tile.extent /= shrinkage;
-  tile.layout.period /= shrinkage;
+  const auto moved = [&](std::int64_t offset) { return external_offset(*type.basic, offset); };
+  if (moved(type.basic->extent) == type.basic->extent) return tile;
+  tile.extent = moved(tile.extent);
+  tile.layout.period = moved(tile.layout.period);
   for (Run& run : tile.layout.runs) {
-    run = {run.offset / shrinkage, run.length / shrinkage, run.count, run.stride / shrinkage};
+    const std::int64_t start = moved(run.offset);
+    run = {start, moved(run.offset + run.length) - start, run.count,
+           run.count > 1 ? moved(run.offset + run.stride) - start : 0};
   }
   return tile;
 }

@@ -1,0 +1,45 @@
+#include "mpi/file/fence.hpp"
+
+#include <mpi-ext.h>
+
+#include "mpi/port/port.hpp"
+#include "mpi/rma/window.hpp"
+
+namespace tidelock::mpi::file {
+namespace {
+
+bool is_exclusive(const rma::Access* access) {
+  return access->is_open() && !access->epoch.is_leaving() &&
+         access->mode() == wire::Mode::kExclusive;
+}
+
+void confirm_locks(MPI_Win /*handle*/, rma::Window& window) {
+  if (window.phase != rma::Phase::kLocks) return;
+  // A lock that another thread is waiting for guards nothing yet.
+  std::vector<rma::Access*> held;
+  std::ranges::copy_if(window.opened, std::back_inserter(held), [](const rma::Access* access) {
+    return is_exclusive(access) && access->epoch.granted() && !access->epoch.failed();
+  });
+  for (rma::Access* access : held) {
+    if (is_exclusive(access) && !access->complete_in_gate(wire::Purpose::kProgress)) {
+      access->reach(wire::Purpose::kProgress);
+    }
+  }
+  for (const rma::Access* access : window.opened) {
+    if (!is_exclusive(access) || access->error() == MPI_SUCCESS) continue;
+    throw Error(access->error(), "files cannot be changed until a failed lock is unlocked: {}",
+                access->describe(access->error()).message());
+  }
+}
+
+}  // namespace
+
+void refuse_if_replaced() {
+  port::poll();
+  rma::windows.for_each(confirm_locks);
+  if (port::expelled()) {
+    throw Error(MPIX_ERR_UNREACHABLE, "an expelled machine may not change files");
+  }
+}
+
+}  // namespace tidelock::mpi::file
