@@ -33,7 +33,7 @@ def generate_c(description: Description, build: Path) -> None:
 
 def generate_fortran(description: Description, build: Path) -> None:
     parts = fortran_modules.module_parts(description)
-    for fragment in "shared", "no_status", "narrow_integers", "wide_integers":
+    for fragment in "shared", "narrow_integers", "wide_integers":
         parts[fragment] = (API / f"templates/{fragment}.f.in").read_text().splitlines()
     for folder, integers in ("include", "narrow_integers"), ("include/wide", "wide_integers"):
         write(build / folder / "mpif.h", "mpif.h", {**parts, "integers": parts[integers]})

@@ -41,10 +41,13 @@ def shape_of(parameter: Parameter, procedure: Procedure) -> str:
 def declaration(parameter: Parameter, procedure: Procedure) -> str:
     name = parameter.name
     if parameter.is_buffer and procedure.descriptors:
-        return f"type(*), dimension(..), asynchronous :: {name}"
+        # Without `target`, gfortran assumes that no later call changes the buffer.
+        return f"type(*), dimension(..), asynchronous, target :: {name}"
     if parameter.is_buffer or (parameter.kind == "detached" and not procedure.f08):
         unchecked = f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}\n      !DIR$ IGNORE_TKR {name}"
-        return f"{unchecked}\n      type(*), dimension(*) :: {name}"
+        # Otherwise the compiler writes its copy of a strided section back after a send.
+        read_only = ", intent(in)" * (parameter.kind == "buffer" and not parameter.is_output)
+        return f"{unchecked}\n      type(*), dimension(*){read_only} :: {name}"
     if is_callback(parameter.kind):
         return f"procedure(MPI_{parameter.kind}) :: {name}" if procedure.f08 else f"external {name}"
     # Never intent(out): it would let the compiler discard `comm` in MPI_Comm_dup(comm, comm).

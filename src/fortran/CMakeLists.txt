@@ -9,6 +9,8 @@ if(version MATCHES "^GNU Fortran")
   set(find_descriptors -print-file-name=include)
 elseif(version MATCHES "flang")
   set(find_descriptors -print-resource-dir)
+  set_property(SOURCE ${CMAKE_SOURCE_DIR}/src/mpi/datatype/predefined.cpp TARGET_DIRECTORY mpi_abi
+    PROPERTY COMPILE_DEFINITIONS TIDELOCK_FORTRAN_HAS_HALVES)
 else()
   message(FATAL_ERROR "${fortran} is neither gfortran nor LLVM's flang. Set FC to one of those.")
 endif()

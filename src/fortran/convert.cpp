@@ -4,11 +4,12 @@
 #include <cstring>
 #include <string_view>
 
-// A compiler may align a common block more strictly than its members need.
+// A compiler may align a common block more strictly than its members need. The linker gives each
+// shared object a block of its own, unless the library's counts as initialized.
 extern "C" {
-alignas(64) Markers tidelock_markers_;
-alignas(64) MPI_Status tidelock_no_status_;
-alignas(64) MPI_Status tidelock_no_statuses_;
+alignas(64) [[gnu::section(".data")]] Markers tidelock_markers_;
+alignas(64) [[gnu::section(".data")]] MPI_Status tidelock_no_status_;
+alignas(64) [[gnu::section(".data")]] MPI_Status tidelock_no_statuses_;
 }
 
 namespace tidelock::fortran {

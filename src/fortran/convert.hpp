@@ -15,6 +15,7 @@
 
 // The variables that Fortran passes in place of C's special addresses.
 extern "C" {
+// Those of mpif.h.
 extern struct Markers {
   int buffers[3];  // MPI_BOTTOM, MPI_IN_PLACE and MPI_BUFFER_AUTOMATIC, which C numbers 0 to 2
   int unweighted;
@@ -22,6 +23,10 @@ extern struct Markers {
   int errcodes_ignore;
 } tidelock_markers_;
 extern MPI_Status tidelock_no_status_, tidelock_no_statuses_;
+// Those of the modules.
+extern int tidelock_bottom, tidelock_in_place, tidelock_buffer_automatic;
+extern int tidelock_unweighted, tidelock_weights_empty;
+extern MPI_Status tidelock_ignored_status, tidelock_ignored_statuses;
 extern MPI_Status tidelock_no_f08_status, tidelock_no_f08_statuses;
 }
 
@@ -47,6 +52,9 @@ int to_fortran(C value) {
 inline void* attribute(MPI_Aint value) { return to_c<void*>(value); }
 
 inline void* buffer_address(void* buffer) {
+  if (buffer == &tidelock_in_place) return MPI_IN_PLACE;
+  if (buffer == &tidelock_bottom) return MPI_BOTTOM;
+  if (buffer == &tidelock_buffer_automatic) return MPI_BUFFER_AUTOMATIC;
   const std::uintptr_t offset = reinterpret_cast<std::uintptr_t>(buffer) -
                                 reinterpret_cast<std::uintptr_t>(tidelock_markers_.buffers);
   const bool marker = offset < sizeof tidelock_markers_.buffers;
@@ -56,13 +64,17 @@ inline void* buffer_address(void* buffer) {
 inline MPI_Status* statuses(int* integers) {
   auto* status = reinterpret_cast<MPI_Status*>(integers);
   const bool ignored = status == &tidelock_no_status_ || status == &tidelock_no_statuses_ ||
+                       status == &tidelock_ignored_status || status == &tidelock_ignored_statuses ||
                        status == &tidelock_no_f08_status || status == &tidelock_no_f08_statuses;
   return ignored ? MPI_STATUS_IGNORE : status;
 }
 
 inline int* weight_array(int* weights) {
-  if (weights == &tidelock_markers_.unweighted) return MPI_UNWEIGHTED;
-  return weights == &tidelock_markers_.weights_empty ? MPI_WEIGHTS_EMPTY : weights;
+  if (weights == &tidelock_markers_.unweighted || weights == &tidelock_unweighted)
+    return MPI_UNWEIGHTED;
+  const bool empty =
+      weights == &tidelock_markers_.weights_empty || weights == &tidelock_weights_empty;
+  return empty ? MPI_WEIGHTS_EMPTY : weights;
 }
 
 // An output that is an INTEGER in Fortran and 64 bits wide in C.

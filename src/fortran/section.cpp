@@ -52,6 +52,11 @@ MPI_Datatype strided_datatype(const CFI_cdesc_t* array, MPI_Count count, MPI_Dat
   PMPI_Type_get_extent_c(item, &lower_bound, &extent);
   const auto element = static_cast<MPI_Count>(array->elem_len);
   if (lower_bound != 0 || extent <= 0 || element % extent != 0) return MPI_DATATYPE_NULL;
+  // Data outside the extent would belong to a neighbour in the section, and not in memory.
+  MPI_Count first_byte = 0;
+  MPI_Count true_extent = 0;
+  PMPI_Type_get_true_extent_c(item, &first_byte, &true_extent);
+  if (first_byte < 0 || first_byte + true_extent > extent) return MPI_DATATYPE_NULL;
 
   std::vector<Level> levels = {{element / extent, extent, 1}};
   const auto items_so_far = [&] { return levels.back().length * levels.back().items; };

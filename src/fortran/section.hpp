@@ -27,7 +27,7 @@ inline bool contiguous(const CFI_cdesc_t* array) {
 }
 
 // A committed datatype for the first `count` items of a strided array. It is MPI_DATATYPE_NULL if
-// the array holds fewer, or if its elements are not whole numbers of items.
+// the array holds fewer, if its elements are not whole numbers of items, or if items interleave.
 MPI_Datatype strided_datatype(const CFI_cdesc_t* array, MPI_Count count, MPI_Datatype item);
 
 // The count and datatype to give C for a buffer, whether it is strided or not.

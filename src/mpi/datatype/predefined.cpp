@@ -152,15 +152,18 @@ MPI_Datatype fortran_kind(MPI_Datatype named, int combiner, std::vector<int> arg
   return handle;
 }
 
-// gfortran's selected_real_kind. Its 10-byte kind is C's long double.
-MPI_Datatype real_kind(int digits, int range, std::array<MPI_Datatype, 4> by_size) {
+// The Fortran compiler's selected_real_kind. Its 10-byte kind is C's long double.
+MPI_Datatype real_kind(int digits, int range, std::array<MPI_Datatype, 5> by_size) {
   if (digits == MPI_UNDEFINED && range == MPI_UNDEFINED) {
     throw Error(MPI_ERR_ARG, "precision and range are both undefined");
   }
-  if (digits <= 6 && range <= 37) return by_size[0];
-  if (digits <= 15 && range <= 307) return by_size[1];
-  if (digits <= 18 && range <= 4931) return by_size[2];
-  if (digits <= 33 && range <= 4931) return by_size[3];
+#ifdef TIDELOCK_FORTRAN_HAS_HALVES
+  if ((digits <= 3 && range <= 4) || (digits <= 2 && range <= 37)) return by_size[0];
+#endif
+  if (digits <= 6 && range <= 37) return by_size[1];
+  if (digits <= 15 && range <= 307) return by_size[2];
+  if (digits <= 18 && range <= 4931) return by_size[3];
+  if (digits <= 33 && range <= 4931) return by_size[4];
   throw Error(MPI_ERR_ARG, "no real kind has precision {} and range {}", digits, range);
 }
 
@@ -204,13 +207,14 @@ namespace tidelock::api {
 using namespace mpi;
 
 void Type_create_f90_real(int p, int r, MPI_Datatype* newtype) {
-  const auto named = real_kind(p, r, {MPI_REAL4, MPI_REAL8, MPI_LONG_DOUBLE, MPI_REAL16});
+  const auto named =
+      real_kind(p, r, {MPI_REAL2, MPI_REAL4, MPI_REAL8, MPI_LONG_DOUBLE, MPI_REAL16});
   *newtype = fortran_kind(named, MPI_COMBINER_F90_REAL, {p, r});
 }
 
 void Type_create_f90_complex(int p, int r, MPI_Datatype* newtype) {
-  const auto named =
-      real_kind(p, r, {MPI_COMPLEX8, MPI_COMPLEX16, MPI_C_LONG_DOUBLE_COMPLEX, MPI_COMPLEX32});
+  const auto named = real_kind(
+      p, r, {MPI_COMPLEX4, MPI_COMPLEX8, MPI_COMPLEX16, MPI_C_LONG_DOUBLE_COMPLEX, MPI_COMPLEX32});
   *newtype = fortran_kind(named, MPI_COMBINER_F90_COMPLEX, {p, r});
 }
 
