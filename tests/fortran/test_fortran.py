@@ -1,5 +1,7 @@
 """Fortran programs in all three bindings."""
 
+import shutil
+
 import pytest
 
 LAYOUTS = pytest.mark.parametrize("machines", [1, 3])
@@ -18,6 +20,10 @@ def test_program_passes_its_checks(mpi, program, machines):
 def test_strided_sections_work_or_are_refused_by_name(mpi, machines):
     result = mpi.run("fortran/sections", ranks=3, machines=machines)
     assert "MPI_Win_create: base is a strided array section" in result.stderr
+
+
+def test_selected_kinds_have_the_compilers_sizes(mpi):
+    mpi.run("fortran/kinds", ranks=1)
 
 
 def test_one_rank_creates_and_frees_a_window(mpi):
@@ -64,6 +70,36 @@ call PMPI_Barrier(MPI_COMM_WORLD, error)
 call MPI_Finalize(error)
 end
 """
+PLUG_IN = """
+subroutine work(got) bind(C)
+  %s
+  integer, volatile :: got(2), sent
+  integer(MPI_ADDRESS_KIND) :: place(1)
+  %s :: absolute
+  integer :: error
+  got = [1, 0]
+  sent = 7
+  call MPI_Allreduce(MPI_IN_PLACE, got, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD, error)
+  call MPI_Get_address(sent, place(1), error)
+  call MPI_Type_create_hindexed_block(1, 1, place, MPI_INTEGER, absolute, error)
+  call MPI_Type_commit(absolute, error)
+  call MPI_Sendrecv(MPI_BOTTOM, 1, absolute, 0, 0, got(2), 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, &
+                    MPI_STATUS_IGNORE, error)
+end
+"""
+LOADER = r"""
+#include <dlfcn.h>
+#include <mpi.h>
+#include <stdio.h>
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  for (int i = 1, got[2]; i < argc; ++i) {
+    ((void (*)(int*))dlsym(dlopen(argv[i], RTLD_NOW | RTLD_LOCAL), "work"))(got);
+    printf("%d,%d\n", got[0], got[1]);
+  }
+  return MPI_Finalize();
+}
+"""
 
 
 def compile_program(mpi, folder, text, *options, check=True):
@@ -89,6 +125,16 @@ def test_a_c_profiler_sees_each_call_but_those_to_pmpi(mpi, tmp_path, binding):
     mpi.spawn(*command, stdin=PROFILER).wait()
     compile_program(mpi, tmp_path, PROFILED % binding, "profiler.o")
     assert mpi.run(tmp_path / "program", ranks=1).stdout == "barrier\n"
+
+
+@pytest.mark.parametrize("binding", ["include 'mpif.h'", "use mpi", "use mpi_f08"])
+def test_every_loaded_object_knows_in_place_and_bottom(mpi, tmp_path, binding):
+    handle = "type(MPI_Datatype)" if binding.endswith("f08") else "integer"
+    compile_program(mpi, tmp_path, PLUG_IN % (binding, handle), "-shared", "-fPIC")
+    copies = [shutil.copy(tmp_path / "program", tmp_path / name) for name in ("a.so", "b.so")]
+    command = [mpi.build / "bin/mpicc", "-xc", "-", "-ldl", "-o", tmp_path / "loader"]
+    mpi.spawn(*command, stdin=LOADER).wait()
+    assert mpi.run(tmp_path / "loader", *copies, ranks=2).stdout.split() == ["2,7"] * 4
 
 
 @LAYOUTS
