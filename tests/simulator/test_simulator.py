@@ -61,7 +61,7 @@ def test_faults_inside_gates_break_no_promise(mpi, first):
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(6834, id="a cut-off machine stays if contact returns"),
+        pytest.param(6834, id="contact returns just after a cut-off"),
         pytest.param(1224097, id="unheard machines do not exit with 0 alone"),
         pytest.param(611583865, id="a pause does not postdate a first round trip"),
         pytest.param(770062062, id="a suspension does not use up the hold limit"),
@@ -77,6 +77,10 @@ def test_seeds_that_once_failed(mpi, seed):
 @pytest.mark.parametrize("seed", [914401512, 914413248])
 def test_a_pause_of_the_last_machine_is_a_suspension_of_the_job(mpi, seed):
     assert figure(simulate(mpi, "--patient", "--seed", seed), "failures") == 0
+
+
+def test_an_expulsion_does_not_wait_for_a_lowest_machine_that_slept(mpi):
+    assert figure(simulate(mpi, "--patient", "--seed", 612007054), "failures") == 0
 
 
 @pytest.mark.parametrize("first", range(1, 1001, 125))
@@ -100,10 +104,16 @@ def test_no_abandoned_request_lands_while_clock_rates_differ_by_15_percent(mpi, 
     assert figure(output, "UNREACHABLE") > 0
 
 
-def test_an_abandoned_request_lands_on_a_woken_machine_that_has_heard_nothing_newer(mpi):
+@pytest.mark.unsanitized
+def test_no_abandoned_write_lands_while_clock_rates_differ_by_40_percent(mpi):
+    clocks = ["--lag", 40, "--pause", 0, "--true-time"]
+    output = simulate(mpi, "clock-rate", "--machines", 3, "--seeds", 1000, *clocks)
+    assert figure(output, "UNREACHABLE") > 0
+
+
+def test_no_abandoned_write_lands_on_a_woken_machine_that_has_heard_nothing_newer(mpi):
     arguments = ["clock-still", "--machines", 2, "--seeds", 200, "--true-time"]
-    run = mpi.spawn(mpi.program("simulator/simulator"), *arguments).wait(timeout=900, check=False)
-    assert "acted after an epoch that began after it had failed" in run.stdout
+    assert figure(simulate(mpi, *arguments), "UNREACHABLE") > 0
 
 
 def test_no_abandoned_request_lands_after_a_pause_that_stops_the_targets_clock(mpi):
