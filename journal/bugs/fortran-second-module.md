@@ -2,7 +2,7 @@
 
 Found by testers of the clients and restores (models).
 
-**How it showed.** With `RTLD_LOCAL`, as Python loads modules, the second object's in-place sum was 0, and `MPI_STATUSES_IGNORE` was written to. `MPI_BOTTOM` was only suspected, and is made the same way.
+**How it showed.** With `RTLD_LOCAL`, as Python loads modules, the second object's in-place sum was 0, and `MPI_STATUSES_IGNORE` was written to. `MPI_BOTTOM` crashed there, and `MPI_UNWEIGHTED` made a weighted graph.
 
 **Cause.** The markers were common blocks. The linker gave each object its own, and the library bound to the first.
 
@@ -10,4 +10,4 @@ Found by testers of the clients and restores (models).
 
 **Cost.** Three more comparisons for each buffer, and two for each status.
 
-**Tests.** `clients/second_module`, `restores/second_statuses`; `test_every_loaded_object_knows_in_place_and_bottom`, for all three bindings.
+**Tests.** `clients/second_module`, `clients/second_bottom`, `restores/second_statuses`; `test_every_loaded_object_knows_in_place_and_bottom`, for all three bindings.

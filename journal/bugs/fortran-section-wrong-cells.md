@@ -7,7 +7,7 @@ Found by a tester of the clients (a model).
 **Cause.** `type`: only the extent was checked, not where the data lie.
 `component`: it was thought that gfortran leaves the component's offset out of the descriptor. Its tree dump shows otherwise. The descriptor is right, but the compiler makes it by changing the program's own array, `cells.data = &cells.data[0].u`. From then on `cells` starts 8 bytes late, in any program that passes it so to any `bind(C)` procedure.
 
-**Fix.** `type` gives `MPI_ERR_BUFFER` unless the data lie within the extent. **`component` is open.** The harm is done in the caller before the library runs. `cells(:)%u` and flang are right.
+**Fix.** `type` gives `MPI_ERR_BUFFER` unless the data lie within the extent. **`component` is open.** The harm is done in the caller before the library runs. `cells(:)%u` and flang are right. `clients/pointer_section` is open too, where gfortran miscomputes the address of `u(2:4)` after `u => cells%u`, and the descriptor again looks like a row's.
 
 **Other ways.** Each was tried with gfortran 12.2, except the last.
 

@@ -73,7 +73,8 @@ end
 PLUG_IN = """
 subroutine work(got) bind(C)
   %s
-  integer, volatile :: got(2), sent
+  integer :: got(2)
+  integer, volatile :: sent
   integer(MPI_ADDRESS_KIND) :: place(1)
   %s :: absolute
   integer :: error

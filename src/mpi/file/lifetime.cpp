@@ -71,6 +71,11 @@ Patience patience_of(const Comm& comm) {
   return ends_job ? Patience::kEndless : Patience::kBounded;
 }
 
+// NFS remembers that a name was missing, until its folder is opened.
+void refresh_folder_of(const std::filesystem::path& path) {
+  const Fd folder(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
 // Rank 0 goes first, so that it alone creates the file.
 void open_everywhere(File& file, MPI_Info info) {
   Comm& comm = *file.comm;
@@ -98,8 +103,10 @@ void open_everywhere(File& file, MPI_Info info) {
   first.verdict.throw_if_bad(comm);
   together(comm, [&] {
     if (file.mode != first.mode) throw Error(MPI_ERR_NOT_SAME, "the access mode is not rank 0's");
-    // NFS may remember that a name was missing, unless it is asked to create it.
-    if (comm.rank() != 0) open(~O_EXCL);
+    if (comm.rank() == 0) return;
+    // A rank that made a file of its own, on a disk that is not shared, would lose its data there.
+    if ((file.mode & MPI_MODE_CREATE) != 0) refresh_folder_of(path_of(file.name));
+    open(~(O_CREAT | O_EXCL));
   });
   file.pointer = first.pointer;
   file.shared_pointer.start_at(first.pointer);

@@ -7,20 +7,6 @@
 #include "mpi/file/guard.hpp"
 
 namespace tidelock::mpi::file {
-namespace {
-
-// A slot that was never written reads as zero.
-MPI_Offset add(Storage& storage, std::int64_t slot, MPI_Offset change) {
-  const ByteSpan place{slot * 8, slot * 8 + 8};
-  const Guard guard(storage, place, Guard::Use::kWrite, true);
-  MPI_Offset before = 0;
-  storage.read(place.begin, std::as_writable_bytes(std::span(&before, 1)));
-  const MPI_Offset after = before + change;
-  if (change != 0) storage.write(place.begin, std::as_bytes(std::span(&after, 1)));
-  return before;
-}
-
-}  // namespace
 
 void SharedPointer::open(const Storage& beside, std::uint64_t token, int flags) {
   try {
@@ -39,9 +25,26 @@ void SharedPointer::remove_name() const {
   if (storage_) unlink(storage_->path().c_str());
 }
 
-MPI_Offset SharedPointer::advance(MPI_Offset etypes) {
+// Returns where it was. A slot that was never written reads as zero.
+template <class Change>
+MPI_Offset SharedPointer::update(Change change) {
   if (failure_) throw Error(*failure_);
-  return storage_ ? start_ + add(*storage_, slot_, etypes) : std::exchange(start_, start_ + etypes);
+  if (!storage_) return std::exchange(start_, change(start_));
+  const ByteSpan place{slot_ * 8, slot_ * 8 + 8};
+  const Guard guard(*storage_, place, Guard::Use::kWrite, true);
+  MPI_Offset before = 0;
+  storage_->read(place.begin, std::as_writable_bytes(std::span(&before, 1)));
+  const MPI_Offset after = change(start_ + before) - start_;
+  if (after != before) storage_->write(place.begin, std::as_bytes(std::span(&after, 1)));
+  return start_ + before;
+}
+
+MPI_Offset SharedPointer::advance(MPI_Offset etypes) {
+  return update([&](MPI_Offset now) { return now + etypes; });
+}
+
+void SharedPointer::give_back(MPI_Offset from, MPI_Offset etypes) {
+  update([&](MPI_Offset now) { return now == from + etypes ? from : now; });
 }
 
 }  // namespace tidelock::mpi::file

@@ -21,6 +21,8 @@ class SharedPointer {
   // Returns where it was.
   MPI_Offset advance(MPI_Offset etypes);
   MPI_Offset get() { return advance(0); }
+  // Undoes an advance() that returned `from`, unless the pointer has moved since.
+  void give_back(MPI_Offset from, MPI_Offset etypes);
 
   // Each view has a pointer of its own, so that setting a view needs no communication. Every call
   // takes a slot, as it does at the other ranks, but only one that succeeds moves there.
@@ -28,6 +30,9 @@ class SharedPointer {
   void move_to(std::int64_t slot) { slot_ = slot, start_ = 0; }
 
  private:
+  template <class Change>
+  MPI_Offset update(Change change);
+
   std::optional<Storage> storage_;
   std::optional<Error> failure_;
   std::int64_t slots_ = 0;

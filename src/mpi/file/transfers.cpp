@@ -10,24 +10,41 @@
 namespace tidelock::mpi::file {
 namespace {
 
+// Moves a pointer back after a failed access, unless it has moved on, so that a retry leaves no
+// gap.
+using Undo = std::function<void()>;
 // Finds the offset of an access of so many etypes, and moves the pointer that it uses.
-using Place = std::function<MPI_Offset(File&, MPI_Offset etypes)>;
+using Place = std::function<MPI_Offset(File&, MPI_Offset etypes, Undo&)>;
 
 Place at(MPI_Offset offset) {
-  return [offset](File& file, MPI_Offset /*etypes*/) {
+  return [offset](File& file, MPI_Offset /*etypes*/, Undo& /*undo*/) {
     file.require_seekable();
     return offset;
   };
 }
 
-MPI_Offset own_pointer(File& file, MPI_Offset etypes) {
+MPI_Offset own_pointer(File& file, MPI_Offset etypes, Undo& undo) {
   file.require_seekable();
-  return std::exchange(file.pointer, file.pointer + etypes);
+  const MPI_Offset from = std::exchange(file.pointer, file.pointer + etypes);
+  undo = [&file, from, etypes] {
+    if (file.pointer == from + etypes) file.pointer = from;
+  };
+  return from;
 }
 
-MPI_Offset shared_pointer(File& file, MPI_Offset etypes) {
+MPI_Offset shared_pointer(File& file, MPI_Offset etypes, Undo& undo) {
   refuse_if_replaced();
-  return file.shared_pointer.advance(etypes);
+  const MPI_Offset from = file.shared_pointer.advance(etypes);
+  undo = [&file, from, etypes] { file.shared_pointer.give_back(from, etypes); };
+  return from;
+}
+
+template <class Work>
+MPI_Status or_undo(const Undo& undo, Work work) try {
+  return work();
+} catch (const Error&) {
+  if (undo) undo();
+  throw;
 }
 
 MPI_Status status_of(std::int64_t bytes) {
@@ -39,10 +56,13 @@ MPI_Status status_of(std::int64_t bytes) {
 MPI_Status alone(MPI_File handle, const Place& place, const Operands& operands) {
   File& file = begin_call(handle);
   Access access(file, operands);
-  access.place_at(place(file, access.etypes()));
-  const port::Absence absence;
-  access.run_alone(*file.storage);
-  return status_of(access.payload.finish());
+  Undo undo;
+  return or_undo(undo, [&] {
+    access.place_at(place(file, access.etypes(), undo));
+    const port::Absence absence;
+    access.run_alone(*file.storage);
+    return status_of(access.payload.finish());
+  });
 }
 
 // Without a thread of its own, which would keep windows' pages from moving, it is done at once.
@@ -67,8 +87,9 @@ MPI_Status run(File& file, JointAccess& access) {
 MPI_Status jointly(MPI_File handle, const Place& place, const Operands& operands) {
   File& file = begin_call(handle);
   JointAccess access(file, operands);
-  access.place([&] { return place(file, access.etypes()); });
-  return run(file, access);
+  Undo undo;
+  access.place([&] { return place(file, access.etypes(), undo); });
+  return or_undo(undo, [&] { return run(file, access); });
 }
 
 MPI_Status in_order(MPI_File handle, const Operands& operands) {
@@ -82,7 +103,8 @@ MPI_Status in_order(MPI_File handle, const Operands& operands) {
   MPI_Offset start = 0;
   const bool refused = std::ranges::min(sizes) < 0;  // nothing moves then, nor does the pointer
   if (comm.rank() == 0 && !refused) {
-    access.place([&] { return start = shared_pointer(file, before(comm.size())); });
+    Undo never;  // the call may succeed at other ranks
+    access.place([&] { return start = shared_pointer(file, before(comm.size()), never); });
   }
   start = collective::bcast_value(comm, start, 0);
   if (comm.rank() != 0 && !refused) access.place([&] { return start + before(comm.rank()); });
@@ -94,7 +116,7 @@ class JointRequest final : public Request {
   JointRequest(File& owner, const Place& place, const Operands& operands)
       : access_(std::make_shared<JointAccess>(owner, operands)) {
     file = owner.handle;
-    access_->place([&] { return place(owner, access_->etypes()); });
+    access_->place([&] { return place(owner, access_->etypes(), undo_); });
     exchange_ = collective::start(*owner.comm, [access = access_](collective::Exchange& exchange) {
       return access->run(exchange);
     });
@@ -107,6 +129,7 @@ class JointRequest final : public Request {
       status = status_of(access_->finish());
       complete();
     } catch (const Error& error) {
+      if (undo_) undo_();
       fail(error);
     }
     access_.reset();
@@ -114,6 +137,7 @@ class JointRequest final : public Request {
 
  private:
   std::shared_ptr<JointAccess> access_;
+  Undo undo_;
   MPI_Request exchange_ = MPI_REQUEST_NULL;
 };
 

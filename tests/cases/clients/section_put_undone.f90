@@ -1,0 +1,49 @@
+! Rank 0 passes a row of its window to a blocking call that stores nothing there, while rank 1 adds to an element of
+! that row. `sync`: MPI_F_sync_reg. `null`: a receive from MPI_PROC_NULL, as at the edge of a grid. No addition may be
+! lost. The control passes a column, which is contiguous.
+program section_put_undone
+  use mpi_f08
+  use, intrinsic :: iso_c_binding
+  implicit none
+  integer, parameter :: n = 256, additions = 20000
+  integer, pointer, asynchronous :: field(:, :)
+  integer :: rank, i, one = 1
+  type(c_ptr) :: base
+  type(MPI_Win) :: win
+  type(MPI_Request) :: finished
+  character(16) :: mode, last
+  logical :: done = .false.
+  call get_command_argument(1, mode)
+  call get_command_argument(command_argument_count(), last)
+  call MPI_Init()
+  call MPI_Comm_rank(MPI_COMM_WORLD, rank)
+  call MPI_Win_allocate(int(4 * n * n, MPI_ADDRESS_KIND), 4, MPI_INFO_NULL, MPI_COMM_WORLD, base, win)
+  call c_f_pointer(base, field, [n, n])
+  field = 0
+  call MPI_Win_lock_all(0, win)
+  call MPI_Barrier(MPI_COMM_WORLD)
+  do i = 1, rank * additions
+    call MPI_Accumulate(one, 1, MPI_INTEGER, 0, 0_MPI_ADDRESS_KIND, 1, MPI_INTEGER, MPI_SUM, win)
+    call MPI_Win_flush(0, win)
+  end do
+  call MPI_Ibarrier(MPI_COMM_WORLD, finished)
+  do while (.not. done)
+    if (rank == 0 .and. last == 'control') call look_at(field(:, 1))
+    if (rank == 0 .and. last /= 'control') call look_at(field(1, :))
+    call MPI_Test(finished, done, MPI_STATUS_IGNORE)
+  end do
+  call MPI_Win_unlock_all(win)
+  i = field(1, 1)
+  if (rank == 0) print '(3(a, i0))', 'RESULT name=section_put_undone ok=', merge(1, 0, i == additions), &
+    ' flushed=', additions, ' kept=', i
+  call MPI_Win_free(win)
+  call MPI_Finalize()
+  if (rank == 0 .and. i /= additions) stop 1
+contains
+  subroutine look_at(line)
+    integer, asynchronous :: line(:)
+    call MPI_Win_sync(win)
+    if (mode == 'sync') call MPI_F_sync_reg(line)
+    if (mode == 'null') call MPI_Recv(line, n, MPI_INTEGER, MPI_PROC_NULL, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)
+  end subroutine
+end program
