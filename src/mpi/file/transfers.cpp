@@ -3,29 +3,48 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/forms.hpp"
+#include "mpi/file/fence.hpp"
 #include "mpi/file/joint_access.hpp"
 #include "mpi/port/threads.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
 
+// Moves a pointer back after a failed access, unless it has moved on, so that a retry leaves no
+// gap.
+using Undo = std::function<void()>;
 // Finds the offset of an access of so many etypes, and moves the pointer that it uses.
-using Place = std::function<MPI_Offset(File&, MPI_Offset etypes)>;
+using Place = std::function<MPI_Offset(File&, MPI_Offset etypes, Undo&)>;
 
 Place at(MPI_Offset offset) {
-  return [offset](File& file, MPI_Offset /*etypes*/) {
+  return [offset](File& file, MPI_Offset /*etypes*/, Undo& /*undo*/) {
     file.require_seekable();
     return offset;
   };
 }
 
-MPI_Offset own_pointer(File& file, MPI_Offset etypes) {
+MPI_Offset own_pointer(File& file, MPI_Offset etypes, Undo& undo) {
   file.require_seekable();
-  return std::exchange(file.pointer, file.pointer + etypes);
+  const MPI_Offset from = std::exchange(file.pointer, file.pointer + etypes);
+  undo = [&file, from, etypes] {
+    if (file.pointer == from + etypes) file.pointer = from;
+  };
+  return from;
 }
 
-MPI_Offset shared_pointer(File& file, MPI_Offset etypes) {
-  return file.shared_pointer.advance(etypes);
+MPI_Offset shared_pointer(File& file, MPI_Offset etypes, Undo& undo) {
+  refuse_if_replaced();
+  const MPI_Offset from = file.shared_pointer.advance(etypes);
+  undo = [&file, from, etypes] { file.shared_pointer.give_back(from, etypes); };
+  return from;
+}
+
+template <class Work>
+MPI_Status or_undo(const Undo& undo, Work work) try {
+  return work();
+} catch (const Error&) {
+  if (undo) undo();
+  throw;
 }
 
 MPI_Status status_of(std::int64_t bytes) {
@@ -35,13 +54,15 @@ MPI_Status status_of(std::int64_t bytes) {
 }
 
 MPI_Status alone(MPI_File handle, const Place& place, const Operands& operands) {
-  File& file = files.get(handle);
-  message::begin_call();  // a program may guard its file with a window's lock
+  File& file = begin_call(handle);
   Access access(file, operands);
-  access.place_at(place(file, access.etypes()));
-  const port::Absence absence;
-  access.run_alone(*file.storage);
-  return status_of(access.payload.finish());
+  Undo undo;
+  return or_undo(undo, [&] {
+    access.place_at(place(file, access.etypes(), undo));
+    const port::Absence absence;
+    access.run_alone(*file.storage);
+    return status_of(access.payload.finish());
+  });
 }
 
 // Without a thread of its own, which would keep windows' pages from moving, it is done at once.
@@ -53,19 +74,26 @@ MPI_Request start_alone(MPI_File handle, const Place& place, const Operands& ope
 }
 
 MPI_Status run(File& file, JointAccess& access) {
-  collective::run(*file.comm, [&](collective::Exchange& exchange) { return access.run(exchange); });
+  try {
+    collective::run(*file.comm,
+                    [&](collective::Exchange& exchange) { return access.run(exchange); });
+  } catch (const Error&) {
+    port::wait_until([&] { return access.is_over(); });
+    throw;
+  }
   return status_of(access.finish());
 }
 
 MPI_Status jointly(MPI_File handle, const Place& place, const Operands& operands) {
-  File& file = files.get(handle);
+  File& file = begin_call(handle);
   JointAccess access(file, operands);
-  access.place([&] { return place(file, access.etypes()); });
-  return run(file, access);
+  Undo undo;
+  access.place([&] { return place(file, access.etypes(), undo); });
+  return or_undo(undo, [&] { return run(file, access); });
 }
 
 MPI_Status in_order(MPI_File handle, const Operands& operands) {
-  File& file = files.get(handle);
+  File& file = begin_call(handle);
   Comm& comm = *file.comm;
   JointAccess access(file, operands);
   const auto sizes = collective::allgather_value(comm, access.etypes(), comm.size());
@@ -73,10 +101,13 @@ MPI_Status in_order(MPI_File handle, const Operands& operands) {
     return std::accumulate(sizes.begin(), sizes.begin() + rank, MPI_Offset{0});
   };
   MPI_Offset start = 0;
-  if (comm.rank() == 0)
-    access.place([&] { return start = shared_pointer(file, before(comm.size())); });
+  const bool refused = std::ranges::min(sizes) < 0;  // nothing moves then, nor does the pointer
+  if (comm.rank() == 0 && !refused) {
+    Undo never;  // the call may succeed at other ranks
+    access.place([&] { return start = shared_pointer(file, before(comm.size()), never); });
+  }
   start = collective::bcast_value(comm, start, 0);
-  if (comm.rank() != 0) access.place([&] { return start + before(comm.rank()); });
+  if (comm.rank() != 0 && !refused) access.place([&] { return start + before(comm.rank()); });
   return run(file, access);
 }
 
@@ -85,19 +116,20 @@ class JointRequest final : public Request {
   JointRequest(File& owner, const Place& place, const Operands& operands)
       : access_(std::make_shared<JointAccess>(owner, operands)) {
     file = owner.handle;
-    access_->place([&] { return place(owner, access_->etypes()); });
+    access_->place([&] { return place(owner, access_->etypes(), undo_); });
     exchange_ = collective::start(*owner.comm, [access = access_](collective::Exchange& exchange) {
       return access->run(exchange);
     });
   }
 
   void refresh() override {
-    if (!existing_request(exchange_)->check()) return;
+    if (!existing_request(exchange_)->check() || !access_->is_over()) return;
     try {
       take_request(exchange_)->wait();
       status = status_of(access_->finish());
       complete();
     } catch (const Error& error) {
+      if (undo_) undo_();
       fail(error);
     }
     access_.reset();
@@ -105,11 +137,12 @@ class JointRequest final : public Request {
 
  private:
   std::shared_ptr<JointAccess> access_;
+  Undo undo_;
   MPI_Request exchange_ = MPI_REQUEST_NULL;
 };
 
 MPI_Request start_jointly(MPI_File handle, const Place& place, const Operands& operands) {
-  File& file = files.get(handle);
+  File& file = begin_call(handle);
   const auto request = std::make_shared<JointRequest>(file, place, operands);
   if (file.pending.size() == file.pending.capacity()) {
     std::erase_if(file.pending, [](const auto& old) { return old.expired(); });
