@@ -134,7 +134,7 @@ def partition(launcher, direction, heal, expel_after=10):
 
 def restart(launcher, cut_another):
     """Host 2 loses power and starts the job again. With `cut_another`, host 1 is away meanwhile,
-    and only the new host's vote could expel it."""
+    and only the new host's vote could expel it. So both that are left are cut off."""
     with Network(3) as net:
         shape = {"ranks": 3, "options": QUICK_EXPULSION}
         job = start(launcher, "partition", **shape, machines=3, net=net, seconds=16)
@@ -148,9 +148,18 @@ def restart(launcher, cut_another):
         time.sleep(9)
         net.heal()
         refusal = again.wait(timeout=90, check=False)
-        output = job.finish(rest=7, timeout=90, lost=[2])
+        job.finish(rest=7, timeout=90, lost=[0, 1, 2] if cut_another else [2])
+        results = [host.wait(timeout=90, check=False) for host in job.processes[:2]]
+    output = "".join(result.output for result in results)
     assert refusal.returncode != 0 and "is process" not in refusal.stdout, refusal
     assert _listed_as_failed(output) <= {2}, output
-    figures = figures_of(output, "majority")
+    if cut_another:
+        assert all(
+            each.returncode == 1 and "no majority" in each.stderr for each in results
+        ), output
+        assert "expelled" not in output and "verdict minority PASS" in results[1].stdout, output
+    figures = (
+        figures_of(results[0].output, "minority") if cut_another else figures_of(output, "majority")
+    )
     assert figures["failed"] == 1, output
     return figures
