@@ -36,7 +36,7 @@ CASE(a_revoked_write_never_lands_later) {
     }
     if (me == 3) {
       CHECK_MPI(MPIX_Comm_revoke(comm));
-      std::ofstream{"revoked"};
+      const std::ofstream cue("revoked");
     }
     CHECK_CLASS(MPI_Wait(&request, MPI_STATUS_IGNORE), MPIX_ERR_REVOKED);
   }
@@ -127,7 +127,7 @@ CASE(pairs_in_external32_lie_side_by_side) {
 // Stands in for a slow disk.
 extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
   if (std::exchange(next_write_is_slow, false)) {
-    std::ofstream{"writing"};
+    const std::ofstream cue("writing");
     while (!fs::exists("revoked")) usleep(1000);
     usleep(200000);
   }

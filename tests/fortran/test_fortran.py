@@ -74,7 +74,8 @@ PLUG_IN = """
 subroutine work(got) bind(C)
   %s
   integer :: got(2)
-  integer, volatile :: sent
+  integer :: sent
+  common /kept/ sent
   integer(MPI_ADDRESS_KIND) :: place(1)
   %s :: absolute
   integer :: error
