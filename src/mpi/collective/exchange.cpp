@@ -47,7 +47,7 @@ Exchange::Exchange(Comm& comm, Form form)
 }
 
 void Exchange::begin(Routine routine) {
-  watch_ = Watch(comm_, sequence_);
+  watch_ = Watch(comm_, sequence_, runs_++);
   error_ = watch_.obstacle();
   doomed_ = error_.has_value();
   routine_ = std::move(routine);

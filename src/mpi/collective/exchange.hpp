@@ -26,6 +26,8 @@ class Exchange {
   void begin(Routine routine);
   // Goes as far as it can without waiting. Returns whether the collective is finished.
   bool advance() noexcept;
+  // Finishes it with an error, and tells the other ranks.
+  void give_up(const Error& error);
   const std::optional<Error>& error() const { return error_; }
   port::Awaited awaited() const;
   // What it waits for besides input, if anything.
@@ -92,11 +94,11 @@ class Exchange {
   bool collect();
   void doom(const Error& error);
   void check_board();
-  void give_up(const Error& error);
 
   Comm& comm_;
   Form form_;
   std::uint64_t sequence_;
+  std::uint64_t runs_ = 0;
   std::uint32_t parts_ = 1;
   Watch watch_;
   Board* board_ = nullptr;

@@ -6,45 +6,41 @@
 #include "base/clock.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/message/word.hpp"
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi::collective {
 namespace {
 
-// Patience is counted in looks, so that a pause of this rank does not use it up.
-constexpr Time kLookInterval = 400ms;
-constexpr int kPatienceInLooks = 4;
+// Looks are at most half a second apart, so the wait ends within about two seconds. A longer gap
+// counts as no more, so that a pause of this rank does not use up its patience.
+constexpr Time kPatience = 1600ms;
+constexpr Time kLongestGap = 500ms;
 
 // A rank that did not miss the dead one may be this many collectives ahead and still get the word.
 constexpr std::uint64_t kCollectivesAhead = 8;
 
-// A rank tells all others by revoking a context that stands for the word, because the engines
-// spread that even past dead and busy ranks. The word is the sequence number of a collective that
-// missed a failed rank, or one of these, which end all collectives on the communicator.
+// The word that a rank tells all others names a run of a collective that missed a failed rank, or
+// is one of these, which end all collectives on the communicator.
 constexpr std::uint64_t kCutOff = ~std::uint64_t{0};
 constexpr std::uint64_t kLocalError = kCutOff - 1;
 
-std::uint64_t mixed(std::uint64_t bits) {
-  bits = (bits ^ bits >> 31) * 0x9e3779b97f4a7c15;
-  bits = (bits ^ bits >> 29) * 0xff51afd7ed558ccd;
-  return bits ^ bits >> 32;
+std::uint64_t word_for(std::uint64_t sequence, std::uint64_t run) {
+  return sequence + message::mixed(run);
 }
 
-// No communicator or window has a context with the top bit set.
-ContextId context_for(const Comm& comm, std::uint64_t word) {
-  return mixed(mixed(comm.context) + word) | ContextId{1} << 63;
+bool heard(const Comm& comm, std::uint64_t word) {
+  return message::Word(comm.context, word).heard();
 }
-
-bool heard(const Comm& comm, std::uint64_t word) { return port::revoked(context_for(comm, word)); }
-
-void say(const Comm& comm, std::uint64_t word) {
-  if (!heard(comm, word)) port::revoke(context_for(comm, word));
-}
+void say(const Comm& comm, std::uint64_t word) { message::Word(comm.context, word).say(); }
 
 }  // namespace
 
 std::optional<Error> Watch::obstacle() const {
   if (auto error = message::obstacle(comm_->context, message::kAnyPeer)) return error;
+  if (comm_->peers().size() == 0) {
+    return Error(MPI_ERR_COMM, "the remote group is empty, since all of its ranks have failed");
+  }
   if (comm_->collectives->broken) return comm_->collectives->broken;
   return word_from_others();
 }
@@ -53,7 +49,10 @@ std::optional<Error> Watch::word_from_others() const {
   // The word may overtake the news of the failure, which must be listed before an error shows it.
   if (!comm_->failed().empty()) {
     for (std::uint64_t back = 0; back <= std::min(kCollectivesAhead, sequence_); ++back) {
-      if (heard(*comm_, sequence_ - back)) return member_failed();
+      if (heard(*comm_, word_for(sequence_ - back, 0))) return member_failed();
+    }
+    for (std::uint64_t back = 0; back < std::min(kCollectivesAhead, run_); ++back) {
+      if (heard(*comm_, word_for(sequence_, run_ - back))) return member_failed();
     }
   }
   if (heard(*comm_, kCutOff)) {
@@ -71,11 +70,10 @@ std::optional<Error> Watch::reason_to_stop_waiting() {
     return message::obstacle(comm_->context, *member);
   }
   if (comm_->failed().empty()) return std::nullopt;
-  if (const Time time = read_clock(); time >= next_look_) {
-    next_look_ = time + kLookInterval;
-    ++looks_;
-  }
-  if (looks_ > kPatienceInLooks) return member_failed();
+  const Time now = read_clock();
+  if (last_look_ != Time{}) waited_ += std::min(now - last_look_, kLongestGap);
+  last_look_ = now;
+  if (waited_ >= kPatience) return member_failed();
   return std::nullopt;
 }
 
@@ -87,7 +85,7 @@ void Watch::give_up(const Error& error) const {
   if (error.error_class() == MPIX_ERR_REVOKED || port::expelled() || word_from_others()) return;
   switch (error.error_class()) {
     case MPIX_ERR_PROC_FAILED:
-      return say(*comm_, sequence_);
+      return say(*comm_, word_for(sequence_, run_));
     case MPIX_ERR_UNREACHABLE:
       return say(*comm_, kCutOff);
     default:

@@ -25,10 +25,12 @@ struct CollectiveState {
 
 namespace collective {
 
-// Watches one run of the collective with the given sequence number.
+// Watches one run of the collective with the given sequence number. Only a persistent one has
+// runs after the first, which is 0.
 class Watch {
  public:
-  Watch(Comm& comm, std::uint64_t sequence) : comm_(&comm), sequence_(sequence) {}
+  Watch(Comm& comm, std::uint64_t sequence, std::uint64_t run = 0)
+      : comm_(&comm), sequence_(sequence), run_(run) {}
 
   // What rules the collective out.
   std::optional<Error> obstacle() const;
@@ -43,9 +45,10 @@ class Watch {
 
   Comm* comm_;
   std::uint64_t sequence_;
+  std::uint64_t run_;
   // Of the wait since a member failed.
-  int looks_ = 0;
-  Time next_look_{};
+  Time waited_{};
+  Time last_look_{};
 };
 
 }  // namespace collective

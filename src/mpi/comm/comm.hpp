@@ -67,6 +67,7 @@ struct Comm : std::enable_shared_from_this<Comm> {
   std::shared_ptr<const Topology> topology;  // a duplicate shares it
   std::shared_ptr<CollectiveState> collectives;
   std::uint64_t collective_sequence = 0;
+  std::uint64_t intercomms_begun = 0;  // with this as the local communicator
   std::shared_ptr<SendBuffer> send_buffer;
   // How many partitioned requests there have been, by direction, rank and tag.
   std::map<std::tuple<bool, int, int>, std::uint32_t> partitioned_counts;

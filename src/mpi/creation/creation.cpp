@@ -86,21 +86,28 @@ std::optional<Error> absence(const Ballot& decision, const Group& members) {
                members.world_rank(static_cast<int>(decision.failed.front())));
 }
 
+Ballot unanimous(Agreement& agreement, const Group& members) {
+  agreement.wait();
+  if (std::optional<Error> error = absence(agreement.decision, members)) throw Error(*error);
+  return std::move(agreement.decision);
+}
+
 Ballot agree_to_create(Comm& parent, Ballot ballot, GroupPtr members, std::uint64_t series) {
   if (!members) members = parent.everyone;
   message::begin_call();
   Agreement agreement;
   agreement.start(parent, series, members, std::move(ballot));
-  agreement.wait();
-  if (std::optional<Error> error = absence(agreement.decision, *members)) throw Error(*error);
-  return std::move(agreement.decision);
+  return unanimous(agreement, *members);
+}
+
+std::uint64_t series_of(const Group& members, const std::string& tag) {
+  std::size_t series = boost::hash_value(members.members());
+  boost::hash_combine(series, tag);
+  return series | std::size_t{1} << 63;  // apart from the series that everyone joins
 }
 
 Ballot agree_within(Comm& parent, const GroupPtr& members, const std::string& tag, Ballot ballot) {
-  std::size_t series = boost::hash_value(members->members());
-  boost::hash_combine(series, tag);
-  series |= std::size_t{1} << 63;  // apart from the series that everyone joins
-  return agree_to_create(parent, std::move(ballot), members, series);
+  return agree_to_create(parent, std::move(ballot), members, series_of(*members, tag));
 }
 
 CommPtr child_of(const Comm& parent, ContextId context, GroupPtr local, GroupPtr remote) {

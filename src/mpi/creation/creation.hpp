@@ -21,11 +21,15 @@ CommPtr split(Comm& parent, int color, int key);
 // The error for a decision that lacks some of `members`, if it does.
 std::optional<Error> absence(const Ballot& decision, const Group& members);
 
+// Waits for the decision. Throws unless all of `members` took part.
+Ballot unanimous(Agreement& agreement, const Group& members);
+
 // A round among `members`, or by default among everyone. Throws unless all of them took part.
 Ballot agree_to_create(Comm& parent, Ballot ballot = {}, GroupPtr members = nullptr,
                        std::uint64_t series = kCreationSeries);
 
-// A round that only `members` join, with the same tag.
+// The series that only `members` join, with the same tag, and a round in it.
+std::uint64_t series_of(const Group& members, const std::string& tag);
 Ballot agree_within(Comm& parent, const GroupPtr& members, const std::string& tag,
                     Ballot ballot = {});
 

@@ -1,6 +1,8 @@
 // Communicators made from groups alone, with no parent.
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
+#include "mpi/creation/meeting.hpp"
+#include "mpi/message/progress.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -57,10 +59,21 @@ void Intercomm_create_from_groups(MPI_Group local_group, int local_leader, MPI_G
     check_leader(*comm.group, local_leader);
     Ballot ballot;
     if (comm.rank() == local_leader) ballot.entries = as_entries(group_of(remote_group)->members());
-    ballot = agree_within(origin(), comm.group, tag, std::move(ballot));
-    if (ballot.entries.empty()) return;
-    comm.set_groups(comm.group, remote_group_in(ballot, *comm.group));
-    comm.context = agree_within(origin(), comm.everyone, tag).context;
+    const std::uint64_t name = series_of(*comm.group, tag);
+    message::begin_call();
+    Agreement briefing;
+    briefing.start(origin(), name, comm.group, std::move(ballot));
+    briefing.wait();
+    if (briefing.decision.entries.empty()) {
+      const std::optional<Error> error = absence(briefing.decision, *comm.group);
+      if (!error) return;
+      stay_away(name, *error);  // for good: this group can never again make a communicator
+      throw Error(*error);
+    }
+    comm.set_groups(comm.group, remote_group_in(briefing.decision, *comm.group));
+    comm.context = meet(origin(), series_of(*comm.everyone, tag), comm.everyone, name,
+                        series_of(*comm.remote_group, tag))
+                       .context;
   });
 }
 

@@ -3,24 +3,28 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
+#include "mpi/creation/meeting.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/message/word.hpp"
 
 namespace tidelock::mpi {
 namespace {
 
-// The leaders swap a fresh context and their groups. Returns what this leader tells its group: the
-// lower context as the flags, and the remote group as the entries.
-Ballot meet_remote_leader(const Group& local, const Comm& bridge, int remote_leader, int tag) {
+// The leaders swap a fresh context, and their groups with their names. Returns what this leader
+// tells its group: the lower context as the flags, and as the entries the remote group and its
+// name.
+Ballot meet_remote_leader(const Group& local, std::uint64_t name, const Comm& bridge,
+                          int remote_leader, int tag) {
   message::Route to = message::route_to(bridge, remote_leader, tag);
   if (to.peer == message::kNoPeer) throw Error(MPI_ERR_RANK, "the remote leader is MPI_PROC_NULL");
   if (local.contains(to.peer)) throw Error(MPI_ERR_RANK, "the remote leader is in the local group");
   message::Route from = message::route_from(bridge, remote_leader, tag);
   to.envelope.channel = from.envelope.channel = Channel::kLeaders;
 
-  std::vector<std::uint64_t> mine{fresh_contexts(1)};
+  std::vector<std::uint64_t> mine{fresh_contexts(1), name};
   std::ranges::copy(local.members(), std::back_inserter(mine));
-  std::vector<std::uint64_t> theirs(port::world_size() + 1);
+  std::vector<std::uint64_t> theirs(port::world_size() + 2);
   message::Receive receive;
   message::Send send;
   receive.start(from, std::as_writable_bytes(std::span(theirs)));
@@ -29,15 +33,25 @@ Ballot meet_remote_leader(const Group& local, const Comm& bridge, int remote_lea
   send.wait();
 
   theirs.resize(status_bytes(receive.status) / sizeof(theirs[0]));
-  return {.flags = std::min(mine[0], theirs[0]),
-          .entries = as_entries({theirs.begin() + 1, theirs.end()})};
+  Ballot ballot{.flags = std::min(mine[0], theirs[0]),
+                .entries = as_entries({theirs.begin() + 2, theirs.end()})};
+  ballot.entries.push_back({static_cast<Member>(ballot.entries.size()),
+                            static_cast<std::int32_t>(theirs[1] >> 32),
+                            static_cast<std::int32_t>(theirs[1])});
+  return ballot;
+}
+
+std::uint64_t take_name(Ballot& ballot) {
+  const Ballot::Entry last = ballot.entries.back();
+  ballot.entries.pop_back();
+  return static_cast<std::uint64_t>(last.first) << 32 | static_cast<std::uint32_t>(last.second);
 }
 
 // A leader that fails to meet the other passes on the class of its error, in place of the group.
-Ballot lead(const Group& local, MPI_Comm bridge, int remote_leader, int tag,
+Ballot lead(const Group& local, std::uint64_t name, MPI_Comm bridge, int remote_leader, int tag,
             std::optional<Error>& failure) {
   try {
-    return meet_remote_leader(local, comm_of(bridge), remote_leader, tag);
+    return meet_remote_leader(local, name, comm_of(bridge), remote_leader, tag);
   } catch (const Error& error) {
     failure = error;
     return {.flags = kNoContext, .entries = {{0, error.error_class(), 0}}};
@@ -80,24 +94,28 @@ void Intercomm_create(MPI_Comm local_comm, int local_leader, MPI_Comm peer_comm,
   check_leader(*local.group, local_leader);
   *newintercomm = MPI_COMM_NULL;
   message::begin_call();
+  const std::uint64_t name =
+      message::mixed(message::mixed(local.context) + ++local.intercomms_begun);
   std::optional<Error> failure;
   Ballot ballot;
   if (local.rank() == local_leader)
-    ballot = lead(*local.group, peer_comm, remote_leader, tag, failure);
-  const ContextId proposed = ballot.flags;
+    ballot = lead(*local.group, name, peer_comm, remote_leader, tag, failure);
+  std::uint64_t remote_name = 0;
+  CommPtr child;
   try {
     ballot = agree_to_create(local, std::move(ballot));
-  } catch (const Error&) {
-    // The other group may have succeeded, and must not wait for this one.
-    if (local.rank() == local_leader && !failure) port::revoke(proposed);
+    if (failure) throw Error(*failure);
+    if (ballot.flags == kNoContext) {
+      throw Error(ballot.entries[0].first, "the leader could not reach the remote leader");
+    }
+    remote_name = take_name(ballot);
+    child = child_of(local, ballot.flags, local.group, remote_group_in(ballot, *local.group));
+  } catch (const Error& error) {
+    stay_away(name, error);
     throw;
   }
-  if (failure) throw Error(*failure);
-  if (ballot.flags == kNoContext) {
-    throw Error(ballot.entries[0].first, "the leader could not reach the remote leader");
-  }
-  *newintercomm =
-      new_handle(child_of(local, ballot.flags, local.group, remote_group_in(ballot, *local.group)));
+  meet(*child, kCreationSeries, child->everyone, name, remote_name);
+  *newintercomm = new_handle(std::move(child));
 }
 
 void Intercomm_merge(MPI_Comm intercomm, int high, MPI_Comm* newintracomm) {

@@ -33,6 +33,7 @@ struct Parcel {
 
 BufferPtr process_buffer;
 std::list<Parcel> parcels;  // oldest first
+std::size_t parcels_after_sweep = 0;
 
 // Frees the space of messages that have left: all, or only up to the oldest that has not.
 void reap(bool all) {
@@ -46,6 +47,7 @@ void reap(bool all) {
       return;
     }
   }
+  parcels_after_sweep = parcels.size();
 }
 
 // Completes `request`, or fails it if the peer is already known to be lost.
@@ -59,7 +61,8 @@ void send_buffered(Request& request, const Comm& comm, const Outgoing& message) 
     return buffer->address == MPI_BUFFER_AUTOMATIC || needed <= buffer->size - buffer->used;
   };
   port::poll();
-  reap(!fits());
+  // An automatic buffer always fits, and sweeping when the list has doubled costs little.
+  reap(!fits() || parcels.size() > 2 * parcels_after_sweep);
   if (!fits()) {
     throw Error(MPI_ERR_BUFFER, "a message of {} bytes does not fit the {} left in the buffer",
                 message.bytes, buffer->size - buffer->used);

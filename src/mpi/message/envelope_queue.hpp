@@ -10,7 +10,7 @@
 namespace tidelock::mpi {
 
 // Keeps a communicator's kinds of traffic apart.
-enum class Channel : std::uint32_t { kProgram, kCollective, kPartitioned, kLeaders };
+enum class Channel : std::uint32_t { kProgram, kCollective, kPartitioned, kLeaders, kExposure };
 
 // What a message is matched by. In a receive, `source` and `tag` may be wildcards.
 struct Envelope {

@@ -25,7 +25,17 @@ class PartitionedSend final : public Send {
     if (missing_ == 0) message_.start(*this);
   }
 
+  // Until its last partition is ready the sender knows nothing of it, and so cannot fail it.
+  void refresh() override {
+    const Route& route = message_.route;
+    if (missing_ == 0) return;
+    const Rank peer = route.peer == kNoPeer ? kAnyPeer : route.peer;
+    if (std::optional<Error> error = obstacle(route.envelope.context, peer))
+      fail(std::move(*error));
+  }
+
   void mark_ready(int partition) {
+    if (error() != nullptr) return;  // other threads may still be filling theirs
     if (!active) throw Error(MPI_ERR_REQUEST, "the request has not been started");
     check_partition(partition, static_cast<int>(ready_.size()));
     if (ready_[partition]) throw Error(MPI_ERR_ARG, "partition {} is already ready", partition);

@@ -40,7 +40,8 @@ std::optional<Error> wildcard_obstacle(const Comm& comm) {
 
 port::Awaited awaited_on(const Route& route, port::Activity activity) {
   if (route.peer == kAnyPeer) return {activity};
-  const bool collective = route.envelope.channel == Channel::kCollective;
+  const bool collective = route.envelope.channel == Channel::kCollective ||
+                          route.envelope.channel == Channel::kExposure;
   return {collective ? port::Activity::kCollective : activity, {route.peer}};
 }
 

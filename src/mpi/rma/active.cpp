@@ -7,9 +7,14 @@
 namespace tidelock::mpi::rma {
 namespace {
 
-// On the window's collective channel, above any tag that a collective uses.
-constexpr std::uint64_t kPostTag = message::kAnyTag - 1;
-constexpr std::uint64_t kCompleteTag = message::kAnyTag - 2;
+constexpr std::uint64_t kPostTag = 0;
+constexpr std::uint64_t kCompleteTag = 1;
+
+// A failed fence closes the collective channel for good, and these must still work.
+message::Route on_own_channel(message::Route route) {
+  route.envelope.channel = Channel::kExposure;
+  return route;
+}
 
 GroupPtr subgroup(const Window& window, MPI_Group handle) {
   GroupPtr group = group_of(handle);
@@ -24,15 +29,16 @@ GroupPtr subgroup(const Window& window, MPI_Group handle) {
 void signal(const Window& window, const Group& group, std::uint64_t tag,
             std::deque<message::Send>& sends) {
   for (const Rank member : group.members()) {
-    sends.emplace_back().start(message::collective_to(*window.comm, member, tag), {});
+    sends.emplace_back().start(on_own_channel(message::collective_to(*window.comm, member, tag)),
+                               {});
   }
 }
 
 void expect(const Window& window, const Group& group, std::uint64_t tag,
             std::deque<message::Receive>& receives) {
   for (const Rank member : group.members()) {
-    receives.emplace_back().start(message::collective_from(*window.comm, member, tag),
-                                  MutableBytes{});
+    receives.emplace_back().start(
+        on_own_channel(message::collective_from(*window.comm, member, tag)), MutableBytes{});
   }
 }
 

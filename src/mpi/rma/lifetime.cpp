@@ -6,7 +6,7 @@
 #include "base/memory_limits.hpp"
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/collective.hpp"
-#include "mpi/creation/creation.hpp"
+#include "mpi/creation/newborn.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/queries.hpp"
 #include "mpi/rma/segments.hpp"
@@ -68,7 +68,7 @@ void withdraw(const Window& window) {
 }
 
 // Every survivor gets a window, or every survivor gets an error, whoever's fault it was.
-void settle(Window& window, std::optional<Error> error) {
+void settle(Window& window, Newborn& newborn, std::optional<Error> error) {
   Comm& comm = *window.comm;
   Tally tally{{window.size, window.unit, window.size, window.unit},
               error ? error->error_class() : MPI_SUCCESS,
@@ -76,7 +76,7 @@ void settle(Window& window, std::optional<Error> error) {
   attempt(error, [&] { tally = collective::allreduce_value(comm, tally, combine); });
   window.extremes = tally.extremes;
   attempt(error, [&] {
-    const Ballot outcome = agree(comm, error ? 0 : 1);
+    const Ballot outcome = newborn.agree(!error);
     if (outcome.flags != 0 && outcome.failed.empty()) return;
     if (tally.error_class != MPI_SUCCESS) {
       throw Error(static_cast<int>(tally.error_class), "rank {} could not create its part{}",
@@ -109,10 +109,11 @@ Window& create(int flavor, MPI_Aint size, MPI_Aint unit, MPI_Info info, MPI_Comm
     window->size = size;
     window->unit = static_cast<int>(unit);
   });
-  window->comm = duplicate(parent);
+  Newborn newborn(parent);
+  window->comm = newborn.comm;
   attempt(error, [&] { furnish(*window, alignment); });
   if (!error) attempt(error, [&] { expose(*window); });
-  settle(*window, std::move(error));
+  settle(*window, newborn, std::move(error));
   *handle = window->handle = windows.insert(window);
   return *window;
 }

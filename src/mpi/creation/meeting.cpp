@@ -1,0 +1,63 @@
+#include "mpi/creation/meeting.hpp"
+
+#include <mpi-ext.h>
+
+#include "mpi/creation/creation.hpp"
+#include "mpi/message/word.hpp"
+
+namespace tidelock::mpi {
+namespace {
+
+using message::Word;
+
+enum Reason : std::uint8_t { kFailure, kRevocation, kCut, kMistake };
+
+std::optional<Error> excuse_of(std::uint64_t name, const Group& everyone) {
+  // The word may overtake the news of the failure, which must be listed before an error shows it.
+  if (Word(name, kFailure).heard()) {
+    for (const Rank rank : port::failed_ranks()) {
+      if (everyone.contains(rank))
+        return Error(MPIX_ERR_PROC_FAILED, "world rank {} has failed", rank);
+    }
+  }
+  if (Word(name, kRevocation).heard()) {
+    return Error(MPIX_ERR_REVOKED, "a communicator that one of the groups gave has been revoked");
+  }
+  if (Word(name, kCut).heard()) return Error(MPIX_ERR_UNREACHABLE, "a member is cut off");
+  if (Word(name, kMistake).heard()) {
+    return Error(MPI_ERR_OTHER, "another rank left the call with an error of its own");
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void stay_away(std::uint64_t name, const Error& reason) {
+  if (port::expelled()) return;
+  switch (reason.error_class()) {
+    case MPIX_ERR_PROC_FAILED:
+      return Word(name, kFailure).say();
+    case MPIX_ERR_REVOKED:
+      return Word(name, kRevocation).say();
+    case MPIX_ERR_UNREACHABLE:
+      return Word(name, kCut).say();
+    default:
+      return Word(name, kMistake).say();
+  }
+}
+
+// Whoever stays away never votes, so nobody can have succeeded when its word ends the wait.
+Ballot meet(Comm& on, std::uint64_t series, const GroupPtr& everyone, std::uint64_t local_name,
+            std::uint64_t remote_name) {
+  Agreement agreement;
+  agreement.start(on, series, everyone, {});
+  for (port::Waiting waiting; !agreement.done(); port::wait()) {
+    for (const std::uint64_t name : {local_name, remote_name}) {
+      if (std::optional<Error> excuse = excuse_of(name, *everyone)) throw *std::move(excuse);
+    }
+    waiting.note([&] { return agreement.awaited(); });
+  }
+  return unanimous(agreement, *everyone);
+}
+
+}  // namespace tidelock::mpi
