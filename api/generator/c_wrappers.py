@@ -78,6 +78,17 @@ def body(routine: Routine, large: bool) -> Iterator[str]:
     if "returns" in routine.marks:
         yield f"return {call}"
         return
+    yield "mpi::HandlerCall handler;"
+    yield "{"
+    yield from (f"  {line}" for line in attempt(routine, large, call))
+    yield "}"
+    yield "return handler.run();"
+
+
+def attempt(routine: Routine, large: bool, call: str) -> Iterator[str]:
+    """Returns on success, and otherwise sets `handler`."""
+    name = routine.c_name(large)
+    owner = error_owner(routine)
     if "unlocked" not in routine.marks:
         yield "const port::Entry entry;"
     yield f"const auto owner = {f'file::owner_of({owner})' if is_file_routine(routine) else owner};"
@@ -93,7 +104,7 @@ def body(routine: Routine, large: bool) -> Iterator[str]:
     yield f"  {call}"
     yield "  return MPI_SUCCESS;"
     yield "} catch (const std::exception& error) {"
-    yield f'  return fail("{name}", owner, error);'
+    yield f'  handler = fail("{name}", owner, error);'
     yield "}"
 
 

@@ -20,7 +20,7 @@ class CollectiveRequest final : public Request, message::Task {
 
   void restart() override {
     exchange_.begin(plan_(exchange_));
-    schedule();
+    schedule_with_callouts();
     advance();
   }
 
@@ -30,7 +30,7 @@ class CollectiveRequest final : public Request, message::Task {
 
  private:
   void advance() override {
-    // A user's operator may call MPI, and so come back here.
+    // A user's operator may call MPI, or let another thread in, and so come back here.
     if (std::exchange(advancing_, true)) return;
     const bool finished = exchange_.advance();
     advancing_ = false;
@@ -59,11 +59,15 @@ void run_to_end(Exchange& exchange, Routine routine) {
   if (exchange.advance()) {
     port::poll();  // a rank that always comes last must take its input too
   } else {
-    port::Waiting waiting;
-    do {
-      waiting.note([&] { return exchange.awaited(); });
-      port::wait(exchange.condition());
-    } while (!exchange.advance());
+    try {
+      port::Waiting waiting;
+      do {
+        waiting.note([&] { return exchange.awaited(); });
+        port::wait(exchange.condition());
+      } while (!exchange.advance());
+    } catch (const std::bad_alloc&) {
+      exchange.give_up(Error(MPI_ERR_NO_MEM, "no memory is left for the messages that have come"));
+    }
   }
   port::see_messages_off();
   if (exchange.error()) throw Error(*exchange.error());

@@ -93,7 +93,7 @@ void throw_on(Comm& comm, Error error) {
   throw error.on(comm.handle);
 }
 
-int raise(MPI_Comm handle, const Error& error) {
+HandlerCall raise(MPI_Comm handle, const Error& error) {
   const CommPtr owner = std::move(blamed);
   // A call that fails at once takes no input, and the program may repeat it until it is revoked.
   if (phase == Phase::kRunning && is_fault_class(error.error_class())) port::poll();

@@ -101,7 +101,8 @@ void Comm_get_errhandler(MPI_Comm comm, MPI_Errhandler* errhandler) {
 }
 
 void Comm_call_errhandler(MPI_Comm comm, int errorcode) {
-  comm_of(comm).errhandler.call(comm, errorcode);
+  comm_of(comm);
+  throw_for_program(errorcode);
 }
 
 }  // namespace tidelock::api

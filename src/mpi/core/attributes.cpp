@@ -13,6 +13,7 @@
 #include "mpi/core/integer_attributes.hpp"
 #include "mpi/core/phase.hpp"
 #include "mpi/port/port.hpp"
+#include "mpi/port/threads.hpp"
 
 namespace tidelock::mpi {
 
@@ -122,7 +123,8 @@ Attributes::Entry Attributes::make_entry(std::shared_ptr<Keyval> key, void* valu
 
 void Attributes::set(AttributeOwner owner, int keyval, void* value) {
   Entry entry = make_entry(keyval_of(keyval, owner.kind), value);
-  erase(owner, keyval);
+  while (erase_one(owner, entry.key.get())) {
+  }  // another thread may set it during the callback
   entries_.push_back(std::move(entry));
 }
 
@@ -133,36 +135,52 @@ void Attributes::get(AttributeOwner owner, int keyval, void* value_out, int* fla
     value = predefined;
     return;
   }
-  const auto found = std::ranges::find(entries_, keyval_of(keyval, owner.kind), &Entry::key);
-  *flag = found != entries_.end();
+  const auto found = std::ranges::find(entries_.rbegin(), entries_.rend(),
+                                       keyval_of(keyval, owner.kind), &Entry::key);
+  *flag = found != entries_.rend();
   if (*flag != 0) value = found->value;
 }
 
 void Attributes::erase(AttributeOwner owner, int keyval) {
-  auto key = keyval_of(keyval, owner.kind);
-  const auto found = std::ranges::find(entries_, key, &Entry::key);
-  if (found == entries_.end()) return;
-  if (key->on_delete) {
-    check_callback(key->on_delete(owner.handle, keyval, found->value), "delete", keyval);
-  }
-  // Searches again, because the callback may have set or deleted other attributes.
-  std::erase_if(entries_, [&](const Entry& entry) { return entry.key == key; });
+  const Keyval* key = keyval_of(keyval, owner.kind).get();
+  erase_one(owner, key);
+}
+
+bool Attributes::erase_one(AttributeOwner owner, const Keyval* wanted) {
+  static std::uint64_t deletions = 0;
+  const auto found = std::find_if(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {
+    return entry.deletion == 0 && (wanted == nullptr || entry.key.get() == wanted);
+  });
+  if (found == entries_.rend()) return false;
+  const auto key = found->key;
+  const std::uint64_t deletion = found->deletion = ++deletions;
+  const int code = key->on_delete
+                       ? port::call_out(key->on_delete, owner.handle, key->id, found->value)
+                       : MPI_SUCCESS;
+  // Searches again, because the callback or another thread may have changed other attributes.
+  const auto entry = std::ranges::find(entries_, deletion, &Entry::deletion);
+  entry->deletion = 0;
+  check_callback(code, "delete", key->id);
+  entries_.erase(entry);
   let_go(key);
+  return true;
 }
 
 void Attributes::copy_to(AttributeOwner owner, Attributes& duplicate) const {
-  for (const auto& [key, value, box] : std::vector(entries_)) {
-    if (!key->on_copy) continue;
+  for (const auto& [key, value, box, deletion] : std::vector(entries_)) {
+    if (!key->on_copy || deletion != 0) continue;
     void* copy = nullptr;
     int keep = 0;
-    check_callback(key->on_copy(owner.handle, key->id, value, &copy, &keep), "copy", key->id);
+    check_callback(port::call_out(key->on_copy, owner.handle, key->id, value, &copy, &keep), "copy",
+                   key->id);
     if (keep == 0) continue;
     duplicate.entries_.push_back(copy == value ? Entry{key, value, box} : make_entry(key, copy));
   }
 }
 
 void Attributes::clear(AttributeOwner owner) {
-  while (!entries_.empty()) erase(owner, entries_.back().key->id);
+  while (erase_one(owner, nullptr)) {
+  }
 }
 
 }  // namespace tidelock::mpi

@@ -52,10 +52,14 @@ class Attributes {
     std::shared_ptr<Keyval> key;
     void* value;
     std::shared_ptr<MPI_Aint> box;  // what `value` points to, if Fortran set it
+    std::uint64_t deletion = 0;     // names the call that is running its delete callback, if one is
   };
   static Entry make_entry(std::shared_ptr<Keyval> key, void* value);
 
-  std::vector<Entry> entries_;
+  // Deletes the newest that has this key, or any key if it is null. False if there is none.
+  bool erase_one(AttributeOwner owner, const Keyval* wanted);
+
+  std::vector<Entry> entries_;  // oldest first
 };
 
 }  // namespace tidelock::mpi

@@ -62,20 +62,31 @@ std::shared_ptr<Errhandler> choose(MPI_Errhandler handle, Function* Errhandler::
   end_job(code > 0 && code < 126 ? code : EXIT_FAILURE, cause);
 }
 
-template <class Handle, class Function>
-int run(const Errhandler* handler, Function* Errhandler::*function, Handle owner, int code,
-        const std::string& cause) {
-  if (handler == nullptr || handler->fatal()) die(code, cause);
-  int argument = code;
-  if (handler->*function != nullptr) (handler->*function)(&owner, &argument);
-  return std::is_same_v<Handle, MPI_File> ? argument : code;  // as programs know it from ROMIO
-}
-
-std::string raised_by_program(int code) {
-  return formatted("the program raised error {} ({})", code, error_string(code));
+HandlerCall prepare(const Errhandler* handler, std::uintptr_t owner, const Error& error) {
+  const bool asked = error.is_programs();
+  const int result = asked ? MPI_SUCCESS : record(error);
+  if (handler == nullptr || handler->fatal())
+    die(error.error_class(), asked ? error.message() : describe(error));
+  return {handler->on_comm, handler->on_win, handler->on_file, owner, error.cause(), result};
 }
 
 }  // namespace
+
+int HandlerCall::run() const {
+  int code = argument;
+  const auto call = [&](auto* function, auto handle) {
+    if (function != nullptr) function(&handle, &code);
+  };
+  call(on_comm, handle_from<MPI_Comm>(owner));
+  call(on_win, handle_from<MPI_Win>(owner));
+  call(on_file, handle_from<MPI_File>(owner));
+  // A file's handler may change the code, as programs know it from ROMIO.
+  return on_file != nullptr && result == argument ? code : result;
+}
+
+void throw_for_program(int code) {
+  throw Error(code, "the program raised error {} ({})", code, error_string(code)).by_program();
+}
 
 int record(const Error& error) {
   remember(error);
@@ -83,7 +94,7 @@ int record(const Error& error) {
   return error.error_class();
 }
 
-int raise_unattached(const Error& error) {
+HandlerCall raise_unattached(const Error& error) {
   if (phase != Phase::kRunning) die(error.error_class(), describe(error));
   return raise(self_handler_set ? MPI_COMM_SELF : MPI_COMM_WORLD, error);
 }
@@ -112,28 +123,16 @@ MPI_Errhandler ErrhandlerSlot::get() const {
   return handler_ ? new_handle(handler_) : MPI_ERRORS_ARE_FATAL;
 }
 
-int ErrhandlerSlot::raise(MPI_Comm owner, const Error& error) const {
-  return run(handler_.get(), &Errhandler::on_comm, owner, record(error), describe(error));
+HandlerCall ErrhandlerSlot::raise(MPI_Comm owner, const Error& error) const {
+  return prepare(handler_.get(), value_of(owner), error);
 }
 
-int ErrhandlerSlot::raise(MPI_Win owner, const Error& error) const {
-  return run(handler_.get(), &Errhandler::on_win, owner, record(error), describe(error));
+HandlerCall ErrhandlerSlot::raise(MPI_Win owner, const Error& error) const {
+  return prepare(handler_.get(), value_of(owner), error);
 }
 
-int ErrhandlerSlot::raise(MPI_File owner, const Error& error) const {
-  return run(handler_.get(), &Errhandler::on_file, owner, record(error), describe(error));
-}
-
-void ErrhandlerSlot::call(MPI_File owner, int code) const {
-  run(handler_.get(), &Errhandler::on_file, owner, code, raised_by_program(code));
-}
-
-void ErrhandlerSlot::call(MPI_Comm owner, int code) const {
-  run(handler_.get(), &Errhandler::on_comm, owner, code, raised_by_program(code));
-}
-
-void ErrhandlerSlot::call(MPI_Win owner, int code) const {
-  run(handler_.get(), &Errhandler::on_win, owner, code, raised_by_program(code));
+HandlerCall ErrhandlerSlot::raise(MPI_File owner, const Error& error) const {
+  return prepare(handler_.get(), value_of(owner), error);
 }
 
 }  // namespace tidelock::mpi

@@ -1,20 +1,34 @@
 // Error handlers: what happens between a failed call and its return.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 
 #include "mpi/core/error.hpp"
 
 namespace tidelock::mpi {
 
-// Each runs the object's handler and returns the code for the program. They are defined beside the
+// The program's own handler, if any. An entry point runs it last of all, holding nothing: not the
+// library lock, nor anything with a destructor. So it may wait for threads, or leave by longjmp.
+struct [[nodiscard]] HandlerCall {
+  int run() const;  // returns the code for the program
+
+  MPI_Comm_errhandler_function* on_comm = nullptr;
+  MPI_Win_errhandler_function* on_win = nullptr;
+  MPI_File_errhandler_function* on_file = nullptr;
+  std::uintptr_t owner = 0;
+  int argument = MPI_SUCCESS;
+  int result = MPI_SUCCESS;
+};
+
+// Each ends the job, or returns the call of the object's handler. They are defined beside the
 // objects, as `object ? object->errhandler.raise(handle, error) : raise_unattached(error)`.
-int raise(MPI_Comm comm, const Error& error);
-int raise(MPI_Win win, const Error& error);
+HandlerCall raise(MPI_Comm comm, const Error& error);
+HandlerCall raise(MPI_Win win, const Error& error);
 
 // For an error that belongs to no live object. Runs the handler of MPI_COMM_SELF, or that of
 // MPI_COMM_WORLD if the program has set only that one, as programs older than MPI 4.0 do.
-int raise_unattached(const Error& error);
+HandlerCall raise_unattached(const Error& error);
 
 struct Errhandler;
 
@@ -31,17 +45,16 @@ class ErrhandlerSlot {
   // MPI_*_get_errhandler: the program frees the result.
   MPI_Errhandler get() const;
 
-  int raise(MPI_Comm owner, const Error& error) const;
-  int raise(MPI_Win owner, const Error& error) const;
-  int raise(MPI_File owner, const Error& error) const;
-  // MPI_*_call_errhandler.
-  void call(MPI_Comm owner, int code) const;
-  void call(MPI_Win owner, int code) const;
-  void call(MPI_File owner, int code) const;
+  HandlerCall raise(MPI_Comm owner, const Error& error) const;
+  HandlerCall raise(MPI_Win owner, const Error& error) const;
+  HandlerCall raise(MPI_File owner, const Error& error) const;
 
  private:
   std::shared_ptr<Errhandler> handler_;  // null for the default
 };
+
+// MPI_*_call_errhandler, once the handle is known to be good.
+[[noreturn]] void throw_for_program(int code);
 
 // Does the bookkeeping for an error that reaches the program without a handler, as in the
 // MPI_ERROR field of a status. Returns its code.

@@ -42,6 +42,20 @@ class Error : public std::exception {
   MPI_Win win() const { return win_; }     // MPI_WIN_NULL unless named
   MPI_File file() const { return file_; }  // MPI_FILE_NULL unless named
 
+  // What a handler is given: for MPI_ERR_IN_STATUS, the class of the request that failed.
+  Error& standing_for(int error_class) {
+    cause_ = error_class;
+    return *this;
+  }
+  int cause() const { return cause_.value_or(error_class_); }
+
+  // For MPI_*_call_errhandler, which runs the handler and then succeeds.
+  Error& by_program() {
+    is_programs_ = true;
+    return *this;
+  }
+  bool is_programs() const { return is_programs_; }
+
   // The MPI function that failed, such as "MPI_Send". The binding fills it in.
   Error& in(const char* function) {
     function_ = function;
@@ -51,6 +65,8 @@ class Error : public std::exception {
 
  private:
   int error_class_;
+  std::optional<int> cause_;
+  bool is_programs_ = false;
   std::string message_;
   const char* function_ = "MPI";
   MPI_Comm comm_ = MPI_COMM_NULL;

@@ -5,6 +5,7 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/datatype/cursor.hpp"
+#include "mpi/port/threads.hpp"
 
 namespace tidelock::mpi {
 
@@ -79,7 +80,8 @@ MPI_Op create_op(Function* function, bool commutative) {
       const MPI_Count step = std::min<MPI_Count>(count - done, std::numeric_limits<Count>::max());
       auto length = static_cast<Count>(step);
       MPI_Datatype handle = type;
-      function(byte_at(in, done * extent), byte_at(inout, done * extent), &length, &handle);
+      port::call_out(function, byte_at(in, done * extent), byte_at(inout, done * extent), &length,
+                     &handle);
       done += step;
     }
   };

@@ -21,7 +21,7 @@ Error as_error(const std::exception& cause) {
 }
 
 template <class Handle>
-int raise_on(const char* function, const Handle& owner, const std::exception& cause) {
+HandlerCall raise_on(const char* function, const Handle& owner, const std::exception& cause) {
   Error error = as_error(cause);
   error.in(function);
   if (error.win() != MPI_WIN_NULL) return raise(error.win(), error);
@@ -37,21 +37,25 @@ Error missing(const char* function) {
 
 }  // namespace
 
-int fail(const char* function, MPI_Comm owner, const std::exception& cause) {
+HandlerCall fail(const char* function, MPI_Comm owner, const std::exception& cause) {
   return raise_on(function, owner, cause);
 }
 
-int fail(const char* function, MPI_Win owner, const std::exception& cause) {
+HandlerCall fail(const char* function, MPI_Win owner, const std::exception& cause) {
   return raise_on(function, owner, cause);
 }
 
-int fail(const char* function, const file::Owner& owner, const std::exception& cause) {
+HandlerCall fail(const char* function, const file::Owner& owner, const std::exception& cause) {
   return raise_on(function, owner, cause);
 }
 
 int unsupported(const char* function, MPI_Comm owner) {
-  const port::Entry entry;
-  return raise(owner, missing(function));
+  HandlerCall handler;
+  {
+    const port::Entry entry;
+    handler = raise(owner, missing(function));
+  }
+  return handler.run();
 }
 
 int unsupported(const char* function) {

@@ -14,10 +14,11 @@
 
 namespace tidelock::mpi::entry {
 
-// Tells the right error handler that `function` failed, and returns the code for the program.
-[[gnu::cold]] int fail(const char* function, MPI_Comm owner, const std::exception& cause);
-[[gnu::cold]] int fail(const char* function, MPI_Win owner, const std::exception& cause);
-[[gnu::cold]] int fail(const char* function, const file::Owner& owner, const std::exception& cause);
+// Finds the error handler that must be told that `function` failed.
+[[gnu::cold]] HandlerCall fail(const char* function, MPI_Comm owner, const std::exception& cause);
+[[gnu::cold]] HandlerCall fail(const char* function, MPI_Win owner, const std::exception& cause);
+[[gnu::cold]] HandlerCall fail(const char* function, const file::Owner& owner,
+                               const std::exception& cause);
 
 // The whole of a routine that Tidelock lacks, with and without an error handler to tell.
 [[gnu::cold]] int unsupported(const char* function, MPI_Comm owner);

@@ -69,7 +69,7 @@ Owner owner_of(MPI_File handle) {
   return files.find(handle) != nullptr ? files.share(handle) : nullptr;
 }
 
-int raise(const Owner& owner, const Error& error) {
+HandlerCall raise(const Owner& owner, const Error& error) {
   if (phase != Phase::kRunning) return raise_unattached(error);
   return owner ? owner->errhandler.raise(owner->handle, error)
                : default_errhandler().raise(MPI_FILE_NULL, error);
@@ -89,6 +89,9 @@ void File_get_errhandler(MPI_File file, MPI_Errhandler* errhandler) {
   *errhandler = errhandler_of(file).get();
 }
 
-void File_call_errhandler(MPI_File fh, int errorcode) { errhandler_of(fh).call(fh, errorcode); }
+void File_call_errhandler(MPI_File fh, int errorcode) {
+  errhandler_of(fh);
+  mpi::throw_for_program(errorcode);
+}
 
 }  // namespace tidelock::api

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "mpi/core/error.hpp"
+#include "mpi/core/errhandler.hpp"
 
 namespace tidelock::mpi::file {
 
@@ -13,6 +13,6 @@ struct File;
 using Owner = std::shared_ptr<const File>;
 
 Owner owner_of(MPI_File handle);
-int raise(const Owner& owner, const Error& error);
+HandlerCall raise(const Owner& owner, const Error& error);
 
 }  // namespace tidelock::mpi::file

@@ -103,6 +103,7 @@ class StatusWriter {
       for (const auto& [index, code] : codes_) statuses_[index].MPI_ERROR = code;
     }
     throw Error(MPI_ERR_IN_STATUS, "a request failed: {}", first_->message())
+        .standing_for(first_->error_class())
         .on(first_->comm())
         .on(first_->win())
         .on(first_->file());

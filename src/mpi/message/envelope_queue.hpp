@@ -3,6 +3,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
+#include <new>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -75,7 +76,12 @@ class EnvelopeQueue {
 
   // Links with one key share a bucket before and after, so they keep their order.
   void grow() {
-    std::vector<Bucket> old(buckets_.size() * 4);
+    std::vector<Bucket> old;
+    try {
+      old = std::vector<Bucket>(buckets_.size() * 4);
+    } catch (const std::bad_alloc&) {
+      return;  // longer buckets still work, and queueing must not fail
+    }
     old.swap(buckets_);
     for (Bucket& list : old) {
       list.clear_and_dispose([this](Link* link) { bucket(link->key).push_back(*link); });

@@ -26,6 +26,9 @@ inline constexpr std::int64_t kLongestUnlent = 16 << 10;
 // For each pair of ranks: bytes of eager messages that no receive has taken yet.
 inline constexpr std::int64_t kEagerCredit = 2 << 20;
 inline constexpr std::int64_t kEagerOverhead = 128;  // charged for each, so empty ones count
+// For each receiver: bytes of collectives that all ranks together may send before it makes the
+// call.
+inline constexpr std::int64_t kCollectiveLead = 128 << 20;
 // For each pair of ranks: streamed bytes that the receiving library has not handled yet.
 inline constexpr std::int64_t kStreamCredit = 1 << 20;
 constexpr std::int64_t eager_cost(std::int64_t bytes) { return bytes + kEagerOverhead; }
@@ -37,7 +40,8 @@ enum class FrameKind : std::uint64_t {
   kOffer,         // OfferFrame
   kEarly,         // StreamFrame, then that many bytes; nothing comes between these and their offer
   kCancel,        // StreamFrame: take back this offer unless it has been matched
-  kCancelled,     // StreamFrame: bytes is 1 if it was taken back
+  kCancelled,     // StreamFrame: bytes is 1 if it was taken back, unless it has been accepted
+  kAbandoned,     // StreamFrame: the send has ended with an error of the sender's own
   kAccept,        // StreamFrame: send this many more bytes
   kData,          // StreamFrame, then that many bytes
   kStop,          // StreamFrame: the context is revoked, which you will hear; send no more of this

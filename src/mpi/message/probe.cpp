@@ -46,8 +46,7 @@ bool probe(int source, int tag, MPI_Comm comm, bool blocking, MPI_Message* handl
   if (arrival == nullptr) return false;
   copy_status(status, status_of(arrival->route.envelope, arrival->bytes));
   if (handle != nullptr) {
-    *handle =
-        matched.insert(std::make_shared<Matched>(Matched{receiver.matcher().take(*arrival), on}));
+    *handle = matched.insert(std::make_shared<Matched>(Matched{receiver.claim(*arrival), on}));
   }
   return true;
 }

@@ -14,7 +14,18 @@ namespace {
 using TaskList = boost::intrusive::list<Task, boost::intrusive::constant_time_size<false>>;
 
 TaskList tasks;
+TaskList calling_tasks;  // those that may run the program's code
 auto& pieces = *new std::unordered_map<Rank, std::vector<std::byte>>;  // of each sender's frame
+
+// Every task stays in the list, since another thread may come here while one of them is out.
+void advance_all(TaskList& list) {
+  for (std::size_t left = list.size(); left > 0 && !list.empty(); --left) {
+    Task& task = list.front();
+    list.pop_front();
+    list.push_back(task);
+    task.advance();
+  }
+}
 
 void keep_piece(Rank source, Bytes piece) {
   std::vector<std::byte>& frame = pieces[source];
@@ -50,6 +61,8 @@ class Dispatcher final : public port::Listener {
         return receiver.on_cancel(source, take_frame<StreamFrame>(payload));
       case FrameKind::kCancelled:
         return sender.on_cancelled(take_frame<StreamFrame>(payload));
+      case FrameKind::kAbandoned:
+        return receiver.on_abandoned(take_frame<StreamFrame>(payload));
       case FrameKind::kAccept:
         return sender.on_accept(source, take_frame<StreamFrame>(payload));
       case FrameKind::kData: {
@@ -90,15 +103,12 @@ class Dispatcher final : public port::Listener {
   }
 
   void on_batch_end() override {
-    TaskList due;
-    due.swap(tasks);
-    while (!due.empty()) {
-      Task& task = due.front();
-      due.pop_front();
-      tasks.push_back(task);
-      task.advance();
-    }
+    advance_all(tasks);
+    if (calling_tasks.empty()) return;
+    port::Entry::threaded ? port::await_safe_point() : on_safe_point();
   }
+
+  void on_safe_point() override { advance_all(calling_tasks); }
 };
 
 Dispatcher dispatcher;
@@ -123,6 +133,10 @@ std::optional<Rank> first_cut_off(const Group& group) {
     if (group.contains(rank)) return rank;
   }
   return std::nullopt;
+}
+
+void Task::schedule_with_callouts() {
+  if (!is_linked()) calling_tasks.push_back(*this);
 }
 
 void Task::schedule() {

@@ -46,6 +46,8 @@ class Task : public boost::intrusive::list_base_hook<
   virtual void advance() = 0;
 
   void schedule();
+  // For one that may use a port::Callout. It is also advanced twice a second while a call waits.
+  void schedule_with_callouts();
   void unschedule() { unlink(); }
 
  protected:

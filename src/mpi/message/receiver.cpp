@@ -9,6 +9,14 @@
 
 namespace tidelock::mpi::message {
 
+namespace {
+
+Error abandoned() {
+  return {MPI_ERR_OTHER, "the sender left the message for an error of its own"};
+}
+
+}  // namespace
+
 void Receiver::start(Receive& receive) {
   const Route& route = receive.route_;
   // A message that arrived before its sender failed is still delivered.
@@ -19,6 +27,17 @@ void Receiver::start(Receive& receive) {
   } else {
     matcher_.post(receive);
   }
+}
+
+std::unique_ptr<Arrival> Receiver::claim(Arrival& arrival) {
+  if (arrival.wants_answer) claimed_.insert(arrival.offer);
+  return matcher_.take(arrival);
+}
+
+void Receiver::deliver_claimed(Receive& receive, const Arrival& arrival) {
+  if (!arrival.wants_answer || claimed_.erase(arrival.offer) > 0) return deliver(receive, arrival);
+  repay(arrival);
+  receive.fail(abandoned());
 }
 
 void Receiver::deliver(Receive& receive, const Notice& notice) {
@@ -64,10 +83,12 @@ bool Receiver::dispose_of(const Notice& notice) {
 
 void Receiver::on_notice(const Notice& notice) {
   if (dispose_of(notice)) return;
-  if (notice.coming > 0) {
-    incomplete_[notice.route.peer] = std::make_unique<Arrival>(notice);
-  } else {
-    matcher_.keep(std::make_unique<Arrival>(notice));
+  try {
+    auto arrival = std::make_unique<Arrival>(notice);
+    if (notice.coming == 0) return matcher_.keep(std::move(arrival));
+    incomplete_[notice.route.peer] = std::move(arrival);
+  } catch (const std::bad_alloc&) {
+    throw port::NoRoom();
   }
 }
 
@@ -81,9 +102,18 @@ void Receiver::on_early(Rank source, const StreamFrame& frame, Bytes payload) {
 }
 
 void Receiver::on_cancel(Rank source, const StreamFrame& frame) {
-  const auto found =
-      drop_arrivals([&](const Arrival& arrival) { return arrival.offer == frame.id; });
-  send_frame(source, StreamFrame{FrameKind::kCancelled, frame.id, found});
+  drop_arrivals([&](const Arrival& arrival) { return arrival.offer == frame.id; });
+  // If a receive has matched it, the sender gets the acceptance before this.
+  send_frame(source,
+             StreamFrame{FrameKind::kCancelled, frame.id, claimed_.contains(frame.id) ? 0 : 1});
+}
+
+void Receiver::on_abandoned(const StreamFrame& frame) {
+  drop_arrivals([&](const Arrival& arrival) { return arrival.offer == frame.id; });
+  claimed_.erase(frame.id);
+  if (const auto stream = streams_.find(frame.id); stream != streams_.end()) {
+    stream->second->abort(abandoned());
+  }
 }
 
 void Receiver::on_data(Rank source, const StreamFrame& frame, Bytes payload) {

@@ -26,7 +26,9 @@ inline MPI_Status status_of(const Envelope& envelope, std::int64_t bytes) {
 class Receiver {
  public:
   void start(Receive& receive);
-  void deliver(Receive& receive, const Notice& notice);
+  // For a matched probe, and then its receive. In between the sender cannot cancel.
+  std::unique_ptr<Arrival> claim(Arrival& arrival);
+  void deliver_claimed(Receive& receive, const Arrival& arrival);
   void forget(Receive& receive);
   Matcher& matcher() { return matcher_; }
 
@@ -36,6 +38,7 @@ class Receiver {
 
   void on_notice(const Notice& notice);
   void on_cancel(Rank source, const StreamFrame& frame);
+  void on_abandoned(const StreamFrame& frame);
   void on_early(Rank source, const StreamFrame& frame, Bytes payload);
   void on_data(Rank source, const StreamFrame& frame, Bytes payload);
   void on_withdrawn(const StreamFrame& frame);
@@ -47,6 +50,7 @@ class Receiver {
     std::int64_t stream = 0;
   };
 
+  void deliver(Receive& receive, const Notice& notice);
   static void finish(Receive& receive);
   // Gives it to a posted receive, or drops it. False if it has to be kept.
   bool dispose_of(const Notice& notice);
@@ -62,7 +66,8 @@ class Receiver {
   std::unordered_map<std::uint64_t, Receive*> streams_;  // by offer
   // By sender: an offer whose early bytes are still coming. Nothing can overtake it meanwhile.
   std::unordered_map<Rank, std::unique_ptr<Arrival>> incomplete_;
-  port::ByRank<Debt> debts_;  // credit not yet returned
+  port::ByRank<Debt> debts_;                   // credit not yet returned
+  std::unordered_set<std::uint64_t> claimed_;  // offers that wait for an answer
   std::unordered_set<ContextId> closed_;
   std::unordered_set<ContextId> closed_to_collectives_;
 };

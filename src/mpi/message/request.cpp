@@ -15,7 +15,10 @@ auto& orphans = *new std::vector<RequestPtr>;  // freed by the program before th
 void adopt(RequestPtr request) {
   // Sweeping only when the vector would grow keeps the cost constant for each request.
   if (orphans.size() == orphans.capacity()) {
-    std::erase_if(orphans, [](const RequestPtr& orphan) { return orphan->check(); });
+    // A check may run the program's operator, and so let in another thread.
+    for (RequestPtr& orphan : std::exchange(orphans, {})) {
+      if (!orphan->check()) orphans.push_back(std::move(orphan));
+    }
     orphans.reserve(2 * orphans.size());
   }
   orphans.push_back(std::move(request));

@@ -5,15 +5,16 @@
 #include "mpi/message/progress.hpp"
 #include "mpi/message/request.hpp"
 #include "mpi/port/port.hpp"
+#include "mpi/port/threads.hpp"
 
 namespace tidelock::mpi {
 namespace {
 
 struct GeneralizedRequest final : Request {
-  void prepare_status() override { note(on_query(state, &status), "query"); }
-  void on_free() override { note(on_release(state), "free"); }
+  void prepare_status() override { note(port::call_out(on_query, state, &status), "query"); }
+  void on_free() override { note(port::call_out(on_release, state), "free"); }
   void cancel() override {
-    const int code = on_cancel(state, done() ? 1 : 0);
+    const int code = port::call_out(on_cancel, state, done() ? 1 : 0);
     if (code != MPI_SUCCESS) throw Error(code, "the request's cancel function failed");
   }
 

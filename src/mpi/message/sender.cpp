@@ -22,8 +22,24 @@ bool Sender::send_whole(const Route& route, const void* buffer, Cursor& cursor) 
   return true;
 }
 
+// Credit bounds what one rank leaves with a receiver, but in a gather every rank sends to the same.
+// So now and then a collective's send waits for its receive: the more often, the larger the job.
+bool Sender::is_far_ahead(Rank peer, std::int64_t bytes) {
+  const std::int64_t share = kCollectiveLead / port::world_size();
+  if (share >= kEagerCredit) return false;
+  std::int64_t& lead = peers_[peer].lead;
+  lead += eager_cost(bytes);
+  if (lead <= share) return false;
+  lead = 0;
+  return true;
+}
+
 void Sender::start(Send& send, Send::Mode mode) {
   const Route& route = send.route_;
+  if (route.envelope.channel == Channel::kCollective &&
+      is_far_ahead(route.peer, send.cursor_.remaining())) {
+    mode = Send::Mode::kSynchronous;
+  }
   if (mode == Send::Mode::kStandard && send_whole(route, send.buffer_, send.cursor_)) {
     return send.complete();
   }
@@ -92,7 +108,7 @@ void Sender::on_cancelled(const StreamFrame& frame) {
   const auto offer = offers_.find(frame.id);
   if (offer == offers_.end()) return;
   offer->second->cancelling_ = false;
-  if (frame.bytes == 0) return;
+  if (frame.bytes == 0 || offer->second->wanted_ > 0) return;
   set_status_cancelled(offer->second->status, true);
   finish(*offer->second);
 }

@@ -30,9 +30,11 @@ class Sender {
   struct Peer {
     std::int64_t eager_credit = kEagerCredit;
     std::int64_t stream_credit = kStreamCredit;
+    std::int64_t lead = 0;  // bytes of collectives since the last that waited for its receive
     boost::intrusive::list<Send> accepted;
   };
 
+  bool is_far_ahead(Rank peer, std::int64_t bytes);
   void stream(Peer& peer);
   void stop_streaming(Send& send);
   static std::int64_t send_piece(Send& send, FrameKind kind);

@@ -3,6 +3,8 @@
 
 #include <mpi-ext.h>
 
+#include <exception>
+
 #include "mpi/message/progress.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
@@ -76,7 +78,12 @@ void Send::start(const Route& route, Bytes bytes) {
 void Send::cancel() { sender.cancel(*this); }
 
 void Send::withdraw() {
-  if (id_ != 0) sender.forget(*this);
+  if (id_ == 0) return;
+  // Its call could not wait any longer, for a reason of which the receiver will hear nothing else.
+  if (std::uncaught_exceptions() > 0 && route_.envelope.channel != Channel::kCollective) {
+    send_frame(route_.peer, StreamFrame{FrameKind::kAbandoned, id_});
+  }
+  sender.forget(*this);
 }
 
 void Receive::start(const Route& route, void* buffer, std::int64_t count, const Datatype& type) {
@@ -93,7 +100,7 @@ void Receive::start(const Arrival& arrival, void* buffer, std::int64_t count,
                     const Datatype& type) {
   prepare(arrival.route, count, type);
   buffer_ = buffer;
-  receiver.deliver(*this, arrival);
+  receiver.deliver_claimed(*this, arrival);
 }
 
 void Receive::cancel() {

@@ -1,4 +1,8 @@
 // Reads the inbox, and waits for it.
+#include <cstdio>
+#include <cstdlib>
+#include <new>
+
 #include "mpi/port/lanes.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/news.hpp"
@@ -21,6 +25,7 @@ constexpr int kQuickLooks = 1000;
 // Counts batches of input and other completions, so that no thread waits for what another has done.
 std::atomic<std::uint64_t> events = 0;
 bool handling = false;
+bool starved = false;  // the last batch ended at a message for which there was no memory
 bool all_finalized = false;
 std::uint64_t dones_awaited = 0;
 std::uint64_t dones_received = 0;
@@ -82,25 +87,69 @@ void rest_until(std::uint32_t reason, Ready ready, Condition* condition = nullpt
   futex_wait(asleep, expected, kLongestSleep);
 }
 
-bool handle_input() {
+void deliver_all() {
+  starved = false;
+  try {
+    lanes::deliver(*listeners.messages);
+    while (!channel.inbox.empty()) {
+      const wire::Record record = channel.inbox.front();
+      dispatch(record);
+      channel.inbox.pop(record);
+      channel.inbox.release();
+    }
+  } catch (const NoRoom&) {
+    starved = true;
+  }
+}
+
+// Input that is half handled can be neither repeated nor skipped. The others can survive a death.
+[[noreturn]] void die_of(const std::exception& cause) {
+  std::fprintf(stderr, "Tidelock: rank %u cannot handle its input, and ends: %s\n", my_rank(),
+               cause.what());
+  std::abort();
+}
+
+bool handle_input() try {
   if (handling) return false;
   const bool from_engine = channel.inbox.refresh();
   if (!lanes::any_unread() && !from_engine) return false;
   handling = true;
   if (Entry::threaded) events.fetch_add(1);
-  lanes::deliver(*listeners.messages);
-  while (!channel.inbox.empty()) {
-    const wire::Record record = channel.inbox.front();
-    dispatch(record);
-    channel.inbox.pop(record);
-    channel.inbox.release();
-  }
+  deliver_all();
   if (from_engine) {
     std::atomic_thread_fence(std::memory_order_seq_cst);
     if (channel.mailbox->backlog.load(std::memory_order_relaxed) != 0) call_engine();
   }
   end_batch();
   return true;
+} catch (const std::exception& cause) {
+  die_of(cause);
+}
+
+// The same, for a caller that cannot go on without input.
+bool demand_input() {
+  if (!starved || handling) return handle_input();
+  const auto progress = [] { return std::pair(channel.inbox.position(), lanes::taken()); };
+  const auto before = progress();
+  const bool any = handle_input();
+  if (starved && progress() == before) throw std::bad_alloc();
+  return any;
+}
+
+void rest(Condition* condition) {
+  const std::uint64_t read = channel.inbox.position();
+  const std::uint64_t seen = events.load(std::memory_order_relaxed);
+  const auto ready = [&] {
+    return (condition != nullptr && condition->holds()) || lanes::any_unread() ||
+           channel.mailbox->inbox.published.load(std::memory_order_relaxed) != read ||
+           events.load(std::memory_order_relaxed) != seen;
+  };
+  const Absence absence;
+  // A condition is the neighbours' doing, for which the worker is not needed.
+  const bool must_yield = condition != nullptr ? channel.page->pacing.crowded : shares_core();
+  int looks = must_yield ? 0 : kQuickLooks;
+  while (looks > 0 && !ready()) --looks;
+  if (looks == 0) rest_until(Mailbox::kForInput, ready, condition);
 }
 
 }  // namespace
@@ -121,7 +170,7 @@ void news_made_here() {
 }
 
 void poll_politely() {
-  if (poll() || (!shares_core() && !Entry::threaded)) return;
+  if (demand_input() || (!shares_core() && !Entry::threaded)) return;
   const Absence absence;
   sched_yield();
 }
@@ -133,23 +182,13 @@ void see_messages_off() {
 }
 
 void wait(Condition* condition) {
-  if (handle_input()) return;
-  const std::uint64_t read = channel.inbox.position();
-  const std::uint64_t seen = events.load(std::memory_order_relaxed);
-  const auto ready = [&] {
-    return (condition != nullptr && condition->holds()) || lanes::any_unread() ||
-           channel.mailbox->inbox.published.load(std::memory_order_relaxed) != read ||
-           events.load(std::memory_order_relaxed) != seen;
-  };
-  {
-    const Absence absence;
-    // A condition is the neighbours' doing, for which the worker is not needed.
-    const bool must_yield = condition != nullptr ? channel.page->pacing.crowded : shares_core();
-    int looks = must_yield ? 0 : kQuickLooks;
-    while (looks > 0 && !ready()) --looks;
-    if (looks == 0) rest_until(Mailbox::kForInput, ready, condition);
+  bool in_vain = false;
+  if (!demand_input() && !awaits_safe_point) {
+    rest(condition);
+    in_vain = !handle_input();
   }
-  handle_input();
+  // Time alone can end a nonblocking collective, whichever request the caller is looking at.
+  if (std::exchange(awaits_safe_point, false) || in_vain) listeners.messages->on_safe_point();
 }
 
 void wake_threads() {

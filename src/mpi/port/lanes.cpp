@@ -180,6 +180,14 @@ void deliver(Listener& listener) {
   }
 }
 
+std::uint32_t taken() {
+  std::uint32_t sum = 0;
+  for (std::size_t lane = lanes_claimed(); lane-- > 0;) {
+    sum += incoming[lane].taken.load(std::memory_order_relaxed);
+  }
+  return sum;
+}
+
 void note_detour(Rank source) {
   for (Lane& lane : std::span(channel.mailbox->lanes).first(lanes_claimed())) {
     if (lane.sender.load() == source + 1) lane.detours.fetch_add(1);

@@ -18,6 +18,8 @@ bool end();
 // inbox: the lanes then hold all that their senders wrote before what the inbox says of them.
 bool any_unread();
 void deliver(Listener& listener);
+// Changes with each message that is delivered.
+std::uint32_t taken();
 void note_detour(Rank source);
 
 }  // namespace tidelock::mpi::port::lanes

@@ -41,6 +41,10 @@ void end_message();
 // in the outbox while the program computes.
 void see_messages_off();
 
+// What on_message() throws if it cannot keep the message, and has changed nothing. The message
+// stays unread. A wait or a polite poll that can then take no input at all throws std::bad_alloc.
+struct NoRoom {};
+
 class Listener {
  public:
   // `payload` is 8-byte aligned and valid during the call. No method may wait.
@@ -49,11 +53,15 @@ class Listener {
   virtual void on_news() = 0;
   // Called after each batch of input, to advance whatever it unblocked.
   virtual void on_batch_end() = 0;
+  // Called where the lock may be given up: after await_safe_point(), and after a wait in vain.
+  virtual void on_safe_point() = 0;
 
  protected:
   ~Listener() = default;
 };
 void set_listener(Listener& listener);
+// With threads: asks for on_safe_point(), at this thread's next wait or the end of its call.
+void await_safe_point();
 
 // Handles the input that has arrived. Returns whether there was any.
 bool poll();
@@ -99,7 +107,7 @@ void note_error_handler_set();   // the program chose a handler other than the f
 void note_window_handler_set();  // the same, for a window
 void note_failure_noticed();     // the program got an MPIX_ error or called an MPIX_ function
 
-// The library lock. Does nothing until enable_threads(), and nests, for callbacks.
+// The library lock. Does nothing until enable_threads(), and nests.
 void enable_threads();
 class Entry {
  public:

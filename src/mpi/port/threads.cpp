@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "mpi/port/listeners.hpp"
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi::port {
@@ -18,7 +19,13 @@ void Entry::enter() {
   if (depth++ == 0) library.lock();
 }
 
+void await_safe_point() { awaits_safe_point = true; }
+
 void Entry::leave() {
+  if (depth == 1 && awaits_safe_point && listeners.messages != nullptr) {
+    listeners.messages->on_safe_point();
+    awaits_safe_point = false;
+  }
   if (--depth == 0) library.unlock();
 }
 
@@ -31,5 +38,9 @@ Absence::~Absence() {
   library.lock();
   depth = depth_;
 }
+
+// The code's own calls must not end at a safe point on behalf of the call that runs it.
+Callout::Callout() { awaits_safe_point = false; }
+Callout::~Callout() { awaits_safe_point = Entry::threaded; }
 
 }  // namespace tidelock::mpi::port

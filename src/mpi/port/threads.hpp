@@ -1,4 +1,4 @@
-// Leaving the library lock while a thread waits.
+// Leaving the library lock while a thread waits, or runs the program's own code.
 #pragma once
 
 namespace tidelock::mpi::port {
@@ -14,5 +14,28 @@ class Absence {
  private:
   int depth_ = 0;
 };
+
+// Surrounds every call of the program's own code, which may wait for a thread that calls MPI.
+// Afterwards this thread's next wait() returns at once, since others may have done what it awaits.
+class Callout {
+ public:
+  Callout();
+  ~Callout();
+  Callout(const Callout&) = delete;
+  Callout& operator=(const Callout&) = delete;
+
+ private:
+  Absence absence_;
+};
+
+// Its arguments are copied while the lock is still held.
+template <class Function, class... Arguments>
+auto call_out(const Function& function, Arguments... arguments) {
+  const Callout callout;
+  return function(arguments...);
+}
+
+// Whether this thread has yet to reach a safe point that was asked for.
+[[gnu::tls_model("initial-exec")]] inline thread_local bool awaits_safe_point = false;
 
 }  // namespace tidelock::mpi::port

@@ -112,7 +112,8 @@ void Win_get_errhandler(MPI_Win win, MPI_Errhandler* errhandler) {
 }
 
 void Win_call_errhandler(MPI_Win win, int errorcode) {
-  windows.get(win).errhandler.call(win, errorcode);
+  windows.get(win);
+  mpi::throw_for_program(errorcode);
 }
 
 }  // namespace tidelock::api

@@ -7,7 +7,7 @@
 
 namespace tidelock::mpi {
 
-int raise(MPI_Win win, const Error& error) {
+HandlerCall raise(MPI_Win win, const Error& error) {
   const rma::Window* window = rma::windows.find(win);
   return window != nullptr ? window->errhandler.raise(win, error) : raise_unattached(error);
 }
