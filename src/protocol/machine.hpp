@@ -65,6 +65,7 @@ class Machine : Membership::Host, DataPath::Control {
   bool rank_finalized(Rank rank) const { return locals_[local_index_[rank]].finalized; }
   void abort_job(const Verdict& verdict);
   void crash_confirmed(MachineId peer);
+  void trial_passed();
 
   void tick();
   // Runs what was posted, and sends what is ready. Every other call must be followed by this one.
@@ -87,6 +88,7 @@ class Machine : Membership::Host, DataPath::Control {
     std::optional<Time> stopped_since;
     bool paused = false;       // and its targets have been told so
     std::uint32_t pauses = 0;  // begun and ended, as the job has been told
+    bool noticed = false;
     bool finalized = false;
     bool finalized_announced = false;
     bool ended = false;

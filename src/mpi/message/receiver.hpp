@@ -41,7 +41,6 @@ class Receiver {
   void on_abandoned(const StreamFrame& frame);
   void on_early(Rank source, const StreamFrame& frame, Bytes payload);
   void on_data(Rank source, const StreamFrame& frame, Bytes payload);
-  void on_withdrawn(const StreamFrame& frame);
   void on_news();
 
  private:
