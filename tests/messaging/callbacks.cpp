@@ -90,11 +90,17 @@ CASE(an_operator_runs_outside_the_lock_while_another_call_waits) {
   }
 }
 
+std::jmp_buf back;
+
+void visit_and_jump(MPI_Comm*, int*, ...) {
+  visit();
+  std::longjmp(back, 1);
+}
+
 CASE(a_handler_may_wait_or_jump) {
-  static std::jmp_buf back;
   visits = 0;
   MPI_Errhandler jump;
-  MPI_Comm_create_errhandler([](MPI_Comm*, int*, ...) { visit(), std::longjmp(back, 1); }, &jump);
+  MPI_Comm_create_errhandler(visit_and_jump, &jump);
   static MPI_Comm comm;
   CHECK_MPI(MPI_Comm_dup(world, &comm));
   CHECK_MPI(MPI_Comm_set_errhandler(comm, jump));
