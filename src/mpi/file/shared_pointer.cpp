@@ -4,40 +4,47 @@
 
 #include <filesystem>
 
-#include "mpi/file/storage.hpp"
+#include "mpi/file/guard.hpp"
 
 namespace tidelock::mpi::file {
-namespace {
 
-// A slot that was never written reads as zero.
-MPI_Offset add(Storage& storage, std::int64_t slot, MPI_Offset change) {
-  const ByteSpan place{slot * 8, slot * 8 + 8};
-  const Storage::Guard guard(storage, place, Storage::Guard::Use::kWrite, true);
+void SharedPointer::open(const Storage& beside, std::uint64_t token, int flags) {
+  try {
+    if (!beside.is_regular()) throw Error(MPI_ERR_IO, "{} is not a regular file", beside.path());
+    std::error_code unresolved;
+    std::filesystem::path path = std::filesystem::canonical(beside.path(), unresolved);
+    if (unresolved) throw Error(MPI_ERR_IO, "{}: {}", beside.path(), unresolved.message());
+    path.replace_filename(formatted(".pointer-{:x}", token));
+    storage_.emplace(path, O_RDWR | flags, 0600, beside.patience());
+  } catch (const Error& error) {
+    failure_ = Error(error.error_class(), "the file has no shared pointer: {}", error.message());
+  }
+}
+
+void SharedPointer::remove_name() const {
+  if (storage_) unlink(storage_->path().c_str());
+}
+
+// Returns where it was. A slot that was never written reads as zero.
+template <class Change>
+MPI_Offset SharedPointer::update(Change change) {
+  if (failure_) throw Error(*failure_);
+  if (!storage_) return std::exchange(start_, change(start_));
+  const ByteSpan place{slot_ * 8, slot_ * 8 + 8};
+  const Guard guard(*storage_, place, Guard::Use::kWrite, true);
   MPI_Offset before = 0;
-  storage.read(place.begin, std::as_writable_bytes(std::span(&before, 1)));
-  const MPI_Offset after = before + change;
-  if (change != 0) storage.write(place.begin, std::as_bytes(std::span(&after, 1)));
-  return before;
+  storage_->read(place.begin, std::as_writable_bytes(std::span(&before, 1)));
+  const MPI_Offset after = change(start_ + before) - start_;
+  if (after != before) storage_->write(place.begin, std::as_bytes(std::span(&after, 1)));
+  return start_ + before;
 }
 
-}  // namespace
-
-SharedPointer::SharedPointer(const std::string& beside, std::uint64_t token, MPI_Offset start)
-    : path_(std::filesystem::path(beside).replace_filename(formatted(".pointer-{:x}", token))),
-      start_(start) {}
-
-MPI_Offset SharedPointer::advance(MPI_Offset etypes) const {
-  Storage storage(path_, O_RDWR | O_CREAT, 0600);
-  const MPI_Offset before = start_ + add(storage, slot_, etypes);
-  storage.close();
-  return before;
+MPI_Offset SharedPointer::advance(MPI_Offset etypes) {
+  return update([&](MPI_Offset now) { return now + etypes; });
 }
 
-void SharedPointer::next_view() {
-  ++slot_;
-  start_ = 0;
+void SharedPointer::give_back(MPI_Offset from, MPI_Offset etypes) {
+  update([&](MPI_Offset now) { return now == from + etypes ? from : now; });
 }
-
-void SharedPointer::remove() const { unlink(path_.c_str()); }
 
 }  // namespace tidelock::mpi::file
