@@ -11,9 +11,7 @@ namespace tidelock::mpi::message {
 
 namespace {
 
-Error abandoned() {
-  return {MPI_ERR_OTHER, "the sender left the message for an error of its own"};
-}
+Error abandoned() { return {MPI_ERR_OTHER, "the sender left the message for an error of its own"}; }
 
 }  // namespace
 
