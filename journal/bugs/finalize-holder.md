@@ -8,8 +8,10 @@
 
 **Fix.** Both now desert an epoch that is exclusive or has unsaved writes, and the target reclaims it as it would a dead holder's.
 
+An unlock that has begun is first waited for. A tester of the fixes (a model) found that its release could overtake a write that the target was holding back.
+
 **Other ways.** Reporting every open epoch would end programs that merely forget `MPI_Win_unlock_all` after their last flush, while other ranks still work. So plain stores under a shared lock that is never released leave no report.
 
 **Cost.** A new purpose in the protocol's `Sync` record.
 
-**Tests.** `epochs/finalize_holder`, on one machine and on three.
+**Tests.** `epochs/finalize_holder`, on one machine and on three; `epochs/overtaken_unlock`.

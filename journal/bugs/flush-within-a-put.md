@@ -8,8 +8,8 @@
 
 **Fix.** A flush or unlock waits until no operation on that target is under way before it takes its ticket, or saves in the gate. New operations give way to a waiting flush, since two threads whose puts overlap would otherwise starve it. The local flushes save nothing, and do not wait.
 
-**Other ways.** Counting another use when an operation throws mends only the second form. Having the target's ledger keep the ranges of an unfinished operation mends only the first, and would need the same in the gate.
+**Other ways.** I first put the wait where a call awaits its answer, and so missed `MPIX_Win_unlock_begin`, which a tester of the fixes (a model) found. It now stands where any sync is sent. Counting another use when an operation throws mends only the second form. Having the target's ledger keep the ranges of an unfinished operation mends only the first, and would need the same in the gate.
 
 **Cost.** A flush can wait for another thread's long put. Each operation outside the plain paths counts itself up and down.
 
-**Tests.** `late/half_saved_put`, `late/refused_unlock_all`, and `test_flush_gets_its_turn_among_long_puts` for the starvation.
+**Tests.** `late/half_saved_put`, `late/refused_unlock_all`, `epochs/begun_split`, and `test_flush_gets_its_turn_among_long_puts` for the starvation.

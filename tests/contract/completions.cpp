@@ -200,6 +200,10 @@ CASE(lock_all_tells_of_every_segment_that_it_opens_to_loads) {
              shared || target == me ? MPIX_ERR_LOCK_RECLAIMED : MPI_SUCCESS);
   }
   CHECK_CLASS(MPI_Win_unlock_all(window.win), MPI_ERR_RMA_SYNC);
+  if (shared) {
+    CHECK_CLASS(MPI_Win_lock_all(0, window.win), MPIX_ERR_PROC_FAILED);
+    CHECK_EQ(window.target_error(holder), MPIX_ERR_PROC_FAILED);
+  }
   CHECK_MPI(MPI_Win_lock_all(0, window.win));
   CHECK_MPI(MPI_Win_unlock_all(window.win));
 }

@@ -136,6 +136,10 @@ void Access::close() {
 }
 
 void Access::desert() {
+  // A release could overtake the records that are before a begun unlock.
+  if (epoch.is_leaving() && !epoch.has_reached(epoch.call(Purpose::kUnlock).ticket)) {
+    reach(Purpose::kProgress);
+  }
   if (epoch.is_unfinished()) {
     announce();
     port::post(peer, epoch.desert());
@@ -157,6 +161,14 @@ void Access::earn(std::size_t bytes, std::size_t planned) {
 }
 
 void Access::sync(Purpose purpose) {
+  if (would_split_a_call(purpose)) [[unlikely]] {
+    const wire::EpochId meant = id();
+    ++flushes_waiting_;
+    port::wait_until([&] { return calls_under_way_ == 0; });
+    --flushes_waiting_;
+    port::wake_threads();
+    if (id() != meant) return;  // another thread has ended it, and begun the next
+  }
   if (gate) announce();
   if (const auto record = epoch.sync(purpose)) port::post(peer, *record);
 }
@@ -179,13 +191,6 @@ void Access::nudge(Time& nudged) const {
 
 Access::Completion::Completion(Access& access, Purpose purpose) : access_(access) {
   access.completions_.push_back(*this);
-  if (access.would_split_a_call(purpose)) [[unlikely]] {
-    ++access.flushes_waiting_;
-    port::wait_until([&] { return access.calls_under_way_ == 0; });
-    --access.flushes_waiting_;
-    port::wake_threads();
-    if (!is_linked()) return;
-  }
   access.sync(purpose);
   call_ = access.epoch.call(purpose);
 }

@@ -151,7 +151,7 @@ class Access {
     owner_->written_and_fenced(window);
   }
 
-  // Sends a sync, without hurry, unless the epoch is over.
+  // Sends a sync, without hurry, unless the epoch is over. It may wait: see UnderWay.
   void sync(wire::Purpose purpose);
   // Sends one, and returns once it is acknowledged or the epoch is over.
   void reach(wire::Purpose purpose) { Completion(*this, purpose).await(); }

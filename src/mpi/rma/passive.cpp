@@ -204,8 +204,10 @@ void Win_lock_all(int assert, MPI_Win win) {
   }
   if (untold.empty()) return;
   window.close_all();
-  for (Access* access : untold)
+  for (Access* access : untold) {
+    if (access->error() != untold.front()->error()) break;  // the next call tells of these
     access->loss_told = access->told().error_class() == MPIX_ERR_PROC_FAILED;
+  }
   untold.front()->check();
 }
 

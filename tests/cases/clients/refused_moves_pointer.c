@@ -1,6 +1,7 @@
-// A write that fails and changes no byte is repeated, and succeeds. Its record must lie where the first try would have
-// put it. `all`, `ordered`: one rank gave a bad count, so every rank was refused. `limit`, `shared`: the file could not
-// grow (a size limit stands in for a full disk), and then could. The control leaves out the failed try.
+// A write that fails and changes no byte is repeated, and succeeds. Its record must lie where the
+// first try would have put it. `all`, `ordered`: one rank gave a bad count, so every rank was
+// refused. `limit`, `shared`: the file could not grow (a size limit stands in for a full disk), and
+// then could. The control leaves out the failed try.
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -27,11 +28,13 @@ int main(int argc, char** argv) {
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   signal(SIGXFSZ, SIG_IGN);
   getrlimit(RLIMIT_FSIZE, &limit);
-  MPI_File_open(MPI_COMM_WORLD, "records", MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL, &file);
+  MPI_File_open(MPI_COMM_WORLD, "records",
+                MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL, &file);
   MPI_File_set_size(file, 0);
   MPI_Type_create_resized(MPI_INT, 0, 4 * size, &mine);
   MPI_Type_commit(&mine);
-  if (form == 'a' || form == 'l') MPI_File_set_view(file, 4 * rank, MPI_INT, mine, "native", MPI_INFO_NULL);
+  if (form == 'a' || form == 'l')
+    MPI_File_set_view(file, 4 * rank, MPI_INT, mine, "native", MPI_INFO_NULL);
   for (int step = 0; step < 4; ++step) {
     const int value = 1 + step * size + rank;
     if (step == 2 && !control) {
@@ -48,7 +51,8 @@ int main(int argc, char** argv) {
   MPI_Get_count(&status, MPI_INT, &items);
   for (int i = 0; i < items; ++i) wrong += seen[i] != i + 1;
   if (rank == 0) {
-    printf("RESULT name=refused_moves_pointer ok=%d refused=%d later_errors=%d file=", !wrong && !errors, refused, errors);
+    printf("RESULT name=refused_moves_pointer ok=%d refused=%d later_errors=%d file=",
+           !wrong && !errors, refused, errors);
     for (int i = 0; i < items; ++i) printf("%d%c", seen[i], i + 1 < items ? ',' : '\n');
   }
   MPI_File_close(&file);

@@ -1,19 +1,20 @@
-// A rank revokes its own window while the others write to it, and at once clears it by plain stores. Nothing may land afterwards.
-#include <mpi.h>
+// A rank revokes its own window while the others write to it, and at once clears it by plain
+// stores. Nothing may land afterwards.
 #include <mpi-ext.h>
+#include <mpi.h>
 #include <stdio.h>
 #include <unistd.h>
 
 enum { kCells = 4096, kRounds = 40 };
 
-int main(int argc, char **argv) {
+int main(int argc, char** argv) {
   static long ones[kCells];
   int rank, spoiled = 0;
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   for (int i = 0; i < kCells; i++) ones[i] = 1;
   for (int round = 0; round < kRounds; round++) {
-    volatile long *cells;
+    volatile long* cells;
     MPI_Win win;
     MPI_Win_allocate(sizeof ones, sizeof *ones, MPI_INFO_NULL, MPI_COMM_WORLD, &cells, &win);
     MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
@@ -35,7 +36,8 @@ int main(int argc, char **argv) {
     }
     MPI_Win_free(&win);
   }
-  if (rank == 0) printf("RESULT name=revoked_by_owner ok=%d spoiled=%d of %d\n", spoiled == 0, spoiled, kRounds);
+  if (rank == 0)
+    printf("RESULT name=revoked_by_owner ok=%d spoiled=%d of %d\n", spoiled == 0, spoiled, kRounds);
   MPI_Finalize();
   return spoiled != 0;
 }

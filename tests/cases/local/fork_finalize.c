@@ -1,5 +1,6 @@
-// A program that finalizes from an exit handler, as mpi4py and C++ guards do, forks a helper that makes no MPI call and
-// leaves by exit(). The parent's messages must still all arrive, once. In the control the helper leaves by _exit().
+// A program that finalizes from an exit handler, as mpi4py and C++ guards do, forks a helper that
+// makes no MPI call and leaves by exit(). The parent's messages must still all arrive, once. In the
+// control the helper leaves by _exit().
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -27,7 +28,8 @@ int main(int argc, char** argv) {
   usleep(300000);
   for (int step = 0; step < 20000; ++step) {
     int mine = step, theirs = -1;
-    MPI_Sendrecv(&mine, 1, MPI_INT, 1 - rank, 0, &theirs, 1, MPI_INT, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Sendrecv(&mine, 1, MPI_INT, 1 - rank, 0, &theirs, 1, MPI_INT, 1 - rank, 0, MPI_COMM_WORLD,
+                 MPI_STATUS_IGNORE);
     if (theirs != step && !wrong++) printf("rank %d got %d in step %d\n", rank, theirs, step);
   }
   printf("RESULT name=fork_finalize ok=%d wrong=%d\n", !wrong, wrong);

@@ -1,5 +1,5 @@
-// One sum of the same data on the same ranks, with and without MPI_IN_PLACE, must give the same bits. The control
-// compares the blocking form with the nonblocking one.
+// One sum of the same data on the same ranks, with and without MPI_IN_PLACE, must give the same
+// bits. The control compares the blocking form with the nonblocking one.
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -17,7 +17,8 @@ int main(int argc, char** argv) {
   srand48(rank);
   for (int i = 0; i < kCount; ++i) second[i] = mine[i] = drand48() / 3;
   MPI_Allreduce(mine, first, kCount, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
-  MPI_Iallreduce(control ? mine : MPI_IN_PLACE, second, kCount, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD, &request);
+  MPI_Iallreduce(control ? mine : MPI_IN_PLACE, second, kCount, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD,
+                 &request);
   MPI_Wait(&request, MPI_STATUS_IGNORE);
   for (int i = 0; i < kCount; ++i) differing += first[i] != second[i];
   if (rank == 0) printf("RESULT name=in_place_bits ok=%d differing=%d\n", !differing, differing);

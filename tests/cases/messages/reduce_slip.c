@@ -1,7 +1,8 @@
-// One rank gives one MPI_Reduce 64 KiB more than the others' 4 MiB. That may fail or hang, but the correct small
-// allreduces that follow must not succeed with wrong sums. In the control it gives 64 KiB less.
-#include <mpi.h>
+// One rank gives one MPI_Reduce 64 KiB more than the others' 4 MiB. That may fail or hang, but the
+// correct small allreduces that follow must not succeed with wrong sums. In the control it gives 64
+// KiB less.
 #include <mpi-ext.h>
+#include <mpi.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <string.h>
@@ -26,7 +27,8 @@ int main(int argc, char** argv) {
   pthread_create(&timer, NULL, end_any_hang, NULL);
   MPI_Reduce(in, out, rank == 1 ? mistaken : kPiece, MPI_INT, MPI_SUM, 0, comm);
   for (int step = 1; step < 20; ++step) {
-    wrong += MPI_Allreduce(&step, &sum, 1, MPI_INT, MPI_SUM, comm) == MPI_SUCCESS && sum != step * size;
+    wrong +=
+        MPI_Allreduce(&step, &sum, 1, MPI_INT, MPI_SUM, comm) == MPI_SUCCESS && sum != step * size;
   }
   pthread_join(timer, NULL);
   MPI_Allreduce(MPI_IN_PLACE, &wrong, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
