@@ -1,4 +1,5 @@
 // Messages between ranks of different machines. The cues are files in the current folder.
+#include <fstream>
 #include <random>
 #include <string>
 #include <thread>
@@ -120,10 +121,18 @@ CASE(an_expelled_machines_message_is_refused) {
   if (me < 2) talk();
   if (me == 0) {
     await_file("away");
+    // The engine's parent would resume it.
+    std::string skipped;
+    pid_t agent = 0;
+    std::ifstream("/proc/" + std::to_string(getppid()) + "/stat") >> skipped >> skipped >>
+        skipped >> agent;
+    CHECK(agent > 1);
+    stop_process(agent);
     stop_process(getppid());
     await_file("expelled");
     send_number(7, 1);
     kill(getppid(), SIGCONT);
+    kill(agent, SIGCONT);
     CHECK_CLASS(MPI_Probe(1, 0, world, MPI_STATUS_IGNORE), MPIX_ERR_UNREACHABLE);
     touch("sent");
     await_file("refused");

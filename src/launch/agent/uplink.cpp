@@ -51,7 +51,7 @@ void Uplink::redial() {
 void Uplink::on_break(const std::string& why, int error) {
   const Time now = clock_.running();
   const bool hung_up = !std::exchange(broken_, true) && error == 0;
-  probe_.reset();
+  if (std::exchange(probe_, std::nullopt)) probe_lost_ = true;
   if (now - dialled_at_ > 2 * kSilentAfter) last_connected_ = now;  // a dial fails sooner
   if (error != ECONNREFUSED && error != EKEYREJECTED && error != EPROTO) {
     refused_since_.reset();
@@ -68,7 +68,9 @@ void Uplink::on_break(const std::string& why, int error) {
 
 void Uplink::send(std::string_view type, Json message) {
   if (broken_) return;
-  if (has_spooled_ && !is_local()) message["spooled"] = true;
+  // Told once it is over, or looks like lasting.
+  const bool due = !spooling_ || probe_lost_ || type == "done";
+  if (has_spooled_ && due && !is_local()) message["spooled"] = true;
   channel_->send(type, std::move(message));
 }
 

@@ -82,6 +82,7 @@ class Uplink {
   bool broken_ = false;  // until the launcher has answered a new connection
   bool gone_ = false;
   bool spooling_ = false;
+  bool probe_lost_ = false;
   bool has_spooled_ = false;
   std::optional<Transcript> transcript_;
 };

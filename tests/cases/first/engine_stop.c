@@ -1,5 +1,5 @@
 /* Rank 2's engine alone is stopped (its ranks run on). Rank 2 then locks rank 0, which lives.
-   The call must end, at the latest when its machine is expelled. mpiexec -n 3 --machines 3 */
+   The call must end within 5 s. mpiexec -n 3 --machines 3 */
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -30,7 +30,8 @@ int main(int c, char** v) {
     MPI_Put(&x, 1, MPI_LONG, 0, 0, 1, MPI_LONG, win);
     int e = MPI_Win_unlock(0, win);
     t = MPI_Wtime() - t;
-    if (t < 49) printf("RESULT name=engine_stop ok=%d waited=%.1f err=%d\n", t < 45, t, e);
+    alarm(0);
+    if (t < 49) printf("RESULT name=engine_stop ok=%d waited=%.1f err=%d\n", t < 5, t, e);
     fflush(stdout);
   } else
     sleep(55), MPIX_Comm_failure_ack(MPI_COMM_WORLD);
