@@ -151,7 +151,8 @@ void MembershipChecker::check_settled(const Fault& fault) {
     std::size_t reachable = 0;
     std::size_t current = 0;
     for (MachineId other = 0; other < expelled_.size(); ++other) {
-      reachable += is_member(other) && !fault.hides(other, observer) ? 1 : 0;
+      const bool is_hidden = fault.hides(other, observer) || cut_off_by_[observer][other];
+      reachable += is_member(other) && !is_hidden ? 1 : 0;
       current += node.state_of(other) != MachineState::kCrashed ? 1 : 0;
     }
     const bool has_majority = 2 * reachable > expelled_.size();
