@@ -12,4 +12,4 @@
 
 **Cost.** A second round trip for a contended lock.
 
-**Tests.** `late/still_clock_write`, `ServerTest.ASharedHoldersWrite*`, and the simulator with `--true-time`, for still and for slow clocks.
+**Tests.** `late/still_clock_write`, `ServerTest.ASharedHoldersWrite*`, and the simulator, for still and for slow clocks.

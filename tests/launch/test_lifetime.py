@@ -49,7 +49,8 @@ def test_a_signal_ends_everything_even_what_is_stopped(mpi, go, run_dir, number)
     assert not job.pids() and not list(run_dir.iterdir())
 
 
-def test_ranks_may_tidy_up_but_not_linger_and_their_daemons_end_too(mpi):
+@pytest.mark.parametrize("again", [False, True])
+def test_ranks_may_tidy_up_but_not_linger_and_their_daemons_end_too(mpi, again):
     detach = "setsid sh -c 'echo daemon $$; exec sleep 600'"
     script = f'trap "echo tidy" TERM; ({detach} &); while :; do sleep .1; done'
     job = mpi.spawn(mpi.mpiexec, "sh", "-c", script)
@@ -58,8 +59,9 @@ def test_ranks_may_tidy_up_but_not_linger_and_their_daemons_end_too(mpi):
     job.wait_for("tidy")
     time.sleep(1.5)  # a signal within a second of the first counts as the same
     assert job.running()
-    os.kill(job.pid, signal.SIGTERM)
-    assert job.wait(timeout=10, check=False).returncode == 143
+    if again:
+        os.kill(job.pid, signal.SIGTERM)
+    assert job.wait(timeout=10 if again else 35, check=False).returncode == 143
     assert not job.pids() and state(daemon) == "Z"
 
 

@@ -124,6 +124,7 @@ OperationRecord& LockChecker::touch(Rank rank, std::span<const Run> runs) {
   for (const std::size_t cell : operation.cells()) operation.before.push_back(target.cells[cell]);
   if (std::ranges::count(target.acting, &epoch) == 0) target.acting.push_back(&epoch);
   target.newest_start = std::max(target.newest_start, {epoch.known_start, epoch.began});
+  target.newest_true_start = std::max(target.newest_true_start, {epoch.began_at, epoch.began});
   world_.scheduler.trace("{} applies operation {}", name(epoch), epoch.applied);
   return operation;
 }
@@ -131,12 +132,13 @@ OperationRecord& LockChecker::touch(Rank rank, std::span<const Run> runs) {
 void LockChecker::check_may_act(const OperationRecord& operation, Target& target) {
   const EpochRecord& epoch = *operation.epoch;
   // Only the lease stops a late get, whose bytes go nowhere.
-  const bool is_excused = world_.plan.true_time && operation.action == Action::kGet;
+  const bool is_get = operation.action == Action::kGet;
+  const auto newest = is_get ? target.newest_start : target.newest_true_start;
   require(!target.lost, "{} acted on a dead rank's window", name(epoch));
   require(!epoch.reclaimed && !epoch.superseded, "{} acted after losing its lock", name(epoch));
   require(epoch.outcome != Failure::kUnseenReport, "{} acted although it was refused", name(epoch));
-  require(epoch.failed == 0 || is_excused ||
-              target.newest_start < std::pair(epoch.failed_at, epoch.failed),
+  require(epoch.failed == 0 || (is_get && world_.plan.late_gets) ||
+              newest < std::pair(epoch.failed_at, epoch.failed),
           "{} acted after an epoch that began after it had failed", name(epoch));
   require(!target.known_failed.contains(epoch.origin),
           "{} acted after an epoch that knew of its origin's failure", name(epoch));

@@ -133,7 +133,8 @@ class LockChecker {
     std::array<std::vector<const OperationRecord*>, kCells> writers;
     std::vector<EpochRecord*> acting;      // have acted, and are not superseded
     std::pair<Time, Moment> newest_start;  // of an epoch that has acted
-    std::set<Rank> known_failed;           // to an epoch that has acted
+    std::pair<Time, Moment> newest_true_start;
+    std::set<Rank> known_failed;  // to an epoch that has acted
     std::vector<Report> reports;
     wire::ReportId repaired = 0;  // some holder has asked to retire those up to here
     std::map<Rank, wire::ReportId> told;

@@ -19,7 +19,7 @@ struct Options {
   bool fatal_errors = false;
   bool patient = false;
   bool bypass = false;
-  bool true_time = false;
+  bool late_gets = false;
   bool verbose = false;
 };
 
@@ -67,7 +67,7 @@ int simulate(const Options& options) {
     Plan plan = draw_plan(options, random, statistics);
     if (options.fatal_errors) plan.program = Plan::Program::kFatalErrors;
     plan.bypasses = options.bypass || seed % 3 == 2;
-    plan.true_time = options.true_time;
+    plan.late_gets = options.late_gets;
     if (options.patient) plan.window_handler_at = kForever;
     if (options.lag && plan.clock_gains.empty()) vary_clocks(random, plan, *options.lag / 100);
     World world(plan, random, statistics, options.verbose);
@@ -115,7 +115,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--fatal-errors", options.fatal_errors, "A rank aborts at its first error");
   app.add_flag("--patient", options.patient, "No rank sets an error handler on a window");
   app.add_flag("--bypass", options.bypass, "Short frames travel as datagrams in every seed");
-  app.add_flag("--true-time", options.true_time, "Expect no late write, whatever the clocks do");
+  app.add_flag("--late-gets", options.late_gets, "Excuse a get that is served after it failed");
   app.add_flag("--verbose", options.verbose, "Print every step that matters");
   CLI11_PARSE(app, argc, argv);
   if (options.scenario != "random" && options.victims >= options.machines) {

@@ -79,8 +79,8 @@ void MembershipChecker::machine_changed(MachineId observer, MachineId subject, M
     follow_pair(observer, subject);
   }
   if (state != MachineState::kCutOff) return;
-  require(has_had_trouble_for_long() || std::ranges::any_of(world_.nodes, &Node::is_gone),
-          "m{} cut m{} off too soon", observer, subject);
+  require(has_had_trouble_for_long() || world_.nodes[subject].is_gone(), "m{} cut m{} off too soon",
+          observer, subject);
   saw_cut_off_.insert(observer);
   cut_off_by_[observer].set(subject);
 }
@@ -224,7 +224,7 @@ void MembershipChecker::check_recovered() {
 
 bool MembershipChecker::is_in_contact(MachineId machine) const {
   const auto has_parted = [&](const Node& other) {
-    return is_member(other.id) && have_parted(machine, other.id);
+    return is_member(other.id) && cut_off_by_[machine][other.id];
   };
   return is_member(machine) && std::ranges::none_of(world_.nodes, has_parted);
 }

@@ -90,7 +90,7 @@ void Node::resume(bool still_clock) {
   if (still_clock && --still_pauses_ == 0) {
     const Time stood = world_.scheduler.now() - still_since_;
     clock_offset_ -= stood + stood * clock_drift_ / 1'000'000;
-    if (!world_.plan.true_time) unknown_ += stood;
+    unknown_ += stood;
   }
   if (--pauses_ > 0) return;
   for (Scheduler::Task& task : std::exchange(waiting_, {})) {

@@ -99,7 +99,7 @@ struct Plan {
     }
   };
   Gag gag;
-  bool true_time = false;  // judges a woken machine's epochs by a time that it cannot know
+  bool late_gets = false;  // are excused, for clocks that differ by more than a lease allows
 
   std::vector<Fault> faults;
   Time finish{};  // when the ranks finalize

@@ -106,13 +106,13 @@ def test_no_abandoned_request_lands_while_clock_rates_differ_by_15_percent(mpi, 
 
 @pytest.mark.unsanitized
 def test_no_abandoned_write_lands_while_clock_rates_differ_by_40_percent(mpi):
-    clocks = ["--lag", 40, "--pause", 0, "--true-time"]
+    clocks = ["--lag", 40, "--pause", 0, "--late-gets"]
     output = simulate(mpi, "clock-rate", "--machines", 3, "--seeds", 1000, *clocks)
     assert figure(output, "UNREACHABLE") > 0
 
 
 def test_no_abandoned_write_lands_on_a_woken_machine_that_has_heard_nothing_newer(mpi):
-    arguments = ["clock-still", "--machines", 2, "--seeds", 200, "--true-time"]
+    arguments = ["clock-still", "--machines", 2, "--seeds", 200]
     assert figure(simulate(mpi, *arguments), "UNREACHABLE") > 0
 
 

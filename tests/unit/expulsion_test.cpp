@@ -66,13 +66,13 @@ class Chaos {
   }
 
   // Returns the number of the newest view, or nothing if two living machines differ on any view.
-  // A machine that an earlier view removed has no part in a later one, even if it hears of it.
+  // A machine that an earlier view removed may hear of that from any version of a later one.
   std::optional<std::uint32_t> agreed_view() const {
     std::map<std::uint32_t, MachineSet> views{{0, ~MachineSet(size_)}};
     for (MachineId id = 0; id < size_; ++id) {
       if (dead_[id]) continue;
       for (const auto& [number, members] : machines_[id].views) {
-        if (was_removed_before(id, number)) continue;
+        if (!members[id] && was_removed_before(id, number)) continue;
         if (views.emplace(number, members).first->second != members) return std::nullopt;
       }
     }
