@@ -10,6 +10,8 @@
 
 Refusing every call would have been shorter, but workers of Python's `multiprocessing` commonly ask for their parent's rank.
 
-**Cost.** None.
+The first list of such calls lacked `MPI_Win_shared_query` and `MPI_Win_sync`, which a child needs to read a shared window. A tester of the fixes (a model) found that.
 
-**Tests.** `cases/local/fork_finalize`, and `a_child_can_ask_but_not_communicate` in `tests/create`.
+**Cost.** A child can no longer allocate MPI memory, set a handler or free a communicator.
+
+**Tests.** `cases/local/fork_finalize` and `forked_reader`, and `a_child_can_ask_but_not_communicate` in `tests/create`.

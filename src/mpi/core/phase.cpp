@@ -12,36 +12,16 @@ namespace tidelock::mpi {
 namespace {
 
 // How their names begin.
-constexpr std::array kLocalRoutines{"Cart_coords",
-                                    "Cart_get",
-                                    "Cart_rank",
-                                    "Cart_shift",
-                                    "Cartdim_get",
-                                    "Comm_compare",
-                                    "Comm_get_",
-                                    "Comm_group",
-                                    "Comm_rank",
-                                    "Comm_remote_",
-                                    "Comm_size",
-                                    "Comm_test_inter",
-                                    "Dims_create",
-                                    "Finalize",
-                                    "Free_mem",
-                                    "Get_address",
-                                    "Get_count",
-                                    "Get_elements",
-                                    "Get_processor_name",
-                                    "Group_",
-                                    "Is_thread_main",
-                                    "Op_",
-                                    "Pack",
-                                    "Query_thread",
-                                    "Reduce_local",
-                                    "Status_",
-                                    "Topo_test",
-                                    "Type_",
-                                    "Unpack",
-                                    "Win_get_"};
+constexpr std::array kLocalRoutines{
+    "Cart_coords",     "Cart_get",       "Cart_rank",     "Cart_shift",
+    "Cartdim_get",     "Comm_compare",   "Comm_get_",     "Comm_group",
+    "Comm_rank",       "Comm_remote_",   "Comm_set_name", "Comm_size",
+    "Comm_test_inter", "Dims_create",    "Finalize",      "Free_mem",
+    "Get_address",     "Get_count",      "Get_elements",  "Get_processor_name",
+    "Group_",          "Is_thread_main", "Op_",           "Pack",
+    "Query_thread",    "Reduce_local",   "Status_",       "Topo_test",
+    "Type_",           "Unpack",         "Win_get_",      "Win_shared_query",
+    "Win_sync"};
 
 }  // namespace
 

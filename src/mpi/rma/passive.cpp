@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/core/phase.hpp"
 #include "mpi/rma/gate_polling.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/window.hpp"
@@ -228,8 +229,10 @@ void Win_flush_local_all(MPI_Win win) { flush_all(win, Purpose::kProgress); }
 
 void Win_sync(MPI_Win win) {
   const tidelock::ContextId context = windows.get(win).comm->context;
-  await_grants();
-  mpi::port::poll_politely();
+  if (mpi::phase != mpi::Phase::kForked) {
+    await_grants();
+    mpi::port::poll_politely();
+  }
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (mpi::port::revoked(context)) throw Error(MPIX_ERR_REVOKED, "the window was revoked");
 }
