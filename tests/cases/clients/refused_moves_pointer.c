@@ -18,7 +18,8 @@ static int put(char form, int value, int count) {
 }
 
 int main(int argc, char** argv) {
-  const int control = strcmp(argv[argc - 1], "control") == 0, form = argv[1][0];
+  const int control = strcmp(argv[argc - 1], "control") == 0;
+  const char form = argv[1][0];
   int rank, size, refused = 0, errors = 0, seen[64] = {0}, items, wrong = 0;
   MPI_Datatype mine;
   MPI_Status status;
