@@ -14,4 +14,4 @@ The engine cannot learn where a preempted thread is, and no instruction stores t
 
 **Cost.** Not timed. The sequence for a word is shorter than the general one.
 
-**Tests.** `cases/local/applied_twice`.
+**Tests.** `cases/local/applied_twice`. `remains/long_put_twice` shows a write of 32 bytes stored twice (at most 4 times in a run of 3 s), and is expected to fail.

@@ -14,4 +14,4 @@ A nonblocking collective call that runs while input is being handled can take no
 
 **Cost.** One more `fcntl` for each lock, which on NFS is a round trip. Waiters nap for a sixteenth of what they have waited, from 20 µs to 50 ms, in no order.
 
-**Tests.** `clients/orphan_file_lock`, `clients/paused_file_lock`.
+**Tests.** `clients/orphan_file_lock`, `clients/paused_file_lock`. `remains/nonblocking_file_lock` shows the nonblocking call's wait, and is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** After a death and a cut, the ranks behind the cut hear up to 2.5 s later.
 
-**Tests.** `messages/last_messages`, `restores/last_sends`.
+**Tests.** `messages/last_messages`, `restores/last_sends`. `remains/long_cut_sends` shows the loss after a cut of 4.5 s, and is expected to fail.

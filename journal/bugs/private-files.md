@@ -11,4 +11,4 @@ Private files that all exist already are not noticed, since copies of an input f
 
 **Cost.** One more open at each rank, with `MPI_MODE_CREATE`. A program that relied on one file for each machine must open them on a communicator for each.
 
-**Tests.** `clients/private_files`.
+**Tests.** `clients/private_files`. `remains/existing_files` shows the files that exist already, and is expected to fail.

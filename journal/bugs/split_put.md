@@ -12,4 +12,4 @@
 
 **Cost.** Such puts make unaligned stores, and local puts of those pairs need the engine. Not timed.
 
-**Tests.** `cases/local/split_put`.
+**Tests.** `cases/local/split_put`. `remains/split_struct` shows the mixed type, and is expected to fail.

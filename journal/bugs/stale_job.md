@@ -10,4 +10,4 @@ Found by a tester of the launcher (a model).
 
 **Cost, and what is left.** The working directory is left out, since schedulers give hosts their own: two attempts that differ only there, outside a scheduler's job, can still mix. So are values that `-x NAME` takes from the host. With `--self` all hosts need the same command.
 
-**Tests.** Cases `answers/stale_job`; `test_shares_of_different_launches_do_not_join`.
+**Tests.** Cases `answers/stale_job`; `test_shares_of_different_launches_do_not_join`. `remains/stale_folder` shows two attempts that differ only in their folder, and is expected to fail.

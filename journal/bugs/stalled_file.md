@@ -18,10 +18,10 @@ That thread changes no byte: it makes the same system call with no local buffer,
 
 I guessed that the thread was slow for sharing its worker's core. With all cores it was slower (2,600 puts a second against 3,900), because waking an idle virtual core takes longer. The worker now yields to it, and does not sleep.
 
-**What remains.** A worker can still sleep on a disk in these cases, none of which has been reproduced:
+**What remains.** A worker can still sleep on a disk in these cases, of which only the private mapping has been reproduced:
 the page is cleaned or evicted between the two calls, which takes a stall that begins under load; the page is in swap, or in a private mapping under 16 MiB; a checkpoint copies the window;
 a region was attached in the last moments; or the rank calls `mmap` during the stall, which blocks its other windows of this kind.
 
 **Cost.** Single words put to a cached, shared file between two stand-in machines: 9,000 to 9,900 a second, from 352,000 to 391,000 (three runs each, on 4 cores of a busy host). Each fragment of up to 64 KiB pays this once. Other windows pay one reading of `/proc` when they are made.
 
-**Tests.** `cases/local/stalled_file` and `cold_file`, and `operations_on_a_file_keep_their_order` in `tests/create`.
+**Tests.** `cases/local/stalled_file` and `cold_file`, and `operations_on_a_file_keep_their_order` in `tests/create`. `remains/private_mapping` shows a healthy machine expelled for one slow read under a small private mapping, and is expected to fail.

@@ -10,4 +10,4 @@ Found by a tester of the launcher (a model).
 
 **Cost, and what is left.** On such a kernel the engine still cannot start, but says why with status 1. Installing now also removes a source of 0.1.0 that broke the example, which has no test.
 
-**Tests.** Cases `system/slurm_warning`, `operator/absent_controller`, `many_processors`; `test_the_umask_and_the_stack_limit_are_forwarded`.
+**Tests.** Cases `system/slurm_warning`, `operator/absent_controller`, `many_processors`; `test_the_umask_and_the_stack_limit_are_forwarded`. `remains/many_processors_run` shows that no job runs on such a kernel, and is expected to fail.

@@ -13,4 +13,4 @@ Found by a tester of the clients (a model).
 
 **Cost.** A round trip for each file write under an exclusive lock on another machine. A program that writes a file after such a lock has failed must unlock first, even if the two are unrelated.
 
-**Tests.** `clients/unfenced_file`, `clients/expelled_pointer`; `no_file_changes_under_a_failed_lock` in `tests/files/overwrites.cpp`.
+**Tests.** `clients/unfenced_file`, `clients/expelled_pointer`; `no_file_changes_under_a_failed_lock` in `tests/files/overwrites.cpp`. `remains/paused_write` shows the pause after the check, and is expected to fail.

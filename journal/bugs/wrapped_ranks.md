@@ -10,4 +10,4 @@ Found by a tester of the launcher (a model).
 
 **Cost, and what is left.** A rank in a group of its own, as under `timeout`, still outlives an agent and engine that are both killed.
 
-**Tests.** Cases `system/wrapped_orphan`, `operator/failed_runs_on`, `pause_sticks`; `test_a_program_that_outlives_its_wrapper_cannot_become_the_rank`.
+**Tests.** Cases `system/wrapped_orphan`, `operator/failed_runs_on`, `pause_sticks`; `test_a_program_that_outlives_its_wrapper_cannot_become_the_rank`. `remains/timeout_orphan` shows the rank under `timeout`, and is expected to fail.
