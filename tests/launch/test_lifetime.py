@@ -221,7 +221,7 @@ def test_shares_of_different_launches_do_not_join(mpi, key_file, loopback, optio
         share = ["--host", ",".join(loopback[:2]), "--self", host, "--key-file", key_file]
         return mpi.spawn(mpi.mpiexec, *share, *options, "true", env=env)
 
-    for share in start(loopback[0], env={}), start(loopback[1], *options, env=env):
+    for share in start(loopback[0], env={"PBS_JOBID": "1"}), start(loopback[1], *options, env=env):
         assert f"{differing} differ" in only_message(share.wait(check=False))
 
 

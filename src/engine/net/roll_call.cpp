@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <cstring>
 #include <stdexcept>
 
 #include "base/clock.hpp"
@@ -39,9 +40,23 @@ Key digest_of(const Job& job, const Launch& launch) {
   Key digest{};
   auto* part = digest.data();
   for (const std::string& text : {hosts, limits, launch.programs, launch.scheduler_job}) {
-    part = std::copy_n(keyed_hash({}, std::as_bytes(std::span(text))).data(), kAspectBytes, part);
+    const Key hash = text.empty() ? Key{} : keyed_hash({}, std::as_bytes(std::span(text)));
+    part = std::copy_n(hash.data(), kAspectBytes, part);
   }
   return digest;
+}
+
+// Null if none differs. A host that a batch script reached by ssh knows no scheduler's id, and the
+// part for that is zero.
+const char* differing_aspect(const Key& one, const Key& other) {
+  const Key unknown{};
+  for (std::size_t aspect = 0; aspect < kAspects.size(); ++aspect) {
+    const auto same = [aspect](const Key& a, const Key& b) {
+      return std::memcmp(&a[aspect * kAspectBytes], &b[aspect * kAspectBytes], kAspectBytes) == 0;
+    };
+    if (!same(one, other) && !same(one, unknown) && !same(other, unknown)) return kAspects[aspect];
+  }
+  return nullptr;
 }
 
 class RollCall {
@@ -243,10 +258,9 @@ class RollCall {
     if (text_of(message.version) != TIDELOCK_VERSION) {
       reason = formatted("{} runs Tidelock version {}, but {} runs version {}", other,
                          text_of(message.version), name(self_), TIDELOCK_VERSION);
-    } else if (message.job_digest != digest_) {
-      const auto first = std::ranges::mismatch(digest_, message.job_digest).in1 - digest_.begin();
+    } else if (const char* aspect = differing_aspect(digest_, message.job_digest)) {
       reason = formatted("{} and {} were given different jobs: their {} differ", other, name(self_),
-                         kAspects.at(first / kAspectBytes));
+                         aspect);
     } else {
       return;
     }

@@ -31,7 +31,8 @@ void take_on(const Inheritance& inheritance) {
   umask(inheritance.umask);
   rlimit stack{};
   getrlimit(RLIMIT_STACK, &stack);
-  stack.rlim_cur = std::min<rlim_t>(inheritance.stack_bytes, stack.rlim_max);
+  // Never lower, since sites raise it on their compute hosts alone.
+  stack.rlim_cur = std::clamp<rlim_t>(inheritance.stack_bytes, stack.rlim_cur, stack.rlim_max);
   setrlimit(RLIMIT_STACK, &stack);
 }
 
@@ -120,6 +121,7 @@ class Agent {
       if (!engine_->suspended()) job_time_ += clock_.running() - before;
       engine_->tick();
       if (others_.leader_has_resumed() && !launcher_suspended_) engine_->suspend(false);
+      tell_of_following();
       watch_stopped_engine();
       stand_in_for_launcher();
     }
@@ -141,10 +143,13 @@ class Agent {
 
   void await_filters(Json& outcome) {
     Time left = outcome.at("status") == 0 ? kTimeForFilters : kHurriedTimeForFilters;
+    input_pipes_.insert(streams_->input_identity());
     Leftovers leftovers;
-    while ((leftovers = kill_all_but_filters(streams_->input_identity())).any && left > 0s) {
+    while ((leftovers = kill_all_but_filters(input_pipes_)).any && left > 0s) {
       const Time before = clock_.running();
-      turn();
+      // A look reads all of /proc, and a turn passes on only one pipeful.
+      child_changed_ = false;
+      while (!child_changed_ && clock_.running() - before < kTurn) turn();
       if (hurried_) left = std::min(left, kHurriedTimeForFilters);
       if (uplink_.has_room() || hurried_) left -= clock_.running() - before;
     }
@@ -179,6 +184,14 @@ class Agent {
     uplink_.expect_silence(suspended);
     engine_->suspend(suspended);
     suspended ? others_.suspend() : others_.resume();
+  }
+
+  // Another share's launcher has suspended the job, and this one's runs on.
+  void tell_of_following() {
+    const bool following = engine_->suspended() && !launcher_suspended_;
+    if (std::exchange(told_following_, following) != following) {
+      uplink_.send("following", {{"following", following}});
+    }
   }
 
   void turn() {
@@ -230,6 +243,7 @@ class Agent {
   void on_report(const std::string& type, const Json& message) {
     if (type == "events") uplink_.publish(type, message);
     if (type == "gone") job_end_.machine_gone(message.at("machine"));
+    if (type == "input_pipe") input_pipes_.insert(message.at("identity").get<std::string>());
     if (type == "follow") {
       engine_->suspend(true);
       others_.follow(message.at("leader"));
@@ -258,6 +272,7 @@ class Agent {
       if (engine_) signal == SIGTERM ? engine_->evict() : engine_->finish();
       return;
     }
+    child_changed_ = true;
     reap_children([this](pid_t pid, int wait_status) {
       if (engine_) engine_->child_changed(pid, wait_status);
     });
@@ -276,9 +291,12 @@ class Agent {
   std::optional<EngineProcess> engine_;
   std::optional<Registration> registration_;
   std::string launcher_trouble_ = "it does not answer";
+  std::set<std::string> input_pipes_;  // that ranks read, and so their helpers may have inherited
   Json outcome_;
   Time job_time_{};  // less suspensions
   bool launcher_suspended_ = false;
+  bool told_following_ = false;
+  bool child_changed_ = false;
   bool hurried_ = false;
   bool heard_launcher_ = false;
   bool told_to_start_ = false;

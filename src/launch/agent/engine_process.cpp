@@ -11,6 +11,9 @@ namespace tidelock::launch {
 namespace {
 
 constexpr Time kGrace = 4s;
+// Whoever sent SIGTERM to the agent has most likely sent it to the ranks too, and a second one may
+// spoil their saving. But one who picks processes by name has not.
+constexpr Time kPassOnAfter = 5s;
 
 }  // namespace
 
@@ -85,6 +88,9 @@ void EngineProcess::on_exit(int wait_status) {
 
 void EngineProcess::keep_deadlines() {
   const Time now = clock_.running();
+  if (evicted_at_ && now - *evicted_at_ >= kPassOnAfter && !std::exchange(passed_on_, true)) {
+    channel_->send("warn");
+  }
   if (warned_at_ && !is_share_) {
     if (now - *warned_at_ >= kTimeToSave) abort_job(warning_);
   } else if (const auto since = warned_at_ ? warned_at_ : evicted_at_) {
@@ -125,8 +131,7 @@ void EngineProcess::warn(const Json& verdict) {
   if (warned_at_ || ended_) return;
   warned_at_ = clock_.running();
   warning_ = verdict;
-  // Whoever sent SIGTERM to this process has sent it to the ranks too.
-  channel_->send("warn", {{"signalled", evicted_at_.has_value()}});
+  if (!evicted_at_) channel_->send("warn");
   if (stopped_ || !running_) finish();
 }
 

@@ -25,7 +25,8 @@ class EngineProcess {
   // The ranks get SIGTERM and time to save their work. The job ends with `verdict` in any case,
   // unless the launcher has only this share, which is then evicted.
   void warn(const Json& verdict);
-  // This host has had SIGTERM. The machine ends with its ranks, or when their time is up.
+  // This host has had SIGTERM. Ranks that outlast it by a few seconds are sent one. The machine
+  // ends with its ranks, or when their time is up.
   void evict();
   void signal_ranks(int signal);
   // Stops or resumes the machine along with the rest of the job.
@@ -56,6 +57,7 @@ class EngineProcess {
   bool stopped_ = false;
   bool suspended_ = false;
   bool ended_ = false;
+  bool passed_on_ = false;  // the SIGTERM of an eviction
   std::optional<Time> warned_at_;
   std::optional<Time> evicted_at_;
   Json warning_;

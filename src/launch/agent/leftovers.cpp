@@ -2,21 +2,19 @@
 
 #include <csignal>
 
-#include "base/file_identity.hpp"
 #include "launch/system/process.hpp"
 #include "launch/system/process_state.hpp"
 
 namespace tidelock::launch {
 
-Leftovers kill_all_but_filters(const std::string& input_identity) {
+Leftovers kill_all_but_filters(const std::set<std::string>& inputs) {
   Leftovers found;
   for (const pid_t child : list_children()) {
     const Halt halt = ProcessProbe(child).look().value_or(ProcessProbe::Sight{}).halt;
     if (halt == Halt::kStuck) continue;
     found.any = true;
-    struct stat input {};
-    if (halt == Halt::kNone && stat(formatted("/proc/{}/fd/0", child).c_str(), &input) == 0 &&
-        S_ISFIFO(input.st_mode) && file_identity(input) != input_identity) {
+    const auto pipe = input_pipe_of(child);
+    if (halt == Halt::kNone && ((pipe && !inputs.contains(*pipe)) || names_a_pipe(child))) {
       found.filters = true;
     } else {
       kill(child, SIGKILL);

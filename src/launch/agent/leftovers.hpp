@@ -2,6 +2,7 @@
 // the rank's last output, and ends by itself once all that write to it have.
 #pragma once
 
+#include <set>
 #include <string>
 
 namespace tidelock::launch {
@@ -12,7 +13,8 @@ struct Leftovers {
 };
 
 // Kills each child of this process, unless it is a filter: one that reads from a pipe other than
-// the job's input. Returns what there was. Those that cannot die do not count.
-Leftovers kill_all_but_filters(const std::string& input_identity);
+// the ranks' `inputs`, or has a named pipe as an argument. Returns what there was. Those that
+// cannot die do not count.
+Leftovers kill_all_but_filters(const std::set<std::string>& inputs);
 
 }  // namespace tidelock::launch

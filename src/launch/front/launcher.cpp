@@ -79,8 +79,10 @@ class Launcher {
   }
 
   void turn() {
+    const Time before = clock_.running();
     const bool ready = poller_.wait(transcript_.console().idle() ? 50ms : 2ms);
     clock_.advance();
+    if (following_) followed_for_ += clock_.running() - before;
     if (ready) poller_.dispatch();
     const std::uint64_t written = transcript_.console().writer().written();
     agents_.tick(transcript_.console().error() == EPIPE ? 0 : written);
@@ -89,7 +91,7 @@ class Launcher {
     if (!started_ && clock_.running() > from_seconds(plan_.limits.start_timeout_s))
       give_up_starting();
     if (const double limit = plan_.limits.run_timeout_s;
-        limit > 0 && clock_.running() > from_seconds(limit)) {
+        limit > 0 && clock_.running() - followed_for_ > from_seconds(limit)) {
       end_job(kTimeLimitStatus, time_limit_reason(limit));
     }
     if (warned_at_ && clock_.running() - *warned_at_ > kTimeToSave) end_warning();
@@ -180,6 +182,8 @@ class Launcher {
       agent.awaits_release = true;
     } else if (type == "stopped") {
       agent.stopped = message.at("stopped");
+    } else if (type == "following") {
+      following_ = message.at("following");
     } else if (type == "input_wanted") {
       stdin_.want(message.at("piece"));
     }
@@ -331,6 +335,8 @@ class Launcher {
   StdinFeed stdin_;
   JobEndProbe job_end_;
   std::optional<Registration> registration_;
+  Time followed_for_{};
+  bool following_ = false;  // another share's launcher has suspended the job
   bool started_ = false;
   bool told_no_contact_ = false;
   int interrupted_by_ = 0;

@@ -135,6 +135,7 @@ void RankProcesses::attached(Rank rank, pid_t pid) {
   if (pid == process.child || process.inner != 0 || process.ended) return;
   process.inner = pid;
   process.inner_running = true;
+  process.inner_tether = tether(pid);
   follow(process, pid);
   // This only brings the news of its end sooner than a look would.
   process.inner_watch = watch_process(pid);
@@ -283,11 +284,8 @@ void RankProcesses::dismiss() {
   }
 }
 
-void RankProcesses::warn(bool signalled) {
+void RankProcesses::warn() {
   warned_ = true;
-  for (auto& [rank, process] : processes_) {
-    process.dismissed |= signalled && process.child != 0 && process.halt == Halt::kNone;
-  }
   dismiss();
 }
 

@@ -48,8 +48,8 @@ class RankProcesses {
   void signal_all(int signal);
   // Asks each running rank to end, unless it has been asked before.
   void dismiss();
-  // Dismisses every rank, also those that have yet to start, unless they have been `signalled`.
-  void warn(bool signalled);
+  // Dismisses every rank, also those that have yet to start.
+  void warn();
   // A rank's own exit status, which its wrapper gave only after the engine had been told a guess.
   const std::optional<protocol::Verdict>& late_exit() const { return late_exit_; }
   // Once the engine has returned: dismisses the ranks that are left, and gives them a moment.
@@ -63,6 +63,7 @@ class RankProcesses {
     // The process that called MPI_Init, if the child is only a wrapper around it.
     pid_t inner = 0;
     Fd inner_watch;
+    std::array<Fd, 2> inner_tether;  // a wrapper may take it out of the machine's process group
     bool inner_running = false;
     std::optional<Time> ended_at;
     std::optional<int> wait_status;  // of the process that was last probed

@@ -66,7 +66,11 @@ class MachineSupervisor final : public engine::Supervisor {
     send_events();
   }
 
-  void rank_attached(Rank rank, pid_t pid) override { ranks_.attached(rank, pid); }
+  void rank_attached(Rank rank, pid_t pid) override {
+    ranks_.attached(rank, pid);
+    if (const auto pipe = input_pipe_of(pid)) agent_.send("input_pipe", {{"identity", *pipe}});
+  }
+
   void rank_corrupted(Rank rank) override { ranks_.signal(rank, SIGKILL); }
   void dismiss_ranks() override { ranks_.dismiss(); }
 
@@ -110,7 +114,7 @@ class MachineSupervisor final : public engine::Supervisor {
   void on_order(const std::string& type, const Json& message) {
     if (engine_ == nullptr) return;
     if (type == "abort") engine_->abort_job({message.at("status"), message.at("reason")});
-    if (type == "warn") ranks_.warn(message.at("signalled"));
+    if (type == "warn") ranks_.warn();
     if (type == "signal") ranks_.signal_all(message.at("signal"));
   }
 

@@ -205,6 +205,10 @@ Plan make_plan(CommandLine request) {
       plan.limits.start_timeout_s,
       formatted("Slurm or the name service did not answer within {} s (--start-timeout)",
                 plan.limits.start_timeout_s));
+  // A rank that is bound to a socket or a NUMA node has its cores there.
+  if (request.cores_per_rank > 0 && plan.bind_to != "socket" && plan.bind_to != "numa") {
+    plan.units_per_rank = request.cores_per_rank;
+  }
   if (plan.units_per_rank > 1 && plan.bind_to == "auto") plan.bind_to = "core";
   plan.remote.by_srun = request.launcher != "ssh" && slurm::in_allocation();
   const std::vector<HostEntry> allocated = allocation_for(request);

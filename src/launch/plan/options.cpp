@@ -33,12 +33,12 @@ Strings fields(const GivenOption& use) {
 void apply_modifiers(GivenOption& use, std::span<const std::string> modifiers) {
   for (const std::string& modifier : modifiers) {
     if (modifier.starts_with("pe=") || boost::all(modifier, boost::is_digit())) {
-      use.request.plan.units_per_rank =
+      (modifier.starts_with("pe=") ? use.request.cores_per_rank : use.request.plan.units_per_rank) =
           parse_integer(modifier.substr(modifier.find('=') + 1), use.name, 1, CPU_SETSIZE);
     } else {
       one_of(use, modifier,
              "PE=N, oversubscribe, nooversubscribe, overload-allowed, if-supported, span, "
-             "corecpus, hwtcpus");
+             "corecpus, hwtcpus, report");
     }
   }
 }

@@ -43,7 +43,7 @@ Job Plan::job() const {
 
 // Launchers that a scheduler started never meet, so each must work out the same name by itself.
 std::string Plan::job_id() const {
-  std::string text = formatted("job id {} {}", scheduler_job, commands);
+  std::string text = formatted("job id {}", commands);
   for (const Host& host : hosts) text += formatted(" {}:{}", host.name, host.address.port);
   std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
   crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),

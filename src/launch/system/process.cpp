@@ -49,6 +49,13 @@ bool reap_all(pid_t which, Time limit) {
   return true;
 }
 
+// `victim` is named as for kill.
+int kill_on_hangup(const Fd& pipe, pid_t victim) {
+  const bool aimed =
+      fcntl(pipe.get(), F_SETOWN, victim) == 0 && fcntl(pipe.get(), F_SETSIG, SIGKILL) == 0;
+  return aimed ? fcntl(pipe.get(), F_SETFL, O_ASYNC) : -1;
+}
+
 std::map<pid_t, std::vector<pid_t>> children_by_parent() {
   std::map<pid_t, std::vector<pid_t>> children;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
@@ -175,9 +182,15 @@ void kill_descendants() {
 }
 
 void kill_own_group_on_hangup(const Fd& pipe) {
-  checked(fcntl(pipe.get(), F_SETOWN, -getpgrp()), "fcntl");
-  checked(fcntl(pipe.get(), F_SETSIG, SIGKILL), "fcntl");
-  checked(fcntl(pipe.get(), F_SETFL, O_ASYNC), "fcntl");
+  checked(kill_on_hangup(pipe, -getpgrp()), "fcntl");
+}
+
+std::array<Fd, 2> tether(pid_t pid) {
+  Pipe pipe = make_pipe();
+  std::array ends{std::move(pipe.read), std::move(pipe.write)};
+  // Either end may close first. It fails only if the process is gone.
+  for (const Fd& end : ends) kill_on_hangup(end, pid);
+  return ends;
 }
 
 Fd watch_process(pid_t pid) {

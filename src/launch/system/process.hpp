@@ -1,6 +1,7 @@
 // Starting, watching and ending processes.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <initializer_list>
 #include <optional>
@@ -40,6 +41,8 @@ void kill_descendants();
 // Has the kernel kill this process group once the pipe has no writer, if `pipe`, its reading end,
 // is then still open in any process.
 void kill_own_group_on_hangup(const Fd& pipe);
+// Has the kernel kill a process once the result is closed, as by the death of this one.
+std::array<Fd, 2> tether(pid_t pid);
 
 // A descriptor that becomes readable when the process ends. Empty if it is gone already, and before
 // Linux 5.3.

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "base/fd.hpp"
+#include "base/file_identity.hpp"
 #include "base/format.hpp"
 #include "launch/system/text.hpp"
 
@@ -115,6 +116,23 @@ bool is_frozen(const std::string& folder) {
 std::optional<pid_t> parent_of(pid_t pid) {
   const Status status(formatted("/proc/{}", pid));
   return status ? std::optional(static_cast<pid_t>(status.number("PPid"))) : std::nullopt;
+}
+
+std::optional<std::string> input_pipe_of(pid_t pid) {
+  struct stat input {};
+  if (stat(formatted("/proc/{}/fd/0", pid).c_str(), &input) < 0 || !S_ISFIFO(input.st_mode)) {
+    return std::nullopt;
+  }
+  return file_identity(input);
+}
+
+bool names_a_pipe(pid_t pid) {
+  const std::filesystem::path directory = formatted("/proc/{}/cwd", pid);
+  const std::string line = kernel_file(formatted("/proc/{}/cmdline", pid));
+  return std::ranges::any_of(split(line, std::string_view("\0", 1)), [&](const std::string& word) {
+    std::error_code absent;  // links are not followed, since /dev/stdout would be the caller's
+    return is_fifo(std::filesystem::symlink_status(directory / word, absent));
+  });
 }
 
 std::optional<int> zombie_status(pid_t pid) {

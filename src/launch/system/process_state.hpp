@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 namespace tidelock::launch {
 
@@ -23,6 +24,10 @@ enum class Halt : std::uint8_t {
 };
 
 std::optional<pid_t> parent_of(pid_t pid);
+// The identity of a process's standard input, if that is a pipe.
+std::optional<std::string> input_pipe_of(pid_t pid);
+// Whether one of its arguments is the path of a named pipe.
+bool names_a_pipe(pid_t pid);
 // The wait status of a process that has ended, until it is reaped.
 std::optional<int> zombie_status(pid_t pid);
 
