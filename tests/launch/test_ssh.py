@@ -57,9 +57,9 @@ def test_environment_directory_arguments_and_input_are_forwarded(site, tmp_path)
 
 
 def test_the_umask_and_the_stack_limit_are_forwarded(mpi, site):
-    setup = ["sh", "-c", 'umask 027; ulimit -Ss unlimited; exec "$@"', "sh"]
+    setup = ["sh", "-c", 'umask 027; ulimit -Ss 12345; exec "$@"', "sh"]
     command = [mpi.mpiexec, *site.options, "--host", site.names[1], "sh", "-c", "umask; ulimit -s"]
-    assert mpi.spawn(*site.on(0), *setup, *command).wait().stdout == "0027\nunlimited\n"
+    assert mpi.spawn(*site.on(0), *setup, *command).wait().stdout == "0027\n12345\n"
 
 
 def test_input_and_output_pass_once_and_in_order_through_resets(mpi, site, tmp_path):
