@@ -8,6 +8,7 @@ sed "s/MAP_SHARED/$kind/" "$here/../local/stalled_file.c" > program.c
 "$BIN/mpicc" -O2 -w program.c -o program && cc -w "$here/slow_file.c" -o slow_file && touch window || exit 2
 ./slow_file window 7 &
 await_file mounted || exit 2
-"$BIN/mpiexec" -n 6 --machines 3 --expel-after 5 --timeout 20 ./program window 4 &
+"$BIN/mpiexec" -n 6 --machines 3 --expel-after 5 --timeout 20 ./program window 4 > out 2>&1 &
 await_file ready && : < window && touch stalled  # the open evicts its pages
-wait $!
+for _ in $(seq 200); do grep -q '^RESULT' out && break; sleep 0.1; done
+cat out; grep -q '^RESULT.* ok=1' out
