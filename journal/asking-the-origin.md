@@ -5,7 +5,7 @@
 ## The rule
 
 A frame that echoes the target's stamp *s*, in an unchanged era, proves that the origin had not given up when it saw *s*. So every epoch that had reached the target by *s* began before any error.
-A write may land if its link's echo is no older than the arrival of every lock that was granted there. That uses the order of one clock's readings, and neither its rate nor its value.
+A write may land if its link's echo is no older than the arrival of every epoch that was granted there. That uses the order of one clock's readings, and neither its rate nor its value.
 
 ## Options
 
@@ -23,7 +23,8 @@ A write may land if its link's echo is no older than the arrival of every lock t
 - I first meant to check every kind at its first write. An exclusive epoch that had arrived whole would then leave an empty report if its machine fell silent, so those are checked before the grant.
 - A parked epoch's `Confirm`, `Query` and release overtake. A `Confirm` that waited could be lost to a reclaim, and saved bytes be reported.
 - A gate keeps no times. An epoch there counts as begun when the engine finds it.
-- Gets are not asked about: the bytes of a late one go nowhere. Fence and post/start epochs do not count, since MPI lets none overlap a lock, and the message that orders them ends the lease.
+- Gets are not asked about: the bytes of a late one go nowhere.
+- I first left out fence and post/start epochs, since the message that orders them ends the lease. But a post/start epoch hears only from its own group: see [the bug](bugs/still-clock-post.md).
 
 ## Cost
 

@@ -18,6 +18,7 @@ Gossip and links are separate paths. The release waited 1 s for a dead rank's re
 - **Who must wait for last words?** A machine cannot know that a first connection to it is stuck. The news carries 32 bits, one for each machine number modulo 32, of those that have not acknowledged. In a larger job some machines wait 2.5 s in vain, and only after two faults.
 - **Silence is simpler than a careful answer.** I first meant to make the library wait for the news after a target's "failed". A target that answers nothing does the same with less code, and leaves the answer free to mean "freed".
 - **An end enters the log after its fence is complete.** Otherwise a second thread finds it there and applies the next record too soon.
+- **A report is news too.** I missed that at first: see [the bug](bugs/reported-dead.md).
 - **Only revocations of windows are logged,** so revoking communicators adds nothing to the links.
 
 ## Limits

@@ -14,21 +14,31 @@ void Machine::follow_failure(const RankEnd& end) {
 
 void Machine::end_passed_on(const wire::End& end) {
   post([=, this] {
-    if (end.of == wire::End::Of::kRank) await_last_words(static_cast<Rank>(end.subject));
+    if (end.of == wire::End::Of::kRank) await_gossip(static_cast<Rank>(end.subject));
     if (end.of == wire::End::Of::kWindow)
       tell_membership(&Membership::announce_revoked, end.subject);
   });
 }
 
+// An End leaves before the gossip does, and only the gossip says how the rank died. A rank that was
+// told sooner could end the job with an error of its own, which would hide the cause.
+void Machine::await_gossip(Rank rank) {
+  const Time until = running() + timing::kLastWordsLimit + timing::kRumourLimit;
+  if (!failed_[rank]) rumoured_.try_emplace(rank, Rumour{until});
+}
+
 void Machine::await_last_words(Rank rank) {
-  if (heard_out_[rank]) return tell_failure(rank);
-  if (!failed_[rank]) rumoured_.try_emplace(rank, running());
+  if (heard_out_[rank] || failed_[rank]) return tell_failure(rank);
+  const Time until = running() + timing::kRumourLimit;
+  Rumour& rumour = rumoured_.try_emplace(rank, Rumour{until}).first->second;
+  rumour = {.until = std::min(rumour.until, until), .announced = true};
 }
 
 void Machine::last_words_came(Rank rank) {
   post([=, this] {
     heard_out_[rank] = true;
-    if (rumoured_.contains(rank)) tell_failure(rank);
+    const auto found = rumoured_.find(rank);
+    if (found != rumoured_.end() && found->second.announced) tell_failure(rank);
   });
 }
 
@@ -42,8 +52,8 @@ void Machine::tell_failure(Rank rank) {
 // A path that stays cut must not keep a dead rank's locks.
 void Machine::tick_rumours() {
   for (auto place = rumoured_.begin(); place != rumoured_.end();) {
-    const auto [rank, since] = *place++;
-    if (running() - since < timing::kRumourLimit) continue;
+    const auto [rank, rumour] = *place++;
+    if (running() < rumour.until) continue;
     data_.each_server(turn_,
                       [lost = rank](Server& server) { server.origin_lost(lost, Cause::kFailed); });
     tell_failure(rank);

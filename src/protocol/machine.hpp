@@ -139,6 +139,7 @@ class Machine : Membership::Host, DataPath::Control {
   void end_passed_on(const wire::End& end) override;
   void last_words_came(Rank rank) override;
   void follow_failure(const RankEnd& end);
+  void await_gossip(Rank rank);
   void await_last_words(Rank rank);
   void tell_failure(Rank rank);
   void tick_rumours();
@@ -177,9 +178,13 @@ class Machine : Membership::Host, DataPath::Control {
   std::vector<PendingEnd> unannounced_;
   bool all_finalized_ = false;  // so local ranks may leave MPI_Finalize
   // These two are by rank.
-  std::vector<bool> failed_;       // as local ranks have been told
-  std::vector<bool> heard_out_;    // its last words have come
-  std::map<Rank, Time> rumoured_;  // failed, and their last words are awaited
+  std::vector<bool> failed_;     // as local ranks have been told
+  std::vector<bool> heard_out_;  // its last words have come
+  struct Rumour {
+    Time until;
+    bool announced = false;  // by gossip
+  };
+  std::map<Rank, Rumour> rumoured_;  // failed, and the gossip or their last words are awaited
 
   DataPath data_;
   Turn turn_;

@@ -49,7 +49,7 @@ struct Gate {
   static constexpr std::uint64_t kYielded = 4;     // and it has noticed
   static constexpr std::uint64_t kArmed = 8;       // it may be storing, and its Stage says how far
   static constexpr std::uint64_t kAdmitting = 16;  // its seat does not count yet
-  static constexpr std::uint64_t kAdmitted = 32;   // a seat was taken since the engine last looked
+  static constexpr std::uint64_t kAdmitted = 32;   // an epoch came since the engine last looked
   // The engine's terms.
   static constexpr std::uint64_t kBarred = 64;    // new locks must queue
   static constexpr std::uint64_t kForLong = 128;  // and that will not end by itself in a moment

@@ -233,6 +233,37 @@ TEST_F(ServerTest, ASharedHoldersWriteFollowsALaterEpochOnlyIfItIsStillWanted) {
   EXPECT_EQ(bytes[8], std::byte{3});
 }
 
+TEST_F(ServerTest, AWriteFollowsALocklessEpochOnlyIfItIsStillWanted) {
+  expose(1);
+  silent = 1;
+  lock(2, 1, Mode::kActive);
+  put(2, 1, {0, 8});
+  sync(2, 1, Purpose::kUnlock);
+  lock(1, 1, Mode::kExclusive);
+  put(1, 1, {0, 8});
+  server.tick();
+  EXPECT_EQ(bytes[0], std::byte{2});
+  silent.reset();
+  server.retry();
+  EXPECT_EQ(bytes[0], std::byte{1});
+}
+
+TEST_F(ServerTest, AFencedMachineIsReportedOnlyOnceItIsLost) {
+  const auto is_there = [](Rank origin) { return origin <= 2; };
+  expose(1);
+  for (Rank origin = 1; origin <= 3; ++origin) lock(origin, 1, Mode::kExclusive);
+  sync(3, 1, Purpose::kProgress);
+  server.fence_origins(is_there);
+  put(1, 1, {0, 8});
+  put(2, 1, {0, 8});
+  post(3, wire::Query{.query = 2, .window = 1, .topic = wire::Topic::kReports});
+  EXPECT_EQ(bytes[0], std::byte{0});
+  EXPECT_EQ(sent(Kind::kAck) + sent(Kind::kReport), 0);
+  server.origins_lost(is_there, Cause::kFailed);
+  EXPECT_EQ(sent(Kind::kAck), 1);
+  EXPECT_EQ(sent(Kind::kReport), 2);  // the holder's report, and the end of the answer
+}
+
 TEST_F(ServerTest, WhetherAnEpochArrivedWholeDependsOnItsDeliveriesAndNotOnTheClock) {
   expose(1);
   lock(1, 1, Mode::kExclusive);

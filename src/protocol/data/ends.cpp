@@ -1,6 +1,7 @@
 // Keeps news from overtaking the writes that it ends. Before any rank here is told of a failure or
 // of a window's revocation, the servers here are fenced and the End is logged. Every link then
 // carries it ahead of its next record, so whatever follows from the news finds the fence in place.
+// A report is news too, so none is filed before that.
 #include "protocol/data/local_rank.hpp"
 #include "protocol/data/shared_link.hpp"
 
@@ -24,10 +25,8 @@ void DataPath::log(const End& end) {
 void DataPath::fence_rank(Turn& turn, Rank rank) {
   const End end{End::Of::kRank, rank};
   if (knows(end)) return;
-  if (!is_local(rank)) {  // the servers have had a local rank's last records already
-    fenced_[rank] = true;
-    each_server(turn, [&](Server& server) { server.fence_origin(rank); });
-  }
+  fenced_[rank] = true;
+  each_server(turn, [&](Server& server) { server.fence_origin(rank); });
   log(end);
 }
 
@@ -38,8 +37,9 @@ void DataPath::fence_machine(Turn& turn, MachineId machine) {
   for (Rank rank = 0; rank < fenced_.size(); ++rank) {
     if (is_there(rank)) fenced_[rank] = true;
   }
-  each_server(turn, [&](Server& server) { server.origins_lost(is_there, Cause::kFailed); });
+  each_server(turn, [&](Server& server) { server.fence_origins(is_there); });
   log(end);
+  each_server(turn, [&](Server& server) { server.origins_lost(is_there, Cause::kFailed); });
 }
 
 void DataPath::fence_window(Turn& turn, ContextId context) {

@@ -222,6 +222,8 @@ void DataPath::tell_targets(Turn& turn, Rank rank, wire::Condition condition) {
   const std::lock_guard lock(origin.outbox_mutex);
   turn.now_ = clock_.now();
   drain_locked(turn, origin, Reach::kEverything, nullptr);
+  // Its End thus follows its last records, and precedes each report of its death on any machine.
+  if (condition == wire::Condition::kFailed) fence_rank(turn, rank);
   each_server(turn, [&](Server& server) { server.origin_changed(rank, condition); });
   for (MachineId machine = 0; machine < peers_.size(); ++machine) {
     if (!origin.touched[machine]) continue;

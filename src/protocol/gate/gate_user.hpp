@@ -97,12 +97,15 @@ class GateUser {
     const std::atomic<std::uint64_t>* right_;  // the seat's state, or the gate's token
     std::uint64_t had_;
   };
-  // Null while a write is under way, or if the epoch may not act here.
+  // Null while a write is under way, if the epoch may not act here, or if it has no seat and
+  // must enter so that the engine will know of it.
   [[gnu::always_inline]] std::optional<Reading> begin_read(wire::EpochId epoch) {
     count_use();
     Reading reading;
     reading.word_ = &gate_.word;
-    reading.begun_ = gate_.word.load(std::memory_order_acquire) & kWriting;
+    const std::uint64_t word = gate_.word.load(std::memory_order_acquire);
+    if (epoch == kLockless && (word & Gate::kAdmitted) == 0) return std::nullopt;
+    reading.begun_ = word & kWriting;
     reading.right_ = epoch == kLockless ? &gate_.token : &seat_.state;
     reading.had_ = reading.right_->load(std::memory_order_acquire);
     const bool may = epoch == kLockless ? reading.had_ == token_ : is_mine(reading.had_, epoch);
@@ -141,11 +144,12 @@ class GateUser {
     if ((seen & (Gate::kWanted | Gate::kOccupancy)) != 0) [[unlikely]] {
       return (seen & Gate::kFenced) != 0 ? Answer::kUnlikely : Answer::kSoon;
     }
-    const std::uint64_t writes = Gate::Writes::in(seen) + (flags == Gate::kArmed ? 1 : 0);
+    const std::uint64_t writes = Gate::Writes::in(seen) + ((flags & Gate::kArmed) != 0 ? 1 : 0);
     word_ = next_ = Gate::Writes::set(Gate::Occupant::set(seen, index_ + 1), writes) | flags;
     return gate_.word.compare_exchange_strong(seen, word_) ? Answer::kYes : Answer::kSoon;
   }
   Answer enter(wire::EpochId epoch, std::uint64_t flags) {
+    if (epoch == kLockless) flags |= Gate::kAdmitted;  // it has no seat that would show it
     if (const Answer answer = step_in(flags); answer != Answer::kYes) return answer;
     return holds(epoch) ? Answer::kYes : back_out(Answer::kNo);
   }

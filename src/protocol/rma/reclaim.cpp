@@ -90,10 +90,19 @@ void Server::origin_changed(Rank rank, wire::Condition condition) {
 
 void Server::fence_origin(Rank rank) {
   const auto found = origins_.find(rank);
-  if (found == origins_.end()) return;
-  auto& epochs = found->second.epochs;
-  for (auto place = epochs.begin(); place != epochs.end();) {
+  if (found != origins_.end()) fence_epochs(found->second);
+  spend_allowance();
+}
+
+void Server::fence_origins(const std::function<bool(Rank)>& failed) {
+  for (const Rank rank : origins_among(failed)) fence_epochs(origins_[rank]);
+  spend_allowance();
+}
+
+void Server::fence_epochs(Origin& origin) {
+  for (auto place = origin.epochs.begin(); place != origin.epochs.end();) {
     Epoch& epoch = *place++;
+    if (epoch.seated()) continue;  // the gate's next visitor finds its last write complete
     if (!epoch.in_queue() || epoch.state == Epoch::State::kWaiting) {
       doom(epoch, Cause::kFailed, false);
     } else if (!std::exchange(epoch.dying, true)) {
@@ -103,7 +112,6 @@ void Server::fence_origin(Rank rank) {
       }
     }
   }
-  spend_allowance();
 }
 
 void Server::origin_lost(Rank rank, Cause cause) {
@@ -115,13 +123,17 @@ void Server::origin_lost(Rank rank, Cause cause) {
 
 // Holders and waiters alike are fenced first, and only then is anything granted.
 void Server::origins_lost(const std::function<bool(Rank)>& lost, Cause cause) {
+  for (const Rank rank : origins_among(lost)) doom_epochs(origins_[rank], cause, true);
+  spend_allowance();
+}
+
+std::vector<Rank> Server::origins_among(const std::function<bool(Rank)>& picks) const {
   std::vector<Rank> ranks;
   for (const auto& [rank, origin] : origins_) {
-    if (lost(rank)) ranks.push_back(rank);
+    if (picks(rank)) ranks.push_back(rank);
   }
   std::ranges::sort(ranks);
-  for (const Rank rank : ranks) doom_epochs(origins_[rank], cause, true);
-  spend_allowance();
+  return ranks;
 }
 
 void Server::doom_epochs(Origin& origin, Cause cause, bool in_doubt) {

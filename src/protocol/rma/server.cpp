@@ -140,13 +140,14 @@ void Server::open(const wire::Record& request, Arrival arrival) {
   Epoch& epoch = *recent_;
   epoch.remote = lock->far != 0;
   epoch.far = epoch.remote && epoch.locks();
-  if (!epoch.locks()) {
-    epoch.state = Epoch::State::kHeld;
-    return target->lockless.push_back(epoch);
-  }
   epoch.source = arrival.source;
   epoch.arrived_by = host_.lease_time();
   target->arrived.note(epoch.source, epoch.arrived_by);
+  if (!epoch.locks()) {
+    target->granted.note(epoch.source, epoch.arrived_by);
+    epoch.state = Epoch::State::kHeld;
+    return target->lockless.push_back(epoch);
+  }
   target->lock.enqueue(epoch);
   advance(*target);
 }

@@ -73,6 +73,7 @@ class Server {
   // The origin has failed, but its last records may be on their way. None of them is applied, and
   // each target that it holds serves no newcomer until origin_changed() or origin_lost() follows.
   void fence_origin(Rank origin);
+  void fence_origins(const std::function<bool(Rank)>& failed);
   // These end the epochs of an origin, or of each that `lost` picks, with no last word from its
   // engine.
   void origin_lost(Rank origin, Cause cause);
@@ -127,6 +128,8 @@ class Server {
   void evict(Target& target, std::optional<wire::Ending> ending);
   bool end_all(Target& target, std::optional<wire::Ending> ending, Effort& allowance);
   void doom(Epoch& epoch, Cause cause, bool in_doubt);
+  std::vector<Rank> origins_among(const std::function<bool(Rank)>& picks) const;
+  void fence_epochs(Origin& origin);
   void doom_epochs(Origin& origin, Cause cause, bool in_doubt);
   void carry_out_doom(Epoch& epoch);
   void drop_paused_waiters(Target& target);

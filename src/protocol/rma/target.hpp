@@ -46,7 +46,7 @@ struct Target {
   std::size_t dying = 0;                    // holders; likewise
   Held unsure;         // holders that may have been given up; nothing is granted meanwhile
   Held backed_up;      // readers that wait for their links
-  Beginnings arrived;  // of epochs with locks
+  Beginnings arrived;  // of all epochs
   Beginnings granted;  // of those that have had their turn
   Ledger ledger;
   std::list<Answer> answers;
