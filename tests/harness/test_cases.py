@@ -5,7 +5,9 @@ import re
 from harness.cases import TESTS, cases_of
 
 # Their tests run the case "all", or each of cases_of().
-RUN_WHOLE = r"create/\w+|messaging/(messages|communicators|threads)|files/semantics"
+RUN_WHOLE = (
+    r"create/\w+|messaging/(messages|communicators|threads|callbacks)|files/(semantics|overwrites)"
+)
 
 
 def test_every_case_is_named_by_a_test_in_its_folder():
