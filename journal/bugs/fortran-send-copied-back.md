@@ -6,7 +6,7 @@ Found by a tester of the clients (a model).
 
 **Cause.** Buffers had no intent, so the compiler copied a strided section in and out again.
 
-**Fix.** Buffers that are only read are `intent(in)`. The buffers of calls that finish later are also `target`, without which gfortran assumed that no later call changes them. `MPI_F_sync_reg`, which another tester found to undo accumulates in the same way, takes a descriptor. Programs must be compiled again to gain either.
+**Fix.** Buffers that are only read are `intent(in)`. The buffers of calls that finish later are also `target`, without which gfortran assumed that no later call changes them. `MPI_F_sync_reg`, which another tester found to undo accumulates in the same way, is `intent(in)` and `target` too ([a descriptor was not enough](fortran-sync-component.md)). Programs must be compiled again to gain either.
 
 **Other ways.** A section that is received into, or broadcast, is still copied back whole, as is any under `mpif.h`. Passing those by descriptor would refuse datatypes that work today, and bring [gfortran's fault with components](fortran-section-wrong-cells.md) to blocking calls.
 

@@ -15,6 +15,9 @@ namespace {
 
 constexpr Time kShortestNap = 20us;
 constexpr Time kLongestNap = 50ms;
+constexpr Time kClaimAfter = 1ms;
+// A waiter that leaves free bytes alone for this long may have stopped.
+constexpr Time kLongestCourtesy = 2 * kLongestNap;
 
 struct flock lock_of(int type, ByteSpan bytes) {
   struct flock lock {};
@@ -33,8 +36,14 @@ bool set_lock(int fd, int type, ByteSpan bytes) {
 // The kernel does not say who has such a lock, so a holder also locks a byte that stands for it.
 ByteSpan badge_of(Rank rank) { return {Walk::kBeyond + rank, Walk::kBeyond + rank + 1}; }
 
-bool holds_lock(int fd, Rank rank) {
-  struct flock lock = lock_of(F_WRLCK, badge_of(rank));
+// A waiter locks a small image of its bytes, past the badges, to ask newcomers to let it go first.
+ByteSpan claim_on(ByteSpan bytes) {
+  constexpr std::int64_t kFirst = Walk::kBeyond + (std::int64_t{1} << 32);
+  return {kFirst + bytes.begin / 2, kFirst + (bytes.end - 1) / 2 + 1};
+}
+
+bool conflicts(int fd, int type, ByteSpan bytes) {
+  struct flock lock = lock_of(type, bytes);
   return fcntl(fd, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
@@ -42,13 +51,34 @@ bool holds_lock(int fd, Rank rank) {
 
 Guard::Guard(Storage& storage, ByteSpan bytes, Use use, bool atomic) : storage_(storage) {
   if ((!atomic && !storage.needs_locks()) || bytes.end <= bytes.begin) return;
-  // Counted in naps, so that a pause of this rank is no part of it.
-  for (Time waited{}; !try_lock(bytes, use == Use::kRead ? F_RDLCK : F_WRLCK);) {
-    if (waited >= timing::kPauseLimit) refuse_stopped_holder();
+  try {
+    wait_for_lock(bytes, use == Use::kRead ? F_RDLCK : F_WRLCK);
+  } catch (const Error&) {
+    set_lock(storage_.fd(), F_UNLCK, claim_on(bytes));
+    throw;
+  }
+}
+
+void Guard::wait_for_lock(ByteSpan bytes, int type) {
+  const int fd = storage_.fd();
+  // Counted in naps, so that a pause of this rank is no part of them.
+  Time waited{};
+  Time unused{};
+  while (true) {
     const Time nap = std::clamp(waited / 16, kShortestNap, kLongestNap);
+    const bool overdue = waited >= timing::kPauseLimit;
+    if (!overdue && unused < kLongestCourtesy && conflicts(fd, type, claim_on(bytes))) {
+      if (!conflicts(fd, F_WRLCK, bytes)) unused += nap;
+    } else if (try_lock(bytes, type)) {
+      break;
+    } else {
+      if (overdue) refuse_stopped_holder();
+      if (waited >= kClaimAfter) set_lock(fd, type, claim_on(bytes));
+    }
     std::this_thread::sleep_for(nap);
     waited += nap;
   }
+  if (waited >= kClaimAfter) set_lock(fd, F_UNLCK, claim_on(bytes));
 }
 
 Guard::~Guard() {
@@ -63,7 +93,7 @@ bool Guard::try_lock(ByteSpan bytes, int type) {
     return true;
   }
   const int cause = errno;
-  set_lock(fd, F_UNLCK, {});
+  set_lock(fd, F_UNLCK, badge_of(port::my_rank()));
   errno = cause;
   if (cause != EAGAIN && cause != EACCES && cause != EINTR) throw_errno("lock", storage_.path());
   return false;
@@ -77,7 +107,7 @@ void Guard::refuse_stopped_holder() const {
     const bool gone = port::failed(rank) || port::cut_off(rank);
     const bool away =
         storage_.patience() == Patience::kBounded && (port::paused(rank) || port::silent(rank));
-    if ((gone || away) && holds_lock(storage_.fd(), rank)) {
+    if ((gone || away) && conflicts(storage_.fd(), F_WRLCK, badge_of(rank))) {
       throw Error(MPIX_ERR_UNREACHABLE, "world rank {} has locked {}, and does not answer", rank,
                   storage_.path());
     }

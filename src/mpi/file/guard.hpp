@@ -18,6 +18,7 @@ class Guard {
   Guard& operator=(const Guard&) = delete;
 
  private:
+  void wait_for_lock(ByteSpan bytes, int type);
   bool try_lock(ByteSpan bytes, int type);
   void refuse_stopped_holder() const;
 

@@ -191,7 +191,7 @@ void File_open(MPI_Comm comm, const char* filename, int amode, MPI_Info info, MP
   Verdict verdict(*file->comm);
   verdict.attempt([&] { open_everywhere(*file, info); });
   // On a network, an open file that has no name may be lost to the other machines.
-  if (settle(*file->comm, verdict) && (!verdict.good() || file->storage->is_local())) {
+  if (settle(*file->comm, verdict) && (!verdict.good() || file->shared_pointer.is_local())) {
     file->shared_pointer.remove_name();
   }
   verdict.throw_if_bad(*file->comm);

@@ -1,24 +1,62 @@
 #include "mpi/file/shared_pointer.hpp"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
 #include <filesystem>
+#include <vector>
 
 #include "mpi/file/guard.hpp"
 
 namespace tidelock::mpi::file {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::atomic<int> hidden_files = 0;
+
+// The program has counted only its own files against the soft limit on descriptors.
+void make_room_for(int files) {
+  static std::mutex mutex;
+  static int added = 0;
+  const std::lock_guard lock(mutex);
+  rlimit limit{};
+  if (files <= added || getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = std::min(limit.rlim_cur + (files - added), limit.rlim_max);
+  if (setrlimit(RLIMIT_NOFILE, &limit) == 0) added = files;
+}
+
+// Ranks that came by different links agree on the first. The second may be the only one writable.
+std::vector<fs::path> folders_for(const Storage& file) {
+  std::vector<fs::path> folders;
+  std::error_code error;
+  const fs::path real = fs::canonical(file.path(), error);
+  if (file.is_regular() && !error) folders.push_back(real.parent_path());
+  const fs::path named = fs::path(file.path()).parent_path();
+  if (fs::is_symlink(file.path(), error) && named != "/dev") folders.push_back(named);
+  return folders;
+}
+
+}  // namespace
+
+SharedPointer::~SharedPointer() {
+  if (storage_) --hidden_files;
+}
 
 void SharedPointer::open(const Storage& beside, std::uint64_t token, int flags) {
-  try {
-    if (!beside.is_regular()) throw Error(MPI_ERR_IO, "{} is not a regular file", beside.path());
-    std::error_code unresolved;
-    std::filesystem::path path = std::filesystem::canonical(beside.path(), unresolved);
-    if (unresolved) throw Error(MPI_ERR_IO, "{}: {}", beside.path(), unresolved.message());
-    path.replace_filename(formatted(".pointer-{:x}", token));
-    storage_.emplace(path, O_RDWR | flags, 0600, beside.patience());
-  } catch (const Error& error) {
-    failure_ = Error(error.error_class(), "the file has no shared pointer: {}", error.message());
+  make_room_for(++hidden_files);
+  Error cause(MPI_ERR_IO, "{} is not a regular file in a folder", beside.path());
+  for (const fs::path& folder : folders_for(beside)) {
+    try {
+      storage_.emplace(folder / formatted(".pointer-{:x}", token), O_RDWR | flags, 0600,
+                       beside.patience());
+      return;
+    } catch (const Error& error) {
+      cause = error;
+    }
   }
+  --hidden_files;
+  failure_ = Error(cause.error_class(), "the file has no shared pointer: {}", cause.message());
 }
 
 void SharedPointer::remove_name() const {

@@ -12,10 +12,13 @@ namespace tidelock::mpi::file {
 
 class SharedPointer {
  public:
+  ~SharedPointer();
+
   // With O_CREAT at the first rank. Most programs never use it, so a failure waits until then.
   // A rank that is alone needs no hidden file, and does not call this.
   void open(const Storage& beside, std::uint64_t token, int flags);
   void remove_name() const;
+  bool is_local() const { return storage_ && storage_->is_local(); }
   void start_at(MPI_Offset etypes) { start_ = etypes; }
 
   // Returns where it was.
