@@ -15,10 +15,10 @@ using State = TcpTransport::State;
 constexpr int kTimeoutsOfBackOff = 5;  // each doubles a wait of at least 20 ms
 
 // A firewall forgets a connection that is idle, and would then drop its close. A probe that fails
-// proves nothing, and the lifeline is dialled again.
+// proves nothing, and the lifeline is dialled again. One probed lifeline is enough for a pair.
 constexpr std::array<int, 3> kLifelineOptions[] = {{SOL_SOCKET, SO_KEEPALIVE, 1},
-                                                   {IPPROTO_TCP, TCP_KEEPIDLE, 2},
-                                                   {IPPROTO_TCP, TCP_KEEPINTVL, 2},
+                                                   {IPPROTO_TCP, TCP_KEEPIDLE, 3},
+                                                   {IPPROTO_TCP, TCP_KEEPINTVL, 3},
                                                    {IPPROTO_TCP, TCP_KEEPCNT, 127}};
 
 Streams::Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
@@ -70,7 +70,8 @@ void Streams::adopt_lifeline(MachineId id, Fd socket, const Hello& hello) {
   lifeline = std::move(socket);
   has_had_lifeline_ = true;
   for (const auto& [level, option, value] : kLifelineOptions) {
-    setsockopt(lifeline.get(), level, option, &value, sizeof value);
+    if (hello.dialler == self_ && self_ < id)
+      setsockopt(lifeline.get(), level, option, &value, sizeof value);
   }
   poller_.watch(lifeline.get(), EPOLLIN, [this, id, hello, &lifeline](std::uint32_t) {
     char byte = 0;
