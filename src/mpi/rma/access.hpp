@@ -175,7 +175,6 @@ class Access {
 
   protocol::OriginEpoch epoch;
   std::optional<LocalGate> gate;
-  wire::EpochId overtaken = 0;  // whose grant its thread had not awaited when it locked this
   bool gate_sought = false;
   bool loss_told = false;  // of its segment of a shared window, by MPI_Win_lock_all
   std::vector<CountedReport> reports;

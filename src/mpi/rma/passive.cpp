@@ -15,12 +15,8 @@ using wire::Mode;
 using wire::Purpose;
 
 void await_pending_grant() {
-  while (ungranted_epoch != 0) {
-    Access* access = Access::of(std::exchange(ungranted_epoch, 0));
-    if (access == nullptr) return;
-    ungranted_epoch = std::exchange(access->overtaken, 0);
-    if (!access->epoch.granted()) access->reach(Purpose::kProgress);
-  }
+  Access* access = Access::of(std::exchange(ungranted_epoch, 0));
+  if (access != nullptr && !access->epoch.granted()) access->reach(Purpose::kProgress);
 }
 
 namespace {
@@ -40,17 +36,6 @@ void check_locked(const Access& access) {
   if (!access.is_open()) throw Error(MPI_ERR_RMA_SYNC, "rank {} is not locked", access.target);
 }
 
-// For a call that goes on to wait for this target, and so for its grant.
-void take_over_grant(Access& access) {
-  if (ungranted_epoch == access.id()) ungranted_epoch = std::exchange(access.overtaken, 0);
-}
-
-// Epochs whose unlocks have begun share a round trip, so a lazy lock does not wait for those.
-wire::EpochId epoch_to_overtake() {
-  const Access* last = ungranted_epoch != 0 ? Access::of(ungranted_epoch) : nullptr;
-  return last != nullptr && last->epoch.is_leaving() ? ungranted_epoch : 0;
-}
-
 // Even the local form asks the target, because it must report a lock that has been lost.
 [[gnu::noinline]] void flush_by_any_means(Window& window, int rank, Purpose purpose) {
   if (rank == MPI_PROC_NULL) return;
@@ -61,7 +46,7 @@ wire::EpochId epoch_to_overtake() {
   if (window.phase == Phase::kLockAll && !access.is_open()) window.prepare(access);
   if (window.phase == Phase::kLockAll && !access.is_open()) window.open(access, Mode::kSharedAll);
   check_locked(access);
-  take_over_grant(access);
+  ungranted_epoch = 0;
   if (!access.complete_in_gate(purpose)) access.complete(purpose);
 }
 
@@ -131,7 +116,7 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
   check_assertions(assert, MPI_MODE_NOCHECK);
   if (rank == MPI_PROC_NULL) return;
   Access& access = window.access(rank);
-  await_grants(window.is_direct(rank) ? 0 : epoch_to_overtake());
+  await_grants();
   if (access.gate) {
     poll_for_gate();
   } else {
@@ -146,9 +131,9 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
   if (window.is_direct(rank)) {
     await_direct_lock(access);
   } else {
-    access.overtaken = std::exchange(ungranted_epoch, access.id());
+    ungranted_epoch = access.id();
   }
-  if (access.epoch.failed()) take_over_grant(access), window.close(access);
+  if (access.epoch.failed()) window.close(access);
   access.check();
 }
 
@@ -166,7 +151,7 @@ void Win_unlock(int rank, MPI_Win win) {
   Window& window = windows.get(win);
   if (rank == MPI_PROC_NULL) return;
   Access& access = prepare_unlock(window, rank);
-  take_over_grant(access);
+  ungranted_epoch = 0;  // unlike a begun unlock, this waits
   if (access.complete_in_gate(Purpose::kUnlock)) return window.close(access);
   if (access.is_old()) access.reach(Purpose::kProgress);
   std::optional<Error> error;
