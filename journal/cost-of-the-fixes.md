@@ -44,3 +44,17 @@ Checkpoints, by `mpiexec -n 2 --machines 2 build/bench/checkpoints 256 3` on fou
 
 The worst is `MPI_Win_create` on a program's own memory within a machine: a hundredth of the rate, since every strided put is now the engine's system calls.
 Memory from `MPI_Alloc_mem` or `MPI_Win_allocate` avoids that.
+
+## With the later fixes
+
+`39e78e4` against `a48fb0d`, in the same way, in thousands of operations a second. The ensemble ran with `--group 4 --steps 50 --members 256` on 16 cores, and gave the same bits each time. The others ran for 0.5 s.
+
+| Ranks/machines | Workload | Before | After | Ratio of medians |
+|---|---|--:|--:|--:|
+| 16/4 | The ensemble | 322; 347; 330 | 318; 293; 271 | 0.89 |
+| 64/4 | The ensemble | 195; 218; 209 | 208; 216; 189 | 1.00 |
+| 2/2 | `lock-put` | 61.7; 56.4; 55.8 | 57.0; 54.9; 56.2 | 1.00 |
+| 2/1 | `messages` | 2,235; 1,123; 1,143 | 1,203; 2,608; 1,146 | 1.05 |
+| 4/1 | `halo` | 1,265; 1,422; 1,411 | 1,511; 1,484; 1,544 | 1.07 |
+
+Files, Fortran calls and start-up by ssh have changed too, and were not timed.

@@ -6,12 +6,14 @@
 
 **Cause.** Both unlock calls forgot the thread's pending grant, which is right only for the one that goes on to wait.
 
-**Fix.** The grant stays pending. Only a new lazy lock does not wait for an epoch whose unlock has begun, since that overlap is the call's purpose. The new epoch remembers
-what it overtook, and the next call of any other kind waits for the whole chain.
+**Fix.** The grant stays pending, and the next call on another target waits for it, as after any lock.
 
-**Other ways.** Making the new lock wait too is simpler, and makes the call useless: the ensemble's halo epochs would take a round trip each.
-So two epochs that overlap in this way are still granted in either order, as the manual says.
+**What failed.** To keep the overlap that the call was made for, I first let a new lock overtake an epoch whose unlock had begun, and remembered the chain for later calls.
+A tester of the fixes (a model) deadlocked that within minutes: the rank was granted B, and then waited for A, whose holder wanted B, though both took A before B.
+No choice of which later calls wait can mend it, since the rank must unlock A in the end, and may still hold B then. So I deleted the chain.
 
-**Cost.** The first `MPI_Win_unlock` of such a series waits for all of its grants.
+**Cost.** Epochs that are opened one after another take a round trip each. Only unlocks of locks that are already held overlap. I had expected that to hurt the ensemble badly,
+but with all the other fixes it runs at 0.89 of its old rate with a core for each rank, and 1.00 with four ranks on a core ([the timings](../cost-of-the-fixes.md)).
+That is over loopback. A real network, with longer round trips, was not measured.
 
-**Test.** `epochs/early_unlock`.
+**Tests.** `epochs/early_unlock` and `epochs/overtaker_deadlock`.
