@@ -8,6 +8,6 @@ Found by a tester of the launcher (a model).
 
 **Fix.** The kernel kills the machine's group when a pipe from the agent closes. `MPI_Init` fails for a rank that has ended. A fault before `MPI_Init` strikes the wrapper's descendants too, and a pause resumes what it stopped.
 
-**Cost, and what is left.** A rank in a group of its own, as under `timeout`, still outlives an agent and engine that are both killed.
+**Cost, and what is left.** A rank in a group of its own, as under `timeout`, outlived an agent and engine that were both killed, until [agent_orphans.md](agent_orphans.md).
 
-**Tests.** Cases `system/wrapped_orphan`, `operator/failed_runs_on`, `pause_sticks`; `test_a_program_that_outlives_its_wrapper_cannot_become_the_rank`. `remains/timeout_orphan` shows the rank under `timeout`, and is expected to fail.
+**Tests.** Cases `system/wrapped_orphan`, `operator/failed_runs_on`, `pause_sticks`; `test_a_program_that_outlives_its_wrapper_cannot_become_the_rank`. `remains/timeout_orphan` covers the rank under `timeout`.
