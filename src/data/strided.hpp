@@ -17,8 +17,7 @@ inline std::byte* byte_at(const void* base, std::int64_t offset) {
   return reinterpret_cast<std::byte*>(reinterpret_cast<std::uintptr_t>(base) + offset);
 }
 
-// memcpy, but a short block is two moves that may overlap, which cost far less than the call. A
-// single word is stored only once, since its reader may answer the first store with one of its own.
+// memcpy, but a short block is two moves that may overlap, which cost far less than the call.
 [[gnu::always_inline]] inline void copy_block(std::byte* to, const std::byte* from,
                                               std::int64_t length) {
   const auto both_ends = [=](std::int64_t width) __attribute__((always_inline)) {

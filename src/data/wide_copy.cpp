@@ -1,6 +1,22 @@
 #include "data/wide_copy.hpp"
 
 namespace tidelock {
+namespace {
+
+template <int Widest>
+[[gnu::always_inline]] inline void copy_by(std::byte* to, const std::byte* from,
+                                           std::int64_t length) {
+  const auto move = [&](auto width) __attribute__((always_inline)) {
+    constexpr int kBytes = width;
+    *reinterpret_cast<Move<kBytes>*>(to) = *reinterpret_cast<const Move<kBytes>*>(from);
+    to += kBytes, from += kBytes;
+    asm("");  // or the compiler turns the loop back into memcpy
+    return true;
+  };
+  in_moves<Widest>(lead_for<Widest>(to, length), length, move);
+}
+
+}  // namespace
 
 #if defined(__x86_64__)
 
@@ -11,23 +27,6 @@ int find_widest_move() {
   __builtin_cpu_init();
   if (__builtin_cpu_supports("avx512vbmi2") != 0) return 64;
   return __builtin_cpu_supports("avx2") != 0 ? 32 : 0;
-}
-
-// The first and the last move may overlap the others, whose stores are aligned.
-template <int Bytes>
-[[gnu::always_inline]] inline void copy_by(std::byte* to, const std::byte* from,
-                                           std::int64_t length) {
-  const auto move = [=](std::int64_t at) __attribute__((always_inline)) {
-    *reinterpret_cast<Move<Bytes>*>(to + at) = *reinterpret_cast<const Move<Bytes>*>(from + at);
-  };
-  move(0);
-  std::int64_t at = Bytes - static_cast<std::int64_t>(reinterpret_cast<std::uintptr_t>(to) % Bytes);
-#pragma GCC unroll 4
-  for (; at < length - Bytes; at += Bytes) {
-    move(at);
-    asm("");  // or the compiler turns the loop back into memcpy
-  }
-  move(length - Bytes);
 }
 
 [[gnu::target("avx512f")]] void copy_by_64(std::byte* to, const std::byte* from,
@@ -43,7 +42,7 @@ template <int Bytes>
 const int kWidestMove = find_widest_move();
 
 void copy_wide(std::byte* to, const std::byte* from, std::int64_t length) {
-  if (kWidestMove == 0) return copy_block(to, from, length);
+  if (kWidestMove == 0) return copy_by<16>(to, from, length);
   kWidestMove == 64 ? copy_by_64(to, from, length) : copy_by_32(to, from, length);
 }
 
@@ -51,7 +50,7 @@ void copy_wide(std::byte* to, const std::byte* from, std::int64_t length) {
 
 const int kWidestMove = 0;
 void copy_wide(std::byte* to, const std::byte* from, std::int64_t length) {
-  copy_block(to, from, length);
+  copy_by<16>(to, from, length);
 }
 
 #endif

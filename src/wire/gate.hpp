@@ -3,7 +3,6 @@
 #pragma once
 
 #include <array>
-#include <bit>
 
 #include "wire/queue.hpp"
 #include "wire/rma.hpp"
@@ -95,33 +94,22 @@ struct Gate {
   std::array<Entry, kLogEntries> log;
 };
 
-// The piece that a rank is writing, in steps. The engine can finish a step that has begun. It is in
-// the mailbox.
+// The piece that a rank is writing, one store after another. It is in the mailbox.
+//
+// Nobody repeats a store, because the window's owner may have seen it and stored something else.
 struct Stage {
-  static constexpr std::int64_t kPieceBytes = 16 * 1024;  // so that it stays in the nearest cache
+  static constexpr std::uint16_t kPlaceBytes = 256;
 
-  // The first `written` bytes of the runs count as written. Only the `last` of them may not be in
-  // the window yet, and those lie at `place` in `bytes`.
+  // The first `written` bytes of the runs are in the window. The `next` are one store, of the value
+  // at `place` in `values`. Only the window shows whether that has been made.
   struct alignas(std::uint64_t) Progress {
     std::uint32_t written = 0;
-    std::uint16_t last = 0;
+    std::uint16_t next = 0;
     std::uint16_t place = 0;
   };
-  // For a piece that lies whole in `bytes`: the step from one offset to another.
-  static Progress step(std::int64_t from, std::int64_t to) {
-    return {static_cast<std::uint32_t>(to), static_cast<std::uint16_t>(to - from),
-            static_cast<std::uint16_t>(from)};
-  }
-
-  // A piece of one word lies at the start of `bytes`. It takes one store, which nobody repeats,
-  // because its reader may have seen it and stored something else. The window shows if it was made.
-  static bool is_one_word(const Run& run) {
-    return run.count == 1 && run.length <= 8 && std::has_single_bit<std::uint64_t>(run.length);
-  }
-  static Progress one_word(std::int64_t length) { return {static_cast<std::uint32_t>(length)}; }
 
   void clear() { progress.store({}, std::memory_order_relaxed); }
-  // Comes before the first step.
+  // Comes before the first store.
   void describe(std::span<const Run> piece) {
     run_count.store(piece.size(), std::memory_order_relaxed);
     for (std::size_t i = 0; i < piece.size(); ++i) runs[i].assign(piece[i]);
@@ -129,9 +117,9 @@ struct Stage {
 
   alignas(kCacheLine) std::atomic<std::uint32_t> core;  // of the rank's last guarded store
   std::atomic<std::uint32_t> run_count;
-  std::atomic<Progress> progress;  // only a guarded store advances it
+  std::atomic<Progress> progress;
   std::array<Run, kFragmentRuns> runs;
-  alignas(kCacheLine) std::array<std::byte, kPieceBytes> bytes;
+  alignas(kCacheLine) std::array<std::byte, 2 * kPlaceBytes> values;  // used in turn
 };
 
 }  // namespace tidelock::wire

@@ -1,4 +1,4 @@
-// A long put on one machine meets a page that faults, in its source or in its view of the window.
+// A long put or fetching sum on one machine meets a page that faults, in its source or in its view of the window.
 // There its rank dies, or waits until the engine has fenced it.
 #include <signal.h>
 #include <sys/mman.h>
@@ -69,6 +69,19 @@ void on_fault(int /*signal*/) {
   mprotect(obstacle, kPage, PROT_READ | PROT_WRITE);
 }
 
+// The window holds zeros, so a sum has the effect of a put, and must fetch only zeros.
+void write(StagedWindow& window, Cell* source, MPI_Datatype from, MPI_Datatype to) {
+  if (option("call", "") == "put") {
+    CHECK_MPI(MPI_Put(source, 1, from, kTarget, kFirstCell * kCell, 1, to, window.win));
+    return;
+  }
+  std::vector<Cell> fetched(kPutCells, -1);
+  CHECK_MPI(MPI_Get_accumulate(source, 1, from, fetched.data(), kPutCells, MPI_INT64_T, kTarget,
+                               kFirstCell * kCell, 1, to, MPI_SUM, window.win));
+  CHECK_MPI(MPI_Win_flush_local(kTarget, window.win));
+  CHECK_EQ(std::ranges::count(fetched, 0), kPutCells);
+}
+
 void put_into_obstacle(StagedWindow& window, Cell* source, MPI_Datatype from, MPI_Datatype to) {
   CHECK_MPI(window.lock(kTarget));
   CHECK_MPI(window.put(kTarget, 0, kMark));
@@ -79,8 +92,8 @@ void put_into_obstacle(StagedWindow& window, Cell* source, MPI_Datatype from, MP
   signal(SIGSEGV, on_fault);
   // On a busy host the library may leave a put to the engine, which meets no obstacle.
   for (const std::vector<Cell> zeros(kCells - 1);;) {
-    CHECK_EQ(mprotect(obstacle, kPage, PROT_NONE), 0);
-    CHECK_MPI(MPI_Put(source, 1, from, kTarget, kFirstCell * kCell, 1, to, window.win));
+    CHECK_EQ(mprotect(obstacle, kPage, in_source ? PROT_NONE : PROT_READ), 0);
+    write(window, source, from, to);
     if (cued("stuck")) break;
     CHECK_EQ(mprotect(obstacle, kPage, PROT_READ | PROT_WRITE), 0);
     CHECK_MPI(MPI_Put(zeros.data(), kCells - 1, MPI_INT64_T, kTarget, kCell, kCells - 1,
@@ -129,7 +142,9 @@ CASE(interrupted_put_is_reported_exactly_or_finished) {
     CHECK_EQ(std::count(&expected[offset / kCell], &expected[(offset + length) / kCell], 0), 0);
   }
   CHECK(found == reported);
-  // Only the engine can have stored in the page that faulted.
+  // The put came as far as the page that faulted, and nobody stored there in its place.
+  const auto before = std::span(found).first(kObstacle / kCell);
   const auto beyond = std::span(found).subspan(kObstacle / kCell);
-  CHECK(option("obstacle", "") == "source" || std::ranges::max(beyond) != 0);
+  CHECK(option("obstacle", "") == "source" ||
+        (std::ranges::max(before.last(64)) != 0 && std::ranges::max(beyond) == 0));
 }

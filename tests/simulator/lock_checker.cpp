@@ -44,25 +44,18 @@ class LockChecker::Window final : public protocol::Memory {
   Window(LockChecker& checker, Rank rank) : Memory(nullptr), checker_(checker), rank_(rank) {}
 
   Result read(std::span<const Run> runs, std::byte* packed) override {
-    checker_.require_stored(rank_);
-    for (const std::uint64_t cell : checker_.touch(rank_, runs).before) {
+    const bool looks = checker_.operations_.at(runs[0].stride).staged;
+    if (looks) checker_.world_.statistics.count("stores looked for by the engine");
+    for (const std::uint64_t cell :
+         looks ? checker_.load(rank_, runs) : checker_.touch(rank_, runs).before) {
       packed = wire::put(packed, cell);
     }
     return Result::kDone;
   }
 
   Moved write(std::span<const Run> runs, const std::byte* packed) override {
-    const OperationRecord& operation = checker_.operations_.at(runs[0].stride);
-    if (operation.staged) {
-      checker_.world_.statistics.count("writes finished by the engine");
-    } else {
-      checker_.require_stored(rank_);
-      checker_.write(rank_, runs, packed);
-    }
-    Bytes bytes(packed, operation.cells().size() * kCellBytes);
-    for (std::size_t i = 0; !bytes.empty(); ++i) {
-      checker_.store(operation, i, wire::take<std::uint64_t>(bytes).value());
-    }
+    require(!checker_.operations_.at(runs[0].stride).staged, "the engine made a rank's store");
+    checker_.write(rank_, runs, packed);
     return {};
   }
 
@@ -187,14 +180,9 @@ void LockChecker::write(Rank rank, std::span<const Run> runs, const std::byte* p
   operation.wrote = true;
 }
 
-void LockChecker::require_stored(Rank rank) {
-  require(targets_[rank].memory == targets_[rank].cells,
-          "the window of rank {} was used while a write was half stored", rank);
-}
-
 std::vector<std::uint64_t> LockChecker::load(Rank rank, std::span<const Run> runs) {
   std::vector<std::uint64_t> values;
-  for (const std::size_t cell : cells_of(runs)) values.push_back(targets_[rank].memory[cell]);
+  for (const std::size_t cell : cells_of(runs)) values.push_back(targets_[rank].cells[cell]);
   return values;
 }
 
@@ -202,22 +190,16 @@ void LockChecker::applied_in_gate(const OperationRecord& operation,
                                   std::span<const std::uint64_t> before,
                                   std::span<const std::uint64_t> after) {
   const Rank rank = operation.epoch->target;
-  require_stored(rank);
-  OperationRecord& applied = touch(rank, operation.runs);
+  const OperationRecord& applied = touch(rank, operation.runs);
   require(before.empty() || std::ranges::equal(before, applied.before),
           "{} acted on bytes that the window no longer held", name(*operation.epoch));
   if (after.empty()) return;
   write(rank, operation.runs, std::as_bytes(after).data());
-  applied.staged = true;
 }
 
-void LockChecker::store(const OperationRecord& operation, std::size_t index, std::uint64_t value) {
-  Target& target = targets_[operation.epoch->target];
-  const std::size_t cell = operation.cells()[index];
-  require(!operation.epoch->reclaimed && target.writers[cell].back() == &operation &&
-              target.cells[cell] == value,
-          "a store of {} landed late", name(*operation.epoch));
-  target.memory[cell] = value;
+void LockChecker::set_staged(std::span<const OperationRecord* const> operations, bool staged) {
+  for (const OperationRecord* each : operations)
+    operations_.at(each->runs[0].stride).staged = staged;
 }
 
 void LockChecker::fetched(const EpochRecord& epoch, std::size_t read, Bytes data) {
@@ -303,7 +285,6 @@ void LockChecker::lock_event(const protocol::LockEvent& event) {
             "rank {} lost its lock on rank {} for no reason", event.origin, event.target);
   });
 
-  require_stored(event.target);
   Target& target = targets_[event.target];
   const bool process_alone =
       event.cause == protocol::Cause::kPaused || event.cause == protocol::Cause::kHeldTooLong ||

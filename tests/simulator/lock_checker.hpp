@@ -39,7 +39,7 @@ struct OperationRecord {
   std::uint64_t expected = 0;  // by a compare-and-swap
   Moment applied = 0;
   bool wrote = false;
-  bool staged = false;  // in a gate, where it counts as applied before its bytes are stored
+  bool staged = false;  // in a gate, so the engine may only look whether it has been stored
   std::vector<std::uint64_t> before;  // the cells, when it was applied
 
   std::vector<std::size_t> cells() const { return cells_of(runs); }
@@ -103,7 +103,7 @@ class LockChecker {
   std::vector<std::uint64_t> load(Rank rank, std::span<const Run> runs);
   void applied_in_gate(const OperationRecord& operation, std::span<const std::uint64_t> before,
                        std::span<const std::uint64_t> after);
-  void store(const OperationRecord& operation, std::size_t index, std::uint64_t value);
+  void set_staged(std::span<const OperationRecord* const> operations, bool staged);
 
   // From engines.
   std::unique_ptr<protocol::Memory> open_memory(Rank rank);
@@ -127,8 +127,7 @@ class LockChecker {
   };
 
   struct Target {
-    std::array<std::uint64_t, kCells> cells{};   // as the applied operations leave them
-    std::array<std::uint64_t, kCells> memory{};  // as they have been stored so far
+    std::array<std::uint64_t, kCells> cells{};  // as the applied operations leave them
     std::unique_ptr<wire::Gate> gate;
     std::array<std::vector<const OperationRecord*>, kCells> writers;
     std::vector<EpochRecord*> acting;      // have acted, and are not superseded
@@ -145,7 +144,6 @@ class LockChecker {
   OperationRecord& touch(Rank rank, std::span<const Run> runs);
   void check_may_act(const OperationRecord& operation, Target& target);
   void write(Rank rank, std::span<const Run> runs, const std::byte* packed);
-  void require_stored(Rank rank);
   bool has_excuse(Rank origin, Rank target, Time since) const;
 
   // report_checker.cpp

@@ -1,5 +1,5 @@
 // A model rank's steps in a gate. It can be stopped or killed between any two, and a write has a
-// step for each check and for each store. Several puts together stand for the steps of a long one.
+// step for each check, count and store. An operation is one store, and several puts a long one.
 #include "simulator/model_gate.hpp"
 
 #include "protocol/rma/operation.hpp"
@@ -12,7 +12,6 @@ using Answer = protocol::GateUser::Answer;
 
 constexpr int kTries = 3;
 constexpr std::size_t kMostSteps = 4;
-constexpr std::uint16_t kPlaceBytes = 256;
 
 // Keeps what an operation read and what it would write.
 struct Draft final : protocol::Memory {
@@ -145,13 +144,11 @@ void ModelRank::prepare() {
   if (visit_.after.empty()) return next(&ModelRank::leave);
   const Bytes packed = std::as_bytes(std::span(visit_.after));
   if (visit_.step == 0) stage().describe(visit_.runs);
-  visit_.progress = {
-      .written = static_cast<std::uint32_t>(stage().progress.load().written + packed.size()),
-      .last = static_cast<std::uint16_t>(packed.size()),
-      .place = static_cast<std::uint16_t>(visit_.step % 2 * kPlaceBytes)};
-  std::ranges::copy(packed, &stage().bytes[visit_.progress.place]);
-  visit_.counted = false;
-  visit_.stored = 0;
+  world_.locks.set_staged(visit_.operations, true);
+  visit_.progress.next = static_cast<std::uint16_t>(packed.size());
+  visit_.progress.place ^= wire::Stage::kPlaceBytes;
+  std::ranges::copy(packed, &stage().values[visit_.progress.place]);
+  visit_.stored = false;
   next(&ModelRank::check_permit);
 }
 
@@ -163,22 +160,26 @@ void ModelRank::count_as_applied() {
   world_.locks.fetched(*record_, reads_answered_++, std::as_bytes(std::span(visit_.before)));
 }
 
-// These two are the restartable sequence. Most steps are quick, or few writes would ever finish.
+// These three are the restartable sequence.
 void ModelRank::check_permit() {
   const std::uint64_t word = world_.locks.gate_of(record_->target).word;
   visit_.permitted = (word & ~wire::Gate::kWanted) == access_->gate->permit();
-  next(visit_.permitted ? &ModelRank::store : &ModelRank::leave);
+  if (visit_.permitted) return next(&ModelRank::announce_store);
+  stage().progress = {visit_.progress.written};
+  next(&ModelRank::leave);
+}
+
+void ModelRank::announce_store() {
+  if (!visit_.permitted) return check_permit();
+  stage().progress = visit_.progress;
+  next(&ModelRank::store);
 }
 
 void ModelRank::store() {
   if (!visit_.permitted) return check_permit();
-  stage().progress = visit_.progress;
-  if (!std::exchange(visit_.counted, true)) count_as_applied();
-  const std::size_t count = world_.random.below(visit_.after.size() - visit_.stored + 1);
-  for (const std::size_t end = visit_.stored + count; visit_.stored < end; ++visit_.stored) {
-    world_.locks.store(visit_.operation(), visit_.stored, visit_.after[visit_.stored]);
-  }
-  if (visit_.stored < visit_.after.size()) return next(&ModelRank::store);
+  count_as_applied();
+  visit_.stored = true;
+  visit_.progress.written += visit_.progress.next;
   if (visit_.step + 1 == visit_.operations.size()) return next(&ModelRank::log);
   ++visit_.step;
   next(&ModelRank::prepare);
@@ -192,10 +193,11 @@ void ModelRank::log() {
 void ModelRank::leave() {
   visit_.inside = false;
   const bool left = access_->gate->leave();
-  // The engine finishes a step in the same turn in which it fences it.
+  world_.locks.set_staged(visit_.operations, false);
+  // The engine reads the Stage in the same turn in which it fences its rank.
   require(left || !access_->gate->is_detained(), "rank {} was kept in a gate", rank);
   if (visit_.after.empty() && left) count_as_applied();
-  if (visit_.after.empty() ? left : visit_.counted) ++visit_.step;
+  if (visit_.after.empty() ? left : visit_.stored) ++visit_.step;
   if (visit_.step == visit_.operations.size()) return next(&ModelRank::work);
   require(!left, "rank {} was refused a store, and not fenced", rank);
   if (visit_.step > 0) world_.statistics.count("puts cut short in a gate");

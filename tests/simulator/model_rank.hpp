@@ -107,6 +107,7 @@ class ModelRank {
   void prepare();
   void count_as_applied();
   void check_permit();
+  void announce_store();
   void store();
   void log();
   void leave();
@@ -161,14 +162,13 @@ class ModelRank {
     std::vector<Run> runs;  // of them all
     std::size_t step = 0;
     wire::Stage::Progress progress;
-    bool counted = false;  // the Stage has that progress
+    bool stored = false;  // the step
     int tries = 0;
     bool inside = false;
     bool permitted = false;  // it has passed the check, and not lost its core since
     std::optional<protocol::GateUser::Reading> reading;
     std::vector<std::uint64_t> before;
     std::vector<std::uint64_t> after;
-    std::size_t stored = 0;
   };
   Visit visit_;
 };

@@ -53,6 +53,7 @@ def test_faults_inside_gates_break_no_promise(mpi, first):
         "locks taken in a gate",
         "writes fenced in a gate",
         "puts cut short in a gate",
+        "stores looked for by the engine",
         "reclaims",
     ]:
         assert figure(output, branch) > 0

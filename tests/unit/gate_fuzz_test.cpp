@@ -58,10 +58,10 @@ class Bench final : Server::Host {
     }
     wire::Stage& stage = shared_->stage;
     stage.describe(std::array{run(), run()});
-    stage.bytes.fill(std::byte{1});
+    stage.values.fill(std::byte{1});
     stage.progress = {static_cast<std::uint32_t>(number(300)),
                       static_cast<std::uint16_t>(number(100)),
-                      static_cast<std::uint16_t>(number(stage.bytes.size()))};
+                      static_cast<std::uint16_t>(number(stage.values.size()))};
     if (random_() % 10 == 0) stage.run_count = random_();
 
     const Rank origin = kRanks[random_() % kRanks.size()];

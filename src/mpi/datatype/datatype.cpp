@@ -47,6 +47,16 @@ void release(const Datatype& type) {
   if (--type.handle_references == 0) detail::derived_types.erase(type.handle);
 }
 
+std::int64_t element_start(const Datatype& type, std::int64_t byte) {
+  if (type.basic != nullptr) return byte - byte % type.basic->size;
+  std::int64_t start = byte - byte % type.size;
+  for (const auto& [part, count] : type.parts) {
+    if (byte - start < count * part->size) return start + element_start(*part, byte - start);
+    start += count * part->size;
+  }
+  return byte;
+}
+
 std::int64_t elements_in(const Datatype& type, std::int64_t bytes) {
   return convert(type, bytes, &Datatype::size, &Datatype::elements).value_or(MPI_UNDEFINED);
 }

@@ -147,6 +147,8 @@ inline const Datatype& datatype_of(MPI_Datatype handle) {
 MPI_Datatype new_handle(const Datatype& type);
 void release(const Datatype& type);
 
+// Where the predefined item starts that has this byte of packed data.
+std::int64_t element_start(const Datatype& type, std::int64_t byte);
 // What MPI_Get_elements reports for `bytes` of packed data: MPI_UNDEFINED if they end inside one.
 std::int64_t elements_in(const Datatype& type, std::int64_t bytes);
 // The reverse, for MPI_Status_set_elements.

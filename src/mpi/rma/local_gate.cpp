@@ -1,7 +1,6 @@
 #include "mpi/rma/local_gate.hpp"
 
 #include "data/checked_copy.hpp"
-#include "mpi/rma/guard.hpp"
 #include "mpi/rma/steps.hpp"
 
 namespace tidelock::mpi::rma {
@@ -44,7 +43,7 @@ bool LocalGate::lock(const wire::Lock& lock, std::uint64_t earlier) {
 
 [[gnu::always_inline]] inline bool LocalGate::leave_armed() {
   if (user_.leave()) return true;
-  while (user_.is_detained()) sched_yield();  // the engine is finishing what was staged
+  while (user_.is_detained()) sched_yield();  // the engine is reading the Stage
   return false;
 }
 
@@ -55,92 +54,29 @@ bool LocalGate::lock(const wire::Lock& lock, std::uint64_t earlier) {
       [ =, this ]() __attribute__((always_inline)) { return user_.begin_write(epoch, runs); });
 }
 
-// The rank has begun its last step if it has `stored` all, and may have even if it was fenced.
 [[gnu::always_inline]] inline Answer LocalGate::end_write(std::span<const Run> runs, bool stored) {
   if (stored) user_.log(runs);
   leave_armed();
-  return stored || written() == packed_bytes(runs) ? Answer::kYes : Answer::kSoon;
-}
-
-// `prepare` is given each step, its place in `packed` and the next step. It sees that the bytes are
-// there, claims the next lines, and returns the progress that the step makes.
-template <class Prepare>
-[[gnu::always_inline]] inline bool LocalGate::store(std::span<const Run> runs,
-                                                    const std::byte* packed, Prepare prepare) {
-  Steps steps(runs);
-  Run step = steps.next();
-  if (step.count > 1) claim_lines(base_, step);
-  for (std::int64_t at = 0; step.count > 0;) {
-    const Run next = steps.next();
-    const wire::Stage::Progress progress = prepare(step, at, next);
-    if (!guarded_scatter(gate_, user_.permit(), progress, base_, step, packed + at)) return false;
-    at += step.bytes();
-    step = next;
-  }
-  return true;
-}
-
-[[gnu::always_inline]] inline bool LocalGate::store_packed(std::span<const Run> runs,
-                                                           const std::byte* packed,
-                                                           wire::Stage::Progress progress) {
-  if (runs.size() == 1 && runs[0].count == 1) {
-    return guarded_scatter(gate_, user_.permit(), progress, base_, runs[0], packed);
-  }
-  return store(runs, packed, [&](const Run&, std::int64_t, const Run& next) {
-    claim_lines(base_, next);
-    return progress;
-  });
-}
-
-// For a piece that lies whole in the Stage, and counts all at once.
-[[gnu::always_inline]] inline bool LocalGate::store_staged(std::span<const Run> runs,
-                                                           std::int64_t bytes) {
-  if (runs.size() == 1 && wire::Stage::is_one_word(runs[0])) {
-    return guarded_word(gate_, user_.permit(), base_ + runs[0].offset, bytes);
-  }
-  return store_packed(runs, channel.mailbox->stage.bytes.data(), wire::Stage::step(0, bytes));
+  return stored ? Answer::kYes : Answer::kSoon;
 }
 
 Answer LocalGate::put_block(wire::EpochId epoch, std::int64_t offset, std::int64_t length,
                             const std::byte* from, std::int64_t element) {
   const Run block{offset, length};
   if (const Answer answer = begin_write(epoch, 1); answer != Answer::kYes) return answer;
-  wire::Stage& stage = channel.mailbox->stage;
-  stage.describe({&block, 1});
-  if (can_stream(block.length)) {
-    return end_write({&block, 1}, guarded_stream(gate_, user_.permit(), base_ + block.offset, from,
-                                                 block.length, element));
-  }
-  copy_block(stage.bytes.data(), from, block.length);
-  return end_write({&block, 1}, store_staged({&block, 1}, block.length));
+  channel.mailbox->stage.describe({&block, 1});
+  return end_write({&block, 1},
+                   guarded_block(gate_, user_.permit(), base_ + offset, from, length, element));
 }
 
-// Each step is packed while the cache lines of the next are on their way.
-Answer LocalGate::put(wire::EpochId epoch, std::span<const Run> runs, Source source) {
+Answer LocalGate::put(wire::EpochId epoch, std::span<const Run> runs, Source source,
+                      std::int64_t element) {
   if (const Answer answer = begin_write(epoch, runs.size()); answer != Answer::kYes) return answer;
-  wire::Stage& stage = channel.mailbox->stage;
   // The last writer's core has the log's lines too. Past the log's end, this fetches in vain.
   claim_lines(byte_at(&user_.next_entry(), 0),
               {0, std::ssize(runs) * std::int64_t{sizeof(wire::Gate::Entry)}});
-  stage.describe(runs);
-  std::byte* const staged = stage.bytes.data();
-  const auto pack = [&](const Run& step, std::int64_t at, const Run& next) {
-    if (!source.is_packed) {
-      gather_and_claim(staged + at, source.start, step, base_, next);
-    } else {
-      claim_lines(base_, next);
-      if (source.start != staged) copy_cached(staged + at, source.start + at, step.bytes());
-    }
-    return wire::Stage::step(at, at + step.bytes());
-  };
-  return end_write(runs, store(runs, staged, pack));
-}
-
-bool LocalGate::put_straight(std::span<const Run> runs, const std::byte* packed) {
-  channel.mailbox->stage.clear();
-  if (user_.begin_write(protocol::GateUser::kLockless, 0) != Answer::kYes) return false;
-  const bool stored = !user_.must_log() && store_packed(runs, packed, {});
-  return leave_armed() && stored;
+  channel.mailbox->stage.describe(runs);
+  return end_write(runs, guarded_scatter(gate_, user_.permit(), base_, runs, source, element));
 }
 
 Answer LocalGate::get_inside(wire::EpochId epoch, std::span<const Run> runs, std::byte* fetched) {
@@ -151,29 +87,27 @@ Answer LocalGate::get_inside(wire::EpochId epoch, std::span<const Run> runs, std
   });
 }
 
-// What depends on the bytes that it overwrites cannot be repeated, so it counts all at once.
 Answer LocalGate::update(wire::EpochId epoch, std::span<const Run> runs, const Update& update) {
-  wire::Stage& stage = channel.mailbox->stage;
-  std::byte* const values = stage.bytes.data();
+  alignas(wire::kCacheLine) static std::array<std::byte, kPlainBytes> scratch;
+  std::byte* const values = scratch.data();
   const std::int64_t bytes = packed_bytes(runs);
-  if (update.reducer == nullptr && !update.compares) return Answer::kNo;
-  stage.clear();
-  return patiently(
-      user_, entry_turn_, [&]() __attribute__((always_inline)) {
-        const Answer answer = user_.begin_write(epoch, runs.size());
-        if (answer != Answer::kYes) return answer;
-        load(runs, values);
-        if (update.fetched != nullptr) copy_cached(update.fetched, values, bytes);
-        if (!update.compares) {
-          update.reducer(values, update.operand, update.elements);
-        } else if (std::memcmp(values, update.operand + bytes, bytes) == 0) {
-          copy_block(values, update.operand, bytes);
-        } else {
-          return leave_armed() ? Answer::kYes : Answer::kSoon;
-        }
-        stage.describe(runs);
-        return end_write(runs, store_staged(runs, bytes));
-      });
+  const std::int64_t element = update.element;
+  if (const Answer answer = begin_write(epoch, runs.size()); answer != Answer::kYes) return answer;
+  load(runs, values);
+  if (update.fetched != nullptr) copy_cached(update.fetched, values, bytes);
+  if (!update.compares) {
+    update.reducer(values, update.operand, bytes >> std::countr_zero<std::uint64_t>(element));
+  } else if (std::memcmp(values, update.operand + bytes, bytes) == 0) {
+    copy_block(values, update.operand, bytes);
+  } else {
+    return leave_armed() ? Answer::kYes : Answer::kSoon;
+  }
+  channel.mailbox->stage.describe(runs);
+  return end_write(
+      runs,
+      runs[0].length == bytes
+          ? guarded_block(gate_, user_.permit(), base_ + runs[0].offset, values, bytes, element)
+          : guarded_scatter(gate_, user_.permit(), base_, runs, {values}, element));
 }
 
 }  // namespace tidelock::mpi::rma

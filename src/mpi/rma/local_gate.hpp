@@ -1,5 +1,5 @@
 // This rank's way to a target on its own machine: the gate and the window, mapped, and how long to
-// wait there. What fails here has changed nothing, and is left to the engine.
+// wait there. What is not done here is left to the engine.
 #pragma once
 
 #include "base/mapping.hpp"
@@ -7,6 +7,7 @@
 #include "data/reduce.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/rma/gate_wait.hpp"
+#include "mpi/rma/guard.hpp"
 
 namespace tidelock::mpi::rma {
 
@@ -14,22 +15,15 @@ class LocalGate {
  public:
   using Answer = protocol::GateUser::Answer;
 
-  static constexpr std::int64_t kPlainBytes = wire::Stage::kPieceBytes;
-
-  // Where a put's bytes are. They lie packed from `start`, which may be the Stage's own, or else as
-  // they will in the window.
-  struct Source {
-    const std::byte* start = nullptr;
-    bool is_packed = true;
-  };
+  static constexpr std::int64_t kPlainBytes = 16 * 1024;  // so that it stays in the nearest cache
 
   // An accumulate, or a compare-and-swap, whose operand is the new value and then
   // the expected one.
   struct Update {
     Reducer reducer = nullptr;
-    std::size_t elements = 0;
+    std::int64_t element = 1;  // its size
     const std::byte* operand = nullptr;
-    std::byte* fetched = nullptr;  // if wanted. After any answer but kYes it holds nonsense.
+    std::byte* fetched = nullptr;  // if wanted. Only what has been written counts.
     bool compares = false;
   };
 
@@ -50,11 +44,11 @@ class LocalGate {
   // The engine must first have read the outbox up to `earlier`, or the lock would overtake that.
   bool lock(const wire::Lock& lock, std::uint64_t earlier);
 
-  // Each takes at most one piece, and a write needs can_guard(). Unless a put answers kYes, only
-  // its first written() bytes have been put.
+  // Each takes at most one piece, and a write needs can_guard() and elements that fit a store.
+  // Unless it answers kYes, only its first written() bytes have been written.
   Answer put_block(wire::EpochId epoch, std::int64_t offset, std::int64_t length,
                    const std::byte* from, std::int64_t element);
-  Answer put(wire::EpochId epoch, std::span<const Run> runs, Source source);
+  Answer put(wire::EpochId epoch, std::span<const Run> runs, Source source, std::int64_t element);
   static std::int64_t written() { return port::channel.mailbox->stage.progress.load().written; }
   [[gnu::always_inline]] Answer get(wire::EpochId epoch, std::span<const Run> runs,
                                     std::byte* fetched) {
@@ -64,9 +58,6 @@ class LocalGate {
     }
     return get_inside(epoch, runs, fetched);
   }
-  // A put of a lockless epoch, which no report will have, so that it needs no Stage. If it fails,
-  // part of it may have been stored.
-  bool put_straight(std::span<const Run> runs, const std::byte* packed);
   // A get of one block that does not wait. If it fails, the bytes that it has delivered are true.
   [[gnu::always_inline]] bool get_block(wire::EpochId epoch, std::int64_t offset,
                                         std::int64_t length, std::byte* to) {
@@ -90,11 +81,6 @@ class LocalGate {
   // Writers could spoil every try from outside, so this keeps them out.
   Answer get_inside(wire::EpochId epoch, std::span<const Run> runs, std::byte* fetched);
   Answer begin_write(wire::EpochId epoch, std::size_t runs);
-  template <class Prepare>
-  bool store(std::span<const Run> runs, const std::byte* packed, Prepare prepare);
-  bool store_packed(std::span<const Run> runs, const std::byte* packed,
-                    wire::Stage::Progress progress);
-  bool store_staged(std::span<const Run> runs, std::int64_t bytes);
   bool leave_armed();
   Answer end_write(std::span<const Run> runs, bool stored);
 

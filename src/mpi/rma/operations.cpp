@@ -195,14 +195,14 @@ struct PlainCall {
   return PlainCall{*access, *type, {*offset, bytes}};
 }
 
-// Returns false if nothing has happened.
+// Only for what takes one store. Returns false if nothing has happened.
 [[gnu::always_inline]] inline bool accumulate_plainly(const PlainCall& call, const void* operand,
-                                                      MPI_Count count, MPI_Op op,
-                                                      std::byte* fetched) {
-  if (op == MPI_NO_OP || !can_guard()) return false;
+                                                      MPI_Op op, std::byte* fetched) {
+  if (op == MPI_NO_OP || !fits_a_store(call.block.length) || !can_guard()) return false;
   const LocalGate::Update update{
-      find_reducer(accumulate_operator(op, call.type), call.type.element),
-      static_cast<std::size_t>(count), byte_at(operand, 0), fetched};
+      find_reducer(accumulate_operator(op, call.type), call.type.element), call.type.size,
+      byte_at(operand, 0), fetched};
+  if (update.reducer == nullptr) return false;
   Access& access = call.access;
   if (access.gate->update(access.epoch.id_in_gate(), {&call.block, 1}, update) !=
       LocalGate::Answer::kYes) {
@@ -267,7 +267,7 @@ void Put(const void* origin_addr, MPI_Count origin_count, MPI_Datatype origin_da
          MPI_Datatype target_datatype, MPI_Win win) {
   const auto plain = as_plain(origin_addr, origin_count, origin_datatype, target_rank, target_disp,
                               target_count, target_datatype, win);
-  if (plain && plain->access.epoch.locks() && can_guard()) {
+  if (plain && plain->access.epoch.locks() && fits_a_store(plain->type.size) && can_guard()) {
     return put_plainly(plain->access, plain->block, byte_at(origin_addr, 0), plain->type.size);
   }
   Rput(origin_addr, origin_count, origin_datatype, target_rank, target_disp, target_count,
@@ -288,7 +288,7 @@ void Accumulate(const void* origin_addr, MPI_Count origin_count, MPI_Datatype or
                 MPI_Datatype target_datatype, MPI_Op op, MPI_Win win) {
   const auto plain = as_plain(origin_addr, origin_count, origin_datatype, target_rank, target_disp,
                               target_count, target_datatype, win);
-  if (plain && accumulate_plainly(*plain, origin_addr, origin_count, op, nullptr)) return;
+  if (plain && accumulate_plainly(*plain, origin_addr, op, nullptr)) return;
   Raccumulate(origin_addr, origin_count, origin_datatype, target_rank, target_disp, target_count,
               target_datatype, op, win, nullptr);
 }
@@ -308,7 +308,7 @@ void Fetch_and_op(const void* origin_addr, void* result_addr, MPI_Datatype datat
   const auto plain = as_plain(origin_addr, 1, datatype, target_rank, target_disp, 1, datatype, win);
   std::array<std::byte, kLargestElement> fetched;
   if (plain && result_addr != nullptr &&
-      accumulate_plainly(*plain, origin_addr, 1, op, fetched.data())) {
+      accumulate_plainly(*plain, origin_addr, op, fetched.data())) {
     read_in_gate = true;
     return copy_block(byte_at(result_addr, 0), fetched.data(), plain->block.length);
   }

@@ -49,24 +49,4 @@ class Steps {
   }
 }
 
-// gather() and claim_lines(). Columns of words take turns at the two, so that neither waits.
-[[gnu::always_inline]] inline void gather_and_claim(std::byte* packed, const std::byte* source,
-                                                    const Run& step, const std::byte* base,
-                                                    const Run& next) {
-  constexpr std::int64_t kWord = 8;
-  if (step.length != kWord || next.length != kWord || next.count != step.count) {
-    claim_lines(base, next);
-    return gather(packed, source, step);
-  }
-  const auto [offset, length, count, stride] = step;
-  const std::int64_t stride_ahead = next.stride;
-  const std::byte* from = byte_at(source, offset);
-  const std::byte* ahead = base + next.offset;
-#pragma GCC unroll 4
-  for (std::int64_t i = 0; i < count; ++i, from += stride, ahead += stride_ahead) {
-    std::memcpy(packed + i * kWord, from, kWord);
-    claim_line(ahead);
-  }
-}
-
 }  // namespace tidelock::mpi::rma

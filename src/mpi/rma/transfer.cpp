@@ -5,7 +5,9 @@
 namespace tidelock::mpi::rma {
 namespace {
 
-constexpr std::int64_t kPieceBytes = wire::Stage::kPieceBytes;
+constexpr std::int64_t kPieceBytes = LocalGate::kPlainBytes;
+
+alignas(wire::kCacheLine) std::array<std::byte, kPieceBytes> aside;  // a packed operand
 
 struct Fragment {
   std::span<const Run> runs;
@@ -69,6 +71,18 @@ template <class Pack, class Expect>
   if (answer == LocalGate::Answer::kLogFull) access.reach(wire::Purpose::kProgress);
 }
 
+// For a get or an accumulate, whose first elements the gate may have taken. It has fetched `done`.
+[[gnu::noinline]] void send_remainder(Access& access, const Transfer& transfer, Fragment fragment,
+                                      Bytes done, const std::byte* packed, Cursor result,
+                                      LocalGate::Answer answer) {
+  if (!done.empty()) access.wrote_in_gate();
+  if (wire::reads(transfer.action)) result.unpack(transfer.result.address, done);
+  const std::vector<Run> rest = slice(fragment.runs, std::ssize(done), fragment.bytes);
+  fragment.runs = rest;
+  fragment.bytes -= std::ssize(done);
+  send_instead(access, transfer, fragment, byte_at(packed, std::ssize(done)), result, answer);
+}
+
 // If the operand has the target's shape: the address that stands for the window's base.
 std::optional<const std::byte*> mirror_of(const Transfer& transfer) {
   const auto& [address, count, type] = transfer.operand;
@@ -102,24 +116,20 @@ template <class Pack>
                                                const Fragment& fragment, Pack& pack) {
   const wire::EpochId epoch = access.epoch.id_in_gate();
   const bool dense = transfer.operand.type->dense;
-  LocalGate::Source source;
+  Source source{aside.data()};
   if (dense) {
     source = {place_in(transfer.operand, transfer, fragment)};
-    if (!access.epoch.locks() && access.gate->put_straight(fragment.runs, source.start)) {
-      return access.wrote_in_gate();
-    }
   } else if (fragment.mirror) {
     source = {*fragment.mirror, false};
   } else {
-    std::byte* staged = port::channel.mailbox->stage.bytes.data();
-    pack(MutableBytes(staged, fragment.bytes));
-    source = {staged};
+    pack(MutableBytes(aside).first(fragment.bytes));
   }
+  const std::int64_t element = element_bytes(transfer);
   const LocalGate::Answer answer =
       dense && is_one_block(fragment)
           ? access.gate->put_block(epoch, fragment.runs[0].offset, fragment.bytes, source.start,
-                                   element_bytes(transfer))
-          : access.gate->put(epoch, fragment.runs, source);
+                                   element)
+          : access.gate->put(epoch, fragment.runs, source, element);
   if (answer == LocalGate::Answer::kYes) return access.wrote_in_gate();
   send_rest(access, fragment.runs, source, answer, fragment.later, fragment.continued);
 }
@@ -128,7 +138,6 @@ template <class Pack, class Expect>
 [[gnu::always_inline]] inline void pass_gate(Access& access, const Transfer& transfer,
                                              const Fragment& fragment, Pack pack, Expect expect) {
   if (transfer.action == wire::Action::kPut) return put_in_gate(access, transfer, fragment, pack);
-  alignas(wire::kCacheLine) static std::array<std::byte, kPieceBytes> aside;
   alignas(wire::kCacheLine) static std::array<std::byte, wire::kFragmentBytes> fetched;
   const wire::EpochId epoch = access.epoch.id_in_gate();
   const std::size_t operand = operand_bytes(transfer, fragment);
@@ -144,16 +153,19 @@ template <class Pack, class Expect>
     const bool dense = transfer.operand.type->dense;
     if (!dense) pack(MutableBytes(aside).first(operand));
     packed = dense ? place_in(transfer.operand, transfer, fragment) : aside.data();
-    const Element element = transfer.target.type->element;
-    LocalGate::Update update{.reducer = find_reducer(transfer.op, element),
+    LocalGate::Update update{.reducer = find_reducer(transfer.op, transfer.target.type->element),
+                             .element = element_bytes(transfer),
                              .operand = packed,
                              .compares = transfer.action == wire::Action::kCompareSwap};
-    if (update.reducer != nullptr) update.elements = fragment.bytes / size_of(element);
     if (wire::reads(transfer.action)) update.fetched = fetched.data();
+    if (update.reducer == nullptr && !update.compares) [[unlikely]] {
+      return send_instead(access, transfer, fragment, packed, expect(), LocalGate::Answer::kNo);
+    }
     answer = access.gate->update(epoch, fragment.runs, update);
   }
   if (answer != LocalGate::Answer::kYes) [[unlikely]] {
-    return send_instead(access, transfer, fragment, packed, expect(), answer);
+    const Bytes done(fetched.data(), operand != 0 ? LocalGate::written() : 0);
+    return send_remainder(access, transfer, fragment, done, packed, expect(), answer);
   }
   operand != 0 ? access.wrote_in_gate() : access.epoch.use();
   if (!wire::reads(transfer.action)) return;
@@ -166,20 +178,21 @@ template <class Pack, class Expect>
   read_in_gate = true;
 }
 
-// The most bytes of a fragment in a gate. One that is copied straight need not fit the Stage.
+// The most bytes of a fragment in a gate. One that is copied straight need not fit `aside`.
 std::int64_t piece_bytes(const Transfer& transfer) {
   const bool puts = transfer.action == wire::Action::kPut;
-  const bool straight = (puts || transfer.action == wire::Action::kGet) && kWidestMove >= 32 &&
+  const bool straight = (puts || (transfer.action == wire::Action::kGet && kWidestMove >= 32)) &&
                         transfer.target.type->dense &&
                         (puts ? transfer.operand : transfer.result).type->dense;
   return straight ? wire::kFragmentBytes : kPieceBytes;
 }
 
-// The steps of a put could end within a pair such as MPI_SHORT_INT.
+// A death between two stores must split no element. So the engine writes pairs such as
+// MPI_SHORT_INT, and types that mix several.
 bool suits_gate(const Access& access, const Transfer& transfer) {
-  return access.gate && (transfer.operand.type == nullptr || can_guard()) &&
-         (transfer.action != wire::Action::kPut ||
-          std::has_single_bit<std::uint64_t>(element_bytes(transfer)));
+  const Datatype* basic = transfer.target.type->basic;
+  return access.gate && (transfer.operand.type == nullptr ||
+                         (basic != nullptr && fits_a_store(basic->size) && can_guard()));
 }
 
 // A long call on this machine is worth a wait for the records before it, to get back to the gate.
@@ -202,7 +215,8 @@ bool can_pass(Access& access, const Transfer& transfer, bool starts) {
   Cursor operand = cursor_over(transfer.operand);
   Cursor result = cursor_over(transfer.result);
   const std::int64_t given = operand.remaining();
-  std::int64_t done = 0;          // bytes
+  std::int64_t done = 0;      // bytes
+  std::int64_t boundary = 0;  // between two elements of a mixed type, and no fragment crosses it
   static std::vector<Run> spare;  // taken, because another thread may come while this one waits
   std::vector<Run> runs = std::move(spare);
   const auto mirror = mirror_of(transfer);
@@ -223,6 +237,13 @@ bool can_pass(Access& access, const Transfer& transfer, bool starts) {
     std::int64_t limit =
         (passes ? piece_bytes(transfer) : wire::kFragmentBytes) / element * element;
     limit = std::min({limit, left, done < given ? given - done : left});
+    if (transfer.target.type->basic == nullptr) {
+      if (done == boundary) {
+        boundary =
+            limit == left ? transfer.bytes : element_start(*transfer.target.type, done + limit);
+      }
+      limit = std::min(limit, boundary - done);
+    }
     std::int64_t bytes = 0;
     runs.clear();
     while (bytes < limit) {
@@ -261,18 +282,17 @@ bool can_pass(Access& access, const Transfer& transfer, bool starts) {
 
 }  // namespace
 
-void send_rest(Access& access, std::span<const Run> runs, LocalGate::Source source,
-               LocalGate::Answer answer, std::int64_t later, bool continued) {
+void send_rest(Access& access, std::span<const Run> runs, Source source, LocalGate::Answer answer,
+               std::int64_t later, bool continued) {
   const Access::UnderWay under_way(access);
   const std::int64_t written = LocalGate::written();
   if (written > 0) access.wrote_in_gate();
   const std::vector<Run> rest = slice(runs, written, packed_bytes(runs));
-  std::byte* staged = port::channel.mailbox->stage.bytes.data();
-  if (!source.is_packed) gather(staged, source.start, rest);
+  if (!source.is_packed) gather(aside.data(), source.start, rest);
   const TypedBuffer bytes{.type = &datatype_of(MPI_BYTE)};
   send_instead(access, {wire::Action::kPut, Operator::kReplace, 0, bytes, {}, bytes},
                {rest, packed_bytes(rest), later, continued},
-               source.is_packed ? source.start + written : staged, {}, answer);
+               source.is_packed ? source.start + written : aside.data(), {}, answer);
 }
 
 void issue(Access& access, Transfer& transfer) {

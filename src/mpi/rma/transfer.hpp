@@ -35,8 +35,8 @@ void issue(Access& access, Transfer& transfer);
 void issue_unchecked(Access& access, Transfer& transfer);
 
 // Sends what a gate has not taken of a put of these runs.
-void send_rest(Access& access, std::span<const Run> runs, LocalGate::Source source,
-               LocalGate::Answer answer, std::int64_t later = 0, bool continued = false);
+void send_rest(Access& access, std::span<const Run> runs, Source source, LocalGate::Answer answer,
+               std::int64_t later = 0, bool continued = false);
 
 // Short cuts for at most LocalGate::kPlainBytes, where the gate may be used.
 [[gnu::always_inline]] inline void put_plainly(Access& access, const Run& block,

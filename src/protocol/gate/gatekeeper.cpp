@@ -62,19 +62,16 @@ void Gatekeeper::shut(std::size_t dead) {
 std::optional<Gatekeeper::Interrupted> Gatekeeper::interrupted_write() const {
   if (occupant() == kNobody || (found_ & Gate::kArmed) == 0) return {};
   const wire::Stage& stage = site_->stage(occupant());
-  const auto [written, last, place] = stage.progress.load();
+  const auto [written, next, place] = stage.progress.load();
   const std::size_t count = std::min<std::size_t>(stage.run_count.load(), stage.runs.size());
   const std::vector runs(stage.runs.begin(), stage.runs.begin() + count);
-  if (last == 0 && written > 0 && count == 1 && runs[0].length == written &&
-      wire::Stage::is_one_word(runs[0]) && wire::is_sane(runs[0])) {
-    return Interrupted{runs, {}, stage.bytes.data(), true};
-  }
-  if (last == 0 || last > written || place + last > wire::Stage::kPieceBytes ||
-      !std::ranges::all_of(runs, wire::is_sane)) {
+  const std::int64_t end = std::int64_t{written} + next;
+  if (place + next > std::ssize(stage.values) || !std::ranges::all_of(runs, wire::is_sane) ||
+      end > packed_bytes(runs)) {
     return {};
   }
-  return Interrupted{slice(runs, 0, written), slice(runs, written - last, written),
-                     &stage.bytes[place]};
+  return Interrupted{slice(runs, 0, written), slice(runs, written, end),
+                     Bytes(stage.values).subspan(place, next)};
 }
 
 // A fenced rank stays inside until it has noticed, so that its unguarded stores hit nothing in use.

@@ -43,12 +43,11 @@ class Gatekeeper {
     std::uint64_t uses = 0;
   };
 
-  // The part of a fenced or dead rank's piece that counts.
+  // How far a fenced or dead rank has come with its piece.
   struct Interrupted {
     std::vector<Run> written;
-    std::vector<Run> unfinished;  // the last of those bytes, which may not be in the window yet
-    const std::byte* packed = nullptr;  // their values
-    bool is_one_word = false;           // which counts only if it is in the window already
+    std::vector<Run> next;  // one store, which counts only if the window holds its value
+    Bytes value;
   };
 
   static constexpr std::size_t kNobody = wire::Gate::kSeats;
@@ -77,7 +76,7 @@ class Gatekeeper {
   void read_log(Take take) const;
   std::optional<Interrupted> interrupted_write() const;
   std::size_t occupant() const;
-  // That write is in the window, and its rank may go on.
+  // That write has been recorded, and its rank may go on.
   void finished();
 
   Sight look(std::size_t seat) const { return sight_of(seat, gate_.seats[seat].state.load()); }

@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "data/strided.hpp"
+#include "data/wide_copy.hpp"
 #include "protocol/gate/gatekeeper.hpp"
 
 namespace tidelock::protocol {
@@ -53,11 +53,16 @@ class Memory {
     return {Result::kFault};
   }
 
-  // As write(), but for any window.
+  // As read() and write(), but for any window.
+  Result load(std::span<const Run> runs, std::byte* packed) {
+    if (base() == nullptr) return read(runs, packed);
+    gather(packed, base_, runs);
+    return Result::kDone;
+  }
   Moved store(std::span<const Run> runs, const std::byte* packed) {
     if (base() == nullptr) return write(runs, packed);
     for (const Run& run : runs) {
-      scatter(base_, run, packed);
+      scatter_once(base_, run, packed);
       packed += run.bytes();
     }
     return {};

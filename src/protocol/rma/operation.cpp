@@ -48,9 +48,7 @@ bool Operation::decode(Bytes body) {
 }
 
 Result Operation::read(Memory& memory, std::byte* packed) const {
-  if (memory.base() == nullptr) return memory.read(runs(), packed);
-  gather(packed, memory.base(), runs());
-  return Result::kDone;
+  return memory.load(runs(), packed);
 }
 
 Operation::Outcome Operation::write(Memory& memory, const std::byte* packed) const {

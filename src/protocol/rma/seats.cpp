@@ -14,11 +14,10 @@ bool is_within(const Target& target, const Run& run) {
          run.stride > -kFar && run.stride < kFar && target.bounds.contain(run);
 }
 
-bool holds(Memory& memory, const Run& word, const std::byte* value) {
-  std::array<std::byte, 8> copy{};
-  const bool mapped = memory.base() != nullptr;
-  if (!mapped && memory.read({&word, 1}, copy.data()) != Memory::Result::kDone) return false;
-  return std::equal(value, value + word.length, mapped ? memory.base() + word.offset : copy.data());
+bool holds(Memory& memory, std::span<const Run> runs, Bytes value) {
+  std::vector<std::byte> found(value.size());
+  return !runs.empty() && memory.load(runs, found.data()) == Memory::Result::kDone &&
+         std::ranges::equal(found, value);
 }
 
 Epoch* seated_at(const Target& target, std::size_t seat) {
@@ -69,9 +68,11 @@ void Server::take_gate(Target& target, std::size_t dead) {
   const auto write = gate.interrupted_write();
   const auto within = [&](const Run& run) { return is_within(target, run); };
   if (write && std::ranges::all_of(write->written, within) &&
-      (!write->is_one_word || holds(*target.memory, write->written[0], write->packed))) {
-    target.memory->store(write->unfinished, write->packed);
+      std::ranges::all_of(write->next, within)) {
     for (const Run& run : write->written) record(gate.occupant(), std::nullopt, run);
+    if (holds(*target.memory, write->next, write->value)) {
+      for (const Run& run : write->next) record(gate.occupant(), std::nullopt, run);
+    }
   }
   gate.finished();
 }
