@@ -1,5 +1,5 @@
-// A rank scribbles over a target's gate and its own stage. No byte outside the window may change,
-// and once the gate's users are gone an honest rank must be served.
+// A rank scribbles over a target's gate and its own stage. The engine may look only within the
+// window and may store nothing, and once the gate's users are gone an honest rank must be served.
 #include <gtest/gtest.h>
 
 #include <random>
@@ -12,7 +12,6 @@ namespace {
 constexpr std::array<Rank, 3> kRanks{0, 1, 2};
 constexpr Rank kHonest = 3;  // on another machine
 constexpr std::int64_t kWindowBytes = 4096;
-constexpr std::byte kGuard{0xa5};
 
 struct Shared {
   wire::Gate gate;
@@ -31,8 +30,19 @@ struct Site final : GateSite {
 };
 
 struct GatedMemory final : Memory {
-  GatedMemory(std::byte* base, Shared& its_shared) : Memory(base), shared(its_shared) {}
+  GatedMemory(int& its_looks, Shared& its_shared)
+      : Memory(nullptr), looks(its_looks), shared(its_shared) {}
+  Result read(std::span<const Run> runs, std::byte* packed) override {
+    for (const Run& run : runs) EXPECT_TRUE(run.lowest() >= 0 && run.limit() <= kWindowBytes);
+    std::fill_n(packed, packed_bytes(runs), std::byte(++looks % 2));
+    return Result::kDone;
+  }
+  Moved write(std::span<const Run>, const std::byte*) override {
+    ADD_FAILURE() << "the engine stored nonsense";
+    return {};
+  }
   std::unique_ptr<GateSite> make_gate() override { return std::make_unique<Site>(shared); }
+  int& looks;
   Shared& shared;
 };
 
@@ -40,7 +50,7 @@ class Bench final : Server::Host {
  public:
   explicit Bench(std::uint64_t seed) : random_(seed) {
     server_.expose(0, {.window = 1, .size = kWindowBytes},
-                   std::make_unique<GatedMemory>(memory_.data() + kWindowBytes, *shared_));
+                   std::make_unique<GatedMemory>(looks_, *shared_));
     pass(1, wire::Query{.window = 1, .topic = wire::Topic::kGate});
   }
 
@@ -82,12 +92,7 @@ class Bench final : Server::Host {
     pass(kHonest, wire::Lock{.epoch = 1, .window = 1, .seen = ~wire::ReportId{0}});
     pass(kHonest, wire::Sync{1, 77, wire::Purpose::kUnlock});
     EXPECT_TRUE(last_.kind == wire::Kind::kAck && last_.destination == kHonest);
-    const auto guards = [&](std::int64_t third) {
-      return std::count(&memory_[third * kWindowBytes],
-                        &memory_[third * kWindowBytes] + kWindowBytes, kGuard);
-    };
-    EXPECT_EQ(guards(0) + guards(2), 2 * kWindowBytes);
-    return guards(1) < kWindowBytes;
+    return looks_ > 0;
   }
 
  private:
@@ -116,7 +121,7 @@ class Bench final : Server::Host {
   void lock_event(const LockEvent&) override {}
 
   std::mt19937_64 random_;
-  std::vector<std::byte> memory_ = std::vector(3 * kWindowBytes, kGuard);
+  int looks_ = 0;
   std::unique_ptr<Shared> shared_ = std::make_unique<Shared>();
   wire::Header last_;
   std::vector<std::byte> body_;

@@ -26,7 +26,7 @@ bool Server::revoke_window(Rank rank, ContextId window) {
   Target* target = find_target(rank, window);
   if (target == nullptr) return false;
   target->revoked = true;
-  shut_gate(*target);  // finishes a step that it interrupts
+  shut_gate(*target);
   evict(*target, std::nullopt);
   return true;
 }
