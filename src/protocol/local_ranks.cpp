@@ -48,10 +48,10 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
                           [&](Server& server) { server.withdraw(rank, withdraw.window); });
         data_.tell(turn, rank, wire::Done{});
       });
-    case Kind::kRevokeWindow:
-      return with<wire::RevokeWindow>(record, [&](const auto& revoke) {
-        data_.fence_window(turn, revoke.window);
-        post([=, this] { tell_membership(&Membership::announce_revoked, revoke.window); });
+    case Kind::kAnnounceRevocation:
+      return with<wire::AnnounceRevocation>(record, [&](const auto& revoke) {
+        data_.fence_window(turn, revoke.context);
+        tell_membership(&Membership::announce_revoked_now, revoke.context);
         data_.tell(turn, rank, wire::Done{});
       });
     case Kind::kCheckpointCall:

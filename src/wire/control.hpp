@@ -18,7 +18,7 @@ enum class Backing : std::uint64_t {
   kDynamic,  // `place` is the offset of a RegionLog, and the size is 0
 };
 
-// Expose, ReadRegions, Withdraw and RevokeWindow are each answered by one Done.
+// Expose, ReadRegions, Withdraw and AnnounceRevocation are each answered by one Done.
 struct Expose {
   static constexpr Kind kKind = Kind::kExpose;
   ContextId window = 0;
@@ -40,10 +40,11 @@ struct Withdraw {
   ContextId window = 0;
 };
 
-// Once it is answered, nothing more lands in the window on this machine.
-struct RevokeWindow {
-  static constexpr Kind kKind = Kind::kRevokeWindow;
-  ContextId window = 0;
+// Once it is answered the news has left this machine, and nothing more lands here in a window of
+// that context.
+struct AnnounceRevocation {
+  static constexpr Kind kKind = Kind::kAnnounceRevocation;
+  ContextId context = 0;
 };
 
 struct Done {

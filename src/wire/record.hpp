@@ -38,7 +38,7 @@ enum class Kind : std::uint32_t {
   kExpose,
   kReadRegions,
   kWithdraw,
-  kRevokeWindow,
+  kAnnounceRevocation,
   kNudge,
   kNote,
   kRevokeContext,  // also the other way

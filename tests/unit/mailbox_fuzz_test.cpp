@@ -31,7 +31,7 @@ struct PlainMemory : protocol::Memory {
 bool revokes_the_window(Bytes bytes) {
   const wire::Record record = wire::take_record(bytes);
   const wire::Kind kind = record.header.kind;
-  return (kind == wire::Kind::kRevokeWindow || kind == wire::Kind::kRevokeContext) &&
+  return (kind == wire::Kind::kAnnounceRevocation || kind == wire::Kind::kRevokeContext) &&
          record.as<ContextId>() == 1;
 }
 

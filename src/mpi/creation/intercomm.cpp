@@ -11,28 +11,45 @@
 namespace tidelock::mpi {
 namespace {
 
+// A message that owns its words, so that it can outlive the call.
+template <class Transfer>
+struct Letter final : Transfer {
+  std::vector<std::uint64_t> words;
+};
+
 // The leaders swap a fresh context, and their groups with their names. Returns what this leader
 // tells its group: the lower context as the flags, and as the entries the remote group and its
 // name.
-Ballot meet_remote_leader(const Group& local, std::uint64_t name, const Comm& bridge,
+Ballot meet_remote_leader(const Comm& team, std::uint64_t name, const Comm& bridge,
                           int remote_leader, int tag) {
+  const Group& local = *team.group;
   message::Route to = message::route_to(bridge, remote_leader, tag);
   if (to.peer == message::kNoPeer) throw Error(MPI_ERR_RANK, "the remote leader is MPI_PROC_NULL");
   if (local.contains(to.peer)) throw Error(MPI_ERR_RANK, "the remote leader is in the local group");
   message::Route from = message::route_from(bridge, remote_leader, tag);
   to.envelope.channel = from.envelope.channel = Channel::kLeaders;
 
-  std::vector<std::uint64_t> mine{fresh_contexts(1), name};
+  const auto receive = std::make_shared<Letter<message::Receive>>();
+  const auto send = std::make_shared<Letter<message::Send>>();
+  std::vector<std::uint64_t>& mine = send->words = {fresh_contexts(1), name};
   std::ranges::copy(local.members(), std::back_inserter(mine));
-  std::vector<std::uint64_t> theirs(port::world_size() + 2);
-  message::Receive receive;
-  message::Send send;
-  receive.start(from, std::as_writable_bytes(std::span(theirs)));
-  send.start(to, std::as_bytes(std::span(mine)));
-  receive.wait();
-  send.wait();
+  std::vector<std::uint64_t>& theirs = receive->words;
+  theirs.resize(port::world_size() + 2);
+  receive->start(from, std::as_writable_bytes(std::span(theirs)));
+  send->start(to, std::as_bytes(std::span(mine)));
+  const auto swapped = [&] { return receive->done() && send->done(); };
+  port::wait_until([&] { return swapped() || port::revoked(team.context); },
+                   [&] { return receive->awaited(); });
+  if (!swapped()) {
+    // The other leader's call must still meet this one, and not the next.
+    adopt(receive);
+    adopt(send);
+    throw message::obstacle(team.context, message::kAnyPeer).value();
+  }
+  receive->wait();
+  send->wait();
 
-  theirs.resize(status_bytes(receive.status) / sizeof(theirs[0]));
+  theirs.resize(status_bytes(receive->status) / sizeof(theirs[0]));
   Ballot ballot{.flags = std::min(mine[0], theirs[0]),
                 .entries = as_entries({theirs.begin() + 2, theirs.end()})};
   ballot.entries.push_back({static_cast<Member>(ballot.entries.size()),
@@ -48,7 +65,7 @@ std::uint64_t take_name(Ballot& ballot) {
 }
 
 // A leader that fails to meet the other passes on the class of its error, in place of the group.
-Ballot lead(const Group& local, std::uint64_t name, MPI_Comm bridge, int remote_leader, int tag,
+Ballot lead(const Comm& local, std::uint64_t name, MPI_Comm bridge, int remote_leader, int tag,
             std::optional<Error>& failure) {
   try {
     return meet_remote_leader(local, name, comm_of(bridge), remote_leader, tag);
@@ -99,7 +116,7 @@ void Intercomm_create(MPI_Comm local_comm, int local_leader, MPI_Comm peer_comm,
   std::optional<Error> failure;
   Ballot ballot;
   if (local.rank() == local_leader)
-    ballot = lead(*local.group, name, peer_comm, remote_leader, tag, failure);
+    ballot = lead(local, name, peer_comm, remote_leader, tag, failure);
   std::uint64_t remote_name = 0;
   CommPtr child;
   try {

@@ -12,6 +12,8 @@ using detail::requests;
 
 auto& orphans = *new std::vector<RequestPtr>;  // freed by the program before they were done
 
+}  // namespace
+
 void adopt(RequestPtr request) {
   // Sweeping only when the vector would grow keeps the cost constant for each request.
   if (orphans.size() == orphans.capacity()) {
@@ -23,8 +25,6 @@ void adopt(RequestPtr request) {
   }
   orphans.push_back(std::move(request));
 }
-
-}  // namespace
 
 void Request::fail(Error error) {
   if (!error_) error_ = std::make_unique<Error>(std::move(error));

@@ -95,6 +95,8 @@ inline Request* request_of(MPI_Request handle) {
   return handle == MPI_REQUEST_NULL ? nullptr : &detail::requests.get(handle);
 }
 const RequestPtr& existing_request(MPI_Request handle);  // throws for MPI_REQUEST_NULL too
+// Keeps a request that nobody waits for until it is done.
+void adopt(RequestPtr request);
 // Ends a handle, and sets it to MPI_REQUEST_NULL.
 RequestPtr take_request(MPI_Request& handle);
 

@@ -5,7 +5,7 @@
 
 namespace tidelock::mpi {
 
-// Throws on an expelled rank. Poll first, so that such news has been heard.
+// Returns once the news has left this machine. Throws on an expelled rank.
 void revoke_context(ContextId context);
 
 }  // namespace tidelock::mpi

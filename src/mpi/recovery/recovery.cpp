@@ -95,7 +95,7 @@ namespace tidelock::api {
 
 using namespace mpi;
 
-void Comm_revoke(MPI_Comm comm) { revoke_context(informed(comm).context); }
+void Comm_revoke(MPI_Comm comm) { revoke_context(comm_of(comm).context); }
 
 void Comm_is_revoked(MPI_Comm comm, int* flag) { *flag = port::revoked(informed(comm).context); }
 

@@ -73,11 +73,6 @@ void Win_get_failed(MPI_Win win, MPI_Group* failedgrp) {
   *failedgrp = mpi::new_handle(mpi::Group::of(window.comm->failed()));
 }
 
-void Win_revoke(MPI_Win win) {
-  const ContextId context = windows.get(win).comm->context;
-  mpi::port::tell_engine(wire::RevokeWindow{context});
-  mpi::port::await_done();
-  mpi::revoke_context(context);
-}
+void Win_revoke(MPI_Win win) { mpi::revoke_context(windows.get(win).comm->context); }
 
 }  // namespace tidelock::api

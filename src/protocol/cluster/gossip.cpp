@@ -189,6 +189,12 @@ void Gossip::flush_news() {
   for (const MachineId to : links) send_news(to);
 }
 
+void Gossip::send_all_news() {
+  for (const MachineId to : overlay_.links()) {
+    while (news_.has_unsent(to)) send_news(to);
+  }
+}
+
 void Gossip::send(MachineId to, const Datagram& datagram) {
   send_news_ahead_of(datagram, to);
   transmit(to, encode(datagram));

@@ -31,6 +31,7 @@ class Gossip {
   void trial_passed(Time now);
   // Sends the news that is waiting, unless a burst has used up this tick's allowance.
   void flush_news();
+  void send_all_news();
 
   void send(MachineId to, const Datagram& datagram);
   void flood(const Datagram& datagram);

@@ -160,6 +160,11 @@ void Membership::announce_revoked(ContextId context, Time now) {
   parts_->settle(now);
 }
 
+void Membership::announce_revoked_now(ContextId context, Time now) {
+  announce_revoked(context, now);
+  if (parts_->termination.is_running()) parts_->gossip.send_all_news();
+}
+
 void Membership::announce_rank_news(const wire::RankNews& news, Time now) {
   if (parts_->termination.is_running())
     parts_->gossip.learn({NewsItem::Kind::kRank, news.rank, news.topic, news.version}, now);

@@ -107,6 +107,8 @@ class Membership {
   // The rank had left MPI_Finalize, so no other needs to know; but a signal may still fail the job.
   void announce_late_end(const RankEnd& end);
   void announce_revoked(ContextId context, Time now);
+  // The same, but the news is sent before this returns, even within a burst.
+  void announce_revoked_now(ContextId context, Time now);
   void announce_rank_news(const wire::RankNews& news, Time now);
   void announce_abort(const Verdict& verdict, Time now);
   void announce_progress(const LocalProgress& progress, Time now);

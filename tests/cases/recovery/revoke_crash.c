@@ -1,6 +1,6 @@
 /* A rank revokes a communicator, and its machine crashes once the call has returned. The others,
  * who wait for each other, must get MPIX_ERR_REVOKED. mpiexec -n 3 --machines 3. With "control"
- * only the process is killed. */
+ * only the process is killed. With "burst" other revocations come just before. */
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -20,9 +20,13 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm others[20];
+  const int burst = argc > 1 && !strcmp(argv[1], "burst") ? 20 : 0;
+  for (int i = 0; i < burst; i++) MPI_Comm_dup(MPI_COMM_WORLD, &others[i]);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 2) {
     sleep(1);
+    for (int i = 0; i < burst; i++) MPIX_Comm_revoke(others[i]);
     MPIX_Comm_revoke(MPI_COMM_WORLD);
     kill(control ? getpid() : 0, SIGKILL); /* a stand-in machine is one process group */
   }

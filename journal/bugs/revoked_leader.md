@@ -1,0 +1,15 @@
+# A leader in MPI_Intercomm_create missed the revocation of its own communicator
+
+Found by a model that read the waiting calls.
+
+**How it showed.** The leader waited for the other leader, for ever if that one had gone into recovery.
+
+**Cause.** The leaders' exchange watched only `peer_comm`.
+
+**Fix.** It watches both. The leader that leaves keeps its send and its receive posted, so the other leader's late call meets that one, and learns that it failed.
+
+**Other ways.** Abandoning the two transfers leaves the late leader's message in the queue. A second try with the same tag would take it, and the groups would be one call apart for good.
+
+**Cost.** None measured.
+
+**Tests.** `remains/revoked_leader`, `messages/leader_retry`.
