@@ -71,9 +71,14 @@ void Intercomm_create_from_groups(MPI_Group local_group, int local_leader, MPI_G
       throw Error(*error);
     }
     comm.set_groups(comm.group, remote_group_in(briefing.decision, *comm.group));
-    comm.context = meet(origin(), series_of(*comm.everyone, tag), comm.everyone, name,
-                        series_of(*comm.remote_group, tag))
-                       .context;
+    const std::uint64_t series = series_of(*comm.everyone, tag);
+    const ContextId context =
+        meet(origin(), series, comm.everyone, name, series_of(*comm.remote_group, tag)).context;
+    // The next call has the same name, so nobody may stay away from it until all have this result.
+    Agreement parting;
+    parting.start(origin(), series, comm.everyone, {});
+    parting.wait();
+    comm.context = context;
   });
 }
 
