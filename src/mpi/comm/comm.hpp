@@ -6,7 +6,6 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -69,8 +68,6 @@ struct Comm : std::enable_shared_from_this<Comm> {
   std::uint64_t collective_sequence = 0;
   std::uint64_t intercomms_begun = 0;  // with this as the local communicator
   std::shared_ptr<SendBuffer> send_buffer;
-  // How many partitioned requests there have been, by direction, rank and tag.
-  std::map<std::tuple<bool, int, int>, std::uint32_t> partitioned_counts;
 
  private:
   mutable std::vector<Rank> failed_;

@@ -4,18 +4,13 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
 #include "mpi/creation/meeting.hpp"
+#include "mpi/message/letter.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/word.hpp"
 
 namespace tidelock::mpi {
 namespace {
-
-// A message that owns its words, so that it can outlive the call.
-template <class Transfer>
-struct Letter final : Transfer {
-  std::vector<std::uint64_t> words;
-};
 
 // The leaders swap a fresh context, and their groups with their names. Returns what this leader
 // tells its group: the lower context as the flags, and as the entries the remote group and its
@@ -29,26 +24,20 @@ Ballot meet_remote_leader(const Comm& team, std::uint64_t name, const Comm& brid
   message::Route from = message::route_from(bridge, remote_leader, tag);
   to.envelope.channel = from.envelope.channel = Channel::kLeaders;
 
-  const auto receive = std::make_shared<Letter<message::Receive>>();
-  const auto send = std::make_shared<Letter<message::Send>>();
-  std::vector<std::uint64_t>& mine = send->words = {fresh_contexts(1), name};
+  std::vector<std::uint64_t> mine{fresh_contexts(1), name};
   std::ranges::copy(local.members(), std::back_inserter(mine));
-  std::vector<std::uint64_t>& theirs = receive->words;
-  theirs.resize(port::world_size() + 2);
-  receive->start(from, std::as_writable_bytes(std::span(theirs)));
-  send->start(to, std::as_bytes(std::span(mine)));
+  // They outlive a revocation, so that the other leader's call meets this one and not the next.
+  const auto receive = message::Letter<message::Receive>::post(
+      from, std::vector<std::uint64_t>(port::world_size() + 2));
+  const auto send = message::Letter<message::Send>::post(to, mine);
   const auto swapped = [&] { return receive->done() && send->done(); };
   port::wait_until([&] { return swapped() || port::revoked(team.context); },
                    [&] { return receive->awaited(); });
-  if (!swapped()) {
-    // The other leader's call must still meet this one, and not the next.
-    adopt(receive);
-    adopt(send);
-    throw message::obstacle(team.context, message::kAnyPeer).value();
-  }
+  if (!swapped()) throw message::obstacle(team.context, message::kAnyPeer).value();
   receive->wait();
   send->wait();
 
+  std::vector<std::uint64_t>& theirs = receive->words;
   theirs.resize(status_bytes(receive->status) / sizeof(theirs[0]));
   Ballot ballot{.flags = std::min(mine[0], theirs[0]),
                 .entries = as_entries({theirs.begin() + 2, theirs.end()})};

@@ -1,7 +1,11 @@
 // Partitioned sends and receives. The message leaves whole, once its last partition is ready.
+//
+// Requests pair up in the order of their creation. So a new send introduces itself by a message
+// with the program's tag, and gives the longer tag that its data will have.
 #include <span>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/message/letter.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 
@@ -17,7 +21,13 @@ void check_partition(int partition, int partitions) {
 class PartitionedSend final : public Send {
  public:
   PartitionedSend(Outgoing message, int partitions)
-      : message_(std::move(message)), ready_(partitions) {}
+      : message_(std::move(message)), ready_(partitions) {
+    static std::uint32_t last_number = 0;
+    const Route introduction = message_.route;
+    if (introduction.peer == kNoPeer) return;
+    message_.route.envelope.tag |= (std::uint64_t{last_number++ % ~0U} + 1) << 32;
+    Letter<Send>::post(introduction, {message_.route.envelope.tag});
+  }
 
   void restart() override {
     ready_.assign(ready_.size(), false);
@@ -51,12 +61,28 @@ class PartitionedSend final : public Send {
   std::size_t missing_ = 0;
 };
 
-class PartitionedReceive final : public Receive {
+class PartitionedReceive final : public Receive, Task {
  public:
   PartitionedReceive(Incoming message, int partitions)
-      : message_(std::move(message)), partitions_(partitions) {}
+      : message_(std::move(message)), partitions_(partitions) {
+    if (message_.route.peer != kNoPeer) introduction_ = Letter<Receive>::post(message_.route, {0});
+  }
 
-  void restart() override { message_.start(*this); }
+  void restart() override {
+    schedule();
+    advance();
+  }
+
+  void cancel() override {
+    if (!Task::is_linked()) return Receive::cancel();
+    unschedule();
+    set_status_cancelled(status, true);
+    complete();
+  }
+
+  port::Awaited awaited() const override {
+    return awaited_on(message_.route, port::Activity::kReceive);
+  }
 
   bool arrived(int partition) {
     check_partition(partition, partitions_);
@@ -67,16 +93,25 @@ class PartitionedReceive final : public Receive {
   }
 
  private:
+  void advance() override {
+    if (introduction_ && !introduction_->done()) return;
+    unschedule();
+    if (introduction_) {
+      if (introduction_->error() != nullptr) return fail(*introduction_->error());
+      message_.route.envelope.tag = introduction_->words[0];
+    }
+    message_.start(*this);
+  }
+
   Incoming message_;
   int partitions_;
+  std::shared_ptr<Letter<Receive>> introduction_;
 };
 
-// Partitioned requests pair up in the order of their creation, so that order is part of the tag.
-Route partitioned_route(Comm& comm, bool sending, int rank, int tag) {
+Route partitioned_route(const Comm& comm, bool sending, int rank, int tag) {
   Route route = route_to(comm, rank, tag);
   if (!sending) route.envelope.source = rank;
   route.envelope.channel = Channel::kPartitioned;
-  route.envelope.tag |= std::uint64_t{comm.partitioned_counts[{sending, rank, tag}]++} << 32;
   return route;
 }
 
