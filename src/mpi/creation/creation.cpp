@@ -2,9 +2,9 @@
 #include "mpi/creation/creation.hpp"
 
 #include <algorithm>
-#include <boost/container_hash/hash.hpp>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/creation/subgroup.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/port/port.hpp"
@@ -92,22 +92,11 @@ Ballot unanimous(Agreement& agreement, const Group& members) {
   return std::move(agreement.decision);
 }
 
-Ballot agree_to_create(Comm& parent, Ballot ballot, GroupPtr members, std::uint64_t series) {
-  if (!members) members = parent.everyone;
+Ballot agree_to_create(Comm& parent, Ballot ballot) {
   message::begin_call();
   Agreement agreement;
-  agreement.start(parent, series, members, std::move(ballot));
-  return unanimous(agreement, *members);
-}
-
-std::uint64_t series_of(const Group& members, const std::string& tag) {
-  std::size_t series = boost::hash_value(members.members());
-  boost::hash_combine(series, tag);
-  return series | std::size_t{1} << 63;  // apart from the series that everyone joins
-}
-
-Ballot agree_within(Comm& parent, const GroupPtr& members, const std::string& tag, Ballot ballot) {
-  return agree_to_create(parent, std::move(ballot), members, series_of(*members, tag));
+  agreement.start(parent, kCreationSeries, parent.everyone, std::move(ballot));
+  return unanimous(agreement, *parent.everyone);
 }
 
 CommPtr child_of(const Comm& parent, ContextId context, GroupPtr local, GroupPtr remote) {
@@ -220,7 +209,7 @@ void Comm_create_group(MPI_Comm comm, MPI_Group group, int tag, MPI_Comm* newcom
   message::checked_tag(tag);
   *newcomm = MPI_COMM_NULL;
   if (members->my_rank() == MPI_UNDEFINED) return;
-  const ContextId context = agree_within(parent, members, std::to_string(tag)).context;
+  const ContextId context = context_for(parent, members, std::to_string(tag));
   *newcomm = new_handle(child_of(parent, context, members));
 }
 

@@ -24,14 +24,8 @@ std::optional<Error> absence(const Ballot& decision, const Group& members);
 // Waits for the decision. Throws unless all of `members` took part.
 Ballot unanimous(Agreement& agreement, const Group& members);
 
-// A round among `members`, or by default among everyone. Throws unless all of them took part.
-Ballot agree_to_create(Comm& parent, Ballot ballot = {}, GroupPtr members = nullptr,
-                       std::uint64_t series = kCreationSeries);
-
-// The series that only `members` join, with the same tag, and a round in it.
-std::uint64_t series_of(const Group& members, const std::string& tag);
-Ballot agree_within(Comm& parent, const GroupPtr& members, const std::string& tag,
-                    Ballot ballot = {});
+// A round among everyone. Throws unless all of them took part.
+Ballot agree_to_create(Comm& parent, Ballot ballot = {});
 
 void check_leader(const Group& local, int leader);
 // How a leader tells its group of the remote group. The second throws if the two overlap.

@@ -2,6 +2,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
 #include "mpi/creation/meeting.hpp"
+#include "mpi/creation/subgroup.hpp"
 #include "mpi/message/progress.hpp"
 
 namespace tidelock::mpi {
@@ -45,7 +46,7 @@ void Comm_create_from_group(MPI_Group group, const char* stringtag, MPI_Info inf
                             MPI_Errhandler errhandler, MPI_Comm* newcomm) {
   *newcomm = MPI_COMM_NULL;
   *newcomm = create(group, info, errhandler, [&](Comm& comm) {
-    comm.context = agree_within(origin(), comm.group, &deref(stringtag, "stringtag")).context;
+    comm.context = context_for(origin(), comm.group, &deref(stringtag, "stringtag"));
   });
 }
 
@@ -77,7 +78,7 @@ void Intercomm_create_from_groups(MPI_Group local_group, int local_leader, MPI_G
     // The next call has the same name, so nobody may stay away from it until all have this result.
     Agreement parting;
     parting.start(origin(), series, comm.everyone, {});
-    parting.wait();
+    parting.wait_until_done();
     comm.context = context;
   });
 }

@@ -47,16 +47,21 @@ void stay_away(std::uint64_t name, const Error& reason) {
 }
 
 // Whoever stays away never votes, so nobody can have succeeded when its word ends the wait.
+void attend(const Request& request, const Group& everyone,
+            std::initializer_list<std::uint64_t> names) {
+  for (port::Waiting waiting; !request.done(); port::wait()) {
+    for (const std::uint64_t name : names) {
+      if (std::optional<Error> excuse = excuse_of(name, everyone)) throw *std::move(excuse);
+    }
+    waiting.note([&] { return request.awaited(); });
+  }
+}
+
 Ballot meet(Comm& on, std::uint64_t series, const GroupPtr& everyone, std::uint64_t local_name,
             std::uint64_t remote_name) {
   Agreement agreement;
   agreement.start(on, series, everyone, {});
-  for (port::Waiting waiting; !agreement.done(); port::wait()) {
-    for (const std::uint64_t name : {local_name, remote_name}) {
-      if (std::optional<Error> excuse = excuse_of(name, *everyone)) throw *std::move(excuse);
-    }
-    waiting.note([&] { return agreement.awaited(); });
-  }
+  attend(agreement, *everyone, {local_name, remote_name});
   return unanimous(agreement, *everyone);
 }
 

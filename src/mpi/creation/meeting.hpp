@@ -11,6 +11,10 @@ namespace tidelock::mpi {
 // Ends the meeting that others hold with the group of this name.
 void stay_away(std::uint64_t name, const Error& reason);
 
+// Waits until `request` is done. Throws if one of `everyone` stays away under one of the names.
+void attend(const Request& request, const Group& everyone,
+            std::initializer_list<std::uint64_t> names);
+
 // A round among `everyone`, who are two named groups. Throws unless all of them took part.
 Ballot meet(Comm& on, std::uint64_t series, const GroupPtr& everyone, std::uint64_t local_name,
             std::uint64_t remote_name);

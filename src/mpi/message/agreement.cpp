@@ -56,12 +56,14 @@ class Series final : Consensus::Host {
     fail_if_cut_off();
   }
 
-  // A last round, which nobody waits for. Once it is decided nobody needs an earlier decision, and
-  // its own has no content, so a member that has forgotten the series can still give it.
-  void close() {
+  // A last round. Once it is decided nobody needs an earlier decision, and its own has no content,
+  // so a member that has forgotten the series can still give it.
+  void close(Agreement* request = nullptr) {
     closing_ = true;
-    rounds_.push_back({nullptr, Ballot{}});
+    if (request != nullptr) request->series_ = this;
+    rounds_.push_back({request, Ballot{}});
     advance();
+    fail_if_cut_off();
   }
 
   // The round goes on without its request, because the other members still count on this one.
@@ -214,6 +216,15 @@ void agreements::on_frame(Rank source, Bytes frame) {
 void agreements::on_news() {
   for (auto& [key, series] : all_series) series.on_news();
   std::erase_if(all_series, [](const auto& entry) { return entry.second.over(); });
+}
+
+void agreements::conclude(ContextId context, std::uint64_t series) {
+  const auto found = all_series.find({context, series});
+  if (found == all_series.end()) return;  // a revocation has ended it
+  Agreement last;
+  found->second.close(&last);
+  if (found->second.over()) all_series.erase(found);
+  last.wait_until_done();
 }
 
 void agreements::retire(ContextId context) {

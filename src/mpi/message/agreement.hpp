@@ -51,6 +51,8 @@ void on_frame(Rank source, Bytes frame);
 void on_news();
 // Forgets a communicator's decisions once every member has ended it and so cannot need them.
 void retire(ContextId context);
+// The same for one series, whose members all call this. It waits until they have, or cannot.
+void conclude(ContextId context, std::uint64_t series);
 
 }  // namespace agreements
 }  // namespace tidelock::mpi
