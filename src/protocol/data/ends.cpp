@@ -76,6 +76,7 @@ std::byte* DataPath::append_to(SharedLink& shared, const wire::Header& header, N
     const std::lock_guard lock(ends_mutex_);
     for (; shared.ends_sent < ends_.size(); ++shared.ends_sent) {
       wire::put(start(wire::header_for<End>(0, 0)), ends_[shared.ends_sent]);
+      shared.link->note_end();
     }
   }
   return start(header);

@@ -28,7 +28,8 @@ void Link::seal(Now now) {
                      .echo = peer_stamp_.count(),
                      .promise = !withholding_,
                      .probe = asks,
-                     .crowded = crowded_};
+                     .crowded = crowded_,
+                     .has_end = std::exchange(end_unsealed_, false)};
   bypass.describe(header, now.running);
   out.seal(header, now.running);
   unacknowledged_ = 0;
@@ -80,6 +81,10 @@ void Link::read(const FrameHeader& header, Now now) {
   if (Time(header.stamp) > peer_stamp_) {
     peer_stamp_ = Time(header.stamp);
     peer_stamp_at_ = now;
+  }
+  if (header.has_end != 0) {
+    echo_before_end_ = this->echo();
+    last_end_ = header.sequence;
   }
   const Time echo = std::clamp(Time(header.echo), kLongAgo, clock);
   if (header.promise != 0) lease_until_ = std::max(lease_until_, echo + timing::kLease);

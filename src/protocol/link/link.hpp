@@ -49,8 +49,12 @@ class Link {
   bool leased(Now now) const { return clock_.read(now) < lease_until_; }
   std::uint32_t peer_era() const { return peer_era_; }
 
-  // The newest of our stamps that the peer had seen when it sent a frame of peer_era().
-  Time echo() const { return echo_; }
+  // The record that was appended last is an End.
+  void note_end() { end_unsealed_ = true; }
+
+  // The newest of our stamps that the peer had seen when it sent a frame of peer_era(). One that
+  // came with an End, or behind it, counts only once that has been acted on.
+  Time echo() const { return in.delivered() < last_end_ ? echo_before_end_ : echo_; }
   // Has the peer answer a frame that is stamped no earlier than `stamp`, which has passed.
   void ask_for_echo(Time stamp) { echo_wanted_ = std::max(echo_wanted_, stamp); }
 
@@ -109,8 +113,12 @@ class Link {
   bool crowded_ = false;
   bool peer_crowded_ = false;
 
-  // These five are on the lease clock.
+  bool end_unsealed_ = false;
+  std::uint64_t last_end_ = 0;  // the sequence number of the last frame that has come with one
+
+  // These six are on the lease clock.
   Time echo_ = kLongAgo;  // the newest of our stamps that has come back
+  Time echo_before_end_ = kLongAgo;
   Time echo_wanted_ = kLongAgo;
   Time asked_at_ = kLongAgo;
   Time lease_until_ = kLongAgo;

@@ -1,0 +1,56 @@
+// Rank 1 dies while a cut delays its put to rank 0. Rank 2 hears of the death, and tells rank 3
+// through a file. Rank 3 redoes the work, and the old put must not land on top.
+#include <mpi-ext.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <unistd.h>
+
+static MPI_Win win;
+
+static void await_file(const char* name) {
+  while (access(name, F_OK) != 0) usleep(1000);
+}
+static void make_file(const char* name) { fclose(fopen(name, "w")); }
+static int write_epoch(long value) {
+  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win);
+  MPI_Put(&value, 1, MPI_LONG, 0, 0, 1, MPI_LONG, win);
+  return MPI_Win_unlock(0, win);
+}
+static void die(int number) { raise(SIGKILL); }
+
+int main(int argc, char** argv) {
+  int rank;
+  long* base;
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Win_allocate(8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &win);
+  MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
+  write_epoch(0);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 1) {
+    puts("ready"), fflush(stdout);
+    await_file("go");
+    signal(SIGALRM, die), ualarm(100000, 0);
+    write_epoch(111);
+    pause();
+  } else if (rank == 2) {
+    MPI_Recv(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    make_file("dead");
+    await_file("done");  // any record from here would carry the news
+  } else if (rank == 3) {
+    await_file("dead");
+    if (write_epoch(222) == MPI_SUCCESS) make_file("saved");
+    await_file("done");
+  } else {
+    MPI_Recv(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win);
+    printf("RESULT name=told_by_file ok=%d finally=%ld\n",
+           access("saved", F_OK) == 0 && *base == 222, *base);
+    MPI_Win_unlock(0, win);
+    make_file("done");
+  }
+  MPI_Win_free(&win);
+  return MPI_Finalize();
+}
