@@ -12,6 +12,7 @@
 
 **Cost.** One clock read for each lockless epoch at an engine. In a gate, one test for each operation, and one entry for the first lockless read after the engine's visit. The first remote lock after such an epoch may take a second round trip. None of this was timed.
 
-**What stays.** An exposure epoch in which the owner only loads and stores, and nobody operates on it, reaches neither gate nor engine, and so does not count.
+**An epoch with no operation,** in which the owner only loads and stores, reached neither gate nor engine, so the put still landed. `MPI_Win_post` now makes an empty lockless read in its own gate,
+or an empty epoch at its engine if there is no gate. So a posted window gets a gate, and each post costs a visit to it.
 
-**Tests.** `late/still_clock_post`, and `ServerTest.AWriteFollowsALocklessEpochOnlyIfItIsStillWanted`.
+**Tests.** `late/still_clock_post`, also with `store`, and `ServerTest.AWriteFollowsALocklessEpochOnlyIfItIsStillWanted`.

@@ -57,6 +57,20 @@ std::optional<Error> end_access(Window& window) {
   return error;
 }
 
+// The owner's loads and stores give no sign of their epoch, and no abandoned write may follow it.
+// So it runs an empty one on its own part.
+void show_exposure(Window& window) {
+  Access& own = window.access(window.comm->rank());
+  if (!own.gate_sought) window.prepare(own);
+  if (own.gate &&
+      own.gate->get(protocol::GateUser::kLockless, {}, nullptr) == LocalGate::Answer::kYes) {
+    return;
+  }
+  Access empty(own.window, own.target, own.peer);
+  empty.open(wire::Mode::kActive, false);
+  empty.reach(wire::Purpose::kProgress);
+}
+
 void check_no_access(const Window& window) {
   if (window.phase != Phase::kIdle && window.phase != Phase::kFence) {
     throw Error(MPI_ERR_RMA_SYNC, "the window already has an epoch of another kind");
@@ -104,6 +118,7 @@ void Win_post(MPI_Group group, int assert, MPI_Win win) {
   const mpi::GroupPtr origins = subgroup(window, group);
   if (window.exposure) throw Error(MPI_ERR_RMA_SYNC, "the window is already posted");
   await_grants();
+  show_exposure(window);
   Exposure& exposure = window.exposure.emplace();
   expect(window, *origins, kCompleteTag, exposure.completions);
   if ((assert& MPI_MODE_NOCHECK) == 0) signal(window, *origins, kPostTag, exposure.posts);

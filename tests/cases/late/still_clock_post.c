@@ -1,6 +1,7 @@
 // A machine is paused together with its clock just after a request has reached it, and the origin
 // gets MPIX_ERR_UNREACHABLE. On waking, the target saves a value in a post/start epoch (with the
-// argument "lock": under a lock). The abandoned put must not land on top of it.
+// argument "lock": under a lock; with "store": by a plain store, in an epoch with no operation).
+// The abandoned put must not land on top of it.
 #ifdef CLOCK  // preloaded: the boot clock stands still while its process is stopped, as under a
               // hypervisor
 #define _GNU_SOURCE
@@ -26,6 +27,7 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <stdio.h>
+#include <string.h>
 #include <unistd.h>
 
 static void await_file(const char* name) {
@@ -44,6 +46,12 @@ static int posted_epoch(MPI_Win win, long value) {
   return MPI_Win_post(self, 0, win) || MPI_Win_start(self, 0, win) ||
          MPI_Put(&value, 1, MPI_LONG, 0, 0, 1, MPI_LONG, win) || MPI_Win_complete(win) ||
          MPI_Win_wait(win);
+}
+
+static int stored_epoch(MPI_Win win, long* base, long value) {
+  if (MPI_Win_post(MPI_GROUP_EMPTY, 0, win) != MPI_SUCCESS) return 1;
+  *base = value;
+  return MPI_Win_wait(win);
 }
 
 int main(int argc, char** argv) {
@@ -70,7 +78,9 @@ int main(int argc, char** argv) {
     usleep(20000);
     make_file("resting");
     await_file("told");
-    int saved = argc > 1 ? write_epoch(win, 222) : posted_epoch(win, 222);
+    int saved = !strcmp(argv[1], "lock")    ? write_epoch(win, 222)
+                : !strcmp(argv[1], "store") ? stored_epoch(win, base, 222)
+                                            : posted_epoch(win, 222);
     make_file("saved");
     await_file("healed");
     sleep(3);

@@ -1,5 +1,5 @@
 #!/bin/sh
-# still_clock_post.sh BIN [control|together|lock]: see still_clock_post.c. Host 1 is stopped, and soon loses what arrives; its rank
+# still_clock_post.sh BIN [control|together|lock|store]: see still_clock_post.c. Host 1 is stopped, and soon loses what arrives; its rank
 # wakes up to 0.1 s before its engine. together: all wake at once, and chance decides. control: the clock keeps running.
 . "$(dirname "$0")/../lib/hosts.sh"
 "$BIN/mpicc" "$HERE/still_clock_post.c" -o program || exit 2
@@ -7,7 +7,7 @@ cc -DCLOCK -shared -fPIC -pthread "$HERE/still_clock_post.c" -o clock.so || exit
 await() { for _ in $(seq "$2"); do [ -e "$1" ] && return; sleep 0.005; done; }
 make_hosts 2
 [ "$2" = control ] || export LD_PRELOAD="$PWD/clock.so"
-start_job 40 -n 2 ./program $([ "$2" = lock ] && echo lock)
+start_job 40 -n 2 ./program "$2"
 unset LD_PRELOAD
 paused=$(ip netns pids host-1) rank=$(sed -n 's/^ready //p' out.*)
 touch rest; await resting 200
