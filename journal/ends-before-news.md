@@ -15,7 +15,7 @@ Gossip and links are separate paths. The release waited 1 s for a dead rank's re
 ## Details that mattered
 
 - **Fencing and telling are two steps.** Fencing at once is safe, since a write that is dropped was never acknowledged. Telling at once would lose messages, and put ranges in doubt for want of a `Confirm`. So a holder is *dying* in between, and its target serves no newcomer.
-- **Who must wait for last words?** A machine cannot know that a first connection to it is stuck. The news carries 32 bits, one for each machine number modulo 32, of those that have not acknowledged. In a larger job some machines wait 2.5 s in vain, and only after two faults.
+- **Who must wait for last words?** A machine cannot know that a first connection to it is stuck. The news carries 32 bits, one for each machine number modulo 32, of those that have not acknowledged. In a larger job, those that share a bit are sent the last word too.
 - **Silence is simpler than a careful answer.** I first meant to make the library wait for the news after a target's "failed". A target that answers nothing does the same with less code, and leaves the answer free to mean "freed".
 - **An end enters the log after its fence is complete.** Otherwise a second thread finds it there and applies the next record too soon.
 - **A report is news too.** I missed that at first: see [the bug](bugs/reported-dead.md).
@@ -23,7 +23,7 @@ Gossip and links are separate paths. The release waited 1 s for a dead rank's re
 
 ## Limits
 
-Knowledge that passes outside the job, as through a file, carries no fence. The write must then beat the gossip to its target, which takes a second fault.
+Knowledge that passes outside the job, as through a file, carries no fence, though [a dead rank's writes under a lock are stopped anyway](bugs/told-by-file.md). Any other write must then beat the gossip to its target, which takes a second fault.
 Gossip accepts news after a gap, so a revocation or a spare's news can arrive before a failure that its sender knew of.
 
 ## Cost

@@ -8,8 +8,12 @@
 
 **Fix.** That window answers nothing. The news names the machines that lack last records, and they wait for them.
 
-**Other ways.** Waiting until the path is given up would take 10 s for a cut pair, so the wait ends 3.5 s after the death. See [Ends travel ahead of the news](../ends-before-news.md).
+The first fix ended that wait 3.5 s after the death, to keep the 5 s of locks and windows, and so lost the messages after a longer cut.
+The news now has two stages. `RankLost` comes at 3.5 s, for windows only. `RankFailed` comes with the last records, or when the machines part.
+The news names machines modulo 32, so the dead rank's engine also sends its last word to those that only share a number.
 
-**Cost.** After a death and a cut, the ranks behind the cut hear up to 2.5 s later.
+**Other ways.** One stage, with receives that go on waiting after the failure is known, would break what every collective and agreement assumes: that a failed rank sends no more. See [Ends travel ahead of the news](../ends-before-news.md).
 
-**Tests.** `messages/last_messages`, `restores/last_sends`. `remains/long_cut_sends` shows the loss after a cut of 4.5 s, and is expected to fail.
+**Cost.** After a death and a cut, messages, collectives and agreements behind the cut wait for it to end, as they would for a live rank there. That is at most until an expulsion.
+
+**Tests.** `messages/last_messages`, `restores/last_sends`. `remains/long_cut_sends`, `late/lost_before_heard`, `late/shared_bit`. The simulator checks that no message follows `RankFailed`.

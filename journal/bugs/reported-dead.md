@@ -21,6 +21,7 @@ An `End` now usually beats the gossip, so it no longer makes an engine tell its 
 
 **Cost.** One more pass over the servers for each death. An unacknowledged write of a dead rank is dropped a little more often.
 
-**What stays.** A report can name a rank up to 1 s before `MPIX_Win_get_failed` lists it.
+**The list of failed ranks** lagged behind the report by up to 1 s. A report now says whether its origin has failed, and the library lists that rank at once.
+Its cause cannot serve, since a rank that finalizes with a lock leaves the same one. Calls on the dead rank still wait for the gossip.
 
 **Tests.** `late/reported_dead`, and `ServerTest.AFencedMachineIsReportedOnlyOnceItIsLost`. No test forces the race between threads in `fence_machine`.

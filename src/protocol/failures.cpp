@@ -1,5 +1,6 @@
 // How a machine takes the news that a rank has failed. The rank is fenced at once. Local ranks are
-// told once its last records have come, so that they have its messages and exact reports.
+// told once its last records have come, so that they have its messages and exact reports. If those
+// are long in coming, its locks and windows are given up first.
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
@@ -31,7 +32,8 @@ void Machine::await_last_words(Rank rank) {
   if (heard_out_[rank] || failed_[rank]) return tell_failure(rank);
   const Time until = running() + timing::kRumourLimit;
   Rumour& rumour = rumoured_.try_emplace(rank, Rumour{until}).first->second;
-  rumour = {.until = std::min(rumour.until, until), .announced = true};
+  rumour.until = std::min(rumour.until, until);
+  rumour.announced = true;
 }
 
 void Machine::last_words_came(Rank rank) {
@@ -49,14 +51,20 @@ void Machine::tell_failure(Rank rank) {
   tell_all(wire::RankFailed{rank});
 }
 
-// A path that stays cut must not keep a dead rank's locks.
+// A path that stays cut must not keep a dead rank's locks. Its messages may come for as long as the
+// two machines have not parted.
 void Machine::tick_rumours() {
   for (auto place = rumoured_.begin(); place != rumoured_.end();) {
-    const auto [rank, rumour] = *place++;
+    const Rank rank = place->first;
+    Rumour& rumour = place++->second;
     if (running() < rumour.until) continue;
-    data_.each_server(turn_,
-                      [lost = rank](Server& server) { server.origin_lost(lost, Cause::kFailed); });
-    tell_failure(rank);
+    if (!std::exchange(rumour.lost, true)) {
+      data_.each_server(turn_, [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
+      tell_all(wire::RankLost{rank});
+    }
+    const bool has_parted =
+        is_parted(peers_[job_.machine_of[rank]].state) || is_final(peers_[self_].state);
+    if (heard_out_[rank] || has_parted) tell_failure(rank);
   }
 }
 

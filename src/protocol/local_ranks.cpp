@@ -169,6 +169,11 @@ void Machine::announce_ends() {
       if (may_wait && peers_[machine].state == MachineState::kLive) return false;
       end.owed |= RankEnd::bit_of(machine);
     }
+    // A machine that merely shares a bit with one of those would wait for ever.
+    for (MachineId machine = 0; machine < peers_.size(); ++machine) {
+      if ((end.owed & RankEnd::bit_of(machine)) == 0 || machine == self_) continue;
+      data_.ensure_last_words(turn_, end.rank, machine);
+    }
     tell_membership(&Membership::announce_rank_failed, end);
     return true;
   });

@@ -45,7 +45,9 @@ void Machine::run_errands() {
 void Machine::settle() {
   run_errands();
   data_.flush(turn_);
-  if (!unannounced_.empty()) announce_ends();
+  if (unannounced_.empty()) return;
+  announce_ends();
+  data_.flush(turn_);
 }
 
 void Machine::advance_clock() {

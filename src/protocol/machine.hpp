@@ -148,6 +148,7 @@ class Machine : Membership::Host, DataPath::Control {
   void silent_machine_awaited(MachineId machine) override;
   void follow_machine(MachineId machine, MachineState state);
   void tick_peers();
+  void renew_membership();
   void watch_links(MachineId machine);
   bool waits_out(const Peer& peer);
   void give_up_when_allowed(MachineId machine);
@@ -170,6 +171,7 @@ class Machine : Membership::Host, DataPath::Control {
 
   std::vector<Peer> peers_;
   std::vector<MachineId> giving_up_;
+  std::deque<Now> recent_ticks_;
 
   std::vector<LocalRank> locals_;
   std::vector<std::uint32_t> local_index_;  // by rank
@@ -183,6 +185,7 @@ class Machine : Membership::Host, DataPath::Control {
   struct Rumour {
     Time until;
     bool announced = false;  // by gossip
+    bool lost = false;       // it is overdue, and local ranks have been told so
   };
   std::map<Rank, Rumour> rumoured_;  // failed, and the gossip or their last words are awaited
 

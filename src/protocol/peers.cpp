@@ -106,7 +106,27 @@ void Machine::watch_links(MachineId machine) {
   }
 }
 
+// A minority notices a silence some time before the majority may expel it. But it notices by its
+// running time, so its recent pauses use up that margin.
+void Machine::renew_membership() {
+  constexpr std::ptrdiff_t kFew = 3;  // a registrar and its successors are then all that there are
+  const Now now = recent_ticks_.emplace_back(clock_.now());
+  while (now.running - recent_ticks_.front().running >
+         timing::kSilenceLimit + timing::kLongestHold) {
+    recent_ticks_.pop_front();
+  }
+  const Now then = recent_ticks_.front();
+  const Time paused = (now.real - then.real) - (now.running - then.running);
+  const Time margin = (job_.expel_after - timing::kSilenceLimit) / 2;
+  const auto members = std::ranges::count_if(peers_, std::not_fn(is_final), &Peer::state);
+  const auto live = std::ranges::count(peers_, MachineState::kLive, &Peer::state);
+  data_.set_member_until(members <= kFew      ? Time::max()
+                         : 2 * live > members ? now.real + margin - paused
+                                              : kLongAgo);
+}
+
 void Machine::tick_peers() {
+  renew_membership();
   for (const MachineId machine : data_.linked_machines()) watch_links(machine);
   std::erase_if(giving_up_, [&](MachineId machine) {
     give_up_when_allowed(machine);

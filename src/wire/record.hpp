@@ -49,6 +49,7 @@ enum class Kind : std::uint32_t {
   // Engine to its own rank.
   kDone,
   kRevoked,
+  kRankLost,
   kRankFailed,
   kMachineChanged,
   kSilence,

@@ -87,9 +87,10 @@ enum class Purpose : std::uint64_t {
   kProgress,  // acknowledged once granted and reached; saves nothing
   kFlush,
   kUnlock,
-  kRelease,  // ends the epoch in any state, with no answer and no report
-  kAbandon,  // the unlock failed as unreachable; if the target applied it, it files a report
-  kDesert,   // the holder goes without an unlock, and is reclaimed as if it had died
+  kRelease,       // ends the epoch in any state, with no answer and no report
+  kAbandon,       // the unlock failed as unreachable; if the target applied it, it files a report
+  kDesert,        // the holder goes without an unlock, and is reclaimed as if it had died
+  kLastProgress,  // as kProgress, but an epoch that still waits for its grant is ended instead
 };
 
 struct Sync {
@@ -189,7 +190,14 @@ struct Report {
   std::uint64_t query = 0;
   ReportId report = 0;
   Rank origin = 0;
-  std::uint32_t cause = 0;
+  std::uint16_t cause = 0;
+  std::uint16_t has_failed = 0;  // the origin, which otherwise may only have left its epoch
+};
+
+// The rank has failed, and its windows are lost. Its RankFailed waits for its last messages.
+struct RankLost {
+  static constexpr Kind kKind = Kind::kRankLost;
+  std::uint64_t rank = 0;
 };
 
 // Asks the origin's engine to stop the origin from taking any more acknowledgments of the epoch.

@@ -151,10 +151,14 @@ void ModelRank::hear(const wire::Record& record) {
     require(record.as<std::uint64_t>() == ++messages_received_[record.header.source],
             "a message from rank {} to {} was lost, repeated or reordered", record.header.source,
             rank);
+    require(!heard_out_.contains(record.header.source),
+            "rank {} had a message from {} after the news of its failure", rank,
+            record.header.source);
     Bytes failed = record.body.subspan(sizeof(std::uint64_t));
     while (const auto other = wire::take<Rank>(failed)) heard_failed_.insert(*other);
-  } else if (kind == Kind::kRankFailed) {
+  } else if (kind == Kind::kRankFailed || kind == Kind::kRankLost) {
     const auto other = static_cast<Rank>(record.as<wire::RankFailed>().value().rank);
+    if (kind == Kind::kRankFailed) heard_out_.insert(other);
     failed_.insert(other);
     heard_failed_.insert(other);
   } else if (kind == Kind::kMachineChanged) {

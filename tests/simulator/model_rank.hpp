@@ -128,6 +128,7 @@ class ModelRank {
 
   std::map<MachineId, wire::MachineChanged> machines_;
   std::set<Rank> failed_;
+  std::set<Rank> heard_out_;     // those of them that can send no more
   std::set<Rank> heard_failed_;  // from its engine, or from other ranks
   std::set<ContextId> revoked_;
   bool all_finalized_ = false;

@@ -141,6 +141,34 @@ TEST_F(ServerTest, AFreedWindowIsNotTakenForADeath) {
   EXPECT_EQ(wire::take<wire::Over>(body).value().ending, wire::Ending::kWindowFreed);
 }
 
+TEST_F(ServerTest, AFlushThatFailsForAnEarlierRejectionLeavesNothingInDoubt) {
+  expose(1);
+  lock(1, 1, Mode::kExclusive);
+  put(1, 1, {0, 8});
+  put(1, 1, {std::ssize(bytes), 8});
+  post(1, wire::Sync{1, 1, Purpose::kProgress});
+  EXPECT_EQ(last_ack().rejected, 1);
+  post(1, wire::Sync{1, 2, Purpose::kFlush});
+  server.origin_lost(1, Cause::kUnreachable);
+  post(2, wire::Query{.query = 1, .window = 1, .topic = wire::Topic::kReports});
+  Bytes body = replies[Kind::kReport].at(0);
+  wire::take<wire::Report>(body);
+  EXPECT_EQ(wire::take<wire::Ranges>(body).value().flags, 0);
+}
+
+TEST_F(ServerTest, AnOriginThatLeavesWaitsForNoGrant) {
+  expose(1);
+  lock(1, 1, Mode::kExclusive);
+  lock(2, 1, Mode::kExclusive);
+  put(2, 1, {0, 8});
+  sync(2, 1, Purpose::kLastProgress);
+  EXPECT_EQ(sent(Kind::kOver), 1);
+  sync(1, 1, Purpose::kLastProgress);
+  EXPECT_EQ(sent(Kind::kAck), 1);
+  sync(1, 1, Purpose::kUnlock);
+  EXPECT_EQ(bytes[0], std::byte{0});
+}
+
 TEST_F(ServerTest, NothingLandsInARevokedWindow) {
   expose(1);
   lock(1, 1, Mode::kShared);

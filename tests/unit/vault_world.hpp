@@ -83,6 +83,7 @@ class VaultWorld {
     Node(VaultWorld& its_world, Rank its_rank);
     std::byte* send(const wire::Header& header) override;
     Block allocate(std::size_t bytes) override;
+    bool is_surely_member() override { return true; }
     void checkpoint_event(const CheckpointEvent& event) override { world.events.push_back(event); }
 
     VaultWorld& world;

@@ -5,12 +5,17 @@
 
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/listeners.hpp"
+#include "wire/rma.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
 
+// Each includes those before it.
+enum class Fate : std::uint8_t { kAlive, kDead, kLost, kFailed };
+
 struct Heard {
-  std::vector<bool> failed;  // by rank; empty until the first failure
+  std::vector<Fate> fates;  // by rank; empty until the first death
+  std::vector<Rank> dead_in_order;
   std::vector<Rank> failed_in_order;
   std::unordered_map<MachineId, Standing> machines;
   std::unordered_set<ContextId> revoked;
@@ -22,11 +27,13 @@ struct Heard {
 // Never destroyed: programs call MPI_Finalize from exit handlers.
 Heard& heard = *new Heard;
 
-void hear_failed(Rank rank) {
-  if (failed(rank)) return;
-  heard.failed.resize(world_size());
-  heard.failed[rank] = true;
-  heard.failed_in_order.push_back(rank);
+bool has_met(Rank rank, Fate fate) { return !heard.fates.empty() && heard.fates[rank] >= fate; }
+
+void hear_fate(Rank rank, Fate fate) {
+  if (has_met(rank, fate)) return;
+  heard.fates.resize(world_size());
+  if (std::exchange(heard.fates[rank], fate) == Fate::kAlive) heard.dead_in_order.push_back(rank);
+  if (fate == Fate::kFailed) heard.failed_in_order.push_back(rank);
   heard.fresh = true;
 }
 
@@ -39,7 +46,7 @@ void hear_machine(const wire::MachineChanged& change) {
   heard.lost_majority |= change.reach == wire::Reach::kCutOff;
   if (change.reach != wire::Reach::kFailed) return;
   for (Rank rank = 0; rank < world_size(); ++rank) {
-    if (machine_of(rank) == change.machine) hear_failed(rank);
+    if (machine_of(rank) == change.machine) hear_fate(rank, Fate::kFailed);
   }
 }
 
@@ -55,7 +62,9 @@ void hear(const wire::Record& record) {
   }
   heard.fresh = true;
   if (record.header.kind == wire::Kind::kRankFailed) {
-    hear_failed(static_cast<Rank>(record.as<wire::RankFailed>().value().rank));
+    hear_fate(static_cast<Rank>(record.as<wire::RankFailed>().value().rank), Fate::kFailed);
+  } else if (record.header.kind == wire::Kind::kRankLost) {
+    hear_fate(static_cast<Rank>(record.as<wire::RankLost>().value().rank), Fate::kLost);
   } else if (record.header.kind == wire::Kind::kMachineChanged) {
     hear_machine(record.as<wire::MachineChanged>().value());
   } else if (record.header.kind == wire::Kind::kRevokeContext) {
@@ -73,7 +82,7 @@ bool spread_news() {
 }
 
 bool has_news() {
-  return heard.expelled || !heard.failed.empty() || !heard.machines.empty() ||
+  return heard.expelled || !heard.fates.empty() || !heard.machines.empty() ||
          !heard.revoked.empty();
 }
 
@@ -83,7 +92,11 @@ Standing standing_of(Rank rank) {
   return found == heard.machines.end() ? Standing{} : found->second;
 }
 
-bool failed(Rank rank) { return !heard.failed.empty() && heard.failed[rank]; }
+void note_dead(Rank rank) { hear_fate(rank, Fate::kDead); }
+bool dead(Rank rank) { return has_met(rank, Fate::kDead); }
+const std::vector<Rank>& dead_ranks() { return heard.dead_in_order; }
+bool lost(Rank rank) { return has_met(rank, Fate::kLost); }
+bool failed(Rank rank) { return has_met(rank, Fate::kFailed); }
 const std::vector<Rank>& failed_ranks() { return heard.failed_in_order; }
 bool cut_off(Rank rank) { return standing_of(rank).reach == wire::Reach::kCutOff; }
 bool lost_majority() { return heard.lost_majority; }

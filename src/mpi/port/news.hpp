@@ -1,6 +1,8 @@
 // What this rank has heard of other ranks and machines, beyond what port.hpp offers.
 #pragma once
 
+#include <vector>
+
 #include "wire/control.hpp"
 
 namespace tidelock::mpi::port {
@@ -14,6 +16,13 @@ struct Standing {
 bool has_news();
 // Of the rank's machine.
 Standing standing_of(Rank rank);
+
+// A death can be known before failed() holds, which waits for the dead rank's last messages. Its
+// windows do not wait, and are lost. Even before that, a report may tell of it.
+bool lost(Rank rank);
+bool dead(Rank rank);
+const std::vector<Rank>& dead_ranks();  // in the order heard
+void note_dead(Rank rank);
 
 // Takes in a record of news from the engine.
 void hear(const wire::Record& record);

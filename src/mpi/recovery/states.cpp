@@ -20,7 +20,7 @@ void Comm_rank_state(MPI_Comm comm, int rank, int* state) {
   }
   port::poll();
   const Rank peer = peers.world_rank(rank);
-  if (port::failed(peer) ||
+  if (port::dead(peer) ||
       (port::expelled() && port::machine_of(peer) == port::machine_of(port::my_rank()))) {
     *state = MPIX_RANK_FAILED;
   } else if (port::expelled() || port::silent(peer) ||

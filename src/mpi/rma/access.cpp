@@ -85,8 +85,7 @@ void Access::route_news() {
 protocol::Outlook Access::outlook() const {
   if (!port::has_news()) return {};
   const port::Standing standing = port::standing_of(peer);
-  return {port::expelled(), port::revoked(window), port::failed(peer), standing.reach,
-          standing.era};
+  return {port::expelled(), port::revoked(window), port::lost(peer), standing.reach, standing.era};
 }
 
 int Access::obstacle(wire::Mode mode) const { return class_of(outlook().obstacle(mode)); }
@@ -135,11 +134,13 @@ void Access::close() {
   }
 }
 
+void Access::let_records_arrive() {
+  if (is_open() && epoch.has_records_under_way()) reach(Purpose::kLastProgress);
+}
+
 void Access::desert() {
   // A release could overtake the records that are before a begun unlock.
-  if (epoch.is_leaving() && !epoch.has_reached(epoch.call(Purpose::kUnlock).ticket)) {
-    reach(Purpose::kProgress);
-  }
+  if (epoch.is_leaving()) let_records_arrive();
   if (epoch.is_unfinished()) {
     announce();
     port::post(peer, epoch.desert());
@@ -160,13 +161,18 @@ void Access::earn(std::size_t bytes, std::size_t planned) {
   check();
 }
 
+void Access::await_calls() {
+  if (calls_under_way_ == 0) return;
+  ++waiting_for_calls_;
+  port::wait_until([&] { return calls_under_way_ == 0; });
+  --waiting_for_calls_;
+  port::wake_threads();
+}
+
 void Access::sync(Purpose purpose) {
   if (would_split_a_call(purpose)) [[unlikely]] {
     const wire::EpochId meant = id();
-    ++flushes_waiting_;
-    port::wait_until([&] { return calls_under_way_ == 0; });
-    --flushes_waiting_;
-    port::wake_threads();
+    await_calls();
     if (id() != meant) return;  // another thread has ended it, and begun the next
   }
   if (gate) announce();
@@ -272,14 +278,15 @@ Error Access::describe(int error_class) const {
     case MPIX_ERR_PROC_FAILED:
       return {error_class, "rank {} has failed, and its window is lost", target};
     case MPIX_ERR_UNREACHABLE:
-      return {error_class, "rank {}, or a holder that stores to it directly, does not answer",
+      return {error_class,
+              "rank {} is cut off, or it or a holder that stores to it directly does not answer",
               target};
     case MPIX_ERR_LOCK_LOST:
       return {error_class, "the lock on rank {} was reclaimed from this rank", target};
     case MPIX_ERR_LOCK_RECLAIMED:
       return {error_class, "rank {} has a report of a reclaimed lock; nothing was applied", target};
     case MPIX_ERR_REVOKED:
-      return {error_class, "the window was revoked, or rank {} has freed it", target};
+      return {error_class, "the window was revoked"};
     default:
       return {error_class, "the epoch on rank {} was left unfinished", target};
   }

@@ -60,7 +60,7 @@ class Access {
    public:
     explicit UnderWay(Access& access) : access_(access) { ++access.calls_under_way_; }
     ~UnderWay() {
-      if (--access_.calls_under_way_ == 0 && access_.flushes_waiting_ != 0) port::wake_threads();
+      if (--access_.calls_under_way_ == 0 && access_.waiting_for_calls_ != 0) port::wake_threads();
     }
     UnderWay(const UnderWay&) = delete;
     UnderWay& operator=(const UnderWay&) = delete;
@@ -86,6 +86,8 @@ class Access {
   void close();
   // The same, for an epoch that the program may never have unlocked. That leaves a report.
   void desert();
+  // Returns once nothing that the epoch has issued can still land. It gives up a place in a queue.
+  void let_records_arrive();
   bool is_open() const { return epoch.is_open(); }
   wire::EpochId id() const { return epoch.id(); }
   wire::Mode mode() const { return epoch.lock().mode; }
@@ -108,8 +110,10 @@ class Access {
 
   // Comes before an operation, so that overlapping calls cannot keep a flush waiting for ever.
   void give_way_to_flushes() const {
-    port::wait_until([&] { return flushes_waiting_ == 0; });
+    port::wait_until([&] { return waiting_for_calls_ == 0; });
   }
+  // Waits until no other thread has a call under way.
+  void await_calls();
   // Must come before any record of the epoch is sent.
   void announce() {
     if (const auto lock = epoch.announce(gate.has_value())) port::post(peer, *lock);
@@ -203,7 +207,7 @@ class Access {
   bool owner_untold_ = false;       // of a write in the gate
   std::uint64_t last_record_ = 0;   // of an epoch that the engine may still have, in the outbox
   int calls_under_way_ = 0;
-  int flushes_waiting_ = 0;  // for those
+  int waiting_for_calls_ = 0;  // threads
   Fifo<Destination> reads_;
   Fifo<Watcher> watchers_;
   boost::intrusive::list<Completion, boost::intrusive::constant_time_size<false>> completions_;

@@ -122,7 +122,7 @@ Window& create(int flavor, MPI_Aint size, MPI_Aint unit, MPI_Info info, MPI_Comm
 
 // After a failure a program may have no way to end its epochs properly.
 void check_idle(const Window& window) {
-  if (!window.comm->failed().empty() || port::revoked(window.comm->context)) return;
+  if (!window.failed().empty() || port::revoked(window.comm->context)) return;
   if (!window.opened.empty() || window.exposure ||
       (window.phase != Phase::kIdle && window.phase != Phase::kFence)) {
     throw Error(MPI_ERR_RMA_SYNC, "the window still has an open epoch");

@@ -26,10 +26,16 @@ bool is_idle(const Window& window) {
   return window.phase == Phase::kIdle || (window.phase == Phase::kFence && window.opened.empty());
 }
 
+bool is_passive(const Window& window) {
+  return window.phase == Phase::kLocks || window.phase == Phase::kLockAll;
+}
+
 void check_passive(const Window& window) {
-  if (window.phase != Phase::kLocks && window.phase != Phase::kLockAll) {
-    throw Error(MPI_ERR_RMA_SYNC, "the window is not locked");
-  }
+  if (!is_passive(window)) throw Error(MPI_ERR_RMA_SYNC, "the window is not locked");
+}
+
+void check_not_revoked(ContextId window) {
+  if (port::revoked(window)) throw Error(MPIX_ERR_REVOKED, "the window was revoked");
 }
 
 void check_locked(const Access& access) {
@@ -70,6 +76,7 @@ std::optional<Error> complete_used(Window& window, Purpose purpose) {
   if (used.empty()) {
     await_grants();
     port::poll_politely();  // a program may be spinning on its own window
+    if (purpose != Purpose::kUnlock) check_not_revoked(window.comm->context);
   }
   if (purpose == Purpose::kUnlock && std::ranges::any_of(used, &Access::is_old)) {
     complete_all({used.data(), used.size()}, Purpose::kProgress);
@@ -79,6 +86,7 @@ std::optional<Error> complete_used(Window& window, Purpose purpose) {
 
 void flush_all(MPI_Win win, Purpose purpose) {
   Window& window = windows.get(win);
+  if (window.null_locks != 0 && !is_passive(window)) return;
   check_passive(window);
   if (auto error = complete_used(window, purpose)) throw *std::move(error);
 }
@@ -114,7 +122,7 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
     throw Error(MPI_ERR_LOCKTYPE, "lock type {} is neither exclusive nor shared", lock_type);
   }
   check_assertions(assert, MPI_MODE_NOCHECK);
-  if (rank == MPI_PROC_NULL) return;
+  if (rank == MPI_PROC_NULL) return void(++window.null_locks);
   Access& access = window.access(rank);
   await_grants();
   if (access.gate) {
@@ -132,6 +140,8 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
     await_direct_lock(access);
   } else {
     ungranted_epoch = access.id();
+    // Another thread's MPI_Win_flush_all would have to wait for the grant, which can deadlock.
+    if (mpi::port::Entry::threaded) await_grants();
   }
   if (access.epoch.failed()) window.close(access);
   access.check();
@@ -149,7 +159,7 @@ void Win_unlock_begin(int rank, MPI_Win win) {
 
 void Win_unlock(int rank, MPI_Win win) {
   Window& window = windows.get(win);
-  if (rank == MPI_PROC_NULL) return;
+  if (rank == MPI_PROC_NULL) return void(window.null_locks -= window.null_locks != 0 ? 1 : 0);
   Access& access = prepare_unlock(window, rank);
   ungranted_epoch = 0;  // unlike a begun unlock, this waits
   if (access.complete_in_gate(Purpose::kUnlock)) return window.close(access);
@@ -219,7 +229,7 @@ void Win_sync(MPI_Win win) {
     mpi::port::poll_politely();
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (mpi::port::revoked(context)) throw Error(MPIX_ERR_REVOKED, "the window was revoked");
+  check_not_revoked(context);
 }
 
 }  // namespace tidelock::api

@@ -4,6 +4,8 @@
 
 #include <list>
 
+#include "mpi/port/news.hpp"
+
 namespace tidelock::mpi::rma {
 namespace {
 
@@ -24,6 +26,7 @@ void take_report(Question& question, Bytes body) {
   const wire::Report head = wire::take<wire::Report>(body).value();
   question.answered = head.report == 0;
   if (question.answered) return;
+  if (head.has_failed != 0) port::note_dead(head.origin);
   if (question.reports.empty() || question.reports.back().id != head.report) {
     question.reports.push_back({head.report, head.origin, static_cast<int>(head.cause)});
   }
@@ -39,7 +42,7 @@ class Replies final : public port::WindowListener {
     if (kind == wire::Kind::kReport) return take_report(*question, record.body);
     question->geometry = record.as<wire::Geometry>().value();
     question->answered = question->geometry.size >= 0;
-    if (!question->answered) question->error = MPIX_ERR_REVOKED;
+    if (!question->answered) question->error = MPIX_ERR_UNREACHABLE;
   }
 
   void on_news() override {

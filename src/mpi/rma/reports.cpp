@@ -70,7 +70,7 @@ void Win_target_error(MPI_Win win, int target, int* error_class) {
 void Win_get_failed(MPI_Win win, MPI_Group* failedgrp) {
   const Window& window = windows.get(win);
   mpi::port::poll();
-  *failedgrp = mpi::new_handle(mpi::Group::of(window.comm->failed()));
+  *failedgrp = mpi::new_handle(mpi::Group::of(window.failed()));
 }
 
 void Win_revoke(MPI_Win win) { mpi::revoke_context(windows.get(win).comm->context); }

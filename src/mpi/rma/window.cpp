@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "mpi/port/news.hpp"
 #include "mpi/rma/finish.hpp"
 #include "mpi/rma/queries.hpp"
 
@@ -48,10 +49,27 @@ void Window::close(Access& access) {
   if (opened.empty()) phase = Phase::kIdle;
 }
 
+bool Window::would_leave_report() const {
+  return std::ranges::any_of(opened,
+                             [](const Access* each) { return each->epoch.is_unfinished(); });
+}
+
+void Window::let_records_arrive() const {
+  for (Access* access : std::vector(opened)) access->let_records_arrive();
+}
+
+// A report says that this rank has failed, so none of its writes may land after one.
 void Window::close_all() {
+  if (would_leave_report()) let_records_arrive();
   for (Access* access : opened) access->desert();
   opened.clear();
   phase = Phase::kIdle;
+}
+
+std::vector<Rank> Window::failed() const {
+  std::vector<Rank> ranks = port::dead_ranks();
+  std::erase_if(ranks, [&](Rank rank) { return !comm->group->contains(rank); });
+  return ranks;
 }
 
 void check_assertions(int given, int allowed) {
@@ -83,6 +101,9 @@ std::optional<Error> complete_all(std::span<Access* const> accesses, wire::Purpo
 }
 
 void finish() {
+  bool leaves_report = false;
+  windows.for_each([&](MPI_Win, Window& window) { leaves_report |= window.would_leave_report(); });
+  if (leaves_report) windows.for_each([](MPI_Win, Window& window) { window.let_records_arrive(); });
   windows.for_each([](MPI_Win, Window& window) { window.close_all(); });
 }
 

@@ -52,6 +52,10 @@ struct Window {
   void open(Access& access, wire::Mode mode);
   void close(Access& access);
   void close_all();
+  bool would_leave_report() const;  // by close_all()
+  void let_records_arrive() const;
+  // Unlike the communicator's list, this waits for no rank's last messages.
+  std::vector<Rank> failed() const;
   // Whether this rank can reach the target's memory by loads and stores.
   bool is_direct(int target) const {
     return target == comm->rank() || flavor == MPI_WIN_FLAVOR_SHARED;
@@ -70,6 +74,7 @@ struct Window {
   std::optional<Regions> regions;  // of a dynamic window
 
   Phase phase = Phase::kIdle;
+  std::uint64_t null_locks = 0;   // on MPI_PROC_NULL, which open no epoch
   GroupPtr started;               // in Phase::kStart
   std::optional<Error> unposted;  // why one of `started` never posted
   std::optional<Exposure> exposure;

@@ -25,6 +25,8 @@ class Host {
   virtual std::byte* send(const wire::Header& header) = 0;
   // Null if memory is short.
   virtual Block allocate(std::size_t bytes) = 0;
+  // False whenever a majority may have expelled this machine without its knowing.
+  virtual bool is_surely_member() = 0;
   virtual void checkpoint_event(const CheckpointEvent& event) = 0;
 
  protected:

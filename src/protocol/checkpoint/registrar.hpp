@@ -29,7 +29,7 @@ class Registrar {
   // Does whatever the last input, or the time, has made possible.
   void advance();
 
-  bool has_review_due() const { return review_at_.has_value(); }
+  bool wants_tick() const { return review_at_.has_value() || phase_ == Phase::kChecking; }
   // Whether it has nothing to keep and nothing to do.
   bool unneeded() const;
   void describe(Snapshot& snapshot) const;

@@ -19,6 +19,8 @@ void Registrar::advance() {
         continue_save();
         break;
       case Phase::kChecking:
+        // The successors may have been expelled along with it.
+        if (!post_.host.is_surely_member()) return;
         start_restore(calls_.at(serving_));
         break;
       case Phase::kFetching:

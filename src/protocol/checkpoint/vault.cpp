@@ -77,7 +77,7 @@ void Vault::tick() {
 
 void Vault::advance(Registrars::iterator registrar) {
   registrar->second.advance();
-  review_due_ |= registrar->second.has_review_due();
+  review_due_ |= registrar->second.wants_tick();
   if (registrar->second.unneeded()) registrars_.erase(registrar);
 }
 

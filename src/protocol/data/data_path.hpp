@@ -132,7 +132,9 @@ class DataPath {
   void close_outbox(Turn& turn, Rank rank);
   // Tells every target that the rank has used, after all that the rank has published.
   void tell_targets(Turn& turn, Rank rank, wire::Condition condition);
-  // Those of their machines that have yet to act on some of what the rank had sent by then.
+  // Tells that machine too that the rank has failed, unless it has been told.
+  void ensure_last_words(Turn& turn, Rank rank, MachineId machine);
+  // Those of its targets' machines that have yet to act on some of what the rank had sent by then.
   std::vector<MachineId> still_owed(Rank rank, Time by);
 
   // Each must come before any rank is told. Afterwards no write of that rank or machine, or to that
@@ -161,6 +163,8 @@ class DataPath {
   bool call_vault(Turn& turn, const wire::Record& record);
   // Once this returns, no vault touches the rank's windows.
   void end_vault_calls(Turn& turn, Rank rank);
+  // In real time. Until then, no majority can have expelled this machine for its silence.
+  void set_member_until(Time until) { member_until_ = until; }
   void describe_vaults(Turn& turn, Snapshot& snapshot);
 
  private:
@@ -200,6 +204,8 @@ class DataPath {
   bool has_room(Turn& turn, Rank origin, Rank target, std::uint64_t& place);
   void move_line_if_due(SharedLink& shared, Now now);
   void move_line(Turn& turn, SharedLink& shared);
+  void tell_machine(Turn& turn, const LocalRank& origin, MachineId machine,
+                    wire::Condition condition);
   void revoke(Turn& turn, const wire::Header& request, wire::EpochId epoch);
 
   // ends.cpp
@@ -270,6 +276,7 @@ class DataPath {
   std::vector<std::unique_ptr<SharedLink>> links_;
   std::vector<MachineId> linked_;
 
+  std::atomic<Time> member_until_ = kLongAgo;
   Mutex vaults_mutex_;  // for making one
   std::shared_ptr<const checkpoint::Layout> layout_;
   std::vector<std::shared_ptr<LocalVault>> vaults_;

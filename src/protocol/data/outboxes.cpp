@@ -226,12 +226,23 @@ void DataPath::tell_targets(Turn& turn, Rank rank, wire::Condition condition) {
   if (condition == wire::Condition::kFailed) fence_rank(turn, rank);
   each_server(turn, [&](Server& server) { server.origin_changed(rank, condition); });
   for (MachineId machine = 0; machine < peers_.size(); ++machine) {
-    if (!origin.touched[machine]) continue;
-    const LinkId id{machine, origin.strand};
-    wire::put(append(turn, id, wire::header_for<wire::OriginState>(rank, 0)),
-              wire::OriginState{condition});
-    with_link(turn, id, [&](Link& link) { link.probe_at_once(turn.now_); });
+    if (origin.touched[machine]) tell_machine(turn, origin, machine, condition);
   }
+}
+
+void DataPath::tell_machine(Turn& turn, const LocalRank& origin, MachineId machine,
+                            wire::Condition condition) {
+  const LinkId id{machine, origin.strand};
+  wire::put(append(turn, id, wire::header_for<wire::OriginState>(origin.rank, 0)),
+            wire::OriginState{condition});
+  with_link(turn, id, [&](Link& link) { link.probe_at_once(turn.now_); });
+}
+
+void DataPath::ensure_last_words(Turn& turn, Rank rank, MachineId machine) {
+  LocalRank& origin = local(rank);
+  const std::lock_guard lock(origin.outbox_mutex);
+  turn.now_ = clock_.now();
+  if (!origin.touched[machine]) tell_machine(turn, origin, machine, wire::Condition::kFailed);
 }
 
 std::vector<MachineId> DataPath::still_owed(Rank rank, Time by) {

@@ -15,6 +15,7 @@ struct DataPath::LocalVault final : checkpoint::Host {
 
   std::byte* send(const wire::Header& header) override { return data.send(*turn, header); }
   checkpoint::Block allocate(std::size_t bytes) override { return data.host_.allocate(bytes); }
+  bool is_surely_member() override { return data.clock_.now().real < data.member_until_.load(); }
   void checkpoint_event(const CheckpointEvent& event) override {
     data.control_.checkpoint_event(event);
   }

@@ -134,9 +134,7 @@ void OriginEpoch::hear(const wire::Over& over) {
   // A lock that permits direct stores stays until its holder lets go, even when it is refused.
   if (lock_.direct == 0 || over.ending != wire::Ending::kUnseenReport) presence_ = Presence::kNone;
   switch (over.ending) {
-    case wire::Ending::kWindowFreed:
-      failure_ = Failure::kWindowRevoked;
-      break;
+    case wire::Ending::kWindowFreed:  // alone, so its owner has lost the majority
     case wire::Ending::kUnreachable:
       failure_ = Failure::kUnreachable;
       break;

@@ -68,6 +68,9 @@ class OriginEpoch {
     return phase_ == Phase::kOpen && locks() && !failed() &&
            (lock_.mode == wire::Mode::kExclusive || has_unsaved_writes());
   }
+  bool has_records_under_way() const {
+    return !failed() && acked_ != issued_ && (uses_ > 0 || is_leaving());
+  }
   // Gives such an epoch up, once it is announced. Comes before close().
   wire::Sync desert() {
     phase_ = Phase::kUnlocking;

@@ -74,6 +74,7 @@ struct Epoch {
   bool paged_in = false;  // for its next operation
   Writer writer;
   std::uint64_t rejected = 0;
+  bool spoiled = false;    // by a rejection, since the last flush
   bool rejecting = false;  // the rest of a call, once one of its fragments is outside the window
 
   bool applied = false;        // any operation
@@ -100,6 +101,7 @@ struct Origin {
   ListOf<Epoch, &Epoch::of_origin> epochs;
   bool paused = false;
   bool ended = false;
+  bool failed = false;                // even if its last records are still to come
   std::unique_ptr<LockEvent> fenced;  // its last loss, until it tries to go on
 };
 

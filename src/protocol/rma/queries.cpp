@@ -75,7 +75,8 @@ bool Server::continue_answer(Target& target, Answer& answer) {
     if (ranges.empty() && !done) continue;
     const Report& report = reader.report();
     const wire::Report head{answer.query.query, report.id, report.summary.origin,
-                            static_cast<std::uint32_t>(report.summary.cause)};
+                            static_cast<std::uint16_t>(report.summary.cause),
+                            origins_[report.summary.origin].failed};
     std::span rest(ranges);
     do {
       const auto part = std::as_bytes(rest.first(std::min(rest.size(), kRangesPerRecord)));

@@ -140,6 +140,7 @@ void Server::doom_epochs(Origin& origin, Cause cause, bool in_doubt) {
   if (cause == Cause::kFailed) {
     paused_ -= std::exchange(origin.paused, false) ? 1 : 0;
     origin.fenced.reset();
+    origin.failed = true;
   }
   for (auto place = origin.epochs.begin(); place != origin.epochs.end();) {
     Epoch& epoch = *place++;

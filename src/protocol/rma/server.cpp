@@ -156,7 +156,8 @@ void Server::park(Epoch& epoch, const wire::Record& request) {
   Target& target = *epoch.target;
   const auto sync = request.header.kind == Kind::kSync ? request.as<wire::Sync>() : std::nullopt;
   const bool gives_up =
-      sync && (sync->purpose == Purpose::kRelease || sync->purpose == Purpose::kDesert);
+      sync && (sync->purpose == Purpose::kRelease || sync->purpose == Purpose::kDesert ||
+               sync->purpose == Purpose::kLastProgress);
   if (gives_up || epoch.parked.size() > 2 * wire::kEagerCredit) {
     end(epoch, Ending::kLockLost);
     return advance(target);
@@ -327,17 +328,20 @@ bool Server::synchronize(Epoch& epoch, const wire::Sync& sync) {
   const bool kept = sync.purpose == Purpose::kUnlock && epoch.far && !epoch.arrived_whole;
   // A call that has a rejection fails, so it leaves nothing in doubt.
   const std::uint64_t rejected = std::exchange(epoch.rejected, 0);
+  epoch.spoiled |= rejected != 0;
   reply(epoch.target->rank, epoch.origin, wire::Ack{epoch.id, sync.ticket, rejected, kept});
   if (kept) {
     unlock(epoch);
-    if (rejected == 0) epoch.writer.acknowledge(sync.ticket);
+    if (!epoch.spoiled) epoch.writer.acknowledge(sync.ticket);
     return false;
   }
   if (sync.purpose == Purpose::kUnlock) {
     close(epoch);
     return false;
   }
-  if (sync.purpose == Purpose::kFlush && rejected == 0) epoch.writer.acknowledge(sync.ticket);
+  if (sync.purpose == Purpose::kFlush && !std::exchange(epoch.spoiled, false)) {
+    epoch.writer.acknowledge(sync.ticket);
+  }
   epoch.target->tell_owner();
   return true;
 }

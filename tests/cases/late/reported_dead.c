@@ -63,7 +63,7 @@ int main(int argc, char** argv) {
     printf(
         "RESULT name=reported_dead ok=%d told_failed=%d listed=%d saved_222=%d finally=%ld "
         "reports=%d\n",
-        told && saved && read && value == 222, told, listed, saved, value, reports),
+        told && listed && saved && read && value == 222, told, listed, saved, value, reports),
         fflush(stdout);
   }
   MPI_Win_free(&win);
