@@ -11,6 +11,7 @@
 #include "engine/local/arena.hpp"
 #include "engine/local/copy_memory.hpp"
 #include "engine/local/dynamic_memory.hpp"
+#include "engine/local/exec_watch.hpp"
 #include "engine/local/oom_scores.hpp"
 #include "engine/net/streams.hpp"
 #include "engine/workers/crew.hpp"
@@ -104,6 +105,7 @@ class Loop final : public Engine, Machine::Host {
   std::vector<std::uint32_t> index_of_;  // by rank
   std::atomic<Time> turn_at_{};
   OomScores oom_scores_;
+  ExecWatch exec_watch_;
   std::optional<Time> trim_at_;
   std::optional<Verdict> verdict_;
   bool ranks_started_ = false;
@@ -167,6 +169,8 @@ void Loop::start_ranks_if_watched() {
 }
 
 void Loop::tick() {
+  RankPort* const replaced = exec_watch_.tick(locals_);
+  if (replaced != nullptr && !machine_.rank_finalized(replaced->rank())) replaced->denounce();
   for (RankPort& each : locals_) {
     if (each.corrupted() && !std::exchange(each.denounced, true)) {
       supervisor_.rank_corrupted(each.rank());
@@ -184,9 +188,10 @@ void Loop::tick() {
 }
 
 std::unique_ptr<protocol::Memory> Loop::open_memory(Rank rank, const wire::Expose& window) {
+  local(rank).mark = window.mark;
   std::unique_ptr<protocol::Memory> memory;
   if (window.backing == wire::Backing::kArena) {
-    memory = std::make_unique<ArenaMemory>(gates_, arena_, window.place, window.size);
+    memory = std::make_unique<ArenaMemory>(gates_, arena_, oom_scores_, window.place, window.size);
   } else if (window.backing == wire::Backing::kDynamic) {
     memory = std::make_unique<DynamicMemory>(
         gates_, local(rank), window.mark,

@@ -25,6 +25,8 @@ inline constexpr std::uint32_t kArenaVersion = 10;
 
 // Offsets in the arena. A rank's `index` is its number among its machine's.
 struct Heaps {
+  static constexpr std::uint64_t kAmple = std::uint64_t{1} << 47;  // for each rank, with no limit
+
   std::uint64_t start;
   std::uint64_t own_bytes;
   std::uint64_t shared_start;

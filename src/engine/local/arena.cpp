@@ -12,7 +12,6 @@ namespace {
 
 // The file is sparse, but `ulimit -f` applies to its size all the same.
 wire::Heaps plan_heaps(std::size_t ranks) {
-  constexpr std::uint64_t kAmple = std::uint64_t{1} << 47;
   constexpr std::uint64_t kUnit = 4 << 20;
   const std::uint64_t start = (wire::mailbox_start(ranks) + kUnit - 1) / kUnit * kUnit;
   rlimit limit{};
@@ -23,7 +22,8 @@ wire::Heaps plan_heaps(std::size_t ranks) {
                   limit.rlim_cur / 1024, ranks, start / 1024));
   }
   const std::uint64_t spare = std::min<std::uint64_t>(limit.rlim_cur, INT64_MAX) - start;
-  const std::uint64_t each = std::min(kAmple, spare / 2 / std::max<std::size_t>(ranks, 1));
+  const std::uint64_t each =
+      std::min(wire::Heaps::kAmple, spare / 2 / std::max<std::size_t>(ranks, 1));
   const std::uint64_t own_bytes = each / kUnit * kUnit;
   const std::uint64_t shared_start = start + ranks * own_bytes;
   return {start, own_bytes, shared_start, shared_start + ranks * each};

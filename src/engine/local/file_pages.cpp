@@ -1,15 +1,21 @@
 #include "engine/local/file_pages.hpp"
 
+#include <fcntl.h>
+
 #include <fstream>
 #include <sstream>
+#include <vector>
 
+#include "base/fd.hpp"
 #include "base/format.hpp"
+#include "base/memory_limits.hpp"
 
 namespace tidelock::engine {
 namespace {
 
-// A smaller private mapping is taken for a program's data, which is soon all in memory.
-constexpr std::uint64_t kLeastPrivateBytes = 16 << 20;
+// Bits of a page's word in /proc/PID/pagemap.
+constexpr std::uint64_t kPresent = std::uint64_t{1} << 63;
+constexpr std::uint64_t kOfFile = std::uint64_t{1} << 61;
 
 // By name, since asking a file system that hangs would hang too.
 bool is_on_disk(std::string_view path) {
@@ -20,7 +26,7 @@ bool is_on_disk(std::string_view path) {
 }  // namespace
 
 void FilePages::survey(pid_t thread) {
-  starts_.clear();
+  parts_.clear();
   std::ifstream maps(formatted("/proc/{}/maps", thread));
   for (std::string line; std::getline(maps, line);) {
     const std::size_t path = line.find('/');
@@ -30,8 +36,33 @@ void FilePages::survey(pid_t thread) {
     char dash = 0;
     std::string mode;
     std::istringstream(line) >> std::hex >> start >> dash >> end >> mode;
-    if (mode.ends_with('s') || end - start >= kLeastPrivateBytes) starts_.emplace(end, start);
+    parts_.emplace(end, Part{start, mode.ends_with('s')});
   }
+}
+
+// A file system may hold up a write to a shared page even if that is in memory.
+bool FilePages::are_ready(pid_t thread, std::span<const Span> spans, bool writes) {
+  const Fd pagemap(open(formatted("/proc/{}/pagemap", thread).c_str(), O_RDONLY | O_CLOEXEC));
+  std::vector<std::uint64_t> words;
+  for (const auto& [start, end] : spans) {
+    words.assign((end - start) / page_bytes(), 0);
+    const auto place = static_cast<off_t>(start / page_bytes() * sizeof words[0]);
+    if (pread(pagemap.get(), words.data(), words.size() * sizeof words[0], place) < 0) return false;
+    for (std::size_t i = 0; i < words.size(); ++i) {
+      const std::uint64_t page = start + i * page_bytes();
+      const auto part = parts_.upper_bound(page);
+      if (part == parts_.end() || part->second.start > page) continue;
+      if ((words[i] & kPresent) == 0 || (writes && part->second.is_shared)) return false;
+      if ((words[i] & kOfFile) == 0 && !part->second.is_shared) forget(part, page);
+    }
+  }
+  return true;
+}
+
+void FilePages::forget(Parts::iterator part, std::uint64_t page) {
+  if (part->second.start < page) parts_.emplace(page, part->second);
+  part->second.start = page + page_bytes();
+  if (part->second.start == part->first) parts_.erase(part);
 }
 
 }  // namespace tidelock::engine

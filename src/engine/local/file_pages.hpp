@@ -5,20 +5,34 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 
 namespace tidelock::engine {
 
 class FilePages {
  public:
-  // Reads /proc. A program's initialized data and files in memory do not count.
+  using Span = std::pair<std::uint64_t, std::uint64_t>;  // start and end
+
+  // Reads /proc. Files in memory do not count.
   void survey(pid_t thread);
   bool meet(std::uint64_t start, std::uint64_t end) const {
-    const auto next = starts_.upper_bound(start);
-    return next != starts_.end() && next->second < end;
+    const auto next = parts_.upper_bound(start);
+    return next != parts_.end() && next->second.start < end;
   }
+  // Whether these whole pages can be used now with no disk. It forgets those of which the process
+  // has its own copy, as a program soon has of its initialized data.
+  bool are_ready(pid_t thread, std::span<const Span> spans, bool writes);
 
  private:
-  std::map<std::uint64_t, std::uint64_t> starts_;  // of mappings, by their ends
+  struct Part {
+    std::uint64_t start;
+    bool is_shared;
+  };
+  using Parts = std::map<std::uint64_t, Part>;  // of mappings, by their ends
+
+  void forget(Parts::iterator part, std::uint64_t page);
+
+  Parts parts_;
 };
 
 }  // namespace tidelock::engine

@@ -3,6 +3,7 @@
 #include "base/clock.hpp"
 #include "base/memory_limits.hpp"
 #include "engine/local/core_visit.hpp"
+#include "engine/local/thread_state.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::engine {
@@ -30,13 +31,15 @@ class Gates::Site final : public protocol::GateSite {
     }
   }
 
-  // Whichever comes first will do: the rank's own word, or a turn on its core.
+  // Whichever comes first will do: the rank's own word, or a turn on its core. If that core
+  // has been taken from the job, only the kernel can say that the rank has lost it too.
   void halt(std::size_t seat) override {
     const std::uint32_t core = stage(seat).core.load();
     std::optional<CoreVisit> visit;
     while ((gate().word.load() & Gate::kYielded) == 0) {
       // A number that is no core was not left by a guarded store.
       if (core >= CPU_SETSIZE || static_cast<std::uint32_t>(sched_getcpu()) == core) return;
+      if (visit && visit->failed() && has_left_core(gates_.ports_[seat].pid, core)) return;
       if (!visit || visit->failed()) visit.emplace(core);
       if (visit->arrived()) return;
       sched_yield();

@@ -3,23 +3,40 @@
 // It kills the process with the most resident pages, plus a thousandth of all memory for each point
 // of oom_score_adj. Ranks start with 1000 points, so any of them goes before the engine. But their
 // pages include those of other ranks that they have touched, which killing them would not free.
+// So do the engine's, which matters where the whole job was started with as many points.
 #pragma once
 
 #include <deque>
+#include <map>
+#include <optional>
 #include <vector>
 
+#include "base/mutex.hpp"
 #include "engine/local/rank_port.hpp"
 
 namespace tidelock::engine {
 
 class OomScores {
  public:
-  // Takes from one rank, each in turn, the points that such pages are worth.
+  // Takes from one rank, each in turn, the points that such pages are worth. If the engine would
+  // still go first, it drops the windows' pages from its mappings, which changes no byte.
   void tick(const std::deque<RankPort>& ranks);
 
+  // The engine's mappings of windows. Any thread may call these.
+  void add_window(const Mapping& mapping);
+  void remove_window(const Mapping& mapping);
+
  private:
+  void adjust(const RankPort& rank, std::uint64_t& taken);
+  void drop_some_pages();
+
   std::size_t ticks_ = 0;
   std::vector<std::uint64_t> taken_;
+  bool is_at_risk_ = false;       // the engine has nearly the points of a rank
+  std::uint64_t best_score_ = 0;  // of the ranks of this round
+  std::optional<std::byte*> dropped_until_;
+  Mutex mutex_;
+  std::map<std::byte*, std::byte*> windows_;  // their starts, by their ends
 };
 
 }  // namespace tidelock::engine

@@ -54,6 +54,7 @@ class RankPort final : public protocol::Outbox {
   void publish();
 
   std::atomic<pid_t> pid = 0;
+  std::atomic<std::uint64_t> mark = 0;  // as in wire::Expose, once it has had a window
   bool denounced = false;
 
  private:

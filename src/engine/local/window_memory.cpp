@@ -34,8 +34,9 @@ struct Pieces {
 
 }  // namespace
 
-ArenaMemory::ArenaMemory(Gates& gates, const Arena& arena, std::uint64_t place, std::int64_t size)
-    : Memory(nullptr), gates_(gates), arena_(arena), place_(place), size_(size) {
+ArenaMemory::ArenaMemory(Gates& gates, const Arena& arena, OomScores& scores, std::uint64_t place,
+                         std::int64_t size)
+    : Memory(nullptr), gates_(gates), arena_(arena), scores_(scores), place_(place), size_(size) {
   arena.check_in_heaps(place, size);
 }
 
@@ -45,6 +46,7 @@ std::byte* ArenaMemory::map() {
   } catch (const std::system_error&) {
     return nullptr;
   }
+  if (size_ > 0) scores_.add_window(mapping_);
   return mapping_.data();
 }
 
@@ -78,7 +80,12 @@ ArenaMemory::Moved ArenaMemory::write(std::span<const Run> runs, const std::byte
 
 ProcessMemory::ProcessMemory(Gates& gates, RankPort& owner, std::uint64_t mark,
                              std::uint64_t address, std::int64_t size)
-    : Memory(nullptr), gates_(gates), owner_(owner), mark_(mark), address_(address) {
+    : Memory(nullptr),
+      gates_(gates),
+      owner_(owner),
+      mark_(mark),
+      address_(address),
+      end_(address + size) {
   const auto check = [&](std::span<const Run> runs) {
     std::byte byte{};
     errno = EFAULT;  // a partial read sets none
@@ -87,7 +94,6 @@ ProcessMemory::ProcessMemory(Gates& gates, RankPort& owner, std::uint64_t mark,
   check({});  // the system may refuse to let any byte be read
   if (size == 0) return;
   survey();
-  has_files_ = files_.meet(address, address + size);
   for (const Run& end : {Run{0, 1}, Run{size - 1, 1}}) {
     if (!files_.meet(address + end.offset, address + end.offset + 1)) check({&end, 1});
   }
@@ -105,7 +111,7 @@ bool ProcessMemory::is_at_hand(std::span<const Run> runs, bool writes) {
       if (files_.meet(start, end)) pages.emplace_back(start, end);
     }
   }
-  return pages.empty() || pager_.has_done(errand);
+  return pages.empty() || files_.are_ready(thread_, pages, writes) || pager_.has_done(errand);
 }
 
 ProcessMemory::Result ProcessMemory::read(std::span<const Run> runs, std::byte* packed) {

@@ -6,6 +6,7 @@
 #include "base/mapping.hpp"
 #include "engine/local/file_pages.hpp"
 #include "engine/local/gates.hpp"
+#include "engine/local/oom_scores.hpp"
 #include "engine/local/pager.hpp"
 #include "protocol/rma/memory.hpp"
 
@@ -17,7 +18,9 @@ namespace tidelock::engine {
 class ArenaMemory : public protocol::Memory {
  public:
   // Throws std::system_error unless those bytes are all in the heaps.
-  ArenaMemory(Gates& gates, const Arena& arena, std::uint64_t place, std::int64_t size);
+  ArenaMemory(Gates& gates, const Arena& arena, OomScores& scores, std::uint64_t place,
+              std::int64_t size);
+  ~ArenaMemory() override { scores_.remove_window(mapping_); }
 
   bool is_hole(std::int64_t offset, std::int64_t length) const override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
@@ -31,6 +34,7 @@ class ArenaMemory : public protocol::Memory {
 
   Gates& gates_;
   const Arena& arena_;
+  OomScores& scores_;
   std::uint64_t place_;
   std::int64_t size_;
   Mapping mapping_;
@@ -44,7 +48,7 @@ class ProcessMemory : public protocol::Memory {
   ProcessMemory(Gates& gates, RankPort& owner, std::uint64_t mark, std::uint64_t address,
                 std::int64_t size);
 
-  bool may_stall() override { return has_files_; }
+  bool may_stall() override { return files_.meet(address_, end_); }
   bool is_at_hand(std::span<const Run> runs, bool writes) override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
   Moved write(std::span<const Run> runs, const std::byte* packed) override;
@@ -67,8 +71,8 @@ class ProcessMemory : public protocol::Memory {
   pid_t thread_ = pid_;  // the calls name a living thread, and the first may end before the others
   std::uint64_t mark_;
   std::uint64_t address_;
+  std::uint64_t end_;
   FilePages files_;
-  bool has_files_ = false;
   Pager pager_;
 };
 

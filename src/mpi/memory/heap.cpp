@@ -20,6 +20,7 @@ using port::channel;
 
 auto& blocks = *new std::map<const std::byte*, const Block*>;
 std::uint64_t own_heap_used = 0;
+auto& given_back = *new std::map<std::uint64_t, std::uint64_t>;  // starts, by their ends
 
 Error no_memory(std::int64_t bytes) {
   return {MPI_ERR_NO_MEM, "{} bytes of memory cannot be had{}", bytes, memory_limits()};
@@ -40,7 +41,17 @@ std::optional<std::uint64_t> take_own(std::uint64_t pages) {
 }
 
 std::optional<std::uint64_t> take_shared(std::uint64_t pages) {
+  for (auto& [end, start] : given_back) {
+    if (end - start < pages) continue;
+    const std::uint64_t offset = std::exchange(start, start + pages);
+    if (start == end) given_back.erase(offset + pages);
+    return offset;
+  }
   return channel.page->take_shared(pages);
+}
+
+std::uint64_t shared_heap_bytes() {
+  return channel.page->heaps.end - channel.page->heaps.shared_start;
 }
 
 }  // namespace
@@ -75,6 +86,22 @@ std::uint64_t Block::reserve(std::int64_t bytes, Owner owner) {
   const auto offset = (owner == Owner::kThisRank ? take_own : take_shared)(whole_pages(bytes));
   if (!offset) throw no_memory(bytes);
   return *offset;
+}
+
+// Such blocks are never given back, so they leave most of the heap to windows.
+std::optional<std::uint64_t> Block::reserve_spare(std::int64_t bytes) {
+  if (channel.page->shared_heap_used + bytes > shared_heap_bytes() / 4) return std::nullopt;
+  return channel.page->take_shared(whole_pages(bytes));
+}
+
+bool Block::are_offsets_scarce() { return shared_heap_bytes() < wire::Heaps::kAmple; }
+
+void Block::give_back(std::uint64_t offset, std::int64_t bytes) {
+  if (bytes == 0 || !are_offsets_scarce()) return;
+  const std::uint64_t end = offset + whole_pages(bytes);
+  if (const auto before = given_back.extract(offset)) offset = before.mapped();
+  const auto after = given_back.upper_bound(end);
+  given_back[after != given_back.end() && after->second == end ? after->first : end] = offset;
 }
 
 std::optional<std::uint64_t> Block::find(const void* address, std::int64_t bytes) {

@@ -14,14 +14,20 @@ std::size_t alignment_in(const Info& hints);
 // The address of a spare byte, in a random place where no other program will have memory.
 std::uint64_t program_mark();
 
-// Whole pages of the arena, which go back to the system with the object. Their offsets are never
-// used again, so a late access by a process that was stopped can hurt nobody.
+// Whole pages of the arena, which go back to the system with the object. Their offsets are used
+// again only after give_back(), so a late access by a process that was stopped can hurt nobody.
 class Block {
  public:
   enum class Owner : std::uint8_t { kThisRank, kAllWhoMapIt };
 
   // Returns the arena offset of `bytes` of new memory. Throws MPI_ERR_NO_MEM.
   static std::uint64_t reserve(std::int64_t bytes, Owner owner);
+  // The same for all who map it, and for what the library can do without. Null if room is short.
+  static std::optional<std::uint64_t> reserve_spare(std::int64_t bytes);
+  // Whether `ulimit -f` leaves so few offsets that they could run out. A machine's ranks agree.
+  static bool are_offsets_scarce();
+  // Lets this rank reserve these shared bytes again. Nobody may have a Block of them any more.
+  static void give_back(std::uint64_t offset, std::int64_t bytes);
   // The arena offset of [address, address + bytes), if one of this process's Blocks holds it.
   static std::optional<std::uint64_t> find(const void* address, std::int64_t bytes);
 
@@ -34,6 +40,8 @@ class Block {
   Block& operator=(const Block&) = delete;
 
   std::byte* data() const { return mapping_.data(); }
+  std::int64_t size() const { return static_cast<std::int64_t>(mapping_.size()); }
+  std::uint64_t offset() const { return offset_.value(); }
 
   // For a block of several ranks. The first makes whole pages fault, and throws MPI_ERR_NO_MEM.
   void forbid(std::int64_t start, std::int64_t bytes) const;

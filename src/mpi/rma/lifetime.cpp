@@ -34,7 +34,7 @@ Tally combine(const Tally& lower, const Tally& higher) {
 
 // Returns an errno value.
 int offer(const Window& window, wire::Backing backing, std::uint64_t place) {
-  const std::uint64_t mark = backing == wire::Backing::kArena ? 0 : memory::program_mark();
+  const std::uint64_t mark = memory::program_mark();
   port::tell_engine(
       wire::Expose{window.comm->context, backing, place, window.size, window.unit, mark});
   return port::await_done();
@@ -120,6 +120,22 @@ Window& create(int flavor, MPI_Aint size, MPI_Aint unit, MPI_Info info, MPI_Comm
   return *window;
 }
 
+// A rank that is late would store to a shared window's pages or free them, so all must be done.
+void give_back_offsets(Window& window) {
+  if (window.regions) {
+    const std::uint64_t offset = window.regions->log_offset();
+    window.regions.reset();
+    return memory::Block::give_back(offset, sizeof(wire::RegionLog));
+  }
+  if (window.flavor != MPI_WIN_FLAVOR_SHARED) return;
+  const std::uint64_t offset = window.block->offset();
+  const std::int64_t bytes = window.block->size();
+  window.block.reset();
+  std::optional<Error> cut_off;
+  attempt(cut_off, [&] { agree(*window.comm, 1); });
+  if (!cut_off && window.comm->rank() == 0) memory::Block::give_back(offset, bytes);
+}
+
 // After a failure a program may have no way to end its epochs properly.
 void check_idle(const Window& window) {
   if (!window.failed().empty() || port::revoked(window.comm->context)) return;
@@ -174,6 +190,7 @@ void Win_free(MPI_Win* win) {
   attempt(cut_off, [&] { mpi::agree(*window->comm, 1); });
   if (cut_off && window->flavor == MPI_WIN_FLAVOR_SHARED) window->block->leave_to_others();
   withdraw(*window);
+  if (!cut_off && mpi::memory::Block::are_offsets_scarce()) give_back_offsets(*window);
   windows.erase(*win);
   *win = MPI_WIN_NULL;
 }

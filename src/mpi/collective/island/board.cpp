@@ -28,14 +28,11 @@ std::size_t Board::bytes_for(int members) {
   return whole_pages(sizeof(Head) + kStreamBytes + members * (sizeof(Seat) + 2 * kPostStride));
 }
 
-std::optional<std::uint64_t> Board::reserve(int members) try {
+std::optional<std::uint64_t> Board::reserve(int members) {
   if (members > kMostMembers || boards == kMostBoards) return std::nullopt;
   const std::size_t bytes = bytes_for(members);
-  const std::uint64_t offset =
-      memory::Block::reserve(static_cast<std::int64_t>(bytes), memory::Block::Owner::kAllWhoMapIt);
-  return commit(port::channel.arena, offset, bytes) ? std::optional(offset) : std::nullopt;
-} catch (const Error&) {
-  return std::nullopt;
+  const auto offset = memory::Block::reserve_spare(static_cast<std::int64_t>(bytes));
+  return offset && commit(port::channel.arena, *offset, bytes) ? offset : std::nullopt;
 }
 
 std::unique_ptr<Board> Board::join(std::uint64_t offset, const std::vector<Rank>& ranks, int me) {

@@ -1,0 +1,28 @@
+#include "engine/local/exec_watch.hpp"
+
+#include <sys/uio.h>
+
+#include "data/strided.hpp"
+#include "engine/local/thread_state.hpp"
+
+namespace tidelock::engine {
+
+// Reading the mark may wait while the rank maps memory or forks, so its stack must move first.
+RankPort* ExecWatch::tick(std::deque<RankPort>& ranks) {
+  constexpr std::size_t kLeastRound = 50;  // in ticks, so that an idle machine stays idle
+  const std::size_t index = ticks_++ % std::max(ranks.size(), kLeastRound);
+  if (index >= ranks.size()) return nullptr;
+  RankPort& rank = ranks[index];
+  const pid_t pid = rank.pid;
+  const std::uint64_t mark = rank.mark;
+  if (pid == 0 || mark == 0 || rank.is_closed()) return nullptr;
+  stacks_.resize(ranks.size());
+  const std::uint64_t stack = state_of(pid, pid).stack;
+  if (std::exchange(stacks_[index], stack) == stack) return nullptr;
+  std::byte byte{};
+  const iovec here{&byte, 1};
+  const iovec there{byte_at(nullptr, static_cast<std::int64_t>(mark)), 1};
+  return process_vm_readv(pid, &here, 1, &there, 1, 0) < 0 && errno == EFAULT ? &rank : nullptr;
+}
+
+}  // namespace tidelock::engine

@@ -1,0 +1,70 @@
+#include "engine/local/thread_state.hpp"
+
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <sstream>
+
+#include "base/format.hpp"
+#include "base/threads.hpp"
+
+namespace tidelock::engine {
+namespace {
+
+std::string text_of(pid_t process, pid_t thread, std::string_view file) {
+  std::string text;
+  std::getline(std::ifstream(formatted("/proc/{}/task/{}/{}", process, thread, file)), text, '\0');
+  return text;
+}
+
+}  // namespace
+
+ThreadState state_of(pid_t process, pid_t thread) {
+  constexpr int kState = 3;  // fields as numbered in proc(5)
+  constexpr int kStack = 28;
+  constexpr int kProcessor = 39;
+  const std::string text = text_of(process, thread, "stat");
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  ThreadState found;
+  std::string other;
+  fields >> found.state;
+  for (int field = kState + 1; field < kStack; ++field) fields >> other;
+  fields >> found.stack;
+  for (int field = kStack + 1; field < kProcessor; ++field) fields >> other;
+  fields >> found.core;
+  return found;
+}
+
+// A thread that is about to sleep may yet be woken with no switch. Not so if it has to move, or if
+// the kernel can name the place where it sleeps.
+bool has_left_core(pid_t process, std::uint32_t core) {
+  const std::vector<pid_t> threads = threads_of(process);
+  if (threads.empty()) return kill(process, 0) != 0 && errno == ESRCH;
+  return std::ranges::all_of(threads, [&](pid_t thread) {
+    const ThreadState found = state_of(process, thread);
+    if (found.state == 0) return kill(thread, 0) != 0 && errno == ESRCH;
+    if (found.core != core || found.state == 'Z') return true;
+    if (found.state == 'R') return false;
+    cpu_set_t allowed;
+    return (sched_getaffinity(thread, sizeof allowed, &allowed) == 0 &&
+            !CPU_ISSET(core, &allowed)) ||
+           text_of(process, thread, "wchan").size() > 1;
+  });
+}
+
+// Some file systems sleep in a way that a signal could end, as a thread with nothing to do does.
+bool waits_for_disk() {
+  const pid_t self = getpid();
+  return std::ranges::any_of(threads_of(self), [&](pid_t thread) {
+    const char state = state_of(self, thread).state;
+    if (state != 'S') return state == 'D';
+    const long call = std::strtol(text_of(self, thread, "syscall").c_str(), nullptr, 10);
+    return call == -1 || call == SYS_process_vm_readv || call == SYS_process_vm_writev;
+  });
+}
+
+}  // namespace tidelock::engine
