@@ -216,7 +216,11 @@ def test_a_share_with_the_wrong_key_or_none_gets_one_message(mpi, key_file, loop
 
 @pytest.mark.parametrize(
     "options, env, differing",
-    [(["-x", "STEPS=2"], {}, "variables"), ([], {"PBS_JOBID": "2"}, "job ids")],
+    [
+        (["-x", "STEPS=2"], {}, "variables"),
+        (["-wdir", "/"], {}, "working directories, programs, arguments or variables"),
+        ([], {"PBS_JOBID": "2"}, "job ids"),
+    ],
 )
 def test_shares_of_different_launches_do_not_join(mpi, key_file, loopback, options, env, differing):
     def start(host, *options, env):

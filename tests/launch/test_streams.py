@@ -3,10 +3,14 @@
 import collections
 import os
 import pty
+import re
 import select
 import signal
 import subprocess
 import sys
+from pathlib import Path
+
+import pytest
 
 from harness.process import eventually
 
@@ -57,7 +61,27 @@ def test_bytes_pass_unchanged_to_a_slow_reader(mpi, tmp_path):
 def test_a_ranks_filter_is_waited_for_and_its_daemon_is_not(mpi):
     script = "exec > >(sleep 1; sort -n); sleep 600 & echo 2; echo 1"
     job = mpi.spawn(mpi.mpiexec, "bash", "-c", script)
-    assert job.wait(timeout=20).output == "1\n2\n" and not job.pids()
+    result = job.wait(timeout=20)
+    assert result.stdout == "1\n2\n" and not job.pids()
+    assert re.fullmatch(r"tidelock: \S+ killed what ranks on \S+ left running.*: sleep\n", result.stderr)
+
+
+BUSY = "for ((end = SECONDS + 3; SECONDS < end;)); do :; done"
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"exec > >(cat > spool; exec < /dev/null; {BUSY}; cat spool > out); echo last",
+        f"echo last > spool; ({BUSY}; cat spool > out) &",
+        "mkfifo p; (exec 3< p; rm p; sleep 2; cat <&3 > out) & echo last > p",
+        "exec > >(read x; sleep .5; exec < /dev/null; sleep 2; echo $x > out); echo last",
+    ],
+    ids=["closed_input", "no_pipe", "removed_pipe", "closed_input_and_idle"],
+)
+def test_a_leftover_may_finish_its_output(mpiexec, script):
+    result = mpiexec("bash", "-c", script)
+    assert Path("out").read_text() == "last\n" and result.stderr == ""
 
 
 def test_a_crashing_machine_keeps_its_last_words(mpiexec):

@@ -26,7 +26,7 @@ using Kind = Message::Kind;
 constexpr int kFailureCopies = 3;  // nobody stays to repeat a failure that was lost
 
 // A digest has a part for each of these, so that a refusal can say which differs.
-constexpr std::array kAspects{"hosts or ranks", "time limits", "programs, arguments or variables",
+constexpr std::array kAspects{"hosts or ranks", "time limits", "working directories, programs, arguments or variables",
                               "scheduler's job ids"};
 constexpr std::size_t kAspectBytes = sizeof(Key) / kAspects.size();
 

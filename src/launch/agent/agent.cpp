@@ -13,6 +13,7 @@
 #include "launch/agent/rank_streams.hpp"
 #include "launch/agent/uplink.hpp"
 #include "launch/link/job_end_probe.hpp"
+#include "launch/machine/event_recorder.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
 #include "launch/watch/registry.hpp"
@@ -23,9 +24,9 @@ namespace tidelock::launch {
 namespace {
 
 constexpr Time kTurn = 100ms;
-// How long the ranks' filters may take after a job that succeeded, and after one that failed.
-constexpr Time kTimeForFilters = 30s;
-constexpr Time kHurriedTimeForFilters = 2s;
+// How long what the ranks leave running may take after a job that succeeded, and one that failed.
+constexpr Time kTimeForLeftovers = 30s;
+constexpr Time kHurriedTimeForLeftovers = 2s;
 
 void take_on(const Inheritance& inheritance) {
   umask(inheritance.umask);
@@ -126,7 +127,7 @@ class Agent {
       stand_in_for_launcher();
     }
     Json outcome = engine_->outcome();
-    if (outcome.contains("status")) await_filters(outcome);
+    if (outcome.contains("status")) await_leftovers(outcome);
     kill_descendants();
     streams_->drain();
     registration_.reset();
@@ -141,24 +142,31 @@ class Agent {
       turn();
   }
 
-  void await_filters(Json& outcome) {
-    Time left = outcome.at("status") == 0 ? kTimeForFilters : kHurriedTimeForFilters;
+  void await_leftovers(Json& outcome) {
+    const bool succeeded = outcome.at("status") == 0;
+    Time left = succeeded ? kTimeForLeftovers : kHurriedTimeForLeftovers;
     input_pipes_.insert(streams_->input_identity());
-    Leftovers leftovers;
-    while ((leftovers = kill_all_but_filters(input_pipes_)).any && left > 0s) {
+    Leftovers leftovers(input_pipes_);
+    while (left > 0s && leftovers.look(clock_.running(), streams_->output_waits())) {
       const Time before = clock_.running();
       // A look reads all of /proc, and a turn passes on only one pipeful.
       child_changed_ = false;
       while (!child_changed_ && clock_.running() - before < kTurn) turn();
-      if (hurried_) left = std::min(left, kHurriedTimeForFilters);
+      if (hurried_) left = std::min(left, kHurriedTimeForLeftovers);
       if (uplink_.has_room() || hurried_) left -= clock_.running() - before;
     }
-    if (!leftovers.filters) return;
-    outcome["flaw"] = {
-        {"status", 1},
-        {"reason", formatted("output may be lost: on {}, a process that read from a rank's pipe "
-                             "had to be killed; make the rank's script wait for it",
-                             plan_.hosts[self_].name)}};
+    if (leftovers.give_up()) {
+      outcome["flaw"] = {
+          {"status", 1},
+          {"reason", formatted("output may be lost: on {}, a process that a rank left running had "
+                               "to be killed at its work; make the rank's script wait for it or "
+                               "end it",
+                               plan_.hosts[self_].name)}};
+    }
+    if (!succeeded || leftovers.killed().empty()) return;
+    Json record = new_record(plan_, "leftovers_killed", self_, self_);
+    record["cause"] = list_names({leftovers.killed().begin(), leftovers.killed().end()});
+    uplink_.publish("events", {{"records", Json::array({record})}});
   }
 
   void repeat_state() {

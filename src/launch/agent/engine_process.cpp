@@ -11,9 +11,10 @@ namespace tidelock::launch {
 namespace {
 
 constexpr Time kGrace = 4s;
-// Whoever sent SIGTERM to the agent has most likely sent it to the ranks too, and a second one may
-// spoil their saving. But one who picks processes by name has not.
-constexpr Time kPassOnAfter = 5s;
+// A second SIGTERM may spoil the ranks' saving, and whoever sent one to the launcher or the agent may
+// be on the way to them. It is passed on only if the witness has had none this much later.
+constexpr Time kPassOnWarningAfter = 250ms;
+constexpr Time kPassOnEvictionAfter = 5s;
 
 }  // namespace
 
@@ -24,6 +25,7 @@ EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Polle
       on_message_(std::move(on_message)),
       is_share_(plan.self.has_value()),
       ranks_left_(parts.ranks.size()) {
+  const Strings command = parts.ranks.empty() ? Strings{} : parts.ranks[0].executable->arguments;
   Pipe lifeline = make_pipe();
   parts.lifeline = std::move(lifeline.read);
   lifeline_ = std::move(lifeline.write);
@@ -34,6 +36,7 @@ EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Polle
     run_machine(plan, std::move(parts));
     return 0;
   });
+  witness_.emplace(pid_, command);
   minder_.emplace(plan, pid_);
   channel_.emplace(poller, std::move(own_end),
                    Channel::Handlers{[this](const auto& type, const auto& message) {
@@ -64,6 +67,7 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
 }
 
 void EngineProcess::child_changed(pid_t pid, int wait_status) {
+  if (witness_ && witness_->testifies(pid, wait_status)) ranks_signalled_at_ = clock_.running();
   if (pid != pid_ || ended_) return;
   stopped_ = WIFSTOPPED(wait_status);
   if (!stopped_ && !WIFCONTINUED(wait_status)) on_exit(wait_status);
@@ -71,6 +75,7 @@ void EngineProcess::child_changed(pid_t pid, int wait_status) {
 
 void EngineProcess::on_exit(int wait_status) {
   ended_ = true;
+  witness_.reset();
   channel_->drain();
   if (outcome_.contains("status")) {
     if (warned_at_)
@@ -86,11 +91,17 @@ void EngineProcess::on_exit(int wait_status) {
   if (!ordered_.is_null()) outcome_["ordered"] = ordered_;
 }
 
+void EngineProcess::pass_on_warning() {
+  if (passed_on_ || (!warned_at_ && !evicted_at_)) return;
+  const Time since = evicted_at_ ? *evicted_at_ : *warned_at_;
+  const Time patience = evicted_at_ ? kPassOnEvictionAfter : kPassOnWarningAfter;
+  const bool signalled = ranks_signalled_at_ && since - *ranks_signalled_at_ < kPassOnEvictionAfter;
+  passed_on_ = signalled || clock_.running() - since >= patience;
+  if (passed_on_) channel_->send("warn", {{"signalled", signalled}});
+}
+
 void EngineProcess::keep_deadlines() {
   const Time now = clock_.running();
-  if (evicted_at_ && now - *evicted_at_ >= kPassOnAfter && !std::exchange(passed_on_, true)) {
-    channel_->send("warn");
-  }
   if (warned_at_ && !is_share_) {
     if (now - *warned_at_ >= kTimeToSave) abort_job(warning_);
   } else if (const auto since = warned_at_ ? warned_at_ : evicted_at_) {
@@ -99,6 +110,7 @@ void EngineProcess::keep_deadlines() {
 }
 
 void EngineProcess::tick() {
+  pass_on_warning();
   keep_deadlines();
   if (kill_at_ && (clock_.running() >= *kill_at_ || stopped_ || !running_)) signal_machine(SIGKILL);
   if (resume_at_ && clock_.running() >= *resume_at_) {
@@ -131,7 +143,6 @@ void EngineProcess::warn(const Json& verdict) {
   if (warned_at_ || ended_) return;
   warned_at_ = clock_.running();
   warning_ = verdict;
-  if (!evicted_at_) channel_->send("warn");
   if (stopped_ || !running_) finish();
 }
 

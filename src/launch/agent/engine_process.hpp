@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launch/agent/engine_minder.hpp"
+#include "launch/agent/term_witness.hpp"
 #include "launch/link/channel.hpp"
 #include "launch/link/pulse.hpp"
 #include "launch/machine/supervisor.hpp"
@@ -25,7 +26,7 @@ class EngineProcess {
   // The ranks get SIGTERM and time to save their work. The job ends with `verdict` in any case,
   // unless the launcher has only this share, which is then evicted.
   void warn(const Json& verdict);
-  // This host has had SIGTERM. Ranks that outlast it by a few seconds are sent one. The machine
+  // This host has had SIGTERM. The ranks are sent one unless they have had it too. The machine
   // ends with its ranks, or when their time is up.
   void evict();
   void signal_ranks(int signal);
@@ -43,6 +44,7 @@ class EngineProcess {
   void on_message(const std::string& type, const Json& message);
   void on_exit(int wait_status);
   void signal_machine(int signal) const;
+  void pass_on_warning();
   void keep_deadlines();
 
   const RunningClock& clock_;
@@ -53,11 +55,13 @@ class EngineProcess {
   pid_t pid_ = 0;
   std::optional<Channel> channel_;
   std::optional<EngineMinder> minder_;
+  std::optional<TermWitness> witness_;
   bool running_ = false;  // the roll call is over
   bool stopped_ = false;
   bool suspended_ = false;
   bool ended_ = false;
-  bool passed_on_ = false;  // the SIGTERM of an eviction
+  bool passed_on_ = false;  // the SIGTERM of a warning or an eviction
+  std::optional<Time> ranks_signalled_at_;
   std::optional<Time> warned_at_;
   std::optional<Time> evicted_at_;
   Json warning_;

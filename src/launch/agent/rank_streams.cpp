@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/epoll.h>
-#include <sys/ioctl.h>
 
+#include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 #include <cstring>
 #include <filesystem>
@@ -123,8 +123,12 @@ void RankStreams::ask_for_input() const {
 bool RankStreams::input_is_used_up() const {
   if (!input_ || !unwritten_input_.empty()) return false;
   pollfd closed{.fd = input_.get()};
-  int unread = 0;
-  return poll(&closed, 1, 0) == 0 && ioctl(input_.get(), FIONREAD, &unread) == 0 && unread == 0;
+  return poll(&closed, 1, 0) == 0 && !holds_unread_bytes(input_);
+}
+
+bool RankStreams::output_waits() const {
+  return std::ranges::any_of(sources_,
+                             [](const Source& source) { return holds_unread_bytes(source.pipe); });
 }
 
 void RankStreams::end_input() {

@@ -30,6 +30,7 @@ class RankStreams {
   bool input_is_used_up() const;
   const std::string& input_identity() const { return input_identity_; }
 
+  bool output_waits() const;
   void tick(Time now);
   // Passes on all that is left, once the ranks have ended.
   void drain();

@@ -20,14 +20,18 @@ double rounded_seconds(Time time) {
 
 }  // namespace
 
+Json new_record(const Plan& plan, std::string_view event, MachineId subject, MachineId observer) {
+  return {{"time", rounded_seconds(std::chrono::system_clock::now().time_since_epoch())},
+          {"event", event},
+          {"host", plan.hosts[subject].name},
+          {"seen_by", plan.hosts[observer].name}};
+}
+
 EventRecorder::EventRecorder(const Plan& plan, MachineId self)
     : plan_(plan), self_(self), states_(plan.hosts.size()), suspected_at_(plan.hosts.size()) {}
 
 Json EventRecorder::record(std::string_view event, MachineId subject) const {
-  return {{"time", rounded_seconds(std::chrono::system_clock::now().time_since_epoch())},
-          {"event", event},
-          {"host", plan_.hosts[subject].name},
-          {"seen_by", plan_.hosts[self_].name}};
+  return new_record(plan_, event, subject, self_);
 }
 
 bool EventRecorder::is_first_live() const {

@@ -10,6 +10,9 @@
 
 namespace tidelock::launch {
 
+// With the fields that every record has.
+Json new_record(const Plan& plan, std::string_view event, MachineId subject, MachineId observer);
+
 class EventRecorder {
  public:
   EventRecorder(const Plan& plan, MachineId self);

@@ -284,8 +284,11 @@ void RankProcesses::dismiss() {
   }
 }
 
-void RankProcesses::warn() {
+void RankProcesses::warn(bool signalled) {
   warned_ = true;
+  for (auto& [rank, process] : processes_) {
+    if (signalled && process.child != 0 && process.halt == Halt::kNone) process.dismissed = true;
+  }
   dismiss();
 }
 

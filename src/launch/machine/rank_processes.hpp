@@ -48,8 +48,9 @@ class RankProcesses {
   void signal_all(int signal);
   // Asks each running rank to end, unless it has been asked before.
   void dismiss();
-  // Dismisses every rank, also those that have yet to start.
-  void warn();
+  // Dismisses every rank, also those that have yet to start. If `signalled`, those that run have had
+  // their SIGTERM from elsewhere.
+  void warn(bool signalled);
   // A rank's own exit status, which its wrapper gave only after the engine had been told a guess.
   const std::optional<protocol::Verdict>& late_exit() const { return late_exit_; }
   // Once the engine has returned: dismisses the ranks that are left, and gives them a moment.

@@ -114,7 +114,7 @@ class MachineSupervisor final : public engine::Supervisor {
   void on_order(const std::string& type, const Json& message) {
     if (engine_ == nullptr) return;
     if (type == "abort") engine_->abort_job({message.at("status"), message.at("reason")});
-    if (type == "warn") ranks_.warn();
+    if (type == "warn") ranks_.warn(message.at("signalled"));
     if (type == "signal") ranks_.signal_all(message.at("signal"));
   }
 

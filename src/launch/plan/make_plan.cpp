@@ -154,8 +154,10 @@ void describe_launch(CommandLine& request) {
   Strings typed = request.environment;
   for (const std::string& setting : request.exported) std::erase(typed, setting);
   Json commands = typed;
-  for (const Program& program : plan.programs) {
-    commands.push_back({program.ranks, program.command, program.environment});
+  for (Program& program : plan.programs) {
+    if (program.directory.empty()) program.directory = std::filesystem::current_path();
+    const std::string directory = (std::filesystem::path(program.directory) / "").lexically_normal();
+    commands.push_back({program.ranks, program.command, program.environment, directory});
   }
   plan.commands = pack(commands);
   // The parts of an array, or of a heterogeneous job, have ids of their own beside the whole's.
@@ -183,7 +185,6 @@ void describe_surroundings(CommandLine& request) {
   for (Program& program : plan.programs) {
     program.environment.insert(program.environment.begin(), request.environment.begin(),
                                request.environment.end());
-    if (program.directory.empty()) program.directory = std::filesystem::current_path();
   }
   const char* timeout = std::getenv("MPIEXEC_TIMEOUT");
   if (timeout != nullptr && plan.limits.run_timeout_s == 0) {

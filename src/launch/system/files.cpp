@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 
 #include <array>
@@ -25,6 +26,11 @@ Pipe make_pipe() {
   std::array<int, 2> ends{};
   checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
   return {Fd(ends[0]), Fd(ends[1])};
+}
+
+bool holds_unread_bytes(const Fd& pipe) {
+  int unread = 0;
+  return ioctl(pipe.get(), FIONREAD, &unread) == 0 && unread > 0;
 }
 
 void set_nonblocking(int fd) {

@@ -10,10 +10,23 @@
 #include "base/fd.hpp"
 #include "base/file_identity.hpp"
 #include "base/format.hpp"
+#include "launch/system/files.hpp"
 #include "launch/system/text.hpp"
 
 namespace tidelock::launch {
 namespace {
+
+namespace fs = std::filesystem;
+
+// Empty if its process has gone.
+std::vector<fs::path> entries_of(const std::string& folder) {
+  std::vector<fs::path> paths;
+  std::error_code gone;
+  for (fs::directory_iterator entry(folder, gone), end; entry != end; entry.increment(gone)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
 
 // Empty if it cannot be read.
 std::string kernel_file(const std::string& path) {
@@ -68,10 +81,8 @@ Status telling_thread(const std::string& folder, Status first) {
     if (!thread || thread.dead()) return 0;
     return thread.halt() == Halt::kExiting ? 1 : thread.halt() == Halt::kNone ? 2 : 3;
   };
-  std::error_code gone;
-  for (std::filesystem::directory_iterator entry(folder + "/task", gone), end; entry != end;
-       entry.increment(gone)) {
-    if (Status thread(entry->path()); weight(thread) > weight(first)) first = std::move(thread);
+  for (const fs::path& task : entries_of(folder + "/task")) {
+    if (Status thread(task); weight(thread) > weight(first)) first = std::move(thread);
   }
   return first;
 }
@@ -126,13 +137,31 @@ std::optional<std::string> input_pipe_of(pid_t pid) {
   return file_identity(input);
 }
 
-bool names_a_pipe(pid_t pid) {
-  const std::filesystem::path directory = formatted("/proc/{}/cwd", pid);
-  const std::string line = kernel_file(formatted("/proc/{}/cmdline", pid));
-  return std::ranges::any_of(split(line, std::string_view("\0", 1)), [&](const std::string& word) {
-    std::error_code absent;  // links are not followed, since /dev/stdout would be the caller's
-    return is_fifo(std::filesystem::symlink_status(directory / word, absent));
+bool has_unread_input(pid_t pid) {
+  const std::string path = formatted("/proc/{}/fd/0", pid);
+  return holds_unread_bytes(Fd(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
+}
+
+bool reads_named_pipe(pid_t pid) {
+  return std::ranges::any_of(entries_of(formatted("/proc/{}/fd", pid)), [](const fs::path& link) {
+    std::error_code closed;
+    // A link's permissions are its descriptor's mode.
+    const fs::perms mode = fs::symlink_status(link, closed).permissions();
+    return (mode & fs::perms::owner_write) == fs::perms::none &&
+           fs::read_symlink(link, closed).is_absolute() && fs::is_fifo(link, closed);
   });
+}
+
+bool is_at_work(pid_t pid) {
+  return std::ranges::any_of(entries_of(formatted("/proc/{}/task", pid)), [](const fs::path& task) {
+    const char state = Status(task).state();
+    return state == 'R' || state == 'D';
+  });
+}
+
+std::string program_name_of(pid_t pid) {
+  const std::string name = kernel_file(formatted("/proc/{}/comm", pid));
+  return name.substr(0, name.find('\n'));
 }
 
 std::optional<int> zombie_status(pid_t pid) {

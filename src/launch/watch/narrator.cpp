@@ -82,6 +82,10 @@ std::string duration(double seconds) {
 }
 
 std::string rank_line(const Group& group) {
+  if (group.event == "leftovers_killed") {
+    return formatted("killed what ranks on {} left running, with any output that it held: {}",
+                     list_names(group.hosts), group.cause);
+  }
   const std::string who = formatted("{} on {}", list_ranks(group.ranks), list_names(group.hosts));
   if (group.event == "rank_failed") {
     return formatted("{} {}{}", who, group.count > 1 ? "each " : "", group.cause);
