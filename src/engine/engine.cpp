@@ -6,6 +6,7 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
+#include "base/affinity.hpp"
 #include "base/format.hpp"
 #include "engine/liveness_thread.hpp"
 #include "engine/local/arena.hpp"
@@ -23,15 +24,14 @@ using protocol::MachineState;
 using protocol::Verdict;
 
 wire::Pacing pacing_for(const Job& job, std::size_t host_processes) {
-  cpu_set_t cores;
-  checked(sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
+  const std::size_t cores = allowed_processors().size();
   // On one host a wake-up is the slowest step of a lock's hand-over. Across hosts the network is.
   const bool one_host = host_processes >= job.machines.size() + job.machine_of.size();
   const std::size_t host_ranks = host_processes - (one_host ? job.machines.size() : 1);
-  const bool crowded = host_ranks > static_cast<std::size_t>(CPU_COUNT(&cores));
+  const bool crowded = host_ranks > cores;
   if (one_host) return {.crowded = crowded, .poll_for = 3ms};
   // On its only core, a machine that polls delays what it waits for.
-  return {.crowded = crowded, .poll_for = crowded && CPU_COUNT(&cores) == 1 ? 0us : 200us};
+  return {.crowded = crowded, .poll_for = crowded && cores == 1 ? 0us : 200us};
 }
 
 std::deque<RankPort> open_ports(const Job& job, MachineId self, const Arena& arena) {

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sched.h>
 
+#include "base/affinity.hpp"
 #include "base/clock.hpp"
 #include "engine/workers/scheduling.hpp"
 
@@ -61,7 +62,7 @@ Time Crew::last_turn() const {
 
 void Crew::run(Worker& worker) {
   pthread_setname_np(pthread_self(), "tidelock-worker");
-  bind_to(worker.processors);
+  bind_thread(worker.processors);
   while (!stopping_.load(std::memory_order_relaxed)) {
     const bool active = take_turn(worker);
     const protocol::Now now = parts_.clock.now();

@@ -25,13 +25,6 @@ constexpr std::uint64_t kShortestSliceNs = 100'000;
 
 }  // namespace
 
-void bind_to(const std::vector<int>& processors) {
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  for (const int processor : processors) CPU_SET(processor, &set);
-  if (!processors.empty()) sched_setaffinity(0, sizeof set, &set);
-}
-
 void use_short_slices(bool wanted) {
   Attributes attributes{};
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;

@@ -1,12 +1,8 @@
 // What a worker asks of the kernel's scheduler, for the calling thread.
 #pragma once
 
-#include <vector>
-
 namespace tidelock::engine {
 
-// An empty list leaves the thread where it may run now.
-void bind_to(const std::vector<int>& processors);
 // From Linux 6.12, a thread with short slices takes the core at once when it wakes. It also gives
 // way less when it yields, so it should not keep them while it polls.
 void use_short_slices(bool wanted);

@@ -131,6 +131,7 @@ class Agent {
     kill_descendants();
     streams_->drain();
     registration_.reset();
+    while (uplink_.has_backlog()) turn();
     outcome_ = std::move(outcome);
     repeat_state();
     while (!released_ && uplink_.may_answer()) turn();

@@ -37,6 +37,7 @@ EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Polle
     return 0;
   });
   witness_.emplace(pid_, command);
+  orphan_group(pid_);
   minder_.emplace(plan, pid_);
   channel_.emplace(poller, std::move(own_end),
                    Channel::Handlers{[this](const auto& type, const auto& message) {
@@ -163,7 +164,7 @@ void EngineProcess::signal_machine(int signal) const {
   if (ended_) return;
   // A wrapper such as `timeout` takes its rank out of the machine's process group.
   for (const pid_t rank : minder_->rank_pids()) {
-    if (getpgid(rank) != pid_ && getsid(rank) == getsid(0)) kill(rank, signal);
+    if (getpgid(rank) != pid_ && getsid(rank) == getsid(pid_)) kill(rank, signal);
   }
   kill(-pid_, signal);
 }

@@ -80,6 +80,11 @@ std::uint64_t Uplink::next_number() {
 }
 
 void Uplink::publish(const std::string& type, Json message) {
+  if (backlog_.empty() && !launcher_stopped()) return deliver(type, std::move(message));
+  backlog_.push({type, std::move(message)});
+}
+
+void Uplink::deliver(const std::string& type, Json message) {
   if (!attended()) {
     write_unacknowledged();
     return own_transcript().show(type, message);
@@ -99,6 +104,11 @@ void Uplink::expect_silence(bool expected) {
 }
 
 bool Uplink::has_room() {
+  return launcher_stopped() ? backlog_.has_room() : backlog_.empty() && can_deliver();
+}
+
+bool Uplink::can_deliver() {
+  if (launcher_stopped()) return false;
   if (attended()) return unacknowledged_bytes_ < window_bytes(plan_);
   return !transcript_ || transcript_->console().has_room();
 }
@@ -158,6 +168,10 @@ void Uplink::tick() {
     next_beat_ = now + kBeatInterval;
   }
   if (!attended()) write_unacknowledged();
+  while (!backlog_.empty() && can_deliver()) {
+    Json kept = backlog_.pop();
+    deliver(kept.at(0), std::move(kept.at(1)));
+  }
   if (transcript_) transcript_->tick(read_clock());
 }
 

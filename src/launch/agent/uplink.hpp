@@ -1,10 +1,12 @@
 // An agent's link to the launcher, which it dials again whenever it breaks. Output is numbered and
 // kept until the launcher has acknowledged it, and is written on this host instead whenever the
-// launcher is gone, or nothing has got through to it for a while.
+// launcher is gone, or nothing has got through to it for a while. A launcher on this host may hold
+// earlier output for the same streams, so while that is only stopped, output waits in a backlog.
 #pragma once
 
 #include <deque>
 
+#include "launch/agent/backlog.hpp"
 #include "launch/link/channel.hpp"
 #include "launch/link/pulse.hpp"
 #include "launch/watch/transcript.hpp"
@@ -31,12 +33,13 @@ class Uplink {
   // A launcher that has suspended the job is stopped too, and will take up its output in order.
   void expect_silence(bool expected);
   bool has_room();
+  bool has_backlog() const { return !backlog_.empty(); }
   void tick();
 
   bool attended() const { return !spooling_; }
   bool launcher_gone() const { return gone_; }
   // A launcher on this host is worth waiting for however long it is silent: it is only stopped.
-  bool may_answer() const { return attended() || (is_local() && !gone_); }
+  bool may_answer() const { return attended() || launcher_stopped(); }
   // Writes here what the launcher has not acknowledged, and the outcome if this machine tells it.
   void conclude_alone(const Json& outcome);
 
@@ -55,6 +58,9 @@ class Uplink {
   void on_break(const std::string& why, int error);
   std::uint64_t next_number();
   bool is_local() const { return plan_.hosts[self_].local; }
+  bool launcher_stopped() const { return spooling_ && is_local() && !gone_; }
+  bool can_deliver();
+  void deliver(const std::string& type, Json message);
   bool nothing_gets_through() const;
   void write_unacknowledged();
   Transcript& own_transcript();
@@ -66,6 +72,7 @@ class Uplink {
   Handlers handlers_;
   std::optional<Channel> channel_;
   std::deque<Published> unacknowledged_;
+  Backlog backlog_;
   std::size_t unacknowledged_bytes_ = 0;
   std::uint64_t published_ = 0;
   std::uint64_t received_ = 0;  // by the launcher, whose reader may have yet to take it

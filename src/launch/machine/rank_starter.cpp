@@ -96,8 +96,7 @@ class RankStarter::Batch {
     dup2(spec.output.get(), STDOUT_FILENO);
     dup2(spec.errors.get(), STDERR_FILENO);
     for (const auto& [number, copy] : inherited_) dup2(copy.get(), number);
-    const cpu_set_t set = to_cpu_set(spec.processors.empty() ? kAllProcessors : spec.processors);
-    sched_setaffinity(0, sizeof set, &set);
+    bind_thread(spec.processors.empty() ? kAllProcessors : spec.processors);
     volunteer_for_oom();
     restore_descriptor_limit();
     std::signal(SIGPIPE, SIG_DFL);

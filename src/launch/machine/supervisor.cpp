@@ -51,9 +51,7 @@ class MachineSupervisor final : public engine::Supervisor {
       if (poller_.wait(0s)) poller_.dispatch();
     });
     agent_.send("running");
-    if (const cpu_set_t home = to_cpu_set(home_); !home_.empty()) {
-      sched_setaffinity(0, sizeof home, &home);
-    }
+    bind_thread(home_);
     ranks_.prepare(plan_, engine);
   }
 
@@ -159,7 +157,6 @@ void run_machine(const Plan& plan, MachineParts parts) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   unblock_all_signals();
   block_outside_signals();
-  leave_terminal();  // or one process that reads it would stop the whole group
   // A wrapper script's children would not die with their parent.
   kill_own_group_on_hangup(parts.lifeline);
   occupy_descriptors_below(10);  // a script's redirections use those

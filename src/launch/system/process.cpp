@@ -158,9 +158,10 @@ void reap_children(const std::function<void(pid_t, int)>& handler) {
 
 void adopt_orphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
 
-void leave_terminal() {
-  if (const Fd terminal(open("/dev/tty", O_RDONLY | O_CLOEXEC)); terminal)
-    ioctl(terminal.get(), TIOCNOTTY);
+void orphan_group(pid_t group) {
+  if (!Fd(open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC))) return;
+  setpgid(0, group);  // the leader of a group cannot start a session
+  setsid();
 }
 
 void kill_group(pid_t leader) {

@@ -31,8 +31,9 @@ std::vector<pid_t> list_children();
 std::vector<pid_t> descendants_of(pid_t ancestor);
 // Makes this process the parent of descendants that lose their own.
 void adopt_orphans();
-// For a process that does not lead its session.
-void leave_terminal();
+// If this process has a terminal, leaves that to its children's `group`, by starting a session. The
+// kernel then lets the group write to it, and fails a read, which would otherwise stop them all.
+void orphan_group(pid_t group);
 // Kills a child's process group, and reaps those of it that are or soon become children.
 void kill_group(pid_t leader);
 // Kills and reaps every child, and every descendant that this process then adopts. Leaves

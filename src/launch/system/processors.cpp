@@ -1,12 +1,10 @@
 #include "launch/system/processors.hpp"
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
 #include <fstream>
 #include <map>
 
-#include "base/fd.hpp"
 #include "base/format.hpp"
 
 namespace tidelock::launch {
@@ -32,16 +30,6 @@ int unit_of(int processor, const std::string& unit) {
 
 }  // namespace
 
-Processors allowed_processors() {
-  std::array<cpu_set_t, 16> allowed;  // the kernel wants room for all that it could ever have
-  checked(sched_getaffinity(0, sizeof allowed, allowed.data()), "sched_getaffinity");
-  Processors processors;
-  for (int processor = 0; processor < CPU_SETSIZE; ++processor) {
-    if (CPU_ISSET(processor, allowed.data())) processors.push_back(processor);
-  }
-  return processors;
-}
-
 std::vector<Processors> processors_by(const std::string& unit) {
   std::map<int, Processors> by_unit;
   for (const int processor : allowed_processors()) {
@@ -53,13 +41,6 @@ std::vector<Processors> processors_by(const std::string& unit) {
   groups.reserve(by_node.size());
   for (const auto& [node, group] : by_node) groups.push_back(group);
   return groups;
-}
-
-cpu_set_t to_cpu_set(const Processors& processors) {
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  for (const int processor : processors) CPU_SET(processor, &set);
-  return set;
 }
 
 }  // namespace tidelock::launch
