@@ -8,6 +8,6 @@ Found by a tester of the launcher (a model).
 
 **Fix.** Output is acknowledged, and an agent released, once it is written. Dropping it gives 128 plus the signal. Files are truncated when ranks start. The launcher kills only what it started. Agents expect silence during a suspension, and flush prompts only to a terminal. The agents' windows share 32 MiB, which bounds the launcher under a slow reader.
 
-**Cost, and what is left.** Prompts do not show through `| tee` until their line ends. A plain `SIGSTOP` to `mpiexec` for over 10 s still lets its own host's output overtake what it holds. Daemons of a machine whose agent was killed are no longer cleared up.
+**Cost, and what is left.** Prompts do not show through `| tee` until their line ends. Daemons of a machine whose agent was killed are no longer cleared up.
 
 **Tests.** Cases `operator/hangup_drops`, `term_in_last_output`, `restart_truncates`, `killed_reader`, `suspended_order`, `cut_lines`, `scale/slow_reader`.

@@ -6,8 +6,9 @@ Found by a tester of the launcher (a model).
 
 **Cause.** Only a leftover's standard input was looked at to tell a filter.
 
-**Fix.** A leftover that has a named pipe among its arguments is a filter too. Its descriptors would not tell, since `sort` closes the pipe before it writes.
+**Fix.** A leftover that has been seen with a named pipe open for reading is a filter too, whatever became of the name. `sort` closes the pipe before it writes, but is then [at work](drained_filter.md).
+The first fix looked for the pipe among the arguments, and missed one that had been removed.
 
-**Cost, and what is left.** A filter is still killed, silently, if the script has removed the pipe or gives its name in another way; such a script must `wait`. A daemon with a named pipe as an argument now costs 30 s and status 1.
+**Cost.** A daemon that reads a named pipe, and ignores its end, costs 30 s and status 1.
 
-**Tests.** Case `operator/named_filter`.
+**Tests.** Case `operator/named_filter`; `test_a_leftover_may_finish_its_output`.

@@ -6,8 +6,10 @@ Found by a tester of the launcher (a model).
 
 **Cause.** The roll call's digest covered only hosts, ranks and limits.
 
-**Fix.** The digest has four parts: hosts, limits, programs (with arguments and typed variables) and the scheduler's job id. A refusal names the part that differs. The job's id hashes the programs as well. A host that knows no scheduler's id joins any ([half_scheduled.md](half_scheduled.md)).
+**Fix.** The digest has four parts: hosts, limits, programs (with directories, arguments and typed variables) and the scheduler's job id. A refusal names the part that differs. The job's id hashes the programs as well. A host that knows no scheduler's id joins any ([half_scheduled.md](half_scheduled.md)).
 
-**Cost, and what is left.** The working directory is left out, since schedulers give hosts their own: two attempts that differ only there, outside a scheduler's job, can still mix. So are values that `-x NAME` takes from the host. With `--self` all hosts need the same command.
+**Cost, and what is left.** With `--self` all hosts need the same command and working directory. The first fix left the directory out, since a scheduler may give hosts their own, and two attempts that differed only there mixed.
+Such hosts now need `-wdir` with a common path, and a script that changes to their own. Letting a new share evict a waiting one was rejected, since another host may join the old one first.
+Inherited variables, also by `-x NAME`, differ between hosts for good reasons, and are not compared.
 
-**Tests.** Cases `answers/stale_job`; `test_shares_of_different_launches_do_not_join`. `remains/stale_folder` shows two attempts that differ only in their folder, and is expected to fail.
+**Tests.** Cases `answers/stale_job`, `remains/stale_folder`; `test_shares_of_different_launches_do_not_join`.

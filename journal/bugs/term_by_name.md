@@ -6,8 +6,10 @@ Found by a tester of the launcher (a model).
 
 **Cause.** An agent that had had `SIGTERM` assumed that its ranks had too, as under a scheduler. But agents have `mpiexec`'s command line, and ranks do not.
 
-**Fix.** The agent passes the signal on to the ranks that still run 5 s later.
+**Fix.** The agent passes the signal on after 5 s, unless [the ranks have had it](long_save.md).
 
-**Cost, and what is left.** A rank that a scheduler has signalled, and that takes over 5 s to save, gets a second `SIGTERM`. Passing it on at once would do that to every rank, and kill those whose handler works only once. Nothing tells afterwards whether a process has had a signal; a witness process with another name could, at the price of one more process a machine.
+Under Slurm the same command also picked `srun`, whose arguments named `mpiexec` and which kills its step on `SIGTERM`. It is now given the program's other name, `mpirun`.
 
-**Tests.** Cases `operator/term_by_name`, `tomorrow/wall_time`.
+**Cost.** A pattern that matches `srun` in another way, such as `tidelock`, still kills the step.
+
+**Tests.** Cases `operator/term_by_name`, `slurm_by_name`, `tomorrow/wall_time`.

@@ -35,13 +35,13 @@ CLI::App* add_job_command(CLI::App& app, Choice& choice, const char* name, const
 
 void list_jobs(bool as_json) {
   Json jobs = Json::array();
-  std::string table = formatted("{:<10}{:>7}  {:<24}{}\n", "JOB", "RANKS", "PROGRAM", "MACHINES");
+  std::string table = formatted("{:<14}{:>7}  {:<24}{}\n", "JOB", "RANKS", "PROGRAM", "MACHINES");
   for (const JobNote& note : running_jobs()) {
     Strings names;
     for (const Host& host : note.hosts) names.push_back(host.name);
     jobs.push_back(
         {{"job", note.id}, {"ranks", note.ranks}, {"program", note.program}, {"machines", names}});
-    table += formatted("{:<10}{:>7}  {:<22}  {}\n", note.id, note.ranks, note.program,
+    table += formatted("{:<14}{:>7}  {:<22}  {}\n", note.id, note.ranks, note.program,
                        list_names(names));
   }
   fmt::print("{}", as_json ? to_text(jobs, 2) + "\n" : table);

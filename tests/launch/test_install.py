@@ -78,7 +78,11 @@ def home():
 
 def install(mpi, build, way, tree):
     if way == "cmake":
+        outdated = Path("first/share/tidelock/examples/ensemble/recovery/gathering.cpp")
+        outdated.parent.mkdir(parents=True)
+        outdated.write_text("#error release 0.1.0 installed this, and the example would compile it")
         mpi.spawn("cmake", "--install", build, "--prefix", "first").wait()
+        assert not outdated.exists()
         shutil.move("first", tree)
         return
     mpi.spawn("cpack", "--config", build / "CPackConfig.cmake", "-B", "package").wait(300)

@@ -63,7 +63,9 @@ def test_a_ranks_filter_is_waited_for_and_its_daemon_is_not(mpi):
     job = mpi.spawn(mpi.mpiexec, "bash", "-c", script)
     result = job.wait(timeout=20)
     assert result.stdout == "1\n2\n" and not job.pids()
-    assert re.fullmatch(r"tidelock: \S+ killed what ranks on \S+ left running.*: sleep\n", result.stderr)
+    assert re.fullmatch(
+        r"tidelock: \S+ killed what ranks on \S+ left running.*: sleep\n", result.stderr
+    )
 
 
 BUSY = "for ((end = SECONDS + 3; SECONDS < end;)); do :; done"

@@ -26,7 +26,8 @@ using Kind = Message::Kind;
 constexpr int kFailureCopies = 3;  // nobody stays to repeat a failure that was lost
 
 // A digest has a part for each of these, so that a refusal can say which differs.
-constexpr std::array kAspects{"hosts or ranks", "time limits", "working directories, programs, arguments or variables",
+constexpr std::array kAspects{"hosts or ranks", "time limits",
+                              "working directories, programs, arguments or variables",
                               "scheduler's job ids"};
 constexpr std::size_t kAspectBytes = sizeof(Key) / kAspects.size();
 
@@ -57,6 +58,15 @@ const char* differing_aspect(const Key& one, const Key& other) {
     if (!same(one, other) && !same(one, unknown) && !same(other, unknown)) return kAspects[aspect];
   }
   return nullptr;
+}
+
+// So that two ids cannot meet by way of a host that has none.
+void fill_unknown_aspects(Key& own, const Key& other) {
+  for (std::size_t at = 0; at < own.size(); at += kAspectBytes) {
+    const auto part = std::span(own).subspan(at, kAspectBytes);
+    if (std::ranges::count(part, 0) == kAspectBytes)
+      std::copy_n(&other[at], kAspectBytes, &own[at]);
+  }
 }
 
 class RollCall {
@@ -269,6 +279,7 @@ class RollCall {
   }
 
   void receive_call(const Message& message, Relative& relative) {
+    fill_unknown_aspects(digest_, message.job_digest);
     const bool was_complete = absent_below().count == 0;
     const bool is_new = relative.nonce != message.nonce;
     relative = {message.nonce, now_, {message.absent, text_of(message.text)}};
@@ -279,7 +290,7 @@ class RollCall {
   const int socket_;
   const Job& job_;
   const MachineId self_;
-  const Key digest_;
+  Key digest_;
   std::map<MachineId, Relative> relatives_;
   Session session_;
   RunningClock clock_{read_clock, 2 * timing::kCallEvery};

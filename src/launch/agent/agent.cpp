@@ -121,6 +121,7 @@ class Agent {
       turn();
       if (!engine_->suspended()) job_time_ += clock_.running() - before;
       engine_->tick();
+      others_.tick();
       if (others_.leader_has_resumed() && !launcher_suspended_) engine_->suspend(false);
       tell_of_following();
       watch_stopped_engine();
@@ -191,8 +192,8 @@ class Agent {
   void suspend_with_launcher(bool suspended) {
     if (std::exchange(launcher_suspended_, suspended) == suspended) return;
     uplink_.expect_silence(suspended);
-    engine_->suspend(suspended);
     suspended ? others_.suspend() : others_.resume();
+    engine_->suspend(suspended);
   }
 
   // Another share's launcher has suspended the job, and this one's runs on.
@@ -253,9 +254,9 @@ class Agent {
     if (type == "events") uplink_.publish(type, message);
     if (type == "gone") job_end_.machine_gone(message.at("machine"));
     if (type == "input_pipe") input_pipes_.insert(message.at("identity").get<std::string>());
-    if (type == "follow") {
+    if (type == "follow" &&
+        others_.follow(message.at("leader"), Time(message.at("greeted_at").get<Time::rep>()))) {
       engine_->suspend(true);
-      others_.follow(message.at("leader"));
     }
   }
 

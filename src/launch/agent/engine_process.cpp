@@ -11,8 +11,8 @@ namespace tidelock::launch {
 namespace {
 
 constexpr Time kGrace = 4s;
-// A second SIGTERM may spoil the ranks' saving, and whoever sent one to the launcher or the agent may
-// be on the way to them. It is passed on only if the witness has had none this much later.
+// A second SIGTERM may spoil the ranks' saving, and whoever sent one to the launcher or the agent
+// may be on the way to them. It is passed on only if the witness has had none this much later.
 constexpr Time kPassOnWarningAfter = 250ms;
 constexpr Time kPassOnEvictionAfter = 5s;
 

@@ -13,14 +13,18 @@ class OtherShares {
   // A stopped engine cannot be told to resume. So the others stop until this one answers again.
   void suspend();
   void resume();
-  void follow(MachineId leader);
+  void tick();
+  // False if the order is stale. `greeted_at` is when its connection was accepted.
+  bool follow(MachineId leader, Time greeted_at);
   // Once, when the engine that this share followed runs again, or is lost.
   bool leader_has_resumed();
 
  private:
   const Plan& plan_;
   engine::Poller& poller_;
-  std::optional<Survey> followers_;
+  std::vector<std::optional<Survey>> followers_;  // by machine, while this share leads
+  Time next_orders_{};
+  Time resumed_at_{};
   std::optional<Survey> leader_;
 };
 

@@ -148,7 +148,8 @@ void Uplink::on_beat(const Json& beat) {
 }
 
 bool Uplink::nothing_gets_through() const {
-  if (silence_expected_) return false;
+  // Before the start a launcher may be suspended unannounced, and TCP tells of a lost one.
+  if (silence_expected_ || !job_started_) return false;
   const Time now = clock_.running();
   const bool silent = now - last_heard_ > kSilentAfter;
   if (!is_local()) return silent || (received_ < published_ && now - last_progress_ > kSilentAfter);

@@ -5,7 +5,9 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <cerrno>
 #include <csignal>
+#include <filesystem>
 
 #include "base/format.hpp"
 #include "launch/link/json.hpp"
@@ -39,6 +41,16 @@ Strings ssh_command(const Plan& plan, MachineId machine) {
   return command;
 }
 
+// Whoever picks the launcher by its name must not pick srun too, which answers SIGTERM by killing
+// the ranks.
+std::string other_name_of(const std::filesystem::path& mpiexec) {
+  const std::filesystem::path mpirun = mpiexec.parent_path() / "mpirun";
+  std::error_code absent;
+  const bool usable = program_invocation_short_name != mpirun.filename() &&
+                      std::filesystem::equivalent(mpirun, mpiexec, absent);
+  return usable ? mpirun : mpiexec;
+}
+
 }  // namespace
 
 RemoteStarter::RemoteStarter(const Plan& plan, engine::Poller& poller, Failure on_exit)
@@ -48,7 +60,8 @@ RemoteStarter::RemoteStarter(const Plan& plan, engine::Poller& poller, Failure o
       invitation_(pack({{"version", TIDELOCK_VERSION}, {"plan", plan}})) {
   const std::vector<MachineId> machines = remote_machines(plan);
   if (plan.remote.by_srun) {
-    const Strings agent{plan.remote.mpiexec, std::string(kAgentOption), std::string(kBySlurmName)};
+    const Strings agent{other_name_of(plan.remote.mpiexec), std::string(kAgentOption),
+                        std::string(kBySlurmName)};
     for (const Strings& command : slurm::srun_commands(plan, machines, agent)) {
       start(command, "the hosts with srun");
     }

@@ -70,14 +70,15 @@ void AdminDesk::admit(Fd connection) {
   }
   Visitor& visitor = visitors_.emplace_back();
   visitor.arrived = read_clock();
-  const auto serve = [this, &visitor](const std::string& type, const Json& request) {
+  const auto serve = [this, &visitor](const std::string& type, Json request) {
     if (visitor.channel->unsent_bytes() > kMostUnsentBytes) return visitor.channel->close();
-    const bool same_job = request.value("for_job", job_id_) == job_id_;
+    const bool same_job = is_same_job(request.value("for_job", job_id_), job_id_);
     if (!same_job || request.value("for_machine", self_) != self_) {
       const std::string why =
           same_job ? "its address leads to " + plan_.hosts[self_].name : "another job has its port";
       return visitor.channel->send("misdirected", {{"why", why}, {"same_job", same_job}});
     }
+    request["greeted_at"] = visitor.arrived.count();
     visitor.channel->send(type, answer(type, request));
   };
   visitor.channel.emplace(poller_, std::move(connection), Channel::Handlers{serve},

@@ -22,6 +22,9 @@ constexpr Time kChildLookInterval = 800ms;
 constexpr Time kTellHaltAfter = 5s;
 // A wrapper usually ends right after its program, and its status then tells how that ended.
 constexpr Time kWrapperGrace = 40ms;
+// A scheduler's SIGTERM kills a script whose program has yet to save. The agent's word of such a
+// signal may come this much later.
+constexpr Time kWarningGrace = 1s;
 constexpr Time kTerminateGrace = 1s;
 
 // Shells report a child's death by a signal as 128 plus the signal.
@@ -113,6 +116,15 @@ void RankProcesses::on_child(pid_t pid, int wait_status) {
   }
   by_child_.erase(found);
   process.child = 0;
+  if (process.inner_running && WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM) {
+    process.unwrapped_at = clock_.running();
+  } else {
+    conclude(process, wait_status);
+  }
+}
+
+void RankProcesses::conclude(Process& process, int wait_status) {
+  process.unwrapped_at.reset();
   // Failure is final, so a rank must not outlive its wrapper.
   if (process.inner_running) kill(process.inner, SIGKILL);
   forget_inner(process);
@@ -186,7 +198,7 @@ std::vector<RankProcesses::View> RankProcesses::views() const {
   const Time now = clock_.running();
   std::vector<View> all;
   for (const auto& [rank, process] : processes_) {
-    if (process.ended || process.child == 0) continue;
+    if (process.ended || (process.child == 0 && !process.inner_running)) continue;
     const pid_t pid = process.probe ? process.probe->pid() : process.child;
     all.push_back({rank, pid, process.halt, now - process.halted_at,
                    now - process.finalized_at.value_or(now)});
@@ -212,6 +224,11 @@ void RankProcesses::tick(Time now) {
         process.finalized_at = clock_.running();
       const bool running_child = process.inner == 0 && process.halt == Halt::kNone;
       process.next_look = now + (running_child ? kChildLookInterval : kLookInterval);
+    }
+    if (process.unwrapped_at &&
+        (!process.inner_running ||
+         (!warned_ && clock_.running() - *process.unwrapped_at > kWarningGrace))) {
+      conclude(process, W_EXITCODE(0, SIGTERM));
     }
     const Time halted_for = clock_.running() - process.halted_at;
     if (process.halt != Halt::kNone && !process.ended && halted_for >= kTellHaltAfter &&
@@ -287,7 +304,8 @@ void RankProcesses::dismiss() {
 void RankProcesses::warn(bool signalled) {
   warned_ = true;
   for (auto& [rank, process] : processes_) {
-    if (signalled && process.child != 0 && process.halt == Halt::kNone) process.dismissed = true;
+    const bool runs = process.child != 0 || process.inner_running;
+    if (signalled && runs && process.halt == Halt::kNone) process.dismissed = true;
   }
   dismiss();
 }

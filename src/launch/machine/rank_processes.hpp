@@ -48,8 +48,8 @@ class RankProcesses {
   void signal_all(int signal);
   // Asks each running rank to end, unless it has been asked before.
   void dismiss();
-  // Dismisses every rank, also those that have yet to start. If `signalled`, those that run have had
-  // their SIGTERM from elsewhere.
+  // Dismisses every rank, also those that have yet to start. If `signalled`, those that run have
+  // had their SIGTERM from elsewhere.
   void warn(bool signalled);
   // A rank's own exit status, which its wrapper gave only after the engine had been told a guess.
   const std::optional<protocol::Verdict>& late_exit() const { return late_exit_; }
@@ -66,6 +66,7 @@ class RankProcesses {
     Fd inner_watch;
     std::array<Fd, 2> inner_tether;  // a wrapper may take it out of the machine's process group
     bool inner_running = false;
+    std::optional<Time> unwrapped_at;  // when SIGTERM killed its wrapper, in running time
     std::optional<Time> ended_at;
     std::optional<int> wait_status;  // of the process that was last probed
     bool status_guessed = false;
@@ -85,6 +86,7 @@ class RankProcesses {
   void read_reports();
   void reap();
   void on_child(pid_t pid, int wait_status);
+  void conclude(Process& process, int wait_status);
   void on_unreaped_end(Process& process);
   void forget_inner(Process& process);
   void follow(Process& process, pid_t pid);

@@ -78,7 +78,8 @@ CommandLine parse_command_line(const Strings& arguments) {
 std::string usage() {
   std::string text =
       "Usage: mpiexec [OPTIONS] PROGRAM [ARGUMENTS] [: [OPTIONS] PROGRAM [ARGUMENTS]]...\n"
-      "Runs an MPI job that goes on when ranks and machines die.\n\n"
+      "Runs an MPI job. If its program sets an error handler, it goes on when ranks and machines\n"
+      "die. mpirun is the same command.\n\n"
       "Options may start with one dash or two.\n";
   for (const Option& option : options()) {
     text += formatted("  {}{}{}\n      {}\n", fmt::join(split(option.names, " "), ", "),

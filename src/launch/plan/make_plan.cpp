@@ -156,7 +156,8 @@ void describe_launch(CommandLine& request) {
   Json commands = typed;
   for (Program& program : plan.programs) {
     if (program.directory.empty()) program.directory = std::filesystem::current_path();
-    const std::string directory = (std::filesystem::path(program.directory) / "").lexically_normal();
+    const std::string directory =
+        (std::filesystem::path(program.directory) / "").lexically_normal();
     commands.push_back({program.ranks, program.command, program.environment, directory});
   }
   plan.commands = pack(commands);
@@ -210,7 +211,9 @@ Plan make_plan(CommandLine request) {
   if (request.cores_per_rank > 0 && plan.bind_to != "socket" && plan.bind_to != "numa") {
     plan.units_per_rank = request.cores_per_rank;
   }
-  if (plan.units_per_rank > 1 && plan.bind_to == "auto") plan.bind_to = "core";
+  if ((plan.units_per_rank > 1 || request.cores_per_rank > 0) && plan.bind_to == "auto") {
+    plan.bind_to = "core";
+  }
   plan.remote.by_srun = request.launcher != "ssh" && slurm::in_allocation();
   const std::vector<HostEntry> allocated = allocation_for(request);
   if (request.hosts.empty()) request.hosts = allocated;

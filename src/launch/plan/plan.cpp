@@ -8,6 +8,16 @@
 #include "launch/system/network.hpp"
 
 namespace tidelock::launch {
+namespace {
+
+std::string short_hash(const std::string& text, const Key& key, std::size_t bytes) {
+  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
+                     text.size(), key.data(), key.size());
+  return formatted("{:02x}", fmt::join(hash.begin(), hash.begin() + bytes, ""));
+}
+
+}  // namespace
 
 std::vector<Rank> Plan::ranks_on(MachineId machine) const {
   std::vector<Rank> ranks;
@@ -45,14 +55,16 @@ Job Plan::job() const {
 std::string Plan::job_id() const {
   std::string text = formatted("job id {}", commands);
   for (const Host& host : hosts) text += formatted(" {}:{}", host.name, host.address.port);
-  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash{};
-  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
-                     text.size(), key.data(), key.size());
-  return formatted("{:02x}", fmt::join(hash.begin(), hash.begin() + 4, ""));
+  const std::string id = short_hash(text, key, 4);
+  return scheduler_job.empty() ? id : id + short_hash(scheduler_job, key, 2);
 }
 
 std::string Plan::spool_name(const std::string& host) const {
   return formatted("tidelock-{}.{}.out", job_id(), host);
+}
+
+bool is_same_job(const std::string& one_id, const std::string& other_id) {
+  return one_id.starts_with(other_id) || other_id.starts_with(one_id);
 }
 
 Time from_seconds(double seconds) {

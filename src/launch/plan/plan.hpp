@@ -110,6 +110,9 @@ struct Plan {
   std::string spool_name(const std::string& host) const;
 };
 
+// A host that knows no scheduler's id has only the start of the job's.
+bool is_same_job(const std::string& one_id, const std::string& other_id);
+
 Time from_seconds(double seconds);
 double to_seconds(Time time);
 
