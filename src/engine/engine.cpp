@@ -106,7 +106,7 @@ class Loop final : public Engine, Machine::Host {
   std::atomic<Time> turn_at_{};
   OomScores oom_scores_;
   ExecWatch exec_watch_;
-  std::optional<Time> trim_at_;
+  Time trim_at_ = read_clock() + timing::kTrimHeapEvery;
   std::optional<Verdict> verdict_;
   bool ranks_started_ = false;
   DatagramSocket datagrams_;
@@ -180,9 +180,10 @@ void Loop::tick() {
   streams_.tick();
   supervisor_.tick();
   oom_scores_.tick(locals_);
-  // What was queued for the dead has been freed, but the allocator would keep it.
-  if (trim_at_ && read_clock() >= *trim_at_) {
-    trim_at_.reset();
+  // What was queued for the dead, or for a rank that was paused, has been freed, but the allocator
+  // would keep it.
+  if (read_clock() >= trim_at_) {
+    trim_at_ = read_clock() + timing::kTrimHeapEvery;
     malloc_trim(0);
   }
 }
