@@ -8,7 +8,7 @@ n=${HOSTS:-4}; hosts $n; seq -f 10.9.0.%g $n > hostfile; (umask 077; head -c 32 
 for i in $(seq $n); do
   ip netns exec host$i "$BIN/mpiexec" --hostfile hostfile --self 10.9.0.$i --key-file key --expel-after 5 ./model > out.$i 2>&1 & shares+=($!)
 done
-[ "$2" = control ] && shares=($shares)
+[ "$2" = control ] && shares=("${shares[0]}")
 await_file tick || exit 2
 ok=1
 for round in $(seq 15); do
@@ -16,5 +16,5 @@ for round in $(seq 15); do
   for pid in "${shares[@]}"; do kill -CONT $pid; sleep "${GAP:-0.05}"; done; sleep 0.3
   rm -f tick; await_file tick || { ok=0; break; }
 done
-[ $ok = 1 ] || { tail out.*; ps -eo pid,stat,comm | grep -E 'engine|mpiexec'; }
+[ $ok = 1 ] || { tail out.*; ps -eo pid,stat,comm; }
 result suspend_all_shares $ok round=$round
