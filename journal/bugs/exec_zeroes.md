@@ -10,8 +10,11 @@
 
 A close-on-exec lock would need a second call, and leave a gap between the two. A robust futex also fires when only its thread ends.
 
-**What remains.** Until somebody uses such a window, the new program counts as a rank that makes no calls. Its locks go at the hold limit.
+**Its locks** at first stayed until the hold limit, unless somebody used such a window. The engine now looks each second whether a rank that has had a window still has its stack in the same place. If not, and the page is gone, and the rank had not finalized, it is killed.
+Reading the page each time would make the engine wait whenever a large rank forks.
+
+**What remains.** With address randomization off, a new program whose arguments are exactly as long is missed. A rank that never had a window is not watched.
 
 **Cost.** Single words put to the heap: 299,000 to 331,000 a second, from 350,000 to 405,000 (runs on a busy host, which include this round's other changes).
 
-**Tests.** `cases/local/exec_zeroes`.
+**Tests.** `cases/local/exec_zeroes` and `exec_holder`.

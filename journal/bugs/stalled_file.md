@@ -18,10 +18,15 @@ That thread changes no byte: it makes the same system call with no local buffer,
 
 I guessed that the thread was slow for sharing its worker's core. With all cores it was slower (2,600 puts a second against 3,900), because waking an idle virtual core takes longer. The worker now yields to it, and does not sleep.
 
-**What remains.** A worker can still sleep on a disk in these cases, of which only the private mapping has been reproduced:
-the page is cleaned or evicted between the two calls, which takes a stall that begins under load; the page is in swap, or in a private mapping under 16 MiB; a checkpoint copies the window;
-a region was attached in the last moments; or the rank calls `mmap` during the stall, which blocks its other windows of this kind.
+**Small private mappings** were at first taken for a program's data, and left out. They now count too. `/proc/PID/pagemap` says whether their pages are there, which needs no thread, and a page of which the rank has its own copy is not asked about again.
+
+**Every other wait for a disk** cannot be foreseen: swap, a checkpoint's copy, a page evicted between the two calls, a region attached a moment ago, or an `mmap` of the rank's during a stall. So the liveness thread asks `/proc` why the engine is stuck.
+If a thread sleeps on a disk, the engine tells every machine so, each second, and their time to expulsion begins anew. It does that for at most `--hold-limit`, or one dead disk would hold the job for ever.
+
+The machine is unreachable meanwhile, and that is meant. Its engine serves nobody, and only that state frees its ranks' locks elsewhere and fails calls within 5 s. With heartbeats its streams would stall for 8 s, and then one end would be expelled.
+
+**What remains.** The liveness thread can itself be swapped out. Swap was not tried, since no test may turn it on.
 
 **Cost.** Single words put to a cached, shared file between two stand-in machines: 9,000 to 9,900 a second, from 352,000 to 391,000 (three runs each, on 4 cores of a busy host). Each fragment of up to 64 KiB pays this once. Other windows pay one reading of `/proc` when they are made.
 
-**Tests.** `cases/local/stalled_file` and `cold_file`, and `operations_on_a_file_keep_their_order` in `tests/create`. `remains/private_mapping` shows a healthy machine expelled for one slow read under a small private mapping, and is expected to fail.
+**Tests.** `cases/local/stalled_file` and `cold_file`, and `operations_on_a_file_keep_their_order` in `tests/create`. `remains/private_mapping`, and `local/stalled_save` for a checkpoint.

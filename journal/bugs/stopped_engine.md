@@ -9,5 +9,6 @@ Found by a tester of the launcher (a model).
 **Fix.** The agent resumes it within 3 s, and at once for an abort. Machines have no terminal.
 
 **Cost, and what is left.** An engine that a debugger holds is still killed only after `--expel-after`: killing it at 4 s would cost its windows for a glance with gdb.
+Nor can its ranks fail their calls by themselves: their records lie in the outbox, and would be applied after the error. That needs a way to withdraw them, which was not built. `local/traced_engine` shows the wait, and is expected to fail.
 
 **Tests.** Cases `operator/stopped_engine`, `tty_prompt`; `test_a_rank_whose_engine_is_stopped_is_served_within_5_s`.

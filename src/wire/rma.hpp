@@ -116,7 +116,8 @@ struct Repair {
 enum class Topic : std::uint64_t {
   kGeometry,
   kReports,
-  kGate,  // the geometry, with a GateAddress
+  kGate,   // the geometry, with a GateAddress
+  kSpoil,  // the geometry, once the owner's `report` is marked as spoiled by its plain stores
 };
 
 // Waits for the grant of `epoch`, if the target has that epoch.
@@ -126,6 +127,7 @@ struct Query {
   std::uint64_t query = 0;
   ContextId window = 0;
   Topic topic{};
+  ReportId report = 0;
 };
 
 // Followed by the packed bytes, which mean nothing unless `valid`.
@@ -191,7 +193,8 @@ struct Report {
   ReportId report = 0;
   Rank origin = 0;
   std::uint16_t cause = 0;
-  std::uint16_t has_failed = 0;  // the origin, which otherwise may only have left its epoch
+  std::uint8_t has_failed = 0;  // the origin, which otherwise may only have left its epoch
+  std::uint8_t is_spoiled = 0;
 };
 
 // The rank has failed, and its windows are lost. Its RankFailed waits for its last messages.

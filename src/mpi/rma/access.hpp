@@ -20,6 +20,7 @@ struct CountedReport {
   wire::ReportId id = 0;
   Rank origin = 0;
   int cause = 0;
+  bool is_spoiled = false;  // see TornBytes
   wire::RangeList ranges;
 };
 

@@ -98,14 +98,17 @@ void flush_all(MPI_Win win, Purpose purpose) {
     throw Error(MPI_ERR_RMA_SYNC, "the epoch on rank {} is not from MPI_Win_lock", rank);
   }
   await_grants(access.id());
+  if (window.watches(rank)) window.torn.compare(access, window.base);
   if (access.gate) hear_engine();
   return access;
 }
 
 // Loads and stores may follow at once, so these locks cannot be lazy. A flush brings the grant, or
 // the error of an unseen report.
-void await_direct_lock(Access& access) {
+void await_direct_lock(Window& window, Access& access) {
   if (!access.epoch.granted()) access.reach(Purpose::kFlush);
+  if (window.watches(access.target) && !access.epoch.failed())
+    window.torn.remember(access, window.base);
 }
 
 }  // namespace
@@ -137,7 +140,7 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
   window.phase = Phase::kLocks;
   window.open(access, lock_type == MPI_LOCK_EXCLUSIVE ? Mode::kExclusive : Mode::kShared);
   if (window.is_direct(rank)) {
-    await_direct_lock(access);
+    await_direct_lock(window, access);
   } else {
     ungranted_epoch = access.id();
     // Another thread's MPI_Win_flush_all would have to wait for the grant, which can deadlock.
@@ -186,7 +189,7 @@ void Win_lock_all(int assert, MPI_Win win) {
     Access& access = window.access(target);
     window.prepare(access);
     window.open(access, Mode::kSharedAll);
-    await_direct_lock(access);
+    await_direct_lock(window, access);
     if (access.error() == MPIX_ERR_LOCK_RECLAIMED) {
       untold.insert(untold.begin(), &access);
     } else if (access.error() == MPIX_ERR_PROC_FAILED) {
@@ -212,6 +215,8 @@ void Win_unlock_all(MPI_Win win) {
   if (window.phase != Phase::kLockAll) {
     throw Error(MPI_ERR_RMA_SYNC, "the window has no epoch from MPI_Win_lock_all");
   }
+  const int own = window.comm->rank();
+  if (window.watches(own)) window.torn.compare(window.access(own), window.base);
   auto error = complete_used(window, Purpose::kUnlock);
   window.close_all();
   if (error) throw *std::move(error);

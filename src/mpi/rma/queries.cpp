@@ -28,7 +28,8 @@ void take_report(Question& question, Bytes body) {
   if (question.answered) return;
   if (head.has_failed != 0) port::note_dead(head.origin);
   if (question.reports.empty() || question.reports.back().id != head.report) {
-    question.reports.push_back({head.report, head.origin, static_cast<int>(head.cause)});
+    question.reports.push_back(
+        {head.report, head.origin, static_cast<int>(head.cause), head.is_spoiled != 0});
   }
   question.reports.back().ranges.append(body);
 }
@@ -53,7 +54,7 @@ class Replies final : public port::WindowListener {
   }
 };
 
-Question ask(Access& access, wire::Mode mode, wire::Topic topic) {
+Question ask(Access& access, wire::Mode mode, wire::Topic topic, wire::ReportId report = 0) {
   const auto place = questions.insert(
       questions.end(), {++questions_asked, &access, mode, false, access.obstacle(mode)});
   // Reports are asked for behind the epoch's own records, and so wait for its grant.
@@ -67,7 +68,8 @@ Question ask(Access& access, wire::Mode mode, wire::Topic topic) {
     if (needs_grant) access.sync(wire::Purpose::kProgress);
     const bool waits = in_epoch && access.error() == MPI_SUCCESS;
     if (waits) access.announce();
-    port::post(access.peer, wire::Query{waits ? access.id() : 0, place->id, access.window, topic});
+    port::post(access.peer,
+               wire::Query{waits ? access.id() : 0, place->id, access.window, topic, report});
     access.await_that(
         [&] { return place->answered || place->error != MPI_SUCCESS || grant_failed(); });
   }
@@ -104,6 +106,11 @@ void seek_gate(Access& access, bool direct, void* own_base) {
   } catch (const std::exception&) {
     // The engine serves the epoch then, or says what is wrong with the target.
   }
+}
+
+void spoil_report(Access& own, wire::ReportId report) {
+  std::optional<Error> lost;  // with the window, which the unlock will say
+  attempt(lost, [&] { ask(own, wire::Mode::kShared, wire::Topic::kSpoil, report); });
 }
 
 std::vector<CountedReport> ask_reports(Access& access) {

@@ -41,9 +41,15 @@ void Win_reclaim_info(MPI_Win win, int target, int index, int* origin, int* caus
 
 void Win_reclaim_ranges(MPI_Win win, int target, int index, MPI_Count max, MPI_Aint* offsets,
                         MPI_Aint* lengths, int* flags) {
-  const wire::RangeList& ranges = counted_report(win, target, index).ranges;
+  const CountedReport& report = counted_report(win, target, index);
   mpi::check_count(max);
-  ranges.visit(max, [&](std::int64_t i, const wire::Range& range) {
+  if (report.is_spoiled) {
+    throw Error(MPI_ERR_RMA_CONFLICT,
+                "rank {} has stored into the ranges of report {} before it was repaired, so none "
+                "of them is safe to roll back",
+                target, index);
+  }
+  report.ranges.visit(max, [&](std::int64_t i, const wire::Range& range) {
     offsets[i] = range.offset;
     lengths[i] = range.length;
     flags[i] = static_cast<int>(range.flags);

@@ -8,6 +8,7 @@
 #include "mpi/message/transfer.hpp"
 #include "mpi/rma/access.hpp"
 #include "mpi/rma/regions.hpp"
+#include "mpi/rma/torn_bytes.hpp"
 
 namespace tidelock::mpi::rma {
 
@@ -61,6 +62,9 @@ struct Window {
     return target == comm->rank() || flavor == MPI_WIN_FLAVOR_SHARED;
   }
 
+  // Whether `torn` watches that target. A dynamic window's reported bytes may be unmapped.
+  bool watches(int target) const { return target == comm->rank() && !regions; }
+
   CommPtr comm;  // a private duplicate, whose context names the window
   MPI_Win handle = MPI_WIN_NULL;
   int flavor = 0;
@@ -72,6 +76,7 @@ struct Window {
   std::optional<memory::Block> block;
   std::vector<Segment> segments;
   std::optional<Regions> regions;  // of a dynamic window
+  TornBytes torn;
 
   Phase phase = Phase::kIdle;
   std::uint64_t null_locks = 0;   // on MPI_PROC_NULL, which open no epoch

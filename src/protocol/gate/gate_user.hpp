@@ -37,6 +37,8 @@ class GateUser {
         seats_(static_cast<int>(address.seats)) {}
 
   int seats() const { return seats_; }
+  // Zero if no report is open.
+  wire::ReportId newest_report() const { return gate_.newest_report.load(); }
 
   // Differs between two refusals if others have come and gone in between.
   std::uint64_t obstacle() const { return obstacle_; }

@@ -32,6 +32,7 @@ struct Report {
   wire::ReportId id = 0;
   ReportSummary summary;  // its sizes are upper bounds until it has been read
   BatchId first = 0;
+  bool is_spoiled = false;  // its flags are untrue
 };
 
 class Ledger {

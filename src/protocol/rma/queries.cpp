@@ -33,6 +33,10 @@ void Server::answer(const wire::Record& request) {
     reply(rank, origin, wire::Geometry{query->query, -1});
   } else if (query->topic != wire::Topic::kReports) {
     if (query->topic == wire::Topic::kGate && !target->gate) add_gate(*target);
+    if (query->topic == wire::Topic::kSpoil && origin == rank) {
+      for (const auto& report : target->ledger.reports())
+        report->is_spoiled |= report->id == query->report;
+    }
     reply(rank, origin,
           wire::Geometry{query->query, target->bounds.size(), target->unit,
                          target->gate ? target->gate->address() : wire::GateAddress{}});
@@ -74,9 +78,12 @@ bool Server::continue_answer(Target& target, Answer& answer) {
     allowance_ -= kPerReport + kPerRangeSent * std::ssize(ranges);
     if (ranges.empty() && !done) continue;
     const Report& report = reader.report();
-    const wire::Report head{answer.query.query, report.id, report.summary.origin,
+    const wire::Report head{answer.query.query,
+                            report.id,
+                            report.summary.origin,
                             static_cast<std::uint16_t>(report.summary.cause),
-                            origins_[report.summary.origin].failed};
+                            origins_[report.summary.origin].failed,
+                            report.is_spoiled};
     std::span rest(ranges);
     do {
       const auto part = std::as_bytes(rest.first(std::min(rest.size(), kRangesPerRecord)));

@@ -1,0 +1,21 @@
+# A rollback undid the owner's store
+
+**Found by** a tester of one machine's memory (a model).
+
+**How it showed.** An owner ignored a report, and stored into its range under its own lock. The range kept flags 0, and another rank's rollback undid the store.
+
+**Cause.** The library cannot see a plain store.
+
+**Fix.** It can see the result. While a report is open, a rank that locks its own window copies the ranges with flags 0, and compares at the unlock. If bytes have changed that no operation rewrote, `MPIX_Win_reclaim_ranges` refuses that report with `MPI_ERR_RMA_CONFLICT`.
+
+| Not built | Why |
+|---|---|
+| Flag the changed bytes as rewritten | 42 over 1 changes one byte of eight, and a rollback of the other seven makes a value that nobody wrote. The element's size is unknown |
+| Flag the whole range | Torn bytes would pass for rewritten |
+| Fail the owner's unlock | It would end programs that overwrite their halos and never read a report |
+
+**What remains.** A store of the bytes that are there already leaves no trace, short of protecting pages, which would break system calls on them. Also unseen are stores with no lock, in a dynamic window, or under a shared lock that is older than the report.
+
+**Cost.** While a report is open, two copies of its ranges for each epoch on one's own window.
+
+**Test.** `cases/local/store_after_report`.
