@@ -94,6 +94,8 @@ inline constexpr Time kLongestRoundTrip = 900ms;
 // A machine's last stamp precedes its fault by up to this, and nobody is to be expelled early.
 inline constexpr Time kStampLag = 600ms;
 inline constexpr Time kLinkLimit = 1100ms;  // a link without a round trip is not relied on
+// From then until the machine hails the whole job. No harmless cut should set that off.
+inline constexpr Time kSweepAfter = 1300ms;
 // A large job opens thousands of links at once, and their first packets can take seconds.
 inline constexpr Time kLargeJobGrace = 8s;
 inline constexpr Time kVouchEvery = 100ms;    // a stream's round trips are passed to the detector

@@ -32,8 +32,10 @@ void fields(auto& io, Is<JobProgress> auto& s) {
 void fields(auto& io, Is<VerdictNotice> auto& s) {
   io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason, s.settled, s.resigned);
 }
+void fields(auto& io, Is<Parting> auto& s) { io(s.resigned); }
+void fields(auto& io, Is<Hail> auto& s) { io(s.is_answer); }
 void fields(auto& io, Is<Datagram> auto& s) {
-  io(s.heartbeat, s.ballot, s.view, s.news, s.progress, s.notice);
+  io(s.heartbeat, s.ballot, s.view, s.news, s.progress, s.notice, s.parting, s.hail);
 }
 
 using Count = std::uint16_t;
@@ -163,7 +165,7 @@ bool is_valid(const JobProgress& progress, std::size_t machines, std::size_t ran
 }
 
 bool is_valid(const Datagram& datagram, std::size_t machines, std::size_t ranks) {
-  const auto& [heartbeat, ballot, view, news, progress, notice] = datagram;
+  const auto& [heartbeat, ballot, view, news, progress, notice, parting, hail] = datagram;
   const auto valid_item = [&](const NewsItem& item) { return is_valid(item, machines, ranks); };
   return (!heartbeat || is_valid(*heartbeat, machines)) &&
          (!ballot || static_cast<MachineId>(ballot->number) < machines) &&

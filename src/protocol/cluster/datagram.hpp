@@ -122,7 +122,16 @@ struct VerdictNotice {
   bool resigned = false;  // its origin had, so an abort ends only the machines that have too
 };
 
-// One with no section only asks whether its sender has been expelled.
+// All that a machine says to one that it has cut off. It also asks whether it has been expelled.
+struct Parting {
+  MachineSet resigned;  // the sender among them
+};
+
+// Asks a stranger whether it is there, or says so.
+struct Hail {
+  bool is_answer = false;
+};
+
 struct Datagram {
   std::optional<Heartbeat> heartbeat;
   std::optional<Ballot> ballot;
@@ -130,6 +139,8 @@ struct Datagram {
   std::optional<NewsBatch> news;
   std::optional<JobProgress> progress;
   std::optional<VerdictNotice> notice;
+  std::optional<Parting> parting;
+  std::optional<Hail> hail;
 };
 
 // What an MTU of 1,500 leaves after the headers of IP, UDP and DatagramSocket, and the lease clock.

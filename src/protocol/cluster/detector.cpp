@@ -14,8 +14,9 @@ constexpr std::size_t kLargeJob = 64;
 
 }  // namespace
 
-Detector::Detector(std::size_t machines, MachineId self, Time now)
+Detector::Detector(std::size_t machines, MachineId self, Time now, Time streams_vouch_for)
     : self_(self),
+      streams_vouch_for_(streams_vouch_for),
       offset_(kClockOrigin - now),
       excused_until_(beats(kClockOrigin + (machines > kLargeJob ? timing::kLargeJobGrace : 0s))),
       hold_until_(now),
@@ -80,7 +81,7 @@ void Detector::woke(Time slept, Time now) {
 bool Detector::heard_directly(MachineId machine, Time now) {
   // News, votes and the job's end travel only in datagrams, so streams alone do not make a member.
   const bool lacks_datagrams =
-      stamps_[machine] != 0 && beat(now) - stamps_[machine] > beats(timing::kPairBound);
+      stamps_[machine] != 0 && (beat(now) - stamps_[machine]) * kBeat > streams_vouch_for_;
   if (forgotten_[machine] || lacks_datagrams) return false;
   const Time began = now - timing::kLongestRoundTrip;
   heard_[machine] = std::max(heard_[machine], own_beat(began));

@@ -11,7 +11,9 @@ namespace tidelock::protocol::cluster {
 
 class Detector {
  public:
-  Detector(std::size_t machines, MachineId self, Time now);
+  // Streams keep a machine live until it has been without datagrams for `streams_vouch_for`.
+  Detector(std::size_t machines, MachineId self, Time now,
+           Time streams_vouch_for = timing::kPairBound);
 
   // Fills in the clock, the echo and the ages.
   void describe(Heartbeat& heartbeat, MachineId to, Time now) const;
@@ -30,6 +32,10 @@ class Detector {
   Time since(MachineId machine) const { return since_[machine]; }
   // Whether datagrams have lately gone there and back.
   bool link_works(MachineId machine, Time now) const;
+  // Whether others have heard from the machine well after this one last did.
+  bool is_heard_only_elsewhere(MachineId machine) const {
+    return (stamps_[machine] - our_clock_[machine]) * kBeat > timing::kLinkLimit;
+  }
   // The instant on the shared clock as of which this machine has had the other's gossip.
   Time known_until(MachineId machine) const { return stamps_[machine] * kBeat; }
   // Follows whichever machine's clock is furthest ahead.
@@ -44,6 +50,7 @@ class Detector {
   void set_silent(MachineId machine, bool silent, Time now);
 
   const MachineId self_;
+  const Time streams_vouch_for_;
   Time offset_;               // of the shared clock, from the running time
   Time lead_{};               // of the shared clock, over this machine's own
   const Beat excused_until_;  // for a machine that nobody has heard from yet

@@ -46,13 +46,14 @@ void Farewell::receive(MachineId from, const Datagram& datagram, Time now) {
     return;
   }
   const VerdictNotice& theirs = *datagram.notice;
-  informed_.set(from);
+  // One that comes late has missed what it was told, and would stay for this machine's sake.
+  const bool is_late = !informed_.test_set(from) && !awaited_.contains(from);
   // Another side that is first heard now may have settled earlier, but this side is about to leave.
   if (!notice_.aborted || !notice_.settled || heeded_.none()) heeded_.set(from);
   if (heeded_[from] && precedence(theirs) < precedence(notice_)) {
     audience_.set(from);
     adopt(theirs, now);
-  } else if (theirs.wants_reply || !audience_[from] || precedence(theirs) > precedence(notice_)) {
+  } else if (theirs.wants_reply || is_late || precedence(theirs) > precedence(notice_)) {
     tell(from, false);
   }
   awaited_.erase(from);

@@ -15,7 +15,7 @@ constexpr int kBatchesAtOnce = 4;
 Gossip::Gossip(const Job& job, MachineId self, Owner owner, Time now)
     : self_(self),
       owner_(std::move(owner)),
-      detector_(job.machines.size(), self, now),
+      detector_(job.machines.size(), self, now, std::max(job.expel_after, timing::kPairBound)),
       overlay_(job.machines.size(), self, detector_, now),
       stalls_(self, detector_),
       expulsion_(job.machines.size(), self),
@@ -25,6 +25,10 @@ Gossip::Gossip(const Job& job, MachineId self, Owner owner, Time now)
 
 void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
   if (is_parted(roster_.state(from))) return receive_from_parted(from, datagram, now);
+  if (datagram.parting) roster_.note_forsaken_by(datagram.parting->resigned);
+  if (datagram.hail) {
+    datagram.hail->is_answer ? overlay_.hail_answered(from) : send(from, {.hail = Hail{true}});
+  }
   if (datagram.news) receive_news(from, *datagram.news, now);
   if (datagram.heartbeat) receive_heartbeat(from, *datagram.heartbeat, now);
   if (datagram.view) {
@@ -41,9 +45,7 @@ void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
 
 void Gossip::receive_from_parted(MachineId from, const Datagram& datagram, Time now) {
   const MachineState state = roster_.state(from);
-  const bool asks = datagram.heartbeat || !(datagram.view || datagram.ballot || datagram.news ||
-                                            datagram.progress || datagram.notice);
-  if (asks && is_final(state)) send(from, {.view = view()});
+  if (datagram.heartbeat || (datagram.parting && is_final(state))) send(from, {.view = view()});
   if (state == MachineState::kExpelled) return;
   // A closing connection can overtake a crashed machine's last datagrams. Its news still counts,
   // but not its votes and views (see Expulsion::is_quorum), except to make this machine stop.
@@ -65,6 +67,12 @@ void Gossip::receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time 
 void Gossip::receive_news(MachineId from, const NewsBatch& batch, Time now) {
   news_.note_received(from, batch);
   for (const NewsItem& item : batch.items) learn(item, now);
+}
+
+void Gossip::receive_failures(const NewsBatch& batch, Time now) {
+  for (const NewsItem& item : batch.items) {
+    if (item.kind == NewsItem::Kind::kRankFailed) learn(item, now);
+  }
 }
 
 void Gossip::learn(const NewsItem& item, Time now) {
@@ -107,6 +115,7 @@ void Gossip::review(Time now) {
 }
 
 void Gossip::watch(Time now) {
+  flushes_ = 0;
   if (detector_.tick(now)) overlay_.relink(roster_.final());
   roster_.review(now);
   // Its side may yet regain a majority, which must then expel it.
@@ -114,7 +123,6 @@ void Gossip::watch(Time now) {
 }
 
 void Gossip::tick(Time now) {
-  flushes_ = 0;
   watch(now);
   const bool is_calm = !expulsion_.ballot() && roster_.live() == expulsion_.members() &&
                        stalls_.involved(roster_.final(), now).none() && roster_.resigned().none();
@@ -163,10 +171,12 @@ void Gossip::send_heartbeat(Time now) {
   }
   send_news_ahead_of(datagram, turn->to);
   transmit(turn->to, payload);
+  for (const MachineId stranger : overlay_.sweep(now)) send(stranger, {.hail = Hail{}});
 }
 
 void Gossip::transmit(MachineId to, Bytes payload) {
-  roster_.cut_off()[to] ? owner_.send(to, encode({})) : owner_.send(to, payload);
+  if (!roster_.cut_off()[to]) return owner_.send(to, payload);
+  owner_.send(to, encode({.parting = Parting{roster_.resigned()}}));
 }
 
 void Gossip::send_news(MachineId to) {

@@ -20,6 +20,8 @@ class Gossip {
   Gossip(const Job& job, MachineId self, Owner owner, Time now);
 
   void receive(MachineId from, const Datagram& datagram, Time now);
+  // The part of receiving that goes on after an abort, for the list of lost ranks.
+  void receive_failures(const NewsBatch& batch, Time now);
   void tick(Time now);
   // The part of a tick that only judges who is silent.
   void watch(Time now);

@@ -46,7 +46,7 @@ struct Membership::Parts {
   // Runs after every input. The host is called last, and may call back in.
   void settle(Time now) {
     termination.advance(now);
-    if (termination.is_running()) gossip.flush_news();
+    if (termination.is_watching()) gossip.flush_news();
     if (termination.all_finalized() && !std::exchange(told_finalized, true)) {
       calls.emplace_back([this] { host.all_finalized(); });
     }
@@ -87,7 +87,11 @@ void Membership::receive(MachineId from, Bytes payload, Time now) {
   if (!datagram || from == parts_->self) return;
   const bool is_heeded =
       state(from) != MachineState::kExpelled && !parts_->gossip.roster().cut_off()[from];
-  if (parts_->termination.is_running()) parts_->gossip.receive(from, *datagram, now);
+  if (parts_->termination.is_running()) {
+    parts_->gossip.receive(from, *datagram, now);
+  } else if (parts_->termination.is_watching() && is_heeded && datagram->news) {
+    parts_->gossip.receive_failures(*datagram->news, now);
+  }
   if (is_heeded) parts_->termination.receive(from, *datagram, now);
   parts_->settle(now);
 }

@@ -11,6 +11,8 @@ constexpr std::size_t kRings = 4;
 constexpr std::size_t kMostLinks = 2 * kRings;
 constexpr std::size_t kMostReplies = 4;
 constexpr std::size_t kMostSubstitutes = 3;
+constexpr std::size_t kFirstHails = 4;
+constexpr std::size_t kMostHails = 128;  // in one turn
 // Plain turns between two special ones: when those are urgent, and when they only look for
 // machines that may have returned.
 constexpr int kUrgentGap = 1;
@@ -86,19 +88,43 @@ std::optional<Overlay::Turn> Overlay::next_turn(Time now) {
   return turn;
 }
 
+std::size_t Overlay::working_links(Time now) const {
+  return std::ranges::count_if(links_, [&](MachineId to) { return detector_.link_works(to, now); });
+}
+
+bool Overlay::is_lonely(Time now) const {
+  return 2 * working_links(now) <= links_.size() && others_.count() > links_.size();
+}
+
+std::vector<MachineId> Overlay::sweep(Time now) {
+  if (!is_lonely(now)) sweep_ = Sweep{.due = now + timing::kSweepAfter};
+  if (!sweep_ || now < sweep_->due || working_links(now) + sweep_->answers >= kMostSubstitutes) {
+    return {};
+  }
+  const std::vector<MachineId>& ring = rings_[0];
+  const std::size_t count = std::min(sweep_->hailed + kFirstHails, kMostHails);
+  std::vector<MachineId> strangers;
+  while (strangers.size() < count && sweep_->hailed < ring.size()) {
+    const MachineId machine = ring[sweep_->hailed++];
+    if (others_[machine] && !contains(links_, machine)) strangers.push_back(machine);
+  }
+  return strangers;
+}
+
+void Overlay::hail_answered(MachineId machine) {
+  if (sweep_ && sweep_->answers++ < kMostSubstitutes) sweep_->untried.push_back(machine);
+}
+
 std::optional<Overlay::Turn> Overlay::special_turn(Time now) {
   if (plain_turns_ < kUrgentGap) return std::nullopt;
-  const auto works = [&](MachineId machine) { return detector_.link_works(machine, now); };
-  const std::size_t working = std::count_if(links_.begin(), links_.end(), works);
-  const bool is_lonely = 2 * working <= links_.size() && others_.count() > links_.size();
   // Machines that cannot hear keep asking for replies, which must not crowd out the searches.
   if (replies_.empty() || random_() % 2 == 0) {
-    if (is_lonely) return Turn{substitute(now), true};
+    if (is_lonely(now)) return Turn{substitute(now), true};
     if (replies_.empty() && plain_turns_ < kSearchGap) return std::nullopt;
     if (const auto silent = silent_machine()) return Turn{*silent, true};
   }
   if (replies_.empty()) return std::nullopt;
-  return Turn{replies_.back(), !works(replies_.back())};
+  return Turn{replies_.back(), !detector_.link_works(replies_.back(), now)};
 }
 
 // Keeps to the substitutes that have answered, and tries a stranger in place of one that has not.
@@ -107,6 +133,10 @@ MachineId Overlay::substitute(Time now) {
   if (substitutes_.size() == kMostSubstitutes) {
     if (detector_.link_works(substitutes_.front(), now)) machine = substitutes_.front();
     substitutes_.pop_front();
+  }
+  if (!machine && sweep_ && !sweep_->untried.empty()) {
+    machine = sweep_->untried.front();
+    sweep_->untried.pop_front();
   }
   while (!machine || !others_[*machine] || contains(links_, *machine)) machine = anybody();
   substitutes_.push_back(*machine);

@@ -28,9 +28,15 @@ class Overlay {
   void owe_reply(MachineId machine);
   // Turns come at a fixed rate. Replies and probes displace other heartbeats, never add to them.
   std::optional<Turn> next_turn(Time now);
+  // Whom to hail with this turn. A machine that has lost its links for more than a hiccup goes
+  // through the whole job once, ever faster, until a few have answered.
+  std::vector<MachineId> sweep(Time now);
+  void hail_answered(MachineId machine);
 
  private:
   std::vector<MachineId> nearest(const MachineSet& eligible) const;
+  std::size_t working_links(Time now) const;
+  bool is_lonely(Time now) const;
   std::optional<Turn> special_turn(Time now);
   MachineId substitute(Time now);
   std::optional<MachineId> silent_machine();
@@ -44,6 +50,13 @@ class Overlay {
   std::vector<MachineId> neighbours_;
   std::deque<MachineId> replies_;
   std::deque<MachineId> substitutes_;  // tried lately, for lack of links that work
+  struct Sweep {
+    Time due;
+    std::size_t hailed = 0;
+    std::size_t answers = 0;
+    std::deque<MachineId> untried;  // of those that answered
+  };
+  std::optional<Sweep> sweep_;  // none until the links have worked once
   std::minstd_rand random_;
   Time next_turn_;
   std::size_t next_link_ = 0;

@@ -18,7 +18,8 @@ Roster::Roster(const Job& job, MachineId self, Detector& detector, const Stalls&
       crashed_(final_),
       unreachable_(final_),
       cut_off_(final_),
-      resigned_(final_) {}
+      resigned_(final_),
+      forsaken_by_(final_) {}
 
 void Roster::set_state(MachineId machine, MachineState state) {
   if (states_[machine] == state) return;
@@ -45,13 +46,14 @@ MachineSet Roster::silent_for(Time age, Time now) const {
 }
 
 // Calls that fail at a cut-off leave votes and puts behind that cannot be recalled. So it is final,
-// and comes only once those that have been silent for --expel-after leave no majority.
+// and comes only once those that have been silent for --expel-after leave no majority. A machine
+// that was paused has seen less of the silence, and takes the others' word for it.
 void Roster::review(Time now) {
   const MachineSet out_of_reach = detector_.silent() | stalls_.partners(final_, 0s, now);
   if (out_of_reach.none() && unreachable_.none() && has_majority()) return;
   if (has_resigned() || !expulsion_.is_quorum(live(), crashed_)) {
     majority_since_.reset();
-    const MachineSet long_silent = silent_for(expel_after_, now);
+    const MachineSet long_silent = silent_for(expel_after_, now) | (detector_.silent() & forsaken_by_);
     if (long_silent.any() && !expulsion_.is_quorum(~(final_ | long_silent), crashed_)) {
       note_resigned(self_);
     }

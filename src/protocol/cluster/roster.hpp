@@ -31,6 +31,8 @@ class Roster {
 
   void make_final(MachineId machine, MachineState state);
   void note_resigned(MachineId machine) { resigned_.set(machine); }
+  // One of these has cut this machine off, and all have resigned.
+  void note_forsaken_by(const MachineSet& machines) { forsaken_by_ |= machines; }
   // Brings the states that are not final up to date.
   void review(Time now);
 
@@ -53,6 +55,7 @@ class Roster {
   MachineSet unreachable_;  // includes those cut off
   MachineSet cut_off_;
   MachineSet resigned_;
+  MachineSet forsaken_by_;
   std::optional<Time> majority_since_ = Time::min();
 };
 

@@ -1,5 +1,7 @@
 #include "protocol/cluster/termination.hpp"
 
+#include <sys/wait.h>
+
 namespace tidelock::protocol::cluster {
 
 bool Termination::must_reset_on_leaving(MachineId machine) const {
@@ -32,7 +34,7 @@ void Termination::rank_failed(const RankEnd& end) {
 void Termination::connection_closed(MachineId machine, Time now) {
   if (farewell_) {
     farewell_->gone(machine);
-    if (farewell_->may_miss_a_failure(machine)) witnesses_.reset(machine);
+    if (!farewell_->is_informed(machine)) witnesses_.reset(machine);
   } else if (all_finalized_) {
     closes_.emplace_back(machine, now);
   } else if (is_running() && !is_final(roster_.state(machine))) {
@@ -42,7 +44,8 @@ void Termination::connection_closed(MachineId machine, Time now) {
 
 void Termination::own_rank_failed(const RankEnd& end) {
   rank_failed(end);
-  unannounced_.push_back(end);
+  // A rank that aborts, or is dismissed, ends because the job does.
+  if (!farewell_ || (WIFSIGNALED(end.wait_status) && !dismisses_ranks_)) unannounced_.push_back(end);
 }
 
 void Termination::set_progress(const LocalProgress& progress) {
@@ -64,9 +67,9 @@ void Termination::tick(Time now) {
     for (const MachineId machine : gossip_.overlay().links()) farewell_->include(machine, now);
     farewell_->tick(now, shared_clock(now));
     if (farewell_->is_over(now) && now - reminded_at_ >= timing::kVerdictSpread &&
-        majority_may_miss_a_failure(now)) {
+        stays_for_the_unaware(now)) {
       reminded_at_ = now;  // those that have an abort of their own send no heartbeats to answer
-      for_each_machine(unaware(), [&](MachineId machine) { farewell_->remind(machine); });
+      for_each_machine(unaware(now), [&](MachineId machine) { farewell_->remind(machine); });
     }
   }
   if (!is_running()) return;
@@ -94,9 +97,12 @@ void Termination::abort_if_intolerant(Time now) {
 
 void Termination::advance(Time now) {
   if (verdict_) return;
-  if (std::exchange(progressed_, false) && is_running()) follow_progress(now);
+  if (std::exchange(progressed_, false) && is_watching()) {
+    announce_failures(now);
+    if (is_running()) follow_progress(now);
+  }
   if (gossip_.is_expelled()) follow_expulsion(now);
-  if (farewell_ && farewell_->is_over(now) && !majority_may_miss_a_failure(now)) {
+  if (farewell_ && farewell_->is_over(now) && !stays_for_the_unaware(now)) {
     const VerdictNotice& notice = farewell_->notice();
     verdict_ = {notice.status, notice.reason, notice.aborted && !notice.resigned};
   } else if (exit_ && now >= exit_->at) {
@@ -107,21 +113,28 @@ void Termination::advance(Time now) {
   }
 }
 
-// They would expel this machine and could then succeed, so it stays for as long as they would wait.
+// A machine that misses a job's natural end would count the others as lost. One that misses an
+// abort fails anyway, unless it is in a majority, which would expel this machine and could succeed.
 // Neighbours are a sample of the job, and all of a small one.
-bool Termination::majority_may_miss_a_failure(Time now) const {
-  return 2 * unaware().count() > witnesses_.count() + 1 && now < latest_leave_;
+bool Termination::stays_for_the_unaware(Time now) const {
+  const std::size_t harmless = farewell_->notice().aborted ? (witnesses_.count() + 1) / 2 : 0;
+  return unaware(now).count() > harmless && now < latest_leave_;
 }
 
-MachineSet Termination::unaware() const {
+MachineSet Termination::unaware(Time now) const {
+  const Detector& detector = gossip_.detector();
   MachineSet found(witnesses_.size());
   for_each_machine(witnesses_ - roster_.cut_off(), [&](MachineId machine) {
-    found[machine] = farewell_->may_miss_a_failure(machine);
+    const bool needs_no_word = detector.silent()[machine]
+                                   ? now - detector.since(machine) >= roster_.expel_after()
+                                   : detector.is_heard_only_elsewhere(machine);
+    found[machine] =
+        !farewell_->is_informed(machine) && (farewell_->notice().aborted || !needs_no_word);
   });
   return found;
 }
 
-void Termination::follow_progress(Time now) {
+void Termination::announce_failures(Time now) {
   std::erase_if(unannounced_, [&](const RankEnd& end) {
     if (!judge_.is_failure(end)) return false;
     const auto how =
@@ -129,6 +142,9 @@ void Termination::follow_progress(Time now) {
     gossip_.learn({NewsItem::Kind::kRankFailed, end.rank, how, end.owed}, now);
     return true;
   });
+}
+
+void Termination::follow_progress(Time now) {
   const MachineSet& final = roster_.final();
   if (!loss_clock_ && judge_.fatal_loss(final, roster_.crashed())) loss_clock_ = shared_clock(now);
   const JobProgress& progress = judge_.progress();

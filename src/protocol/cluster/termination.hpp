@@ -20,8 +20,10 @@ class Termination {
   const std::optional<Verdict>& verdict() const { return verdict_; }
   bool must_reset_on_leaving(MachineId machine) const;
 
-  // Ranks run on into the farewell, so their calls must still fail in time.
-  bool is_watching() const { return !verdict_ && !gossip_.is_expelled(); }
+  // Ranks run on into the farewell of an abort, so their calls must still fail in time.
+  bool is_watching() const {
+    return !verdict_ && !gossip_.is_expelled() && (!farewell_ || farewell_->notice().aborted);
+  }
   bool is_running() const { return is_watching() && !farewell_; }
 
   void receive(MachineId from, const Datagram& datagram, Time now);
@@ -48,8 +50,9 @@ class Termination {
   void abort_if_intolerant(Time now);
   void follow_progress(Time now);
   void share_progress();
-  MachineSet unaware() const;
-  bool majority_may_miss_a_failure(Time now) const;
+  void announce_failures(Time now);
+  MachineSet unaware(Time now) const;
+  bool stays_for_the_unaware(Time now) const;
   void follow_expulsion(Time now);
   void end_job(const Verdict& verdict, bool aborted, Time now);
   void begin_farewell(const VerdictNotice& notice, Time now);
