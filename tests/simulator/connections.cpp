@@ -203,6 +203,7 @@ void Connections::read(LinkId id, SocketPtr& socket) {
       }
       return machine.crash_confirmed(id.peer);
     }
+    senders_.insert(id.peer);
     protocol::Reassembly& input = streams_[id].input;
     for (Bytes rest = segment.bytes; !rest.empty();) {
       const MutableBytes space = input.space();

@@ -342,9 +342,10 @@ void LockChecker::check_waits() {
   for (const Rank origin : world_.plan.origins) {
     const ModelRank& rank = world_.ranks[origin];
     if (!rank.is_running() || !rank.blocked_since()) continue;
-    require(
-        now <= world_.excuses.deadline_for_call(std::max(*rank.blocked_since(), patient_until_)),
-        "rank {} has been blocked since {:.3f}", origin, seconds(*rank.blocked_since()));
+    const Time called = *rank.blocked_since();
+    if (rank.awaits_first_connection() && world_.excuses.for_slow_first_dial(called)) continue;
+    require(now <= world_.excuses.deadline_for_call(std::max(called, patient_until_)),
+        "rank {} has been blocked since {:.3f}", origin, seconds(called));
   }
 }
 

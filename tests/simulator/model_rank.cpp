@@ -27,6 +27,7 @@ void ModelRank::start() {
     post(rank, wire::Note{wire::Milestone::kTolerant});
     post(rank, wire::Note{wire::Milestone::kNoticed});
   }
+  post(rank, wire::Note{wire::Milestone::kCommunicates});
   node_.run([this] { drain(); });
   next(&ModelRank::idle);
 }
@@ -37,6 +38,11 @@ bool ModelRank::knows_failed(Rank other) const {
   const auto machine = machines_.find(world_.plan.job.machine_of[other]);
   return failed_.contains(other) ||
          (machine != machines_.end() && machine->second.reach == wire::Reach::kFailed);
+}
+
+bool ModelRank::awaits_first_connection() const {
+  const MachineId home = world_.plan.job.machine_of[record_->target];
+  return home != node_.id && !node_.connections().has_had_frames_from(home);
 }
 
 void ModelRank::kill() { end_process(SIGKILL); }
@@ -108,7 +114,10 @@ void ModelRank::next(Step step) {
 void ModelRank::await(std::function<bool()> done, Step step) {
   hurry();
   awaited_ = std::move(done);
-  if (record_ != nullptr) blocked_since_ = world_.scheduler.now();
+  if (record_ != nullptr) {
+    blocked_since_ = world_.scheduler.now();
+    is_first_call_ = awaits_first_connection();
+  }
   next(step, 0s);
 }
 
@@ -131,7 +140,10 @@ void ModelRank::wake() {
     return wake_after(kNudgeEvery);
   }
   if (now < step_at_) return wake_after(step_at_ - now);
-  if (blocked_since_) world_.statistics.note("longest call, s", seconds(now - *blocked_since_));
+  if (blocked_since_) {
+    world_.statistics.note(is_first_call_ ? "first call to a machine, s" : "longest call, s",
+                           seconds(now - *blocked_since_));
+  }
   awaited_ = nullptr;
   blocked_since_.reset();
   (this->*step_)();

@@ -39,6 +39,8 @@ class ModelRank {
   bool is_running() const;
   // When the lock, flush or unlock that it is blocked in was called.
   std::optional<Time> blocked_since() const { return blocked_since_; }
+  // Whether that call is to a machine from which no stream has brought anything yet.
+  bool awaits_first_connection() const;
   const std::set<ContextId>& revoked() const { return revoked_; }
   bool knows_failed(Rank other) const;
 
@@ -124,6 +126,7 @@ class ModelRank {
   Time step_at_{};
   std::function<bool()> awaited_;
   std::optional<Time> blocked_since_;
+  bool is_first_call_ = false;
   std::uint64_t alarms_ = 0;  // only the latest one counts
 
   std::map<MachineId, wire::MachineChanged> machines_;

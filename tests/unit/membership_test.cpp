@@ -11,7 +11,7 @@
 namespace tidelock::protocol {
 namespace {
 
-constexpr LocalProgress kRunning{.initialized = true};
+constexpr LocalProgress kRunning{.initialized = true, .communicates = true};
 constexpr LocalProgress kTolerant{.initialized = true, .tolerant = true};
 
 LocalProgress finished(LocalProgress progress) {

@@ -25,11 +25,16 @@ inline void (*on_spares_frame)(Rank source, Bytes frame) = nullptr;
 
 namespace detail {
 inline std::vector<Rank> cut_off_ranks;
+inline bool has_communicated = false;
 }  // namespace detail
 
 // Begins every call that communicates, other than on a window. Unlike a failure, a cut may have
 // healed since the last input.
 inline void begin_call() {
+  if (!detail::has_communicated) [[unlikely]] {
+    detail::has_communicated = true;
+    port::note_communication();
+  }
   port::await_grants();
   if (!detail::cut_off_ranks.empty()) port::poll();
 }

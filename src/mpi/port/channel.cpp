@@ -134,6 +134,8 @@ void note_window_handler_set() {
   note_once(noted, wire::Milestone::kWindowHandler);
 }
 
+void note_communication() { tell_engine(wire::Note{wire::Milestone::kCommunicates}); }
+
 void note_failure_noticed() {
   static bool noted = false;
   note_once(noted, wire::Milestone::kNoticed);

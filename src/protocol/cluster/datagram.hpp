@@ -105,6 +105,7 @@ struct JobProgress {
   MachineSet ended;
   std::optional<LostMachine> lost_machine;  // the lowest without which some machine has ended
   bool window_handler = false;
+  bool communicates = false;
 
   friend bool operator==(const JobProgress&, const JobProgress&) = default;
 };

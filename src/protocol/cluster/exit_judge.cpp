@@ -48,6 +48,7 @@ bool ExitJudge::merge(const JobProgress& other) {
   progress_.initialized |= other.initialized;
   progress_.tolerant |= other.tolerant;
   progress_.window_handler |= other.window_handler;
+  progress_.communicates |= other.communicates;
   progress_.noticed |= other.noticed;
   progress_.any_survivor |= other.any_survivor;
   progress_.finalized |= other.finalized;
@@ -63,6 +64,7 @@ void ExitJudge::set_local(const LocalProgress& progress) {
   progress_.initialized |= progress.initialized;
   progress_.tolerant |= progress.tolerant;
   progress_.window_handler |= progress.window_handler;
+  progress_.communicates |= progress.communicates || progress.any_survivor;
   progress_.noticed |= progress.noticed;
   progress_.any_survivor |= progress.any_survivor;
   if (progress.all_finalized) progress_.finalized.set(self_);

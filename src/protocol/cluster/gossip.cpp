@@ -17,7 +17,7 @@ Gossip::Gossip(const Job& job, MachineId self, Owner owner, Time now)
       owner_(std::move(owner)),
       detector_(job.machines.size(), self, now, std::max(job.expel_after, timing::kPairBound)),
       overlay_(job.machines.size(), self, detector_, now),
-      stalls_(self, detector_),
+      stalls_(self, detector_, job.expel_after),
       expulsion_(job.machines.size(), self),
       roster_(job, self, detector_, stalls_, expulsion_, owner_.machine_changed),
       news_(job.machines.size()),
@@ -45,6 +45,7 @@ void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
 
 void Gossip::receive_from_parted(MachineId from, const Datagram& datagram, Time now) {
   const MachineState state = roster_.state(from);
+  // To one that is cut off, transmit() makes this a parting.
   if (datagram.heartbeat || (datagram.parting && is_final(state))) send(from, {.view = view()});
   if (state == MachineState::kExpelled) return;
   // A closing connection can overtake a crashed machine's last datagrams. Its news still counts,
@@ -133,6 +134,7 @@ void Gossip::tick(Time now) {
 }
 
 void Gossip::round_trip_completed(MachineId machine, Time now) {
+  stalls_.note_round_trip(machine);
   if (detector_.heard_directly(machine, now)) review(now);
 }
 

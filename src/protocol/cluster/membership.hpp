@@ -43,6 +43,7 @@ struct LocalProgress {
   bool all_ended = false;       // every rank's process has ended
   bool any_survivor = false;    // some rank has finalized
   std::int32_t exit_code = 0;   // the first non-zero code with which a rank exited by itself
+  bool communicates = false;    // some rank has begun a call that does
 };
 
 struct Verdict {

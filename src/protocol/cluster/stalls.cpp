@@ -6,6 +6,14 @@
 
 namespace tidelock::protocol::cluster {
 
+// A network may take long to open a new path while its old ones work. No lock is held across a path
+// that has never worked, so it gets as long as a silent machine does.
+Stalls::Stalls(MachineId self, const Detector& detector, Time expel_after)
+    : self_(self),
+      detector_(detector),
+      first_limit_(timing::kStallLimit + std::max<Time>(expel_after - timing::kPairBound, 0s)),
+      has_talked_(detector.silent().size()) {}
+
 std::uint32_t Stalls::own_version(MachineId machine) const {
   const auto found = complaints_.find({self_, machine});
   return found == complaints_.end() ? 0 : found->second.version;
@@ -16,9 +24,10 @@ NewsItem Stalls::next_version(MachineId machine) const {
 }
 
 std::optional<NewsItem> Stalls::stalled(MachineId machine, Time since, Time now) const {
+  const Time limit = has_talked_[machine] ? timing::kStallLimit : first_limit_;
   // Time for which the machine was silent altogether says nothing about this pair.
   if (detector_.silent()[machine] ||
-      now - std::max(since, detector_.since(machine)) < timing::kStallLimit ||
+      now - std::max(since, detector_.since(machine)) < limit ||
       own_version(machine) % 2 == 1) {
     return std::nullopt;
   }

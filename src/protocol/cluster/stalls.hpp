@@ -12,7 +12,9 @@ namespace tidelock::protocol::cluster {
 
 class Stalls {
  public:
-  Stalls(MachineId self, const Detector& detector) : self_(self), detector_(detector) {}
+  Stalls(MachineId self, const Detector& detector, Time expel_after);
+
+  void note_round_trip(MachineId machine) { has_talked_.set(machine); }
 
   // These return the news to announce, if any.
   std::optional<NewsItem> stalled(MachineId machine, Time since, Time now) const;
@@ -44,6 +46,8 @@ class Stalls {
 
   const MachineId self_;
   const Detector& detector_;
+  const Time first_limit_;
+  MachineSet has_talked_;  // on a stream, with this machine
   std::map<Pair, Complaint> complaints_;
 };
 

@@ -84,7 +84,9 @@ void Termination::tick(Time now) {
 // set behind a short cut must count.
 void Termination::abort_if_intolerant(Time now) {
   if (judge_.progress().tolerant || (!roster_.has_majority() && roster_.cut_off().none())) return;
-  const Time due = *loss_clock_ + timing::kHandlerGrace;
+  // A program that has yet to communicate may be reading its input, and set its handler afterwards.
+  const bool is_starting = judge_.progress().initialized && !judge_.progress().communicates;
+  const Time due = *loss_clock_ + (is_starting ? roster_.expel_after() : timing::kHandlerGrace);
   bool is_due = shared_clock(now) >= due;
   for_each_machine(roster_.live().reset(self_), [&](MachineId machine) {
     is_due &= gossip_.detector().known_until(machine) >= due;

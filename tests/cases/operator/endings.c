@@ -1,5 +1,5 @@
-/* For the cases about a job's end: endings MODE. All ranks set an error handler, and rank 0 prints
-   "ready". The last rank acts when the file "go" appears. */
+/* For the cases about a job's end: endings MODE [plain]. All ranks set an error handler, unless
+   "plain", and rank 0 prints "ready". The last rank acts when the file "go" appears. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -14,7 +14,8 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &me);
   MPI_Comm_size(MPI_COMM_WORLD, &n);
-  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  if (argc < 3 || strcmp(argv[2], "plain"))
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Barrier(MPI_COMM_WORLD);
   if (me == 0) puts("ready");
   await("go");
