@@ -102,7 +102,7 @@ int Machine::expose(Turn& turn, Rank rank, const wire::Expose& window) {
 void Machine::note(LocalRank& rank, wire::Milestone milestone) {
   bool& flag = milestone == wire::Milestone::kTolerant        ? progress_.tolerant
                : milestone == wire::Milestone::kWindowHandler ? progress_.window_handler
-               : milestone == wire::Milestone::kCommunicates ? progress_.communicates
+               : milestone == wire::Milestone::kCommunicates  ? progress_.communicates
                : milestone == wire::Milestone::kNoticed       ? rank.noticed
                                                               : rank.finalized;
   if (!std::exchange(flag, true)) announce_progress();

@@ -58,7 +58,13 @@ struct Nudge {
   std::uint64_t unused = 0;
 };
 
-enum class Milestone : std::uint64_t { kTolerant, kNoticed, kFinalized, kWindowHandler, kCommunicates };
+enum class Milestone : std::uint64_t {
+  kTolerant,
+  kNoticed,
+  kFinalized,
+  kWindowHandler,
+  kCommunicates
+};
 
 struct Note {
   static constexpr Kind kKind = Kind::kNote;

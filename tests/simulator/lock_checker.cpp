@@ -345,7 +345,7 @@ void LockChecker::check_waits() {
     const Time called = *rank.blocked_since();
     if (rank.awaits_first_connection() && world_.excuses.for_slow_first_dial(called)) continue;
     require(now <= world_.excuses.deadline_for_call(std::max(called, patient_until_)),
-        "rank {} has been blocked since {:.3f}", origin, seconds(called));
+            "rank {} has been blocked since {:.3f}", origin, seconds(called));
   }
 }
 

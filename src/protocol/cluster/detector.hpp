@@ -26,6 +26,9 @@ class Detector {
   bool tick(Time now);
   void forget(MachineId machine);             // it is final
   void give_up(MachineId machine, Time now);  // it stays silent, whatever is heard of it
+  void excuse(MachineId machine, Time now) {  // its silence begins anew
+    if (silent_[machine] && !forgotten_[machine]) since_[machine] = now;
+  }
 
   const MachineSet& silent() const { return silent_; }
   // When the machine's present silence began, or its last one ended.

@@ -40,6 +40,7 @@ class Gossip {
 
   const Roster& roster() const { return roster_; }
   void woke(Time slept, Time now) { detector_.woke(slept, now); }
+  void excuse(MachineId machine, Time now) { detector_.excuse(machine, now); }
   const Detector& detector() const { return detector_; }
   const Overlay& overlay() const { return overlay_; }
   bool is_expelled() const { return roster_.final()[self_]; }

@@ -108,6 +108,8 @@ void Membership::tick(Time now) {
 
 void Membership::woke(Time slept, Time now) { parts_->gossip.woke(slept, now); }
 
+void Membership::excused(MachineId machine, Time now) { parts_->gossip.excuse(machine, now); }
+
 MachineState Membership::state(MachineId machine) const {
   return parts_->gossip.roster().state(machine);
 }

@@ -84,6 +84,8 @@ class Membership {
   void receive(MachineId from, Bytes payload, Time now);
   void tick(Time now);              // about every 20 ms
   void woke(Time slept, Time now);  // `slept` has just been left out
+  // The machine is silent only because its engine waits, so its time to expulsion begins anew.
+  void excused(MachineId machine, Time now);
 
   MachineState state(MachineId machine) const;
   // No rank is known to have set an error handler on a window, so an error there ends the job.

@@ -53,7 +53,8 @@ void Roster::review(Time now) {
   if (out_of_reach.none() && unreachable_.none() && has_majority()) return;
   if (has_resigned() || !expulsion_.is_quorum(live(), crashed_)) {
     majority_since_.reset();
-    const MachineSet long_silent = silent_for(expel_after_, now) | (detector_.silent() & forsaken_by_);
+    const MachineSet long_silent =
+        silent_for(expel_after_, now) | (detector_.silent() & forsaken_by_);
     if (long_silent.any() && !expulsion_.is_quorum(~(final_ | long_silent), crashed_)) {
       note_resigned(self_);
     }

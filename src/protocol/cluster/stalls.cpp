@@ -26,8 +26,7 @@ NewsItem Stalls::next_version(MachineId machine) const {
 std::optional<NewsItem> Stalls::stalled(MachineId machine, Time since, Time now) const {
   const Time limit = has_talked_[machine] ? timing::kStallLimit : first_limit_;
   // Time for which the machine was silent altogether says nothing about this pair.
-  if (detector_.silent()[machine] ||
-      now - std::max(since, detector_.since(machine)) < limit ||
+  if (detector_.silent()[machine] || now - std::max(since, detector_.since(machine)) < limit ||
       own_version(machine) % 2 == 1) {
     return std::nullopt;
   }

@@ -45,7 +45,8 @@ void Termination::connection_closed(MachineId machine, Time now) {
 void Termination::own_rank_failed(const RankEnd& end) {
   rank_failed(end);
   // A rank that aborts, or is dismissed, ends because the job does.
-  if (!farewell_ || (WIFSIGNALED(end.wait_status) && !dismisses_ranks_)) unannounced_.push_back(end);
+  if (!farewell_ || (WIFSIGNALED(end.wait_status) && !dismisses_ranks_))
+    unannounced_.push_back(end);
 }
 
 void Termination::set_progress(const LocalProgress& progress) {

@@ -1,5 +1,5 @@
-/* For first_dial.sh and udp_outage.sh: one_pair SECONDS TARGET. Once the file "go" is there, the last
-   rank keeps locking that target. */
+/* For first_dial.sh and udp_outage.sh: one_pair SECONDS TARGET. Once the file "go" is there, the
+   last rank keeps locking that target. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
