@@ -14,12 +14,12 @@ using State = TcpTransport::State;
 
 constexpr int kTimeoutsOfBackOff = 5;  // each doubles a wait of at least 20 ms
 
-// A firewall forgets a connection that is idle, and would then drop its close. A probe that fails
-// proves nothing, and the lifeline is dialled again. One probed lifeline is enough for a pair.
+// A firewall that has forgotten a connection would drop its close. So one lifeline of each pair is
+// probed, and soon replaced if that fails. The other outlasts a cut, and a crash behind it.
 constexpr std::array<int, 3> kLifelineOptions[] = {{SOL_SOCKET, SO_KEEPALIVE, 1},
                                                    {IPPROTO_TCP, TCP_KEEPIDLE, 3},
-                                                   {IPPROTO_TCP, TCP_KEEPINTVL, 3},
-                                                   {IPPROTO_TCP, TCP_KEEPCNT, 127}};
+                                                   {IPPROTO_TCP, TCP_KEEPINTVL, 1},
+                                                   {IPPROTO_TCP, TCP_KEEPCNT, 2}};
 
 Streams::Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
                  protocol::Machine& machine, TcpTransport& transport, std::function<void(Fd)> admin)
@@ -77,6 +77,7 @@ void Streams::adopt_lifeline(MachineId id, Fd socket, const Hello& hello) {
     char byte = 0;
     const ssize_t count = recv(lifeline.get(), &byte, 1, 0);
     if (count < 0 && errno == EAGAIN) return;
+    if (count < 0 && errno == ETIMEDOUT) lifelines_checked_at_ = protocol::kLongAgo;
     disconnect(lifeline);
     if (count == 0 && hello.is_direct()) crash_confirmed(id);
   });
