@@ -72,6 +72,11 @@ void Machine::datagram(MachineId from, Bytes payload) {
   tell_membership(&Membership::receive, from, payload);
 }
 
+void Machine::connected(LinkId link) {
+  data_.resume(turn_, link, true);
+  tell_membership(&Membership::stream_connected, link.peer);
+}
+
 void Machine::crash_confirmed(MachineId peer) {
   tell_membership(&Membership::crash_confirmed, peer);
 }

@@ -64,6 +64,8 @@ class Machine : Membership::Host, DataPath::Control {
   void rank_ended(Rank rank, int wait_status);
   bool rank_finalized(Rank rank) const { return locals_[local_index_[rank]].finalized; }
   void abort_job(const Verdict& verdict);
+  // A new connection carries the link.
+  void connected(LinkId link);
   void crash_confirmed(MachineId peer);
   void trial_passed();
 

@@ -180,7 +180,8 @@ void Connections::established(const SocketPtr& socket, MachineId id, const Hello
     world_.scheduler.trace("m{} adopts generation {} from m{} for m{}", node_.id, hello.generation,
                            hello.dialler, id);
     stream.input = {};
-    machine.data().resume(machine.turn(), link, true);
+    machine.connected(link);
+    partners_.insert(id);
   }
   SocketPtr& slot = is_stream ? streams_[link].socket : lifelines_[id][hello.dialler == id ? 0 : 1];
   disconnect(slot);
@@ -203,7 +204,6 @@ void Connections::read(LinkId id, SocketPtr& socket) {
       }
       return machine.crash_confirmed(id.peer);
     }
-    senders_.insert(id.peer);
     protocol::Reassembly& input = streams_[id].input;
     for (Bytes rest = segment.bytes; !rest.empty();) {
       const MutableBytes space = input.space();

@@ -26,7 +26,7 @@ class Connections final : public protocol::Transport {
   void tick();
   void drop(MachineId machine);  // all of them, if it is this one
   void abandon_handshakes();
-  bool has_had_frames_from(MachineId machine) const { return senders_.contains(machine); }
+  bool has_had_stream_with(MachineId machine) const { return partners_.contains(machine); }
   // Applies `action` to each socket that this machine has open.
   void each_socket(void (Socket::*action)());
 
@@ -72,7 +72,7 @@ class Connections final : public protocol::Transport {
   std::map<LinkId, std::vector<DialPtr>> dials_;             // oldest first
   std::map<MachineId, std::array<SocketPtr, 2>> lifelines_;  // theirs and ours
   std::vector<SocketPtr> sockets_;                           // every one that this machine has had
-  std::set<MachineId> senders_;
+  std::set<MachineId> partners_;
   Time lifelines_checked_at_ = protocol::kLongAgo;
 };
 

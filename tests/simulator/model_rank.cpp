@@ -42,7 +42,7 @@ bool ModelRank::knows_failed(Rank other) const {
 
 bool ModelRank::awaits_first_connection() const {
   const MachineId home = world_.plan.job.machine_of[record_->target];
-  return home != node_.id && !node_.connections().has_had_frames_from(home);
+  return home != node_.id && !node_.connections().has_had_stream_with(home);
 }
 
 void ModelRank::kill() { end_process(SIGKILL); }

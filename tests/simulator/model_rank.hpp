@@ -39,7 +39,7 @@ class ModelRank {
   bool is_running() const;
   // When the lock, flush or unlock that it is blocked in was called.
   std::optional<Time> blocked_since() const { return blocked_since_; }
-  // Whether that call is to a machine from which no stream has brought anything yet.
+  // Whether that call is to a machine with which there has been no stream yet.
   bool awaits_first_connection() const;
   const std::set<ContextId>& revoked() const { return revoked_; }
   bool knows_failed(Rank other) const;

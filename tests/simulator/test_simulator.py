@@ -83,11 +83,27 @@ def test_an_expulsion_does_not_wait_for_a_lowest_machine_that_slept(mpi):
     assert figure(simulate(mpi, "--patient", "--seed", 612007054), "failures") == 0
 
 
+def test_a_machine_that_wakes_after_its_cut_off_is_told_so(mpi):
+    assert figure(simulate(mpi, "--seed", 710704284), "failures") == 0
+
+
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("victims", [126, 120])
+def test_the_last_few_of_a_silent_job_find_each_other_in_time(mpi, victims):
+    output = simulate(mpi, "freeze", "--machines", 128, "--victims", victims, "--seeds", 5)
+    assert figure(output, "suspicions") > 0 and "bystanders" not in output
+
+
 @pytest.mark.parametrize("first", range(1, 1001, 125))
 def test_a_cut_between_one_pair_fails_calls_within_10_s(mpi, first):
     output = simulate(mpi, "cut-pair", "--machines", 4, "--seed", first, "--seeds", 125)
     assert figure(output, "UNREACHABLE") > 0
     assert 8 < figure(output, "longest call, s", "most") < 10
+
+
+def test_a_first_connection_gets_as_long_as_a_silent_machine(mpi):
+    output = simulate(mpi, "cut-pair", "--machines", 4, "--seeds", 125, "--pause", 40)
+    assert 28 < figure(output, "first call to a machine, s", "most") < 30
 
 
 @pytest.mark.unsanitized

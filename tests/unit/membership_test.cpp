@@ -188,6 +188,47 @@ TEST_F(MembershipTest, AHandlerSetBehindAShortCutSavesTheJob) {
                  "results may be incomplete");
 }
 
+TEST_F(MembershipTest, ALossBeforeAnyCommunicationIsFatalOnlyAfterExpelAfter) {
+  start(2, 2, {.initialized = true});
+  at(0).announce_rank_failed({1, SIGKILL}, now_);
+  run(4900ms);
+  EXPECT_FALSE(machines_[0].verdict);
+  run(600ms);
+  for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.value().status, 137);
+}
+
+TEST_F(MembershipTest, OrAsSoonAsARankCommunicates) {
+  start(2, 2, {.initialized = true});
+  at(0).announce_rank_failed({1, SIGKILL}, now_);
+  run(2s);
+  at(1).announce_progress(kRunning, now_);
+  run(400ms);
+  for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.value().status, 137);
+}
+
+TEST_F(MembershipTest, TheEndOfAJobWaitsForAMachineBehindACut) {
+  start(3, 1, kRunning);
+  at(0).announce_progress({.initialized = true, .all_finalized = true}, now_);
+  for (const MachineId id : {1, 2}) at(id).announce_progress(finished(kRunning), now_);
+  run(500ms);
+  isolated_ = {0};
+  at(0).announce_progress(finished(kRunning), now_);
+  run(4500ms);
+  isolated_.clear();
+  run(500ms);
+  expect_verdict(0, "");
+}
+
+TEST_F(MembershipTest, RanksThatAreKilledJustAfterAnAbortAreKnownEverywhere) {
+  start(3, 2, kTolerant);
+  at(0).announce_abort({3, "three"}, now_);
+  run(40ms);
+  at(0).announce_rank_failed({0, W_EXITCODE(3, 0)}, now_);
+  at(2).announce_rank_failed({5, SIGKILL}, now_);
+  run(500ms);
+  for (const Machine& machine : machines_) EXPECT_EQ(machine.failed, std::vector<Rank>{5});
+}
+
 TEST_F(MembershipTest, TheSurvivorOfTwoCarriesOnAfterAConfirmedCrash) {
   start(2, 1, kTolerant);
   isolated_ = {0};

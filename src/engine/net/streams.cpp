@@ -61,7 +61,7 @@ void Streams::adopt_stream(LinkId link, Fd socket, const Hello& hello) {
   direct_.erase(link);
   if (hello.is_direct()) direct_.insert(link);
   transport_.replace(link, std::move(socket));
-  machine_.data().resume(machine_.turn(), link, true);
+  machine_.connected(link);
 }
 
 void Streams::adopt_lifeline(MachineId id, Fd socket, const Hello& hello) {

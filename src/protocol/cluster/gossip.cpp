@@ -134,7 +134,6 @@ void Gossip::tick(Time now) {
 }
 
 void Gossip::round_trip_completed(MachineId machine, Time now) {
-  stalls_.note_round_trip(machine);
   if (detector_.heard_directly(machine, now)) review(now);
 }
 

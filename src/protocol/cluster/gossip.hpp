@@ -27,6 +27,7 @@ class Gossip {
   void watch(Time now);
   void learn(const NewsItem& item, Time now);
   void round_trip_completed(MachineId machine, Time now);
+  void stream_connected(MachineId machine) { stalls_.note_connected(machine); }
   void stream_stalled(MachineId machine, Time since, Time now);
   void stream_recovered(MachineId machine, Time now);
   std::vector<MachineId> witnesses() const;

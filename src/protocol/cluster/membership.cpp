@@ -128,6 +128,10 @@ bool Membership::must_reset_on_leaving(MachineId machine) const {
   return parts_->termination.must_reset_on_leaving(machine);
 }
 
+void Membership::stream_connected(MachineId machine, Time /*now*/) {
+  parts_->gossip.stream_connected(machine);
+}
+
 void Membership::round_trip_completed(MachineId machine, Time now) {
   if (parts_->termination.is_watching()) parts_->gossip.round_trip_completed(machine, now);
   parts_->settle(now);

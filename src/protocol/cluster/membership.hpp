@@ -99,6 +99,7 @@ class Membership {
   bool must_reset_on_leaving(MachineId machine) const;
 
   // Evidence from the stream to one machine.
+  void stream_connected(MachineId machine, Time now);
   void round_trip_completed(MachineId machine, Time now);        // just now, on any link
   void stream_stalled(MachineId machine, Time since, Time now);  // repeated while it lasts
   void stream_recovered(MachineId machine, Time now);            // no link is stalled

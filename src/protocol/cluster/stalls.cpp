@@ -12,7 +12,7 @@ Stalls::Stalls(MachineId self, const Detector& detector, Time expel_after)
     : self_(self),
       detector_(detector),
       first_limit_(timing::kStallLimit + std::max<Time>(expel_after - timing::kPairBound, 0s)),
-      has_talked_(detector.silent().size()) {}
+      has_connected_(detector.silent().size()) {}
 
 std::uint32_t Stalls::own_version(MachineId machine) const {
   const auto found = complaints_.find({self_, machine});
@@ -24,7 +24,7 @@ NewsItem Stalls::next_version(MachineId machine) const {
 }
 
 std::optional<NewsItem> Stalls::stalled(MachineId machine, Time since, Time now) const {
-  const Time limit = has_talked_[machine] ? timing::kStallLimit : first_limit_;
+  const Time limit = has_connected_[machine] ? timing::kStallLimit : first_limit_;
   // Time for which the machine was silent altogether says nothing about this pair.
   if (detector_.silent()[machine] || now - std::max(since, detector_.since(machine)) < limit ||
       own_version(machine) % 2 == 1) {

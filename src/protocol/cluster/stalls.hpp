@@ -14,7 +14,7 @@ class Stalls {
  public:
   Stalls(MachineId self, const Detector& detector, Time expel_after);
 
-  void note_round_trip(MachineId machine) { has_talked_.set(machine); }
+  void note_connected(MachineId machine) { has_connected_.set(machine); }
 
   // These return the news to announce, if any.
   std::optional<NewsItem> stalled(MachineId machine, Time since, Time now) const;
@@ -47,7 +47,7 @@ class Stalls {
   const MachineId self_;
   const Detector& detector_;
   const Time first_limit_;
-  MachineSet has_talked_;  // on a stream, with this machine
+  MachineSet has_connected_;  // a stream with this machine, ever
   std::map<Pair, Complaint> complaints_;
 };
 
