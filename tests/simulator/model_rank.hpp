@@ -109,6 +109,7 @@ class ModelRank {
   void prepare();
   void count_as_applied();
   void check_permit();
+  void announce_store();
   void store();
   void log();
   void leave();
@@ -131,6 +132,7 @@ class ModelRank {
 
   std::map<MachineId, wire::MachineChanged> machines_;
   std::set<Rank> failed_;
+  std::set<Rank> heard_out_;     // those of them that can send no more
   std::set<Rank> heard_failed_;  // from its engine, or from other ranks
   std::set<ContextId> revoked_;
   bool all_finalized_ = false;
@@ -164,14 +166,13 @@ class ModelRank {
     std::vector<Run> runs;  // of them all
     std::size_t step = 0;
     wire::Stage::Progress progress;
-    bool counted = false;  // the Stage has that progress
+    bool stored = false;  // the step
     int tries = 0;
     bool inside = false;
     bool permitted = false;  // it has passed the check, and not lost its core since
     std::optional<protocol::GateUser::Reading> reading;
     std::vector<std::uint64_t> before;
     std::vector<std::uint64_t> after;
-    std::size_t stored = 0;
   };
   Visit visit_;
 };
