@@ -21,7 +21,7 @@ I guessed that the thread was slow for sharing its worker's core. With all cores
 **Small private mappings** were at first taken for a program's data, and left out. They now count too. `/proc/PID/pagemap` says whether their pages are there, which needs no thread, and a page of which the rank has its own copy is not asked about again.
 
 **Every other wait for a disk** cannot be foreseen: swap, a checkpoint's copy, a page evicted between the two calls, a region attached a moment ago, or an `mmap` of the rank's during a stall. So the liveness thread asks `/proc` why the engine is stuck.
-If a thread sleeps on a disk, the engine tells every machine so, each second, and their time to expulsion begins anew. It does that for at most `--hold-limit`, or one dead disk would hold the job for ever.
+If a thread sleeps on a disk, the engine tells every machine so, every 0.4 s, and their time to expulsion begins anew. It does that for at most `--hold-limit`, or one dead disk would hold the job for ever.
 
 The machine is unreachable meanwhile, and that is meant. Its engine serves nobody, and only that state frees its ranks' locks elsewhere and fails calls within 5 s. With heartbeats its streams would stall for 8 s, and then one end would be expelled.
 

@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include "base/clock.hpp"
+#include "engine/local/thread_state.hpp"
 
 namespace tidelock::engine {
 namespace {
@@ -27,8 +28,13 @@ LivenessThread::~LivenessThread() {
 void LivenessThread::run() {
   pthread_setname_np(pthread_self(), "tidelock-beat");
   Time next_beat = read_clock();
+  Time next_excuse = next_beat;
   while (!stopping_) {
     if (machine_.clock().now().running - last_turn_() > timing::kStuckAfter) {
+      if (const Time now = read_clock(); now >= next_excuse) {
+        next_excuse = now + timing::kExcuseEvery;
+        if (waits_for_disk()) machine_.excuse_silence(now - next_beat);
+      }
       std::this_thread::sleep_for(timing::kTick);
       continue;
     }

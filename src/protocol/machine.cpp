@@ -67,7 +67,17 @@ void Machine::send_datagram(MachineId to, Bytes payload) {
   host_.send_datagram(to, stamped);
 }
 
+// The clock stays as it is, since the engine hears nobody meanwhile.
+void Machine::excuse_silence(Time so_far) {
+  if (job_.hold_limit != 0s && so_far > job_.hold_limit) return;
+  const std::lock_guard lock(membership_mutex_);
+  for (MachineId to = 0; to < job_.machines.size(); ++to) {
+    if (to != self_ && !is_parted(membership_.state(to))) host_.send_datagram(to, {});
+  }
+}
+
 void Machine::datagram(MachineId from, Bytes payload) {
+  if (payload.empty()) return tell_membership(&Membership::excused, from);
   const auto stamp = wire::take<std::int64_t>(payload);
   if (!stamp) return;
   lease_clock_.catch_up(Time(*stamp), clock_.now());

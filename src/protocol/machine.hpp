@@ -47,6 +47,8 @@ class Machine : Membership::Host, DataPath::Control {
   void post(std::function<void()> errand);
   bool from_rank(Turn& turn, const wire::Record& record) override;
   void datagram(MachineId from, Bytes payload);
+  // In place of beat(), while the engine waits for a disk. It asks not to be expelled yet.
+  void excuse_silence(Time so_far);
   void beat();  // every tick
   template <class Question>
   auto ask_membership(Question question) {
