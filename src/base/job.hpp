@@ -11,6 +11,9 @@
 
 namespace tidelock {
 
+// Gives each rank the id of its job.
+inline constexpr const char* kJobVariable = "TIDELOCK_JOB_ID";
+
 using Key = std::array<unsigned char, 32>;
 
 struct MachineEntry {

@@ -28,6 +28,10 @@ def test_no_write_lands_on_another(survivors):
     assert survivors("overwrites", "all") == everyone(4)
 
 
+def test_locks_order_the_calls(survivors):
+    assert survivors("locks", "all", "threads=1") == everyone(4)
+
+
 @pytest.mark.cores(5)
 def test_random_views_match_a_model(survivors, machines):
     assert survivors("random_views", "play", f"seed={machines}", "rounds=150", ranks=5) == everyone(

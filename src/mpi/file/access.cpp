@@ -1,6 +1,7 @@
 #include "mpi/file/access.hpp"
 
 #include "mpi/file/block_writer.hpp"
+#include "mpi/file/fence.hpp"
 #include "mpi/file/guard.hpp"
 
 namespace tidelock::mpi::file {
@@ -103,7 +104,7 @@ void Survey::add(const Survey& other) {
 
 Access::Access(File& file, const Operands& operands)
     : direction(operands.direction),
-      atomic(file.atomic),
+      need(file.need_of_locks()),
       view(file.view),
       payload(operands.buffer, operands.count, datatype_of(operands.type), direction,
               view->external32()) {
@@ -134,8 +135,13 @@ void Access::place_at(MPI_Offset etypes) {
 void Access::run_alone(Storage& storage) {
   using enum Guard::Use;
   const bool writes = direction == Direction::kWrite;
-  const ByteSpan span = atomic || storage.needs_locks() ? Survey::of(walk).span : ByteSpan{};
-  const Guard guard(storage, span, writes ? kWrite : kRead, atomic);
+  std::optional<Guard> guard;
+  if (takes_locks(storage)) {
+    guard.emplace(storage, Survey::of(walk).span, writes ? kWrite : kRead, need);
+    if (writes) refuse_if_replaced();
+    // Such a reader only waits for the write of an earlier holder, and keeps no later one waiting.
+    if (!writes && need == Guard::Need::kIfPossible && !storage.needs_locks()) guard.reset();
+  }
   (writes ? write_alone : read_alone)(storage, walk, payload);
 }
 

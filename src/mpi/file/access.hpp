@@ -32,10 +32,13 @@ struct Access {
 
   MPI_Offset etypes() const;
   void place_at(MPI_Offset etypes);
+  bool takes_locks(const Storage& storage) const {
+    return need != Guard::Need::kNone || storage.needs_locks();
+  }
   void run_alone(Storage& storage);
 
   const Direction direction;
-  const bool atomic;
+  const Guard::Need need;
   const std::shared_ptr<const View> view;
   Payload payload;
   Walk walk;

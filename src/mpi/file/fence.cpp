@@ -25,6 +25,10 @@ void confirm_locks(MPI_Win /*handle*/, rma::Window& window) {
       access->reach(wire::Purpose::kProgress);
     }
   }
+}
+
+void refuse_failed_locks(MPI_Win /*handle*/, rma::Window& window) {
+  if (window.phase != rma::Phase::kLocks) return;
   for (const rma::Access* access : window.opened) {
     if (!is_exclusive(access) || access->error() == MPI_SUCCESS) continue;
     throw Error(access->error(), "files cannot be changed until a failed lock is unlocked: {}",
@@ -34,9 +38,24 @@ void confirm_locks(MPI_Win /*handle*/, rma::Window& window) {
 
 }  // namespace
 
+bool holds_exclusive_lock() {
+  bool holds = false;
+  rma::windows.for_each([&](MPI_Win /*handle*/, rma::Window& window) {
+    holds |= window.phase == rma::Phase::kLocks && std::ranges::any_of(window.opened, is_exclusive);
+  });
+  return holds;
+}
+
 void refuse_if_replaced() {
+  const port::Entry entry;
   port::poll();
   rma::windows.for_each(confirm_locks);
+  refuse_if_known_replaced();
+}
+
+void refuse_if_known_replaced() {
+  port::poll();
+  rma::windows.for_each(refuse_failed_locks);
   if (port::expelled()) {
     throw Error(MPIX_ERR_UNREACHABLE, "an expelled machine may not change files");
   }

@@ -3,8 +3,14 @@
 
 namespace tidelock::mpi::file {
 
+// Whether this rank has an exclusive lock that it has not unlocked, which may guard a file.
+bool holds_exclusive_lock();
+
 // Throws if this rank is expelled, or no longer holds an exclusive lock that it has not unlocked.
-// It asks the locks' targets, and so may wait.
+// It asks the locks' targets, and so may wait. Call it inside the Guard of the bytes to be changed:
+// however long the rank is then paused, the next holder gets at them only after the change.
 void refuse_if_replaced();
+// The same by what this rank has heard, so it never waits.
+void refuse_if_known_replaced();
 
 }  // namespace tidelock::mpi::file

@@ -38,7 +38,7 @@ void File::require_readable() const {
 }
 
 void File::require_writable() const {
-  refuse_if_replaced();
+  refuse_if_known_replaced();
   if ((mode & MPI_MODE_RDONLY) != 0)
     throw Error(MPI_ERR_READ_ONLY, "{} is open only to read", name);
 }
@@ -47,6 +47,19 @@ void File::require_seekable() const {
   if ((mode & MPI_MODE_SEQUENTIAL) != 0) {
     throw Error(MPI_ERR_UNSUPPORTED_OPERATION, "{} was opened with MPI_MODE_SEQUENTIAL", name);
   }
+}
+
+Guard::Need File::need_of_locks() const {
+  if (atomic) return Guard::Need::kAlways;
+  return holds_exclusive_lock() ? Guard::Need::kIfPossible : Guard::Need::kNone;
+}
+
+std::int64_t File::size() {
+  const Guard::Use use = storage->is_readable() ? Guard::Use::kRead : Guard::Use::kWrite;
+  const Guard::Need need = need_of_locks();
+  // On NFS any lock refreshes the size.
+  const Guard guard(*storage, {0, need == Guard::Need::kNone ? 1 : Walk::kBeyond}, use, need);
+  return storage->size();
 }
 
 void File::drain() {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "mpi/comm/comm.hpp"
+#include "mpi/file/guard.hpp"
 #include "mpi/file/revocation.hpp"
 #include "mpi/file/shared_pointer.hpp"
 #include "mpi/file/storage.hpp"
@@ -25,6 +26,9 @@ struct File : std::enable_shared_from_this<File> {
   void require_readable() const;
   void require_writable() const;
   void require_seekable() const;
+  // What atomic mode, or a window's lock that may guard the file, asks of a call that begins now.
+  Guard::Need need_of_locks() const;
+  std::int64_t size();
   // Finishes the nonblocking collective calls.
   void drain();
   // Promises the other ranks that this one writes none of their bytes again.
@@ -36,6 +40,7 @@ struct File : std::enable_shared_from_this<File> {
   std::string name;  // as the program gave it
   int mode = 0;
   std::optional<Storage> storage;
+  bool is_copy = false;  // not the file that rank 0 has opened, and so only to be read
   ErrhandlerSlot errhandler;
   Hints hints;
   std::vector<int> mergers;              // all ranks, in the order in which they are asked to merge

@@ -5,9 +5,11 @@
 
 #include <thread>
 
+#include "base/job.hpp"
 #include "mpi/file/view.hpp"
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/port.hpp"
+#include "mpi/port/threads.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::mpi::file {
@@ -18,6 +20,9 @@ constexpr Time kLongestNap = 50ms;
 constexpr Time kClaimAfter = 1ms;
 // A waiter that leaves free bytes alone for this long may have stopped.
 constexpr Time kLongestCourtesy = 2 * kLongestNap;
+
+constexpr std::int64_t kFarBytes = std::int64_t{1} << 60;
+constexpr std::int64_t kFirstClaim = Walk::kBeyond + kFarBytes;
 
 struct flock lock_of(int type, ByteSpan bytes) {
   struct flock lock {};
@@ -33,13 +38,25 @@ bool set_lock(int fd, int type, ByteSpan bytes) {
   return fcntl(fd, F_OFD_SETLK, &lock) == 0;
 }
 
-// The kernel does not say who has such a lock, so a holder also locks a byte that stands for it.
-ByteSpan badge_of(Rank rank) { return {Walk::kBeyond + rank, Walk::kBeyond + rank + 1}; }
+// One of the bytes between the data and the claims.
+ByteSpan far_byte(std::uint64_t number) {
+  const std::int64_t offset = Walk::kBeyond + static_cast<std::int64_t>(number % kFarBytes);
+  return {offset, offset + 1};
+}
 
-// A waiter locks a small image of its bytes, past the badges, to ask newcomers to let it go first.
+// The kernel does not say who has such a lock, so a holder also locks a byte that stands for it.
+// Other jobs may use the file too.
+ByteSpan badge_of(Rank rank) {
+  static const std::uint64_t job = [] {
+    const char* name = std::getenv(kJobVariable);
+    return std::hash<std::string>()(name != nullptr ? name : std::to_string(getpid()));
+  }();
+  return far_byte(job + rank);
+}
+
+// A waiter locks a small image of its bytes, past all data, to ask newcomers to let it go first.
 ByteSpan claim_on(ByteSpan bytes) {
-  constexpr std::int64_t kFirst = Walk::kBeyond + (std::int64_t{1} << 32);
-  return {kFirst + bytes.begin / 2, kFirst + (bytes.end - 1) / 2 + 1};
+  return {kFirstClaim + bytes.begin / 2, kFirstClaim + (bytes.end - 1) / 2 + 1};
 }
 
 bool conflicts(int fd, int type, ByteSpan bytes) {
@@ -49,8 +66,11 @@ bool conflicts(int fd, int type, ByteSpan bytes) {
 
 }  // namespace
 
-Guard::Guard(Storage& storage, ByteSpan bytes, Use use, bool atomic) : storage_(storage) {
-  if ((!atomic && !storage.needs_locks()) || bytes.end <= bytes.begin) return;
+Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need) : storage_(storage) {
+  if (storage.needs_locks()) need = Need::kAlways;
+  if (need == Need::kNone || bytes.end <= bytes.begin) return;
+  struct flock trial = lock_of(F_RDLCK, bytes);
+  if (need == Need::kIfPossible && fcntl(storage.fd(), F_OFD_GETLK, &trial) != 0) return;
   try {
     wait_for_lock(bytes, use == Use::kRead ? F_RDLCK : F_WRLCK);
   } catch (const Error&) {
@@ -68,25 +88,32 @@ void Guard::wait_for_lock(ByteSpan bytes, int type) {
     const Time nap = std::clamp(waited / 16, kShortestNap, kLongestNap);
     const bool overdue = waited >= timing::kPauseLimit;
     if (!overdue && unused < kLongestCourtesy && conflicts(fd, type, claim_on(bytes))) {
-      if (!conflicts(fd, F_WRLCK, bytes)) unused += nap;
+      const bool stuck = waited >= kClaimAfter && stopped_holder(Patience::kBounded);
+      if (stuck || !conflicts(fd, F_WRLCK, bytes)) unused += nap;
     } else if (try_lock(bytes, type)) {
       break;
     } else {
       if (overdue) refuse_stopped_holder();
       if (waited >= kClaimAfter) set_lock(fd, type, claim_on(bytes));
     }
+    const port::Absence absence;  // the holder may be a thread that needs the library
     std::this_thread::sleep_for(nap);
     waited += nap;
   }
   if (waited >= kClaimAfter) set_lock(fd, F_UNLCK, claim_on(bytes));
 }
 
+// A claim may be another thread's.
 Guard::~Guard() {
-  if (among_threads_) set_lock(storage_.fd(), F_UNLCK, {});
+  if (among_threads_) set_lock(storage_.fd(), F_UNLCK, {0, kFirstClaim});
 }
 
 bool Guard::try_lock(ByteSpan bytes, int type) {
-  std::unique_lock turn(storage_.locking);
+  std::unique_lock turn(storage_.locking, std::try_to_lock);
+  if (!turn) {
+    const port::Absence absence;  // the thread whose turn it is may need the library
+    turn.lock();
+  }
   const int fd = storage_.fd();
   if (set_lock(fd, type, badge_of(port::my_rank())) && set_lock(fd, type, bytes)) {
     among_threads_ = std::move(turn);
@@ -99,19 +126,36 @@ bool Guard::try_lock(ByteSpan bytes, int type) {
   return false;
 }
 
-void Guard::refuse_stopped_holder() const {
+std::optional<Rank> Guard::stopped_holder(Patience patience) const {
   const port::Entry entry;
   port::poll();
-  if (port::expelled()) throw Error(MPIX_ERR_UNREACHABLE, "this rank's machine has been expelled");
   for (Rank rank = 0; rank < port::world_size(); ++rank) {
     const bool gone = port::failed(rank) || port::cut_off(rank);
-    const bool away =
-        storage_.patience() == Patience::kBounded && (port::paused(rank) || port::silent(rank));
-    if ((gone || away) && conflicts(storage_.fd(), F_WRLCK, badge_of(rank))) {
-      throw Error(MPIX_ERR_UNREACHABLE, "world rank {} has locked {}, and does not answer", rank,
-                  storage_.path());
-    }
+    const bool away = patience == Patience::kBounded && (port::paused(rank) || port::silent(rank));
+    if ((gone || away) && conflicts(storage_.fd(), F_WRLCK, badge_of(rank))) return rank;
   }
+  return std::nullopt;
+}
+
+void Guard::refuse_stopped_holder() const {
+  const port::Entry entry;
+  const std::optional<Rank> holder = stopped_holder(storage_.patience());
+  if (port::expelled()) throw Error(MPIX_ERR_UNREACHABLE, "this rank's machine has been expelled");
+  if (holder) {
+    throw Error(MPIX_ERR_UNREACHABLE, "world rank {} has locked {}, and does not answer", *holder,
+                storage_.path());
+  }
+}
+
+Beacon::Beacon(const Storage& storage, std::uint64_t token)
+    : fd_(storage.fd()),
+      byte_(far_byte(token)),
+      lit_(set_lock(fd_, storage.is_readable() ? F_RDLCK : F_WRLCK, byte_)) {}
+
+Beacon::~Beacon() { set_lock(fd_, F_UNLCK, byte_); }
+
+bool Beacon::shows_in(const Storage& storage, std::uint64_t token) {
+  return conflicts(storage.fd(), F_WRLCK, far_byte(token));
 }
 
 }  // namespace tidelock::mpi::file

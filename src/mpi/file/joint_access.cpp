@@ -1,6 +1,7 @@
 #include "mpi/file/joint_access.hpp"
 
 #include "mpi/collective/algorithm/whole_group.hpp"
+#include "mpi/file/fence.hpp"
 #include "mpi/file/merge.hpp"
 
 namespace tidelock::mpi::file {
@@ -18,21 +19,21 @@ struct Outlook {
   void add(const Outlook& lower) {
     survey.add(lower.survey);
     hints = lower.hints;
-    atomic |= lower.atomic;
+    unmerged |= lower.unmerged;
     refused |= lower.refused;
     writers += lower.writers;
     active += lower.active;
   }
 
   bool favours_merging(int ranks) const {
-    if (!hints.merges || atomic || !survey.ascends || active < 2) return false;
+    if (!hints.merges || unmerged || !survey.ascends || active < 2) return false;
     if (writers > 0) return survey.bytes / survey.blocks < hints.chunk_bytes / 4;
     return survey.bytes_with_gaps > kCopiesInMerge * survey.bytes + ranks * kBytesPerMerge;
   }
 
   Survey survey;
   Hints hints;
-  bool atomic = false;
+  bool unmerged = false;
   bool refused = false;
   int writers = 0;
   int active = 0;  // ranks that have any bytes
@@ -64,15 +65,22 @@ struct Departure {
 
 JointAccess::JointAccess(File& file, const Operands& operands)
     : file_(file.shared_from_this()), verdict_(*file.comm) {
-  verdict_.attempt([&] { access_.emplace(file, operands); });
+  verdict_.attempt([&] {
+    // If one rank has been replaced, none is to write.
+    if (operands.direction == Direction::kWrite) refuse_if_replaced();
+    access_.emplace(file, operands);
+  });
 }
 
 void JointAccess::place(const std::function<MPI_Offset()>& find) {
   verdict_.attempt([&] {
     access_->place_at(find());
+    unmerged_ = access_->need != Guard::Need::kNone || file_->is_copy;
     // A merger could not tell this rank where the file ends without a message more.
-    if (access_->direction == Direction::kRead && !access_->atomic && !access_->walk.done()) {
-      access_->walk.stop_at(file_->storage->size());
+    if (access_->direction == Direction::kRead && !unmerged_ && !access_->walk.done()) {
+      const std::int64_t size = file_->size();
+      unmerged_ = size == 0;  // as a device says, whatever it holds
+      if (size > 0) access_->walk.stop_at(size);
     }
   });
 }
@@ -86,13 +94,15 @@ Routine JointAccess::run(Exchange& exchange) {
 
 Routine JointAccess::transfer(Exchange& exchange) {
   const int ranks = file_->comm->size();
-  Outlook all{.hints = file_->hints, .refused = !verdict_.good()};
+  const auto run_alone = [&] { verdict_.attempt([&] { access_->run_alone(*file_->storage); }); };
+  Outlook all{.hints = file_->hints, .unmerged = unmerged_ || at_once_};
   if (verdict_.good()) {
     all.survey = Survey::of(access_->walk);
-    all.atomic = access_->atomic;
     all.writers = access_->direction == Direction::kWrite ? 1 : 0;
     all.active = access_->walk.done() ? 0 : 1;
   }
+  if (at_once_) run_alone();
+  all.refused = !verdict_.good();
   co_await share(exchange, all);
   if (!all.refused && all.writers % ranks != 0) {
     verdict_.note(Error(MPI_ERR_NOT_SAME, "some ranks read while others write"));
@@ -101,7 +111,7 @@ Routine JointAccess::transfer(Exchange& exchange) {
     entrusted_ = all.writers > 0;
     co_await merge.run();
   } else if (!all.refused) {
-    verdict_.attempt([&] { access_->run_alone(*file_->storage); });
+    if (!at_once_) run_alone();
     if (all.writers == 0) co_return;  // nobody's result depends on another's
   }
   co_await share(exchange, verdict_);

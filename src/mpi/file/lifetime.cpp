@@ -10,8 +10,10 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
+#include "mpi/file/deletion.hpp"
 #include "mpi/file/fence.hpp"
 #include "mpi/file/file.hpp"
+#include "mpi/file/guard.hpp"
 #include "mpi/file/verdict.hpp"
 #include "mpi/message/progress.hpp"
 
@@ -76,15 +78,30 @@ void refresh_folder_of(const std::filesystem::path& path) {
   const Fd folder(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
 }
 
+// What rank 0 tells the others, once it has opened the file.
+struct Start {
+  Verdict verdict;
+  int mode;
+  std::uint64_t token = 0;
+  MPI_Offset pointer = 0;
+  bool has_pointer_file = false;
+  bool has_local_beacon = false;
+};
+
+// Not every file system shows one machine another's locks, and a file may have names in several
+// folders, so either sign of the same file will do.
+bool is_copy(const File& file, const Start& first) {
+  const Storage& storage = *file.storage;
+  const bool must_see_beacon = (first.has_local_beacon && storage.is_local()) ||
+                               (first.has_pointer_file && file.shared_pointer.is_missing());
+  return storage.is_regular() && must_see_beacon && !Beacon::shows_in(storage, first.token);
+}
+
 // Rank 0 goes first, so that it alone creates the file.
 void open_everywhere(File& file, MPI_Info info) {
   Comm& comm = *file.comm;
-  struct Start {
-    Verdict verdict;
-    int mode;
-    std::uint64_t token = 0;
-    MPI_Offset pointer = 0;
-  } first{Verdict(comm), file.mode};
+  Start first{Verdict(comm), file.mode};
+  std::optional<Beacon> beacon;
   const auto open = [&](int mask) {
     file.hints.adopt(info_of(info));
     file.storage.emplace(path_of(file.name), flags_of(file.mode) & mask,
@@ -92,11 +109,16 @@ void open_everywhere(File& file, MPI_Info info) {
     if (comm.size() > 1)
       file.shared_pointer.open(*file.storage, first.token, comm.rank() == 0 ? O_CREAT : 0);
   };
+  together(comm, [&] { await_deletion(path_of(file.name), patience_of(comm)); });
   if (comm.rank() == 0) {
     first.verdict.attempt([&] {
       std::ignore = getrandom(&first.token, sizeof first.token, 0);
       open(~0);
-      if ((file.mode & MPI_MODE_APPEND) != 0) first.pointer = file.storage->size();
+      if ((file.mode & MPI_MODE_APPEND) != 0) first.pointer = file.size();
+      if (comm.size() == 1) return;
+      first.has_pointer_file = file.shared_pointer.has_file();
+      first.has_local_beacon =
+          beacon.emplace(*file.storage, first.token).lit() && file.storage->is_local();
     });
   }
   first = collective::bcast_value(comm, first, 0);
@@ -107,6 +129,11 @@ void open_everywhere(File& file, MPI_Info info) {
     // A rank that made a file of its own, on a disk that is not shared, would lose its data there.
     if ((file.mode & MPI_MODE_CREATE) != 0) refresh_folder_of(path_of(file.name));
     open(~(O_CREAT | O_EXCL));
+    file.is_copy = is_copy(file, first);
+    if (file.is_copy && (file.mode & MPI_MODE_RDONLY) == 0) {
+      throw Error(MPI_ERR_NOT_SAME, "{} is not the file that rank 0 opened, so it cannot be written",
+                  file.storage->path());
+    }
   });
   file.pointer = first.pointer;
   file.shared_pointer.start_at(first.pointer);
@@ -114,9 +141,13 @@ void open_everywhere(File& file, MPI_Info info) {
 
 // A collective that fails may do so at only some ranks. This ends alike at every survivor, unless
 // the file is revoked. Returns whether this rank is the first survivor, which is to clean up.
-bool settle(Comm& comm, Verdict& verdict) {
+// None is, if the call has succeeded and any rank says `keep`.
+bool settle(Comm& comm, Verdict& verdict, bool keep = false) {
+  constexpr std::uint64_t kGood = 1;
+  constexpr std::uint64_t kClean = 2;
   Agreement agreement;
-  agreement.start(comm, kCreationSeries, comm.everyone, {.flags = verdict.good() ? 1U : 0U});
+  agreement.start(comm, kCreationSeries, comm.everyone,
+                  {.flags = (verdict.good() ? kGood : 0) | (keep ? 0 : kClean)});
   agreement.wait_until_done();
   const Ballot& outcome = agreement.decision;
   if (const Error* error = agreement.error()) {
@@ -124,8 +155,10 @@ bool settle(Comm& comm, Verdict& verdict) {
     if (error->error_class() != MPIX_ERR_REVOKED) return false;
   } else if (const std::optional<Error> absent = absence(outcome, *comm.group)) {
     verdict.note(*absent);
-  } else if (outcome.flags == 0) {
+  } else if ((outcome.flags & kGood) == 0) {
     verdict.note(Error(MPI_ERR_IO, "the call failed at another rank"));
+  } else if ((outcome.flags & kClean) == 0) {
+    return false;
   }
   int first = 0;
   while (first < comm.rank() && port::failed(comm.group->world_rank(first))) ++first;
@@ -150,24 +183,36 @@ void close_everywhere(File& file) {
   if (last_out) file.shared_pointer.remove_name();
   if (deletes) {
     // Another handle on the same file may have deleted it.
-    if (last_out && unlink(file.storage->path().c_str()) != 0 && errno != ENOENT) {
-      verdict.attempt([&] { throw_errno("delete", file.storage->path()); });
+    try {
+      if (last_out) delete_file(file.storage->path(), file.storage->patience());
+    } catch (const Error& error) {
+      if (error.error_class() != MPI_ERR_NO_SUCH_FILE) verdict.note(error);
     }
     settle(comm, verdict);
   }
   verdict.throw_if_bad(comm);
 }
 
-// Rank 0 waits for the others' earlier writes, and they wait for it.
+// Rank 0 waits for the others' earlier writes, and they wait for it. It locks the file on behalf of
+// any rank that holds a window's lock, and that rank then confirms it.
 void change_size(MPI_File handle, MPI_Offset size, void (Storage::*change)(std::int64_t)) {
   File& file = begin_call(handle);
+  Comm& comm = *file.comm;
   file.drain();
-  require_same(*file.comm, size, "sizes");
-  together(*file.comm, [&] {
-    if (size < 0) throw Error(MPI_ERR_ARG, "size {} is negative", size);
+  require_same(comm, size, "sizes");
+  if (size < 0) throw Error(MPI_ERR_ARG, "size {} is negative", size);
+  const Guard::Need need = collective::allreduce_value(comm, file.need_of_locks(), std::ranges::max);
+  std::optional<Guard> guard;
+  together(comm, [&] {
     file.require_writable();
     file.require_seekable();
-    if (file.comm->rank() == 0) (*file.storage.*change)(size);
+    if (comm.rank() != 0 || need == Guard::Need::kNone) return;
+    guard.emplace(*file.storage, ByteSpan{0, Walk::kBeyond}, Guard::Use::kWrite, need);
+  });
+  if (need != Guard::Need::kNone) together(comm, refuse_if_replaced);
+  together(comm, [&] {
+    if (comm.rank() == 0) (*file.storage.*change)(size);
+    guard.reset();
   });
 }
 
@@ -191,7 +236,7 @@ void File_open(MPI_Comm comm, const char* filename, int amode, MPI_Info info, MP
   Verdict verdict(*file->comm);
   verdict.attempt([&] { open_everywhere(*file, info); });
   // On a network, an open file that has no name may be lost to the other machines.
-  if (settle(*file->comm, verdict) && (!verdict.good() || file->shared_pointer.is_local())) {
+  if (settle(*file->comm, verdict, file->shared_pointer.is_remote())) {
     file->shared_pointer.remove_name();
   }
   verdict.throw_if_bad(*file->comm);
@@ -212,9 +257,7 @@ void File_close(MPI_File* fh) {
 void File_delete(const char* filename, MPI_Info info) {
   info_of(info);
   message::begin_call();
-  refuse_if_replaced();
-  const std::string path = path_of(filename);
-  if (unlink(path.c_str()) != 0) throw_errno("delete", path);
+  delete_file(path_of(filename), patience_of(comm_of(MPI_COMM_WORLD)));
 }
 
 void File_sync(MPI_File fh) {
@@ -227,6 +270,6 @@ void File_set_size(MPI_File fh, MPI_Offset size) { change_size(fh, size, &Storag
 
 void File_preallocate(MPI_File fh, MPI_Offset size) { change_size(fh, size, &Storage::reserve); }
 
-void File_get_size(MPI_File fh, MPI_Offset* size) { *size = begin_call(fh).storage->size(); }
+void File_get_size(MPI_File fh, MPI_Offset* size) { *size = begin_call(fh).size(); }
 
 }  // namespace tidelock::api

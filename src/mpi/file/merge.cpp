@@ -172,7 +172,7 @@ void Merge::write_chunk() {
   if (chunk.empty()) return;
   const ByteSpan span{unwritten_at_, unwritten_at_ + std::ssize(chunk)};
   verdict_.attempt([&] {
-    const Guard guard(*file_.storage, span, Guard::Use::kWrite, false);
+    const Guard guard(*file_.storage, span, Guard::Use::kWrite, Guard::Need::kNone);
     if (file_.merges_over || port::expelled()) {
       throw Error(MPI_ERR_IO, "the file's collective calls have failed");
     }
@@ -187,7 +187,7 @@ void Merge::write_chunk() {
 void Merge::read_chunk() {
   const ByteSpan span = served_span();
   const MutableBytes chunk = chunk_.take(span.end - span.begin);
-  const Guard guard(*file_.storage, span, Guard::Use::kRead, false);
+  const Guard guard(*file_.storage, span, Guard::Use::kRead, Guard::Need::kNone);
   if (file_.storage->read(span.begin, chunk) < std::ssize(chunk)) {
     throw Error(MPI_ERR_IO, "{} ends before byte {}, though it was longer when the call began",
                 file_.storage->path(), span.end);

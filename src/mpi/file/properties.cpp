@@ -1,7 +1,6 @@
 // A file's view, pointers, hints and other properties.
 #include "mpi/binding/api.hpp"
 #include "mpi/core/strings.hpp"
-#include "mpi/file/fence.hpp"
 #include "mpi/file/file.hpp"
 #include "mpi/file/verdict.hpp"
 
@@ -18,7 +17,7 @@ MPI_Offset destination(File& file, MPI_Offset current, MPI_Offset offset, int wh
   if (whence == MPI_SEEK_CUR) {
     from = current;
   } else if (whence == MPI_SEEK_END) {
-    from = file.view->first_etype_from(file.storage->size());
+    from = file.view->first_etype_from(file.size());
   } else if (whence != MPI_SEEK_SET) {
     throw Error(MPI_ERR_ARG, "{} is not MPI_SEEK_SET, _CUR or _END", whence);
   }
@@ -80,7 +79,6 @@ void File_seek_shared(MPI_File fh, MPI_Offset offset, int whence) {
   require_same(*file.comm, offset, "offsets");
   together(*file.comm, [&] {
     if (file.comm->rank() != 0) return;
-    refuse_if_replaced();
     const MPI_Offset current = file.shared_pointer.get();
     file.shared_pointer.advance(destination(file, current, offset, whence) - current);
   });

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "mpi/file/fence.hpp"
 #include "mpi/file/guard.hpp"
 
 namespace tidelock::mpi::file {
@@ -67,13 +68,19 @@ void SharedPointer::remove_name() const {
 template <class Change>
 MPI_Offset SharedPointer::update(Change change) {
   if (failure_) throw Error(*failure_);
-  if (!storage_) return std::exchange(start_, change(start_));
+  if (!storage_) {
+    if (change(start_) != start_) refuse_if_replaced();
+    return std::exchange(start_, change(start_));
+  }
   const ByteSpan place{slot_ * 8, slot_ * 8 + 8};
-  const Guard guard(*storage_, place, Guard::Use::kWrite, true);
+  const Guard guard(*storage_, place, Guard::Use::kWrite, Guard::Need::kAlways);
   MPI_Offset before = 0;
   storage_->read(place.begin, std::as_writable_bytes(std::span(&before, 1)));
   const MPI_Offset after = change(start_ + before) - start_;
-  if (after != before) storage_->write(place.begin, std::as_bytes(std::span(&after, 1)));
+  if (after != before) {
+    refuse_if_replaced();
+    storage_->write(place.begin, std::as_bytes(std::span(&after, 1)));
+  }
   return start_ + before;
 }
 

@@ -18,10 +18,12 @@ class SharedPointer {
   // A rank that is alone needs no hidden file, and does not call this.
   void open(const Storage& beside, std::uint64_t token, int flags);
   void remove_name() const;
-  bool is_local() const { return storage_ && storage_->is_local(); }
+  bool has_file() const { return storage_.has_value(); }
+  bool is_missing() const { return failure_ && failure_->error_class() == MPI_ERR_NO_SUCH_FILE; }
+  bool is_remote() const { return storage_ && !storage_->is_local(); }
   void start_at(MPI_Offset etypes) { start_ = etypes; }
 
-  // Returns where it was.
+  // Returns where it was. A rank that others have replaced cannot move it.
   MPI_Offset advance(MPI_Offset etypes);
   MPI_Offset get() { return advance(0); }
   // Undoes an advance() that returned `from`, unless the pointer has moved since.

@@ -8,8 +8,6 @@
 #include <cstdio>
 #include <cstring>
 
-#include "mpi/file/guard.hpp"
-
 namespace tidelock::mpi::file {
 namespace {
 
@@ -106,8 +104,7 @@ std::int64_t Storage::read(std::int64_t offset, MutableBytes bytes) {
   return total;
 }
 
-std::int64_t Storage::size() {
-  const Guard guard(*this, {0, 1}, readable_ ? Guard::Use::kRead : Guard::Use::kWrite, false);
+std::int64_t Storage::size() const {
   struct stat file {};
   insist("examine", [&] { return fstat(fd_.get(), &file); });
   return file.st_size;

@@ -28,6 +28,7 @@ class Storage {
   // Whether all who use the file share one copy of each page.
   bool is_local() const { return local_; }
   bool is_regular() const { return regular_; }
+  bool is_readable() const { return readable_; }
   bool needs_locks() const { return on_nfs_; }
   Patience patience() const { return patience_; }
 
@@ -36,7 +37,7 @@ class Storage {
   // Returns how many bytes it read, which is fewer only at the end of the file.
   std::int64_t read(std::int64_t offset, MutableBytes bytes);
 
-  std::int64_t size();
+  std::int64_t size() const;
   void resize(std::int64_t bytes);
   void reserve(std::int64_t bytes);
   // Flushes what any process here has written. Once it has failed it always does, since the kernel

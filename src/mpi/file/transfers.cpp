@@ -3,7 +3,6 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/forms.hpp"
-#include "mpi/file/fence.hpp"
 #include "mpi/file/joint_access.hpp"
 #include "mpi/port/threads.hpp"
 
@@ -33,7 +32,6 @@ MPI_Offset own_pointer(File& file, MPI_Offset etypes, Undo& undo) {
 }
 
 MPI_Offset shared_pointer(File& file, MPI_Offset etypes, Undo& undo) {
-  refuse_if_replaced();
   const MPI_Offset from = file.shared_pointer.advance(etypes);
   undo = [&file, from, etypes] { file.shared_pointer.give_back(from, etypes); };
   return from;
@@ -117,6 +115,7 @@ class JointRequest final : public Request {
       : access_(std::make_shared<JointAccess>(owner, operands)) {
     file = owner.handle;
     access_->place([&] { return place(owner, access_->etypes(), undo_); });
+    access_->forbid_late_locks();
     exchange_ = collective::start(*owner.comm, [access = access_](collective::Exchange& exchange) {
       return access->run(exchange);
     });

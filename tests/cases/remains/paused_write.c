@@ -1,6 +1,6 @@
 // A holder of a window's lock is paused inside MPI_File_write_at, after the call has confirmed the
-// lock. The next holder writes a record, which must stay. With "control" the pause comes
-// before the call.
+// lock. The next holder writes a record, which must stay. It may be told to try again, but only
+// while the pause lasts. With "control" the pause comes before the call.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
   MPI_Win win;
   MPI_File file;
   MPI_Init(&argc, &argv);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Bcast(&sleeper, 1, MPI_INT, 1, MPI_COMM_WORLD);
   MPI_Win_allocate(4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &win);
@@ -27,12 +28,17 @@ int main(int argc, char** argv) {
     stop_in_next_write = !control;
     MPI_File_write_at(file, 0, &rank, 1, MPI_INT, MPI_STATUS_IGNORE);
     MPI_Win_unlock(0, win);
+    MPI_Send(0, 0, MPI_INT, 2, 0, MPI_COMM_WORLD);
   } else if (rank == 2) {
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win);
     MPIX_Win_reclaim_count(win, 0, &reports);
-    MPI_File_write_at(file, 0, &rank, 1, MPI_INT, MPI_STATUS_IGNORE);
-    MPI_Win_unlock(0, win);
+    int error = MPI_File_write_at(file, 0, &rank, 1, MPI_INT, MPI_STATUS_IGNORE);
+    MPI_Error_class(error, &error);
     kill(sleeper, SIGCONT);
+    MPI_Recv(0, 0, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (error == MPIX_ERR_UNREACHABLE)
+      MPI_File_write_at(file, 0, &rank, 1, MPI_INT, MPI_STATUS_IGNORE);
+    MPI_Win_unlock(0, win);
   }
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 0) {

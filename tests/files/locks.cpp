@@ -1,0 +1,212 @@
+// How windows' locks and the file's own order the calls, on four ranks.
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include <filesystem>
+#include <functional>
+#include <thread>
+#include <utility>
+
+#include "files/support.hpp"
+
+using namespace test;
+namespace fs = std::filesystem;
+
+namespace {
+
+constexpr int kBytes = 1024;
+bool next_change_is_late = false;
+
+// Stands in for a pause between the library's last check and its system call.
+void be_late() {
+  if (!std::exchange(next_change_is_late, false)) return;
+  const std::ofstream cue("late");
+  usleep(100000);
+}
+
+void await_lateness() {
+  while (!fs::remove("late")) usleep(1000);
+}
+
+MPI_File open_on(MPI_Comm comm, const char* name) {
+  MPI_File file = MPI_FILE_NULL;
+  CHECK_MPI(MPI_File_open(comm, name, kNew, MPI_INFO_NULL, &file));
+  return file;
+}
+
+MPI_Comm pair_of_ranks() {
+  MPI_Comm pair = MPI_COMM_NULL;
+  CHECK_MPI(MPI_Comm_split(world, me / 2, me, &pair));
+  return pair;
+}
+
+MPI_Win new_window() {
+  MPI_Win win = MPI_WIN_NULL;
+  void* base = nullptr;
+  CHECK_MPI(MPI_Win_allocate(8, 1, MPI_INFO_NULL, world, &base, &win));
+  CHECK_MPI(MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN));
+  return win;
+}
+
+const Data kOld(kBytes, 1);
+const Data kFresh(kBytes, 2);
+
+int write_alone(MPI_File file, const Data& data) {
+  return MPI_File_write_at(file, 0, data.data(), kBytes, MPI_BYTE, MPI_STATUS_IGNORE);
+}
+
+// Collective. Without a lock, rank 0 would merge the blocks.
+int write_blocks(MPI_File file) {
+  deal(file, 16);
+  return MPI_File_write_all(file, kOld.data(), kBytes / 4, MPI_BYTE, MPI_STATUS_IGNORE);
+}
+
+int write_in_order(MPI_File file) {
+  return MPI_File_write_ordered(file, kOld.data(), kBytes / 2, MPI_BYTE, MPI_STATUS_IGNORE);
+}
+
+int write_nonblocking(MPI_File file) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  CHECK_MPI(MPI_File_iwrite_all(file, kOld.data(), me * kBytes, MPI_BYTE, &request));
+  return MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+int cut_short(MPI_File file) { return MPI_File_set_size(file, 1); }
+
+// Ranks 0 and 1 make the call, in which `late` is slow. Ranks 1 and 2 hold a lock each, and so
+// stand for an old holder and the next.
+void overtake(int late, const std::function<int(MPI_File)>& call) {
+  MPI_Win win = new_window();
+  MPI_Comm pair = pair_of_ranks();
+  MPI_File file = me < 2 ? open_on(pair, "record") : MPI_FILE_NULL;
+  CHECK_MPI(MPI_Barrier(world));
+  if (me == 1 || me == 2) CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 3 - me, 0, win));
+  next_change_is_late = me == late;
+  if (me < 2) CHECK_MPI(call(file));
+  CHECK(!next_change_is_late);
+  if (me == 2) {
+    await_lateness();
+    file = open_on(MPI_COMM_SELF, "record");
+    CHECK_MPI(write_alone(file, kFresh));
+  }
+  if (me == 1 || me == 2) CHECK_MPI(MPI_Win_unlock(3 - me, win));
+  if (me < 3) CHECK_MPI(MPI_File_close(&file));
+  CHECK_MPI(MPI_Win_free(&win));
+  const Data found = contents("record");
+  // Rank 0 holds no lock, so nothing orders its own blocks.
+  CHECK(found.size() == kBytes && found[16] == 2 && found[kBytes / 2 + 16] == 2);
+  CHECK_MPI(MPI_Barrier(world));
+}
+
+CASE(a_late_change_comes_before_the_next_holders) {
+  overtake(1, [](MPI_File file) { return me == 1 ? write_alone(file, kOld) : MPI_SUCCESS; });
+  overtake(1, write_blocks);
+  overtake(1, write_nonblocking);
+  overtake(0, cut_short);
+  overtake(1, [](MPI_File) { return me == 1 ? MPI_File_delete("record", MPI_INFO_NULL) : 0; });
+}
+
+// Rank 1 holds a lock, and its window is revoked while it waits in the call for rank 0.
+CASE(a_lock_that_fails_within_a_call_stops_it) {
+  MPI_Comm pair = pair_of_ranks();
+  for (const auto call : {write_blocks, write_in_order, cut_short}) {
+    MPI_Win win = new_window();
+    MPI_File file = open_on(pair, me < 2 ? "stopped" : "unused");
+    if (me == 1) {
+      CHECK_MPI(write_alone(file, kFresh));
+      CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win));
+      tell(0);
+    } else if (me == 0) {
+      hear(1);
+      usleep(50000);
+      CHECK_MPI(MPIX_Win_revoke(win));
+    }
+    if (me < 2) CHECK_CLASS(call(file), MPIX_ERR_REVOKED);
+    if (me == 1) {
+      CHECK_CLASS(MPI_Win_unlock(0, win), MPIX_ERR_REVOKED);
+      const Data found = contents("stopped");
+      CHECK(found.size() == kBytes && found[16 + (call == write_blocks ? 0 : kBytes / 2)] == 2);
+    }
+    CHECK_MPI(MPI_File_close(&file));
+    CHECK_MPI(MPI_Win_free(&win));
+  }
+}
+
+CASE(sizes_are_atomic_too) {
+  MPI_File file = open_on(MPI_COMM_SELF, "sized");
+  CHECK_MPI(MPI_File_set_atomicity(file, 1));
+  for (const bool resizes : {false, true}) {
+    CHECK_MPI(MPI_Barrier(world));
+    next_change_is_late = me == 0;
+    if (me == 0) CHECK_MPI(write_alone(file, kOld));
+    if (me != 1) continue;
+    await_lateness();
+    if (resizes) CHECK_MPI(cut_short(file));
+    if (!resizes) CHECK_EQ(size_of(file), kBytes);
+  }
+  CHECK_MPI(MPI_Barrier(world));
+  CHECK_EQ(size_of(file), 1);
+  CHECK_MPI(MPI_File_close(&file));
+}
+
+// One thread waits for a lock that the program holds, and the other uses other bytes.
+CASE(a_thread_leaves_anothers_claim_alone) {
+  const std::string name = "claimed" + std::to_string(me);
+  MPI_File file = open_on(MPI_COMM_SELF, name.c_str());
+  CHECK_MPI(MPI_File_set_atomicity(file, 1));
+  const int fd = open(name.c_str(), O_RDWR | O_CLOEXEC);
+  struct flock first {};
+  first.l_type = F_WRLCK;
+  first.l_len = 1;
+  CHECK_EQ(fcntl(fd, F_OFD_SETLK, &first), 0);
+  const auto is_claimed = [&] {
+    struct flock beyond = first;
+    beyond.l_start = std::int64_t{5} << 60;
+    beyond.l_len = 0;
+    return fcntl(fd, F_OFD_GETLK, &beyond) == 0 && beyond.l_type != F_UNLCK;
+  };
+  std::thread waiter([&] { CHECK_MPI(write_alone(file, kOld)); });
+  while (!is_claimed()) usleep(1000);
+  for (int i = 0; i < 20; ++i) {
+    CHECK_MPI(MPI_File_write_at(file, 2L * kBytes, &i, 1, MPI_INT, MPI_STATUS_IGNORE));
+    CHECK(is_claimed());
+  }
+  close(fd);
+  waiter.join();
+  CHECK_MPI(MPI_File_close(&file));
+}
+
+CASE(copies_are_read_each_by_its_own_rank) {
+  constexpr int kRead = 1 << 19;
+  const std::string name = "copy" + std::to_string(me);
+  std::ofstream(name) << std::string(std::size_t{kRead} * ranks, static_cast<char>(me));
+  MPI_File file = MPI_FILE_NULL;
+  CHECK_CLASS(MPI_File_open(world, name.c_str(), kNew, MPI_INFO_NULL, &file), MPI_ERR_NOT_SAME);
+  file = open_file(name.c_str(), MPI_MODE_RDONLY);
+  deal(file, 16);
+  Data found(kRead);
+  CHECK_MPI(MPI_File_read_all(file, found.data(), kRead, MPI_BYTE, MPI_STATUS_IGNORE));
+  CHECK(found == Data(kRead, me));
+  CHECK_MPI(MPI_File_close(&file));
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
+  be_late();
+  return syscall(SYS_pwrite64, fd, bytes, size, offset);
+}
+
+extern "C" int ftruncate(int fd, off_t size) noexcept {
+  be_late();
+  return static_cast<int>(syscall(SYS_ftruncate, fd, size));
+}
+
+extern "C" int unlink(const char* path) noexcept {
+  be_late();
+  return unlinkat(AT_FDCWD, path, 0);
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
+
+int main(int argc, char** argv) { return run_program(argc, argv); }
