@@ -101,6 +101,7 @@ def test_case(mpi, installed, scratch, case):
     settings = {
         "ENSEMBLE": str(mpi.build / "examples/ensemble/ensemble"),
         "GUIDE": str(ROOT / "docs/guide.md"),
+        "PATH": f"{installed}:{os.environ['PATH']}",
         "TIDELOCK_RUN_DIR": str(scratch / "jobs"),
     }
     shell = ["bash", "-c", f'ulimit -Sc 0\n{case.set_up}\nexec timeout -k 5 "$@"', "case"]

@@ -106,6 +106,23 @@ CASE(a_late_change_comes_before_the_next_holders) {
   overtake(1, [](MPI_File) { return me == 1 ? MPI_File_delete("record", MPI_INFO_NULL) : 0; });
 }
 
+CASE(a_late_write_comes_before_the_next_readers) {
+  MPI_Win win = new_window();
+  MPI_File file = open_file("read");
+  CHECK_MPI(MPI_Win_lock(me == 0 ? MPI_LOCK_EXCLUSIVE : MPI_LOCK_SHARED, me, 0, win));
+  next_change_is_late = me == 0;
+  if (me == 0) CHECK_MPI(write_alone(file, kOld));
+  if (me == 1) {
+    Data found(kBytes);
+    await_lateness();
+    CHECK_MPI(MPI_File_read(file, found.data(), kBytes, MPI_BYTE, MPI_STATUS_IGNORE));
+    CHECK(found == kOld);
+  }
+  CHECK_MPI(MPI_Win_unlock(me, win));
+  CHECK_MPI(MPI_File_close(&file));
+  CHECK_MPI(MPI_Win_free(&win));
+}
+
 // Rank 1 holds a lock, and its window is revoked while it waits in the call for rank 0.
 CASE(a_lock_that_fails_within_a_call_stops_it) {
   MPI_Comm pair = pair_of_ranks();

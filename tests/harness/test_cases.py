@@ -6,7 +6,8 @@ from harness.cases import TESTS, cases_of
 
 # Their tests run the case "all", or each of cases_of().
 RUN_WHOLE = (
-    r"create/\w+|messaging/(messages|communicators|threads|callbacks)|files/(semantics|overwrites)"
+    r"create/\w+|messaging/(messages|communicators|threads|callbacks)"
+    r"|files/(semantics|overwrites|locks)"
 )
 
 

@@ -11,6 +11,10 @@ namespace {
 constexpr std::int64_t kWidestGap = 8 << 10;
 constexpr std::int64_t kSieveBytes = 256 << 10;
 
+Guard::Use use_of(Direction direction) {
+  return direction == Direction::kWrite ? Guard::Use::kWrite : Guard::Use::kRead;
+}
+
 void write_alone(Storage& storage, Walk& walk, Payload& payload) {
   BlockWriter writer(storage);
   std::int64_t offset = 0;  // of the bytes that wait for a block that may follow on
@@ -104,7 +108,8 @@ void Survey::add(const Survey& other) {
 
 Access::Access(File& file, const Operands& operands)
     : direction(operands.direction),
-      need(file.need_of_locks()),
+      storage(*file.storage),
+      need(file.need_of_locks(use_of(direction))),
       view(file.view),
       payload(operands.buffer, operands.count, datatype_of(operands.type), direction,
               view->external32()) {
@@ -130,18 +135,17 @@ MPI_Offset Access::etypes() const {
 void Access::place_at(MPI_Offset etypes) {
   const std::int64_t bytes = view->empty() ? 0 : payload.bytes();
   walk = Walk(*view, view->position_of(etypes, bytes), bytes);
+  // A reader waits for the write of an earlier holder, and keeps no later one waiting.
+  if (direction == Direction::kRead && !takes_locks() && holds_window_lock()) {
+    const Guard guard(storage, Survey::of(walk).span, Guard::Use::kRead, Guard::Need::kIfPossible);
+  }
 }
 
-void Access::run_alone(Storage& storage) {
-  using enum Guard::Use;
+void Access::run_alone() {
   const bool writes = direction == Direction::kWrite;
-  std::optional<Guard> guard;
-  if (takes_locks(storage)) {
-    guard.emplace(storage, Survey::of(walk).span, writes ? kWrite : kRead, need);
-    if (writes) refuse_if_replaced();
-    // Such a reader only waits for the write of an earlier holder, and keeps no later one waiting.
-    if (!writes && need == Guard::Need::kIfPossible && !storage.needs_locks()) guard.reset();
-  }
+  const Guard guard(storage, takes_locks() ? Survey::of(walk).span : ByteSpan{}, use_of(direction),
+                    need);
+  if (writes && takes_locks()) refuse_if_replaced();
   (writes ? write_alone : read_alone)(storage, walk, payload);
 }
 

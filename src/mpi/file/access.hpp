@@ -32,12 +32,11 @@ struct Access {
 
   MPI_Offset etypes() const;
   void place_at(MPI_Offset etypes);
-  bool takes_locks(const Storage& storage) const {
-    return need != Guard::Need::kNone || storage.needs_locks();
-  }
-  void run_alone(Storage& storage);
+  bool takes_locks() const { return need != Guard::Need::kNone || storage.needs_locks(); }
+  void run_alone();
 
   const Direction direction;
+  Storage& storage;
   const Guard::Need need;
   const std::shared_ptr<const View> view;
   Payload payload;

@@ -36,14 +36,20 @@ void refuse_failed_locks(MPI_Win /*handle*/, rma::Window& window) {
   }
 }
 
-}  // namespace
-
-bool holds_exclusive_lock() {
+bool holds_any(bool (*is_meant)(const rma::Access*)) {
   bool holds = false;
   rma::windows.for_each([&](MPI_Win /*handle*/, rma::Window& window) {
-    holds |= window.phase == rma::Phase::kLocks && std::ranges::any_of(window.opened, is_exclusive);
+    holds |= window.phase == rma::Phase::kLocks && std::ranges::any_of(window.opened, is_meant);
   });
   return holds;
+}
+
+}  // namespace
+
+bool holds_exclusive_lock() { return holds_any(is_exclusive); }
+
+bool holds_window_lock() {
+  return holds_any([](const rma::Access* access) { return access->is_open(); });
 }
 
 void refuse_if_replaced() {

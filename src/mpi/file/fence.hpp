@@ -5,6 +5,8 @@ namespace tidelock::mpi::file {
 
 // Whether this rank has an exclusive lock that it has not unlocked, which may guard a file.
 bool holds_exclusive_lock();
+// The same, of either kind.
+bool holds_window_lock();
 
 // Throws if this rank is expelled, or no longer holds an exclusive lock that it has not unlocked.
 // It asks the locks' targets, and so may wait. Call it inside the Guard of the bytes to be changed:

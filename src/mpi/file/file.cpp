@@ -49,14 +49,16 @@ void File::require_seekable() const {
   }
 }
 
-Guard::Need File::need_of_locks() const {
+Guard::Need File::need_of_locks(Guard::Use use) const {
   if (atomic) return Guard::Need::kAlways;
-  return holds_exclusive_lock() ? Guard::Need::kIfPossible : Guard::Need::kNone;
+  const bool fenced = use == Guard::Use::kWrite && holds_exclusive_lock();
+  return fenced ? Guard::Need::kIfPossible : Guard::Need::kNone;
 }
 
 std::int64_t File::size() {
   const Guard::Use use = storage->is_readable() ? Guard::Use::kRead : Guard::Use::kWrite;
-  const Guard::Need need = need_of_locks();
+  Guard::Need need = need_of_locks(Guard::Use::kRead);
+  if (holds_window_lock()) need = std::max(need, Guard::Need::kIfPossible);
   // On NFS any lock refreshes the size.
   const Guard guard(*storage, {0, need == Guard::Need::kNone ? 1 : Walk::kBeyond}, use, need);
   return storage->size();

@@ -27,7 +27,7 @@ struct File : std::enable_shared_from_this<File> {
   void require_writable() const;
   void require_seekable() const;
   // What atomic mode, or a window's lock that may guard the file, asks of a call that begins now.
-  Guard::Need need_of_locks() const;
+  Guard::Need need_of_locks(Guard::Use use) const;
   std::int64_t size();
   // Finishes the nonblocking collective calls.
   void drain();

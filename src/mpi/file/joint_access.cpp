@@ -94,7 +94,7 @@ Routine JointAccess::run(Exchange& exchange) {
 
 Routine JointAccess::transfer(Exchange& exchange) {
   const int ranks = file_->comm->size();
-  const auto run_alone = [&] { verdict_.attempt([&] { access_->run_alone(*file_->storage); }); };
+  const auto run_alone = [&] { verdict_.attempt([&] { access_->run_alone(); }); };
   Outlook all{.hints = file_->hints, .unmerged = unmerged_ || at_once_};
   if (verdict_.good()) {
     all.survey = Survey::of(access_->walk);

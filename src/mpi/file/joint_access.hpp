@@ -17,7 +17,7 @@ class JointAccess {
   void place(const std::function<MPI_Offset()>& find);
   // For a nonblocking call. Its later steps may run while input is handled, when nothing can wait,
   // or after the program has unlocked a window. So a part that takes locks is done in the first.
-  void forbid_late_locks() { at_once_ = access_ && access_->takes_locks(*file_->storage); }
+  void forbid_late_locks() { at_once_ = access_ && access_->takes_locks(); }
 
   collective::Routine run(collective::Exchange& exchange);
   // If that has failed: whether no live rank can still write this one's bytes.
@@ -31,8 +31,8 @@ class JointAccess {
   std::shared_ptr<File> file_;
   Verdict verdict_;
   std::optional<Access> access_;
-  bool at_once_ = false;  // this rank does its own part before it hears from any other
-  bool unmerged_ = false;  // no other rank can do its part
+  bool at_once_ = false;    // this rank does its own part before it hears from any other
+  bool unmerged_ = false;   // no other rank can do its part
   bool entrusted_ = false;  // mergers may have bytes of this rank's to write
 };
 

@@ -131,7 +131,8 @@ void open_everywhere(File& file, MPI_Info info) {
     open(~(O_CREAT | O_EXCL));
     file.is_copy = is_copy(file, first);
     if (file.is_copy && (file.mode & MPI_MODE_RDONLY) == 0) {
-      throw Error(MPI_ERR_NOT_SAME, "{} is not the file that rank 0 opened, so it cannot be written",
+      throw Error(MPI_ERR_NOT_SAME,
+                  "{} is not the file that rank 0 opened, so it cannot be written",
                   file.storage->path());
     }
   });
@@ -201,7 +202,8 @@ void change_size(MPI_File handle, MPI_Offset size, void (Storage::*change)(std::
   file.drain();
   require_same(comm, size, "sizes");
   if (size < 0) throw Error(MPI_ERR_ARG, "size {} is negative", size);
-  const Guard::Need need = collective::allreduce_value(comm, file.need_of_locks(), std::ranges::max);
+  const Guard::Need need =
+      collective::allreduce_value(comm, file.need_of_locks(Guard::Use::kWrite), std::ranges::max);
   std::optional<Guard> guard;
   together(comm, [&] {
     file.require_writable();

@@ -58,7 +58,7 @@ MPI_Status alone(MPI_File handle, const Place& place, const Operands& operands) 
   return or_undo(undo, [&] {
     access.place_at(place(file, access.etypes(), undo));
     const port::Absence absence;
-    access.run_alone(*file.storage);
+    access.run_alone();
     return status_of(access.payload.finish());
   });
 }
