@@ -7,10 +7,10 @@ Found by a tester of the clients (a model).
 **Cause.** Only writes checked anything, and only for an expulsion.
 
 **Fix.** Writes, resizes, deletions and moves of the shared pointer share one check. It confirms each exclusive lock with its target, in the gate or by a round trip, and refuses while such an epoch has failed. Shared locks are left out: they guard no write, and a program that holds `MPI_Win_lock_all` must still save its results after a death.
-**What has no fix:** a rank can be paused between any check and its `pwrite`, and only the storage could refuse that write.
+A wait or a pause after the check is [a bug of its own](file-check-before-wait.md).
 
 **Other ways.** Looking only at news already heard costs nothing, but a rank that wakes with its machine has heard none.
 
 **Cost.** A round trip for each file write under an exclusive lock on another machine. A program that writes a file after such a lock has failed must unlock first, even if the two are unrelated.
 
-**Tests.** `clients/unfenced_file`, `clients/expelled_pointer`; `no_file_changes_under_a_failed_lock` in `tests/files/overwrites.cpp`. `remains/paused_write` shows the pause after the check, and is expected to fail.
+**Tests.** `clients/unfenced_file`, `clients/expelled_pointer`; `no_file_changes_under_a_failed_lock` in `tests/files/overwrites.cpp`.
