@@ -12,14 +12,27 @@ struct Epoch {
   enum Mode { kExclusive, kShared, kAll, kCensus };
   struct Round {
     Lane* lane;
-    bool may_be_saved = false;  // by another thread's flush, which met it half way
+    Word flushes_before;  // that had ended when it began
     bool open = true;
   };
+  struct Debt {
+    int error, target;
+    Word flushes_before;
+  };
 
-  // MPI_Win_unlock_all fails only where an operation did: not a plain store, nor one that is saved.
+  // MPI_Win_unlock_all fails only where an operation did, so not for a plain store.
   void must_repeat(int error, const Round& round) {
-    const bool may_pass = round.lane->only_stores() || round.may_be_saved;
-    if (mode != kAll || !may_pass) keep_first(first_error, error);
+    if (mode != kAll) return keep_first(first_error, error);
+    if (!error || round.lane->only_stores()) return;
+    debts.push_back({error, round.lane->target, round.flushes_before});
+  }
+
+  // Nor for one that another thread's flush of the same target has saved.
+  void collect_debts() {
+    for (const Debt& debt : debts) {
+      if (last_saving_flush[debt.target] <= debt.flushes_before)
+        keep_first(first_error, debt.error);
+    }
   }
 
   Mode mode;
@@ -27,9 +40,11 @@ struct Epoch {
   Word id;
   bool guarded = false, joinable = false;
   int threads = 1, first_error = 0;
-  Word adds = 0, flushes_begun = 0, flushes_ended = 0;
+  Word adds = 0, flushes_ended = 0;
   std::array<Word, 2> before{}, after{};  // the token and the total
   std::vector<Round> rounds{};
+  std::vector<Debt> debts{};
+  std::map<int, Word> last_saving_flush{};  // by target
 };
 
 class Epochs {
@@ -69,7 +84,7 @@ class Epochs {
     lock.unlock();
     const int error = lane.issue(random, ambush);
     lock.lock();
-    epoch.rounds.push_back({&lane, epoch.flushes_begun > ended});
+    epoch.rounds.push_back({&lane, ended});
     epoch.adds += lane.adds;
     epoch.must_repeat(error, epoch.rounds.back());
     return error;
@@ -78,17 +93,17 @@ class Epochs {
   int flush(Epoch& epoch, int target, bool all) {
     std::unique_lock lock(mutex_);
     const size_t covered = epoch.rounds.size();
-    const Word ended = epoch.flushes_ended;
-    epoch.flushes_begun++;
     lock.unlock();
     const int error = all ? MPI_Win_flush_all(field.win) : MPI_Win_flush(target, field.win);
     lock.lock();
-    const bool alone = epoch.flushes_begun == ended + 1;
     epoch.flushes_ended++;
+    for (int each = 0; each < std::ssize(field.members); each++) {
+      const bool saved = all ? !error || !error_at(each) : !error && each == target;
+      if (saved) epoch.last_saving_flush[each] = epoch.flushes_ended;
+    }
     for (size_t i = 0; i < covered; i++) {
       Epoch::Round& round = epoch.rounds[i];
       if (!round.open || (!all && round.lane->target != target)) continue;
-      round.may_be_saved |= !alone;
       if (!all) epoch.must_repeat(error, round);
       if (!error || (all && !error_at(round.lane->target))) settle(round, 0);
     }
@@ -101,6 +116,7 @@ class Epochs {
     std::unique_lock lock(mutex_);
     epoch.joinable = false;
     if (--epoch.threads > 0) return 0;
+    epoch.collect_debts();
     lock.unlock();
     if (epoch.guarded) keep_first(epoch.first_error, guard(epoch, 0, epoch.after));
     const bool all = epoch.mode == Epoch::kAll;
