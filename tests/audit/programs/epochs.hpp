@@ -15,23 +15,32 @@ struct Epoch {
     Word flushes_before;  // that had ended when it began
     bool open = true;
   };
+  // The flushes that overlap a round, from its start to an error: those that had not ended by the
+  // one, and had begun by the other.
   struct Debt {
     int error, target;
-    Word flushes_before;
+    Word ended_before, begun_by;
+  };
+  struct Save {
+    int target;
+    Word begun, ended;  // its flush's places in the two counts
   };
 
   // MPI_Win_unlock_all fails only where an operation did, so not for a plain store.
   void must_repeat(int error, const Round& round) {
-    if (mode != kAll) return keep_first(first_error, error);
+    if (mode != kAll || round.lane->operation_failed) return keep_first(first_error, error);
     if (!error || round.lane->only_stores()) return;
-    debts.push_back({error, round.lane->target, round.flushes_before});
+    debts.push_back({error, round.lane->target, round.flushes_before, flushes_begun});
   }
 
-  // Nor for one that another thread's flush of the same target has saved.
+  // Nor for one that was accepted, and that another thread's flush saved before its wait failed.
   void collect_debts() {
     for (const Debt& debt : debts) {
-      if (last_saving_flush[debt.target] <= debt.flushes_before)
-        keep_first(first_error, debt.error);
+      const auto excuses = [&](const Save& save) {
+        return save.target == debt.target && save.ended > debt.ended_before &&
+               save.begun <= debt.begun_by;
+      };
+      if (std::ranges::none_of(saves, excuses)) keep_first(first_error, debt.error);
     }
   }
 
@@ -40,11 +49,11 @@ struct Epoch {
   Word id;
   bool guarded = false, joinable = false;
   int threads = 1, first_error = 0;
-  Word adds = 0, flushes_ended = 0;
+  Word adds = 0, flushes_begun = 0, flushes_ended = 0;
   std::array<Word, 2> before{}, after{};  // the token and the total
   std::vector<Round> rounds{};
   std::vector<Debt> debts{};
-  std::map<int, Word> last_saving_flush{};  // by target
+  std::vector<Save> saves{};
 };
 
 class Epochs {
@@ -93,13 +102,14 @@ class Epochs {
   int flush(Epoch& epoch, int target, bool all) {
     std::unique_lock lock(mutex_);
     const size_t covered = epoch.rounds.size();
+    const Word begun = ++epoch.flushes_begun;
     lock.unlock();
     const int error = all ? MPI_Win_flush_all(field.win) : MPI_Win_flush(target, field.win);
     lock.lock();
     epoch.flushes_ended++;
-    for (int each = 0; each < std::ssize(field.members); each++) {
+    for (int each = 0; epoch.mode == Epoch::kAll && each < std::ssize(field.members); each++) {
       const bool saved = all ? !error || !error_at(each) : !error && each == target;
-      if (saved) epoch.last_saving_flush[each] = epoch.flushes_ended;
+      if (saved) epoch.saves.push_back({each, begun, epoch.flushes_ended});
     }
     for (size_t i = 0; i < covered; i++) {
       Epoch::Round& round = epoch.rounds[i];

@@ -35,7 +35,9 @@ class Lane {
     MPI_Request request = MPI_REQUEST_NULL;
     if (ambush) ambush->lay();
     int error = transfer(request);
-    if (adds) keep_first(error, add(random() % 2));
+    const int add_error = adds ? add(random() % 2) : 0;
+    operation_failed = add_error || (error && verb_ != kStore);
+    keep_first(error, add_error);
     if (request != MPI_REQUEST_NULL) {
       keep_first(error, await(request, random() % 2));
     } else if (random() % 8 == 0) {
@@ -69,6 +71,7 @@ class Lane {
   const int target;
   const Word number;
   bool adds = false;
+  bool operation_failed = false;  // in its own call, and not in a wait for it
   std::atomic<bool> busy = false;
 
  private:
