@@ -68,7 +68,7 @@ An excuse that was "taken out" was run without it on seeds 1 to 2,500.
 | 4. Two more `--expel-after` for patient jobs | Yes: waits longer than the rule says | No. Taken out, `--patient` fails seeds 2138, 2487 and 2488 with a blocked call. I did not trace them |
 | 5. Rival aborts | No wrong status: only which reason is named, and when a minority leaves | No. The longer stay is itself a fix |
 | 6. Epochs that began before a late report; ranks that catch `SIGTERM` | The first excuses an epoch that is not told of an abandoned unlock | No. Taken out, seeds 2142 and 2402 fail. Real ranks that catch the signal now have cases |
-| 7. The audit's rule on `MPI_Win_unlock_all` | Very probably: it excuses just what [this bug](bugs/flush-within-a-put.md) did | Probably, now that the bug is fixed: excuse only a successful flush of the same target. Not done, since it needs a soak. Two cases cover the bug |
+| 7. The audit's rule on `MPI_Win_unlock_all` | Very probably: it excuses just what [this bug](bugs/flush-within-a-put.md) did | **Restored.** An operation whose own call fails is never excused. A failed wait or flush is, only if a flush that saved the same target overlapped its round. A first form excused any later flush too, which the old rule had not, and would still have excused the bug. The five trials with threads passed on seeds 1 to 5 |
 | 8. The audit's other excuses | None known. They allow for the harness's clock, or for what the contract leaves open | Not tried |
 | 9. Soaks made milder | The piled-up resets showed real waits of 8 s, at a loss beyond the stated limit. `--expel-after 8` avoided overload | Not while those limits stand |
 | 10. Tickets' named faults | None known | Yes, at a cost in time. The long trials draw them |
@@ -80,4 +80,4 @@ An excuse that was "taken out" was run without it on seeds 1 to 2,500.
 | 16. Six older changes | None known | The ensemble's deaths under locks and its victims could be. Not tried |
 | 17. Tests that sanitized runs skip | None known. They run unsanitized | Only with more time for CI |
 
-Rows 5, 7 to 14, 16 and 17 rest on the journal and on the list of known bugs, not on a fresh reading of those tests.
+Rows 5, 8 to 14, 16 and 17 rest on the journal and on the list of known bugs, not on a fresh reading of those tests.
