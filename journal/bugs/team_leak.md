@@ -11,8 +11,8 @@ Found by a tester of the calls (a model).
 **Other ways.** Closing the old series and using its name again fails on paper: after a death, a slow member cannot tell a new call's vote from an old one's, and would answer with the old context.
 Sending the name from the first member to each would dial every machine.
 
-**Left.** `MPI_Intercomm_create_from_groups` still keeps two series for each pair of groups and tag.
+`MPI_Intercomm_create_from_groups` kept two series for each pair of groups and tag. Both its steps, within each group and over both, now go the same way.
 
-**Cost.** Five trips along the tree, where there were two.
+**Cost.** Five trips along the tree, where there were two. `MPI_Intercomm_create_from_groups` takes ten, where it took six.
 
-**Tests.** `answers/team_leak`; `messages/team_death` guards the new path.
+**Tests.** `answers/team_leak`; `messages/team_death` guards the new path. Both take `groups` for the intercommunicator.

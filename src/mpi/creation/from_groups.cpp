@@ -3,7 +3,7 @@
 #include "mpi/creation/creation.hpp"
 #include "mpi/creation/meeting.hpp"
 #include "mpi/creation/subgroup.hpp"
-#include "mpi/message/progress.hpp"
+#include "mpi/message/word.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -60,26 +60,18 @@ void Intercomm_create_from_groups(MPI_Group local_group, int local_leader, MPI_G
     check_leader(*comm.group, local_leader);
     Ballot ballot;
     if (comm.rank() == local_leader) ballot.entries = as_entries(group_of(remote_group)->members());
-    const std::uint64_t name = series_of(*comm.group, tag);
-    message::begin_call();
-    Agreement briefing;
-    briefing.start(origin(), name, comm.group, std::move(ballot));
-    briefing.wait();
-    if (briefing.decision.entries.empty()) {
-      const std::optional<Error> error = absence(briefing.decision, *comm.group);
+    const std::uint64_t ours = name_of(*comm.group, tag);
+    const Ballot briefing = confer(origin(), comm.group, std::move(ballot), {ours});
+    if (briefing.entries.empty()) {
+      const std::optional<Error> error = absence(briefing, *comm.group);
       if (!error) return;
-      stay_away(name, *error);  // for good: this group can never again make a communicator
+      stay_away(ours, *error);  // for good: this group can never again make a communicator
       throw Error(*error);
     }
-    comm.set_groups(comm.group, remote_group_in(briefing.decision, *comm.group));
-    const std::uint64_t series = series_of(*comm.everyone, tag);
-    const ContextId context =
-        meet(origin(), series, comm.everyone, name, series_of(*comm.remote_group, tag)).context;
-    // The next call has the same name, so nobody may stay away from it until all have this result.
-    Agreement parting;
-    parting.start(origin(), series, comm.everyone, {});
-    parting.wait_until_done();
-    comm.context = context;
+    comm.set_groups(comm.group, remote_group_in(briefing, *comm.group));
+    const std::uint64_t theirs = name_of(*comm.remote_group, tag);
+    const std::uint64_t both = message::mixed(ours) + message::mixed(theirs);
+    comm.context = context_for(origin(), comm.everyone, {both, ours, theirs});
   });
 }
 

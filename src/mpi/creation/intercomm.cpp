@@ -120,7 +120,7 @@ void Intercomm_create(MPI_Comm local_comm, int local_leader, MPI_Comm peer_comm,
     stay_away(name, error);
     throw;
   }
-  meet(*child, kCreationSeries, child->everyone, name, remote_name);
+  meet(*child, name, remote_name);
   *newintercomm = new_handle(std::move(child));
 }
 

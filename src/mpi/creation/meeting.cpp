@@ -57,12 +57,11 @@ void attend(const Request& request, const Group& everyone,
   }
 }
 
-Ballot meet(Comm& on, std::uint64_t series, const GroupPtr& everyone, std::uint64_t local_name,
-            std::uint64_t remote_name) {
+void meet(Comm& both, std::uint64_t local_name, std::uint64_t remote_name) {
   Agreement agreement;
-  agreement.start(on, series, everyone, {});
-  attend(agreement, *everyone, {local_name, remote_name});
-  return unanimous(agreement, *everyone);
+  agreement.start(both, kCreationSeries, both.everyone, {});
+  attend(agreement, *both.everyone, {local_name, remote_name});
+  unanimous(agreement, *both.everyone);
 }
 
 }  // namespace tidelock::mpi

@@ -15,8 +15,7 @@ void stay_away(std::uint64_t name, const Error& reason);
 void attend(const Request& request, const Group& everyone,
             std::initializer_list<std::uint64_t> names);
 
-// A round among `everyone`, who are two named groups. Throws unless all of them took part.
-Ballot meet(Comm& on, std::uint64_t series, const GroupPtr& everyone, std::uint64_t local_name,
-            std::uint64_t remote_name);
+// A round among the two named groups of `both`. Throws unless all of them took part.
+void meet(Comm& both, std::uint64_t local_name, std::uint64_t remote_name);
 
 }  // namespace tidelock::mpi

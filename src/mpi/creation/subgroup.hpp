@@ -6,9 +6,16 @@
 namespace tidelock::mpi {
 
 // What tells the calls of `members` with this tag from all others.
-std::uint64_t series_of(const Group& members, const std::string& tag);
+std::uint64_t name_of(const Group& members, const std::string& tag);
 
-// Collective over `members`. Gives all survivors a new context, or throws at all.
+// Collective over `members`. Gives all survivors one decision, or throws at all if somebody stays
+// away under one of `names`. The first is the call's own.
+Ballot confer(Comm& parent, const GroupPtr& members, Ballot ballot,
+              std::initializer_list<std::uint64_t> names);
+
+// The same, with no absentees allowed. Gives a new context.
+ContextId context_for(Comm& parent, const GroupPtr& members,
+                      std::initializer_list<std::uint64_t> names);
 ContextId context_for(Comm& parent, const GroupPtr& members, const std::string& tag);
 
 }  // namespace tidelock::mpi
