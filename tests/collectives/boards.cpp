@@ -41,11 +41,11 @@ void check_bcast(MPI_Comm comm, int count, int root, Item first) {
 }
 
 // What the machine's ranks and engine share.
-std::int64_t shared_bytes() {
-  CHECK_MPI(MPI_Barrier(MPI_COMM_WORLD));
+std::int64_t shared_bytes(MPI_Comm comm = MPI_COMM_WORLD) {
+  CHECK_MPI(MPI_Barrier(comm));
   struct stat file {};
   CHECK(fstat(atoi(getenv("TIDELOCK_ARENA_FD")), &file) == 0);
-  CHECK_MPI(MPI_Barrier(MPI_COMM_WORLD));
+  CHECK_MPI(MPI_Barrier(comm));
   return file.st_blocks * 512;
 }
 
@@ -211,6 +211,29 @@ CASE(many_communicators) {
   CHECK(most - before < std::int64_t{80} * ranks * 160000);
   for (MPI_Comm& comm : comms) MPI_Comm_free(&comm);
   CHECK_MSG(shared_bytes() - before < (most - before) / 8, "boards were left behind");
+}
+
+// It dies with boards that all the others have left.
+CASE(dead_last_member) {
+  const int victim = ranks - 1;
+  const std::int64_t before = shared_bytes();
+  std::vector<MPI_Comm> comms(40);
+  for (MPI_Comm& comm : comms) comm = busy_comm();
+  for (MPI_Comm comm : comms) check_sum(comm, 16000);
+  for (MPI_Comm& comm : comms) {
+    if (me != victim) MPI_Comm_free(&comm);
+  }
+  const std::int64_t most = shared_bytes();
+  int flag = 1;
+  MPIX_Comm_agree(MPI_COMM_WORLD, &flag);  // so that the death finds nobody in a barrier
+  if (me == victim) raise(SIGKILL);
+  MPI_Comm rest;
+  MPI_Comm busy;
+  CHECK_MPI(MPIX_Comm_shrink(MPI_COMM_WORLD, &rest));
+  CHECK_MPI(MPI_Comm_dup(rest, &busy));
+  for (int i = 0; i < 12; ++i) CHECK_MPI(MPI_Barrier(busy));
+  MPI_Comm_free(&busy);
+  CHECK_MSG(shared_bytes(rest) - before < (most - before) / 4, "boards were left behind");
 }
 
 // One rank can map neither a board nor its neighbours' shelves.

@@ -40,6 +40,10 @@ def test_boards_are_limited_and_given_back(mpi):
     assert finished(mpi, "many_communicators", 4) == everyone(4)
 
 
+def test_boards_that_only_a_dead_rank_holds_are_given_back(mpi):
+    assert finished(mpi, "dead_last_member", 4) == everyone(4, but=[3])
+
+
 @pytest.mark.unsanitized
 def test_a_rank_that_can_map_nothing_more_still_takes_part(mpi):
     assert finished(mpi, "no_addresses", 4) == everyone(4)

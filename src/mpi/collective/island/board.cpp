@@ -57,21 +57,38 @@ void Board::decline(std::uint64_t offset, const std::vector<Rank>& ranks, int me
   if (flag >= limit.rlim_cur ||
       pwrite(port::channel.arena, &yes, sizeof yes, static_cast<off_t>(flag)) < 0)
     return;
-  free_if_last(offset, ranks);
+  leave({offset, ranks, me});
+}
+
+void Board::leave(Left board) try {
+  static auto& others = *new std::vector<Left>;
+  static std::size_t failures_seen = 0;
+  const bool gone = free_if_deserted(board);
+  const std::size_t failures = port::failed_ranks().size();
+  // Without a new failure, looking again only keeps the list short.
+  if (std::exchange(failures_seen, failures) != failures || others.size() == others.capacity()) {
+    std::erase_if(others, free_if_deserted);
+  }
+  if (!gone) others.push_back(std::move(board));
+} catch (const std::bad_alloc&) {
+  return;  // the board may then stay until the job ends
 }
 
 // Through the file, which needs no mapping, and whose holes can be read without filling them.
-void Board::free_if_last(std::uint64_t offset, const std::vector<Rank>& ranks) {
+bool Board::free_if_deserted(const Left& board) {
+  const auto& [offset, ranks, me] = board;
   const int arena = port::channel.arena;
   const auto start = static_cast<off_t>(offset + sizeof(Head));
   std::atomic_thread_fence(std::memory_order_seq_cst);
   std::vector<Seat> seats(ranks.size());
-  if (pread(arena, seats.data(), seats.size() * sizeof(Seat), start) < 0) return;
+  if (pread(arena, seats.data(), seats.size() * sizeof(Seat), start) < 0) return false;
+  if (!seats[me].has_left) return true;  // it reads as a hole
   for (std::size_t member = 0; member < ranks.size(); ++member) {
-    if (!seats[member].has_left && !port::failed(ranks[member])) return;
+    if (!seats[member].has_left && !port::failed(ranks[member])) return false;
   }
   fallocate(arena, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
             static_cast<off_t>(bytes_for(static_cast<int>(ranks.size()))));
+  return true;
 }
 
 Board::Board(std::uint64_t offset, std::vector<Rank> ranks, int me)
@@ -88,7 +105,7 @@ Board::Board(std::uint64_t offset, std::vector<Rank> ranks, int me)
 Board::~Board() {
   --boards;
   seats_[me_].has_left = true;
-  free_if_last(offset_, ranks_);
+  leave({offset_, std::move(ranks_), me_});
 }
 
 MutableBytes Board::space_of(int member, std::size_t bytes) const {

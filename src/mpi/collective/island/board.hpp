@@ -102,8 +102,15 @@ class Board final : public port::Condition {
   Board(std::uint64_t offset, std::vector<Rank> ranks, int me);
   static std::size_t bytes_for(int members);
   static void decline(std::uint64_t offset, const std::vector<Rank>& ranks, int me);
-  // The last live member to leave gives the memory back.
-  static void free_if_last(std::uint64_t offset, const std::vector<Rank>& ranks);
+  // The last live member to leave gives the memory back. In case that one dies instead, the others
+  // look again when they next leave a board.
+  struct Left {
+    std::uint64_t offset;
+    std::vector<Rank> ranks;
+    int me;
+  };
+  static void leave(Left board);
+  static bool free_if_deserted(const Left& board);  // returns whether it is gone
   Post& post_of(int member) const { return seats_[member].posts[meetings_ % 2].post; }
   MutableBytes space_of(int member, std::size_t bytes) const;
   Post& next_piece() const { return head_->pieces[place_ % kStreamBytes / kUnitBytes]; }
