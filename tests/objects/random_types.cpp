@@ -12,6 +12,14 @@ std::mt19937 generator;
 
 int draw(int low, int high) { return std::uniform_int_distribution(low, high)(generator); }
 
+// Now and then so long that the library cannot afford to list each repeat.
+int stretches_left = 0;
+int stretched(int length) {
+  if (stretches_left == 0 || draw(0, 2) > 0) return length;
+  --stretches_left;
+  return length * draw(100, 300);
+}
+
 struct Element {
   MPI_Aint offset;
   int size;
@@ -67,7 +75,7 @@ Model predefined() {
 Model strided(const Model& old) {
   Model made;
   const int count = draw(0, 9) == 0 ? 0 : draw(1, 5);
-  const int length = draw(1, 3);
+  const int length = stretched(draw(1, 3));
   const int stride = draw(-4, 6);
   MPI_Aint step = stride * old.extent();
   switch (draw(0, 2)) {
@@ -95,7 +103,7 @@ Model indexed(const Model& old) {
   std::vector<int> places;
   std::vector<MPI_Aint> bytes;
   for (int i = 0; i < count; ++i) {
-    lengths.push_back(form < 2 ? draw(0, 2) : common);
+    lengths.push_back(form < 2 ? stretched(draw(0, 2)) : common);
     places.push_back(draw(0, 1) == 0 ? 2 * i : draw(-6, 9));
     bytes.push_back(places[i] * old.extent() + (form % 2 == 1 ? draw(0, 1) : 0));
     made.place(old, bytes[i], lengths[i]);
@@ -111,7 +119,7 @@ Model indexed(const Model& old) {
 Model structure(const Model& old, int depth) {
   Model made;
   Model other = random_type(depth);
-  const int lengths[] = {draw(0, 2), draw(1, 2)};
+  const int lengths[] = {stretched(draw(0, 2)), draw(1, 2)};
   const MPI_Aint places[] = {0, draw(0, 1) == 0 ? lengths[0] * old.extent() : draw(-40, 40)};
   const MPI_Datatype types[] = {old.handle, other.handle};
   MPI_Type_create_struct(2, lengths, places, types, &made.handle);
@@ -278,9 +286,10 @@ int main(int argc, char** argv) {
   } else {
     MPI_Win_allocate(2 * kMaxReach, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &allocated, &window);
   }
-  for (int seed = rank; seed < cases; seed += ranks) {
+  for (int seed = rank; seed < cases + cases / 4; seed += ranks) {
     generator.seed(seed);
-    Model model = random_type(draw(1, 4));
+    stretches_left = seed < cases ? 0 : 1;
+    Model model = random_type(seed < cases ? draw(1, 4) : 3);
     MPI_Type_commit(&model.handle);
     check_bounds(model);
     check_data(model, draw(0, 4));

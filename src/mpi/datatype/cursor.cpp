@@ -7,6 +7,7 @@ namespace tidelock::mpi {
 
 void Cursor::start(std::int64_t count) {
   const Layout& layout = type_->layout;
+  position_.enter_leaf(*type_);
   if (layout.single_run()) {
     if (const auto whole = fold(layout.runs[0], count, type_->extent)) {
       run_ = *whole;
@@ -17,7 +18,7 @@ void Cursor::start(std::int64_t count) {
 }
 
 void Cursor::load_next_run() {
-  run_ = type_->layout.runs[position_.index];
+  run_ = position_.leaf->runs[position_.index];
   run_.offset += position_.shift;
   position_.advance(*type_);
 }
@@ -48,7 +49,6 @@ std::size_t Cursor::walk(std::int64_t limit, Copy copy) {
   const std::int64_t total = std::min(limit, remaining_);
   const std::int64_t remaining_after = remaining_ - total;
   const Datatype& type = *type_;
-  const Run* const runs = type.layout.runs.data();
   for (std::int64_t at = 0; at < total;) {
     const Run piece = next_scattered(total - at);
     copy(piece, 0, at);
@@ -56,10 +56,12 @@ std::size_t Cursor::walk(std::int64_t limit, Copy copy) {
     if (run_.count != 0) continue;
     // Whole runs need no splitting, and a local position stays in registers across the copies.
     Position position = position_;
-    for (std::int64_t bytes = 0; (bytes = runs[position.index].bytes()) <= total - at;
-         at += bytes) {
-      copy(runs[position.index], position.shift, at);
-      position.advance(type);
+    for (;; position.advance(type)) {
+      const Run& run = position.leaf->runs[position.index];
+      const std::int64_t bytes = run.bytes();
+      if (bytes > total - at) break;
+      copy(run, position.shift, at);
+      at += bytes;
     }
     position_ = position;
   }

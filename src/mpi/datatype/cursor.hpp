@@ -30,7 +30,7 @@ class Cursor {
   // of the element size never splits an element, but for MPI_SHORT_INT, which is two blocks.
   [[gnu::always_inline]] Run next(std::int64_t max_bytes) {
     if (!type_->dense) {
-      const Run& run = type_->layout.runs[position_.index];
+      const Run& run = position_.leaf->runs[position_.index];
       if (run_.count != 0 || run.bytes() > max_bytes) return next_scattered(max_bytes);
       const std::int64_t offset = run.offset + position_.shift;
       position_.advance(*type_);
@@ -60,14 +60,16 @@ class Cursor {
   }
 
  private:
-  // A run of the layout, in one of its repeats, in one of the items.
+  // A run of a leaf of the layout, in one of its repeats.
   struct Position {
-    std::int64_t item = 0;
+    const Layout* leaf = nullptr;
+    std::int64_t number = 0;  // of the leaf, counted over all items
     std::int64_t repeat = 0;
     std::size_t index = 0;
     std::int64_t shift = 0;  // what the item and the repeat add to the run's offset
 
     void advance(const Datatype& type);
+    void enter_leaf(const Datatype& type);
   };
 
   std::size_t pack_scattered(const void* base, MutableBytes out);
@@ -86,13 +88,21 @@ class Cursor {
 };
 
 inline void Cursor::Position::advance(const Datatype& type) {
-  if (++index < type.layout.runs.size()) return;
+  if (++index < leaf->runs.size()) return;
   index = 0;
-  if (++repeat == type.layout.repeats) {
-    repeat = 0;
-    ++item;
+  if (++repeat < leaf->repeats) {
+    shift += leaf->period;
+    return;
   }
-  shift = item * type.extent + repeat * type.layout.period;
+  repeat = 0;
+  ++number;
+  enter_leaf(type);
+}
+
+inline void Cursor::Position::enter_leaf(const Datatype& type) {
+  const Layout::Leaf found = type.layout.leaf(number, type.extent);
+  leaf = found.layout;
+  shift = found.shift;
 }
 
 // Copies between two typed buffers until either ends. Returns the number of bytes copied.

@@ -1,8 +1,14 @@
 // Builds layouts, merging blocks into as few runs as their order allows.
 #include "mpi/datatype/layout.hpp"
 
+#include <algorithm>
+#include <utility>
+
 namespace tidelock::mpi {
 namespace {
+
+// Repeats are spelled out only if that adds no more runs than this.
+constexpr std::int64_t kMostAddedRuns = 256;
 
 // Makes `last` cover `next` too, if one run can.
 bool absorb(Run& last, const Run& next) {
@@ -22,19 +28,50 @@ bool absorb(Run& last, const Run& next) {
 
 void append_runs(std::vector<Run>& runs, const Layout& layout, std::int64_t shift) {
   for (std::int64_t repeat = 0; repeat < layout.repeats; ++repeat) {
+    const std::int64_t start = shift + repeat * layout.period;
+    for (const Layout& part : layout.parts) append_runs(runs, part, start);
     for (Run run : layout.runs) {
-      run.offset += shift + repeat * layout.period;
+      run.offset += start;
       if (runs.empty() || !absorb(runs.back(), run)) runs.push_back(run);
     }
   }
 }
 
-// The same bytes with no repeats.
-Layout spelled_out(const Layout& layout) {
+bool is_short_leaf(const Layout& layout) {
+  return layout.parts.empty() && (layout.repeats - 1) * std::ssize(layout.runs) <= kMostAddedRuns;
+}
+
+std::int64_t leaves_in(const Layout& layout) {
+  if (layout.parts.empty()) return 1;
+  return layout.repeats * (layout.parts.back().leaves_before + leaves_in(layout.parts.back()));
+}
+
+std::int64_t runs_in(const Layout& layout) {
+  std::int64_t count = std::ssize(layout.runs);
+  for (const Layout& part : layout.parts) count += runs_in(part);
+  return count * layout.repeats;
+}
+
+void move_by(Layout& layout, std::int64_t shift) {
+  for (Run& run : layout.runs) run.offset += shift;
+  for (Layout& part : layout.parts) move_by(part, shift);
+}
+
+void add_part(Layout& whole, Layout part) {
+  part.leaves_before = whole.parts.empty() ? 0 : leaves_in(whole);
+  whole.parts.push_back(std::move(part));
+}
+
+Layout with_one_part(Layout part) {
+  Layout whole;
+  add_part(whole, std::move(part));
+  return whole;
+}
+
+Layout without_repeats(Layout layout) {
   if (layout.repeats == 1) return layout;
+  if (!is_short_leaf(layout)) return with_one_part(std::move(layout));
   Layout result;
-  // Fails at once, rather than after filling the machine's memory, if there are far too many.
-  result.runs.reserve(layout.runs.size() * static_cast<std::size_t>(layout.repeats));
   append_runs(result.runs, layout, 0);
   return result;
 }
@@ -42,24 +79,53 @@ Layout spelled_out(const Layout& layout) {
 }  // namespace
 
 Layout Layout::repeated(std::int64_t count, std::int64_t stride) const {
-  if (count == 0 || runs.empty()) return {};
+  if (count == 0 || empty()) return {};
   if (count == 1) return *this;
   if (single_run()) {
     if (const auto run = fold(runs[0], count, stride)) return {{*run}};
   }
-  if (repeats > 1 && stride == repeats * period) return {runs, repeats * count, period};
-  return {spelled_out(*this).runs, count, stride};
+  if (repeats > 1 && stride == repeats * period) return {runs, repeats * count, period, parts};
+  Layout result = without_repeats(*this);
+  result.repeats = count;
+  result.period = stride;
+  return result;
 }
 
-void Layout::append(const Layout& other, std::int64_t shift) {
-  if (other.runs.empty()) return;
-  if (runs.empty()) {
-    *this = other;
-    for (Run& run : runs) run.offset += shift;
+void Layout::append(Layout other, std::int64_t shift) {
+  if (other.empty()) return;
+  move_by(other, shift);
+  if (empty()) {
+    *this = std::move(other);
     return;
   }
-  if (repeats > 1) *this = spelled_out(*this);
-  append_runs(runs, other, shift);
+  *this = without_repeats(std::move(*this));
+  Layout& last = parts.empty() ? *this : parts.back();
+  if (last.parts.empty() && last.repeats == 1 && is_short_leaf(other)) {
+    return append_runs(last.runs, other, 0);
+  }
+  if (parts.empty()) *this = with_one_part(std::move(*this));
+  other = without_repeats(std::move(other));
+  if (other.parts.empty()) return add_part(*this, std::move(other));
+  for (Layout& part : other.parts) add_part(*this, std::move(part));
+}
+
+Layout::Leaf Layout::leaf_in_parts(std::int64_t number, std::int64_t stride) const {
+  const std::int64_t in_one = leaves_in(*this) / repeats;
+  const std::int64_t copy = number / in_one;
+  const std::int64_t within = number % in_one;
+  const Layout& part = std::ranges::upper_bound(parts, within, {}, &Layout::leaves_before)[-1];
+  Leaf found = part.leaf(within - part.leaves_before, 0);
+  found.shift += copy / repeats * stride + copy % repeats * period;
+  return found;
+}
+
+Layout Layout::flattened() const {
+  if (parts.empty()) return *this;
+  Layout result{{}, repeats, period};
+  // Fails at once, rather than after filling the machine's memory, if there are far too many.
+  result.runs.reserve(runs_in(*this) / repeats);
+  for (const Layout& part : parts) append_runs(result.runs, part, 0);
+  return result;
 }
 
 }  // namespace tidelock::mpi

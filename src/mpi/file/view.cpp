@@ -37,7 +37,7 @@ std::int64_t external_offset(const Datatype& basic, std::int64_t offset) {
 }  // namespace
 
 Tile Tile::of(const Datatype& type, bool external32) {
-  Tile tile{type.layout, type.size, type.extent};
+  Tile tile{type.layout.flattened(), type.size, type.extent};
   if (!external32 || type.size == 0) return tile;
   tile.size = external32_size(type);
   if (type.predefined) return {{{{0, tile.size}}}, tile.size, tile.size};
@@ -59,7 +59,7 @@ Tile Tile::of(const Datatype& type, bool external32) {
 }
 
 void check_order(const Datatype& type, bool may_overlap) {
-  const Layout& layout = type.layout;
+  const Layout layout = type.layout.flattened();
   std::int64_t least = 0;
   for (std::int64_t repeat = 0; repeat < std::min<std::int64_t>(layout.repeats, 2); ++repeat) {
     for (const Run& run : layout.runs) {
