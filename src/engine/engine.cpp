@@ -6,11 +6,13 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
+#include "base/affinity.hpp"
 #include "base/format.hpp"
 #include "engine/liveness_thread.hpp"
 #include "engine/local/arena.hpp"
 #include "engine/local/copy_memory.hpp"
 #include "engine/local/dynamic_memory.hpp"
+#include "engine/local/exec_watch.hpp"
 #include "engine/local/oom_scores.hpp"
 #include "engine/net/streams.hpp"
 #include "engine/workers/crew.hpp"
@@ -23,15 +25,14 @@ using protocol::MachineState;
 using protocol::Verdict;
 
 wire::Pacing pacing_for(const Job& job, std::size_t host_processes) {
-  cpu_set_t cores;
-  checked(sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
+  const std::size_t cores = allowed_processors().size();
   // On one host a wake-up is the slowest step of a lock's hand-over. Across hosts the network is.
   const bool one_host = host_processes >= job.machines.size() + job.machine_of.size();
   const std::size_t host_ranks = host_processes - (one_host ? job.machines.size() : 1);
-  const bool crowded = host_ranks > static_cast<std::size_t>(CPU_COUNT(&cores));
+  const bool crowded = host_ranks > cores;
   if (one_host) return {.crowded = crowded, .poll_for = 3ms};
   // On its only core, a machine that polls delays what it waits for.
-  return {.crowded = crowded, .poll_for = crowded && CPU_COUNT(&cores) == 1 ? 0us : 200us};
+  return {.crowded = crowded, .poll_for = crowded && cores == 1 ? 0us : 200us};
 }
 
 std::deque<RankPort> open_ports(const Job& job, MachineId self, const Arena& arena) {
@@ -104,6 +105,7 @@ class Loop final : public Engine, Machine::Host {
   std::vector<std::uint32_t> index_of_;  // by rank
   std::atomic<Time> turn_at_{};
   OomScores oom_scores_;
+  ExecWatch exec_watch_;
   std::optional<Time> trim_at_;
   std::optional<Verdict> verdict_;
   bool ranks_started_ = false;
@@ -167,6 +169,8 @@ void Loop::start_ranks_if_watched() {
 }
 
 void Loop::tick() {
+  RankPort* const replaced = exec_watch_.tick(locals_);
+  if (replaced != nullptr && !machine_.rank_finalized(replaced->rank())) replaced->denounce();
   for (RankPort& each : locals_) {
     if (each.corrupted() && !std::exchange(each.denounced, true)) {
       supervisor_.rank_corrupted(each.rank());
@@ -184,9 +188,10 @@ void Loop::tick() {
 }
 
 std::unique_ptr<protocol::Memory> Loop::open_memory(Rank rank, const wire::Expose& window) {
+  local(rank).mark = window.mark;
   std::unique_ptr<protocol::Memory> memory;
   if (window.backing == wire::Backing::kArena) {
-    memory = std::make_unique<ArenaMemory>(gates_, arena_, window.place, window.size);
+    memory = std::make_unique<ArenaMemory>(gates_, arena_, oom_scores_, window.place, window.size);
   } else if (window.backing == wire::Backing::kDynamic) {
     memory = std::make_unique<DynamicMemory>(
         gates_, local(rank), window.mark,

@@ -13,6 +13,7 @@
 #include "launch/agent/rank_streams.hpp"
 #include "launch/agent/uplink.hpp"
 #include "launch/link/job_end_probe.hpp"
+#include "launch/machine/event_recorder.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
 #include "launch/watch/registry.hpp"
@@ -23,9 +24,9 @@ namespace tidelock::launch {
 namespace {
 
 constexpr Time kTurn = 100ms;
-// How long the ranks' filters may take after a job that succeeded, and after one that failed.
-constexpr Time kTimeForFilters = 30s;
-constexpr Time kHurriedTimeForFilters = 2s;
+// How long what the ranks leave running may take after a job that succeeded, and one that failed.
+constexpr Time kTimeForLeftovers = 30s;
+constexpr Time kHurriedTimeForLeftovers = 2s;
 
 void take_on(const Inheritance& inheritance) {
   umask(inheritance.umask);
@@ -120,16 +121,18 @@ class Agent {
       turn();
       if (!engine_->suspended()) job_time_ += clock_.running() - before;
       engine_->tick();
+      others_.tick();
       if (others_.leader_has_resumed() && !launcher_suspended_) engine_->suspend(false);
       tell_of_following();
       watch_stopped_engine();
       stand_in_for_launcher();
     }
     Json outcome = engine_->outcome();
-    if (outcome.contains("status")) await_filters(outcome);
+    if (outcome.contains("status")) await_leftovers(outcome);
     kill_descendants();
     streams_->drain();
     registration_.reset();
+    while (uplink_.has_backlog()) turn();
     outcome_ = std::move(outcome);
     repeat_state();
     while (!released_ && uplink_.may_answer()) turn();
@@ -141,24 +144,31 @@ class Agent {
       turn();
   }
 
-  void await_filters(Json& outcome) {
-    Time left = outcome.at("status") == 0 ? kTimeForFilters : kHurriedTimeForFilters;
+  void await_leftovers(Json& outcome) {
+    const bool succeeded = outcome.at("status") == 0;
+    Time left = succeeded ? kTimeForLeftovers : kHurriedTimeForLeftovers;
     input_pipes_.insert(streams_->input_identity());
-    Leftovers leftovers;
-    while ((leftovers = kill_all_but_filters(input_pipes_)).any && left > 0s) {
+    Leftovers leftovers(input_pipes_);
+    while (left > 0s && leftovers.look(clock_.running(), streams_->output_waits())) {
       const Time before = clock_.running();
       // A look reads all of /proc, and a turn passes on only one pipeful.
       child_changed_ = false;
       while (!child_changed_ && clock_.running() - before < kTurn) turn();
-      if (hurried_) left = std::min(left, kHurriedTimeForFilters);
+      if (hurried_) left = std::min(left, kHurriedTimeForLeftovers);
       if (uplink_.has_room() || hurried_) left -= clock_.running() - before;
     }
-    if (!leftovers.filters) return;
-    outcome["flaw"] = {
-        {"status", 1},
-        {"reason", formatted("output may be lost: on {}, a process that read from a rank's pipe "
-                             "had to be killed; make the rank's script wait for it",
-                             plan_.hosts[self_].name)}};
+    if (leftovers.give_up()) {
+      outcome["flaw"] = {
+          {"status", 1},
+          {"reason", formatted("output may be lost: on {}, a process that a rank left running had "
+                               "to be killed at its work; make the rank's script wait for it or "
+                               "end it",
+                               plan_.hosts[self_].name)}};
+    }
+    if (!succeeded || leftovers.killed().empty()) return;
+    Json record = new_record(plan_, "leftovers_killed", self_, self_);
+    record["cause"] = list_names({leftovers.killed().begin(), leftovers.killed().end()});
+    uplink_.publish("events", {{"records", Json::array({record})}});
   }
 
   void repeat_state() {
@@ -182,8 +192,8 @@ class Agent {
   void suspend_with_launcher(bool suspended) {
     if (std::exchange(launcher_suspended_, suspended) == suspended) return;
     uplink_.expect_silence(suspended);
-    engine_->suspend(suspended);
     suspended ? others_.suspend() : others_.resume();
+    engine_->suspend(suspended);
   }
 
   // Another share's launcher has suspended the job, and this one's runs on.
@@ -244,9 +254,9 @@ class Agent {
     if (type == "events") uplink_.publish(type, message);
     if (type == "gone") job_end_.machine_gone(message.at("machine"));
     if (type == "input_pipe") input_pipes_.insert(message.at("identity").get<std::string>());
-    if (type == "follow") {
+    if (type == "follow" &&
+        others_.follow(message.at("leader"), Time(message.at("greeted_at").get<Time::rep>()))) {
       engine_->suspend(true);
-      others_.follow(message.at("leader"));
     }
   }
 
