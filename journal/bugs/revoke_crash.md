@@ -11,6 +11,10 @@ Found by a tester of recovery (a model).
 **Other ways.** Waiting for another machine's heartbeat to confirm the news would also cover a cut just before the crash. But the call would then wait out a paused peer, and gain nothing:
 nobody has heard from such a machine since before the call, so it might as well have crashed before it. That is the stated limit for a message whose packet is lost.
 
+**A fault of the fix.** A tester (a model) found that a rank with no memory for a communicator's messages could no longer revoke it: the engine's answer lay behind a message that only the revocation would drop.
+A communicator is now revoked at its caller first. A window is not, since no thread may get its error before the engine has fenced it.
+If the message in the way is another communicator's, the revocation holds, but the call gives `MPI_ERR_NO_MEM`, since it cannot tell that the news has left.
+
 **Cost.** A round trip to the rank's own engine in each `MPIX_Comm_revoke`, and a datagram on each link.
 
-**Tests.** `recovery/revoke_crash`, also with `burst`.
+**Tests.** `recovery/revoke_crash`, also with `burst`; `messages/revoke_no_mem`.

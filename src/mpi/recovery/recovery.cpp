@@ -95,7 +95,12 @@ namespace tidelock::api {
 
 using namespace mpi;
 
-void Comm_revoke(MPI_Comm comm) { revoke_context(comm_of(comm).context); }
+void Comm_revoke(MPI_Comm comm) {
+  const ContextId context = informed(comm).context;
+  // At once, since the engine's answer may lie behind a message for which there is no memory.
+  if (!port::expelled()) port::revoke(context);
+  revoke_context(context);
+}
 
 void Comm_is_revoked(MPI_Comm comm, int* flag) { *flag = port::revoked(informed(comm).context); }
 
