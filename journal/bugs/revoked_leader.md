@@ -10,6 +10,10 @@ Found by a model that read the waiting calls.
 
 **Other ways.** Abandoning the two transfers leaves the late leader's message in the queue. A second try with the same tag would take it, and the groups would be one call apart for good.
 
+**What no fix can do.** A tester (a model) let the other leader skip the failed call, and then both try again with the same tag. The skipper's call meets the failed one and fails, and the other waits for its next.
+Up to the end of that call, both leaders do exactly what they do in `leader_retry`, where it must fail. Only one of the two programs can work, and we keep the one in which both make every call, as MPI asks.
+The skipper can repeat its call, or revoke `peer_comm`, or both can change the tag.
+
 **Cost.** None measured.
 
 **Tests.** `remains/revoked_leader`, `messages/leader_retry`.
