@@ -5,4 +5,3 @@ Found by testers (models). No fix was tried: time ran out. Their cases are expec
 | Case | What a user sees | Cause, and what a fix needs |
 |---|---|---|
 | `scale/revokes` | Every rank grows with every revocation in the job | Revocations go to everybody, and are never forgotten. They would have to name their members |
-| `scale/type_blowup` | An indexed type of long blocks of records takes memory for each record | See the case |

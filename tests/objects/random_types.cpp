@@ -1,6 +1,7 @@
 // Random nested datatypes must agree with a model that lists every element.
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 #include <random>
 #include <vector>
 
@@ -269,6 +270,38 @@ void check_data(const Model& model, int count) {
   CHECK_EQ(elements, all.map.size());
 }
 
+// Two types of long blocks that differ only in where the second starts, at each end of a put.
+void check_unlike_blocks() {
+  constexpr int kBlock = 1000;
+  const int lengths[] = {kBlock, kBlock};
+  MPI_Datatype record;
+  MPI_Datatype types[2];
+  MPI_Type_vector(2, 1, 2, MPI_INT, &record);
+  for (const int gap : {0, 1}) {
+    const int places[] = {0, kBlock + 1 + gap};
+    MPI_Type_indexed(2, lengths, places, record, &types[gap]);
+    MPI_Type_commit(&types[gap]);
+  }
+  std::vector<int> sent(3 * (2 * kBlock + 2));
+  std::vector<int> wanted(sent.size());
+  std::vector<int> got(sent.size());
+  const int count = static_cast<int>(sent.size());
+  std::iota(sent.begin(), sent.end(), 1);
+  for (int i = 0; i < 2 * kBlock; ++i) {
+    const int late = i / kBlock;
+    for (const int word : {0, 2}) wanted[3 * (i + 2 * late) + word] = sent[3 * (i + late) + word];
+  }
+  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, neighbour, 0, window);
+  MPI_Put(got.data(), count, MPI_INT, neighbour, 0, count, MPI_INT, window);
+  MPI_Win_flush(neighbour, window);
+  MPI_Put(sent.data(), 1, types[0], neighbour, 0, 1, types[1], window);
+  MPI_Win_flush(neighbour, window);
+  MPI_Get(got.data(), count, MPI_INT, neighbour, 0, count, MPI_INT, window);
+  MPI_Win_unlock(neighbour, window);
+  CHECK(got == wanted);
+  for (MPI_Datatype type : {record, types[0], types[1]}) MPI_Type_free(&type);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -295,6 +328,7 @@ int main(int argc, char** argv) {
     check_data(model, draw(0, 4));
     model.free();
   }
+  check_unlike_blocks();
   MPI_Win_free(&window);
   MPI_Finalize();
 }

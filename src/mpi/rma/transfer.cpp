@@ -95,8 +95,8 @@ std::optional<const std::byte*> mirror_of(const Transfer& transfer) {
   };
   const Layout& layout = type->layout;
   if (type != &other &&
-      ((count > 1 && type->extent != other.extent) || layout.repeats != other.layout.repeats ||
-       layout.period != other.layout.period ||
+      ((count > 1 && type->extent != other.extent) || !layout.parts.empty() ||
+       layout.repeats != other.layout.repeats || layout.period != other.layout.period ||
        !std::ranges::equal(layout.runs, other.layout.runs, alike))) {
     return {};
   }
