@@ -20,11 +20,14 @@ class Gossip {
   Gossip(const Job& job, MachineId self, Owner owner, Time now);
 
   void receive(MachineId from, const Datagram& datagram, Time now);
+  // The part of receiving that goes on after an abort, for the list of lost ranks.
+  void receive_failures(const NewsBatch& batch, Time now);
   void tick(Time now);
   // The part of a tick that only judges who is silent.
   void watch(Time now);
   void learn(const NewsItem& item, Time now);
   void round_trip_completed(MachineId machine, Time now);
+  void stream_connected(MachineId machine) { stalls_.note_connected(machine); }
   void stream_stalled(MachineId machine, Time since, Time now);
   void stream_recovered(MachineId machine, Time now);
   std::vector<MachineId> witnesses() const;
@@ -38,6 +41,7 @@ class Gossip {
 
   const Roster& roster() const { return roster_; }
   void woke(Time slept, Time now) { detector_.woke(slept, now); }
+  void excuse(MachineId machine, Time now) { detector_.excuse(machine, now); }
   const Detector& detector() const { return detector_; }
   const Overlay& overlay() const { return overlay_; }
   bool is_expelled() const { return roster_.final()[self_]; }
