@@ -85,6 +85,7 @@ class Loop final : public Engine, Machine::Host {
   void checkpoint_event(const protocol::CheckpointEvent& event) override {
     supervisor_.checkpoint_event(event);
   }
+  void job_failed(const Verdict& flaw) override { supervisor_.job_failed(flaw); }
   void dismiss_ranks() override { supervisor_.dismiss_ranks(); }
   void job_ended(const Verdict& verdict) override { verdict_ = verdict; }
 

@@ -62,6 +62,8 @@ class Supervisor {
   virtual void rank_attached(Rank rank, pid_t pid) = 0;
   // The rank wrote nonsense to its queue, and must be ended.
   virtual void rank_corrupted(Rank rank) = 0;
+  // The job has failed, whatever machines that do not hear of it conclude.
+  virtual void job_failed(const protocol::Verdict& /*flaw*/) {}
   // The job was aborted, and the ranks must end although the engine stays a while.
   virtual void dismiss_ranks() = 0;
 

@@ -111,6 +111,10 @@ void Machine::all_finalized() {
   });
 }
 
+void Machine::job_failed(const Verdict& flaw) {
+  post([=, this] { host_.job_failed(flaw); });
+}
+
 void Machine::dismiss_ranks() {
   post([this] { host_.dismiss_ranks(); });
 }

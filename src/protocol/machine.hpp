@@ -31,6 +31,7 @@ class Machine : Membership::Host, DataPath::Control {
     virtual void rank_failed(const RankEnd& end) = 0;
     virtual void lock_event(const LockEvent& event) = 0;
     virtual void checkpoint_event(const CheckpointEvent& /*event*/) {}
+    virtual void job_failed(const Verdict& /*flaw*/) {}
     virtual void dismiss_ranks() = 0;
     virtual void job_ended(const Verdict& verdict) = 0;
 
@@ -119,6 +120,7 @@ class Machine : Membership::Host, DataPath::Control {
   void rank_failed(const RankEnd& end) override;
   void context_revoked(ContextId context) override;
   void all_finalized() override;
+  void job_failed(const Verdict& flaw) override;
   void dismiss_ranks() override;
   void job_ended(const Verdict& verdict) override;
   void lock_event(const LockEvent& event) override;

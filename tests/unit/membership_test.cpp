@@ -35,6 +35,7 @@ class MembershipTest : public testing::Test {
     void rank_failed(const RankEnd& end) override { failed.push_back(end.rank); }
     void context_revoked(ContextId context) override { revoked.push_back(context); }
     void all_finalized() override { finalized = true; }
+    void job_failed(const Verdict& /*flaw*/) override { has_flaw = true; }
     void dismiss_ranks() override { ++dismissals; }
     void job_ended(const Verdict& result) override { verdict = result; }
 
@@ -47,6 +48,7 @@ class MembershipTest : public testing::Test {
     std::vector<Rank> failed;
     std::vector<ContextId> revoked;
     bool finalized = false;
+    bool has_flaw = false;
     std::optional<Verdict> verdict;
   };
 
@@ -308,7 +310,7 @@ TEST_F(MembershipTest, AMachineThatHasResignedIsExpelledAndItsAbortIsItsOwn) {
   at(0).announce_abort({3, "three"}, now_);
   run(15s);
   EXPECT_EQ(machines_[0].verdict.value().status, 3);
-  EXPECT_FALSE(machines_[0].verdict.value().binds_all);
+  EXPECT_FALSE(machines_[0].has_flaw);
   for (MachineId id = 1; id < 5; ++id) {
     EXPECT_FALSE(machines_[id].verdict);
     EXPECT_EQ(at(id).state(0), MachineState::kExpelled);

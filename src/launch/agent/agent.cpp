@@ -172,6 +172,7 @@ class Agent {
   }
 
   void repeat_state() {
+    if (!flaw_.is_null()) uplink_.send("flaw", flaw_);
     if (!outcome_.is_null()) return uplink_.send("done", {{"outcome", outcome_}});
     uplink_.send("stopped", {{"stopped", told_stopped_}});
     if (streams_) streams_->ask_for_input();
@@ -252,6 +253,7 @@ class Agent {
 
   void on_report(const std::string& type, const Json& message) {
     if (type == "events") uplink_.publish(type, message);
+    if (type == "flaw") uplink_.send(type, flaw_ = message);
     if (type == "gone") job_end_.machine_gone(message.at("machine"));
     if (type == "input_pipe") input_pipes_.insert(message.at("identity").get<std::string>());
     if (type == "follow" &&
@@ -302,6 +304,7 @@ class Agent {
   std::optional<Registration> registration_;
   std::string launcher_trouble_ = "it does not answer";
   std::set<std::string> input_pipes_;  // that ranks read, and so their helpers may have inherited
+  Json flaw_;
   Json outcome_;
   Time job_time_{};  // less suspensions
   bool launcher_suspended_ = false;

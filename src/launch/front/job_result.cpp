@@ -5,7 +5,7 @@ namespace tidelock::launch {
 void JobResult::add(const std::string& host, const Json& outcome) {
   ++ended_;
   if (outcome.contains("lost")) return;
-  if (outcome.contains("flaw") && !flaw_) flaw_ = outcome.at("flaw");
+  if (outcome.contains("flaw")) note_flaw(outcome.at("flaw"));
   if (outcome.at("majority")) {
     if (!majority_) majority_ = outcome;
   } else if (!outcome.at("expelled")) {
@@ -13,6 +13,10 @@ void JobResult::add(const std::string& host, const Json& outcome) {
   } else if (!expelled_) {
     expelled_ = outcome;
   }
+}
+
+void JobResult::note_flaw(const Json& flaw) {
+  if (!flaw_) flaw_ = Json{{"status", flaw.at("status")}, {"reason", flaw.at("reason")}};
 }
 
 void JobResult::outlived(const std::string& host) { outlived_.insert(host); }

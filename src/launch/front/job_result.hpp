@@ -14,6 +14,8 @@ class JobResult {
 
   // A machine has ended, with its engine's outcome or with "lost".
   void add(const std::string& host, const Json& outcome);
+  // One machine knows enough to fail the job, whatever the others conclude.
+  void note_flaw(const Json& flaw);
   // Others have gone on without that machine, so its giving up on them says nothing of the job.
   void outlived(const std::string& host);
   // The launcher ends the job itself. The first such verdict stands.
@@ -42,7 +44,7 @@ class JobResult {
   std::set<std::string> outlived_;
   std::optional<Json> imposed_;
   std::optional<Json> foretold_;
-  std::optional<Json> flaw_;  // known to one machine alone, and enough to fail a job
+  std::optional<Json> flaw_;
 };
 
 }  // namespace tidelock::launch

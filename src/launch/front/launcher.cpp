@@ -177,6 +177,8 @@ class Launcher {
       const bool own = message.contains("machine") && !plan_.stand_ins;
       end_job(message.at("status"),
               (own ? "on " + name(agent) + ": " : "") + message.at("reason").get<std::string>());
+    } else if (type == "flaw") {
+      result_.note_flaw(message);
     } else if (type == "done") {
       on_ended(agent, message.at("outcome"));
       agent.awaits_release = true;

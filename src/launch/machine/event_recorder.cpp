@@ -106,18 +106,17 @@ Json EventRecorder::outcome(const protocol::Verdict& verdict) const {
   Json lost_machines = Json::array();
   std::size_t voters = 0;
   for (MachineId machine = 0; machine < states_.size(); ++machine) {
-    if (states_[machine] != MachineState::kLive)
-      lost_machines.push_back({machine, states_[machine]});
-    if (!is_final(states_[machine])) ++voters;
+    const MachineState state = states_[machine];
+    if (is_final(state) || (state != MachineState::kLive && !verdict.all_ended))
+      lost_machines.push_back({machine, state});
+    if (!is_final(state)) ++voters;
   }
-  const std::size_t live = states_.size() - lost_machines.size();
+  const std::size_t live = std::ranges::count(states_, MachineState::kLive);
   const bool expelled = is_final(states_[self_]);
-  Json outcome{{"status", verdict.status},      {"reason", verdict.reason},
-               {"expelled", expelled},          {"majority", !expelled && 2 * live > voters},
-               {"first_live", is_first_live()}, {"failed_ranks", failed_ranks_},
-               {"lost_machines", lost_machines}};
-  if (verdict.binds_all) outcome["flaw"] = {{"status", verdict.status}, {"reason", verdict.reason}};
-  return outcome;
+  return {{"status", verdict.status},      {"reason", verdict.reason},
+          {"expelled", expelled},          {"majority", !expelled && 2 * live > voters},
+          {"first_live", is_first_live()}, {"failed_ranks", failed_ranks_},
+          {"lost_machines", lost_machines}};
 }
 
 }  // namespace tidelock::launch

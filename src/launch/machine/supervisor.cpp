@@ -70,6 +70,9 @@ class MachineSupervisor final : public engine::Supervisor {
   }
 
   void rank_corrupted(Rank rank) override { ranks_.signal(rank, SIGKILL); }
+  void job_failed(const protocol::Verdict& flaw) override {
+    agent_.send("flaw", {{"status", flaw.status}, {"reason", flaw.reason}});
+  }
   void dismiss_ranks() override { ranks_.dismiss(); }
 
   void machine_changed(MachineId machine, protocol::MachineState state) override {

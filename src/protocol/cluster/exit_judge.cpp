@@ -164,16 +164,18 @@ std::optional<Verdict> ExitJudge::fatal_loss(const MachineSet& final,
 
 Verdict ExitJudge::verdict(const MachineSet& final, const MachineSet& crashed) const {
   if (auto fatal = fatal_loss(final, crashed)) return *fatal;
-  if (progress_.exit_code != 0) {
-    return {progress_.exit_code, formatted("a rank on {} exited with status {}",
-                                           name(progress_.exit_machine), progress_.exit_code)};
-  }
+  if (progress_.exit_code != 0) return exit_verdict();
   std::optional<Verdict> lost = loss(final, crashed);
   if (!lost || (progress_.any_survivor && progress_.noticed)) return {};
   lost->reason += progress_.any_survivor
                       ? ", and no survivor noticed: the results may be incomplete"
                       : ", and no rank survived to finalize";
   return *lost;
+}
+
+Verdict ExitJudge::exit_verdict() const {
+  return {progress_.exit_code, formatted("a rank on {} exited with status {}",
+                                         name(progress_.exit_machine), progress_.exit_code)};
 }
 
 Verdict ExitJudge::cut_off_verdict(const MachineSet& missing) const {

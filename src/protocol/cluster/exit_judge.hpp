@@ -33,6 +33,7 @@ class ExitJudge {
   std::optional<Verdict> fatal_loss(const MachineSet& final, const MachineSet& crashed) const;
   // The verdict once every machine has ended or is final.
   Verdict verdict(const MachineSet& final, const MachineSet& crashed) const;
+  Verdict exit_verdict() const;
   Verdict cut_off_verdict(const MachineSet& missing) const;
   Verdict expelled_verdict() const;
 

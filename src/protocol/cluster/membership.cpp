@@ -50,6 +50,9 @@ struct Membership::Parts {
     if (termination.all_finalized() && !std::exchange(told_finalized, true)) {
       calls.emplace_back([this] { host.all_finalized(); });
     }
+    if (const auto& flaw = termination.flaw(); flaw && !std::exchange(told_flaw, true)) {
+      calls.emplace_back([this, given = *flaw] { host.job_failed(given); });
+    }
     if (termination.dismisses_ranks() && !std::exchange(told_to_dismiss, true)) {
       calls.emplace_back([this] { host.dismiss_ranks(); });
     }
@@ -72,6 +75,7 @@ struct Membership::Parts {
   std::deque<std::function<void()>> calls;  // to the host
   bool is_calling = false;
   bool told_finalized = false;
+  bool told_flaw = false;
   bool told_to_dismiss = false;
   bool told_verdict = false;
 };

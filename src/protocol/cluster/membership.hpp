@@ -47,11 +47,9 @@ struct LocalProgress {
 };
 
 struct Verdict {
-  int status = 0;      // for the launcher to exit with
-  std::string reason;  // empty if the status is 0
-  // After an abort or an exit code from before any cut-off. It fails the job even if a majority
-  // never heard of it.
-  bool binds_all = false;
+  int status = 0;          // for the launcher to exit with
+  std::string reason;      // empty if the status is 0
+  bool all_ended = false;  // every machine that is not final has seen its ranks to their end
 };
 
 class Membership {
@@ -68,6 +66,9 @@ class Membership {
     virtual void rank_news(const wire::RankNews& news) = 0;
     // Every rank of the job has finalized or failed, or no majority is left to say so.
     virtual void all_finalized() = 0;
+    // An abort or an exit code from before any cut-off. It fails the job even if a majority never
+    // hears of it. Called at most once.
+    virtual void job_failed(const Verdict& flaw) = 0;
     // The job was aborted, but the engine must stay to pass that on. Called at most once.
     virtual void dismiss_ranks() = 0;
     // The engine must now end its ranks and exit. Others no longer depend on it.

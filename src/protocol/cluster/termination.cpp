@@ -51,7 +51,9 @@ void Termination::own_rank_failed(const RankEnd& end) {
 
 void Termination::set_progress(const LocalProgress& progress) {
   judge_.set_local(progress);
-  exited_early_ |= progress.exit_code != 0 && is_running() && !roster_.has_resigned();
+  if (!flaw_ && progress.exit_code != 0 && is_running() && !roster_.has_resigned()) {
+    flaw_ = judge_.exit_verdict();
+  }
   progressed_ = true;
 }
 
@@ -107,10 +109,9 @@ void Termination::advance(Time now) {
   if (gossip_.is_expelled()) follow_expulsion(now);
   if (farewell_ && farewell_->is_over(now) && !stays_for_the_unaware(now)) {
     const VerdictNotice& notice = farewell_->notice();
-    verdict_ = {notice.status, notice.reason, notice.aborted && !notice.resigned};
+    verdict_ = {notice.status, notice.reason, !notice.aborted};
   } else if (exit_ && now >= exit_->at) {
     verdict_ = exit_->verdict;
-    verdict_->binds_all = exited_early_;
   } else if (farewell_ && farewell_->is_drawn_out(now)) {
     dismisses_ranks_ = true;
   }
@@ -202,6 +203,7 @@ void Termination::end_job(const Verdict& verdict, bool aborted, Time now) {
 }
 
 void Termination::begin_farewell(const VerdictNotice& notice, Time now) {
+  if (!flaw_ && notice.aborted && !notice.resigned) flaw_ = {notice.status, notice.reason};
   MachineSet audience(roster_.final().size());
   for (const MachineId machine : gossip_.overlay().neighbours()) audience.set(machine);
   witnesses_ = audience;

@@ -17,6 +17,7 @@ class Termination {
   // What has come of it. None of these is ever taken back.
   bool all_finalized() const { return all_finalized_; }
   bool dismisses_ranks() const { return dismisses_ranks_; }
+  const std::optional<Verdict>& flaw() const { return flaw_; }
   const std::optional<Verdict>& verdict() const { return verdict_; }
   bool must_reset_on_leaving(MachineId machine) const;
 
@@ -65,6 +66,7 @@ class Termination {
 
   bool all_finalized_ = false;
   bool dismisses_ranks_ = false;
+  std::optional<Verdict> flaw_;
   std::optional<Verdict> verdict_;
   std::optional<Farewell> farewell_;
   MachineSet witnesses_;  // of the farewell: the neighbours, less those that crashed unaware of it
@@ -73,7 +75,6 @@ class Termination {
   std::optional<Exit> exit_;
 
   bool progressed_ = false;
-  bool exited_early_ = false;  // a rank, with a code of its own, while this machine was a member
   std::vector<RankEnd> unannounced_;  // exits, until it is known that the program uses MPI
   std::deque<std::pair<MachineId, Time>> closes_;  // of connections, since all finalized
   std::optional<Time> loss_clock_;                 // the shared clock at the first fatal loss

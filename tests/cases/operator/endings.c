@@ -21,6 +21,7 @@ int main(int argc, char** argv) {
   await("go");
   if (!strcmp(mode, "abort") && me == n - 1) MPI_Abort(MPI_COMM_WORLD, 7);
   if (!strcmp(mode, "exit") && me == n - 1) exit(7);
+  if (!strcmp(mode, "exit") && me == n - 2 && n > 3) await("leave"); /* its mate, if it has one */
   if (!strcmp(mode, "rivals") && (me == 0 || me == n - 1)) MPI_Abort(MPI_COMM_WORLD, me ? 7 : 9);
   if (!strcmp(mode, "rivals")) MPI_Recv(&x, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   MPI_Barrier(MPI_COMM_WORLD);
