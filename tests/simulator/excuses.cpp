@@ -42,10 +42,11 @@ std::vector<const Fault*> Excuses::recent(Time since, MachineId a, MachineId b) 
   return found;
 }
 
-// Machines that are left with a small part of a large job need luck to find each other.
+// Machines that are left with a small part of a large job find each other by one sweep. That is too
+// slow on cold links, and another fault can spoil it.
 bool Excuses::is_stranded(const std::vector<const Fault*>& faults, MachineId observer) const {
   const std::size_t machines = world_.nodes.size();
-  if (machines <= 9) return false;
+  if (machines <= 9 || (!world_.plan.cold_links && world_.plan.faults.size() == 1)) return false;
   MachineSet hidden = world_.plan.nobody();
   for (const Fault* fault : faults) {
     for (MachineId other = 0; other < machines; ++other) {

@@ -63,6 +63,7 @@ def test_faults_inside_gates_break_no_promise(mpi, first):
     "seed",
     [
         pytest.param(6834, id="contact returns just after a cut-off"),
+        pytest.param(2075, id="a few that are cut off from the start find each other"),
         pytest.param(1224097, id="unheard machines do not exit with 0 alone"),
         pytest.param(611583865, id="a pause does not postdate a first round trip"),
         pytest.param(770062062, id="a suspension does not use up the hold limit"),

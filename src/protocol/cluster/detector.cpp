@@ -18,7 +18,7 @@ Detector::Detector(std::size_t machines, MachineId self, Time now, Time streams_
     : self_(self),
       streams_vouch_for_(streams_vouch_for),
       offset_(kClockOrigin - now),
-      excused_until_(beats(kClockOrigin + (machines > kLargeJob ? timing::kLargeJobGrace : 0s))),
+      excused_until_(beats(kClockOrigin + start_grace(machines))),
       hold_until_(now),
       woke_at_(now),
       stamps_(machines),
@@ -29,6 +29,10 @@ Detector::Detector(std::size_t machines, MachineId self, Time now, Time streams_
       silent_(machines),
       forgotten_(machines) {
   forgotten_.set(self);
+}
+
+Time Detector::start_grace(std::size_t machines) {
+  return machines > kLargeJob ? timing::kLargeJobGrace : 0s;
 }
 
 void Detector::describe(Heartbeat& heartbeat, MachineId to, Time now) const {

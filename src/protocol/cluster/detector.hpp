@@ -30,6 +30,9 @@ class Detector {
     if (silent_[machine] && !forgotten_[machine]) since_[machine] = now;
   }
 
+  // What a machine that has never been heard gets beyond the usual limit.
+  static Time start_grace(std::size_t machines);
+
   const MachineSet& silent() const { return silent_; }
   // When the machine's present silence began, or its last one ended.
   Time since(MachineId machine) const { return since_[machine]; }

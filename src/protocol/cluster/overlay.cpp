@@ -36,6 +36,7 @@ bool contains(const auto& machines, MachineId machine) {
 
 Overlay::Overlay(std::size_t machines, MachineId self, const Detector& detector, Time now)
     : self_(self), detector_(detector), random_(self + 1), next_turn_(now), next_link_(self) {
+  sweep_.due = now + Detector::start_grace(machines) + timing::kHarmless;
   std::mt19937 common(machines);
   for (std::size_t i = 0; i < kRings; ++i) rings_.push_back(ring_after(self, machines, common));
   relink(MachineSet(machines));
@@ -98,21 +99,21 @@ bool Overlay::is_lonely(Time now) const {
 
 std::vector<MachineId> Overlay::sweep(Time now) {
   if (!is_lonely(now)) sweep_ = Sweep{.due = now + timing::kSweepAfter};
-  if (!sweep_ || now < sweep_->due || working_links(now) + sweep_->answers >= kMostSubstitutes) {
+  if (now < sweep_.due || working_links(now) + sweep_.answers >= kMostSubstitutes) {
     return {};
   }
   const std::vector<MachineId>& ring = rings_[0];
-  const std::size_t count = std::min(sweep_->hailed + kFirstHails, kMostHails);
+  const std::size_t count = std::min(sweep_.hailed + kFirstHails, kMostHails);
   std::vector<MachineId> strangers;
-  while (strangers.size() < count && sweep_->hailed < ring.size()) {
-    const MachineId machine = ring[sweep_->hailed++];
+  while (strangers.size() < count && sweep_.hailed < ring.size()) {
+    const MachineId machine = ring[sweep_.hailed++];
     if (others_[machine] && !contains(links_, machine)) strangers.push_back(machine);
   }
   return strangers;
 }
 
 void Overlay::hail_answered(MachineId machine) {
-  if (sweep_ && sweep_->answers++ < kMostSubstitutes) sweep_->untried.push_back(machine);
+  if (sweep_.answers++ < kMostSubstitutes) sweep_.untried.push_back(machine);
 }
 
 std::optional<Overlay::Turn> Overlay::special_turn(Time now) {
@@ -134,9 +135,9 @@ MachineId Overlay::substitute(Time now) {
     if (detector_.link_works(substitutes_.front(), now)) machine = substitutes_.front();
     substitutes_.pop_front();
   }
-  if (!machine && sweep_ && !sweep_->untried.empty()) {
-    machine = sweep_->untried.front();
-    sweep_->untried.pop_front();
+  if (!machine && !sweep_.untried.empty()) {
+    machine = sweep_.untried.front();
+    sweep_.untried.pop_front();
   }
   while (!machine || !others_[*machine] || contains(links_, *machine)) machine = anybody();
   substitutes_.push_back(*machine);

@@ -56,7 +56,7 @@ class Overlay {
     std::size_t answers = 0;
     std::deque<MachineId> untried;  // of those that answered
   };
-  std::optional<Sweep> sweep_;  // none until the links have worked once
+  Sweep sweep_;
   std::minstd_rand random_;
   Time next_turn_;
   std::size_t next_link_ = 0;

@@ -1,4 +1,4 @@
-/* For first_dial.sh and udp_outage.sh: one_pair SECONDS TARGET. Once the file "go" is there, the
+/* For the scripts here: one_pair SECONDS TARGET. Once the file "go" is there, the
    last rank keeps locking that target. */
 #include <mpi.h>
 #include <stdio.h>
