@@ -1,6 +1,7 @@
 // Random nested datatypes must agree with a model that lists every element.
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 #include <random>
 #include <vector>
 
@@ -11,6 +12,14 @@ namespace {
 std::mt19937 generator;
 
 int draw(int low, int high) { return std::uniform_int_distribution(low, high)(generator); }
+
+// Now and then so long that the library cannot afford to list each repeat.
+int stretches_left = 0;
+int stretched(int length) {
+  if (stretches_left == 0 || draw(0, 2) > 0) return length;
+  --stretches_left;
+  return length * draw(100, 300);
+}
 
 struct Element {
   MPI_Aint offset;
@@ -67,7 +76,7 @@ Model predefined() {
 Model strided(const Model& old) {
   Model made;
   const int count = draw(0, 9) == 0 ? 0 : draw(1, 5);
-  const int length = draw(1, 3);
+  const int length = stretched(draw(1, 3));
   const int stride = draw(-4, 6);
   MPI_Aint step = stride * old.extent();
   switch (draw(0, 2)) {
@@ -95,7 +104,7 @@ Model indexed(const Model& old) {
   std::vector<int> places;
   std::vector<MPI_Aint> bytes;
   for (int i = 0; i < count; ++i) {
-    lengths.push_back(form < 2 ? draw(0, 2) : common);
+    lengths.push_back(form < 2 ? stretched(draw(0, 2)) : common);
     places.push_back(draw(0, 1) == 0 ? 2 * i : draw(-6, 9));
     bytes.push_back(places[i] * old.extent() + (form % 2 == 1 ? draw(0, 1) : 0));
     made.place(old, bytes[i], lengths[i]);
@@ -111,7 +120,7 @@ Model indexed(const Model& old) {
 Model structure(const Model& old, int depth) {
   Model made;
   Model other = random_type(depth);
-  const int lengths[] = {draw(0, 2), draw(1, 2)};
+  const int lengths[] = {stretched(draw(0, 2)), draw(1, 2)};
   const MPI_Aint places[] = {0, draw(0, 1) == 0 ? lengths[0] * old.extent() : draw(-40, 40)};
   const MPI_Datatype types[] = {old.handle, other.handle};
   MPI_Type_create_struct(2, lengths, places, types, &made.handle);
@@ -261,6 +270,38 @@ void check_data(const Model& model, int count) {
   CHECK_EQ(elements, all.map.size());
 }
 
+// Two types of long blocks that differ only in where the second starts, at each end of a put.
+void check_unlike_blocks() {
+  constexpr int kBlock = 1000;
+  const int lengths[] = {kBlock, kBlock};
+  MPI_Datatype record;
+  MPI_Datatype types[2];
+  MPI_Type_vector(2, 1, 2, MPI_INT, &record);
+  for (const int gap : {0, 1}) {
+    const int places[] = {0, kBlock + 1 + gap};
+    MPI_Type_indexed(2, lengths, places, record, &types[gap]);
+    MPI_Type_commit(&types[gap]);
+  }
+  std::vector<int> sent(3 * (2 * kBlock + 2));
+  std::vector<int> wanted(sent.size());
+  std::vector<int> got(sent.size());
+  const int count = static_cast<int>(sent.size());
+  std::iota(sent.begin(), sent.end(), 1);
+  for (int i = 0; i < 2 * kBlock; ++i) {
+    const int late = i / kBlock;
+    for (const int word : {0, 2}) wanted[3 * (i + 2 * late) + word] = sent[3 * (i + late) + word];
+  }
+  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, neighbour, 0, window);
+  MPI_Put(got.data(), count, MPI_INT, neighbour, 0, count, MPI_INT, window);
+  MPI_Win_flush(neighbour, window);
+  MPI_Put(sent.data(), 1, types[0], neighbour, 0, 1, types[1], window);
+  MPI_Win_flush(neighbour, window);
+  MPI_Get(got.data(), count, MPI_INT, neighbour, 0, count, MPI_INT, window);
+  MPI_Win_unlock(neighbour, window);
+  CHECK(got == wanted);
+  for (MPI_Datatype type : {record, types[0], types[1]}) MPI_Type_free(&type);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -278,14 +319,16 @@ int main(int argc, char** argv) {
   } else {
     MPI_Win_allocate(2 * kMaxReach, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &allocated, &window);
   }
-  for (int seed = rank; seed < cases; seed += ranks) {
+  for (int seed = rank; seed < cases + cases / 4; seed += ranks) {
     generator.seed(seed);
-    Model model = random_type(draw(1, 4));
+    stretches_left = seed < cases ? 0 : 1;
+    Model model = random_type(seed < cases ? draw(1, 4) : 3);
     MPI_Type_commit(&model.handle);
     check_bounds(model);
     check_data(model, draw(0, 4));
     model.free();
   }
+  check_unlike_blocks();
   MPI_Win_free(&window);
   MPI_Finalize();
 }
