@@ -149,6 +149,21 @@ CASE(a_lock_that_fails_within_a_call_stops_it) {
   }
 }
 
+CASE(the_programs_own_file_lock_keeps_no_holder_waiting) {
+  MPI_Win win = new_window();
+  MPI_File file = open_file("locked");
+  const int fd = open("locked", O_RDWR | O_CLOEXEC);
+  if (me == 0) CHECK_EQ(lockf(fd, F_LOCK, 0), 0);
+  CHECK_MPI(MPI_Barrier(world));
+  CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win));
+  CHECK_MPI(write_alone(file, kOld));
+  CHECK_EQ(size_of(file), kBytes);
+  CHECK_MPI(MPI_Win_unlock(0, win));
+  CHECK_MPI(MPI_Win_free(&win));
+  close(fd);
+  CHECK_MPI(MPI_File_close(&file));
+}
+
 CASE(sizes_are_atomic_too) {
   MPI_File file = open_on(MPI_COMM_SELF, "sized");
   CHECK_MPI(MPI_File_set_atomicity(file, 1));

@@ -64,27 +64,31 @@ bool conflicts(int fd, int type, ByteSpan bytes) {
   return fcntl(fd, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
+// The lock of a process is none of the library's, and the program may keep it for good.
+bool is_possible(int fd, int type, ByteSpan bytes) {
+  struct flock lock = lock_of(type, bytes);
+  return fcntl(fd, F_OFD_GETLK, &lock) == 0 && (lock.l_type == F_UNLCK || lock.l_pid == -1);
+}
+
 }  // namespace
 
 Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need) : storage_(storage) {
   if (storage.needs_locks()) need = Need::kAlways;
   if (need == Need::kNone || bytes.end <= bytes.begin) return;
-  struct flock trial = lock_of(F_RDLCK, bytes);
-  if (need == Need::kIfPossible && fcntl(storage.fd(), F_OFD_GETLK, &trial) != 0) return;
   try {
-    wait_for_lock(bytes, use == Use::kRead ? F_RDLCK : F_WRLCK);
+    wait_for_lock(bytes, use == Use::kRead ? F_RDLCK : F_WRLCK, need);
   } catch (const Error&) {
     set_lock(storage_.fd(), F_UNLCK, claim_on(bytes));
     throw;
   }
 }
 
-void Guard::wait_for_lock(ByteSpan bytes, int type) {
+void Guard::wait_for_lock(ByteSpan bytes, int type, Need need) {
   const int fd = storage_.fd();
   // Counted in naps, so that a pause of this rank is no part of them.
   Time waited{};
   Time unused{};
-  while (true) {
+  while (need == Need::kAlways || is_possible(fd, type, bytes)) {
     const Time nap = std::clamp(waited / 16, kShortestNap, kLongestNap);
     const bool overdue = waited >= timing::kPauseLimit;
     if (!overdue && unused < kLongestCourtesy && conflicts(fd, type, claim_on(bytes))) {

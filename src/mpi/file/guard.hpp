@@ -13,7 +13,8 @@ namespace tidelock::mpi::file {
 class Guard {
  public:
   enum class Use : std::uint8_t { kRead, kWrite };
-  // In rising order. kIfPossible does without on a file system that has no locks.
+  // In rising order. kIfPossible does without on a file system that has no locks, and where the
+  // program has a lock of its own.
   enum class Need : std::uint8_t { kNone, kIfPossible, kAlways };
 
   Guard(Storage& storage, ByteSpan bytes, Use use, Need need);
@@ -22,7 +23,7 @@ class Guard {
   Guard& operator=(const Guard&) = delete;
 
  private:
-  void wait_for_lock(ByteSpan bytes, int type);
+  void wait_for_lock(ByteSpan bytes, int type, Need need);
   bool try_lock(ByteSpan bytes, int type);
   std::optional<Rank> stopped_holder(Patience patience) const;
   void refuse_stopped_holder() const;
