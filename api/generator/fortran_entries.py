@@ -8,7 +8,7 @@ from .model import HANDLES, Description, Parameter, Routine, c_type, is_callback
 
 ELEMENTS = {
     **dict.fromkeys([*HANDLES, "Status", "old_aint", "old_attribute"], "int"),
-    **dict.fromkeys(["buffer", "location", "pointer", "detached"], "void"),
+    **dict.fromkeys(["buffer", "location", "pointer", "logical", "detached"], "void"),
     **dict.fromkeys(["string", "strings", "string_lists"], "char"),
     "attribute": "MPI_Aint",
 }
@@ -29,6 +29,7 @@ EITHER_WAY = {
     "Status": "statuses({name})",
     "weight": "weight_array({name})",
     "triple": "reinterpret_cast<int (*)[3]>({name})",
+    "logical": "{name}",
     "c_int": "{{}}",
     "argv": "nullptr",
 }
@@ -36,7 +37,7 @@ EITHER_WAY = {
 
 def formal(parameter: Parameter, procedure: Procedure) -> str:
     if parameter.is_buffer and procedure.descriptors:
-        return f"const CFI_cdesc_t* {parameter.name}"
+        return f"const Array* {parameter.name}"
     if is_callback(parameter.kind):
         return f"{c_type(parameter.kind)} {parameter.name}"
     element = ELEMENTS.get(parameter.kind) or c_type(parameter.kind, procedure.large)
@@ -84,7 +85,8 @@ def actual(parameter: Parameter, procedure: Procedure) -> str:
 
 def sections(routine: Routine) -> dict[str, tuple[str, str]]:
     """The buffers that one count and one datatype describe in full, with those two names."""
-    if "collective" in routine.marks and "bcast" not in routine.name.lower():
+    collective = "collective" in routine.marks and "bcast" not in routine.name.lower()
+    if collective or routine.name == "MPI_Reduce_local":
         return {}
     parameters = routine.parameters
     return {
@@ -95,20 +97,27 @@ def sections(routine: Routine) -> dict[str, tuple[str, str]]:
 
 
 def descriptor_prologue(procedure: Procedure, actuals: dict[str, str]) -> Iterator[str]:
-    """Checks the layout of each buffer, and describes a strided one by a datatype."""
+    """Checks the layout of each buffer, and describes a strided one by a datatype or packs it."""
     routine = procedure.routine
     described = sections(routine)
-    for name in (parameter.name for parameter in routine.parameters if parameter.kind == "buffer"):
-        usable = f"contiguous({name})"
-        if name in described:
+    owner = actuals.get(error_owner(routine), "MPI_COMM_SELF")
+    for parameter in (p for p in routine.parameters if p.is_buffer):
+        name = parameter.name
+        usable = f"{name}->contiguous()"
+        if name in described and (procedure.lasting or parameter.is_output):
             count, datatype = described[name]
             yield f"const Section {name}_section({name}, {actuals[count]}, {actuals[datatype]});"
             actuals[count] = f"{name}_section.count()"
             actuals[datatype] = f"{name}_section.datatype()"
             usable = f"{name}_section.usable()"
-        owner = actuals.get(error_owner(routine), "MPI_COMM_SELF")
-        refusal = f'refuse_section("{routine.name}", "{name}", {owner})'
-        yield f"if (!{usable}) return finish(ierror, {refusal});"
+        faults = [f"{name}->may_be_misplaced()"]
+        if procedure.lasting:
+            faults += [f"{name}->may_be_copy()"] + [f"!{usable}"] * (parameter.kind == "buffer")
+        else:
+            use = "kWritten" if parameter.is_output else "kRead"
+            actuals[name] = f"Packed({name}, {usable}, Packed::{use}).get()"
+        refusal = f'refuse("{routine.name}", "{name}", {name}, {owner})'
+        yield f"if ({' || '.join(faults)}) return finish(ierror, {refusal});"
 
 
 def body(procedure: Procedure, prefix: str) -> Iterator[str]:

@@ -1,6 +1,6 @@
 """Decides which specific procedures stand behind each routine in Fortran."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .model import Parameter, Routine
 
@@ -11,22 +11,23 @@ class Procedure:
     f08: bool  # in mpi_f08, as opposed to mpif.h and the mpi module
     large: bool = False
     c_ptr: bool = False  # the mpi module's second form of a routine that returns memory
-    header: bool = False  # for mpif.h alone, which declares no interfaces
+    by_address: bool = False  # for mpif.h, and for programs built with older modules
+
+    @property
+    def lasting(self) -> bool:
+        """Whether the buffers' addresses matter after the call has returned."""
+        kinds = {parameter.kind for parameter in self.parameters}
+        return "keeps_buffers" in self.routine.marks or bool(kinds & {"Request", "location"})
 
     @property
     def descriptors(self) -> bool:
         """Whether buffers arrive as descriptors.
 
-        A compiler copies a strided section for an ordinary call, and frees the copy on return.
-        That is wrong wherever the library uses the address afterwards.
+        Otherwise a compiler copies a strided section, stores all of it back and frees the copy.
+        gfortran also takes one for contiguous if `associate` has named it.
         """
-        routine, kinds = self.routine, [parameter.kind for parameter in self.parameters]
-        lasting = "keeps_buffers" in routine.marks or "Request" in kinds
-        return (
-            not self.header
-            and "unsupported" not in routine.marks
-            and ("location" in kinds or (lasting and "buffer" in kinds))
-        )
+        supported = "unsupported" not in self.routine.marks
+        return supported and not self.by_address and any(p.is_buffer for p in self.parameters)
 
     @property
     def generic(self) -> str:
@@ -35,15 +36,14 @@ class Procedure:
 
     @property
     def name(self) -> str:
-        """The name in its module."""
+        """The name that the standard gives profilers."""
         if self.f08:
             return self.routine.c_name(self.large) + ("_f08ts" if self.descriptors else "_f08")
-        return self.routine.name + ("_cptr" if self.c_ptr else "")
+        return self.routine.name + ("_cptr" if self.c_ptr else "_fts" if self.descriptors else "")
 
     @property
     def symbol(self) -> str:
-        """The name that the standard gives profilers."""
-        return self.name.lower() + ("_fts_" if self.descriptors and not self.f08 else "_")
+        return self.name.lower() + "_"
 
     @property
     def parameters(self) -> list[Parameter]:
@@ -57,8 +57,6 @@ def procedures(routine: Routine) -> list[Procedure]:
     found = []
     if not routine.name.endswith("_c"):
         found.append(Procedure(routine, f08=False))
-        if found[0].descriptors:
-            found.append(Procedure(routine, f08=False, header=True))
         if "pointer" in kinds:
             found.append(Procedure(routine, f08=False, c_ptr=True))
     if "no_f08" not in routine.marks:
@@ -66,4 +64,4 @@ def procedures(routine: Routine) -> list[Procedure]:
         # Addresses and large counts are one kind, so an extent alone cannot select an overload.
         if kinds & {"count", "disp"}:
             found.append(Procedure(routine, f08=True, large=True))
-    return found
+    return found + [replace(form, by_address=True) for form in found if form.descriptors]

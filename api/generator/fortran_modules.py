@@ -1,6 +1,8 @@
 """Writes the lists that fill in the templates of mpif.h and the Fortran modules."""
 
+import re
 from collections.abc import Iterator
+from string import ascii_lowercase
 
 from .fortran_forms import Procedure, procedures
 from .model import HANDLES, Description, Parameter, Routine, c_type, is_callback
@@ -11,12 +13,14 @@ INTEGERS = {
     "MPI_Count": "integer(kind=MPI_COUNT_KIND)",
     "MPI_Offset": "integer(kind=MPI_OFFSET_KIND)",
 }
+# The longest strings that a program may give, which in C count the final null.
+LIMITS_WITH_NULL = ("MPI_MAX_INFO_KEY", "MPI_MAX_OBJECT_NAME")
 COMPARISONS = {"==": "same", "/=": "different"}
 TYPES = {
     **dict.fromkeys(["old_aint", "old_attribute"], "integer"),
     **dict.fromkeys(["string", "strings", "string_lists"], "character(len=*)"),
     "attribute": INTEGERS["MPI_Aint"],
-    "bool": "logical",
+    **dict.fromkeys(["bool", "logical"], "logical"),
     "double": "real(kind=8)",
 }
 
@@ -42,16 +46,17 @@ def declaration(parameter: Parameter, procedure: Procedure) -> str:
     name = parameter.name
     if parameter.is_buffer and procedure.descriptors:
         # Without `target`, gfortran assumes that no later call changes the buffer.
-        return f"type(*), dimension(..), asynchronous, target :: {name}"
+        kept = ", asynchronous, target"
+        use = kept if procedure.lasting else ", intent(in)" * (not parameter.is_output)
+        return f"type(*), dimension(..){use} :: {name}"
     if parameter.is_buffer or (parameter.kind == "detached" and not procedure.f08):
         unchecked = f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}\n      !DIR$ IGNORE_TKR {name}"
-        # Otherwise the compiler writes its copy of a strided section back after a send.
-        read_only = ", intent(in)" * (parameter.kind == "buffer" and not parameter.is_output)
-        return f"{unchecked}\n      type(*), dimension(*){read_only} :: {name}"
+        return f"{unchecked}\n      type(*), dimension(*) :: {name}"
     if is_callback(parameter.kind):
         return f"procedure(MPI_{parameter.kind}) :: {name}" if procedure.f08 else f"external {name}"
     # Never intent(out): it would let the compiler discard `comm` in MPI_Comm_dup(comm, comm).
-    intent = "inout" if parameter.is_output else "in"
+    writes = parameter.is_output and "fortran_only_reads" not in procedure.routine.marks
+    intent = "inout" if writes else "in"
     if name == "f08_status":
         return f"type(MPI_Status), intent({intent}) :: {name}"
     shape = shape_of(parameter, procedure)
@@ -62,8 +67,7 @@ def interface_body(procedure: Procedure, prefix: str) -> Iterator[str]:
     returns = procedure.routine.marks.get("returns")
     unit, name = "function" if returns else "subroutine", prefix + procedure.name
     arguments = [parameter.name for parameter in procedure.parameters] + ["ierror"] * (not returns)
-    binding = f' bind(C, name="{prefix.lower()}{procedure.symbol}")' * procedure.descriptors
-    yield f"    {unit} {name}({', '.join(arguments)}){binding}"
+    yield f"    {unit} {name}({', '.join(arguments)})"
     yield "      import"
     yield from (f"      {declaration(parameter, procedure)}" for parameter in procedure.parameters)
     if returns:
@@ -77,7 +81,7 @@ def interfaces(description: Description, f08: bool) -> Iterator[str]:
     generics: dict[str, list[Procedure]] = {}
     for routine in description.routines:
         for procedure in procedures(routine):
-            if procedure.f08 == f08 and not procedure.header:
+            if procedure.f08 == f08 and not procedure.by_address:
                 generics.setdefault(procedure.generic, []).append(procedure)
     for name, specifics in generics.items():
         # Without an interface, the mpi module's PMPI_ subroutines can still be called.
@@ -88,6 +92,42 @@ def interfaces(description: Description, f08: bool) -> Iterator[str]:
             for procedure in specifics:
                 yield from interface_body(procedure, prefix)
             yield "  end interface"
+
+
+def renamings(description: Description) -> Iterator[str]:
+    """Gives the mpi module's procedures their plain names, without making those generic."""
+    for routine in description.routines:
+        for procedure in procedures(routine):
+            if procedure.descriptors and not procedure.f08:
+                yield f"  use mpi_procedures, {routine.name} => {procedure.name}"
+
+
+def sized_declaration(parameter: Parameter, procedure: Procedure, name: str) -> Iterator[str]:
+    """With no default kind and no named one, for an interface in mpif.h."""
+    if is_callback(parameter.kind):
+        yield f"      external {name}"
+    elif parameter.is_buffer or parameter.kind in ("pointer", "detached"):
+        yield from (f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}", f"!DIR$ IGNORE_TKR {name}")
+        yield f"      integer(4) {name}(*)"
+    elif parameter.name == "f08_status":
+        yield from sized_declaration(Parameter(name, "buffer"), procedure, name)
+    else:
+        declared = re.sub(r"kind=MPI_\w+", "8", type_of(parameter.kind, procedure))
+        kind, shape = "(4)" * ("(" not in declared), "(*)" * bool(shape_of(parameter, procedure))
+        yield f"      {declared}{kind} {name}{shape}"
+
+
+def sized_interfaces(description: Description) -> Iterator[str]:
+    """Arguments are named by letters, so that each line suits both source forms."""
+    for routine in description.routines:
+        if "returns" in routine.marks or routine.name.endswith("_c") or not procedures(routine):
+            continue
+        procedure = Procedure(routine, f08=False, by_address=True)
+        named = dict(zip(ascii_lowercase, [*procedure.parameters, Parameter("ierror", "int")]))
+        yield f"      subroutine {routine.name}({','.join(named)})"
+        for name, parameter in named.items():
+            yield from sized_declaration(parameter, procedure, name)
+        yield "      end subroutine"
 
 
 def callback_interface(callback: Routine, large: bool) -> Iterator[str]:
@@ -116,6 +156,7 @@ def constants(description: Description, f08: bool) -> Iterator[str]:
         name, kind, value = constant.name, constant.kind, constant.value
         if "c_only" in constant.marks or kind.endswith("*"):
             continue
+        value -= name in LIMITS_WITH_NULL
         if is_callback(kind):
             yield f"      procedure(MPI_{kind}) :: {name}" if f08 else f"      external {name}"
         elif kind in HANDLES and f08:
@@ -151,5 +192,6 @@ def module_parts(description: Description) -> dict[str, list[str]]:
         "f08_constants": list(constants(description, f08=True)),
         "callbacks": list(callback_interfaces(description)),
         "interfaces": list(interfaces(description, f08=False)),
+        "renamings": list(renamings(description)),
         "f08_interfaces": list(interfaces(description, f08=True)),
     }

@@ -76,7 +76,7 @@ class Parameter:
 
     def c_declaration(self, large: bool) -> str:
         const = "" if self.is_output else "const "
-        if self.kind in ("pointer", "detached", "attribute", "old_attribute"):
+        if self.kind in ("pointer", "logical", "detached", "attribute", "old_attribute"):
             return f"void* {self.name}"
         if self.is_buffer or self.kind == "string":
             return f"{const}{'void' if self.is_buffer else 'char'}* {self.name}"

@@ -3,11 +3,13 @@
 set(fortran ${TIDELOCK_FORTRAN_COMPILER})
 execute_process(COMMAND ${fortran} --version OUTPUT_VARIABLE version COMMAND_ERROR_IS_FATAL ANY)
 if(version MATCHES "^GNU Fortran")
+  set(is_gfortran true)
   set(long_lines -ffree-line-length-none)
   # Programs that use mpif.h pass buffers of many types to one routine, which gfortran would reject.
   set(fortran_options -fallow-argument-mismatch)
   set(find_descriptors -print-file-name=include)
 elseif(version MATCHES "flang")
+  set(is_gfortran false)
   set(find_descriptors -print-resource-dir)
   set_property(SOURCE ${CMAKE_SOURCE_DIR}/src/mpi/datatype/predefined.cpp TARGET_DIRECTORY mpi_abi
     PROPERTY COMPILE_DEFINITIONS TIDELOCK_FORTRAN_HAS_HALVES)
@@ -36,6 +38,7 @@ add_library(tidelock_fortran SHARED ${fortran_sources} modules.o
   ${generated}/mpi_entries.cpp ${generated}/pmpi_entries.cpp)
 target_include_directories(tidelock_fortran PRIVATE ${CMAKE_SOURCE_DIR}/src)
 target_include_directories(tidelock_fortran SYSTEM PRIVATE ${generated}/descriptors)
+target_compile_definitions(tidelock_fortran PRIVATE TIDELOCK_GFORTRAN=${is_gfortran})
 target_compile_options(tidelock_fortran PRIVATE -fno-plt)
 target_link_libraries(tidelock_fortran PRIVATE mpi_abi)
 make_lean_library(tidelock_fortran ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

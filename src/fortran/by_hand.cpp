@@ -59,8 +59,8 @@ int Address(const void* location, MPI_Aint* address) {
 
 extern "C" {
 
-void mpi_sizeof_f08ts_(const CFI_cdesc_t* variable, int* size, int* ierror) {
-  *size = static_cast<int>(variable->elem_len);
+void mpi_sizeof_f08ts_(const tidelock::fortran::Array* variable, int* size, int* ierror) {
+  *size = static_cast<int>(variable->element_bytes());
   tidelock::fortran::finish(ierror, MPI_SUCCESS);
 }
 

@@ -82,7 +82,9 @@ template <class C>
 class Converted {
  public:
   explicit Converted(int* integer) : integer_(integer), value_(to_c<C>(*integer)) {}
-  ~Converted() { *integer_ = to_fortran(value_); }
+  ~Converted() {
+    if (*integer_ != to_fortran(value_)) *integer_ = to_fortran(value_);  // it may be a constant
+  }
   C* get() { return &value_; }
 
  private:

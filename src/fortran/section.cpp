@@ -1,4 +1,4 @@
-// Describes a strided array section by a datatype.
+// Describes a strided array section by a datatype, or packs it.
 #include "fortran/section.hpp"
 
 #include <cstdio>
@@ -37,20 +37,42 @@ MPI_Datatype first_items(std::span<const Level> levels, MPI_Count count, MPI_Dat
   return result;
 }
 
-void explain(const char* routine, const char* buffer) {
-  std::fprintf(stderr,
-               "%s: %s is a strided array section that this call cannot use; "
-               "pass a contiguous array\n",
-               routine, buffer);
+// Visits the contiguous pieces under the first `axes` axes, in Fortran's order.
+template <class Visit>
+void each_piece(const Array& array, int axes, void* first, const Visit& visit) {
+  auto* bytes = static_cast<std::byte*>(first);
+  const std::size_t element = array.element_bytes();
+  if (axes == 0) return visit({bytes, element});
+  const auto [length, stride] = array.axis(axes - 1);
+  if (axes == 1 && std::cmp_equal(stride, element)) return visit({bytes, element * length});
+  for (std::ptrdiff_t i = 0; i < length; ++i) {
+    each_piece(array, axes - 1, bytes + i * stride, visit);
+  }
+}
+
+void explain(const char* routine, const char* name, const Array& array) {
+  const char* why = "is a strided array section that this call cannot use; pass a contiguous array";
+  if (array.may_be_misplaced()) {
+    why =
+        "points to a component, as after u => cells%u, and gfortran may give a wrong address for "
+        "it; pass a plain array, or the first element, u(1), with a vector datatype";
+  } else if (array.may_be_copy()) {
+    why =
+        "is a component, such as cells(:)%u, or an expression, of which gfortran passes a copy "
+        "that is gone when the call returns; pass a plain array, or the first element, cells(1)%u, "
+        "with a vector datatype (with gfortran 11, also write a(:) for an array that starts at 0)";
+  }
+  std::fprintf(stderr, "%s: %s %s\n", routine, name, why);
 }
 
 }  // namespace
 
-MPI_Datatype strided_datatype(const CFI_cdesc_t* array, MPI_Count count, MPI_Datatype item) {
+MPI_Datatype strided_datatype(const Array* array, MPI_Count count, MPI_Datatype item) {
+  if (item == MPI_DATATYPE_NULL) return item;
   MPI_Count lower_bound = 0;
   MPI_Count extent = 0;
   PMPI_Type_get_extent_c(item, &lower_bound, &extent);
-  const auto element = static_cast<MPI_Count>(array->elem_len);
+  const auto element = static_cast<MPI_Count>(array->element_bytes());
   if (lower_bound != 0 || extent <= 0 || element % extent != 0) return MPI_DATATYPE_NULL;
   // Data outside the extent would belong to a neighbour in the section, and not in memory.
   MPI_Count first_byte = 0;
@@ -60,8 +82,8 @@ MPI_Datatype strided_datatype(const CFI_cdesc_t* array, MPI_Count count, MPI_Dat
 
   std::vector<Level> levels = {{element / extent, extent, 1}};
   const auto items_so_far = [&] { return levels.back().length * levels.back().items; };
-  for (int i = 0; i < array->rank; ++i) {
-    levels.push_back({array->dim[i].extent, array->dim[i].sm, items_so_far()});
+  for (int i = 0; i < array->rank(); ++i) {
+    levels.push_back({array->axis(i).length, array->axis(i).stride, items_so_far()});
   }
   if (count > items_so_far()) return MPI_DATATYPE_NULL;
   MPI_Datatype datatype = first_items(levels, count, item);
@@ -69,20 +91,41 @@ MPI_Datatype strided_datatype(const CFI_cdesc_t* array, MPI_Count count, MPI_Dat
   return datatype;
 }
 
-int refuse_section(const char* routine, const char* buffer, MPI_Comm owner) {
-  explain(routine, buffer);
+void Packed::pack(Use use) {
+  std::size_t total = array_->element_bytes();
+  for (int i = 0; i < array_->rank(); ++i) total *= array_->axis(i).length;
+  packed_.resize(total);
+  std::byte* next = packed_.data();
+  each_piece(*array_, array_->rank(), array_->base(),
+             [&](std::span<std::byte> piece) { next = std::ranges::copy(piece, next).out; });
+  if (use == kWritten) before_ = packed_;
+}
+
+void Packed::store_changes() const {
+  const std::byte* now = packed_.data();
+  const std::byte* before = before_.data();
+  each_piece(*array_, array_->rank(), array_->base(), [&](std::span<std::byte> piece) {
+    for (std::byte& byte : piece) {
+      if (*now != *before++) byte = *now;
+      ++now;
+    }
+  });
+}
+
+int refuse(const char* routine, const char* name, const Array* array, MPI_Comm owner) {
+  explain(routine, name, *array);
   PMPI_Comm_call_errhandler(owner, MPI_ERR_BUFFER);
   return MPI_ERR_BUFFER;
 }
 
-int refuse_section(const char* routine, const char* buffer, MPI_Win owner) {
-  explain(routine, buffer);
+int refuse(const char* routine, const char* name, const Array* array, MPI_Win owner) {
+  explain(routine, name, *array);
   PMPI_Win_call_errhandler(owner, MPI_ERR_BUFFER);
   return MPI_ERR_BUFFER;
 }
 
-int refuse_section(const char* routine, const char* buffer, MPI_File owner) {
-  explain(routine, buffer);
+int refuse(const char* routine, const char* name, const Array* array, MPI_File owner) {
+  explain(routine, name, *array);
   PMPI_File_call_errhandler(owner, MPI_ERR_BUFFER);
   return MPI_ERR_BUFFER;
 }

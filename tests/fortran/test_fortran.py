@@ -22,6 +22,11 @@ def test_strided_sections_work_or_are_refused_by_name(mpi, machines):
     assert "MPI_Win_create: base is a strided array section" in result.stderr
 
 
+@pytest.mark.parametrize("program", ["components", "buffer_forms", "old_modules"])
+def test_every_form_of_buffer_gives_the_right_cells_or_none(mpi, program):
+    mpi.run(f"fortran/{program}", ranks=1)
+
+
 def test_selected_kinds_have_the_compilers_sizes(mpi):
     mpi.run("fortran/kinds", ranks=1)
 

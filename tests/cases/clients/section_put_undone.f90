@@ -1,12 +1,27 @@
 ! Rank 0 passes a row of its window to a blocking call that stores nothing there, while rank 1 adds to an element of
-! that row. `sync`: MPI_F_sync_reg. `null`: a receive from MPI_PROC_NULL, as at the edge of a grid. No addition may be
-! lost. The control passes a column, which is contiguous.
+! that row. `sync`: MPI_F_sync_reg. `null`: a receive from MPI_PROC_NULL, as at the edge of a grid. `gather`: a
+! collective that fills none of it. `header`: MPI_F_sync_reg with mpif.h. `component`: the receive, into a component.
+! No addition may be lost. The control passes a column, which is contiguous.
+module by_header
+contains
+  subroutine sync_by_header(line)
+    include 'mpif.h'
+    integer :: line(:)
+    call MPI_F_sync_reg(line)
+  end subroutine
+end module
+
 program section_put_undone
+  use by_header
   use mpi_f08
   use, intrinsic :: iso_c_binding
   implicit none
   integer, parameter :: n = 256, additions = 20000
+  type cell
+    integer :: first, rest(n - 1)
+  end type
   integer, pointer, asynchronous :: field(:, :)
+  type(cell), pointer, asynchronous :: cells(:)
   integer :: rank, i, one = 1
   type(c_ptr) :: base
   type(MPI_Win) :: win
@@ -19,6 +34,7 @@ program section_put_undone
   call MPI_Comm_rank(MPI_COMM_WORLD, rank)
   call MPI_Win_allocate(int(4 * n * n, MPI_ADDRESS_KIND), 4, MPI_INFO_NULL, MPI_COMM_WORLD, base, win)
   call c_f_pointer(base, field, [n, n])
+  call c_f_pointer(base, cells, [n])
   field = 0
   call MPI_Win_lock_all(0, win)
   call MPI_Barrier(MPI_COMM_WORLD)
@@ -45,5 +61,9 @@ contains
     call MPI_Win_sync(win)
     if (mode == 'sync') call MPI_F_sync_reg(line)
     if (mode == 'null') call MPI_Recv(line, n, MPI_INTEGER, MPI_PROC_NULL, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)
+    if (mode == 'gather') call MPI_Allgather(one, 0, MPI_INTEGER, line, 0, MPI_INTEGER, MPI_COMM_SELF)
+    if (mode == 'header') call sync_by_header(line)
+    if (mode == 'component' .and. last /= 'control') &
+      call MPI_Recv(cells%first, n, MPI_INTEGER, MPI_PROC_NULL, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)
   end subroutine
 end program

@@ -46,7 +46,8 @@ end
 subroutine other_forms(z, scalar, assumed_size)
   use mpi
   complex :: z(4)
-  type(*) :: scalar, assumed_size(*)
+  class(*) :: scalar
+  integer :: assumed_size(*)
   call MPI_F_sync_reg(z%im); call MPI_F_sync_reg(scalar); call MPI_F_sync_reg(assumed_size)
 end
 END
