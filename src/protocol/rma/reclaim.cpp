@@ -26,7 +26,7 @@ bool Server::revoke_window(Rank rank, ContextId window) {
   Target* target = find_target(rank, window);
   if (target == nullptr) return false;
   target->revoked = true;
-  shut_gate(*target);  // finishes a step that it interrupts
+  shut_gate(*target);
   evict(*target, std::nullopt);
   return true;
 }
@@ -140,6 +140,7 @@ void Server::doom_epochs(Origin& origin, Cause cause, bool in_doubt) {
   if (cause == Cause::kFailed) {
     paused_ -= std::exchange(origin.paused, false) ? 1 : 0;
     origin.fenced.reset();
+    origin.failed = true;
   }
   for (auto place = origin.epochs.begin(); place != origin.epochs.end();) {
     Epoch& epoch = *place++;
