@@ -18,7 +18,7 @@ Only the third was built. A `bind(C)` handle is passed as an integer is, and an 
 null pointer, so most `mpi_f08` symbols are aliases. A strided section becomes a nested vector
 datatype. Where no single count and datatype describe the buffer, as in `MPI_Iallreduce`, the call
 fails and names the argument. `use mpi` at first kept the old behaviour, and now takes descriptors too
-([caveats.md](caveats.md)). `mpif.h` has no interfaces, so it cannot.
+([caveats.md](caveats.md)). `mpif.h` has no interfaces, so it cannot. Blocking calls [followed later](fortran-descriptors.md).
 
 I expected descriptors to cost about 10 ns a call. Lock, put and unlock took 105 ns from C, 111 ns from
 `use mpi` and 114 ns from `mpi_f08`. MPICH's put goes from 54 ns in C to 111 ns in its `mpi_f08`.

@@ -8,8 +8,10 @@ Found by a tester of the clients (a model).
 
 **Fix.** Buffers that are only read are `intent(in)`. The buffers of calls that finish later are also `target`, without which gfortran assumed that no later call changes them. `MPI_F_sync_reg`, which another tester found to undo accumulates in the same way, is `intent(in)` and `target` too ([a descriptor was not enough](fortran-sync-component.md)). Programs must be compiled again to gain either.
 
-**Other ways.** A section that is received into, or broadcast, is still copied back whole, as is any under `mpif.h`. Passing those by descriptor would refuse datatypes that work today, and bring [gfortran's fault with components](fortran-section-wrong-cells.md) to blocking calls.
+A second tester (a model) showed that a blocking receive or broadcast did the same. The modules now take [descriptors](../fortran-descriptors.md) there, and store only what the call received. `mpif.h` has an interface for `MPI_F_sync_reg`.
 
-**Cost.** None.
+**What is left.** gfortran copies a component, `cells%u`, in and out whatever the interface, unless that is `bind(C)` or `class(*)`, which give [wrong cells](fortran-section-wrong-cells.md). The library sees only the copy, so it could refuse only every blocking receive into a component, window memory or not. [`mpif.h`](fortran-old-style.md) still stores any section back after its other calls.
 
-**Tests.** `clients/send_copied_back`, `window` and `constant`; `clients/section_put_undone`, where `sync` holds and `null`, a blocking receive, is **open** and expected to fail.
+**Cost.** A blocking receive into a strided section makes and frees a datatype. A collective compares the section with a copy.
+
+**Tests.** `clients/send_copied_back`, `window` and `constant`; `clients/section_put_undone`, where `component` is **open** and expected to fail.

@@ -6,10 +6,12 @@ Found by a tester (a model), after [the first fix](fortran-send-copied-back.md).
 
 **Cause.** We guessed that a descriptor means no copy. Without `bind(C)`, gfortran 12 still packs a component into a temporary, and copies it back.
 
-**Fix.** The released interface again, with `intent(in)`, so that nothing is copied back, and `target`, so that the compiler still assumes that the call changes the buffer.
+The second fix was `intent(in)` by address. Another tester (a model) showed that it synced only the copy, so that a completed put read as stale at `-O2`, and that `-Ofast` put the copy on the stack.
+
+**Fix.** The dummy is `class(*), dimension(..)`, for which gfortran passes the array itself. It is `intent(in)`, so that nothing is copied back, and `target`, so that the compiler still assumes that the call changes the buffer.
 
 **Other ways.** `bind(C)` makes no copy, but brings [gfortran's fault with components](fortran-section-wrong-cells.md) to this call.
 
-**Cost.** A strided section is copied in, as in the release. `mpif.h` has no interface, and still copies back.
+**Cost.** A `type(*)` argument no longer compiles. A component of derived type is still copied in, and so is any section with `mpif.h`; such memory must be `asynchronous`.
 
-**Tests.** `clients/sync_component`, `clients/section_put_undone-sync`.
+**Tests.** `clients/sync_component`, `sync_component_stale` and `sync_component_stack`; `clients/section_put_undone`, `sync` and `header`.

@@ -68,6 +68,13 @@ program buffer_forms
   end select
   call expect([1, 2, 3, 4], 'selected type')
   call sized_by_caller(a)
+  call MPI_F_sync_reg(MPI_BOTTOM)
+  call MPI_F_sync_reg(boxed)
+  call MPI_F_sync_reg(words)
+  call MPI_F_sync_reg(pairs)
+  call MPI_F_sync_reg(plain%second)
+  call MPI_F_sync_reg(a(2, :))
+  call check(all(a == table) .and. all(plain%second == [2, 4]) .and. words(3) == 'ijkl', 'syncs change nothing')
   call MPI_Finalize()
 
 contains
