@@ -80,6 +80,11 @@ std::uint64_t Uplink::next_number() {
 }
 
 void Uplink::publish(const std::string& type, Json message) {
+  if (backlog_.empty() && !launcher_stopped()) return deliver(type, std::move(message));
+  backlog_.push({type, std::move(message)});
+}
+
+void Uplink::deliver(const std::string& type, Json message) {
   if (!attended()) {
     write_unacknowledged();
     return own_transcript().show(type, message);
@@ -99,6 +104,11 @@ void Uplink::expect_silence(bool expected) {
 }
 
 bool Uplink::has_room() {
+  return launcher_stopped() ? backlog_.has_room() : backlog_.empty() && can_deliver();
+}
+
+bool Uplink::can_deliver() {
+  if (launcher_stopped()) return false;
   if (attended()) return unacknowledged_bytes_ < window_bytes(plan_);
   return !transcript_ || transcript_->console().has_room();
 }
@@ -138,7 +148,8 @@ void Uplink::on_beat(const Json& beat) {
 }
 
 bool Uplink::nothing_gets_through() const {
-  if (silence_expected_) return false;
+  // Before the start a launcher may be suspended unannounced, and TCP tells of a lost one.
+  if (silence_expected_ || !job_started_) return false;
   const Time now = clock_.running();
   const bool silent = now - last_heard_ > kSilentAfter;
   if (!is_local()) return silent || (received_ < published_ && now - last_progress_ > kSilentAfter);
@@ -158,6 +169,10 @@ void Uplink::tick() {
     next_beat_ = now + kBeatInterval;
   }
   if (!attended()) write_unacknowledged();
+  while (!backlog_.empty() && can_deliver()) {
+    Json kept = backlog_.pop();
+    deliver(kept.at(0), std::move(kept.at(1)));
+  }
   if (transcript_) transcript_->tick(read_clock());
 }
 
