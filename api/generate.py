@@ -35,7 +35,10 @@ def generate_fortran(description: Description, build: Path) -> None:
     parts = fortran_modules.module_parts(description)
     for fragment in "shared", "narrow_integers", "wide_integers":
         parts[fragment] = (API / f"templates/{fragment}.f.in").read_text().splitlines()
-    parts["wide_integers"] += [*fortran_modules.sized_interfaces(description), "      end interface"]
+    parts["wide_integers"] += [
+        *fortran_modules.sized_interfaces(description),
+        "      end interface",
+    ]
     for folder, integers in ("include", "narrow_integers"), ("include/wide", "wide_integers"):
         write(build / folder / "mpif.h", "mpif.h", {**parts, "integers": parts[integers]})
     write(build / "include/mpif-ext.h", "mpif-ext.h", parts)

@@ -1,6 +1,9 @@
 // The life of a datatype's handle, and the arithmetic of its signature.
 #include "mpi/datatype/datatype.hpp"
 
+#include <sys/mman.h>
+
+#include "base/memory_limits.hpp"
 #include "mpi/binding/api.hpp"
 #include "mpi/core/strings.hpp"
 
@@ -27,6 +30,19 @@ std::optional<std::int64_t> convert(const Datatype& type, std::int64_t amount, M
 }
 
 }  // namespace
+
+// msync fails with ENOMEM where nothing is mapped, and MS_ASYNC asks for nothing else.
+void Datatype::require_real_address() const {
+  const auto page = static_cast<std::int64_t>(page_bytes());
+  if (true_lb >= 0 && true_lb < page) throw Error(MPI_ERR_BUFFER, "the buffer is a null pointer");
+  if (true_lb < 0 ||
+      (msync(reinterpret_cast<void*>(true_lb & -page), 1, MS_ASYNC) != 0 && errno == ENOMEM)) {
+    throw Error(MPI_ERR_BUFFER,
+                "the buffer is null or MPI_BOTTOM, and the datatype's {} is no address; Fortran's "
+                "MPI_Address keeps only 32 bits, so use MPI_Get_address",
+                true_lb);
+  }
+}
 
 void Datatype::reject_count(std::int64_t count) const {
   check_count(count);

@@ -104,14 +104,14 @@ struct Datatype : std::enable_shared_from_this<Datatype> {
   // bytes(count), after also checking that `buffer` is not null, unless it can mean MPI_BOTTOM.
   std::int64_t checked_bytes(const void* buffer, std::int64_t count) const {
     const std::int64_t total = bytes(count);
-    if (buffer == nullptr && total > 0 && true_lb < kLowestAddress) [[unlikely]] {
-      throw Error(MPI_ERR_BUFFER, "the buffer is a null pointer");
+    if (buffer == nullptr && total > 0 && true_lb <= INT32_MAX) [[unlikely]] {
+      require_real_address();
     }
     return total;
   }
 
  private:
-  static constexpr std::int64_t kLowestAddress = 4096;
+  void require_real_address() const;
   [[noreturn]] void reject_count(std::int64_t count) const;
 };
 
