@@ -9,6 +9,7 @@ program old_modules
     end subroutine
   end interface
   integer, asynchronous :: field(2, 3)
+  integer, target :: record(6) = 1
   integer :: request, file, error
 
   call MPI_Init(error)
@@ -18,9 +19,9 @@ program old_modules
   call MPI_Wait(request, MPI_STATUS_IGNORE, error)
   call check(all(field(2, :) == [1, 2, 3]) .and. all(field(1, :) == 0), 'receive into a row')
   call MPI_File_open(MPI_COMM_SELF, '/dev/zero', MPI_MODE_RDONLY, MPI_INFO_NULL, file, error)
-  call MPI_File_iread_f08(file, field, 6, MPI_INTEGER, request, error)
+  call MPI_File_iread_f08(file, record, 6, MPI_INTEGER, request, error)
   call MPI_Wait(request, MPI_STATUS_IGNORE, error)
-  call check(all(field == 0), 'nonblocking read')
+  call check(all(record == 0), 'nonblocking read')
   call MPI_File_close(file, error)
   call MPI_Finalize(error)
 end program
