@@ -32,10 +32,12 @@ struct Access {
 
   MPI_Offset etypes() const;
   void place_at(MPI_Offset etypes);
-  void run_alone(Storage& storage);
+  bool takes_locks() const { return need != Guard::Need::kNone || storage.needs_locks(); }
+  void run_alone();
 
   const Direction direction;
-  const bool atomic;
+  Storage& storage;
+  const Guard::Need need;
   const std::shared_ptr<const View> view;
   Payload payload;
   Walk walk;
