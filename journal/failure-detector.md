@@ -76,7 +76,7 @@ On a poor network, with `build/tests/simulator/simulator SCENARIO --machines N`.
 
 ## What is left
 
-When most of a large job goes at once, survivors find each other by chance, at about 12 probes a second. Two survivors of 1,000 would need most of a minute. A rate limit and a 3.6 s
+Since [the sweep](bugs/mass_silence.md), this holds only on cold paths. When most of a large job goes at once, survivors found each other by chance, at about 12 probes a second. Two survivors of 1,000 would need most of a minute. A rate limit and a 3.6 s
 bound cannot both hold there; I kept the rate, because a wrong suspicion costs only a retry. Streams in use count as evidence, so machines that work together still see each other.
 
 ## A first round trip, noted after a pause

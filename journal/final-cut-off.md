@@ -15,8 +15,8 @@
 - A cut can heal when only part of a side has resigned. Gossip through the rest then makes everybody look live. A complaint for each pair would have reused the rule for stuck streams, but comes to 250,000 items at 1,000 machines. One item says that a machine has resigned, and any majority expels it.
 - A lockless put may lie in the socket of a frozen target. It needs a lease like any record, so the origin lets its last promise run out before it tells its ranks, and makes no other.
 
-A resigned machine still sends empty datagrams in place of heartbeats, so that it learns of its expulsion and ends its ranks.
+A resigned machine still sends partings in place of heartbeats, so that it learns of its expulsion and ends its ranks.
 
 **Removed.** Withdrawn offers, and the library's care for a cut-off that came and went between two calls.
 
-**Cost.** A job on two machines ends after a cut longer than `--expel-after`. A machine that was frozen meanwhile takes another `--expel-after` to find out.
+**Cost.** A job on two machines ends after a cut longer than `--expel-after`. A machine that was frozen meanwhile [is told when it wakes](bugs/woken_cut_off.md), unless the others have left.

@@ -64,8 +64,8 @@ An excuse that was "taken out" was run without it on seeds 1 to 2,500.
 |---|---|---|
 | 1. Seeds left out | Yes: 612007054 was [a late expulsion](bugs/late_expulsion.md) | That one is a test now. 3059, 811 and 259073 pass, but I know of no fix for them, so they have probably lost their stories |
 | 2. Epochs dated by what their machine could know | Yes: [a lost write](bugs/still-clock-write.md) | **Restored** for writes, in every seed. Gets keep the old rule |
-| 3. Loss, delay, close faults, stranded machines, 10 s for a pair | Yes: waits past 5 s, which are still open | No. Without the excuse for stranded machines, seed 2075 suspects a live one. Without that for close faults, or for errors under loss, no seed failed, but no fix is aimed at them, so both stay |
-| 4. Two more `--expel-after` for patient jobs | Yes: waits longer than the rule says | No. Taken out, `--patient` fails seeds 2138, 2487 and 2488 with a blocked call. I did not trace them |
+| 3. Loss, delay, close faults, stranded machines, 10 s for a pair | Yes: waits past 5 s, which are still open | No. The excuse for stranded machines now needs cold links or a second fault, and seed 2075 is a test. Without that for close faults, or for errors under loss, no seed failed, but no fix is aimed at them, so both stay |
+| 4. Two more `--expel-after` for patient jobs | Yes: waits longer than the rule says | No. Taken out, `--patient` fails seed 2138, [for which no fix exists](bugs/membership_open.md), and 2488, which is not fully traced |
 | 5. Rival aborts | No wrong status: only which reason is named, and when a minority leaves | No. The longer stay is itself a fix |
 | 6. Epochs that began before a late report; ranks that catch `SIGTERM` | The first excuses an epoch that is not told of an abandoned unlock | No. Taken out, seeds 2142 and 2402 fail. Real ranks that catch the signal now have cases |
 | 7. The audit's rule on `MPI_Win_unlock_all` | Very probably: it excuses just what [this bug](bugs/flush-within-a-put.md) did | **Restored.** An operation whose own call fails is never excused. A failed wait or flush is, only if a flush that saved the same target overlapped its round. A first form excused any later flush too, which the old rule had not, and would still have excused the bug. The five trials with threads passed on seeds 1 to 5 |

@@ -8,6 +8,6 @@
 
 **Fix.** Without a handler, a machine is lost until its ranks have ended. With one, a signal that the rank brings on itself counts as an exit code. A rank that is killed late is always named.
 
-**Cost.** A host that misses the last moments of a job without handlers may exit with 1 where the rest give 0. It cannot know that they ended well.
+**Cost.** A host that missed the last moments of such a job exited with 1, until [the others waited for it](closing_lists.md).
 
 **Tests.** `cases/operator/after_finalize` and `crash_after_finalize`; `MembershipTest.SoDoesTheCrashOfAMachine`.

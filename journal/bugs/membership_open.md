@@ -1,11 +1,14 @@
 # Membership: what is still open
 
-None of these loses data. No fix was tried for any of them; each was found by a tester (a model) or on real machines.
+Each was found by a tester (a model) or the simulator.
 
-| Bug | What a user sees | Plan, and why it waits |
+| Bug | What a user sees | Why it stays |
 |---|---|---|
-| `operator/late_handler` | A death ends the job if no rank sets a handler within 1 s | Start the grace at the first call that communicates. But a job without handlers would then compute on after a loss, for as long as it makes no such call |
-| First dials | On 1,000 machines, a call between live machines can give `MPIX_ERR_UNREACHABLE` after 8 s | Give a link that never connected until `--expel-after`. That breaks the 10 s bound for a cut pair, and needs real machines to check |
-| Mass silence, overload | Live machines take each other for silent, and can be expelled or resign | Let a lonely machine sweep the job faster |
-| `operator/short_list`, `missed_end`, `rival_aborts`, `guide/false_loss` | The closing list misses or adds ranks, or hosts differ in status | Keep news flowing during the farewell |
-| `grey/carrier_flapping` | Flaps of under 2 s can fail calls | The cause is the kernel's `arp_evict_nocarrier` |
+| `operator/abort_expelled` | With `--self`, the majority exits 0 | [No fix exists](aborts_behind_a_cut.md) |
+| `operator/rival_aborts` | Two aborts across a cut of over 2.5 s give hosts different statuses, neither 0 | To agree, every abort beside a silent host would wait for `--expel-after`. A last word on the lifelines, which the kernel would repeat, is untried |
+| `grey/cut_pair` | Calls across a cut pair wait up to 10 s | Nobody has crashed, and a shorter limit would fail calls on slow streams. Relaying such a link is untried |
+| `grey/carrier_flapping` | Flaps of under 2 s can fail calls | The kernel's `arp_evict_nocarrier` leaves no packet through in a short gap. Only root can change it |
+| A machine that wakes after the others have left (`--patient`, seed 2138) | With no handler on a window, its calls wait `--expel-after` from its waking | It sees just what a short cut would show |
+| Overload | A live machine was once expelled at a load of 200 | 400 and 800 busy loops on four cores did not repeat it: calls took up to 16 s, with no error. By reading, one starved thread still silences its engine |
+| A machine of a job of over 64 that is silent from the start | It is noticed after 11.6 s | Starting ranks only once all have been heard is untried |
+| Heavy loss, and faults in a row | Calls can pass 5 s | No fix was tried |
