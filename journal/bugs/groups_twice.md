@@ -12,4 +12,7 @@ Suspected by a model that read an [earlier fix](intercomm_hangs.md), and then sh
 
 **Cost.** A third agreement in that call, which had two.
 
-**Test.** `messages/groups_twice`.
+**A relative.** A tester (a model) split the same ranks elsewhere for a second call with the same tag, after a death, and it hung. Both splits shared a series, and the group that had stayed away was a round behind.
+Each call now has [a series of its own](team_leak.md), under a name made from both groups.
+
+**Tests.** `messages/groups_twice`, `messages/groups_resplit`.

@@ -11,8 +11,8 @@ template <class SendOrReceive>
 struct Letter final : SendOrReceive {
   // For a receive, `words` is the room.
   static std::shared_ptr<Letter> post(const Route& route, std::vector<std::uint64_t> words) {
-    const auto letter = std::make_shared<Letter>();
-    letter->words = std::move(words);
+    auto letter = std::make_shared<Letter>();
+    letter->words.swap(words);
     letter->start(route, std::as_writable_bytes(std::span(letter->words)));
     if (!letter->done()) adopt(letter);
     return letter;

@@ -8,6 +8,7 @@
 #include "mpi/message/letter.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/message/sender.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -26,7 +27,7 @@ class PartitionedSend final : public Send {
     const Route introduction = message_.route;
     if (introduction.peer == kNoPeer) return;
     message_.route.envelope.tag |= (std::uint64_t{last_number++ % ~0U} + 1) << 32;
-    Letter<Send>::post(introduction, {message_.route.envelope.tag});
+    sender.send_word(introduction, message_.route.envelope.tag);
   }
 
   void restart() override {

@@ -22,6 +22,16 @@ bool Sender::send_whole(const Route& route, const void* buffer, Cursor& cursor) 
   return true;
 }
 
+void Sender::send_word(const Route& route, std::uint64_t word) {
+  if (obstacle(route.envelope.context, route.peer)) return;
+  std::int64_t& credit = peers_[route.peer].eager_credit;
+  const std::int64_t loan = std::max<std::int64_t>(eager_cost(sizeof word) - credit, 0);
+  Cursor cursor(datatype_of(MPI_BYTE), sizeof word);
+  credit += loan;
+  send_whole(route, &word, cursor);
+  credit -= loan;
+}
+
 // Credit bounds what one rank leaves with a receiver, but in a gather every rank sends to the same.
 // So now and then a collective's send waits for its receive: the more often, the larger the job.
 bool Sender::is_far_ahead(Rank peer, std::int64_t bytes) {

@@ -14,6 +14,8 @@ class Sender {
  public:
   // Sends a standard message as one frame, or returns false. Nothing may stand in its way.
   bool send_whole(const Route& route, const void* buffer, Cursor& cursor);
+  // The same, even without credit, so that it needs no later call of this rank to arrive.
+  void send_word(const Route& route, std::uint64_t word);
   void start(Send& send, Send::Mode mode);
   bool is_short_of_credit(Rank peer) { return peers_[peer].eager_credit < kEagerCredit * 3 / 4; }
   void cancel(Send& send);

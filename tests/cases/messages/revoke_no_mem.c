@@ -1,6 +1,7 @@
 // Rank 0 has no memory for the messages that come on `other`, and its receive gives MPI_ERR_NO_MEM.
 // It revokes `other`, as the guide's recipe does after any error. That must succeed, and free it of
-// those messages. With "control" it has memory. Run with -n 2.
+// those messages. With "handler" an error handler revokes, as ULFM programs do. With "control" it
+// has memory. Run with -n 2.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -8,6 +9,8 @@
 #include <string.h>
 #include <sys/resource.h>
 #include <unistd.h>
+
+static void revoke_it(MPI_Comm* comm, int* error, ...) { MPIX_Comm_revoke(*comm); }
 
 int main(int argc, char** argv) {
   const int control = strcmp(argv[argc - 1], "control") == 0;
@@ -20,6 +23,10 @@ int main(int argc, char** argv) {
   alarm(15);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_dup(MPI_COMM_WORLD, &other);
+  if (argc > 1 && strcmp(argv[1], "handler") == 0) {
+    MPI_Errhandler handler;
+    MPI_Comm_create_errhandler(revoke_it, &handler), MPI_Comm_set_errhandler(other, handler);
+  }
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (rank == 1) {
     usleep(300000);
