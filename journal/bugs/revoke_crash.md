@@ -13,7 +13,7 @@ nobody has heard from such a machine since before the call, so it might as well 
 
 **A fault of the fix.** A tester (a model) found that a rank with no memory for a communicator's messages could no longer revoke it: the engine's answer lay behind a message that only the revocation would drop.
 A communicator is now revoked at its caller first. A window is not, since no thread may get its error before the engine has fenced it.
-If the message in the way is another communicator's, the revocation holds, but the call gives `MPI_ERR_NO_MEM`, since it cannot tell that the news has left.
+If the message in the way is another communicator's, the call waits until the engine has taken its record. An error there would make a handler that revokes call itself without end.
 
 **Cost.** A round trip to the rank's own engine in each `MPIX_Comm_revoke`, and a datagram on each link.
 

@@ -64,6 +64,8 @@ void tell_engine(const Body& body) {
 
 // Waits for the Done that answers the last record. Returns its errno value.
 int await_done();
+// Waits until the engine has taken every record. It needs no input, and so no memory.
+void wait_until_read();
 
 // Receives what concerns windows. Neither method may wait.
 class WindowListener {

@@ -202,6 +202,8 @@ void wait_for_space(std::size_t bytes) {
   while (!has_room()) rest_until(Mailbox::kForSpace, has_room);
 }
 
+void wait_until_read() { wait_for_space(wire::Queue::kBytes); }
+
 int await_done() {
   const std::uint64_t mine = dones_awaited++;
   wait_until([&] { return dones_received > mine; });

@@ -7,6 +7,7 @@
 #include "mpi/message/progress.hpp"
 #include "mpi/message/revocation.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/port/channel.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -99,7 +100,11 @@ void Comm_revoke(MPI_Comm comm) {
   const ContextId context = informed(comm).context;
   // At once, since the engine's answer may lie behind a message for which there is no memory.
   if (!port::expelled()) port::revoke(context);
-  revoke_context(context);
+  try {
+    revoke_context(context);
+  } catch (const std::bad_alloc&) {
+    port::wait_until_read();  // it lies behind another communicator's
+  }
 }
 
 void Comm_is_revoked(MPI_Comm comm, int* flag) { *flag = port::revoked(informed(comm).context); }
