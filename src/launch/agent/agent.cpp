@@ -149,13 +149,15 @@ class Agent {
     Time left = succeeded ? kTimeForLeftovers : kHurriedTimeForLeftovers;
     input_pipes_.insert(streams_->input_identity());
     Leftovers leftovers(input_pipes_);
+    Time counted_to = clock_.running();
     while (left > 0s && leftovers.look(clock_.running(), streams_->output_waits())) {
       const Time before = clock_.running();
       // A look reads all of /proc, and a turn passes on only one pipeful.
       child_changed_ = false;
       while (!child_changed_ && clock_.running() - before < kTurn) turn();
       if (hurried_) left = std::min(left, kHurriedTimeForLeftovers);
-      if (uplink_.has_room() || hurried_) left -= clock_.running() - before;
+      const Time since = std::exchange(counted_to, clock_.running());
+      if (uplink_.has_room() || hurried_) left -= counted_to - since;
     }
     if (leftovers.give_up()) {
       outcome["flaw"] = {
