@@ -41,7 +41,7 @@ flang needed `!DIR$ IGNORE_TKR`, its own `ISO_Fortran_binding.h` ahead of GCC's,
 `mpif.h` used to refuse `-fdefault-integer-8`, to stop programs from passing wide integers. Global Arrays uses that option
 correctly, with `integer*4` arguments, so at first the refusal was simply dropped. That let every other such program read and write
 half-integers with no error. Now `mpifort` answers the option with a second `mpif.h`, which gives `MPI_Init`, `MPI_Comm_rank` and `MPI_Comm_size`
-interfaces. The usual header cannot have them, since a `BLOCK DATA` unit may not, and it still refuses the option.
+interfaces. The usual header cannot have them, since a `BLOCK DATA` unit may not, and it still refuses the option. Later the second header got [interfaces for every subroutine](bugs/fortran-old-style.md).
 
 Fortran's `MPI_` and `PMPI_` names were one function that called C's `PMPI_`. They are now two, so a C profiler sees the
 first and not the second. It doubles the entry points, which compile as two files side by side.
