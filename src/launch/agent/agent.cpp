@@ -149,13 +149,15 @@ class Agent {
     Time left = succeeded ? kTimeForLeftovers : kHurriedTimeForLeftovers;
     input_pipes_.insert(streams_->input_identity());
     Leftovers leftovers(input_pipes_);
+    Time counted_to = clock_.running();
     while (left > 0s && leftovers.look(clock_.running(), streams_->output_waits())) {
       const Time before = clock_.running();
       // A look reads all of /proc, and a turn passes on only one pipeful.
       child_changed_ = false;
       while (!child_changed_ && clock_.running() - before < kTurn) turn();
       if (hurried_) left = std::min(left, kHurriedTimeForLeftovers);
-      if (uplink_.has_room() || hurried_) left -= clock_.running() - before;
+      const Time since = std::exchange(counted_to, clock_.running());
+      if (uplink_.has_room() || hurried_) left -= counted_to - since;
     }
     if (leftovers.give_up()) {
       outcome["flaw"] = {
@@ -172,6 +174,7 @@ class Agent {
   }
 
   void repeat_state() {
+    if (!flaw_.is_null()) uplink_.send("flaw", flaw_);
     if (!outcome_.is_null()) return uplink_.send("done", {{"outcome", outcome_}});
     uplink_.send("stopped", {{"stopped", told_stopped_}});
     if (streams_) streams_->ask_for_input();
@@ -252,6 +255,7 @@ class Agent {
 
   void on_report(const std::string& type, const Json& message) {
     if (type == "events") uplink_.publish(type, message);
+    if (type == "flaw") uplink_.send(type, flaw_ = message);
     if (type == "gone") job_end_.machine_gone(message.at("machine"));
     if (type == "input_pipe") input_pipes_.insert(message.at("identity").get<std::string>());
     if (type == "follow" &&
@@ -302,6 +306,7 @@ class Agent {
   std::optional<Registration> registration_;
   std::string launcher_trouble_ = "it does not answer";
   std::set<std::string> input_pipes_;  // that ranks read, and so their helpers may have inherited
+  Json flaw_;
   Json outcome_;
   Time job_time_{};  // less suspensions
   bool launcher_suspended_ = false;
