@@ -1,6 +1,6 @@
 // Sends and hears heartbeats on a thread of its own, so that no work delays them. It falls silent
-// while any other thread of the engine is stuck, which the job then takes for a pause. If a disk is the
-// cause, it says so.
+// while any other thread of the engine is stuck, which the job then takes for a pause. If a disk is
+// the cause, it says so.
 #pragma once
 
 #include <thread>
