@@ -1,6 +1,6 @@
-// A rank replaces itself by exec while it holds a lock, as a program that restarts itself might. The
-// next rank must get the lock within 5 s, with a report. Another execs after MPI_Finalize, and must
-// be left alone. With "control" the holder exits.
+// A rank replaces itself by exec while it holds a lock, as a program that restarts itself might.
+// The next rank must get the lock within 5 s, with a report. Another execs after MPI_Finalize, and
+// must be left alone. With "control" the holder exits.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <stdio.h>

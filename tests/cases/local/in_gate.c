@@ -1,6 +1,7 @@
-// For shrunk_cpuset.sh and cut_off_free.sh. Rank 1 stops in the middle of a put to rank 0, its mate,
-// and writes its pid to "inside". After "go", rank 0 asks for its reports or frees the window, and
-// fills its memory. Then rank 1 goes on. Once the window is freed, it must store nothing.
+// For shrunk_cpuset.sh and cut_off_free.sh. Rank 1 stops in the middle of a put to rank 0, its
+// mate, and writes its pid to "inside". After "go", rank 0 asks for its reports or frees the
+// window, and fills its memory. Then rank 1 goes on. Once the window is freed, it must store
+// nothing.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -50,8 +51,8 @@ int main(int argc, char** argv) {
     fclose(fopen("served", "w"));
     while (access("outside", F_OK) != 0) usleep(10000);
     for (int i = 0; frees && i < kBytes; ++i) late += cells[i] != 2;
-    printf("RESULT name=in_gate ok=%d was_inside=%d late_bytes=%d\n", was_inside && !late, was_inside,
-           late);
+    printf("RESULT name=in_gate ok=%d was_inside=%d late_bytes=%d\n", was_inside && !late,
+           was_inside, late);
     fflush(stdout);
   }
   MPI_Finalize();
