@@ -1,5 +1,5 @@
-// A long put or fetching sum on one machine meets a page that faults, in its source or in its view of the window.
-// There its rank dies, or waits until the engine has fenced it.
+// A long put or fetching sum on one machine meets a page that faults, in its source or in its view
+// of the window. There its rank dies, or waits until the engine has fenced it.
 #include <signal.h>
 #include <sys/mman.h>
 
