@@ -20,7 +20,7 @@ inline constexpr Time kTick = 20ms;
 inline constexpr Time kLongestStep = 200ms;
 // An engine with a thread that has taken no turn for this long stops its heartbeats.
 inline constexpr Time kStuckAfter = 600ms;
-inline constexpr Time kExcuseEvery = 400ms;  // if a disk is the cause
+inline constexpr Time kExcuseEvery = 400ms;       // if a disk is the cause
 inline constexpr Time kLongestLifelineWait = 1s;  // before it starts its ranks
 inline constexpr Time kHeldLong = 30s;  // a lock that others wait for is then named in an event
 
