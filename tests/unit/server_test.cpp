@@ -169,6 +169,17 @@ TEST_F(ServerTest, AnOriginThatLeavesWaitsForNoGrant) {
   EXPECT_EQ(bytes[0], std::byte{0});
 }
 
+TEST_F(ServerTest, APausedHolderThatStoresDirectlyFailsOnlyThoseItExcludes) {
+  expose(1);
+  post(1, wire::Lock{.epoch = 1, .window = 1, .mode = Mode::kShared, .direct = 1});
+  lock(2, 1, Mode::kExclusive);
+  lock(3, 1, Mode::kShared);
+  sync(3, 1, Purpose::kProgress);
+  server.origin_changed(1, wire::Condition::kPaused);
+  EXPECT_EQ(sent(Kind::kOver), 1);
+  EXPECT_EQ(sent(Kind::kAck), 1);
+}
+
 TEST_F(ServerTest, NothingLandsInARevokedWindow) {
   expose(1);
   lock(1, 1, Mode::kShared);

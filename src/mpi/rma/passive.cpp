@@ -139,9 +139,7 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
   if (window.is_direct(rank)) {
     await_direct_lock(access);
   } else {
-    ungranted_epoch = access.id();
-    // Another thread's MPI_Win_flush_all would have to wait for the grant, which can deadlock.
-    if (mpi::port::Entry::threaded) await_grants();
+    put_off_grant(access.id());
   }
   if (access.epoch.failed()) window.close(access);
   access.check();

@@ -4,6 +4,7 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/port/channel.hpp"
+#include "mpi/port/grants.hpp"
 #include "mpi/rma/window.hpp"
 
 namespace tidelock::mpi::rma {
@@ -68,9 +69,13 @@ namespace tidelock::api {
 
 void Win_attach(MPI_Win win, void* base, MPI_Aint size) {
   if (size < 0) throw mpi::Error(MPI_ERR_SIZE, "size {} is negative", size);
+  mpi::port::await_grants();
   mpi::rma::regions_of(win).attach(base, size);
 }
 
-void Win_detach(MPI_Win win, const void* base) { mpi::rma::regions_of(win).detach(base); }
+void Win_detach(MPI_Win win, const void* base) {
+  mpi::port::await_grants();
+  mpi::rma::regions_of(win).detach(base);
+}
 
 }  // namespace tidelock::api

@@ -239,8 +239,12 @@ void Server::judge_holders(Target& target) {
     if (!paused && (hold_limit_ == 0s || unused < hold_limit_)) continue;
     holder.cause = paused ? Cause::kPaused : Cause::kHeldTooLong;
     if (holder.direct) {
-      while (!waiters.empty()) drop_waiter(waiters.front(), holder.cause, Ending::kUnreachable);
-      target.contended_since.reset();
+      for (auto next = waiters.begin(); next != waiters.end();) {
+        Epoch& waiter = *next++;
+        if (!holder.exclusive() && !waiter.exclusive()) continue;  // it can join
+        drop_waiter(waiter, holder.cause, Ending::kUnreachable);
+      }
+      waiters.empty() ? target.contended_since.reset() : schedule(target);
       continue;
     }
     unseat(holder);
