@@ -68,8 +68,14 @@ void Machine::send_datagram(MachineId to, Bytes payload) {
 }
 
 void Machine::datagram(MachineId from, Bytes payload) {
+  Bytes whole = payload;
   const auto stamp = wire::take<std::int64_t>(payload);
   if (!stamp) return;
+  if (*stamp == Vouch::kMark) {
+    const auto vouch = wire::take<Vouch>(whole);
+    if (vouch) post([=, this] { follow_vouch(from, *vouch); });
+    return;
+  }
   lease_clock_.catch_up(Time(*stamp), clock_.now());
   tell_membership(&Membership::receive, from, payload);
 }

@@ -9,6 +9,7 @@
 
 #include "protocol/cluster/membership.hpp"
 #include "protocol/data/data_path.hpp"
+#include "protocol/standing.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::protocol {
@@ -94,6 +95,15 @@ class Machine : Membership::Host, DataPath::Control {
     bool ended = false;
   };
 
+  // A datagram that asks for a word on the sender's Standing, or gives one on the receiver's.
+  struct Vouch {
+    static constexpr std::int64_t kMark = INT64_MIN;  // where any other has the lease clock
+
+    std::int64_t mark = kMark;
+    Standing::Ticket ticket = 0;
+    std::uint64_t is_answer = 0;
+  };
+
   struct PendingEnd {
     RankEnd end;
     Time since;
@@ -148,7 +158,10 @@ class Machine : Membership::Host, DataPath::Control {
   void silent_machine_awaited(MachineId machine) override;
   void follow_machine(MachineId machine, MachineState state);
   void tick_peers();
-  void renew_membership();
+  void membership_questioned() override;
+  void seek_vouchers();
+  void send_vouch(MachineId to, const Vouch& vouch);
+  void follow_vouch(MachineId from, const Vouch& vouch);
   void watch_links(MachineId machine);
   bool waits_out(const Peer& peer);
   void give_up_when_allowed(MachineId machine);
@@ -171,7 +184,7 @@ class Machine : Membership::Host, DataPath::Control {
 
   std::vector<Peer> peers_;
   std::vector<MachineId> giving_up_;
-  std::deque<Now> recent_ticks_;
+  Standing standing_{job_, self_};
 
   std::vector<LocalRank> locals_;
   std::vector<std::uint32_t> local_index_;  // by rank

@@ -8,6 +8,7 @@ void Machine::follow_machine(MachineId machine, MachineState state) {
   const MachineState before = std::exchange(peer.state, state);
   if (is_final(state)) data_.fence_machine(turn_, machine);
   data_.set_state(machine, state);
+  standing_.machine_changed(machine, state);
   if (machine == self_) {
     if (is_final(state)) tell_reach(machine);
   } else if (is_final(state)) {
@@ -106,27 +107,33 @@ void Machine::watch_links(MachineId machine) {
   }
 }
 
-// A minority notices a silence some time before the majority may expel it. But it notices by its
-// running time, so its recent pauses use up that margin.
-void Machine::renew_membership() {
-  constexpr std::ptrdiff_t kFew = 3;  // a registrar and its successors are then all that there are
-  const Now now = recent_ticks_.emplace_back(clock_.now());
-  while (now.running - recent_ticks_.front().running >
-         timing::kSilenceLimit + timing::kLongestHold) {
-    recent_ticks_.pop_front();
+void Machine::membership_questioned() {
+  post([this] { seek_vouchers(); });
+}
+
+void Machine::seek_vouchers() {
+  const Standing::Ticket ticket = data_.last_question();
+  if (ticket == 0) return;
+  for (const MachineId machine : standing_.to_ask(ticket)) send_vouch(machine, {.ticket = ticket});
+  data_.settle_questions(standing_.settled());
+}
+
+void Machine::send_vouch(MachineId to, const Vouch& vouch) {
+  host_.send_datagram(to, wire::bytes_of(vouch));
+}
+
+void Machine::follow_vouch(MachineId from, const Vouch& vouch) {
+  if (vouch.is_answer != 0) {
+    standing_.vouched(from, vouch.ticket);
+    data_.settle_questions(standing_.settled());
+  } else if (peers_[from].state == MachineState::kLive && !is_final(peers_[self_].state)) {
+    send_vouch(from, {.ticket = vouch.ticket, .is_answer = 1});
   }
-  const Now then = recent_ticks_.front();
-  const Time paused = (now.real - then.real) - (now.running - then.running);
-  const Time margin = (job_.expel_after - timing::kSilenceLimit) / 2;
-  const auto members = std::ranges::count_if(peers_, std::not_fn(is_final), &Peer::state);
-  const auto live = std::ranges::count(peers_, MachineState::kLive, &Peer::state);
-  data_.set_member_until(members <= kFew      ? Time::max()
-                         : 2 * live > members ? now.real + margin - paused
-                                              : kLongAgo);
 }
 
 void Machine::tick_peers() {
-  renew_membership();
+  data_.set_member_until(standing_.renew_lease(clock_.now()));
+  seek_vouchers();
   for (const MachineId machine : data_.linked_machines()) watch_links(machine);
   std::erase_if(giving_up_, [&](MachineId machine) {
     give_up_when_allowed(machine);

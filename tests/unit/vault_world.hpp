@@ -83,7 +83,8 @@ class VaultWorld {
     Node(VaultWorld& its_world, Rank its_rank);
     std::byte* send(const wire::Header& header) override;
     Block allocate(std::size_t bytes) override;
-    bool is_surely_member() override { return true; }
+    std::uint64_t question_membership() override { return 1; }
+    bool is_settled(std::uint64_t /*question*/) override { return true; }
     void checkpoint_event(const CheckpointEvent& event) override { world.events.push_back(event); }
 
     VaultWorld& world;

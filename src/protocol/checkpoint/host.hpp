@@ -25,8 +25,10 @@ class Host {
   virtual std::byte* send(const wire::Header& header) = 0;
   // Null if memory is short.
   virtual Block allocate(std::size_t bytes) = 0;
-  // False whenever a majority may have expelled this machine without its knowing.
-  virtual bool is_surely_member() = 0;
+  // The question is settled once this machine is known not to have been expelled when it was asked.
+  // A tick follows.
+  virtual std::uint64_t question_membership() = 0;
+  virtual bool is_settled(std::uint64_t question) = 0;
   virtual void checkpoint_event(const CheckpointEvent& event) = 0;
 
  protected:

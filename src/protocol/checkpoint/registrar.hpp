@@ -104,6 +104,7 @@ class Registrar {
 
   Phase phase_ = Phase::kIdle;
   Serial round_ = 0;
+  std::uint64_t question_ = 0;  // of its membership, before a restore
   std::map<Holder, Order> awaited_;
   std::set<Holder> unsettled_;  // may hold something that the directory does not list
   Directory next_;

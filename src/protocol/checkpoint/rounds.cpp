@@ -20,7 +20,7 @@ void Registrar::advance() {
         break;
       case Phase::kChecking:
         // The successors may have been expelled along with it.
-        if (!post_.host.is_surely_member()) return;
+        if (!post_.host.is_settled(question_)) return;
         start_restore(calls_.at(serving_));
         break;
       case Phase::kFetching:
@@ -57,6 +57,7 @@ bool Registrar::start_something() {
   } else if (call.task == Task::kRestore) {
     // A successor that has taken over does not answer, so an expelled registrar gets no further.
     replicate();
+    question_ = post_.host.question_membership();
     phase_ = Phase::kChecking;
   } else {
     if (!directory_.blank() && drops_.try_emplace(serving_, call.members.at(0).vault).second) {

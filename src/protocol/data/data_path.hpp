@@ -75,6 +75,8 @@ class DataPath {
     virtual void end_passed_on(const wire::End& /*end*/) {}
     // All that a dead rank had sent here has been acted on.
     virtual void last_words_came(Rank /*rank*/) {}
+    // last_question() has grown.
+    virtual void membership_questioned() {}
 
    protected:
     ~Control() = default;
@@ -163,7 +165,9 @@ class DataPath {
   bool call_vault(Turn& turn, const wire::Record& record);
   // Once this returns, no vault touches the rank's windows.
   void end_vault_calls(Turn& turn, Rank rank);
-  // In real time. Until then, no majority can have expelled this machine for its silence.
+  // The vaults' questions about this machine's membership: see Standing.
+  std::uint64_t last_question() const { return last_question_.load(); }
+  void settle_questions(std::uint64_t through);
   void set_member_until(Time until) { member_until_ = until; }
   void describe_vaults(Turn& turn, Snapshot& snapshot);
 
@@ -276,6 +280,8 @@ class DataPath {
   std::vector<std::unique_ptr<SharedLink>> links_;
   std::vector<MachineId> linked_;
 
+  std::atomic<std::uint64_t> last_question_ = 0;
+  std::atomic<std::uint64_t> settled_question_ = 0;
   std::atomic<Time> member_until_ = kLongAgo;
   Mutex vaults_mutex_;  // for making one
   std::shared_ptr<const checkpoint::Layout> layout_;

@@ -15,7 +15,15 @@ struct DataPath::LocalVault final : checkpoint::Host {
 
   std::byte* send(const wire::Header& header) override { return data.send(*turn, header); }
   checkpoint::Block allocate(std::size_t bytes) override { return data.host_.allocate(bytes); }
-  bool is_surely_member() override { return data.clock_.now().real < data.member_until_.load(); }
+  std::uint64_t question_membership() override {
+    const std::uint64_t question = ++data.last_question_;
+    if (!is_settled(question)) data.control_.membership_questioned();
+    return question;
+  }
+  bool is_settled(std::uint64_t question) override {
+    return question <= data.settled_question_.load() ||
+           data.clock_.now().real < data.member_until_.load();
+  }
   void checkpoint_event(const CheckpointEvent& event) override {
     data.control_.checkpoint_event(event);
   }
@@ -138,6 +146,12 @@ void DataPath::tick_vaults() {
     if (held == nullptr || !held->wants_tick.exchange(false)) continue;
     add_chore([this, rank = each->rank](Turn& turn) { with_vault(turn, rank, &Vault::tick); });
   }
+}
+
+void DataPath::settle_questions(std::uint64_t through) {
+  if (through <= settled_question_.load()) return;
+  settled_question_ = through;
+  tick_vaults();
 }
 
 void DataPath::describe_vaults(Turn& turn, Snapshot& snapshot) {
