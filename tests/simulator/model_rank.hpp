@@ -39,6 +39,8 @@ class ModelRank {
   bool is_running() const;
   // When the lock, flush or unlock that it is blocked in was called.
   std::optional<Time> blocked_since() const { return blocked_since_; }
+  // Whether that call is to a machine with which there has been no stream yet.
+  bool awaits_first_connection() const;
   const std::set<ContextId>& revoked() const { return revoked_; }
   bool knows_failed(Rank other) const;
 
@@ -107,6 +109,7 @@ class ModelRank {
   void prepare();
   void count_as_applied();
   void check_permit();
+  void announce_store();
   void store();
   void log();
   void leave();
@@ -124,6 +127,7 @@ class ModelRank {
   Time step_at_{};
   std::function<bool()> awaited_;
   std::optional<Time> blocked_since_;
+  bool is_first_call_ = false;
   std::uint64_t alarms_ = 0;  // only the latest one counts
 
   std::map<MachineId, wire::MachineChanged> machines_;
@@ -162,14 +166,13 @@ class ModelRank {
     std::vector<Run> runs;  // of them all
     std::size_t step = 0;
     wire::Stage::Progress progress;
-    bool counted = false;  // the Stage has that progress
+    bool stored = false;  // the step
     int tries = 0;
     bool inside = false;
     bool permitted = false;  // it has passed the check, and not lost its core since
     std::optional<protocol::GateUser::Reading> reading;
     std::vector<std::uint64_t> before;
     std::vector<std::uint64_t> after;
-    std::size_t stored = 0;
   };
   Visit visit_;
 };

@@ -43,6 +43,7 @@ struct LocalProgress {
   bool all_ended = false;       // every rank's process has ended
   bool any_survivor = false;    // some rank has finalized
   std::int32_t exit_code = 0;   // the first non-zero code with which a rank exited by itself
+  bool communicates = false;    // some rank has begun a call that does
 };
 
 struct Verdict {
@@ -83,6 +84,8 @@ class Membership {
   void receive(MachineId from, Bytes payload, Time now);
   void tick(Time now);              // about every 20 ms
   void woke(Time slept, Time now);  // `slept` has just been left out
+  // The machine is silent only because its engine waits, so its time to expulsion begins anew.
+  void excused(MachineId machine, Time now);
 
   MachineState state(MachineId machine) const;
   // No rank is known to have set an error handler on a window, so an error there ends the job.
@@ -96,6 +99,7 @@ class Membership {
   bool must_reset_on_leaving(MachineId machine) const;
 
   // Evidence from the stream to one machine.
+  void stream_connected(MachineId machine, Time now);
   void round_trip_completed(MachineId machine, Time now);        // just now, on any link
   void stream_stalled(MachineId machine, Time since, Time now);  // repeated while it lasts
   void stream_recovered(MachineId machine, Time now);            // no link is stalled
