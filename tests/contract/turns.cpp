@@ -26,15 +26,16 @@ std::vector<int> victims() {
 }
 bool is_struck(int rank) { return std::ranges::count(victims(), rank) != 0; }
 
-// Returns once the target has queued the request. Another thread's calls follow it there, and do
-// not wait for the grant.
-void join_queue(const Window& window, const Window& spare, int type) {
-  CHECK_MPI(window.lock(kTarget, type));
-  std::thread([&] {
+// Returns what the lock does. Meanwhile it cues that the target has queued the request, which
+// another thread's calls follow there.
+int pass_queue(const Window& window, const Window& spare, int type) {
+  const std::jthread follower([&] {
+    while (MPI_Win_flush_all(window.win) != MPI_SUCCESS) std::this_thread::yield();  // no epoch yet
     spare.hold(kTarget);
     CHECK_MPI(spare.unlock(kTarget));
-  }).join();
-  cue(asked(me));
+    cue(asked(me));
+  });
+  return window.lock(kTarget, type);
 }
 
 void await_loss_of_lock(const Window& window) {
@@ -47,8 +48,14 @@ void wait_in_turn(const Window& window, const Window& spare) {
   const auto* const position = std::ranges::find(kQueue, me);
   const auto ahead = std::count_if(kQueue.begin(), position, std::not_fn(is_struck));
   await(me == kQueue.back() ? "struck" : asked(me == kQueue.front() ? holder : position[-1]));
-  join_queue(window, spare, ahead % 2 == 0 ? MPI_LOCK_EXCLUSIVE : MPI_LOCK_SHARED);
-  if (is_struck(me)) return await_loss_of_lock(window);
+  const int locked =
+      pass_queue(window, spare, ahead % 2 == 0 ? MPI_LOCK_EXCLUSIVE : MPI_LOCK_SHARED);
+  if (is_struck(me)) {
+    await("woken");
+    CHECK_LOCK_LOST(locked);
+    return;
+  }
+  CHECK_MPI(locked);
   CHECK_EQ(window.reports(kTarget).empty(), !is_struck(holder));
   const Cell one = 1;
   Cell place = -1;
