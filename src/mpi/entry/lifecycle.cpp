@@ -108,6 +108,7 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   message::start();
   port::await_grant = rma::await_pending_grant;
   if (required == MPI_THREAD_MULTIPLE) port::enable_threads();
+  port::threads_take_turns = required == MPI_THREAD_SERIALIZED;
   *provided = thread_level = required;
   main_thread = std::this_thread::get_id();
   phase = Phase::kRunning;

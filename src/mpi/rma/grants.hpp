@@ -2,7 +2,6 @@
 #pragma once
 
 #include "mpi/port/grants.hpp"
-#include "mpi/port/port.hpp"
 
 namespace tidelock::mpi::rma {
 
@@ -11,11 +10,10 @@ using port::ungranted_epoch;
 
 void await_pending_grant();
 
-// Leaves the wait for the epoch's grant to the next call that needs it. Where threads call at once,
-// that could be another's MPI_Win_flush_all, which can deadlock.
+// Leaves the wait for the epoch's grant to this thread's next call, if it is sure to make that.
 inline void put_off_grant(std::uint64_t epoch) {
   ungranted_epoch = epoch;
-  if (port::Entry::threaded) await_grants();
+  if (port::threads_take_turns) await_grants();
 }
 
 }  // namespace tidelock::mpi::rma

@@ -140,6 +140,8 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
     await_direct_lock(access);
   } else {
     put_off_grant(access.id());
+    // Another thread's MPI_Win_flush_all would have to wait for the grant, which can deadlock.
+    if (mpi::port::Entry::threaded) await_grants();
   }
   if (access.epoch.failed()) window.close(access);
   access.check();
