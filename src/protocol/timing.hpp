@@ -20,6 +20,7 @@ inline constexpr Time kTick = 20ms;
 inline constexpr Time kLongestStep = 200ms;
 // An engine with a thread that has taken no turn for this long stops its heartbeats.
 inline constexpr Time kStuckAfter = 600ms;
+inline constexpr Time kExcuseEvery = 400ms;       // if a disk is the cause
 inline constexpr Time kLongestLifelineWait = 1s;  // before it starts its ranks
 inline constexpr Time kHeldLong = 30s;  // a lock that others wait for is then named in an event
 
@@ -38,6 +39,7 @@ static_assert(kLongestInput < kTick && 2 * kLongestSleep < kStuckAfter);
 inline constexpr Time kIdleAfter = 2s;  // a link then gives back its buffers
 inline constexpr Time kTrimEvery = 1s;  // a connection's
 inline constexpr Time kTrimAfterDeath = 3s;
+inline constexpr Time kTrimHeapEvery = 10s;
 inline constexpr Time kBlocksKeptFor = 1s;   // of a checkpoint, for the next
 inline constexpr Time kCopyAgainAfter = 1s;  // when a machine had no memory for a checkpoint's copy
 static_assert(kTrimAfterDeath > std::max(kIdleAfter, 2 * kTrimEvery));
