@@ -11,7 +11,7 @@
 **Other ways.** I first kept one pending grant for the whole rank. Threads that call at once must not wait for each other's, so a first use then had to block, and the tests of flushes among threads hung.
 Asking for all the locks at once, and only holding each until all are granted, keeps the overlap but deadlocks the first row's program. Taking every target in `MPI_Win_lock_all` costs a lock for each rank of the job.
 
-**Cost.** Under `MPI_Win_lock_all`, the first uses of targets on other machines take a round trip each, one after another, and a target that is locked or silent holds up the later ones.
+**Cost.** Under `MPI_Win_lock_all`, the first uses of targets on other machines take a round trip each, one after another, and a target that is locked or silent holds up the later ones. `MPI_MODE_NOCHECK` says that no lock conflicts, so it is spared that.
 A rank that uses B and then A can now deadlock with that writer, as it would with two calls of `MPI_Win_lock`, where it used to see half the update. Under `MPI_THREAD_SERIALIZED` each remote epoch takes a round trip more. Not timed.
 
 **Tests.** `epochs/lock_all_order`, `threads/pending_grant`.

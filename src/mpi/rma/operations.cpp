@@ -110,7 +110,9 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
     if (watcher && access.gate) poll_for_gate();
     access.give_way_to_flushes();
     if (!access.is_open()) open_implicitly(window, access);
-    if (window.phase == Phase::kLockAll && !access.epoch.granted()) put_off_grant(access.id());
+    if (window.phase == Phase::kLockAll && window.may_conflict && !access.epoch.granted()) {
+      put_off_grant(access.id());
+    }
     // The target drops the rest of a call that it has rejected, so calls must not be interleaved.
     if (dynamic) access.await_calls();
     if (access.epoch.is_leaving()) [[unlikely]] {

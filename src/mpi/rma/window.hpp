@@ -79,6 +79,7 @@ struct Window {
   TornBytes torn;
 
   Phase phase = Phase::kIdle;
+  bool may_conflict = true;       // in Phase::kLockAll, unless the program has said otherwise
   std::uint64_t null_locks = 0;   // on MPI_PROC_NULL, which open no epoch
   GroupPtr started;               // in Phase::kStart
   std::optional<Error> unposted;  // why one of `started` never posted
