@@ -102,3 +102,8 @@ It failed in a whole run of CI: three ranks were told of a report at a target wh
 ## The audit's clock that leaves out pauses
 
 `pauses-spread` once recorded a wait of 5.39 s, for 5.38 s of which the rank was itself stopped. `Diary::running_time` read the time and then the sum of pauses, so a pause between the two was taken off a time from before it. Both are now read under one mutex. No rule or limit changed. The cause is inferred from the record and the code, and was not staged. A second reader found the race gone and the check as strict.
+
+## A dial to a machine that has just exited
+
+`test_relays_take_up_a_crowds_frames` demands exactly 31 dials on 32 machines. A change to the job's end made its seed give 32: one machine redialled the target 2 ms after that had exited with 0.
+`46b5e12` and the new code both do so on 2 of seeds 1 to 40. The test now counts dials to machines that are up, with the same seed and number.

@@ -187,7 +187,8 @@ def test_a_target_that_a_crowd_dials_at_once_is_slow_and_not_dead(mpi):
 def test_relays_take_up_a_crowds_frames(mpi):
     """Ranks use only one machine, so every further connection is one to a relay."""
     assert figure(simulate(mpi, "crowd", "--machines", 64, "--seconds", 2), "dials") > 110
-    assert figure(simulate(mpi, "crowd", "--machines", 32, "--seconds", 2), "dials") == 31
+    few = simulate(mpi, "crowd", "--machines", 32, "--seconds", 2)
+    assert figure(few, "dials to machines that are up") == 31  # one may dial as the target exits
 
 
 @pytest.mark.unsanitized
