@@ -77,6 +77,7 @@ void Machine::excuse_silence(Time so_far) {
 }
 
 void Machine::datagram(MachineId from, Bytes payload) {
+  if (from == self_) return;
   if (payload.empty()) return tell_membership(&Membership::excused, from);
   Bytes whole = payload;
   const auto stamp = wire::take<std::int64_t>(payload);
