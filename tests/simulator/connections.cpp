@@ -66,7 +66,7 @@ void Connections::dial_if_due(LinkId id) {
     if (!generation) return;
     world_.scheduler.trace("m{} dials m{}, generation {}", node_.id, id.peer, *generation);
     world_.statistics.count("dials");
-    if (!world_.nodes[id.peer]->is_gone()) world_.statistics.count("dials to machines that are up");
+    if (!world_.nodes[id.peer].is_gone()) world_.statistics.count("dials to machines that are up");
     dial(id, *generation);
   });
 }
