@@ -58,3 +58,70 @@ Memory from `MPI_Alloc_mem` or `MPI_Win_allocate` avoids that.
 | 4/1 | `halo` | 1,265; 1,422; 1,411 | 1,511; 1,484; 1,544 | 1.07 |
 
 Files, Fortran calls and start-up by ssh have changed too, and were not timed.
+
+## With the fixes of 0.3.0
+
+`39e78e4` against `e551ef1`, in the same way, for 0.7 s each, in thousands of operations a second. What is new is within a machine: `halo` and long puts pay for [storing each byte once](bugs/applied_twice.md), by my reading.
+
+| Ranks/machines | Workload | Before | After | Ratio of medians |
+|---|---|--:|--:|--:|
+| 16/4 | `halo` | 806; 830; 787 | 515; 629; 525 | 0.65 |
+| 16/4 | `halo-steps --work-us 20` | 406; 469; 402 | 325; 372; 328 | 0.81 |
+| 16/4 | `queue-atomic --work-us 10` | 278; 326; 315 | 120; 127; 120 | 0.38 |
+| 16/4 | `queue-counter --work-us 10` | 315; 348; 337 | 298; 330; 297 | 0.88 |
+| 16/4 | `reads --create` | 405; 491; 442 | 280; 339; 332 | 0.75 |
+| 16/4 | `barrier` | 49.9; 60.1; 51.6 | 33.3; 37.1; 36.6 | 0.71 |
+| 16/4 | `allreduce` | 48.7; 60.2; 51.3 | 34.9; 38.7; 35.6 | 0.69 |
+| 16/4 | `time-step --bytes 1024` | 14.5; 17.5; 15.4 | 7.8; 8.7; 7.9 | 0.51 |
+| 64/4 | `halo` | 799; 1,118; 821 | 727; 776; 662 | 0.89 |
+| 64/4 | `queue-atomic --work-us 10` | 476; 537; 463 | 286; 231; 244 | 0.51 |
+| 2/2 | `messages` | 88.9; 88.8; 93.3 | 43.6; 38.1; 34.4 | 0.43 |
+| 2/2 | `lock-put` | 55.4; 57.9; 57.6 | 60.4; 53.8; 55.3 | 0.96 |
+| 2/2 | `small-puts` | 6,496; 6,713; 6,370 | 6,226; 5,923; 6,018 | 0.93 |
+| 2/2 | `small-puts --create` | 6,543; 6,622; 6,233 | 358; 376; 375 | 0.06 |
+| 2/2 | `small-accumulates` | 6,108; 6,317; 6,150 | 5,255; 5,476; 5,688 | 0.89 |
+| 2/2 | `bulk-puts` | 1.8; 2.1; 1.6 | 2.0; 1.8; 1.4 | 1.03 |
+| 4/1 | `halo` | 1,352; 1,126; 1,182 | 830; 865; 831 | 0.70 |
+| 4/1 | `halo --create` | 1,452; 1,303; 1,442 | 12.2; 14.2; 12.8 | 0.01 |
+| 4/1 | `put --bytes 8` | 35,119; 39,489; 31,978 | 33,797; 38,376; 38,636 | 1.09 |
+| 4/1 | `put --bytes 8192` | 10,863; 12,878; 11,819 | 6,790; 7,285; 6,973 | 0.59 |
+| 4/1 | `put --bytes 1048576` | 79.8; 85.1; 73.8 | 59.0; 60.3; 60.3 | 0.76 |
+| 4/1 | `put --bytes 8192 --completion fence` | 3,661; 3,979; 4,493 | 2,945; 3,297; 3,347 | 0.83 |
+| 2/1 | `small-accumulates` | 15,731; 19,572; 17,751 | 18,370; 19,338; 19,583 | 1.09 |
+| 2/1 | `messages` | 1,136; 1,191; 1,148 | 1,306; 2,819; 2,850 | 2.46 |
+
+In milliseconds, so a ratio over 1 is slower. The ensemble's times are for the whole command.
+
+| Ranks/machines | Workload | Before | After | Ratio of medians |
+|---|---|--:|--:|--:|
+| 256/16 | Starting and ending | 123; 127; 132 | 149; 163; 164 | 1.28 |
+| 16/4 | The ensemble | 2,804; 2,395; 2,833 | 3,231; 3,064; 4,000 | 1.15 |
+| 64/4 | The ensemble | 4,692; 4,818; 5,237 | 5,390; 5,415; 7,329 | 1.12 |
+| 2/2 | Save, all changed | 222; 263; 297 | 248; 297; 263 | 1.00 |
+| 2/2 | Save, 1% in one stretch | 45; 36; 46 | 42; 46; 59 | 1.02 |
+| 2/2 | Save, 1% in single words | 54; 44; 50 | 58; 77; 71 | 1.42 |
+| 2/2 | Restore | 66; 59; 70 | 62; 75; 85 | 1.14 |
+
+Single calls, in microseconds. The first two rows are the mean of 3,000 epochs by one rank, on 16 and 2 cores. The rest are from `bench/calls` and `bench/languages`, on 2 cores, and are noisy.
+
+| Ranks/machines | Call | Before | After | Ratio of medians |
+|---|---|--:|--:|--:|
+| 9/9 | `MPI_Win_lock_all`, a put to each of 8, unlock | 68.1; 90.8; 82.9 | 266.7; 310.2; 263.8 | 3.22 |
+| 2/2 | Lock, put and unlock under `MPI_THREAD_MULTIPLE` | 23.4; 26.2; 26.0 | 32.5; 41.7; 40.2 | 1.55 |
+| 2/1 | `type_vector/512` | 0.283; 0.359; 0.569 | 0.289; 0.287; 0.298 | 0.81 |
+| 2/1 | `pack_vector/512` | 0.050; 0.069; 0.084 | 0.052; 0.085; 0.059 | 0.86 |
+| 2/1 | `pack_vector/1048576` | 67.9; 76.3; 80.3 | 71.2; 80.2; 71.6 | 0.94 |
+| 2/1 | `win_allocate_free/4096` | 55.2; 57.9; 67.0 | 52.3; 80.5; 51.3 | 0.90 |
+| 2/1 | `put_post_start/8` | 1.36; 1.41; 1.67 | 1.03; 2.44; 1.05 | 0.74 |
+| 2/1 | `dynamic_lock_put/8` | 8.32; 8.30; 8.47 | 8.97; 8.96; 9.05 | 1.08 |
+| 2/1 | `file-write/225664` | 113; 127; 118 | 108; 132; 131 | 1.11 |
+| 2/1 | `file-read/225664` | 21.2; 22.5; 20.0 | 20.7; 23.3; 22.6 | 1.07 |
+| 2/1 | `file-save/225664` | 785; 846; 943 | 1348; 1663; 1139 | 1.59 |
+| 2/1 | `file-write/4800000` | 1319; 1897; 1773 | 1587; 2090; 1391 | 0.90 |
+| 2/1 | `file-read/4800000` | 341; 458; 390 | 483; 896; 452 | 1.24 |
+| 2/1 | `file-save/4800000` | 4103; 5280; 6447 | 6611; 7532; 4640 | 1.25 |
+| 2/1 | `mpi_f08 put_8B` | 0.0417; 0.0417; 0.0405 | 0.0492; 0.0944; 0.0495 | 1.19 |
+| 2/1 | `mpi_f08 exchange_8B` | 0.327; 0.580; 0.581 | 0.602; 0.618; 0.346 | 1.04 |
+| 2/1 | `mpi_f08 allreduce_8B` | 0.278; 0.436; 0.478 | 0.589; 0.575; 0.320 | 1.32 |
+
+The first row is the price of [taking targets in order](bugs/lock-all-order.md): it grows with the number of targets. Start-up by ssh, the constructors of communicators, and file calls under a window's lock were not timed.
