@@ -12,8 +12,13 @@ namespace tidelock {
 // The widest move that the processor makes without lowering its clock: 64, 32 or, if less, 0 bytes.
 extern const int kWidestMove;
 
+// Clang ignores the alignment if it stands on an alias template.
 template <int Bytes>
-using Move [[gnu::vector_size(Bytes), gnu::aligned(1), gnu::may_alias]] = char;
+struct Unaligned {
+  using Vector [[gnu::vector_size(Bytes), gnu::aligned(1), gnu::may_alias]] = char;
+};
+template <int Bytes>
+using Move = typename Unaligned<Bytes>::Vector;
 template <int Bytes>
 inline constexpr std::integral_constant<int, Bytes> kWidth;
 
