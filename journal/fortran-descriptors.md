@@ -31,5 +31,6 @@ A written buffer that one count and datatype describe becomes a vector datatype,
 
 - Strided sections in blocking calls are slower. At one rank on a busy host, the median of three runs: `MPI_Sendrecv` of a row of 200 doubles went from 0.79 to 2.4 µs, `MPI_Allreduce` into such a row from 0.57 to 3.7 µs, and `MPI_Sendrecv` of a scalar from 0.20 to 0.23 µs. The packing was not tuned.
 - A `type(*)` scalar or assumed-size dummy can no longer be handed on to a blocking call, as the standard forbids for its own interfaces.
+- Some right buffers [look like wrong ones](bugs/fortran-lookalike-buffers.md), and are refused with them.
 - gfortran 12 and 13 crash on `z%im` of an array.
 - The library relies on gfortran's layout and on its bounds for copies. `tests/fortran/components.f90` fails if they change.

@@ -111,6 +111,8 @@ def descriptor_prologue(procedure: Procedure, actuals: dict[str, str]) -> Iterat
             actuals[datatype] = f"{name}_section.datatype()"
             usable = f"{name}_section.usable()"
         faults = [f"{name}->may_be_misplaced()"]
+        if parameter.kind == "location":
+            faults.append(f"{name}->may_be_c_ptr()")
         if procedure.lasting:
             faults += [f"{name}->may_be_copy()"] + [f"!{usable}"] * (parameter.kind == "buffer")
         else:

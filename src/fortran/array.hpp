@@ -3,6 +3,7 @@
 
 #include <ISO_Fortran_binding.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -20,14 +21,18 @@ class Array {
   Array() = delete;
 
   void* base() const { return standard().base_addr; }
-  std::size_t element_bytes() const { return is_gnu() ? gnu().element_bytes : standard().elem_len; }
   int rank() const { return is_gnu() ? gnu().rank : standard().rank; }
+
+  std::size_t element_bytes() const {
+    if (!is_gnu()) return standard().elem_len;
+    return is_opaque() && rank() > 0 ? std::min(gnu().span, sizeof(void*)) : gnu().element_bytes;
+  }
 
   Axis axis(int i) const {
     if (!is_gnu()) return {standard().dim[i].extent, standard().dim[i].sm};
     const Gnu::Bounds& bounds = gnu().bounds[i];
     return {bounds.upper - bounds.lower + 1,
-            bounds.step * static_cast<std::ptrdiff_t>(gnu().element_bytes)};
+            bounds.step * static_cast<std::ptrdiff_t>(element_bytes())};
   }
 
   // An unallocated array, whose bounds mean nothing, is empty too.
@@ -59,15 +64,24 @@ class Array {
     return !empty();
   }
 
-  // gfortran miscounts where a section of a pointer to a component starts, and such a section looks
-  // like the whole pointer.
+  // For a type(c_ptr) scalar gfortran gives its value in place of its address. A class(*) scalar
+  // looks the same.
+  bool may_be_c_ptr() const { return is_gnu() && rank() == 0 && is_opaque(); }
+
+  // gfortran miscounts where a section of a pointer to a component starts. Such a section looks
+  // like the whole pointer, and like a polymorphic array that is wider than its declared type.
+  // A null c_ptr passes: it suits an unused buffer, and C refuses it for any other.
   bool may_be_misplaced() const {
-    return is_gnu() && rank() > 0 && gnu().span > gnu().element_bytes && gnu().element_bytes > 0 &&
-           !may_be_copy() && !empty();
+    if (!is_gnu()) return false;
+    if (rank() == 0) return may_be_c_ptr() && base() != nullptr;
+    return gnu().span > element_bytes() && element_bytes() > 0 && !empty();
   }
 
  private:
   struct Gnu {
+    static constexpr std::uint8_t kVoid = 10;
+    static constexpr std::uint8_t kAssumed = 11;
+
     struct Bounds {
       std::ptrdiff_t step, lower, upper;
     };
@@ -85,6 +99,10 @@ class Array {
 
   // Where gfortran has an element's size, the standard's has a type, which is never 0, on top.
   bool is_gnu() const { return TIDELOCK_GFORTRAN && gnu().element_bytes >> 48 == 0; }
+  // Whether the type is c_ptr, c_funptr or class(*). Before version 12 these have no size.
+  bool is_opaque() const {
+    return gnu().type == Gnu::kVoid || (gnu().type == Gnu::kAssumed && gnu().element_bytes == 0);
+  }
   const Gnu& gnu() const { return *reinterpret_cast<const Gnu*>(this); }
   const CFI_cdesc_t& standard() const { return *reinterpret_cast<const CFI_cdesc_t*>(this); }
 };

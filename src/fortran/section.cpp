@@ -52,15 +52,21 @@ void each_piece(const Array& array, int axes, void* first, const Visit& visit) {
 
 void explain(const char* routine, const char* name, const Array& array) {
   const char* why = "is a strided array section that this call cannot use; pass a contiguous array";
-  if (array.may_be_misplaced()) {
+  if (array.may_be_c_ptr()) {
+    why =
+        "is a type(c_ptr) scalar, for which gfortran gives a wrong address, or a class(*) one, "
+        "which looks the same; pass an array of one c_ptr, or declare it type(*), dimension(..)";
+  } else if (array.may_be_misplaced()) {
     why =
         "points to a component, as after u => cells%u, and gfortran may give a wrong address for "
-        "it; pass a plain array, or the first element, u(1), with a vector datatype";
+        "it; pass a plain array, or the first element, u(1), with a vector datatype (a "
+        "polymorphic array can look the same; pass it inside select type)";
   } else if (array.may_be_copy()) {
     why =
         "is a component, such as cells(:)%u, or an expression, of which gfortran passes a copy "
         "that is gone when the call returns; pass a plain array, or the first element, cells(1)%u, "
-        "with a vector datatype (with gfortran 11, also write a(:) for an array that starts at 0)";
+        "with a vector datatype (an array that starts at 0 can look the same; pass a pointer to "
+        "it, or with gfortran 11 write a(:))";
   }
   std::fprintf(stderr, "%s: %s %s\n", routine, name, why);
 }
