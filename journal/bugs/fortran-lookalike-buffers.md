@@ -20,5 +20,5 @@ Found by a tester of the Fortran modules (a model), after they began to take [gf
 | `pointer_function` | Calls that finish later refuse some real arrays that start at 0 | Those bounds are the only mark of a copy that is freed on return |
 | `routine_as_argument` | `MPI_Send` of `use mpi` crashes when called through an `external` dummy | The caller passes an address where a descriptor is expected. Fortran requires an interface there, and gfortran does not check |
 
-No field shows that gfortran gave the wrong cells of `cells%u`, or of a section of strings, to a `class(*)` array. Under gfortran 11 a `c_funptr` scalar has the type code of any scalar argument and a size of 1, and is not refused.
+No field shows that gfortran gave the wrong cells of `cells%u`, or of a section of strings, to a `class(*)` array (`class_component`). Under gfortran 11 a `c_funptr` scalar has the type code of any scalar argument and a size of 1, and is not refused.
 The span is left unset for an assumed-rank polymorphic argument, which may therefore be refused.
