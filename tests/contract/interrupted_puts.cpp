@@ -89,10 +89,11 @@ void put_into_obstacle(StagedWindow& window, Cell* source, MPI_Datatype from, MP
   CHECK_EQ(window.read(kTarget, 0), kMark);
   const bool in_source = option("obstacle", "") == "source";
   obstacle = (in_source ? reinterpret_cast<char*>(source) : find_window()) + kObstacle;
+  const bool is_readable = option("obstacle", "") == "window";
   signal(SIGSEGV, on_fault);
   // On a busy host the library may leave a put to the engine, which meets no obstacle.
   for (const std::vector<Cell> zeros(kCells - 1);;) {
-    CHECK_EQ(mprotect(obstacle, kPage, in_source ? PROT_NONE : PROT_READ), 0);
+    CHECK_EQ(mprotect(obstacle, kPage, is_readable ? PROT_READ : PROT_NONE), 0);
     write(window, source, from, to);
     if (cued("stuck")) break;
     CHECK_EQ(mprotect(obstacle, kPage, PROT_READ | PROT_WRITE), 0);

@@ -47,7 +47,10 @@ def test_without_the_c_librarys_restartable_sequences(case, name, rseq):
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="elsewhere the engine makes every write")
 @each("fault", ["kill", "wait"])
-@each("call, obstacle", [("put", "source"), ("put", "window"), ("sum", "window")])
+@each(
+    "call, obstacle",
+    [("put", "source"), ("put", "unreadable"), ("put", "window"), ("sum", "window")],
+)
 @each("shape", ["block", "columns", "shifted", "packed", "unlike"])
 def test_interrupted_put(case, shape, call, obstacle, fault):
     name = "interrupted_put_is_reported_exactly_or_finished"

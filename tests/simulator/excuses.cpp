@@ -163,11 +163,12 @@ Time Excuses::end_of_patience() const {
 }
 
 // Only a cut between single machines can keep a first connection from one that the rest hear.
-bool Excuses::for_slow_first_dial(Time called) const {
+bool Excuses::for_slow_first_dial(MachineId a, MachineId b, Time called) const {
   const Time now = world_.scheduler.now();
   const Time extra = std::max<Time>(world_.plan.job.expel_after - kPairBound, 0s);
   const auto is_cutting = [&](const Fault& fault) {
-    return fault.hits_links() && fault.at <= now && now <= fault.end() + kBound;
+    return fault.hits_links() && (fault.blocks(a, b, true) || fault.blocks(b, a, true)) &&
+           fault.at <= now && now <= fault.end() + kBound;
   };
   return std::ranges::any_of(world_.plan.faults, is_cutting) &&
          now <= deadline_for_call(called) + extra;

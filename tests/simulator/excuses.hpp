@@ -26,7 +26,8 @@ class Excuses {
   // Whether a pause or a silence may have ended an epoch. With no handler on a window, none does
   // until a machine is expelled or cut off, or the hold limit has passed.
   bool for_losing_patience() const;
-  bool for_slow_first_dial(Time called) const;
+  // Whether a cut between just such a pair may still keep its first connection from opening.
+  bool for_slow_first_dial(MachineId a, MachineId b, Time called) const;
   // When the faults so far no longer hold up a job that waits them out.
   Time end_of_patience() const;
   Time deadline_for_call(Time called) const;

@@ -324,7 +324,7 @@ void LockChecker::check_waits() {
     const ModelRank& rank = world_.ranks[origin];
     if (!rank.is_running() || !rank.blocked_since()) continue;
     const Time called = *rank.blocked_since();
-    if (rank.awaits_first_connection() && world_.excuses.for_slow_first_dial(called)) continue;
+    if (rank.awaits_slow_first_dial()) continue;
     require(now <= world_.excuses.deadline_for_call(std::max(called, patient_until_)),
             "rank {} has been blocked since {:.3f}", origin, seconds(called));
   }

@@ -248,7 +248,7 @@ void MembershipChecker::check_news() {
     if (!revoked.empty() || !failed.empty()) world_.statistics.count("news checked");
     for (const ModelRank& rank : world_.ranks) {
       if (!rank.is_running() || !is_in_contact(world_.plan.job.machine_of[rank.rank])) continue;
-      const auto knows = [&](Rank lost) { return rank.knows_failed(lost); };
+      const auto knows = [&](Rank lost) { return rank.has_heard_out(lost); };
       require(std::ranges::includes(rank.revoked(), revoked) && std::ranges::all_of(failed, knows),
               "rank {} has missed some news", rank.rank);
       require(!has_handler || !world_.nodes[world_.plan.job.machine_of[rank.rank]].is_patient(),

@@ -35,14 +35,19 @@ void ModelRank::start() {
 bool ModelRank::is_running() const { return !ended_ && halts_ == 0 && node_.is_running(); }
 
 bool ModelRank::knows_failed(Rank other) const {
+  return failed_.contains(other) || has_heard_out(other);
+}
+
+bool ModelRank::has_heard_out(Rank other) const {
   const auto machine = machines_.find(world_.plan.job.machine_of[other]);
-  return failed_.contains(other) ||
+  return heard_out_.contains(other) ||
          (machine != machines_.end() && machine->second.reach == wire::Reach::kFailed);
 }
 
-bool ModelRank::awaits_first_connection() const {
+bool ModelRank::awaits_slow_first_dial() const {
   const MachineId home = world_.plan.job.machine_of[record_->target];
-  return home != node_.id && !node_.connections().has_had_stream_with(home);
+  return home != node_.id && !node_.connections().has_had_stream_with(home) &&
+         world_.excuses.for_slow_first_dial(node_.id, home, *blocked_since_);
 }
 
 void ModelRank::kill() { end_process(SIGKILL); }
@@ -114,10 +119,7 @@ void ModelRank::next(Step step) {
 void ModelRank::await(std::function<bool()> done, Step step) {
   hurry();
   awaited_ = std::move(done);
-  if (record_ != nullptr) {
-    blocked_since_ = world_.scheduler.now();
-    is_first_call_ = awaits_first_connection();
-  }
+  if (record_ != nullptr) blocked_since_ = world_.scheduler.now();
   next(step, 0s);
 }
 
@@ -133,6 +135,7 @@ void ModelRank::wake() {
   if (awaited_ || record_ == nullptr) poll();
   if (awaited_ && !awaited_()) {
     if (!blocked_since_) return;
+    is_first_call_ |= awaits_slow_first_dial();
     if (now - step_at_ >= kNudgeEvery) {
       step_at_ = now;
       post(record_->target, wire::Nudge{});
@@ -146,6 +149,7 @@ void ModelRank::wake() {
   }
   awaited_ = nullptr;
   blocked_since_.reset();
+  is_first_call_ = false;
   (this->*step_)();
 }
 

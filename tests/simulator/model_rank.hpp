@@ -39,10 +39,12 @@ class ModelRank {
   bool is_running() const;
   // When the lock, flush or unlock that it is blocked in was called.
   std::optional<Time> blocked_since() const { return blocked_since_; }
-  // Whether that call is to a machine with which there has been no stream yet.
-  bool awaits_first_connection() const;
+  // Whether that call is to a machine with which there has been no stream yet, and is excused.
+  bool awaits_slow_first_dial() const;
   const std::set<ContextId>& revoked() const { return revoked_; }
   bool knows_failed(Rank other) const;
+  // And that no more messages will come, which alone ends a receive.
+  bool has_heard_out(Rank other) const;
 
   const Rank rank;
 

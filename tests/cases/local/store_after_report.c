@@ -1,6 +1,7 @@
 // A holder dies after a put. The owner, told of the report, later stores to those bytes under its
 // own lock, and unlocks. The report must no longer give them flags 0, "safe to roll back", or a
-// repair undoes the saved store. With "control" the owner uses MPI_Put.
+// repair undoes the saved store. With "control" the owner uses MPI_Put. With "same" it stores the
+// value that the dead holder had put.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -8,6 +9,7 @@
 #include <string.h>
 int main(int c, char** v) {
   int rank, ok = 1, count = 0, flags = -1;
+  const long saved = strcmp(v[c - 1], "same") ? 42 : 1;
   long *cell, value = 1;
   MPI_Win win;
   MPI_Init(&c, &v);
@@ -25,11 +27,11 @@ int main(int c, char** v) {
     MPI_Recv(0, 0, MPI_BYTE, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     while (MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win) == MPIX_ERR_LOCK_RECLAIMED) {
     }
-    value = 42;
+    value = saved;
     if (c > 1 && !strcmp(v[1], "control"))
       MPI_Put(&value, 1, MPI_LONG, 0, 0, 1, MPI_LONG, win);
     else
-      *cell = value;
+      *(volatile long*)cell = value;
     MPI_Win_unlock(0, win);
     MPI_Send(0, 0, MPI_BYTE, 2, 0, MPI_COMM_WORLD);
   } else {
@@ -38,11 +40,13 @@ int main(int c, char** v) {
     MPI_Recv(0, 0, MPI_BYTE, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win);
     MPIX_Win_reclaim_count(win, 0, &count);
-    if (count > 0) MPIX_Win_reclaim_ranges(win, 0, 0, 1, &offset, &length, &flags);
+    int error = MPIX_Win_reclaim_ranges(win, 0, 0, 1, &offset, &length, &flags);
+    MPI_Error_class(error, &error);
+    const int told = error ? error == MPI_ERR_RMA_CONFLICT : flags == MPIX_RANGE_REWRITTEN;
     if (flags == 0) MPI_Put(&before, 1, MPI_LONG, 0, 0, 1, MPI_LONG, win);
     MPIX_Win_repaired(win, 0);
     MPI_Get(&value, 1, MPI_LONG, 0, 0, 1, MPI_LONG, win);
-    ok = MPI_Win_unlock(0, win) == MPI_SUCCESS && value == 42;
+    ok = MPI_Win_unlock(0, win) == MPI_SUCCESS && count == 1 && told && value == saved;
     printf("RESULT name=store_after_report ok=%d reports=%d flags=%d value=%ld\n", ok, count, flags,
            value);
   }
