@@ -81,3 +81,37 @@ An excuse that was "taken out" was run without it on seeds 1 to 2,500.
 | 17. Tests that sanitized runs skip | None known. They run unsanitized | Only with more time for CI |
 
 Rows 5, 8 to 14, 16 and 17 rest on the journal and on the list of known bugs, not on a fresh reading of those tests.
+
+## The changes after `46b5e12`
+
+Another model, which wrote none of them, read every change to an existing test up to `9eebe49`. These verdicts are model-labelled too.
+
+| Weaker, and restored | What had gone | Now |
+|---|---|---|
+| The simulator's "has missed some news" | It took `RankLost` for `RankFailed`, which alone ends a receive. An engine that never sent the latter passed 250 seeds | It demands `RankFailed`, and that engine fails 32 of them |
+| Its excuse for a slow first dial | A cut of any pair excused every other pair. All first calls left "longest call", even with no such cut | Only a cut of that pair does either. The longer wait there is [by design](bugs/first_dial.md), and stays |
+| `remains/paused_write` | The write could take any time, and the control could be refused | An answer within 5 s, one report, and a retry and unlock that succeed. The refusal stays, since a stopped `pwrite` cannot be cancelled |
+| `local/store_after_report` | Unchanged, but it held on any error, or with no report | It demands the report, and `MPI_ERR_RMA_CONFLICT` or the flag |
+| `interrupted_puts` | The window's page became read-only, where it had been unreadable | Both run. The inverted assertion is as strict: the engine must not store, and the put must come within 64 cells of the page |
+
+Two broken promises lay behind these. Each now has a case that is expected to fail.
+
+- `paused_write` had also gained a handler on the communicator. Its old form, with one on the window alone, hung until it was ended after 20 s: the next holder waits for as long as the pause lasts, even past `--hold-limit` (`paused_write-window_handler`).
+- If the owner stores the very value that the dead holder had put, a rollback undoes that saved store (`store_after_report-same`).
+
+| Weaker, and left | Why |
+|---|---|
+| `clients/sync_component` | `MPI_F_sync_reg` no longer compiles on a `type(*)` scalar or assumed-size dummy, as it did. The manual never promised that, and says what to declare. What the case runs is unchanged |
+| The simulator's gate: an operation is one store | Only a put of several operations is cut half way, and no longer an accumulate. `interrupted_puts` cuts real sums instead. Of 600 seeds, 6 catch an engine that always counts the store in doubt, 8 one that never does, and 26 one that halts nobody |
+
+| As strict, or stricter | Why |
+|---|---|
+| The audit's `epochs.hpp` and `lane.hpp` | Each new excuse was an old one too. It now needs a flush that succeeded, on that target |
+| `gate_fuzz_test` | Any store fails it, and so does a read outside the window, which guard bytes could not see |
+| `membership_test`, `mailbox_fuzz_test`, `vault_world.hpp` | They follow an interface, with the same limits. Ranks that have not communicated have tests of their own |
+| `turns` | The same order and faults, with the error from the lock. `lost_waiter_loses_its_place` still has it from the unlock |
+| A rank's filter and daemon | The same output and time. Standard error must be exactly the line that names the daemon |
+| `team_leak`, `revoke_crash`, `section_put_undone`, `minority_restore`, `still_clock_post`, `suspended_order`, `endings.c`, `random_types`, `boards` | New variants only. The old ones run as before |
+| `missed_end`, `reported_dead`, the excuse for stranded machines | Stricter |
+
+The stricter simulator passed seeds 1 to 5,000, 1,000 with `--patient` and 1,000 with `--fatal-errors`. The last three restored tests passed ten times each, and the two new cases failed ten times each.

@@ -18,4 +18,4 @@
 
 **Cost.** While a report is open, two copies of its ranges for each epoch on one's own window.
 
-**Test.** `cases/local/store_after_report`.
+**Tests.** `cases/local/store_after_report`. Its variant `same` is expected to fail.
