@@ -112,6 +112,7 @@ Two broken promises lay behind these. Each now has a case that is expected to fa
 | `turns` | The same order and faults, with the error from the lock. `lost_waiter_loses_its_place` still has it from the unlock |
 | A rank's filter and daemon | The same output and time. Standard error must be exactly the line that names the daemon |
 | `team_leak`, `revoke_crash`, `section_put_undone`, `minority_restore`, `still_clock_post`, `suspended_order`, `endings.c`, `random_types`, `boards` | New variants only. The old ones run as before |
+| `test_relays_take_up_a_crowds_frames`, changed later in `13f5a95` | It no longer counts a dial to a machine that has exited. Seed 1 dials the target 2 ms after its exit. The old count was 32 in 8 seeds of 200 at `46b5e12` too; now all 200 give exactly 31 |
 | `missed_end`, `reported_dead`, the excuse for stranded machines | Stricter |
 
 The stricter simulator passed seeds 1 to 5,000, 1,000 with `--patient` and 1,000 with `--fatal-errors`. The last three restored tests passed ten times each, and the two new cases failed ten times each.
