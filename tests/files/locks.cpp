@@ -123,6 +123,57 @@ CASE(a_late_write_comes_before_the_next_readers) {
   CHECK_MPI(MPI_Win_free(&win));
 }
 
+// Rank 0 is late with `change` under an exclusive lock, and rank 1 follows under a shared one.
+// Returns what the file then holds.
+Data follow(const std::function<int(MPI_File)>& change, const std::function<int(MPI_File)>& next) {
+  MPI_Win win = new_window();
+  MPI_File file = me < 2 ? open_on(MPI_COMM_SELF, "followed") : MPI_FILE_NULL;
+  CHECK_MPI(MPI_Barrier(world));
+  CHECK_MPI(me == 0 ? MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win) : MPI_Win_lock_all(0, win));
+  next_change_is_late = me == 0;
+  if (me == 0) CHECK_MPI(change(file));
+  if (me == 1) {
+    await_lateness();
+    CHECK_MPI(next(file));
+  }
+  CHECK_MPI(me == 0 ? MPI_Win_unlock(0, win) : MPI_Win_unlock_all(win));
+  if (me < 2) CHECK_MPI(MPI_File_close(&file));
+  CHECK_MPI(MPI_Win_free(&win));
+  return contents("followed");
+}
+
+CASE(a_late_change_comes_before_a_shared_holders) {
+  const auto write_old = [](MPI_File file) { return write_alone(file, kOld); };
+  const auto write_fresh = [](MPI_File file) { return write_alone(file, kFresh); };
+  const auto remove = [](MPI_File) { return MPI_File_delete("followed", MPI_INFO_NULL); };
+  const auto write_anew = [](MPI_File) {
+    MPI_File file = open_on(MPI_COMM_SELF, "followed");
+    CHECK_MPI(write_alone(file, kFresh));
+    return MPI_File_close(&file);
+  };
+  CHECK(follow(write_old, write_fresh) == kFresh);
+  CHECK(follow(write_old, cut_short).size() == 1);
+  CHECK(follow(remove, write_anew) == kFresh);
+}
+
+CASE(an_open_under_a_windows_lock_keeps_the_programs_lock) {
+  MPI_Win win = new_window();
+  const std::string name = "kept" + std::to_string(me);
+  const int fd = open(name.c_str(), O_CREAT | O_RDWR, 0600);
+  for (const int kind : {MPI_LOCK_SHARED, MPI_LOCK_EXCLUSIVE}) {
+    CHECK(lockf(fd, F_LOCK, 1) == 0);
+    CHECK_MPI(MPI_Win_lock(kind, me, 0, win));
+    MPI_File file = open_on(MPI_COMM_SELF, name.c_str());
+    struct flock lock {};
+    lock.l_type = F_WRLCK;
+    CHECK(fcntl(fd, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_WRLCK);
+    CHECK_MPI(MPI_Win_unlock(me, win));
+    CHECK_MPI(MPI_File_close(&file));
+  }
+  close(fd);
+  CHECK_MPI(MPI_Win_free(&win));
+}
+
 // Rank 1 holds a lock, and its window is revoked while it waits in the call for rank 0.
 CASE(a_lock_that_fails_within_a_call_stops_it) {
   MPI_Comm pair = pair_of_ranks();

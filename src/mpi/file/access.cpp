@@ -135,9 +135,9 @@ MPI_Offset Access::etypes() const {
 void Access::place_at(MPI_Offset etypes) {
   const std::int64_t bytes = view->empty() ? 0 : payload.bytes();
   walk = Walk(*view, view->position_of(etypes, bytes), bytes);
-  // A reader waits for the write of an earlier holder, and keeps no later one waiting.
-  if (direction == Direction::kRead && !takes_locks() && holds_window_lock()) {
-    const Guard guard(storage, Survey::of(walk).span, Guard::Use::kRead, Guard::Need::kIfPossible);
+  // An earlier holder may have stopped in its write.
+  if (need == Guard::Need::kNone && holds_window_lock()) {
+    await_writers(storage, Survey::of(walk).span);
   }
 }
 

@@ -11,24 +11,34 @@
 namespace tidelock::mpi::file {
 namespace {
 
-// Under a window's exclusive lock, it locks the last byte that a file could have. It does without
-// if this rank may not write the file.
+// Under a window's exclusive lock, it locks the last byte that a file could have, and does without
+// if this rank may not write the file. Under a shared one it only waits for that byte.
 class NameGuard {
  public:
   NameGuard(const std::string& path, Patience patience) {
     struct stat file {};
-    if (!holds_exclusive_lock() || stat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode)) return;
+    if (!holds_window_lock() || stat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode)) return;
+    const bool exclusive = holds_exclusive_lock();
     try {
-      storage_.emplace(path, O_WRONLY, 0, patience);
+      storage_ = std::make_unique<Storage>(path, exclusive ? O_WRONLY : O_RDONLY, 0, patience);
     } catch (const Error&) {
       return;
     }
-    guard_.emplace(*storage_, ByteSpan{Walk::kBeyond - 1, Walk::kBeyond}, Guard::Use::kWrite,
-                   Guard::Need::kIfPossible);
+    const ByteSpan last{Walk::kBeyond - 1, Walk::kBeyond};
+    if (exclusive) {
+      guard_.emplace(*storage_, last, Guard::Use::kWrite, Guard::Need::kIfPossible);
+    } else {
+      await_writers(*storage_, last);
+    }
+  }
+
+  std::unique_ptr<Storage> release() {
+    guard_.reset();
+    return std::move(storage_);
   }
 
  private:
-  std::optional<Storage> storage_;
+  std::unique_ptr<Storage> storage_;
   std::optional<Guard> guard_;
 };
 
@@ -44,8 +54,10 @@ void delete_file(const std::string& path, Patience patience) {
   if (unlink(path.c_str()) != 0) throw_errno("delete", path);
 }
 
-void await_deletion(const std::string& path, Patience patience) {
-  const NameGuard guard(path, patience);
+std::unique_ptr<Storage> await_deletion(const std::string& path, Patience patience) {
+  std::unique_ptr<Storage> probe = NameGuard(path, patience).release();
+  if (probe && !is_locked(*probe)) probe.reset();
+  return probe;
 }
 
 }  // namespace tidelock::mpi::file

@@ -49,7 +49,11 @@ bool holds_any(bool (*is_meant)(const rma::Access*)) {
 bool holds_exclusive_lock() { return holds_any(is_exclusive); }
 
 bool holds_window_lock() {
-  return holds_any([](const rma::Access* access) { return access->is_open(); });
+  bool holds_all = false;
+  rma::windows.for_each([&](MPI_Win /*handle*/, rma::Window& window) {
+    holds_all |= window.phase == rma::Phase::kLockAll;
+  });
+  return holds_all || holds_any([](const rma::Access* access) { return access->is_open(); });
 }
 
 void refuse_if_replaced() {

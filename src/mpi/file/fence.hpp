@@ -5,7 +5,7 @@ namespace tidelock::mpi::file {
 
 // Whether this rank has an exclusive lock that it has not unlocked, which may guard a file.
 bool holds_exclusive_lock();
-// The same, of either kind.
+// The same, of any kind.
 bool holds_window_lock();
 
 // Throws if this rank is expelled, or no longer holds an exclusive lock that it has not unlocked.

@@ -55,10 +55,18 @@ Guard::Need File::need_of_locks(Guard::Use use) const {
   return fenced ? Guard::Need::kIfPossible : Guard::Need::kNone;
 }
 
+void File::await_earlier_holders() {
+  if (holds_window_lock()) await_writers(*storage, {0, Walk::kBeyond});
+}
+
 std::int64_t File::size() {
+  await_earlier_holders();
+  return size_now();
+}
+
+std::int64_t File::size_now() {
   const Guard::Use use = storage->is_readable() ? Guard::Use::kRead : Guard::Use::kWrite;
-  Guard::Need need = need_of_locks(Guard::Use::kRead);
-  if (holds_window_lock()) need = std::max(need, Guard::Need::kIfPossible);
+  const Guard::Need need = need_of_locks(Guard::Use::kRead);
   // On NFS any lock refreshes the size.
   const Guard guard(*storage, {0, need == Guard::Need::kNone ? 1 : Walk::kBeyond}, use, need);
   return storage->size();

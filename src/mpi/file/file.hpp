@@ -28,7 +28,12 @@ struct File : std::enable_shared_from_this<File> {
   void require_seekable() const;
   // What atomic mode, or a window's lock that may guard the file, asks of a call that begins now.
   Guard::Need need_of_locks(Guard::Use use) const;
+  // Under a window's lock, waits for a rank that lost it while it was changing any part of the
+  // file.
+  void await_earlier_holders();
   std::int64_t size();
+  // Without that wait.
+  std::int64_t size_now();
   // Finishes the nonblocking collective calls.
   void drain();
   // Promises the other ranks that this one writes none of their bytes again.
@@ -40,7 +45,8 @@ struct File : std::enable_shared_from_this<File> {
   std::string name;  // as the program gave it
   int mode = 0;
   std::optional<Storage> storage;
-  bool is_copy = false;  // not the file that rank 0 has opened, and so only to be read
+  std::unique_ptr<Storage> probe;  // from await_deletion()
+  bool is_copy = false;            // not the file that rank 0 has opened, and so only to be read
   ErrhandlerSlot errhandler;
   Hints hints;
   std::vector<int> mergers;              // all ranks, in the order in which they are asked to merge

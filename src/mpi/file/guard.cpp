@@ -70,6 +70,11 @@ bool is_possible(int fd, int type, ByteSpan bytes) {
   return fcntl(fd, F_OFD_GETLK, &lock) == 0 && (lock.l_type == F_UNLCK || lock.l_pid == -1);
 }
 
+// A lock of the program's that runs to the end of the file covers every claim and badge.
+bool is_claimed(int fd, int type, ByteSpan bytes) {
+  return conflicts(fd, type, claim_on(bytes)) && is_possible(fd, type, claim_on(bytes));
+}
+
 }  // namespace
 
 Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need) : storage_(storage) {
@@ -91,7 +96,7 @@ void Guard::wait_for_lock(ByteSpan bytes, int type, Need need) {
   while (need == Need::kAlways || is_possible(fd, type, bytes)) {
     const Time nap = std::clamp(waited / 16, kShortestNap, kLongestNap);
     const bool overdue = waited >= timing::kPauseLimit;
-    if (!overdue && unused < kLongestCourtesy && conflicts(fd, type, claim_on(bytes))) {
+    if (!overdue && unused < kLongestCourtesy && is_claimed(fd, type, bytes)) {
       const bool stuck = waited >= kClaimAfter && stopped_holder(Patience::kBounded);
       if (stuck || !conflicts(fd, F_WRLCK, bytes)) unused += nap;
     } else if (try_lock(bytes, type)) {
@@ -119,12 +124,13 @@ bool Guard::try_lock(ByteSpan bytes, int type) {
     turn.lock();
   }
   const int fd = storage_.fd();
-  if (set_lock(fd, type, badge_of(port::my_rank())) && set_lock(fd, type, bytes)) {
+  const ByteSpan badge = badge_of(port::my_rank());
+  if ((set_lock(fd, type, badge) || !is_possible(fd, type, badge)) && set_lock(fd, type, bytes)) {
     among_threads_ = std::move(turn);
     return true;
   }
   const int cause = errno;
-  set_lock(fd, F_UNLCK, badge_of(port::my_rank()));
+  set_lock(fd, F_UNLCK, badge);
   errno = cause;
   if (cause != EAGAIN && cause != EACCES && cause != EINTR) throw_errno("lock", storage_.path());
   return false;
@@ -149,6 +155,16 @@ void Guard::refuse_stopped_holder() const {
     throw Error(MPIX_ERR_UNREACHABLE, "world rank {} has locked {}, and does not answer", *holder,
                 storage_.path());
   }
+}
+
+void await_writers(Storage& storage, ByteSpan bytes) {
+  if (bytes.end <= bytes.begin || !conflicts(storage.fd(), F_RDLCK, bytes)) return;
+  const Guard guard(storage, bytes, storage.is_readable() ? Guard::Use::kRead : Guard::Use::kWrite,
+                    Guard::Need::kIfPossible);
+}
+
+bool is_locked(const Storage& storage) {
+  return conflicts(storage.fd(), F_WRLCK, {0, Walk::kBeyond});
 }
 
 Beacon::Beacon(const Storage& storage, std::uint64_t token)

@@ -32,6 +32,11 @@ class Guard {
   std::unique_lock<std::mutex> among_threads_;
 };
 
+// Waits, as a guard would, for one that writes any of the bytes, and keeps no later one waiting.
+void await_writers(Storage& storage, ByteSpan bytes);
+// Whether anything else, such as the program, has a lock on the file.
+bool is_locked(const Storage& storage);
+
 // A lock on a byte beyond any data, by which other ranks can tell that they opened the same file.
 class Beacon {
  public:

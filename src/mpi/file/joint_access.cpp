@@ -78,7 +78,7 @@ void JointAccess::place(const std::function<MPI_Offset()>& find) {
     unmerged_ = access_->need != Guard::Need::kNone || file_->is_copy;
     // A merger could not tell this rank where the file ends without a message more.
     if (access_->direction == Direction::kRead && !unmerged_ && !access_->walk.done()) {
-      const std::int64_t size = file_->size();
+      const std::int64_t size = file_->size_now();
       unmerged_ = size == 0;  // as a device says, whatever it holds
       if (size > 0) access_->walk.stop_at(size);
     }

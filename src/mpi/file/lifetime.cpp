@@ -109,7 +109,7 @@ void open_everywhere(File& file, MPI_Info info) {
     if (comm.size() > 1)
       file.shared_pointer.open(*file.storage, first.token, comm.rank() == 0 ? O_CREAT : 0);
   };
-  together(comm, [&] { await_deletion(path_of(file.name), patience_of(comm)); });
+  together(comm, [&] { file.probe = await_deletion(path_of(file.name), patience_of(comm)); });
   if (comm.rank() == 0) {
     first.verdict.attempt([&] {
       std::ignore = getrandom(&first.token, sizeof first.token, 0);
@@ -195,7 +195,7 @@ void close_everywhere(File& file) {
 }
 
 // Rank 0 waits for the others' earlier writes, and they wait for it. It locks the file on behalf of
-// any rank that holds a window's lock, and that rank then confirms it.
+// any rank that holds an exclusive lock, and that rank then confirms it.
 void change_size(MPI_File handle, MPI_Offset size, void (Storage::*change)(std::int64_t)) {
   File& file = begin_call(handle);
   Comm& comm = *file.comm;
@@ -208,8 +208,11 @@ void change_size(MPI_File handle, MPI_Offset size, void (Storage::*change)(std::
   together(comm, [&] {
     file.require_writable();
     file.require_seekable();
-    if (comm.rank() != 0 || need == Guard::Need::kNone) return;
-    guard.emplace(*file.storage, ByteSpan{0, Walk::kBeyond}, Guard::Use::kWrite, need);
+    if (need == Guard::Need::kNone) {
+      file.await_earlier_holders();
+    } else if (comm.rank() == 0) {
+      guard.emplace(*file.storage, ByteSpan{0, Walk::kBeyond}, Guard::Use::kWrite, need);
+    }
   });
   if (need != Guard::Need::kNone) together(comm, refuse_if_replaced);
   together(comm, [&] {
