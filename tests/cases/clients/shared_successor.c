@@ -1,6 +1,7 @@
 // mpiexec -n 3 --machines 3. An exclusive holder is paused inside MPI_File_write_at, and loses the
 // lock. With "write" the next holder's lock is shared, and its record must stay. With "read"
 // it has a lock_all, and must read the same twice. "control" makes its lock exclusive.
+// With "reversed" the paused holder's lock is shared, and the next is exclusive.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -11,6 +12,7 @@
 int main(int argc, char** argv) {
   const int control = strcmp(argv[argc - 1], "control") == 0;
   const int reads = argc > 1 && strcmp(argv[1], "read") == 0, all = reads && !control;
+  const int reversed = argc > 1 && strcmp(argv[1], "reversed") == 0;
   int rank, sleeper = getpid(), *base, ok = 1, reports;
   MPI_Win win;
   MPI_File file;
@@ -23,7 +25,10 @@ int main(int argc, char** argv) {
   MPI_File_open(MPI_COMM_WORLD, "record",
                 MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL, &file);
   MPI_File_set_size(file, 4);
-  if (rank == 1) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win), MPI_Win_flush(0, win);
+  if (rank == 1) {
+    MPI_Win_lock(reversed && !control ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE, 0, 0, win);
+    MPI_Win_flush(0, win);
+  }
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 1) {
     stop_in_next_write = 1;
@@ -33,11 +38,11 @@ int main(int argc, char** argv) {
   } else if (rank == 2) {
     int first = rank, second = -1;
     // This epoch waits for the reclaim, so that the next is granted at once.
-    MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, win);
+    MPI_Win_lock(reversed ? MPI_LOCK_EXCLUSIVE : MPI_LOCK_SHARED, 0, 0, win);
     MPIX_Win_reclaim_count(win, 0, &reports);
     MPI_Win_unlock(0, win);
     all ? MPI_Win_lock_all(0, win)
-        : MPI_Win_lock(control ? MPI_LOCK_EXCLUSIVE : MPI_LOCK_SHARED, 0, 0, win);
+        : MPI_Win_lock(control || reversed ? MPI_LOCK_EXCLUSIVE : MPI_LOCK_SHARED, 0, 0, win);
     MPI_Get(&second, 1, MPI_INT, 0, 0, 1, MPI_INT, win);
     MPI_Win_flush(0, win);
     const int error = reads ? MPI_File_read_at(file, 0, &first, 1, MPI_INT, MPI_STATUS_IGNORE)
