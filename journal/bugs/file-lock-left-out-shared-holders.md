@@ -10,6 +10,9 @@ Found by a tester of files (a model), with two faults that the [file lock around
 
 An open under a lock looks at the file through a second descriptor, and closing that dropped the program's `lockf` locks. If the file has any lock, the descriptor now stays until the close.
 
+**Still open.** A rank that writes under a shared lock, and loses it, can overwrite a later holder's bytes: `clients/shared_successor-reversed` is expected to fail. No fix was tried.
+Confirming shared locks too would refuse every checkpoint written under a `MPI_Win_lock_all` that has lost a target, and a shared lock does not keep writers apart anyway.
+
 **Cost.** Not timed. Under a shared lock or `MPI_Win_lock_all`, a read or write takes one `fcntl` call if nobody is writing, and an open opens the file twice.
 
 **Tests.** `clients/shared_successor`, `clients/tail_lock`, `clients/unrelated_read`; in `tests/files/locks.cpp`, `a_late_change_comes_before_a_shared_holders` and `an_open_under_a_windows_lock_keeps_the_programs_lock`.
