@@ -7,10 +7,13 @@
 **Cause.** A lifeline carries nothing, so its close was dropped.
 
 **Fix.** TCP keepalives every 3 s, from the lower machine of each pair on the lifeline that it dialled. A probe that fails proves nothing, and the lifeline is dialled again.
-A tester of the core (a model) found that this took 127 probes, or six minutes, after a firewall had lost its table. Now two probes, 1 s apart, end it. The unprobed lifeline outlasts a cut.
+A tester of the core (a model) found that this took 127 probes, or six minutes, after a firewall had lost its table. Now two probes, 1 s apart, end it.
+
+That left the pair's other lifeline to outlast a cut, but it was not probed, so a firewall had long forgotten it. A tester of membership (a model) showed that a crash in a cut of 6 s then passed for silence, and the survivor of two failed.
+The higher machine now probes its lifeline after 15 idle seconds, and gives up only after six minutes. A firewall that forgets within 15 s plus the length of the cut still hides such a crash.
 
 Probing every lifeline from both ends, every 2 s, took 11.6 packets a second from each machine, and broke the limit in `test_heartbeats`. Probing from the dialler alone, every 3 s, took 5.8, which was still too many.
 
-**Cost.** About 3 small packets a second from each machine.
+**Cost.** About 3 small packets a second from each machine (2.9 over 46 s, with 16 machines).
 
-**Tests.** `cases/grey/idle_firewall` and `firewall_restart`.
+**Tests.** `cases/grey/idle_firewall`, `firewall_restart` and `crash_behind_cut`.

@@ -14,12 +14,28 @@ using State = TcpTransport::State;
 
 constexpr int kTimeoutsOfBackOff = 5;  // each doubles a wait of at least 20 ms
 
-// A firewall that has forgotten a connection would drop its close. So one lifeline of each pair is
-// probed, and soon replaced if that fails. The other outlasts a cut, and a crash behind it.
-constexpr std::array<int, 3> kLifelineOptions[] = {{SOL_SOCKET, SO_KEEPALIVE, 1},
-                                                   {IPPROTO_TCP, TCP_KEEPIDLE, 3},
-                                                   {IPPROTO_TCP, TCP_KEEPINTVL, 1},
-                                                   {IPPROTO_TCP, TCP_KEEPCNT, 2}};
+namespace {
+
+struct Probing {
+  int idle_s, interval_s, count;
+};
+
+// A firewall that has forgotten a connection would drop its close, so lifelines are probed. One of
+// each pair is soon replaced if that fails. The other outlasts a cut, and a crash behind it.
+constexpr Probing kEager{3, 1, 2};
+constexpr Probing kPatient{15, 3, 127};
+
+void keep_alive(const Fd& socket, const Probing& probing) {
+  const std::array<int, 3> options[] = {{SOL_SOCKET, SO_KEEPALIVE, 1},
+                                        {IPPROTO_TCP, TCP_KEEPIDLE, probing.idle_s},
+                                        {IPPROTO_TCP, TCP_KEEPINTVL, probing.interval_s},
+                                        {IPPROTO_TCP, TCP_KEEPCNT, probing.count}};
+  for (const auto& [level, option, value] : options) {
+    setsockopt(socket.get(), level, option, &value, sizeof value);
+  }
+}
+
+}  // namespace
 
 Streams::Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
                  protocol::Machine& machine, TcpTransport& transport, std::function<void(Fd)> admin)
@@ -69,10 +85,7 @@ void Streams::adopt_lifeline(MachineId id, Fd socket, const Hello& hello) {
   disconnect(lifeline);
   lifeline = std::move(socket);
   has_had_lifeline_ = true;
-  for (const auto& [level, option, value] : kLifelineOptions) {
-    if (hello.dialler == self_ && self_ < id)
-      setsockopt(lifeline.get(), level, option, &value, sizeof value);
-  }
+  if (hello.dialler == self_) keep_alive(lifeline, self_ < id ? kEager : kPatient);
   poller_.watch(lifeline.get(), EPOLLIN, [this, id, hello, &lifeline](std::uint32_t) {
     char byte = 0;
     const ssize_t count = recv(lifeline.get(), &byte, 1, 0);

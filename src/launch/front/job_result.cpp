@@ -1,5 +1,7 @@
 #include "launch/front/job_result.hpp"
 
+#include "launch/watch/words.hpp"
+
 namespace tidelock::launch {
 
 void JobResult::add(const std::string& host, const Json& outcome) {
@@ -43,7 +45,10 @@ Json JobResult::get() const {
   Json result = own_account();
   if (flaw_ && result.at("status") == 0) result.update(*flaw_);
   if (foretold_) result.update(*foretold_);
-  if (imposed_) result.update(*imposed_);
+  // A time limit that only ended the stay of a complete job has cost it nothing.
+  const bool was_in_time = result.value("overtook_abort", false);
+  if (imposed_ && !(was_in_time && imposed_->at("status") == kTimeLimitStatus))
+    result.update(*imposed_);
   return result;
 }
 

@@ -113,10 +113,10 @@ Json EventRecorder::outcome(const protocol::Verdict& verdict) const {
   }
   const std::size_t live = std::ranges::count(states_, MachineState::kLive);
   const bool expelled = is_final(states_[self_]);
-  return {{"status", verdict.status},      {"reason", verdict.reason},
-          {"expelled", expelled},          {"majority", !expelled && 2 * live > voters},
-          {"first_live", is_first_live()}, {"failed_ranks", failed_ranks_},
-          {"lost_machines", lost_machines}};
+  return {{"status", verdict.status},       {"reason", verdict.reason},
+          {"expelled", expelled},           {"majority", !expelled && 2 * live > voters},
+          {"first_live", is_first_live()},  {"failed_ranks", failed_ranks_},
+          {"lost_machines", lost_machines}, {"overtook_abort", verdict.overtook_abort}};
 }
 
 }  // namespace tidelock::launch

@@ -3,6 +3,8 @@
 #include <mpi-ext.h>
 
 #include "mpi/creation/creation.hpp"
+#include "mpi/message/progress.hpp"
+#include "mpi/message/transfer.hpp"
 #include "mpi/message/word.hpp"
 
 namespace tidelock::mpi {
@@ -52,6 +54,10 @@ void attend(const Request& request, const Group& everyone,
   for (port::Waiting waiting; !request.done(); port::wait()) {
     for (const std::uint64_t name : names) {
       if (std::optional<Error> excuse = excuse_of(name, everyone)) throw *std::move(excuse);
+    }
+    // A member on this side may have left without a word, because its own group spans the cut.
+    if (const std::optional<Rank> rank = message::first_cut_off(everyone)) {
+      throw message::obstacle(kNoContext, *rank).value();
     }
     waiting.note([&] { return request.awaited(); });
   }

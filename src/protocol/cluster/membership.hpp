@@ -47,9 +47,10 @@ struct LocalProgress {
 };
 
 struct Verdict {
-  int status = 0;          // for the launcher to exit with
-  std::string reason;      // empty if the status is 0
-  bool all_ended = false;  // every machine that is not final has seen its ranks to their end
+  int status = 0;               // for the launcher to exit with
+  std::string reason;           // empty if the status is 0
+  bool all_ended = false;       // every machine that is not final has seen its ranks to their end
+  bool overtook_abort = false;  // an order to abort came when the job was already complete
 };
 
 class Membership {

@@ -62,6 +62,9 @@ void Termination::abort(const Verdict& verdict, Time now) {
     end_job(verdict, true, now);
   } else if (!farewell_ && !verdict_) {
     verdict_ = verdict;
+  } else if (farewell_ && !farewell_->notice().aborted) {
+    overtook_abort_ = true;  // only the stay is left to be ended
+    latest_leave_ = now;
   }
 }
 
@@ -109,7 +112,7 @@ void Termination::advance(Time now) {
   if (gossip_.is_expelled()) follow_expulsion(now);
   if (farewell_ && farewell_->is_over(now) && !stays_for_the_unaware(now)) {
     const VerdictNotice& notice = farewell_->notice();
-    verdict_ = {notice.status, notice.reason, !notice.aborted};
+    verdict_ = {notice.status, notice.reason, !notice.aborted, overtook_abort_ && !notice.aborted};
   } else if (exit_ && now >= exit_->at) {
     verdict_ = exit_->verdict;
   } else if (farewell_ && farewell_->is_drawn_out(now)) {

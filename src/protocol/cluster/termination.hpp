@@ -71,6 +71,7 @@ class Termination {
   std::optional<Farewell> farewell_;
   MachineSet witnesses_;  // of the farewell: the neighbours, less those that crashed unaware of it
   Time latest_leave_{};
+  bool overtook_abort_ = false;
   Time reminded_at_{};
   std::optional<Exit> exit_;
 
