@@ -17,3 +17,6 @@ Probing every lifeline from both ends, every 2 s, took 11.6 packets a second fro
 **Cost.** About 3 small packets a second from each machine (2.9 over 46 s, with 16 machines).
 
 **Tests.** `cases/grey/idle_firewall`, `firewall_restart` and `crash_behind_cut`.
+
+**A bug of that fix.** The probed lifeline now dies in a cut of 5 s, and its redials piled up beside the links' own: 11 extra sockets, where `test_hurried_dials_hold_few_descriptors_and_give_them_back` allows 10.
+While the pair's other lifeline stands, there is now one dial at a time. Giving up each dial for the next would never let a slow handshake finish.

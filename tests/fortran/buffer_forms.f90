@@ -75,6 +75,7 @@ program buffer_forms
   call MPI_F_sync_reg(plain%second)
   call MPI_F_sync_reg(a(2, :))
   call check(all(a == table) .and. all(plain%second == [2, 4]) .and. words(3) == 'ijkl', 'syncs change nothing')
+  deallocate (moved, anything, pairs, words, boxed%values)
   call MPI_Finalize()
 
 contains

@@ -27,6 +27,11 @@ def test_every_form_of_buffer_gives_the_right_cells_or_none(mpi, program):
     mpi.run(f"fortran/{program}", ranks=1)
 
 
+@pytest.mark.unsanitized  # which objects to the call itself
+def test_a_buffer_that_is_not_used_may_be_unallocated(mpi):
+    mpi.run("fortran/components", "unallocated", ranks=1)
+
+
 def test_selected_kinds_have_the_compilers_sizes(mpi):
     mpi.run("fortran/kinds", ranks=1)
 

@@ -85,6 +85,11 @@ Connector::Dials Connector::take_dials(LinkId link) {
   return taken ? taken.mapped() : Dials{};
 }
 
+bool Connector::is_dialling(LinkId link) {
+  const auto [oldest, end] = attempts_for(link);
+  return oldest != end;
+}
+
 void Connector::dial(LinkId link, std::uint64_t generation) {
   const auto [oldest, end] = attempts_for(link);
   if (std::distance(oldest, end) >= std::ptrdiff_t{protocol::Dialer::kMostDials}) {

@@ -53,6 +53,7 @@ class Connector {
 
   // A failure is silent: the caller dials again if it still needs to.
   void dial(protocol::LinkId link, std::uint64_t generation);
+  bool is_dialling(protocol::LinkId link);
   // The connection of a dial that only waits for the peer's engine to answer, if there is one.
   const Fd* greeting(protocol::LinkId link) const;
   // Since the last call.

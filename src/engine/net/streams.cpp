@@ -179,7 +179,10 @@ void Streams::tick() {
   lifelines_checked_at_ = now;
   if (is_final(machine_.state(self_))) return;
   for (const MachineId id : machine_.ask_membership(std::mem_fn(&Membership::lifelines))) {
-    if (!lifelines_[id][1]) connector_.dial({id, Hello::kLifeline}, 0);
+    const auto& [theirs, ours] = lifelines_[id];
+    const LinkId link{id, Hello::kLifeline};
+    // While theirs stands by, one dial at a time is enough.
+    if (!ours && !(theirs && connector_.is_dialling(link))) connector_.dial(link, 0);
   }
 }
 
