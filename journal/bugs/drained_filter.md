@@ -6,7 +6,7 @@ Found by a tester of the launcher's fixes (a model).
 
 **Cause.** Each leftover process was judged by its present input, and killed at once if that was no pipe. `shuf` closes its input at the end of the file.
 
-**Fix.** Nothing is killed while any leftover works: while a thread wants a processor or a disk, or a pipe has unread bytes for one or from one. After a second without work, those that were never seen
+**Fix.** Nothing is killed while any leftover works steadily ([monitor_holds_filter.md](monitor_holds_filter.md)): while a thread wants a processor or a disk, or a pipe has unread bytes for one or from one. After a second without work, those that were never seen
 reading a pipe are killed, since they may hold a filter's input open, and an event names them. What is left after 30 s is killed, and fails the job.
 
 **Rejected.** Waiting for every leftover and failing the job needs no judgment, but `vmstat 5 &` would cost 30 s and status 1. Failing only for those with a file open for writing does the same to `vmstat 5 > log &`.

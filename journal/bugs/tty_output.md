@@ -6,10 +6,10 @@ Found by a tester of the launcher (a model).
 
 **Cause.** Machines give up the terminal, since one helper that read it stopped its whole machine ([stopped_engine.md](stopped_engine.md)).
 
-**Fix.** They keep it, and the agent leaves the terminal's session instead. The machine's process group is then orphaned, so the kernel lets it write, and fails a read or a change of modes without stopping anybody.
+**Fix.** None. Write to the standard error instead.
 
-**Rejected.** With `SIGTTIN` and `SIGTTOU` ignored, ranks could change the terminal's modes, and a password prompt that catches the signal and tries again would spin.
+**Cost, and what is left.** Keeping the terminal, with the agent in a new session so that the machine's process group is orphaned, was tried and undone. Writes worked, but a tester (a model) found hangs:
+a `/bin/sh` wrapper with `set -m` spun for ever, sending itself a `SIGTTIN` that the kernel discarded, and under `timeout`, which makes a group that is not orphaned, `bash -i` and `stty` were stopped.
+Ignoring `SIGTTIN` and `SIGTTOU` was considered and not tried. Background ranks could then change the terminal's modes, and a password prompt that catches the signal and tries again would spin where it now fails.
 
-**Cost.** At a terminal, `SIGTSTP` sent straight to a rank does not stop it; `SIGSTOP`, and Ctrl-Z to `mpiexec`, do. Ranks on other hosts have no terminal.
-
-**Tests.** Cases `operator/tty_output`, `tty_prompt`.
+**Tests.** Case `operator/tty_output`, expected to fail. `tty_wrapper` has the hangs.

@@ -144,11 +144,7 @@ class Agent {
       turn();
   }
 
-  void await_leftovers(Json& outcome) {
-    const bool succeeded = outcome.at("status") == 0;
-    Time left = succeeded ? kTimeForLeftovers : kHurriedTimeForLeftovers;
-    input_pipes_.insert(streams_->input_identity());
-    Leftovers leftovers(input_pipes_);
+  void watch_leftovers(Leftovers& leftovers, Time left) {
     Time counted_to = clock_.running();
     while (left > 0s && leftovers.look(clock_.running(), streams_->output_waits())) {
       const Time before = clock_.running();
@@ -159,7 +155,18 @@ class Agent {
       const Time since = std::exchange(counted_to, clock_.running());
       if (uplink_.has_room() || hurried_) left -= counted_to - since;
     }
-    if (leftovers.give_up()) {
+  }
+
+  void await_leftovers(Json& outcome) {
+    const bool succeeded = outcome.at("status") == 0;
+    input_pipes_.insert(streams_->input_identity());
+    Leftovers leftovers(input_pipes_);
+    watch_leftovers(leftovers, succeeded ? kTimeForLeftovers : kHurriedTimeForLeftovers);
+    // The others may have kept the filters' pipes open until now.
+    const bool cut_others = leftovers.keep_only_filters();
+    if (!leftovers.killed().empty()) watch_leftovers(leftovers, kHurriedTimeForLeftovers);
+    const bool cut_filters = leftovers.give_up();
+    if (cut_others || cut_filters) {
       outcome["flaw"] = {
           {"status", 1},
           {"reason", formatted("output may be lost: on {}, a process that a rank left running had "
@@ -167,7 +174,7 @@ class Agent {
                                "end it",
                                plan_.hosts[self_].name)}};
     }
-    if (!succeeded || leftovers.killed().empty()) return;
+    if (succeeded ? leftovers.killed().empty() : !cut_filters) return;
     Json record = new_record(plan_, "leftovers_killed", self_, self_);
     record["cause"] = list_names({leftovers.killed().begin(), leftovers.killed().end()});
     uplink_.publish("events", {{"records", Json::array({record})}});

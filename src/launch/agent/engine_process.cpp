@@ -2,6 +2,8 @@
 
 #include <sys/wait.h>
 
+#include <algorithm>
+#include <boost/algorithm/string/join.hpp>
 #include <csignal>
 
 #include "launch/system/files.hpp"
@@ -25,7 +27,7 @@ EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Polle
       on_message_(std::move(on_message)),
       is_share_(plan.self.has_value()),
       ranks_left_(parts.ranks.size()) {
-  const Strings command = parts.ranks.empty() ? Strings{} : parts.ranks[0].executable->arguments;
+  command_ = parts.ranks.empty() ? Strings{} : parts.ranks[0].executable->arguments;
   Pipe lifeline = make_pipe();
   parts.lifeline = std::move(lifeline.read);
   lifeline_ = std::move(lifeline.write);
@@ -36,8 +38,8 @@ EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Polle
     run_machine(plan, std::move(parts));
     return 0;
   });
-  witness_.emplace(pid_, command);
-  orphan_group(pid_);
+  witness_.emplace(pid_, Strings{});
+  named_witness_.emplace(pid_, command_);
   minder_.emplace(plan, pid_);
   channel_.emplace(poller, std::move(own_end),
                    Channel::Handlers{[this](const auto& type, const auto& message) {
@@ -68,15 +70,28 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
 }
 
 void EngineProcess::child_changed(pid_t pid, int wait_status) {
-  if (witness_ && witness_->testifies(pid, wait_status)) ranks_signalled_at_ = clock_.running();
+  if ((witness_ && witness_->testifies(pid, wait_status)) ||
+      (named_witness_ && named_witness_->testifies(pid, wait_status) && ranks_bear_command())) {
+    ranks_signalled_at_ = clock_.running();
+  }
   if (pid != pid_ || ended_) return;
   stopped_ = WIFSTOPPED(wait_status);
   if (!stopped_ && !WIFCONTINUED(wait_status)) on_exit(wait_status);
 }
 
+// One who picks processes by a script's name misses the programs that it has started.
+bool EngineProcess::ranks_bear_command() const {
+  return std::ranges::all_of(minder_->rank_pids(), [this](pid_t rank) {
+    const Strings words = arguments_of(rank);
+    return words.empty() ||
+           boost::join(words, " ").find(boost::join(command_, " ")) != std::string::npos;
+  });
+}
+
 void EngineProcess::on_exit(int wait_status) {
   ended_ = true;
   witness_.reset();
+  named_witness_.reset();
   channel_->drain();
   if (outcome_.contains("status")) {
     if (warned_at_)
@@ -164,7 +179,7 @@ void EngineProcess::signal_machine(int signal) const {
   if (ended_) return;
   // A wrapper such as `timeout` takes its rank out of the machine's process group.
   for (const pid_t rank : minder_->rank_pids()) {
-    if (getpgid(rank) != pid_ && getsid(rank) == getsid(pid_)) kill(rank, signal);
+    if (getpgid(rank) != pid_ && getsid(rank) == getsid(0)) kill(rank, signal);
   }
   kill(-pid_, signal);
 }

@@ -44,6 +44,7 @@ class EngineProcess {
   void on_message(const std::string& type, const Json& message);
   void on_exit(int wait_status);
   void signal_machine(int signal) const;
+  bool ranks_bear_command() const;
   void pass_on_warning();
   void keep_deadlines();
 
@@ -55,8 +56,10 @@ class EngineProcess {
   pid_t pid_ = 0;
   std::optional<Channel> channel_;
   std::optional<EngineMinder> minder_;
+  Strings command_;  // of the first rank
   std::optional<TermWitness> witness_;
-  bool running_ = false;  // the roll call is over
+  std::optional<TermWitness> named_witness_;  // has `command_` among its arguments
+  bool running_ = false;                      // the roll call is over
   bool stopped_ = false;
   bool suspended_ = false;
   bool ended_ = false;

@@ -160,6 +160,7 @@ void run_machine(const Plan& plan, MachineParts parts) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   unblock_all_signals();
   block_outside_signals();
+  leave_terminal();  // or one process that reads it would stop the whole group
   // A wrapper script's children would not die with their parent.
   kill_own_group_on_hangup(parts.lifeline);
   occupy_descriptors_below(10);  // a script's redirections use those

@@ -73,12 +73,19 @@ std::vector<pid_t> list_children() {
 }
 
 std::vector<pid_t> descendants_of(pid_t ancestor) {
+  return descendants_of_each({ancestor}).at(ancestor);
+}
+
+std::map<pid_t, std::vector<pid_t>> descendants_of_each(const std::vector<pid_t>& ancestors) {
   auto children = children_by_parent();
-  std::vector<pid_t> found = std::exchange(children[ancestor], {});
-  for (std::size_t i = 0; i < found.size(); ++i) {
-    for (const pid_t child : std::exchange(children[found[i]], {})) found.push_back(child);
+  std::map<pid_t, std::vector<pid_t>> families;
+  for (const pid_t ancestor : ancestors) {
+    std::vector<pid_t>& found = families[ancestor] = std::exchange(children[ancestor], {});
+    for (std::size_t i = 0; i < found.size(); ++i) {
+      for (const pid_t child : std::exchange(children[found[i]], {})) found.push_back(child);
+    }
   }
-  return found;
+  return families;
 }
 
 Strings own_environment() {
@@ -158,10 +165,9 @@ void reap_children(const std::function<void(pid_t, int)>& handler) {
 
 void adopt_orphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
 
-void orphan_group(pid_t group) {
-  if (!Fd(open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC))) return;
-  setpgid(0, group);  // the leader of a group cannot start a session
-  setsid();
+void leave_terminal() {
+  if (const Fd terminal(open("/dev/tty", O_RDONLY | O_CLOEXEC)); terminal)
+    ioctl(terminal.get(), TIOCNOTTY);
 }
 
 void kill_group(pid_t leader) {

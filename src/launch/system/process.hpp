@@ -4,6 +4,7 @@
 #include <array>
 #include <functional>
 #include <initializer_list>
+#include <map>
 #include <optional>
 
 #include "engine/poller.hpp"
@@ -29,11 +30,12 @@ std::string output_of(const Strings& command);
 void reap_children(const std::function<void(pid_t, int wait_status)>& handler);
 std::vector<pid_t> list_children();
 std::vector<pid_t> descendants_of(pid_t ancestor);
+// None of the `ancestors` may descend from another.
+std::map<pid_t, std::vector<pid_t>> descendants_of_each(const std::vector<pid_t>& ancestors);
 // Makes this process the parent of descendants that lose their own.
 void adopt_orphans();
-// If this process has a terminal, leaves that to its children's `group`, by starting a session. The
-// kernel then lets the group write to it, and fails a read, which would otherwise stop them all.
-void orphan_group(pid_t group);
+// For a process that does not lead its session.
+void leave_terminal();
 // Kills a child's process group, and reaps those of it that are or soon become children.
 void kill_group(pid_t leader);
 // Kills and reaps every child, and every descendant that this process then adopts. Leaves

@@ -142,14 +142,28 @@ bool has_unread_input(pid_t pid) {
   return holds_unread_bytes(Fd(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
 }
 
-bool reads_named_pipe(pid_t pid) {
-  return std::ranges::any_of(entries_of(formatted("/proc/{}/fd", pid)), [](const fs::path& link) {
+std::vector<std::string> named_pipes_of(pid_t pid) {
+  std::vector<std::string> pipes;
+  const auto note = [&](const fs::path& path, auto examine) {
+    if (struct stat about{}; examine(path.c_str(), &about) == 0 && S_ISFIFO(about.st_mode)) {
+      pipes.push_back(file_identity(about));
+    }
+  };
+  const fs::path directory = formatted("/proc/{}/cwd", pid);
+  // These links are not followed, since /dev/stdout would be the caller's.
+  for (const std::string& word : arguments_of(pid)) note(directory / word, lstat);
+  for (const fs::path& link : entries_of(formatted("/proc/{}/fd", pid))) {
     std::error_code closed;
     // A link's permissions are its descriptor's mode.
     const fs::perms mode = fs::symlink_status(link, closed).permissions();
-    return (mode & fs::perms::owner_write) == fs::perms::none &&
-           fs::read_symlink(link, closed).is_absolute() && fs::is_fifo(link, closed);
-  });
+    const bool reads = (mode & fs::perms::owner_write) == fs::perms::none;
+    if (reads && fs::read_symlink(link, closed).is_absolute()) note(link, stat);
+  }
+  return pipes;
+}
+
+std::vector<std::string> arguments_of(pid_t pid) {
+  return split(kernel_file(formatted("/proc/{}/cmdline", pid)), std::string_view("\0", 1));
 }
 
 bool is_at_work(pid_t pid) {

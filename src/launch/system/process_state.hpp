@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace tidelock::launch {
 
@@ -28,8 +29,11 @@ std::optional<pid_t> parent_of(pid_t pid);
 std::optional<std::string> input_pipe_of(pid_t pid);
 // Whether that pipe holds anything.
 bool has_unread_input(pid_t pid);
-// Whether it has a named pipe open for reading alone, even one that has been removed.
-bool reads_named_pipe(pid_t pid);
+// The identities of the named pipes that are among its arguments, or that it has open for reading
+// alone, even if they have been removed.
+std::vector<std::string> named_pipes_of(pid_t pid);
+// Empty once it has ended.
+std::vector<std::string> arguments_of(pid_t pid);
 // Whether one of its threads wants a processor, or waits for a disk.
 bool is_at_work(pid_t pid);
 std::string program_name_of(pid_t pid);
