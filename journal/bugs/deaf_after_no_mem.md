@@ -13,3 +13,6 @@ Resetting the flag for every exception would hand half-handled votes and replies
 **Cost.** A rank without memory for even those small allocations dies. A one-sided call that fails so is untested.
 
 **Tests.** `cases/messages/deaf_after_no_mem`; `a_lack_of_memory_loses_no_message_and_strands_no_receiver`.
+
+**It came back.** The case had passed by the luck of the heap's layout, and an unrelated change made it fail 23 runs of 24. A debugger showed a second failed allocation, in `Exchange::give_up`, so the other ranks were never told.
+Collectives now keep 4 KiB aside, and free it before they give up. The cost is one test of a pointer in each collective.

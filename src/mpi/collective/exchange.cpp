@@ -31,6 +31,10 @@ class Spares {
 auto& spare_sends = *new Spares<message::Send>;
 auto& spare_receives = *new Spares<message::Receive>;
 
+// Telling the others that memory has run out takes a little, which this sets aside.
+constexpr std::size_t kReserveBytes = 4096;
+auto& reserve = *new std::unique_ptr<std::byte[]>(new std::byte[kReserveBytes]);
+
 Islands islands_of(const Group& group) {
   return {group.size(), group.my_rank(),
           [&](int rank) { return port::machine_of(group.world_rank(rank)); }};
@@ -47,6 +51,7 @@ Exchange::Exchange(Comm& comm, Form form)
 }
 
 void Exchange::begin(Routine routine) {
+  if (!reserve) reserve.reset(new (std::nothrow) std::byte[kReserveBytes]);
   watch_ = Watch(comm_, sequence_, runs_++);
   error_ = watch_.obstacle();
   doomed_ = error_.has_value();
@@ -69,7 +74,7 @@ bool Exchange::advance() noexcept {
   } catch (const Error& error) {
     give_up(error);
   } catch (const std::bad_alloc&) {
-    give_up(Error(MPI_ERR_NO_MEM, "a collective could not get its working memory"));
+    give_up_for_memory("a collective could not get its working memory");
   } catch (const std::exception& cause) {
     give_up(Error(MPI_ERR_OTHER, "a collective was interrupted: {}", cause.what()));
   }
@@ -91,6 +96,11 @@ void Exchange::give_up(const Error& error) {
   routine_ = {};
   error_ = error;
   watch_.give_up(error);
+}
+
+void Exchange::give_up_for_memory(const char* reason) {
+  reserve.reset();
+  give_up(Error(MPI_ERR_NO_MEM, "{}", reason));
 }
 
 void Exchange::doom(const Error& error) {

@@ -28,6 +28,7 @@ class Exchange {
   bool advance() noexcept;
   // Finishes it with an error, and tells the other ranks.
   void give_up(const Error& error);
+  void give_up_for_memory(const char* reason);
   const std::optional<Error>& error() const { return error_; }
   port::Awaited awaited() const;
   // What it waits for besides input, if anything.

@@ -66,7 +66,7 @@ void run_to_end(Exchange& exchange, Routine routine) {
         port::wait(exchange.condition());
       } while (!exchange.advance());
     } catch (const std::bad_alloc&) {
-      exchange.give_up(Error(MPI_ERR_NO_MEM, "no memory is left for the messages that have come"));
+      exchange.give_up_for_memory("no memory is left for the messages that have come");
     }
   }
   port::see_messages_off();
