@@ -83,7 +83,7 @@ constexpr bool reads(Action action) {
          action == Action::kCompareSwap;
 }
 
-enum class Purpose : std::uint64_t {
+enum class Purpose : std::uint32_t {
   kProgress,  // acknowledged once granted and reached; saves nothing
   kFlush,
   kUnlock,
@@ -98,6 +98,7 @@ struct Sync {
   EpochId epoch = 0;
   Ticket ticket = 0;
   Purpose purpose{};
+  std::uint32_t excused = 0;  // the epoch's rejections that this call will not fail for
 };
 
 // The flush with this ticket is returning success.

@@ -156,6 +156,20 @@ TEST_F(ServerTest, AFlushThatFailsForAnEarlierRejectionLeavesNothingInDoubt) {
   EXPECT_EQ(wire::take<wire::Ranges>(body).value().flags, 0);
 }
 
+TEST_F(ServerTest, AFlushThatExcusesEveryRejectionMayHaveSaved) {
+  expose(1);
+  lock(1, 1, Mode::kExclusive);
+  put(1, 1, {std::ssize(bytes), 8});
+  post(1, wire::Sync{1, 1, Purpose::kProgress});
+  put(1, 1, {0, 8});
+  post(1, wire::Sync{1, 2, Purpose::kFlush, 1});
+  server.origin_lost(1, Cause::kUnreachable);
+  post(2, wire::Query{.query = 1, .window = 1, .topic = wire::Topic::kReports});
+  Bytes body = replies[Kind::kReport].at(0);
+  wire::take<wire::Report>(body);
+  EXPECT_EQ(wire::take<wire::Ranges>(body).value().flags, wire::kInDoubt);
+}
+
 TEST_F(ServerTest, AnOriginThatLeavesWaitsForNoGrant) {
   expose(1);
   lock(1, 1, Mode::kExclusive);

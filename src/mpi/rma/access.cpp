@@ -176,7 +176,7 @@ void Access::sync(Purpose purpose) {
     if (id() != meant) return;  // another thread has ended it, and begun the next
   }
   if (gate) announce();
-  if (const auto record = epoch.sync(purpose)) port::post(peer, *record);
+  if (const auto record = epoch.sync(purpose, this_thread())) port::post(peer, *record);
 }
 
 void Access::watch(RequestPtr request, std::uint64_t rejected) {

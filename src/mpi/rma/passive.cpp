@@ -91,6 +91,11 @@ void flush_all(MPI_Win win, Purpose purpose) {
   if (auto error = complete_used(window, purpose)) throw *std::move(error);
 }
 
+// A get may be on its way into the window's own memory.
+void let_gets_land(Access& access) {
+  if (access.is_open() && access.epoch.has_records_under_way()) access.reach(Purpose::kProgress);
+}
+
 [[gnu::always_inline]] inline Access& prepare_unlock(Window& window, int rank) {
   Access& access = window.access(rank);
   check_locked(access);
@@ -98,7 +103,10 @@ void flush_all(MPI_Win win, Purpose purpose) {
     throw Error(MPI_ERR_RMA_SYNC, "the epoch on rank {} is not from MPI_Win_lock", rank);
   }
   await_grants(access.id());
-  if (window.watches(rank)) window.torn.compare(access, window.base);
+  if (window.torn.remembers() && window.watches(rank)) {
+    let_gets_land(access);
+    window.torn.compare(access, window.base);
+  }
   if (access.gate) hear_engine();
   return access;
 }
@@ -216,8 +224,10 @@ void Win_unlock_all(MPI_Win win) {
   if (window.phase != Phase::kLockAll) {
     throw Error(MPI_ERR_RMA_SYNC, "the window has no epoch from MPI_Win_lock_all");
   }
-  const int own = window.comm->rank();
-  if (window.watches(own)) window.torn.compare(window.access(own), window.base);
+  if (window.torn.remembers()) {
+    for (Access* access : std::vector(window.opened)) let_gets_land(*access);
+    window.torn.compare(window.access(window.comm->rank()), window.base);
+  }
   auto error = complete_used(window, Purpose::kUnlock);
   window.close_all();
   if (error) throw *std::move(error);

@@ -7,10 +7,14 @@ namespace tidelock::mpi::rma {
 // A window that cannot answer fails the epoch as well.
 std::vector<TornBytes::Range> TornBytes::ask_ranges(Access& own) try {
   std::vector<Range> ranges;
+  std::int64_t bytes = 0;
   for (const CountedReport& report : ask_reports(own)) {
     if (report.is_spoiled) continue;
     report.ranges.visit(report.ranges.size(), [&](std::int64_t, const wire::Range& range) {
-      if (range.flags == 0) ranges.push_back({report.id, range.offset, range.length});
+      if (range.flags != 0 || bytes == kMostBytes) return;
+      const std::int64_t length = std::min<std::int64_t>(range.length, kMostBytes - bytes);
+      ranges.push_back({report.id, range.offset, length, static_cast<std::size_t>(bytes)});
+      bytes += length;
     });
   }
   return ranges;
@@ -18,27 +22,34 @@ std::vector<TornBytes::Range> TornBytes::ask_ranges(Access& own) try {
   return {};
 }
 
-void TornBytes::copy(Access& own, const void* base) {
-  const wire::ReportId newest = own.gate->user().newest_report();
-  if (std::exchange(newest_, newest) != newest) ranges_ = ask_ranges(own);
+void TornBytes::copy(Access& own, const void* base) try {
   copies_.clear();
-  for (Range& range : ranges_) {
-    range.copy = copies_.size();
+  const wire::ReportId newest = own.gate->user().newest_report();
+  if (newest_ != newest) ranges_ = ask_ranges(own);
+  newest_ = newest;
+  if (ranges_.empty()) return;
+  copies_.reserve(ranges_.back().copy + ranges_.back().length);
+  for (const Range& range : ranges_) {
     const std::byte* bytes = byte_at(base, range.offset);
     copies_.insert(copies_.end(), bytes, bytes + range.length);
   }
+} catch (const std::bad_alloc&) {
+  newest_ = 0;
 }
 
-// An operation that changed bytes has flagged them by the time that the target answers.
-void TornBytes::mark_changed(Access& own, const void* base) {
-  const std::vector<std::byte> before = std::exchange(copies_, {});
-  if (before.empty() || own.gate->user().newest_report() == 0) return;
-  std::vector<std::byte> after;
+// An operation that changed bytes has flagged them by the time that the target answers, so the
+// bytes are looked at first.
+void TornBytes::compare(Access& own, const void* base) try {
+  std::vector<std::byte> changes = std::exchange(copies_, {});
+  if (changes.empty() || own.gate->user().newest_report() == 0) return;
+  const auto is_same = [&](const Range& range) {
+    return std::memcmp(&changes[range.copy], byte_at(base, range.offset), range.length) == 0;
+  };
+  if (std::ranges::all_of(ranges_, is_same)) return;
   for (const Range& range : ranges_) {
-    const std::byte* bytes = byte_at(base, range.offset);
-    after.insert(after.end(), bytes, bytes + range.length);
+    std::byte* copy = &changes[range.copy];
+    std::transform(copy, copy + range.length, byte_at(base, range.offset), copy, std::bit_xor());
   }
-  if (after == before) return;
   const std::vector<Range> old = std::exchange(ranges_, {});
   newest_ = 0;
   wire::ReportId marked = 0;
@@ -48,11 +59,15 @@ void TornBytes::mark_changed(Access& own, const void* base) {
     if (next == old.begin() || range.report == marked) continue;
     const Range& whole = *std::prev(next);
     const std::int64_t into = range.offset - whole.offset;
-    if (whole.report != range.report || into + range.length > whole.length) continue;
-    if (std::memcmp(&before[whole.copy + into], &after[whole.copy + into], range.length) != 0) {
+    if (whole.report != range.report || into >= whole.length) continue;
+    const std::byte* first = &changes[whole.copy + into];
+    if (std::any_of(first, first + std::min(range.length, whole.length - into),
+                    [](std::byte change) { return change != std::byte{}; })) {
       spoil_report(own, marked = range.report);
     }
   }
+} catch (const std::bad_alloc&) {
+  newest_ = 0;
 }
 
 }  // namespace tidelock::mpi::rma

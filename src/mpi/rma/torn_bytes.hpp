@@ -1,6 +1,7 @@
 // Notices when a rank stores, under its lock on its own window, into bytes that an open report
 // calls safe to roll back. Which elements it stored cannot be known, so the report is marked as
-// spoiled.
+// spoiled. The check must cost no rank its lock or its life, so it covers only the first
+// kMostBytes, and nothing if memory is short.
 #pragma once
 
 #include "mpi/rma/access.hpp"
@@ -13,11 +14,12 @@ class TornBytes {
   void remember(Access& own, const void* base) {
     if (own.gate && own.gate->user().newest_report() != 0) copy(own, base);
   }
-  void compare(Access& own, const void* base) {
-    if (!ranges_.empty()) mark_changed(own, base);
-  }
+  bool remembers() const { return !copies_.empty(); }
+  void compare(Access& own, const void* base);
 
  private:
+  static constexpr std::int64_t kMostBytes = 16 << 20;
+
   struct Range {
     wire::ReportId report;
     std::int64_t offset;
@@ -27,7 +29,6 @@ class TornBytes {
 
   static std::vector<Range> ask_ranges(Access& own);
   void copy(Access& own, const void* base);
-  void mark_changed(Access& own, const void* base);
 
   wire::ReportId newest_ = 0;  // when the ranges were asked for. They can only have shrunk.
   std::vector<Range> ranges_;  // by report and offset

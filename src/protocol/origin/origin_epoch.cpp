@@ -71,18 +71,21 @@ bool OriginEpoch::should_ask_for_credit(std::size_t bytes, std::size_t planned) 
          issued_ - synced_ >= kSyncEvery || (!has_credit(bytes) && synced_ == acked_);
 }
 
-std::optional<wire::Sync> OriginEpoch::sync(Purpose purpose) {
+std::optional<wire::Sync> OriginEpoch::sync(Purpose purpose, Thread thread) {
   if (phase_ != Phase::kOpen || failed()) return std::nullopt;
   invariant(presence_ == Presence::kAnnounced, "the target has heard of an epoch that syncs");
   if (purpose == Purpose::kUnlock) phase_ = Phase::kUnlocking;
   synced_ = issued_ += wire::record_bytes(sizeof(wire::Sync));
-  return wire::Sync{id(), synced_, purpose};
+  const auto excused = rejected_ != 0 && purpose == Purpose::kFlush ? told(thread).rejected : 0;
+  return wire::Sync{id(), synced_, purpose, static_cast<std::uint32_t>(excused)};
 }
 
 OriginEpoch::Verdict OriginEpoch::conclude(const Call& call, Thread thread) {
   invariant(has_reached(call.ticket), "a call concludes after its answer");
   if (failed()) return Verdict::kFailed;
-  if (rejected_ != 0 && (call.purpose == Purpose::kUnlock || told(thread).rejected < rejected_)) {
+  // An unlock excuses no rejection, and a flush after it shares its answer.
+  const bool unlocks = call.purpose == Purpose::kUnlock || is_leaving();
+  if (rejected_ != 0 && (unlocks || told(thread).rejected < rejected_)) {
     return Verdict::kRejected;
   }
   if (call.purpose != Purpose::kFlush || phase_ == Phase::kUnlocked) return Verdict::kSuccess;

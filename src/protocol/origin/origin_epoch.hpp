@@ -114,7 +114,7 @@ class OriginEpoch {
   void spend(std::size_t bytes) { issued_ += bytes, ++uses_; }
 
   // Nothing is sent once the epoch is over, or its unlock has left.
-  std::optional<wire::Sync> sync(wire::Purpose purpose);
+  std::optional<wire::Sync> sync(wire::Purpose purpose, Thread thread = 0);
   // The call that waits for the last sync.
   Call call(wire::Purpose purpose) const { return {purpose, synced_, uses_, written_}; }
   bool has_acked(wire::Ticket ticket) const { return acked_ >= ticket; }

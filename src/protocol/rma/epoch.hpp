@@ -73,8 +73,8 @@ struct Epoch {
   Buffer parked;          // records that came before the grant, or are held back
   bool paged_in = false;  // for its next operation
   Writer writer;
-  std::uint64_t rejected = 0;
-  bool spoiled = false;    // by a rejection, since the last flush
+  std::uint64_t rejected = 0;       // since the last sync
+  std::uint32_t ever_rejected = 0;  // before that. It wraps, as Sync::excused does.
   bool rejecting = false;  // the rest of a call, once one of its fragments is outside the window
 
   bool applied = false;        // any operation

@@ -326,22 +326,21 @@ bool Server::synchronize(Epoch& epoch, const wire::Sync& sync) {
 
   // An epoch that had arrived whole before any of it was applied needs no report.
   const bool kept = sync.purpose == Purpose::kUnlock && epoch.far && !epoch.arrived_whole;
-  // A call that has a rejection fails, so it leaves nothing in doubt.
   const std::uint64_t rejected = std::exchange(epoch.rejected, 0);
-  epoch.spoiled |= rejected != 0;
+  epoch.ever_rejected += static_cast<std::uint32_t>(rejected);
+  // A call that fails for a rejection leaves nothing in doubt.
+  const bool may_succeed = sync.excused == epoch.ever_rejected;
   reply(epoch.target->rank, epoch.origin, wire::Ack{epoch.id, sync.ticket, rejected, kept});
   if (kept) {
     unlock(epoch);
-    if (!epoch.spoiled) epoch.writer.acknowledge(sync.ticket);
+    if (may_succeed) epoch.writer.acknowledge(sync.ticket);
     return false;
   }
   if (sync.purpose == Purpose::kUnlock) {
     close(epoch);
     return false;
   }
-  if (sync.purpose == Purpose::kFlush && !std::exchange(epoch.spoiled, false)) {
-    epoch.writer.acknowledge(sync.ticket);
-  }
+  if (sync.purpose == Purpose::kFlush && may_succeed) epoch.writer.acknowledge(sync.ticket);
   epoch.target->tell_owner();
   return true;
 }
