@@ -22,17 +22,18 @@ int main(int c, char** v) {
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, w);
     MPI_Put(&one, 1, MPI_LONG, 0, 0, 1, MPI_LONG, w), MPI_Win_flush(0, w);
   }
+  if (rank == reader) {
+    MPI_Win_lock_all(0, w);
+    if (reverse) MPI_Get(&b, 1, MPI_LONG, 1, 0, 1, MPI_LONG, w), MPI_Win_flush(1, w);
+  }
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 2) {
-    usleep(500000);
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1, 0, w);
     MPI_Put(&one, 1, MPI_LONG, 1, 0, 1, MPI_LONG, w);
     MPI_Win_unlock(1, w), MPI_Win_unlock(0, w);
   }
   if (rank == reader) {
     signal(SIGALRM, hung), alarm(2);
-    MPI_Win_lock_all(0, w);
-    if (reverse) MPI_Get(&b, 1, MPI_LONG, 1, 0, 1, MPI_LONG, w);
     MPI_Get(&a, 1, MPI_LONG, 0, 0, 1, MPI_LONG, w);
     MPI_Win_unlock_all(w);
     alarm(0), printf("RESULT name=lock_all_own_first ok=%d a=%ld\n", a == 1, a);
