@@ -20,4 +20,4 @@
 
 **Cost.** While a report is open, a copy of up to 16 MiB for each epoch on one's own window.
 
-**Tests.** `cases/local/store_after_report`, `cases/epochs/torn_copy`, `cases/epochs/pulled_halo`.
+**Tests.** `cases/local/store_after_report`, whose variant `same` is expected to fail; `cases/epochs/torn_copy`, `cases/epochs/pulled_halo`.
