@@ -96,7 +96,7 @@ Another model, which wrote none of them, read every change to an existing test u
 
 Two broken promises lay behind these. Each now has a case that is expected to fail.
 
-- `paused_write` had also gained a handler on the communicator. Its old form, with one on the window alone, hung until it was ended after 20 s: the next holder waits for as long as the pause lasts, even past `--hold-limit` (`paused_write-window_handler`).
+- `paused_write` had also gained a handler on the communicator. Its old form, with one on the window alone, hung until it was ended after 20 s: the next holder waited for as long as the pause lasted, even past `--hold-limit` (`paused_write-window_handler`, [since fixed](bugs/file-lock-left-out-shared-holders.md)).
 - If the owner stores the very value that the dead holder had put, a rollback undoes that saved store (`store_after_report-same`).
 
 | Weaker, and left | Why |

@@ -2,6 +2,7 @@
 
 #include <mpi-ext.h>
 
+#include "mpi/binding/api.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/rma/window.hpp"
 
@@ -36,24 +37,40 @@ void refuse_failed_locks(MPI_Win /*handle*/, rma::Window& window) {
   }
 }
 
-bool holds_any(bool (*is_meant)(const rma::Access*)) {
-  bool holds = false;
-  rma::windows.for_each([&](MPI_Win /*handle*/, rma::Window& window) {
-    holds |= window.phase == rma::Phase::kLocks && std::ranges::any_of(window.opened, is_meant);
-  });
-  return holds;
+bool is_locked(const rma::Window& window) {
+  return window.phase == rma::Phase::kLockAll ||
+         (window.phase == rma::Phase::kLocks &&
+          std::ranges::any_of(window.opened,
+                              [](const rma::Access* access) { return access->is_open(); }));
+}
+
+bool any_window(bool (*is_meant)(const rma::Window&)) {
+  bool found = false;
+  rma::windows.for_each(
+      [&](MPI_Win /*handle*/, rma::Window& window) { found |= is_meant(window); });
+  return found;
 }
 
 }  // namespace
 
-bool holds_exclusive_lock() { return holds_any(is_exclusive); }
-
-bool holds_window_lock() {
-  bool holds_all = false;
-  rma::windows.for_each([&](MPI_Win /*handle*/, rma::Window& window) {
-    holds_all |= window.phase == rma::Phase::kLockAll;
+bool holds_exclusive_lock() {
+  return any_window([](const rma::Window& window) {
+    return window.phase == rma::Phase::kLocks && std::ranges::any_of(window.opened, is_exclusive);
   });
-  return holds_all || holds_any([](const rma::Access* access) { return access->is_open(); });
+}
+
+bool holds_window_lock() { return any_window(is_locked); }
+
+bool holds_lock_with_handler() {
+  return any_window(
+      [](const rma::Window& window) { return is_locked(window) && !ends_job(window.errhandler); });
+}
+
+bool ends_job(const ErrhandlerSlot& slot) {
+  MPI_Errhandler handler = slot.get();
+  const bool ends = handler == MPI_ERRORS_ARE_FATAL || handler == MPI_ERRORS_ABORT;
+  api::Errhandler_free(&handler);
+  return ends;
 }
 
 void refuse_if_replaced() {

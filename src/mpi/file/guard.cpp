@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/job.hpp"
+#include "mpi/file/fence.hpp"
 #include "mpi/file/view.hpp"
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/port.hpp"
@@ -149,7 +150,8 @@ std::optional<Rank> Guard::stopped_holder(Patience patience) const {
 
 void Guard::refuse_stopped_holder() const {
   const port::Entry entry;
-  const std::optional<Rank> holder = stopped_holder(storage_.patience());
+  const std::optional<Rank> holder =
+      stopped_holder(holds_lock_with_handler() ? Patience::kBounded : storage_.patience());
   if (port::expelled()) throw Error(MPIX_ERR_UNREACHABLE, "this rank's machine has been expelled");
   if (holder) {
     throw Error(MPIX_ERR_UNREACHABLE, "world rank {} has locked {}, and does not answer", *holder,

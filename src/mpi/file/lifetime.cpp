@@ -67,10 +67,7 @@ std::vector<int> order_mergers(const Group& group) {
 }
 
 Patience patience_of(const Comm& comm) {
-  MPI_Errhandler handler = comm.errhandler.get();
-  const bool ends_job = handler == MPI_ERRORS_ARE_FATAL || handler == MPI_ERRORS_ABORT;
-  api::Errhandler_free(&handler);
-  return ends_job ? Patience::kEndless : Patience::kBounded;
+  return ends_job(comm.errhandler) ? Patience::kEndless : Patience::kBounded;
 }
 
 // NFS remembers that a name was missing, until its folder is opened.
