@@ -10,7 +10,6 @@ namespace tidelock::launch {
 namespace {
 
 constexpr Time kIdleFor = 1s;
-constexpr Time kPause = 300ms;  // a shorter one may be part of a child's work
 
 Halt halt_of(pid_t pid) { return ProcessProbe(pid).look().value_or(ProcessProbe::Sight{}).halt; }
 
@@ -35,7 +34,7 @@ bool Leftovers::look(Time now, bool output_waits) {
   const bool all_idle = idle_since_ && now - *idle_since_ >= kIdleFor;
   for (const pid_t child : others) {
     const std::optional<Time> worked_at = activity_[child].worked_at;
-    const bool idle = all_idle && (!worked_at || now - *worked_at >= kPause);
+    const bool idle = all_idle && (!worked_at || now - *worked_at >= kIdleFor);
     if (idle || only_filters_) end(child);
   }
   return true;
