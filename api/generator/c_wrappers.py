@@ -97,6 +97,8 @@ def attempt(routine: Routine, large: bool, call: str) -> Iterator[str]:
         yield "  require_running();"
     if name.startswith("MPIX_") and name != "MPIX_Comm_spare":  # which counts once it is taken
         yield "  port::note_failure_noticed();"
+    if name.startswith("MPIX_Win_"):
+        yield "  port::note_window_handler_set();"
     for parameter in routine.parameters:
         yield from (f"  {check}" for check in pointer_check(routine, parameter))
     if "tells_form" in routine.marks:

@@ -22,6 +22,14 @@ void be_absent_with_lock(Window& window) {
   }
 }
 
+// Counting while the lock is still pending would be an MPIX_Win_ call, and end the wait.
+std::vector<Report> reports_once_granted(const Window& window) {
+  CHECK_MPI(window.lock(kTarget));
+  int flag = 0;  // a probe waits for the grant
+  CHECK_MPI(MPI_Iprobe(me, 0, MPI_COMM_WORLD, &flag, MPI_STATUS_IGNORE));
+  return window.reports(kTarget);
+}
+
 }  // namespace
 
 CASE(absent_holder_keeps_its_lock) {
@@ -31,7 +39,7 @@ CASE(absent_holder_keeps_its_lock) {
     window.put(kTarget, 1, 2);
     CHECK_MPI(window.unlock(kTarget));
   } else if (me == next) {
-    CHECK_EQ(take_over(window).size(), 0);
+    CHECK_EQ(reports_once_granted(window).size(), 0);
     CHECK_EQ(window.read(kTarget, 0) + window.read(kTarget, 1), 3);
     CHECK_MPI(window.unlock(kTarget));
   } else if (me == kBystander) {
@@ -54,31 +62,34 @@ CASE(calls_wait_for_a_silent_target) {
     CHECK_MPI(window.unlock(kTarget));
   } else if (me == next) {
     sleep_for(await("fault") + kBound - now());  // it begins when the silence is known
-    CHECK_EQ(take_over(window).size(), 0);
+    CHECK_EQ(reports_once_granted(window).size(), 0);
     CHECK_EQ(window.read(kTarget, 0), 1);
     CHECK_MPI(window.unlock(kTarget));
   }
 }
 
-// With `by=limit` it is --hold-limit that ends the wait, and otherwise the bystander's handler.
+// What ends the wait is the bystander's handler, its MPIX_Win_ `call`, or the hold `limit`.
 CASE(patience_ends) {
   StagedWindow window;
-  const bool by_handler = option("by", "handler") == "handler";
+  const std::string by = option("by", "handler");
+  const bool by_bystander = by != "limit";
   be_absent_with_lock(window);
   if (me == holder) {
     MPI_Win_set_errhandler(window.win, MPI_ERRORS_RETURN);
     CHECK_LOCK_LOST(window.unlock(kTarget));
   } else if (me == next) {
-    const std::vector<Report> reports = take_over(window);
+    const std::vector<Report> reports = reports_once_granted(window);
     CHECK(now() - await("fault") >= kAbsence);
     // The limit runs from the wait, and not from when the silence is known, 3.6 s later.
-    CHECK_WITHIN(kAbsence + (by_handler ? kBound : 3), await("fault"));
+    CHECK_WITHIN(kAbsence + (by_bystander ? kBound : 3), await("fault"));
     CHECK(reports.size() == 1 && reports[0].origin == holder);
-    if (by_handler) CHECK_EQ(reports[0].cause, cause_of(fault()));
+    if (by_bystander) CHECK_EQ(reports[0].cause, cause_of(fault()));
     CHECK_MPI(window.unlock(kTarget));
     wake(holder);
-  } else if (me == kBystander && by_handler) {
+  } else if (me == kBystander && by_bystander) {
     sleep_for(kAbsence);
-    MPI_Win_set_errhandler(window.win, MPI_ERRORS_RETURN);
+    int error = MPI_SUCCESS;
+    CHECK_MPI(by == "call" ? MPIX_Win_target_error(window.win, kTarget, &error)
+                           : MPI_Win_set_errhandler(window.win, MPI_ERRORS_RETURN));
   }
 }

@@ -20,6 +20,10 @@ def test_another_ranks_handler_ends_the_wait(case, fault):
     case("patience_ends", fault=fault, errors="comm")
 
 
+def test_another_ranks_mpix_call_ends_the_wait(case):
+    case("patience_ends", fault="freeze", errors="comm", by="call")
+
+
 @each("fault", ["pause", "freeze"])
 def test_the_hold_limit_ends_the_wait(case, fault):
     case("patience_ends", fault=fault, errors="comm", by="limit", options=["--hold-limit", 6])

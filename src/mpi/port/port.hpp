@@ -105,7 +105,7 @@ bool revoked(ContextId context);
 
 // What the job's fate and exit status depend on.
 void note_error_handler_set();   // the program chose a handler other than the fatal default
-void note_window_handler_set();  // the same, for a window
+void note_window_handler_set();  // the same for a window, or an MPIX_Win_ call
 void note_communication();       // the program is past the point at which handlers are usually set
 void note_failure_noticed();     // the program got an MPIX_ error or called an MPIX_ function
 
