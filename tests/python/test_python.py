@@ -30,6 +30,12 @@ def test_next_holder_reads_and_repairs_a_report(start, machines):
     assert start("recover.py", ranks=3, machines=machines).wait().stdout == "repaired\n"
 
 
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("machines", [1, 3])
+def test_messages_outlive_the_buffers_that_an_exception_frees(start, machines):
+    assert start("dropped.py", ranks=3, machines=machines).wait().stdout == "intact\n"
+
+
 def test_constants_are_those_of_the_headers(mpi):
     headers = "".join((mpi.build / "include" / name).read_text() for name in ("mpi.h", "mpi-ext.h"))
     expected = re.findall(r"#define MPIX_(?:ERR|RECLAIM|RANGE|RANK)_(\w+) (\d+)", headers)

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "mpi/core/errhandler.hpp"
+#include "mpi/message/shelter.hpp"
 
 namespace tidelock::mpi::entry {
 namespace {
@@ -24,6 +25,7 @@ template <class Handle>
 HandlerCall raise_on(const char* function, const Handle& owner, const std::exception& cause) {
   Error error = as_error(cause);
   error.in(function);
+  message::shelter_requests();
   if (error.win() != MPI_WIN_NULL) return raise(error.win(), error);
   if (error.file() != MPI_FILE_NULL) return raise(file::owner_of(error.file()), error);
   if (error.comm() != MPI_COMM_NULL) return raise(error.comm(), error);

@@ -90,6 +90,7 @@ class PartitionedReceive final : public Receive, Task {
     if (!active) return true;
     if (!done()) port::poll_politely();
     if (error() != nullptr) throw Error(*error());
+    if (done()) prepare_status();
     return done();
   }
 

@@ -80,6 +80,12 @@ class Exchange final : public Request {
 
   std::optional<Error> interruption() override { return receive_.interruption(); }
   void cancel() override { receive_.cancel(); }
+  void prepare_status() override { receive_.prepare_status(); }
+
+  void shelter() override {
+    send_.shelter();
+    receive_.shelter();
+  }
 
  private:
   std::vector<std::byte> copy_;

@@ -163,7 +163,7 @@ void Receiver::accept(Receive& receive, const Notice& notice) {
   if (std::optional<Error> error = obstacle(notice.route.envelope.context, notice.route.peer)) {
     return receive.fail(std::move(*error));
   }
-  if (receive.type_->dense &&
+  if (receive.type_->dense && !receive.shelter_ &&
       copy_loan(notice.loan, MutableBytes(byte_at(receive.buffer_, receive.type_->true_lb),
                                           receive.expected_))) {
     receive.expected_ = 0;

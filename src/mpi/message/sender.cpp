@@ -95,6 +95,7 @@ void Sender::stop_streaming(Send& send) {
 void Sender::forget(Send& send) {
   stop_streaming(send);
   send.lender_.take_back();
+  send.shelter_.reset();
   offers_.erase(std::exchange(send.id_, 0));
 }
 

@@ -10,6 +10,11 @@
 #include "mpi/message/sender.hpp"
 
 namespace tidelock::mpi::message {
+namespace {
+
+Error no_shelter() { return {MPI_ERR_NO_MEM, "no memory to keep the message after an error"}; }
+
+}  // namespace
 
 void close_collective_channel(const Comm& comm) { receiver.close_collective_channel(comm.context); }
 
@@ -60,6 +65,13 @@ void Transfer::prepare(const Route& route, std::int64_t count, const Datatype& t
   std::construct_at(&cursor_, type, count);
 }
 
+void Transfer::open_shelter(void* buffer) {
+  const std::int64_t rest = cursor_.remaining();
+  shelter_ = std::make_unique<Shelter>(
+      Shelter{buffer, cursor_, std::make_unique_for_overwrite<std::byte[]>(rest)});
+  cursor_ = Cursor(datatype_of(MPI_BYTE), rest);
+}
+
 void Send::start(const Route& route, const void* buffer, std::int64_t count, const Datatype& type,
                  Mode mode) {
   prepare(route, count, type);
@@ -76,6 +88,19 @@ void Send::start(const Route& route, Bytes bytes) {
 }
 
 void Send::cancel() { sender.cancel(*this); }
+
+void Send::shelter() {
+  if (id_ == 0 || shelter_) return;
+  try {
+    open_shelter(nullptr);
+  } catch (const std::bad_alloc&) {
+    send_frame(route_.peer, StreamFrame{FrameKind::kAbandoned, id_});
+    return abort(no_shelter());
+  }
+  shelter_->cursor.pack(buffer_, MutableBytes(shelter_->bytes.get(), cursor_.remaining()));
+  buffer_ = shelter_->bytes.get();
+  lender_.take_back();  // the receiver then asks for a stream
+}
 
 void Send::withdraw() {
   if (id_ == 0) return;
@@ -119,6 +144,24 @@ std::optional<Error> Receive::interruption() {
   }
   abort(std::move(*error));
   return std::nullopt;
+}
+
+void Receive::shelter() {
+  if ((!link_.is_linked() && id_ == 0) || shelter_) return;
+  try {
+    open_shelter(buffer_);
+  } catch (const std::bad_alloc&) {
+    return abort(no_shelter());
+  }
+  buffer_ = shelter_->bytes.get();
+}
+
+void Receive::prepare_status() {
+  if (!shelter_) return;
+  const std::unique_ptr<Shelter> shelter = std::move(shelter_);
+  if (error() != nullptr && error()->error_class() != MPI_ERR_TRUNCATE) return;
+  const std::int64_t received = shelter->cursor.remaining() - cursor_.remaining();
+  shelter->cursor.unpack(shelter->buffer, Bytes(shelter->bytes.get(), received));
 }
 
 void Receive::withdraw() { receiver.forget(*this); }

@@ -8,6 +8,7 @@
 
 #include <boost/intrusive/list_hook.hpp>
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "mpi/datatype/cursor.hpp"
@@ -53,11 +54,20 @@ class Transfer : public Request {
  protected:
   virtual void withdraw() = 0;
   void prepare(const Route& route, std::int64_t count, const Datatype& type);
+  // Points the cursor at a new `shelter_`, which has room for the rest of the message.
+  void open_shelter(void* buffer);
+
+  struct Shelter {
+    void* buffer;   // the program's
+    Cursor cursor;  // how far the transfer had come in it
+    std::unique_ptr<std::byte[]> bytes;
+  };
 
   Route route_{};
   Cursor cursor_;
   DatatypePtr type_;
   std::uint64_t id_ = 0;  // while it takes part in a rendezvous
+  std::unique_ptr<Shelter> shelter_;
 };
 
 class Send : public Transfer, public boost::intrusive::list_base_hook<> {
@@ -70,6 +80,7 @@ class Send : public Transfer, public boost::intrusive::list_base_hook<> {
              Mode mode = Mode::kStandard);
   void start(const Route& route, Bytes bytes);
   void cancel() override;
+  void shelter() override;
   port::Awaited awaited() const override { return awaited_on(route_, port::Activity::kSend); }
 
  private:
@@ -97,6 +108,8 @@ class Receive : public Transfer {
   void start(const Arrival& arrival, void* buffer, std::int64_t count, const Datatype& type);
   void cancel() override;
   std::optional<Error> interruption() override;
+  void shelter() override;
+  void prepare_status() override;
   port::Awaited awaited() const override { return awaited_on(route_, port::Activity::kReceive); }
 
  private:

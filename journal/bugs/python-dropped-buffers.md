@@ -1,0 +1,17 @@
+# Python freed the buffers of messages that were under way
+
+Found by a tester of the clients (a model).
+
+**How it showed.** After a death, `comm.sendrecv` raised at one rank, and its live receiver got other bytes than were sent, with success. A receive that was dropped after a failed `waitall` was later filled, in freed memory.
+
+**Cause.** mpi4py's `sendrecv` is an `MPI_Isend`, a receive and a wait. When the receive raises, the pickle is freed, and the library hears nothing. Any request that an exception leaves behind goes the same way.
+
+**Fix.** In a process that holds a Python interpreter, a call that returns an error first moves every pending send and receive to memory of the library's. A receive is copied to its buffer by the wait or test that completes it, which shows that the program still has both.
+
+**Other ways.** Copying every `MPI_Isend` would slow runs without errors. Failing the pending requests would break programs that wait for them again. C programs own their buffers until the wait, so they are spared the copies.
+
+**Cost.** At an error, one copy of each pending message, and a look at each request. Those messages are streamed within a machine too. A receive that is pending at an error and is then freed never fills its buffer.
+
+**Still open.** Nonblocking collective, one-sided and file calls use the program's buffers in place. Halting them until the next wait would hang correct programs.
+
+**Tests.** `test_messages_outlive_the_buffers_that_an_exception_frees`.
