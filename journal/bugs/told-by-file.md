@@ -8,8 +8,10 @@
 
 **Fix.** A frame says whether it holds an `End`. From that frame on, an echo counts only once the frame has been acted on. A crashed machine sends no echo at all.
 
-**What stays.** Puts of fence and post/start epochs are not asked about, and a revocation is not known at the origin's machine any sooner than at the target's.
+**Puts without a lock** were at first not asked about, and a tester (a model) showed the same loss with them. They now are, but only after another machine's epoch with a lock, so that a program of fences pays no round trip. Silence ends no such epoch, so it holds up later locks only while its lease lasts.
 
-**Cost.** Two bytes of a frame's header that were unused, and a comparison for each question.
+**What stays.** A dead rank's put can follow another's put of the same fence or exposure epoch, which MPI leaves undefined. Asking there would cost every exchange of halos a round trip. A revocation is not known at the origin's machine any sooner than at the target's.
 
-**Test.** `late/told_by_file`.
+**Cost.** Two bytes of a frame's header that were unused, and a comparison for each question. One round trip for a put without a lock that follows another machine's lock, and a flag in each gate.
+
+**Test.** `late/told_by_file`, with `fence` and `post`.

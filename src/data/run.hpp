@@ -30,6 +30,9 @@ struct Stretch {
   std::int64_t end = INT64_MIN;
 
   bool empty() const { return begin >= end; }
+  bool meets(const Stretch& other) const {
+    return begin < other.end && other.begin < end && !empty() && !other.empty();
+  }
   void cover(const Stretch& other) {
     begin = other.begin < begin ? other.begin : begin;
     end = other.end > end ? other.end : end;

@@ -22,7 +22,8 @@ inline constexpr Time kLongestStep = 200ms;
 inline constexpr Time kStuckAfter = 600ms;
 inline constexpr Time kExcuseEvery = 400ms;       // if a disk is the cause
 inline constexpr Time kLongestLifelineWait = 1s;  // before it starts its ranks
-inline constexpr Time kHeldLong = 30s;  // a lock that others wait for is then named in an event
+inline constexpr Time kHeldLong = 30s;     // a lock that others wait for is then named in an event
+inline constexpr Time kJoinFreely = 32ms;  // until then, MPI_Win_lock_all may pass any waiter
 
 // Workers.
 inline constexpr Time kMergeWait = 15us;         // for ranks that were just answered to call again

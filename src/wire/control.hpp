@@ -26,7 +26,8 @@ struct Expose {
   std::uint64_t place = 0;
   std::int64_t size = 0;
   std::int64_t unit = 1;
-  std::uint64_t mark = 0;  // the address of a spare byte, which is not mapped after an exec
+  std::uint64_t mark = 0;     // the address of a spare byte, which is not mapped after an exec
+  std::uint64_t address = 0;  // of the window in the rank, unless it is dynamic
 };
 
 // The window's RegionLog is full.

@@ -85,8 +85,10 @@ struct Gate {
   // With kKeepLog: the offsets between which a saved write may have rewritten something.
   std::atomic<std::int64_t> kept_begin;
   std::atomic<std::int64_t> kept_end;
-  // These two may say yes in vain.
+  std::atomic<bool> is_overlapped;  // by another window, so only the engine may write
+  // These three may say yes in vain.
   alignas(kCacheLine) std::atomic<bool> has_exclusive;
+  std::atomic<bool> was_locked;                                 // since the engine last asked
   std::array<std::atomic<std::uint64_t>, kSeats / 64> present;  // a bit for each seat that is held
   Line for_lock;
   Line for_entry;

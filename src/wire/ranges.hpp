@@ -20,6 +20,7 @@ class RangeList {
 
   std::int64_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
+  const std::vector<Ranges>& packed() const { return packed_; }
 
   // Calls visit(index, range) for the first `most` ranges.
   template <class Visit>

@@ -104,6 +104,11 @@ void Block::give_back(std::uint64_t offset, std::int64_t bytes) {
   given_back[after != given_back.end() && after->second == end ? after->first : end] = offset;
 }
 
+bool Block::has_freed_room(std::int64_t bytes) {
+  return std::ranges::any_of(
+      given_back, [&](const auto& room) { return room.first - room.second >= whole_pages(bytes); });
+}
+
 std::optional<std::uint64_t> Block::find(const void* address, std::int64_t bytes) {
   const auto* start = static_cast<const std::byte*>(address);
   const auto after = blocks.upper_bound(start);

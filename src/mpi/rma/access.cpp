@@ -2,6 +2,8 @@
 
 #include <mpi-ext.h>
 
+#include <boost/scope_exit.hpp>
+
 #include "mpi/port/news.hpp"
 
 namespace tidelock::mpi::rma {
@@ -164,9 +166,11 @@ void Access::earn(std::size_t bytes, std::size_t planned) {
 void Access::await_calls() {
   if (calls_under_way_ == 0) return;
   ++waiting_for_calls_;
+  BOOST_SCOPE_EXIT_ALL(&) {
+    --waiting_for_calls_;
+    port::wake_threads();
+  };
   port::wait_until([&] { return calls_under_way_ == 0; });
-  --waiting_for_calls_;
-  port::wake_threads();
 }
 
 void Access::sync(Purpose purpose) {

@@ -1,6 +1,7 @@
 // Active-target synchronization: fence, and post, start, complete and wait.
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/collective.hpp"
+#include "mpi/rma/ending.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/window.hpp"
 
@@ -99,7 +100,7 @@ namespace tidelock::api {
 using mpi::Error;
 using namespace mpi::rma;  // NOLINT(google-build-using-namespace)
 
-void Win_fence(int assert, MPI_Win win) {
+void Win_fence(int assert, MPI_Win win) try {
   Window& window = windows.get(win);
   check_assertions(assert,
                    MPI_MODE_NOSTORE | MPI_MODE_NOPUT | MPI_MODE_NOPRECEDE | MPI_MODE_NOSUCCEED);
@@ -110,6 +111,8 @@ void Win_fence(int assert, MPI_Win win) {
   attempt(error, [&] { mpi::collective::barrier(*window.comm); });
   if ((assert& MPI_MODE_NOSUCCEED) == 0) window.phase = Phase::kFence;
   if (error) throw *std::move(error);
+} catch (const std::bad_alloc&) {
+  die_for_memory();
 }
 
 void Win_post(MPI_Group group, int assert, MPI_Win win) {
@@ -125,7 +128,7 @@ void Win_post(MPI_Group group, int assert, MPI_Win win) {
 }
 
 // A target that fails before it posts shows at the first operation there, or at the completion.
-void Win_start(MPI_Group group, int assert, MPI_Win win) {
+void Win_start(MPI_Group group, int assert, MPI_Win win) try {
   Window& window = windows.get(win);
   check_assertions(assert, MPI_MODE_NOCHECK);
   const mpi::GroupPtr targets = subgroup(window, group);
@@ -139,9 +142,11 @@ void Win_start(MPI_Group group, int assert, MPI_Win win) {
   }
   window.started = targets;
   window.phase = Phase::kStart;
+} catch (const std::bad_alloc&) {
+  die_for_memory();
 }
 
-void Win_complete(MPI_Win win) {
+void Win_complete(MPI_Win win) try {
   Window& window = windows.get(win);
   if (window.phase != Phase::kStart) {
     throw Error(MPI_ERR_RMA_SYNC, "the window has no epoch from MPI_Win_start");
@@ -153,6 +158,8 @@ void Win_complete(MPI_Win win) {
   signal(window, *window.started, kCompleteTag, completions);
   await_all(completions, error);
   if (error) throw *std::move(error);
+} catch (const std::bad_alloc&) {
+  die_for_memory();
 }
 
 void Win_wait(MPI_Win win) { end_exposure(windows.get(win)); }

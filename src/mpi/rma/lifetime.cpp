@@ -35,8 +35,8 @@ Tally combine(const Tally& lower, const Tally& higher) {
 // Returns an errno value.
 int offer(const Window& window, wire::Backing backing, std::uint64_t place) {
   const std::uint64_t mark = memory::program_mark();
-  port::tell_engine(
-      wire::Expose{window.comm->context, backing, place, window.size, window.unit, mark});
+  port::tell_engine(wire::Expose{window.comm->context, backing, place, window.size, window.unit,
+                                 mark, value_of(window.base)});
   return port::await_done();
 }
 
@@ -133,7 +133,7 @@ void give_back_offsets(Window& window) {
   window.block.reset();
   std::optional<Error> cut_off;
   attempt(cut_off, [&] { agree(*window.comm, 1); });
-  if (!cut_off && window.comm->rank() == 0) memory::Block::give_back(offset, bytes);
+  if (!cut_off && window.comm->rank() == window.lender) memory::Block::give_back(offset, bytes);
 }
 
 // After a failure a program may have no way to end its epochs properly.

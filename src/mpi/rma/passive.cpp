@@ -5,6 +5,7 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/core/phase.hpp"
+#include "mpi/rma/ending.hpp"
 #include "mpi/rma/gate_polling.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/window.hpp"
@@ -116,7 +117,18 @@ void let_gets_land(Access& access) {
 void await_direct_lock(Window& window, Access& access) {
   if (!access.epoch.granted()) access.reach(Purpose::kFlush);
   if (window.watches(access.target) && !access.epoch.failed())
-    window.torn.remember(access, window.base);
+    window.torn.remember(access, window.base, window.regions);
+}
+
+Access& lock_for_all(Window& window, int target) try {
+  Access& access = window.access(target);
+  window.prepare(access);
+  window.open(access, Mode::kSharedAll);
+  await_direct_lock(window, access);
+  return access;
+} catch (const std::bad_alloc&) {
+  window.close_all();
+  throw;
 }
 
 }  // namespace
@@ -147,12 +159,17 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
   if (access.is_open()) throw Error(MPI_ERR_RMA_SYNC, "rank {} is already locked", rank);
   window.phase = Phase::kLocks;
   window.open(access, lock_type == MPI_LOCK_EXCLUSIVE ? Mode::kExclusive : Mode::kShared);
-  if (window.is_direct(rank)) {
-    await_direct_lock(window, access);
-  } else {
-    put_off_grant(access.id());
-    // Another thread's MPI_Win_flush_all would have to wait for the grant, which can deadlock.
-    if (mpi::port::Entry::threaded) await_grants();
+  try {
+    if (window.is_direct(rank)) {
+      await_direct_lock(window, access);
+    } else {
+      put_off_grant(access.id());
+      // Another thread's MPI_Win_flush_all would have to wait for the grant, which can deadlock.
+      if (mpi::port::Entry::threaded) await_grants();
+    }
+  } catch (const std::bad_alloc&) {
+    window.close(access);
+    throw;
   }
   if (access.epoch.failed()) window.close(access);
   access.check();
@@ -168,7 +185,7 @@ void Win_unlock_begin(int rank, MPI_Win win) {
   mpi::port::hurry();
 }
 
-void Win_unlock(int rank, MPI_Win win) {
+void Win_unlock(int rank, MPI_Win win) try {
   Window& window = windows.get(win);
   if (rank == MPI_PROC_NULL) return void(window.null_locks -= window.null_locks != 0 ? 1 : 0);
   Access& access = prepare_unlock(window, rank);
@@ -179,6 +196,8 @@ void Win_unlock(int rank, MPI_Win win) {
   attempt(error, [&] { access.complete(Purpose::kUnlock); });
   window.close(access);
   if (error) throw *std::move(error);
+} catch (const std::bad_alloc&) {
+  die_for_memory();
 }
 
 void Win_lock_all(int assert, MPI_Win win) {
@@ -195,10 +214,7 @@ void Win_lock_all(int assert, MPI_Win win) {
   const int first = shared ? 0 : window.comm->rank();
   std::vector<Access*> untold;  // reports come first
   for (int target = first; target < (shared ? window.comm->size() : first + 1); ++target) {
-    Access& access = window.access(target);
-    window.prepare(access);
-    window.open(access, Mode::kSharedAll);
-    await_direct_lock(window, access);
+    Access& access = lock_for_all(window, target);
     if (access.error() == MPIX_ERR_LOCK_RECLAIMED) {
       untold.insert(untold.begin(), &access);
     } else if (access.error() == MPIX_ERR_PROC_FAILED) {
@@ -219,7 +235,7 @@ void Win_lock_all(int assert, MPI_Win win) {
   untold.front()->check();
 }
 
-void Win_unlock_all(MPI_Win win) {
+void Win_unlock_all(MPI_Win win) try {
   Window& window = windows.get(win);
   if (window.phase != Phase::kLockAll) {
     throw Error(MPI_ERR_RMA_SYNC, "the window has no epoch from MPI_Win_lock_all");
@@ -231,6 +247,8 @@ void Win_unlock_all(MPI_Win win) {
   auto error = complete_used(window, Purpose::kUnlock);
   window.close_all();
   if (error) throw *std::move(error);
+} catch (const std::bad_alloc&) {
+  die_for_memory();
 }
 
 void Win_flush(int rank, MPI_Win win) { flush(rank, win, Purpose::kFlush); }

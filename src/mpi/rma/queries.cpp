@@ -2,6 +2,7 @@
 
 #include <mpi-ext.h>
 
+#include <boost/scope_exit.hpp>
 #include <list>
 
 #include "mpi/port/news.hpp"
@@ -57,6 +58,7 @@ class Replies final : public port::WindowListener {
 Question ask(Access& access, wire::Mode mode, wire::Topic topic, wire::ReportId report = 0) {
   const auto place = questions.insert(
       questions.end(), {++questions_asked, &access, mode, false, access.obstacle(mode)});
+  BOOST_SCOPE_EXIT_ALL(&) { questions.erase(place); };
   // Reports are asked for behind the epoch's own records, and so wait for its grant.
   const bool in_epoch = topic == wire::Topic::kReports && access.is_open();
   const bool needs_grant = in_epoch && !access.epoch.granted() && access.error() == MPI_SUCCESS;
@@ -74,7 +76,6 @@ Question ask(Access& access, wire::Mode mode, wire::Topic topic, wire::ReportId 
         [&] { return place->answered || place->error != MPI_SUCCESS || grant_failed(); });
   }
   Question question = std::move(*place);
-  questions.erase(place);
   // An expulsion ends the epoch as well as the question, and the epoch has only one error.
   if (grant_failed() || (in_epoch && !question.answered && port::expelled())) access.check();
   if (!question.answered) throw access.describe(question.error);

@@ -19,6 +19,14 @@ Regions& regions_of(MPI_Win win) {
   return *regions;
 }
 
+// The program may unmap what it has detached, so this is the last chance to read it.
+void check_detached_bytes(Window& window) {
+  if (window.torn.is_within(*window.regions)) return;
+  Access& own = window.access(window.comm->rank());
+  window.torn.compare(own, window.base);
+  if (own.is_open()) window.torn.remember(own, window.base, window.regions);
+}
+
 }  // namespace
 
 Regions::Regions(ContextId window)
@@ -76,6 +84,7 @@ void Win_attach(MPI_Win win, void* base, MPI_Aint size) {
 void Win_detach(MPI_Win win, const void* base) {
   mpi::port::await_grants();
   mpi::rma::regions_of(win).detach(base);
+  mpi::rma::check_detached_bytes(mpi::rma::windows.get(win));
 }
 
 }  // namespace tidelock::api

@@ -16,6 +16,7 @@ class Regions {
 
   std::uint64_t log_offset() const { return offset_; }
 
+  bool contain(const Run& run) const { return attached_.contain(run); }
   void attach(const void* base, std::int64_t size);
   // Once this returns, the engine never touches the memory again.
   void detach(const void* base);

@@ -62,8 +62,8 @@ struct Window {
     return target == comm->rank() || flavor == MPI_WIN_FLAVOR_SHARED;
   }
 
-  // Whether `torn` watches that target. A dynamic window's reported bytes may be unmapped.
-  bool watches(int target) const { return target == comm->rank() && !regions; }
+  // Whether `torn` watches that target.
+  bool watches(int target) const { return target == comm->rank(); }
 
   CommPtr comm;  // a private duplicate, whose context names the window
   MPI_Win handle = MPI_WIN_NULL;
@@ -76,6 +76,7 @@ struct Window {
   std::optional<memory::Block> block;
   std::vector<Segment> segments;
   std::optional<Regions> regions;  // of a dynamic window
+  int lender = 0;                  // the rank that found a shared window's room
   TornBytes torn;
 
   Phase phase = Phase::kIdle;

@@ -62,6 +62,7 @@ Answer GateUser::begin_lock(const wire::Lock& lock) {
   std::atomic<std::uint64_t>& present = gate_.present[index_ / 64];
   change(present, present.load(kRelaxed) | std::uint64_t{1} << index_ % 64);
   change(gate_.has_exclusive, lock.mode == wire::Mode::kExclusive);
+  change(gate_.was_locked, true);
   seat_.epoch.store(lock.epoch, kRelaxed);
   seat_.direct.store(lock.direct, kRelaxed);
   seat_.state.store(Seat::taken(seat_.state.load(kRelaxed), lock.mode), std::memory_order_release);

@@ -39,6 +39,7 @@ class GateUser {
   int seats() const { return seats_; }
   // Zero if no report is open.
   wire::ReportId newest_report() const { return gate_.newest_report.load(); }
+  bool is_overlapped() const { return gate_.is_overlapped.load(std::memory_order_relaxed); }
 
   // Differs between two refusals if others have come and gone in between.
   std::uint64_t obstacle() const { return obstacle_; }
@@ -194,6 +195,9 @@ class GateUser {
 [[gnu::always_inline]] inline GateUser::Answer GateUser::begin_write(wire::EpochId epoch,
                                                                      std::size_t runs) {
   if (const Answer answer = enter(epoch, Gate::kArmed); answer != Answer::kYes) return answer;
+  if (is_overlapped()) [[unlikely]] {
+    return back_out(Answer::kNo);
+  }
   writer_ = epoch == kLockless ? 0 : Seat::round_of(seat_.state.load(std::memory_order_relaxed));
   const std::uint64_t first = Gate::First::in(word_) % Gate::kLogEntries;
   const std::uint64_t count = Gate::Count::in(word_);

@@ -34,6 +34,7 @@ class Gatekeeper {
     bool for_long = false;
     Stretch unsaved;  // where a write may rewrite what a holder or a report has
     wire::ReportId newest_report = 0;
+    bool is_overlapped = false;
   };
 
   // A seat at one instant.
@@ -68,6 +69,8 @@ class Gatekeeper {
 
   // What ranks did while it was open, to be asked for in this order.
   bool has_newcomers() const { return (found_ & wire::Gate::kAdmitted) != 0; }
+  // Whether one of them has had a lock, even if it has gone.
+  bool had_lock() { return gate_.was_locked.exchange(false); }
   // Calls `take` with the seat, the request and a sight of each holder that was not known.
   template <class Take>
   void meet_newcomers(Take take);

@@ -3,7 +3,9 @@
 // An abandoned write must not land after an epoch that began after its error. So before a write
 // follows another source's epoch, its origin's machine must have echoed a stamp that is no older
 // than that epoch's arrival. It had not given up by then, whatever any clock says. Meanwhile no
-// later epoch is granted, or the write could be overtaken for ever.
+// later epoch is granted, or the write could be overtaken for ever. A write with no lock
+// is never given up, but its rank may have died, which the echo would follow. It asks only after
+// epochs with locks, since no other can begin before the owner has heard of that death.
 //
 // Fetched bytes must not pile up ahead of the records that reclaim locks. So on a link that is
 // backed up, each reader waits until its earlier share has been acknowledged.
@@ -47,10 +49,11 @@ bool has_pages(Epoch& epoch, const wire::Operation& header, Bytes body) {
 }  // namespace
 
 bool Server::is_still_wanted(Epoch& epoch) {
-  const Time needed = epoch.target->granted.latest_apart_from(epoch.source);
-  if (epoch.far && epoch.wanted_at < needed)
-    epoch.wanted_at = host_.wanted_at(epoch.origin, needed);
-  return !epoch.far || epoch.wanted_at >= needed;
+  if (!epoch.remote) return true;
+  const Beginnings& others = epoch.locks() ? epoch.target->granted : epoch.target->locked;
+  const Time needed = others.latest_apart_from(epoch.source);
+  if (epoch.wanted_at < needed) epoch.wanted_at = host_.wanted_at(epoch.origin, needed);
+  return epoch.wanted_at >= needed;
 }
 
 // So that the questions of a queue overlap, and its answers are there when the turns come.
@@ -74,7 +77,11 @@ bool Server::may_send(Rank origin, Share& share) {
 Target::Held* Server::line_for(Epoch& epoch, const wire::Record& request) {
   const auto operation = operation_in(request);
   if (!operation || epoch.state != Epoch::State::kHeld || epoch.unseen != 0) return nullptr;
-  if (may_write(*operation) && !is_still_wanted(epoch)) return &epoch.target->unsure;
+  if (may_write(*operation) && !is_still_wanted(epoch)) {
+    // Silence ends no epoch without a lock, so such a one keeps locks out only while it is leased.
+    const bool bars = epoch.locks() || host_.leased(epoch.origin);
+    return bars ? &epoch.target->unsure : &epoch.target->backed_up;
+  }
   const bool waits =
       (epoch.remote && wire::reads(operation->action) && !may_send(epoch.origin, epoch.share)) ||
       !has_pages(epoch, *operation, request.body);

@@ -19,6 +19,7 @@ void Server::withdraw(Rank rank, ContextId window) {
   const auto found = targets_.find({rank, window});
   if (found == targets_.end()) return;
   evict(found->second, Ending::kLockLost);
+  remove_footprint(found->second);
   targets_.erase(found);
 }
 

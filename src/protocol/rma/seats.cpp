@@ -44,6 +44,7 @@ void Server::take_gate(Target& target, std::size_t dead) {
     const Time by = host_.lease_time();
     target.arrived.note(kOwnMachine, by);
     target.granted.note(kOwnMachine, by);
+    if (gate.had_lock()) target.locked.note(kOwnMachine, by);
     look_at_seats(target);
     gate.meet_newcomers([&](std::size_t seat, const wire::Lock& lock, Gatekeeper::Sight sight) {
       adopt(target, seat, lock, sight);
@@ -165,7 +166,7 @@ void Server::open_shut_gates() {
     Target& target = shut_.front();
     if (target.seats_wanted) offer_seats(target);
     LockQueue& lock = target.lock;
-    const bool strangers = lock.holding() > target.seated.size();
+    const bool strangers = lock.holding() > target.seated.size() || !target.unsure.empty();
     const bool queue = lock.waiting() > 0;
     target.gate->open({
         .barred = strangers || queue || !target.doomed.empty(),
@@ -173,6 +174,7 @@ void Server::open_shut_gates() {
             strangers || (queue && (lock.waiters().front().far || lock.waiters().back().far)),
         .unsaved = target.ledger.unsaved(),
         .newest_report = target.ledger.newest(),
+        .is_overlapped = target.may_overlap(),
     });
   }
 }

@@ -32,6 +32,7 @@ bool Server::expose(Rank rank, const wire::Expose& window, std::unique_ptr<Memor
   target.unit = window.unit;
   target.bounds = Bounds(window.size);
   target.memory = std::move(memory);
+  add_footprint(target, window);
   return true;
 }
 
@@ -182,7 +183,7 @@ void Server::grant_waiters(Target& target) {
   while (target.lock.waiting() > 0) {
     if (target.lost || !target.doomed.empty()) return;  // it is scheduled
     if (paused_ > 0) drop_paused_waiters(target);
-    Epoch* next = target.lock.next(ready);
+    Epoch* next = target.lock.next(now_, ready);
     if (next == nullptr || target.dying > 0 || !target.unsure.empty()) break;
     if (allowance_ <= 0 && !next->parked.empty()) return schedule(target);
     grant(*next);
@@ -199,8 +200,9 @@ void Server::grant_waiters(Target& target) {
 void Server::grant(Epoch& epoch) {
   Target& target = *epoch.target;
   invariant(target.is_shut() && !epoch.doomed, "a grant finds the gate shut and its origin there");
-  target.lock.grant(epoch);
+  target.lock.grant(epoch, now_);
   target.granted.note(epoch.source, epoch.arrived_by);
+  target.locked.note(epoch.source, epoch.arrived_by);
   target.ledger.open();
   target.seats_wanted |= epoch.wants_seat;
   epoch.since = epoch.last_used = now_;
@@ -287,6 +289,7 @@ bool Server::operate(Epoch& epoch, Bytes body) {
   const auto record = [&](std::span<const Run> runs) {
     for (const Run& run : runs) {
       epoch.locks() ? target.ledger.record(epoch.writer, run) : target.ledger.record_saved(run);
+      if (target.may_overlap()) record_in_others(target, run);
     }
   };
   if (outcome.result == Memory::Result::kDone) {

@@ -1,8 +1,8 @@
 // The target side of every epoch on some ranks' windows. Granting, applying and reclaiming all
 // happen here, one after another, which is what makes the fence exact. server.cpp has the life of a
 // healthy epoch, reclaim.cpp what faults do to it, queries.cpp what others may ask, seats.cpp what
-// local ranks do through gates, holding.cpp why records wait, and slices.cpp the jobs that are too
-// long for one call.
+// local ranks do through gates, holding.cpp why records wait, overlaps.cpp windows that share
+// bytes, and slices.cpp the jobs that are too long for one call.
 #pragma once
 
 #include <boost/container_hash/hash.hpp>
@@ -96,6 +96,12 @@ class Server {
   template <class Value>
   using Table = std::unordered_map<Key, Value, boost::hash<Key>>;
 
+  // Where a target's bytes may be in its owner.
+  struct Footprint {
+    Stretch bytes;
+    Target* target;
+  };
+
   // server.cpp
   Target* find_target(Rank rank, ContextId window);
   bool is_mute(Rank rank, const Target* target) const;
@@ -162,6 +168,11 @@ class Server {
   void look_at_seats(Target& target);
   void follow(Epoch& epoch, Gatekeeper::Sight sight);
 
+  // overlaps.cpp
+  void add_footprint(Target& target, const wire::Expose& window);
+  void remove_footprint(Target& target);
+  void record_in_others(Target& target, const Run& run);
+
   // slices.cpp
   void schedule(Target& target);
   void defer(Target& target);
@@ -179,6 +190,7 @@ class Server {
   Time hold_limit_;
 
   Table<Target> targets_;
+  std::vector<Footprint> footprints_;
   std::set<Rank> ended_owners_;
   std::unordered_map<Rank, Origin> origins_;
   std::size_t paused_ = 0;  // origins

@@ -53,6 +53,7 @@ void Server::spend_allowance() {
 void Server::attend(Target& target) {
   if (target.lost) {
     if (!end_all(target, std::nullopt, allowance_)) return schedule(target);
+    remove_footprint(target);
     targets_.erase({target.rank, target.window});
     allowance_ -= kPerWindowUnmapped;
     return;

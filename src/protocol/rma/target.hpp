@@ -31,6 +31,12 @@ struct Target {
   bool lost = false;     // its owner has ended, and its epochs are ended in later slices
   bool revoked = false;  // it serves nobody, and stays only until its owner frees it
 
+  std::int64_t address = 0;  // in its owner, of offset 0
+  bool is_dynamic = false;
+  bool is_under_dynamic = false;  // such a window has written some of its bytes
+  std::size_t overlaps = 0;       // other windows, none of them dynamic, that have some of them
+  bool may_overlap() const { return overlaps > 0 || is_dynamic || is_under_dynamic; }
+
   void tell_owner() {
     if (std::exchange(written, false) && memory && memory->on_written) memory->on_written();
   }
@@ -48,6 +54,7 @@ struct Target {
   Held backed_up;      // readers that wait for their links
   Beginnings arrived;  // of all epochs
   Beginnings granted;  // of those that have had their turn
+  Beginnings locked;   // of those among them that have had a lock
   Ledger ledger;
   std::list<Answer> answers;
   std::optional<Time> contended_since;

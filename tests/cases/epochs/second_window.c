@@ -1,0 +1,89 @@
+// Rank 0 exposes cells 0 to 7 in one window, and cells 2 to 9 in another. A holder dies after a put
+// of cells 0 to 3 through the first. Rank 2 then saves a put of cells 3 and 9 through the second,
+// with the value that cell 3 has already. A rollback must undo cells 0 to 2, and only those.
+// The memory is from malloc, or with "mapped" from MPI_Alloc_mem. "first" or "second" makes that
+// window dynamic. With "control" the saved put goes through the first window.
+#include <mpi-ext.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+static int has(char** words, const char* word) {
+  while (*words && strcmp(*words, word)) words++;
+  return *words != NULL;
+}
+
+// Returns the displacement of `cells` at rank 0.
+static MPI_Aint expose(long* cells, int is_dynamic, MPI_Win* win) {
+  MPI_Aint start = 0;
+  if (is_dynamic) {
+    MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_WORLD, win);
+    MPI_Win_attach(*win, cells, 64);
+    MPI_Get_address(cells, &start);
+  } else {
+    MPI_Win_create(cells, 64, 1, MPI_INFO_NULL, MPI_COMM_WORLD, win);
+  }
+  MPI_Win_set_errhandler(*win, MPI_ERRORS_RETURN);
+  MPI_Bcast(&start, 1, MPI_AINT, 0, MPI_COMM_WORLD);
+  return start;
+}
+
+int main(int c, char** v) {
+  int rank, ok = 1;
+  const long zeros[4] = {0}, ones[4] = {1, 1, 1, 1};
+  long* cells = malloc(80);
+  MPI_Win first, second;
+  MPI_Init(&c, &v);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  if (has(v, "mapped")) MPI_Alloc_mem(80, MPI_INFO_NULL, &cells);
+  memset(cells, 0, 80);
+  const MPI_Aint at = expose(cells, has(v, "first"), &first);
+  const MPI_Aint at_second = expose(cells + 2, has(v, "second"), &second);
+  if (rank == 2) {  // older than the holder's put, so it rewrites nothing
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, second);
+    MPI_Put(zeros, 1, MPI_LONG, 0, at_second, 1, MPI_LONG, second);
+    MPI_Win_unlock(0, second);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 1) {
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, first);
+    MPI_Put(ones, 4, MPI_LONG, 0, at, 4, MPI_LONG, first);
+    MPI_Win_flush_local(0, first);
+    raise(SIGKILL);
+  } else if (rank == 2) {
+    MPI_Aint offsets[4], lengths[4];
+    MPI_Count ranges = 0;
+    MPI_Datatype ends;
+    int count = 0, origin, cause, flags[4];
+    long found[4];
+    MPI_Type_vector(2, 1, 6, MPI_LONG, &ends), MPI_Type_commit(&ends);
+    MPI_Recv(0, 0, MPI_BYTE, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (!has(v, "control")) {
+      MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, second);
+      MPI_Put(ones, 2, MPI_LONG, 0, at_second + 8, 1, ends, second);
+      ok = MPI_Win_unlock(0, second) == MPI_SUCCESS;
+    }
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, first);
+    MPIX_Win_reclaim_count(first, 0, &count);
+    if (has(v, "control")) MPI_Put(ones, 1, MPI_LONG, 0, at + 24, 1, MPI_LONG, first);
+    MPIX_Win_reclaim_count(first, 0, &count);
+    MPIX_Win_reclaim_info(first, 0, 0, &origin, &cause, &ranges);
+    ok &= MPIX_Win_reclaim_ranges(first, 0, 0, 4, offsets, lengths, flags) == MPI_SUCCESS;
+    for (int i = 0; ok && i < ranges; i++) {
+      if (flags[i] != 0) continue;
+      MPI_Put(zeros, (int)lengths[i], MPI_BYTE, 0, offsets[i], (int)lengths[i], MPI_BYTE, first);
+    }
+    MPIX_Win_repaired(first, 0);
+    MPI_Get(found, 4, MPI_LONG, 0, at, 4, MPI_LONG, first);
+    ok &= MPI_Win_unlock(0, first) == MPI_SUCCESS && !memcmp(found, zeros, 24) && found[3] == 1;
+    printf("RESULT name=second_window ok=%d cells=%ld,%ld,%ld,%ld\n", ok, found[0], found[1],
+           found[2], found[3]);
+  }
+  MPI_Win_free(&second);
+  MPI_Win_free(&first);
+  MPI_Finalize();
+  return !ok;
+}
