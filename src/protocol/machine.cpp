@@ -82,9 +82,9 @@ void Machine::datagram(MachineId from, Bytes payload) {
   Bytes whole = payload;
   const auto stamp = wire::take<std::int64_t>(payload);
   if (!stamp) return;
-  if (*stamp == Vouch::kMark) {
-    const auto vouch = wire::take<Vouch>(whole);
-    if (vouch) post([=, this] { follow_vouch(from, *vouch); });
+  if (*stamp == wire::Vouch::kMark) {
+    const auto vouch = wire::take<wire::Vouch>(whole);
+    if (vouch) post([=, this] { follow_vouch(from, *vouch, Standing::Way::kDatagram); });
     return;
   }
   lease_clock_.catch_up(Time(*stamp), clock_.now());

@@ -87,6 +87,7 @@ class Machine : Membership::Host, DataPath::Control {
     bool reclaimed = false;             // its epochs here have been ended, in its present silence
     bool given_up = false;              // local ranks have been told that it is unreachable
     Time vouched_at = kLongAgo;
+    std::uint64_t pauses_told = 0;  // on a stream
   };
 
   struct LocalRank {
@@ -98,15 +99,6 @@ class Machine : Membership::Host, DataPath::Control {
     bool finalized = false;
     bool finalized_announced = false;
     bool ended = false;
-  };
-
-  // A datagram that asks for a word on the sender's Standing, or gives one on the receiver's.
-  struct Vouch {
-    static constexpr std::int64_t kMark = INT64_MIN;  // where any other has the lease clock
-
-    std::int64_t mark = kMark;
-    Standing::Ticket ticket = 0;
-    std::uint64_t is_answer = 0;
   };
 
   struct PendingEnd {
@@ -148,6 +140,7 @@ class Machine : Membership::Host, DataPath::Control {
 
   // rank_news.cpp
   void announce_pause(LocalRank& rank, bool paused);
+  void repeat_pauses(MachineId to);
   void announce_finalized();
   void rank_news(const wire::RankNews& news) override;
 
@@ -166,8 +159,9 @@ class Machine : Membership::Host, DataPath::Control {
   void tick_peers();
   void membership_questioned() override;
   void seek_vouchers();
-  void send_vouch(MachineId to, const Vouch& vouch);
-  void follow_vouch(MachineId from, const Vouch& vouch);
+  void send_vouch(MachineId to, const wire::Vouch& vouch, Standing::Way way);
+  void follow_vouch(MachineId from, const wire::Vouch& vouch, Standing::Way way);
+  void from_engine(MachineId from, const wire::Record& record) override;
   void watch_links(MachineId machine);
   bool waits_out(const Peer& peer);
   void give_up_when_allowed(MachineId machine);
@@ -195,6 +189,7 @@ class Machine : Membership::Host, DataPath::Control {
   std::vector<LocalRank> locals_;
   std::vector<std::uint32_t> local_index_;  // by rank
   LocalProgress progress_;
+  std::uint64_t pauses_ = 0;  // the sum of theirs
   bool job_has_spares_ = false;
   std::vector<PendingEnd> unannounced_;
   bool all_finalized_ = false;  // so local ranks may leave MPI_Finalize

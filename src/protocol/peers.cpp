@@ -104,6 +104,7 @@ void Machine::watch_links(MachineId machine) {
     peer.vouched_at = now.real;
     tell_membership(&Membership::round_trip_completed, machine);
     if (!is_stalled) tell_membership(&Membership::stream_recovered, machine);
+    repeat_pauses(machine);
   }
 }
 
@@ -112,27 +113,38 @@ void Machine::membership_questioned() {
 }
 
 void Machine::seek_vouchers() {
-  const Standing::Ticket ticket = data_.last_question();
-  if (ticket == 0) return;
-  for (const MachineId machine : standing_.to_ask(ticket)) send_vouch(machine, {.ticket = ticket});
   data_.settle_questions(standing_.settled());
+  const Standing::Ticket ticket = data_.last_question();
+  for (const auto& [to, way] : standing_.ask(ticket, running())) {
+    send_vouch(to, {.ticket = ticket}, way);
+  }
 }
 
-void Machine::send_vouch(MachineId to, const Vouch& vouch) {
+void Machine::send_vouch(MachineId to, const wire::Vouch& vouch, Standing::Way way) {
+  if (way == Standing::Way::kStream) return data_.tell_engine(turn_, to, vouch);
   host_.send_datagram(to, wire::bytes_of(vouch));
 }
 
-void Machine::follow_vouch(MachineId from, const Vouch& vouch) {
+void Machine::follow_vouch(MachineId from, const wire::Vouch& vouch, Standing::Way way) {
   if (vouch.is_answer != 0) {
-    standing_.vouched(from, vouch.ticket);
-    data_.settle_questions(standing_.settled());
+    standing_.vouched(from, vouch.ticket, way);
+    seek_vouchers();
   } else if (peers_[from].state == MachineState::kLive && !is_final(peers_[self_].state)) {
-    send_vouch(from, {.ticket = vouch.ticket, .is_answer = 1});
+    send_vouch(from, {.ticket = vouch.ticket, .is_answer = 1}, way);
+  }
+}
+
+void Machine::from_engine(MachineId from, const wire::Record& record) {
+  if (record.header.kind == wire::Kind::kVouch) {
+    const auto vouch = record.as<wire::Vouch>();
+    if (vouch) post([=, this] { follow_vouch(from, *vouch, Standing::Way::kStream); });
+  } else if (const auto news = record.as<wire::RankNews>();
+             news && news->rank < job_.machine_of.size() && job_.machine_of[news->rank] == from) {
+    post([=, this] { tell_membership(&Membership::announce_rank_news, *news); });
   }
 }
 
 void Machine::tick_peers() {
-  data_.set_member_until(standing_.renew_lease(clock_.now()));
   seek_vouchers();
   for (const MachineId machine : data_.linked_machines()) watch_links(machine);
   std::erase_if(giving_up_, [&](MachineId machine) {

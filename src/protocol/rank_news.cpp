@@ -7,8 +7,20 @@ using wire::RankNews;
 
 void Machine::announce_pause(LocalRank& rank, bool paused) {
   if (paused == (rank.pauses % 2 == 1)) return;
+  ++pauses_;
   tell_membership(&Membership::announce_rank_news,
                   RankNews{RankNews::kPaused, rank.rank, ++rank.pauses});
+}
+
+// A stream that works keeps this machine live there, even while no gossip gets through.
+void Machine::repeat_pauses(MachineId to) {
+  const auto lacks_gossip = [&](const Membership& all) { return all.lacks_gossip(to, running()); };
+  if (peers_[to].pauses_told == pauses_ || !ask_membership(lacks_gossip)) return;
+  peers_[to].pauses_told = pauses_;
+  for (const LocalRank& rank : locals_) {
+    if (rank.pauses == 0) continue;
+    data_.tell_engine(turn_, to, RankNews{RankNews::kPaused, rank.rank, rank.pauses});
+  }
 }
 
 // Spares must not wait for a rank that has finalized. No other job needs to hear of each.

@@ -7,53 +7,67 @@
 
 namespace tidelock::protocol {
 
+constexpr Standing::Ticket kEveryTicket = std::numeric_limits<Standing::Ticket>::max();
+
 Standing::Standing(const Job& job, MachineId self)
-    : margin_((job.expel_after - timing::kSilenceLimit) / 2), peers_(job.machines.size()) {
-  peers_[self].vouched = std::numeric_limits<Ticket>::max();
+    : self_(self), pace_(timing::retry_pace(job.machines.size())), peers_(job.machines.size()) {
+  peers_[self].vouched = kEveryTicket;
+  count();
 }
 
-std::size_t Standing::members() const {
-  return std::ranges::count_if(peers_, std::not_fn(is_final), &Peer::state);
+void Standing::machine_changed(MachineId machine, MachineState state) {
+  peers_[machine].state = state;
+  if (is_final(state)) count();
 }
 
-std::vector<MachineId> Standing::to_ask(Ticket ticket) const {
-  std::vector<MachineId> found;
-  if (members() <= kFew || members() > kMostAsked || settled() >= ticket) return found;
-  for (MachineId machine = 0; machine < peers_.size(); ++machine) {
-    const auto& [state, vouched] = peers_[machine];
-    if (state == MachineState::kLive && vouched < ticket) found.push_back(machine);
+std::vector<Standing::Request> Standing::ask(Ticket ticket, Time now) {
+  std::vector<Request> requests;
+  if (settled_ >= ticket) return requests;
+  if (settled_ >= std::exchange(latest_, ticket)) next_ = 0;  // those paths are open already
+  const auto is_awaited = [&](const Peer& peer) {
+    return peer.asked > std::max(peer.vouched, settled_) && now - peer.asked_at < pace_;
+  };
+  std::size_t awaited = std::ranges::count_if(peers_, is_awaited);
+  for (std::size_t left = peers_.size(); left > 0 && awaited < kMostAwaited; --left) {
+    const auto machine = static_cast<MachineId>((self_ + next_++) % peers_.size());
+    Peer& peer = peers_[machine];
+    if (peer.state != MachineState::kLive || peer.vouched >= ticket || is_awaited(peer)) continue;
+    ++awaited;
+    peer.asked = ticket;
+    peer.asked_at = now;
+    if (peer.owed <= std::max(peer.vouched, settled_)) {
+      peer.owed = ticket;
+      peer.owed_since = now;
+    }
+    requests.push_back({machine, Way::kDatagram});
+    if (peer.needs_stream || now - peer.owed_since >= timing::kProbeEvery) {
+      requests.push_back({machine, Way::kStream});
+    }
   }
-  return found;
+  return requests;
 }
 
-void Standing::vouched(MachineId machine, Ticket ticket) {
-  peers_[machine].vouched = std::max(peers_[machine].vouched, ticket);
+void Standing::vouched(MachineId machine, Ticket ticket, Way way) {
+  Peer& peer = peers_[machine];
+  if (way == Way::kDatagram) peer.needs_stream = false;
+  if (ticket <= peer.vouched) return;
+  peer.needs_stream = way == Way::kStream;
+  peer.vouched = ticket;
+  if (ticket > settled_) count();
 }
 
-Standing::Ticket Standing::settled() const {
+void Standing::count() {
   std::vector<Ticket> tickets;
-  for (const auto& [state, vouched] : peers_) {
-    if (!is_final(state)) tickets.push_back(vouched);
+  for (const Peer& peer : peers_) {
+    if (!is_final(peer.state)) tickets.push_back(peer.vouched);
   }
-  std::ranges::sort(tickets, std::greater());
-  return tickets.empty() ? 0 : tickets[tickets.size() / 2];
-}
-
-// A minority notices a silence some time before the majority may expel it. But it notices by its
-// running time, so its recent pauses use up that margin.
-Time Standing::renew_lease(Now now) {
-  recent_ticks_.push_back(now);
-  while (now.running - recent_ticks_.front().running >
-         timing::kSilenceLimit + timing::kLongestHold) {
-    recent_ticks_.pop_front();
+  if (tickets.size() <= kFew) {
+    settled_ = kEveryTicket;
+    return;
   }
-  const std::size_t all = members();
-  if (all <= kFew) return Time::max();
-  const std::size_t live = std::ranges::count(peers_, MachineState::kLive, &Peer::state);
-  if (all <= kMostAsked || 2 * live <= all) return kLongAgo;
-  const Now then = recent_ticks_.front();
-  const Time paused = (now.real - then.real) - (now.running - then.running);
-  return now.real + margin_ - paused;
+  const auto middle = tickets.begin() + std::ssize(tickets) / 2;
+  std::ranges::nth_element(tickets, middle, std::greater());
+  settled_ = std::max(settled_, *middle);
 }
 
 }  // namespace tidelock::protocol

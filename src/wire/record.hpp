@@ -33,6 +33,7 @@ enum class Kind : std::uint32_t {
   kEnd,
   kRelayed,
   kVault,
+  kVouch,
   // Rank to its own engine.
   kAttach,
   kExpose,
@@ -42,7 +43,7 @@ enum class Kind : std::uint32_t {
   kNudge,
   kNote,
   kRevokeContext,  // also the other way
-  kRankNews,       // also the other way
+  kRankNews,       // also the other way, and between engines
   kAbort,
   kCheckpointCall,
   kCheckpointEnd,

@@ -242,4 +242,14 @@ struct End {
   auto operator<=>(const End&) const = default;
 };
 
+// Asks for a word on the sender's Standing, or gives one on the receiver's. It is also a datagram.
+struct Vouch {
+  static constexpr Kind kKind = Kind::kVouch;
+  static constexpr std::int64_t kMark = INT64_MIN;  // where any other datagram has the lease clock
+
+  std::int64_t mark = kMark;
+  std::uint64_t ticket = 0;
+  std::uint64_t is_answer = 0;
+};
+
 }  // namespace tidelock::wire

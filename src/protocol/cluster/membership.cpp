@@ -120,6 +120,11 @@ MachineState Membership::state(MachineId machine) const {
 
 bool Membership::is_patient() const { return !parts_->judge.progress().window_handler; }
 
+bool Membership::lacks_gossip(MachineId machine, Time now) const {
+  const Detector& detector = parts_->gossip.detector();
+  return detector.shared_clock(now) - detector.known_until(machine) > timing::kLinkLimit;
+}
+
 std::vector<MachineId> Membership::lifelines() const {
   std::vector<MachineId> found = parts_->gossip.overlay().neighbours();
   std::erase_if(found, [this](MachineId machine) { return is_parted(state(machine)); });

@@ -92,6 +92,8 @@ class Membership {
   MachineState state(MachineId machine) const;
   // No rank is known to have set an error handler on a window, so an error there ends the job.
   bool is_patient() const;
+  // No heartbeat has lately brought word of that machine, so news may not reach it.
+  bool lacks_gossip(MachineId machine, Time now) const;
   // A few machines to keep an idle connection to, so that their kernels can confirm a crash.
   std::vector<MachineId> lifelines() const;
   // While a complaint names this machine: a few others, on which to try whether its streams work.

@@ -68,6 +68,8 @@ class DataPath {
    public:
     // A record for the engine itself. Returns false if no rank may send it.
     virtual bool from_rank(Turn& turn, const wire::Record& record) = 0;
+    // What another machine has sent with tell_engine().
+    virtual void from_engine(MachineId /*from*/, const wire::Record& /*record*/) {}
     virtual void lock_event(const LockEvent& event) = 0;
     virtual void checkpoint_event(const CheckpointEvent& /*event*/) {}
     virtual void silent_machine_awaited(MachineId machine) = 0;
@@ -130,6 +132,13 @@ class DataPath {
     wire::put(send(turn, wire::header_for<Body>(rank, rank)), body);
     stop_writing(turn);
   }
+  // For another machine's control plane.
+  template <wire::Plain Body>
+  void tell_engine(Turn& turn, MachineId machine, const Body& body) {
+    turn.now_ = clock_.now();
+    wire::put(append(turn, {machine, 0}, wire::header_for<Body>(0, 0)), body);
+    stop_writing(turn);
+  }
   // Passes on the last records of a rank that has ended.
   void close_outbox(Turn& turn, Rank rank);
   // Tells every target that the rank has used, after all that the rank has published.
@@ -168,7 +177,6 @@ class DataPath {
   // The vaults' questions about this machine's membership: see Standing.
   std::uint64_t last_question() const { return last_question_.load(); }
   void settle_questions(std::uint64_t through);
-  void set_member_until(Time until) { member_until_ = until; }
   void describe_vaults(Turn& turn, Snapshot& snapshot);
 
  private:
@@ -282,7 +290,6 @@ class DataPath {
 
   std::atomic<std::uint64_t> last_question_ = 0;
   std::atomic<std::uint64_t> settled_question_ = 0;
-  std::atomic<Time> member_until_ = kLongAgo;
   Mutex vaults_mutex_;  // for making one
   std::shared_ptr<const checkpoint::Layout> layout_;
   std::vector<std::shared_ptr<LocalVault>> vaults_;

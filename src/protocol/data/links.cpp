@@ -255,6 +255,10 @@ Bytes DataPath::apply(Turn& turn, SharedLink& shared, Bytes records, Server::Arr
       if (const auto end = record.as<wire::End>()) take_end(turn, *end);
       continue;
     }
+    if (header.kind == Kind::kVouch || header.kind == Kind::kRankNews) {
+      control_.from_engine(id.peer, record);
+      continue;
+    }
     if (!is_on(header.source, id.peer)) continue;
     if (header.kind == Kind::kOriginState) {
       const auto state = record.as<wire::OriginState>();

@@ -21,8 +21,7 @@ struct DataPath::LocalVault final : checkpoint::Host {
     return question;
   }
   bool is_settled(std::uint64_t question) override {
-    return question <= data.settled_question_.load() ||
-           data.clock_.now().real < data.member_until_.load();
+    return question <= data.settled_question_.load();
   }
   void checkpoint_event(const CheckpointEvent& event) override {
     data.control_.checkpoint_event(event);
