@@ -35,6 +35,13 @@ void keep_alive(const Fd& socket, const Probing& probing) {
   }
 }
 
+// The kernel repeats a dead engine's close only until its retries have slowed to their longest gap,
+// which takes under 2 s here. This makes it go on. It also overrides the count of probes.
+void outlast_cuts(const Fd& socket) {
+  constexpr int kLimitMs = 1000 * (kPatient.idle_s + kPatient.interval_s * kPatient.count);
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kLimitMs, sizeof kLimitMs);
+}
+
 }  // namespace
 
 Streams::Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
@@ -85,7 +92,9 @@ void Streams::adopt_lifeline(MachineId id, Fd socket, const Hello& hello) {
   disconnect(lifeline);
   lifeline = std::move(socket);
   has_had_lifeline_ = true;
-  if (hello.dialler == self_) keep_alive(lifeline, self_ < id ? kEager : kPatient);
+  const bool is_eager = hello.dialler == self_ && self_ < id;
+  if (hello.dialler == self_) keep_alive(lifeline, is_eager ? kEager : kPatient);
+  if (!is_eager) outlast_cuts(lifeline);
   poller_.watch(lifeline.get(), EPOLLIN, [this, id, hello, &lifeline](std::uint32_t) {
     char byte = 0;
     const ssize_t count = recv(lifeline.get(), &byte, 1, 0);
