@@ -39,7 +39,8 @@ void LivenessThread::run() {
       continue;
     }
     pollfd socket{.fd = datagrams_.fd(), .events = POLLIN};
-    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(next_beat - read_clock());
+    auto wait = std::chrono::ceil<std::chrono::milliseconds>(next_beat - read_clock());
+    if (datagrams_.send_refused()) wait = std::min(wait, 1ms);
     if (poll(&socket, 1, std::max(0, static_cast<int>(wait.count()))) > 0) {
       datagrams_.receive([this](MachineId from, Bytes bytes) { machine_.datagram(from, bytes); });
     }

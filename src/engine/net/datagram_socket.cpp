@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::size_t kLargestDatagram = 1 << 16;
 constexpr int kReadsPerCall = 256;
+constexpr std::size_t kMostRefused = 16;
+constexpr int kMostTries = 100;
+constexpr int kCallsPerSend = 4;  // one may fail with the ICMP error of an earlier datagram
 
 }  // namespace
 
@@ -18,7 +21,10 @@ DatagramSocket::DatagramSocket(Fd socket, const Job& job, MachineId self, const 
       self_(self),
       session_(session),
       envelopes_(session.key(), "datagram", self, job.machines.size()),
-      incoming_(kLargestDatagram) {}
+      incoming_(kLargestDatagram) {
+  const int on = 1;  // or else a send that the queue refuses seems to succeed
+  setsockopt(fd(), IPPROTO_IP, IP_RECVERR, &on, sizeof on);
+}
 
 std::uint32_t DatagramSocket::bound_ip() const {
   sockaddr_in address{};
@@ -27,18 +33,45 @@ std::uint32_t DatagramSocket::bound_ip() const {
   return address.sin_addr.s_addr;
 }
 
-void DatagramSocket::send(MachineId to, Bytes payload) {
-  const Bytes datagram = envelopes_.wrap(to, payload);
+// Returns false if the host's queue is full. Any other failure is one more way to lose a datagram,
+// which the protocol expects.
+bool DatagramSocket::offer(MachineId to, Bytes datagram) const {
   const sockaddr_in& address = job_.machines[to].address;
-  // Failing to send is one more way to lose a datagram, which the protocol expects.
-  sendto(fd(), datagram.data(), datagram.size(), MSG_DONTWAIT,
-         reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  for (int call = 0; call < kCallsPerSend; ++call) {
+    if (sendto(fd(), datagram.data(), datagram.size(), MSG_DONTWAIT,
+               reinterpret_cast<const sockaddr*>(&address), sizeof address) >= 0) {
+      break;
+    }
+    if (errno == ENOBUFS) return false;
+  }
+  return true;
+}
+
+void DatagramSocket::send(MachineId to, Bytes payload) {
+  const std::lock_guard lock(sending_);
+  const Bytes datagram = envelopes_.wrap(to, payload);
+  if (offer(to, datagram)) return;
+  refused_.push_back({to, {datagram.begin(), datagram.end()}});
+  if (refused_.size() > kMostRefused) refused_.pop_front();
+}
+
+bool DatagramSocket::send_refused() {
+  const std::lock_guard lock(sending_);
+  for (; !refused_.empty(); refused_.pop_back()) {
+    Refused& newest = refused_.back();
+    if (!offer(newest.to, newest.datagram) && ++newest.tries < kMostTries) return true;
+  }
+  return false;
 }
 
 void DatagramSocket::receive(const std::function<void(MachineId from, Bytes payload)>& handler) {
   for (int reads = 0; reads < kReadsPerCall; ++reads) {
     const ssize_t size = recv(fd(), incoming_.data(), incoming_.size(), MSG_DONTWAIT);
-    if (size < 0) return;
+    if (size < 0) {
+      // Reports by ICMP prove nothing, but they keep the socket ready until they are read.
+      if (recv(fd(), nullptr, 0, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return;
+      continue;
+    }
     const Bytes datagram = Bytes(incoming_).first(size);
     if (const auto letter = envelopes_.unwrap(datagram)) {
       handler(letter->from, letter->payload);
