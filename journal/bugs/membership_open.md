@@ -8,7 +8,6 @@ Each was found by a tester (a model) or the simulator.
 | `operator/rival_aborts` | Two aborts across a cut of over 2.5 s give hosts different statuses, neither 0 | To agree, every abort beside a silent host would wait for `--expel-after`. A last word on the lifelines, which the kernel would repeat, is untried |
 | `grey/cut_pair` | Calls across a cut pair wait up to 10 s | Nobody has crashed, and a shorter limit would fail calls on slow streams. Relaying such a link is untried |
 | `grey/carrier_flapping` | Flaps of under 2 s can fail calls | The kernel's `arp_evict_nocarrier` leaves no packet through in a short gap. Only root can change it |
-| `grey/pause_without_udp` | While UDP alone is out, `MPIX_Comm_rank_state` on other hosts shows a stopped rank as live | Pauses travel only in datagrams, and a busy stream keeps the machine live. Sending them on streams too is untried |
 | A machine that wakes after the others have left (`--patient`, seed 2138) | With no handler on a window, its calls wait `--expel-after` from its waking | It sees just what a short cut would show |
 | Overload | A live machine was once expelled at a load of 200 | 400 and 800 busy loops on four cores did not repeat it: calls took up to 16 s, with no error. By reading, one starved thread still silences its engine |
 | A machine of a job of over 64 that is silent from the start | It is noticed after 11.6 s | Starting ranks only once all have been heard is untried |
