@@ -16,6 +16,7 @@ namespace {
 
 constexpr int kBytes = 1024;
 bool next_change_is_late = false;
+bool next_deletion_fails = false;
 
 // Stands in for a pause between the library's last check and its system call.
 void be_late() {
@@ -93,7 +94,7 @@ void overtake(int late, const std::function<int(MPI_File)>& call) {
   if (me < 3) CHECK_MPI(MPI_File_close(&file));
   CHECK_MPI(MPI_Win_free(&win));
   const Data found = contents("record");
-  // Rank 0 holds no lock, so nothing orders its own blocks.
+  // In a nonblocking call nothing orders rank 0's own blocks, since it holds no lock.
   CHECK(found.size() == kBytes && found[16] == 2 && found[kBytes / 2 + 16] == 2);
   CHECK_MPI(MPI_Barrier(world));
 }
@@ -215,6 +216,33 @@ CASE(the_programs_own_file_lock_keeps_no_holder_waiting) {
   CHECK_MPI(MPI_File_close(&file));
 }
 
+CASE(an_atomic_write_passes_the_ranks_own_file_lock) {
+  const std::string name = "own" + std::to_string(me);
+  MPI_File file = open_on(MPI_COMM_SELF, name.c_str());
+  const int fd = open(name.c_str(), O_RDWR | O_CLOEXEC);
+  CHECK_MPI(MPI_File_set_atomicity(file, 1));
+  CHECK_EQ(lockf(fd, F_LOCK, 8), 0);
+  CHECK_MPI(write_alone(file, kOld));
+  close(fd);
+  CHECK_MPI(MPI_File_close(&file));
+}
+
+CASE(a_failed_deletion_keeps_the_programs_lock) {
+  MPI_Win win = new_window();
+  const std::string name = "spared" + std::to_string(me);
+  const int fd = open(name.c_str(), O_CREAT | O_RDWR, 0600);
+  CHECK_EQ(lockf(fd, F_LOCK, 1), 0);
+  CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, me, 0, win));
+  next_deletion_fails = true;
+  CHECK_CLASS(MPI_File_delete(name.c_str(), MPI_INFO_NULL), MPI_ERR_ACCESS);
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  CHECK(fcntl(fd, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_WRLCK);
+  CHECK_MPI(MPI_Win_unlock(me, win));
+  close(fd);
+  CHECK_MPI(MPI_Win_free(&win));
+}
+
 CASE(sizes_are_atomic_too) {
   MPI_File file = open_on(MPI_COMM_SELF, "sized");
   CHECK_MPI(MPI_File_set_atomicity(file, 1));
@@ -288,6 +316,7 @@ extern "C" int ftruncate(int fd, off_t size) noexcept {
 
 extern "C" int unlink(const char* path) noexcept {
   be_late();
+  if (std::exchange(next_deletion_fails, false)) return errno = EACCES, -1;
   return unlinkat(AT_FDCWD, path, 0);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -26,10 +26,10 @@ bool absorb(Run& last, const Run& next) {
   return true;
 }
 
+// Of a leaf.
 void append_runs(std::vector<Run>& runs, const Layout& layout, std::int64_t shift) {
   for (std::int64_t repeat = 0; repeat < layout.repeats; ++repeat) {
     const std::int64_t start = shift + repeat * layout.period;
-    for (const Layout& part : layout.parts) append_runs(runs, part, start);
     for (Run run : layout.runs) {
       run.offset += start;
       if (runs.empty() || !absorb(runs.back(), run)) runs.push_back(run);
@@ -44,12 +44,6 @@ bool is_short_leaf(const Layout& layout) {
 std::int64_t leaves_in(const Layout& layout) {
   if (layout.parts.empty()) return 1;
   return layout.repeats * (layout.parts.back().leaves_before + leaves_in(layout.parts.back()));
-}
-
-std::int64_t runs_in(const Layout& layout) {
-  std::int64_t count = std::ssize(layout.runs);
-  for (const Layout& part : layout.parts) count += runs_in(part);
-  return count * layout.repeats;
 }
 
 void move_by(Layout& layout, std::int64_t shift) {
@@ -117,15 +111,6 @@ Layout::Leaf Layout::leaf_in_parts(std::int64_t number, std::int64_t stride) con
   Leaf found = part.leaf(within - part.leaves_before, 0);
   found.shift += copy / repeats * stride + copy % repeats * period;
   return found;
-}
-
-Layout Layout::flattened() const {
-  if (parts.empty()) return *this;
-  Layout result{{}, repeats, period};
-  // Fails at once, rather than after filling the machine's memory, if there are far too many.
-  result.runs.reserve(runs_in(*this) / repeats);
-  for (const Layout& part : parts) append_runs(result.runs, part, 0);
-  return result;
 }
 
 }  // namespace tidelock::mpi

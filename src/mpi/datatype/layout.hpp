@@ -36,8 +36,6 @@ struct Layout {
   Leaf leaf(std::int64_t number, std::int64_t stride) const {
     return parts.empty() ? Leaf{this, number * stride} : leaf_in_parts(number, stride);
   }
-  // The same bytes as one leaf, whatever memory that takes.
-  Layout flattened() const;
 
  private:
   Leaf leaf_in_parts(std::int64_t number, std::int64_t stride) const;

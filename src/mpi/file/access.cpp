@@ -3,6 +3,7 @@
 #include "mpi/file/block_writer.hpp"
 #include "mpi/file/fence.hpp"
 #include "mpi/file/guard.hpp"
+#include "mpi/file/turns.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
@@ -135,10 +136,11 @@ MPI_Offset Access::etypes() const {
 void Access::place_at(MPI_Offset etypes) {
   const std::int64_t bytes = view->empty() ? 0 : payload.bytes();
   walk = Walk(*view, view->position_of(etypes, bytes), bytes);
-  // An earlier holder may have stopped in its write.
-  if (need == Guard::Need::kNone && holds_window_lock()) {
-    await_writers(storage, Survey::of(walk).span);
-  }
+  if (holds_window_lock()) await_earlier_holders();
+}
+
+void Access::await_earlier_holders() {
+  if (need == Guard::Need::kNone) await_writers(storage, Survey::of(walk).span);
 }
 
 void Access::run_alone() {
@@ -147,6 +149,14 @@ void Access::run_alone() {
                     need);
   if (writes && takes_locks()) refuse_if_replaced();
   (writes ? write_alone : read_alone)(storage, walk, payload);
+}
+
+void Access::run_in_turns(Comm& comm) {
+  const auto lock = [&] {
+    return std::make_shared<Guard>(storage, Survey::of(walk).span, Guard::Use::kWrite,
+                                   std::max(need, Guard::Need::kIfPossible));
+  };
+  change_in_turns(comm, !walk.done(), lock, [&] { write_alone(storage, walk, payload); });
 }
 
 }  // namespace tidelock::mpi::file

@@ -33,7 +33,11 @@ struct Access {
   MPI_Offset etypes() const;
   void place_at(MPI_Offset etypes);
   bool takes_locks() const { return need != Guard::Need::kNone || storage.needs_locks(); }
+  // Waits for an earlier holder of a window's lock, which may have stopped in its write.
+  void await_earlier_holders();
   void run_alone();
+  // Collective, for a write. A rank that has done its part already only confirms its locks.
+  void run_in_turns(Comm& comm);
 
   const Direction direction;
   Storage& storage;

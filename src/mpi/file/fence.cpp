@@ -2,68 +2,83 @@
 
 #include <mpi-ext.h>
 
+#include <list>
+
 #include "mpi/binding/api.hpp"
+#include "mpi/port/news.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/rma/window.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
 
-bool is_exclusive(const rma::Access* access) {
-  return access->is_open() && !access->epoch.is_leaving() &&
-         access->mode() == wire::Mode::kExclusive;
-}
-
-void confirm_locks(MPI_Win /*handle*/, rma::Window& window) {
-  if (window.phase != rma::Phase::kLocks) return;
-  // A lock that another thread is waiting for guards nothing yet.
-  std::vector<rma::Access*> held;
-  std::ranges::copy_if(window.opened, std::back_inserter(held), [](const rma::Access* access) {
-    return is_exclusive(access) && access->epoch.granted() && !access->epoch.failed();
-  });
-  for (rma::Access* access : held) {
-    if (is_exclusive(access) && !access->complete_in_gate(wire::Purpose::kProgress)) {
-      access->reach(wire::Purpose::kProgress);
+// Calls visit(access, hold) for each of the window's locks.
+template <class Visit>
+void each_lock(const rma::Window& window, Visit visit) {
+  const bool all = window.phase == rma::Phase::kLockAll;
+  if (!all && window.phase != rma::Phase::kLocks) return;
+  for (rma::Access* access : window.opened) {
+    if (!access->is_open()) continue;
+    const bool leaving = access->epoch.is_leaving();
+    if (!leaving && access->mode() == wire::Mode::kExclusive) {
+      visit(*access, Hold::kExclusive);
+    } else if (leaving || window.is_direct(access->target) || (all && !window.may_conflict)) {
+      visit(*access, Hold::kLasting);
+    } else {
+      visit(*access, Hold::kShared);
     }
   }
 }
 
-void refuse_failed_locks(MPI_Win /*handle*/, rma::Window& window) {
-  if (window.phase != rma::Phase::kLocks) return;
-  for (const rma::Access* access : window.opened) {
-    if (!is_exclusive(access) || access->error() == MPI_SUCCESS) continue;
-    throw Error(access->error(), "files cannot be changed until a failed lock is unlocked: {}",
-                access->describe(access->error()).message());
+template <class Visit>
+void each_lock(Visit visit) {
+  rma::windows.for_each([&](MPI_Win /*handle*/, rma::Window& window) { each_lock(window, visit); });
+}
+
+// All targets are asked at once. Other threads may end epochs and windows during the wait.
+void confirm_locks() {
+  std::list<rma::Access::Completion> answers;
+  each_lock([&](rma::Access& access, Hold hold) {
+    // A lock that another thread is waiting for guards nothing yet.
+    if (!can_be_lost(hold) || !access.epoch.granted() || access.epoch.failed()) return;
+    if (!access.complete_in_gate(wire::Purpose::kProgress)) {
+      answers.emplace_back(access, wire::Purpose::kProgress);
+    }
+  });
+  for (rma::Access::Completion& answer : answers) {
+    if (answer.is_linked()) answer.await();
   }
 }
 
-bool is_locked(const rma::Window& window) {
-  return window.phase == rma::Phase::kLockAll ||
-         (window.phase == rma::Phase::kLocks &&
-          std::ranges::any_of(window.opened,
-                              [](const rma::Access* access) { return access->is_open(); }));
-}
-
-bool any_window(bool (*is_meant)(const rma::Window&)) {
-  bool found = false;
-  rma::windows.for_each(
-      [&](MPI_Win /*handle*/, rma::Window& window) { found |= is_meant(window); });
-  return found;
+// A shared lock that ended with its target or its window has no next holder, and a program that
+// keeps an MPI_Win_lock_all must be able to save its results after a death.
+void refuse_failed_lock(const rma::Access& access, Hold hold) {
+  const int error = access.error();
+  if (!can_be_lost(hold) || error == MPI_SUCCESS) return;
+  if (hold == Hold::kShared && (error == MPIX_ERR_PROC_FAILED || error == MPIX_ERR_REVOKED) &&
+      !access.epoch.was_given_up(port::standing_of(access.peer).era)) {
+    return;
+  }
+  throw Error(error, "files cannot be changed until a failed lock is unlocked: {}",
+              access.describe(error).message());
 }
 
 }  // namespace
 
-bool holds_exclusive_lock() {
-  return any_window([](const rma::Window& window) {
-    return window.phase == rma::Phase::kLocks && std::ranges::any_of(window.opened, is_exclusive);
-  });
+Hold window_hold() {
+  Hold highest = Hold::kNone;
+  each_lock([&](const rma::Access& /*access*/, Hold hold) { highest = std::max(highest, hold); });
+  return highest;
 }
 
-bool holds_window_lock() { return any_window(is_locked); }
-
 bool holds_lock_with_handler() {
-  return any_window(
-      [](const rma::Window& window) { return is_locked(window) && !ends_job(window.errhandler); });
+  bool found = false;
+  rma::windows.for_each([&](MPI_Win /*handle*/, rma::Window& window) {
+    bool locked = false;
+    each_lock(window, [&](const rma::Access& /*access*/, Hold /*hold*/) { locked = true; });
+    found |= locked && !ends_job(window.errhandler);
+  });
+  return found;
 }
 
 bool ends_job(const ErrhandlerSlot& slot) {
@@ -76,13 +91,13 @@ bool ends_job(const ErrhandlerSlot& slot) {
 void refuse_if_replaced() {
   const port::Entry entry;
   port::poll();
-  rma::windows.for_each(confirm_locks);
+  confirm_locks();
   refuse_if_known_replaced();
 }
 
 void refuse_if_known_replaced() {
   port::poll();
-  rma::windows.for_each(refuse_failed_locks);
+  each_lock(refuse_failed_lock);
   if (port::expelled()) {
     throw Error(MPIX_ERR_UNREACHABLE, "an expelled machine may not change files");
   }

@@ -5,15 +5,24 @@
 
 namespace tidelock::mpi::file {
 
-// Whether this rank has an exclusive lock that it has not unlocked, which may guard a file.
-bool holds_exclusive_lock();
-// The same, of any kind.
-bool holds_window_lock();
+// The windows' locks that a rank has not unlocked, any of which may guard a file. In rising order.
+enum class Hold : std::uint8_t {
+  kNone,
+  kLasting,  // shared ones that cannot pass to an exclusive holder while this rank lives
+  kShared,
+  kExclusive,
+};
+
+constexpr bool can_be_lost(Hold hold) { return hold > Hold::kLasting; }
+
+// The highest of this rank's.
+Hold window_hold();
+inline bool holds_window_lock() { return window_hold() != Hold::kNone; }
 // The same, on a window whose errors do not end the job.
 bool holds_lock_with_handler();
 bool ends_job(const ErrhandlerSlot& slot);
 
-// Throws if this rank is expelled, or no longer holds an exclusive lock that it has not unlocked.
+// Throws if this rank is expelled, or may have lost a lock that it has not unlocked.
 // It asks the locks' targets, and so may wait. Call it inside the Guard of the bytes to be changed:
 // however long the rank is then paused, the next holder gets at them only after the change.
 void refuse_if_replaced();

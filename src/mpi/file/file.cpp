@@ -51,7 +51,7 @@ void File::require_seekable() const {
 
 Guard::Need File::need_of_locks(Guard::Use use) const {
   if (atomic) return Guard::Need::kAlways;
-  const bool fenced = use == Guard::Use::kWrite && holds_exclusive_lock();
+  const bool fenced = use == Guard::Use::kWrite && can_be_lost(window_hold());
   return fenced ? Guard::Need::kIfPossible : Guard::Need::kNone;
 }
 

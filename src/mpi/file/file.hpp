@@ -45,8 +45,7 @@ struct File : std::enable_shared_from_this<File> {
   std::string name;  // as the program gave it
   int mode = 0;
   std::optional<Storage> storage;
-  std::unique_ptr<Storage> probe;  // from await_deletion()
-  bool is_copy = false;            // not the file that rank 0 has opened, and so only to be read
+  bool is_copy = false;  // perhaps not the file that rank 0 has opened, and so only to be read
   ErrhandlerSlot errhandler;
   Hints hints;
   std::vector<int> mergers;              // all ranks, in the order in which they are asked to merge

@@ -4,6 +4,7 @@
 #include <mpi-ext.h>
 
 #include <thread>
+#include <vector>
 
 #include "base/job.hpp"
 #include "mpi/file/fence.hpp"
@@ -60,20 +61,80 @@ ByteSpan claim_on(ByteSpan bytes) {
   return {kFirstClaim + bytes.begin / 2, kFirstClaim + (bytes.end - 1) / 2 + 1};
 }
 
-bool conflicts(int fd, int type, ByteSpan bytes) {
+// A lock that is in the way, or one of type F_UNLCK. None if the file system has no locks.
+std::optional<struct flock> obstacle(int fd, int type, ByteSpan bytes) {
   struct flock lock = lock_of(type, bytes);
-  return fcntl(fd, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  return fcntl(fd, F_OFD_GETLK, &lock) == 0 ? std::optional(lock) : std::nullopt;
+}
+
+bool conflicts(int fd, int type, ByteSpan bytes) {
+  const auto lock = obstacle(fd, type, bytes);
+  return lock && lock->l_type != F_UNLCK;
 }
 
 // The lock of a process is none of the library's, and the program may keep it for good.
-bool is_possible(int fd, int type, ByteSpan bytes) {
-  struct flock lock = lock_of(type, bytes);
-  return fcntl(fd, F_OFD_GETLK, &lock) == 0 && (lock.l_type == F_UNLCK || lock.l_pid == -1);
-}
+bool is_programs(const struct flock& lock) { return lock.l_type != F_UNLCK && lock.l_pid != -1; }
+bool is_own(const struct flock& lock) { return is_programs(lock) && lock.l_pid == getpid(); }
 
 // A lock of the program's that runs to the end of the file covers every claim and badge.
 bool is_claimed(int fd, int type, ByteSpan bytes) {
-  return conflicts(fd, type, claim_on(bytes)) && is_possible(fd, type, claim_on(bytes));
+  const auto lock = obstacle(fd, type, claim_on(bytes));
+  return lock && lock->l_type != F_UNLCK && !is_programs(*lock);
+}
+
+// Locks all of the bytes that `need` does not leave out. If it fails, it may have locked some.
+bool set_lock_around(int fd, int type, ByteSpan bytes, Guard::Need need) {
+  for (std::vector<ByteSpan> rest{bytes}; !rest.empty();) {
+    const ByteSpan part = rest.back();
+    rest.pop_back();
+    if (part.end <= part.begin || set_lock(fd, type, part)) continue;
+    if (errno != EAGAIN && errno != EACCES) return false;
+    const auto lock = obstacle(fd, type, part);
+    errno = EAGAIN;
+    if (!lock || !is_programs(*lock)) return false;
+    if (need == Guard::Need::kAlways && !(is_own(*lock) && lock->l_type == F_WRLCK)) return false;
+    rest.push_back({part.begin, lock->l_start});
+    if (lock->l_len != 0 && lock->l_len < part.end - lock->l_start) {
+      rest.push_back({lock->l_start + lock->l_len, part.end});
+    }
+  }
+  return true;
+}
+
+std::optional<Rank> stopped_holder(const Storage& storage, Patience patience) {
+  const port::Entry entry;
+  port::poll();
+  for (Rank rank = 0; rank < port::world_size(); ++rank) {
+    if (is_stopped(rank, patience) && conflicts(storage.fd(), F_WRLCK, badge_of(rank))) return rank;
+  }
+  return std::nullopt;
+}
+
+void refuse_stopped_holder(const Storage& storage) {
+  const port::Entry entry;
+  const std::optional<Rank> holder =
+      stopped_holder(storage, holds_lock_with_handler() ? Patience::kBounded : storage.patience());
+  if (port::expelled()) throw Error(MPIX_ERR_UNREACHABLE, "this rank's machine has been expelled");
+  if (holder) {
+    throw Error(MPIX_ERR_UNREACHABLE, "world rank {} has locked {}, and does not answer", *holder,
+                storage.path());
+  }
+}
+
+// Such a lock neither keeps other readers out nor lets this rank write.
+void refuse_own_read_lock(const Storage& storage, int type, ByteSpan bytes) {
+  const auto lock = obstacle(storage.fd(), type, bytes);
+  if (lock && is_own(*lock) && lock->l_type == F_RDLCK) {
+    throw Error(MPI_ERR_FILE_IN_USE, "this process has locked {} to read", storage.path());
+  }
+}
+
+// Returns how long it slept. Waits are counted in naps, so that a pause is no part of them.
+Time nap(Time waited) {
+  const Time length = std::clamp(waited / 16, kShortestNap, kLongestNap);
+  const port::Absence absence;  // the holder may be a thread that needs the library
+  std::this_thread::sleep_for(length);
+  return length;
 }
 
 }  // namespace
@@ -91,24 +152,24 @@ Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need) : storage_(st
 
 void Guard::wait_for_lock(ByteSpan bytes, int type, Need need) {
   const int fd = storage_.fd();
-  // Counted in naps, so that a pause of this rank is no part of them.
   Time waited{};
   Time unused{};
-  while (need == Need::kAlways || is_possible(fd, type, bytes)) {
-    const Time nap = std::clamp(waited / 16, kShortestNap, kLongestNap);
+  while (need == Need::kAlways || obstacle(fd, type, bytes)) {
     const bool overdue = waited >= timing::kPauseLimit;
+    bool in_vain = false;
     if (!overdue && unused < kLongestCourtesy && is_claimed(fd, type, bytes)) {
-      const bool stuck = waited >= kClaimAfter && stopped_holder(Patience::kBounded);
-      if (stuck || !conflicts(fd, F_WRLCK, bytes)) unused += nap;
-    } else if (try_lock(bytes, type)) {
+      const bool stuck = waited >= kClaimAfter && stopped_holder(storage_, Patience::kBounded);
+      in_vain = stuck || !conflicts(fd, F_WRLCK, bytes);
+    } else if (try_lock(bytes, type, need)) {
       break;
     } else {
-      if (overdue) refuse_stopped_holder();
+      if (overdue) refuse_stopped_holder(storage_);
+      if (overdue && need == Need::kAlways) refuse_own_read_lock(storage_, type, bytes);
       if (waited >= kClaimAfter) set_lock(fd, type, claim_on(bytes));
     }
-    const port::Absence absence;  // the holder may be a thread that needs the library
-    std::this_thread::sleep_for(nap);
-    waited += nap;
+    const Time slept = nap(waited);
+    waited += slept;
+    if (in_vain) unused += slept;
   }
   if (waited >= kClaimAfter) set_lock(fd, F_UNLCK, claim_on(bytes));
 }
@@ -118,44 +179,35 @@ Guard::~Guard() {
   if (among_threads_) set_lock(storage_.fd(), F_UNLCK, {0, kFirstClaim});
 }
 
-bool Guard::try_lock(ByteSpan bytes, int type) {
+bool Guard::try_lock(ByteSpan bytes, int type, Need need) {
   std::unique_lock turn(storage_.locking, std::try_to_lock);
   if (!turn) {
     const port::Absence absence;  // the thread whose turn it is may need the library
     turn.lock();
   }
   const int fd = storage_.fd();
-  const ByteSpan badge = badge_of(port::my_rank());
-  if ((set_lock(fd, type, badge) || !is_possible(fd, type, badge)) && set_lock(fd, type, bytes)) {
+  if (set_lock_around(fd, type, badge_of(port::my_rank()), Need::kIfPossible) &&
+      set_lock_around(fd, type, bytes, need)) {
     among_threads_ = std::move(turn);
     return true;
   }
   const int cause = errno;
-  set_lock(fd, F_UNLCK, badge);
+  set_lock(fd, F_UNLCK, {0, kFirstClaim});
   errno = cause;
   if (cause != EAGAIN && cause != EACCES && cause != EINTR) throw_errno("lock", storage_.path());
   return false;
 }
 
-std::optional<Rank> Guard::stopped_holder(Patience patience) const {
-  const port::Entry entry;
-  port::poll();
-  for (Rank rank = 0; rank < port::world_size(); ++rank) {
-    const bool gone = port::failed(rank) || port::cut_off(rank);
-    const bool away = patience == Patience::kBounded && (port::paused(rank) || port::silent(rank));
-    if ((gone || away) && conflicts(storage_.fd(), F_WRLCK, badge_of(rank))) return rank;
-  }
-  return std::nullopt;
+bool is_stopped(Rank rank, Patience patience) {
+  return port::failed(rank) || port::cut_off(rank) ||
+         (patience == Patience::kBounded && (port::paused(rank) || port::silent(rank)));
 }
 
-void Guard::refuse_stopped_holder() const {
-  const port::Entry entry;
-  const std::optional<Rank> holder =
-      stopped_holder(holds_lock_with_handler() ? Patience::kBounded : storage_.patience());
-  if (port::expelled()) throw Error(MPIX_ERR_UNREACHABLE, "this rank's machine has been expelled");
-  if (holder) {
-    throw Error(MPIX_ERR_UNREACHABLE, "world rank {} has locked {}, and does not answer", *holder,
-                storage_.path());
+void await_readers(const Storage& storage, ByteSpan bytes) {
+  for (Time waited{};; waited += nap(waited)) {
+    const auto lock = obstacle(storage.fd(), F_WRLCK, bytes);
+    if (!lock || lock->l_type == F_UNLCK || is_programs(*lock)) return;
+    if (waited >= timing::kPauseLimit) refuse_stopped_holder(storage);
   }
 }
 

@@ -1,8 +1,6 @@
 // Keeps the guards of other ranks and threads off some bytes of a file.
 #pragma once
 
-#include <optional>
-
 #include "mpi/file/storage.hpp"
 
 namespace tidelock::mpi::file {
@@ -13,8 +11,8 @@ namespace tidelock::mpi::file {
 class Guard {
  public:
   enum class Use : std::uint8_t { kRead, kWrite };
-  // In rising order. kIfPossible does without on a file system that has no locks, and where the
-  // program has a lock of its own.
+  // In rising order. kIfPossible does without on a file system that has no locks, and leaves out
+  // bytes that a program has locked. kAlways leaves out only those that this process has, to write.
   enum class Need : std::uint8_t { kNone, kIfPossible, kAlways };
 
   Guard(Storage& storage, ByteSpan bytes, Use use, Need need);
@@ -24,9 +22,7 @@ class Guard {
 
  private:
   void wait_for_lock(ByteSpan bytes, int type, Need need);
-  bool try_lock(ByteSpan bytes, int type);
-  std::optional<Rank> stopped_holder(Patience patience) const;
-  void refuse_stopped_holder() const;
+  bool try_lock(ByteSpan bytes, int type, Need need);
 
   Storage& storage_;
   std::unique_lock<std::mutex> among_threads_;
@@ -34,6 +30,10 @@ class Guard {
 
 // Waits, as a guard would, for one that writes any of the bytes, and keeps no later one waiting.
 void await_writers(Storage& storage, ByteSpan bytes);
+// Waits until nobody has a lock of any kind on the bytes, and takes none.
+void await_readers(const Storage& storage, ByteSpan bytes);
+// Whether a wait with that patience gives the rank up.
+bool is_stopped(Rank rank, Patience patience);
 // Whether anything else, such as the program, has a lock on the file.
 bool is_locked(const Storage& storage);
 

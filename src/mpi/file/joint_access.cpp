@@ -1,8 +1,7 @@
 #include "mpi/file/joint_access.hpp"
 
-#include "mpi/collective/algorithm/whole_group.hpp"
-#include "mpi/file/fence.hpp"
 #include "mpi/file/merge.hpp"
+#include "mpi/file/share.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
@@ -23,33 +22,31 @@ struct Outlook {
     refused |= lower.refused;
     writers += lower.writers;
     active += lower.active;
+    least = std::min(least, lower.least);
+    most = std::max(most, lower.most);
   }
 
+  // One rank may hold a window's lock for all. A shared one stands only for ranks that have none.
+  bool needs_turn(Hold hold) const {
+    return writers > 1 && (most == Hold::kExclusive || (can_be_lost(most) && !can_be_lost(hold)));
+  }
+  bool has_guests() const { return least == Hold::kNone && most != Hold::kNone; }
+
   bool favours_merging(int ranks) const {
-    if (!hints.merges || unmerged || !survey.ascends || active < 2) return false;
+    if (!hints.merges || unmerged || has_guests() || !survey.ascends || active < 2) return false;
     if (writers > 0) return survey.bytes / survey.blocks < hints.chunk_bytes / 4;
     return survey.bytes_with_gaps > kCopiesInMerge * survey.bytes + ranks * kBytesPerMerge;
   }
 
   Survey survey;
   Hints hints;
+  Hold least;
+  Hold most;
   bool unmerged = false;
   bool refused = false;
   int writers = 0;
   int active = 0;  // ranks that have any bytes
 };
-
-template <class T>
-Routine share(Exchange& exchange, T& value) {
-  const collective::Fold fold{
-      [](MutableBytes higher, Bytes lower) {
-        reinterpret_cast<T*>(higher.data())->add(*reinterpret_cast<const T*>(lower.data()));
-      },
-      sizeof value, false};
-  const MutableBytes bytes = std::as_writable_bytes(std::span(&value, 1));
-  Routine routine = collective::whole_group::allreduce(exchange, fold, bytes, bytes);
-  co_await routine;
-}
 
 // A failed exchange destroys its routine, even while the program is in some other call.
 struct Departure {
@@ -80,6 +77,7 @@ void JointAccess::place(const std::function<MPI_Offset()>& find) {
     if (access_->direction == Direction::kRead && !unmerged_ && !access_->walk.done()) {
       const std::int64_t size = file_->size_now();
       unmerged_ = size == 0;  // as a device says, whatever it holds
+      uncut_ = access_->walk;
       if (size > 0) access_->walk.stop_at(size);
     }
   });
@@ -95,7 +93,8 @@ Routine JointAccess::run(Exchange& exchange) {
 Routine JointAccess::transfer(Exchange& exchange) {
   const int ranks = file_->comm->size();
   const auto run_alone = [&] { verdict_.attempt([&] { access_->run_alone(); }); };
-  Outlook all{.hints = file_->hints, .unmerged = unmerged_ || at_once_};
+  Outlook all{
+      .hints = file_->hints, .least = hold_, .most = hold_, .unmerged = unmerged_ || at_once_};
   if (verdict_.good()) {
     all.survey = Survey::of(access_->walk);
     all.writers = access_->direction == Direction::kWrite ? 1 : 0;
@@ -111,12 +110,22 @@ Routine JointAccess::transfer(Exchange& exchange) {
     entrusted_ = all.writers > 0;
     co_await merge.run();
   } else if (!all.refused) {
-    if (!at_once_) run_alone();
+    if (uncut_ && all.has_guests()) access_->walk = *uncut_;
+    has_turns_ = may_wait_ && all.needs_turn(all.least);
+    if (!has_turns_ || !all.needs_turn(hold_)) {
+      if (may_wait_ && all.has_guests())
+        verdict_.attempt([&] { access_->await_earlier_holders(); });
+      if (!at_once_) run_alone();
+    }
     if (all.writers == 0) co_return;  // nobody's result depends on another's
   }
   co_await share(exchange, verdict_);
   // A rank that failed before this point waits for everybody's end_merges(), so none may succeed.
   if (std::exchange(entrusted_, false)) co_await share(exchange, verdict_);
+}
+
+void JointAccess::take_turns() {
+  if (has_turns_ && verdict_.good()) access_->run_in_turns(*file_->comm);
 }
 
 std::int64_t JointAccess::finish() {

@@ -3,6 +3,7 @@
 
 #include "mpi/collective/exchange.hpp"
 #include "mpi/file/access.hpp"
+#include "mpi/file/fence.hpp"
 #include "mpi/file/verdict.hpp"
 
 namespace tidelock::mpi::file {
@@ -17,11 +18,16 @@ class JointAccess {
   void place(const std::function<MPI_Offset()>& find);
   // For a nonblocking call. Its later steps may run while input is handled, when nothing can wait,
   // or after the program has unlocked a window. So a part that takes locks is done in the first.
-  void forbid_late_locks() { at_once_ = access_ && access_->takes_locks(); }
+  void forbid_late_locks() {
+    may_wait_ = false;
+    at_once_ = access_ && access_->takes_locks();
+  }
 
   collective::Routine run(collective::Exchange& exchange);
   // If that has failed: whether no live rank can still write this one's bytes.
   bool is_over() const { return !entrusted_ || file_->merges_over->done(); }
+  // If it has not. Writes the parts that other ranks' locks may guard, and then is collective.
+  void take_turns();
   // After that. Returns how many of the program's bytes it covered, or throws.
   std::int64_t finish();
 
@@ -31,6 +37,10 @@ class JointAccess {
   std::shared_ptr<File> file_;
   Verdict verdict_;
   std::optional<Access> access_;
+  Hold hold_ = window_hold();
+  std::optional<Walk> uncut_;  // before it was ended with the file
+  bool may_wait_ = true;
+  bool has_turns_ = false;  // alike at all ranks
   bool at_once_ = false;    // this rank does its own part before it hears from any other
   bool unmerged_ = false;   // no other rank can do its part
   bool entrusted_ = false;  // mergers may have bytes of this rank's to write

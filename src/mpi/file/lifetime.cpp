@@ -10,10 +10,11 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
-#include "mpi/file/deletion.hpp"
 #include "mpi/file/fence.hpp"
 #include "mpi/file/file.hpp"
 #include "mpi/file/guard.hpp"
+#include "mpi/file/names.hpp"
+#include "mpi/file/turns.hpp"
 #include "mpi/file/verdict.hpp"
 #include "mpi/message/progress.hpp"
 
@@ -85,13 +86,48 @@ struct Start {
   bool has_local_beacon = false;
 };
 
+enum class Likeness : std::uint8_t { kSame, kUnknown, kCopy };
+
 // Not every file system shows one machine another's locks, and a file may have names in several
 // folders, so either sign of the same file will do.
-bool is_copy(const File& file, const Start& first) {
+Likeness likeness_of(const File& file, const Start& first) {
   const Storage& storage = *file.storage;
-  const bool must_see_beacon = (first.has_local_beacon && storage.is_local()) ||
-                               (first.has_pointer_file && file.shared_pointer.is_missing());
-  return storage.is_regular() && must_see_beacon && !Beacon::shows_in(storage, first.token);
+  if (!storage.is_regular() || Beacon::shows_in(storage, first.token)) return Likeness::kSame;
+  if ((first.has_local_beacon && storage.is_local()) ||
+      (first.has_pointer_file && file.shared_pointer.is_missing())) {
+    return Likeness::kCopy;
+  }
+  return file.shared_pointer.is_beside(storage) ? Likeness::kSame : Likeness::kUnknown;
+}
+
+[[noreturn]] void refuse_copy(const Storage& storage) {
+  throw Error(MPI_ERR_NOT_SAME, "{} is not the file that rank 0 opened, so it cannot be written",
+              storage.path());
+}
+
+// Collective. The last resort, which whoever may write a file has: rank 0 gives it a new time of
+// change, which a copy does not get. Other jobs may be changing it too.
+void refuse_untouched(Comm& comm, const Storage& storage, bool in_doubt) {
+  const bool first = comm.rank() == 0;
+  Time mine{};
+  const auto look = [&](bool looks) {
+    together(comm, [&] {
+      if (looks) mine = storage.modified();
+    });
+  };
+  if (first) storage.touch();
+  look(first);
+  const Time before = collective::bcast_value(comm, mine, 0);
+  look(in_doubt);
+  look(first);
+  const Time after = collective::bcast_value(comm, mine, 0);
+  together(comm, [&] {
+    if (in_doubt && (mine < before || mine > after)) refuse_copy(storage);
+  });
+}
+
+bool at_any_rank(Comm& comm, bool holds) {
+  return collective::allreduce_value(comm, holds, std::logical_or());
 }
 
 // Rank 0 goes first, so that it alone creates the file.
@@ -106,11 +142,20 @@ void open_everywhere(File& file, MPI_Info info) {
     if (comm.size() > 1)
       file.shared_pointer.open(*file.storage, first.token, comm.rank() == 0 ? O_CREAT : 0);
   };
-  together(comm, [&] { file.probe = await_deletion(path_of(file.name), patience_of(comm)); });
+  const bool creates = comm.rank() == 0 && (file.mode & MPI_MODE_CREATE) != 0;
+  together(comm, [&] {
+    if ((file.mode & MPI_MODE_CREATE) != 0) refuse_if_known_replaced();
+    await_name(path_of(file.name), patience_of(comm));
+  });
+  if (comm.rank() == 0) std::ignore = getrandom(&first.token, sizeof first.token, 0);
+  if (at_any_rank(comm, can_be_lost(window_hold()))) {
+    change_in_turns(
+        comm, creates, [&] { return lock_for_creation(path_of(file.name), patience_of(comm)); },
+        [&] { open(~0); });
+  }
   if (comm.rank() == 0) {
     first.verdict.attempt([&] {
-      std::ignore = getrandom(&first.token, sizeof first.token, 0);
-      open(~0);
+      if (!file.storage) open(~0);
       if ((file.mode & MPI_MODE_APPEND) != 0) first.pointer = file.size();
       if (comm.size() == 1) return;
       first.has_pointer_file = file.shared_pointer.has_file();
@@ -120,69 +165,80 @@ void open_everywhere(File& file, MPI_Info info) {
   }
   first = collective::bcast_value(comm, first, 0);
   first.verdict.throw_if_bad(comm);
+  const bool writes = (file.mode & MPI_MODE_RDONLY) == 0;
+  Likeness likeness = Likeness::kSame;
   together(comm, [&] {
     if (file.mode != first.mode) throw Error(MPI_ERR_NOT_SAME, "the access mode is not rank 0's");
     if (comm.rank() == 0) return;
     // A rank that made a file of its own, on a disk that is not shared, would lose its data there.
     if ((file.mode & MPI_MODE_CREATE) != 0) refresh_folder_of(path_of(file.name));
     open(~(O_CREAT | O_EXCL));
-    file.is_copy = is_copy(file, first);
-    if (file.is_copy && (file.mode & MPI_MODE_RDONLY) == 0) {
-      throw Error(MPI_ERR_NOT_SAME,
-                  "{} is not the file that rank 0 opened, so it cannot be written",
-                  file.storage->path());
-    }
+    likeness = likeness_of(file, first);
+    if (writes && likeness == Likeness::kCopy) refuse_copy(*file.storage);
   });
+  const bool in_doubt = likeness != Likeness::kSame;
+  file.is_copy = in_doubt && !writes;
+  if (writes && at_any_rank(comm, in_doubt)) refuse_untouched(comm, *file.storage, in_doubt);
   file.pointer = first.pointer;
   file.shared_pointer.start_at(first.pointer);
 }
 
+struct Settled {
+  bool is_first = false;  // of the survivors, and so the one to clean up
+  bool any_said = false;  // unknown, and so false, if the file is revoked
+};
+
 // A collective that fails may do so at only some ranks. This ends alike at every survivor, unless
-// the file is revoked. Returns whether this rank is the first survivor, which is to clean up.
-// None is, if the call has succeeded and any rank says `keep`.
-bool settle(Comm& comm, Verdict& verdict, bool keep = false) {
+// the file is revoked.
+Settled settle(Comm& comm, Verdict& verdict, bool says = false) {
   constexpr std::uint64_t kGood = 1;
-  constexpr std::uint64_t kClean = 2;
+  constexpr std::uint64_t kSilent = 2;
   Agreement agreement;
   agreement.start(comm, kCreationSeries, comm.everyone,
-                  {.flags = (verdict.good() ? kGood : 0) | (keep ? 0 : kClean)});
+                  {.flags = (verdict.good() ? kGood : 0) | (says ? 0 : kSilent)});
   agreement.wait_until_done();
   const Ballot& outcome = agreement.decision;
   if (const Error* error = agreement.error()) {
     verdict.note(*error);
-    if (error->error_class() != MPIX_ERR_REVOKED) return false;
+    if (error->error_class() != MPIX_ERR_REVOKED) return {};
   } else if (const std::optional<Error> absent = absence(outcome, *comm.group)) {
     verdict.note(*absent);
   } else if ((outcome.flags & kGood) == 0) {
     verdict.note(Error(MPI_ERR_IO, "the call failed at another rank"));
-  } else if ((outcome.flags & kClean) == 0) {
-    return false;
   }
   int first = 0;
   while (first < comm.rank() && port::failed(comm.group->world_rank(first))) ++first;
-  return first == comm.rank();
+  return {first == comm.rank(), agreement.error() == nullptr && (outcome.flags & kSilent) == 0};
 }
 
 void close_everywhere(File& file) {
   Comm& comm = *file.comm;
   const bool deletes = (file.mode & MPI_MODE_DELETE_ON_CLOSE) != 0;
   file.drain();
+  const std::optional<Identity> identity = file.storage->identity();
+  const Deletion deletion(file.storage->path(), file.storage->patience(), identity);
   Verdict verdict(comm);
   verdict.attempt([&] {
     if (!deletes) file.storage->sync();
     file.storage->close();
   });
+  close_idle_probes(identity);
   try {
     verdict.share(comm);
   } catch (const Error& error) {
     verdict.note(error);
   }
-  const bool last_out = settle(comm, verdict);
+  const bool fenced = can_be_lost(window_hold());
+  const auto [last_out, any_fenced] = settle(comm, verdict, fenced);
   if (last_out) file.shared_pointer.remove_name();
   if (deletes) {
     // Another handle on the same file may have deleted it.
     try {
-      if (last_out) delete_file(file.storage->path(), file.storage->patience());
+      if (any_fenced && verdict.good()) {
+        deletion.run_for(comm);
+      } else if (last_out && (fenced || !any_fenced)) {  // it cannot ask another holder now
+        deletion.run_alone();
+      }
     } catch (const Error& error) {
       if (error.error_class() != MPI_ERR_NO_SUCH_FILE) verdict.note(error);
     }
@@ -191,8 +247,7 @@ void close_everywhere(File& file) {
   verdict.throw_if_bad(comm);
 }
 
-// Rank 0 waits for the others' earlier writes, and they wait for it. It locks the file on behalf of
-// any rank that holds an exclusive lock, and that rank then confirms it.
+// Rank 0 waits for the others' earlier writes, and they wait for it.
 void change_size(MPI_File handle, MPI_Offset size, void (Storage::*change)(std::int64_t)) {
   File& file = begin_call(handle);
   Comm& comm = *file.comm;
@@ -201,21 +256,20 @@ void change_size(MPI_File handle, MPI_Offset size, void (Storage::*change)(std::
   if (size < 0) throw Error(MPI_ERR_ARG, "size {} is negative", size);
   const Guard::Need need =
       collective::allreduce_value(comm, file.need_of_locks(Guard::Use::kWrite), std::ranges::max);
-  std::optional<Guard> guard;
   together(comm, [&] {
     file.require_writable();
     file.require_seekable();
-    if (need == Guard::Need::kNone) {
-      file.await_earlier_holders();
-    } else if (comm.rank() == 0) {
-      guard.emplace(*file.storage, ByteSpan{0, Walk::kBeyond}, Guard::Use::kWrite, need);
-    }
+    if (need == Guard::Need::kNone) file.await_earlier_holders();
   });
-  if (need != Guard::Need::kNone) together(comm, refuse_if_replaced);
-  together(comm, [&] {
+  const auto apply = [&] {
     if (comm.rank() == 0) (*file.storage.*change)(size);
-    guard.reset();
-  });
+  };
+  if (need == Guard::Need::kNone) return together(comm, apply);
+  const auto lock = [&] {
+    return std::make_shared<Guard>(*file.storage, ByteSpan{0, Walk::kBeyond}, Guard::Use::kWrite,
+                                   need);
+  };
+  change_in_turns(comm, comm.rank() == 0, lock, apply);
 }
 
 }  // namespace
@@ -238,9 +292,8 @@ void File_open(MPI_Comm comm, const char* filename, int amode, MPI_Info info, MP
   Verdict verdict(*file->comm);
   verdict.attempt([&] { open_everywhere(*file, info); });
   // On a network, an open file that has no name may be lost to the other machines.
-  if (settle(*file->comm, verdict, file->shared_pointer.is_remote())) {
-    file->shared_pointer.remove_name();
-  }
+  const auto [is_first, remote] = settle(*file->comm, verdict, file->shared_pointer.is_remote());
+  if (is_first && !(remote && verdict.good())) file->shared_pointer.remove_name();
   verdict.throw_if_bad(*file->comm);
   file->errhandler = default_errhandler();
   file->mergers = order_mergers(*file->comm->group);
@@ -259,7 +312,7 @@ void File_close(MPI_File* fh) {
 void File_delete(const char* filename, MPI_Info info) {
   info_of(info);
   message::begin_call();
-  delete_file(path_of(filename), patience_of(comm_of(MPI_COMM_WORLD)));
+  Deletion(path_of(filename), patience_of(comm_of(MPI_COMM_WORLD))).run_alone();
 }
 
 void File_sync(MPI_File fh) {

@@ -60,6 +60,12 @@ void SharedPointer::open(const Storage& beside, std::uint64_t token, int flags) 
   failure_ = Error(cause.error_class(), "the file has no shared pointer: {}", cause.message());
 }
 
+bool SharedPointer::is_beside(const Storage& file) const {
+  std::error_code error;
+  return storage_ && fs::path(storage_->path()).parent_path() ==
+                         fs::canonical(file.path(), error).parent_path();
+}
+
 void SharedPointer::remove_name() const {
   if (storage_) unlink(storage_->path().c_str());
 }

@@ -20,6 +20,8 @@ class SharedPointer {
   void remove_name() const;
   bool has_file() const { return storage_.has_value(); }
   bool is_missing() const { return failure_ && failure_->error_class() == MPI_ERR_NO_SUCH_FILE; }
+  // Whether it is in the folder of the file itself, and not only beside a link.
+  bool is_beside(const Storage& file) const;
   bool is_remote() const { return storage_ && !storage_->is_local(); }
   void start_at(MPI_Offset etypes) { start_ = etypes; }
 

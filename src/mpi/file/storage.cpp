@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <cstdio>
@@ -41,7 +42,22 @@ int class_of(int number) {
   }
 }
 
+Time time_of(const statx_timestamp& stamp) {
+  return Time(static_cast<std::uint64_t>(stamp.tv_sec) * 1'000'000'000 + stamp.tv_nsec);
+}
+
+std::optional<Identity> identify(int fd, const char* path, int flags) {
+  struct statx file {};
+  if (statx(fd, path, flags, STATX_INO | STATX_BTIME, &file) != 0) return std::nullopt;
+  return Identity{makedev(file.stx_dev_major, file.stx_dev_minor), file.stx_ino,
+                  (file.stx_mask & STATX_BTIME) != 0 ? time_of(file.stx_btime) : Time{}};
+}
+
 }  // namespace
+
+std::optional<Identity> Identity::of(const std::string& path) {
+  return identify(AT_FDCWD, path.c_str(), 0);
+}
 
 void throw_errno(const char* action, const std::string& path) {
   const int number = errno;
@@ -65,6 +81,7 @@ Storage::Storage(std::string path, int flags, int permissions, Patience patience
   struct stat file {};
   struct statfs system {};
   insist("examine", [&] { return fstat(fd_.get(), &file) | fstatfs(fd_.get(), &system); });
+  if ((flags & O_DIRECTORY) != 0) return;
   if (S_ISDIR(file.st_mode)) throw Error(MPI_ERR_BAD_FILE, "{} is a directory", path_);
   on_nfs_ = system.f_type == NFS_SUPER_MAGIC;
   const auto is = [&](unsigned type) { return system.f_type == type; };
@@ -72,6 +89,8 @@ Storage::Storage(std::string path, int flags, int permissions, Patience patience
   local_ = regular_ && (is(EXT4_SUPER_MAGIC) || is(kXfs) || is(BTRFS_SUPER_MAGIC) ||
                         is(TMPFS_MAGIC) || is(OVERLAYFS_SUPER_MAGIC));
 }
+
+std::optional<Identity> Storage::identity() const { return identify(fd(), "", AT_EMPTY_PATH); }
 
 // File calls only return their errors by default, so a program may never look at this one.
 std::int64_t Storage::write_some(std::int64_t offset, Bytes bytes) try {
@@ -109,6 +128,16 @@ std::int64_t Storage::size() const {
   insist("examine", [&] { return fstat(fd_.get(), &file); });
   return file.st_size;
 }
+
+Time Storage::modified() const {
+  struct statx file {};
+  insist("examine",
+         [&] { return statx(fd(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MTIME, &file); });
+  return time_of(file.stx_mtime);
+}
+
+// If it fails, the old time is still a sign.
+void Storage::touch() const { futimens(fd(), nullptr); }
 
 void Storage::resize(std::int64_t bytes) {
   insist("resize", [&] { return ftruncate(fd_.get(), bytes); });

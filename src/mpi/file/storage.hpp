@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/ids.hpp"
@@ -18,9 +19,20 @@ namespace tidelock::mpi::file {
 // program that handles none, or go unread.
 enum class Patience : std::uint8_t { kEndless, kBounded };
 
+// Tells a file from a later one of its name, which may well get its inode too.
+struct Identity {
+  // None if there is no such file.
+  static std::optional<Identity> of(const std::string& path);
+  bool operator==(const Identity&) const = default;
+
+  std::uint64_t device;
+  std::uint64_t inode;
+  Time born;  // zero if the file system does not say
+};
+
 class Storage {
  public:
-  // With the flags of open().
+  // With the flags of open(). A folder needs O_DIRECTORY.
   Storage(std::string path, int flags, int permissions, Patience patience);
 
   const std::string& path() const { return path_; }
@@ -31,6 +43,8 @@ class Storage {
   bool is_readable() const { return readable_; }
   bool needs_locks() const { return on_nfs_; }
   Patience patience() const { return patience_; }
+  std::optional<Identity> identity() const;
+  bool has_its_name() const { return identity() == Identity::of(path_); }
 
   // Writes all, or throws.
   void write(std::int64_t offset, Bytes bytes);
@@ -38,6 +52,9 @@ class Storage {
   std::int64_t read(std::int64_t offset, MutableBytes bytes);
 
   std::int64_t size() const;
+  // The time of the last change, as the server has it now; and setting that to the present.
+  Time modified() const;
+  void touch() const;
   void resize(std::int64_t bytes);
   void reserve(std::int64_t bytes);
   // Flushes what any process here has written. Once it has failed it always does, since the kernel

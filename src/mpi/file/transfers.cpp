@@ -79,6 +79,7 @@ MPI_Status run(File& file, JointAccess& access) {
     port::wait_until([&] { return access.is_over(); });
     throw;
   }
+  access.take_turns();
   return status_of(access.finish());
 }
 

@@ -34,10 +34,42 @@ std::int64_t external_offset(const Datatype& basic, std::int64_t offset) {
   return start + (within < basic.true_extent ? external32_size(*basic.parts[0].type) : item);
 }
 
+void move_to_external32(Layout& layout, const Datatype& basic) {
+  const auto moved = [&](std::int64_t offset) { return external_offset(basic, offset); };
+  layout.period = moved(layout.period);
+  for (Layout& part : layout.parts) move_to_external32(part, basic);
+  for (Run& run : layout.runs) {
+    const std::int64_t start = moved(run.offset);
+    run = {start, moved(run.offset + run.length) - start, run.count,
+           run.count > 1 ? moved(run.offset + run.stride) - start : 0};
+  }
+}
+
+std::int64_t first_offset(const Layout& layout) {
+  return layout.parts.empty() ? layout.runs[0].offset : first_offset(layout.parts[0]);
+}
+
+// The layout may begin at `least` or later. Returns the same for whatever follows it.
+std::int64_t check_order_from(std::int64_t least, const Layout& layout, bool may_overlap) {
+  const auto require = [&](bool in_order) {
+    if (in_order) return;
+    throw Error(MPI_ERR_IO, "a view's types cannot have negative or falling displacements{}",
+                may_overlap ? "" : ", or overlap in a file that is open to write");
+  };
+  for (const Layout& part : layout.parts) least = check_order_from(least, part, may_overlap);
+  for (const Run& run : layout.runs) {
+    const std::int64_t step = may_overlap ? 0 : run.length;
+    require(run.offset >= least && (run.count == 1 || run.stride >= step));
+    least = run.offset + (run.count - 1) * run.stride + step;
+  }
+  require(layout.repeats == 1 || first_offset(layout) + layout.period >= least);
+  return least + (layout.repeats - 1) * layout.period;
+}
+
 }  // namespace
 
 Tile Tile::of(const Datatype& type, bool external32) {
-  Tile tile{type.layout.flattened(), type.size, type.extent};
+  Tile tile{type.layout, type.size, type.extent};
   if (!external32 || type.size == 0) return tile;
   tile.size = external32_size(type);
   if (type.predefined) return {{{{0, tile.size}}}, tile.size, tile.size};
@@ -49,29 +81,22 @@ Tile Tile::of(const Datatype& type, bool external32) {
   const auto moved = [&](std::int64_t offset) { return external_offset(*type.basic, offset); };
   if (moved(type.basic->extent) == type.basic->extent) return tile;
   tile.extent = moved(tile.extent);
-  tile.layout.period = moved(tile.layout.period);
-  for (Run& run : tile.layout.runs) {
-    const std::int64_t start = moved(run.offset);
-    run = {start, moved(run.offset + run.length) - start, run.count,
-           run.count > 1 ? moved(run.offset + run.stride) - start : 0};
-  }
+  move_to_external32(tile.layout, *type.basic);
   return tile;
 }
 
 void check_order(const Datatype& type, bool may_overlap) {
-  const Layout layout = type.layout.flattened();
-  std::int64_t least = 0;
-  for (std::int64_t repeat = 0; repeat < std::min<std::int64_t>(layout.repeats, 2); ++repeat) {
-    for (const Run& run : layout.runs) {
-      const std::int64_t start = run.offset + repeat * layout.period;
-      const std::int64_t step = may_overlap ? 0 : run.length;
-      if (start < least || (run.count > 1 && run.stride < step)) {
-        throw Error(MPI_ERR_IO, "a view's types cannot have negative or falling displacements{}",
-                    may_overlap ? "" : ", or overlap in a file that is open to write");
-      }
-      least = start + (run.count - 1) * run.stride + step;
-    }
+  if (!type.layout.empty()) check_order_from(0, type.layout, may_overlap);
+}
+
+View::Index View::Index::of(const Layout& layout) {
+  Index index;
+  const auto add = [&](std::int64_t bytes) { index.starts.push_back(index.starts.back() + bytes); };
+  for (const Run& run : layout.runs) add(run.bytes());
+  for (const Layout& part : layout.parts) {
+    add(index.parts.emplace_back(of(part)).starts.back() * part.repeats);
   }
+  return index;
 }
 
 View::View(std::int64_t displacement, const Datatype& etype, const Datatype& filetype,
@@ -104,7 +129,7 @@ View::View(std::int64_t displacement, const Datatype& etype, const Datatype& fil
     if (const auto all = fold(tile_.layout.runs[0], tiles, tile_.extent))
       tile_ = {{{*all}}, length_};
   }
-  for (const Run& run : tile_.layout.runs) starts_.push_back(starts_.back() + run.bytes());
+  index_ = Index::of(tile_.layout);
 }
 
 std::int64_t View::position_of(MPI_Offset etypes, std::int64_t bytes) const {
@@ -135,23 +160,37 @@ MPI_Offset View::first_etype_from(std::int64_t offset) const {
 
 Walk::Walk(const View& view, std::int64_t position, std::int64_t bytes)
     : view_(&view), remaining_(bytes) {
-  if (done()) return;
-  const std::vector<std::int64_t>& starts = view.starts_;
-  copy_ = position / starts.back();
-  position %= starts.back();
-  index_ = std::ranges::upper_bound(starts, position) - starts.begin() - 1;
-  position -= starts[index_];
+  if (!done()) seek(position);
+}
+
+void Walk::seek(std::int64_t position) {
+  const Tile& tile = view_->tile_;
+  const View::Index* index = &view_->index_;
+  leaf_ = &tile.layout;
+  shift_ = view_->displacement + position / tile.size * tile.extent;
+  std::int64_t within = position % tile.size;
+  while (true) {
+    const std::vector<std::int64_t>& starts = index->starts;
+    leaf_end_ = position - within + starts.back() * leaf_->repeats;
+    repeat_ = within / starts.back();
+    within %= starts.back();
+    index_ = std::ranges::upper_bound(starts, within) - starts.begin() - 1;
+    within -= starts[index_];
+    if (leaf_->parts.empty()) break;
+    shift_ += repeat_ * leaf_->period;
+    leaf_ = &leaf_->parts[index_];
+    index = &index->parts[index_];
+  }
   load_run();
-  run_.offset += position / run_.length * run_.stride;
-  run_.count -= position / run_.length;
-  taken_ = position % run_.length;
+  if (within == 0) return;
+  run_.offset += within / run_.length * run_.stride;
+  run_.count -= within / run_.length;
+  taken_ = within % run_.length;
 }
 
 void Walk::load_run() {
-  const Layout& layout = view_->tile_.layout;
-  run_ = layout.runs[index_];
-  run_.offset += view_->displacement + copy_ / layout.repeats * view_->tile_.extent +
-                 copy_ % layout.repeats * layout.period;
+  run_ = leaf_->runs[index_];
+  run_.offset += shift_ + repeat_ * leaf_->period;
 }
 
 Run Walk::peek(std::int64_t end) const {
@@ -172,11 +211,11 @@ Run Walk::next(std::int64_t end) {
   run_.offset += piece.count * run_.stride;
   run_.count -= piece.count;
   if (run_.count > 0) return piece;
-  if (++index_ == view_->tile_.layout.runs.size()) {
+  if (++index_ == leaf_->runs.size()) {
     index_ = 0;
-    ++copy_;
+    ++repeat_;
   }
-  load_run();
+  repeat_ < leaf_->repeats ? load_run() : seek(leaf_end_);
   return piece;
 }
 

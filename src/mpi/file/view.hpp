@@ -47,10 +47,19 @@ class View {
  private:
   friend class Walk;
 
+  // It has the shape of a layout.
+  struct Index {
+    static Index of(const Layout& layout);
+
+    // Bytes before each run or part of one repeat, and after the last.
+    std::vector<std::int64_t> starts{0};
+    std::vector<Index> parts;
+  };
+
   std::int64_t etype_bytes_;
   Tile tile_;
-  std::vector<std::int64_t> starts_{0};  // bytes before each run of the layout, and after the last
-  std::int64_t length_ = 0;              // of the stream, as far as offsets cannot overflow
+  Index index_;
+  std::int64_t length_ = 0;  // of the stream, as far as offsets cannot overflow
 };
 
 // Goes through the file offsets of a part of a view's stream. The view must outlive it.
@@ -74,11 +83,15 @@ class Walk {
   void stop_at(std::int64_t end);
 
  private:
+  void seek(std::int64_t position);
   void load_run();
 
   const View* view_ = nullptr;
   std::int64_t remaining_ = 0;
-  std::int64_t copy_ = 0;  // of the layout's runs, counted over all tiles
+  const Layout* leaf_ = nullptr;
+  std::int64_t leaf_end_ = 0;  // in the stream
+  std::int64_t repeat_ = 0;    // of the leaf's runs
+  std::int64_t shift_ = 0;     // what is added to their offsets in the first
   std::size_t index_ = 0;
   Run run_;                 // the unfinished blocks of that run
   std::int64_t taken_ = 0;  // of the first of them

@@ -89,6 +89,8 @@ class OriginEpoch {
   Failure failure() const { return failure_; }
   bool failed() const { return failure_ != Failure::kNone; }
   std::uint64_t rejected() const { return rejected_; }
+  // Whether the lock is known to have been reclaimed or abandoned, even if failure() is another.
+  bool was_given_up(std::uint32_t era) const { return cut_ || lock_.era != era; }
 
   // The program is being told of the failure, and so of the report that caused it.
   Failure tell();

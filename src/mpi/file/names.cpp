@@ -1,0 +1,148 @@
+#include "mpi/file/names.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <list>
+
+#include "mpi/file/fence.hpp"
+#include "mpi/file/guard.hpp"
+#include "mpi/file/view.hpp"
+
+namespace tidelock::mpi::file {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr ByteSpan kLastByte{Walk::kBeyond - 1, Walk::kBeyond};
+
+// A byte of the folder stands for the name, whether or not a file has it. A folder can be locked
+// only to read, and a network file system keeps that lock to one machine.
+class FolderLock {
+ public:
+  FolderLock(const std::string& path, Patience patience) {
+    std::error_code error;
+    const fs::path real = fs::weakly_canonical(path, error);
+    const auto offset = std::hash<std::string>()(real.filename()) % Walk::kBeyond;
+    byte_ = {static_cast<std::int64_t>(offset), static_cast<std::int64_t>(offset + 1)};
+    try {
+      folder_.emplace(real.parent_path(), O_RDONLY | O_DIRECTORY, 0, patience);
+    } catch (const Error&) {
+      return;
+    }
+  }
+
+  void await() const {
+    if (folder_) await_readers(*folder_, byte_);
+  }
+  void take() {
+    if (folder_) guard_.emplace(*folder_, byte_, Guard::Use::kRead, Guard::Need::kIfPossible);
+  }
+
+ private:
+  ByteSpan byte_{};
+  std::optional<Storage> folder_;
+  std::optional<Guard> guard_;
+};
+
+auto& idle_probes = *new std::list<Storage>;
+
+// A second descriptor, if the file is a regular one that this rank may open so.
+class Probe {
+ public:
+  Probe(const std::string& path, int flags, Patience patience) {
+    struct stat file {};
+    if (stat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode)) return;
+    try {
+      storage_.emplace_back(path, flags, 0, patience);
+    } catch (const Error&) {
+      return;
+    }
+  }
+  ~Probe() {
+    idle_probes.splice(idle_probes.end(), storage_);
+    close_idle_probes();
+  }
+  Probe(const Probe&) = delete;
+  Probe& operator=(const Probe&) = delete;
+
+  Storage* get() { return storage_.empty() ? nullptr : &storage_.front(); }
+
+ private:
+  std::list<Storage> storage_;  // so that the destructor needs no memory
+};
+
+void require_name(const std::string& path) {
+  struct stat name {};
+  if (lstat(path.c_str(), &name) != 0) throw_errno("delete", path);
+}
+
+// Locks the name in its folder, and the last byte that the file could have, which other machines
+// see too.
+class DeletionLock {
+ public:
+  DeletionLock(const std::string& path, Patience patience) : folder_(path, patience) {
+    folder_.await();
+    require_name(path);
+    // The name may have gone, or gone to a new file, during the wait.
+    do {
+      guard_.reset();
+      if (Storage* file = probe_.emplace(path, O_WRONLY, patience).get()) {
+        guard_.emplace(*file, kLastByte, Guard::Use::kWrite, Guard::Need::kIfPossible);
+        require_name(path);
+      }
+    } while (guard_ && !probe_->get()->has_its_name());
+    folder_.take();
+  }
+
+ private:
+  FolderLock folder_;
+  std::optional<Probe> probe_;
+  std::optional<Guard> guard_;
+};
+
+}  // namespace
+
+void await_name(const std::string& path, Patience patience) {
+  if (!holds_window_lock()) return;
+  FolderLock(path, patience).await();
+  Probe probe(path, O_RDONLY, patience);
+  if (Storage* file = probe.get()) await_writers(*file, kLastByte);
+}
+
+Held lock_for_creation(const std::string& path, Patience patience) {
+  const auto lock = std::make_shared<FolderLock>(path, patience);
+  lock->take();
+  return lock;
+}
+
+void Deletion::run_alone() const {
+  refuse_if_known_replaced();
+  const bool fenced = can_be_lost(window_hold());
+  if (!fenced) await_name(path_, patience_);
+  const Held held = fenced ? lock() : nullptr;
+  refuse_if_replaced();
+  remove();
+}
+
+void Deletion::run_for(Comm& comm) const {
+  change_in_turns(
+      comm, comm.rank() == 0, [&] { return lock(); }, [&] { remove(); });
+}
+
+Held Deletion::lock() const { return std::make_shared<DeletionLock>(path_, patience_); }
+
+void Deletion::remove() const {
+  if (meant_ && Identity::of(path_).value_or(*meant_) != *meant_) return;
+  if (unlink(path_.c_str()) != 0) throw_errno("delete", path_);
+}
+
+void close_idle_probes(const std::optional<Identity>& closed) {
+  idle_probes.remove_if([&](const Storage& probe) {
+    return !is_locked(probe) || !probe.has_its_name() || (closed && probe.identity() == closed);
+  });
+}
+
+}  // namespace tidelock::mpi::file

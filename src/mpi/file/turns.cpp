@@ -1,0 +1,72 @@
+#include "mpi/file/turns.hpp"
+
+#include "base/clock.hpp"
+#include "mpi/collective/forms.hpp"
+#include "mpi/file/fence.hpp"
+#include "mpi/file/guard.hpp"
+#include "mpi/file/share.hpp"
+#include "mpi/file/verdict.hpp"
+
+namespace tidelock::mpi::file {
+namespace {
+
+// News of a pause may outlast it, so ranks that answer within this are not taken for stopped.
+constexpr Time kPromptAnswer = 400ms;
+
+struct Meeting {
+  void add(const Meeting& lower) {
+    verdict.add(lower.verdict);
+    turn = std::min(turn, lower.turn);
+  }
+
+  Verdict verdict;
+  int turn;  // the lowest rank that has yet to make its change, or the communicator's size
+};
+
+bool any_stopped(const Group& group) {
+  for (int rank = 0; rank < group.size(); ++rank) {
+    if (is_stopped(group.world_rank(rank), Patience::kBounded)) return true;
+  }
+  return false;
+}
+
+// Returns whose turn it is. It lets go of `held` while it waits for a stopped rank, since those who
+// want the file would see only a holder that answers, and wait without bound.
+int meet(Comm& comm, const Verdict& verdict, bool changes, Held& held) {
+  Meeting meeting{verdict, changes ? comm.rank() : comm.size()};
+  MPI_Request handle = collective::start(
+      comm, [&](collective::Exchange& exchange) { return share(exchange, meeting); });
+  const RequestPtr request = take_request(handle);
+  const Time began = read_clock();
+  port::wait_until([&] {
+    if (request->check()) return true;
+    if (held && read_clock() - began >= kPromptAnswer && any_stopped(*comm.group)) held.reset();
+    return !held;
+  });
+  request->wait();
+  port::see_messages_off();
+  meeting.verdict.throw_if_bad(comm);
+  return meeting.turn;
+}
+
+}  // namespace
+
+void change_in_turns(Comm& comm, bool changes, const std::function<Held()>& lock,
+                     const std::function<void()>& change) {
+  Verdict verdict(comm);
+  Held held;
+  while (true) {
+    const int turn = meet(comm, verdict, changes, held);
+    if (turn == comm.size()) return;
+    if (turn == comm.rank()) verdict.attempt([&] { held = lock(); });
+    meet(comm, verdict, changes, held);
+    verdict.attempt(refuse_if_replaced);
+    meet(comm, verdict, changes, held);
+    if (!held) continue;  // a rank that had to let go has the next turn too
+    verdict.attempt(change);
+    changes = false;
+    held.reset();
+  }
+}
+
+}  // namespace tidelock::mpi::file
