@@ -11,8 +11,7 @@ Found by a tester of files (a model), with faults that the [file lock around the
 
 An open under a lock looks at the file through a second descriptor, and closing that dropped the program's `lockf` locks. If the file has any lock, the descriptor now stays until the close.
 
-**Still open.** A rank that writes under a shared lock, and loses it, can overwrite a later holder's bytes: `clients/shared_successor-reversed` is expected to fail. No fix was tried.
-Confirming shared locks too would refuse every checkpoint written under a `MPI_Win_lock_all` that has lost a target, and a shared lock does not keep writers apart anyway.
+A rank that wrote under a shared lock, and lost it, was [a bug of its own](file-shared-holder.md).
 
 **Cost.** Not timed. Under a shared lock or `MPI_Win_lock_all`, a read or write takes one `fcntl` call if nobody is writing, and an open opens the file twice.
 

@@ -10,7 +10,7 @@ Found by a tester of scale (a model).
 
 **Other ways.** Finding each run by its number would cost divisions for every few bytes.
 
-**Left.** A file's view still lists every run of its filetype, because it seeks among them.
+[A file's view](file-view-blowup.md) went on listing every run for a while.
 
 **Cost.** The cursor holds one more pointer. A put between two different nested types of the same shape packs its data, where it could copy directly.
 

@@ -6,7 +6,7 @@ Found by a tester of the clients (a model).
 
 **Cause.** Only writes checked anything, and only for an expulsion.
 
-**Fix.** Writes, resizes, deletions and moves of the shared pointer share one check. It confirms each exclusive lock with its target, in the gate or by a round trip, and refuses while such an epoch has failed. Shared locks are left out: they guard no write, and a program that holds `MPI_Win_lock_all` must still save its results after a death.
+**Fix.** Writes, resizes, deletions and moves of the shared pointer share one check. It confirms each exclusive lock with its target, in the gate or by a round trip, and refuses while such an epoch has failed. [Shared locks](file-shared-holder.md) were left out at first.
 A wait or a pause after the check is [a bug of its own](file-check-before-wait.md).
 
 **Other ways.** Looking only at news already heard costs nothing, but a rank that wakes with its machine has heard none.

@@ -52,6 +52,7 @@ struct File : std::enable_shared_from_this<File> {
   std::optional<Agreement> merges_over;  // done once every survivor has called end_merges()
 
   std::shared_ptr<const View> view;
+  bool view_refused = false;
   MPI_Offset pointer = 0;  // in etypes
   SharedPointer shared_pointer;
   bool atomic = false;

@@ -1,4 +1,6 @@
 // A file's view, pointers, hints and other properties.
+#include <cstdio>
+
 #include "mpi/binding/api.hpp"
 #include "mpi/core/strings.hpp"
 #include "mpi/file/file.hpp"
@@ -37,12 +39,20 @@ void File_set_view(MPI_File fh, MPI_Offset disp, MPI_Datatype etype, MPI_Datatyp
     disp = file.view->offset_of(file.shared_pointer.get());
   }
   const std::int64_t slot = file.shared_pointer.next_slot();
-  for (MPI_Datatype type : {etype, filetype}) {
-    check_order(datatype_of(type), (file.mode & MPI_MODE_RDONLY) != 0);
+  try {
+    for (MPI_Datatype type : {etype, filetype}) {
+      check_order(datatype_of(type), (file.mode & MPI_MODE_RDONLY) != 0);
+    }
+    info_of(info);
+    file.view = std::make_shared<View>(disp, datatype_of(etype), datatype_of(filetype), datarep);
+  } catch (const Error& error) {
+    // A program that does not look at the error goes on to write in the wrong places.
+    if (!std::exchange(file.view_refused, true)) {
+      std::fprintf(stderr, "tidelock: %s keeps its view: %s\n", file.name.c_str(), error.what());
+    }
+    throw;
   }
-  const Info& hints = info_of(info);
-  file.view = std::make_shared<View>(disp, datatype_of(etype), datatype_of(filetype), datarep);
-  file.hints.adopt(hints);
+  file.hints.adopt(info_of(info));
   file.shared_pointer.move_to(slot);
   file.pointer = 0;
 }

@@ -11,6 +11,15 @@ namespace {
 // Bounds each of the three terms of an offset: displacement, tiles, and the place in a tile.
 constexpr std::int64_t kFar = Walk::kBeyond / 4;
 
+// Programs written for ROMIO may say "NATIVE".
+std::string in_lower_case(std::string_view text) {
+  std::string lower(text);
+  for (char& letter : lower) {
+    if (letter >= 'A' && letter <= 'Z') letter += 'a' - 'A';  // whatever the locale
+  }
+  return lower;
+}
+
 // Whether its displacements count items, and not bytes.
 bool is_portable(const Datatype& type) {
   switch (type.recipe.combiner) {
@@ -104,10 +113,10 @@ View::View(std::int64_t displacement, const Datatype& etype, const Datatype& fil
     : displacement(displacement),
       etype(etype.share()),
       filetype(filetype.share()),
-      representation(representation),
+      representation(in_lower_case(representation)),
       etype_bytes_(external32() ? external32_size(etype) : etype.size),
       tile_(Tile::of(filetype, external32())) {
-  if (representation != "native" && representation != "internal" && !external32()) {
+  if (this->representation != "native" && this->representation != "internal" && !external32()) {
     throw Error(MPI_ERR_UNSUPPORTED_DATAREP, "there is no data representation '{}'",
                 representation);
   }
