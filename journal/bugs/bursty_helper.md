@@ -18,6 +18,5 @@ No fix was tried. Each case is expected to fail.
 
 | Case | What happens | Cause |
 |---|---|---|
-| `operator/term_twice_behind_env` | `pkill -f model` gives ranks that were started through `env` two signals | The witness is believed only while ranks' arguments hold the whole command |
 | `operator/fifo_argument` | An idle helper that writes to a named pipe costs 30 s and status 1 | Any such argument marks a filter |
 | `clients/deferred_length_section` | A receive into `names(2:3)` of deferred-length strings fills `names(1:2)` | gfortran 12.2 miscomputes the section, also without MPI |

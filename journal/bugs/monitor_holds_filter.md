@@ -13,7 +13,7 @@ A named pipe counts as an argument as well, and never if it is a rank's input.
 
 **Rejected.** Judging each leftover alone would kill the `cat` of `cat big | xz > out &`, which mostly waits.
 
-**Cost, and what is left.** A job may end 2 s later. A leftover that prints for ever, faster than the job's reader reads, holds the job until `mpiexec` is interrupted, since time spent waiting for the reader does not count.
+**Cost, and what is left.** A job may end 2 s later. For a leftover that prints for ever, see [chatty_leftover.md](chatty_leftover.md).
 Counting it would cut short a `cat results &` before a slow reader, and fail a job whose output waits in a pager while a monitor prints.
 
-**Tests.** Cases `operator/monitor_holds_filter` in three forms, `fifo_filter` and `fifo_input`. `operator/chatty_leftover` shows what is left, and is expected to fail.
+**Tests.** Cases `operator/monitor_holds_filter` in three forms, `fifo_filter` and `fifo_input`.

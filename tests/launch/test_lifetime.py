@@ -49,6 +49,39 @@ def test_a_signal_ends_everything_even_what_is_stopped(mpi, go, run_dir, number)
     assert not job.pids() and not list(run_dir.iterdir())
 
 
+@pytest.mark.parametrize("stopped", ["rank", "machine", "all", "by_ctrl_z"])
+def test_stopped_ranks_are_resumed_to_save(mpi, stopped):
+    script = 'trap "echo saved; exit 0" TERM; echo set $$ $PPID; while :; do sleep .1; done'
+    job = mpi.spawn(mpi.mpiexec, "-n", 2, "--machines", 2, "sh", "-c", script)
+    eventually(lambda: job.output.count("set") == 2)
+    ranks, engines = zip(*(map(int, line.split()[1:]) for line in job.output.splitlines()))
+    agents = [int(Path(f"/proc/{engine}/stat").read_text().split()[3]) for engine in engines]
+    if stopped == "by_ctrl_z":  # mpiexec stays stopped, so only its agents can act
+        os.kill(job.pid, signal.SIGTSTP)
+        eventually(lambda: {state(pid) for pid in (job.pid, *engines)} == {"T"})
+        for agent in agents:
+            os.kill(agent, signal.SIGTERM)
+        eventually(lambda: {state(pid) for pid in ranks} == {"Z"})
+    if stopped in ("machine", "all"):
+        for pid in agents if stopped == "all" else []:
+            stop(pid)
+        os.killpg(engines[0], signal.SIGSTOP)
+        eventually(lambda: state(engines[0]) == "T")
+    if stopped == "rank":
+        os.kill(ranks[0], signal.SIGSTOP)
+    os.kill(job.pid, signal.SIGTERM)
+    os.kill(job.pid, signal.SIGCONT)
+    result = job.wait(timeout=20, check=False)
+    assert result.stdout.count("saved") == 2 and result.returncode != 0 and not job.pids()
+
+
+@pytest.mark.unsanitized
+def test_a_large_stack_limit_is_only_for_the_ranks(mpi):
+    limits = ["prlimit", f"--stack={8 << 30}", f"--as={12 << 30}"]
+    assert len(reports(mpi.run(SUBJECT, ranks=4, machines=2, prefix=limits).stdout, "done")) == 4
+    assert mpi.spawn(*limits, mpi.mpiexec, "sh", "-c", "ulimit -s").wait().stdout == f"{8 << 20}\n"
+
+
 @pytest.mark.parametrize("again", [False, True])
 def test_ranks_may_tidy_up_but_not_linger_and_their_daemons_end_too(mpi, again):
     detach = "setsid sh -c 'echo daemon $$; exec sleep 600'"

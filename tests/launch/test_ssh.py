@@ -79,6 +79,23 @@ def test_input_and_output_pass_once_and_in_order_through_resets(mpi, site, tmp_p
     assert result.stdout == text and result.stderr == ""
 
 
+def test_a_signal_passes_once_through_resets(mpi, site):
+    traps = 'trap "echo one" USR1; trap "echo two; exit" USR2'
+    job = launch(site, "sh", "-c", f"{traps}; echo set; while :; do sleep .01; done", hosts=[1])
+    job.wait_for("set")
+    listing = ["ip", "netns", "exec", site.net.namespace(0), "nft", "list", "ruleset"]
+    for number, word in (signal.SIGUSR1, "one"), (signal.SIGUSR2, "two"):
+        site.net.nft(0, "add rule ip faults loss meta l4proto tcp counter reject with tcp reset")
+        # The second is the host's new call, so it has given up the old connection.
+        eventually(
+            lambda: re.search(r"packets ([2-9]|\d\d).* reject", mpi.spawn(*listing).wait().stdout)
+        )
+        os.kill(job.pid, number)
+        site.net.end_loss()
+        job.wait_for(word)
+    assert job.wait().stdout == "set\none\ntwo\n"
+
+
 @pytest.mark.parametrize(
     "allocated, options, elsewhere",
     [(True, [], ""), (True, ["-x", "CUDA_VISIBLE_DEVICES"], "3"), (False, [], "3")],

@@ -92,6 +92,7 @@ class Agent {
                                    plan_.stand_ins ? 0 : kDefaultPort);
     address.port = local_address(parts_.port.listener).port;
     const auto output = [this](Rank rank, int stream, std::string text) {
+      printed_ = true;
       uplink_.publish("output", {{"rank", rank}, {"stream", stream}, {"text", std::move(text)}});
     };
     streams_.emplace(plan_, parts_.ranks, poller_,
@@ -138,33 +139,50 @@ class Agent {
     while (!released_ && uplink_.may_answer()) turn();
     if (released_) return;
     uplink_.conclude_alone(outcome_);
-    // The launcher still wants the status, if the cut heals.
-    const Time limit = clock_.running() + kSilentAfter + from_seconds(plan_.limits.expel_after_s);
-    while (!released_ && !called_off_ && !uplink_.launcher_gone() && clock_.running() < limit)
+    // The launcher still wants the status, if the cut heals or it is only stopped.
+    const Time patience = kSilentAfter + from_seconds(plan_.limits.expel_after_s);
+    Time since = clock_.running();
+    while (!released_ && !called_off_ && !uplink_.launcher_gone() &&
+           clock_.running() - since < patience) {
       turn();
+      if (uplink_.is_on_hold()) since = clock_.running();
+    }
   }
 
-  void watch_leftovers(Leftovers& leftovers, Time left) {
+  // Waiting for the job's reader takes nothing from `left`. But it could go on for ever, so it
+  // counts against what is no filter whenever `wait_counts`. Returns the time that filters are
+  // owed.
+  Time watch_leftovers(Leftovers& leftovers, Time left, const std::function<bool()>& wait_counts) {
     Time counted_to = clock_.running();
-    while (left > 0s && leftovers.look(clock_.running(), streams_->output_waits())) {
+    Time waited{};
+    while (left > waited && leftovers.look(clock_.running(), streams_->output_waits())) {
       const Time before = clock_.running();
+      printed_ = false;
       // A look reads all of /proc, and a turn passes on only one pipeful.
       child_changed_ = false;
       while (!child_changed_ && clock_.running() - before < kTurn) turn();
       if (hurried_) left = std::min(left, kHurriedTimeForLeftovers);
       const Time since = std::exchange(counted_to, clock_.running());
-      if (uplink_.has_room() || hurried_) left -= counted_to - since;
+      if (uplink_.has_room() || hurried_) {
+        left -= counted_to - since;
+      } else if (wait_counts()) {
+        waited += counted_to - since;
+      }
     }
+    return std::max<Time>(left, 0s);
   }
 
   void await_leftovers(Json& outcome) {
     const bool succeeded = outcome.at("status") == 0;
     input_pipes_.insert(streams_->input_identity());
     Leftovers leftovers(input_pipes_);
-    watch_leftovers(leftovers, succeeded ? kTimeForLeftovers : kHurriedTimeForLeftovers);
+    Time owed =
+        watch_leftovers(leftovers, succeeded ? kTimeForLeftovers : kHurriedTimeForLeftovers,
+                        [&] { return !succeeded || (printed_ && !leftovers.has_filters()); });
     // The others may have kept the filters' pipes open until now.
     const bool cut_others = leftovers.keep_only_filters();
-    if (!leftovers.killed().empty()) watch_leftovers(leftovers, kHurriedTimeForLeftovers);
+    if (!leftovers.killed().empty()) owed += kHurriedTimeForLeftovers;
+    watch_leftovers(leftovers, owed, [] { return false; });
     const bool cut_filters = leftovers.give_up();
     if (cut_others || cut_filters) {
       outcome["flaw"] = {
@@ -188,6 +206,8 @@ class Agent {
   }
 
   void stand_in_for_launcher() {
+    // The launcher may never hear of the loss from this host.
+    if (uplink_.spool_error() != 0 && !std::exchange(told_loss_, true)) engine_->fail_ranks();
     const double limit = plan_.limits.run_timeout_s;
     if (!uplink_.attended() && limit > 0 && job_time_ > from_seconds(limit)) {
       engine_->abort_job({{"status", kTimeLimitStatus}, {"reason", time_limit_reason(limit)}});
@@ -242,6 +262,8 @@ class Agent {
       told_to_start_ = true;
     } else if (type == "release") {
       released_ = true;
+    } else if (type == "signal_ranks") {
+      pass_on_signal(message.at("signal"), message.at("serial"));
     } else if (!engine_) {
       called_off_ = called_off_ || type == "abort" || type == "finish" || type == "warn";
     } else if (type == "input") {
@@ -253,11 +275,15 @@ class Agent {
       engine_->warn(message);
     } else if (type == "finish") {
       engine_->finish();
-    } else if (type == "signal_ranks") {
-      engine_->signal_ranks(message.at("signal"));
     } else if (type == "suspend") {
       suspend_with_launcher(message.at("suspended"));
     }
+  }
+
+  // The launcher repeats its latest orders after every break.
+  void pass_on_signal(int signal, std::uint64_t serial) {
+    const bool is_new = std::exchange(signal_serials_[signal], serial) != serial;
+    if (is_new && engine_) engine_->signal_ranks(signal);
   }
 
   void on_report(const std::string& type, const Json& message) {
@@ -313,18 +339,21 @@ class Agent {
   std::optional<Registration> registration_;
   std::string launcher_trouble_ = "it does not answer";
   std::set<std::string> input_pipes_;  // that ranks read, and so their helpers may have inherited
+  std::map<int, std::uint64_t> signal_serials_;
   Json flaw_;
   Json outcome_;
   Time job_time_{};  // less suspensions
   bool launcher_suspended_ = false;
   bool told_following_ = false;
   bool child_changed_ = false;
+  bool printed_ = false;
   bool hurried_ = false;
   bool heard_launcher_ = false;
   bool told_to_start_ = false;
   bool called_off_ = false;
   bool released_ = false;
   bool told_stopped_ = false;
+  bool told_loss_ = false;
 };
 
 }  // namespace

@@ -18,6 +18,10 @@ constexpr Time kGrace = 4s;
 constexpr Time kPassOnWarningAfter = 250ms;
 constexpr Time kPassOnEvictionAfter = 5s;
 
+bool holds_command(const Strings& words, const Strings& command) {
+  return boost::join(words, " ").find(boost::join(command, " ")) != std::string::npos;
+}
+
 }  // namespace
 
 EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Poller& poller,
@@ -55,6 +59,8 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
   } else if (type == "process") {
     minder_->rank_runs_in(message.at("rank"), message.at("pid"));
     if (message.at("pid") == 0) --ranks_left_;
+  } else if (type == "attached") {
+    follow_command(message.at("pid"));
   } else if (type == "abort") {
     abort_job(message);
   } else if (type == "fault") {
@@ -79,12 +85,24 @@ void EngineProcess::child_changed(pid_t pid, int wait_status) {
   if (!stopped_ && !WIFCONTINUED(wait_status)) on_exit(wait_status);
 }
 
+// A prefix such as `env` or `nice` has gone from the arguments of a rank that runs its program.
+void EngineProcess::follow_command(pid_t rank) {
+  Strings words = arguments_of(rank);
+  if (ended_ || warned_at_ || evicted_at_ || words.empty() || words == command_ ||
+      !holds_command(command_, words))
+    return;
+  command_ = std::move(words);
+  try {
+    named_witness_.emplace(pid_, command_);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): two signals are the worst
+  }
+}
+
 // One who picks processes by a script's name misses the programs that it has started.
 bool EngineProcess::ranks_bear_command() const {
   return std::ranges::all_of(minder_->rank_pids(), [this](pid_t rank) {
     const Strings words = arguments_of(rank);
-    return words.empty() ||
-           boost::join(words, " ").find(boost::join(command_, " ")) != std::string::npos;
+    return words.empty() || holds_command(words, command_);
   });
 }
 
@@ -159,21 +177,26 @@ void EngineProcess::warn(const Json& verdict) {
   if (warned_at_ || ended_) return;
   warned_at_ = clock_.running();
   warning_ = verdict;
-  if (stopped_ || !running_) finish();
+  if (!kill_at_) suspend(false);
+  if (!running_) finish();
 }
 
 void EngineProcess::evict() {
   if (!evicted_at_) evicted_at_ = clock_.running();
-  if (stopped_ || !running_ || clock_.running() - *evicted_at_ > kSameSignal) finish();
+  if (!kill_at_) suspend(false);
+  if (!running_ || clock_.running() - *evicted_at_ > kSameSignal) finish();
 }
 
 void EngineProcess::suspend(bool suspended) {
+  if (suspended && (warned_at_ || evicted_at_)) return;
   suspended_ = suspended;
   signal_machine(suspended ? SIGSTOP : SIGCONT);
   if (!suspended) stopped_ = false;
 }
 
 void EngineProcess::signal_ranks(int signal) { channel_->send("signal", {{"signal", signal}}); }
+
+void EngineProcess::fail_ranks() { channel_->send("fail"); }
 
 void EngineProcess::signal_machine(int signal) const {
   if (ended_) return;

@@ -30,7 +30,9 @@ class EngineProcess {
   // ends with its ranks, or when their time is up.
   void evict();
   void signal_ranks(int signal);
-  // Stops or resumes the machine along with the rest of the job.
+  // The ranks run on, but can no longer succeed.
+  void fail_ranks();
+  // Stops or resumes the machine along with the rest of the job. It runs while its ranks save.
   void suspend(bool suspended);
 
   bool suspended() const { return suspended_; }
@@ -45,6 +47,7 @@ class EngineProcess {
   void on_exit(int wait_status);
   void signal_machine(int signal) const;
   bool ranks_bear_command() const;
+  void follow_command(pid_t rank);
   void pass_on_warning();
   void keep_deadlines();
 
@@ -56,7 +59,7 @@ class EngineProcess {
   pid_t pid_ = 0;
   std::optional<Channel> channel_;
   std::optional<EngineMinder> minder_;
-  Strings command_;  // of the first rank
+  Strings command_;  // of the first rank, or the part of that which is its MPI program
   std::optional<TermWitness> witness_;
   std::optional<TermWitness> named_witness_;  // has `command_` among its arguments
   bool running_ = false;                      // the roll call is over

@@ -25,7 +25,7 @@ bool Leftovers::look(Time now, bool output_waits) {
   const std::vector<pid_t> children = mortal_children();
   if (children.empty()) return false;
   std::vector<pid_t> others = children;
-  std::erase_if(others, [this](pid_t child) { return is_filter(child); });
+  has_filters_ = std::erase_if(others, [this](pid_t child) { return is_filter(child); }) > 0;
   if (note_activity(children, now) || output_waits) {
     idle_since_.reset();
   } else if (!idle_since_) {

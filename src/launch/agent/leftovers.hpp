@@ -29,6 +29,7 @@ class Leftovers {
   bool keep_only_filters();
   // Kills all children. Returns whether that cut work short.
   bool give_up();
+  bool has_filters() const { return has_filters_; }  // at the latest look
   // The names of the programs that were killed.
   const std::set<std::string>& killed() const { return killed_; }
 
@@ -51,6 +52,7 @@ class Leftovers {
   std::set<std::string> killed_;
   std::map<pid_t, Activity> activity_;
   std::optional<Time> idle_since_;
+  bool has_filters_ = false;
   bool only_filters_ = false;
 };
 

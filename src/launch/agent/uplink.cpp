@@ -71,6 +71,7 @@ void Uplink::send(std::string_view type, Json message) {
   // Told once it is over, or looks like lasting.
   const bool due = !spooling_ || probe_lost_ || type == "done";
   if (has_spooled_ && due && !is_local()) message["spooled"] = true;
+  if (const int error = spool_error()) message["spool_error"] = error;
   channel_->send(type, std::move(message));
 }
 
@@ -105,6 +106,10 @@ void Uplink::expect_silence(bool expected) {
 
 bool Uplink::has_room() {
   return launcher_stopped() ? backlog_.has_room() : backlog_.empty() && can_deliver();
+}
+
+bool Uplink::has_backlog() {
+  return !backlog_.empty() || (transcript_ && !transcript_->console().idle());
 }
 
 bool Uplink::can_deliver() {

@@ -33,13 +33,17 @@ class Uplink {
   // A launcher that has suspended the job is stopped too, and will take up its output in order.
   void expect_silence(bool expected);
   bool has_room();
-  bool has_backlog() const { return !backlog_.empty(); }
+  // Whether output has yet to be sent, or written on this host.
+  bool has_backlog();
+  // An errno once output that was to be written on this host has been lost, or 0.
+  int spool_error() { return transcript_ ? transcript_->console().spool_error() : 0; }
   void tick();
 
   bool attended() const { return !spooling_; }
   bool launcher_gone() const { return gone_; }
   // A launcher on this host is worth waiting for however long it is silent: it is only stopped.
   bool may_answer() const { return attended() || launcher_stopped(); }
+  bool is_on_hold() const { return channel_->is_on_hold(); }
   // Writes here what the launcher has not acknowledged, and the outcome if this machine tells it.
   void conclude_alone(const Json& outcome);
 

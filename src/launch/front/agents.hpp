@@ -24,6 +24,7 @@ class Agents {
     bool awaits_release = false;
     bool hung_up = false;
     bool spool_told = false;
+    bool loss_told = false;
     bool ready = false;
     bool stopped = false;
     bool ended = false;

@@ -18,6 +18,7 @@ class JobResult {
   void note_flaw(const Json& flaw);
   // Others have gone on without that machine, so its giving up on them says nothing of the job.
   void outlived(const std::string& host);
+  bool is_outlived(const std::string& host) const { return outlived_.contains(host); }
   // The launcher ends the job itself. The first such verdict stands.
   void impose(int status, const std::string& reason);
   // The same, but the job is left to end by itself.

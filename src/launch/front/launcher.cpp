@@ -165,6 +165,11 @@ class Launcher {
           formatted("{} could not reach mpiexec for a while; its output from then is there, in {}",
                     name(agent), plan_.spool_name(name(agent))));
     }
+    if (message.contains("spool_error") && !std::exchange(agent.loss_told, true)) {
+      transcript_.console().say(formatted("{} lost output that it could write to no file: {}",
+                                          name(agent), std::strerror(message.at("spool_error"))));
+      result_.note_flaw({{"status", 1}, {"reason", "some output was lost"}});
+    }
     if (type == "output" || type == "events") {
       transcript_.show(type, message);
       agent.unwritten.emplace_back(agent.received, transcript_.console().writer().taken());
@@ -202,6 +207,7 @@ class Launcher {
   // For an agent that calls late, or again.
   void repeat_orders(Entry& agent) const {
     if (started_) Agents::send(agent, "suspend", {{"suspended", false}});
+    for (const auto& [signal, order] : signal_orders_) Agents::send(agent, "signal_ranks", order);
     if (result_.foretold()) Agents::send(agent, "warn", *result_.foretold());
     if (result_.imposed()) Agents::send(agent, "abort", *result_.imposed());
     if (result_.settled()) Agents::send(agent, "finish");
@@ -278,7 +284,7 @@ class Launcher {
     if (signal == SIGCHLD) {
       agents_.reap();
     } else if (signal == SIGUSR1 || signal == SIGUSR2) {
-      if (started_) agents_.broadcast("signal_ranks", {{"signal", signal}});
+      if (started_) forward(signal);
     } else if (signal == SIGTSTP) {
       if (started_) agents_.broadcast("suspend", {{"suspended", true}});
       raise(SIGSTOP);
@@ -286,6 +292,11 @@ class Launcher {
     } else {
       interrupt(signal);
     }
+  }
+
+  void forward(int signal) {
+    signal_orders_[signal] = {{"signal", signal}, {"serial", ++signals_forwarded_}};
+    agents_.broadcast("signal_ranks", signal_orders_[signal]);
   }
 
   // SIGTERM is a scheduler's warning, on which ranks may save their work.
@@ -303,6 +314,11 @@ class Launcher {
     } else if (!warned_at_) {
       warned_at_ = clock_.running();
       result_.foretell(verdict);
+      agents_.wake_agents();
+      // A warning resumes a stopped machine, and one that was expelled has only old work to save.
+      for (auto& [id, agent] : agents_.entries()) {
+        if (agent.stopped && result_.is_outlived(name(agent))) Agents::send(agent, "finish");
+      }
       agents_.broadcast("warn", verdict);
     } else if (clock_.running() - *warned_at_ > kSameSignal) {
       end_warning();
@@ -337,6 +353,8 @@ class Launcher {
   StdinFeed stdin_;
   JobEndProbe job_end_;
   std::optional<Registration> registration_;
+  std::map<int, Json> signal_orders_;  // the latest for each signal
+  std::uint64_t signals_forwarded_ = 0;
   Time followed_for_{};
   bool following_ = false;  // another share's launcher has suspended the job
   bool started_ = false;

@@ -57,6 +57,13 @@ void Channel::close() {
   output_.clear();
 }
 
+bool Channel::is_on_hold() const {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  return !trusted_ && getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &length) == 0 &&
+         info.tcpi_state == TCP_ESTABLISHED;
+}
+
 void Channel::enqueue(std::string_view payload) {
   std::string sealed;
   if (cipher_) payload = sealed = cipher_->seal(payload);

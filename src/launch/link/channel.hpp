@@ -33,6 +33,8 @@ class Channel {
   bool is_open() const { return static_cast<bool>(socket_); }
   // The other side has shown that it has the key.
   bool trusted() const { return trusted_; }
+  // The other side's host has taken the call and its process has not, as when that is stopped.
+  bool is_on_hold() const;
   std::size_t unsent_bytes() const { return output_.size(); }
 
  private:

@@ -262,7 +262,7 @@ void RankProcesses::set_halt(Process& process, Halt halt) {
 void RankProcesses::set_ended(Process& process, int wait_status) {
   if (std::exchange(process.ended, true)) return;
   handlers_.moved(process.rank, 0);
-  engine_->rank_ended(process.rank, wait_status);
+  engine_->rank_ended(process.rank, failed_ && wait_status == 0 ? W_EXITCODE(1, 0) : wait_status);
 }
 
 bool RankProcesses::signal(Rank rank, int signal) {
@@ -294,10 +294,13 @@ void RankProcesses::signal_all(int signal) {
   for (const auto& [rank, process] : processes_) this->signal(rank, signal);
 }
 
+bool RankProcesses::can_save(const Process& process) const {
+  return process.halt == Halt::kNone || (warned_ && process.halt == Halt::kSignal);
+}
+
 void RankProcesses::dismiss() {
   for (auto& [rank, process] : processes_) {
-    if (!process.dismissed)
-      process.dismissed = signal(rank, process.halt != Halt::kNone ? SIGKILL : SIGTERM);
+    if (!process.dismissed) process.dismissed = signal(rank, can_save(process) ? SIGTERM : SIGKILL);
   }
 }
 
@@ -305,7 +308,8 @@ void RankProcesses::warn(bool signalled) {
   warned_ = true;
   for (auto& [rank, process] : processes_) {
     const bool runs = process.child != 0 || process.inner_running;
-    if (signalled && runs && process.halt == Halt::kNone) process.dismissed = true;
+    if (signalled && runs && can_save(process)) process.dismissed = true;
+    if (process.halt == Halt::kSignal) strike(rank, SIGCONT);
   }
   dismiss();
 }

@@ -49,8 +49,10 @@ class RankProcesses {
   // Asks each running rank to end, unless it has been asked before.
   void dismiss();
   // Dismisses every rank, also those that have yet to start. If `signalled`, those that run have
-  // had their SIGTERM from elsewhere.
+  // had their SIGTERM from elsewhere. Those that a signal has stopped are resumed, to save.
   void warn(bool signalled);
+  // From now on a rank that exits with 0 counts as having exited with 1.
+  void fail() { failed_ = true; }
   // A rank's own exit status, which its wrapper gave only after the engine had been told a guess.
   const std::optional<protocol::Verdict>& late_exit() const { return late_exit_; }
   // Once the engine has returned: dismisses the ranks that are left, and gives them a moment.
@@ -82,6 +84,7 @@ class RankProcesses {
     bool ended = false;
   };
 
+  bool can_save(const Process& process) const;
   void give_up_starting(Rank rank, int error);
   void read_reports();
   void reap();
@@ -103,6 +106,7 @@ class RankProcesses {
   std::optional<Signals> child_signals_;
   std::optional<OtherMpiTrap> trap_;
   bool warned_ = false;
+  bool failed_ = false;
   std::optional<protocol::Verdict> late_exit_;
   Fd reports_;
   std::optional<RankStarter> starter_;

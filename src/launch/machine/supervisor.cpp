@@ -32,6 +32,7 @@ class MachineSupervisor final : public engine::Supervisor {
   MachineSupervisor(const Plan& plan, MachineParts& parts)
       : plan_(plan),
         self_(parts.self),
+        first_rank_(parts.ranks.empty() ? 0 : parts.ranks[0].rank),
         lifeline_(parts.lifeline.get()),
         agent_(poller_, std::move(parts.agent),
                {[this](const auto& type, const auto& message) { on_order(type, message); }}),
@@ -66,6 +67,7 @@ class MachineSupervisor final : public engine::Supervisor {
 
   void rank_attached(Rank rank, pid_t pid) override {
     ranks_.attached(rank, pid);
+    if (rank == first_rank_) agent_.send("attached", {{"pid", pid}});
     if (const auto pipe = input_pipe_of(pid)) agent_.send("input_pipe", {{"identity", *pipe}});
   }
 
@@ -116,6 +118,7 @@ class MachineSupervisor final : public engine::Supervisor {
     if (engine_ == nullptr) return;
     if (type == "abort") engine_->abort_job({message.at("status"), message.at("reason")});
     if (type == "warn") ranks_.warn(message.at("signalled"));
+    if (type == "fail") ranks_.fail();
     if (type == "signal") ranks_.signal_all(message.at("signal"));
   }
 
@@ -127,6 +130,7 @@ class MachineSupervisor final : public engine::Supervisor {
 
   const Plan& plan_;
   MachineId self_;
+  Rank first_rank_;
   int lifeline_;
   engine::Poller poller_;  // for the channels, which outlive the engine
   engine::Engine* engine_ = nullptr;

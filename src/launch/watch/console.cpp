@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <climits>
 
 #include "base/format.hpp"
@@ -69,12 +70,21 @@ void Console::write_piece(int stream, std::string_view rest) {
     }
     rest.remove_prefix(length);
   }
-  if (rest.empty()) return;
-  for (const std::string& path : spool_paths_) {
-    constexpr int kFlags = O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC;
-    if (!spool_) spool_ = Fd(open(path.c_str(), kFlags, 0666));
+  if (!rest.empty()) spool(rest);
+}
+
+void Console::spool(std::string_view text) {
+  constexpr int kFlags = O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC;
+  int first_error = 0;
+  for (std::size_t tried = 0; tried < spool_paths_.size(); ++tried) {
+    if (!spool_) spool_ = Fd(open(spool_paths_.front().c_str(), kFlags, 0666));
+    const int error = spool_ ? write_all(spool_.get(), text) : errno;
+    if (error == 0) return;
+    if (first_error == 0) first_error = error;
+    spool_.reset();
+    std::ranges::rotate(spool_paths_, spool_paths_.begin() + 1);
   }
-  if (spool_) write_all(spool_.get(), rest);
+  spool_error_ = first_error;
 }
 
 }  // namespace tidelock::launch

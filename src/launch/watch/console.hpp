@@ -10,7 +10,7 @@ namespace tidelock::launch {
 
 class Console {
  public:
-  // Output that a standard descriptor will not take goes to the first of `spool_paths` that opens.
+  // Output that a standard descriptor will not take goes to one of `spool_paths` that will.
   explicit Console(bool label, Strings spool_paths = {});
 
   // `stream` is STDOUT_FILENO or STDERR_FILENO.
@@ -22,17 +22,21 @@ class Console {
   const Writer& writer() const { return writer_; }
   // The errno of a write that failed, or 0.
   int error() const { return error_; }
+  // The same, for output that no spool file took either.
+  int spool_error() const { return spool_error_; }
 
  private:
   void put(int stream, std::optional<Rank> author, std::string_view label, std::string_view text);
   void write_piece(int stream, std::string_view rest);
+  void spool(std::string_view text);
 
   bool label_;
-  Strings spool_paths_;
+  Strings spool_paths_;  // the one in use is first
   Fd spool_;
   std::array<std::optional<Rank>, 3> unfinished_line_;  // by stream
   bool streams_merged_;
   std::atomic<int> error_ = 0;
+  std::atomic<int> spool_error_ = 0;
   Writer writer_;
 };
 

@@ -7,5 +7,6 @@ here=$(dirname "$(realpath "$0")")
 [ "$2" = control ] && wrapper= || wrapper='env OMP_NUM_THREADS=1'
 "$BIN/mpiexec" -n 2 $wrapper ./model & job=$!
 await_file running || exit 2
+for _ in $(seq 20); do pgrep -f 'sh [.]/model' > /dev/null && break; sleep 0.1; done  # the agent has heard of MPI_Init
 pkill -f '[.]/model'; wait $job
 result term_twice_behind_env $(($(grep -cx 1 terms) == 2)) terms=$(paste -sd, terms)
