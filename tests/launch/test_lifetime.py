@@ -72,7 +72,8 @@ def test_stopped_ranks_are_resumed_to_save(mpi, stopped):
     os.kill(job.pid, signal.SIGTERM)
     os.kill(job.pid, signal.SIGCONT)
     result = job.wait(timeout=20, check=False)
-    assert result.stdout.count("saved") == 2 and result.returncode != 0 and not job.pids()
+    assert result.stdout.count("saved") == 2 and not job.pids()
+    assert result.returncode == 143 or stopped == "by_ctrl_z"  # where the job may be over first
 
 
 @pytest.mark.unsanitized

@@ -82,7 +82,7 @@ void Console::spool(std::string_view text) {
     if (error == 0) return;
     if (first_error == 0) first_error = error;
     spool_.reset();
-    std::ranges::rotate(spool_paths_, spool_paths_.begin() + 1);
+    std::rotate(spool_paths_.begin(), spool_paths_.begin() + 1, spool_paths_.end());
   }
   spool_error_ = first_error;
 }
