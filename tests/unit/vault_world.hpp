@@ -85,6 +85,7 @@ class VaultWorld {
     Block allocate(std::size_t bytes) override;
     std::uint64_t question_membership() override { return 1; }
     bool is_settled(std::uint64_t /*question*/) override { return true; }
+    bool has_failed(Rank other) override { return world.killed_[other]; }
     void checkpoint_event(const CheckpointEvent& event) override { world.events.push_back(event); }
 
     VaultWorld& world;

@@ -29,6 +29,8 @@ class Host {
   // A tick follows.
   virtual std::uint64_t question_membership() = 0;
   virtual bool is_settled(std::uint64_t question) = 0;
+  // True of any failure that the sender of a record had heard of, before that record is received.
+  virtual bool has_failed(Rank rank) = 0;
   virtual void checkpoint_event(const CheckpointEvent& event) = 0;
 
  protected:

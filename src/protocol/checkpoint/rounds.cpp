@@ -52,7 +52,11 @@ bool Registrar::start_something() {
   }
   if (serving_ == 0) return false;
   const Call& call = calls_.at(serving_);
-  if (call.task == Task::kSave) {
+  const auto has_failed = [&](Rank vault) { return post_.host.has_failed(vault); };
+  if (std::ranges::any_of(call.present, has_failed)) {
+    // Its Leave may be far behind, and calls that began after its failure may have been served.
+    conclude(serving_, Outcome::kAbandoned);
+  } else if (call.task == Task::kSave) {
     start_save(call);
   } else if (call.task == Task::kRestore) {
     // A successor that has taken over does not answer, so an expelled registrar gets no further.

@@ -23,6 +23,7 @@ struct DataPath::LocalVault final : checkpoint::Host {
   bool is_settled(std::uint64_t question) override {
     return question <= data.settled_question_.load();
   }
+  bool has_failed(Rank rank) override { return data.fenced_[rank].load(); }
   void checkpoint_event(const CheckpointEvent& event) override {
     data.control_.checkpoint_event(event);
   }
