@@ -112,6 +112,7 @@ struct Repair {
   static constexpr Kind kKind = Kind::kRepair;
   EpochId epoch = 0;
   ReportId through = 0;
+  std::uint64_t is_restore = 0;  // all bytes are new, so no earlier epoch is to be reported
 };
 
 enum class Topic : std::uint64_t {

@@ -18,8 +18,9 @@ OwnEpoch::OwnEpoch(const Window& window)
 }
 
 void OwnEpoch::retire_reports() {
-  if (!has_reports()) return;
-  port::post(access_.peer, access_.epoch.repair().value());
+  access_.check();
+  access_.announce();
+  port::post(access_.peer, wire::Repair{.epoch = access_.id(), .is_restore = 1});
   access_.complete(wire::Purpose::kFlush);
 }
 

@@ -15,6 +15,7 @@ class OwnEpoch {
   explicit OwnEpoch(const Window& window);
 
   bool has_reports() const { return access_.epoch.repair().has_value(); }
+  // After a restore. It covers those that earlier epochs have yet to leave.
   void retire_reports();
 
  private:

@@ -76,8 +76,10 @@ Question ask(Access& access, wire::Mode mode, wire::Topic topic, wire::ReportId 
         [&] { return place->answered || place->error != MPI_SUCCESS || grant_failed(); });
   }
   Question question = std::move(*place);
-  // An expulsion ends the epoch as well as the question, and the epoch has only one error.
-  if (grant_failed() || (in_epoch && !question.answered && port::expelled())) access.check();
+  // What has ended the question may have ended the epoch too, which has only one error.
+  const bool ended_both =
+      (access.is_open() && access.error() == question.error) || (in_epoch && port::expelled());
+  if (grant_failed() || (!question.answered && ended_both)) access.check();
   if (!question.answered) throw access.describe(question.error);
   return question;
 }

@@ -199,6 +199,15 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
   close(epoch);
 }
 
+// An epoch whose unlock went unanswered would otherwise leave its report once contact returns.
+void Server::forget_losses(Target& target) {
+  for (auto place = target.lockless.begin(); place != target.lockless.end();) {
+    Epoch& epoch = *place++;
+    if (epoch.state == Epoch::State::kUnlocked) close(epoch);
+  }
+  target.ledger.retire(target.ledger.newest());
+}
+
 void Server::drop_waiter(Epoch& epoch, Cause cause, Ending ending) {
   announce(event_for(epoch, LockEvent::Kind::kWaiterDropped, cause));
   end(epoch, ending);

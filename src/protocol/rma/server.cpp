@@ -254,7 +254,8 @@ bool Server::step(Epoch& epoch, const wire::Record& request) {
       return true;
     case Kind::kRepair:
       if (const auto repair = request.as<wire::Repair>(); repair && held && epoch.exclusive()) {
-        epoch.target->ledger.retire(repair->through);
+        repair->is_restore != 0 ? forget_losses(*epoch.target)
+                                : epoch.target->ledger.retire(repair->through);
       }
       return true;
     case Kind::kQuery:

@@ -143,6 +143,7 @@ class Server {
   void judge_holders(Target& target);
   void drop_waiter(Epoch& epoch, Cause cause, wire::Ending ending);
   void reclaim(Epoch& epoch, Cause cause, bool in_doubt);
+  void forget_losses(Target& target);
   void note_refusal(const wire::Header& request);
   void announce(const LockEvent& event);
   LockEvent event_for(const Epoch& epoch, LockEvent::Kind kind, Cause cause) const;
