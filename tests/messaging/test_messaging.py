@@ -62,6 +62,19 @@ def test_survivors_are_told_the_same(mpi, seed, ranks, machines):
     assert len(set(digests)) == 1
 
 
+@pytest.mark.parametrize(
+    "case, ranks, machines",
+    [
+        ("every_wait_ends", 19, 1),
+        ("every_wait_ends", 19, 4),
+        ("waits_that_can_end_are_left_alone", 5, 2),
+    ],
+)
+def test_a_rank_gives_up_and_finalizes(mpi, case, ranks, machines):
+    result = mpi.run("messaging/deserters", case, "threads=1", ranks=ranks, machines=machines)
+    assert passed(result) == everyone(ranks)
+
+
 def test_a_cut_that_heals_is_ridden_out(mpi, network, tmp_path):
     net = network(2)
     healed = tmp_path / "healed"

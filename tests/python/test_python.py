@@ -17,9 +17,9 @@ def start(mpi):
         pytest.skip("needs MPI4PY_PYTHON")
     settings = {"PYTHONPATH": str(ROOT / "python"), "LD_LIBRARY_PATH": str(mpi.build / "lib")}
 
-    def start_script(name, **layout):
+    def start_script(name, flags=("-Bm", "mpi4py"), **layout):
         python, script = os.environ["MPI4PY_PYTHON"], Path(__file__).with_name(name)
-        return mpi.start(python, "-Bm", "mpi4py", script, **layout, env=settings)
+        return mpi.start(python, *flags, script, **layout, env=settings)
 
     return start_script
 
@@ -34,6 +34,12 @@ def test_next_holder_reads_and_repairs_a_report(start, machines):
 @pytest.mark.parametrize("machines", [1, 3])
 def test_messages_outlive_the_buffers_that_an_exception_frees(start, machines):
     assert start("dropped.py", ranks=3, machines=machines).wait().stdout == "intact\n"
+
+
+@pytest.mark.unsanitized
+def test_nobody_waits_for_a_rank_that_left_an_error_uncaught(start):
+    result = start("uncaught.py", flags=["-B"], ranks=3, machines=2).wait(check=False)
+    assert (result.stdout, result.returncode) == ("True\n", 1)
 
 
 def test_constants_are_those_of_the_headers(mpi):

@@ -10,6 +10,7 @@
 #include "mpi/collective/collective.hpp"
 #include "mpi/message/agreement.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/message/vigil.hpp"
 #include "mpi/rma/own_epoch.hpp"
 
 namespace tidelock::mpi::checkpoint {
@@ -96,6 +97,8 @@ void agree_on(Comm& comm, const std::optional<Error>& error) {
   agreement.wait();
   const Ballot& decision = agreement.decision;
   if (!decision.failed.empty()) {
+    const Rank rank = comm.everyone->world_rank(static_cast<int>(decision.failed.front()));
+    if (!port::failed(rank)) throw message::absence_of(rank);
     throw Error(MPIX_ERR_PROC_FAILED, "rank {} has failed", decision.failed.front());
   }
   if (~decision.flags == 0) return;

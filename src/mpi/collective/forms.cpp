@@ -5,6 +5,7 @@
 #include "mpi/collective/island/set_up.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi::collective {
 namespace {
@@ -28,13 +29,22 @@ class CollectiveRequest final : public Request, message::Task {
   void refresh() override { advance(); }
   port::Awaited awaited() const override { return exchange_.awaited(); }
 
+  void do_without(Rank deserter) override {
+    if (advancing_) return;
+    exchange_.give_up(message::absence_of(deserter));
+    finish();
+  }
+
  private:
   void advance() override {
     // A user's operator may call MPI, or let another thread in, and so come back here.
     if (std::exchange(advancing_, true)) return;
     const bool finished = exchange_.advance();
     advancing_ = false;
-    if (!finished) return;
+    if (finished) finish();
+  }
+
+  void finish() {
     unschedule();
     exchange_.error() ? fail(*exchange_.error()) : complete();
     port::wake_threads();
@@ -61,8 +71,13 @@ void run_to_end(Exchange& exchange, Routine routine) {
   } else {
     try {
       port::Waiting waiting;
+      message::Vigil vigil;
       do {
         waiting.note([&] { return exchange.awaited(); });
+        if (const auto rank = vigil.is_due() ? vigil.deserter(exchange.awaited()) : std::nullopt) {
+          exchange.give_up(message::absence_of(*rank));
+          break;
+        }
         port::wait(exchange.condition());
       } while (!exchange.advance());
     } catch (const std::bad_alloc&) {

@@ -89,6 +89,7 @@ void throw_for_program(int code) {
 }
 
 int record(const Error& error) {
+  has_had_error = true;
   remember(error);
   if (is_fault_class(error.error_class())) port::note_failure_noticed();
   return error.error_class();

@@ -59,5 +59,6 @@ class ErrhandlerSlot {
 // Does the bookkeeping for an error that reaches the program without a handler, as in the
 // MPI_ERROR field of a status. Returns its code.
 int record(const Error& error);
+inline bool has_had_error = false;
 
 }  // namespace tidelock::mpi

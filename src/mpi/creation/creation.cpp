@@ -7,6 +7,7 @@
 #include "mpi/creation/subgroup.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/message/vigil.hpp"
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi {
@@ -82,8 +83,7 @@ bool splits_by_machine(const Comm& comm, int split_type, const Info& info) {
 
 std::optional<Error> absence(const Ballot& decision, const Group& members) {
   if (decision.failed.empty()) return std::nullopt;
-  return Error(MPIX_ERR_PROC_FAILED, "world rank {} has failed",
-               members.world_rank(static_cast<int>(decision.failed.front())));
+  return message::absence_of(members.world_rank(static_cast<int>(decision.failed.front())));
 }
 
 Ballot unanimous(Agreement& agreement, const Group& members) {

@@ -7,6 +7,7 @@
 #include "mpi/message/letter.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/message/vigil.hpp"
 #include "mpi/message/word.hpp"
 
 namespace tidelock::mpi {
@@ -31,8 +32,7 @@ Ballot meet_remote_leader(const Comm& team, std::uint64_t name, const Comm& brid
       from, std::vector<std::uint64_t>(port::world_size() + 2));
   const auto send = message::Letter<message::Send>::post(to, mine);
   const auto swapped = [&] { return receive->done() && send->done(); };
-  port::wait_until([&] { return swapped() || port::revoked(team.context); },
-                   [&] { return receive->awaited(); });
+  message::wait_for(*receive, [&] { return swapped() || port::revoked(team.context); });
   if (!swapped()) throw message::obstacle(team.context, message::kAnyPeer).value();
   receive->wait();
   send->wait();

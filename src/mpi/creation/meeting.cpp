@@ -5,6 +5,7 @@
 #include "mpi/creation/creation.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/message/vigil.hpp"
 #include "mpi/message/word.hpp"
 
 namespace tidelock::mpi {
@@ -49,9 +50,9 @@ void stay_away(std::uint64_t name, const Error& reason) {
 }
 
 // Whoever stays away never votes, so nobody can have succeeded when its word ends the wait.
-void attend(const Request& request, const Group& everyone,
-            std::initializer_list<std::uint64_t> names) {
-  for (port::Waiting waiting; !request.done(); port::wait()) {
+void attend(Request& request, const Group& everyone, std::initializer_list<std::uint64_t> names) {
+  message::wait_for(request, [&] {
+    if (request.done()) return true;
     for (const std::uint64_t name : names) {
       if (std::optional<Error> excuse = excuse_of(name, everyone)) throw *std::move(excuse);
     }
@@ -59,8 +60,8 @@ void attend(const Request& request, const Group& everyone,
     if (const std::optional<Rank> rank = message::first_cut_off(everyone)) {
       throw message::obstacle(kNoContext, *rank).value();
     }
-    waiting.note([&] { return request.awaited(); });
-  }
+    return false;
+  });
 }
 
 void meet(Comm& both, std::uint64_t local_name, std::uint64_t remote_name) {

@@ -12,8 +12,7 @@ namespace tidelock::mpi {
 void stay_away(std::uint64_t name, const Error& reason);
 
 // Waits until `request` is done. Throws if one of `everyone` stays away under one of the names.
-void attend(const Request& request, const Group& everyone,
-            std::initializer_list<std::uint64_t> names);
+void attend(Request& request, const Group& everyone, std::initializer_list<std::uint64_t> names);
 
 // A round among the two named groups of `both`. Throws unless all of them took part.
 void meet(Comm& both, std::uint64_t local_name, std::uint64_t remote_name);

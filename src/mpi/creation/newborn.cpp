@@ -2,6 +2,7 @@
 
 #include "mpi/creation/creation.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi {
 
@@ -24,8 +25,7 @@ Ballot Newborn::agree(bool ready) {
   Agreement agreement;
   agreement.start(*comm, kRecoverySeries, comm->everyone, {.flags = vote});
   const auto hopeless = [&] { return (vote & kReady) == 0 && port::revoked(parent_); };
-  port::wait_until([&] { return agreement.done() || hopeless(); },
-                   [&] { return agreement.awaited(); });
+  message::wait_for(agreement, [&] { return agreement.done() || hopeless(); });
   if (agreement.error() != nullptr) throw Error(*agreement.error());
   if (!agreement.done() || (agreement.decision.flags & kUnrevoked) == 0) {
     port::revoke(parent_);  // the vote may have overtaken the news

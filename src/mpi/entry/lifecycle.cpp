@@ -15,6 +15,7 @@
 #include "mpi/core/strings.hpp"
 #include "mpi/datatype/predefined.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/message/vigil.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/rma/finish.hpp"
 #include "mpi/rma/grants.hpp"
@@ -132,6 +133,7 @@ void Finalize() {
   // Delete callbacks come first, because they may still use windows.
   message::finish();
   rma::finish();
+  message::Departure departure;
   port::finalize();
   phase = Phase::kFinalized;
 }

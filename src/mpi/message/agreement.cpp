@@ -8,6 +8,7 @@
 #include "mpi/message/ballot_frames.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/message/word.hpp"
 #include "protocol/agreement/consensus.hpp"
 
 namespace tidelock::mpi {
@@ -75,6 +76,7 @@ class Series final : Consensus::Host {
   }
 
   void receive(const AgreementFrame& frame, const Ballot& ballot) {
+    if (joined() && failed(frame.from)) return;
     consensus_.receive(frame.from, {frame.kind, frame.round, ballot});
     advance();
   }
@@ -83,6 +85,11 @@ class Series final : Consensus::Host {
     std::vector<Rank> ranks;
     for (const Member member : consensus_.awaited()) ranks.push_back(members_->world_rank(member));
     return ranks;
+  }
+
+  // Says that the series goes on without a rank in MPI_Finalize, as if it had failed.
+  message::Word desertion_of(Rank rank) const {
+    return {message::mixed(key_.first) + key_.second, ~std::uint64_t{rank}};
   }
 
   void on_news() {
@@ -99,7 +106,10 @@ class Series final : Consensus::Host {
     Ballot ballot;
   };
 
-  bool failed(Member member) const override { return port::failed(members_->world_rank(member)); }
+  bool failed(Member member) const override {
+    const Rank rank = members_->world_rank(member);
+    return port::failed(rank) || (rank != port::my_rank() && desertion_of(rank).heard());
+  }
 
   void send(Member to, const ConsensusMessage& message) override {
     if (failed(to)) return;
@@ -190,6 +200,8 @@ port::Awaited Agreement::awaited() const {
   return {port::Activity::kCollective,
           series_ != nullptr ? series_->awaited() : std::vector<Rank>{}};
 }
+
+void Agreement::do_without(Rank deserter) { series_->desertion_of(deserter).say(); }
 
 void Agreement::start(Comm& on, std::uint64_t series, const GroupPtr& members, Ballot ballot) {
   reset();

@@ -15,7 +15,8 @@ using protocol::Member;
 
 // Collective, and works on a revoked communicator. In the result, `flags` is the AND over the
 // survivors (and perhaps some who failed), and `failed` lists, as ranks of `comm.everyone`, at
-// least all who failed before they took part. port::failed() holds for each of those on return.
+// least all who failed before they took part. On return port::failed() holds for each of those,
+// unless it is in MPI_Finalize.
 // Throws only if a member is cut off or this rank is expelled.
 Ballot agree(Comm& comm, std::uint64_t flags);
 
@@ -33,6 +34,7 @@ class Agreement : public Request {
   void start(Comm& on, std::uint64_t series, const GroupPtr& members, Ballot ballot);
 
   port::Awaited awaited() const override;
+  void do_without(Rank deserter) override;
 
   Ballot decision;
 

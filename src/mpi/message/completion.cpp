@@ -5,7 +5,9 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/request.hpp"
+#include "mpi/message/vigil.hpp"
 #include "mpi/port/port.hpp"
+#include "mpi/port/threads.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -129,10 +131,35 @@ port::Awaited awaited_by(Handles handles) {
   return all;
 }
 
+// Another thread may yet cancel a send or a receive.
+std::optional<Rank> deserter_of(const Request& request, const message::Vigil& vigil) {
+  const bool collective = request.awaited().activity == port::Activity::kCollective;
+  return collective || !port::has_several_callers() ? vigil.deserter(request) : std::nullopt;
+}
+
+// Has the unfinished requests do without their deserters, if any has one, or else if all have.
+bool relieve(Handles handles, const message::Vigil& vigil, bool any) {
+  std::vector<std::pair<Request*, Rank>> deserted;
+  for (MPI_Request handle : handles) {
+    Request* request = active_request(handle);
+    if (request == nullptr || request->done()) continue;
+    if (const std::optional<Rank> deserter = deserter_of(*request, vigil)) {
+      deserted.emplace_back(request, *deserter);
+    } else if (!any) {
+      return false;
+    }
+  }
+  for (const auto& [request, deserter] : deserted) {
+    if (!request->done()) request->do_without(deserter);
+  }
+  return !deserted.empty();
+}
+
 // Ends early once a request has failed, since the others may depend on the program's recovery.
 void wait_for_all(Handles handles) {
   std::optional<std::uint64_t> events_seen;
   port::Waiting waiting;
+  message::Vigil vigil;
   for (MPI_Request handle : handles) {
     while (!ready_or_idle(handle)) {
       const std::uint64_t events = Request::failures + message::news_count;
@@ -141,6 +168,7 @@ void wait_for_all(Handles handles) {
         return;
       }
       waiting.note([&] { return awaited_by(handles); });
+      if (vigil.is_due() && relieve(handles, vigil, true)) continue;
       if (!ready_or_idle(handle)) port::wait();
     }
   }
@@ -172,6 +200,7 @@ constexpr int kNoneReady = -1;
 // The index of a request that is ready, kNoneReady, or MPI_UNDEFINED if none is active.
 int find_ready(Handles handles, Style style) {
   port::Waiting waiting;
+  message::Vigil vigil;
   while (true) {
     int found = MPI_UNDEFINED;
     for (int i = 0; i < std::ssize(handles); ++i) {
@@ -183,7 +212,7 @@ int find_ready(Handles handles, Style style) {
     }
     if (found != kNoneReady || style != Style::kWait) return found;
     waiting.note([&] { return awaited_by(handles); });
-    port::wait();
+    if (!vigil.is_due() || !relieve(handles, vigil, false)) port::wait();
   }
 }
 

@@ -52,6 +52,8 @@ enum class FrameKind : std::uint64_t {
   kSpares,        // see recovery/spares.cpp
   kPiece,         // then part of another frame
   kLastPiece,
+  kInquiry,     // nothing more: see vigil.hpp
+  kFinalizing,  // nothing more: the answer
 };
 
 inline constexpr std::size_t kEagerHeadBytes = sizeof(FrameKind) + sizeof(Envelope);

@@ -45,6 +45,11 @@ class PartitionedSend final : public Send {
       fail(std::move(*error));
   }
 
+  // Another thread may still be filling a partition.
+  port::Awaited awaited() const override {
+    return missing_ == 0 ? Send::awaited() : port::Awaited{port::Activity::kSend};
+  }
+
   void mark_ready(int partition) {
     if (error() != nullptr) return;  // other threads may still be filling theirs
     if (!active) throw Error(MPI_ERR_REQUEST, "the request has not been started");
@@ -79,6 +84,11 @@ class PartitionedReceive final : public Receive, Task {
     unschedule();
     set_status_cancelled(status, true);
     complete();
+  }
+
+  void do_without(Rank deserter) override {
+    unschedule();
+    Receive::do_without(deserter);
   }
 
   port::Awaited awaited() const override {

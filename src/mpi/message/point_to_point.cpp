@@ -4,6 +4,7 @@
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/sender.hpp"
+#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -39,7 +40,7 @@ void await(Receive& receive) {
     }
     return receive.done();
   };
-  port::wait_until(done, [&] { return receive.awaited(); });
+  wait_for(receive, done);
 }
 
 // A send and a receive. Each half runs to its own end, so a live partner is never left waiting.
@@ -68,6 +69,10 @@ class Exchange final : public Request {
 
   port::Awaited awaited() const override {
     return receive_.done() ? send_.awaited() : receive_.awaited();
+  }
+
+  void do_without(Rank deserter) override {
+    receive_.done() ? send_.do_without(deserter) : receive_.do_without(deserter);
   }
 
   void refresh() override {

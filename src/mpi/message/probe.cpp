@@ -3,6 +3,7 @@
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/receiver.hpp"
+#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -38,8 +39,13 @@ bool probe(int source, int tag, MPI_Comm comm, bool blocking, MPI_Message* handl
   }
   if (receiver.matcher().find_arrival(wanted.envelope) == nullptr) port::poll_politely();
   Arrival* arrival = look(*on, wanted);
+  const auto awaited = [&] { return awaited_on(wanted, port::Activity::kReceive); };
+  Vigil vigil;
   for (port::Waiting waiting; blocking && arrival == nullptr;) {
-    waiting.note([&] { return awaited_on(wanted, port::Activity::kReceive); });
+    waiting.note(awaited);
+    if (vigil.is_due()) {
+      if (const auto deserter = vigil.deserter(awaited(), on.get())) throw absence_of(*deserter);
+    }
     port::wait();
     arrival = look(*on, wanted);
   }

@@ -7,6 +7,7 @@
 #include "mpi/message/agreement.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
+#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -37,6 +38,7 @@ class Dispatcher final : public port::Listener {
   void on_message(Rank source, Bytes payload) override {
     // Errors have been returned in place of whatever a failed rank had not delivered by then.
     if (port::failed(source)) return;
+    if (inquiries::begun) inquiries::on_frame(source);
     Bytes peek = payload;
     switch (take_frame<FrameKind>(peek)) {
       case FrameKind::kEager: {
@@ -80,6 +82,10 @@ class Dispatcher final : public port::Listener {
         return agreements::on_frame(source, payload);
       case FrameKind::kSpares:
         return on_spares_frame(source, payload);
+      case FrameKind::kInquiry:
+        return inquiries::on_inquiry(source);
+      case FrameKind::kFinalizing:
+        return inquiries::on_answer(source);
       case FrameKind::kPiece:
         return keep_piece(source, peek);
       case FrameKind::kLastPiece:
@@ -98,6 +104,7 @@ class Dispatcher final : public port::Listener {
     sender.on_news();
     receiver.on_news();
     agreements::on_news();
+    inquiries::on_news();
   }
 
   void on_batch_end() override {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "mpi/port/port.hpp"
+#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -33,7 +33,7 @@ void Request::fail(Error error) {
 }
 
 void Request::wait_until_done() {
-  port::wait_until([this] { return check(); }, [this] { return awaited(); });
+  message::wait_for(*this, [this] { return check(); });
 }
 
 void Request::wait() {

@@ -44,6 +44,8 @@ class Request {
   void wait_until_done();
   // While it is not done.
   virtual port::Awaited awaited() const { return {}; }
+  // One of the awaited ranks is in MPI_Finalize, and will never do its part.
+  virtual void do_without(Rank /*deserter*/) {}
 
   // MPI_Start on a persistent request, after reset().
   virtual void restart() {}

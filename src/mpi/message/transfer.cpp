@@ -8,6 +8,7 @@
 #include "mpi/message/progress.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
+#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -57,6 +58,8 @@ void Transfer::abort(Error error) {
   withdraw();
   fail(std::move(error));
 }
+
+void Transfer::do_without(Rank deserter) { abort(absence_of(deserter)); }
 
 void Transfer::prepare(const Route& route, std::int64_t count, const Datatype& type) {
   reset();

@@ -1,8 +1,9 @@
 // One send or one receive. Each can live on the stack or inside another object, allocates nothing
 // for a small message, and can be started again once it is done.
 //
-// A transfer fails only if its own peer has failed or is cut off, its context is revoked, or this
-// rank is expelled. start() never throws, waits or polls, and the transfer may be done on return.
+// A transfer fails only if its own peer has failed or is cut off, its context is revoked, this
+// rank is expelled, or a wait finds its peer in MPI_Finalize. start() never throws, waits or polls,
+// and the transfer may be done on return.
 // Destroying an unfinished transfer abandons it.
 #pragma once
 
@@ -50,6 +51,7 @@ class Transfer : public Request {
  public:
   // Fails an unfinished transfer. Its buffer is never touched again.
   void abort(Error error);
+  void do_without(Rank deserter) override;
 
  protected:
   virtual void withdraw() = 0;

@@ -10,13 +10,18 @@ namespace {
 
 std::mutex library;
 [[gnu::tls_model("initial-exec")]] thread_local int depth = 0;
+[[gnu::tls_model("initial-exec")]] thread_local bool is_first_caller = false;
+bool several_callers = false;
 
 }  // namespace
 
-void enable_threads() { Entry::threaded = true; }
+void enable_threads() { Entry::threaded = is_first_caller = true; }
+
+bool has_several_callers() { return several_callers; }
 
 void Entry::enter() {
   if (depth++ == 0) library.lock();
+  if (!is_first_caller) several_callers = true;
 }
 
 void await_safe_point() { awaits_safe_point = true; }

@@ -35,6 +35,9 @@ auto call_out(const Function& function, Arguments... arguments) {
   return function(arguments...);
 }
 
+// Whether calls have come from several threads, under MPI_THREAD_MULTIPLE.
+bool has_several_callers();
+
 // Whether this thread has yet to reach a safe point that was asked for.
 [[gnu::tls_model("initial-exec")]] inline thread_local bool awaits_safe_point = false;
 

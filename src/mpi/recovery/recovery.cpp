@@ -7,6 +7,7 @@
 #include "mpi/message/progress.hpp"
 #include "mpi/message/revocation.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/message/vigil.hpp"
 #include "mpi/port/channel.hpp"
 
 namespace tidelock::mpi {
@@ -55,9 +56,10 @@ class FlagAgreement final : public Agreement {
     for (const Member member : decision.failed) {
       if (decision.acknowledged && std::ranges::binary_search(*decision.acknowledged, member))
         continue;
+      const Rank rank = comm->everyone->world_rank(static_cast<int>(member));
+      if (!port::failed(rank)) return fail(message::absence_of(rank));
       return fail(Error(MPIX_ERR_PROC_FAILED,
-                        "world rank {} has failed, and not all have acknowledged it",
-                        comm->everyone->world_rank(static_cast<int>(member))));
+                        "world rank {} has failed, and not all have acknowledged it", rank));
     }
   }
 

@@ -8,6 +8,8 @@
 #include "mpi/message/ballot_frames.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/message/vigil.hpp"
+#include "mpi/message/word.hpp"
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/waiting.hpp"
 
@@ -133,10 +135,22 @@ void Comm_replace(MPI_Comm comm, MPI_Comm pool, MPI_Comm* newcomm) {
              return entry.second == 0 || port::failed(members[entry.member]);
            }));
   };
-  port::wait_until([&] { return is_over() || lost_majority(*all->group); },
+  // A member in MPI_Finalize never votes, so nobody can have succeeded.
+  const message::Word deserted(~old->context, 0);
+  message::Vigil vigil;
+  const auto is_deserted = [&] {
+    if (vigil.is_due()) {
+      port::Awaited voters;
+      for (const Member member : replacement.awaited()) voters.ranks.push_back(members[member]);
+      if (vigil.deserter(voters)) deserted.say();
+    }
+    return replacement.running() && deserted.heard();
+  };
+  port::wait_until([&] { return is_over() || lost_majority(*all->group) || is_deserted(); },
                    [] { return port::Awaited{port::Activity::kCollective}; });
   if (replacement.running()) {
     replacement.give_up();
+    if (deserted.heard()) throw Error(MPI_ERR_OTHER, "a member has called MPI_Finalize");
     throw lost_majority(*all->group).value();
   }
   if (!replacement.plan()) throw Error(MPIX_ERR_NO_SPARE, "too few spares are waiting in the pool");

@@ -25,6 +25,7 @@ class Replacement final : Consensus::Host {
   // The others still count on this member, so it goes on, but revokes what comes of it.
   void give_up() { wanted_ = false; }
   bool running() const { return stage_ != Stage::kIdle; }
+  std::vector<Member> awaited() const { return consensus_.awaited(); }
   const std::optional<Plan>& plan() const { return plan_; }  // afterwards; none if too few waited
 
   void receive(Rank from, const Letter& letter, const Ballot& ballot);

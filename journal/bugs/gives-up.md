@@ -1,0 +1,25 @@
+# A rank that gave up and finalized hung those who waited for it
+
+Found by a tester of the clients (a model).
+
+**How it showed.** After a death, one rank had an error and called `MPI_Finalize`, as mpi4py does after any uncaught exception. Others were waiting for it in a receive or a collective, and it waited for them. The job never ended.
+
+**Cause.** A finalizing rank is alive, and nothing told a waiting call that it would never do its part.
+
+**Fix.** A rank that knows of an error or a failure, and has waited a second in `MPI_Finalize`, says one word to the job. From then on a call that has waited 2 s sends an inquiry to the ranks that it needs, and only a finalizing rank answers.
+The answer travels behind that rank's messages, so one with no frame before it proves that nothing more will come. Messages and collectives then fail with `MPI_ERR_OTHER`. An agreement goes on as if the rank had failed, so shrinking and `MPI_Win_free` succeed.
+
+**Other ways.** These were rejected on paper.
+
+| Way | Why not |
+|---|---|
+| Broadcast that a rank has finalized | The news overtakes its messages, and costs a broadcast for each rank |
+| Send a last message to every rank | It opens a connection between every two machines |
+| End the finalizing rank, so that the others see a death | It loses what the program does after `MPI_Finalize`, even where a later revocation would have ended the wait |
+| Give `MPIX_ERR_PROC_FAILED` | A loop that acknowledges failures and retries would find none to acknowledge, and never end |
+
+**Cost.** A test of a flag for each frame and each wait. A wait for a finalized rank that a much later revocation would have ended now gets `MPI_ERR_OTHER` first.
+
+**Still open.** A loop of tests, and a wait that another rank or thread could still end, cannot be told from a correct program. A job without any error or failure is left alone.
+
+**Tests.** `test_a_rank_gives_up_and_finalizes`, `test_nobody_waits_for_a_rank_that_left_an_error_uncaught`.

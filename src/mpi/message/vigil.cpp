@@ -1,0 +1,116 @@
+#include "mpi/message/vigil.hpp"
+
+#include <mpi-ext.h>
+
+#include <unordered_map>
+
+#include "base/clock.hpp"
+#include "mpi/message/frames.hpp"
+#include "mpi/message/word.hpp"
+#include "mpi/port/threads.hpp"
+
+namespace tidelock::mpi::message {
+namespace {
+
+// Most jobs end within this, and then nothing is said.
+constexpr Time kSilentDeparture = 900ms;
+// A revocation or a failure that is on its way gives the better error.
+constexpr Time kPatience = 2s;
+constexpr Time kLookEvery = 400ms;
+
+struct Inquiry {
+  std::uint64_t number = 0;
+  bool is_open = false;
+  std::uint64_t frames = 0;  // from that rank since, with the answer
+};
+
+// Never destroyed: programs call MPI_Finalize from exit handlers.
+auto& latest = *new std::unordered_map<Rank, Inquiry>;
+auto& inquirers = *new std::vector<Rank>;
+std::uint64_t inquiries_made = 0;
+std::uint64_t answers = 0;
+bool finalizing = false;
+
+Word somebody_gave_up() { return {kNoContext, 0}; }
+
+}  // namespace
+
+Departure::Departure() : began_(read_clock()) {
+  finalizing = true;
+  for (const Rank rank : std::exchange(inquirers, {})) inquiries::on_inquiry(rank);
+  schedule_with_callouts();
+}
+
+void Departure::advance() {
+  if (!has_had_error && port::failed_ranks().empty()) return;
+  if (read_clock() - began_ < kSilentDeparture || port::expelled()) return;
+  unschedule();
+  somebody_gave_up().say();
+}
+
+void inquiries::on_news() { begun = somebody_gave_up().heard(); }
+
+void inquiries::on_frame(Rank source) {
+  if (const auto found = latest.find(source); found != latest.end()) ++found->second.frames;
+}
+
+void inquiries::on_inquiry(Rank source) {
+  if (!finalizing) return inquirers.push_back(source);
+  if (!port::failed(source)) send_frame(source, FrameKind::kFinalizing);
+}
+
+void inquiries::on_answer(Rank source) {
+  latest.at(source).is_open = false;
+  ++answers;
+}
+
+bool Vigil::is_time() {
+  const Time now = read_clock();
+  if (began_ == Time{}) {
+    began_ = now;
+    first_inquiry_ = inquiries_made + 1;
+  }
+  if (now - began_ < kPatience) return false;
+  if (std::exchange(answers_seen_, answers) == answers && now - looked_ < kLookEvery) return false;
+  looked_ = now;
+  return true;
+}
+
+bool Vigil::has_deserted(Rank rank) const {
+  if (rank == port::my_rank() || port::failed(rank)) return false;
+  Inquiry& inquiry = latest[rank];
+  if (inquiry.is_open) return false;
+  if (inquiry.number >= first_inquiry_ && inquiry.frames == 1) return true;
+  inquiry = {.number = ++inquiries_made, .is_open = true};
+  send_frame(rank, FrameKind::kInquiry);
+  return false;
+}
+
+std::optional<Rank> Vigil::deserter(const port::Awaited& awaited, const Comm* comm) const {
+  for (const Rank rank : awaited.ranks) {
+    if (has_deserted(rank)) return rank;
+  }
+  const bool wildcard = awaited.activity == port::Activity::kReceive && awaited.ranks.empty();
+  // Another thread may be the sender.
+  if (!wildcard || comm == nullptr || port::has_several_callers()) return std::nullopt;
+  std::optional<Rank> last;
+  for (const Rank rank : comm->peers().members()) {
+    if (rank == port::my_rank() || port::failed(rank)) continue;
+    if (!has_deserted(rank)) return std::nullopt;
+    last = rank;
+  }
+  return last;
+}
+
+bool Vigil::relieve(Request& request) const {
+  const std::optional<Rank> rank = deserter(request);
+  if (rank) request.do_without(*rank);
+  return rank.has_value();
+}
+
+Error absence_of(Rank rank) {
+  if (port::failed(rank)) return {MPIX_ERR_PROC_FAILED, "world rank {} has failed", rank};
+  return {MPI_ERR_OTHER, "world rank {} has called MPI_Finalize, and takes no part", rank};
+}
+
+}  // namespace tidelock::mpi::message

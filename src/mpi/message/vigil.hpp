@@ -1,0 +1,75 @@
+// Ends waits for a rank that has given up and called MPI_Finalize.
+//
+// Nothing happens until some rank that knows of an error or a failure has waited a while in
+// MPI_Finalize, and says so to the job. From then on a call that has long waited for a rank sends
+// it an inquiry, which only a rank in MPI_Finalize answers. Messages keep their order, so an answer
+// with nothing before it proves that the rank has nothing more for that call.
+#pragma once
+
+#include <optional>
+
+#include "mpi/message/progress.hpp"
+#include "mpi/message/request.hpp"
+
+namespace tidelock::mpi::message {
+
+// Lasts as long as this rank waits in MPI_Finalize.
+class Departure final : Task {
+ public:
+  Departure();
+
+ private:
+  void advance() override;
+
+  Time began_;
+};
+
+namespace inquiries {
+
+inline bool begun = false;
+
+void on_news();
+// For every frame, once they have begun.
+void on_frame(Rank source);
+void on_inquiry(Rank source);
+void on_answer(Rank source);
+
+}  // namespace inquiries
+
+// Lasts as long as one blocking call.
+class Vigil {
+ public:
+  // Whether to look for a deserter before the next wait.
+  bool is_due() { return inquiries::begun && is_time(); }
+  // A rank in MPI_Finalize without which the wait cannot end. `comm` is for MPI_ANY_SOURCE.
+  std::optional<Rank> deserter(const port::Awaited& awaited, const Comm* comm = nullptr) const;
+  std::optional<Rank> deserter(const Request& request) const {
+    return deserter(request.awaited(), request.comm.get());
+  }
+  // Has the request do without its deserter. Returns whether it had one.
+  bool relieve(Request& request) const;
+
+ private:
+  bool is_time();
+  bool has_deserted(Rank rank) const;
+
+  Time began_{};
+  Time looked_{};
+  std::uint64_t first_inquiry_ = 0;  // earlier ones may have been ahead of this call's messages
+  std::uint64_t answers_seen_ = 0;
+};
+
+// Makes progress until `done`, which depends on `request`.
+template <class Done>
+void wait_for(Request& request, Done done) {
+  port::Waiting waiting;
+  for (Vigil vigil; !done();) {
+    waiting.note([&] { return request.awaited(); });
+    if (!vigil.is_due() || !vigil.relieve(request)) port::wait();
+  }
+}
+
+// The error for a rank that took no part, because it has failed or else is in MPI_Finalize.
+Error absence_of(Rank rank);
+
+}  // namespace tidelock::mpi::message
