@@ -105,6 +105,9 @@ def attempt(routine: Routine, large: bool, call: str) -> Iterator[str]:
         yield f"  api::large_count_form = {str(large).lower()};"
     yield f"  {call}"
     yield "  return MPI_SUCCESS;"
+    if routine.marks.keys() & {"collective", "joint"}:
+        yield "} catch (const std::bad_alloc&) {"
+        yield f'  die_for_memory("{name}");'
     yield "} catch (const std::exception& error) {"
     yield f'  handler = fail("{name}", owner, error);'
     yield "}"

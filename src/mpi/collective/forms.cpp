@@ -20,7 +20,12 @@ class CollectiveRequest final : public Request, message::Task {
   }
 
   void restart() override {
-    exchange_.begin(plan_(exchange_));
+    try {
+      exchange_.begin(plan_(exchange_));
+    } catch (const std::bad_alloc&) {
+      exchange_.give_up_for_memory("a collective could not get its working memory");
+      return finish();
+    }
     schedule_with_callouts();
     advance();
   }

@@ -138,7 +138,10 @@ Reduction::Reduction(MPI_Op op, const Datatype& type) : type_(type.share()) {
 void Reduction::apply_user(std::byte* inout, const std::byte* in, std::int64_t count) const {
   const Datatype& type = *type_;
   if (count == 0 || type.size == 0) return;
-  if (type.dense && (value_of(inout) | value_of(in)) % type.alignment == 0) {
+  // The operator's own type may need more than the datatype says, as __float128 does.
+  const std::uintptr_t sizes = static_cast<std::uintptr_t>(type.extent) | alignof(std::max_align_t);
+  const std::uintptr_t alignment = std::max<std::uintptr_t>(type.alignment, sizes & -sizes);
+  if (type.dense && (value_of(inout) | value_of(in)) % alignment == 0) {
     return apply_in_layout(byte_at(inout, -type.true_lb), byte_at(in, -type.true_lb), count);
   }
   const Unpacked left(type, count, in);

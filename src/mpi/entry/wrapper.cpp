@@ -2,6 +2,7 @@
 #include "mpi/entry/wrapper.hpp"
 
 #include <cstdio>
+#include <cstdlib>
 #include <new>
 #include <stdexcept>
 #include <string_view>
@@ -49,6 +50,12 @@ HandlerCall fail(const char* function, MPI_Win owner, const std::exception& caus
 
 HandlerCall fail(const char* function, const file::Owner& owner, const std::exception& cause) {
   return raise_on(function, owner, cause);
+}
+
+void die_for_memory(const char* function) {
+  std::fprintf(stderr, "Tidelock: rank %u has no memory for its part in %s, and ends\n",
+               port::my_rank(), function);
+  std::abort();
 }
 
 int unsupported(const char* function, MPI_Comm owner) {

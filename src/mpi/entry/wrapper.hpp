@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <exception>
+#include <new>
 #include <type_traits>
 #include <utility>
 
@@ -19,6 +20,9 @@ namespace tidelock::mpi::entry {
 [[gnu::cold]] HandlerCall fail(const char* function, MPI_Win owner, const std::exception& cause);
 [[gnu::cold]] HandlerCall fail(const char* function, const file::Owner& owner,
                                const std::exception& cause);
+
+// For a rank that has dropped out of a call without telling the others. They can survive a death.
+[[noreturn, gnu::cold]] void die_for_memory(const char* function);
 
 // The whole of a routine that Tidelock lacks, with and without an error handler to tell.
 [[gnu::cold]] int unsupported(const char* function, MPI_Comm owner);

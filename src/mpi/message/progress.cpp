@@ -38,9 +38,10 @@ class Dispatcher final : public port::Listener {
   void on_message(Rank source, Bytes payload) override {
     // Errors have been returned in place of whatever a failed rank had not delivered by then.
     if (port::failed(source)) return;
-    if (inquiries::begun) inquiries::on_frame(source);
     Bytes peek = payload;
-    switch (take_frame<FrameKind>(peek)) {
+    const auto kind = take_frame<FrameKind>(peek);
+    if (inquiries::begun) inquiries::on_frame(source, kind);
+    switch (kind) {
       case FrameKind::kEager: {
         const auto envelope = take_frame<Envelope>(peek);
         return receiver.on_notice({{envelope, source}, std::ssize(peek), peek});

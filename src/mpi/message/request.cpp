@@ -26,6 +26,12 @@ void adopt(RequestPtr request) {
   orphans.push_back(std::move(request));
 }
 
+std::vector<RequestPtr> freed_requests() {
+  std::vector<RequestPtr> freed = orphans;
+  std::erase_if(freed, [](const RequestPtr& orphan) { return !orphan->comm; });
+  return freed;
+}
+
 void Request::fail(Error error) {
   if (!error_) error_ = std::make_unique<Error>(std::move(error));
   done_ = true;

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "mpi/comm/comm.hpp"
 #include "mpi/core/error.hpp"
@@ -101,6 +102,8 @@ inline Request* request_of(MPI_Request handle) {
 const RequestPtr& existing_request(MPI_Request handle);  // throws for MPI_REQUEST_NULL too
 // Keeps a request that nobody waits for until it is done.
 void adopt(RequestPtr request);
+// Those that the program has freed, and that may not be done.
+std::vector<RequestPtr> freed_requests();
 // Ends a handle, and sets it to MPI_REQUEST_NULL.
 RequestPtr take_request(MPI_Request& handle);
 

@@ -4,6 +4,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/request.hpp"
+#include "mpi/message/vigil.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/threads.hpp"
 
@@ -79,6 +80,16 @@ void Request_free(MPI_Request* handle) {
   const RequestPtr request = take_request(*handle);
   request->on_free();
   if (generalized != nullptr && request->error() != nullptr) throw Error(*request->error());
+}
+
+void Comm_disconnect(MPI_Comm* comm) {
+  const CommPtr ending = comm_of(*comm).shared_from_this();
+  for (const RequestPtr& request : freed_requests()) {
+    if (request->comm != ending) continue;
+    message::begin_call();
+    message::see_out(*request);
+  }
+  Comm_free(comm);
 }
 
 void Grequest_start(MPI_Grequest_query_function* query_fn, MPI_Grequest_free_function* free_fn,

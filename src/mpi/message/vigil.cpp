@@ -5,7 +5,6 @@
 #include <unordered_map>
 
 #include "base/clock.hpp"
-#include "mpi/message/frames.hpp"
 #include "mpi/message/word.hpp"
 #include "mpi/port/threads.hpp"
 
@@ -21,7 +20,7 @@ constexpr Time kLookEvery = 400ms;
 struct Inquiry {
   std::uint64_t number = 0;
   bool is_open = false;
-  std::uint64_t frames = 0;  // from that rank since, with the answer
+  bool is_quiet = true;  // the rank has sent nothing else since
 };
 
 // Never destroyed: programs call MPI_Finalize from exit handlers.
@@ -31,6 +30,8 @@ std::uint64_t inquiries_made = 0;
 std::uint64_t answers = 0;
 bool finalizing = false;
 
+bool is_exempt(Rank rank) { return port::failed(rank) || (rank == port::my_rank() && !finalizing); }
+
 Word somebody_gave_up() { return {kNoContext, 0}; }
 
 }  // namespace
@@ -39,6 +40,11 @@ Departure::Departure() : began_(read_clock()) {
   finalizing = true;
   for (const Rank rank : std::exchange(inquirers, {})) inquiries::on_inquiry(rank);
   schedule_with_callouts();
+  for (const RequestPtr& request : freed_requests()) {
+    if (request->done() || request->awaited().activity != port::Activity::kReceive) continue;
+    inquiries::begun = true;
+    see_out(*request);
+  }
 }
 
 void Departure::advance() {
@@ -48,10 +54,11 @@ void Departure::advance() {
   somebody_gave_up().say();
 }
 
-void inquiries::on_news() { begun = somebody_gave_up().heard(); }
+void inquiries::on_news() { begun = begun || somebody_gave_up().heard(); }
 
-void inquiries::on_frame(Rank source) {
-  if (const auto found = latest.find(source); found != latest.end()) ++found->second.frames;
+void inquiries::on_frame(Rank source, FrameKind kind) {
+  if (kind == FrameKind::kInquiry || kind == FrameKind::kFinalizing) return;
+  if (const auto found = latest.find(source); found != latest.end()) found->second.is_quiet = false;
 }
 
 void inquiries::on_inquiry(Rank source) {
@@ -70,17 +77,17 @@ bool Vigil::is_time() {
     began_ = now;
     first_inquiry_ = inquiries_made + 1;
   }
-  if (now - began_ < kPatience) return false;
+  if (now - began_ < kPatience && !finalizing) return false;
   if (std::exchange(answers_seen_, answers) == answers && now - looked_ < kLookEvery) return false;
   looked_ = now;
   return true;
 }
 
 bool Vigil::has_deserted(Rank rank) const {
-  if (rank == port::my_rank() || port::failed(rank)) return false;
+  if (is_exempt(rank)) return false;
   Inquiry& inquiry = latest[rank];
   if (inquiry.is_open) return false;
-  if (inquiry.number >= first_inquiry_ && inquiry.frames == 1) return true;
+  if (inquiry.number >= first_inquiry_ && inquiry.is_quiet) return true;
   inquiry = {.number = ++inquiries_made, .is_open = true};
   send_frame(rank, FrameKind::kInquiry);
   return false;
@@ -92,10 +99,11 @@ std::optional<Rank> Vigil::deserter(const port::Awaited& awaited, const Comm* co
   }
   const bool wildcard = awaited.activity == port::Activity::kReceive && awaited.ranks.empty();
   // Another thread may be the sender.
-  if (!wildcard || comm == nullptr || port::has_several_callers()) return std::nullopt;
-  std::optional<Rank> last;
+  if (!wildcard || comm == nullptr || (port::has_several_callers() && !finalizing))
+    return std::nullopt;
+  std::optional<Rank> last = finalizing ? std::optional(port::my_rank()) : std::nullopt;
   for (const Rank rank : comm->peers().members()) {
-    if (rank == port::my_rank() || port::failed(rank)) continue;
+    if (is_exempt(rank)) continue;
     if (!has_deserted(rank)) return std::nullopt;
     last = rank;
   }

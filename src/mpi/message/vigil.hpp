@@ -8,6 +8,7 @@
 
 #include <optional>
 
+#include "mpi/message/frames.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/request.hpp"
 
@@ -16,6 +17,7 @@ namespace tidelock::mpi::message {
 // Lasts as long as this rank waits in MPI_Finalize.
 class Departure final : Task {
  public:
+  // Waits for the receives that the program has freed, as long as their messages may come.
   Departure();
 
  private:
@@ -30,7 +32,7 @@ inline bool begun = false;
 
 void on_news();
 // For every frame, once they have begun.
-void on_frame(Rank source);
+void on_frame(Rank source, FrameKind kind);
 void on_inquiry(Rank source);
 void on_answer(Rank source);
 
@@ -67,6 +69,11 @@ void wait_for(Request& request, Done done) {
     waiting.note([&] { return request.awaited(); });
     if (!vigil.is_due() || !vigil.relieve(request)) port::wait();
   }
+}
+
+// For a request that the program has freed, whose errors go nowhere.
+inline void see_out(Request& request) {
+  wait_for(request, [&] { return request.check() || request.interruption() || request.check(); });
 }
 
 // The error for a rank that took no part, because it has failed or else is in MPI_Finalize.

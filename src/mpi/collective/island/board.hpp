@@ -70,10 +70,10 @@ class Board final : public port::Condition {
   struct alignas(64) Post {
     static constexpr std::size_t kLongest = 40;
 
-    std::atomic<std::uint64_t> turn;  // written last
+    std::array<std::byte, kLongest> bytes;  // first, to be aligned for any operator
+    std::atomic<std::uint64_t> turn;        // written last
     Call call;
     std::uint64_t number;
-    std::array<std::byte, kLongest> bytes;
   };
   // Processors fetch lines in pairs.
   struct Spaced {
