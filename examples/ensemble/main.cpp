@@ -1,5 +1,7 @@
 // A storm-surge ensemble. Groups of ranks draw members from shared queues until all are done.
+#include <algorithm>
 #include <numeric>
+#include <string_view>
 #include <utility>
 
 #include "faults.hpp"
@@ -68,7 +70,7 @@ bool run(const Options& options) {
       placement.seat_only(members_of(survivors()));
       crew.start(placement.mates());
       queue.start(missing, round == 0 ? options.seconds : 0);
-      return team.form(survivors());
+      return team.form(survivors(), round);
     });
     if (round == 0) start_clock();
     if (team.start()) work(options, coast, crew, team, queue, logbook);
@@ -85,7 +87,12 @@ bool run(const Options& options) {
 }  // namespace ensemble
 
 int main(int argc, char** argv) {
-  MPI_Init(&argc, &argv);
+  const bool saves_in_a_thread = std::any_of(argv, argv + argc, [](std::string_view word) {
+    return word.starts_with("--checkpoint-every");
+  });
+  int provided = 0;
+  MPI_Init_thread(&argc, &argv, saves_in_a_thread ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE,
+                  &provided);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
   const bool passed = ensemble::run(ensemble::parse_options(argc, argv));

@@ -20,6 +20,6 @@ The answer travels behind that rank's messages, so one with no frame before it p
 
 **Cost.** A test of a flag for each frame and each wait. A wait for a finalized rank that a much later revocation would have ended now gets `MPI_ERR_OTHER` first.
 
-**Still open.** A loop of tests, and a wait that another rank or thread could still end, cannot be told from a correct program. A job without any error or failure is left alone.
+**Still open.** A loop of tests, and a wait that another rank or thread could still end, cannot be told from a correct program. A job without any error or failure is left alone. `messages/polls_deserter` is expected to fail.
 
 **Tests.** `test_a_rank_gives_up_and_finalizes`, `test_nobody_waits_for_a_rank_that_left_an_error_uncaught`.

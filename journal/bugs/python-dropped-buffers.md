@@ -12,6 +12,6 @@ Found by a tester of the clients (a model).
 
 **Cost.** At an error, one copy of each pending message, and a look at each request. Those messages are streamed within a machine too. A receive that is pending at an error and is then freed never fills its buffer.
 
-**Still open.** Nonblocking collective, one-sided and file calls use the program's buffers in place. Halting them until the next wait would hang correct programs.
+**Still open.** Nonblocking collective, one-sided and file calls use the program's buffers in place. Halting them until the next wait would hang correct programs. `messages/python_dropped_collective` is expected to fail.
 
 **Tests.** `test_messages_outlive_the_buffers_that_an_exception_frees`.

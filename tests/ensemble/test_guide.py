@@ -53,3 +53,16 @@ def test_a_death_just_before_the_last_output_is_made_good(mpi, shell, tmp_path):
     shell(build)
     result = shell(launch.removesuffix(" die"))
     assert "rank 0" in result.stderr and "highest water" in result.stdout, result
+
+
+@pytest.mark.parametrize("before", ["MPIX_Comm_shrink", "MPI_Comm_split", "MPI_Win_create"])
+def test_a_death_during_the_start_is_made_good(mpi, shell, tmp_path, before):
+    build, launch, output = SESSIONS[3]
+    if not list((mpi.build / "lib").glob("*fortran*")):
+        pytest.skip("needs the Fortran bindings")
+    program, call = tmp_path / "resilient.f90", f"call {before}("
+    death = "if (me == 1) call kill(getpid(), 9)\n"
+    program.write_text(program.read_text().replace(call, death + call))
+    shell(build)
+    result = shell(launch.removesuffix(" die"))
+    assert "rank 1" in result.stderr and output.splitlines()[-1] in result.stdout, result

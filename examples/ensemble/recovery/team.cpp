@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "faults.hpp"
@@ -16,6 +17,8 @@ namespace ensemble {
 
 namespace {
 
+using namespace std::chrono_literals;
+
 // Whether a call succeeded, on a side that has a majority.
 bool succeeded(int error) {
   if (checked(error) == MPIX_ERR_UNREACHABLE) leave_job();
@@ -24,8 +27,9 @@ bool succeeded(int error) {
 
 }  // namespace
 
-bool Team::form(MPI_Comm pool) {
+bool Team::form(MPI_Comm pool, int round) {
   pool_ = pool;
+  round_ = round;
   if (!options_.keeps_groups_whole()) return true;
   if (comm_ != MPI_COMM_NULL) MPI_Comm_free(&comm_);
   const int group = placement_.is_spare() ? MPI_UNDEFINED : placement_.mates().front();
@@ -49,7 +53,11 @@ bool Team::stand_by() {
 
 bool Team::settle(bool finished) {
   if (comm_ == MPI_COMM_NULL) return false;
-  if (!finished) succeeded(MPIX_Win_revoke(state_));  // frees those who are saving or restoring
+  if (!finished) {  // frees those who are saving or restoring
+    succeeded(MPIX_Win_revoke(state_));
+    succeeded(MPIX_Comm_revoke(comm_));
+  }
+  finish_saving();
   int all_finished = finished;
   succeeded(MPIX_Comm_agree(comm_, &all_finished));
   MPI_Win_free(&state_);
@@ -85,6 +93,7 @@ bool Team::take_seats(int& member) {
     placement_.join(std::max(most[1], 0));
   }
   crew_.begin(member);
+  interrupted_ = member;
 
   Tile tile(coast_, Storm(coast_, 0, 0), Tiling(static_cast<int>(ranks.size())), crew_.seat());
   std::size_t bytes = 0;
@@ -95,21 +104,22 @@ bool Team::take_seats(int& member) {
   return true;
 }
 
-int Team::resume(Tile& tile) {
-  if (options_.checkpoint_every == 0) return 0;
-  const bool is_captain = crew_.seat() == crew_.captain();
-  const std::string name = fmt::format("member-{}-on-{}", crew_.member(), crew_.seats().size());
-  if (const std::string last = std::exchange(name_, name);
-      is_captain && !last.empty() && last != name)
-    succeeded(MPIX_Checkpoint_drop(last.c_str()));
+std::string Team::checkpoint_name() const {
+  return fmt::format("member-{}-on-{}", crew_.member(), crew_.seats().size());
+}
 
+bool Team::finish_saving() { return !saving_.valid() || succeeded(saving_.get()); }
+
+int Team::resume(Tile& tile) {
+  if (options_.checkpoint_every == 0 || (round_ == 0 && crew_.member() != interrupted_)) return 0;
+  if (!finish_saving()) throw Broken{};
   MPI_Count step = 0;
-  const int error = MPIX_Win_restore(state_, name.c_str(), &step);
+  const int error = MPIX_Win_restore(state_, checkpoint_name().c_str(), &step);
   if (error == MPIX_ERR_NO_CHECKPOINT) return 0;
   if (!succeeded(error)) throw Broken{};
   for (const double* from = saved_; const std::span<double> part : tile.state())
     from = std::ranges::copy_n(from, std::ssize(part), part.begin()).in;
-  if (is_captain) events::resumed(crew_.member(), static_cast<int>(step));
+  if (crew_.seat() == crew_.captain()) events::resumed(crew_.member(), static_cast<int>(step));
   return static_cast<int>(step);
 }
 
@@ -117,15 +127,31 @@ void Team::save(int step, Tile& tile) {
   if (options_.checkpoint_every == 0 || step % options_.checkpoint_every != 0 ||
       step == coast_.steps)
     return;
+  int busy = saving_.valid() && saving_.wait_for(0s) != std::future_status::ready;
+  if (!succeeded(MPI_Allreduce(MPI_IN_PLACE, &busy, 1, MPI_INT, MPI_LOR, comm_))) throw Broken{};
+  if (busy) return;
+  if (!finish_saving()) throw Broken{};
+
   for (double* to = saved_; const std::span<double> part : tile.state())
     to = std::ranges::copy(part, to).out;
   faults::at(faults::kSave);
-  if (!succeeded(MPIX_Win_checkpoint(state_, name_.c_str(), step))) throw Broken{};
+  const std::string last = std::exchange(name_, checkpoint_name());
+  const bool drops = crew_.seat() == crew_.captain() && !last.empty() && last != name_;
+  saving_ = std::async(std::launch::async, [=, state = state_, name = name_] {
+    if (drops) checked(MPIX_Checkpoint_drop(last.c_str()));
+    return MPIX_Win_checkpoint(state, name.c_str(), step);
+  });
+  // Half a second, of which a pause of this rank takes little.
+  for (int nap = 0; nap < 50; ++nap) {
+    if (saving_.wait_for(10ms) != std::future_status::ready) continue;
+    if (!finish_saving()) throw Broken{};
+    return;
+  }
 }
 
 #else
 
-bool Team::form(MPI_Comm) { return true; }
+bool Team::form(MPI_Comm, int) { return true; }
 bool Team::start() { return true; }
 bool Team::stand_by() { return false; }
 bool Team::settle(bool) { return false; }

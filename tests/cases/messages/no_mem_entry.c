@@ -1,4 +1,4 @@
-// Rank 1 has no memory at all when it enters a collective call, and then waits for rank 0 instead.
+// Rank 1 has hardly any memory when it enters a collective call, and then waits for rank 0 instead.
 // The call must end at the other ranks. The second argument "control" leaves it its memory.
 #include <mpi-ext.h>
 #include <mpi.h>
@@ -15,12 +15,16 @@ static void too_long(int signal_number) {
   _exit(1);
 }
 
+// Leaves only a few small blocks, which are enough to report an error.
 static void** use_up_memory(void) {
   void** last = NULL;
+  void* volatile crumbs[12];
+  for (int i = 0; i < 12; ++i) crumbs[i] = malloc(24 + i / 3 * 16);
   setrlimit(RLIMIT_DATA, &(struct rlimit){1, RLIM_INFINITY});
   for (size_t bytes = 4096; bytes >= sizeof last; bytes -= sizeof last) {
     for (void** block; (block = malloc(bytes)) != NULL; last = block) *block = last;
   }
+  for (int i = 0; i < 12; ++i) free(crumbs[i]);
   return last;
 }
 
