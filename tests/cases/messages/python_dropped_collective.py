@@ -1,4 +1,4 @@
-# An exception drops rank 1's request. The buffer would go with it, but is kept here to be looked at.
+# An exception drops rank 1's request. Its buffer would go with it, but is kept to be looked at.
 # With "control" the request is that of a receive.
 import sys
 
