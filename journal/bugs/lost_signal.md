@@ -8,6 +8,6 @@ Found by a tester of the launcher (a model).
 
 **Fix.** The latest order for each signal is repeated too, with a serial number so that an agent passes it on once.
 
-**Cost, and what is left.** Several of one signal during one break arrive as one. Ctrl-Z does not reach such a host, since `mpiexec` is stopped when it calls again.
+**Cost, and what is left.** Several of one signal during one break arrive as one. For Ctrl-Z, see [lost_suspend.md](lost_suspend.md).
 
 **Test.** `test_a_signal_passes_once_through_resets` in `tests/launch`.

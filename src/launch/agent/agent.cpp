@@ -277,6 +277,7 @@ class Agent {
       engine_->finish();
     } else if (type == "suspend") {
       suspend_with_launcher(message.at("suspended"));
+      if (launcher_suspended_) uplink_.send("suspended");
     }
   }
 

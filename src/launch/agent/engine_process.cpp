@@ -147,7 +147,7 @@ void EngineProcess::tick() {
   pass_on_warning();
   keep_deadlines();
   if (kill_at_ && (clock_.running() >= *kill_at_ || stopped_ || !running_)) signal_machine(SIGKILL);
-  if (resume_at_ && clock_.running() >= *resume_at_) {
+  if (resume_at_ && !suspended_ && clock_.running() >= *resume_at_) {
     signal_machine(SIGCONT);
     resume_at_.reset();
   }

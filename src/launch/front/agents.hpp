@@ -27,6 +27,7 @@ class Agents {
     bool loss_told = false;
     bool ready = false;
     bool stopped = false;
+    bool suspended = false;  // it has confirmed the latest Ctrl-Z
     bool ended = false;
   };
 

@@ -22,13 +22,15 @@ using Entry = Agents::Entry;
 
 // How long the rest may take once the result is known. Agents use force sooner than this.
 constexpr Time kFarewell = 6s;
+// How long Ctrl-Z waits for a host whose connection was reset to call again.
+constexpr Time kTimeToSuspend = 3 * kBeatInterval;
 
 class Launcher {
  public:
   explicit Launcher(Plan plan)
       : plan_(std::move(plan)),
         events_file_(open_events_file(plan_.output.events_file)),
-        signals_(poller_, {SIGCHLD, SIGINT, SIGTERM, SIGQUIT, SIGTSTP, SIGUSR1, SIGUSR2},
+        signals_(poller_, {SIGCHLD, SIGINT, SIGTERM, SIGQUIT, SIGTSTP, SIGCONT, SIGUSR1, SIGUSR2},
                  [this](int signal) { on_signal(signal); }),
         agents_(plan_, poller_, clock_,
                 {[this](Entry& agent, const auto& type, const auto& message) {
@@ -96,6 +98,7 @@ class Launcher {
     }
     if (warned_at_ && clock_.running() - *warned_at_ > kTimeToSave) end_warning();
     if (transcript_.console().error() == EPIPE) on_reader_gone();
+    if (stop_by_) stop_when_confirmed();
   }
 
   bool is_over() {
@@ -189,6 +192,8 @@ class Launcher {
       agent.awaits_release = true;
     } else if (type == "stopped") {
       agent.stopped = message.at("stopped");
+    } else if (type == "suspended") {
+      agent.suspended = true;
     } else if (type == "following") {
       following_ = message.at("following");
     } else if (type == "input_wanted") {
@@ -206,7 +211,7 @@ class Launcher {
 
   // For an agent that calls late, or again.
   void repeat_orders(Entry& agent) const {
-    if (started_) Agents::send(agent, "suspend", {{"suspended", false}});
+    if (started_) Agents::send(agent, "suspend", {{"suspended", stop_by_.has_value()}});
     for (const auto& [signal, order] : signal_orders_) Agents::send(agent, "signal_ranks", order);
     if (result_.foretold()) Agents::send(agent, "warn", *result_.foretold());
     if (result_.imposed()) Agents::send(agent, "abort", *result_.imposed());
@@ -286,12 +291,35 @@ class Launcher {
     } else if (signal == SIGUSR1 || signal == SIGUSR2) {
       if (started_) forward(signal);
     } else if (signal == SIGTSTP) {
-      if (started_) agents_.broadcast("suspend", {{"suspended", true}});
-      raise(SIGSTOP);
-      if (started_) agents_.broadcast("suspend", {{"suspended", false}});
+      suspend();
+    } else if (signal == SIGCONT) {
+      resume();
     } else {
       interrupt(signal);
     }
+  }
+
+  void suspend() {
+    stop_by_ = clock_.running() + kTimeToSuspend;
+    for (auto& [id, agent] : agents_.entries()) agent.suspended = false;
+    if (started_) agents_.broadcast("suspend", {{"suspended", true}});
+    stop_when_confirmed();
+  }
+
+  // A host that missed the order would run on alone, and lose its majority.
+  void stop_when_confirmed() {
+    const auto awaited = [&](const Entry& one) {
+      return !one.suspended && !one.ended && !plan_.hosts[one.machine].local;
+    };
+    if (started_ && !result_.settled() && clock_.running() < *stop_by_ && count(awaited) > 0)
+      return;
+    raise(SIGSTOP);
+    resume();
+  }
+
+  void resume() {
+    if (std::exchange(stop_by_, std::nullopt) && started_)
+      agents_.broadcast("suspend", {{"suspended", false}});
   }
 
   void forward(int signal) {
@@ -361,6 +389,7 @@ class Launcher {
   bool told_no_contact_ = false;
   int interrupted_by_ = 0;
   std::optional<Time> warned_at_;
+  std::optional<Time> stop_by_;  // after Ctrl-Z
   std::optional<Time> farewell_at_;
 };
 

@@ -1,0 +1,14 @@
+# One host ran on while its job was suspended, and was lost
+
+Found by a tester of the operator's tools (a model).
+
+**How it showed.** A host's connection to `mpiexec` was reset just before Ctrl-Z, or a `tidelock fault pause` ended during the suspension. That host ran alone for `--expel-after`, and was expelled after `fg`.
+
+**Cause.** `mpiexec` sent the order once and stopped itself, so it could not repeat it. The end of a pause took no notice of a suspension.
+
+**Fix.** `mpiexec` stops once the other hosts have confirmed, and repeats the order to one that calls meanwhile. A pause does not end while the machine is suspended.
+
+**Cost, and what is left.** Ctrl-Z takes 3 s if a host does not answer. A host that stays cut off from `mpiexec` still runs on.
+Agents could order each other, as shares do under `--self`. That was not tried: it changes every suspension, and one host that missed the resumption would hold all the others.
+
+**Tests.** `operator/lost_suspend` and its form `pause`. The form `cut` is expected to fail.
