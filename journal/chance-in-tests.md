@@ -133,3 +133,9 @@ It took 1,049 s. CPU seconds of its first phase, from a fresh clone with no comp
 That is 420 s of 32 cores. I first blamed lint, but the phase could not end before its longest chain: the sanitized build, with a fifth of the cores, and then
 the simulator's four longest tests, which pytest dealt out in pairs. Now that build has the most cores, each test has a process, and lint takes what is left.
 Half of the sanitized simulator's time went to recording the stack of each allocation: 50 seeds took 36 s, and 18 s with stacks of two frames. Leaks are still found.
+
+## A batch job that never started
+
+`test_the_allocation_gives_hosts_and_counts` waited 60 s for `sbatch` in two whole runs, and looked like chance. Both had a `TMPDIR` longer than `/tmp`.
+Slurm's step daemon died at its start, and the job was queued again. The socket that it makes in its spool folder had a path of 109 characters, and the kernel allows 107.
+The spool is now in each host's private `/run`, and the test passes under that `TMPDIR`. No check changed.
