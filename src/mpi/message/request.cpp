@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "mpi/port/port.hpp"
+#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -26,6 +26,12 @@ void adopt(RequestPtr request) {
   orphans.push_back(std::move(request));
 }
 
+std::vector<RequestPtr> freed_requests() {
+  std::vector<RequestPtr> freed = orphans;
+  std::erase_if(freed, [](const RequestPtr& orphan) { return !orphan->comm; });
+  return freed;
+}
+
 void Request::fail(Error error) {
   if (!error_) error_ = std::make_unique<Error>(std::move(error));
   done_ = true;
@@ -33,7 +39,7 @@ void Request::fail(Error error) {
 }
 
 void Request::wait_until_done() {
-  port::wait_until([this] { return check(); }, [this] { return awaited(); });
+  message::wait_for(*this, [this] { return check(); });
 }
 
 void Request::wait() {

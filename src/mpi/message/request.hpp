@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "mpi/comm/comm.hpp"
 #include "mpi/core/error.hpp"
@@ -44,6 +45,8 @@ class Request {
   void wait_until_done();
   // While it is not done.
   virtual port::Awaited awaited() const { return {}; }
+  // One of the awaited ranks is in MPI_Finalize, and will never do its part.
+  virtual void do_without(Rank /*deserter*/) {}
 
   // MPI_Start on a persistent request, after reset().
   virtual void restart() {}
@@ -99,6 +102,8 @@ inline Request* request_of(MPI_Request handle) {
 const RequestPtr& existing_request(MPI_Request handle);  // throws for MPI_REQUEST_NULL too
 // Keeps a request that nobody waits for until it is done.
 void adopt(RequestPtr request);
+// Those that the program has freed, and that may not be done.
+std::vector<RequestPtr> freed_requests();
 // Ends a handle, and sets it to MPI_REQUEST_NULL.
 RequestPtr take_request(MPI_Request& handle);
 
