@@ -6,7 +6,7 @@ Found by a tester of the launcher (a model).
 
 **Cause.** A warning treated what was stopped as an abort does.
 
-**Fix.** A warning or an eviction resumes the machine, which is not suspended again, and `mpiexec` wakes its local agents. A machine that `mpiexec` knows to be expelled is still killed, and so is a rank that a debugger or a freezer holds.
+**Fix.** A warning or an eviction resumes the machine, which is not suspended again, and `mpiexec` wakes its local agents. A machine that may have been expelled is still killed ([stale_save.md](stale_save.md)), and so is a rank that a debugger or a freezer holds.
 
 **Cost, and what is left.** Every rank gets a `SIGCONT` before its `SIGTERM`, as under Slurm. A stopped `mpiexec` that alone gets `SIGTERM` acts only once it is resumed, like any process.
 

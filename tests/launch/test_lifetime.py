@@ -76,6 +76,22 @@ def test_stopped_ranks_are_resumed_to_save(mpi, stopped):
     assert result.returncode == 143 or stopped == "by_ctrl_z"  # where the job may be over first
 
 
+def test_an_expelled_machine_is_not_resumed_to_save(mpi):
+    script = 'trap "echo saved $$; exit 0" TERM; echo set $$ $PPID; while :; do sleep .1; done'
+    job = mpi.spawn(mpi.mpiexec, "-n", 3, "--machines", 3, "--expel-after", 5, "sh", "-c", script)
+    eventually(lambda: job.output.count("set") == 3)
+    ranks, engines = zip(*(map(int, line.split()[1:]) for line in job.output.splitlines()))
+    agent = int(Path(f"/proc/{engines[0]}/stat").read_text().split()[3])
+    os.killpg(engines[0], signal.SIGSTOP)
+    job.wait_for("was expelled")
+    os.killpg(engines[0], signal.SIGTERM)
+    os.kill(agent, signal.SIGTERM)
+    eventually(lambda: not Path(f"/proc/{engines[0]}").exists())
+    os.kill(job.pid, signal.SIGTERM)
+    saved = re.findall(r"saved (\d+)", job.wait(check=False).stdout)
+    assert set(map(int, saved)) == set(ranks[1:])
+
+
 @pytest.mark.unsanitized
 def test_a_large_stack_limit_is_only_for_the_ranks(mpi):
     limits = ["prlimit", f"--stack={8 << 30}", f"--as={12 << 30}"]

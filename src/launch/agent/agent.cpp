@@ -124,6 +124,10 @@ class Agent {
       engine_->tick();
       others_.tick();
       if (others_.leader_has_resumed() && !launcher_suspended_) engine_->suspend(false);
+      // A stopped launcher's host takes calls. Waiting to be sure that it is gone would leave this
+      // machine stopped while those run that have seen it hang up.
+      if (launcher_suspended_ && engine_->suspended() == uplink_.is_refused())
+        engine_->suspend(!uplink_.is_refused());
       tell_of_following();
       watch_stopped_engine();
       stand_in_for_launcher();
@@ -272,7 +276,7 @@ class Agent {
       hurried_ = true;
       engine_->abort_job(message);
     } else if (type == "warn") {
-      engine_->warn(message);
+      engine_->warn(message, message.at("member"));
     } else if (type == "finish") {
       engine_->finish();
     } else if (type == "suspend") {

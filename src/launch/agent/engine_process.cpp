@@ -136,6 +136,10 @@ void EngineProcess::pass_on_warning() {
 
 void EngineProcess::keep_deadlines() {
   const Time now = clock_.running();
+  if (run_by_ && now >= *run_by_) {
+    run_by_.reset();
+    if (stopped_) finish();
+  }
   if (warned_at_ && !is_share_) {
     if (now - *warned_at_ >= kTimeToSave) abort_job(warning_);
   } else if (const auto since = warned_at_ ? warned_at_ : evicted_at_) {
@@ -173,23 +177,31 @@ void EngineProcess::finish() {
   if (!kill_at_) kill_at_ = clock_.running() + kGrace;
 }
 
-void EngineProcess::warn(const Json& verdict) {
+void EngineProcess::warn(const Json& verdict, bool is_member) {
   if (warned_at_ || ended_) return;
   warned_at_ = clock_.running();
   warning_ = verdict;
-  if (!kill_at_) suspend(false);
-  if (!running_) finish();
+  resume_to_save(is_member, 0s);
 }
 
 void EngineProcess::evict() {
-  if (!evicted_at_) evicted_at_ = clock_.running();
-  if (!kill_at_) suspend(false);
-  if (!running_ || clock_.running() - *evicted_at_ > kSameSignal) finish();
+  if (!evicted_at_) {
+    evicted_at_ = clock_.running();
+    resume_to_save(false, kSameSignal);  // the launcher may have had the signal too
+  }
+  if (clock_.running() - *evicted_at_ > kSameSignal) finish();
+}
+
+// A machine that stopped alone may have been expelled, and its ranks would save old work over new.
+void EngineProcess::resume_to_save(bool is_member, Time patience) {
+  if (!running_) finish();
+  if (!kill_at_ && (is_member || (suspended_ && !stopped_before_))) return suspend(false);
+  run_by_ = clock_.running() + patience;
 }
 
 void EngineProcess::suspend(bool suspended) {
   if (suspended && (warned_at_ || evicted_at_)) return;
-  suspended_ = suspended;
+  if (!std::exchange(suspended_, suspended)) stopped_before_ = stopped_;
   signal_machine(suspended ? SIGSTOP : SIGCONT);
   if (!suspended) stopped_ = false;
 }

@@ -24,8 +24,9 @@ class EngineProcess {
   // The job has ended elsewhere, so the machine gets only a moment to end by itself.
   void finish();
   // The ranks get SIGTERM and time to save their work. The job ends with `verdict` in any case,
-  // unless the launcher has only this share, which is then evicted.
-  void warn(const Json& verdict);
+  // unless the launcher has only this share, which is then evicted. A machine that has stopped is
+  // resumed if it is known to be a member still, and otherwise killed.
+  void warn(const Json& verdict, bool is_member);
   // This host has had SIGTERM. The ranks are sent one unless they have had it too. The machine
   // ends with its ranks, or when their time is up.
   void evict();
@@ -48,6 +49,7 @@ class EngineProcess {
   void signal_machine(int signal) const;
   bool ranks_bear_command() const;
   void follow_command(pid_t rank);
+  void resume_to_save(bool is_member, Time patience);
   void pass_on_warning();
   void keep_deadlines();
 
@@ -65,6 +67,7 @@ class EngineProcess {
   bool running_ = false;                      // the roll call is over
   bool stopped_ = false;
   bool suspended_ = false;
+  bool stopped_before_ = false;  // its suspension
   bool ended_ = false;
   bool passed_on_ = false;  // the SIGTERM of a warning or an eviction
   std::optional<Time> ranks_signalled_at_;
@@ -72,6 +75,7 @@ class EngineProcess {
   std::optional<Time> evicted_at_;
   Json warning_;
   Json ordered_;
+  std::optional<Time> run_by_;  // or be killed
   std::optional<Time> kill_at_;
   std::optional<Time> resume_at_;
   Json outcome_;

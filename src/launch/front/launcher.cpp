@@ -209,11 +209,21 @@ class Launcher {
     }
   }
 
+  // Hosts that this launcher does not hear may have expelled the machine too.
+  void warn(Entry& agent) {
+    const auto unheard = [&](const Entry& one) {
+      return !one.ended && agents_.silent(one) && !result_.is_outlived(name(one));
+    };
+    Json order = *result_.foretold();
+    order["member"] = !plan_.self && !result_.is_outlived(name(agent)) && count(unheard) == 0;
+    Agents::send(agent, "warn", std::move(order));
+  }
+
   // For an agent that calls late, or again.
-  void repeat_orders(Entry& agent) const {
+  void repeat_orders(Entry& agent) {
     if (started_) Agents::send(agent, "suspend", {{"suspended", stop_by_.has_value()}});
     for (const auto& [signal, order] : signal_orders_) Agents::send(agent, "signal_ranks", order);
-    if (result_.foretold()) Agents::send(agent, "warn", *result_.foretold());
+    if (result_.foretold()) warn(agent);
     if (result_.imposed()) Agents::send(agent, "abort", *result_.imposed());
     if (result_.settled()) Agents::send(agent, "finish");
   }
@@ -343,11 +353,7 @@ class Launcher {
       warned_at_ = clock_.running();
       result_.foretell(verdict);
       agents_.wake_agents();
-      // A warning resumes a stopped machine, and one that was expelled has only old work to save.
-      for (auto& [id, agent] : agents_.entries()) {
-        if (agent.stopped && result_.is_outlived(name(agent))) Agents::send(agent, "finish");
-      }
-      agents_.broadcast("warn", verdict);
+      for (auto& [id, agent] : agents_.entries()) warn(agent);
     } else if (clock_.running() - *warned_at_ > kSameSignal) {
       end_warning();
     }
