@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "launch/system/files.hpp"
 #include "launch/system/process_state.hpp"
 
 namespace tidelock::launch {
@@ -14,6 +15,8 @@ constexpr std::size_t kBytesPerRecord = 256;   // about
 constexpr std::size_t kProbeBytes = 16 << 10;  // more than any packet
 // The launcher's host is then taken to be lost, as TCP by itself would take it.
 constexpr Time kLongestCut = 900s;
+// More than a host usually has left to write once its ranks have exited.
+constexpr std::size_t kLastOutputBytes = 16 << 20;
 
 // The launcher holds every agent's window while its reader is slow.
 std::size_t window_bytes(const Plan& plan) {
@@ -170,7 +173,7 @@ void Uplink::tick() {
       now - dialled_at_ >= (gone_ ? kSilentAfter : kBeatInterval))
     redial();
   if (now >= next_beat_ && channel_->unsent_bytes() == 0) {
-    send("beat");
+    send("beat", {{"can_spool", can_spool()}});
     next_beat_ = now + kBeatInterval;
   }
   if (!attended()) write_unacknowledged();
@@ -179,6 +182,12 @@ void Uplink::tick() {
     deliver(kept.at(0), std::move(kept.at(1)));
   }
   if (transcript_) transcript_->tick(read_clock());
+}
+
+// The working directory is asked last, since its server may hang.
+bool Uplink::can_spool() const {
+  return is_local() || has_free_space("/tmp", kLastOutputBytes) ||
+         has_free_space(plan_.programs[0].directory, kLastOutputBytes);
 }
 
 // The launcher may have shown some of it, and a line twice is better than a line lost.

@@ -65,6 +65,7 @@ class Uplink {
   bool is_local() const { return plan_.hosts[self_].local; }
   bool launcher_stopped() const { return spooling_ && is_local() && !gone_; }
   bool can_deliver();
+  bool can_spool() const;
   void deliver(const std::string& type, Json message);
   bool nothing_gets_through() const;
   void write_unacknowledged();

@@ -25,6 +25,7 @@ class Agents {
     bool hung_up = false;
     bool spool_told = false;
     bool loss_told = false;
+    bool can_spool = true;  // at its latest beat
     bool ready = false;
     bool stopped = false;
     bool suspended = false;  // it has confirmed the latest Ctrl-Z

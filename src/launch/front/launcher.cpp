@@ -53,8 +53,8 @@ class Launcher {
 
   int run() {
     while (!is_over()) turn();
+    account_for_unheard();
     const Json result = result_.get();
-    tell_of_unheard(result);
     transcript_.show_outcome(result);
     while (interrupted_by_ == 0 && count([](auto& one) { return one.awaits_release; }) > 0 &&
            transcript_.console().error() != EPIPE)
@@ -140,16 +140,21 @@ class Launcher {
     return job_end_.job_has_ended(clock_.running());
   }
 
-  void tell_of_unheard(const Json& result) {
+  void account_for_unheard() {
     if (!started_) return;
     std::set<MachineId> lost;
-    for (const Json& entry : result.value("lost_machines", Json::array())) {
+    for (const Json& entry : result_.get().value("lost_machines", Json::array())) {
       lost.insert(entry.at(0).get<MachineId>());
     }
     Strings unheard;
     for (const auto& [id, agent] : agents_.entries()) {
-      if (!agent.ended && !lost.contains(id) && !plan_.hosts[id].local)
-        unheard.push_back(name(agent));
+      if (agent.ended || lost.contains(id) || plan_.hosts[id].local) continue;
+      unheard.push_back(name(agent));
+      if (agent.can_spool) continue;
+      result_.note_flaw({{"status", 1},
+                         {"reason", formatted("output may be lost: {} had no room for it in the "
+                                              "working directory or /tmp",
+                                              name(agent))}});
     }
     if (unheard.empty()) return;
     transcript_.console().say(formatted("no last word from {}; any further output is there, in {}",
@@ -177,6 +182,8 @@ class Launcher {
       transcript_.show(type, message);
       agent.unwritten.emplace_back(agent.received, transcript_.console().writer().taken());
       if (type == "events") note_losses(message.at("records"));
+    } else if (type == "beat") {
+      agent.can_spool = message.at("can_spool");
     } else if (type == "hello") {
       repeat_orders(agent);
     } else if (type == "ready") {
