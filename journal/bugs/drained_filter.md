@@ -16,4 +16,4 @@ No fact tells a monitor's sleep from that of a helper which will write and end.
 A helper that sleeps for a second, and was never seen reading a pipe, is killed with that line and status 0. A monitor that is started from a here-document has a pipe as its input,
 and so costs 30 s and status 1, which 0.1.0 did not; it looks just like a filter that has read everything and waits for a server.
 
-**Tests.** `operator/drained_filter`, and with `steps`; `test_a_leftover_may_finish_its_output`. `operator/sleeping_helper` and `heredoc_helper` show what is left, and are expected to fail.
+**Tests.** `operator/drained_filter`, and with `steps`; `test_a_leftover_may_finish_its_output`. `operator/sleeping_helper` ([attempts](sleeping_helper.md)) and `heredoc_helper` show what is left, and are expected to fail.
