@@ -5,6 +5,7 @@
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/port/listeners.hpp"
+#include "mpi/port/waiting.hpp"
 
 namespace tidelock::mpi::checkpoint {
 namespace {
@@ -47,7 +48,8 @@ void VaultCall::end() {
 
 wire::CheckpointResult VaultCall::await(const Comm* members) {
   const wire::CheckpointResult& result = results.at(id_);
-  for (; result.outcome == wire::CheckpointOutcome::kNone; port::wait()) {
+  for (port::Waiting waiting; result.outcome == wire::CheckpointOutcome::kNone; port::wait()) {
+    waiting.note([] { return port::Awaited{port::Activity::kCollective}; });
     if (auto error = obstacle(members)) {
       end();
       throw *std::move(error);
