@@ -125,3 +125,41 @@ Single calls, in microseconds. The first two rows are the mean of 3,000 epochs b
 | 2/1 | `mpi_f08 allreduce_8B` | 0.278; 0.436; 0.478 | 0.589; 0.575; 0.320 | 1.32 |
 
 The first row is the price of [taking targets in order](bugs/lock-all-order.md): it grows with the number of targets. Start-up by ssh, the constructors of communicators, and file calls under a window's lock were not timed.
+
+## With the fixes of 0.4.0
+
+`39e78e4` against `ec372c0`, in the same way, for 0.7 s each, in thousands of operations a second.
+
+| Ranks/machines | Workload | Before | After | Ratio of medians |
+|---|---|--:|--:|--:|
+| 16/4 | `halo` | 799; 862; 809 | 597; 541; 562 | 0.69 |
+| 64/4 | `halo` | 917; 1,042; 963 | 886; 790; 820 | 0.85 |
+| 4/1 | `halo` | 1,465; 1,162; 1,426 | 900; 781; 845 | 0.59 |
+| 16/4 | `halo-steps --work-us 20` | 444; 428; 485 | 382; 338; 352 | 0.79 |
+| 16/4 | `queue-atomic --work-us 10` | 315; 309; 324 | 133; 122; 136 | 0.42 |
+| 64/4 | `queue-atomic --work-us 10` | 489; 476; 467 | 255; 217; 254 | 0.53 |
+| 16/4 | `reads --create` | 404; 441; 452 | 360; 333; 335 | 0.76 |
+| 16/4 | `barrier` | 54.0; 52.0; 53.0 | 36.9; 36.9; 36.0 | 0.70 |
+| 16/4 | `allreduce` | 53.7; 50.5; 52.9 | 34.0; 35.8; 37.0 | 0.68 |
+| 16/4 | `time-step --bytes 1024` | 16.7; 15.3; 16.5 | 8.8; 8.1; 8.0 | 0.49 |
+| 2/2 | `messages` | 75.9; 86.8; 107.2 | 37.3; 36.3; 32.7 | 0.42 |
+| 2/1 | `messages` | 1,139; 1,180; 2,371 | 1,040; 1,099; 1,163 | 0.93 |
+| 2/2 | `lock-put` | 57.4; 56.1; 64.0 | 41.2; 52.6; 55.5 | 0.92 |
+| 4/1 | `put --bytes 8` | 40,273; 40,023; 39,397 | 33,105; 34,684; 34,442 | 0.86 |
+| 4/1 | `put --bytes 8192` | 12,709; 11,280; 12,382 | 5,921; 6,531; 7,347 | 0.53 |
+| 4/1 | `put --bytes 1048576` | 84.6; 80.0; 82.3 | 44.9; 45.3; 60.8 | 0.55 |
+| 2/2 | `small-puts --create` | 6,536; 6,605; 5,973 | 343; 369; 380 | 0.06 |
+| 4/1 | `halo --create` | 1,225; 1,463; 1,069 | 11.5; 11.3; 11.4 | 0.01 |
+
+Whole runs and checkpoints, in milliseconds, with the same commands as above.
+
+| Ranks/machines | Workload | Before | After | Ratio of medians |
+|---|---|--:|--:|--:|
+| 16/4 | The ensemble | 2,686; 2,838; 2,753 | 3,122; 3,287; 2,909 | 1.13 |
+| 16/4 | The ensemble, `--checkpoint-every 10` | 5,713; 5,661; 5,837 | 7,066; 7,277; 6,741 | 1.24 |
+| 2/2 | Save, all changed | 197; 213; 213 | 282; 270; 301 | 1.32 |
+| 2/2 | Save, 1% in one stretch | 37; 36; 43 | 44; 41; 38 | 1.11 |
+| 2/2 | Save, 1% in single words | 45; 44; 54 | 68; 59; 56 | 1.31 |
+| 2/2 | Restore | 62; 55; 69 | 60; 62; 58 | 0.97 |
+
+File calls under a window's lock, restores in large jobs and overlapping windows were timed only on a busy host. Their files in `bugs/` have those figures.
