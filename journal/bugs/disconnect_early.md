@@ -1,13 +1,15 @@
-# `MPI_Comm_disconnect` and `MPI_Finalize` did not wait for freed requests
+# `MPI_Comm_disconnect` did not wait for freed requests
 
 Found by a tester of the clients (a model).
 
-**How it showed.** A rank freed a long send's request, disconnected and reused the buffer. The receive succeeded with the new bytes. A freed receive was unfilled after either call.
+**How it showed.** A rank freed a long send's request, disconnected and reused the buffer. The receive succeeded with the new bytes. A freed receive was unfilled after the call.
 
-**Cause.** `MPI_Comm_disconnect` was `MPI_Comm_free`. `MPI_Finalize` ended once every rank had called it, whatever was under way.
+**Cause.** `MPI_Comm_disconnect` was `MPI_Comm_free`.
 
-**Fix.** The first waits for the communicator's freed requests. The second waits for freed receives before it counts as finalized, which keeps their senders there. It gives one up once [an inquiry](gives-up.md) proves that no message will come.
+**Fix.** It first waits for the communicator's freed requests.
 
-**Cost.** A freed request that is never matched hangs `MPI_Comm_disconnect`, as the standard allows. It hangs `MPI_Finalize` only if a possible sender waits as a spare.
+**Cost.** A freed request that is never matched hangs the call, as the standard allows.
 
-**Tests.** `messages/disconnect_early`.
+**Still open.** A freed receive can be unfilled after `MPI_Finalize`, as in MPICH. Waiting there until [an inquiry](gives-up.md) proved that no message would come was tried and undone. With receives that are never matched it hung beside a spare, and took 23 s on 64 ranks.
+
+**Tests.** `messages/disconnect_early`, whose form `finalize` is expected to fail, and `messages/freed_receive`.

@@ -10,6 +10,6 @@ Found by a tester of messages (a model).
 
 **Other ways.** An agreement gives every survivor one result, so a rank cannot drop out of it and survive.
 
-**Cost.** Such a rank dies, where it got an error.
+**Cost.** Such a rank dies, where it got an error, even if every rank is as short. `MPI_File_set_view` waits for nobody and can need much, so it is not marked: a tester (a model) found that it had been (`messages/view_abort`).
 
 **Tests.** `messages/no_mem_entry`.

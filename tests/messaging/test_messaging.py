@@ -71,7 +71,8 @@ def test_survivors_are_told_the_same(mpi, seed, ranks, machines):
     ],
 )
 def test_a_rank_gives_up_and_finalizes(mpi, case, ranks, machines):
-    result = mpi.run("messaging/deserters", case, "threads=1", ranks=ranks, machines=machines)
+    threads = f"threads={int(case != 'every_wait_ends')}"
+    result = mpi.run("messaging/deserters", case, threads, ranks=ranks, machines=machines)
     assert passed(result) == everyone(ranks)
 
 

@@ -42,6 +42,11 @@ def test_nobody_waits_for_a_rank_that_left_an_error_uncaught(start):
     assert (result.stdout, result.returncode) == ("True\n", 1)
 
 
+@pytest.mark.unsanitized
+def test_errors_cost_little_and_a_freed_receive_is_filled(start):
+    assert start("freed.py", ranks=2).wait().stdout == "hello\n"
+
+
 def test_constants_are_those_of_the_headers(mpi):
     headers = "".join((mpi.build / "include" / name).read_text() for name in ("mpi.h", "mpi-ext.h"))
     expected = re.findall(r"#define MPIX_(?:ERR|RECLAIM|RANGE|RANK)_(\w+) (\d+)", headers)

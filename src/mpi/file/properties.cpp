@@ -45,7 +45,7 @@ void File_set_view(MPI_File fh, MPI_Offset disp, MPI_Datatype etype, MPI_Datatyp
     }
     info_of(info);
     file.view = std::make_shared<View>(disp, datatype_of(etype), datatype_of(filetype), datarep);
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     // A program that does not look at the error goes on to write in the wrong places.
     if (!std::exchange(file.view_refused, true)) {
       std::fprintf(stderr, "tidelock: %s keeps its view: %s\n", file.name.c_str(), error.what());

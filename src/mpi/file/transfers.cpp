@@ -122,6 +122,12 @@ class JointRequest final : public Request {
     });
   }
 
+  port::Awaited awaited() const override {
+    const Request* exchange = request_of(exchange_);
+    return exchange != nullptr && !exchange->done() ? exchange->awaited() : port::Awaited{};
+  }
+  void do_without(Rank deserter) override { existing_request(exchange_)->do_without(deserter); }
+
   void refresh() override {
     if (!existing_request(exchange_)->check() || !access_->is_over()) return;
     try {

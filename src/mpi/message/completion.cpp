@@ -134,7 +134,7 @@ port::Awaited awaited_by(Handles handles) {
 // Another thread may yet cancel a send or a receive.
 std::optional<Rank> deserter_of(const Request& request, const message::Vigil& vigil) {
   const bool collective = request.awaited().activity == port::Activity::kCollective;
-  return collective || !port::has_several_callers() ? vigil.deserter(request) : std::nullopt;
+  return collective || !port::has_other_threads() ? vigil.deserter(request) : std::nullopt;
 }
 
 // Has the unfinished requests do without their deserters, if any has one, or else if all have.

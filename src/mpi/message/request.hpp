@@ -62,7 +62,8 @@ class Request {
   virtual void prepare_status() {}
   // Called once, in the call that ends the program's handle. It may fail the request.
   virtual void on_free() {}
-  // See shelter.hpp. Only prepare_status() may touch the program's buffers afterwards.
+  // See shelter.hpp. Only prepare_status() and on_free() may touch the program's buffers
+  // afterwards.
   virtual void shelter() {}
 
   MPI_Status status = kEmptyStatus;

@@ -87,7 +87,8 @@ void Comm_disconnect(MPI_Comm* comm) {
   for (const RequestPtr& request : freed_requests()) {
     if (request->comm != ending) continue;
     message::begin_call();
-    message::see_out(*request);
+    message::wait_for(
+        *request, [&] { return request->check() || request->interruption() || request->check(); });
   }
   Comm_free(comm);
 }

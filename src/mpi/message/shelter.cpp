@@ -11,6 +11,7 @@ namespace tidelock::mpi::message {
 
 void shelter_requests() {
   if (&Py_IsInitialized == nullptr || phase != Phase::kRunning) return;
+  if (!std::exchange(any_unsheltered, false)) return;
   mpi::detail::requests.for_each([](MPI_Request, Request& request) { request.shelter(); });
 }
 

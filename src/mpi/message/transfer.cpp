@@ -8,6 +8,7 @@
 #include "mpi/message/progress.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
+#include "mpi/message/shelter.hpp"
 #include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi::message {
@@ -63,6 +64,7 @@ void Transfer::do_without(Rank deserter) { abort(absence_of(deserter)); }
 
 void Transfer::prepare(const Route& route, std::int64_t count, const Datatype& type) {
   reset();
+  any_unsheltered = true;
   route_ = route;
   type_ = type.share();
   std::construct_at(&cursor_, type, count);
@@ -159,12 +161,14 @@ void Receive::shelter() {
   buffer_ = shelter_->bytes.get();
 }
 
-void Receive::prepare_status() {
+void Receive::leave_shelter() {
   if (!shelter_) return;
   const std::unique_ptr<Shelter> shelter = std::move(shelter_);
   if (error() != nullptr && error()->error_class() != MPI_ERR_TRUNCATE) return;
   const std::int64_t received = shelter->cursor.remaining() - cursor_.remaining();
   shelter->cursor.unpack(shelter->buffer, Bytes(shelter->bytes.get(), received));
+  cursor_ = shelter->cursor;
+  buffer_ = shelter->buffer;
 }
 
 void Receive::withdraw() { receiver.forget(*this); }

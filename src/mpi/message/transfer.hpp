@@ -111,13 +111,15 @@ class Receive : public Transfer {
   void cancel() override;
   std::optional<Error> interruption() override;
   void shelter() override;
-  void prepare_status() override;
+  void prepare_status() override { leave_shelter(); }
+  void on_free() override { leave_shelter(); }
   port::Awaited awaited() const override { return awaited_on(route_, port::Activity::kReceive); }
 
  private:
   friend class Receiver;
   friend class Matcher;
   void withdraw() final;
+  void leave_shelter();
 
   void* buffer_ = nullptr;
   EnvelopeQueue<Receive>::Link link_;  // while it is posted

@@ -30,7 +30,7 @@ std::uint64_t inquiries_made = 0;
 std::uint64_t answers = 0;
 bool finalizing = false;
 
-bool is_exempt(Rank rank) { return port::failed(rank) || (rank == port::my_rank() && !finalizing); }
+bool is_exempt(Rank rank) { return port::failed(rank) || rank == port::my_rank(); }
 
 Word somebody_gave_up() { return {kNoContext, 0}; }
 
@@ -40,11 +40,6 @@ Departure::Departure() : began_(read_clock()) {
   finalizing = true;
   for (const Rank rank : std::exchange(inquirers, {})) inquiries::on_inquiry(rank);
   schedule_with_callouts();
-  for (const RequestPtr& request : freed_requests()) {
-    if (request->done() || request->awaited().activity != port::Activity::kReceive) continue;
-    inquiries::begun = true;
-    see_out(*request);
-  }
 }
 
 void Departure::advance() {
@@ -54,7 +49,7 @@ void Departure::advance() {
   somebody_gave_up().say();
 }
 
-void inquiries::on_news() { begun = begun || somebody_gave_up().heard(); }
+void inquiries::on_news() { begun = somebody_gave_up().heard(); }
 
 void inquiries::on_frame(Rank source, FrameKind kind) {
   if (kind == FrameKind::kInquiry || kind == FrameKind::kFinalizing) return;
@@ -77,7 +72,7 @@ bool Vigil::is_time() {
     began_ = now;
     first_inquiry_ = inquiries_made + 1;
   }
-  if (now - began_ < kPatience && !finalizing) return false;
+  if (now - began_ < kPatience) return false;
   if (std::exchange(answers_seen_, answers) == answers && now - looked_ < kLookEvery) return false;
   looked_ = now;
   return true;
@@ -99,9 +94,8 @@ std::optional<Rank> Vigil::deserter(const port::Awaited& awaited, const Comm* co
   }
   const bool wildcard = awaited.activity == port::Activity::kReceive && awaited.ranks.empty();
   // Another thread may be the sender.
-  if (!wildcard || comm == nullptr || (port::has_several_callers() && !finalizing))
-    return std::nullopt;
-  std::optional<Rank> last = finalizing ? std::optional(port::my_rank()) : std::nullopt;
+  if (!wildcard || comm == nullptr || port::has_other_threads()) return std::nullopt;
+  std::optional<Rank> last;
   for (const Rank rank : comm->peers().members()) {
     if (is_exempt(rank)) continue;
     if (!has_deserted(rank)) return std::nullopt;

@@ -17,7 +17,6 @@ namespace tidelock::mpi::message {
 // Lasts as long as this rank waits in MPI_Finalize.
 class Departure final : Task {
  public:
-  // Waits for the receives that the program has freed, as long as their messages may come.
   Departure();
 
  private:
@@ -69,11 +68,6 @@ void wait_for(Request& request, Done done) {
     waiting.note([&] { return request.awaited(); });
     if (!vigil.is_due() || !vigil.relieve(request)) port::wait();
   }
-}
-
-// For a request that the program has freed, whose errors go nowhere.
-inline void see_out(Request& request) {
-  wait_for(request, [&] { return request.check() || request.interruption() || request.check(); });
 }
 
 // The error for a rank that took no part, because it has failed or else is in MPI_Finalize.

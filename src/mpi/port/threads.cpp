@@ -1,5 +1,7 @@
 #include "mpi/port/threads.hpp"
 
+#include <sys/stat.h>
+
 #include <mutex>
 
 #include "mpi/port/listeners.hpp"
@@ -10,18 +12,19 @@ namespace {
 
 std::mutex library;
 [[gnu::tls_model("initial-exec")]] thread_local int depth = 0;
-[[gnu::tls_model("initial-exec")]] thread_local bool is_first_caller = false;
-bool several_callers = false;
 
 }  // namespace
 
-void enable_threads() { Entry::threaded = is_first_caller = true; }
+void enable_threads() { Entry::threaded = true; }
 
-bool has_several_callers() { return several_callers; }
+bool has_other_threads() {
+  // The folder has two links, and one for each thread.
+  struct stat tasks {};
+  return Entry::threaded && (stat("/proc/self/task", &tasks) != 0 || tasks.st_nlink != 3);
+}
 
 void Entry::enter() {
   if (depth++ == 0) library.lock();
-  if (!is_first_caller) several_callers = true;
 }
 
 void await_safe_point() { awaits_safe_point = true; }

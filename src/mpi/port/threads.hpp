@@ -35,8 +35,8 @@ auto call_out(const Function& function, Arguments... arguments) {
   return function(arguments...);
 }
 
-// Whether calls have come from several threads, under MPI_THREAD_MULTIPLE.
-bool has_several_callers();
+// Whether another thread could make a call while this one waits.
+bool has_other_threads();
 
 // Whether this thread has yet to reach a safe point that was asked for.
 [[gnu::tls_model("initial-exec")]] inline thread_local bool awaits_safe_point = false;

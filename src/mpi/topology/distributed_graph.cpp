@@ -102,13 +102,19 @@ void Dist_graph_create_adjacent(MPI_Comm comm_old, int indegree, const int* sour
                                 MPI_Comm* comm_dist_graph) {
   Comm& parent = intracomm_of(comm_old);
   info_of(info);
-  Topology graph{.kind = MPI_DIST_GRAPH,
-                 .sources = checked_ranks(parent, sources, indegree, "sources"),
-                 .destinations = checked_ranks(parent, destinations, outdegree, "destinations"),
-                 .weighted = sourceweights != MPI_UNWEIGHTED || destweights != MPI_UNWEIGHTED,
-                 .source_weights = checked_weights(sourceweights, indegree),
-                 .destination_weights = checked_weights(destweights, outdegree)};
-  *comm_dist_graph = new_handle(duplicate(parent), std::move(graph));
+  Topology graph{};
+  std::optional<Error> error;
+  try {
+    graph = {.kind = MPI_DIST_GRAPH,
+             .sources = checked_ranks(parent, sources, indegree, "sources"),
+             .destinations = checked_ranks(parent, destinations, outdegree, "destinations"),
+             .weighted = sourceweights != MPI_UNWEIGHTED || destweights != MPI_UNWEIGHTED,
+             .source_weights = checked_weights(sourceweights, indegree),
+             .destination_weights = checked_weights(destweights, outdegree)};
+  } catch (const std::bad_alloc&) {
+    error = Error(MPI_ERR_NO_MEM, "no memory for the edges");
+  }
+  *comm_dist_graph = new_handle(duplicate_unless(parent, error), std::move(graph));
 }
 
 void Dist_graph_neighbors_count(MPI_Comm comm, int* indegree, int* outdegree, int* weighted) {
