@@ -20,7 +20,7 @@ The answer travels behind that rank's messages, so one with no frame before it p
 
 **Cost.** A test of a flag for each frame and each wait. A wait for a finalized rank that a much later revocation would have ended now gets `MPI_ERR_OTHER` first.
 
-**What a tester (a model) found in the first form.** It took a process for one thread until a second had made a call, so a worker's late first send lost to a false error. It now counts the process's threads (`messages/thread_sender`). Nonblocking file calls were left out (`messages/iwrite_deserter`).
+**What a tester (a model) found in the first form.** It took a process for one thread until a second had made a call, so a worker's late first send lost to a false error. It now counts the process's threads (`messages/thread_sender`). Nonblocking file calls were left out (`messages/iwrite_deserter`), and without threads a nonblocking collective that gave up was resumed, and crashed.
 
 **Still open.** A loop of tests, and a wait that another rank or thread could still end, cannot be told from a correct program. A job without any error or failure is left alone. `messages/polls_deserter` is expected to fail.
 

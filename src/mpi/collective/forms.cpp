@@ -35,7 +35,8 @@ class CollectiveRequest final : public Request, message::Task {
   port::Awaited awaited() const override { return exchange_.awaited(); }
 
   void do_without(Rank deserter) override {
-    if (advancing_) return;
+    if (advancing_ || done()) return;
+    unschedule();  // telling the others is news, which advances every task
     exchange_.give_up(message::absence_of(deserter));
     finish();
   }
