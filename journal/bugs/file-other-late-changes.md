@@ -18,6 +18,6 @@ An atomic write also waited for ever for the rank's own `lockf`, and now passes 
 **Still open.** In a nonblocking collective write, a rank with no lock does its part while input is handled, where it cannot wait for a file lock. The close of a revoked file waits for no other rank, so it cannot ask a holder either.
 A folder's lock keeps to one machine on NFS, so creations are not ordered there. Nothing here was run on a network file system.
 
-**Cost.** Not timed. Every open has one more reduction, and under a lock it opens the folder. A turn takes three reductions and a confirmation of every lock, and a collective write under an exclusive lock has one for each rank that writes.
+**Cost.** Not timed. Every open has one more reduction, and under a lock it opens the folder. A turn takes three reductions and a confirmation of every lock, and a collective write has one for each rank that relies on another's lock.
 
 **Tests.** Those scenes; `group_iwrite` is expected to fail. `an_atomic_write_passes_the_ranks_own_file_lock` and `a_failed_deletion_keeps_the_programs_lock` in `tests/files/locks.cpp`.

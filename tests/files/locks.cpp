@@ -17,6 +17,7 @@ namespace {
 constexpr int kBytes = 1024;
 bool next_change_is_late = false;
 bool next_deletion_fails = false;
+std::function<void()> before_write;
 
 // Stands in for a pause between the library's last check and its system call.
 void be_late() {
@@ -243,6 +244,80 @@ CASE(a_failed_deletion_keeps_the_programs_lock) {
   CHECK_MPI(MPI_Win_free(&win));
 }
 
+// Each of the first `writers` ranks waits in its write until all of them are in theirs.
+void write_side_by_side(int writers, const std::function<void()>& call) {
+  before_write = [&] {
+    const std::ofstream cue("writing" + std::to_string(me));
+    for (int rank = 0, naps = 0; rank < writers; ++rank) {
+      while (!fs::exists("writing" + std::to_string(rank))) {
+        CHECK(++naps < 20000);
+        usleep(1000);
+      }
+    }
+  };
+  call();
+  before_write = nullptr;
+  CHECK_MPI(MPI_Barrier(world));
+  CHECK_EQ(fs::remove("writing" + std::to_string(me)), me < writers);
+  CHECK_MPI(MPI_Barrier(world));
+}
+
+CASE(ranks_with_a_lock_each_write_at_once) {
+  MPI_Win win = new_window();
+  MPI_File file = open_file("saved");
+  for (const auto& [holders, step] : {std::pair{ranks, 0}, {ranks, 1}, {1, 0}}) {
+    const int target = (me + step) % ranks;
+    if (me < holders) CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, win));
+    write_side_by_side(ranks, [&] {
+      CHECK_MPI(MPI_File_write_at_all(file, MPI_Offset{me} * kBytes, kOld.data(), kBytes, MPI_BYTE,
+                                      MPI_STATUS_IGNORE));
+    });
+    if (me < holders) CHECK_MPI(MPI_Win_unlock(target, win));
+  }
+  CHECK_MPI(MPI_File_close(&file));
+  CHECK_MPI(MPI_Win_free(&win));
+}
+
+CASE(writes_under_lock_all_are_merged) {
+  MPI_Win win = new_window();
+  MPI_File file = open_file("merged");
+  for (const int holders : {ranks, 1}) {
+    int writes = 0;
+    if (me < holders) CHECK_MPI(MPI_Win_lock_all(0, win));
+    if (me < holders) CHECK_MPI(MPI_Win_flush((me + 1) % ranks, win));
+    before_write = [&] { ++writes; };
+    CHECK_MPI(write_blocks(file));
+    before_write = nullptr;
+    if (me < holders) CHECK_MPI(MPI_Win_unlock_all(win));
+    CHECK_MPI(MPI_Allreduce(MPI_IN_PLACE, &writes, 1, MPI_INT, MPI_SUM, world));
+    CHECK_EQ(writes, 1);
+  }
+  CHECK_MPI(MPI_File_close(&file));
+  CHECK_MPI(MPI_Win_free(&win));
+}
+
+// Rank 3 is late with a write that makes the file longer. Of the readers, only rank 0 has a lock.
+CASE(a_late_write_comes_before_the_read_of_a_holders_mate) {
+  MPI_Win win = new_window();
+  MPI_Comm pair = pair_of_ranks();
+  MPI_File file = open_on(pair, "grown");
+  if (me == 3) CHECK_MPI(MPI_File_write_at(file, 0, kOld.data(), 1, MPI_BYTE, MPI_STATUS_IGNORE));
+  CHECK_MPI(MPI_Barrier(world));
+  const bool holds = me == 0 || me == 3;
+  if (holds) CHECK_MPI(MPI_Win_lock(me == 0 ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE, me, 0, win));
+  next_change_is_late = me == 3;
+  if (me == 3) CHECK_MPI(write_alone(file, kFresh));
+  if (me == 1) await_lateness();
+  if (me < 2) {
+    Data found(kBytes);
+    CHECK_MPI(MPI_File_read_all(file, found.data(), me * kBytes, MPI_BYTE, MPI_STATUS_IGNORE));
+    CHECK(me == 0 || found == kFresh);
+  }
+  if (holds) CHECK_MPI(MPI_Win_unlock(me, win));
+  CHECK_MPI(MPI_File_close(&file));
+  CHECK_MPI(MPI_Win_free(&win));
+}
+
 CASE(sizes_are_atomic_too) {
   MPI_File file = open_on(MPI_COMM_SELF, "sized");
   CHECK_MPI(MPI_File_set_atomicity(file, 1));
@@ -306,6 +381,7 @@ CASE(copies_are_read_each_by_its_own_rank) {
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
   be_late();
+  if (before_write) before_write();
   return syscall(SYS_pwrite64, fd, bytes, size, offset);
 }
 

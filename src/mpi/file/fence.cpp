@@ -19,13 +19,14 @@ void each_lock(const rma::Window& window, Visit visit) {
   if (!all && window.phase != rma::Phase::kLocks) return;
   for (rma::Access* access : window.opened) {
     if (!access->is_open()) continue;
-    const bool leaving = access->epoch.is_leaving();
-    if (!leaving && access->mode() == wire::Mode::kExclusive) {
-      visit(*access, Hold::kExclusive);
-    } else if (leaving || window.is_direct(access->target) || (all && !window.may_conflict)) {
-      visit(*access, Hold::kLasting);
+    const bool direct = window.is_direct(access->target);
+    // Programs keep an MPI_Win_lock_all for their whole run, and must still write after a loss.
+    if (all || access->epoch.is_leaving()) {
+      visit(*access, Hold::kUnconfirmed);
+    } else if (access->mode() == wire::Mode::kExclusive) {
+      visit(*access, direct ? Hold::kDirect : Hold::kExclusive);
     } else {
-      visit(*access, Hold::kShared);
+      visit(*access, direct ? Hold::kUnconfirmed : Hold::kShared);
     }
   }
 }
@@ -40,7 +41,7 @@ void confirm_locks() {
   std::list<rma::Access::Completion> answers;
   each_lock([&](rma::Access& access, Hold hold) {
     // A lock that another thread is waiting for guards nothing yet.
-    if (!can_be_lost(hold) || !access.epoch.granted() || access.epoch.failed()) return;
+    if (!is_confirmed(hold) || !access.epoch.granted() || access.epoch.failed()) return;
     if (!access.complete_in_gate(wire::Purpose::kProgress)) {
       answers.emplace_back(access, wire::Purpose::kProgress);
     }
@@ -50,15 +51,18 @@ void confirm_locks() {
   }
 }
 
-// A shared lock that ended with its target or its window has no next holder, and a program that
-// keeps an MPI_Win_lock_all must be able to save its results after a death.
+// Whether a failed lock was never held, or as far as is known ended with its target or its window.
+bool has_no_successor(const rma::Access& access) {
+  if (!access.epoch.granted()) return true;
+  if (port::failed(access.peer)) return access.error() != MPIX_ERR_LOCK_LOST;
+  return access.error() == MPIX_ERR_REVOKED &&
+         !access.epoch.was_given_up(port::standing_of(access.peer).era);
+}
+
 void refuse_failed_lock(const rma::Access& access, Hold hold) {
   const int error = access.error();
-  if (!can_be_lost(hold) || error == MPI_SUCCESS) return;
-  if (hold == Hold::kShared && (error == MPIX_ERR_PROC_FAILED || error == MPIX_ERR_REVOKED) &&
-      !access.epoch.was_given_up(port::standing_of(access.peer).era)) {
-    return;
-  }
+  if (!is_confirmed(hold) || error == MPI_SUCCESS) return;
+  if (hold == Hold::kShared && has_no_successor(access)) return;
   throw Error(error, "files cannot be changed until a failed lock is unlocked: {}",
               access.describe(error).message());
 }

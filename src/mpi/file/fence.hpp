@@ -8,12 +8,14 @@ namespace tidelock::mpi::file {
 // The windows' locks that a rank has not unlocked, any of which may guard a file. In rising order.
 enum class Hold : std::uint8_t {
   kNone,
-  kLasting,  // shared ones that cannot pass to an exclusive holder while this rank lives
+  kUnconfirmed,  // MPI_Win_lock_all, and shared ones that cannot pass on while this rank lives
+  kDirect,       // exclusive ones that cannot
   kShared,
   kExclusive,
 };
 
-constexpr bool can_be_lost(Hold hold) { return hold > Hold::kLasting; }
+constexpr bool is_confirmed(Hold hold) { return hold > Hold::kUnconfirmed; }
+constexpr bool may_pass_on(Hold hold) { return hold > Hold::kDirect; }
 
 // The highest of this rank's.
 Hold window_hold();
@@ -22,7 +24,7 @@ inline bool holds_window_lock() { return window_hold() != Hold::kNone; }
 bool holds_lock_with_handler();
 bool ends_job(const ErrhandlerSlot& slot);
 
-// Throws if this rank is expelled, or may have lost a lock that it has not unlocked.
+// Throws if this rank is expelled, or may have lost a confirmed lock that it has not unlocked.
 // It asks the locks' targets, and so may wait. Call it inside the Guard of the bytes to be changed:
 // however long the rank is then paused, the next holder gets at them only after the change.
 void refuse_if_replaced();

@@ -51,7 +51,7 @@ void File::require_seekable() const {
 
 Guard::Need File::need_of_locks(Guard::Use use) const {
   if (atomic) return Guard::Need::kAlways;
-  const bool fenced = use == Guard::Use::kWrite && can_be_lost(window_hold());
+  const bool fenced = use == Guard::Use::kWrite && is_confirmed(window_hold());
   return fenced ? Guard::Need::kIfPossible : Guard::Need::kNone;
 }
 

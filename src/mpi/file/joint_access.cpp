@@ -26,14 +26,12 @@ struct Outlook {
     most = std::max(most, lower.most);
   }
 
-  // One rank may hold a window's lock for all. A shared one stands only for ranks that have none.
-  bool needs_turn(Hold hold) const {
-    return writers > 1 && (most == Hold::kExclusive || (can_be_lost(most) && !can_be_lost(hold)));
-  }
+  // One rank may hold a window's lock for all, but not for those that have as strong a one.
+  bool needs_turn(Hold hold) const { return writers > 1 && may_pass_on(most) && hold < most; }
   bool has_guests() const { return least == Hold::kNone && most != Hold::kNone; }
 
   bool favours_merging(int ranks) const {
-    if (!hints.merges || unmerged || has_guests() || !survey.ascends || active < 2) return false;
+    if (!hints.merges || unmerged || !survey.ascends || active < 2) return false;
     if (writers > 0) return survey.bytes / survey.blocks < hints.chunk_bytes / 4;
     return survey.bytes_with_gaps > kCopiesInMerge * survey.bytes + ranks * kBytesPerMerge;
   }
@@ -73,14 +71,25 @@ void JointAccess::place(const std::function<MPI_Offset()>& find) {
   verdict_.attempt([&] {
     access_->place_at(find());
     unmerged_ = access_->need != Guard::Need::kNone || file_->is_copy;
-    // A merger could not tell this rank where the file ends without a message more.
     if (access_->direction == Direction::kRead && !unmerged_ && !access_->walk.done()) {
-      const std::int64_t size = file_->size_now();
-      unmerged_ = size == 0;  // as a device says, whatever it holds
       uncut_ = access_->walk;
-      if (size > 0) access_->walk.stop_at(size);
+      end_with_file();
     }
   });
+}
+
+// A merger could not tell this rank where the file ends without a message more.
+void JointAccess::end_with_file() {
+  const std::int64_t size = file_->size_now();
+  unmerged_ = size == 0;  // as a device says, whatever it holds
+  access_->walk = *uncut_;
+  if (size > 0) access_->walk.stop_at(size);
+}
+
+void JointAccess::await_earlier_holders() {
+  if (uncut_) access_->walk = *uncut_;
+  access_->await_earlier_holders();
+  if (uncut_) end_with_file();
 }
 
 Routine JointAccess::run(Exchange& exchange) {
@@ -93,16 +102,26 @@ Routine JointAccess::run(Exchange& exchange) {
 Routine JointAccess::transfer(Exchange& exchange) {
   const int ranks = file_->comm->size();
   const auto run_alone = [&] { verdict_.attempt([&] { access_->run_alone(); }); };
-  Outlook all{
-      .hints = file_->hints, .least = hold_, .most = hold_, .unmerged = unmerged_ || at_once_};
-  if (verdict_.good()) {
-    all.survey = Survey::of(access_->walk);
-    all.writers = access_->direction == Direction::kWrite ? 1 : 0;
-    all.active = access_->walk.done() ? 0 : 1;
-  }
+  const auto own_outlook = [&] {
+    Outlook own{
+        .hints = file_->hints, .least = hold_, .most = hold_, .unmerged = unmerged_ || at_once_};
+    if (verdict_.good()) {
+      own.survey = Survey::of(access_->walk);
+      own.writers = access_->direction == Direction::kWrite ? 1 : 0;
+      own.active = access_->walk.done() ? 0 : 1;
+    }
+    return own;
+  };
+  Outlook all = own_outlook();
   if (at_once_) run_alone();
   all.refused = !verdict_.good();
   co_await share(exchange, all);
+  if (may_wait_ && !all.refused && all.has_guests()) {
+    verdict_.attempt([&] { await_earlier_holders(); });
+    all = own_outlook();
+    all.refused = !verdict_.good();
+    co_await share(exchange, all);
+  }
   if (!all.refused && all.writers % ranks != 0) {
     verdict_.note(Error(MPI_ERR_NOT_SAME, "some ranks read while others write"));
   } else if (!all.refused && all.favours_merging(ranks)) {
@@ -110,13 +129,8 @@ Routine JointAccess::transfer(Exchange& exchange) {
     entrusted_ = all.writers > 0;
     co_await merge.run();
   } else if (!all.refused) {
-    if (uncut_ && all.has_guests()) access_->walk = *uncut_;
     has_turns_ = may_wait_ && all.needs_turn(all.least);
-    if (!has_turns_ || !all.needs_turn(hold_)) {
-      if (may_wait_ && all.has_guests())
-        verdict_.attempt([&] { access_->await_earlier_holders(); });
-      if (!at_once_) run_alone();
-    }
+    if (!at_once_ && !(has_turns_ && all.needs_turn(hold_))) run_alone();
     if (all.writers == 0) co_return;  // nobody's result depends on another's
   }
   co_await share(exchange, verdict_);

@@ -32,6 +32,8 @@ class JointAccess {
   std::int64_t finish();
 
  private:
+  void end_with_file();
+  void await_earlier_holders();
   collective::Routine transfer(collective::Exchange& exchange);
 
   std::shared_ptr<File> file_;

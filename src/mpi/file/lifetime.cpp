@@ -148,7 +148,7 @@ void open_everywhere(File& file, MPI_Info info) {
     await_name(path_of(file.name), patience_of(comm));
   });
   if (comm.rank() == 0) std::ignore = getrandom(&first.token, sizeof first.token, 0);
-  if (at_any_rank(comm, can_be_lost(window_hold()))) {
+  if (at_any_rank(comm, is_confirmed(window_hold()))) {
     change_in_turns(
         comm, creates, [&] { return lock_for_creation(path_of(file.name), patience_of(comm)); },
         [&] { open(~0); });
@@ -228,7 +228,7 @@ void close_everywhere(File& file) {
   } catch (const Error& error) {
     verdict.note(error);
   }
-  const bool fenced = can_be_lost(window_hold());
+  const bool fenced = is_confirmed(window_hold());
   const auto [last_out, any_fenced] = settle(comm, verdict, fenced);
   if (last_out) file.shared_pointer.remove_name();
   if (deletes) {

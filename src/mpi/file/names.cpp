@@ -120,7 +120,7 @@ Held lock_for_creation(const std::string& path, Patience patience) {
 
 void Deletion::run_alone() const {
   refuse_if_known_replaced();
-  const bool fenced = can_be_lost(window_hold());
+  const bool fenced = is_confirmed(window_hold());
   if (!fenced) await_name(path_, patience_);
   const Held held = fenced ? lock() : nullptr;
   refuse_if_replaced();
