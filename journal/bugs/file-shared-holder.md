@@ -7,7 +7,7 @@ Found by a tester of the files (a model).
 **Cause.** Only exclusive locks got the [file lock and the check](../file-lock-around-the-check.md).
 
 **Fix.** Shared locks from `MPI_Win_lock` get both, and all targets are asked at once. One on the rank's own window or a shared one never passes on, and needs neither.
-A shared lock that was never granted, or ended with its target or its window, refuses nothing, since a program must be able to save its results after a death.
+A shared lock that was never granted, was refused by a report, or ended with its target or its window, refuses nothing, since a program must be able to save its results after a death.
 
 **Other ways.** Trusting an answer that is younger than a lease would save most round trips, but not be right for a machine that is paused together with its clock.
 

@@ -217,6 +217,25 @@ CASE(the_programs_own_file_lock_keeps_no_holder_waiting) {
   CHECK_MPI(MPI_File_close(&file));
 }
 
+CASE(a_renamed_file_keeps_the_programs_lock) {
+  MPI_Win win = new_window();
+  const std::string name = "renamed" + std::to_string(me);
+  const int fd = open(name.c_str(), O_CREAT | O_RDWR, 0600);
+  CHECK_EQ(lockf(fd, F_LOCK, 1), 0);
+  CHECK_MPI(MPI_Win_lock_all(0, win));
+  MPI_File file = open_on(MPI_COMM_SELF, name.c_str());
+  fs::rename(name, name + ".old");
+  MPI_File other = open_on(MPI_COMM_SELF, name.c_str());
+  CHECK_MPI(MPI_File_close(&other));
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  CHECK(fcntl(fd, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_WRLCK);
+  CHECK_MPI(MPI_Win_unlock_all(win));
+  CHECK_MPI(MPI_File_close(&file));
+  close(fd);
+  CHECK_MPI(MPI_Win_free(&win));
+}
+
 CASE(an_atomic_write_passes_the_ranks_own_file_lock) {
   const std::string name = "own" + std::to_string(me);
   MPI_File file = open_on(MPI_COMM_SELF, name.c_str());

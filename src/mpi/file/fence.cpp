@@ -51,9 +51,9 @@ void confirm_locks() {
   }
 }
 
-// Whether a failed lock was never held, or as far as is known ended with its target or its window.
+// Whether a failed lock was refused, or as far as is known ended with its target or its window.
 bool has_no_successor(const rma::Access& access) {
-  if (!access.epoch.granted()) return true;
+  if (!access.epoch.granted() || access.error() == MPIX_ERR_LOCK_RECLAIMED) return true;
   if (port::failed(access.peer)) return access.error() != MPIX_ERR_LOCK_LOST;
   return access.error() == MPIX_ERR_REVOKED &&
          !access.epoch.was_given_up(port::standing_of(access.peer).era);

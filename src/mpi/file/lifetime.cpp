@@ -229,21 +229,25 @@ void close_everywhere(File& file) {
     verdict.note(error);
   }
   const bool fenced = is_confirmed(window_hold());
-  const auto [last_out, any_fenced] = settle(comm, verdict, fenced);
+  auto [last_out, any_fenced] = settle(comm, verdict, fenced);
   if (last_out) file.shared_pointer.remove_name();
-  if (deletes) {
-    // Another handle on the same file may have deleted it.
+  if (!deletes) return verdict.throw_if_bad(comm);
+  // Another handle on the same file may have deleted it.
+  const auto attempt = [&](const auto& step) {
     try {
-      if (any_fenced && verdict.good()) {
-        deletion.run_for(comm);
-      } else if (last_out && (fenced || !any_fenced)) {  // it cannot ask another holder now
-        deletion.run_alone();
-      }
+      step();
     } catch (const Error& error) {
       if (error.error_class() != MPI_ERR_NO_SUCH_FILE) verdict.note(error);
     }
-    settle(comm, verdict);
+  };
+  if (any_fenced && verdict.good()) {
+    attempt([&] { deletion.run_for(comm); });
+    last_out = settle(comm, verdict).is_first && !comm.failed().empty();
+    if (verdict.good()) return;
   }
+  // It cannot ask another holder now.
+  if (last_out && (fenced || !any_fenced)) attempt([&] { deletion.run_alone(); });
+  settle(comm, verdict);
   verdict.throw_if_bad(comm);
 }
 

@@ -141,7 +141,7 @@ void Deletion::remove() const {
 
 void close_idle_probes(const std::optional<Identity>& closed) {
   idle_probes.remove_if([&](const Storage& probe) {
-    return !is_locked(probe) || !probe.has_its_name() || (closed && probe.identity() == closed);
+    return !is_locked(probe) || probe.is_deleted() || (closed && probe.identity() == closed);
   });
 }
 

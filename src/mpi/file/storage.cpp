@@ -103,6 +103,11 @@ std::int64_t Storage::write_some(std::int64_t offset, Bytes bytes) try {
   throw;
 }
 
+bool Storage::is_deleted() const {
+  struct stat file {};
+  return fstat(fd(), &file) != 0 || file.st_nlink == 0;
+}
+
 void Storage::write(std::int64_t offset, Bytes bytes) {
   while (!bytes.empty()) {
     const std::int64_t written = write_some(offset, bytes);

@@ -45,6 +45,7 @@ class Storage {
   Patience patience() const { return patience_; }
   std::optional<Identity> identity() const;
   bool has_its_name() const { return identity() == Identity::of(path_); }
+  bool is_deleted() const;
 
   // Writes all, or throws.
   void write(std::int64_t offset, Bytes bytes);
