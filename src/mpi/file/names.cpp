@@ -120,7 +120,7 @@ Held lock_for_creation(const std::string& path, Patience patience) {
 
 void Deletion::run_alone() const {
   refuse_if_known_replaced();
-  const bool fenced = can_be_lost(window_hold());
+  const bool fenced = is_confirmed(window_hold());
   if (!fenced) await_name(path_, patience_);
   const Held held = fenced ? lock() : nullptr;
   refuse_if_replaced();
@@ -141,7 +141,7 @@ void Deletion::remove() const {
 
 void close_idle_probes(const std::optional<Identity>& closed) {
   idle_probes.remove_if([&](const Storage& probe) {
-    return !is_locked(probe) || !probe.has_its_name() || (closed && probe.identity() == closed);
+    return !is_locked(probe) || probe.is_deleted() || (closed && probe.identity() == closed);
   });
 }
 
