@@ -6,9 +6,11 @@ Found by a tester of the operator's tools (a model).
 
 **Cause.** A stopped `mpiexec` has unread beats, so its death resets the connections. A firewall does that too, so the other hosts waited for 10 s of refusals.
 
-**Fix.** A suspended machine runs while its calls to `mpiexec` are refused, and stops again if a call is taken.
+**Fix.** While its calls to `mpiexec` are refused, a suspended machine asks a few other engines, and runs once one answers.
 
-**Cost, and what is left.** A firewall that rejects a suspended host's calls lets it run for that long, among peers that do not answer.
+**Tried.** Resuming at the first refusal let a firewall wake one host, whose calls then failed. A tester of the fix (a model) showed that.
+
+**Cost, and what is left.** If no host sees the hang-up, all resume after 10 s.
 If `mpiexec`'s host falls silent instead, each agent still resumes when its own 900 s are over; that was not tested.
 
 **Test.** `operator/uneven_resume`.

@@ -124,10 +124,7 @@ class Agent {
       engine_->tick();
       others_.tick();
       if (others_.leader_has_resumed() && !launcher_suspended_) engine_->suspend(false);
-      // A stopped launcher's host takes calls. Waiting to be sure that it is gone would leave this
-      // machine stopped while those run that have seen it hang up.
-      if (launcher_suspended_ && engine_->suspended() == uplink_.is_refused())
-        engine_->suspend(!uplink_.is_refused());
+      resume_with_others();
       tell_of_following();
       watch_stopped_engine();
       stand_in_for_launcher();
@@ -228,6 +225,22 @@ class Agent {
     uplink_.expect_silence(suspended);
     suspended ? others_.suspend() : others_.resume();
     engine_->suspend(suspended);
+  }
+
+  // Calls are refused by a firewall, or because the launcher is dead. In that case the machines
+  // that saw it hang up run already. Doubling distances spread the news in a few steps.
+  void resume_with_others() {
+    if (!launcher_suspended_ || !uplink_.is_refused()) {
+      awake_.reset();
+    } else if (!awake_) {
+      const std::vector<Callee> all = callees_of(plan_.job_id(), plan_.hosts);
+      std::vector<Callee> asked;
+      for (std::size_t step = 1; step < all.size(); step *= 2)
+        asked.push_back(all[(self_ + step) % all.size()]);
+      awake_.emplace(poller_, plan_.key, asked).ask("machine");
+    }
+    const bool others_run = awake_ && awake_->answered() > 0;
+    if (launcher_suspended_ && engine_->suspended() == others_run) engine_->suspend(!others_run);
   }
 
   // Another share's launcher has suspended the job, and this one's runs on.
@@ -338,6 +351,7 @@ class Agent {
   Uplink uplink_;
   JobEndProbe job_end_;
   OtherShares others_;
+  std::optional<Survey> awake_;
   MachineParts parts_;
   std::optional<RankStreams> streams_;
   std::optional<EngineProcess> engine_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/clock.hpp"
 #include "launch/system/files.hpp"
@@ -173,10 +174,12 @@ void Uplink::tick() {
       now - dialled_at_ >= (gone_ ? kSilentAfter : kBeatInterval))
     redial();
   if (now >= next_beat_ && channel_->unsent_bytes() == 0) {
-    send("beat", {{"can_spool", can_spool()}});
+    could_spool_ = can_spool();
+    send("beat", {{"can_spool", could_spool_}});
     next_beat_ = now + kBeatInterval;
   }
-  if (!attended()) write_unacknowledged();
+  // Without room here, what was sent is better kept for a launcher that may yet take it.
+  if (!attended() && (could_spool_ || gone_)) write_unacknowledged();
   while (!backlog_.empty() && can_deliver()) {
     Json kept = backlog_.pop();
     deliver(kept.at(0), std::move(kept.at(1)));
@@ -200,7 +203,10 @@ void Uplink::write_unacknowledged() {
 }
 
 void Uplink::conclude_alone(const Json& outcome) {
-  write_unacknowledged();
+  while (transcript_ && !transcript_->console().idle()) std::this_thread::sleep_for(1ms);
+  earlier_spool_error_ = spool_error();
+  // These are only copies, so that it is no loss if they fail and the launcher returns.
+  for (const Published& kept : unacknowledged_) own_transcript().show(kept.type, kept.message);
   if (outcome.value("first_live", false)) own_transcript().show_outcome(outcome);
   transcript_.reset();
 }

@@ -36,7 +36,9 @@ class Uplink {
   // Whether output has yet to be sent, or written on this host.
   bool has_backlog();
   // An errno once output that was to be written on this host has been lost, or 0.
-  int spool_error() { return transcript_ ? transcript_->console().spool_error() : 0; }
+  int spool_error() {
+    return transcript_ ? transcript_->console().spool_error() : earlier_spool_error_;
+  }
   void tick();
 
   bool attended() const { return !spooling_; }
@@ -97,6 +99,8 @@ class Uplink {
   bool spooling_ = false;
   bool probe_lost_ = false;
   bool has_spooled_ = false;
+  bool could_spool_ = true;  // at the latest beat
+  int earlier_spool_error_ = 0;
   std::optional<Transcript> transcript_;
 };
 

@@ -332,6 +332,9 @@ class Launcher {
       return;
     raise(SIGSTOP);
     resume();
+    // Before the agents' reports: a SIGTERM that they had too may have ended the job meanwhile.
+    while (signals_.take_one()) {
+    }
   }
 
   void resume() {

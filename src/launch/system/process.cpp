@@ -220,14 +220,19 @@ std::optional<int> wait_status_of(const Fd& watch) {
 }
 
 Signals::Signals(engine::Poller& poller, std::initializer_list<int> signals,
-                 std::function<void(int)> handler) {
+                 std::function<void(int)> handler)
+    : handler_(std::move(handler)) {
   block_signals(signals);
   const sigset_t set = signal_set(signals);
   fd_ = Fd(checked(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
-  poller.watch(fd_.get(), EPOLLIN, [fd = fd_.get(), handler = std::move(handler)](std::uint32_t) {
-    signalfd_siginfo info{};
-    if (read(fd, &info, sizeof info) == sizeof info) handler(static_cast<int>(info.ssi_signo));
-  });
+  poller.watch(fd_.get(), EPOLLIN, [this](std::uint32_t) { take_one(); });
+}
+
+bool Signals::take_one() {
+  signalfd_siginfo info{};
+  if (read(fd_.get(), &info, sizeof info) != sizeof info) return false;
+  handler_(static_cast<int>(info.ssi_signo));
+  return true;
 }
 
 void block_signals(std::initializer_list<int> signals) {

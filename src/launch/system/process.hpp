@@ -58,8 +58,14 @@ class Signals {
  public:
   Signals(engine::Poller& poller, std::initializer_list<int> signals,
           std::function<void(int signal)> handler);
+  Signals(const Signals&) = delete;
+  Signals& operator=(const Signals&) = delete;
+
+  // Handles one pending signal without waiting for the poller. False if there is none.
+  bool take_one();
 
  private:
+  std::function<void(int)> handler_;
   Fd fd_;
 };
 
