@@ -76,7 +76,8 @@ def test_stopped_ranks_are_resumed_to_save(mpi, stopped):
     assert result.returncode == 143 or stopped == "by_ctrl_z"  # where the job may be over first
 
 
-def test_an_expelled_machine_is_not_resumed_to_save(mpi):
+@pytest.mark.parametrize("ctrl_z", [False, True])
+def test_an_expelled_machine_is_not_resumed_to_save(mpi, ctrl_z):
     script = 'trap "echo saved $$; exit 0" TERM; echo set $$ $PPID; while :; do sleep .1; done'
     job = mpi.spawn(mpi.mpiexec, "-n", 3, "--machines", 3, "--expel-after", 5, "sh", "-c", script)
     eventually(lambda: job.output.count("set") == 3)
@@ -85,9 +86,14 @@ def test_an_expelled_machine_is_not_resumed_to_save(mpi):
     os.killpg(engines[0], signal.SIGSTOP)
     job.wait_for("was expelled")
     os.killpg(engines[0], signal.SIGTERM)
-    os.kill(agent, signal.SIGTERM)
-    eventually(lambda: not Path(f"/proc/{engines[0]}").exists())
+    if ctrl_z:
+        os.kill(job.pid, signal.SIGTSTP)
+        eventually(lambda: state(job.pid) == "T")
+    else:
+        os.kill(agent, signal.SIGTERM)
+        eventually(lambda: not Path(f"/proc/{engines[0]}").exists())
     os.kill(job.pid, signal.SIGTERM)
+    os.kill(job.pid, signal.SIGCONT)
     saved = re.findall(r"saved (\d+)", job.wait(check=False).stdout)
     assert set(map(int, saved)) == set(ranks[1:])
 

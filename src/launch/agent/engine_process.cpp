@@ -201,6 +201,7 @@ void EngineProcess::resume_to_save(bool is_member, Time patience) {
 
 void EngineProcess::suspend(bool suspended) {
   if (suspended && (warned_at_ || evicted_at_)) return;
+  if (kill_at_ && stopped_) return;  // the next tick kills it
   if (!std::exchange(suspended_, suspended)) stopped_before_ = stopped_;
   signal_machine(suspended ? SIGSTOP : SIGCONT);
   if (!suspended) stopped_ = false;

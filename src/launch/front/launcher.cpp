@@ -318,7 +318,11 @@ class Launcher {
 
   void suspend() {
     stop_by_ = clock_.running() + kTimeToSuspend;
-    for (auto& [id, agent] : agents_.entries()) agent.suspended = false;
+    for (auto& [id, agent] : agents_.entries()) {
+      agent.suspended = false;
+      // The resumption would wake an expelled machine too, perhaps to save its old work.
+      if (agent.stopped && result_.is_outlived(name(agent))) Agents::send(agent, "finish");
+    }
     if (started_) agents_.broadcast("suspend", {{"suspended", true}});
     stop_when_confirmed();
   }
