@@ -8,6 +8,8 @@
 
 **Fix.** `Expose` carries the address. A write to a window that overlaps others of its rank is entered in their ledgers as a saved one, and so shows as `MPIX_RANGE_REWRITTEN`. Each write to a dynamic window is compared with the rank's other windows. Gates of windows that overlap take no writes.
 
+An owner's plain store under a lock on the second window was lost likewise. That window's gate now says when the reports of overlapping ones change, and the owner [watches](store_after_report.md) their ranges too, as far as they lie in the window that it has locked.
+
 | Not built | Why |
 |---|---|
 | Merge the logs of two gates | They have no common order. An older write that is entered late makes torn bytes pass for rewritten |
@@ -15,6 +17,6 @@
 
 **What remains.** Windows of different ranks over the same shared memory, or over two mappings of one file, are not compared. Nor does a checkpoint's restore of one window count as a write to another.
 
-**Cost.** On one machine, writes to overlapping windows go through the engine. A write in any other gate reads one more flag, on a cache line that it holds. Creating or freeing a window, and each write to a dynamic or overlapping one, looks through an array of the rank's windows.
+**Cost.** On one machine, writes to overlapping windows go through the engine, which a tester (a model) measured as 35 to 160 times slower for short ones. A write in any other gate reads one more flag, on a cache line that it holds. Creating or freeing a window, and each write to a dynamic or overlapping one, looks through an array of the rank's windows.
 
-**Test.** `cases/epochs/second_window`, in four forms.
+**Test.** `cases/epochs/second_window`, in six forms; `cases/epochs/late_second_window`.

@@ -8,6 +8,8 @@
 
 **Fix.** Once the first waiter has waited 32 ms behind one unbroken series of holders, nobody joins in the first half of each doubling of that wait. Those spells come to outlast any epoch, and the holders drain. Each spell ends, so a holder that waits for a joiner is only delayed. There is no spell while some holder has stayed for half of the wait, as one does that keeps its epoch for the whole run.
 
+A tester (a model) showed that in the first version a spell could outlast `--hold-limit`, so that a holder that waited for a joiner lost its lock. A spell now ends once a holder has stayed for a quarter of that limit. Epochs longer than that can still starve a writer.
+
 | Not built | Why |
 |---|---|
 | Never join | A holder in a barrier, a writer and a joiner would deadlock |
@@ -15,4 +17,4 @@
 
 **Cost.** A joiner can be held back for half as long as the writer has waited. A chain of holders that each wait for the next takes up to twice as long while a writer waits.
 
-**Test.** `cases/epochs/starved_lock`.
+**Test.** `cases/epochs/starved_lock`, `cases/epochs/held_joiner`.

@@ -14,7 +14,7 @@
 | Flag the whole range | Torn bytes would pass for rewritten |
 | Fail the owner's unlock | It would end programs that overwrite their halos and never read a report |
 
-**What remains.** A store of the bytes that are there already leaves no trace, short of protecting pages, which would break system calls on them. Also unseen are stores with no lock on that window, or under a shared lock that is older than the report. [Long reports and dynamic windows](store_in_long_report.md) came later.
+**What remains.** A store of the bytes that are there already leaves no trace, short of protecting pages, which would break system calls on them. Also unseen are stores with no lock, or under a shared lock that is older than the report. [Long reports and dynamic windows](store_in_long_report.md) came later.
 
 **Two faults of the first version,** which a tester of the epochs (a model) found. It copied all the ranges twice: with 256 MiB torn, the owner peaked at 771 MiB, and under `ulimit -v` its lock or unlock failed and kept the lock. There is now one bounded copy. It also compared before the epoch's gets had landed in the window, and now waits for them.
 

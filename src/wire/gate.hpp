@@ -85,7 +85,8 @@ struct Gate {
   // With kKeepLog: the offsets between which a saved write may have rewritten something.
   std::atomic<std::int64_t> kept_begin;
   std::atomic<std::int64_t> kept_end;
-  std::atomic<bool> is_overlapped;  // by another window, so only the engine may write
+  std::atomic<bool> is_overlapped;          // by another window, so only the engine may write
+  std::atomic<std::uint64_t> overlap_news;  // grows when the reports of such windows change
   // These three may say yes in vain.
   alignas(kCacheLine) std::atomic<bool> has_exclusive;
   std::atomic<bool> was_locked;                                 // since the engine last asked

@@ -106,7 +106,7 @@ void let_gets_land(Access& access) {
   await_grants(access.id());
   if (window.torn.remembers() && window.watches(rank)) {
     let_gets_land(access);
-    window.torn.compare(access, window.base);
+    window.torn.compare(access, window);
   }
   if (access.gate) hear_engine();
   return access;
@@ -116,8 +116,7 @@ void let_gets_land(Access& access) {
 // the error of an unseen report.
 void await_direct_lock(Window& window, Access& access) {
   if (!access.epoch.granted()) access.reach(Purpose::kFlush);
-  if (window.watches(access.target) && !access.epoch.failed())
-    window.torn.remember(access, window.base, window.regions);
+  if (window.watches(access.target) && !access.epoch.failed()) window.torn.remember(access, window);
 }
 
 Access& lock_for_all(Window& window, int target) try {
@@ -242,7 +241,7 @@ void Win_unlock_all(MPI_Win win) try {
   }
   if (window.torn.remembers()) {
     for (Access* access : std::vector(window.opened)) let_gets_land(*access);
-    window.torn.compare(window.access(window.comm->rank()), window.base);
+    window.torn.compare(window.access(window.comm->rank()), window);
   }
   auto error = complete_used(window, Purpose::kUnlock);
   window.close_all();

@@ -19,12 +19,11 @@ Regions& regions_of(MPI_Win win) {
   return *regions;
 }
 
-// The program may unmap what it has detached, so this is the last chance to read it.
+// The program may unmap what it has detached, so this is the last chance to read it. The watch ends
+// there, since a new one after each of many detaches would take minutes.
 void check_detached_bytes(Window& window) {
   if (window.torn.is_within(*window.regions)) return;
-  Access& own = window.access(window.comm->rank());
-  window.torn.compare(own, window.base);
-  if (own.is_open()) window.torn.remember(own, window.base, window.regions);
+  window.torn.compare(window.access(window.comm->rank()), window);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ class Regions {
 
   std::uint64_t log_offset() const { return offset_; }
 
-  bool contain(const Run& run) const { return attached_.contain(run); }
+  const protocol::Bounds& attached() const { return attached_; }
   void attach(const void* base, std::int64_t size);
   // Once this returns, the engine never touches the memory again.
   void detach(const void* base);

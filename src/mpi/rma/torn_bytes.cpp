@@ -2,6 +2,7 @@
 
 #include "data/strided.hpp"
 #include "mpi/rma/queries.hpp"
+#include "mpi/rma/window.hpp"
 
 namespace tidelock::mpi::rma {
 namespace {
@@ -49,7 +50,7 @@ std::int64_t try_to_reserve(std::vector<std::byte>& copy, std::int64_t bytes) tr
   return 0;
 }
 
-std::vector<Run> attached_of(std::span<const Run> runs, const Regions& regions) {
+std::vector<Run> attached_of(std::span<const Run> runs, const protocol::Bounds& regions) {
   std::vector<Run> attached;
   for (const Run& run : runs) {
     if (regions.contain(run)) {
@@ -57,45 +58,93 @@ std::vector<Run> attached_of(std::span<const Run> runs, const Regions& regions) 
       continue;
     }
     for (std::int64_t i = 0; i < run.count; ++i) {
-      const Run block{run.offset + i * run.stride, run.length};
-      if (regions.contain(block)) attached.push_back(block);
+      const std::int64_t start = run.offset + i * run.stride;
+      const std::int64_t end = start + run.length;
+      for (Stretch region = regions.region_from(start); region.begin < end;
+           region = regions.region_from(region.end)) {
+        const std::int64_t begin = std::max(start, region.begin);
+        attached.push_back({begin, std::min(end, region.end) - begin});
+      }
     }
   }
   return attached;
 }
 
-}  // namespace
+// Where its bytes may be in this process, from its offset 0 on.
+Stretch footprint(const Window& window) {
+  const auto base = static_cast<std::int64_t>(value_of(window.base));
+  return window.regions ? Stretch{0, INT64_MAX} : Stretch{base, base + window.size};
+}
 
-// A window that cannot answer fails the epoch as well.
-std::vector<TornBytes::Torn> TornBytes::ask_ranges(Access& own) try {
-  std::vector<Torn> all;
-  for (const CountedReport& report : ask_reports(own)) {
-    if (report.is_spoiled) continue;
-    Torn torn{report.id};
-    for (const auto& [run, flags] : report.ranges.packed()) {
-      if (flags == 0) torn.runs.push_back(run);
-    }
-    if (!torn.runs.empty()) all.push_back(std::move(torn));
-  }
-  return all;
+// Adds what lies from 0 up to `size`.
+void add_within(std::vector<Run>& runs, const Run& run, std::int64_t size) {
+  const auto add_block = [&](std::int64_t offset) {
+    const std::int64_t begin = std::max<std::int64_t>(offset, 0);
+    const std::int64_t end = std::min(offset + run.length, size);
+    if (begin < end) runs.push_back({begin, end - begin});
+  };
+  if (run.offset >= 0 && run.limit() <= size) return runs.push_back(run);
+  if (run.count == 1) return add_block(run.offset);
+  if (run.limit() <= 0 || run.offset >= size) return;
+  const std::int64_t half = run.count / 2;
+  add_within(runs, {run.offset, run.length, half, run.stride}, size);
+  add_within(runs, {run.offset + half * run.stride, run.length, run.count - half, run.stride},
+             size);
+}
+
+// A window that cannot answer fails its epochs as well.
+std::vector<CountedReport> try_to_ask_reports(Access& access) try {
+  return ask_reports(access);
 } catch (const Error&) {
   return {};
 }
 
-void TornBytes::take_in(Access& own, const void* base, const std::optional<Regions>& regions) try {
-  const wire::ReportId newest = own.gate->user().newest_report();
-  if (newest_ != newest) ranges_ = ask_ranges(own);
-  newest_ = newest;
+}  // namespace
+
+// Another window is asked outside any epoch there, and another thread may free it meanwhile.
+std::vector<TornBytes::Torn> TornBytes::ask_ranges(Access& own, const Window& window) {
+  const Stretch here = footprint(window);
+  std::vector<Torn> all;
+  const auto ask = [&](Access& access, std::int64_t shift) {
+    for (const CountedReport& report : try_to_ask_reports(access)) {
+      if (report.is_spoiled) continue;
+      Torn torn{access.window, report.id};
+      for (const auto& [run, flags] : report.ranges.packed()) {
+        if (flags != 0) continue;
+        add_within(torn.runs, {run.offset + shift, run.length, run.count, run.stride},
+                   here.end - here.begin);
+      }
+      if (!torn.runs.empty()) all.push_back(std::move(torn));
+    }
+  };
+  ask(own, 0);
+  if (news_at(own).second == 0) return all;
+  std::vector<std::pair<ContextId, std::int64_t>> others;
+  windows.for_each([&](MPI_Win, const Window& other) {
+    if (&other == &window || !footprint(other).meets(here)) return;
+    others.emplace_back(other.comm->context, footprint(other).begin - here.begin);
+  });
+  for (const auto& [context, shift] : others) {
+    Access other(context, own.target, own.peer);
+    ask(other, shift);
+  }
+  return all;
+}
+
+void TornBytes::take_in(Access& own, const Window& window) try {
+  const News news = news_at(own);
+  if (news_ != news) ranges_ = ask_ranges(own, window);
+  news_ = news;
   std::vector<Torn> all = ranges_;
   std::int64_t room = kMostCopied;
   for (Torn& torn : all) {
-    if (regions) torn.runs = attached_of(torn.runs, *regions);
+    if (window.regions) torn.runs = attached_of(torn.runs, window.regions->attached());
     const std::int64_t bytes = packed_bytes(torn.runs);
     torn.digests.resize((bytes + kPieceBytes - 1) / kPieceBytes);
     const std::int64_t copied =
         try_to_reserve(torn.copy, std::min(bytes, room - room % kPieceBytes));
     room -= copied;
-    read_pieces(base, torn.runs, [&](std::int64_t place, Bytes piece) {
+    read_pieces(window.base, torn.runs, [&](std::int64_t place, Bytes piece) {
       if (place < copied) {
         torn.copy.insert(torn.copy.end(), piece.begin(), piece.end());
       } else {
@@ -105,12 +154,13 @@ void TornBytes::take_in(Access& own, const void* base, const std::optional<Regio
   }
   remembered_ = std::move(all);
 } catch (const std::bad_alloc&) {
-  newest_ = 0;
+  news_ = {};
 }
 
 bool TornBytes::is_within(const Regions& regions) const {
   return std::ranges::all_of(remembered_, [&](const Torn& torn) {
-    return std::ranges::all_of(torn.runs, [&](const Run& run) { return regions.contain(run); });
+    return std::ranges::all_of(torn.runs,
+                               [&](const Run& run) { return regions.attached().contain(run); });
   });
 }
 
@@ -152,17 +202,25 @@ bool TornBytes::has_change_in(const Torn& changes, std::span<const Run> still_to
   std::int64_t before = 0;  // packed bytes, of the runs before that one
   for (const Run& run : still_torn) {
     for (std::int64_t i = 0; i < run.count; ++i) {
-      const std::int64_t offset = run.offset + i * run.stride;
-      for (; old != changes.runs.end() && old->limit() <= offset; ++old) before += old->bytes();
-      if (old == changes.runs.end() || offset < old->offset) continue;
-      const std::int64_t block = old->count == 1 ? 0 : (offset - old->offset) / old->stride;
-      const std::int64_t into = offset - old->offset - block * old->stride;
-      if (into >= old->length) continue;
-      if (const std::int64_t place = before + block * old->length + into; place != end) {
-        if (has_change()) return true;
-        begin = end = place;
+      const std::int64_t limit = run.offset + i * run.stride + run.length;
+      for (std::int64_t offset = limit - run.length; offset < limit;) {
+        for (; old != changes.runs.end() && old->limit() <= offset; ++old) before += old->bytes();
+        if (old == changes.runs.end() || old->offset >= limit) break;
+        offset = std::max(offset, old->offset);
+        const std::int64_t block = old->count == 1 ? 0 : (offset - old->offset) / old->stride;
+        const std::int64_t into = offset - old->offset - block * old->stride;
+        if (into >= old->length) {
+          offset += old->stride - into;
+          continue;
+        }
+        if (const std::int64_t place = before + block * old->length + into; place != end) {
+          if (has_change()) return true;
+          begin = end = place;
+        }
+        const std::int64_t length = std::min(limit - offset, old->length - into);
+        end += length;
+        offset += length;
       }
-      end += std::min(run.length, old->length - into);
     }
   }
   return has_change();
@@ -170,23 +228,26 @@ bool TornBytes::has_change_in(const Torn& changes, std::span<const Run> still_to
 
 // An operation that changed bytes has flagged them by the time that the target answers, so the
 // bytes are looked at first.
-void TornBytes::compare(Access& own, const void* base) try {
+void TornBytes::compare(Access& own, const Window& window) try {
   std::vector<Torn> changed = std::exchange(remembered_, {});
-  if (changed.empty() || own.gate->user().newest_report() == 0) return;
+  if (changed.empty() || news_at(own) == News()) return;
   for (Torn& torn : changed) {
-    if (!leave_changes(torn, base)) torn = {};
+    if (!leave_changes(torn, window.base)) torn = {};
   }
   if (std::ranges::all_of(changed, [](const Torn& torn) { return torn.report == 0; })) return;
   ranges_.clear();
-  newest_ = 0;
-  for (const Torn& still : ask_ranges(own)) {
-    const auto changes = std::ranges::find(changed, still.report, &Torn::report);
+  news_ = {};
+  for (const Torn& still : ask_ranges(own, window)) {
+    const auto changes = std::ranges::find_if(changed, [&](const Torn& torn) {
+      return torn.window == still.window && torn.report == still.report;
+    });
     if (changes != changed.end() && has_change_in(*changes, still.runs)) {
-      spoil_report(own, still.report);
+      Access reported(still.window, own.target, own.peer);
+      spoil_report(reported, still.report);
     }
   }
 } catch (const std::bad_alloc&) {
-  newest_ = 0;
+  news_ = {};
 }
 
 }  // namespace tidelock::mpi::rma

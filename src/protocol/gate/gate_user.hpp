@@ -39,6 +39,7 @@ class GateUser {
   int seats() const { return seats_; }
   // Zero if no report is open.
   wire::ReportId newest_report() const { return gate_.newest_report.load(); }
+  std::uint64_t overlap_news() const { return gate_.overlap_news.load(); }
   bool is_overlapped() const { return gate_.is_overlapped.load(std::memory_order_relaxed); }
 
   // Differs between two refusals if others have come and gone in between.

@@ -35,6 +35,7 @@ class Gatekeeper {
     Stretch unsaved;  // where a write may rewrite what a holder or a report has
     wire::ReportId newest_report = 0;
     bool is_overlapped = false;
+    std::uint64_t overlap_news = 0;
   };
 
   // A seat at one instant.

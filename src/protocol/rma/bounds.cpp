@@ -11,6 +11,12 @@ bool Bounds::attach(std::int64_t start, std::int64_t size) {
   return regions_.emplace(start, end).second || size == 0;
 }
 
+Stretch Bounds::region_from(std::int64_t offset) const {
+  auto region = regions_.upper_bound(offset);
+  if (region != regions_.begin() && std::prev(region)->second > offset) --region;
+  return region == regions_.end() ? Stretch() : Stretch{region->first, region->second};
+}
+
 bool Bounds::in_regions(std::int64_t start, std::int64_t end) const {
   auto region = regions_.upper_bound(start);
   if (region == regions_.begin()) return false;

@@ -27,6 +27,9 @@ class Bounds {
     return (start >= 0 && end <= size_) || in_regions(start, end) || blocks_in_regions(run);
   }
 
+  // The first region that ends after `offset`, or an empty one beyond all offsets.
+  Stretch region_from(std::int64_t offset) const;
+
  private:
   bool in_regions(std::int64_t start, std::int64_t end) const;
   bool blocks_in_regions(const Run& run) const;

@@ -38,11 +38,11 @@ class LockQueue {
 
   // The first waiter, if the holders allow it; or else one from lock_all that may join them.
   template <class Ready>
-  Epoch* next(Time now, Ready ready) {
+  Epoch* next(Time now, Time hold_limit, Ready ready) {
     if (waiters_.empty()) return nullptr;
     Epoch& first = waiters_.front();
     if (admits(first.mode)) return ready(first) ? &first : nullptr;
-    if (holders_.front().exclusive() || !may_join(now)) return nullptr;
+    if (holders_.front().exclusive() || !may_join(now, hold_limit)) return nullptr;
     const auto joiner = std::ranges::find_if(joiners_, ready);
     return joiner == joiners_.end() ? nullptr : &*joiner;
   }
@@ -59,9 +59,12 @@ class LockQueue {
   // A holder may be waiting for one that would join it, but those that keep joining would starve
   // the first waiter. So nobody joins in the first half of each doubling of that one's wait, which
   // in the end outlasts any epoch. It would be in vain while a holder has stayed as long as that.
-  bool may_join(Time now) const {
+  // Nor may it bring a holder near the hold limit, unless that is 0.
+  bool may_join(Time now, Time hold_limit) const {
+    const Time held = now - holders_.front().since;
+    if (hold_limit != 0s && held >= hold_limit / 4) return true;
     const Time waited = now - std::max(waiters_.front().since, taken_at_);
-    if (waited < timing::kJoinFreely || now - holders_.front().since >= waited / 2) return true;
+    if (waited < timing::kJoinFreely || held >= waited / 2) return true;
     const auto halves = static_cast<std::uint64_t>(2 * waited / timing::kJoinFreely);
     return (halves & std::bit_floor(halves) / 2) != 0;
   }

@@ -26,6 +26,7 @@ void record_rewrite(Target& target, const Run& run) {
 // Which bytes a dynamic window shares shows only as they are written.
 void Server::add_footprint(Target& target, const wire::Expose& window) {
   target.is_dynamic = window.backing == wire::Backing::kDynamic;
+  target.overlap_news = counters_.reclaims;  // any of them may have left a report
   if (target.is_dynamic) return footprints_.push_back({{0, INT64_MAX}, &target});
   if (window.address == 0 || window.address > kFar || std::cmp_greater(window.size, kFar)) return;
   target.address = static_cast<std::int64_t>(window.address);
@@ -33,7 +34,7 @@ void Server::add_footprint(Target& target, const wire::Expose& window) {
   for (const auto& [bytes, other] : footprints_) {
     if (!bytes.meets(mine) || other->rank != target.rank) continue;
     if (other->is_dynamic) {
-      target.is_under_dynamic |= other->ledger.newest() != 0 && other->ledger.unsaved().meets(mine);
+      target.is_under_dynamic |= other->ledger.unsaved().meets(mine);
     } else {
       shut_gate(*other);
       ++other->overlaps, ++target.overlaps;
@@ -47,10 +48,27 @@ void Server::remove_footprint(Target& target) {
   if (place == footprints_.end()) return;
   const Stretch mine = std::exchange(*place, footprints_.back()).bytes;
   footprints_.pop_back();
+  const auto is_dynamic = [](const Footprint& each) { return each.target->is_dynamic; };
+  if (target.is_dynamic && std::ranges::none_of(footprints_, is_dynamic)) {
+    for (const auto& [bytes, other] : footprints_) {
+      if (std::exchange(other->is_under_dynamic, false)) shut_gate(*other);
+    }
+  }
   if (target.overlaps == 0) return;
   for (const auto& [bytes, other] : footprints_) {
     if (!bytes.meets(mine) || other->rank != target.rank || other->is_dynamic) continue;
     if (--other->overlaps == 0) shut_gate(*other);  // to open it on new terms
+  }
+}
+
+// Its reports have changed, which the owner must know when it locks another window over its bytes.
+void Server::tell_overlapping(const Target& target) {
+  const auto own = std::ranges::find(footprints_, &target, &Footprint::target);
+  if (own == footprints_.end()) return;
+  for (const auto& [bytes, other] : footprints_) {
+    if (other == &target || !bytes.meets(own->bytes) || !other->may_overlap()) continue;
+    ++other->overlap_news;
+    shut_gate(*other);
   }
 }
 

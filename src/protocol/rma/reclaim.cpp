@@ -196,6 +196,7 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
     epoch.from->fenced = std::make_unique<LockEvent>(event);
   }
   ++counters_.reclaims;
+  tell_overlapping(target);
   close(epoch);
 }
 

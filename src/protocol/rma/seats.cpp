@@ -175,6 +175,7 @@ void Server::open_shut_gates() {
         .unsaved = target.ledger.unsaved(),
         .newest_report = target.ledger.newest(),
         .is_overlapped = target.may_overlap(),
+        .overlap_news = target.overlap_news,
     });
   }
 }

@@ -183,7 +183,7 @@ void Server::grant_waiters(Target& target) {
   while (target.lock.waiting() > 0) {
     if (target.lost || !target.doomed.empty()) return;  // it is scheduled
     if (paused_ > 0) drop_paused_waiters(target);
-    Epoch* next = target.lock.next(now_, ready);
+    Epoch* next = target.lock.next(now_, hold_limit_, ready);
     if (next == nullptr || target.dying > 0 || !target.unsure.empty()) break;
     if (allowance_ <= 0 && !next->parked.empty()) return schedule(target);
     grant(*next);
@@ -254,6 +254,7 @@ bool Server::step(Epoch& epoch, const wire::Record& request) {
       return true;
     case Kind::kRepair:
       if (const auto repair = request.as<wire::Repair>(); repair && held && epoch.exclusive()) {
+        if (epoch.target->ledger.newest() != 0) tell_overlapping(*epoch.target);
         repair->is_restore != 0 ? forget_losses(*epoch.target)
                                 : epoch.target->ledger.retire(repair->through);
       }

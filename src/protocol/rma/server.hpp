@@ -172,6 +172,7 @@ class Server {
   // overlaps.cpp
   void add_footprint(Target& target, const wire::Expose& window);
   void remove_footprint(Target& target);
+  void tell_overlapping(const Target& target);
   void record_in_others(Target& target, const Run& run);
 
   // slices.cpp

@@ -33,8 +33,9 @@ struct Target {
 
   std::int64_t address = 0;  // in its owner, of offset 0
   bool is_dynamic = false;
-  bool is_under_dynamic = false;  // such a window has written some of its bytes
-  std::size_t overlaps = 0;       // other windows, none of them dynamic, that have some of them
+  bool is_under_dynamic = false;   // such a window may have written some of its bytes
+  std::size_t overlaps = 0;        // other windows, none of them dynamic, that have some of them
+  std::uint64_t overlap_news = 0;  // as in its gate
   bool may_overlap() const { return overlaps > 0 || is_dynamic || is_under_dynamic; }
 
   void tell_owner() {

@@ -2,7 +2,8 @@
 // of cells 0 to 3 through the first. Rank 2 then saves a put of cells 3 and 9 through the second,
 // with the value that cell 3 has already. A rollback must undo cells 0 to 2, and only those.
 // The memory is from malloc, or with "mapped" from MPI_Alloc_mem. "first" or "second" makes that
-// window dynamic. With "control" the saved put goes through the first window.
+// window dynamic. With "control" the saved put goes through the first window. With "store"
+// the owner stores to cell 3 under its lock on the second, and the report must be refused.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -53,6 +54,19 @@ int main(int c, char** v) {
     MPI_Put(ones, 4, MPI_LONG, 0, at, 4, MPI_LONG, first);
     MPI_Win_flush_local(0, first);
     raise(SIGKILL);
+  } else if (has(v, "store")) {
+    MPI_Aint offset, length;
+    int count, flags;
+    MPI_Recv(0, 0, MPI_BYTE, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    for (int stores = 0; stores < 2 && rank == 0; stores++) {
+      MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, second);
+      cells[stores ? 3 : 4] = 42;
+      MPI_Win_unlock(0, second);
+      MPIX_Win_reclaim_count(first, 0, &count);
+      const int error = MPIX_Win_reclaim_ranges(first, 0, 0, 1, &offset, &length, &flags);
+      ok &= error == (stores ? MPI_ERR_RMA_CONFLICT : MPI_SUCCESS);
+      printf("RESULT name=second_window ok=%d error=%d\n", ok, error);
+    }
   } else if (rank == 2) {
     MPI_Aint offsets[4], lengths[4];
     MPI_Count ranges = 0;
