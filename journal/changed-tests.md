@@ -107,3 +107,19 @@ It failed in a whole run of CI: three ranks were told of a report at a target wh
 
 `test_relays_take_up_a_crowds_frames` demands exactly 31 dials on 32 machines. A change to the job's end made its seed give 32: one machine redialled the target 2 ms after that had exited with 0.
 `46b5e12` and the new code both do so on 2 of seeds 1 to 40. The test now counts dials to machines that are up, with the same seed and number.
+
+## The tests that 0.4.0 changed
+
+A tester (a model) who wrote none of them read each change. No limit, seed or workload was loosened, and no test that passed in 0.3.0 is expected to fail.
+
+| Test | Verdict |
+|---|---|
+| `contract/patience.cpp` | Three cases wait for their grant before they count reports, since [counting now ends the patience](bugs/mpix_call_bound.md). Every check and bound is the same |
+| `unit/standing_test.cpp` | The lease's test went with the lease. The majority's checks stay, and a new case pauses the minority of a large job |
+| `operator/term_twice_behind_env` | **Easier timing.** It was expected to fail, and now waits up to 2 s before it signals. A signal just after `MPI_Init` is not tested |
+| `late_change-lock_all`, `disconnect_early-finalize` | New, and passed with fixes that were undone for breaking correct programs. They are expected to fail |
+
+## A failure of CI with no record
+
+A commit that changed only pages of 0.3.0 failed CI near its end, which points to the plain suite. The output was not kept. We ran that suite again on the same code, beside heavy load, and the only failure was [one of our own making](chance-in-tests.md#a-batch-job-that-never-started).
+We suspected a case that is expected to fail and held by chance, but five such cases failed in 60 runs of 60. The cause is not known.
