@@ -242,7 +242,9 @@ void close_everywhere(File& file) {
   };
   if (any_fenced && verdict.good()) {
     attempt([&] { deletion.run_for(comm); });
-    last_out = settle(comm, verdict).is_first && !comm.failed().empty();
+    const Settled after = settle(comm, verdict, fenced);
+    last_out = after.is_first && !comm.failed().empty();
+    any_fenced = after.any_said;  // the only holder may have died
     if (verdict.good()) return;
   }
   // It cannot ask another holder now.
