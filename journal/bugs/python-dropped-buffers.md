@@ -15,5 +15,6 @@ Found by a tester of the clients (a model).
 **What a tester (a model) found in the first form.** A receive that was freed after an error lost its message, and each error looked at every request, so 40,000 errors took 22 s. Now only an error after a new transfer looks.
 
 **Still open.** Nonblocking collective, one-sided and file calls use the program's buffers in place. Halting them until the next wait would hang correct programs. `messages/python_dropped_collective` is expected to fail.
+An uncaught exception that is not MPI's moves no buffer, so a pending receive can crash its rank as Python ends. `messages/python_uncaught` is expected to fail.
 
 **Tests.** `test_messages_outlive_the_buffers_that_an_exception_frees`, `test_errors_cost_little_and_a_freed_receive_is_filled`.

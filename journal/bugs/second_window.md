@@ -19,4 +19,4 @@ An owner's plain store under a lock on the second window was lost likewise. That
 
 **Cost.** On one machine, writes to overlapping windows go through the engine, which a tester (a model) measured as 35 to 160 times slower for short ones. A write in any other gate reads one more flag, on a cache line that it holds. Creating or freeing a window, and each write to a dynamic or overlapping one, looks through an array of the rank's windows.
 
-**Test.** `cases/epochs/second_window`, in six forms; `cases/epochs/late_second_window`.
+**Test.** `cases/epochs/second_window`, in six forms; `cases/epochs/late_second_window`. `cases/epochs/second_window-neighbour` and `cases/epochs/restored_second_window` are expected to fail.

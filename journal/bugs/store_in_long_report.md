@@ -12,4 +12,4 @@
 
 **Cost.** While a report is open, each epoch on one's own window reads all of its ranges with flags 0 twice, and not just 16 MiB.
 
-**Test.** `cases/epochs/store_in_long_report`, in three forms; `cases/epochs/slow_detach`.
+**Test.** `cases/epochs/store_in_long_report`, in three forms; `cases/epochs/slow_detach`. `cases/epochs/store_in_long_report-dynamic-beside` is expected to fail.

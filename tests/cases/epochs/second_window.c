@@ -4,6 +4,7 @@
 // The memory is from malloc, or with "mapped" from MPI_Alloc_mem. "first" or "second" makes that
 // window dynamic. With "control" the saved put goes through the first window. With "store"
 // the owner stores to cell 3 under its lock on the second, and the report must be refused.
+// With "neighbour" the memory is shared, and the second window is used at rank 3.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -31,6 +32,16 @@ static MPI_Aint expose(long* cells, int is_dynamic, MPI_Win* win) {
   return start;
 }
 
+static long* shared_cells(int rank) {
+  long* cells;
+  MPI_Aint bytes;
+  int unit;
+  MPI_Win win;
+  MPI_Win_allocate_shared(rank == 0 ? 80 : 0, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &cells, &win);
+  MPI_Win_shared_query(win, 0, &bytes, &unit, &cells);
+  return cells;
+}
+
 int main(int c, char** v) {
   int rank, ok = 1;
   const long zeros[4] = {0}, ones[4] = {1, 1, 1, 1};
@@ -40,6 +51,8 @@ int main(int c, char** v) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   if (has(v, "mapped")) MPI_Alloc_mem(80, MPI_INFO_NULL, &cells);
+  const int target = has(v, "neighbour") ? 3 : 0;
+  if (target != 0) cells = shared_cells(rank);
   memset(cells, 0, 80);
   const MPI_Aint at = expose(cells, has(v, "first"), &first);
   const MPI_Aint at_second = expose(cells + 2, has(v, "second"), &second);
@@ -76,9 +89,9 @@ int main(int c, char** v) {
     MPI_Type_vector(2, 1, 6, MPI_LONG, &ends), MPI_Type_commit(&ends);
     MPI_Recv(0, 0, MPI_BYTE, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     if (!has(v, "control")) {
-      MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, second);
-      MPI_Put(ones, 2, MPI_LONG, 0, at_second + 8, 1, ends, second);
-      ok = MPI_Win_unlock(0, second) == MPI_SUCCESS;
+      MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, second);
+      MPI_Put(ones, 2, MPI_LONG, target, at_second + 8, 1, ends, second);
+      ok = MPI_Win_unlock(target, second) == MPI_SUCCESS;
     }
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, first);
     MPIX_Win_reclaim_count(first, 0, &count);

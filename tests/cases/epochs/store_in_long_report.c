@@ -2,7 +2,8 @@
 // own lock the owner puts to one word near the end, which must leave the report usable. In its next
 // epoch it stores to the last word, and the report must be refused. "dynamic" has such a window,
 // and "detached" also detaches and unmaps the memory before the unlock. With "control" the owner
-// makes no store.
+// makes no store. With "beside" the report also has a word that is attached by itself, which the
+// owner detaches before its store.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -29,7 +30,8 @@ int main(int c, char** v) {
   const MPI_Aint bytes = 8L * WORDS * step;
   long *cells = mmap(0, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), one = 1;
   int rank, ok = 1;
-  MPI_Aint at = 0;
+  static long word;
+  MPI_Aint at = 0, at_word = 0;
   MPI_Win win;
   MPI_Init(&c, &v);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -42,11 +44,16 @@ int main(int c, char** v) {
   }
   MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
   MPI_Bcast(&at, 1, MPI_AINT, 0, MPI_COMM_WORLD);
+  if (has(v, "beside")) {
+    MPI_Win_attach(win, &word, 8), MPI_Get_address(&word, &at_word);
+    MPI_Bcast(&at_word, 1, MPI_AINT, 0, MPI_COMM_WORLD);
+  }
   if (rank == 1) {
     MPI_Datatype spread;
     MPI_Type_vector(WORDS, 1, step, MPI_LONG, &spread), MPI_Type_commit(&spread);
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win);
     MPI_Put(calloc(WORDS, 8), WORDS, MPI_LONG, 0, at, 1, spread, win);
+    if (has(v, "beside")) MPI_Put(&one, 1, MPI_LONG, 0, at_word, 1, MPI_LONG, win);
     MPI_Win_flush_local(0, win);
     raise(SIGKILL);
   }
@@ -57,6 +64,7 @@ int main(int c, char** v) {
   ok &= MPI_Win_unlock(0, win) == MPI_SUCCESS;
   const int after_put = read_report(win);
   MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win);
+  if (has(v, "beside")) MPI_Win_detach(win, &word);
   if (!control) cells[(WORDS - 1L) * step] = 42;
   if (has(v, "detached")) MPI_Win_detach(win, cells), munmap(cells, bytes);
   ok &= MPI_Win_unlock(0, win) == MPI_SUCCESS;
