@@ -241,3 +241,9 @@ Each of these faults was put into a copy of the protocol code at commit e098df9,
 | Believe heartbeats from a machine that cannot hear | 129 | has been blocked since |
 
 Seven minutes of each fuzzer (304,000 datagram, 372,000 frame and 498,000 record inputs) found nothing.
+
+## Seed 930100823
+
+Of 20,000 fresh seeds at `aec7fb4`, from 930100001, this one failed, and it fails alike in 0.3.0: "rank 8 has missed some news".
+Six machines of seven pause for 38 s. A rank dies on the seventh, which is then cut off and exits. The six wake, hear of the death, and wait for that rank's last messages from a machine that is silent and not yet expelled.
+The manual allows that wait, but the checker counts the time as calm. With its rule changed for one run, to ask only that every rank knows of the death, the seed passed. We left the rule as strict as it was, so the seed still fails.
