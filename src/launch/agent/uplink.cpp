@@ -178,8 +178,8 @@ void Uplink::tick() {
     send("beat", {{"can_spool", could_spool_}});
     next_beat_ = now + kBeatInterval;
   }
-  // Without room here, what was sent is better kept for a launcher that may yet take it.
-  if (!attended() && (could_spool_ || gone_)) write_unacknowledged();
+  // Without room here, what was sent is better kept for a launcher that is only stopped.
+  if (!attended() && (could_spool_ || gone_ || !channel_->host_answers())) write_unacknowledged();
   while (!backlog_.empty() && can_deliver()) {
     Json kept = backlog_.pop();
     deliver(kept.at(0), std::move(kept.at(1)));

@@ -57,11 +57,11 @@ void Channel::close() {
   output_.clear();
 }
 
-bool Channel::is_on_hold() const {
+bool Channel::host_answers() const {
   tcp_info info{};
   socklen_t length = sizeof info;
-  return !trusted_ && getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &length) == 0 &&
-         info.tcpi_state == TCP_ESTABLISHED;
+  return getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &length) == 0 &&
+         info.tcpi_state == TCP_ESTABLISHED && info.tcpi_retransmits < 3;
 }
 
 void Channel::enqueue(std::string_view payload) {

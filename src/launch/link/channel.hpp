@@ -33,8 +33,10 @@ class Channel {
   bool is_open() const { return static_cast<bool>(socket_); }
   // The other side has shown that it has the key.
   bool trusted() const { return trusted_; }
+  // The other side's kernel acknowledges what is sent, whatever its process does.
+  bool host_answers() const;
   // The other side's host has taken the call and its process has not, as when that is stopped.
-  bool is_on_hold() const;
+  bool is_on_hold() const { return !trusted_ && host_answers(); }
   std::size_t unsent_bytes() const { return output_.size(); }
 
  private:
