@@ -6,9 +6,9 @@
 namespace tidelock::protocol {
 
 void Machine::follow_failure(const RankEnd& end) {
-  data_.fence_rank(turn_, end.rank);
+  data_.fence_off_rank(turn_, end.rank);
   const bool is_owed = (end.owed & RankEnd::bit_of(self_)) != 0;
-  is_owed&& job_.machine_of[end.rank] != self_ ? await_last_words(end.rank)
+  is_owed&& job_.machine_of[end.rank] != self_ ? await_final_records(end.rank)
                                                : tell_failure(end.rank);
   if (!end.finalizing) host_.rank_failed(end);
 }
@@ -24,28 +24,29 @@ void Machine::end_passed_on(const wire::End& end) {
 // An End leaves before the gossip does, and only the gossip says how the rank died. A rank that was
 // told sooner could end the job with an error of its own, which would hide the cause.
 void Machine::await_gossip(Rank rank) {
-  const Time until = running() + timing::kLastWordsLimit + timing::kRumourLimit;
-  if (!failed_[rank]) rumoured_.try_emplace(rank, Rumour{until});
+  const Time until = running() + timing::kFinalRecordsLimit + timing::kPendingFailureLimit;
+  if (!failed_[rank]) pending_failures_.try_emplace(rank, PendingFailure{until});
 }
 
-void Machine::await_last_words(Rank rank) {
+void Machine::await_final_records(Rank rank) {
   if (heard_out_[rank] || failed_[rank]) return tell_failure(rank);
-  const Time until = running() + timing::kRumourLimit;
-  Rumour& rumour = rumoured_.try_emplace(rank, Rumour{until}).first->second;
-  rumour.until = std::min(rumour.until, until);
-  rumour.announced = true;
+  const Time until = running() + timing::kPendingFailureLimit;
+  PendingFailure& pending =
+      pending_failures_.try_emplace(rank, PendingFailure{until}).first->second;
+  pending.until = std::min(pending.until, until);
+  pending.announced = true;
 }
 
-void Machine::last_words_came(Rank rank) {
+void Machine::final_records_came(Rank rank) {
   post([=, this] {
     heard_out_[rank] = true;
-    const auto found = rumoured_.find(rank);
-    if (found != rumoured_.end() && found->second.announced) tell_failure(rank);
+    const auto found = pending_failures_.find(rank);
+    if (found != pending_failures_.end() && found->second.announced) tell_failure(rank);
   });
 }
 
 void Machine::tell_failure(Rank rank) {
-  rumoured_.erase(rank);
+  pending_failures_.erase(rank);
   if (failed_[rank]) return;
   failed_[rank] = true;
   tell_all(wire::RankFailed{rank});
@@ -53,12 +54,12 @@ void Machine::tell_failure(Rank rank) {
 
 // A path that stays cut must not keep a dead rank's locks. Its messages may come for as long as the
 // two machines have not parted.
-void Machine::tick_rumours() {
-  for (auto place = rumoured_.begin(); place != rumoured_.end();) {
+void Machine::tick_pending_failures() {
+  for (auto place = pending_failures_.begin(); place != pending_failures_.end();) {
     const Rank rank = place->first;
-    Rumour& rumour = place++->second;
-    if (running() < rumour.until) continue;
-    if (!std::exchange(rumour.lost, true)) {
+    PendingFailure& pending = place++->second;
+    if (running() < pending.until) continue;
+    if (!std::exchange(pending.lost, true)) {
       data_.each_server(turn_, [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
       tell_all(wire::RankLost{rank});
     }

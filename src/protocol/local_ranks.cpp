@@ -50,13 +50,13 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
       });
     case Kind::kAnnounceRevocation:
       return with<wire::AnnounceRevocation>(record, [&](const auto& revoke) {
-        data_.fence_window(turn, revoke.context);
+        data_.fence_off_window(turn, revoke.context);
         tell_membership(&Membership::announce_revoked_now, revoke.context);
         data_.tell(turn, rank, wire::Done{});
       });
     case Kind::kCheckpointCall:
     case Kind::kCheckpointEnd:
-      return data_.call_vault(turn, record);
+      return data_.call_checkpoint_store(turn, record);
     case Kind::kNudge:
       data_.depend_on(turn, rank, record.header.destination);
       return true;
@@ -125,7 +125,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   LocalRank& ended = local(rank);
   if (ended.ended) return;
   data_.close_outbox(turn_, rank);
-  data_.end_vault_calls(turn_, rank);
+  data_.end_checkpoint_store_calls(turn_, rank);
   run_errands();  // its last notes, which must not announce an end without its cause
   ended.ended = true;
   ended.stopped_since.reset();
@@ -165,7 +165,7 @@ void Machine::tick_ranks() {
 void Machine::announce_ends() {
   std::erase_if(unannounced_, [&](const PendingEnd& pending) {
     RankEnd end = pending.end;
-    const bool may_wait = running() - pending.since < timing::kLastWordsLimit;
+    const bool may_wait = running() - pending.since < timing::kFinalRecordsLimit;
     for (const MachineId machine : data_.still_owed(end.rank, pending.since)) {
       if (may_wait && peers_[machine].state == MachineState::kLive) return false;
       end.owed |= RankEnd::bit_of(machine);
@@ -173,7 +173,7 @@ void Machine::announce_ends() {
     // A machine that merely shares a bit with one of those would wait for ever.
     for (MachineId machine = 0; machine < peers_.size(); ++machine) {
       if ((end.owed & RankEnd::bit_of(machine)) == 0 || machine == self_) continue;
-      data_.ensure_last_words(turn_, end.rank, machine);
+      data_.ensure_final_records(turn_, end.rank, machine);
     }
     tell_membership(&Membership::announce_rank_failed, end);
     return true;

@@ -2,7 +2,7 @@
 
 namespace tidelock::protocol {
 
-Machine::Machine(const Job& job, MachineId self, std::size_t strands, Host& host,
+Machine::Machine(const Job& job, MachineId self, std::size_t links_per_peer, Host& host,
                  Transport& transport)
     : job_(job),
       self_(self),
@@ -13,7 +13,7 @@ Machine::Machine(const Job& job, MachineId self, std::size_t strands, Host& host
       local_index_(job.machine_of.size()),
       failed_(job.machine_of.size()),
       heard_out_(job.machine_of.size()),
-      data_(job, self, strands, {clock_, lease_clock_, host, transport, *this}),
+      data_(job, self, links_per_peer, {clock_, lease_clock_, host, transport, *this}),
       membership_(job, self, *this, running()) {
   for (Rank rank = 0; rank < job.machine_of.size(); ++rank) {
     if (job.machine_of[rank] != self) continue;
@@ -116,7 +116,7 @@ void Machine::rank_failed(const RankEnd& end) {
 
 void Machine::context_revoked(ContextId context) {
   post([=, this] {
-    data_.fence_window(turn_, context);
+    data_.fence_off_window(turn_, context);
     tell_all(wire::RevokeContext{context});
   });
 }
@@ -152,7 +152,7 @@ void Machine::tick() {
   run_errands();
   data_.tick(turn_);
   tick_peers();
-  tick_rumours();
+  tick_pending_failures();
   tick_ranks();
 }
 
@@ -165,7 +165,7 @@ Snapshot Machine::snapshot() {
     }
   }
   data_.each_server(turn_, [&](Server& server) { server.describe(snapshot); });
-  data_.describe_vaults(turn_, snapshot);
+  data_.describe_checkpoint_stores(turn_, snapshot);
   return snapshot;
 }
 

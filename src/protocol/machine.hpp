@@ -1,5 +1,5 @@
-// The control plane of one machine, with no I/O: its membership, the eras of its links and the fate
-// of ranks. It owns the data path. The engine and the simulator are its two hosts.
+// The control plane of one machine, with no I/O: its membership, the link generations of its links
+// and the fate of ranks. It owns the data path. The engine and the simulator are its two hosts.
 //
 // One thread runs it, and may wait for the data path's locks. Membership has a lock of its own and
 // never waits, so that another thread can keep the heartbeats going. What other threads have for
@@ -40,7 +40,8 @@ class Machine : Membership::Host, DataPath::Control {
     ~Host() = default;
   };
 
-  Machine(const Job& job, MachineId self, std::size_t strands, Host& host, Transport& transport);
+  Machine(const Job& job, MachineId self, std::size_t links_per_peer, Host& host,
+          Transport& transport);
   ~Machine();
 
   // These may be called on any thread.
@@ -82,7 +83,7 @@ class Machine : Membership::Host, DataPath::Control {
  private:
   struct Peer {
     MachineState state = MachineState::kLive;
-    std::uint32_t era = 0;
+    std::uint32_t link_generation = 0;
     std::optional<Time> awaited_since;  // by anybody here, in its present silence
     bool reclaimed = false;             // its epochs here have been ended, in its present silence
     bool given_up = false;              // local ranks have been told that it is unreachable
@@ -146,12 +147,12 @@ class Machine : Membership::Host, DataPath::Control {
 
   // failures.cpp
   void end_passed_on(const wire::End& end) override;
-  void last_words_came(Rank rank) override;
+  void final_records_came(Rank rank) override;
   void follow_failure(const RankEnd& end);
   void await_gossip(Rank rank);
-  void await_last_words(Rank rank);
+  void await_final_records(Rank rank);
   void tell_failure(Rank rank);
-  void tick_rumours();
+  void tick_pending_failures();
 
   // peers.cpp
   void silent_machine_awaited(MachineId machine) override;
@@ -195,13 +196,14 @@ class Machine : Membership::Host, DataPath::Control {
   bool all_finalized_ = false;  // so local ranks may leave MPI_Finalize
   // These two are by rank.
   std::vector<bool> failed_;     // as local ranks have been told
-  std::vector<bool> heard_out_;  // its last words have come
-  struct Rumour {
+  std::vector<bool> heard_out_;  // its final records have come
+  struct PendingFailure {
     Time until;
     bool announced = false;  // by gossip
     bool lost = false;       // it is overdue, and local ranks have been told so
   };
-  std::map<Rank, Rumour> rumoured_;  // failed, and the gossip or their last words are awaited
+  std::map<Rank, PendingFailure>
+      pending_failures_;  // failed, and the gossip or their final records are awaited
 
   DataPath data_;
   Turn turn_;

@@ -6,7 +6,7 @@ namespace tidelock::protocol {
 void Machine::follow_machine(MachineId machine, MachineState state) {
   Peer& peer = peers_[machine];
   const MachineState before = std::exchange(peer.state, state);
-  if (is_final(state)) data_.fence_machine(turn_, machine);
+  if (is_final(state)) data_.fence_off_machine(turn_, machine);
   data_.set_state(machine, state);
   standing_.machine_changed(machine, state);
   if (machine == self_) {
@@ -56,9 +56,9 @@ void Machine::give_up_when_allowed(MachineId machine) {
     peer.reclaimed = true;
     reclaim_machine(machine, Cause::kUnreachable);
   }
-  if (!data_.start_era(turn_, machine, peer.era + 1)) return;
+  if (!data_.start_link_generation(turn_, machine, peer.link_generation + 1)) return;
   if (peer.state == MachineState::kCutOff) data_.close_links(machine);
-  ++peer.era;
+  ++peer.link_generation;
   peer.given_up = true;
   tell_reach(machine);
 }
@@ -75,7 +75,7 @@ void Machine::tell_reach(MachineId machine) {
                             : peer.state == MachineState::kCutOff      ? wire::Reach::kCutOff
                             : peer.state == MachineState::kUnreachable ? wire::Reach::kUnreachable
                                                                        : wire::Reach::kLive;
-  tell_all(wire::MachineChanged{machine, peer.era, reach});
+  tell_all(wire::MachineChanged{machine, peer.link_generation, reach});
 }
 
 // Gives membership the evidence of the links to one machine. Any link shows that it lives, and any

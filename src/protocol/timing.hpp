@@ -127,9 +127,10 @@ inline constexpr Time kLongestHold = 2s;  // of new suspicions
 inline constexpr Time kJustWoken = 1s;    // a later jump of the shared clock has another cause
 
 // A dead rank.
-inline constexpr Time kLastWordsLimit = 1s;   // for its records to arrive before the news does
-inline constexpr Time kRumourLimit = 2500ms;  // for those that are late, after the news
-static_assert(kRumourLimit > kHarmless && kLastWordsLimit + kRumourLimit < kBound);
+inline constexpr Time kFinalRecordsLimit = 1s;  // for its records to arrive before the news does
+inline constexpr Time kPendingFailureLimit = 2500ms;  // for those that are late, after the news
+static_assert(kPendingFailureLimit > kHarmless &&
+              kFinalRecordsLimit + kPendingFailureLimit < kBound);
 
 // The end of the job.
 inline constexpr Time kHandlerGrace = 1s;  // for programs that are just setting their error handler

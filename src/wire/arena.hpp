@@ -9,7 +9,7 @@
 
 #include "base/futex.hpp"
 #include "wire/gate.hpp"
-#include "wire/lane.hpp"
+#include "wire/local_ring.hpp"
 #include "wire/wait_notice.hpp"
 #include "wire/worker.hpp"
 
@@ -64,7 +64,7 @@ struct MachinePage {
 };
 
 struct Mailbox {
-  static constexpr std::size_t kLanes = 256;
+  static constexpr std::size_t kLocalRings = 256;
   static constexpr std::uint32_t kForInput = 1;  // bits of `asleep`
   static constexpr std::uint32_t kForSpace = 2;
 
@@ -84,9 +84,9 @@ struct Mailbox {
   Stage stage;
   Queue outbox;
   Queue inbox;
-  alignas(kCacheLine) std::atomic<std::uint32_t> lanes_claimed;
-  std::array<Lane, kLanes> lanes;
-  Shelf shelf;
+  alignas(kCacheLine) std::atomic<std::uint32_t> local_rings_claimed;
+  std::array<LocalRing, kLocalRings> local_rings;
+  SendPool send_pool;
   WaitNotice wait_notice;
   std::atomic<std::uint32_t> closed;  // the rank has ended, so no process may become it
 

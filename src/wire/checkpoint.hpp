@@ -1,4 +1,5 @@
-// The records between a rank and its vault, the part of its engine that keeps checkpoints.
+// The records between a rank and its checkpoint store, the part of its engine that keeps
+// checkpoints.
 #pragma once
 
 #include <algorithm>
@@ -36,7 +37,8 @@ enum class CheckpointOutcome : std::uint32_t {
   kAbandoned,  // by a member
 };
 
-// One rank's share of a call. The vault reads or writes its window until it gives a result.
+// One rank's share of a call. The checkpoint store reads or writes its window until it gives a
+// result.
 struct CheckpointCall {
   static constexpr Kind kKind = Kind::kCheckpointCall;
   ContextId call = 0;  // the same at each member, and never used again

@@ -103,11 +103,12 @@ struct RankFailed {
 
 enum class Reach : std::uint64_t { kLive, kUnreachable, kCutOff, kFailed };
 
-// Each time an engine gives up on a machine, it starts a new era, which ends the epochs there.
+// Each time an engine gives up on a machine, it starts a new link generation, which ends the epochs
+// there.
 struct MachineChanged {
   static constexpr Kind kKind = Kind::kMachineChanged;
   MachineId machine = 0;
-  std::uint32_t era = 0;
+  std::uint32_t link_generation = 0;
   Reach reach{};
 };
 

@@ -32,7 +32,7 @@ enum class Kind : std::uint32_t {
   kOriginState,
   kEnd,
   kRelayed,
-  kVault,
+  kCheckpointStore,
   kVouch,
   // Rank to its own engine.
   kAttach,

@@ -49,8 +49,8 @@ struct Lock {
   static constexpr Kind kKind = Kind::kLock;
   EpochId epoch = 0;
   ContextId window = 0;
-  ReportId seen = 0;      // the newest report there that the origin has been told of
-  std::uint32_t era = 0;  // the last that the origin heard of, for the target's machine
+  ReportId seen = 0;                  // the newest report there that the origin has been told of
+  std::uint32_t link_generation = 0;  // the last that the origin heard of, for the target's machine
   Mode mode{};
   std::uint8_t direct = 0;  // the origin can store to the window without asking
   std::uint8_t far = 0;     // the origin is on another machine, so it may miss an answer
@@ -87,9 +87,9 @@ enum class Purpose : std::uint32_t {
   kProgress,  // acknowledged once granted and reached; saves nothing
   kFlush,
   kUnlock,
-  kRelease,       // ends the epoch in any state, with no answer and no report
-  kAbandon,       // the unlock failed as unreachable; if the target applied it, it files a report
-  kDesert,        // the holder goes without an unlock, and is reclaimed as if it had died
+  kRelease,  // ends the epoch in any state, with no answer and no report
+  kAbandon,  // the unlock failed as unreachable; if the target applied it, it files a report
+  kLeaveWithoutUnlock,  // the holder goes without an unlock, and is reclaimed as if it had died
   kLastProgress,  // as kProgress, but an epoch that still waits for its grant is ended instead
 };
 

@@ -21,7 +21,8 @@ Datagram sound_datagram(Input& input, Time running) {
                             input.below(3), input.below(4), 0,
                             std::vector(Subject::kMachines, input.below<std::uint8_t>(256))}};
     case 1:
-      return {.ballot = Ballot{input.below(3), input.below<std::uint64_t>(3) << 32 | machine(),
+      return {.ballot =
+                  ViewProposal{input.below(3), input.below<std::uint64_t>(3) << 32 | machine(),
                                input.ConsumeBool(), input.below(3), few(), many(), few()}};
     case 2:
       return {.view = View{input.below(3), few(), few()}};

@@ -19,7 +19,7 @@ std::vector<std::byte> sound_frame(Subject& subject, std::uint64_t sequence) {
   const std::int64_t now = subject.machine.clock().now().real.count();
   wire::put(bytes.data(), protocol::FrameHeader{.payload_bytes = static_cast<std::uint32_t>(
                                                     bytes.size() - sizeof(protocol::FrameHeader)),
-                                                .era = subject.input.rarely(),
+                                                .link_generation = subject.input.rarely(),
                                                 .sequence = sequence,
                                                 .acked = flags & 15U,
                                                 .stamp = now,

@@ -346,7 +346,8 @@ CASE(credit_is_generous_and_bounded) {
   CHECK_MPI(MPI_Comm_free(&comm));
 }
 
-// Nobody is in a call while these leave, so they overflow the lanes and then the sender's shelf.
+// Nobody is in a call while these leave, so they overflow the local rings and then the sender's
+// send pool.
 CASE(sleeping_receivers_get_everything_in_order) {
   constexpr int kMessages = 180;
   const auto bytes_of = [](int i) { return i % 3 == 0 ? 16 : 16384 - i; };

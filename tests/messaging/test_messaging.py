@@ -72,7 +72,7 @@ def test_survivors_are_told_the_same(mpi, seed, ranks, machines):
 )
 def test_a_rank_gives_up_and_finalizes(mpi, case, ranks, machines):
     threads = f"threads={int(case != 'every_wait_ends')}"
-    result = mpi.run("messaging/deserters", case, threads, ranks=ranks, machines=machines)
+    result = mpi.run("messaging/finalized_peers", case, threads, ranks=ranks, machines=machines)
     assert passed(result) == everyone(ranks)
 
 

@@ -7,7 +7,7 @@ namespace tidelock::simulator {
 
 using protocol::Dialer;
 
-constexpr std::uint32_t kLifeline = UINT32_MAX;  // in place of a strand
+constexpr std::uint32_t kLifeline = UINT32_MAX;  // in place of a link index
 constexpr std::array<std::byte, 48> kGreeting{};
 
 std::size_t Connections::send(LinkId id, std::span<const Bytes> frames) {
@@ -28,14 +28,14 @@ std::size_t Connections::send(LinkId id, std::span<const Bytes> frames) {
   return frames.size();
 }
 
-protocol::DatagramTerms Connections::datagram_terms(std::uint32_t /*strand*/) const {
+protocol::DatagramTerms Connections::datagram_terms(std::uint32_t /*link_index*/) const {
   return {.port = world_.plan.bypasses, .least_frames_per_tick = 0};
 }
 
 bool Connections::send_datagram(LinkId id, std::uint16_t /*port*/, Bytes frame) {
   world_.statistics.count("frames sent as datagrams");
   Node& peer = world_.nodes[id.peer];
-  const auto arrive = [&peer, link = LinkId{node_.id, id.strand},
+  const auto arrive = [&peer, link = LinkId{node_.id, id.link_index},
                        bytes = std::vector(frame.begin(), frame.end())] {
     peer.machine().data().receive_datagram(peer.machine().turn(), link, bytes);
   };
@@ -61,13 +61,13 @@ void Connections::dial_if_due(LinkId id) {
     return greets ? kGreeting : kQuiet;
   };
   machine.data().with_link(machine.turn(), id, [&](const protocol::Link& link) {
-    const auto generation = stream.dialer.dial_if_due(
+    const auto dial_number = stream.dialer.dial_if_due(
         link, bool(stream.socket), is_live, machine.clock().now().running, std::ref(path));
-    if (!generation) return;
-    world_.scheduler.trace("m{} dials m{}, generation {}", node_.id, id.peer, *generation);
+    if (!dial_number) return;
+    world_.scheduler.trace("m{} dials m{}, generation {}", node_.id, id.peer, *dial_number);
     world_.statistics.count("dials");
     if (!world_.nodes[id.peer].is_gone()) world_.statistics.count("dials to machines that are up");
-    dial(id, *generation);
+    dial(id, *dial_number);
   });
 }
 
@@ -86,12 +86,12 @@ void Connections::tick() {
   }
 }
 
-void Connections::dial(LinkId link, std::uint64_t generation) {
+void Connections::dial(LinkId link, std::uint64_t dial_number) {
   std::vector<DialPtr>& dials = dials_[link];
   if (dials.size() >= Dialer::kMostDials) abandon(dials[1]);
   const Time now = node_.machine().clock().now().running;
   knock(dials.emplace_back(
-            std::make_shared<Dial>(Dial{link, {node_.id, link.strand, generation}, now})),
+            std::make_shared<Dial>(Dial{link, {node_.id, link.link_index, dial_number}, now})),
         1s);
 }
 
@@ -168,17 +168,17 @@ void Connections::abandon(DialPtr dial) {
 }
 
 void Connections::established(const SocketPtr& socket, MachineId id, const Hello& hello) {
-  const bool is_stream = hello.strand != kLifeline;
+  const bool is_stream = hello.link_index != kLifeline;
   if (is_parted(node_.state_of(id)) || is_final(node_.state_of(node_.id))) return socket->reset();
   protocol::Machine& machine = node_.machine();
-  const LinkId link{id, hello.strand};
+  const LinkId link{id, hello.link_index};
   if (is_stream) {
     Stream& stream = streams_[link];
     const Time now = machine.clock().now().running;
-    if (!stream.dialer.adopt(hello.generation, hello.dialler, bool(stream.socket), now)) {
+    if (!stream.dialer.adopt(hello.dial_number, hello.dialler, bool(stream.socket), now)) {
       return socket->reset();
     }
-    world_.scheduler.trace("m{} adopts generation {} from m{} for m{}", node_.id, hello.generation,
+    world_.scheduler.trace("m{} adopts generation {} from m{} for m{}", node_.id, hello.dial_number,
                            hello.dialler, id);
     stream.input = {};
     machine.connected(link);
@@ -201,7 +201,7 @@ void Connections::read(LinkId id, SocketPtr& socket) {
       disconnect(socket);
       if (segment.kind == Kind::kReset) return;
       for (auto& [link, stream] : streams_) {
-        if (link.peer == id.peer) read(link, stream.socket);  // its last words
+        if (link.peer == id.peer) read(link, stream.socket);  // its final records
       }
       return machine.crash_confirmed(id.peer);
     }

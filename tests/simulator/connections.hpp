@@ -21,7 +21,7 @@ class Connections final : public protocol::Transport {
   Connections(World& world, Node& node) : world_(world), node_(node) {}
 
   std::size_t send(LinkId id, std::span<const Bytes> frames) override;
-  protocol::DatagramTerms datagram_terms(std::uint32_t strand) const override;
+  protocol::DatagramTerms datagram_terms(std::uint32_t link_index) const override;
   bool send_datagram(LinkId id, std::uint16_t port, Bytes frame) override;
   void tick();
   void drop(MachineId machine);  // all of them, if it is this one
@@ -35,8 +35,8 @@ class Connections final : public protocol::Transport {
 
   struct Hello {
     MachineId dialler;
-    std::uint32_t strand;
-    std::uint64_t generation;
+    std::uint32_t link_index;
+    std::uint64_t dial_number;
   };
 
   struct Dial {
@@ -56,7 +56,7 @@ class Connections final : public protocol::Transport {
   };
 
   void dial_if_due(LinkId id);
-  void dial(LinkId link, std::uint64_t generation);
+  void dial(LinkId link, std::uint64_t dial_number);
   void knock(const DialPtr& dial, Time backoff);
   void greet(const DialPtr& dial);
   void answer(const SocketPtr& socket, const Hello& hello);

@@ -13,7 +13,7 @@ protocol::Outlook ModelRank::outlook(Rank target) const {
   const auto machine = machines_.find(world_.plan.job.machine_of[target]);
   if (machine == machines_.end()) return outlook;
   outlook.reach = machine->second.reach;
-  outlook.era = machine->second.era;
+  outlook.link_generation = machine->second.link_generation;
   return outlook;
 }
 
@@ -111,11 +111,11 @@ void ModelRank::complete_by_engine(Purpose purpose) {
 }
 
 void ModelRank::conclude() {
-  const OriginEpoch::Verdict verdict = epoch().conclude(call_, 0);
-  require(verdict != OriginEpoch::Verdict::kRejected, "rank {} had a sound operation rejected",
+  const OriginEpoch::Completion verdict = epoch().conclude(call_, 0);
+  require(verdict != OriginEpoch::Completion::kRejected, "rank {} had a sound operation rejected",
           rank);
-  if (verdict == OriginEpoch::Verdict::kConfirm) return next(&ModelRank::confirm);
-  verdict == OriginEpoch::Verdict::kSuccess ? succeed() : fail();
+  if (verdict == OriginEpoch::Completion::kConfirm) return next(&ModelRank::confirm);
+  verdict == OriginEpoch::Completion::kSuccess ? succeed() : fail();
 }
 
 void ModelRank::confirm() {

@@ -70,7 +70,7 @@ struct Plan {
   Rank grid_width = 0;  // if set, ranks lock their four neighbours on a torus instead of `targets`
   Rank draw_target(Random& random, Rank origin) const;
 
-  bool one_core = false;          // so that each machine sends on one strand
+  bool one_core = false;          // so that each machine sends on one link index
   bool bypasses = false;          // short frames travel as datagrams, on any link
   bool waits_are_bounded = true;  // or else the load alone may hold a call up for longer
 

@@ -87,7 +87,7 @@ class Chaos {
   };
   struct Message {
     MachineId from;
-    std::optional<Ballot> ballot;
+    std::optional<ViewProposal> ballot;
     View view;
   };
 

@@ -72,7 +72,7 @@ class Nonsense {
     append(body, wire::Lock{.epoch = pick<wire::EpochId>(4),
                             .window = pick<ContextId>(2),
                             .seen = pick<wire::ReportId>(1000),
-                            .era = pick<std::uint32_t>(1),
+                            .link_generation = pick<std::uint32_t>(1),
                             .mode = pick<wire::Mode>(4),
                             .direct = one_in(16)});
     return body;

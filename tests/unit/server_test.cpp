@@ -119,7 +119,7 @@ TEST_F(ServerTest, AFencedOriginWritesNoMoreAndNewcomersWaitForItsReport) {
   expose(2);
   lock(1, 1, Mode::kShared);
   lock(1, 2, Mode::kActive);
-  server.fence_origin(1);
+  server.fence_off_origin(1);
   put(1, 1, {0, 8});
   put(1, 2, {0, 8});
   EXPECT_EQ(bytes[0], std::byte{0});
@@ -306,7 +306,7 @@ TEST_F(ServerTest, AFencedMachineIsReportedOnlyOnceItIsLost) {
   expose(1);
   for (Rank origin = 1; origin <= 3; ++origin) lock(origin, 1, Mode::kExclusive);
   sync(3, 1, Purpose::kProgress);
-  server.fence_origins(is_there);
+  server.fence_off_origins(is_there);
   put(1, 1, {0, 8});
   put(2, 1, {0, 8});
   post(3, wire::Query{.query = 2, .window = 1, .topic = wire::Topic::kReports});

@@ -57,7 +57,7 @@ Connector::Connector(Poller& poller, Fd listener, const Job& job, MachineId self
       job_(job),
       self_(self),
       most_accepted_(kSpareAttempts +
-                     job.machines.size() * (protocol::DataPath::most_strands(job) + 1)),
+                     job.machines.size() * (protocol::DataPath::most_links_per_peer(job) + 1)),
       envelopes_(key, "connection", self, job.machines.size()),
       handlers_(std::move(handlers)) {
   checked(fcntl(listener_.get(), F_SETFL, O_NONBLOCK), "fcntl");
@@ -90,7 +90,7 @@ bool Connector::is_dialling(LinkId link) {
   return oldest != end;
 }
 
-void Connector::dial(LinkId link, std::uint64_t generation) {
+void Connector::dial(LinkId link, std::uint64_t dial_number) {
   const auto [oldest, end] = attempts_for(link);
   if (std::distance(oldest, end) >= std::ptrdiff_t{protocol::Dialer::kMostDials}) {
     abandon(std::next(oldest));
@@ -106,7 +106,7 @@ void Connector::dial(LinkId link, std::uint64_t generation) {
     dials_[link].last_error = error;
     return;
   }
-  const Hello hello{self_, link.strand, generation, endpoint(socket, getsockname)};
+  const Hello hello{self_, link.link_index, dial_number, endpoint(socket, getsockname)};
   begin(
       link,
       {.socket = std::move(socket), .stage = Stage::kConnecting, .peer = link.peer, .hello = hello},
@@ -164,7 +164,7 @@ void Connector::resume(Id id) {
 bool Connector::send_hello(const Attempt& attempt) {
   const Bytes envelope = envelopes_.wrap(attempt.peer, wire::bytes_of(attempt.hello));
   std::vector<std::byte> bytes(envelope.begin(), envelope.end());
-  if (attempt.hello.strand == Hello::kTrial) bytes.resize(bytes.size() + kTrialPadding);
+  if (attempt.hello.link_index == Hello::kTrial) bytes.resize(bytes.size() + kTrialPadding);
   return send(attempt.socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) >=
          std::ssize(envelope);
 }

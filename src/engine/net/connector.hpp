@@ -22,8 +22,8 @@ struct Hello {
   static constexpr std::uint32_t kTrial = kLifeline - 1;
 
   MachineId dialler = 0;
-  std::uint32_t strand = 0;      // of the link, or one of the above
-  std::uint64_t generation = 0;  // of a link's connections, the highest wins
+  std::uint32_t link_index = 0;   // of the link, or one of the above
+  std::uint64_t dial_number = 0;  // of a link's connections, the highest wins
   // The dialler's address and port. The answer has 0 if the other end sees another: a relay may
   // then stand between them, and a close says only that it has gone.
   std::uint64_t source = 0;
@@ -52,7 +52,7 @@ class Connector {
   ~Connector();
 
   // A failure is silent: the caller dials again if it still needs to.
-  void dial(protocol::LinkId link, std::uint64_t generation);
+  void dial(protocol::LinkId link, std::uint64_t dial_number);
   bool is_dialling(protocol::LinkId link);
   // The connection of a dial that only waits for the peer's engine to answer, if there is one.
   const Fd* greeting(protocol::LinkId link) const;

@@ -9,7 +9,7 @@ namespace {
 struct Label {
   MachineId from;
   MachineId to;
-  std::uint64_t strand;
+  std::uint64_t link_index;
 };
 
 constexpr std::size_t kProofBytes = crypto_shorthash_BYTES;
@@ -25,7 +25,8 @@ FrameDatagrams::FrameDatagrams(const Job& job, MachineId self, const Key& sessio
     : job_(job),
       self_(self),
       key_(keyed_hash(session_key, std::as_bytes(std::span(std::string_view("frames"))))) {
-  while (sockets_.size() < std::min<std::size_t>(sets, protocol::DataPath::most_strands(job))) {
+  while (sockets_.size() <
+         std::min<std::size_t>(sets, protocol::DataPath::most_links_per_peer(job))) {
     Fd fd(checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {ip}};
     socklen_t size = sizeof address;
@@ -51,7 +52,7 @@ bool FrameDatagrams::send(protocol::LinkId link, std::uint16_t port, Bytes frame
   Datagram datagram;
   std::byte* text = datagram.data() + kProofBytes;
   std::byte* end =
-      std::ranges::copy(frame, wire::put(text, Label{self_, link.peer, link.strand})).out;
+      std::ranges::copy(frame, wire::put(text, Label{self_, link.peer, link.link_index})).out;
   wire::put(datagram.data(), proof_of({text, end}));
   sockaddr_in address = job_.machines[link.peer].address;
   address.sin_port = htons(port);
@@ -68,7 +69,7 @@ bool FrameDatagrams::read(protocol::DataPath& data, protocol::Turn& turn, std::s
   const auto proof = wire::take<std::uint64_t>(rest);
   if (proof != proof_of(rest)) return true;
   if (const auto label = wire::take<Label>(rest); label && label->to == self_) {
-    data.receive_datagram(turn, {label->from, static_cast<std::uint32_t>(label->strand)}, rest);
+    data.receive_datagram(turn, {label->from, static_cast<std::uint32_t>(label->link_index)}, rest);
   }
   return true;
 }

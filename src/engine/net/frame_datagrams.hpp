@@ -18,7 +18,7 @@ class FrameDatagrams {
 
   std::size_t sets() const { return sockets_.size(); }
   int fd(std::size_t set) const { return sockets_[set].fd.get(); }
-  std::uint16_t port(std::uint32_t strand) const { return sockets_[strand % sets()].port; }
+  std::uint16_t port(std::uint32_t link_index) const { return sockets_[link_index % sets()].port; }
 
   bool send(protocol::LinkId link, std::uint16_t port, Bytes frame) const;
   // Passes on one datagram. Returns whether there was any.

@@ -48,7 +48,7 @@ Streams::Streams(Poller& poller, Fd listener, const Job& job, MachineId self, co
                  protocol::Machine& machine, TcpTransport& transport, std::function<void(Fd)> admin)
     : poller_(poller),
       self_(self),
-      strands_(protocol::DataPath::most_strands(job)),
+      links_per_peer_(protocol::DataPath::most_links_per_peer(job)),
       machine_(machine),
       transport_(transport),
       connector_(poller, std::move(listener), job, self, key,
@@ -63,21 +63,21 @@ Streams::~Streams() {
 }
 
 void Streams::established(Fd socket, MachineId id, const Hello& hello) {
-  if (hello.strand == Hello::kTrial && hello.dialler == self_) machine_.trial_passed();
+  if (hello.link_index == Hello::kTrial && hello.dialler == self_) machine_.trial_passed();
   if (is_parted(machine_.state(id)) || is_final(machine_.state(self_)) ||
-      (hello.strand >= strands_ && hello.strand != Hello::kLifeline)) {
+      (hello.link_index >= links_per_peer_ && hello.link_index != Hello::kLifeline)) {
     reset_connection(socket);
-  } else if (hello.strand == Hello::kLifeline) {
+  } else if (hello.link_index == Hello::kLifeline) {
     adopt_lifeline(id, std::move(socket), hello);
   } else {
-    adopt_stream({id, hello.strand}, std::move(socket), hello);
+    adopt_stream({id, hello.link_index}, std::move(socket), hello);
   }
 }
 
 void Streams::adopt_stream(LinkId link, Fd socket, const Hello& hello) {
   const State state = transport_.state(link);
   if (shows_crash(link, state)) crash_confirmed(link.peer);
-  if (!dialers_[link].adopt(hello.generation, hello.dialler, state == State::kOpen,
+  if (!dialers_[link].adopt(hello.dial_number, hello.dialler, state == State::kOpen,
                             machine_.clock().now().running)) {
     return reset_connection(socket);
   }
@@ -110,8 +110,8 @@ bool Streams::shows_crash(LinkId link, State state) const {
 }
 
 void Streams::crash_confirmed(MachineId id) {
-  for (std::uint32_t strand = 0; strand < strands_; ++strand) {
-    transport_.read_all(machine_.data(), machine_.turn(), {id, strand});  // its last words
+  for (std::uint32_t link_index = 0; link_index < links_per_peer_; ++link_index) {
+    transport_.read_all(machine_.data(), machine_.turn(), {id, link_index});  // its final records
   }
   machine_.crash_confirmed(id);
 }
@@ -127,7 +127,7 @@ void Streams::care_for(LinkId link) {
 void Streams::dial_if_due(LinkId id, Dialer& dialer) {
   const bool connected = transport_.state(id) != State::kNone;
   const bool is_live = machine_.state(id.peer) == protocol::MachineState::kLive;
-  std::optional<std::uint64_t> generation;
+  std::optional<std::uint64_t> dial_number;
   const auto path = [&] {
     using enum Dialer::Path;
     if (const Fd* socket = connector_.greeting(id)) {
@@ -142,13 +142,13 @@ void Streams::dial_if_due(LinkId id, Dialer& dialer) {
     const auto carried = [&] { return transport_.health(id).carried; };
     if (connected && !link.stalled_since()) connector_.take_dials(id);
     if (connected) dialer.watch_traffic(link, now, std::ref(carried));
-    generation = dialer.dial_if_due(link, connected, is_live, now, std::ref(path));
+    dial_number = dialer.dial_if_due(link, connected, is_live, now, std::ref(path));
   });
-  if (generation) connector_.dial(id, *generation);
+  if (dial_number) connector_.dial(id, *dial_number);
 }
 
 std::optional<std::string> Streams::describe_stall(MachineId machine) {
-  for (LinkId id{machine}; id.strand < strands_; ++id.strand) {
+  for (LinkId id{machine}; id.link_index < links_per_peer_; ++id.link_index) {
     Time stalled{};
     std::size_t backlog = 0;
     machine_.data().with_link(machine_.turn(), id, [&](const protocol::Link& link) {
@@ -198,9 +198,9 @@ void Streams::tick() {
 void Streams::drop(MachineId machine) {
   for (MachineId id = 0; id < lifelines_.size(); ++id) {
     if (id != machine && machine != self_) continue;
-    for (std::uint32_t strand = 0; strand < strands_; ++strand) {
-      transport_.replace({id, strand}, {});
-      dialers_.erase({id, strand});
+    for (std::uint32_t link_index = 0; link_index < links_per_peer_; ++link_index) {
+      transport_.replace({id, link_index}, {});
+      dialers_.erase({id, link_index});
     }
     for (Fd& lifeline : lifelines_[id]) disconnect(lifeline);
   }

@@ -44,7 +44,7 @@ class Streams {
 
   Poller& poller_;
   MachineId self_;
-  std::uint32_t strands_;
+  std::uint32_t links_per_peer_;
   protocol::Machine& machine_;
   TcpTransport& transport_;
   Connector connector_;

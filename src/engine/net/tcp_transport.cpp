@@ -20,10 +20,10 @@ constexpr std::uint32_t kBusyFramesPerTick = 24;
 
 TcpTransport::TcpTransport(const Job& job, FrameDatagrams datagrams,
                            std::function<void(LinkId)> needs_care)
-    : strands_(protocol::DataPath::most_strands(job)),
+    : links_per_peer_(protocol::DataPath::most_links_per_peer(job)),
       needs_care_(std::move(needs_care)),
       datagrams_(std::move(datagrams)),
-      table_(job.machines.size() * strands_) {
+      table_(job.machines.size() * links_per_peer_) {
   while (sets_.size() < datagrams_.sets()) {
     sets_.emplace_back(checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
   }
@@ -37,7 +37,7 @@ TcpTransport::Connection& TcpTransport::connection(LinkId link) {
   if (find(link) == nullptr) {
     connections_.push_back(std::make_unique<Connection>());
     connections_.back()->id = link;
-    table_[link.peer * strands_ + link.strand] = connections_.back().get();
+    table_[link.peer * links_per_peer_ + link.link_index] = connections_.back().get();
   }
   return *find(link);
 }
@@ -46,7 +46,7 @@ TcpTransport::Connection& TcpTransport::connection(LinkId link) {
 void TcpTransport::watch(Connection& connection, int operation) {
   epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET | (connection.blocked ? EPOLLOUT : 0U),
                     .data = {.ptr = &connection}};
-  const Fd& set = sets_[connection.id.strand % sets_.size()];
+  const Fd& set = sets_[connection.id.link_index % sets_.size()];
   checked(epoll_ctl(set.get(), operation, connection.socket.get(), &event), "epoll_ctl");
 }
 
@@ -95,8 +95,8 @@ std::size_t TcpTransport::send(LinkId link, std::span<const Bytes> frames) {
   return taken;
 }
 
-protocol::DatagramTerms TcpTransport::datagram_terms(std::uint32_t strand) const {
-  return {datagrams_.port(strand), kBusyFramesPerTick};
+protocol::DatagramTerms TcpTransport::datagram_terms(std::uint32_t link_index) const {
+  return {datagrams_.port(link_index), kBusyFramesPerTick};
 }
 
 bool TcpTransport::poll(protocol::DataPath& data, protocol::Turn& turn, std::size_t set, int most) {
@@ -179,7 +179,7 @@ void TcpTransport::read_all(protocol::DataPath& data, protocol::Turn& turn, Link
   }
   // Other machines may keep the socket from running dry. Its buffer holds fewer than this.
   constexpr int kMostWaiting = 1024;
-  for (int i = 0; i < kMostWaiting && datagrams_.read(data, turn, link.strand % sets()); ++i) {
+  for (int i = 0; i < kMostWaiting && datagrams_.read(data, turn, link.link_index % sets()); ++i) {
   }
 }
 

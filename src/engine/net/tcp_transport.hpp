@@ -25,12 +25,12 @@ class TcpTransport final : public protocol::Transport {
 
   // `needs_care` is told, on any thread, of a link that has frames and no connection, or whose
   // connection has ended. It may not call back. The connections are dealt into the sets of
-  // `datagrams` by their strands, so that each tends to stay with one core.
+  // `datagrams` by their link indexes, so that each tends to stay with one core.
   TcpTransport(const Job& job, FrameDatagrams datagrams, std::function<void(LinkId)> needs_care);
   ~TcpTransport();
 
   std::size_t send(LinkId link, std::span<const Bytes> frames) override;
-  protocol::DatagramTerms datagram_terms(std::uint32_t strand) const override;
+  protocol::DatagramTerms datagram_terms(std::uint32_t link_index) const override;
   bool send_datagram(LinkId link, std::uint16_t port, Bytes frame) override {
     return datagrams_.send(link, port, frame);
   }
@@ -45,7 +45,7 @@ class TcpTransport final : public protocol::Transport {
   void replace(LinkId link, Fd socket);
   State state(LinkId link);
   TcpState health(LinkId link);
-  // Takes in what has arrived, as a peer's last words.
+  // Takes in what has arrived, as a peer's final records.
   void read_all(protocol::DataPath& data, protocol::Turn& turn, LinkId link);
   // Frees the buffers of connections that have brought nothing lately.
   void tick(Time now);
@@ -68,7 +68,9 @@ class TcpTransport final : public protocol::Transport {
   };
 
   Connection& connection(LinkId link);
-  Connection* find(LinkId link) const { return table_[link.peer * strands_ + link.strand].load(); }
+  Connection* find(LinkId link) const {
+    return table_[link.peer * links_per_peer_ + link.link_index].load();
+  }
   std::size_t write(Connection& connection, std::span<const Bytes> pieces);
   void end(Connection& connection, State state);
   void watch(Connection& connection, int operation);
@@ -76,7 +78,7 @@ class TcpTransport final : public protocol::Transport {
              std::uint32_t events);
   bool read(protocol::DataPath& data, protocol::Turn& turn, Connection& connection);
 
-  const std::uint32_t strands_;
+  const std::uint32_t links_per_peer_;
   const std::function<void(LinkId)> needs_care_;
   const FrameDatagrams datagrams_;
   std::vector<Fd> sets_;  // of epoll

@@ -1,16 +1,16 @@
-// Saving, restoring and dropping checkpoints. The vaults do the work. The ranks only check that
-// they mean the same, keep others out of their segments, and agree on the result.
+// Saving, restoring and dropping checkpoints. The checkpoint stores do the work. The ranks only
+// check that they mean the same, keep others out of their segments, and agree on the result.
 #include <mpi-ext.h>
 
 #include <bit>
 
 #include "base/memory_limits.hpp"
 #include "mpi/binding/api.hpp"
-#include "mpi/checkpoint/vault_call.hpp"
+#include "mpi/checkpoint/checkpoint_call.hpp"
 #include "mpi/collective/collective.hpp"
 #include "mpi/message/agreement.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
-#include "mpi/message/vigil.hpp"
 #include "mpi/rma/own_epoch.hpp"
 
 namespace tidelock::mpi::checkpoint {
@@ -124,7 +124,7 @@ std::int64_t run(Window& window, Task task, const char* name, std::int64_t step)
     if (!wish.unanimous) throw Error(MPI_ERR_ARG, "the ranks gave different names or steps");
   });
 
-  std::optional<VaultCall> call;  // it ends only once every rank has its result
+  std::optional<CheckpointCall> call;  // it ends only once every rank has its result
   const auto take_part = [&] {
     rma::OwnEpoch epoch(window);
     wish.call.member = comm.rank();
@@ -159,7 +159,7 @@ void Checkpoint_drop(const char* name) {
   mpi::message::begin_call();
   const wire::CheckpointCall request{
       .call = mpi::fresh_contexts(1), .task = Task::kDrop, .name = checked_name(name)};
-  VaultCall call(request);
+  CheckpointCall call(request);
   check(call.await(nullptr).outcome, request.name);
 }
 

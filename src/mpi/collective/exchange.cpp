@@ -35,7 +35,7 @@ auto& spare_receives = *new Spares<message::Receive>;
 constexpr std::size_t kReserveBytes = 4096;
 auto& reserve = *new std::unique_ptr<std::byte[]>(new std::byte[kReserveBytes]);
 
-Islands islands_of(const Group& group) {
+MachineGroups machine_groups_of(const Group& group) {
   return {group.size(), group.my_rank(),
           [&](int rank) { return port::machine_of(group.world_rank(rank)); }};
 }
@@ -45,9 +45,10 @@ Islands islands_of(const Group& group) {
 Exchange::Exchange(Comm& comm, Form form)
     : comm_(comm), form_(form), sequence_(comm.collective_sequence++), watch_(comm, sequence_) {
   if (!comm.collectives) {
-    comm.collectives = std::make_shared<CollectiveState>(CollectiveState{islands_of(*comm.group)});
+    comm.collectives =
+        std::make_shared<CollectiveState>(CollectiveState{machine_groups_of(*comm.group)});
   }
-  if (form == Form::kBlocking) board_ = comm.collectives->board.get();
+  if (form == Form::kBlocking) shared_buffer_ = comm.collectives->shared_buffer.get();
 }
 
 void Exchange::begin(Routine routine) {
@@ -83,7 +84,7 @@ bool Exchange::advance() noexcept {
 
 port::Awaited Exchange::awaited() const {
   port::Awaited all{port::Activity::kCollective};
-  if (awaits_board_) all.ranks = board_->laggards();
+  if (awaits_shared_buffer_) all.ranks = shared_buffer_->laggards();
   for (const Incoming& incoming : receives_)
     all.ranks.push_back(incoming.transfer->awaited().ranks[0]);
   for (const auto& send : sends_) all.ranks.push_back(send->awaited().ranks[0]);
@@ -107,17 +108,17 @@ void Exchange::doom(const Error& error) {
   if (!std::exchange(doomed_, true)) error_ = error;
 }
 
-void Exchange::check_board() {
-  awaits_board_ = !board_->holds();
-  if (!awaits_board_ || comm_.failed().empty()) return;
-  for (const Rank rank : board_->laggards()) {
+void Exchange::check_shared_buffer() {
+  awaits_shared_buffer_ = !shared_buffer_->holds();
+  if (!awaits_shared_buffer_ || comm_.failed().empty()) return;
+  for (const Rank rank : shared_buffer_->laggards()) {
     if (port::failed(rank)) doom(message::obstacle(comm_.context, rank).value());
   }
 }
 
 // Retires the finished transfers. Returns whether the routine can go on.
 bool Exchange::collect() {
-  if (awaits_board_) check_board();
+  if (awaits_shared_buffer_) check_shared_buffer();
   for (std::size_t i = sends_.size(); i-- > 0;) {
     if (!sends_[i]->done()) continue;
     if (const Error* error = sends_[i]->error()) doom(*error);
@@ -139,7 +140,8 @@ bool Exchange::collect() {
     spare_receives.give_back(std::move(receives_.back().transfer));
     receives_.pop_back();
   }
-  return (sends_.empty() || !awaits_sends_) && receives_.empty() && !awaits_board_ && !doomed_;
+  return (sends_.empty() || !awaits_sends_) && receives_.empty() && !awaits_shared_buffer_ &&
+         !doomed_;
 }
 
 bool Exchange::check_size(std::size_t actual, std::size_t expected) {

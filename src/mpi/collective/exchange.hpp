@@ -18,7 +18,7 @@ namespace tidelock::mpi::collective {
 class Exchange {
  public:
   // Takes the communicator's next place in the order of collectives.
-  // Only blocking ones use the board, since they alone run one at a time and in that order.
+  // Only blocking ones use the shared buffer, since they alone run one at a time and in that order.
   enum class Form : std::uint8_t { kBlocking, kRequest };
   Exchange(Comm& comm, Form form);
 
@@ -32,14 +32,14 @@ class Exchange {
   const std::optional<Error>& error() const { return error_; }
   port::Awaited awaited() const;
   // What it waits for besides input, if anything.
-  port::Condition* condition() const { return awaits_board_ ? board_ : nullptr; }
+  port::Condition* condition() const { return awaits_shared_buffer_ ? shared_buffer_ : nullptr; }
 
   // For the routine.
   const Comm& comm() const { return comm_; }
-  const Islands& islands() const { return comm_.collectives->islands; }
-  int rank() const { return islands().my_rank(); }
-  Board* board() const { return board_; }  // may be null
-  Board::Call call() const { return {static_cast<std::uint32_t>(sequence_), parts_}; }
+  const MachineGroups& machine_groups() const { return comm_.collectives->machine_groups; }
+  int rank() const { return machine_groups().my_rank(); }
+  SharedBuffer* shared_buffer() const { return shared_buffer_; }  // may be null
+  SharedBuffer::Call call() const { return {static_cast<std::uint32_t>(sequence_), parts_}; }
   void set_parts(std::size_t parts) { parts_ = static_cast<std::uint32_t>(parts); }
   bool shares_network_step() const {
     return form_ == Form::kBlocking && comm_.collectives->shares_network_step;
@@ -77,9 +77,9 @@ class Exchange {
     awaits_sends_ = false;
     return {*this};
   }
-  // A round that also sees out the wait which has just been begun on the board.
-  Round watch_board() {
-    awaits_board_ = true;
+  // A round that also sees out the wait which has just been begun in the shared buffer.
+  Round watch_shared_buffer() {
+    awaits_shared_buffer_ = true;
     return round();
   }
 
@@ -94,7 +94,7 @@ class Exchange {
   message::Receive& next_receive(std::size_t expected);
   bool collect();
   void doom(const Error& error);
-  void check_board();
+  void check_shared_buffer();
 
   Comm& comm_;
   Form form_;
@@ -102,8 +102,8 @@ class Exchange {
   std::uint64_t runs_ = 0;
   std::uint32_t parts_ = 1;
   Watch watch_;
-  Board* board_ = nullptr;
-  bool awaits_board_ = false;
+  SharedBuffer* shared_buffer_ = nullptr;
+  bool awaits_shared_buffer_ = false;
   std::optional<Error> error_;
   bool doomed_ = false;  // `error_` is more than a wrong size
   bool awaits_sends_ = true;

@@ -2,10 +2,10 @@
 #include "mpi/collective/forms.hpp"
 
 #include "mpi/collective/algorithm/tuning.hpp"
-#include "mpi/collective/island/set_up.hpp"
+#include "mpi/collective/machine_group/set_up.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
-#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi::collective {
 namespace {
@@ -34,10 +34,10 @@ class CollectiveRequest final : public Request, message::Task {
   void refresh() override { advance(); }
   port::Awaited awaited() const override { return exchange_.awaited(); }
 
-  void do_without(Rank deserter) override {
+  void do_without(Rank finalized_peer) override {
     if (advancing_ || done()) return;
     unschedule();  // telling the others is news, which advances every task
-    exchange_.give_up(message::absence_of(deserter));
+    exchange_.give_up(message::absence_of(finalized_peer));
     finish();
   }
 
@@ -65,9 +65,9 @@ class CollectiveRequest final : public Request, message::Task {
 
 void begin_blocking_call(Comm& comm) {
   message::begin_call();
-  if (!comm.collectives || ++comm.collectives->blocking_calls != kCallsBeforeBoard) return;
+  if (!comm.collectives || ++comm.collectives->blocking_calls != kCallsBeforeSharedBuffer) return;
   Exchange exchange(comm, Exchange::Form::kBlocking);
-  run_to_end(exchange, island::set_up(exchange));
+  run_to_end(exchange, machine_group::set_up(exchange));
 }
 
 void run_to_end(Exchange& exchange, Routine routine) {
@@ -77,10 +77,12 @@ void run_to_end(Exchange& exchange, Routine routine) {
   } else {
     try {
       port::Waiting waiting;
-      message::Vigil vigil;
+      message::FinalizeProbe finalize_probe;
       do {
         waiting.note([&] { return exchange.awaited(); });
-        if (const auto rank = vigil.is_due() ? vigil.deserter(exchange.awaited()) : std::nullopt) {
+        if (const auto rank = finalize_probe.is_due()
+                                  ? finalize_probe.finalized_peer(exchange.awaited())
+                                  : std::nullopt) {
           exchange.give_up(message::absence_of(*rank));
           break;
         }

@@ -9,18 +9,18 @@
 #include <optional>
 
 #include "base/ids.hpp"
-#include "mpi/collective/island/board.hpp"
+#include "mpi/collective/machine_group/shared_buffer.hpp"
 #include "mpi/collective/shape/team.hpp"
 #include "mpi/comm/comm.hpp"
 
 namespace tidelock::mpi {
 
 struct CollectiveState {
-  collective::Islands islands;
+  collective::MachineGroups machine_groups;
   std::optional<Error> broken;  // why a collective failed here
   std::uint64_t blocking_calls = 0;
-  std::unique_ptr<collective::Board> board;
-  bool shares_network_step = false;  // every rank has a core, and few islands trade
+  std::unique_ptr<collective::SharedBuffer> shared_buffer;
+  bool shares_network_step = false;  // every rank has a core, and few machine groups trade
 };
 
 namespace collective {

@@ -5,9 +5,9 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/subgroup.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
-#include "mpi/message/vigil.hpp"
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi {

@@ -4,10 +4,10 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
 #include "mpi/creation/meeting.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/letter.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
-#include "mpi/message/vigil.hpp"
 #include "mpi/message/word.hpp"
 
 namespace tidelock::mpi {

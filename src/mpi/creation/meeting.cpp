@@ -3,9 +3,9 @@
 #include <mpi-ext.h>
 
 #include "mpi/creation/creation.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
-#include "mpi/message/vigil.hpp"
 #include "mpi/message/word.hpp"
 
 namespace tidelock::mpi {

@@ -1,8 +1,8 @@
 #include "mpi/creation/newborn.hpp"
 
 #include "mpi/creation/creation.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/transfer.hpp"
-#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi {
 

@@ -1,8 +1,8 @@
 #include "mpi/file/access.hpp"
 
 #include "mpi/file/block_writer.hpp"
-#include "mpi/file/fence.hpp"
 #include "mpi/file/guard.hpp"
+#include "mpi/file/lock_check.hpp"
 #include "mpi/file/turns.hpp"
 
 namespace tidelock::mpi::file {

@@ -5,7 +5,7 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/core/phase.hpp"
-#include "mpi/file/fence.hpp"
+#include "mpi/file/lock_check.hpp"
 #include "mpi/file/owner.hpp"
 #include "mpi/message/progress.hpp"
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/job.hpp"
-#include "mpi/file/fence.hpp"
+#include "mpi/file/lock_check.hpp"
 #include "mpi/file/view.hpp"
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/port.hpp"

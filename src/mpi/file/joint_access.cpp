@@ -14,8 +14,8 @@ constexpr std::int64_t kCopiesInMerge = 3;
 constexpr std::int64_t kBytesPerMerge = 128 << 10;
 
 // What all ranks must know to choose the same way.
-struct Outlook {
-  void add(const Outlook& lower) {
+struct CommonFacts {
+  void add(const CommonFacts& lower) {
     survey.add(lower.survey);
     hints = lower.hints;
     unmerged |= lower.unmerged;
@@ -47,8 +47,8 @@ struct Outlook {
 };
 
 // A failed exchange destroys its routine, even while the program is in some other call.
-struct Departure {
-  ~Departure() {
+struct EarlyExit {
+  ~EarlyExit() {
     if (early) file.end_merges();
   }
 
@@ -59,8 +59,8 @@ struct Departure {
 }  // namespace
 
 JointAccess::JointAccess(File& file, const Operands& operands)
-    : file_(file.shared_from_this()), verdict_(*file.comm) {
-  verdict_.attempt([&] {
+    : file_(file.shared_from_this()), first_error_(*file.comm) {
+  first_error_.attempt([&] {
     // If one rank has been replaced, none is to write.
     if (operands.direction == Direction::kWrite) refuse_if_replaced();
     access_.emplace(file, operands);
@@ -68,7 +68,7 @@ JointAccess::JointAccess(File& file, const Operands& operands)
 }
 
 void JointAccess::place(const std::function<MPI_Offset()>& find) {
-  verdict_.attempt([&] {
+  first_error_.attempt([&] {
     access_->place_at(find());
     unmerged_ = access_->need != Guard::Need::kNone || file_->is_copy;
     if (access_->direction == Direction::kRead && !unmerged_ && !access_->walk.done()) {
@@ -93,7 +93,7 @@ void JointAccess::await_earlier_holders() {
 }
 
 Routine JointAccess::run(Exchange& exchange) {
-  Departure departure{*file_};
+  EarlyExit departure{*file_};
   Routine routine = transfer(exchange);
   co_await routine;
   departure.early = false;
@@ -101,31 +101,31 @@ Routine JointAccess::run(Exchange& exchange) {
 
 Routine JointAccess::transfer(Exchange& exchange) {
   const int ranks = file_->comm->size();
-  const auto run_alone = [&] { verdict_.attempt([&] { access_->run_alone(); }); };
+  const auto run_alone = [&] { first_error_.attempt([&] { access_->run_alone(); }); };
   const auto own_outlook = [&] {
-    Outlook own{
+    CommonFacts own{
         .hints = file_->hints, .least = hold_, .most = hold_, .unmerged = unmerged_ || at_once_};
-    if (verdict_.good()) {
+    if (first_error_.good()) {
       own.survey = Survey::of(access_->walk);
       own.writers = access_->direction == Direction::kWrite ? 1 : 0;
       own.active = access_->walk.done() ? 0 : 1;
     }
     return own;
   };
-  Outlook all = own_outlook();
+  CommonFacts all = own_outlook();
   if (at_once_) run_alone();
-  all.refused = !verdict_.good();
+  all.refused = !first_error_.good();
   co_await share(exchange, all);
   if (may_wait_ && !all.refused && all.has_guests()) {
-    verdict_.attempt([&] { await_earlier_holders(); });
+    first_error_.attempt([&] { await_earlier_holders(); });
     all = own_outlook();
-    all.refused = !verdict_.good();
+    all.refused = !first_error_.good();
     co_await share(exchange, all);
   }
   if (!all.refused && all.writers % ranks != 0) {
-    verdict_.note(Error(MPI_ERR_NOT_SAME, "some ranks read while others write"));
+    first_error_.note(Error(MPI_ERR_NOT_SAME, "some ranks read while others write"));
   } else if (!all.refused && all.favours_merging(ranks)) {
-    Merge merge(exchange, *file_, *access_, all.hints, all.survey.span, verdict_);
+    Merge merge(exchange, *file_, *access_, all.hints, all.survey.span, first_error_);
     entrusted_ = all.writers > 0;
     co_await merge.run();
   } else if (!all.refused) {
@@ -133,17 +133,17 @@ Routine JointAccess::transfer(Exchange& exchange) {
     if (!at_once_ && !(has_turns_ && all.needs_turn(hold_))) run_alone();
     if (all.writers == 0) co_return;  // nobody's result depends on another's
   }
-  co_await share(exchange, verdict_);
+  co_await share(exchange, first_error_);
   // A rank that failed before this point waits for everybody's end_merges(), so none may succeed.
-  if (std::exchange(entrusted_, false)) co_await share(exchange, verdict_);
+  if (std::exchange(entrusted_, false)) co_await share(exchange, first_error_);
 }
 
 void JointAccess::take_turns() {
-  if (has_turns_ && verdict_.good()) access_->run_in_turns(*file_->comm);
+  if (has_turns_ && first_error_.good()) access_->run_in_turns(*file_->comm);
 }
 
 std::int64_t JointAccess::finish() {
-  verdict_.throw_if_bad(*file_->comm);
+  first_error_.throw_if_bad(*file_->comm);
   return access_->payload.finish();
 }
 

@@ -3,8 +3,8 @@
 
 #include "mpi/collective/exchange.hpp"
 #include "mpi/file/access.hpp"
-#include "mpi/file/fence.hpp"
-#include "mpi/file/verdict.hpp"
+#include "mpi/file/first_error.hpp"
+#include "mpi/file/lock_check.hpp"
 
 namespace tidelock::mpi::file {
 
@@ -37,7 +37,7 @@ class JointAccess {
   collective::Routine transfer(collective::Exchange& exchange);
 
   std::shared_ptr<File> file_;
-  Verdict verdict_;
+  FirstError first_error_;
   std::optional<Access> access_;
   Hold hold_ = window_hold();
   std::optional<Walk> uncut_;  // before it was ended with the file

@@ -10,12 +10,12 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
-#include "mpi/file/fence.hpp"
 #include "mpi/file/file.hpp"
+#include "mpi/file/first_error.hpp"
 #include "mpi/file/guard.hpp"
+#include "mpi/file/lock_check.hpp"
 #include "mpi/file/names.hpp"
 #include "mpi/file/turns.hpp"
-#include "mpi/file/verdict.hpp"
 #include "mpi/message/progress.hpp"
 
 namespace tidelock::mpi::file {
@@ -78,7 +78,7 @@ void refresh_folder_of(const std::filesystem::path& path) {
 
 // What rank 0 tells the others, once it has opened the file.
 struct Start {
-  Verdict verdict;
+  FirstError first_error;
   int mode;
   std::uint64_t token = 0;
   MPI_Offset pointer = 0;
@@ -133,7 +133,7 @@ bool at_any_rank(Comm& comm, bool holds) {
 // Rank 0 goes first, so that it alone creates the file.
 void open_everywhere(File& file, MPI_Info info) {
   Comm& comm = *file.comm;
-  Start first{Verdict(comm), file.mode};
+  Start first{FirstError(comm), file.mode};
   std::optional<Beacon> beacon;
   const auto open = [&](int mask) {
     file.hints.adopt(info_of(info));
@@ -154,7 +154,7 @@ void open_everywhere(File& file, MPI_Info info) {
         [&] { open(~0); });
   }
   if (comm.rank() == 0) {
-    first.verdict.attempt([&] {
+    first.first_error.attempt([&] {
       if (!file.storage) open(~0);
       if ((file.mode & MPI_MODE_APPEND) != 0) first.pointer = file.size();
       if (comm.size() == 1) return;
@@ -164,7 +164,7 @@ void open_everywhere(File& file, MPI_Info info) {
     });
   }
   first = collective::bcast_value(comm, first, 0);
-  first.verdict.throw_if_bad(comm);
+  first.first_error.throw_if_bad(comm);
   const bool writes = (file.mode & MPI_MODE_RDONLY) == 0;
   Likeness likeness = Likeness::kSame;
   together(comm, [&] {
@@ -190,21 +190,21 @@ struct Settled {
 
 // A collective that fails may do so at only some ranks. This ends alike at every survivor, unless
 // the file is revoked.
-Settled settle(Comm& comm, Verdict& verdict, bool says = false) {
+Settled settle(Comm& comm, FirstError& first_error, bool says = false) {
   constexpr std::uint64_t kGood = 1;
   constexpr std::uint64_t kSilent = 2;
   Agreement agreement;
   agreement.start(comm, kCreationSeries, comm.everyone,
-                  {.flags = (verdict.good() ? kGood : 0) | (says ? 0 : kSilent)});
+                  {.flags = (first_error.good() ? kGood : 0) | (says ? 0 : kSilent)});
   agreement.wait_until_done();
   const Ballot& outcome = agreement.decision;
   if (const Error* error = agreement.error()) {
-    verdict.note(*error);
+    first_error.note(*error);
     if (error->error_class() != MPIX_ERR_REVOKED) return {};
   } else if (const std::optional<Error> absent = absence(outcome, *comm.group)) {
-    verdict.note(*absent);
+    first_error.note(*absent);
   } else if ((outcome.flags & kGood) == 0) {
-    verdict.note(Error(MPI_ERR_IO, "the call failed at another rank"));
+    first_error.note(Error(MPI_ERR_IO, "the call failed at another rank"));
   }
   int first = 0;
   while (first < comm.rank() && port::failed(comm.group->world_rank(first))) ++first;
@@ -217,40 +217,40 @@ void close_everywhere(File& file) {
   file.drain();
   const std::optional<Identity> identity = file.storage->identity();
   const Deletion deletion(file.storage->path(), file.storage->patience(), identity);
-  Verdict verdict(comm);
-  verdict.attempt([&] {
+  FirstError first_error(comm);
+  first_error.attempt([&] {
     if (!deletes) file.storage->sync();
     file.storage->close();
   });
   close_idle_probes(identity);
   try {
-    verdict.share(comm);
+    first_error.share(comm);
   } catch (const Error& error) {
-    verdict.note(error);
+    first_error.note(error);
   }
   const bool fenced = is_confirmed(window_hold());
-  auto [last_out, any_fenced] = settle(comm, verdict, fenced);
+  auto [last_out, any_fenced] = settle(comm, first_error, fenced);
   if (last_out) file.shared_pointer.remove_name();
-  if (!deletes) return verdict.throw_if_bad(comm);
+  if (!deletes) return first_error.throw_if_bad(comm);
   // Another handle on the same file may have deleted it.
   const auto attempt = [&](const auto& step) {
     try {
       step();
     } catch (const Error& error) {
-      if (error.error_class() != MPI_ERR_NO_SUCH_FILE) verdict.note(error);
+      if (error.error_class() != MPI_ERR_NO_SUCH_FILE) first_error.note(error);
     }
   };
-  if (any_fenced && verdict.good()) {
+  if (any_fenced && first_error.good()) {
     attempt([&] { deletion.run_for(comm); });
-    const Settled after = settle(comm, verdict, fenced);
+    const Settled after = settle(comm, first_error, fenced);
     last_out = after.is_first && !comm.failed().empty();
     any_fenced = after.any_said;  // the only holder may have died
-    if (verdict.good()) return;
+    if (first_error.good()) return;
   }
   // It cannot ask another holder now.
   if (last_out && (fenced || !any_fenced)) attempt([&] { deletion.run_alone(); });
-  settle(comm, verdict);
-  verdict.throw_if_bad(comm);
+  settle(comm, first_error);
+  first_error.throw_if_bad(comm);
 }
 
 // Rank 0 waits for the others' earlier writes, and they wait for it.
@@ -295,12 +295,13 @@ void File_open(MPI_Comm comm, const char* filename, int amode, MPI_Info info, MP
   file->revocation.emplace(parent, file->comm->context);
   file->name = filename;
   file->mode = amode;
-  Verdict verdict(*file->comm);
-  verdict.attempt([&] { open_everywhere(*file, info); });
+  FirstError first_error(*file->comm);
+  first_error.attempt([&] { open_everywhere(*file, info); });
   // On a network, an open file that has no name may be lost to the other machines.
-  const auto [is_first, remote] = settle(*file->comm, verdict, file->shared_pointer.is_remote());
-  if (is_first && !(remote && verdict.good())) file->shared_pointer.remove_name();
-  verdict.throw_if_bad(*file->comm);
+  const auto [is_first, remote] =
+      settle(*file->comm, first_error, file->shared_pointer.is_remote());
+  if (is_first && !(remote && first_error.good())) file->shared_pointer.remove_name();
+  first_error.throw_if_bad(*file->comm);
   file->errhandler = default_errhandler();
   file->mergers = order_mergers(*file->comm->group);
   file->view = std::make_shared<View>(0, datatype_of(MPI_BYTE), datatype_of(MPI_BYTE), "native");

@@ -22,11 +22,11 @@ MutableBytes bytes_of(Items& items) {
 }  // namespace
 
 Merge::Merge(collective::Exchange& exchange, File& file, Access& access, const Hints& hints,
-             ByteSpan span, Verdict& verdict)
+             ByteSpan span, FirstError& first_error)
     : exchange_(exchange),
       file_(file),
       access_(access),
-      verdict_(verdict),
+      first_error_(first_error),
       me_(file.comm->rank()),
       chunk_bytes_(hints.chunk_bytes),
       mergers_(std::min(hints.most_mergers, std::ssize(file.mergers))) {
@@ -171,7 +171,7 @@ void Merge::write_chunk() {
   const Bytes chunk = std::exchange(unwritten_, {});
   if (chunk.empty()) return;
   const ByteSpan span{unwritten_at_, unwritten_at_ + std::ssize(chunk)};
-  verdict_.attempt([&] {
+  first_error_.attempt([&] {
     const Guard guard(*file_.storage, span, Guard::Use::kWrite, Guard::Need::kNone);
     if (file_.merges_over || port::expelled()) {
       throw Error(MPI_ERR_IO, "the file's collective calls have failed");
@@ -224,7 +224,7 @@ Routine Merge::read_round() {
   for (const Parcel& parcel : own_) {
     if (parcel.peer != me_) exchange_.receive(parcel.peer, parcel.bytes);
   }
-  if (!served_.empty()) verdict_.attempt([this] { read_chunk(); });
+  if (!served_.empty()) first_error_.attempt([this] { read_chunk(); });
   for (const Parcel& parcel : served_) {
     if (parcel.peer != me_) exchange_.send(parcel.peer, parcel.bytes);
   }

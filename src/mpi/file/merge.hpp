@@ -8,7 +8,7 @@
 #include "mpi/collective/exchange.hpp"
 #include "mpi/file/access.hpp"
 #include "mpi/file/coverage.hpp"
-#include "mpi/file/verdict.hpp"
+#include "mpi/file/first_error.hpp"
 
 namespace tidelock::mpi::file {
 
@@ -17,7 +17,7 @@ class Merge {
   // `span` holds every rank's access, and each of those ascends. A failure of the file goes to
   // `verdict`, and the exchange goes on.
   Merge(collective::Exchange& exchange, File& file, Access& access, const Hints& hints,
-        ByteSpan span, Verdict& verdict);
+        ByteSpan span, FirstError& first_error);
 
   collective::Routine run();
 
@@ -54,7 +54,7 @@ class Merge {
   collective::Exchange& exchange_;
   File& file_;
   Access& access_;
-  Verdict& verdict_;
+  FirstError& first_error_;
   const int me_;
   std::int64_t chunk_bytes_;
   std::int64_t first_chunk_;

@@ -7,8 +7,8 @@
 #include <filesystem>
 #include <list>
 
-#include "mpi/file/fence.hpp"
 #include "mpi/file/guard.hpp"
+#include "mpi/file/lock_check.hpp"
 #include "mpi/file/view.hpp"
 
 namespace tidelock::mpi::file {

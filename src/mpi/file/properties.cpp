@@ -4,7 +4,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/core/strings.hpp"
 #include "mpi/file/file.hpp"
-#include "mpi/file/verdict.hpp"
+#include "mpi/file/first_error.hpp"
 
 namespace tidelock::api {
 

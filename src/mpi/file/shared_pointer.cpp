@@ -6,8 +6,8 @@
 #include <filesystem>
 #include <vector>
 
-#include "mpi/file/fence.hpp"
 #include "mpi/file/guard.hpp"
+#include "mpi/file/lock_check.hpp"
 
 namespace tidelock::mpi::file {
 namespace {

@@ -126,7 +126,9 @@ class JointRequest final : public Request {
     const Request* exchange = request_of(exchange_);
     return exchange != nullptr && !exchange->done() ? exchange->awaited() : port::Awaited{};
   }
-  void do_without(Rank deserter) override { existing_request(exchange_)->do_without(deserter); }
+  void do_without(Rank finalized_peer) override {
+    existing_request(exchange_)->do_without(finalized_peer);
+  }
 
   void refresh() override {
     if (!existing_request(exchange_)->check() || !access_->is_over()) return;

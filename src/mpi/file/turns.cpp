@@ -2,10 +2,10 @@
 
 #include "base/clock.hpp"
 #include "mpi/collective/forms.hpp"
-#include "mpi/file/fence.hpp"
+#include "mpi/file/first_error.hpp"
 #include "mpi/file/guard.hpp"
+#include "mpi/file/lock_check.hpp"
 #include "mpi/file/share.hpp"
-#include "mpi/file/verdict.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
@@ -15,11 +15,11 @@ constexpr Time kPromptAnswer = 400ms;
 
 struct Meeting {
   void add(const Meeting& lower) {
-    verdict.add(lower.verdict);
+    first_error.add(lower.first_error);
     turn = std::min(turn, lower.turn);
   }
 
-  Verdict verdict;
+  FirstError first_error;
   int turn;  // the lowest rank that has yet to make its change, or the communicator's size
 };
 
@@ -32,8 +32,8 @@ bool any_stopped(const Group& group) {
 
 // Returns whose turn it is. It lets go of `held` while it waits for a stopped rank, since those who
 // want the file would see only a holder that answers, and wait without bound.
-int meet(Comm& comm, const Verdict& verdict, bool changes, Held& held) {
-  Meeting meeting{verdict, changes ? comm.rank() : comm.size()};
+int meet(Comm& comm, const FirstError& first_error, bool changes, Held& held) {
+  Meeting meeting{first_error, changes ? comm.rank() : comm.size()};
   MPI_Request handle = collective::start(
       comm, [&](collective::Exchange& exchange) { return share(exchange, meeting); });
   const RequestPtr request = take_request(handle);
@@ -45,7 +45,7 @@ int meet(Comm& comm, const Verdict& verdict, bool changes, Held& held) {
   });
   request->wait();
   port::see_messages_off();
-  meeting.verdict.throw_if_bad(comm);
+  meeting.first_error.throw_if_bad(comm);
   return meeting.turn;
 }
 
@@ -53,17 +53,17 @@ int meet(Comm& comm, const Verdict& verdict, bool changes, Held& held) {
 
 void change_in_turns(Comm& comm, bool changes, const std::function<Held()>& lock,
                      const std::function<void()>& change) {
-  Verdict verdict(comm);
+  FirstError first_error(comm);
   Held held;
   while (true) {
-    const int turn = meet(comm, verdict, changes, held);
+    const int turn = meet(comm, first_error, changes, held);
     if (turn == comm.size()) return;
-    if (turn == comm.rank()) verdict.attempt([&] { held = lock(); });
-    meet(comm, verdict, changes, held);
-    verdict.attempt(refuse_if_replaced);
-    meet(comm, verdict, changes, held);
+    if (turn == comm.rank()) first_error.attempt([&] { held = lock(); });
+    meet(comm, first_error, changes, held);
+    first_error.attempt(refuse_if_replaced);
+    meet(comm, first_error, changes, held);
     if (!held) continue;  // a rank that had to let go has the next turn too
-    verdict.attempt(change);
+    first_error.attempt(change);
     changes = false;
     held.reset();
   }

@@ -88,7 +88,7 @@ class Series final : Consensus::Host {
   }
 
   // Says that the series goes on without a rank in MPI_Finalize, as if it had failed.
-  message::Word desertion_of(Rank rank) const {
+  message::Word finalization_of(Rank rank) const {
     return {message::mixed(key_.first) + key_.second, ~std::uint64_t{rank}};
   }
 
@@ -108,7 +108,7 @@ class Series final : Consensus::Host {
 
   bool failed(Member member) const override {
     const Rank rank = members_->world_rank(member);
-    return port::failed(rank) || (rank != port::my_rank() && desertion_of(rank).heard());
+    return port::failed(rank) || (rank != port::my_rank() && finalization_of(rank).heard());
   }
 
   void send(Member to, const ConsensusMessage& message) override {
@@ -201,7 +201,7 @@ port::Awaited Agreement::awaited() const {
           series_ != nullptr ? series_->awaited() : std::vector<Rank>{}};
 }
 
-void Agreement::do_without(Rank deserter) { series_->desertion_of(deserter).say(); }
+void Agreement::do_without(Rank finalized_peer) { series_->finalization_of(finalized_peer).say(); }
 
 void Agreement::start(Comm& on, std::uint64_t series, const GroupPtr& members, Ballot ballot) {
   reset();

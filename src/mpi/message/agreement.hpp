@@ -34,7 +34,7 @@ class Agreement : public Request {
   void start(Comm& on, std::uint64_t series, const GroupPtr& members, Ballot ballot);
 
   port::Awaited awaited() const override;
-  void do_without(Rank deserter) override;
+  void do_without(Rank finalized_peer) override;
 
   Ballot decision;
 

@@ -3,9 +3,9 @@
 #include <span>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/request.hpp"
-#include "mpi/message/vigil.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/threads.hpp"
 
@@ -132,34 +132,37 @@ port::Awaited awaited_by(Handles handles) {
 }
 
 // Another thread may yet cancel a send or a receive.
-std::optional<Rank> deserter_of(const Request& request, const message::Vigil& vigil) {
+std::optional<Rank> finalized_peer_of(const Request& request,
+                                      const message::FinalizeProbe& finalize_probe) {
   const bool collective = request.awaited().activity == port::Activity::kCollective;
-  return collective || !port::has_other_threads() ? vigil.deserter(request) : std::nullopt;
+  return collective || !port::has_other_threads() ? finalize_probe.finalized_peer(request)
+                                                  : std::nullopt;
 }
 
-// Has the unfinished requests do without their deserters, if any has one, or else if all have.
-bool relieve(Handles handles, const message::Vigil& vigil, bool any) {
-  std::vector<std::pair<Request*, Rank>> deserted;
+// Has the unfinished requests do without their finalized peers, if any has one, or else if all
+// have.
+bool relieve(Handles handles, const message::FinalizeProbe& finalize_probe, bool any) {
+  std::vector<std::pair<Request*, Rank>> finalized;
   for (MPI_Request handle : handles) {
     Request* request = active_request(handle);
     if (request == nullptr || request->done()) continue;
-    if (const std::optional<Rank> deserter = deserter_of(*request, vigil)) {
-      deserted.emplace_back(request, *deserter);
+    if (const std::optional<Rank> finalized_peer = finalized_peer_of(*request, finalize_probe)) {
+      finalized.emplace_back(request, *finalized_peer);
     } else if (!any) {
       return false;
     }
   }
-  for (const auto& [request, deserter] : deserted) {
-    if (!request->done()) request->do_without(deserter);
+  for (const auto& [request, finalized_peer] : finalized) {
+    if (!request->done()) request->do_without(finalized_peer);
   }
-  return !deserted.empty();
+  return !finalized.empty();
 }
 
 // Ends early once a request has failed, since the others may depend on the program's recovery.
 void wait_for_all(Handles handles) {
   std::optional<std::uint64_t> events_seen;
   port::Waiting waiting;
-  message::Vigil vigil;
+  message::FinalizeProbe finalize_probe;
   for (MPI_Request handle : handles) {
     while (!ready_or_idle(handle)) {
       const std::uint64_t events = Request::failures + message::news_count;
@@ -168,7 +171,7 @@ void wait_for_all(Handles handles) {
         return;
       }
       waiting.note([&] { return awaited_by(handles); });
-      if (vigil.is_due() && relieve(handles, vigil, true)) continue;
+      if (finalize_probe.is_due() && relieve(handles, finalize_probe, true)) continue;
       if (!ready_or_idle(handle)) port::wait();
     }
   }
@@ -200,7 +203,7 @@ constexpr int kNoneReady = -1;
 // The index of a request that is ready, kNoneReady, or MPI_UNDEFINED if none is active.
 int find_ready(Handles handles, Style style) {
   port::Waiting waiting;
-  message::Vigil vigil;
+  message::FinalizeProbe finalize_probe;
   while (true) {
     int found = MPI_UNDEFINED;
     for (int i = 0; i < std::ssize(handles); ++i) {
@@ -212,7 +215,7 @@ int find_ready(Handles handles, Style style) {
     }
     if (found != kNoneReady || style != Style::kWait) return found;
     waiting.note([&] { return awaited_by(handles); });
-    if (!vigil.is_due() || !relieve(handles, vigil, false)) port::wait();
+    if (!finalize_probe.is_due() || !relieve(handles, finalize_probe, false)) port::wait();
   }
 }
 

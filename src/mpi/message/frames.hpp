@@ -17,10 +17,11 @@ namespace tidelock::mpi::message {
 inline constexpr std::int64_t kMaxPayload = 64 << 10;
 // How much of a message may leave before its receive is known to exist.
 inline constexpr std::int64_t kMaxEarly = 256 << 10;
-// Within a machine, a message of up to this size leaves whole if the shelf has room. Its two copies
-// overlap, and so beat the kernel's one. They do not if the sender has receives of its own to fill.
-inline constexpr std::int64_t kLongestShelved = 1536 << 10;
-inline constexpr std::int64_t kLongestShelvedIfBusy = 160 << 10;
+// Within a machine, a message of up to this size leaves whole if the send pool has room. Its two
+// copies overlap, and so beat the kernel's one. They do not if the sender has receives of its own
+// to fill.
+inline constexpr std::int64_t kLongestPooled = 1536 << 10;
+inline constexpr std::int64_t kLongestPooledIfBusy = 160 << 10;
 // Otherwise a contiguous one that is longer than this is copied by its receiver.
 inline constexpr std::int64_t kLongestUnlent = 16 << 10;
 // For each pair of ranks: bytes of eager messages that no receive has taken yet.
@@ -47,12 +48,12 @@ enum class FrameKind : std::uint64_t {
   kStop,          // StreamFrame: the context is revoked, which you will hear; send no more of this
   kEagerCredit,   // StreamFrame, with bytes alone
   kStreamCredit,  // StreamFrame, with bytes alone
-  kWake,          // nothing more: the receiver has slept through something on a board
+  kWake,          // nothing more: the receiver has slept through something in a shared buffer
   kAgreement,     // see agreement.cpp
   kSpares,        // see recovery/spares.cpp
   kPiece,         // then part of another frame
   kLastPiece,
-  kInquiry,     // nothing more: see vigil.hpp
+  kInquiry,     // nothing more: see finalize_probe.hpp
   kFinalizing,  // nothing more: the answer
 };
 
@@ -79,7 +80,7 @@ static_assert(kMaxPayload + kEagerHeadBytes <= port::kMaxMessageBytes);
 
 // The most that one frame to `peer` carries.
 inline std::int64_t longest_payload(Rank peer) {
-  static_assert(kLongestUnlent + kEagerHeadBytes <= port::kLongestInLane);
+  static_assert(kLongestUnlent + kEagerHeadBytes <= port::kLongestInLocalRing);
   return port::is_neighbour(peer) ? kLongestUnlent : kMaxPayload;
 }
 

@@ -86,9 +86,9 @@ class PartitionedReceive final : public Receive, Task {
     complete();
   }
 
-  void do_without(Rank deserter) override {
+  void do_without(Rank finalized_peer) override {
     unschedule();
-    Receive::do_without(deserter);
+    Receive::do_without(finalized_peer);
   }
 
   port::Awaited awaited() const override {

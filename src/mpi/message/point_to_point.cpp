@@ -1,10 +1,10 @@
 // The program's sends and receives: blocking, nonblocking, persistent and combined.
 #include "base/clock.hpp"
 #include "mpi/binding/api.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/sender.hpp"
-#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -71,8 +71,8 @@ class Exchange final : public Request {
     return receive_.done() ? send_.awaited() : receive_.awaited();
   }
 
-  void do_without(Rank deserter) override {
-    receive_.done() ? send_.do_without(deserter) : receive_.do_without(deserter);
+  void do_without(Rank finalized_peer) override {
+    receive_.done() ? send_.do_without(finalized_peer) : receive_.do_without(finalized_peer);
   }
 
   void refresh() override {

@@ -1,9 +1,9 @@
 // Probes, matched probes, and receives of the messages that those take.
 #include "mpi/binding/api.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/receiver.hpp"
-#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -40,11 +40,12 @@ bool probe(int source, int tag, MPI_Comm comm, bool blocking, MPI_Message* handl
   if (receiver.matcher().find_arrival(wanted.envelope) == nullptr) port::poll_politely();
   Arrival* arrival = look(*on, wanted);
   const auto awaited = [&] { return awaited_on(wanted, port::Activity::kReceive); };
-  Vigil vigil;
+  FinalizeProbe finalize_probe;
   for (port::Waiting waiting; blocking && arrival == nullptr;) {
     waiting.note(awaited);
-    if (vigil.is_due()) {
-      if (const auto deserter = vigil.deserter(awaited(), on.get())) throw absence_of(*deserter);
+    if (finalize_probe.is_due()) {
+      if (const auto finalized_peer = finalize_probe.finalized_peer(awaited(), on.get()))
+        throw absence_of(*finalized_peer);
     }
     port::wait();
     arrival = look(*on, wanted);

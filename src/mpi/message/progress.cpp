@@ -5,9 +5,9 @@
 #include <unordered_map>
 
 #include "mpi/message/agreement.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
-#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi::message {
 namespace {

@@ -137,7 +137,7 @@ void Receiver::on_news() {
   for (Receive* receive : receives) {
     const Route& route = receive->route_;
     if (std::optional<Error> error = obstacle(route.envelope.context, route.peer)) {
-      // A lane can carry all the rest before the engine has brought the sender the news.
+      // A local ring can carry all the rest before the engine has brought the sender the news.
       if (receive->id_ != 0 && error->error_class() == MPIX_ERR_REVOKED) {
         send_frame(route.peer, StreamFrame{FrameKind::kStop, receive->id_});
       }

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "mpi/message/vigil.hpp"
+#include "mpi/message/finalize_probe.hpp"
 
 namespace tidelock::mpi {
 namespace {

@@ -46,7 +46,7 @@ class Request {
   // While it is not done.
   virtual port::Awaited awaited() const { return {}; }
   // One of the awaited ranks is in MPI_Finalize, and will never do its part.
-  virtual void do_without(Rank /*deserter*/) {}
+  virtual void do_without(Rank /*finalized_peer*/) {}
 
   // MPI_Start on a persistent request, after reset().
   virtual void restart() {}

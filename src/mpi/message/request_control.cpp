@@ -2,9 +2,9 @@
 #include <span>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/request.hpp"
-#include "mpi/message/vigil.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/threads.hpp"
 

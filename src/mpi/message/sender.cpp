@@ -58,11 +58,11 @@ void Sender::start(Send& send, Send::Mode mode) {
   const bool affordable = mode == Send::Mode::kStandard && credit >= eager_cost(bytes);
   const bool near = port::is_neighbour(route.peer);
   const std::int64_t longest =
-      receiver.matcher().any_posted() ? kLongestShelvedIfBusy : kLongestShelved;
-  const bool shelved = near && route.peer != port::my_rank() && affordable && bytes <= longest &&
-                       port::shelf_has_room();
-  const bool lent = near && !shelved && bytes > kLongestUnlent && send.type_->dense;
-  const bool eager = shelved || (affordable && !lent && bytes <= kMaxEarly);
+      receiver.matcher().any_posted() ? kLongestPooledIfBusy : kLongestPooled;
+  const bool pooled = near && route.peer != port::my_rank() && affordable && bytes <= longest &&
+                      port::send_pool_has_room();
+  const bool lent = near && !pooled && bytes > kLongestUnlent && send.type_->dense;
+  const bool eager = pooled || (affordable && !lent && bytes <= kMaxEarly);
   // Where early bytes only save time, they leave half of the credit to eager messages.
   const std::int64_t early = eager                                 ? bytes
                              : !lent && credit >= kEagerCredit / 2 ? std::min(bytes, kMaxEarly)

@@ -5,11 +5,11 @@
 
 #include <exception>
 
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
 #include "mpi/message/shelter.hpp"
-#include "mpi/message/vigil.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -60,7 +60,7 @@ void Transfer::abort(Error error) {
   fail(std::move(error));
 }
 
-void Transfer::do_without(Rank deserter) { abort(absence_of(deserter)); }
+void Transfer::do_without(Rank finalized_peer) { abort(absence_of(finalized_peer)); }
 
 void Transfer::prepare(const Route& route, std::int64_t count, const Datatype& type) {
   reset();

@@ -51,7 +51,7 @@ class Transfer : public Request {
  public:
   // Fails an unfinished transfer. Its buffer is never touched again.
   void abort(Error error);
-  void do_without(Rank deserter) override;
+  void do_without(Rank finalized_peer) override;
 
  protected:
   virtual void withdraw() = 0;

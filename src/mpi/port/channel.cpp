@@ -8,7 +8,7 @@
 #include "base/file_identity.hpp"
 #include "base/format.hpp"
 #include "base/pid_namespace.hpp"
-#include "mpi/port/lanes.hpp"
+#include "mpi/port/local_rings.hpp"
 #include "mpi/port/singleton.hpp"
 
 namespace tidelock::mpi::port {
@@ -113,12 +113,12 @@ MutableBytes begin_message(Rank destination, std::size_t bytes) {
   static_assert(kMaxMessageBytes <= wire::kMaxBodyBytes);
   const wire::Header header{static_cast<std::uint32_t>(bytes), wire::Kind::kMessage, channel.rank,
                             destination};
-  std::byte* body = is_neighbour(destination) ? lanes::begin(destination, bytes) : nullptr;
+  std::byte* body = is_neighbour(destination) ? local_rings::begin(destination, bytes) : nullptr;
   return {body != nullptr ? body : begin_record(header), bytes};
 }
 
 void end_message() {
-  if (lanes::end()) return;
+  if (local_rings::end()) return;
   channel.last_message_end = channel.outbox.position();
   channel.outbox.publish();
   hurry();

@@ -3,8 +3,8 @@
 #include <cstdlib>
 #include <new>
 
-#include "mpi/port/lanes.hpp"
 #include "mpi/port/listeners.hpp"
+#include "mpi/port/local_rings.hpp"
 #include "mpi/port/news.hpp"
 #include "mpi/port/patience.hpp"
 #include "mpi/port/threads.hpp"
@@ -36,7 +36,7 @@ void dispatch(const wire::Record& record) {
   if (kind == Kind::kMessage) {
     spread_news();
     listeners.messages->on_message(record.header.source, record.body);
-    if (is_neighbour(record.header.source)) lanes::note_detour(record.header.source);
+    if (is_neighbour(record.header.source)) local_rings::note_detour(record.header.source);
   } else if (wire::is_reply(kind) || kind == Kind::kRevoked) {
     spread_news();  // no reply may complete an epoch that earlier news has ended
     listeners.windows->on_reply(record);
@@ -89,7 +89,7 @@ void rest_until(std::uint32_t reason, Ready ready, Condition* condition = nullpt
 void deliver_all() {
   starved = false;
   try {
-    lanes::deliver(*listeners.messages);
+    local_rings::deliver(*listeners.messages);
     while (!channel.inbox.empty()) {
       const wire::Record record = channel.inbox.front();
       dispatch(record);
@@ -111,7 +111,7 @@ void deliver_all() {
 bool handle_input() try {
   if (handling) return false;
   const bool from_engine = channel.inbox.refresh();
-  if (!lanes::any_unread() && !from_engine) return false;
+  if (!local_rings::any_unread() && !from_engine) return false;
   handling = true;
   if (Entry::threaded) events.fetch_add(1);
   deliver_all();
@@ -128,7 +128,7 @@ bool handle_input() try {
 // The same, for a caller that cannot go on without input.
 bool demand_input() {
   if (!starved || handling) return handle_input();
-  const auto progress = [] { return std::pair(channel.inbox.position(), lanes::taken()); };
+  const auto progress = [] { return std::pair(channel.inbox.position(), local_rings::taken()); };
   const auto before = progress();
   const bool any = handle_input();
   if (starved && progress() == before) throw std::bad_alloc();
@@ -139,7 +139,7 @@ void rest(Condition* condition) {
   const std::uint64_t read = channel.inbox.position();
   const std::uint64_t seen = events.load(std::memory_order_relaxed);
   const auto ready = [&] {
-    return (condition != nullptr && condition->holds()) || lanes::any_unread() ||
+    return (condition != nullptr && condition->holds()) || local_rings::any_unread() ||
            channel.mailbox->inbox.published.load(std::memory_order_relaxed) != read ||
            events.load(std::memory_order_relaxed) != seen;
   };

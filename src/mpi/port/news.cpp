@@ -17,7 +17,7 @@ struct Heard {
   std::vector<Fate> fates;  // by rank; empty until the first death
   std::vector<Rank> dead_in_order;
   std::vector<Rank> failed_in_order;
-  std::unordered_map<MachineId, Standing> machines;
+  std::unordered_map<MachineId, PeerState> machines;
   std::unordered_set<ContextId> revoked;
   bool lost_majority = false;
   bool expelled = false;
@@ -42,7 +42,7 @@ void hear_machine(const wire::MachineChanged& change) {
     heard.expelled = true;
     return;
   }
-  heard.machines[change.machine] = {change.reach, change.era};
+  heard.machines[change.machine] = {change.reach, change.link_generation};
   heard.lost_majority |= change.reach == wire::Reach::kCutOff;
   if (change.reach != wire::Reach::kFailed) return;
   for (Rank rank = 0; rank < world_size(); ++rank) {
@@ -86,10 +86,10 @@ bool has_news() {
          !heard.revoked.empty();
 }
 
-Standing standing_of(Rank rank) {
+PeerState peer_state_of(Rank rank) {
   if (heard.machines.empty()) return {};
   const auto found = heard.machines.find(machine_of(rank));
-  return found == heard.machines.end() ? Standing{} : found->second;
+  return found == heard.machines.end() ? PeerState{} : found->second;
 }
 
 void note_dead(Rank rank) { hear_fate(rank, Fate::kDead); }
@@ -98,7 +98,7 @@ const std::vector<Rank>& dead_ranks() { return heard.dead_in_order; }
 bool lost(Rank rank) { return has_met(rank, Fate::kLost); }
 bool failed(Rank rank) { return has_met(rank, Fate::kFailed); }
 const std::vector<Rank>& failed_ranks() { return heard.failed_in_order; }
-bool cut_off(Rank rank) { return standing_of(rank).reach == wire::Reach::kCutOff; }
+bool cut_off(Rank rank) { return peer_state_of(rank).reach == wire::Reach::kCutOff; }
 bool lost_majority() { return heard.lost_majority; }
 bool expelled() { return heard.expelled; }
 bool revoked(ContextId context) {

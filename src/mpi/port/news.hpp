@@ -7,15 +7,15 @@
 
 namespace tidelock::mpi::port {
 
-struct Standing {
+struct PeerState {
   wire::Reach reach = wire::Reach::kLive;
-  std::uint32_t era = 0;
+  std::uint32_t link_generation = 0;
 };
 
 // False until anything at all has gone wrong.
 bool has_news();
 // Of the rank's machine.
-Standing standing_of(Rank rank);
+PeerState peer_state_of(Rank rank);
 
 // A death can be known before failed() holds, which waits for the dead rank's last messages. Its
 // windows do not wait, and are lost. Even before that, a report may tell of it.

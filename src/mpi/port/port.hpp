@@ -28,11 +28,11 @@ std::string machine_name();
 // have outstanding. A rank may send to itself.
 inline constexpr std::size_t kMaxMessageBytes = 64 * 1024 + 128;
 
-// A message of up to this size to a rank of the same machine waits on this rank's shelf, if there
-// is room, and is then much quicker.
-inline constexpr std::size_t kLongestInLane = 16 * 1024 + 128;
+// A message of up to this size to a rank of the same machine waits in this rank's send pool, if
+// there is room, and is then much quicker.
+inline constexpr std::size_t kLongestInLocalRing = 16 * 1024 + 128;
 bool is_neighbour(Rank rank);
-bool shelf_has_room();  // for a long series of them
+bool send_pool_has_room();  // for a long series of them
 
 // Returns 8-byte aligned space to fill. Never calls the listener, so a listener may send.
 MutableBytes begin_message(Rank destination, std::size_t bytes);

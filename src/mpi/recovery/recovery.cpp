@@ -4,10 +4,10 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/revocation.hpp"
 #include "mpi/message/transfer.hpp"
-#include "mpi/message/vigil.hpp"
 #include "mpi/port/channel.hpp"
 
 namespace tidelock::mpi {

@@ -6,9 +6,9 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
 #include "mpi/message/ballot_frames.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
-#include "mpi/message/vigil.hpp"
 #include "mpi/message/word.hpp"
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/waiting.hpp"
@@ -136,21 +136,21 @@ void Comm_replace(MPI_Comm comm, MPI_Comm pool, MPI_Comm* newcomm) {
            }));
   };
   // A member in MPI_Finalize never votes, so nobody can have succeeded.
-  const message::Word deserted(~old->context, 0);
-  message::Vigil vigil;
-  const auto is_deserted = [&] {
-    if (vigil.is_due()) {
+  const message::Word finalized(~old->context, 0);
+  message::FinalizeProbe finalize_probe;
+  const auto has_lost_voter = [&] {
+    if (finalize_probe.is_due()) {
       port::Awaited voters;
       for (const Member member : replacement.awaited()) voters.ranks.push_back(members[member]);
-      if (vigil.deserter(voters)) deserted.say();
+      if (finalize_probe.finalized_peer(voters)) finalized.say();
     }
-    return replacement.running() && deserted.heard();
+    return replacement.running() && finalized.heard();
   };
-  port::wait_until([&] { return is_over() || lost_majority(*all->group) || is_deserted(); },
+  port::wait_until([&] { return is_over() || lost_majority(*all->group) || has_lost_voter(); },
                    [] { return port::Awaited{port::Activity::kCollective}; });
   if (replacement.running()) {
     replacement.give_up();
-    if (deserted.heard()) throw Error(MPI_ERR_OTHER, "a member has called MPI_Finalize");
+    if (finalized.heard()) throw Error(MPI_ERR_OTHER, "a member has called MPI_Finalize");
     throw lost_majority(*all->group).value();
   }
   if (!replacement.plan()) throw Error(MPIX_ERR_NO_SPARE, "too few spares are waiting in the pool");

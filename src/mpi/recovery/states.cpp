@@ -24,7 +24,7 @@ void Comm_rank_state(MPI_Comm comm, int rank, int* state) {
       (port::expelled() && port::machine_of(peer) == port::machine_of(port::my_rank()))) {
     *state = MPIX_RANK_FAILED;
   } else if (port::expelled() || port::silent(peer) ||
-             port::standing_of(peer).reach != wire::Reach::kLive) {
+             port::peer_state_of(peer).reach != wire::Reach::kLive) {
     *state = MPIX_RANK_UNREACHABLE;
   } else {
     *state = port::paused(peer) && peer != port::my_rank() ? MPIX_RANK_PAUSED : MPIX_RANK_LIVE;

@@ -86,8 +86,9 @@ void Access::route_news() {
 
 protocol::Outlook Access::outlook() const {
   if (!port::has_news()) return {};
-  const port::Standing standing = port::standing_of(peer);
-  return {port::expelled(), port::revoked(window), port::lost(peer), standing.reach, standing.era};
+  const port::PeerState standing = port::peer_state_of(peer);
+  return {port::expelled(), port::revoked(window), port::lost(peer), standing.reach,
+          standing.link_generation};
 }
 
 int Access::obstacle(wire::Mode mode) const { return class_of(outlook().obstacle(mode)); }
@@ -140,12 +141,12 @@ void Access::let_records_arrive() {
   if (is_open() && epoch.has_records_under_way()) reach(Purpose::kLastProgress);
 }
 
-void Access::desert() {
+void Access::leave_without_unlock() {
   // A release could overtake the records that are before a begun unlock.
   if (epoch.is_leaving()) let_records_arrive();
   if (epoch.is_unfinished()) {
     announce();
-    port::post(peer, epoch.desert());
+    port::post(peer, epoch.leave_without_unlock());
     port::hurry();
   }
   close();
@@ -206,12 +207,12 @@ Access::Completion::Completion(Access& access, Purpose purpose) : access_(access
 }
 
 std::optional<Error> Access::Completion::conclude() {
-  using Verdict = OriginEpoch::Verdict;
+  using Completion = OriginEpoch::Completion;
   if (!is_linked()) return result_;
-  const Verdict verdict = access_.epoch.conclude(call_, this_thread());
-  if (verdict == Verdict::kSuccess || (verdict == Verdict::kConfirm && confirm())) return {};
+  const Completion verdict = access_.epoch.conclude(call_, this_thread());
+  if (verdict == Completion::kSuccess || (verdict == Completion::kConfirm && confirm())) return {};
   if (!is_linked()) return result_;
-  return verdict == Verdict::kRejected ? access_.rejection() : access_.told();
+  return verdict == Completion::kRejected ? access_.rejection() : access_.told();
 }
 
 std::optional<Error> Access::Completion::conclude_among_all() {

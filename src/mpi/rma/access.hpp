@@ -86,7 +86,7 @@ class Access {
   // Leaves the epoch, and keeps its error. Tells the target, unless an unlock or an error has.
   void close();
   // The same, for an epoch that the program may never have unlocked. That leaves a report.
-  void desert();
+  void leave_without_unlock();
   // Returns once nothing that the epoch has issued can still land. It gives up a place in a queue.
   void let_records_arrive();
   bool is_open() const { return epoch.is_open(); }

@@ -34,7 +34,7 @@ void advance(std::atomic<std::uint64_t>& number, std::uint64_t least) {
 }  // namespace
 
 // Where ranks share cores, the first in line would seldom be running.
-GateWait::GateWait(const protocol::GateUser& user, Turn& turn)
+GateWait::GateWait(const protocol::GateUser& user, LinePlace& turn)
     : user_(user),
       turn_(turn),
       line_(is_crowded() ? nullptr : turn.line),
@@ -74,7 +74,7 @@ bool GateWait::await_turn() {
   first_since_ = pulsed_ = now_;
   // Where passes come thick and fast, a try would cut some ranks' turns shorter than others'. So
   // it waits for the rank that has used up its own to join the line.
-  if (turn_.excludes && began_ - turn_.began < kPassingTime / Turn::kPasses *
+  if (turn_.excludes && began_ - turn_.began < kPassingTime / LinePlace::kPasses *
                                                    static_cast<Time::rep>(turn_.passes + 1)) {
     const std::uint64_t tickets = line_->tickets.load(kRelaxed);
     while (now_ - first_since_ < kPassingTime && line_->tickets.load(kRelaxed) == tickets) {

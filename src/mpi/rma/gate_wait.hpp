@@ -7,7 +7,7 @@
 namespace tidelock::mpi::rma {
 
 // What a rank has made of its last turn in one line.
-struct Turn {
+struct LinePlace {
   static constexpr unsigned kPasses = 16;
 
   // Whether it may try without joining the line. This counts as a pass.
@@ -35,7 +35,7 @@ class GateWait {
     return answer != Answer::kSoon && answer != Answer::kUnlikely;
   }
 
-  GateWait(const protocol::GateUser& user, Turn& turn);
+  GateWait(const protocol::GateUser& user, LinePlace& turn);
   ~GateWait();
   GateWait(const GateWait&) = delete;
   GateWait& operator=(const GateWait&) = delete;
@@ -48,7 +48,7 @@ class GateWait {
   bool await_turn();
 
   const protocol::GateUser& user_;
-  Turn& turn_;
+  LinePlace& turn_;
   wire::Line* line_;
   const Time began_ = read_clock();
   Time now_ = began_;
@@ -61,7 +61,7 @@ class GateWait {
 };
 
 template <class Try>
-[[gnu::noinline]] GateWait::Answer keep_trying(const protocol::GateUser& user, Turn& turn,
+[[gnu::noinline]] GateWait::Answer keep_trying(const protocol::GateUser& user, LinePlace& turn,
                                                GateWait::Answer answer, Try attempt) {
   for (GateWait wait(user, turn); !GateWait::is_final(answer) && wait.until_next_try(answer);) {
     answer = attempt();
@@ -71,8 +71,8 @@ template <class Try>
 
 // Returns the last answer of `attempt`.
 template <class Try>
-[[gnu::always_inline]] inline GateWait::Answer patiently(const protocol::GateUser& user, Turn& turn,
-                                                         Try attempt) {
+[[gnu::always_inline]] inline GateWait::Answer patiently(const protocol::GateUser& user,
+                                                         LinePlace& turn, Try attempt) {
   const GateWait::Answer answer = turn.may_pass() ? attempt() : GateWait::Answer::kSoon;
   return GateWait::is_final(answer) ? answer : keep_trying(user, turn, answer, attempt);
 }

@@ -28,9 +28,9 @@ bool LocalGate::map_window() {
 }
 
 bool LocalGate::lock(const wire::Lock& lock, std::uint64_t earlier) {
-  Turn out_of_line;
+  LinePlace out_of_line;
   lock_turn_.excludes = lock.mode == wire::Mode::kExclusive;
-  Turn& turn = lock.mode == wire::Mode::kSharedAll ? out_of_line : lock_turn_;
+  LinePlace& turn = lock.mode == wire::Mode::kSharedAll ? out_of_line : lock_turn_;
   return Answer::kYes == patiently(user_, turn, [&] {
            if (!channel.outbox.is_read_up_to(earlier)) {
              port::hurry();

@@ -87,8 +87,8 @@ class LocalGate {
   Mapping mapping_;
   wire::Gate& gate_;
   protocol::GateUser user_;
-  Turn lock_turn_{&gate_.for_lock};
-  Turn entry_turn_{&gate_.for_entry};
+  LinePlace lock_turn_{&gate_.for_lock};
+  LinePlace entry_turn_{&gate_.for_entry};
   std::uint64_t window_offset_;  // 0 once the window is known to be out of reach
   std::int64_t window_bytes_;
   std::int64_t unit_;

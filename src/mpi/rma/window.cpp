@@ -61,7 +61,7 @@ void Window::let_records_arrive() const {
 // A report says that this rank has failed, so none of its writes may land after one.
 void Window::close_all() {
   if (would_leave_report()) let_records_arrive();
-  for (Access* access : opened) access->desert();
+  for (Access* access : opened) access->leave_without_unlock();
   opened.clear();
   phase = Phase::kIdle;
 }

@@ -1,4 +1,4 @@
-// A vault's memory for copies. Fresh pages cost more than the copying does, so the blocks that one
+// A store's memory for copies. Fresh pages cost more than the copying does, so the blocks that one
 // save has left over wait a moment for the next. Then they are freed, a few in each slice.
 #pragma once
 

@@ -1,4 +1,4 @@
-// The calls that a vault's own rank is making. It speaks for them to each name's registrar.
+// The calls that a store's own rank is making. It speaks for them to each name's registrar.
 #pragma once
 
 #include "protocol/checkpoint/post.hpp"

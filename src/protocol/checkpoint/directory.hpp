@@ -7,19 +7,19 @@ namespace tidelock::protocol::checkpoint {
 
 struct Copy {
   Serial serial = 0;  // 0 for none
-  Rank vault = 0;
+  Rank store = 0;
   std::uint32_t unused = 0;
 
-  bool survives(const Post& post) const { return serial != 0 && !post.failed(vault); }
+  bool survives(const Post& post) const { return serial != 0 && !post.failed(store); }
 };
 
 struct Segment {
   std::int64_t size = 0;
   std::array<Copy, 2> copies;  // on two machines
 
-  Copy* copy_at(Rank vault) {
+  Copy* copy_at(Rank store) {
     const auto found = std::ranges::find_if(
-        copies, [&](const Copy& copy) { return copy.serial != 0 && copy.vault == vault; });
+        copies, [&](const Copy& copy) { return copy.serial != 0 && copy.store == store; });
     return found == copies.end() ? nullptr : &*found;
   }
   int surviving(const Post& post) const {

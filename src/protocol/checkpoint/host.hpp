@@ -1,4 +1,4 @@
-// What a vault needs from its engine.
+// What a store needs from its engine.
 #pragma once
 
 #include <memory>
@@ -19,8 +19,8 @@ struct Window {
 
 class Host {
  public:
-  // Space for the body of a record to a rank or to a vault, which may be this one. It is valid
-  // until the next call. Records from one vault to another arrive once and in order, until either's
+  // Space for the body of a record to a rank or to a store, which may be this one. It is valid
+  // until the next call. Records from one store to another arrive once and in order, until either's
   // machine fails.
   virtual std::byte* send(const wire::Header& header) = 0;
   // Null if memory is short.

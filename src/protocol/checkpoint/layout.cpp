@@ -26,19 +26,19 @@ std::uint64_t scale(std::uint64_t fraction, std::uint64_t whole) {
 Layout::Layout(const Job& job)
     : job_(job), by_machine_(job.machine_of.size()), place_(by_machine_.size()) {
   std::iota(by_machine_.begin(), by_machine_.end(), 0);
-  std::ranges::stable_sort(by_machine_, {}, [&](Rank vault) { return machine_of(vault); });
-  for (std::uint32_t i = 0; i < vaults(); ++i) {
+  std::ranges::stable_sort(by_machine_, {}, [&](Rank store) { return machine_of(store); });
+  for (std::uint32_t i = 0; i < stores(); ++i) {
     place_[by_machine_[i]] = i;
     if (i == 0 || machine_of(by_machine_[i]) != machine_of(by_machine_[i - 1]))
       starts_.push_back(i);
   }
-  starts_.push_back(vaults());
+  starts_.push_back(stores());
   stride_ = scale(kGolden, machines());
   while (machines() > 1 && std::gcd(stride_, machines()) != 1) ++stride_;
 }
 
-std::size_t Layout::vaults_beside(Rank vault) const {
-  const auto end = std::ranges::upper_bound(starts_, place_[vault]);
+std::size_t Layout::checkpoint_stores_beside(Rank store) const {
+  const auto end = std::ranges::upper_bound(starts_, place_[store]);
   return *end - *std::prev(end);
 }
 
@@ -48,12 +48,12 @@ Rank Layout::registrar(const Name& name, std::uint32_t term) const {
   return by_machine_[starts_[machine] + (value >> 8) % (starts_[machine + 1] - starts_[machine])];
 }
 
-Rank Layout::opposite(Rank vault) const {
-  return by_machine_[(place_[vault] + vaults() / 2) % vaults()];
+Rank Layout::opposite(Rank store) const {
+  return by_machine_[(place_[store] + stores() / 2) % stores()];
 }
 
 Rank Layout::spread(const Name& name, std::uint64_t draw) const {
-  return by_machine_[scale(hash(name) + draw * kGolden, vaults())];
+  return by_machine_[scale(hash(name) + draw * kGolden, stores())];
 }
 
 }  // namespace tidelock::protocol::checkpoint

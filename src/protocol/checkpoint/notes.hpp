@@ -1,4 +1,4 @@
-// What vaults say to each other. Each record is an Envelope, and then the note that it names.
+// What stores say to each other. Each record is an Envelope, and then the note that it names.
 #pragma once
 
 #include "wire/checkpoint.hpp"
@@ -32,7 +32,7 @@ enum class Topic : std::uint32_t {
 };
 
 struct Envelope {
-  static constexpr wire::Kind kKind = wire::Kind::kVault;
+  static constexpr wire::Kind kKind = wire::Kind::kCheckpointStore;
   Topic topic{};
   // How many of the name's line of registrars the sender knows to have failed. So nobody acts on a
   // registrar's word after hearing from its successor, or from anybody who has.
@@ -76,7 +76,7 @@ struct Order {
   Verb verb{};
   std::uint32_t segment = 0;
   Serial serial = 0;
-  Serial keep = 0;  // the copy that the directory lists at this vault, if any
+  Serial keep = 0;  // the copy that the directory lists at this store, if any
   CallId call = 0;  // none when copying again
   std::int64_t size = 0;
   Serial source_copy = 0;
@@ -102,7 +102,7 @@ struct Holding {
 // A drop that has taken effect, and whose member may yet join it again at a successor.
 struct Drop {
   CallId call = 0;
-  Rank vault = 0;
+  Rank store = 0;
   std::uint32_t unused = 0;
 };
 

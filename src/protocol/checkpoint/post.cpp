@@ -17,8 +17,8 @@ void Post::machine_changed(MachineId machine, MachineState state) {
   if (state == MachineState::kLive) not_live_.erase(known);
 }
 
-MachineState Post::state_of(Rank vault) const {
-  const auto known = not_live_.find(layout.machine_of(vault));
+MachineState Post::state_of(Rank store) const {
+  const auto known = not_live_.find(layout.machine_of(store));
   return known == not_live_.end() ? MachineState::kLive : known->second;
 }
 
@@ -40,14 +40,14 @@ std::vector<Rank> Post::successors(const Name& name) const {
   std::vector<Rank> found;
   for (std::uint32_t next = term(name) + 1; next < layout.machines() && found.size() < kSuccessors;
        ++next) {
-    if (const Rank vault = layout.registrar(name, next); !failed(vault)) found.push_back(vault);
+    if (const Rank store = layout.registrar(name, next); !failed(store)) found.push_back(store);
   }
   return found;
 }
 
-bool Post::is_good_partner(Rank first, Rank vault) const {
-  return layout.machine_of(vault) != layout.machine_of(first) &&
-         state_of(vault) == MachineState::kLive;
+bool Post::is_good_partner(Rank first, Rank store) const {
+  return layout.machine_of(store) != layout.machine_of(first) &&
+         state_of(store) == MachineState::kLive;
 }
 
 std::optional<Rank> Post::partner(const Name& name, Rank first, std::uint64_t draw) const {
@@ -57,14 +57,14 @@ std::optional<Rank> Post::partner(const Name& name, Rank first, std::uint64_t dr
 
 std::optional<Rank> Post::draw_partner(const Name& name, Rank first, std::uint64_t draw) const {
   for (std::uint64_t i = 0; i < kDraws; ++i) {
-    const Rank vault = layout.spread(name, draw * (2 * i + 1) + i * layout.vaults());
-    if (is_good_partner(first, vault)) return vault;
+    const Rank store = layout.spread(name, draw * (2 * i + 1) + i * layout.stores());
+    if (is_good_partner(first, store)) return store;
   }
   std::optional<Rank> silent;
   for (std::uint32_t i = 0; i < layout.machines(); ++i) {
-    const Rank vault = layout.registrar(name, (draw + i) % layout.machines());
-    if (is_good_partner(first, vault)) return vault;
-    if (layout.machine_of(vault) != layout.machine_of(first) && !failed(vault)) silent = vault;
+    const Rank store = layout.registrar(name, (draw + i) % layout.machines());
+    if (is_good_partner(first, store)) return store;
+    if (layout.machine_of(store) != layout.machine_of(first) && !failed(store)) silent = store;
   }
   return silent;
 }

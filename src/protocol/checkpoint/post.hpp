@@ -1,4 +1,4 @@
-// One vault's view of the others: which of their machines are left, and how to reach them.
+// One store's view of the others: which of their machines are left, and how to reach them.
 #pragma once
 
 #include <map>
@@ -10,25 +10,25 @@ namespace tidelock::protocol::checkpoint {
 
 class Post {
  public:
-  Post(Rank vault, const Layout& its_layout, Host& its_host, const Time& its_now)
-      : self(vault), layout(its_layout), host(its_host), now(its_now) {}
+  Post(Rank store, const Layout& its_layout, Host& its_host, const Time& its_now)
+      : self(store), layout(its_layout), host(its_host), now(its_now) {}
 
   void machine_changed(MachineId machine, MachineState state);
-  // For what another vault knew first. Failure is final and never mistaken, so hearsay will do.
-  void hear_failed(Rank vault) {
-    machine_changed(layout.machine_of(vault), MachineState::kCrashed);
+  // For what another store knew first. Failure is final and never mistaken, so hearsay will do.
+  void hear_failed(Rank store) {
+    machine_changed(layout.machine_of(store), MachineState::kCrashed);
   }
   void hear_term(const Name& name, std::uint32_t term);
   // Whether a machine has failed since news was last taken.
   bool has_news() const { return news_; }
   bool take_news() { return std::exchange(news_, false); }
 
-  bool failed(Rank vault) const { return is_final(state_of(vault)); }
+  bool failed(Rank store) const { return is_final(state_of(store)); }
   std::uint32_t term(const Name& name) const;
   Rank registrar(const Name& name) const { return layout.registrar(name, term(name)); }
   // The next in line after the registrar.
   std::vector<Rank> successors(const Name& name) const;
-  // A vault for a second copy, if there is another machine: the opposite one, or else a drawn one.
+  // A store for a second copy, if there is another machine: the opposite one, or else a drawn one.
   std::optional<Rank> partner(const Name& name, Rank first, std::uint64_t draw) const;
   std::optional<Rank> draw_partner(const Name& name, Rank first, std::uint64_t draw) const;
 
@@ -48,8 +48,8 @@ class Post {
   const Time& now;
 
  private:
-  MachineState state_of(Rank vault) const;
-  bool is_good_partner(Rank first, Rank vault) const;
+  MachineState state_of(Rank store) const;
+  bool is_good_partner(Rank first, Rank store) const;
 
   std::map<MachineId, MachineState> not_live_;
   bool news_ = false;

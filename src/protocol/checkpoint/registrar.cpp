@@ -49,9 +49,9 @@ void Registrar::receive(Rank from, const Leave& leave) {
 }
 
 // A member that goes ends the call, unless the directory has been replaced by then.
-void Registrar::depart(CallId id, Rank vault) {
+void Registrar::depart(CallId id, Rank store) {
   const auto found = calls_.find(id);
-  if (found == calls_.end() || found->second.present.erase(vault) == 0) return;
+  if (found == calls_.end() || found->second.present.erase(store) == 0) return;
   const bool committed =
       id == serving_ && (phase_ == Phase::kCommitting || phase_ == Phase::kDropping);
   if (!committed) conclude(id, Outcome::kAbandoned);
@@ -69,7 +69,7 @@ void Registrar::conclude(CallId id, Outcome outcome) {
   if (found == calls_.end() || found->second.outcome != Outcome::kNone) return;
   Call& call = found->second;
   call.outcome = outcome;
-  for (const Rank vault : call.present) post_.send(vault, name_, Result{{id, call.step, outcome}});
+  for (const Rank store : call.present) post_.send(store, name_, Result{{id, call.step, outcome}});
 }
 
 void Registrar::receive(Rank from, const Answer& answer) {
@@ -82,7 +82,7 @@ void Registrar::receive(Rank from, const Holding& holding) {
   if (!leading_) return;
   unsettled_.emplace(from, holding.segment);
   if (holding.settled == 0 || !directory_.blank() || phase_ != Phase::kIdle) return;
-  // Every vault that had the directory has failed.
+  // Every store that had the directory has failed.
   commit({.step = -1, .saved_at = post_.now, .lost = true});
   announce(0);
 }
@@ -94,11 +94,11 @@ void Registrar::machines_failed() {
   }
   std::vector<std::pair<CallId, Rank>> gone;
   for (const auto& [id, call] : calls_) {
-    for (const Rank vault : call.present) {
-      if (post_.failed(vault)) gone.emplace_back(id, vault);
+    for (const Rank store : call.present) {
+      if (post_.failed(store)) gone.emplace_back(id, store);
     }
   }
-  for (const auto& [id, vault] : gone) depart(id, vault);
+  for (const auto& [id, store] : gone) depart(id, store);
   std::erase_if(awaited_, [&](const auto& each) { return post_.failed(each.first.first); });
   const bool fewer_drops = forget_lost_drops();
   if (std::exchange(successors_, post_.successors(name_)) != successors_ || fewer_drops)
@@ -124,9 +124,9 @@ void Registrar::replicate() {
   std::vector<std::byte> all(drops_.size() * sizeof(Drop) +
                              directory_.segments.size() * sizeof(Segment));
   std::byte* place = all.data();
-  for (const auto& [call, vault] : drops_) place = wire::put(place, Drop{call, vault});
+  for (const auto& [call, store] : drops_) place = wire::put(place, Drop{call, store});
   for (const Segment& segment : directory_.segments) place = wire::put(place, segment);
-  for (const Rank vault : successors_) {
+  for (const Rank store : successors_) {
     std::size_t first = 0;
     do {
       const Bytes part = Bytes(all).subspan(first, std::min(all.size() - first, kPartBytes));
@@ -137,7 +137,7 @@ void Registrar::replicate() {
                          first,
                          static_cast<std::uint32_t>(drops_.size()),
                          static_cast<std::uint32_t>(directory_.segments.size())};
-      std::ranges::copy(part, post_.send(vault, name_, note, part.size()));
+      std::ranges::copy(part, post_.send(store, name_, note, part.size()));
       first += part.size();
     } while (first < all.size());
   }
@@ -150,16 +150,18 @@ void Registrar::receive(Rank from, const Replica& replica, Bytes part) {
   if (incoming_.size() != replica.drops * sizeof(Drop) + replica.segments * sizeof(Segment)) return;
   const std::vector<std::byte> all = std::exchange(incoming_, {});
   Bytes rest = all;
-  const auto is_vault = [&](const auto& each) { return each.vault < post_.layout.vaults(); };
+  const auto is_checkpoint_store = [&](const auto& each) {
+    return each.store < post_.layout.stores();
+  };
   std::map<CallId, Rank> drops;
   for (std::uint32_t i = 0; i < replica.drops; ++i) {
     const Drop drop = wire::take<Drop>(rest).value();
-    if (!is_vault(drop)) return;
-    drops.emplace(drop.call, drop.vault);
+    if (!is_checkpoint_store(drop)) return;
+    drops.emplace(drop.call, drop.store);
   }
   std::vector<Segment> segments;
   while (const auto segment = wire::take<Segment>(rest)) {
-    if (!std::ranges::all_of(segment->copies, is_vault)) return;
+    if (!std::ranges::all_of(segment->copies, is_checkpoint_store)) return;
     segments.push_back(*segment);
   }
   drops_ = std::move(drops);

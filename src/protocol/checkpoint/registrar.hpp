@@ -1,4 +1,4 @@
-// The keeper of one name: the first vault in the name's line whose machine has not failed. It
+// The keeper of one name: the first store in the name's line whose machine has not failed. It
 // serves one call at a time, in rounds of orders, and acts on a directory only once its successors
 // have it. So a successor can go on from what it has, and calls that it finds unfinished start
 // again, except for drops that have taken effect.
@@ -36,7 +36,7 @@ class Registrar {
 
  private:
   struct Member {
-    Rank vault = 0;
+    Rank store = 0;
     std::int64_t size = 0;
   };
 
@@ -60,12 +60,12 @@ class Registrar {
     kDropping
   };
 
-  using Holder = std::pair<Rank, std::uint32_t>;  // a vault, and a segment
+  using Holder = std::pair<Rank, std::uint32_t>;  // a store, and a segment
 
   // registrar.cpp
   void take_over();
   void conclude(CallId id, Outcome outcome);
-  void depart(CallId id, Rank vault);
+  void depart(CallId id, Rank store);
   bool forget_lost_drops();
   void commit(Directory directory);
   void replicate();
@@ -75,8 +75,8 @@ class Registrar {
   bool start_something();
   bool review();
   void start_round(Phase phase);
-  void order(Rank vault, Order order);
-  Serial listed(Rank vault, std::uint32_t segment);
+  void order(Rank store, Order order);
+  Serial listed(Rank store, std::uint32_t segment);
   void unsettle_all();
   void settle(Phase phase);
   void start_save(const Call& call);
@@ -85,7 +85,7 @@ class Registrar {
   bool start_repair();
   void start_restore(const Call& call);
   void continue_restore();
-  void note_failure(Rank vault, const Order& order, const Answer& answer);
+  void note_failure(Rank store, const Order& order, const Answer& answer);
 
   Post& post_;
   const Name name_;

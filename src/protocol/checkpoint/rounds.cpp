@@ -1,5 +1,5 @@
 // The rounds of orders by which a registrar saves, restores, drops and copies again. A round ends
-// when each order is answered or its vault has failed. The next then orders whatever is still
+// when each order is answered or its store has failed. The next then orders whatever is still
 // lacking.
 #include "protocol/checkpoint/registrar.hpp"
 
@@ -52,7 +52,7 @@ bool Registrar::start_something() {
   }
   if (serving_ == 0) return false;
   const Call& call = calls_.at(serving_);
-  const auto has_failed = [&](Rank vault) { return post_.host.has_failed(vault); };
+  const auto has_failed = [&](Rank store) { return post_.host.has_failed(store); };
   if (std::ranges::any_of(call.present, has_failed)) {
     // Its Leave may be far behind, and calls that began after its failure may have been served.
     conclude(serving_, Outcome::kAbandoned);
@@ -64,7 +64,7 @@ bool Registrar::start_something() {
     question_ = post_.host.question_membership();
     phase_ = Phase::kChecking;
   } else {
-    if (!directory_.blank() && drops_.try_emplace(serving_, call.members.at(0).vault).second) {
+    if (!directory_.blank() && drops_.try_emplace(serving_, call.members.at(0).store).second) {
       commit({});
     }
     phase_ = Phase::kDropping;
@@ -87,36 +87,36 @@ void Registrar::start_round(Phase phase) {
   round_ = post_.next_serial(name_);
 }
 
-void Registrar::order(Rank vault, Order order) {
-  if (post_.failed(vault)) return;
+void Registrar::order(Rank store, Order order) {
+  if (post_.failed(store)) return;
   order.serial = round_;
   order.call = serving_;
-  order.keep = listed(vault, order.segment);
+  order.keep = listed(store, order.segment);
   if (order.verb == Verb::kBegin || order.verb == Verb::kCopy) {
-    unsettled_.emplace(vault, order.segment);
+    unsettled_.emplace(store, order.segment);
   }
-  awaited_.emplace(Holder{vault, order.segment}, order);
-  post_.send(vault, name_, order);
+  awaited_.emplace(Holder{store, order.segment}, order);
+  post_.send(store, name_, order);
 }
 
-Serial Registrar::listed(Rank vault, std::uint32_t segment) {
+Serial Registrar::listed(Rank store, std::uint32_t segment) {
   const Copy* copy =
-      segment < directory_.segments.size() ? directory_.segments[segment].copy_at(vault) : nullptr;
+      segment < directory_.segments.size() ? directory_.segments[segment].copy_at(store) : nullptr;
   return copy == nullptr ? 0 : copy->serial;
 }
 
 void Registrar::unsettle_all() {
   for (std::uint32_t i = 0; i < directory_.segments.size(); ++i) {
     for (const Copy& copy : directory_.segments[i].copies) {
-      if (copy.survives(post_)) unsettled_.emplace(copy.vault, i);
+      if (copy.survives(post_)) unsettled_.emplace(copy.store, i);
     }
   }
 }
 
 void Registrar::settle(Phase phase) {
   start_round(phase);
-  for (const auto& [vault, segment] : std::exchange(unsettled_, {})) {
-    order(vault, {.verb = Verb::kSettle, .segment = segment});
+  for (const auto& [store, segment] : std::exchange(unsettled_, {})) {
+    order(store, {.verb = Verb::kSettle, .segment = segment});
   }
 }
 
@@ -125,10 +125,10 @@ void Registrar::start_save(const Call& call) {
   next_ = {.step = call.step};
   done_.assign(call.size, false);
   for (const auto& [i, member] : call.members) {
-    next_.segments.push_back({member.size, {Copy{round_, member.vault}}});
+    next_.segments.push_back({member.size, {Copy{round_, member.store}}});
     const bool has_base =
-        listed(member.vault, i) != 0 && directory_.segments[i].size == member.size;
-    order(member.vault,
+        listed(member.store, i) != 0 && directory_.segments[i].size == member.size;
+    order(member.store,
           {.verb = Verb::kBegin, .segment = i, .size = member.size, .changes_only = has_base});
   }
 }
@@ -138,13 +138,13 @@ void Registrar::continue_save() {
   for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
     auto& [size, copies] = next_.segments[i];
     if (copies[1].survives(post_) || done_[i]) continue;
-    const Rank member = copies[0].vault;
+    const Rank member = copies[0].store;
     // If the last checkpoint has a copy here, the holder of its other copy needs only the changes.
     if (listed(member, i) != 0 && directory_.segments[i].size == size) {
       const auto& last = directory_.segments[i].copies;
-      const Copy& other = last[last[0].serial != 0 && last[0].vault == member ? 1 : 0];
+      const Copy& other = last[last[0].serial != 0 && last[0].store == member ? 1 : 0];
       if (other.survives(post_)) {
-        order_copy(i, other.vault, true);
+        order_copy(i, other.store, true);
         continue;
       }
     }
@@ -170,7 +170,7 @@ void Registrar::order_copy(std::uint32_t segment, Rank partner, bool changes_onl
                   .segment = segment,
                   .size = size,
                   .source_copy = copies[0].serial,
-                  .source = copies[0].vault,
+                  .source = copies[0].store,
                   .changes_only = changes_only});
 }
 
@@ -182,7 +182,7 @@ bool Registrar::start_repair() {
     if (segment.surviving(post_) == 2) continue;
     if (!segment.copies[0].survives(post_)) segment.copies = {segment.copies[1], Copy{}};
     // With the round in the draw, one that had no memory is passed over in the end.
-    const auto partner = post_.draw_partner(name_, segment.copies[0].vault, i + round_);
+    const auto partner = post_.draw_partner(name_, segment.copies[0].store, i + round_);
     if (partner) order_copy(i, *partner, false);
   }
   if (awaited_.empty()) {
@@ -220,18 +220,18 @@ void Registrar::continue_restore() {
     done_[i] = true;
     const auto& [first, second] = directory_.segments[i].copies;
     const bool nearer =
-        post_.layout.machine_of(second.vault) == post_.layout.machine_of(member.vault);
+        post_.layout.machine_of(second.store) == post_.layout.machine_of(member.store);
     const Copy& copy =
         !first.survives(post_) || (nearer && second.survives(post_)) ? second : first;
-    order(member.vault, {.verb = Verb::kFetch,
+    order(member.store, {.verb = Verb::kFetch,
                          .segment = i,
                          .size = member.size,
                          .source_copy = copy.serial,
-                         .source = copy.vault});
+                         .source = copy.store});
   }
 }
 
-void Registrar::note_failure(Rank vault, const Order& order, const Answer& answer) {
+void Registrar::note_failure(Rank store, const Order& order, const Answer& answer) {
   if (answer.source_failed != 0) post_.hear_failed(order.source);
   const auto strike = [&](Rank holder, Directory& directory) {
     if (order.segment >= directory.segments.size()) return;
@@ -240,9 +240,9 @@ void Registrar::note_failure(Rank vault, const Order& order, const Answer& answe
   };
   const bool source_lacks_it = answer.outcome == Outcome::kMissing;
   if (order.verb == Verb::kSettle) {
-    strike(vault, directory_);
+    strike(store, directory_);
   } else if (phase_ == Phase::kRepairing) {
-    strike(vault, next_);
+    strike(store, next_);
     if (source_lacks_it) strike(order.source, next_);
     if (!source_lacks_it) review_at_ = post_.now + timing::kCopyAgainAfter;
   } else if (phase_ == Phase::kFetching && source_lacks_it) {

@@ -1,90 +1,51 @@
-// The copies that one vault holds. It decides nothing: store.cpp carries out registrars' orders,
-// and transfers.cpp moves the bytes, as fast as each receiver gives credit.
+// The part of an engine that keeps checkpoints, with no I/O. There is one beside each rank, which
+// lasts as long as the machine does. Stores share nothing, so a machine's can all run at once.
+//
+// A store has three roles. Calls speaks for its own rank, Copies holds copies of anybody's
+// segments, and a Registrar keeps the directory of a name.
 #pragma once
 
-#include <list>
-
-#include "base/buffer.hpp"
-#include "protocol/checkpoint/calls.hpp"
-#include "protocol/checkpoint/image.hpp"
+#include "protocol/checkpoint/copies.hpp"
+#include "protocol/checkpoint/registrar.hpp"
 
 namespace tidelock::protocol::checkpoint {
 
-class Store {
+class CheckpointStore {
  public:
-  Store(Post& post, Calls& calls);
+  // `now` is the running time, which the host keeps current.
+  CheckpointStore(Rank rank, const Layout& layout, Host& host, const Time& now)
+      : post_(rank, layout, host, now) {}
 
-  void receive(Rank from, const Name& name, const Order& order);
-  void receive(Rank from, const Name& name, const Pull& pull);
-  void receive(Rank from, const Name& name, const Credit& credit);
-  void receive(Rank from, const Name& name, const Piece& piece, Bytes packed);
-  void receive(Rank from, const Name& name, const Last& last);
-  void machines_failed();
+  // For its own rank. A drop has no window. After either end, no window of the call is touched.
+  void begin_call(const wire::CheckpointCall& call, Window window);
+  void end_call(CallId id);
+  void rank_ended();
 
-  bool wants_tick() const { return blocks_.has_spares(); }
-  bool busy() const;
-  void work(Effort& allowance);
+  // From another store, or from itself.
+  void receive(const wire::Record& record);
+  void machine_changed(MachineId machine, MachineState state);
+  bool wants_tick() const { return review_due_ || copies_.wants_tick(); }
+  void tick();
+
+  // Only work() compares, sends, merges and frees copies, and about `allowance` of that each time.
+  bool busy() const { return !expelled() && copies_.busy(); }
+  void work(Effort allowance = kSlice);
+
+  void describe(Snapshot& snapshot) const;
 
  private:
-  using Key = std::pair<Name, std::uint32_t>;  // of a segment
+  using Registrars = std::map<Name, Registrar>;
 
-  // What the vault has of one segment.
-  struct Slot {
-    Rank registrar = 0;
-    Serial settled = 0;  // the copy in `image`, once `merging` is over
-    Image image;
-    std::optional<Draft> merging;
-    Serial drafted = 0;
-    std::optional<Draft> draft;
-    bool complete = false;
-    CallId call = 0;  // whose window fills the draft, if it is this vault's own
-  };
+  bool expelled() const { return post_.failed(post_.self); }
+  void dispatch(Rank from, const Envelope& envelope, Bytes body);
+  void spread_news();
+  void advance(Registrars::iterator registrar);
 
-  // An order that is still to be answered.
-  struct Duty {
-    Name name;
-    Rank registrar = 0;
-    Order order;
-    std::uint32_t uncredited = 0;
-  };
-
-  struct Outflow {
-    Name name;
-    Rank to = 0;
-    Pull pull;
-    std::int64_t next = 0;
-    std::int64_t credit = 0;
-    std::optional<Duty> duty;  // instead of a receiver, to complete a draft
-  };
-
-  // store.cpp
-  Slot* find(const Name& name, std::uint32_t segment);
-  void keep_only(Slot& slot, Serial copy);
-  void start_draft(Slot& slot, const Order& order);
-  void answer(const Duty& duty, Outcome outcome, bool source_failed = false);
-
-  // transfers.cpp
-  using Inflow = std::list<Duty>::iterator;
-  void start_inflow(const Duty& duty);
-  Inflow find_inflow(Rank from, const Name& name, Serial serial, std::uint64_t segment);
-  Draft* draft_for(const Duty& inflow);
-  Outcome take(const Duty& inflow, const Changes& changes);
-  void end_inflow(Inflow inflow, Outcome outcome, bool source_failed = false);
-  Outcome send_piece(Outflow& outflow, Effort& allowance);
-  void send_pieces(Effort& allowance);
-
-  Post& post_;
-  Calls& calls_;
-  const std::uint32_t credit_;  // of each transfer
-
-  std::map<Key, Slot> slots_;
-  std::list<Duty> inflows_;
-  std::list<Outflow> outflows_;
-  std::list<Duty> settling_;  // answered once merged, and once what must be freed is
-  Blocks blocks_{post_};
-
-  std::vector<Patch> patches_;
-  Buffer piece_;  // of a window that is not mapped, or of a draft
+  Post post_;
+  Calls calls_{post_};
+  Copies copies_{post_, calls_};
+  Registrars registrars_;
+  bool review_due_ = false;  // at one of them
 };
 
 }  // namespace tidelock::protocol::checkpoint

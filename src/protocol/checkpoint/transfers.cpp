@@ -1,5 +1,5 @@
-// How segments move: from a window or a copy, to another vault's draft or to its window.
-#include "protocol/checkpoint/store.hpp"
+// How segments move: from a window or a copy, to another store's draft or to its window.
+#include "protocol/checkpoint/copies.hpp"
 
 namespace tidelock::protocol::checkpoint {
 namespace {
@@ -32,7 +32,7 @@ const std::byte* read(Memory& memory, const Run& run, Buffer& spare) {
 
 }  // namespace
 
-void Store::start_inflow(const Duty& duty) {
+void Copies::start_inflow(const Duty& duty) {
   const Order& order = duty.order;
   if (post_.failed(order.source)) return answer(duty, Outcome::kMissing, true);
   const Shape shape = order.verb == Verb::kFetch ? Shape::kAll
@@ -42,20 +42,20 @@ void Store::start_inflow(const Duty& duty) {
   inflows_.push_back(duty);
 }
 
-Store::Inflow Store::find_inflow(Rank from, const Name& name, Serial serial,
-                                 std::uint64_t segment) {
+Copies::Inflow Copies::find_inflow(Rank from, const Name& name, Serial serial,
+                                   std::uint64_t segment) {
   return std::ranges::find_if(inflows_, [&](const Duty& each) {
     return each.order.serial == serial && each.order.segment == segment &&
            each.order.source == from && each.name == name;
   });
 }
 
-Draft* Store::draft_for(const Duty& inflow) {
+Draft* Copies::draft_for(const Duty& inflow) {
   Slot* slot = find(inflow.name, inflow.order.segment);
   return slot != nullptr && slot->drafted == inflow.order.serial ? &*slot->draft : nullptr;
 }
 
-void Store::receive(Rank from, const Name& name, const Piece& piece, Bytes packed) {
+void Copies::receive(Rank from, const Name& name, const Piece& piece, Bytes packed) {
   const auto inflow = find_inflow(from, name, piece.serial, piece.segment);
   if (inflow == inflows_.end()) return;
   inflow->uncredited += packed.size();
@@ -68,7 +68,7 @@ void Store::receive(Rank from, const Name& name, const Piece& piece, Bytes packe
 }
 
 // Returns kNone unless the transfer must end.
-Outcome Store::take(const Duty& inflow, const Changes& changes) {
+Outcome Copies::take(const Duty& inflow, const Changes& changes) {
   if (inflow.order.verb == Verb::kCopy) {
     Draft* draft = draft_for(inflow);
     if (draft == nullptr || changes.offset() < draft->reached()) return Outcome::kAbandoned;
@@ -83,7 +83,7 @@ Outcome Store::take(const Duty& inflow, const Changes& changes) {
   return written ? Outcome::kNone : Outcome::kFault;
 }
 
-void Store::receive(Rank from, const Name& name, const Last& last) {
+void Copies::receive(Rank from, const Name& name, const Last& last) {
   const auto inflow = find_inflow(from, name, last.serial, last.segment);
   if (inflow == inflows_.end()) return;
   Outcome outcome = last.outcome;
@@ -99,18 +99,18 @@ void Store::receive(Rank from, const Name& name, const Last& last) {
   inflows_.erase(inflow);
 }
 
-void Store::end_inflow(Inflow inflow, Outcome outcome, bool source_failed) {
+void Copies::end_inflow(Inflow inflow, Outcome outcome, bool source_failed) {
   post_.send(inflow->order.source, inflow->name,
              Credit{inflow->order.serial, inflow->order.segment, 0});
   answer(*inflow, outcome, source_failed);
   inflows_.erase(inflow);
 }
 
-void Store::receive(Rank from, const Name& name, const Pull& pull) {
+void Copies::receive(Rank from, const Name& name, const Pull& pull) {
   outflows_.push_back({.name = name, .to = from, .pull = pull, .credit = credit_});
 }
 
-void Store::receive(Rank from, const Name& name, const Credit& credit) {
+void Copies::receive(Rank from, const Name& name, const Credit& credit) {
   const auto outflow = std::ranges::find_if(outflows_, [&](const Outflow& each) {
     return each.pull.serial == credit.serial && each.pull.segment == credit.segment &&
            each.to == from && each.name == name;
@@ -121,7 +121,7 @@ void Store::receive(Rank from, const Name& name, const Credit& credit) {
 }
 
 // Each transfer that has had a share goes to the back.
-void Store::send_pieces(Effort& allowance) {
+void Copies::send_pieces(Effort& allowance) {
   for (std::size_t left = outflows_.size(); left > 0 && allowance > 0; --left) {
     Outflow& outflow = outflows_.front();
     Outcome outcome = Outcome::kNone;
@@ -142,8 +142,8 @@ void Store::send_pieces(Effort& allowance) {
   }
 }
 
-// Returns kNone unless the transfer is over. The window is read only into its vault's own copy.
-Outcome Store::send_piece(Outflow& outflow, Effort& allowance) {
+// Returns kNone unless the transfer is over. The window is read only into its store's own copy.
+Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
   const Pull& pull = outflow.pull;
   Slot* slot = find(outflow.name, pull.segment);
   if (slot == nullptr || pull.copy == 0) return Outcome::kMissing;

@@ -18,7 +18,7 @@ concept Scalar = std::is_integral_v<T> || std::is_enum_v<T>;
 void fields(auto& io, Is<Heartbeat> auto& s) {
   io(s.clock_ns, s.echo, s.wants_reply, s.view, s.news_received, s.news_digest, s.ages);
 }
-void fields(auto& io, Is<Ballot> auto& s) {
+void fields(auto& io, Is<ViewProposal> auto& s) {
   io(s.view, s.number, s.accepting, s.prior, s.crashed, s.voters, s.value);
 }
 void fields(auto& io, Is<View> auto& s) { io(s.number, s.removed, s.crashed); }

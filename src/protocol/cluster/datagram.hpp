@@ -38,7 +38,7 @@ struct Heartbeat {
 };
 
 // One attempt to decide the next view, with the votes that the sender knows of.
-struct Ballot {
+struct ViewProposal {
   std::uint32_t view = 0;    // the one that this would end
   std::uint64_t number = 0;  // a round above the proposer's id
   bool accepting = false;    // in the second phase
@@ -135,7 +135,7 @@ struct Hail {
 
 struct Datagram {
   std::optional<Heartbeat> heartbeat;
-  std::optional<Ballot> ballot;
+  std::optional<ViewProposal> ballot;
   std::optional<View> view;
   std::optional<NewsBatch> news;
   std::optional<JobProgress> progress;

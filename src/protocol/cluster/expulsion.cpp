@@ -21,9 +21,9 @@ bool Expulsion::is_quorum(const MachineSet& voters, const MachineSet& crashed) c
          (members_ - crashed).is_subset_of(voters);
 }
 
-bool Expulsion::receive(const Ballot& ballot, const MachineSet& suspects, Time now) {
+bool Expulsion::receive(const ViewProposal& ballot, const MachineSet& suspects, Time now) {
   if (ballot.view != view_) return false;
-  const auto stage = [](const Ballot& b) { return std::pair(b.number, b.accepting); };
+  const auto stage = [](const ViewProposal& b) { return std::pair(b.number, b.accepting); };
   if (!ballot_ || stage(ballot) > stage(*ballot_)) {
     vote(ballot, suspects, now);
     advance(now);
@@ -64,7 +64,7 @@ bool Expulsion::tick(const Opinion& opinion, Time now) {
   return true;
 }
 
-void Expulsion::vote(Ballot ballot, const MachineSet& suspects, Time now) {
+void Expulsion::vote(ViewProposal ballot, const MachineSet& suspects, Time now) {
   ballot_ = std::move(ballot);
   ballot_->voters.set(self_);
   voted_at_ = now;
@@ -94,7 +94,7 @@ bool Expulsion::advance(Time now) {
     return true;
   }
   if (proposer(*ballot_) != self_) return false;
-  Ballot second = *ballot_;
+  ViewProposal second = *ballot_;
   second.accepting = true;
   second.voters.reset();
   if (second.prior == 0) second.value |= second.crashed;

@@ -22,7 +22,7 @@ class Expulsion {
 
   // The caller must have stopped listening to the machines in ballot.crashed. These return whether
   // this machine has cast a vote or entered a view, which is worth passing on at once.
-  bool receive(const Ballot& ballot, const MachineSet& suspects, Time now);
+  bool receive(const ViewProposal& ballot, const MachineSet& suspects, Time now);
   bool receive(const View& view);
   bool tick(const Opinion& opinion, Time now);
 
@@ -30,11 +30,13 @@ class Expulsion {
   Time patience() const { return patience_; }
   std::uint32_t view() const { return view_; }
   const MachineSet& members() const { return members_; }
-  const std::optional<Ballot>& ballot() const { return ballot_; }
+  const std::optional<ViewProposal>& ballot() const { return ballot_; }
 
  private:
-  static MachineId proposer(const Ballot& ballot) { return static_cast<MachineId>(ballot.number); }
-  void vote(Ballot ballot, const MachineSet& suspects, Time now);
+  static MachineId proposer(const ViewProposal& ballot) {
+    return static_cast<MachineId>(ballot.number);
+  }
+  void vote(ViewProposal ballot, const MachineSet& suspects, Time now);
   void merge(std::uint64_t prior, const MachineSet& value);
   bool advance(Time now);
   void enter(std::uint32_t view, MachineSet members);
@@ -43,7 +45,7 @@ class Expulsion {
   const Time patience_;  // with one phase of a ballot
   std::uint32_t view_ = 0;
   MachineSet members_;
-  std::optional<Ballot> ballot_;  // the highest seen, for which this machine has voted
+  std::optional<ViewProposal> ballot_;  // the highest seen, for which this machine has voted
   Time voted_at_{};
   std::uint64_t accepted_ = 0;
   MachineSet accepted_value_;

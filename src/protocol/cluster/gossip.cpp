@@ -157,7 +157,7 @@ void Gossip::trial_passed(Time now) {
 }
 
 void Gossip::send_heartbeat(Time now) {
-  const std::optional<Overlay::Turn> turn = overlay_.next_turn(now);
+  const std::optional<Overlay::Contact> turn = overlay_.next_turn(now);
   if (!turn) return;
   Datagram datagram{
       .heartbeat = Heartbeat{.wants_reply = turn->wants_reply, .view = followed_view_},

@@ -74,16 +74,16 @@ void Overlay::owe_reply(MachineId machine) {
   if (replies_.size() > kMostReplies) replies_.pop_front();
 }
 
-std::optional<Overlay::Turn> Overlay::next_turn(Time now) {
+std::optional<Overlay::Contact> Overlay::next_turn(Time now) {
   if (now < next_turn_ || links_.empty()) return std::nullopt;
   next_turn_ = std::max(next_turn_ + timing::kHeartbeatEvery, now);
-  std::optional<Turn> turn = special_turn(now);
+  std::optional<Contact> turn = special_turn(now);
   if (turn) {
     plain_turns_ = 0;
   } else {
     plain_turns_ = std::min(plain_turns_ + 1, kSearchGap);
     const MachineId to = links_[next_link_++ % links_.size()];
-    turn = Turn{to, !detector_.link_works(to, now)};
+    turn = Contact{to, !detector_.link_works(to, now)};
   }
   std::erase(replies_, turn->to);
   return turn;
@@ -116,16 +116,16 @@ void Overlay::hail_answered(MachineId machine) {
   if (sweep_.answers++ < kMostSubstitutes) sweep_.untried.push_back(machine);
 }
 
-std::optional<Overlay::Turn> Overlay::special_turn(Time now) {
+std::optional<Overlay::Contact> Overlay::special_turn(Time now) {
   if (plain_turns_ < kUrgentGap) return std::nullopt;
   // Machines that cannot hear keep asking for replies, which must not crowd out the searches.
   if (replies_.empty() || random_() % 2 == 0) {
-    if (is_lonely(now)) return Turn{substitute(now), true};
+    if (is_lonely(now)) return Contact{substitute(now), true};
     if (replies_.empty() && plain_turns_ < kSearchGap) return std::nullopt;
-    if (const auto silent = silent_machine()) return Turn{*silent, true};
+    if (const auto silent = silent_machine()) return Contact{*silent, true};
   }
   if (replies_.empty()) return std::nullopt;
-  return Turn{replies_.back(), !detector_.link_works(replies_.back(), now)};
+  return Contact{replies_.back(), !detector_.link_works(replies_.back(), now)};
 }
 
 // Keeps to the substitutes that have answered, and tries a stranger in place of one that has not.

@@ -12,7 +12,7 @@ namespace tidelock::protocol::cluster {
 // either side in each. Links are therefore mutual, and close over any number of failures.
 class Overlay {
  public:
-  struct Turn {
+  struct Contact {
     MachineId to;
     bool wants_reply;
   };
@@ -27,7 +27,7 @@ class Overlay {
 
   void owe_reply(MachineId machine);
   // Turns come at a fixed rate. Replies and probes displace other heartbeats, never add to them.
-  std::optional<Turn> next_turn(Time now);
+  std::optional<Contact> next_turn(Time now);
   // Whom to hail with this turn. A machine that has lost its links for more than a hiccup goes
   // through the whole job once, ever faster, until a few have answered.
   std::vector<MachineId> sweep(Time now);
@@ -37,7 +37,7 @@ class Overlay {
   std::vector<MachineId> nearest(const MachineSet& eligible) const;
   std::size_t working_links(Time now) const;
   bool is_lonely(Time now) const;
-  std::optional<Turn> special_turn(Time now);
+  std::optional<Contact> special_turn(Time now);
   MachineId substitute(Time now);
   std::optional<MachineId> silent_machine();
   MachineId anybody() { return rings_[0][random_() % rings_[0].size()]; }

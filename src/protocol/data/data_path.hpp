@@ -1,10 +1,10 @@
 // Carries records between local ranks, their targets and the links to other machines. No I/O, and
 // any number of threads may run it at once. Each local rank has a Server of its own under a mutex,
-// so the fence is serial for each target.
+// so fencing is serial for each target.
 //
 // Each source file of this folder says what part it does. Locks are taken in this order: a link's
-// input, a rank's outbox, a rank's server or vault, the table of links, a link's state or a
-// rank's inbox, and last the log of ends.
+// input, a rank's outbox, a rank's server or checkpoint store, the table of links, a link's state
+// or a rank's inbox, and last the log of ends.
 #pragma once
 
 #include <functional>
@@ -25,11 +25,11 @@ namespace tidelock::protocol {
 
 namespace checkpoint {
 class Layout;
-class Vault;
+class CheckpointStore;
 }  // namespace checkpoint
 
 class DataPath {
-  struct LocalVault;
+  struct LocalCheckpointStore;
   struct LocalRank;
   struct SharedLink;
 
@@ -76,7 +76,7 @@ class DataPath {
     // A link has brought it before the gossip has. The servers are fenced already.
     virtual void end_passed_on(const wire::End& /*end*/) {}
     // All that a dead rank had sent here has been acted on.
-    virtual void last_words_came(Rank /*rank*/) {}
+    virtual void final_records_came(Rank /*rank*/) {}
     // last_question() has grown.
     virtual void membership_questioned() {}
 
@@ -94,12 +94,12 @@ class DataPath {
     Control& control;
   };
 
-  // The local ranks' traffic to each other machine is spread over up to `strands` links.
-  DataPath(const Job& job, MachineId self, std::size_t strands, const Parts& parts);
+  // The local ranks' traffic to each other machine is spread over up to `link indexes` links.
+  DataPath(const Job& job, MachineId self, std::size_t links_per_peer, const Parts& parts);
   ~DataPath();
 
-  // The most strands that any machine of the job uses.
-  static std::uint32_t most_strands(const Job& job);
+  // The most link indexes that any machine of the job uses.
+  static std::uint32_t most_links_per_peer(const Job& job);
 
   // Passes on what a local rank has published. Returns whether there was any.
   bool drain(Turn& turn, Rank rank, Reach reach);
@@ -144,15 +144,15 @@ class DataPath {
   // Tells every target that the rank has used, after all that the rank has published.
   void tell_targets(Turn& turn, Rank rank, wire::Condition condition);
   // Tells that machine too that the rank has failed, unless it has been told.
-  void ensure_last_words(Turn& turn, Rank rank, MachineId machine);
+  void ensure_final_records(Turn& turn, Rank rank, MachineId machine);
   // Those of its targets' machines that have yet to act on some of what the rank had sent by then.
   std::vector<MachineId> still_owed(Rank rank, Time by);
 
   // Each must come before any rank is told. Afterwards no write of that rank or machine, or to that
   // window, lands here, or on any machine that has had a later record from here.
-  void fence_rank(Turn& turn, Rank rank);
-  void fence_machine(Turn& turn, MachineId machine);
-  void fence_window(Turn& turn, ContextId context);  // ignores a context that is no window's
+  void fence_off_rank(Turn& turn, Rank rank);
+  void fence_off_machine(Turn& turn, MachineId machine);
+  void fence_off_window(Turn& turn, ContextId context);  // ignores a context that is no window's
 
   void with_server(Turn& turn, Rank rank, const std::function<void(Server&)>& action);
   void each_server(Turn& turn, const std::function<void(Server&)>& action);
@@ -165,24 +165,25 @@ class DataPath {
   // if it is this machine.
   void set_state(MachineId machine, MachineState state);
   void close_links(MachineId machine);
-  // Stops promising. Once the last promise has run out, starts the era and returns true.
-  bool start_era(Turn& turn, MachineId peer, std::uint32_t era);
+  // Stops promising. Once the last promise has run out, starts the link generation and returns
+  // true.
+  bool start_link_generation(Turn& turn, MachineId peer, std::uint32_t link_generation);
   // Makes sure that a broken path between the two is noticed.
   void depend_on(Turn& turn, Rank origin, Rank target);
 
-  // A rank's own record for its vault. Returns false if it makes no sense.
-  bool call_vault(Turn& turn, const wire::Record& record);
-  // Once this returns, no vault touches the rank's windows.
-  void end_vault_calls(Turn& turn, Rank rank);
-  // The vaults' questions about this machine's membership: see Standing.
+  // A rank's own record for its checkpoint store. Returns false if it makes no sense.
+  bool call_checkpoint_store(Turn& turn, const wire::Record& record);
+  // Once this returns, no checkpoint store touches the rank's windows.
+  void end_checkpoint_store_calls(Turn& turn, Rank rank);
+  // The checkpoint stores' questions about this machine's membership: see Standing.
   std::uint64_t last_question() const { return last_question_.load(); }
   void settle_questions(std::uint64_t through);
-  void describe_vaults(Turn& turn, Snapshot& snapshot);
+  void describe_checkpoint_stores(Turn& turn, Snapshot& snapshot);
 
  private:
   struct Peer {
     std::atomic<MachineState> state = MachineState::kLive;
-    std::uint32_t era = 0;  // these two under links_mutex_
+    std::uint32_t link_generation = 0;  // these two under links_mutex_
     bool linked = false;
     std::atomic<std::uint32_t> counted_in = 0;  // a window of the crowd's meter
   };
@@ -226,16 +227,19 @@ class DataPath {
   void take_end(Turn& turn, const wire::End& end);
   std::byte* append_to(SharedLink& shared, const wire::Header& header, Now now);
 
-  // vaults.cpp
-  LocalVault& vault_of(Rank rank);
-  void with_vault(Turn& turn, Rank rank, const std::function<void(checkpoint::Vault&)>& action);
-  std::byte* mail_vault(Turn& turn, const wire::Header& header);
-  void accept_for_vault(Turn& turn, const wire::Record& record);
-  void tell_vaults(MachineId machine);
-  void tick_vaults();
+  // checkpoint_stores.cpp
+  LocalCheckpointStore& checkpoint_store_of(Rank rank);
+  void with_checkpoint_store(Turn& turn, Rank rank,
+                             const std::function<void(checkpoint::CheckpointStore&)>& action);
+  std::byte* mail_checkpoint_store(Turn& turn, const wire::Header& header);
+  void accept_for_checkpoint_store(Turn& turn, const wire::Record& record);
+  void tell_checkpoint_stores(MachineId machine);
+  void tick_checkpoint_stores();
 
   // links.cpp
-  std::atomic<SharedLink*>& slot(LinkId id) { return table_[id.peer * most_strands_ + id.strand]; }
+  std::atomic<SharedLink*>& slot(LinkId id) {
+    return table_[id.peer * most_links_per_peer_ + id.link_index];
+  }
   std::vector<SharedLink*> links();
   SharedLink* open_link(Turn& turn, LinkId id);
   static void mark(Turn& turn, SharedLink& shared);
@@ -269,7 +273,7 @@ class DataPath {
   std::vector<std::unique_ptr<LocalRank>> locals_;
   std::vector<std::uint32_t> local_index_;  // by rank
   // By rank. That of another machine's rank is learned from its records.
-  std::vector<std::atomic<std::uint8_t>> strand_of_;
+  std::vector<std::atomic<std::uint8_t>> link_index_of_;
 
   std::vector<std::atomic<bool>> fenced_;  // by rank: it opens no more epochs here
   Mutex ends_mutex_;
@@ -282,7 +286,7 @@ class DataPath {
   std::atomic<bool> over_budget_ = false;  // the backlogs of all links, at the last tick
   std::atomic<std::size_t> bytes_aside_ = 0;
 
-  const std::uint32_t most_strands_;
+  const std::uint32_t most_links_per_peer_;
   std::vector<std::atomic<SharedLink*>> table_;
   Mutex links_mutex_;
   std::vector<std::unique_ptr<SharedLink>> links_;
@@ -290,9 +294,9 @@ class DataPath {
 
   std::atomic<std::uint64_t> last_question_ = 0;
   std::atomic<std::uint64_t> settled_question_ = 0;
-  Mutex vaults_mutex_;  // for making one
+  Mutex stores_mutex_;  // for making one
   std::shared_ptr<const checkpoint::Layout> layout_;
-  std::vector<std::shared_ptr<LocalVault>> vaults_;
+  std::vector<std::shared_ptr<LocalCheckpointStore>> stores_;
   alignas(wire::kCacheLine) CrowdMeter crowd_;
   alignas(wire::kCacheLine) std::atomic<bool> has_relayed_ = false;
   Mutex relayed_mutex_;  // taken last of all

@@ -1,6 +1,6 @@
 // Keeps news from overtaking the writes that it ends. Before any rank here is told of a failure or
 // of a window's revocation, the servers here are fenced and the End is logged. Every link then
-// carries it ahead of its next record, so whatever follows from the news finds the fence in place.
+// carries it ahead of its next record, so whatever follows from the news finds fencing in place.
 // A report is news too, so none is filed before that.
 #include "protocol/data/local_rank.hpp"
 #include "protocol/data/shared_link.hpp"
@@ -22,27 +22,27 @@ void DataPath::log(const End& end) {
   end_count_ = ends_.size();
 }
 
-void DataPath::fence_rank(Turn& turn, Rank rank) {
+void DataPath::fence_off_rank(Turn& turn, Rank rank) {
   const End end{End::Of::kRank, rank};
   if (knows(end)) return;
   fenced_[rank] = true;
-  each_server(turn, [&](Server& server) { server.fence_origin(rank); });
+  each_server(turn, [&](Server& server) { server.fence_off_origin(rank); });
   log(end);
 }
 
-void DataPath::fence_machine(Turn& turn, MachineId machine) {
+void DataPath::fence_off_machine(Turn& turn, MachineId machine) {
   const End end{End::Of::kMachine, machine};
   if (machine == self_ || expelled_ || knows(end)) return;
   const auto is_there = [&](Rank rank) { return job_.machine_of[rank] == machine; };
   for (Rank rank = 0; rank < fenced_.size(); ++rank) {
     if (is_there(rank)) fenced_[rank] = true;
   }
-  each_server(turn, [&](Server& server) { server.fence_origins(is_there); });
+  each_server(turn, [&](Server& server) { server.fence_off_origins(is_there); });
   log(end);
   each_server(turn, [&](Server& server) { server.origins_lost(is_there, Cause::kFailed); });
 }
 
-void DataPath::fence_window(Turn& turn, ContextId context) {
+void DataPath::fence_off_window(Turn& turn, ContextId context) {
   const End end{End::Of::kWindow, context};
   if (knows(end)) return;
   bool is_window = false;
@@ -56,11 +56,11 @@ void DataPath::fence_window(Turn& turn, ContextId context) {
 void DataPath::take_end(Turn& turn, const End& end) {
   if (knows(end)) return;
   if (end.of == End::Of::kRank && end.subject < fenced_.size()) {
-    fence_rank(turn, static_cast<Rank>(end.subject));
+    fence_off_rank(turn, static_cast<Rank>(end.subject));
   } else if (end.of == End::Of::kMachine && end.subject < peers_.size()) {
-    fence_machine(turn, static_cast<MachineId>(end.subject));
+    fence_off_machine(turn, static_cast<MachineId>(end.subject));
   } else if (end.of == End::Of::kWindow) {
-    fence_window(turn, end.subject);
+    fence_off_window(turn, end.subject);
     log(end);  // even with no such window here: a rank may pass the word on
   } else {
     return;

@@ -14,8 +14,9 @@ DataPath::SharedLink* DataPath::open_link(Turn& turn, LinkId id) {
   const std::lock_guard lock(links_mutex_);
   Peer& peer = peers_[id.peer];
   if (slot(id).load() == nullptr && !is_parted(peer.state) && !expelled_) {
-    links_.push_back(std::make_unique<SharedLink>(id, peer.era, lease_clock_, peers_.size(),
-                                                  transport_.datagram_terms(id.strand)));
+    links_.push_back(std::make_unique<SharedLink>(id, peer.link_generation, lease_clock_,
+                                                  peers_.size(),
+                                                  transport_.datagram_terms(id.link_index)));
     slot(id) = links_.back().get();
     if (!std::exchange(peer.linked, true)) linked_.push_back(id.peer);
   }
@@ -44,8 +45,8 @@ void DataPath::with_link(Turn& turn, LinkId id, const std::function<void(Link&)>
 }
 
 void DataPath::each_link(Turn& turn, MachineId peer, const std::function<void(Link&)>& action) {
-  for (std::uint32_t strand = 0; strand < most_strands_; ++strand) {
-    with_link(turn, {peer, strand}, action);
+  for (std::uint32_t link_index = 0; link_index < most_links_per_peer_; ++link_index) {
+    with_link(turn, {peer, link_index}, action);
   }
 }
 
@@ -96,7 +97,7 @@ void DataPath::set_state(MachineId machine, MachineState state) {
     peers_[machine].state = state;
     if (machine == self_ && is_final(state)) expelled_ = true;
   }
-  tell_vaults(machine);
+  tell_checkpoint_stores(machine);
   if (is_final(state)) close_links(machine);
 }
 
@@ -109,7 +110,7 @@ void DataPath::close_links(MachineId machine) {
   }
 }
 
-bool DataPath::start_era(Turn& turn, MachineId peer, std::uint32_t era) {
+bool DataPath::start_link_generation(Turn& turn, MachineId peer, std::uint32_t link_generation) {
   const std::lock_guard lock(links_mutex_);  // a new link would make new promises
   bool promised = false;
   each_link(turn, peer, [&](Link& link) {
@@ -118,8 +119,9 @@ bool DataPath::start_era(Turn& turn, MachineId peer, std::uint32_t era) {
   });
   if (promised) return false;
   if (is_parted(peers_[peer].state)) return true;  // its links make no promise again
-  each_link(turn, peer, [&](Link& link) { link.start_era(era, turn.now_); });
-  peers_[peer].era = era;
+  each_link(turn, peer,
+            [&](Link& link) { link.start_link_generation(link_generation, turn.now_); });
+  peers_[peer].link_generation = link_generation;
   return true;
 }
 
@@ -136,7 +138,8 @@ void DataPath::depend_on(Turn& turn, Rank origin, Rank target) {
 
 // Whether the peer is sure not to have given up on what it sent.
 bool DataPath::may_act(const SharedLink& shared, Now now) const {
-  return shared.link && shared.link->leased(now) && shared.reclaimed_era == shared.link->peer_era();
+  return shared.link && shared.link->leased(now) &&
+         shared.reclaimed_link_generation == shared.link->peer_link_generation();
 }
 
 bool DataPath::may_apply(const SharedLink& shared, Now now) const {
@@ -164,8 +167,9 @@ Time DataPath::wanted_at(Turn& turn, Rank origin, Rank target, Time needed) {
   start_writing(turn, shared->mutex);
   if (!shared->link) return kLongAgo;
   Link& link = *shared->link;
-  // An echo that came with a new era vouches for no epoch of the old one.
-  const Time echo = shared->reclaimed_era == link.peer_era() ? link.echo() : kLongAgo;
+  // An echo that came with a new link generation vouches for no epoch of the old one.
+  const Time echo =
+      shared->reclaimed_link_generation == link.peer_link_generation() ? link.echo() : kLongAgo;
   if (echo < needed) {
     shared->to_retry.insert(target);
     link.ask_for_echo(needed);
@@ -184,13 +188,14 @@ void DataPath::receive(Turn& turn, LinkId id, Bytes frames, std::optional<Machin
   link.received(frames, turn.now_ = clock_.now());
   note_arrival(*shared, frames.size(), relay, turn.now_);
   move_line_if_due(*shared, turn.now_);
-  if (const std::uint32_t era = link.peer_era(); era != shared->reclaimed_era) {
+  if (const std::uint32_t link_generation = link.peer_link_generation();
+      link_generation != shared->reclaimed_link_generation) {
     // Before anything that was held is applied: the peer may have given up on it.
     state.unlock();
     const auto sent_here = [&](Rank rank) { return !is_local(rank) && link_from(rank) == id; };
     each_server(turn, [&](Server& server) { server.origins_lost(sent_here, Cause::kUnreachable); });
     state.lock();
-    shared->reclaimed_era = era;
+    shared->reclaimed_link_generation = link_generation;
   }
   boost::container::small_vector<Rank, 8> to_retry;
   if (may_act(*shared, turn.now_)) {
@@ -207,7 +212,8 @@ void DataPath::receive(Turn& turn, LinkId id, Bytes frames, std::optional<Machin
 }
 
 void DataPath::receive_datagram(Turn& turn, LinkId id, Bytes frame) {
-  if (id.peer >= peers_.size() || id.strand >= most_strands_ || !are_whole_frames(frame)) return;
+  if (id.peer >= peers_.size() || id.link_index >= most_links_per_peer_ || !are_whole_frames(frame))
+    return;
   with_link(turn, id, [&](Link& link) {
     if (link.bypass.note_arrival(clock_.now().running)) link.answer();
   });
@@ -217,8 +223,8 @@ void DataPath::receive_datagram(Turn& turn, LinkId id, Bytes frame) {
 void DataPath::apply_held(Turn& turn, SharedLink& shared) {
   const Time until = turn.now_.real + timing::kLongestInput;
   start_writing(turn, shared.mutex);
-  const Source source = Source{shared.id.peer + 1} << 32 | shared.reclaimed_era;
-  const Server::Arrival arrival{shared.reclaimed_era, ++shared.deliveries, source};
+  const Source source = Source{shared.id.peer + 1} << 32 | shared.reclaimed_link_generation;
+  const Server::Arrival arrival{shared.reclaimed_link_generation, ++shared.deliveries, source};
   while (may_apply(shared, turn.now_) && shared.link->in.holding()) {
     if (turn.now_.real >= until) {
       shared.input_queued = true;
@@ -265,13 +271,13 @@ Bytes DataPath::apply(Turn& turn, SharedLink& shared, Bytes records, Server::Arr
       if (!state) continue;
       each_server(turn,
                   [&](Server& each) { each.origin_changed(header.source, state->condition); });
-      if (state->condition == wire::Condition::kFailed) control_.last_words_came(header.source);
+      if (state->condition == wire::Condition::kFailed) control_.final_records_came(header.source);
       continue;
     }
     if (!is_on(header.destination, self_)) continue;
     if (wire::is_request(header.kind)) {
-      std::atomic<std::uint8_t>& strand = strand_of_[header.source];
-      if (strand.load(std::memory_order_relaxed) != id.strand) strand = id.strand;
+      std::atomic<std::uint8_t>& link_index = link_index_of_[header.source];
+      if (link_index.load(std::memory_order_relaxed) != id.link_index) link_index = id.link_index;
       if (LocalRank& target = local(header.destination); turn.target_ != &target) {
         enter(turn, target);
         start_writing(turn, shared.mutex);

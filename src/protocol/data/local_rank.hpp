@@ -8,7 +8,7 @@
 namespace tidelock::protocol {
 
 struct DataPath::LocalRank final : Server::Host {
-  LocalRank(DataPath& path, Rank id, std::uint32_t its_strand);
+  LocalRank(DataPath& path, Rank id, std::uint32_t its_link_index);
 
   std::byte* send(const wire::Header& header) override { return data.send(*turn, header); }
   bool has_room(Rank origin, std::uint64_t& place) override {
@@ -24,8 +24,8 @@ struct DataPath::LocalRank final : Server::Host {
 
   DataPath& data;
   const Rank rank;
-  const std::uint32_t strand;
-  std::atomic<LocalVault*> vault = nullptr;
+  const std::uint32_t link_index;
+  std::atomic<LocalCheckpointStore*> store = nullptr;
 
   alignas(wire::kCacheLine) Mutex outbox_mutex;
   // Records for links that stood still, taken out of the way of those for others.

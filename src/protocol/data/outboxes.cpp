@@ -223,7 +223,7 @@ void DataPath::tell_targets(Turn& turn, Rank rank, wire::Condition condition) {
   turn.now_ = clock_.now();
   drain_locked(turn, origin, Reach::kEverything, nullptr);
   // Its End thus follows its last records, and precedes each report of its death on any machine.
-  if (condition == wire::Condition::kFailed) fence_rank(turn, rank);
+  if (condition == wire::Condition::kFailed) fence_off_rank(turn, rank);
   each_server(turn, [&](Server& server) { server.origin_changed(rank, condition); });
   for (MachineId machine = 0; machine < peers_.size(); ++machine) {
     if (origin.touched[machine]) tell_machine(turn, origin, machine, condition);
@@ -232,13 +232,13 @@ void DataPath::tell_targets(Turn& turn, Rank rank, wire::Condition condition) {
 
 void DataPath::tell_machine(Turn& turn, const LocalRank& origin, MachineId machine,
                             wire::Condition condition) {
-  const LinkId id{machine, origin.strand};
+  const LinkId id{machine, origin.link_index};
   wire::put(append(turn, id, wire::header_for<wire::OriginState>(origin.rank, 0)),
             wire::OriginState{condition});
   with_link(turn, id, [&](Link& link) { link.probe_at_once(turn.now_); });
 }
 
-void DataPath::ensure_last_words(Turn& turn, Rank rank, MachineId machine) {
+void DataPath::ensure_final_records(Turn& turn, Rank rank, MachineId machine) {
   LocalRank& origin = local(rank);
   const std::lock_guard lock(origin.outbox_mutex);
   turn.now_ = clock_.now();
@@ -250,7 +250,8 @@ std::vector<MachineId> DataPath::still_owed(Rank rank, Time by) {
   LocalRank& origin = local(rank);
   const std::lock_guard lock(origin.outbox_mutex);
   for (MachineId machine = 0; machine < peers_.size(); ++machine) {
-    SharedLink* shared = origin.touched[machine] ? slot({machine, origin.strand}).load() : nullptr;
+    SharedLink* shared =
+        origin.touched[machine] ? slot({machine, origin.link_index}).load() : nullptr;
     if (shared == nullptr) continue;
     const std::lock_guard state(shared->mutex);
     const auto waiting = shared->link ? shared->link->out.waiting_since() : std::nullopt;
@@ -286,7 +287,7 @@ void DataPath::tick(Turn& turn) {
   }
   over_budget_ = backlog >= kBacklogBudget;
   if (!expelled_) each_server(turn, [](Server& server) { server.tick(); });
-  tick_vaults();
+  tick_checkpoint_stores();
 }
 
 }  // namespace tidelock::protocol

@@ -17,7 +17,7 @@ constexpr std::size_t kMostRelayed = 16 * 1024;
 // Followed by whole frames. The record's source and destination are machines.
 struct Relayed {
   static constexpr wire::Kind kKind = wire::Kind::kRelayed;
-  std::uint32_t strand = 0;
+  std::uint32_t link_index = 0;
   MachineId relay = 0;
 };
 
@@ -91,7 +91,7 @@ std::size_t DataPath::send_by_relay(const SharedLink& shared, std::span<const By
   const std::lock_guard lock(relayed_mutex_);
   std::byte* place =
       wire::start_record(relayed_.extend(wire::record_bytes(header.body_bytes)), header);
-  place = wire::put(place, Relayed{shared.id.strand, shared.route.relay.value_or(self_)});
+  place = wire::put(place, Relayed{shared.id.link_index, shared.route.relay.value_or(self_)});
   for (const Bytes frame : frames) place = std::ranges::copy(frame, place).out;
   has_relayed_ = true;
   return frames.size();
@@ -102,7 +102,7 @@ void DataPath::take_relayed(Turn& turn, SharedLink& trunk, const wire::Record& r
   Bytes frames = record.body;
   const auto body = wire::take<Relayed>(frames);
   const bool arrived = header.destination == self_;
-  if (!body || body->strand >= most_strands_ || !are_whole_frames(frames) ||
+  if (!body || body->link_index >= most_links_per_peer_ || !are_whole_frames(frames) ||
       std::max(header.source, header.destination) >= peers_.size() || header.source == self_ ||
       (arrived ? body->relay : header.source) != trunk.id.peer) {
     return;
@@ -130,7 +130,7 @@ bool DataPath::pass_relayed(Turn& turn) {
       Bytes frames = record.body;
       const Relayed body = wire::take<Relayed>(frames).value_or(Relayed{});
       if (header.destination == self_) {
-        receive(turn, {header.source, body.strand}, frames, body.relay);
+        receive(turn, {header.source, body.link_index}, frames, body.relay);
       } else {
         put_on_trunk(turn, header.source == self_ ? body.relay : header.destination, record);
       }

@@ -8,7 +8,7 @@ namespace {
 
 using wire::Kind;
 
-constexpr std::size_t kMostStrands = 16;
+constexpr std::size_t kMostLinksPerPeer = 16;
 constexpr std::size_t kMostLinks = 4096;  // each takes a descriptor, and its own packets
 constexpr Time kIdleAfter = 100us;        // for a thread that has served no rank
 
@@ -17,22 +17,22 @@ bool is_from_origin(Kind kind) { return !wire::is_reply(kind) && kind != Kind::k
 
 }  // namespace
 
-std::uint32_t DataPath::most_strands(const Job& job) {
+std::uint32_t DataPath::most_links_per_peer(const Job& job) {
   std::vector<std::size_t> ranks(job.machines.size());
   for (const MachineId machine : job.machine_of) ++ranks[machine];
   const std::size_t most =
-      std::min({std::ranges::max(ranks), kMostStrands, kMostLinks / job.machines.size()});
+      std::min({std::ranges::max(ranks), kMostLinksPerPeer, kMostLinks / job.machines.size()});
   return static_cast<std::uint32_t>(std::max<std::size_t>(most, 1));
 }
 
-DataPath::LocalRank::LocalRank(DataPath& path, Rank id, std::uint32_t its_strand)
+DataPath::LocalRank::LocalRank(DataPath& path, Rank id, std::uint32_t its_link_index)
     : data(path),
       rank(id),
-      strand(its_strand),
+      link_index(its_link_index),
       touched(path.job_.machines.size()),
       server(*this, now, path.job_.hold_limit) {}
 
-DataPath::DataPath(const Job& job, MachineId self, std::size_t strands, const Parts& parts)
+DataPath::DataPath(const Job& job, MachineId self, std::size_t links_per_peer, const Parts& parts)
     : job_(job),
       self_(self),
       clock_(parts.clock),
@@ -41,20 +41,20 @@ DataPath::DataPath(const Job& job, MachineId self, std::size_t strands, const Pa
       transport_(parts.transport),
       control_(parts.control),
       local_index_(job.machine_of.size()),
-      strand_of_(job.machine_of.size()),
+      link_index_of_(job.machine_of.size()),
       fenced_(job.machine_of.size()),
       peers_(job.machines.size()),
-      most_strands_(most_strands(job)),
-      table_(peers_.size() * most_strands_) {
+      most_links_per_peer_(most_links_per_peer(job)),
+      table_(peers_.size() * most_links_per_peer_) {
   const std::size_t ranks = std::ranges::count(job.machine_of, self);
-  strands = std::clamp<std::size_t>(strands, 1, most_strands_);
+  links_per_peer = std::clamp<std::size_t>(links_per_peer, 1, most_links_per_peer_);
   for (Rank rank = 0; rank < job.machine_of.size(); ++rank) {
     if (!is_local(rank)) continue;
     // In blocks, as ranks are bound to cores.
-    const auto strand = static_cast<std::uint8_t>(locals_.size() * strands / ranks);
-    strand_of_[rank] = strand;
+    const auto link_index = static_cast<std::uint8_t>(locals_.size() * links_per_peer / ranks);
+    link_index_of_[rank] = link_index;
     local_index_[rank] = static_cast<std::uint32_t>(locals_.size());
-    locals_.push_back(std::make_unique<LocalRank>(*this, rank, strand));
+    locals_.push_back(std::make_unique<LocalRank>(*this, rank, link_index));
   }
 }
 
@@ -62,7 +62,7 @@ DataPath::~DataPath() = default;
 
 LinkId DataPath::link_between(Rank origin, Rank target) const {
   return {job_.machine_of[is_local(origin) ? target : origin],
-          strand_of_[origin].load(std::memory_order_relaxed)};
+          link_index_of_[origin].load(std::memory_order_relaxed)};
 }
 
 // The clock is read under the lock, so no other thread acts there between a lease and its use.
@@ -116,15 +116,15 @@ void DataPath::each_server(Turn& turn, const std::function<void(Server&)>& actio
 void DataPath::accept(Turn& turn, const wire::Record& record, Server::Arrival arrival) {
   const wire::Header& header = record.header;
   LocalRank& target = local(header.destination);
-  if (header.kind != Kind::kVault) turn.served_at_ = turn.now_.real;
+  if (header.kind != Kind::kCheckpointStore) turn.served_at_ = turn.now_.real;
   if (wire::is_request(header.kind)) {
     if (turn.target_ != &target) enter(turn, target);
     if (header.kind == Kind::kLock && fenced_[header.source].load()) return;
     target.server.handle(record, arrival);
   } else if (header.kind == Kind::kMessage || wire::is_reply(header.kind)) {
     forward(turn, record);
-  } else if (header.kind == Kind::kVault) {
-    accept_for_vault(turn, record);
+  } else if (header.kind == Kind::kCheckpointStore) {
+    accept_for_checkpoint_store(turn, record);
   } else if (header.kind == Kind::kRevoke) {
     if (const auto body = record.as<wire::Revoke>()) revoke(turn, header, body->epoch);
   } else if (header.kind == Kind::kRevokeDone) {
@@ -148,7 +148,7 @@ std::byte* DataPath::send(Turn& turn, const wire::Header& header) {
                   header);
   }
   const std::size_t bytes = wire::record_bytes(header.body_bytes);
-  if (header.kind == Kind::kVault) return mail_vault(turn, header);
+  if (header.kind == Kind::kCheckpointStore) return mail_checkpoint_store(turn, header);
   if (header.kind == Kind::kRevoke || header.kind == Kind::kRevokeDone) {
     return wire::start_record(turn.loopback_.extend(bytes), header);
   }

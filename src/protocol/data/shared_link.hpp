@@ -21,9 +21,9 @@ struct Route {
 };
 
 struct DataPath::SharedLink {
-  SharedLink(LinkId its_id, std::uint32_t era, LeaseClock& clock, std::size_t machines,
+  SharedLink(LinkId its_id, std::uint32_t link_generation, LeaseClock& clock, std::size_t machines,
              DatagramTerms terms)
-      : id(its_id), link(std::in_place, era, clock, machines, terms) {}
+      : id(its_id), link(std::in_place, link_generation, clock, machines, terms) {}
 
   const LinkId id;
   Mutex input_mutex;  // also keeps what link->in holds in place
@@ -31,10 +31,10 @@ struct DataPath::SharedLink {
 
   alignas(wire::kCacheLine) Mutex mutex;
   std::optional<Link> link;
-  std::uint32_t reclaimed_era = 0;            // the epochs of earlier ones have been reclaimed
-  std::size_t ends_sent = 0;                  // of the log
-  boost::container::flat_set<Rank> to_retry;  // whose servers wait for its next frame
-  const Turn* to_flush = nullptr;             // a turn that will
+  std::uint32_t reclaimed_link_generation = 0;  // the epochs of earlier ones have been reclaimed
+  std::size_t ends_sent = 0;                    // of the log
+  boost::container::flat_set<Rank> to_retry;    // whose servers wait for its next frame
+  const Turn* to_flush = nullptr;               // a turn that will
   Route route;
   std::deque<Rank> line;           // local ranks that found it congested
   std::uint64_t line_paid_at = 0;  // the bytes acknowledged when the line last moved

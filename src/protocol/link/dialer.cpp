@@ -26,7 +26,7 @@ std::optional<std::uint64_t> Dialer::dial_if_due(const Link& link, bool connecte
                                : peer_live && waits_behind_back_off(link, now, path);
   if (!is_due) return std::nullopt;
   dialed_at_ = now;
-  return ++newest_generation_;
+  return ++newest_dial_number_;
 }
 
 // A cut may have begun long before the link stalls: all that it lost was an acknowledgment, or the
@@ -51,9 +51,9 @@ void Dialer::watch_traffic(Link& link, Time now, const std::function<std::uint64
   carried_ = bytes;
 }
 
-bool Dialer::adopt(std::uint64_t generation, MachineId from, bool connected, Time now) {
-  const std::pair offered(generation, from);
-  newest_generation_ = std::max(newest_generation_, generation);
+bool Dialer::adopt(std::uint64_t dial_number, MachineId from, bool connected, Time now) {
+  const std::pair offered(dial_number, from);
+  newest_dial_number_ = std::max(newest_dial_number_, dial_number);
   if (connected && offered < adopted_) return false;
   adopted_ = offered;
   adopted_at_ = now;

@@ -31,13 +31,13 @@ class Dialer {
   // the bytes that its connection has `carried` keep growing.
   void watch_traffic(Link& link, Time now, const std::function<std::uint64_t()>& carried);
   // Whether a new connection, dialled by `from`, is to carry the link. Both ends choose alike.
-  bool adopt(std::uint64_t generation, MachineId from, bool connected, Time now);
+  bool adopt(std::uint64_t dial_number, MachineId from, bool connected, Time now);
 
  private:
   bool waits_behind_back_off(const Link& link, Time now, const std::function<Path()>& path);
 
   std::pair<std::uint64_t, MachineId> adopted_{};  // its generation, and who dialled it
-  std::uint64_t newest_generation_ = 0;
+  std::uint64_t newest_dial_number_ = 0;
   Time dialed_at_ = kLongAgo;
   Time adopted_at_ = kLongAgo;
   Time lost_at_ = kLongAgo;     // when the path was last seen to lose packets

@@ -7,14 +7,14 @@ namespace tidelock::protocol {
 
 struct FrameHeader {
   std::uint32_t payload_bytes = 0;
-  std::uint32_t era = 0;       // how often the sender has given up on the receiver
-  std::uint64_t sequence = 0;  // from 1, across all connections
-  std::uint64_t acked = 0;     // the last of the receiver's frames that the sender has acted on
-  std::int64_t stamp = 0;      // the sender's lease clock
-  std::int64_t echo = 0;       // the newest stamp of the receiver's that the sender has seen
-  std::uint8_t promise = 0;    // the sender will not give up within kPromise of seeing `echo`
-  std::uint8_t probe = 0;      // the sender wants a frame back at once
-  std::uint8_t crowded = 0;    // the sender would rather have short frames by way of a relay
+  std::uint32_t link_generation = 0;  // how often the sender has given up on the receiver
+  std::uint64_t sequence = 0;         // from 1, across all connections
+  std::uint64_t acked = 0;   // the last of the receiver's frames that the sender has acted on
+  std::int64_t stamp = 0;    // the sender's lease clock
+  std::int64_t echo = 0;     // the newest stamp of the receiver's that the sender has seen
+  std::uint8_t promise = 0;  // the sender will not give up within kPromise of seeing `echo`
+  std::uint8_t probe = 0;    // the sender wants a frame back at once
+  std::uint8_t crowded = 0;  // the sender would rather have short frames by way of a relay
   std::uint8_t hears_datagrams = 0;  // some of the receiver's have reached the sender lately
   std::uint16_t datagram_port = 0;   // where the sender takes them, if anywhere
   std::uint16_t has_end = 0;         // some record of the frame is an End

@@ -22,7 +22,7 @@ void Link::seal(Now now) {
   if (probe_due_) probed_at_ = clock_.read(now);
   const bool asks = probe_due_ || must_ask();
   if (asks) asked_at_ = std::max(asked_at_, clock_.read(now));
-  FrameHeader header{.era = era_,
+  FrameHeader header{.link_generation = link_generation_,
                      .acked = in.delivered(),
                      .stamp = clock_.read(now).count(),
                      .echo = peer_stamp_.count(),
@@ -77,7 +77,7 @@ void Link::read(const FrameHeader& header, Now now) {
   out.acknowledge(header.acked);
   bypass.read(header);
   peer_crowded_ = header.crowded != 0;
-  peer_era_ = std::max(peer_era_, header.era);
+  peer_link_generation_ = std::max(peer_link_generation_, header.link_generation);
   if (Time(header.stamp) > peer_stamp_) {
     peer_stamp_ = Time(header.stamp);
     peer_stamp_at_ = now;
@@ -138,9 +138,10 @@ void Link::tick(Now now) {
 // In running time, because a gap may be a jump of this clock, while the peer's lease stood still.
 bool Link::promised(Now now) const { return now.running - promised_at_ < timing::kPromise; }
 
-void Link::start_era(std::uint32_t era, Now now) {
-  invariant(era > era_ && withholding_ && !promised(now), "an era begins after the last promise");
-  era_ = era;
+void Link::start_link_generation(std::uint32_t link_generation, Now now) {
+  invariant(link_generation > link_generation_ && withholding_ && !promised(now),
+            "a link generation begins after the last promise");
+  link_generation_ = link_generation;
   withholding_ = false;
   probe_at_once(now);  // carries the news when contact returns
 }

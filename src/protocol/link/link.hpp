@@ -20,8 +20,12 @@ class Link {
   static constexpr std::size_t kAcknowledgeEvery = 256 * 1024;
 
   // All the links of a machine share one clock.
-  Link(std::uint32_t era, LeaseClock& clock, std::size_t machines, DatagramTerms terms = {})
-      : bypass(terms), clock_(clock), pace_(timing::retry_pace(machines)), era_(era) {}
+  Link(std::uint32_t link_generation, LeaseClock& clock, std::size_t machines,
+       DatagramTerms terms = {})
+      : bypass(terms),
+        clock_(clock),
+        pace_(timing::retry_pace(machines)),
+        link_generation_(link_generation) {}
 
   // The least time between two tries that bring no answer.
   Time pace() const { return pace_; }
@@ -47,13 +51,13 @@ class Link {
 
   // Any other link may end the lease, so ask just before acting.
   bool leased(Now now) const { return clock_.read(now) < lease_until_; }
-  std::uint32_t peer_era() const { return peer_era_; }
+  std::uint32_t peer_link_generation() const { return peer_link_generation_; }
 
   // The record that was appended last is an End.
   void note_end() { end_unsealed_ = true; }
 
-  // The newest of our stamps that the peer had seen when it sent a frame of peer_era(). One that
-  // came with an End, or behind it, counts only once that has been acted on.
+  // The newest of our stamps that the peer had seen when it sent a frame of peer_link_generation().
+  // One that came with an End, or behind it, counts only once that has been acted on.
   Time echo() const { return in.delivered() < last_end_ ? echo_before_end_ : echo_; }
   // Has the peer answer a frame that is stamped no earlier than `stamp`, which has passed.
   void ask_for_echo(Time stamp) { echo_wanted_ = std::max(echo_wanted_, stamp); }
@@ -82,13 +86,14 @@ class Link {
   // The age of the newest frame that has come.
   Time transit(Now now) const { return clock_.read(now) - peer_stamp_; }
 
-  // Giving up takes two steps: stop promising, and when the last promise has run out, start an era.
+  // Giving up takes two steps: stop promising, and when the last promise has run out, start a link
+  // generation.
   void withhold_promises(bool withhold) {
     answer_due_ |= withholding_ && !withhold;  // the peer may be waiting for a lease
     withholding_ = withhold;
   }
   bool promised(Now now) const;
-  void start_era(std::uint32_t era, Now now);
+  void start_link_generation(std::uint32_t link_generation, Now now);
 
   Inbound in;
   Outbound out;
@@ -103,8 +108,8 @@ class Link {
   LeaseClock& clock_;
   const Time pace_;
   bool was_connected_ = false;
-  std::uint32_t era_;
-  std::uint32_t peer_era_ = 0;
+  std::uint32_t link_generation_;
+  std::uint32_t peer_link_generation_ = 0;
 
   Time peer_stamp_ = kLongAgo;             // on the peer's clock
   Now peer_stamp_at_{kLongAgo, kLongAgo};  // when it arrived

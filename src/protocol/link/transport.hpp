@@ -8,15 +8,16 @@
 
 namespace tidelock::protocol {
 
-// Two machines have a link for each strand that either sends on. Each rank keeps to one strand.
+// Two machines have a link for each link index that either sends on. Each rank keeps to one link
+// index.
 struct LinkId {
   MachineId peer = 0;
-  std::uint32_t strand = 0;
+  std::uint32_t link_index = 0;
   auto operator<=>(const LinkId&) const = default;
 };
 
 struct DatagramTerms {
-  std::uint16_t port = 0;  // where this machine takes a strand's datagrams; 0 if it takes none
+  std::uint16_t port = 0;  // where this machine takes a link index's datagrams; 0 if it takes none
   std::uint32_t least_frames_per_tick = UINT32_MAX;  // for datagrams to pay
 };
 
@@ -27,7 +28,7 @@ class Transport {
   virtual std::size_t send(LinkId link, std::span<const Bytes> frames) = 0;
 
   // A second way for one short frame, which may lose, repeat or reorder it and say nothing.
-  virtual DatagramTerms datagram_terms(std::uint32_t /*strand*/) const { return {}; }
+  virtual DatagramTerms datagram_terms(std::uint32_t /*link_index*/) const { return {}; }
   // Returns whether it left.
   virtual bool send_datagram(LinkId /*link*/, std::uint16_t /*port*/, Bytes /*frame*/) {
     return false;

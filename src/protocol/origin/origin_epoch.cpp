@@ -17,7 +17,7 @@ Failure Outlook::obstacle(wire::Mode mode) const {
 void OriginEpoch::open(wire::EpochId id, wire::Mode mode, bool direct, const Outlook& outlook) {
   invariant(phase_ == Phase::kClosed && id > lock_.epoch, "an epoch opens after the last closed");
   lock_.epoch = id;
-  lock_.era = outlook.era;
+  lock_.link_generation = outlook.link_generation;
   lock_.mode = mode;
   lock_.direct = direct;
   lock_.seating = wire::Seating::kNone;
@@ -80,18 +80,18 @@ std::optional<wire::Sync> OriginEpoch::sync(Purpose purpose, Thread thread) {
   return wire::Sync{id(), synced_, purpose, static_cast<std::uint32_t>(excused)};
 }
 
-OriginEpoch::Verdict OriginEpoch::conclude(const Call& call, Thread thread) {
+OriginEpoch::Completion OriginEpoch::conclude(const Call& call, Thread thread) {
   invariant(has_reached(call.ticket), "a call concludes after its answer");
-  if (failed()) return Verdict::kFailed;
+  if (failed()) return Completion::kFailed;
   // An unlock excuses no rejection, and a flush after it shares its answer.
   const bool unlocks = call.purpose == Purpose::kUnlock || is_leaving();
   if (rejected_ != 0 && (unlocks || told(thread).rejected < rejected_)) {
-    return Verdict::kRejected;
+    return Completion::kRejected;
   }
-  if (call.purpose != Purpose::kFlush || phase_ == Phase::kUnlocked) return Verdict::kSuccess;
-  if (call.written > saved_) return Verdict::kConfirm;
+  if (call.purpose != Purpose::kFlush || phase_ == Phase::kUnlocked) return Completion::kSuccess;
+  if (call.written > saved_) return Completion::kConfirm;
   saved_ = std::max(saved_, call.uses);
-  return Verdict::kSuccess;
+  return Completion::kSuccess;
 }
 
 // The rank can be stopped anywhere, and its lock reclaimed, with the acknowledgment in its hand.
@@ -172,7 +172,7 @@ std::optional<wire::Sync> OriginEpoch::hear(const Outlook& outlook) {
     return std::nullopt;
   }
   // An abandoned epoch must be reclaimed, with a report, and not released.
-  const bool abandoned = locks() && lock_.era != outlook.era;
+  const bool abandoned = locks() && lock_.link_generation != outlook.link_generation;
   failure_ = abandoned && obstacle == Failure::kNone ? Failure::kUnreachable : obstacle;
   if (abandoned || obstacle == Failure::kTargetFailed) presence_ = Presence::kNone;
   if (abandoned && phase_ == Phase::kOpen) phase_ = Phase::kSilenced;

@@ -30,7 +30,7 @@ struct Outlook {
   bool revoked = false;   // the window
   bool failed = false;    // the target
   wire::Reach reach = wire::Reach::kLive;
-  std::uint32_t era = 0;
+  std::uint32_t link_generation = 0;
 
   // What a new epoch would meet at once.
   Failure obstacle(wire::Mode mode) const;
@@ -48,7 +48,7 @@ class OriginEpoch {
     std::uint64_t written = 0;
   };
 
-  enum class Verdict : std::uint8_t {
+  enum class Completion : std::uint8_t {
     kSuccess,
     kFailed,    // with failure()
     kRejected,  // the target found an operation to be outside the window
@@ -72,10 +72,10 @@ class OriginEpoch {
     return !failed() && acked_ != issued_ && (uses_ > 0 || is_leaving());
   }
   // Gives such an epoch up, once it is announced. Comes before close().
-  wire::Sync desert() {
+  wire::Sync leave_without_unlock() {
     phase_ = Phase::kUnlocking;
     presence_ = Presence::kNone;
-    return {id(), issued_, wire::Purpose::kDesert};
+    return {id(), issued_, wire::Purpose::kLeaveWithoutUnlock};
   }
   // Whether others may be waiting for that release.
   bool holds_up_others() const { return presence_ == Presence::kAnnounced; }
@@ -90,7 +90,9 @@ class OriginEpoch {
   bool failed() const { return failure_ != Failure::kNone; }
   std::uint64_t rejected() const { return rejected_; }
   // Whether the lock is known to have been reclaimed or abandoned, even if failure() is another.
-  bool was_given_up(std::uint32_t era) const { return cut_ || lock_.era != era; }
+  bool was_given_up(std::uint32_t link_generation) const {
+    return cut_ || lock_.link_generation != link_generation;
+  }
 
   // The program is being told of the failure, and so of the report that caused it.
   Failure tell();
@@ -122,7 +124,7 @@ class OriginEpoch {
   bool has_acked(wire::Ticket ticket) const { return acked_ >= ticket; }
   bool has_reached(wire::Ticket ticket) const { return has_acked(ticket) || failed(); }
   // Once the call's ticket has been reached. Success of a flush is final: its writes are saved.
-  Verdict conclude(const Call& call, Thread thread);
+  Completion conclude(const Call& call, Thread thread);
   wire::Confirm confirmation(const Call& call) const { return {id(), call.ticket}; }
   // Once the rank has heard every Revoked that its engine had begun when the Confirm, which ends at
   // `position` in the outbox, was published. Returns whether the flush succeeds.

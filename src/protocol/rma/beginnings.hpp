@@ -7,8 +7,8 @@
 
 namespace tidelock::protocol {
 
-// Epochs have one source if they come from one machine in one era. That machine gives them all up
-// together, so none of them can have begun after another's error.
+// Epochs have one source if they come from one machine in one link generation. That machine gives
+// them all up together, so none of them can have begun after another's error.
 using Source = std::uint64_t;
 inline constexpr Source kOwnMachine = 0;
 

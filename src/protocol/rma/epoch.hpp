@@ -26,7 +26,7 @@ struct Share {
   std::uint64_t place = 0;  // where in the link's stream those began
 };
 
-// The fence: an operation is applied only if its origin and epoch id name an Epoch that is kHeld,
+// Fencing: an operation is applied only if its origin and epoch id name an Epoch that is kHeld,
 // and is not doomed.
 struct Epoch {
   enum class State : std::uint8_t {

@@ -89,18 +89,18 @@ void Server::origin_changed(Rank rank, wire::Condition condition) {
   spend_allowance();
 }
 
-void Server::fence_origin(Rank rank) {
+void Server::fence_off_origin(Rank rank) {
   const auto found = origins_.find(rank);
-  if (found != origins_.end()) fence_epochs(found->second);
+  if (found != origins_.end()) fence_off_epochs(found->second);
   spend_allowance();
 }
 
-void Server::fence_origins(const std::function<bool(Rank)>& failed) {
-  for (const Rank rank : origins_among(failed)) fence_epochs(origins_[rank]);
+void Server::fence_off_origins(const std::function<bool(Rank)>& failed) {
+  for (const Rank rank : origins_among(failed)) fence_off_epochs(origins_[rank]);
   spend_allowance();
 }
 
-void Server::fence_epochs(Origin& origin) {
+void Server::fence_off_epochs(Origin& origin) {
   for (auto place = origin.epochs.begin(); place != origin.epochs.end();) {
     Epoch& epoch = *place++;
     if (epoch.seated()) continue;  // the gate's next visitor finds its last write complete

@@ -126,7 +126,8 @@ void Server::open(const wire::Record& request, Arrival arrival) {
   const auto lock = request.as<wire::Lock>();
   const Rank origin = request.header.source;
   if (!lock || lock->mode > wire::Mode::kActive) return;
-  if (lock->era != arrival.era && lock->mode != wire::Mode::kActive) return;  // given up already
+  if (lock->link_generation != arrival.link_generation && lock->mode != wire::Mode::kActive)
+    return;  // given up already
   if (origins_[origin].ended) return;
   Target* target = find_target(request.header.destination, lock->window);
   if (is_mute(request.header.destination, target)) return;
@@ -156,9 +157,9 @@ void Server::open(const wire::Record& request, Arrival arrival) {
 void Server::park(Epoch& epoch, const wire::Record& request) {
   Target& target = *epoch.target;
   const auto sync = request.header.kind == Kind::kSync ? request.as<wire::Sync>() : std::nullopt;
-  const bool gives_up =
-      sync && (sync->purpose == Purpose::kRelease || sync->purpose == Purpose::kDesert ||
-               sync->purpose == Purpose::kLastProgress);
+  const bool gives_up = sync && (sync->purpose == Purpose::kRelease ||
+                                 sync->purpose == Purpose::kLeaveWithoutUnlock ||
+                                 sync->purpose == Purpose::kLastProgress);
   if (gives_up || epoch.parked.size() > 2 * wire::kEagerCredit) {
     end(epoch, Ending::kLockLost);
     return advance(target);
@@ -318,7 +319,7 @@ bool Server::synchronize(Epoch& epoch, const wire::Sync& sync) {
     close(epoch);
     return false;
   }
-  if (sync.purpose == Purpose::kDesert) {
+  if (sync.purpose == Purpose::kLeaveWithoutUnlock) {
     if (!epoch.doomed) doom(epoch, Cause::kFailed, false);
     return true;
   }

@@ -1,5 +1,5 @@
 // The target side of every epoch on some ranks' windows. Granting, applying and reclaiming all
-// happen here, one after another, which is what makes the fence exact. server.cpp has the life of a
+// happen here, one after another, which is what makes fencing exact. server.cpp has the life of a
 // healthy epoch, reclaim.cpp what faults do to it, queries.cpp what others may ask, seats.cpp what
 // local ranks do through gates, holding.cpp why records wait, overlaps.cpp windows that share
 // bytes, and slices.cpp the jobs that are too long for one call.
@@ -42,7 +42,7 @@ class Server {
 
   // How a record came.
   struct Arrival {
-    std::uint32_t era = 0;  // the current one of the origin's machine
+    std::uint32_t link_generation = 0;  // the current one of the origin's machine
     // Two records of one origin share a number only if both had reached this machine before either
     // was handled, as those of one frame have.
     std::uint64_t delivery = 0;
@@ -72,8 +72,8 @@ class Server {
   void origin_changed(Rank origin, wire::Condition condition);
   // The origin has failed, but its last records may be on their way. None of them is applied, and
   // each target that it holds serves no newcomer until origin_changed() or origin_lost() follows.
-  void fence_origin(Rank origin);
-  void fence_origins(const std::function<bool(Rank)>& failed);
+  void fence_off_origin(Rank origin);
+  void fence_off_origins(const std::function<bool(Rank)>& failed);
   // These end the epochs of an origin, or of each that `lost` picks, with no last word from its
   // engine.
   void origin_lost(Rank origin, Cause cause);
@@ -135,7 +135,7 @@ class Server {
   bool end_all(Target& target, std::optional<wire::Ending> ending, Effort& allowance);
   void doom(Epoch& epoch, Cause cause, bool in_doubt);
   std::vector<Rank> origins_among(const std::function<bool(Rank)>& picks) const;
-  void fence_epochs(Origin& origin);
+  void fence_off_epochs(Origin& origin);
   void doom_epochs(Origin& origin, Cause cause, bool in_doubt);
   void carry_out_doom(Epoch& epoch);
   void drop_paused_waiters(Target& target);

@@ -71,12 +71,12 @@ Routine pass_around(Exchange& exchange, Team team, MemberFor member_for, Parcels
 }  // namespace
 
 Routine deliver(Exchange& exchange, Parcels& parcels, Way way) {
-  const Islands& islands = exchange.islands();
+  const MachineGroups& machine_groups = exchange.machine_groups();
   if (way == Way::kThroughEveryone) {
-    co_await pass_around(exchange, islands.everyone(), std::identity(), parcels);
+    co_await pass_around(exchange, machine_groups.everyone(), std::identity(), parcels);
     co_return;
   }
-  const Team neighbours = islands.neighbours();
+  const Team neighbours = machine_groups.neighbours();
   std::vector<Load> none;
   std::vector<Load> others;
   if (neighbours.me != 0) {
@@ -88,8 +88,10 @@ Routine deliver(Exchange& exchange, Parcels& parcels, Way way) {
   for (int member = 1; member < neighbours.size; ++member)
     others.push_back({neighbours.rank(member)});
   co_await trade(exchange, none, others, parcels);
-  const auto island_of = [&islands](int rank) { return islands.island_of(rank); };
-  co_await pass_around(exchange, islands.lane(0), island_of, parcels);
+  const auto machine_group_of = [&machine_groups](int rank) {
+    return machine_groups.machine_group_of(rank);
+  };
+  co_await pass_around(exchange, machine_groups.local_ring(0), machine_group_of, parcels);
   sort_out(parcels, [&](int rank) {
     return rank == neighbours.offset ? nullptr : &others[rank - neighbours.offset - 1];
   });

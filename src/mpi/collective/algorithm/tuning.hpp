@@ -17,22 +17,25 @@ inline Radix radix_for(std::size_t message_bytes) {
   return {.between = 2, .within = 4};
 }
 
-inline Grove grove_for(const Islands& islands, std::size_t message_bytes) {
-  if (message_bytes <= kSmallBytes && islands.ranks() <= Grove::kMostTrees) return Grove(islands);
-  return {islands, radix_for(message_bytes)};
+inline Grove grove_for(const MachineGroups& machine_groups, std::size_t message_bytes) {
+  if (message_bytes <= kSmallBytes && machine_groups.ranks() <= Grove::kMostTrees)
+    return Grove(machine_groups);
+  return {machine_groups, radix_for(message_bytes)};
 }
 
-// Whether small totals go from every island to every other in one step, of two packets a rank.
-inline bool can_trade_at_once(const Islands& islands) {
-  return islands.count() <= std::min(2 * islands.smallest(), 8);
+// Whether small totals go from every machine group to every other in one step, of two packets a
+// rank.
+inline bool can_trade_at_once(const MachineGroups& machine_groups) {
+  return machine_groups.count() <= std::min(2 * machine_groups.smallest(), 8);
 }
 
-// A board costs as much as some dozens of small collectives, so a short-lived communicator has
-// none.
-inline constexpr std::uint64_t kCallsBeforeBoard = 8;
-// Of all its members' values together. Beyond this, each member of a board folds only a slice.
+// A shared buffer costs as much as some dozens of small collectives, so a short-lived communicator
+// has none.
+inline constexpr std::uint64_t kCallsBeforeSharedBuffer = 8;
+// Of all its members' values together. Beyond this, each member of a shared buffer folds only a
+// slice.
 inline constexpr std::size_t kMostFoldedByAll = 8192;
-// Without a board, one more member takes a slice for each so many bytes of them.
+// Without a shared buffer, one more member takes a slice for each so many bytes of them.
 inline constexpr std::size_t kMostFoldedByOne = 32 * 1024;
 
 // For algorithms that move the same number of bytes whatever the radix.
@@ -49,8 +52,9 @@ inline constexpr std::size_t kLargestRelayedBlock = 2048;
 // Up to this many ranks, so does every block of uneven size, and every block of an all-to-all.
 inline constexpr int kFewRanks = 16;
 // Unless their machines' leaders can save many packets.
-inline bool is_worth_routing(const Islands& islands) {
-  return islands.ranks() > kFewRanks || (islands.count() > 1 && islands.smallest() >= 4);
+inline bool is_worth_routing(const MachineGroups& machine_groups) {
+  return machine_groups.ranks() > kFewRanks ||
+         (machine_groups.count() > 1 && machine_groups.smallest() >= 4);
 }
 // A larger block of an all-to-all goes straight to its rank.
 inline constexpr std::size_t kLargestRoutedBlock = 256;

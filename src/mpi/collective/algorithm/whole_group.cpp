@@ -3,7 +3,7 @@
 
 #include "mpi/collective/algorithm/butterflies.hpp"
 #include "mpi/collective/algorithm/tuning.hpp"
-#include "mpi/collective/island/steps.hpp"
+#include "mpi/collective/machine_group/steps.hpp"
 
 namespace tidelock::mpi::collective::whole_group {
 namespace {
@@ -12,38 +12,39 @@ bool worth_slicing(const Fold& fold, std::size_t bytes) {
   return fold.commutative && bytes >= kSlicedBytes;
 }
 
-// How a large reduction shares out its work. The first few ranks of each island take one slice
-// each, and ranks with the same slice, a lane, share it again among the islands. So every byte
-// leaves a machine about twice, however many ranks it has.
+// How a large reduction shares out its work. The first few ranks of each machine group take one
+// slice each, and ranks with the same slice, a local ring, share it again among the machine groups.
+// So every byte leaves a machine about twice, however many ranks it has.
 struct Slicing {
-  Slicing(const Islands& islands, const Fold& fold, MutableBytes work)
-      : neighbours(islands.neighbours()), lane(islands.lane(neighbours.me)) {
-    const int lanes = static_cast<int>(std::clamp<std::size_t>(
-        work.size() / islands.count() / kLeastSliceBytes, 1, islands.smallest()));
-    in_lane = neighbours.me < lanes;
-    slices = shared_among(lanes, work.size(), fold.item_bytes);
+  Slicing(const MachineGroups& machine_groups, const Fold& fold, MutableBytes work)
+      : neighbours(machine_groups.neighbours()),
+        local_ring(machine_groups.local_ring(neighbours.me)) {
+    const int local_rings = static_cast<int>(std::clamp<std::size_t>(
+        work.size() / machine_groups.count() / kLeastSliceBytes, 1, machine_groups.smallest()));
+    in_local_ring = neighbours.me < local_rings;
+    slices = shared_among(local_rings, work.size(), fold.item_bytes);
     slice = blocks_in(work, slices, neighbours.me, neighbours.me + 1);
-    shares = shared_among(islands.count(), slice.size(), fold.item_bytes);
+    shares = shared_among(machine_groups.count(), slice.size(), fold.item_bytes);
   }
 
   Team neighbours;
-  Team lane;
-  bool in_lane;
+  Team local_ring;
+  bool in_local_ring;
   Offsets slices;      // of the work, by neighbour
   MutableBytes slice;  // mine
-  Offsets shares;      // of my slice, by island
+  Offsets shares;      // of my slice, by machine group
 };
 
 // Leaves my share of my slice folded over the whole group.
 Routine fold_shares(Exchange& exchange, const Slicing& slicing, const Fold& fold, Bytes mine,
                     MutableBytes work) {
   if (slicing.neighbours.size > 1) {
-    co_await island::fold_slices(exchange, fold, slicing.slices, mine, work);
+    co_await machine_group::fold_slices(exchange, fold, slicing.slices, mine, work);
     mine = slicing.slice;
   }
-  if (slicing.in_lane) {
-    co_await fold_scatter(exchange, slicing.lane, kWideRadix.between, fold, slicing.shares, mine,
-                          slicing.slice);
+  if (slicing.in_local_ring) {
+    co_await fold_scatter(exchange, slicing.local_ring, kWideRadix.between, fold, slicing.shares,
+                          mine, slicing.slice);
   }
 }
 
@@ -51,40 +52,42 @@ MutableBytes subtree_in(MutableBytes blocks, const Offsets& offsets, const Tree&
   return blocks_in(blocks, offsets, tree.first, tree.last);
 }
 
-Offsets by_island(const Islands& islands, const Offsets& by_rank) {
-  return [&](int island) { return by_rank(islands.first(island)); };
+Offsets by_machine_group(const MachineGroups& machine_groups, const Offsets& by_rank) {
+  return [&](int machine_group) { return by_rank(machine_groups.first(machine_group)); };
 }
 
-Offsets by_neighbour(const Islands& islands, const Offsets& by_rank) {
+Offsets by_neighbour(const MachineGroups& machine_groups, const Offsets& by_rank) {
   return [&](int member) {
-    const int first = islands.first(islands.mine());
+    const int first = machine_groups.first(machine_groups.mine());
     return by_rank(first + member) - by_rank(first);
   };
 }
 
-MutableBytes island_in(MutableBytes blocks, const Offsets& by_rank, const Islands& islands) {
-  return blocks_in(blocks, by_rank, islands.first(islands.mine()),
-                   islands.first(islands.mine() + 1));
+MutableBytes machine_group_in(MutableBytes blocks, const Offsets& by_rank,
+                              const MachineGroups& machine_groups) {
+  return blocks_in(blocks, by_rank, machine_groups.first(machine_groups.mine()),
+                   machine_groups.first(machine_groups.mine() + 1));
 }
 
 Routine reduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result,
                      int root) {
-  const Islands& islands = exchange.islands();
+  const MachineGroups& machine_groups = exchange.machine_groups();
   if (!worth_slicing(fold, mine.size())) {
-    const Tree tree = tree_of(islands, root, radix_for(mine.size()));
+    const Tree tree = tree_of(machine_groups, root, radix_for(mine.size()));
     co_await fan_in(exchange, tree, fold, mine, result);
     co_return;
   }
   const Scratch scratch(exchange.rank() == root ? 0 : mine.size());
   const MutableBytes work = exchange.rank() == root ? result : scratch.bytes();
-  const Slicing slicing(islands, fold, work);
+  const Slicing slicing(machine_groups, fold, work);
   co_await fold_shares(exchange, slicing, fold, mine, work);
-  if (slicing.in_lane) {
-    const Tree tree = tree_of(slicing.lane, islands.island_of(root), kWideRadix.between);
+  if (slicing.in_local_ring) {
+    const Tree tree =
+        tree_of(slicing.local_ring, machine_groups.machine_group_of(root), kWideRadix.between);
     co_await gather_up(exchange, tree, slicing.shares,
                        subtree_in(slicing.slice, slicing.shares, tree));
   }
-  if (islands.mine() == islands.island_of(root)) {
+  if (machine_groups.mine() == machine_groups.machine_group_of(root)) {
     const Team neighbours = slicing.neighbours;
     const Tree tree = tree_of(neighbours, root - neighbours.offset, kWideRadix.within);
     co_await gather_up(exchange, tree, slicing.slices, subtree_in(work, slicing.slices, tree));
@@ -92,63 +95,69 @@ Routine reduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBy
 }
 
 Routine allreduce_in_slices(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
-  const Slicing slicing(exchange.islands(), fold, result);
+  const Slicing slicing(exchange.machine_groups(), fold, result);
   co_await fold_shares(exchange, slicing, fold, mine, result);
-  if (slicing.in_lane) {
-    co_await spread(exchange, slicing.lane, kWideRadix.between, slicing.shares, slicing.slice);
+  if (slicing.in_local_ring) {
+    co_await spread(exchange, slicing.local_ring, kWideRadix.between, slicing.shares,
+                    slicing.slice);
   }
-  co_await island::allgather(exchange, slicing.slices, result);
+  co_await machine_group::allgather(exchange, slicing.slices, result);
 }
 
-// The islands' first few ranks share out the pairings. In pairing p, islands i and p - i trade
-// their totals, so both use one connection, whose packets acknowledge each other.
+// The machine groups' first few ranks share out the pairings. In pairing p, machine groups i and p
+// - i trade their totals, so both use one connection, whose packets acknowledge each other.
 Routine allreduce_in_one_step(Exchange& exchange, const Fold& fold, Bytes mine,
                               MutableBytes result) {
-  const Islands& islands = exchange.islands();
-  const int count = islands.count();
-  const int me = islands.neighbours().me;
+  const MachineGroups& machine_groups = exchange.machine_groups();
+  const int count = machine_groups.count();
+  const int me = machine_groups.neighbours().me;
   const std::size_t size = mine.size();
-  co_await island::allreduce(exchange, fold, mine, result);
+  co_await machine_group::allreduce(exchange, fold, mine, result);
 
   const Scratch totals(count * size);  // by pairing
-  const Offsets shares = shared_among(std::min(islands.smallest(), count), count * size, size);
-  const Team lane = islands.lane(me);
+  const Offsets shares =
+      shared_among(std::min(machine_groups.smallest(), count), count * size, size);
+  const Team local_ring = machine_groups.local_ring(me);
   for (std::size_t pairing = shares(me) / size; pairing < shares(me + 1) / size; ++pairing) {
-    const int partner = (static_cast<int>(pairing) + count - lane.me) % count;
-    if (partner == lane.me) {
+    const int partner = (static_cast<int>(pairing) + count - local_ring.me) % count;
+    if (partner == local_ring.me) {
       copy_bytes(totals.piece(pairing, size), result);
     } else {
-      exchange.send(lane.rank(partner), result);
-      exchange.receive(lane.rank(partner), totals.piece(pairing, size));
+      exchange.send(local_ring.rank(partner), result);
+      exchange.receive(local_ring.rank(partner), totals.piece(pairing, size));
     }
   }
   co_await exchange.round();
-  co_await island::allgather(exchange, shares, totals.bytes());
+  co_await machine_group::allgather(exchange, shares, totals.bytes());
 
-  const auto total_of = [&](int island) { return totals.piece((island + lane.me) % count, size); };
+  const auto total_of = [&](int machine_group) {
+    return totals.piece((machine_group + local_ring.me) % count, size);
+  };
   copy_bytes(result, total_of(count - 1));
-  for (int island = count - 1; island-- > 0;) fold(result, total_of(island));
+  for (int machine_group = count - 1; machine_group-- > 0;) fold(result, total_of(machine_group));
 }
 
 Routine allreduce_by_leaders(Exchange& exchange, const Fold& fold, Bytes mine,
                              MutableBytes result) {
-  const Islands& islands = exchange.islands();
+  const MachineGroups& machine_groups = exchange.machine_groups();
   const Offsets all_to_first = shared_among(1, mine.size(), fold.item_bytes);
-  co_await island::fold_slices(exchange, fold, all_to_first, mine, result);
-  if (islands.neighbours().me == 0 && mine.size() <= kSmallBytes && can_trade_at_once(islands)) {
-    co_await fold_all(exchange, islands.lane(0), fold, result);  // gives the bits of the above
-  } else if (islands.neighbours().me == 0) {
-    const Grove grove(islands, {radix_for(mine.size()).between, 0});
+  co_await machine_group::fold_slices(exchange, fold, all_to_first, mine, result);
+  if (machine_groups.neighbours().me == 0 && mine.size() <= kSmallBytes &&
+      can_trade_at_once(machine_groups)) {
+    co_await fold_all(exchange, machine_groups.local_ring(0), fold,
+                      result);  // gives the bits of the above
+  } else if (machine_groups.neighbours().me == 0) {
+    const Grove grove(machine_groups, {radix_for(mine.size()).between, 0});
     co_await fan_in(exchange, grove.tree(), fold, result, result);
     if (grove.tree().is_root()) co_await fold_all(exchange, grove.roots(), fold, result);
     co_await fan_out(exchange, grove.tree(), result);
   }
-  co_await island::bcast(exchange, result, 0);
+  co_await machine_group::bcast(exchange, result, 0);
 }
 
 Routine allreduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
-  const int islands = exchange.islands().count();
-  if (islands == 1) return island::allreduce(exchange, fold, mine, result);
+  const int machine_groups = exchange.machine_groups().count();
+  if (machine_groups == 1) return machine_group::allreduce(exchange, fold, mine, result);
   if (worth_slicing(fold, mine.size())) return allreduce_in_slices(exchange, fold, mine, result);
   const bool shared = exchange.shares_network_step() && mine.size() <= kSmallBytes;
   return (shared ? allreduce_in_one_step : allreduce_by_leaders)(exchange, fold, mine, result);
@@ -156,9 +165,9 @@ Routine allreduce_piece(Exchange& exchange, const Fold& fold, Bytes mine, Mutabl
 
 Routine scan_piece(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result,
                    Prefix prefix) {
-  const Islands& islands = exchange.islands();
-  const Tree tree = tree_of(islands, 0, radix_for(mine.size()));
-  co_await sweep(exchange, tree, islands.ranks(), fold, prefix, mine, result);
+  const MachineGroups& machine_groups = exchange.machine_groups();
+  const Tree tree = tree_of(machine_groups, 0, radix_for(mine.size()));
+  co_await sweep(exchange, tree, machine_groups.ranks(), fold, prefix, mine, result);
 }
 
 // Runs a reduction on one piece of the data after another, which bounds its working memory.
@@ -184,14 +193,14 @@ Routine in_pieces(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes
 }
 
 Routine bcast_by_leaders(Exchange& exchange, MutableBytes data, int root) {
-  const Islands& islands = exchange.islands();
-  const Team leaders = islands.leaders(root);
+  const MachineGroups& machine_groups = exchange.machine_groups();
+  const Team leaders = machine_groups.leaders(root);
   const int leader = leaders.rank(leaders.me);
   // The root's neighbours need not wait while it sends to other machines.
   const bool ours_first = root == exchange.rank() && data.size() < kSlicedBytes;
-  const int local_root = leader - islands.neighbours().offset;
-  if (ours_first) co_await island::bcast(exchange, data, local_root);
-  if (leader == exchange.rank() && (data.size() < kSlicedBytes || islands.count() <= 2)) {
+  const int local_root = leader - machine_groups.neighbours().offset;
+  if (ours_first) co_await machine_group::bcast(exchange, data, local_root);
+  if (leader == exchange.rank() && (data.size() < kSlicedBytes || machine_groups.count() <= 2)) {
     const Tree tree = tree_of(leaders, leaders.replaced, radix_for(data.size()).between);
     co_await fan_out(exchange, tree, data);
   } else if (leader == exchange.rank()) {
@@ -201,7 +210,7 @@ Routine bcast_by_leaders(Exchange& exchange, MutableBytes data, int root) {
     co_await scatter_down(exchange, tree, shares, subtree_in(data, shares, tree));
     co_await spread(exchange, leaders, kWideRadix.between, shares, data, leaders.replaced);
   }
-  if (!ours_first) co_await island::bcast(exchange, data, local_root);
+  if (!ours_first) co_await machine_group::bcast(exchange, data, local_root);
 }
 
 Routine do_nothing() { co_return; }
@@ -209,7 +218,8 @@ Routine do_nothing() { co_return; }
 }  // namespace
 
 Routine bcast(Exchange& exchange, MutableBytes data, int root) {
-  return (exchange.islands().count() == 1 ? island::bcast : bcast_by_leaders)(exchange, data, root);
+  return (exchange.machine_groups().count() == 1 ? machine_group::bcast : bcast_by_leaders)(
+      exchange, data, root);
 }
 
 Routine reduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result, int root) {
@@ -227,44 +237,46 @@ Routine scan(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes resu
 
 Routine reduce_scatter(Exchange& exchange, const Fold& fold, const Offsets& offsets, Bytes mine,
                        MutableBytes work) {
-  const Islands& islands = exchange.islands();
+  const MachineGroups& machine_groups = exchange.machine_groups();
   if (!worth_slicing(fold, mine.size())) {
     co_await reduce(exchange, fold, mine, work, 0);
     co_await scatter(exchange, offsets, work, 0);
     co_return;
   }
-  if (islands.count() == 1) {
-    co_await island::fold_slices(exchange, fold, offsets, mine, work);
+  if (machine_groups.count() == 1) {
+    co_await machine_group::fold_slices(exchange, fold, offsets, mine, work);
     co_return;
   }
-  if (islands.count() == islands.ranks()) {
-    co_await fold_scatter(exchange, islands.everyone(), kWideRadix.between, fold, offsets, mine,
-                          work);
+  if (machine_groups.count() == machine_groups.ranks()) {
+    co_await fold_scatter(exchange, machine_groups.everyone(), kWideRadix.between, fold, offsets,
+                          mine, work);
     co_return;
   }
-  // Each island folds its ranks' data first, so that it leaves the machine only once.
-  const Team neighbours = islands.neighbours();
+  // Each machine group folds its ranks' data first, so that it leaves the machine only once.
+  const Team neighbours = machine_groups.neighbours();
   const Tree tree = tree_of(neighbours, 0, kWideRadix.within);
   const Offsets slices = shared_among(neighbours.size, work.size(), fold.item_bytes);
-  co_await island::fold_slices(exchange, fold, slices, mine, work);
+  co_await machine_group::fold_slices(exchange, fold, slices, mine, work);
   co_await gather_up(exchange, tree, slices, subtree_in(work, slices, tree));
   if (tree.is_root()) {
-    const Offsets shares = by_island(islands, offsets);
-    co_await fold_scatter(exchange, islands.lane(0), kWideRadix.between, fold, shares, work, work);
+    const Offsets shares = by_machine_group(machine_groups, offsets);
+    co_await fold_scatter(exchange, machine_groups.local_ring(0), kWideRadix.between, fold, shares,
+                          work, work);
   }
-  const Offsets blocks = by_neighbour(islands, offsets);
+  const Offsets blocks = by_neighbour(machine_groups, offsets);
   co_await scatter_down(exchange, tree, blocks,
-                        subtree_in(island_in(work, offsets, islands), blocks, tree));
+                        subtree_in(machine_group_in(work, offsets, machine_groups), blocks, tree));
 }
 
 Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes blocks) {
-  const Islands& islands = exchange.islands();
-  if (islands.count() == 1 && (exchange.board() != nullptr || blocks.size() >= kSlicedBytes)) {
-    co_await island::allgather(exchange, offsets, blocks);
+  const MachineGroups& machine_groups = exchange.machine_groups();
+  if (machine_groups.count() == 1 &&
+      (exchange.shared_buffer() != nullptr || blocks.size() >= kSlicedBytes)) {
+    co_await machine_group::allgather(exchange, offsets, blocks);
     co_return;
   }
   if (blocks.size() < kSlicedBytes) {
-    const Grove grove = grove_for(islands, blocks.size());
+    const Grove grove = grove_for(machine_groups, blocks.size());
     const Tree& tree = grove.tree();
     const Offsets by_tree = [&](int index) { return offsets(grove.first(index)); };
     co_await gather_up(exchange, tree, offsets, subtree_in(blocks, offsets, tree));
@@ -274,19 +286,19 @@ Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes block
     co_await fan_out(exchange, tree, blocks);
     co_return;
   }
-  const Tree tree = tree_of(islands.neighbours(), 0, kWideRadix.within);
-  const Offsets ours = by_neighbour(islands, offsets);
+  const Tree tree = tree_of(machine_groups.neighbours(), 0, kWideRadix.within);
+  const Offsets ours = by_neighbour(machine_groups, offsets);
   co_await gather_up(exchange, tree, ours,
-                     subtree_in(island_in(blocks, offsets, islands), ours, tree));
+                     subtree_in(machine_group_in(blocks, offsets, machine_groups), ours, tree));
   if (tree.is_root()) {
-    const Offsets shares = by_island(islands, offsets);
-    co_await spread(exchange, islands.lane(0), kWideRadix.between, shares, blocks);
+    const Offsets shares = by_machine_group(machine_groups, offsets);
+    co_await spread(exchange, machine_groups.local_ring(0), kWideRadix.between, shares, blocks);
   }
-  co_await island::bcast(exchange, blocks, 0);
+  co_await machine_group::bcast(exchange, blocks, 0);
 }
 
 Routine scatter(Exchange& exchange, const Offsets& offsets, MutableBytes blocks, int root) {
-  const Tree tree = tree_of(exchange.islands(), root, kWideRadix);
+  const Tree tree = tree_of(exchange.machine_groups(), root, kWideRadix);
   co_await scatter_down(exchange, tree, offsets, subtree_in(blocks, offsets, tree));
 }
 

@@ -48,16 +48,16 @@ Routine trade_directly(Exchange& exchange, const Trade& trade) {
 }
 
 Routine trade_by_routing(Exchange& exchange, const Trade& trade) {
-  const Islands& islands = exchange.islands();
+  const MachineGroups& machine_groups = exchange.machine_groups();
   const std::size_t block = trade.source().size(0);
   Parcels parcels;
-  for (int peer = 0; peer < islands.ranks(); ++peer) {
+  for (int peer = 0; peer < machine_groups.ranks(); ++peer) {
     trade.source()[peer].pack(
         parcels.add({exchange.rank(), peer, static_cast<std::uint32_t>(block)}));
   }
   const bool leaders_can_hold_it =
-      parcels.bytes().size() * islands.ranks() / islands.count() <= kMostRoutedBytes;
-  const bool through_leaders = islands.count() > 1 && leaders_can_hold_it;
+      parcels.bytes().size() * machine_groups.ranks() / machine_groups.count() <= kMostRoutedBytes;
+  const bool through_leaders = machine_groups.count() > 1 && leaders_can_hold_it;
   co_await deliver(exchange, parcels,
                    through_leaders ? Way::kThroughLeaders : Way::kThroughEveryone);
   parcels.for_each([&](Parcels::Label label, Bytes contents) {
@@ -82,7 +82,7 @@ auto plan_all_to_all(Trade trade) {
   return [trade = std::move(trade)](Exchange& exchange) {
     const std::size_t block = trade.incoming.size(0);
     const bool routed = trade.equal && !exchange.comm().inter() && block > 0 &&
-                        block <= kLargestRoutedBlock && is_worth_routing(exchange.islands());
+                        block <= kLargestRoutedBlock && is_worth_routing(exchange.machine_groups());
     return routed ? trade_by_routing(exchange, trade) : trade_directly(exchange, trade);
   };
 }

@@ -23,12 +23,12 @@ struct Blocks {
 // On an intercommunicator the root stands above rank 0 of the other group.
 Tree tree_below(const Exchange& exchange, Root root) {
   const Comm& comm = exchange.comm();
-  if (!comm.inter()) return tree_of(exchange.islands(), root.rank, kWideRadix);
+  if (!comm.inter()) return tree_of(exchange.machine_groups(), root.rank, kWideRadix);
   if (root.here) {
     const int members = comm.peers().size();
     return {.me = -1, .last = members, .children = {{exchange.remote(0), 0, members}}};
   }
-  Tree tree = tree_of(exchange.islands(), 0, kWideRadix);
+  Tree tree = tree_of(exchange.machine_groups(), 0, kWideRadix);
   if (tree.is_root()) tree.parent = exchange.remote(root.rank);
   return tree;
 }

@@ -5,15 +5,15 @@
 
 namespace tidelock::mpi::collective {
 
-int Islands::island_of(int rank) const {
+int MachineGroups::machine_group_of(int rank) const {
   return static_cast<int>(std::ranges::upper_bound(starts_, rank) - starts_.begin()) - 1;
 }
 
-void Islands::measure() {
-  mine_ = island_of(my_rank_);
+void MachineGroups::measure() {
+  mine_ = machine_group_of(my_rank_);
   smallest_ = ranks();
-  for (int island = 0; island < count(); ++island) {
-    smallest_ = std::min(smallest_, first(island + 1) - first(island));
+  for (int machine_group = 0; machine_group < count(); ++machine_group) {
+    smallest_ = std::min(smallest_, first(machine_group + 1) - first(machine_group));
   }
 }
 

@@ -21,14 +21,14 @@ struct Team {
   }
 };
 
-// A group's ranks, cut into islands: runs of consecutive ranks on one machine. A machine whose
-// ranks are not consecutive counts as several islands, so that islands keep the order of ranks,
-// which gathers and operators that do not commute depend on.
-class Islands {
+// A group's ranks, cut into machine groups: runs of consecutive ranks on one machine. A machine
+// whose ranks are not consecutive counts as several machine groups, so that machine groups keep the
+// order of ranks, which gathers and operators that do not commute depend on.
+class MachineGroups {
  public:
   // `machine_of(rank)` gives any value that can be compared.
   template <class MachineOf>
-  Islands(int ranks, int my_rank, MachineOf machine_of) : my_rank_(my_rank) {
+  MachineGroups(int ranks, int my_rank, MachineOf machine_of) : my_rank_(my_rank) {
     for (int rank = 0; rank < ranks; ++rank) {
       if (rank == 0 || machine_of(rank) != machine_of(rank - 1)) starts_.push_back(rank);
     }
@@ -41,20 +41,21 @@ class Islands {
   int count() const { return static_cast<int>(starts_.size()) - 1; }
   int mine() const { return mine_; }
   int smallest() const { return smallest_; }
-  // The first rank of an island. first(count()) is ranks().
-  int first(int island) const { return starts_[island]; }
-  int island_of(int rank) const;
+  // The first rank of a machine group. first(count()) is ranks().
+  int first(int machine_group) const { return starts_[machine_group]; }
+  int machine_group_of(int rank) const;
 
   Team everyone() const { return {ranks(), my_rank_}; }
-  // My island.
+  // My machine group.
   Team neighbours() const {
     return {first(mine_ + 1) - first(mine_), my_rank_ - first(mine_), nullptr, first(mine_)};
   }
-  // The rank at the same place on each island. `place` is below smallest().
-  Team lane(int place) const { return {count(), mine_, starts_.data(), place}; }
-  // One rank of each of the islands [from, to): `root` on its own, and the first on the others.
+  // The rank at the same place on each machine group. `place` is below smallest().
+  Team local_ring(int place) const { return {count(), mine_, starts_.data(), place}; }
+  // One rank of each of the machine groups [from, to): `root` on its own, and the first on the
+  // others.
   Team leaders(int root, int from, int to) const {
-    return {to - from, mine_ - from, &starts_[from], 0, island_of(root) - from, root};
+    return {to - from, mine_ - from, &starts_[from], 0, machine_group_of(root) - from, root};
   }
   Team leaders(int root) const { return leaders(root, 0, count()); }
 

@@ -34,15 +34,17 @@ void grow(Tree& tree, const Team& team, int root, int radix, Position position) 
   std::ranges::sort(tree.children, {}, &Subtree::first);
 }
 
-// Over the islands [from, to).
-Tree tree_over(const Islands& islands, int from, int to, int root, Radix radix) {
-  Tree tree{.me = islands.my_rank(), .first = islands.first(from), .last = islands.first(to)};
-  const Team leaders = islands.leaders(root, from, to);
-  const Team neighbours = islands.neighbours();
+// Over the machine groups [from, to).
+Tree tree_over(const MachineGroups& machine_groups, int from, int to, int root, Radix radix) {
+  Tree tree{.me = machine_groups.my_rank(),
+            .first = machine_groups.first(from),
+            .last = machine_groups.first(to)};
+  const Team leaders = machine_groups.leaders(root, from, to);
+  const Team neighbours = machine_groups.neighbours();
   const int leader = leaders.rank(leaders.me);
-  if (leader == islands.my_rank()) {
+  if (leader == machine_groups.my_rank()) {
     grow(tree, leaders, leaders.replaced, radix.between,
-         [&](int member) { return islands.first(from + member); });
+         [&](int member) { return machine_groups.first(from + member); });
   }
   if (radix.within == 0) return tree;
   grow(tree, neighbours, leader - neighbours.offset, radix.within,
@@ -58,23 +60,25 @@ Tree tree_of(const Team& team, int root, int radix) {
   return tree;
 }
 
-Tree tree_of(const Islands& islands, int root, Radix radix) {
-  return tree_over(islands, 0, islands.count(), root, radix);
+Tree tree_of(const MachineGroups& machine_groups, int root, Radix radix) {
+  return tree_over(machine_groups, 0, machine_groups.count(), root, radix);
 }
 
-Grove::Grove(const Islands& islands)
-    : count_(islands.ranks()),
-      mine_(islands.my_rank()),
+Grove::Grove(const MachineGroups& machine_groups)
+    : count_(machine_groups.ranks()),
+      mine_(machine_groups.my_rank()),
       tree_{.me = mine_, .first = mine_, .last = mine_ + 1} {
   std::iota(firsts_.begin(), firsts_.end(), 0);
 }
 
-Grove::Grove(const Islands& islands, Radix radix)
-    : count_(std::min({kMostTrees, radix.between, islands.count()})) {
-  const Split split{.first = 0, .size = islands.count(), .parts = count_};
-  mine_ = split.part_of(islands.mine());
-  for (int part = 0; part <= count_; ++part) firsts_[part] = islands.first(split.start(part));
-  tree_ = tree_over(islands, split.start(mine_), split.start(mine_ + 1), first(mine_), radix);
+Grove::Grove(const MachineGroups& machine_groups, Radix radix)
+    : count_(std::min({kMostTrees, radix.between, machine_groups.count()})) {
+  const Split split{.first = 0, .size = machine_groups.count(), .parts = count_};
+  mine_ = split.part_of(machine_groups.mine());
+  for (int part = 0; part <= count_; ++part)
+    firsts_[part] = machine_groups.first(split.start(part));
+  tree_ =
+      tree_over(machine_groups, split.start(mine_), split.start(mine_ + 1), first(mine_), radix);
 }
 
 }  // namespace tidelock::mpi::collective

@@ -32,20 +32,20 @@ struct Tree {
 Tree tree_of(const Team& team, int root, int radix);
 
 struct Radix {
-  int between;  // islands
-  int within;   // 0 for a tree of the islands' leaders alone
+  int between;  // machine groups
+  int within;   // 0 for a tree of the machine groups' leaders alone
 };
 
-// A tree over the whole group that enters each island once. Its members are the ranks.
-Tree tree_of(const Islands& islands, int root, Radix radix);
+// A tree over the whole group that enters each machine group once. Its members are the ranks.
+Tree tree_of(const MachineGroups& machine_groups, int root, Radix radix);
 
 // A few such trees side by side, whose roots trade with each other. What everybody needs from
 // everybody then takes about two packets for each machine, and one hop fewer than with one tree.
 class Grove {
  public:
-  Grove(const Islands& islands, Radix radix);
+  Grove(const MachineGroups& machine_groups, Radix radix);
   // Each rank is a tree of its own, so the group has at most kMostTrees.
-  explicit Grove(const Islands& islands);
+  explicit Grove(const MachineGroups& machine_groups);
 
   const Tree& tree() const { return tree_; }
   Team roots() const { return {count_, mine_, firsts_.data()}; }

@@ -8,10 +8,10 @@ pytestmark = pytest.mark.cores(8)
 
 
 def finished(mpi, case, ranks, machines=1):
-    return passed(mpi.run("collectives/boards", case, ranks=ranks, machines=machines))
+    return passed(mpi.run("collectives/shared_buffers", case, ranks=ranks, machines=machines))
 
 
-# Islands that are many, few, uneven, and single ranks among larger ones.
+# Machine groups that are many, few, uneven, and single ranks among larger ones.
 @pytest.mark.parametrize("ranks, machines", [(3, 1), (19, 1), (7, 2), (5, 3), (15, 5), (20, 10)])
 def test_a_sum_has_the_same_bits_in_every_form(mpi, ranks, machines):
     assert finished(mpi, "same_bits", ranks, machines) == everyone(ranks)
@@ -36,11 +36,11 @@ def test_steps_that_slip_fail_everywhere(mpi, machines):
     assert finished(mpi, "steps_that_slip", 6, machines) == everyone(6)
 
 
-def test_boards_are_limited_and_given_back(mpi):
+def test_shared_buffers_are_limited_and_given_back(mpi):
     assert finished(mpi, "many_communicators", 4) == everyone(4)
 
 
-def test_boards_that_only_a_dead_rank_holds_are_given_back(mpi):
+def test_shared_buffers_that_only_a_dead_rank_holds_are_given_back(mpi):
     assert finished(mpi, "dead_last_member", 4) == everyone(4, but=[3])
 
 

@@ -1,4 +1,4 @@
-#include "unit/vault_world.hpp"
+#include "unit/checkpoint_world.hpp"
 
 #include <gtest/gtest.h>
 
@@ -32,13 +32,13 @@ Memory::Moved ModelWindow::write(std::span<const Run> runs, const std::byte* pac
   return {};
 }
 
-VaultWorld::Node::Node(VaultWorld& its_world, Rank its_rank)
+CheckpointWorld::Node::Node(CheckpointWorld& its_world, Rank its_rank)
     : world(its_world),
       rank(its_rank),
       machine(world.job_.machine_of[rank]),
-      vault(rank, world.layout_, *this, world.now_) {}
+      store(rank, world.layout_, *this, world.now_) {}
 
-std::byte* VaultWorld::Node::send(const wire::Header& header) {
+std::byte* CheckpointWorld::Node::send(const wire::Header& header) {
   EXPECT_LE(header.body_bytes, wire::kMaxBodyBytes);
   ++world.records;
   if (world.job_.machine_of[header.destination] != machine) {
@@ -48,7 +48,7 @@ std::byte* VaultWorld::Node::send(const wire::Header& header) {
   return wire::start_record(record.extend(wire::record_bytes(header.body_bytes)), header);
 }
 
-Block VaultWorld::Node::allocate(std::size_t bytes) {
+Block CheckpointWorld::Node::allocate(std::size_t bytes) {
   const auto size = static_cast<std::int64_t>(bytes);
   std::int64_t& used = world.used_[machine];
   if (size > world.limits_[machine] - used) return nullptr;
@@ -61,7 +61,7 @@ Block VaultWorld::Node::allocate(std::size_t bytes) {
           }};
 }
 
-VaultWorld::VaultWorld(std::uint64_t seed, MachineId machines, Rank ranks_each)
+CheckpointWorld::CheckpointWorld(std::uint64_t seed, MachineId machines, Rank ranks_each)
     : name(Name::of("name " + std::to_string(seed))),
       random_(seed),
       lag_(random_()),
@@ -76,8 +76,8 @@ VaultWorld::VaultWorld(std::uint64_t seed, MachineId machines, Rank ranks_each)
   for (Rank rank = 0; rank < job_.machine_of.size(); ++rank) nodes_.emplace_back(*this, rank);
 }
 
-ModelCall& VaultWorld::call(Task task, const std::vector<Rank>& ranks,
-                            std::vector<Contents> contents, std::int64_t step) {
+ModelCall& CheckpointWorld::call(Task task, const std::vector<Rank>& ranks,
+                                 std::vector<Contents> contents, std::int64_t step) {
   ModelCall& added = calls_.emplace_back(ModelCall{calls_.size() + 1, task, step});
   for (std::size_t i = 0; i < ranks.size(); ++i) {
     added.members.push_back({ranks[i], std::make_shared<ModelWindow>(std::move(contents.at(i)))});
@@ -85,12 +85,12 @@ ModelCall& VaultWorld::call(Task task, const std::vector<Rank>& ranks,
   return added;
 }
 
-// Some paths, and some vaults' news, lag far behind the rest.
-bool VaultWorld::is_slow(Rank from, Rank to) const {
+// Some paths, and some stores' news, lag far behind the rest.
+bool CheckpointWorld::is_slow(Rank from, Rank to) const {
   return ((lag_ + from) * lag_ + to) * 0x9e3779b97f4a7c15 >> 62 == 0;
 }
 
-bool VaultWorld::step() {
+bool CheckpointWorld::step() {
   std::vector<Action> actions;
   std::vector<Action> slow;
   for (const auto& [pair, queue] : queues_) {
@@ -103,10 +103,10 @@ bool VaultWorld::step() {
   }
   for (Node& node : nodes_) {
     if (crashed_[node.machine]) continue;
-    if (node.vault.busy()) actions.emplace_back([&node] { node.vault.work(1); });
+    if (node.store.busy()) actions.emplace_back([&node] { node.store.work(1); });
     if (node.news.empty() || silent_[node.machine]) continue;
     (is_slow(node.rank, ~Rank{0}) ? slow : actions).emplace_back([&node] {
-      node.vault.machine_changed(node.news.front().first, node.news.front().second);
+      node.store.machine_changed(node.news.front().first, node.news.front().second);
       node.news.pop_front();
     });
   }
@@ -117,27 +117,27 @@ bool VaultWorld::step() {
   return true;
 }
 
-int VaultWorld::run(int most) {
+int CheckpointWorld::run(int most) {
   int steps = 0;
   while (steps < most && step()) ++steps;
   return steps;
 }
 
-void VaultWorld::pass_time(Time time) {
+void CheckpointWorld::pass_time(Time time) {
   now_ += time;
   for (Node& node : nodes_) {
-    if (!crashed_[node.machine] && node.vault.wants_tick()) node.vault.tick();
+    if (!crashed_[node.machine] && node.store.wants_tick()) node.store.tick();
   }
 }
 
-void VaultWorld::deliver(Rank from, Rank to) {
+void CheckpointWorld::deliver(Rank from, Rank to) {
   std::deque<Buffer>& queue = queues_[{from, to}];
   const Buffer buffer = std::move(queue.front());
   queue.pop_front();
   if (queue.empty()) queues_.erase({from, to});
   Bytes bytes = buffer.view();
   const wire::Record record = wire::take_record(bytes);
-  if (record.header.kind == wire::Kind::kVault) return nodes_[to].vault.receive(record);
+  if (record.header.kind == wire::Kind::kCheckpointStore) return nodes_[to].store.receive(record);
   const auto result = record.as<wire::CheckpointResult>().value();
   ModelCall& answered = *std::ranges::find(calls_, result.call, &ModelCall::id);
   ModelCall::Member& member = *std::ranges::find(answered.members, to, &ModelCall::Member::rank);
@@ -147,7 +147,7 @@ void VaultWorld::deliver(Rank from, Rank to) {
   member.window->lent = false;
 }
 
-void VaultWorld::offer_moves(ModelCall& call, std::vector<Action>& actions) {
+void CheckpointWorld::offer_moves(ModelCall& call, std::vector<Action>& actions) {
   if (call.outcome != Outcome::kNone) return;
   const bool broken = call.revoked || std::ranges::any_of(call.members, [&](const auto& member) {
                         return !is_alive(member.rank);
@@ -164,7 +164,7 @@ void VaultWorld::offer_moves(ModelCall& call, std::vector<Action>& actions) {
     actions.emplace_back([&] {
       member.state = State::kWaiting;
       member.window->lent = true;
-      nodes_[member.rank].vault.begin_call(
+      nodes_[member.rank].store.begin_call(
           {.call = call.id,
            .task = call.task,
            .member = static_cast<std::uint32_t>(&member - call.members.data()),
@@ -177,13 +177,13 @@ void VaultWorld::offer_moves(ModelCall& call, std::vector<Action>& actions) {
   if (ready) actions.emplace_back([&] { agree(call); });
 }
 
-void VaultWorld::leave(ModelCall& call, ModelCall::Member& member) {
-  nodes_[member.rank].vault.end_call(call.id);
+void CheckpointWorld::leave(ModelCall& call, ModelCall::Member& member) {
+  nodes_[member.rank].store.end_call(call.id);
   member.state = State::kGone;
   member.window->lent = false;
 }
 
-void VaultWorld::agree(ModelCall& call) {
+void CheckpointWorld::agree(ModelCall& call) {
   call.outcome = Outcome::kDone;
   for (ModelCall::Member& member : call.members) {
     if (!is_alive(member.rank) || member.state == State::kGone) {
@@ -198,13 +198,13 @@ void VaultWorld::agree(ModelCall& call) {
   for (const auto& member : call.members) EXPECT_EQ(member.result.step, call.step);
 }
 
-void VaultWorld::announce(MachineId machine, MachineState state) {
+void CheckpointWorld::announce(MachineId machine, MachineState state) {
   for (Node& node : nodes_) {
     if (node.machine != machine || is_final(state)) node.news.emplace_back(machine, state);
   }
 }
 
-void VaultWorld::crash(MachineId machine) {
+void CheckpointWorld::crash(MachineId machine) {
   crashed_[machine] = lost_[machine] = true;
   for (auto& [pair, queue] : queues_) {
     if (job_.machine_of[pair.first] == machine) queue.resize(below(queue.size() + 1));
@@ -213,30 +213,30 @@ void VaultWorld::crash(MachineId machine) {
   announce(machine, MachineState::kCrashed);
 }
 
-void VaultWorld::silence(MachineId machine, bool silent) {
+void CheckpointWorld::silence(MachineId machine, bool silent) {
   silent_[machine] = silent;
   announce(machine, silent ? MachineState::kUnreachable : MachineState::kLive);
 }
 
-void VaultWorld::expel(MachineId machine) {
+void CheckpointWorld::expel(MachineId machine) {
   lost_[machine] = true;
   silent_[machine] = false;
   announce(machine, MachineState::kExpelled);
 }
 
-void VaultWorld::kill(Rank rank) {
+void CheckpointWorld::kill(Rank rank) {
   killed_[rank] = true;
-  if (!crashed_[job_.machine_of[rank]]) nodes_[rank].vault.rank_ended();
+  if (!crashed_[job_.machine_of[rank]]) nodes_[rank].store.rank_ended();
   for (ModelCall& each : calls_) {
     for (ModelCall::Member& member : each.members) member.window->lent &= member.rank != rank;
   }
 }
 
-void VaultWorld::damage_a_record() {
+void CheckpointWorld::damage_a_record() {
   if (queues_.empty()) return;
   Buffer& record = std::next(queues_.begin(), static_cast<int>(below(queues_.size())))->second[0];
   Bytes bytes = record.view();
-  if (wire::take_record(bytes).header.kind != wire::Kind::kVault) return;
+  if (wire::take_record(bytes).header.kind != wire::Kind::kCheckpointStore) return;
   const std::size_t note = sizeof(wire::Header) + sizeof(Envelope);
   const std::size_t words = std::min<std::size_t>(record.size() - note, 96) / 4;
   const std::array<std::uint64_t, 4> values{0, below(12), below(200'000), random_()};
@@ -244,16 +244,16 @@ void VaultWorld::damage_a_record() {
               &values.at(below(4)), 4);
 }
 
-std::int64_t VaultWorld::memory() const {
+std::int64_t CheckpointWorld::memory() const {
   std::int64_t all = 0;
   for (MachineId machine = 0; machine < used_.size(); ++machine) all += memory(machine);
   return all;
 }
 
-std::vector<CheckpointSnapshot> VaultWorld::status() const {
+std::vector<CheckpointSnapshot> CheckpointWorld::status() const {
   Snapshot snapshot;
   for (const Node& node : nodes_) {
-    if (!lost_[node.machine]) node.vault.describe(snapshot);
+    if (!lost_[node.machine]) node.store.describe(snapshot);
   }
   return snapshot.checkpoints;
 }

@@ -1,4 +1,4 @@
-#include "mpi/message/vigil.hpp"
+#include "mpi/message/finalize_probe.hpp"
 
 #include <mpi-ext.h>
 
@@ -66,7 +66,7 @@ void inquiries::on_answer(Rank source) {
   ++answers;
 }
 
-bool Vigil::is_time() {
+bool FinalizeProbe::is_time() {
   const Time now = read_clock();
   if (began_ == Time{}) {
     began_ = now;
@@ -78,7 +78,7 @@ bool Vigil::is_time() {
   return true;
 }
 
-bool Vigil::has_deserted(Rank rank) const {
+bool FinalizeProbe::is_finalized_peer(Rank rank) const {
   if (is_exempt(rank)) return false;
   Inquiry& inquiry = latest[rank];
   if (inquiry.is_open) return false;
@@ -88,9 +88,10 @@ bool Vigil::has_deserted(Rank rank) const {
   return false;
 }
 
-std::optional<Rank> Vigil::deserter(const port::Awaited& awaited, const Comm* comm) const {
+std::optional<Rank> FinalizeProbe::finalized_peer(const port::Awaited& awaited,
+                                                  const Comm* comm) const {
   for (const Rank rank : awaited.ranks) {
-    if (has_deserted(rank)) return rank;
+    if (is_finalized_peer(rank)) return rank;
   }
   const bool wildcard = awaited.activity == port::Activity::kReceive && awaited.ranks.empty();
   // Another thread may be the sender.
@@ -98,14 +99,14 @@ std::optional<Rank> Vigil::deserter(const port::Awaited& awaited, const Comm* co
   std::optional<Rank> last;
   for (const Rank rank : comm->peers().members()) {
     if (is_exempt(rank)) continue;
-    if (!has_deserted(rank)) return std::nullopt;
+    if (!is_finalized_peer(rank)) return std::nullopt;
     last = rank;
   }
   return last;
 }
 
-bool Vigil::relieve(Request& request) const {
-  const std::optional<Rank> rank = deserter(request);
+bool FinalizeProbe::relieve(Request& request) const {
+  const std::optional<Rank> rank = finalized_peer(request);
   if (rank) request.do_without(*rank);
   return rank.has_value();
 }

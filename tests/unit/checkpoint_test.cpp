@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "unit/vault_world.hpp"
+#include "unit/checkpoint_world.hpp"
 
 namespace tidelock::protocol::checkpoint {
 namespace {
@@ -22,10 +22,10 @@ Contents contents_at(std::int64_t step, std::size_t segment, std::size_t size) {
   return bytes;
 }
 
-struct Story : VaultWorld {
+struct Story : CheckpointWorld {
   Story(std::uint64_t seed, MachineId its_machines, Rank its_ranks_each,
         std::vector<std::size_t> its_sizes)
-      : VaultWorld(seed, its_machines, its_ranks_each),
+      : CheckpointWorld(seed, its_machines, its_ranks_each),
         machines(its_machines),
         ranks_each(its_ranks_each),
         sizes(std::move(its_sizes)) {}
@@ -159,15 +159,15 @@ TEST_P(EachStep, LeavesOneWholeCheckpoint) {
 }
 
 INSTANTIATE_TEST_SUITE_P(
-    Vaults, EachStep,
+    CheckpointStores, EachStep,
     testing::Combine(testing::Values(Work::kFirstSave, Work::kSave, Work::kRestore, Work::kDrop,
                                      Work::kCopyAgain),
                      testing::Values(Fault::kCrash, Fault::kSilence, Fault::kExpulsion,
                                      Fault::kRankDeath, Fault::kRevocation)));
 
 // Groups share a name, while machines go one at a time, or in bursts.
-TEST(Vaults, ServeRivalsInSomeOrderThroughManyLosses) {
-  const char* seeds = std::getenv("VAULT_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+TEST(CheckpointStores, ServeRivalsInSomeOrderThroughManyLosses) {
+  const char* seeds = std::getenv("CHECKPOINT_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   for (int seed = 0; seed < (seeds == nullptr ? 150 : std::stoi(seeds)); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     constexpr MachineId kMachines = 9;
@@ -207,7 +207,7 @@ TEST(Vaults, ServeRivalsInSomeOrderThroughManyLosses) {
 }
 
 // The restore starts as soon as the ranks have given up, while their records are still under way.
-TEST(Vaults, LetNoInterruptedSaveTakeEffectAfterARestore) {
+TEST(CheckpointStores, LetNoInterruptedSaveTakeEffectAfterARestore) {
   for (int seed = 0; seed < 600; ++seed) {
     Story story(seed, 5, 2, {900, 900});
     ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
@@ -223,7 +223,7 @@ TEST(Vaults, LetNoInterruptedSaveTakeEffectAfterARestore) {
 }
 
 // The first may have sent its last directory to only one of its successors.
-TEST(Vaults, KeepWhatWasRestoredThroughTheLossOfTwoRegistrars) {
+TEST(CheckpointStores, KeepWhatWasRestoredThroughTheLossOfTwoRegistrars) {
   for (int seed = 0; seed < 1500; ++seed) {
     Story story(seed, 9, 1, {900});
     ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
@@ -237,7 +237,7 @@ TEST(Vaults, KeepWhatWasRestoredThroughTheLossOfTwoRegistrars) {
   }
 }
 
-TEST(Vaults, ChangeNoByteIfACopyWasLostUnnoticedBeforeTheRestore) {
+TEST(CheckpointStores, ChangeNoByteIfACopyWasLostUnnoticedBeforeTheRestore) {
   for (int seed = 0; seed < 200; ++seed) {
     Story story(seed, 8, 1, {900, 900});
     ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
@@ -250,8 +250,8 @@ TEST(Vaults, ChangeNoByteIfACopyWasLostUnnoticedBeforeTheRestore) {
   }
 }
 
-// A call may then hang or give a wrong result, but no vault may crash or stray outside its memory.
-TEST(Vaults, SurviveDamagedRecords) {
+// A call may then hang or give a wrong result, but no store may crash or stray outside its memory.
+TEST(CheckpointStores, SurviveDamagedRecords) {
   for (int seed = 0; seed < 1500; ++seed) {
     Story story(seed, 3, 1, {seed % 4 == 0 ? 70'000U : 900U});
     ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
@@ -264,7 +264,7 @@ TEST(Vaults, SurviveDamagedRecords) {
   }
 }
 
-TEST(Vaults, OutliveAllMachinesButOne) {
+TEST(CheckpointStores, OutliveAllMachinesButOne) {
   Story story(1, 6, 2, {5000, 70'000});
   ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
   for (MachineId machine = 0; machine < 5; ++machine) {
@@ -276,7 +276,7 @@ TEST(Vaults, OutliveAllMachinesButOne) {
   EXPECT_EQ(story.settled_step(1), 2);
 }
 
-TEST(Vaults, KeepTheOldCheckpointWhenMemoryIsShort) {
+TEST(CheckpointStores, KeepTheOldCheckpointWhenMemoryIsShort) {
   for (MachineId scarce : {0, 2}) {
     Story story(scarce, 4, 2, {70'000, 70'000});
     ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
@@ -286,7 +286,7 @@ TEST(Vaults, KeepTheOldCheckpointWhenMemoryIsShort) {
   }
 }
 
-TEST(Vaults, CopyAgainElsewhereWhenOneMachineHasNoMemory) {
+TEST(CheckpointStores, CopyAgainElsewhereWhenOneMachineHasNoMemory) {
   for (int seed = 0; seed < 20; ++seed) {
     Story story(seed, 4, 2, {700, 700});
     ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
@@ -297,8 +297,8 @@ TEST(Vaults, CopyAgainElsewhereWhenOneMachineHasNoMemory) {
   }
 }
 
-// With an odd number of vaults, the one opposite the surviving copy is alive.
-TEST(Vaults, CopyAgainElsewhereWhicheverMachineHasNoMemory) {
+// With an odd number of stores, the one opposite the surviving copy is alive.
+TEST(CheckpointStores, CopyAgainElsewhereWhicheverMachineHasNoMemory) {
   for (MachineId full : {1, 3, 4}) {
     Story story(full, 5, 1, {700});
     ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
@@ -311,7 +311,7 @@ TEST(Vaults, CopyAgainElsewhereWhicheverMachineHasNoMemory) {
 
 // The second copy's machine crashes at some step of a save during which the program stores. Then
 // the first copy's does, so the second restore shows what the other partner was given.
-TEST(Vaults, KeepBothCopiesTheSameWhileTheWindowChanges) {
+TEST(CheckpointStores, KeepBothCopiesTheSameWhileTheWindowChanges) {
   for (int seed = 0; seed < 120; ++seed) {
     Story story(seed, 6, 1, {300'000});
     ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
@@ -332,7 +332,7 @@ TEST(Vaults, KeepBothCopiesTheSameWhileTheWindowChanges) {
 }
 
 // A restore has seen the drop, and a save has followed, but the dropper has not had its answer.
-TEST(Vaults, DropOnlyOnce) {
+TEST(CheckpointStores, DropOnlyOnce) {
   int staged = 0;
   for (int seed = 0; seed < 1500; ++seed) {
     Story story(seed, 9, 1, {900});
@@ -354,7 +354,7 @@ TEST(Vaults, DropOnlyOnce) {
   EXPECT_GT(staged, 100);
 }
 
-TEST(Vaults, RefuseAWindowOfAnotherShape) {
+TEST(CheckpointStores, RefuseAWindowOfAnotherShape) {
   Story story(1, 3, 2, {700, 700});
   ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
   for (const std::vector<Contents>& contents :
@@ -367,7 +367,7 @@ TEST(Vaults, RefuseAWindowOfAnotherShape) {
   }
 }
 
-TEST(Vaults, SpreadCopiesEvenlyWithRecordsInProportionToTheRanks) {
+TEST(CheckpointStores, SpreadCopiesEvenlyWithRecordsInProportionToTheRanks) {
   constexpr MachineId kMachines = 16;
   constexpr Rank kEach = 16;
   Story story(1, kMachines, kEach, std::vector<std::size_t>(std::size_t{kMachines} * kEach, 100));
@@ -385,7 +385,7 @@ TEST(Vaults, SpreadCopiesEvenlyWithRecordsInProportionToTheRanks) {
 }
 
 // Changes of every density, across the borders of pieces and extents.
-TEST(Vaults, SendOnlyWhatChangedAndKeepNoZeros) {
+TEST(CheckpointStores, SendOnlyWhatChangedAndKeepNoZeros) {
   constexpr std::size_t kSize = 3 * kExtentBytes + 70'001;
   Story story(1, 2, 1, {kSize});
   Contents bytes(kSize);

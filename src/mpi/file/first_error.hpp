@@ -11,9 +11,9 @@
 namespace tidelock::mpi::file {
 
 // The first error at the lowest rank that had one.
-class Verdict {
+class FirstError {
  public:
-  explicit Verdict(const Comm& comm) : rank_(comm.rank()) {}
+  explicit FirstError(const Comm& comm) : rank_(comm.rank()) {}
 
   bool good() const { return error_class_ == MPI_SUCCESS; }
   // Runs `step`, unless an earlier one has failed.
@@ -28,7 +28,7 @@ class Verdict {
     }
   }
   void note(const Error& error);
-  void add(const Verdict& lower) {
+  void add(const FirstError& lower) {
     if (!lower.good()) *this = lower;
   }
   // Collective.

@@ -1,19 +1,20 @@
-// Hands out the space on this rank's shelf. Each block is free again once all its bodies have been
-// read, so a receiver that is slow holds up no other, and only the pages in use are ever touched.
+// Hands out the space in this rank's send pool. Each block is free again once all its bodies have
+// been read, so a receiver that is slow holds up no other, and only the pages in use are ever
+// touched.
 #pragma once
 
 #include <array>
 #include <boost/container/static_vector.hpp>
 #include <optional>
 
-#include "wire/lane.hpp"
+#include "wire/local_ring.hpp"
 
 namespace tidelock::mpi::port {
 
-class ShelfSpace {
+class SendPoolSpace {
  public:
-  static constexpr std::size_t kBlockBytes = wire::Shelf::kBlockBytes;
-  static constexpr std::size_t kBlocks = wire::Shelf::kBlocks;
+  static constexpr std::size_t kBlockBytes = wire::SendPool::kBlockBytes;
+  static constexpr std::size_t kBlocks = wire::SendPool::kBlocks;
 
   // The place for a body of at most kBlockBytes. `tidy` is called before a new block is touched,
   // to release what it can.

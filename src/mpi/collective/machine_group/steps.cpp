@@ -1,18 +1,18 @@
-#include "mpi/collective/island/steps.hpp"
+#include "mpi/collective/machine_group/steps.hpp"
 
 #include "mpi/collective/algorithm/butterflies.hpp"
 #include "mpi/collective/algorithm/tree_walks.hpp"
 #include "mpi/collective/algorithm/tuning.hpp"
-#include "mpi/collective/island/on_board.hpp"
+#include "mpi/collective/machine_group/through_buffer.hpp"
 
-namespace tidelock::mpi::collective::island {
+namespace tidelock::mpi::collective::machine_group {
 namespace {
 
 namespace by_messages {
 
 Routine fold_slices(Exchange& exchange, const Fold& fold, const Offsets& slices, Bytes mine,
                     MutableBytes work) {
-  const Team team = exchange.islands().neighbours();
+  const Team team = exchange.machine_groups().neighbours();
   const auto my_part_for = [&](int member) { return blocks_in(mine, slices, member, member + 1); };
   for (int step = 1; step < team.size; ++step) {
     const int member = (team.me + step) % team.size;
@@ -46,16 +46,17 @@ Routine fold_slices(Exchange& exchange, const Fold& fold, const Offsets& slices,
 }
 
 Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes blocks) {
-  return spread(exchange, exchange.islands().neighbours(), kWideRadix.within, offsets, blocks);
+  return spread(exchange, exchange.machine_groups().neighbours(), kWideRadix.within, offsets,
+                blocks);
 }
 
 Routine bcast(Exchange& exchange, MutableBytes data, int root) {
-  const Tree tree = tree_of(exchange.islands().neighbours(), root, kWideRadix.within);
+  const Tree tree = tree_of(exchange.machine_groups().neighbours(), root, kWideRadix.within);
   co_await fan_out(exchange, tree, data);
 }
 
 Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
-  const Team team = exchange.islands().neighbours();
+  const Team team = exchange.machine_groups().neighbours();
   if (team.size <= Grove::kMostTrees && mine.size() <= kSmallBytes) {
     copy_bytes(result, mine);
     co_await fold_all(exchange, team, fold, result);
@@ -74,32 +75,36 @@ Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes
 
 }  // namespace by_messages
 
-bool fits_board(const Exchange& exchange, const Fold& fold) {
-  return exchange.board() != nullptr &&
-         fold.item_bytes <= on_board::longest_item(*exchange.board());
+bool fits_shared_buffer(const Exchange& exchange, const Fold& fold) {
+  return exchange.shared_buffer() != nullptr &&
+         fold.item_bytes <= on_shared_buffer::longest_item(*exchange.shared_buffer());
 }
 
 }  // namespace
 
 Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result) {
-  const auto way = fits_board(exchange, fold) ? on_board::allreduce : by_messages::allreduce;
+  const auto way =
+      fits_shared_buffer(exchange, fold) ? on_shared_buffer::allreduce : by_messages::allreduce;
   return way(exchange, fold, mine, result);
 }
 
 Routine fold_slices(Exchange& exchange, const Fold& fold, const Offsets& slices, Bytes mine,
                     MutableBytes work) {
-  const auto way = fits_board(exchange, fold) ? on_board::fold_slices : by_messages::fold_slices;
+  const auto way =
+      fits_shared_buffer(exchange, fold) ? on_shared_buffer::fold_slices : by_messages::fold_slices;
   return way(exchange, fold, slices, mine, work);
 }
 
 Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes blocks) {
-  const auto way = exchange.board() != nullptr ? on_board::allgather : by_messages::allgather;
+  const auto way =
+      exchange.shared_buffer() != nullptr ? on_shared_buffer::allgather : by_messages::allgather;
   return way(exchange, offsets, blocks);
 }
 
 Routine bcast(Exchange& exchange, MutableBytes data, int root) {
-  const auto way = exchange.board() != nullptr ? on_board::bcast : by_messages::bcast;
+  const auto way =
+      exchange.shared_buffer() != nullptr ? on_shared_buffer::bcast : by_messages::bcast;
   return way(exchange, data, root);
 }
 
-}  // namespace tidelock::mpi::collective::island
+}  // namespace tidelock::mpi::collective::machine_group

@@ -1,12 +1,12 @@
-// The steps of island/steps.hpp, for an exchange that has a board.
+// The steps of machine group/steps.hpp, for an exchange that has a shared buffer.
 #pragma once
 
 #include "mpi/collective/exchange.hpp"
 
-namespace tidelock::mpi::collective::on_board {
+namespace tidelock::mpi::collective::on_shared_buffer {
 
-// The most that a board folds at once. An item must fit.
-std::size_t longest_item(const Board& board);
+// The most that a shared buffer folds at once. An item must fit.
+std::size_t longest_item(const SharedBuffer& shared_buffer);
 
 Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result);
 Routine fold_slices(Exchange& exchange, const Fold& fold, const Offsets& slices, Bytes mine,
@@ -14,4 +14,4 @@ Routine fold_slices(Exchange& exchange, const Fold& fold, const Offsets& slices,
 Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes blocks);
 Routine bcast(Exchange& exchange, MutableBytes data, int root);
 
-}  // namespace tidelock::mpi::collective::on_board
+}  // namespace tidelock::mpi::collective::on_shared_buffer

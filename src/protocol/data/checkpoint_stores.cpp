@@ -1,17 +1,18 @@
-// Runs the vault of each local rank, under a mutex of its own, so that a checkpoint holds up no
-// epoch. A vault is made when it is first needed.
-#include "protocol/checkpoint/vault.hpp"
+// Runs the checkpoint store of each local rank, under a mutex of its own, so that a checkpoint
+// holds up no epoch. A checkpoint store is made when it is first needed.
+#include "protocol/checkpoint/store.hpp"
 #include "protocol/data/local_rank.hpp"
 
 namespace tidelock::protocol {
 
-using checkpoint::Vault;
+using checkpoint::CheckpointStore;
 
 // About four slices long, so that saves take a small share of threads that are all busy.
 constexpr Time kSlicePatience = 2ms;
 
-struct DataPath::LocalVault final : checkpoint::Host {
-  LocalVault(DataPath& path, Rank rank) : data(path), vault(rank, *path.layout_, *this, now) {}
+struct DataPath::LocalCheckpointStore final : checkpoint::Host {
+  LocalCheckpointStore(DataPath& path, Rank rank)
+      : data(path), store(rank, *path.layout_, *this, now) {}
 
   std::byte* send(const wire::Header& header) override { return data.send(*turn, header); }
   checkpoint::Block allocate(std::size_t bytes) override { return data.host_.allocate(bytes); }
@@ -33,65 +34,67 @@ struct DataPath::LocalVault final : checkpoint::Host {
   Mutex mutex;
   Turn* turn = nullptr;
   Time now{};
-  Vault vault;
+  CheckpointStore store;
   bool introduced = false;  // to the machines that were not live when it was made
   bool slice_queued = false;
   std::atomic<bool> wants_tick = false;
 
-  // From the vaults of this machine. A turn's own queue would lose their order between threads.
+  // From the checkpoint stores of this machine. A turn's own queue would lose their order between
+  // threads.
   Mutex mail_mutex;
   Buffer mail;
 };
 
-DataPath::LocalVault& DataPath::vault_of(Rank rank) {
+DataPath::LocalCheckpointStore& DataPath::checkpoint_store_of(Rank rank) {
   LocalRank& owner = local(rank);
-  if (LocalVault* known = owner.vault.load()) return *known;
-  const std::lock_guard lock(vaults_mutex_);
+  if (LocalCheckpointStore* known = owner.store.load()) return *known;
+  const std::lock_guard lock(stores_mutex_);
   if (!layout_) layout_ = std::make_shared<checkpoint::Layout>(job_);
-  if (owner.vault.load() == nullptr) {
-    owner.vault = vaults_.emplace_back(std::make_shared<LocalVault>(*this, rank)).get();
+  if (owner.store.load() == nullptr) {
+    owner.store = stores_.emplace_back(std::make_shared<LocalCheckpointStore>(*this, rank)).get();
   }
-  return *owner.vault.load();
+  return *owner.store.load();
 }
 
-void DataPath::with_vault(Turn& turn, Rank rank, const std::function<void(Vault&)>& action) {
+void DataPath::with_checkpoint_store(Turn& turn, Rank rank,
+                                     const std::function<void(CheckpointStore&)>& action) {
   leave(turn);
-  LocalVault& held = vault_of(rank);
+  LocalCheckpointStore& held = checkpoint_store_of(rank);
   const std::lock_guard lock(held.mutex);
   turn.now_ = clock_.now();
   held.turn = &turn;
   held.now = std::max(held.now, turn.now_.running);
   if (!std::exchange(held.introduced, true)) {
     for (MachineId machine = 0; machine < peers_.size(); ++machine) {
-      held.vault.machine_changed(machine, peers_[machine].state);
+      held.store.machine_changed(machine, peers_[machine].state);
     }
   }
-  action(held.vault);
+  action(held.store);
   stop_writing(turn);
-  held.wants_tick.store(held.vault.wants_tick(), std::memory_order_relaxed);
-  if (!held.vault.busy() || std::exchange(held.slice_queued, true)) return;
+  held.wants_tick.store(held.store.wants_tick(), std::memory_order_relaxed);
+  if (!held.store.busy() || std::exchange(held.slice_queued, true)) return;
   const auto slice = [this, rank, &held](Turn& later) {
-    with_vault(later, rank, [&](Vault& vault) {
+    with_checkpoint_store(later, rank, [&](CheckpointStore& store) {
       held.slice_queued = false;
-      vault.work();
+      store.work();
     });
   };
   add_chore(slice, kSlicePatience);
 }
 
-std::byte* DataPath::mail_vault(Turn& turn, const wire::Header& header) {
+std::byte* DataPath::mail_checkpoint_store(Turn& turn, const wire::Header& header) {
   const Rank rank = header.destination;
   stop_writing(turn);
-  LocalVault& held = vault_of(rank);
+  LocalCheckpointStore& held = checkpoint_store_of(rank);
   start_writing(turn, held.mail_mutex);
   if (held.mail.empty()) {
     add_chore([this, rank, &held](Turn& later) {
-      with_vault(later, rank, [&](Vault& vault) {
+      with_checkpoint_store(later, rank, [&](CheckpointStore& store) {
         start_writing(later, held.mail_mutex);
         const Buffer mail = std::exchange(held.mail, {});
         stop_writing(later);
         for (Bytes rest = mail.view(); const auto record = wire::take_record(rest);) {
-          vault.receive(record);
+          store.receive(record);
         }
       });
     });
@@ -99,16 +102,17 @@ std::byte* DataPath::mail_vault(Turn& turn, const wire::Header& header) {
   return wire::start_record(held.mail.extend(wire::record_bytes(header.body_bytes)), header);
 }
 
-void DataPath::accept_for_vault(Turn& turn, const wire::Record& record) {
-  with_vault(turn, record.header.destination, [&](Vault& vault) { vault.receive(record); });
+void DataPath::accept_for_checkpoint_store(Turn& turn, const wire::Record& record) {
+  with_checkpoint_store(turn, record.header.destination,
+                        [&](CheckpointStore& store) { store.receive(record); });
 }
 
-bool DataPath::call_vault(Turn& turn, const wire::Record& record) {
+bool DataPath::call_checkpoint_store(Turn& turn, const wire::Record& record) {
   const Rank rank = record.header.source;
   if (record.header.kind == wire::Kind::kCheckpointEnd) {
     const auto end = record.as<wire::CheckpointEnd>();
     if (!end) return false;
-    with_vault(turn, rank, [&](Vault& vault) { vault.end_call(end->call); });
+    with_checkpoint_store(turn, rank, [&](CheckpointStore& store) { store.end_call(end->call); });
     tell(turn, rank, wire::Done{});
     return true;
   }
@@ -121,43 +125,50 @@ bool DataPath::call_vault(Turn& turn, const wire::Record& record) {
     });
     if (!window.memory) return false;
   }
-  with_vault(turn, rank, [&](Vault& vault) { vault.begin_call(*call, std::move(window)); });
+  with_checkpoint_store(
+      turn, rank, [&](CheckpointStore& store) { store.begin_call(*call, std::move(window)); });
   return true;
 }
 
-void DataPath::end_vault_calls(Turn& turn, Rank rank) {
-  if (local(rank).vault.load() != nullptr) with_vault(turn, rank, &Vault::rank_ended);
+void DataPath::end_checkpoint_store_calls(Turn& turn, Rank rank) {
+  if (local(rank).store.load() != nullptr)
+    with_checkpoint_store(turn, rank, &CheckpointStore::rank_ended);
 }
 
-// These two leave it to the workers, so that the control plane waits for no vault's slice.
-void DataPath::tell_vaults(MachineId machine) {
+// These two leave it to the workers, so that the control plane waits for no checkpoint store's
+// slice.
+void DataPath::tell_checkpoint_stores(MachineId machine) {
   for (const auto& each : locals_) {
-    if (each->vault.load() == nullptr) continue;
+    if (each->store.load() == nullptr) continue;
     add_chore([this, machine, rank = each->rank](Turn& turn) {
-      with_vault(turn, rank,
-                 [&](Vault& vault) { vault.machine_changed(machine, peers_[machine].state); });
+      with_checkpoint_store(turn, rank, [&](CheckpointStore& store) {
+        store.machine_changed(machine, peers_[machine].state);
+      });
     });
   }
 }
 
-void DataPath::tick_vaults() {
+void DataPath::tick_checkpoint_stores() {
   for (const auto& each : locals_) {
-    LocalVault* held = each->vault.load();
+    LocalCheckpointStore* held = each->store.load();
     if (held == nullptr || !held->wants_tick.exchange(false)) continue;
-    add_chore([this, rank = each->rank](Turn& turn) { with_vault(turn, rank, &Vault::tick); });
+    add_chore([this, rank = each->rank](Turn& turn) {
+      with_checkpoint_store(turn, rank, &CheckpointStore::tick);
+    });
   }
 }
 
 void DataPath::settle_questions(std::uint64_t through) {
   if (through <= settled_question_.load()) return;
   settled_question_ = through;
-  tick_vaults();
+  tick_checkpoint_stores();
 }
 
-void DataPath::describe_vaults(Turn& turn, Snapshot& snapshot) {
+void DataPath::describe_checkpoint_stores(Turn& turn, Snapshot& snapshot) {
   for (const auto& each : locals_) {
-    if (each->vault.load() == nullptr) continue;
-    with_vault(turn, each->rank, [&](const Vault& vault) { vault.describe(snapshot); });
+    if (each->store.load() == nullptr) continue;
+    with_checkpoint_store(turn, each->rank,
+                          [&](const CheckpointStore& store) { store.describe(snapshot); });
   }
 }
 

@@ -1,4 +1,4 @@
-// Blocking collectives on communicators that have been busy enough to get a board.
+// Blocking collectives on communicators that have been busy enough to get a shared buffer.
 #include <mpi-ext.h>
 #include <signal.h>
 #include <sys/resource.h>
@@ -49,7 +49,8 @@ std::int64_t shared_bytes(MPI_Comm comm = MPI_COMM_WORLD) {
   return file.st_blocks * 512;
 }
 
-// A sum whose rounding depends on its order is the same with a board, before it, and as a request.
+// A sum whose rounding depends on its order is the same with a shared buffer, before it, and as a
+// request.
 CASE(same_bits) {
   MPI_Comm busy = busy_comm();
   std::mt19937_64 random(me);
@@ -121,7 +122,8 @@ CASE(stopped_member) {
   }
 }
 
-// Each call meets the death on a board of its own. Whatever the dead rank had finished stands.
+// Each call meets the death in a shared buffer of its own. Whatever the dead rank had finished
+// stands.
 CASE(dead_member) {
   const int victim = ranks - 1;
   const std::array comms{busy_comm(), busy_comm(), busy_comm(), busy_comm(), busy_comm()};
@@ -193,7 +195,7 @@ CASE(steps_that_slip) {
   check_sum(busy_comm(), 5000);
 }
 
-// More communicators than may have a board, of which one rank holds more than the others.
+// More communicators than may have a shared buffer, of which one rank holds more than the others.
 CASE(many_communicators) {
   check_sum(busy_comm(), 1);
   for (int i = 0; i < 12; ++i) check_sum(MPI_COMM_WORLD, 1);
@@ -213,7 +215,7 @@ CASE(many_communicators) {
   CHECK_MSG(shared_bytes() - before < (most - before) / 8, "boards were left behind");
 }
 
-// It dies with boards that all the others have left.
+// It dies with shared buffers that all the others have left.
 CASE(dead_last_member) {
   const int victim = ranks - 1;
   const std::int64_t before = shared_bytes();
@@ -236,7 +238,7 @@ CASE(dead_last_member) {
   CHECK_MSG(shared_bytes(rest) - before < (most - before) / 4, "boards were left behind");
 }
 
-// One rank can map neither a board nor its neighbours' shelves.
+// One rank can map neither a shared buffer nor its neighbours' send pools.
 CASE(no_addresses) {
   std::size_t pages = 0;
   std::ifstream("/proc/self/statm") >> pages;

@@ -38,21 +38,22 @@ void on_answer(Rank source);
 }  // namespace inquiries
 
 // Lasts as long as one blocking call.
-class Vigil {
+class FinalizeProbe {
  public:
-  // Whether to look for a deserter before the next wait.
+  // Whether to look for a finalized peer before the next wait.
   bool is_due() { return inquiries::begun && is_time(); }
   // A rank in MPI_Finalize without which the wait cannot end. `comm` is for MPI_ANY_SOURCE.
-  std::optional<Rank> deserter(const port::Awaited& awaited, const Comm* comm = nullptr) const;
-  std::optional<Rank> deserter(const Request& request) const {
-    return deserter(request.awaited(), request.comm.get());
+  std::optional<Rank> finalized_peer(const port::Awaited& awaited,
+                                     const Comm* comm = nullptr) const;
+  std::optional<Rank> finalized_peer(const Request& request) const {
+    return finalized_peer(request.awaited(), request.comm.get());
   }
-  // Has the request do without its deserter. Returns whether it had one.
+  // Has the request do without its finalized peer. Returns whether it had one.
   bool relieve(Request& request) const;
 
  private:
   bool is_time();
-  bool has_deserted(Rank rank) const;
+  bool is_finalized_peer(Rank rank) const;
 
   Time began_{};
   Time looked_{};
@@ -64,9 +65,9 @@ class Vigil {
 template <class Done>
 void wait_for(Request& request, Done done) {
   port::Waiting waiting;
-  for (Vigil vigil; !done();) {
+  for (FinalizeProbe finalize_probe; !done();) {
     waiting.note([&] { return request.awaited(); });
-    if (!vigil.is_due() || !vigil.relieve(request)) port::wait();
+    if (!finalize_probe.is_due() || !finalize_probe.relieve(request)) port::wait();
   }
 }
 

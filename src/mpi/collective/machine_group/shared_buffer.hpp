@@ -1,4 +1,4 @@
-// Memory that the ranks of one island of one communicator share, through which its blocking
+// Memory that the ranks of one machine group of one communicator share, through which its blocking
 // collectives pass without messages. Each rank writes only what is its own, and never takes a lock,
 // so one that stops or dies merely fails to post.
 #pragma once
@@ -13,7 +13,7 @@
 
 namespace tidelock::mpi::collective {
 
-class Board final : public port::Condition {
+class SharedBuffer final : public port::Condition {
  public:
   static constexpr int kMostMembers = 256;
   static constexpr std::size_t kPostBytes = 128 * 1024;
@@ -27,14 +27,15 @@ class Board final : public port::Condition {
     bool operator==(const Call&) const = default;
   };
 
-  // The arena offset of a new board, unless there is no room.
+  // The arena offset of a new shared buffer, unless there is no room.
   static std::optional<std::uint64_t> reserve(int members);
-  // Null if this process has too many boards, or cannot map it. `ranks` are of the world.
-  static std::unique_ptr<Board> join(std::uint64_t offset, const std::vector<Rank>& ranks, int me);
+  // Null if this process has too many shared buffers, or cannot map it. `ranks` are of the world.
+  static std::unique_ptr<SharedBuffer> join(std::uint64_t offset, const std::vector<Rank>& ranks,
+                                            int me);
 
-  ~Board();
-  Board(const Board&) = delete;
-  Board& operator=(const Board&) = delete;
+  ~SharedBuffer();
+  SharedBuffer(const SharedBuffer&) = delete;
+  SharedBuffer& operator=(const SharedBuffer&) = delete;
 
   int size() const { return static_cast<int>(ranks_.size()); }
   int me() const { return me_; }
@@ -63,7 +64,7 @@ class Board final : public port::Condition {
   void before_sleep() override;
   // The world ranks that it is waiting for.
   std::vector<Rank> laggards() const;
-  // Call when others may have been waiting for what is now on the board.
+  // Call when others may have been waiting for what is now in the shared buffer.
   void wake_sleepers();
 
  private:
@@ -99,18 +100,18 @@ class Board final : public port::Condition {
     std::uint64_t turn = 0;
   };
 
-  Board(std::uint64_t offset, std::vector<Rank> ranks, int me);
+  SharedBuffer(std::uint64_t offset, std::vector<Rank> ranks, int me);
   static std::size_t bytes_for(int members);
   static void decline(std::uint64_t offset, const std::vector<Rank>& ranks, int me);
   // The last live member to leave gives the memory back. In case that one dies instead, the others
-  // look again when they next leave a board.
+  // look again when they next leave a shared buffer.
   struct Left {
     std::uint64_t offset;
     std::vector<Rank> ranks;
     int me;
   };
-  static void leave(Left board);
-  static bool free_if_deserted(const Left& board);  // returns whether it is gone
+  static void leave(Left shared_buffer);
+  static bool free_if_unused(const Left& shared_buffer);  // returns whether it is gone
   Post& post_of(int member) const { return seats_[member].posts[meetings_ % 2].post; }
   MutableBytes space_of(int member, std::size_t bytes) const;
   Post& next_piece() const { return head_->pieces[place_ % kStreamBytes / kUnitBytes]; }

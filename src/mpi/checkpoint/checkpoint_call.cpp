@@ -1,4 +1,4 @@
-#include "mpi/checkpoint/vault_call.hpp"
+#include "mpi/checkpoint/checkpoint_call.hpp"
 
 #include <mpi-ext.h>
 
@@ -32,21 +32,21 @@ std::optional<Error> obstacle(const Comm* members) {
 
 }  // namespace
 
-VaultCall::VaultCall(const wire::CheckpointCall& call) : id_(call.call) {
+CheckpointCall::CheckpointCall(const wire::CheckpointCall& call) : id_(call.call) {
   port::listeners.checkpoints = take_result;
   results[id_] = {};
   port::tell_engine(call);
 }
 
-VaultCall::~VaultCall() { end(); }
+CheckpointCall::~CheckpointCall() { end(); }
 
-void VaultCall::end() {
+void CheckpointCall::end() {
   if (results.erase(id_) == 0) return;
   port::tell_engine(wire::CheckpointEnd{id_});
   port::await_done();
 }
 
-wire::CheckpointResult VaultCall::await(const Comm* members) {
+wire::CheckpointResult CheckpointCall::await(const Comm* members) {
   const wire::CheckpointResult& result = results.at(id_);
   for (port::Waiting waiting; result.outcome == wire::CheckpointOutcome::kNone; port::wait()) {
     waiting.note([] { return port::Awaited{port::Activity::kCollective}; });

@@ -1,10 +1,10 @@
-#include "mpi/file/verdict.hpp"
+#include "mpi/file/first_error.hpp"
 
 #include "mpi/core/strings.hpp"
 
 namespace tidelock::mpi::file {
 
-void Verdict::note(const Error& error) {
+void FirstError::note(const Error& error) {
   if (!good()) return;
   error_class_ = error.error_class();
   // After a long path comes the cause, which matters more.
@@ -14,24 +14,24 @@ void Verdict::note(const Error& error) {
   copy_string(text, message_.data(), message_.size());
 }
 
-void Verdict::share(Comm& comm) {
-  *this = collective::allreduce_value(comm, *this, [](const Verdict& lower, Verdict higher) {
+void FirstError::share(Comm& comm) {
+  *this = collective::allreduce_value(comm, *this, [](const FirstError& lower, FirstError higher) {
     higher.add(lower);
     return higher;
   });
 }
 
-void Verdict::throw_if_bad(const Comm& comm) const {
+void FirstError::throw_if_bad(const Comm& comm) const {
   if (good()) return;
   if (rank_ == comm.rank()) throw Error(error_class_, "{}", message_.data());
   throw Error(error_class_, "at rank {}: {}", rank_, message_.data());
 }
 
 void together(Comm& comm, const std::function<void()>& step) {
-  Verdict verdict(comm);
-  verdict.attempt(step);
-  verdict.share(comm);
-  verdict.throw_if_bad(comm);
+  FirstError first_error(comm);
+  first_error.attempt(step);
+  first_error.share(comm);
+  first_error.throw_if_bad(comm);
 }
 
 void require_same(Comm& comm, std::int64_t value, const char* what) {

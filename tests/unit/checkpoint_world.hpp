@@ -1,4 +1,4 @@
-// A simulated job of real vaults. One seed decides the order of every record, slice and piece of
+// A simulated job of real stores. One seed decides the order of every record, slice and piece of
 // news.
 #pragma once
 
@@ -7,7 +7,7 @@
 #include <list>
 #include <random>
 
-#include "protocol/checkpoint/vault.hpp"
+#include "protocol/checkpoint/store.hpp"
 
 namespace tidelock::protocol::checkpoint {
 
@@ -42,9 +42,9 @@ struct ModelCall {
   Outcome outcome = Outcome::kNone;  // once the survivors have agreed
 };
 
-class VaultWorld {
+class CheckpointWorld {
  public:
-  VaultWorld(std::uint64_t seed, MachineId machines, Rank ranks_each);
+  CheckpointWorld(std::uint64_t seed, MachineId machines, Rank ranks_each);
 
   // A drop has one rank, and no contents that matter.
   ModelCall& call(Task task, const std::vector<Rank>& ranks, std::vector<Contents> contents,
@@ -60,7 +60,7 @@ class VaultWorld {
   // It runs on, and reaches those that have not yet heard.
   void expel(MachineId machine);
   void kill(Rank rank);
-  // Changes one field of a record that is under way between two vaults.
+  // Changes one field of a record that is under way between two stores.
   void damage_a_record();
   bool is_alive(Rank rank) const { return !killed_[rank] && !lost_[job_.machine_of[rank]]; }
   MachineId registrar(std::uint32_t term) const {
@@ -80,7 +80,7 @@ class VaultWorld {
 
  private:
   struct Node final : Host {
-    Node(VaultWorld& its_world, Rank its_rank);
+    Node(CheckpointWorld& its_world, Rank its_rank);
     std::byte* send(const wire::Header& header) override;
     Block allocate(std::size_t bytes) override;
     std::uint64_t question_membership() override { return 1; }
@@ -88,11 +88,11 @@ class VaultWorld {
     bool has_failed(Rank other) override { return world.killed_[other]; }
     void checkpoint_event(const CheckpointEvent& event) override { world.events.push_back(event); }
 
-    VaultWorld& world;
+    CheckpointWorld& world;
     Rank rank;
     MachineId machine;
     std::deque<std::pair<MachineId, MachineState>> news;
-    Vault vault;
+    CheckpointStore store;
   };
 
   using Action = std::function<void()>;

@@ -16,12 +16,12 @@ struct alignas(kCacheLine) Cell {
   std::uint32_t bytes;
   union {
     std::byte body[kLongest];
-    std::uint32_t place;  // of a longer body, on its sender's shelf
+    std::uint32_t place;  // of a longer body, in its sender's send pool
   };
 };
 
 // A ring of cells in a receiver's mailbox, which one sender has claimed.
-struct Lane {
+struct LocalRing {
   static constexpr std::uint32_t kCells = 128;
 
   // Processors fetch lines in pairs.
@@ -32,7 +32,7 @@ struct Lane {
 };
 
 // The longer bodies of one sender, for all its receivers.
-struct Shelf {
+struct SendPool {
   static constexpr std::size_t kBlockBytes = 16 * 1024 + 128;
   static constexpr std::size_t kBlocks = 128;
 

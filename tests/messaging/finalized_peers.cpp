@@ -8,7 +8,7 @@ using namespace test;
 
 namespace {
 
-constexpr int kDeserter = 0;  // the root of every tree
+constexpr int kFinalizedPeer = 0;  // the root of every tree
 constexpr int kLong = 8 << 20;
 
 void have_an_error() { CHECK_CLASS(MPI_Send(nullptr, 0, MPI_INT, ranks, 0, world), MPI_ERR_RANK); }
@@ -19,7 +19,7 @@ MPI_Request receive_from(int rank, MPI_Comm comm) {
   return request;
 }
 
-// Each call is made by a pair of its own, on a communicator of theirs and the deserter's.
+// Each call is made by a pair of its own, on a communicator of theirs and the finalized peer's.
 CASE(every_wait_ends) {
   MPI_Comm comm = MPI_COMM_NULL, made;
   MPI_Win win;
@@ -63,13 +63,14 @@ CASE(every_wait_ends) {
   CHECK_EQ(ranks, 2 * std::ssize(calls) + 1);
   const int mine = (me - 1) / 2;
   for (int pair = 0; pair < std::ssize(calls); ++pair) {
-    CHECK_MPI(MPI_Comm_split(world, me == kDeserter || pair == mine ? 0 : MPI_UNDEFINED, 0, &made));
+    CHECK_MPI(
+        MPI_Comm_split(world, me == kFinalizedPeer || pair == mine ? 0 : MPI_UNDEFINED, 0, &made));
     if (made == MPI_COMM_NULL) continue;
     comm = made;
     CHECK_MPI(MPI_Win_create(nullptr, 0, 1, MPI_INFO_NULL, comm, &win));
     CHECK_MPI(MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN));
   }
-  me == kDeserter ? have_an_error() : calls[mine]();
+  me == kFinalizedPeer ? have_an_error() : calls[mine]();
 }
 
 // Five ranks. Rank 1 learns when inquiries have had their time, and only then ends the other waits.
@@ -77,27 +78,27 @@ CASE(waits_that_can_end_are_left_alone) {
   std::vector<std::uint8_t> data(kLong);
   MPI_Status status;
   int index = 0;
-  if (me == kDeserter) {
+  if (me == kFinalizedPeer) {
     CHECK_MPI(MPI_Buffer_attach(MPI_BUFFER_AUTOMATIC, 0));
     CHECK_MPI(MPI_Bsend(pattern(kLong, 1).data(), kLong, MPI_BYTE, 2, 1, world));
     have_an_error();
   } else if (me == 1) {
     for (int round = 0; round < 2; ++round) {
-      CHECK_CLASS(MPI_Recv(nullptr, 0, MPI_INT, kDeserter, 0, world, &status), MPI_ERR_OTHER);
+      CHECK_CLASS(MPI_Recv(nullptr, 0, MPI_INT, kFinalizedPeer, 0, world, &status), MPI_ERR_OTHER);
     }
     for (const int rank : {2, 3, 4}) CHECK_MPI(MPI_Send(nullptr, 0, MPI_INT, rank, 0, world));
   } else if (me == 2) {
-    MPI_Request both[] = {receive_from(kDeserter, world), receive_from(1, world)};
+    MPI_Request both[] = {receive_from(kFinalizedPeer, world), receive_from(1, world)};
     CHECK_MPI(MPI_Waitany(2, both, &index, &status));
     CHECK_EQ(index, 1);
     CHECK_MPI(MPI_Cancel(&both[0]));
     CHECK_MPI(MPI_Wait(&both[0], &status));
-    CHECK_MPI(MPI_Recv(data.data(), kLong, MPI_BYTE, kDeserter, 1, world, &status));
+    CHECK_MPI(MPI_Recv(data.data(), kLong, MPI_BYTE, kFinalizedPeer, 1, world, &status));
     CHECK(data == pattern(kLong, 1));
   } else if (me == 3) {
     CHECK_MPI(MPI_Recv(nullptr, 0, MPI_INT, MPI_ANY_SOURCE, 0, world, &status));
   } else {
-    MPI_Request request = receive_from(kDeserter, world);
+    MPI_Request request = receive_from(kFinalizedPeer, world);
     std::thread waiter([request]() mutable { CHECK_MPI(MPI_Wait(&request, MPI_STATUS_IGNORE)); });
     CHECK_MPI(MPI_Recv(nullptr, 0, MPI_INT, 1, 0, world, &status));
     CHECK_MPI(MPI_Cancel(&request));

@@ -1,4 +1,4 @@
-#include "mpi/file/fence.hpp"
+#include "mpi/file/lock_check.hpp"
 
 #include <mpi-ext.h>
 
@@ -56,7 +56,7 @@ bool has_no_successor(const rma::Access& access) {
   if (!access.epoch.granted() || access.error() == MPIX_ERR_LOCK_RECLAIMED) return true;
   if (port::failed(access.peer)) return access.error() != MPIX_ERR_LOCK_LOST;
   return access.error() == MPIX_ERR_REVOKED &&
-         !access.epoch.was_given_up(port::standing_of(access.peer).era);
+         !access.epoch.was_given_up(port::peer_state_of(access.peer).link_generation);
 }
 
 void refuse_failed_lock(const rma::Access& access, Hold hold) {

@@ -1,12 +1,12 @@
-// The steps of a collective that stay within this rank's island.
+// The steps of a collective that stay within this rank's machine group.
 //
-// Each has a way by messages, and a quicker one on a board. Both fold the members' values from the
-// right, v0 OP (v1 OP (...)), so a result does not depend on which way it took.
+// Each has a way by messages, and a quicker one in a shared buffer. Both fold the members' values
+// from the right, v0 OP (v1 OP (...)), so a result does not depend on which way it took.
 #pragma once
 
 #include "mpi/collective/exchange.hpp"
 
-namespace tidelock::mpi::collective::island {
+namespace tidelock::mpi::collective::machine_group {
 
 // Every member gets the fold of all. `mine` is not empty. Here and below it may be the result.
 Routine allreduce(Exchange& exchange, const Fold& fold, Bytes mine, MutableBytes result);
@@ -21,4 +21,4 @@ Routine allgather(Exchange& exchange, const Offsets& offsets, MutableBytes block
 // `root` is a member.
 Routine bcast(Exchange& exchange, MutableBytes data, int root);
 
-}  // namespace tidelock::mpi::collective::island
+}  // namespace tidelock::mpi::collective::machine_group

@@ -1,0 +1,128 @@
+#include "protocol/checkpoint/copies.hpp"
+
+namespace tidelock::protocol::checkpoint {
+namespace {
+
+using Verb = Order::Verb;
+
+// What a machine's transfers may have under way together. Other traffic queues behind no more.
+constexpr std::size_t kMachineCredit = 8 << 20;
+constexpr std::size_t kLeastCredit = 4 * kPieceBytes;
+constexpr std::size_t kMostCredit = 2 << 20;
+
+}  // namespace
+
+Copies::Copies(Post& post, Calls& calls)
+    : post_(post),
+      calls_(calls),
+      credit_(std::clamp(kMachineCredit / post.layout.checkpoint_stores_beside(post.self),
+                         kLeastCredit, kMostCredit)) {}
+
+Copies::Slot* Copies::find(const Name& name, std::uint32_t segment) {
+  const auto found = slots_.find({name, segment});
+  return found == slots_.end() ? nullptr : &found->second;
+}
+
+void Copies::receive(Rank from, const Name& name, const Order& order) {
+  const Duty duty{name, from, order};
+  if (order.serial == 0 || order.verb > Verb::kFetch || !is_size(order.size) ||
+      order.source >= post_.layout.stores()) {
+    return answer(duty, Outcome::kFault);
+  }
+  if (order.verb == Verb::kFetch) return start_inflow(duty);
+  if (order.verb == Verb::kComplete) {
+    outflows_.push_back(
+        {.name = name,
+         .to = from,
+         .pull = {order.serial, order.segment, Pull::Shape::kAll, order.source_copy},
+         .credit = 1,
+         .duty = duty});
+    return;
+  }
+  Slot& slot = slots_[{name, order.segment}];
+  slot.registrar = from;
+  keep_only(slot, order.keep);
+  if (order.verb == Verb::kSettle && order.keep == 0) blocks_.stop_waiting();
+  if (order.verb == Verb::kSettle) return settling_.push_back(duty);
+  if (order.changes_only != 0 &&
+      (slot.settled == 0 || slot.merging || slot.image.size != order.size)) {
+    return answer(duty, Outcome::kMissing);
+  }
+  start_draft(slot, order);
+  if (order.verb == Verb::kCopy) return start_inflow(duty);
+  slot.call = order.call;
+  answer(duty,
+         calls_.memory(order.call, order.size) == nullptr ? Outcome::kAbandoned : Outcome::kDone);
+}
+
+// A transfer that needed another copy finds it gone at its next piece.
+void Copies::keep_only(Slot& slot, Serial copy) {
+  if (slot.draft && slot.drafted == copy && slot.complete) {
+    // A registrar waits for one merge before it orders the next draft from the same base.
+    if (slot.merging) slot.merging->discard(blocks_);
+    slot.merging = std::move(slot.draft);
+    slot.settled = copy;
+  } else if (slot.draft) {
+    slot.draft->discard(blocks_);
+  }
+  slot.draft.reset();
+  slot.drafted = slot.call = 0;
+  if (slot.settled == copy) return;
+  if (slot.merging) slot.merging->discard(blocks_);
+  slot.merging.reset();
+  slot.image.discard(blocks_);
+  slot.settled = 0;
+}
+
+void Copies::start_draft(Slot& slot, const Order& order) {
+  slot.draft.emplace(order.size, order.changes_only != 0 ? &slot.image : nullptr);
+  slot.drafted = order.serial;
+  slot.complete = false;
+}
+
+void Copies::answer(const Duty& duty, Outcome outcome, bool source_failed) {
+  post_.send(duty.registrar, duty.name,
+             Answer{duty.order.serial, duty.order.segment, outcome, source_failed});
+}
+
+void Copies::machines_failed() {
+  outflows_.remove_if([&](const Outflow& outflow) { return post_.failed(outflow.to); });
+  for (auto inflow = inflows_.begin(); inflow != inflows_.end();) {
+    const auto each = inflow++;
+    if (post_.failed(each->order.source) || post_.failed(each->registrar)) {
+      end_inflow(each, Outcome::kMissing, post_.failed(each->order.source));
+    }
+  }
+  for (auto& [key, slot] : slots_) {
+    if (!post_.failed(slot.registrar)) continue;
+    slot.registrar = post_.registrar(key.first);
+    post_.send(slot.registrar, key.first, Holding{key.second, slot.settled != 0});
+  }
+}
+
+bool Copies::busy() const {
+  return !settling_.empty() || blocks_.is_freeing() ||
+         std::ranges::any_of(outflows_, [](const Outflow& each) { return each.credit > 0; });
+}
+
+void Copies::work(Effort& allowance) {
+  while (allowance > 0 && (blocks_.is_freeing() || !settling_.empty())) {
+    if (blocks_.is_freeing()) {
+      blocks_.free_one(allowance);
+      continue;
+    }
+    const Duty& duty = settling_.front();
+    Slot* slot = find(duty.name, duty.order.segment);
+    if (slot != nullptr && slot->merging) {
+      if (slot->merging->merge(slot->image, blocks_, allowance)) slot->merging.reset();
+      continue;
+    }
+    const Serial held = slot == nullptr ? 0 : slot->settled;
+    answer(duty, held == duty.order.keep ? Outcome::kDone : Outcome::kMissing);
+    if (held == 0 && slot != nullptr && !slot->draft) slots_.erase({duty.name, duty.order.segment});
+    settling_.pop_front();
+  }
+  send_pieces(allowance);
+}
+
+}  // namespace tidelock::protocol::checkpoint

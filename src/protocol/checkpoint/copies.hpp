@@ -1,0 +1,90 @@
+// The copies that one store holds. It decides nothing: copies.cpp carries out registrars' orders,
+// and transfers.cpp moves the bytes, as fast as each receiver gives credit.
+#pragma once
+
+#include <list>
+
+#include "base/buffer.hpp"
+#include "protocol/checkpoint/calls.hpp"
+#include "protocol/checkpoint/image.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+class Copies {
+ public:
+  Copies(Post& post, Calls& calls);
+
+  void receive(Rank from, const Name& name, const Order& order);
+  void receive(Rank from, const Name& name, const Pull& pull);
+  void receive(Rank from, const Name& name, const Credit& credit);
+  void receive(Rank from, const Name& name, const Piece& piece, Bytes packed);
+  void receive(Rank from, const Name& name, const Last& last);
+  void machines_failed();
+
+  bool wants_tick() const { return blocks_.has_spares(); }
+  bool busy() const;
+  void work(Effort& allowance);
+
+ private:
+  using Key = std::pair<Name, std::uint32_t>;  // of a segment
+
+  // What the store has of one segment.
+  struct Slot {
+    Rank registrar = 0;
+    Serial settled = 0;  // the copy in `image`, once `merging` is over
+    Image image;
+    std::optional<Draft> merging;
+    Serial drafted = 0;
+    std::optional<Draft> draft;
+    bool complete = false;
+    CallId call = 0;  // whose window fills the draft, if it is this store's own
+  };
+
+  // An order that is still to be answered.
+  struct Duty {
+    Name name;
+    Rank registrar = 0;
+    Order order;
+    std::uint32_t uncredited = 0;
+  };
+
+  struct Outflow {
+    Name name;
+    Rank to = 0;
+    Pull pull;
+    std::int64_t next = 0;
+    std::int64_t credit = 0;
+    std::optional<Duty> duty;  // instead of a receiver, to complete a draft
+  };
+
+  // copies.cpp
+  Slot* find(const Name& name, std::uint32_t segment);
+  void keep_only(Slot& slot, Serial copy);
+  void start_draft(Slot& slot, const Order& order);
+  void answer(const Duty& duty, Outcome outcome, bool source_failed = false);
+
+  // transfers.cpp
+  using Inflow = std::list<Duty>::iterator;
+  void start_inflow(const Duty& duty);
+  Inflow find_inflow(Rank from, const Name& name, Serial serial, std::uint64_t segment);
+  Draft* draft_for(const Duty& inflow);
+  Outcome take(const Duty& inflow, const Changes& changes);
+  void end_inflow(Inflow inflow, Outcome outcome, bool source_failed = false);
+  Outcome send_piece(Outflow& outflow, Effort& allowance);
+  void send_pieces(Effort& allowance);
+
+  Post& post_;
+  Calls& calls_;
+  const std::uint32_t credit_;  // of each transfer
+
+  std::map<Key, Slot> slots_;
+  std::list<Duty> inflows_;
+  std::list<Outflow> outflows_;
+  std::list<Duty> settling_;  // answered once merged, and once what must be freed is
+  Blocks blocks_{post_};
+
+  std::vector<Patch> patches_;
+  Buffer piece_;  // of a window that is not mapped, or of a draft
+};
+
+}  // namespace tidelock::protocol::checkpoint
