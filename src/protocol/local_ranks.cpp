@@ -76,8 +76,10 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
     case Kind::kAbort:
       return with<wire::Abort>(record, [&](const auto& abort) {
         const Bytes reason = record.body.subspan(sizeof abort);
-        const Verdict verdict{static_cast<int>(abort.status),
-                              {reinterpret_cast<const char*>(reason.data()), reason.size()}};
+        const Verdict verdict{
+            .status = abort.status,
+            .reason = {reinterpret_cast<const char*>(reason.data()), reason.size()},
+            .follows_death = abort.follows_death != 0};
         post([=, this] { abort_job(verdict); });
       });
     default:

@@ -93,7 +93,8 @@ struct RankNews {
 // Followed by the reason, as text.
 struct Abort {
   static constexpr Kind kKind = Kind::kAbort;
-  std::int64_t status = 0;
+  std::int32_t status = 0;
+  std::int32_t follows_death = 0;  // a fatal error that only tells of another rank's death
 };
 
 struct RankFailed {

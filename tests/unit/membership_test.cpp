@@ -150,7 +150,7 @@ TEST_F(MembershipTest, AnEarlyExitBecomesAFailureOnceAnotherRankCallsInit) {
   run(2s);
   expect_verdict(1,
                  "rank 1 on m1 exited with status 0 without calling MPI_Finalize, and the program "
-                 "has set no error handler");
+                 "has set no error handler (--initial-errhandler sets one from the start)");
 }
 
 TEST_F(MembershipTest, ACrashAfterFinalizingStillFailsAProgramWithoutHandlers) {

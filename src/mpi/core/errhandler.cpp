@@ -59,7 +59,9 @@ std::shared_ptr<Errhandler> choose(MPI_Errhandler handle, Function* Errhandler::
 }
 
 [[noreturn]] void die(int code, const std::string& cause) {
-  end_job(code > 0 && code < 126 ? code : EXIT_FAILURE, cause);
+  const bool follows_death = code == MPIX_ERR_PROC_FAILED || code == MPIX_ERR_PROC_FAILED_PENDING ||
+                             code == MPIX_ERR_LOCK_RECLAIMED;
+  end_job(code > 0 && code < 126 ? code : EXIT_FAILURE, cause, follows_death);
 }
 
 HandlerCall prepare(const Errhandler* handler, std::uintptr_t owner, const Error& error) {

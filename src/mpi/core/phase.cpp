@@ -37,10 +37,11 @@ void check_outside_rank(std::string_view routine) {
               phase == Phase::kBeforeInit ? "before MPI_Init" : "after MPI_Finalize");
 }
 
-void end_job(int status, std::string_view cause) {
+void end_job(int status, std::string_view cause, bool follows_death) {
   if (phase == Phase::kRunning) {
     port::abort_job(status,
-                    formatted("rank {} on {}: {}", port::my_rank(), port::machine_name(), cause));
+                    formatted("rank {} on {}: {}", port::my_rank(), port::machine_name(), cause),
+                    follows_death);
   }
   std::fflush(nullptr);
   fmt::print(stderr, "tidelock: {}\n", cause);

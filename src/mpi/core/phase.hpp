@@ -17,7 +17,7 @@ inline std::atomic<Phase> phase = Phase::kBeforeInit;
 inline int program_number = 0;
 
 // Ends the job with a message that names this rank, its machine and the cause.
-[[noreturn]] void end_job(int status, std::string_view cause);
+[[noreturn]] void end_job(int status, std::string_view cause, bool follows_death = false);
 
 // Throws, unless this is a forked child and the routine uses only the process's own memory.
 [[gnu::cold]] void check_outside_rank(std::string_view routine);

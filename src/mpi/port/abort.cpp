@@ -3,13 +3,16 @@
 
 #include <csignal>
 #include <cstdio>
+#include <thread>
 
 #include "mpi/port/channel.hpp"
+#include "mpi/port/port.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
 
 constexpr unsigned kFlushSeconds = 3;
+constexpr Time kTimeForNews = 1s;
 
 int exit_status = 0;
 
@@ -33,16 +36,26 @@ void flush_or_leave() {
   std::fflush(nullptr);
 }
 
+// A lock's report can come before the news of how its holder died, or with no death at all.
+void await_news_of_death() {
+  const Entry entry;
+  for (Time waited{}; failed_ranks().empty() && waited < kTimeForNews; waited += 1ms) {
+    std::this_thread::sleep_for(1ms);
+    poll();
+  }
+}
+
 }  // namespace
 
-void abort_job(int status, std::string_view reason) {
+void abort_job(int status, std::string_view reason, bool follows_death) {
   exit_status = status;
   if (!channel.launched || channel.mailbox == nullptr) {
     fmt::print(stderr, "{}\n", reason);
   } else {
+    if (follows_death) await_news_of_death();
     reason = reason.substr(0, 1024);
     std::byte* body = begin_record(wire::header_for<wire::Abort>(0, channel.rank, reason.size()));
-    std::memcpy(wire::put(body, wire::Abort{status}), reason.data(), reason.size());
+    std::memcpy(wire::put(body, wire::Abort{status, follows_death}), reason.data(), reason.size());
   }
   flush_or_leave();
   leave();

@@ -15,8 +15,9 @@ namespace tidelock::mpi::port {
 void attach();
 // Says that this rank has finalized, and makes progress until every rank has finalized or failed.
 void finalize();
-// Ends the whole job. The launcher prints `reason` and exits with `status`.
-[[noreturn]] void abort_job(int status, std::string_view reason);
+// Ends the whole job. The launcher prints `reason` and exits with `status`. If this only follows
+// another rank's death, the status is that death's.
+[[noreturn]] void abort_job(int status, std::string_view reason, bool follows_death);
 
 Rank my_rank();
 Rank world_size();

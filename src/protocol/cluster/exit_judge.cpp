@@ -158,8 +158,21 @@ std::optional<Verdict> ExitJudge::fatal_loss(const MachineSet& final,
                                              const MachineSet& crashed) const {
   if (progress_.tolerant) return std::nullopt;
   std::optional<Verdict> lost = loss(final, crashed);
-  if (lost && progress_.initialized) lost->reason += ", and the program has set no error handler";
+  if (lost && progress_.initialized) {
+    lost->reason += ", and the program has set no error handler";
+    if (!progress_.any_survivor) lost->reason += " (--initial-errhandler sets one from the start)";
+  }
   return lost;
+}
+
+Verdict ExitJudge::first_cause(const Verdict& abort, const MachineSet& final,
+                               const MachineSet& crashed) const {
+  if (!abort.follows_death) return abort;
+  std::optional<Verdict> lost =
+      progress_.tolerant ? loss(final, crashed) : fatal_loss(final, crashed);
+  if (!lost) return abort;
+  lost->reason += formatted("; then {}", abort.reason);
+  return *lost;
 }
 
 Verdict ExitJudge::verdict(const MachineSet& final, const MachineSet& crashed) const {

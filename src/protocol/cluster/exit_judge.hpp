@@ -31,6 +31,9 @@ class ExitJudge {
 
   // The verdict on a program without error handlers, if it has lost a rank or a machine.
   std::optional<Verdict> fatal_loss(const MachineSet& final, const MachineSet& crashed) const;
+  // The verdict for an abort. One that follows a death takes that death's status.
+  Verdict first_cause(const Verdict& abort, const MachineSet& final,
+                      const MachineSet& crashed) const;
   // The verdict once every machine has ended or is final.
   Verdict verdict(const MachineSet& final, const MachineSet& crashed) const;
   Verdict exit_verdict() const;

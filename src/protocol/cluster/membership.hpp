@@ -51,6 +51,7 @@ struct Verdict {
   std::string reason;           // empty if the status is 0
   bool all_ended = false;       // every machine that is not final has seen its ranks to their end
   bool overtook_abort = false;  // an order to abort came when the job was already complete
+  bool follows_death = false;   // a survivor's fatal error, so the death decides the status
 };
 
 class Membership {

@@ -59,7 +59,7 @@ void Termination::set_progress(const LocalProgress& progress) {
 
 void Termination::abort(const Verdict& verdict, Time now) {
   if (is_running()) {
-    end_job(verdict, true, now);
+    end_job(judge_.first_cause(verdict, roster_.final(), roster_.crashed()), true, now);
   } else if (!farewell_ && !verdict_) {
     verdict_ = verdict;
   } else if (farewell_ && !farewell_->notice().aborted) {
