@@ -15,10 +15,10 @@ An atomic write also waited for ever for the rank's own `lockf`, and now passes 
 
 **Other ways.** If one rank locked the bytes of all, they could write at once, but its death would unlock a paused rank's write, and atomic mode needs each rank's own lock. If all locked at once, ranks whose spans overlap would deadlock.
 
-**Still open.** In a nonblocking collective write, a rank with no lock does its part while input is handled, where it cannot wait for a file lock. The close of a revoked file waits for no other rank, so it cannot ask a holder either.
-In atomic mode an access waits for as long as another process keeps its `lockf`. `clients/foreign_lockf` is expected to fail.
+**Left open then,** and [since narrowed](file-last-late-changes.md). In a nonblocking collective write, a rank with no lock does its part while input is handled, where it cannot wait for a file lock. The close of a revoked file waits for no other rank, so it cannot ask a holder either.
+In atomic mode an access [waited for another process's `lockf`](file-program-locks.md).
 A folder's lock keeps to one machine on NFS, so creations are not ordered there. Nothing here was run on a network file system.
 
 **Cost.** Not timed. Every open has one more reduction, and under a lock it opens the folder. A turn takes three reductions and a confirmation of every lock, and a collective write has one for each rank that relies on another's lock.
 
-**Tests.** Those scenes; `group_iwrite` is expected to fail. `an_atomic_write_passes_the_ranks_own_file_lock` and `a_failed_deletion_keeps_the_programs_lock` in `tests/files/locks.cpp`.
+**Tests.** Those scenes. `an_atomic_write_passes_the_ranks_own_file_lock` and `a_failed_deletion_keeps_the_programs_lock` in `tests/files/locks.cpp`.

@@ -49,6 +49,13 @@ void File::require_seekable() const {
   }
 }
 
+void File::refuse_for_local_locks(const char* what) {
+  storage->throw_aloud(Error(MPI_ERR_UNSUPPORTED_OPERATION,
+                             "{} needs fcntl locks that hold between machines, which {} lacks; on "
+                             "Lustre, mount with flock and not localflock",
+                             what, name));
+}
+
 Guard::Need File::need_of_locks(Guard::Use use) const {
   if (atomic) return Guard::Need::kAlways;
   const bool fenced = use == Guard::Use::kWrite && is_confirmed(window_hold());

@@ -26,6 +26,7 @@ struct File : std::enable_shared_from_this<File> {
   void require_readable() const;
   void require_writable() const;
   void require_seekable() const;
+  [[noreturn]] void refuse_for_local_locks(const char* what);
   // What atomic mode, or a window's lock that may guard the file, asks of a call that begins now.
   Guard::Need need_of_locks(Guard::Use use) const;
   // Under a window's lock, waits for a rank that lost it while it was changing any part of the
@@ -46,6 +47,9 @@ struct File : std::enable_shared_from_this<File> {
   int mode = 0;
   std::optional<Storage> storage;
   bool is_copy = false;  // perhaps not the file that rank 0 has opened, and so only to be read
+  // Whether any rank cannot see rank 0's locks on the file, and on that of the shared pointer.
+  bool locks_are_local = false;
+  bool pointer_locks_are_local = false;
   ErrhandlerSlot errhandler;
   Hints hints;
   std::vector<int> mergers;              // all ranks, in the order in which they are asked to merge

@@ -25,6 +25,8 @@ constexpr Time kLongestCourtesy = 2 * kLongestNap;
 
 constexpr std::int64_t kFarBytes = std::int64_t{1} << 60;
 constexpr std::int64_t kFirstClaim = Walk::kBeyond + kFarBytes;
+constexpr ByteSpan kPastClaims{kFirstClaim + Walk::kBeyond / 2,
+                               kFirstClaim + Walk::kBeyond / 2 + 1};
 
 struct flock lock_of(int type, ByteSpan bytes) {
   struct flock lock {};
@@ -72,33 +74,63 @@ bool conflicts(int fd, int type, ByteSpan bytes) {
   return lock && lock->l_type != F_UNLCK;
 }
 
-// The lock of a process is none of the library's, and the program may keep it for good.
-bool is_programs(const struct flock& lock) { return lock.l_type != F_UNLCK && lock.l_pid != -1; }
-bool is_own(const struct flock& lock) { return is_programs(lock) && lock.l_pid == getpid(); }
+// The library's locks belong to no process, and never run to the end of the file. A network file
+// system names no process even for a program's lock.
+bool is_plainly_programs(const struct flock& lock) {
+  return lock.l_type != F_UNLCK && (lock.l_pid != -1 || lock.l_len == 0);
+}
+
+ByteSpan overlap(const struct flock& lock, ByteSpan bytes) {
+  const bool ends_within = lock.l_len != 0 && lock.l_len < bytes.end - lock.l_start;
+  return {std::max<std::int64_t>(lock.l_start, bytes.begin),
+          ends_within ? lock.l_start + lock.l_len : bytes.end};
+}
+
+// A write lock of this process is in the way of the open file, but not of the process.
+bool is_own_to_write(int fd, const struct flock& lock, ByteSpan bytes) {
+  const ByteSpan part = overlap(lock, bytes);
+  struct flock others = lock_of(F_WRLCK, part);
+  return lock.l_type == F_WRLCK && fcntl(fd, F_GETLK, &others) == 0 && others.l_type == F_UNLCK &&
+         conflicts(fd, F_RDLCK, part);
+}
 
 // A lock of the program's that runs to the end of the file covers every claim and badge.
 bool is_claimed(int fd, int type, ByteSpan bytes) {
   const auto lock = obstacle(fd, type, claim_on(bytes));
-  return lock && lock->l_type != F_UNLCK && !is_programs(*lock);
+  return lock && lock->l_type != F_UNLCK && !is_plainly_programs(*lock);
+}
+
+// The library's holders take their badge first, if no lock runs to the end of the file. So while
+// this rank has every badge, whatever is in its way is a program's.
+bool take_all_badges(int fd, int type) {
+  return !conflicts(fd, F_WRLCK, kPastClaims) && set_lock(fd, type, {Walk::kBeyond, kFirstClaim});
+}
+
+void keep_own_badge(int fd) {
+  const ByteSpan own = badge_of(port::my_rank());
+  for (const ByteSpan rest : {ByteSpan{Walk::kBeyond, own.begin}, ByteSpan{own.end, kFirstClaim}}) {
+    if (rest.begin < rest.end) set_lock(fd, F_UNLCK, rest);
+  }
 }
 
 // Locks all of the bytes that `need` does not leave out. If it fails, it may have locked some.
-bool set_lock_around(int fd, int type, ByteSpan bytes, Guard::Need need) {
+Guard::Attempt set_lock_around(int fd, int type, ByteSpan bytes, Guard::Need need,
+                               bool has_all_badges) {
+  using enum Guard::Attempt;
   for (std::vector<ByteSpan> rest{bytes}; !rest.empty();) {
     const ByteSpan part = rest.back();
     rest.pop_back();
     if (part.end <= part.begin || set_lock(fd, type, part)) continue;
-    if (errno != EAGAIN && errno != EACCES) return false;
+    if (errno != EAGAIN && errno != EACCES) return errno == EINTR ? kBusy : kFailed;
     const auto lock = obstacle(fd, type, part);
-    errno = EAGAIN;
-    if (!lock || !is_programs(*lock)) return false;
-    if (need == Guard::Need::kAlways && !(is_own(*lock) && lock->l_type == F_WRLCK)) return false;
-    rest.push_back({part.begin, lock->l_start});
-    if (lock->l_len != 0 && lock->l_len < part.end - lock->l_start) {
-      rest.push_back({lock->l_start + lock->l_len, part.end});
-    }
+    if (!lock || lock->l_type == F_UNLCK) return kBusy;
+    if (!has_all_badges && !is_plainly_programs(*lock)) return kBusy;
+    if (need == Guard::Need::kAlways && !is_own_to_write(fd, *lock, part)) return kBehindProgram;
+    const ByteSpan left_out = overlap(*lock, part);
+    rest.push_back({part.begin, left_out.begin});
+    rest.push_back({left_out.end, part.end});
   }
-  return true;
+  return kLocked;
 }
 
 std::optional<Rank> stopped_holder(const Storage& storage, Patience patience) {
@@ -118,14 +150,6 @@ void refuse_stopped_holder(const Storage& storage) {
   if (holder) {
     throw Error(MPIX_ERR_UNREACHABLE, "world rank {} has locked {}, and does not answer", *holder,
                 storage.path());
-  }
-}
-
-// Such a lock neither keeps other readers out nor lets this rank write.
-void refuse_own_read_lock(const Storage& storage, int type, ByteSpan bytes) {
-  const auto lock = obstacle(storage.fd(), type, bytes);
-  if (lock && is_own(*lock) && lock->l_type == F_RDLCK) {
-    throw Error(MPI_ERR_FILE_IN_USE, "this process has locked {} to read", storage.path());
   }
 }
 
@@ -154,17 +178,25 @@ void Guard::wait_for_lock(ByteSpan bytes, int type, Need need) {
   const int fd = storage_.fd();
   Time waited{};
   Time unused{};
+  std::optional<Time> behind_program_since;
   while (need == Need::kAlways || obstacle(fd, type, bytes)) {
     const bool overdue = waited >= timing::kPauseLimit;
     bool in_vain = false;
     if (!overdue && unused < kLongestCourtesy && is_claimed(fd, type, bytes)) {
       const bool stuck = waited >= kClaimAfter && stopped_holder(storage_, Patience::kBounded);
       in_vain = stuck || !conflicts(fd, F_WRLCK, bytes);
-    } else if (try_lock(bytes, type, need)) {
-      break;
     } else {
-      if (overdue) refuse_stopped_holder(storage_);
-      if (overdue && need == Need::kAlways) refuse_own_read_lock(storage_, type, bytes);
+      const Attempt attempt = try_lock(bytes, type, need, waited >= kClaimAfter);
+      if (attempt == Attempt::kLocked) break;
+      if (attempt == Attempt::kBehindProgram) {
+        if (!behind_program_since) behind_program_since = waited;
+        if (waited - *behind_program_since >= timing::kPauseLimit) {
+          storage_.throw_aloud(
+              Error(MPI_ERR_FILE_IN_USE, "a program keeps a lock on {}", storage_.path()));
+        }
+      } else if (overdue) {
+        refuse_stopped_holder(storage_);
+      }
       if (waited >= kClaimAfter) set_lock(fd, type, claim_on(bytes));
     }
     const Time slept = nap(waited);
@@ -179,23 +211,30 @@ Guard::~Guard() {
   if (among_threads_) set_lock(storage_.fd(), F_UNLCK, {0, kFirstClaim});
 }
 
-bool Guard::try_lock(ByteSpan bytes, int type, Need need) {
+Guard::Attempt Guard::try_lock(ByteSpan bytes, int type, Need need, bool has_waited) {
   std::unique_lock turn(storage_.locking, std::try_to_lock);
   if (!turn) {
     const port::Absence absence;  // the thread whose turn it is may need the library
     turn.lock();
   }
   const int fd = storage_.fd();
-  if (set_lock_around(fd, type, badge_of(port::my_rank()), Need::kIfPossible) &&
-      set_lock_around(fd, type, bytes, need)) {
+  Attempt attempt = set_lock_around(fd, type, badge_of(port::my_rank()), Need::kIfPossible, false);
+  if (attempt == Attempt::kLocked) {
+    attempt = set_lock_around(fd, type, bytes, need, false);
+    if (attempt == Attempt::kBusy && has_waited && take_all_badges(fd, type)) {
+      attempt = set_lock_around(fd, type, bytes, need, true);
+      if (attempt == Attempt::kLocked) keep_own_badge(fd);
+    }
+  }
+  if (attempt == Attempt::kLocked) {
     among_threads_ = std::move(turn);
-    return true;
+    return attempt;
   }
   const int cause = errno;
   set_lock(fd, F_UNLCK, {0, kFirstClaim});
   errno = cause;
-  if (cause != EAGAIN && cause != EACCES && cause != EINTR) throw_errno("lock", storage_.path());
-  return false;
+  if (attempt == Attempt::kFailed) throw_errno("lock", storage_.path());
+  return attempt;
 }
 
 bool is_stopped(Rank rank, Patience patience) {
@@ -206,7 +245,7 @@ bool is_stopped(Rank rank, Patience patience) {
 void await_readers(const Storage& storage, ByteSpan bytes) {
   for (Time waited{};; waited += nap(waited)) {
     const auto lock = obstacle(storage.fd(), F_WRLCK, bytes);
-    if (!lock || lock->l_type == F_UNLCK || is_programs(*lock)) return;
+    if (!lock || lock->l_type == F_UNLCK || is_plainly_programs(*lock)) return;
     if (waited >= timing::kPauseLimit) refuse_stopped_holder(storage);
   }
 }

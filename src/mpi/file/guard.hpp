@@ -12,8 +12,10 @@ class Guard {
  public:
   enum class Use : std::uint8_t { kRead, kWrite };
   // In rising order. kIfPossible does without on a file system that has no locks, and leaves out
-  // bytes that a program has locked. kAlways leaves out only those that this process has, to write.
+  // bytes that a program has locked. kAlways leaves out only those that this process has, to write,
+  // and throws MPI_ERR_FILE_IN_USE if a program keeps any others.
   enum class Need : std::uint8_t { kNone, kIfPossible, kAlways };
+  enum class Attempt : std::uint8_t { kLocked, kBusy, kBehindProgram, kFailed };
 
   Guard(Storage& storage, ByteSpan bytes, Use use, Need need);
   ~Guard();
@@ -22,7 +24,7 @@ class Guard {
 
  private:
   void wait_for_lock(ByteSpan bytes, int type, Need need);
-  bool try_lock(ByteSpan bytes, int type, Need need);
+  Attempt try_lock(ByteSpan bytes, int type, Need need, bool has_waited);
 
   Storage& storage_;
   std::unique_lock<std::mutex> among_threads_;
@@ -37,7 +39,8 @@ bool is_stopped(Rank rank, Patience patience);
 // Whether anything else, such as the program, has a lock on the file.
 bool is_locked(const Storage& storage);
 
-// A lock on a byte beyond any data, by which other ranks can tell that they opened the same file.
+// A lock on a byte beyond any data, by which other ranks can tell that they opened the same file,
+// and that its locks hold between them.
 class Beacon {
  public:
   Beacon(const Storage& storage, std::uint64_t token);

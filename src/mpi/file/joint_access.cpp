@@ -24,6 +24,8 @@ struct CommonFacts {
     active += lower.active;
     least = std::min(least, lower.least);
     most = std::max(most, lower.most);
+    least_active = std::min(least_active, lower.least_active);
+    survives_loss |= lower.survives_loss;
   }
 
   // One rank may hold a window's lock for all, but not for those that have as strong a one.
@@ -40,6 +42,8 @@ struct CommonFacts {
   Hints hints;
   Hold least;
   Hold most;
+  Hold least_active = Hold::kExclusive;
+  bool survives_loss = false;  // of a lock that can pass on, at some rank
   bool unmerged = false;
   bool refused = false;
   int writers = 0;
@@ -92,6 +96,15 @@ void JointAccess::await_earlier_holders() {
   if (uncut_) end_with_file();
 }
 
+// A turn waits for a file lock and for the windows' targets, which a nonblocking call cannot.
+void JointAccess::refuse_without_turns() {
+  file_->storage->throw_aloud(
+      Error(MPI_ERR_UNSUPPORTED_OPERATION,
+            "one rank's lock on a window cannot guard another's part of a nonblocking write to {}; "
+            "use the blocking call",
+            file_->name));
+}
+
 Routine JointAccess::run(Exchange& exchange) {
   EarlyExit departure{*file_};
   Routine routine = transfer(exchange);
@@ -103,12 +116,16 @@ Routine JointAccess::transfer(Exchange& exchange) {
   const int ranks = file_->comm->size();
   const auto run_alone = [&] { first_error_.attempt([&] { access_->run_alone(); }); };
   const auto own_outlook = [&] {
-    CommonFacts own{
-        .hints = file_->hints, .least = hold_, .most = hold_, .unmerged = unmerged_ || at_once_};
+    CommonFacts own{.hints = file_->hints,
+                    .least = hold_,
+                    .most = hold_,
+                    .survives_loss = survives_loss_,
+                    .unmerged = unmerged_ || at_once_};
     if (first_error_.good()) {
       own.survey = Survey::of(access_->walk);
       own.writers = access_->direction == Direction::kWrite ? 1 : 0;
       own.active = access_->walk.done() ? 0 : 1;
+      if (own.active != 0) own.least_active = hold_;
     }
     return own;
   };
@@ -124,6 +141,8 @@ Routine JointAccess::transfer(Exchange& exchange) {
   }
   if (!all.refused && all.writers % ranks != 0) {
     first_error_.note(Error(MPI_ERR_NOT_SAME, "some ranks read while others write"));
+  } else if (!all.refused && !may_wait_ && all.survives_loss && all.needs_turn(all.least_active)) {
+    first_error_.attempt([&] { refuse_without_turns(); });
   } else if (!all.refused && all.favours_merging(ranks)) {
     Merge merge(exchange, *file_, *access_, all.hints, all.survey.span, first_error_);
     entrusted_ = all.writers > 0;

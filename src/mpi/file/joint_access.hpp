@@ -34,12 +34,15 @@ class JointAccess {
  private:
   void end_with_file();
   void await_earlier_holders();
+  [[noreturn]] void refuse_without_turns();
   collective::Routine transfer(collective::Exchange& exchange);
 
   std::shared_ptr<File> file_;
   FirstError first_error_;
   std::optional<Access> access_;
   Hold hold_ = window_hold();
+  // Otherwise the loss of a lock ends the job, with its reason.
+  bool survives_loss_ = may_pass_on(hold_) && holds_lock_with_handler();
   std::optional<Walk> uncut_;  // before it was ended with the file
   bool may_wait_ = true;
   bool has_turns_ = false;  // alike at all ranks

@@ -83,7 +83,21 @@ struct Start {
   std::uint64_t token = 0;
   MPI_Offset pointer = 0;
   bool has_pointer_file = false;
+  bool has_beacon = false;
   bool has_local_beacon = false;
+  bool has_pointer_beacon = false;
+};
+
+// What a rank finds amiss once it has opened the file too.
+struct Findings {
+  Findings operator|(const Findings& other) const {
+    return {in_doubt || other.in_doubt, misses_beacon || other.misses_beacon,
+            misses_pointer_beacon || other.misses_pointer_beacon};
+  }
+
+  bool in_doubt = false;  // whether it is rank 0's file
+  bool misses_beacon = false;
+  bool misses_pointer_beacon = false;
 };
 
 enum class Likeness : std::uint8_t { kSame, kUnknown, kCopy };
@@ -135,6 +149,8 @@ void open_everywhere(File& file, MPI_Info info) {
   Comm& comm = *file.comm;
   Start first{FirstError(comm), file.mode};
   std::optional<Beacon> beacon;
+  std::optional<Beacon> pointer_beacon;
+  const std::optional<Storage>& pointer_file = file.shared_pointer.file();
   const auto open = [&](int mask) {
     file.hints.adopt(info_of(info));
     file.storage.emplace(path_of(file.name), flags_of(file.mode) & mask,
@@ -158,27 +174,36 @@ void open_everywhere(File& file, MPI_Info info) {
       if (!file.storage) open(~0);
       if ((file.mode & MPI_MODE_APPEND) != 0) first.pointer = file.size();
       if (comm.size() == 1) return;
-      first.has_pointer_file = file.shared_pointer.has_file();
-      first.has_local_beacon =
-          beacon.emplace(*file.storage, first.token).lit() && file.storage->is_local();
+      first.has_pointer_file = pointer_file.has_value();
+      first.has_beacon = beacon.emplace(*file.storage, first.token).lit();
+      first.has_local_beacon = first.has_beacon && file.storage->is_local();
+      first.has_pointer_beacon =
+          pointer_file && pointer_beacon.emplace(*pointer_file, first.token).lit();
     });
   }
   first = collective::bcast_value(comm, first, 0);
   first.first_error.throw_if_bad(comm);
   const bool writes = (file.mode & MPI_MODE_RDONLY) == 0;
-  Likeness likeness = Likeness::kSame;
+  Findings own;
   together(comm, [&] {
     if (file.mode != first.mode) throw Error(MPI_ERR_NOT_SAME, "the access mode is not rank 0's");
     if (comm.rank() == 0) return;
     // A rank that made a file of its own, on a disk that is not shared, would lose its data there.
     if ((file.mode & MPI_MODE_CREATE) != 0) refresh_folder_of(path_of(file.name));
     open(~(O_CREAT | O_EXCL));
-    likeness = likeness_of(file, first);
+    own.misses_beacon = first.has_beacon && file.storage->is_regular() &&
+                        !Beacon::shows_in(*file.storage, first.token);
+    own.misses_pointer_beacon =
+        first.has_pointer_beacon && pointer_file && !Beacon::shows_in(*pointer_file, first.token);
+    const Likeness likeness = likeness_of(file, first);
     if (writes && likeness == Likeness::kCopy) refuse_copy(*file.storage);
+    own.in_doubt = likeness != Likeness::kSame;
   });
-  const bool in_doubt = likeness != Likeness::kSame;
-  file.is_copy = in_doubt && !writes;
-  if (writes && at_any_rank(comm, in_doubt)) refuse_untouched(comm, *file.storage, in_doubt);
+  const Findings any = collective::allreduce_value(comm, own, std::bit_or());
+  file.is_copy = own.in_doubt && !writes;
+  file.locks_are_local = writes && any.misses_beacon;
+  file.pointer_locks_are_local = any.misses_pointer_beacon;
+  if (writes && any.in_doubt) refuse_untouched(comm, *file.storage, own.in_doubt);
   file.pointer = first.pointer;
   file.shared_pointer.start_at(first.pointer);
 }

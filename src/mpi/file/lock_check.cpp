@@ -5,6 +5,7 @@
 #include <list>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/port/bulletin.hpp"
 #include "mpi/port/news.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/rma/window.hpp"
@@ -51,9 +52,15 @@ void confirm_locks() {
   }
 }
 
-// Whether a failed lock was refused, or as far as is known ended with its target or its window.
+// Whether a failed lock guards nothing: the program knows that it never had it, or as far as is
+// known it ended with its target or its window.
 bool has_no_successor(const rma::Access& access) {
-  if (!access.epoch.granted() || access.error() == MPIX_ERR_LOCK_RECLAIMED) return true;
+  if (!access.epoch.granted() || access.error() == MPIX_ERR_LOCK_RECLAIMED) {
+    return access.epoch.was_failure_told() || access.error() == MPIX_ERR_PROC_FAILED ||
+           access.error() == MPIX_ERR_REVOKED;
+  }
+  // The target may have passed it on meanwhile, and have had no time to say so.
+  if (access.is_far() && port::may_have_been_silent_since(access.opened_at())) return false;
   if (port::failed(access.peer)) return access.error() != MPIX_ERR_LOCK_LOST;
   return access.error() == MPIX_ERR_REVOKED &&
          !access.epoch.was_given_up(port::peer_state_of(access.peer).link_generation);

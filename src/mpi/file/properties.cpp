@@ -101,6 +101,7 @@ void File_get_position_shared(MPI_File fh, MPI_Offset* offset) {
 void File_set_atomicity(MPI_File fh, int flag) {
   File& file = files.get(fh);
   require_same(*file.comm, flag != 0 ? 1 : 0, "flags");
+  if (flag != 0 && file.locks_are_local) file.refuse_for_local_locks("atomic mode");
   file.atomic = flag != 0;
 }
 

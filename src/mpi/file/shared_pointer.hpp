@@ -18,7 +18,7 @@ class SharedPointer {
   // A rank that is alone needs no hidden file, and does not call this.
   void open(const Storage& beside, std::uint64_t token, int flags);
   void remove_name() const;
-  bool has_file() const { return storage_.has_value(); }
+  const std::optional<Storage>& file() const { return storage_; }
   bool is_missing() const { return failure_ && failure_->error_class() == MPI_ERR_NO_SUCH_FILE; }
   // Whether it is in the folder of the file itself, and not only beside a link.
   bool is_beside(const Storage& file) const;

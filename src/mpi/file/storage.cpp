@@ -92,15 +92,18 @@ Storage::Storage(std::string path, int flags, int permissions, Patience patience
 
 std::optional<Identity> Storage::identity() const { return identify(fd(), "", AT_EMPTY_PATH); }
 
-// File calls only return their errors by default, so a program may never look at this one.
+void Storage::throw_aloud(const Error& error) {
+  if (!has_spoken_.exchange(true)) std::fprintf(stderr, "tidelock: %s\n", error.what());
+  throw Error(error);
+}
+
 std::int64_t Storage::write_some(std::int64_t offset, Bytes bytes) try {
   const ssize_t written =
       insist("write", [&] { return pwrite(fd_.get(), bytes.data(), bytes.size(), offset); });
   if (written == 0) throw Error(MPI_ERR_IO, "{} takes no more bytes at {}", path_, offset);
   return written;
 } catch (const Error& error) {
-  if (!write_failed_.exchange(true)) std::fprintf(stderr, "tidelock: %s\n", error.what());
-  throw;
+  throw_aloud(error);
 }
 
 bool Storage::is_deleted() const {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/ids.hpp"
+#include "mpi/core/error.hpp"
 #include "mpi/datatype/datatype.hpp"
 #include "mpi/file/own_fd.hpp"
 
@@ -63,6 +64,10 @@ class Storage {
   void sync();
   void close();
 
+  // For an error that costs data. File calls only return their errors by default, and a program
+  // may never look, so the first is printed too.
+  [[noreturn]] void throw_aloud(const Error& error);
+
   std::mutex locking;  // the threads share one set of locks
 
  private:
@@ -81,7 +86,7 @@ class Storage {
   bool on_nfs_ = false;
   bool local_ = false;
   int flush_errno_ = 0;
-  std::atomic<bool> write_failed_ = false;
+  std::atomic<bool> has_spoken_ = false;
 };
 
 }  // namespace tidelock::mpi::file

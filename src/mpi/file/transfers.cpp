@@ -31,7 +31,9 @@ MPI_Offset own_pointer(File& file, MPI_Offset etypes, Undo& undo) {
   return from;
 }
 
+// For independent calls. In a collective one only rank 0 moves it, so any locks will do.
 MPI_Offset shared_pointer(File& file, MPI_Offset etypes, Undo& undo) {
+  if (file.pointer_locks_are_local) file.refuse_for_local_locks("the shared pointer");
   const MPI_Offset from = file.shared_pointer.advance(etypes);
   undo = [&file, from, etypes] { file.shared_pointer.give_back(from, etypes); };
   return from;
@@ -102,8 +104,8 @@ MPI_Status in_order(MPI_File handle, const Operands& operands) {
   MPI_Offset start = 0;
   const bool refused = std::ranges::min(sizes) < 0;  // nothing moves then, nor does the pointer
   if (comm.rank() == 0 && !refused) {
-    Undo never;  // the call may succeed at other ranks
-    access.place([&] { return start = shared_pointer(file, before(comm.size()), never); });
+    // This is never undone, since the call may succeed at other ranks.
+    access.place([&] { return start = file.shared_pointer.advance(before(comm.size())); });
   }
   start = collective::bcast_value(comm, start, 0);
   if (comm.rank() != 0 && !refused) access.place([&] { return start + before(comm.rank()); });

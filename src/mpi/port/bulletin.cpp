@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "base/clock.hpp"
 #include "mpi/port/channel.hpp"
 
 namespace tidelock::mpi::port {
@@ -14,6 +15,7 @@ using Subject = std::pair<std::uint64_t, Rank>;
 // Never destroyed: programs call MPI_Finalize from exit handlers.
 auto& versions = *new std::unordered_map<Subject, std::uint32_t, boost::hash<Subject>>;
 auto& silent_machines = *new std::unordered_set<MachineId>;
+auto& silence_heard_at = *new std::unordered_map<MachineId, Time>;
 std::uint64_t noted = 0;
 
 }  // namespace
@@ -44,7 +46,16 @@ bool silent(Rank rank) {
   return !silent_machines.empty() && silent_machines.contains(machine_of(rank));
 }
 
+bool may_have_been_silent_since(Time when) {
+  for (Rank rank = 0; rank < world_size(); ++rank) {
+    const auto heard = silence_heard_at.find(machine_of(rank));
+    if (heard != silence_heard_at.end() && heard->second >= when && !failed(rank)) return true;
+  }
+  return false;
+}
+
 void note_silence(const wire::Silence& silence) {
+  silence_heard_at[silence.machine] = read_clock();
   if (silence.silent != 0) {
     silent_machines.insert(silence.machine);
   } else {

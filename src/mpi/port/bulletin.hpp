@@ -16,6 +16,9 @@ std::uint64_t versions_noted();
 bool paused(Rank rank);
 // The rank's machine does not answer, whether or not calls to it fail yet.
 bool silent(Rank rank);
+// Whether this machine has been frozen since then, or another that still lives has been silent, as
+// all are to one that is cut off.
+bool may_have_been_silent_since(Time when);
 void note_silence(const wire::Silence& silence);
 
 }  // namespace tidelock::mpi::port

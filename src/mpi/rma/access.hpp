@@ -173,6 +173,7 @@ class Access {
   // Whether its machine may have slept through an expulsion since the epoch began. The unlock of
   // such an epoch waits for a sign of life, so that a lost lock is known to have been reclaimed.
   bool is_old() const { return is_far() && read_clock() - opened_at_ >= timing::kOldEpoch; }
+  Time opened_at() const { return opened_at_; }  // if it is far
 
   const ContextId window;
   const int target;

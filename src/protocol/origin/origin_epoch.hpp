@@ -96,6 +96,7 @@ class OriginEpoch {
 
   // The program is being told of the failure, and so of the report that caused it.
   Failure tell();
+  bool was_failure_told() const { return failure_told_; }
   // The thread has asked how this target fared.
   void hand_over(Thread thread);
   // Whether a call on all targets saved everything here before the lock was lost, and no call has

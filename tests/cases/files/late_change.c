@@ -119,7 +119,7 @@ static void change_with_mate(MPI_File* file) {
     MPI_File_write_at_all(*file, 32L * rank, half, 32, MPI_BYTE, MPI_STATUS_IGNORE);
   } else if (is("group_iwrite")) {
     MPI_File_iwrite_at_all(*file, 32L * rank, half, 32, MPI_BYTE, &request);
-    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    if (MPI_Wait(&request, MPI_STATUS_IGNORE) != MPI_SUCCESS) stop_if_due();  // it was refused
   } else if (is("group_close")) {
     if (rank == kHolder) raise(SIGSTOP);
     MPI_File_close(file);
