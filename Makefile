@@ -1,8 +1,8 @@
 # The entry points. Each installs what is missing, then builds what it needs with CMake.
 BUILD ?= build
 JOBS ?= $(shell nproc)
-# Each test waits for cores of its own, so this only limits how many can run at once.
-TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
+# Each test waits for its cores, so this only limits how many can run at once.
+TEST_JOBS ?= $(JOBS)
 # Part of a test's name, and for `make repeat` how often and since when. See tests/README.md.
 export T
 TIMES ?= 20

@@ -1,19 +1,24 @@
 """What every test gets: cores of its own, `mpi` and `network`, and a report when it fails."""
 
 import contextlib
+import math
 import os
 import re
 import shlex
 import time
 
 import pytest
+from xdist.scheduler import LoadScheduling
 
-from harness import evidence
-from harness.cores import own_cores
+from harness import costs, evidence
+from harness.cores import WHOLE, own_cores
 from harness.launcher import ROOT, Launcher
 from harness.network import Network
+from harness.processor_time import ProcessorTime
 from harness.selection import changed_files, touched_by
 from harness.stalls import StallMeter
+
+MOST_LOAD_TO_SHARE = 0.5
 
 
 def pytest_addoption(parser):
@@ -21,11 +26,23 @@ def pytest_addoption(parser):
     parser.addoption("--only", default="", help="run the tests whose full name holds this text")
     parser.addoption("--touched-since", help="run the tests that changed since this commit")
     parser.addoption("--no-skips", action="store_true", help="fail a test that would be skipped")
+    parser.addoption("--record-costs", help="add each test's times to this file")
 
 
 def pytest_configure(config):
     if config.option.build:  # a test may change the directory
         config.option.build = os.path.abspath(config.option.build)
+
+
+class InOrder(LoadScheduling):
+    """Keeps tests in one queue. A worker needs to know only its next one."""
+
+    def _send_tests(self, node, num):
+        super()._send_tests(node, min(num, 2 - len(self.node2pending[node])))
+
+
+def pytest_xdist_make_scheduler(config, log):
+    return InOrder(config, log)
 
 
 def _name(item):
@@ -43,6 +60,23 @@ def _cores_wanted(item):
     return max(marker.args[0] if marker else 4, parameters.get("ranks", 1))
 
 
+def _kind_of_build(config):
+    return "sanitized" if Launcher(config.option.build).sanitizers else "plain"
+
+
+def _shares_wanted(item):
+    """Enough even if all its load falls on one core, as mpiexec binds ranks to the first."""
+    if item.get_closest_marker("whole_cores"):
+        return WHOLE
+    return max(1, math.ceil(item.cost.load * WHOLE))
+
+
+def _turn(item):
+    """Cores stand idle while a test waits for the other kind to end, or for many smaller ones."""
+    whole_cores = _cores_wanted(item) if item.get_closest_marker("whole_cores") else 0
+    return not item.get_closest_marker("computing"), -whole_cores, -item.cost.seconds
+
+
 def pytest_collection_modifyitems(config, items):
     since, sanitized = config.option.touched_since, Launcher(config.option.build).sanitizers
     touched = touched_by(changed_files(since)) if since else ""  # every name starts with ""
@@ -53,15 +87,33 @@ def pytest_collection_modifyitems(config, items):
         and item.nodeid.startswith(touched)
         and not (sanitized and item.get_closest_marker("unsanitized"))
     ]
-    # Cores stand idle while a test waits for the other kind to end, or for many smaller ones.
-    items.sort(key=lambda item: (not item.get_closest_marker("computing"), -_cores_wanted(item)))
+    recorded = costs.recorded(_kind_of_build(config))
+    for item in items:
+        item.cost = recorded[_name(item)]
+        if item.cost.load > MOST_LOAD_TO_SHARE or item.get_closest_marker("computing"):
+            item.add_marker("whole_cores")
+    items.sort(key=_turn)
+
+
+@contextlib.contextmanager
+def _recording(item):
+    started = time.monotonic()
+    with ProcessorTime() as used:
+        yield
+    names = item.config.option.record_costs, _kind_of_build(item.config), _name(item)
+    costs.record(*names, time.monotonic() - started, used.seconds)
 
 
 @pytest.fixture(autouse=True)
 def stall_meter(request):
-    """Runs the test on cores of its own, and watches them."""
-    computing = bool(request.node.get_closest_marker("computing"))
-    with own_cores(_cores_wanted(request.node), computing), StallMeter() as meter:
+    """Runs the test on the cores that it was lent, and watches them."""
+    item = request.node
+    computing = bool(item.get_closest_marker("computing"))
+    with (
+        own_cores(_cores_wanted(item), computing, _shares_wanted(item)),
+        _recording(item) if item.config.option.record_costs else contextlib.nullcontext(),
+        StallMeter() as meter,
+    ):
         yield meter
 
 

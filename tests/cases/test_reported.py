@@ -49,13 +49,22 @@ CASES = all_cases()
 OPEN = {line.split()[0]: line.split()[1:] for _, line in lines_of("open/*.txt")}
 
 
+# These time something short.
+WHOLE_CORES = {"epochs/held_by_third", "epochs/pscw_pipeline", "epochs/starve"}
+# These read the memory or the processes of the whole host.
+WHOLE_HOST = {"windows/freed_pages", "signals/term_twice_behind_env"}
+
+
 def parameter(name):
-    if name not in OPEN:
-        return pytest.param(CASES[name], id=name)
-    still_open = pytest.mark.xfail(
-        reason="a known issue", raises=Broken, strict="sometimes" not in OPEN[name]
-    )
-    return pytest.param(CASES[name], id=name, marks=still_open)
+    marks = []
+    if name in OPEN:
+        strict = "sometimes" not in OPEN[name]
+        marks.append(pytest.mark.xfail(reason="a known issue", raises=Broken, strict=strict))
+    if name.partition("-")[0] in WHOLE_CORES | WHOLE_HOST:
+        marks.append(pytest.mark.whole_cores)
+    if name in WHOLE_HOST:
+        marks.append(pytest.mark.cores(os.cpu_count()))
+    return pytest.param(CASES[name], id=name, marks=marks)
 
 
 class Broken(AssertionError):

@@ -183,6 +183,7 @@ CASE(steps_that_slip) {
   constexpr int kPart = (4 << 20) / sizeof(Item);
   for (const auto& [usual, odd] : {std::pair(1, 0), {kPart, 2 * kPart}, {2 * kPart, kPart}}) {
     MPI_Comm comm = busy_comm();
+    CHECK_MPI(MPI_Barrier(MPI_COMM_WORLD));  // or the slip fails a rank that is still in busy_comm
     const std::vector<Item> values(2 * kPart, 1);
     std::vector<Item> sums(values.size());
     const int count = me == 1 ? odd : usual;

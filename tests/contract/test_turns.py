@@ -4,6 +4,8 @@ import pytest
 
 from contract.matrix import each
 
+pytestmark = pytest.mark.whole_cores
+
 DEATHS = [(1, "kill"), (11, "kill"), (11, "crash")]
 ABSENCES = [(1, "pause"), (11, "pause"), (11, "freeze")]
 

@@ -8,6 +8,8 @@ import pytest
 from harness.faults import Job
 from harness.process import eventually
 
+pytestmark = pytest.mark.whole_cores
+
 RANKS = 15
 VICTIM = RANKS - 1
 # This binding deals a machine's ranks out to different processors, and each gets a worker.

@@ -4,6 +4,8 @@ import os
 
 import pytest
 
+pytestmark = pytest.mark.whole_cores
+
 
 @pytest.mark.parametrize("ranks", [4, 8])
 def test_each_core_has_a_worker(mpi, ranks):

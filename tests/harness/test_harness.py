@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness.cases import TESTS
+from harness.cores import WHOLE
 from harness.launcher import Launcher
 from harness.process import eventually, state
 from harness.selection import touched_by
@@ -31,7 +32,7 @@ CLAIM = """
 import os, signal, sys
 from harness.cores import own_cores
 print("asks", flush=True)
-with own_cores(int(sys.argv[1]), sys.argv[2] == "1"):
+with own_cores(int(sys.argv[1]), sys.argv[2] == "1", int(sys.argv[3])):
     print("has", *os.sched_getaffinity(0), flush=True)
     signal.pause()
 """
@@ -95,16 +96,36 @@ def test_a_one_way_cut_loses_one_direction_until_healed(mpi, network):
     assert "lost" not in listeners[1].output
 
 
-def test_tests_at_once_share_no_core_and_wait_their_turn(mpi, tmp_path):
-    def claim(count, computing=False):
-        command = [sys.executable, "-c", CLAIM, count, int(computing)]
+@pytest.fixture
+def claim(mpi, tmp_path):
+    def start(count, computing=False, shares=WHOLE):
+        command = [sys.executable, "-c", CLAIM, count, int(computing), shares]
         return mpi.spawn(*command, cwd=TESTS, env={"TMPDIR": str(tmp_path)})
 
+    return start
+
+
+def cores_of(process):
+    return set(map(int, process.wait_for(r"^has (.*)$")[1].split()))
+
+
+def test_shares_fill_one_core_before_the_next_and_never_overfill_it(claim):
+    first = claim(1, shares=WHOLE - 1)
+    core = cores_of(first)
+    assert cores_of(claim(1, shares=1)) == core
+    others = os.sched_getaffinity(0) - core
+    assert cores_of(claim(len(others))) == others
+    late = claim(1, shares=1)
+    late.wait_for("asks")
+    time.sleep(0.3)
+    assert "has" not in late.output
+    first.kill()
+    assert cores_of(late) == core
+
+
+def test_tests_at_once_share_no_core_and_wait_their_turn(claim):
     def is_blocked_on_a_lock(pid):
         return re.search(rf"-> FLOCK .* {pid} ", Path("/proc/locks").read_text())
-
-    def cores_of(process):
-        return set(map(int, process.wait_for(r"^has (.*)$")[1].split()))
 
     mine = os.sched_getaffinity(0)
     one, others = claim(1), claim(len(mine) - 1)

@@ -4,6 +4,8 @@ import pytest
 
 from harness.cases import everyone, passed
 
+pytestmark = pytest.mark.whole_cores
+
 PROGRAM = "messaging/waits"
 
 
