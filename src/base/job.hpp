@@ -1,12 +1,11 @@
-// What every machine of a job knows before it starts.
+// What every machine of a job knows before it starts. The Directory goes on from there.
 #pragma once
-
-#include <netinet/in.h>
 
 #include <array>
 #include <string>
 #include <vector>
 
+#include "base/address.hpp"
 #include "base/ids.hpp"
 
 namespace tidelock {
@@ -17,13 +16,14 @@ inline constexpr const char* kJobVariable = "TIDELOCK_JOB_ID";
 using Key = std::array<unsigned char, 32>;
 
 struct MachineEntry {
-  std::string name;       // what MPI_Get_processor_name returns there
-  sockaddr_in address{};  // its engine's TCP and UDP port
+  std::string name;         // what MPI_Get_processor_name returns there
+  Address address;          // its engine's TCP and UDP port
+  std::uint32_t slots = 0;  // the Directory adds any that the first world needs
 };
 
 struct Job {
   std::vector<MachineEntry> machines;
-  std::vector<MachineId> machine_of;  // by rank
+  std::vector<MachineId> machine_of;  // by rank of the first world
   Time expel_after = 30s;
   Time hold_limit = 600s;  // zero for never
 };

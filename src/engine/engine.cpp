@@ -24,21 +24,22 @@ using protocol::Machine;
 using protocol::MachineState;
 using protocol::Verdict;
 
-wire::Pacing pacing_for(const Job& job, std::size_t host_processes) {
+wire::Pacing pacing_for(const Directory& directory, std::size_t host_processes) {
   const std::size_t cores = allowed_processors().size();
   // On one host a wake-up is the slowest step of a lock's hand-over. Across hosts the network is.
-  const bool one_host = host_processes >= job.machines.size() + job.machine_of.size();
-  const std::size_t host_ranks = host_processes - (one_host ? job.machines.size() : 1);
+  const bool one_host = host_processes >= directory.machines() + directory.ranks();
+  const std::size_t host_ranks = host_processes - (one_host ? directory.machines() : 1);
   const bool crowded = host_ranks > cores;
   if (one_host) return {.crowded = crowded, .poll_for = 3ms};
   // On its only core, a machine that polls delays what it waits for.
   return {.crowded = crowded, .poll_for = crowded && cores == 1 ? 0us : 200us};
 }
 
-std::deque<RankPort> open_ports(const Job& job, MachineId self, const Arena& arena) {
+std::deque<RankPort> open_ports(const Directory& directory, MachineId self, const Arena& arena) {
   std::deque<RankPort> ports;
-  for (Rank rank = 0; rank < job.machine_of.size(); ++rank) {
-    if (job.machine_of[rank] == self) ports.emplace_back(rank, arena.map_mailbox(ports.size()));
+  for (Rank rank = 0; rank < directory.ranks(); ++rank) {
+    if (directory.machine_of(rank) == self)
+      ports.emplace_back(rank, arena.map_mailbox(ports.size()));
   }
   return ports;
 }
@@ -93,7 +94,8 @@ class Loop final : public Engine, Machine::Host {
   void start_ranks_if_watched();
   void tick();
 
-  Job job_;
+  const Job job_;
+  Directory directory_{job_};
   MachineId self_;
   Supervisor& supervisor_;
   wire::Pacing pacing_;
@@ -122,19 +124,21 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
     : job_(std::move(setup.job)),
       self_(setup.self),
       supervisor_(supervisor),
-      pacing_(pacing_for(job_, setup.host_processes)),
+      pacing_(pacing_for(directory_, setup.host_processes)),
       placements_(place_workers(setup.rank_processors, pacing_.crowded)),
-      arena_(job_, setup.self, pacing_),
-      locals_(open_ports(job_, setup.self, arena_)),
-      index_of_(job_.machine_of.size()),
-      datagrams_(std::move(setup.datagrams), job_, setup.self, setup.session),
-      transport_(job_,
-                 {job_, setup.self, setup.session.key(), datagrams_.bound_ip(), placements_.size()},
-                 [this](LinkId link) { machine_.post([=, this] { streams_.care_for(link); }); }),
+      arena_(directory_, setup.self, pacing_),
+      locals_(open_ports(directory_, setup.self, arena_)),
+      index_of_(directory_.ranks()),
+      datagrams_(std::move(setup.datagrams), directory_, setup.self, setup.session),
+      transport_(
+          directory_,
+          {directory_, setup.self, setup.session.key(), datagrams_.bound_ip(), placements_.size()},
+          [this](LinkId link) { machine_.post([=, this] { streams_.care_for(link); }); }),
       gates_(arena_, locals_),
-      machine_(job_, setup.self, placements_.size(), *this, transport_),
-      streams_(poller_, std::move(setup.listener), job_, setup.self, setup.session.key(), machine_,
-               transport_, [this](Fd socket) { supervisor_.admin_connected(std::move(socket)); }),
+      machine_(directory_, setup.self, placements_.size(), *this, transport_),
+      streams_(poller_, std::move(setup.listener), directory_, setup.self, setup.session.key(),
+               machine_, transport_,
+               [this](Fd socket) { supervisor_.admin_connected(std::move(socket)); }),
       crew_({machine_.data(), machine_.clock(), transport_, locals_, arena_.page(), bell_.get()},
             placements_) {
   for (std::uint32_t i = 0; i < locals_.size(); ++i) index_of_[locals_[i].rank()] = i;
@@ -164,7 +168,7 @@ Verdict Loop::run() {
 
 // Until there is a lifeline, a crash of this machine would pass for silence.
 void Loop::start_ranks_if_watched() {
-  ranks_started_ = job_.machines.size() == 1 || streams_.has_had_lifeline() ||
+  ranks_started_ = directory_.machines() == 1 || streams_.has_had_lifeline() ||
                    machine_.clock().now().running >= timing::kLongestLifelineWait;
   if (ranks_started_) supervisor_.start_ranks();
 }

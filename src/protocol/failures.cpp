@@ -8,8 +8,8 @@ namespace tidelock::protocol {
 void Machine::follow_failure(const RankEnd& end) {
   data_.fence_off_rank(turn_, end.rank);
   const bool is_owed = (end.owed & RankEnd::bit_of(self_)) != 0;
-  is_owed&& job_.machine_of[end.rank] != self_ ? await_final_records(end.rank)
-                                               : tell_failure(end.rank);
+  is_owed&& directory_.machine_of(end.rank) != self_ ? await_final_records(end.rank)
+                                                     : tell_failure(end.rank);
   if (!end.finalizing) host_.rank_failed(end);
 }
 
@@ -64,7 +64,7 @@ void Machine::tick_pending_failures() {
       tell_all(wire::RankLost{rank});
     }
     const bool has_parted =
-        is_parted(peers_[job_.machine_of[rank]].state) || is_final(peers_[self_].state);
+        is_parted(peers_[directory_.machine_of(rank)].state) || is_final(peers_[self_].state);
     if (heard_out_[rank] || has_parted) tell_failure(rank);
   }
 }

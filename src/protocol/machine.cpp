@@ -2,21 +2,21 @@
 
 namespace tidelock::protocol {
 
-Machine::Machine(const Job& job, MachineId self, std::size_t links_per_peer, Host& host,
+Machine::Machine(Directory& directory, MachineId self, std::size_t links_per_peer, Host& host,
                  Transport& transport)
-    : job_(job),
+    : directory_(directory),
       self_(self),
       host_(host),
       clock_([&host] { return host.read_clock(); }),
       lease_clock_(clock_.now().real),
-      peers_(job.machines.size()),
-      local_index_(job.machine_of.size()),
-      failed_(job.machine_of.size()),
-      heard_out_(job.machine_of.size()),
-      data_(job, self, links_per_peer, {clock_, lease_clock_, host, transport, *this}),
-      membership_(job, self, *this, running()) {
-  for (Rank rank = 0; rank < job.machine_of.size(); ++rank) {
-    if (job.machine_of[rank] != self) continue;
+      peers_(directory.machines()),
+      local_index_(directory.ranks()),
+      failed_(directory.ranks()),
+      heard_out_(directory.ranks()),
+      data_(directory, self, links_per_peer, {clock_, lease_clock_, host, transport, *this}),
+      membership_(directory, self, *this, running()) {
+  for (Rank rank = 0; rank < directory.ranks(); ++rank) {
+    if (directory.machine_of(rank) != self) continue;
     local_index_[rank] = static_cast<std::uint32_t>(locals_.size());
     locals_.push_back({.rank = rank});
   }
@@ -69,9 +69,9 @@ void Machine::send_datagram(MachineId to, Bytes payload) {
 
 // The clock stays as it is, since the engine hears nobody meanwhile.
 void Machine::excuse_silence(Time so_far) {
-  if (job_.hold_limit != 0s && so_far > job_.hold_limit) return;
+  if (directory_.start().hold_limit != 0s && so_far > directory_.start().hold_limit) return;
   const std::lock_guard lock(membership_mutex_);
-  for (MachineId to = 0; to < job_.machines.size(); ++to) {
+  for (MachineId to = 0; to < directory_.machines(); ++to) {
     if (to != self_ && !is_parted(membership_.state(to))) host_.send_datagram(to, {});
   }
 }
@@ -160,7 +160,7 @@ Snapshot Machine::snapshot() {
   Snapshot snapshot;
   for (const Peer& peer : peers_) snapshot.machines.push_back(peer.state);
   for (Rank rank = 0; rank < failed_.size(); ++rank) {
-    if (failed_[rank] || is_final(peers_[job_.machine_of[rank]].state)) {
+    if (failed_[rank] || is_final(peers_[directory_.machine_of(rank)].state)) {
       snapshot.failed_ranks.push_back(rank);
     }
   }

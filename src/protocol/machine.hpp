@@ -40,7 +40,7 @@ class Machine : Membership::Host, DataPath::Control {
     ~Host() = default;
   };
 
-  Machine(const Job& job, MachineId self, std::size_t links_per_peer, Host& host,
+  Machine(Directory& directory, MachineId self, std::size_t links_per_peer, Host& host,
           Transport& transport);
   ~Machine();
 
@@ -174,7 +174,7 @@ class Machine : Membership::Host, DataPath::Control {
     for (const LocalRank& each : locals_) data_.tell(turn_, each.rank, body);
   }
 
-  const Job& job_;
+  const Directory& directory_;
   MachineId self_;
   Host& host_;
   EngineClock clock_;
@@ -185,7 +185,7 @@ class Machine : Membership::Host, DataPath::Control {
 
   std::vector<Peer> peers_;
   std::vector<MachineId> giving_up_;
-  Standing standing_{job_, self_};
+  Standing standing_{directory_, self_};
 
   std::vector<LocalRank> locals_;
   std::vector<std::uint32_t> local_index_;  // by rank

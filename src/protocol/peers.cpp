@@ -41,8 +41,8 @@ void Machine::silent_machine_awaited(MachineId machine) {
 
 // While an error could only end the job, it is better to wait for a silent machine.
 bool Machine::waits_out(const Peer& peer) {
-  const bool held_too_long = job_.hold_limit != 0s && peer.awaited_since &&
-                             running() - *peer.awaited_since >= job_.hold_limit;
+  const bool held_too_long = directory_.start().hold_limit != 0s && peer.awaited_since &&
+                             running() - *peer.awaited_since >= directory_.start().hold_limit;
   return is_patient() && peer.state != MachineState::kCutOff && !held_too_long;
 }
 
@@ -65,7 +65,7 @@ void Machine::give_up_when_allowed(MachineId machine) {
 
 void Machine::reclaim_machine(MachineId machine, Cause cause) {
   if (is_final(peers_[self_].state)) return;
-  const auto lost = [&](Rank rank) { return job_.machine_of[rank] == machine; };
+  const auto lost = [&](Rank rank) { return directory_.machine_of(rank) == machine; };
   data_.each_server(turn_, [&](Server& server) { server.origins_lost(lost, cause); });
 }
 
@@ -139,7 +139,7 @@ void Machine::from_engine(MachineId from, const wire::Record& record) {
     const auto vouch = record.as<wire::Vouch>();
     if (vouch) post([=, this] { follow_vouch(from, *vouch, Standing::Way::kStream); });
   } else if (const auto news = record.as<wire::RankNews>();
-             news && news->rank < job_.machine_of.size() && job_.machine_of[news->rank] == from) {
+             news && directory_.is_on(news->rank, from)) {
     post([=, this] { tell_membership(&Membership::announce_rank_news, *news); });
   }
 }

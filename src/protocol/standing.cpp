@@ -9,8 +9,8 @@ namespace tidelock::protocol {
 
 constexpr Standing::Ticket kEveryTicket = std::numeric_limits<Standing::Ticket>::max();
 
-Standing::Standing(const Job& job, MachineId self)
-    : self_(self), pace_(timing::retry_pace(job.machines.size())), peers_(job.machines.size()) {
+Standing::Standing(const Directory& directory, MachineId self)
+    : self_(self), pace_(timing::retry_pace(directory.machines())), peers_(directory.machines()) {
   peers_[self].vouched = kEveryTicket;
   count();
 }

@@ -25,7 +25,7 @@ class Standing {
   // More would crowd the heartbeats out of their socket.
   static constexpr std::size_t kMostAwaited = 64;
 
-  Standing(const Job& job, MachineId self);
+  Standing(const Directory& directory, MachineId self);
 
   void machine_changed(MachineId machine, MachineState state);
   // Those that are to be asked now to vouch for that ticket, which is the latest.

@@ -67,7 +67,8 @@ class Subject final : protocol::Machine::Host, protocol::Transport {
  public:
   Input input;
   const Job job = make_job();
-  protocol::Machine machine{job, 0, 2, *this, *this};
+  Directory directory{job};
+  protocol::Machine machine{directory, 0, 2, *this, *this};
 
  private:
   static constexpr std::int64_t kWindowBytes = 48;

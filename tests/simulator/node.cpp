@@ -22,8 +22,9 @@ Node::Node(World& world, MachineId machine_id)
       world_(world),
       clock_offset_(world.random.between(1s, 1000h)),
       clock_drift_(draw_drift(world, id)),
+      directory_(world.plan.job),
       connections_(world, *this),
-      machine_(world.plan.job, id, world.plan.one_core ? 1 : 1 + id % 3, *this, connections_),
+      machine_(directory_, id, world.plan.one_core ? 1 : 1 + id % 3, *this, connections_),
       membership_(machine_.ask_membership([](const protocol::Membership& all) { return &all; })) {}
 
 Time Node::read_clock() const {

@@ -78,6 +78,7 @@ class Node final : protocol::Machine::Host {
   std::vector<Scheduler::Task> waiting_;
   std::deque<Datagram> datagrams_;
   std::optional<protocol::Verdict> verdict_;
+  Directory directory_;
   Connections connections_;
   protocol::Machine machine_;
   const protocol::Membership* membership_;

@@ -11,16 +11,14 @@ namespace {
 
 class ConnectorTest : public testing::Test {
  protected:
-  Fd listen_as(MachineId machine) {
-    sockaddr_in& address = job.machines[machine].address;
-    address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    socklen_t size = sizeof address;
+  static Fd make_listener() {
     Fd listener(socket(AF_INET, SOCK_STREAM, 0));
-    checked(bind(listener.get(), reinterpret_cast<sockaddr*>(&address), size), "bind");
+    checked(call_with(bind, listener.get(), {Ip::loopback()}), "bind");
     checked(listen(listener.get(), 8), "listen");
-    checked(getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address), &size), "name");
     return listener;
   }
+
+  Fd listen_as(MachineId machine) { return std::move(listeners[machine]); }
 
   // Runs the connector until the socket has something to say. Returns the bytes, or minus the
   // error.
@@ -36,22 +34,23 @@ class ConnectorTest : public testing::Test {
 
   ssize_t answer_to(Bytes greeting) {
     const Fd dialler(socket(AF_INET, SOCK_STREAM, 0));
-    const sockaddr_in& address = job.machines[0].address;
-    checked(connect(dialler.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-            "connect");
+    checked(call_with(connect, dialler.get(), job.machines[0].address), "connect");
     checked(send(dialler.get(), greeting.data(), greeting.size(), 0), "send");
     return await(dialler);
   }
 
   static constexpr ssize_t kGreetingBytes = sizeof(Hello) + Envelopes::kOverhead;
   Poller poller;
-  Job job{.machines = {{}, {}}};
+  std::array<Fd, 2> listeners{make_listener(), make_listener()};
+  const Job job{.machines = {{.address = local_address(listeners[0].get())},
+                             {.address = local_address(listeners[1].get())}}};
+  const Directory directory{job};
   int established = 0;
   std::optional<Connector> connector{
       std::in_place,
       poller,
       listen_as(0),
-      job,
+      directory,
       0,
       Key{1},
       Connector::Handlers{[this](Fd, MachineId, const Hello&) { ++established; }, {}}};

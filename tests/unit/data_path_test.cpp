@@ -17,8 +17,8 @@ constexpr std::size_t kBulk = 32 * 1024;
 
 class Side final : DataPath::Host, DataPath::Control, Transport {
  public:
-  Side(const Job& job, MachineId self, Time& time)
-      : time_(time), data(job, self, 1, {clock_, lease_clock_, *this, *this, *this}) {}
+  Side(const Directory& directory, MachineId self, Time& time)
+      : time_(time), data(directory, self, 1, {clock_, lease_clock_, *this, *this, *this}) {}
 
   void send_messages(Rank from, int count, std::size_t bytes) {
     const wire::Header header{static_cast<std::uint32_t>(bytes), wire::Kind::kMessage, from,
@@ -101,9 +101,10 @@ class DataPathTest : public testing::Test {
   }
 
   const Job job = make_job();
+  const Directory directory{job};
   Time time = 100s;
-  Side here{job, 0, time};
-  Side there{job, 1, time};
+  Side here{directory, 0, time};
+  Side there{directory, 1, time};
 };
 
 TEST_F(DataPathTest, RanksShareACongestedLinkEqually) {

@@ -128,7 +128,8 @@ class Bench final : Machine::Host, protocol::Transport {
   engine::RankPort port_{kSuspect, Mapping(file_.get(), 0, sizeof(wire::Mailbox))};
   harness::MemoryOutbox honest_;
   Time clock_ = 100s;
-  Machine machine_{job_, 0, 2, *this, *this};
+  Directory directory_{job_};
+  Machine machine_{directory_, 0, 2, *this, *this};
 };
 
 TEST(Fuzz, RanksMailbox) {

@@ -24,7 +24,7 @@ class MembershipTest : public testing::Test {
  protected:
   struct Machine final : Membership::Host {
     Machine(MembershipTest& owner, MachineId self)
-        : test(owner), id(self), membership(owner.job_, self, *this, 0s) {}
+        : test(owner), id(self), directory(owner.job_), membership(directory, self, *this, 0s) {}
 
     void send_datagram(MachineId to, Bytes payload) override {
       ++sent;
@@ -41,6 +41,7 @@ class MembershipTest : public testing::Test {
 
     MembershipTest& test;
     MachineId id;
+    Directory directory;
     Membership membership;
     int sent = 0;
     int changes = 0;

@@ -79,7 +79,8 @@ class Bench {
   std::mt19937_64 random_;
   std::bitset<kBytes> attached_;
   std::array<std::int64_t, kBytes> sizes_{};  // of the region that starts there
-  Arena arena_{{.machines = {{"m0"}}, .machine_of = {0}}, 0, {}};
+  const Job job_{.machines = {{"m0"}}, .machine_of = {0}};
+  Arena arena_{Directory(job_), 0, {}};
   std::deque<RankPort> ports_;
   Gates gates_{arena_, ports_};
   RegionLog* log_ = nullptr;

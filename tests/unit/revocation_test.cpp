@@ -31,12 +31,13 @@ class Revocation : public testing::Test, DataPath::Host, DataPath::Control, Tran
   std::size_t send(LinkId /*link*/, std::span<const Bytes> /*frames*/) override { return 0; }
 
   const Job job{.machines = {{"only"}}, .machine_of = {0, 0, 0}};
+  const Directory directory{job};
   EngineClock clock{[] { return Time(1s); }};
   LeaseClock lease_clock{1s};
   std::map<Rank, harness::MemoryOutbox> outboxes;
   Buffer inbox;
   std::vector<LockEvent> events;
-  DataPath data{job, 0, 1, {clock, lease_clock, *this, *this, *this}};
+  DataPath data{directory, 0, 1, {clock, lease_clock, *this, *this, *this}};
   Turn turn;
 };
 

@@ -48,12 +48,8 @@ class RollCallTest : public testing::Test {
   void make_job(MachineId machines) {
     for (MachineId machine = 0; machine < machines; ++machine) {
       sockets_.emplace_back(checked(socket(AF_INET, SOCK_DGRAM, 0), "socket"));
-      sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-      auto* raw = reinterpret_cast<sockaddr*>(&address);
-      socklen_t size = sizeof address;
-      checked(bind(fd(machine), raw, size), "bind");
-      checked(getsockname(fd(machine), raw, &size), "getsockname");
-      job_.machines.push_back({"host" + std::to_string(machine), address});
+      checked(call_with(bind, fd(machine), {Ip::loopback()}), "bind");
+      job_.machines.push_back({"host" + std::to_string(machine), local_address(fd(machine))});
       job_.machine_of.push_back(machine);
     }
   }
@@ -75,7 +71,7 @@ class RollCallTest : public testing::Test {
   }
 
   DatagramSocket engine(MachineId machine, const Session& session) {
-    return {Fd(dup(fd(machine))), job_, machine, session};
+    return {Fd(dup(fd(machine))), directories_.emplace_back(job_), machine, session};
   }
 
   // Plays a running engine until the call is over.
@@ -86,8 +82,7 @@ class RollCallTest : public testing::Test {
   }
 
   void inject(const Packet& packet, MachineId to) {
-    sendto(fd(to), packet.data(), packet.size(), 0,
-           reinterpret_cast<const sockaddr*>(&job_.machines[to].address), sizeof(sockaddr_in));
+    send_to(fd(to), packet.data(), packet.size(), job_.machines[to].address);
   }
 
   // Sends machine 0 a call that claims to come from machine 1.
@@ -102,6 +97,7 @@ class RollCallTest : public testing::Test {
   }
 
   Job job_;
+  std::deque<Directory> directories_;
   std::vector<Fd> sockets_;
 };
 

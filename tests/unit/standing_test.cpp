@@ -10,7 +10,7 @@ Standing first_of(std::size_t machines) {
   Job job;
   job.machines.resize(machines);
   job.expel_after = 5s;
-  return {job, 0};
+  return {Directory(job), 0};
 }
 
 using enum Standing::Way;

@@ -31,22 +31,22 @@ wire::Heaps plan_heaps(std::size_t ranks) {
 
 }  // namespace
 
-Arena::Arena(const Job& job, MachineId self, wire::Pacing pacing)
-    : heaps_(plan_heaps(std::ranges::count(job.machine_of, self))),
+Arena::Arena(const Directory& directory, MachineId self, wire::Pacing pacing)
+    : heaps_(plan_heaps(directory.machine(self).slots)),
       file_(checked(memfd_create("tidelock", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create")),
       scrapper_(fd()) {
   checked(ftruncate(fd(), static_cast<off_t>(heaps_.end)), "sizing the shared memory");
   // No rank can then pull pages from under the engine.
   checked(fcntl(fd(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL), "fcntl");
-  page_ = map_fixture(0, wire::MachinePage::bytes_for(job.machine_of.size()));
+  page_ = map_fixture(0, wire::MachinePage::bytes_for(directory.ranks()));
   page().version = wire::kArenaVersion;
-  page().ranks = static_cast<Rank>(job.machine_of.size());
+  page().ranks = static_cast<Rank>(directory.ranks());
   page().engine_pid = getpid();
   page().pid_namespace = pid_namespace();
   page().pacing = pacing;
   page().heaps = heaps_;
-  job.machines[self].name.copy(page().name.data(), page().name.size() - 1);
-  std::ranges::copy(job.machine_of, page().machine_of());
+  directory.machine(self).name.copy(page().name.data(), page().name.size() - 1);
+  std::ranges::copy(directory.start().machine_of, page().machine_of());
 }
 
 Mapping Arena::map_fixture(std::uint64_t offset, std::uint64_t bytes) const {

@@ -1,7 +1,7 @@
 // The engine's hold on its machine's shared memory. Any thread may call any method.
 #pragma once
 
-#include "base/job.hpp"
+#include "base/directory.hpp"
 #include "base/mapping.hpp"
 #include "engine/local/scrapper.hpp"
 #include "wire/arena.hpp"
@@ -11,7 +11,7 @@ namespace tidelock::engine {
 class Arena {
  public:
   // Throws std::runtime_error, which names the limit that is in the way.
-  Arena(const Job& job, MachineId self, wire::Pacing pacing);
+  Arena(const Directory& directory, MachineId self, wire::Pacing pacing);
 
   int fd() const { return file_.get(); }
   wire::MachinePage& page() const { return *page_.as<wire::MachinePage>(); }

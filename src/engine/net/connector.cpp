@@ -5,6 +5,8 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <numeric>
+
 #include <algorithm>
 #include <optional>
 
@@ -35,11 +37,11 @@ using Envelope = std::array<std::byte, sizeof(Hello) + Envelopes::kOverhead>;
 // After a trial's envelope, which therefore travels in a full packet, even a jumbo one.
 constexpr std::size_t kTrialPadding = 9000;
 
-std::uint64_t endpoint(const Fd& socket, decltype(getsockname) ask) {
-  sockaddr_in address{};
-  socklen_t size = sizeof address;
-  ask(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
-  return std::uint64_t{address.sin_addr.s_addr} << 16 | address.sin_port;
+// Tells apart any two IPv4 addresses, and nearly any two others.
+std::uint64_t digest_of(const Address& address) {
+  const auto& bytes = address.ip.bytes;
+  const auto add = [](std::uint64_t sum, std::uint8_t byte) { return sum * 257 + byte; };
+  return std::accumulate(bytes.begin(), bytes.end(), std::uint64_t{0}, add) << 16 | address.port;
 }
 
 }  // namespace
@@ -50,15 +52,15 @@ void reset_connection(Fd& socket) {
   socket.reset();
 }
 
-Connector::Connector(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
-                     Handlers handlers)
+Connector::Connector(Poller& poller, Fd listener, const Directory& directory, MachineId self,
+                     const Key& key, Handlers handlers)
     : poller_(poller),
       listener_(std::move(listener)),
-      job_(job),
+      directory_(directory),
       self_(self),
-      most_accepted_(kSpareAttempts +
-                     job.machines.size() * (protocol::DataPath::most_links_per_peer(job) + 1)),
-      envelopes_(key, "connection", self, job.machines.size()),
+      most_accepted_(kSpareAttempts + directory.machines() *
+                                          (protocol::DataPath::most_links_per_peer(directory) + 1)),
+      envelopes_(key, "connection", self, directory.machines()),
       handlers_(std::move(handlers)) {
   checked(fcntl(listener_.get(), F_SETFL, O_NONBLOCK), "fcntl");
   poller_.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_some(); });
@@ -95,18 +97,17 @@ void Connector::dial(LinkId link, std::uint64_t dial_number) {
   if (std::distance(oldest, end) >= std::ptrdiff_t{protocol::Dialer::kMostDials}) {
     abandon(std::next(oldest));
   }
-  Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const sockaddr_in& address = job_.machines[link.peer].address;
-  const auto* peer = reinterpret_cast<const sockaddr*>(&address);
+  const Address& address = directory_.machine(link.peer).address;
+  Fd socket(::socket(address.ip.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const bool began =
-      socket && (connect(socket.get(), peer, sizeof address) == 0 || errno == EINPROGRESS);
+      socket && (call_with(connect, socket.get(), address) == 0 || errno == EINPROGRESS);
   const int error = errno;
   ++dials_[link].made;
   if (!began) {
     dials_[link].last_error = error;
     return;
   }
-  const Hello hello{self_, link.link_index, dial_number, endpoint(socket, getsockname)};
+  const Hello hello{self_, link.link_index, dial_number, digest_of(local_address(socket.get()))};
   begin(
       link,
       {.socket = std::move(socket), .stage = Stage::kConnecting, .peer = link.peer, .hello = hello},
@@ -194,7 +195,7 @@ Connector::Step Connector::proceed(Attempt& attempt) {
   }
   attempt.peer = letter->from;
   attempt.hello = hello;
-  if (hello.source != endpoint(attempt.socket, getpeername)) attempt.hello.source = 0;
+  if (hello.source != digest_of(peer_address(attempt.socket.get()))) attempt.hello.source = 0;
   return attempt.hello.dialler == attempt.peer && send_hello(attempt) ? Step::kEstablished
                                                                       : Step::kFailed;
 }

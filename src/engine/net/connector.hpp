@@ -47,7 +47,7 @@ class Connector {
     int last_error = 0;
   };
 
-  Connector(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
+  Connector(Poller& poller, Fd listener, const Directory& directory, MachineId self, const Key& key,
             Handlers handlers);
   ~Connector();
 
@@ -88,7 +88,7 @@ class Connector {
 
   Poller& poller_;
   Fd listener_;
-  const Job& job_;
+  const Directory& directory_;
   MachineId self_;
   std::size_t most_accepted_;
   Envelopes envelopes_;

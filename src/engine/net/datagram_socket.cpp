@@ -1,5 +1,6 @@
 #include "engine/net/datagram_socket.hpp"
 
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include "engine/net/roll_call_message.hpp"
@@ -15,33 +16,24 @@ constexpr int kCallsPerSend = 4;  // one may fail with the ICMP error of an earl
 
 }  // namespace
 
-DatagramSocket::DatagramSocket(Fd socket, const Job& job, MachineId self, const Session& session)
+DatagramSocket::DatagramSocket(Fd socket, const Directory& directory, MachineId self,
+                               const Session& session)
     : socket_(std::move(socket)),
-      job_(job),
+      directory_(directory),
       self_(self),
       session_(session),
-      envelopes_(session.key(), "datagram", self, job.machines.size()),
+      envelopes_(session.key(), "datagram", self, directory.machines()),
       incoming_(kLargestDatagram) {
   const int on = 1;  // or else a send that the queue refuses seems to succeed
   setsockopt(fd(), IPPROTO_IP, IP_RECVERR, &on, sizeof on);
 }
 
-std::uint32_t DatagramSocket::bound_ip() const {
-  sockaddr_in address{};
-  socklen_t bytes = sizeof address;
-  checked(getsockname(fd(), reinterpret_cast<sockaddr*>(&address), &bytes), "getsockname");
-  return address.sin_addr.s_addr;
-}
-
 // Returns false if the host's queue is full. Any other failure is one more way to lose a datagram,
 // which the protocol expects.
 bool DatagramSocket::offer(MachineId to, Bytes datagram) const {
-  const sockaddr_in& address = job_.machines[to].address;
+  const Address& address = directory_.machine(to).address;
   for (int call = 0; call < kCallsPerSend; ++call) {
-    if (sendto(fd(), datagram.data(), datagram.size(), MSG_DONTWAIT,
-               reinterpret_cast<const sockaddr*>(&address), sizeof address) >= 0) {
-      break;
-    }
+    if (send_to(fd(), datagram.data(), datagram.size(), address) >= 0) break;
     if (errno == ENOBUFS) return false;
   }
   return true;
@@ -83,10 +75,10 @@ void DatagramSocket::receive(const std::function<void(MachineId from, Bytes payl
 
 void DatagramSocket::answer_roll_call(Bytes datagram) const {
   const auto call = parse_roll_call_message(datagram);
-  if (!call || call->from >= job_.machines.size() || !is_proved(*call, session_.job_key)) return;
+  if (!call || call->from >= directory_.machines() || !is_proved(*call, session_.job_key)) return;
   // To the machine's own address, so that a replayed call cannot aim the answer elsewhere.
   if (const auto answer = answer_latecomer(*call, self_, session_)) {
-    prove_and_send(fd(), *answer, job_.machines[call->from].address, session_.job_key);
+    prove_and_send(fd(), *answer, directory_.machine(call->from).address, session_.job_key);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <functional>
 #include <mutex>
 
+#include "base/directory.hpp"
 #include "base/fd.hpp"
 #include "engine/net/session.hpp"
 
@@ -15,10 +16,10 @@ namespace tidelock::engine {
 
 class DatagramSocket {
  public:
-  DatagramSocket(Fd socket, const Job& job, MachineId self, const Session& session);
+  DatagramSocket(Fd socket, const Directory& directory, MachineId self, const Session& session);
 
   int fd() const { return socket_.get(); }
-  std::uint32_t bound_ip() const;  // in network order
+  Ip bound_ip() const { return local_address(fd()).ip; }
   // Any thread may call these two.
   void send(MachineId to, Bytes payload);
   // Tries again what the host's queue has refused. While it returns true, call it every 1 ms.
@@ -38,7 +39,7 @@ class DatagramSocket {
   void answer_roll_call(Bytes datagram) const;
 
   Fd socket_;
-  const Job& job_;
+  const Directory& directory_;
   MachineId self_;
   Session session_;
   Envelopes envelopes_;

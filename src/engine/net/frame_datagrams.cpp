@@ -1,5 +1,6 @@
 #include "engine/net/frame_datagrams.hpp"
 
+#include <netinet/in.h>
 #include <sodium.h>
 #include <sys/socket.h>
 
@@ -20,22 +21,20 @@ thread_local std::size_t last_read = 0;
 
 }  // namespace
 
-FrameDatagrams::FrameDatagrams(const Job& job, MachineId self, const Key& session_key,
-                               std::uint32_t ip, std::size_t sets)
-    : job_(job),
+FrameDatagrams::FrameDatagrams(const Directory& directory, MachineId self, const Key& session_key,
+                               const Ip& ip, std::size_t sets)
+    : directory_(directory),
       self_(self),
       key_(keyed_hash(session_key, std::as_bytes(std::span(std::string_view("frames"))))) {
   while (sockets_.size() <
-         std::min<std::size_t>(sets, protocol::DataPath::most_links_per_peer(job))) {
-    Fd fd(checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
-    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {ip}};
-    socklen_t size = sizeof address;
-    checked(bind(fd.get(), reinterpret_cast<const sockaddr*>(&address), size), "bind");
-    checked(getsockname(fd.get(), reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
+         std::min<std::size_t>(sets, protocol::DataPath::most_links_per_peer(directory))) {
+    Fd fd(checked(socket(ip.family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+    checked(call_with(bind, fd.get(), {ip}), "bind");
+    const std::uint16_t port = local_address(fd.get()).port;
     // Packets that may be fragmented are numbered from a counter, for which all cores contend.
     const int whole = IP_PMTUDISC_DO;
     setsockopt(fd.get(), IPPROTO_IP, IP_MTU_DISCOVER, &whole, sizeof whole);
-    sockets_.push_back({std::move(fd), ntohs(address.sin_port)});
+    sockets_.push_back({std::move(fd), port});
   }
 }
 
@@ -54,10 +53,8 @@ bool FrameDatagrams::send(protocol::LinkId link, std::uint16_t port, Bytes frame
   std::byte* end =
       std::ranges::copy(frame, wire::put(text, Label{self_, link.peer, link.link_index})).out;
   wire::put(datagram.data(), proof_of({text, end}));
-  sockaddr_in address = job_.machines[link.peer].address;
-  address.sin_port = htons(port);
-  return sendto(fd(last_read), datagram.data(), end - datagram.data(), 0,
-                reinterpret_cast<const sockaddr*>(&address), sizeof address) > 0;
+  const Address address{directory_.machine(link.peer).address.ip, port};
+  return send_to(fd(last_read), datagram.data(), end - datagram.data(), address) > 0;
 }
 
 bool FrameDatagrams::read(protocol::DataPath& data, protocol::Turn& turn, std::size_t set) const {

@@ -12,8 +12,8 @@ namespace tidelock::engine {
 
 class FrameDatagrams {
  public:
-  // Opens at most `sets` sockets, on free ports of `ip`, which is in network order.
-  FrameDatagrams(const Job& job, MachineId self, const Key& session_key, std::uint32_t ip,
+  // Opens at most `sets` sockets, on free ports of `ip`.
+  FrameDatagrams(const Directory& directory, MachineId self, const Key& session_key, const Ip& ip,
                  std::size_t sets);
 
   std::size_t sets() const { return sockets_.size(); }
@@ -32,7 +32,7 @@ class FrameDatagrams {
 
   std::uint64_t proof_of(Bytes text) const;
 
-  const Job& job_;
+  const Directory& directory_;
   const MachineId self_;
   const Key key_;
   std::vector<Socket> sockets_;

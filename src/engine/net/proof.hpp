@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "base/job.hpp"
+#include "base/directory.hpp"
 
 namespace tidelock::engine {
 

@@ -35,7 +35,7 @@ Key digest_of(const Job& job, const Launch& launch) {
   // Addresses are left out, because a host's name may resolve differently on the host itself.
   std::string hosts = formatted("{}", fmt::join(job.machine_of, ","));
   for (const MachineEntry& machine : job.machines) {
-    hosts += formatted("\n{} {}", machine.name, machine.address.sin_port);
+    hosts += formatted("\n{} {}", machine.name, machine.address.port);
   }
   const std::string limits = formatted("{} {}", job.expel_after.count(), job.hold_limit.count());
   Key digest{};
@@ -153,7 +153,7 @@ class RollCall {
     return message;
   }
 
-  void send(const Message& message, const sockaddr_in& to) const {
+  void send(const Message& message, const Address& to) const {
     prove_and_send(socket_, message, to, session_.job_key);
   }
 
@@ -180,7 +180,7 @@ class RollCall {
     }
   }
 
-  void send_failure(MachineId machine, const Nonce& echo, const sockaddr_in& to,
+  void send_failure(MachineId machine, const Nonce& echo, const Address& to,
                     const std::string& reason) const {
     Message failure = message_to(machine, Kind::kFailure, echo);
     set_text(failure.text, reason);
@@ -219,19 +219,18 @@ class RollCall {
     poll(&readable, 1,
          static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count()));
     std::array<std::byte, sizeof(Message) + 1> buffer;
-    sockaddr_in source{};
-    socklen_t source_size = sizeof source;
-    const ssize_t size = recvfrom(socket_, buffer.data(), buffer.size(), MSG_DONTWAIT,
-                                  reinterpret_cast<sockaddr*>(&source), &source_size);
+    SocketAddress source;
+    const ssize_t size =
+        recvfrom(socket_, buffer.data(), buffer.size(), MSG_DONTWAIT, source.get(), &source.size);
     if (size > 0) {
       const auto message = parse_roll_call_message(Bytes(buffer).first(size));
-      if (message) receive(*message, source);
+      if (message) receive(*message, address_of(source.get()));
     }
     clock_.advance();
     now_ = clock_.running();
   }
 
-  void receive(const Message& message, const sockaddr_in& source) {
+  void receive(const Message& message, const Address& source) {
     if (!is_proved(message, session_.job_key)) return receive_unproved(message, source);
     heard_from_relative_ |= relatives_.contains(message.from);
     if (message.echo != session_.nonce) {
@@ -251,7 +250,7 @@ class RollCall {
     }
   }
 
-  void receive_unproved(const Message& message, const sockaddr_in& source) {
+  void receive_unproved(const Message& message, const Address& source) {
     if (message.kind == Kind::kCall) {
       send(Message{.kind = Kind::kBadKey, .from = self_, .to = message.from, .echo = message.nonce},
            source);
@@ -262,7 +261,7 @@ class RollCall {
     if (answers_us || !is_parent(message.from)) relative->second.other_key_since = now_;
   }
 
-  void check_same_job(const Message& message, const sockaddr_in& source) const {
+  void check_same_job(const Message& message, const Address& source) const {
     const std::string other = message.from < job_.machines.size() ? name(message.from) : "a host";
     std::string reason;
     if (text_of(message.version) != TIDELOCK_VERSION) {

@@ -32,12 +32,10 @@ bool is_proved(const RollCallMessage& message, const Key& job_key) {
   return crypto_verify_32(proof_of(message, job_key).data(), message.proof.data()) == 0;
 }
 
-void prove_and_send(int socket, RollCallMessage message, const sockaddr_in& to,
-                    const Key& job_key) {
+void prove_and_send(int socket, RollCallMessage message, const Address& to, const Key& job_key) {
   message.proof = proof_of(message, job_key);
   // A datagram that cannot be sent counts as lost: calls are repeated.
-  sendto(socket, &message, sizeof message, MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&to),
-         sizeof to);
+  send_to(socket, &message, sizeof message, to);
 }
 
 std::optional<RollCallMessage> answer_latecomer(const RollCallMessage& call, MachineId self,

@@ -36,7 +36,7 @@ static_assert(sizeof(RollCallMessage) == 576);
 // Returns nothing if the datagram belongs to another protocol. Does not check the proof.
 std::optional<RollCallMessage> parse_roll_call_message(Bytes datagram);
 bool is_proved(const RollCallMessage& message, const Key& job_key);
-void prove_and_send(int socket, RollCallMessage message, const sockaddr_in& to, const Key& job_key);
+void prove_and_send(int socket, RollCallMessage message, const Address& to, const Key& job_key);
 
 // What a machine that has left the roll call says to one that is still in it, if anything.
 std::optional<RollCallMessage> answer_latecomer(const RollCallMessage& call, MachineId self,

@@ -44,16 +44,17 @@ void outlast_cuts(const Fd& socket) {
 
 }  // namespace
 
-Streams::Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
-                 protocol::Machine& machine, TcpTransport& transport, std::function<void(Fd)> admin)
+Streams::Streams(Poller& poller, Fd listener, const Directory& directory, MachineId self,
+                 const Key& key, protocol::Machine& machine, TcpTransport& transport,
+                 std::function<void(Fd)> admin)
     : poller_(poller),
       self_(self),
-      links_per_peer_(protocol::DataPath::most_links_per_peer(job)),
+      links_per_peer_(protocol::DataPath::most_links_per_peer(directory)),
       machine_(machine),
       transport_(transport),
-      connector_(poller, std::move(listener), job, self, key,
+      connector_(poller, std::move(listener), directory, self, key,
                  {std::bind_front(&Streams::established, this), std::move(admin)}),
-      lifelines_(job.machines.size()) {}
+      lifelines_(directory.machines()) {}
 
 Streams::~Streams() {
   for (MachineId id = 0; id < lifelines_.size(); ++id) {

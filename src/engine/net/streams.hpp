@@ -14,7 +14,7 @@ namespace tidelock::engine {
 
 class Streams {
  public:
-  Streams(Poller& poller, Fd listener, const Job& job, MachineId self, const Key& key,
+  Streams(Poller& poller, Fd listener, const Directory& directory, MachineId self, const Key& key,
           protocol::Machine& machine, TcpTransport& transport, std::function<void(Fd)> admin);
 
   ~Streams();

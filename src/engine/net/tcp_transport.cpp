@@ -18,12 +18,12 @@ constexpr std::uint32_t kBusyFramesPerTick = 24;
 
 }  // namespace
 
-TcpTransport::TcpTransport(const Job& job, FrameDatagrams datagrams,
+TcpTransport::TcpTransport(const Directory& directory, FrameDatagrams datagrams,
                            std::function<void(LinkId)> needs_care)
-    : links_per_peer_(protocol::DataPath::most_links_per_peer(job)),
+    : links_per_peer_(protocol::DataPath::most_links_per_peer(directory)),
       needs_care_(std::move(needs_care)),
       datagrams_(std::move(datagrams)),
-      table_(job.machines.size() * links_per_peer_) {
+      table_(directory.machines() * links_per_peer_) {
   while (sets_.size() < datagrams_.sets()) {
     sets_.emplace_back(checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
   }

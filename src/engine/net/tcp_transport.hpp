@@ -26,7 +26,8 @@ class TcpTransport final : public protocol::Transport {
   // `needs_care` is told, on any thread, of a link that has frames and no connection, or whose
   // connection has ended. It may not call back. The connections are dealt into the sets of
   // `datagrams` by their link indexes, so that each tends to stay with one core.
-  TcpTransport(const Job& job, FrameDatagrams datagrams, std::function<void(LinkId)> needs_care);
+  TcpTransport(const Directory& directory, FrameDatagrams datagrams,
+               std::function<void(LinkId)> needs_care);
   ~TcpTransport();
 
   std::size_t send(LinkId link, std::span<const Bytes> frames) override;
@@ -83,7 +84,7 @@ class TcpTransport final : public protocol::Transport {
   const FrameDatagrams datagrams_;
   std::vector<Fd> sets_;  // of epoll
   Time trimmed_at_{};
-  std::vector<std::atomic<Connection*>> table_;
+  Table<std::atomic<Connection*>> table_;
   Mutex table_mutex_;
   std::vector<std::unique_ptr<Connection>> connections_;
 };

@@ -76,7 +76,7 @@ class Agent {
   void prepare() {
     // An engine that ran out later could only fall silent. Beside its links it has a lifeline or a
     // dial to each machine, and each rank starts with both ends of two pipes.
-    const std::size_t links = protocol::DataPath::most_links_per_peer(plan_.job());
+    const std::size_t links = protocol::DataPath::most_links_per_peer(Directory(plan_.job()));
     const std::size_t ranks = plan_.ranks_on(self_).size();
     require_descriptors((links + 1) * plan_.hosts.size() + 4 * ranks,
                         formatted("{} with {} here", counted(plan_.hosts.size(), "machine"),
@@ -88,9 +88,9 @@ class Agent {
     }
     parts_.self = self_;
     parts_.ranks = specify_ranks(plan_, self_);
-    parts_.port = bind_engine_port({plan_.on_loopback() ? address.ip : INADDR_ANY, address.port},
+    parts_.port = bind_engine_port({plan_.on_loopback() ? address.ip : Ip{}, address.port},
                                    plan_.stand_ins ? 0 : kDefaultPort);
-    address.port = local_address(parts_.port.listener).port;
+    address.port = local_address(parts_.port.listener.get()).port;
     const auto output = [this](Rank rank, int stream, std::string text) {
       printed_ = true;
       uplink_.publish("output", {{"rank", rank}, {"stream", stream}, {"text", std::move(text)}});

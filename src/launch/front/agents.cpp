@@ -28,7 +28,7 @@ Agents::Agents(Plan& plan, engine::Poller& poller, const RunningClock& clock, Ha
   }
   if (local_agents_.size() == entries_.size()) return;
   listener_ = listen_on(plan.remote.launcher);
-  plan.remote.launcher = local_address(listener_);
+  plan.remote.launcher = local_address(listener_.get());
   poller.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_caller(); });
   starter_.emplace(plan, poller, handlers_.start_failed);
 }

@@ -5,11 +5,17 @@
 
 #include "launch/plan/plan.hpp"
 
+namespace tidelock {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ip, bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, ip, port)
+
+}  // namespace tidelock
+
 namespace tidelock::launch {
 
 using Json = nlohmann::json;
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, ip, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlurmShare, component, gpus, needs_own_step)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, login, address, local, slurm)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, command, ranks, environment, directory)

@@ -82,8 +82,8 @@ int serve_singleton(pid_t rank, int descriptor_floor) {
       if (fd > STDERR_FILENO) close(fd);
     }
     occupy_descriptors_below(descriptor_floor);
-    EnginePort port = bind_engine_port({INADDR_LOOPBACK, 0}, 0);
-    const Plan plan{.hosts = {{.name = host_name(), .address = local_address(port.listener)}},
+    EnginePort port = bind_engine_port({Ip::loopback(), 0}, 0);
+    const Plan plan{.hosts = {{.name = host_name(), .address = local_address(port.listener.get())}},
                     .machine_of = {0}};
     const Job job = plan.job();
     engine::Setup setup{

@@ -112,7 +112,7 @@ Host locate(const CommandLine& request, MachineId id, const std::vector<HostEntr
   host.address.port = entry.port != 0 ? entry.port : request.port;
   if (plan.stand_ins) {
     if (request.port != 0) host.address.port += id;
-    host.address.ip = INADDR_LOOPBACK;
+    host.address.ip = Ip::loopback();
     host.local = true;
     return host;
   }
@@ -133,18 +133,18 @@ Host locate(const CommandLine& request, MachineId id, const std::vector<HostEntr
 
 // Many systems map their own name to a loopback address, which means another host elsewhere.
 void make_addresses_meaningful(Plan& plan) {
-  if (const std::uint32_t ip = plan.hosts[0].address.ip;
-      plan.hosts.size() == 1 && (plan.self || is_own_address(ip)) && !is_loopback(ip)) {
-    plan.hosts[0].address.ip = INADDR_LOOPBACK;
+  if (const Ip ip = plan.hosts[0].address.ip;
+      plan.hosts.size() == 1 && (plan.self || is_own_address(ip)) && !ip.is_loopback()) {
+    plan.hosts[0].address.ip = Ip::loopback();
   }
   const auto far = std::ranges::find_if(
-      plan.hosts, [](const Host& host) { return !host.local && !is_loopback(host.address.ip); });
-  plan.remote.launcher.ip = INADDR_LOOPBACK;
+      plan.hosts, [](const Host& host) { return !host.local && !host.address.ip.is_loopback(); });
+  plan.remote.launcher.ip = Ip::loopback();
   if (far == plan.hosts.end() || plan.self) return;
   plan.remote.launcher.ip = plan.interface.empty() ? source_address_for(far->name, far->address.ip)
                                                    : interface_address(plan.interface);
   for (Host& host : plan.hosts) {
-    if (is_loopback(host.address.ip)) host.address.ip = plan.remote.launcher.ip;
+    if (host.address.ip.is_loopback()) host.address.ip = plan.remote.launcher.ip;
   }
 }
 

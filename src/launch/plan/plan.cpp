@@ -34,20 +34,20 @@ std::size_t Plan::program_of(Rank rank) const {
 }
 
 bool Plan::on_loopback() const {
-  return std::ranges::all_of(hosts, [](const Host& host) { return is_loopback(host.address.ip); });
+  return std::ranges::all_of(hosts, [](const Host& host) { return host.address.ip.is_loopback(); });
 }
 
 bool Plan::share_host(MachineId one, MachineId other) const {
-  const std::uint32_t first = hosts[one].address.ip;
-  const std::uint32_t second = hosts[other].address.ip;
-  return first == second || (is_loopback(first) && is_loopback(second));
+  const Ip first = hosts[one].address.ip;
+  const Ip second = hosts[other].address.ip;
+  return first == second || (first.is_loopback() && second.is_loopback());
 }
 
 Job Plan::job() const {
   Job job{.machine_of = machine_of,
           .expel_after = from_seconds(limits.expel_after_s),
           .hold_limit = from_seconds(limits.hold_limit_s)};
-  for (const Host& host : hosts) job.machines.push_back({host.name, to_sockaddr(host.address)});
+  for (const Host& host : hosts) job.machines.push_back({host.name, host.address});
   return job;
 }
 

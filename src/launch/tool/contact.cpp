@@ -45,7 +45,7 @@ Json description_from(const Survey::Respondent& respondent) {
   Json job = respondent.answers[0];
   Json& own = job.at("machines").at(job.at("self").get<MachineId>()).at("address");
   const Address called = respondent.callee.address;
-  if (is_loopback(own.at("ip")) && !is_loopback(called.ip)) own = called;
+  if (own.get<Address>().ip.is_loopback() && !called.ip.is_loopback()) own = called;
   return job;
 }
 

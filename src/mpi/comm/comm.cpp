@@ -4,12 +4,10 @@
 #include "mpi/core/error_codes.hpp"
 #include "mpi/core/phase.hpp"
 #include "mpi/port/port.hpp"
+#include "wire/unique_ids.hpp"
 
 namespace tidelock::mpi {
 namespace {
-
-// A context is its creator's world rank plus one, then a count. The top bit stays clear.
-constexpr int kCountBits = 43;
 
 // The communicator of the latest error from a request, which may have outlived its handle.
 CommPtr& blamed = *new CommPtr;
@@ -105,7 +103,10 @@ HandlerCall raise(MPI_Comm handle, const Error& error) {
 
 ContextId fresh_contexts(std::uint32_t count) {
   static ContextId used = 0;
-  return (ContextId{port::my_rank() + 1} << kCountBits) + std::exchange(used, used + count);
+  const wire::IdRange own = wire::ids_of(port::my_rank());
+  if (count > own.size - used)
+    port::abort_job(1, "a rank has used up its ids for communicators", false);
+  return own.first + std::exchange(used, used + count);
 }
 
 }  // namespace tidelock::mpi

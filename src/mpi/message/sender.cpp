@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "mpi/message/receiver.hpp"
+#include "wire/unique_ids.hpp"
 
 namespace tidelock::mpi::message {
 
@@ -68,8 +69,9 @@ void Sender::start(Send& send, Send::Mode mode) {
                              : !lent && credit >= kEagerCredit / 2 ? std::min(bytes, kMaxEarly)
                                                                    : 0;
   if (early > 0) credit -= eager_cost(early);
-  send.id_ = ++offers_made_ * port::world_size() + port::my_rank();
-  offers_.emplace(send.id_, &send);
+  do {
+    send.id_ = wire::ids_of(port::my_rank()).cyclic(offers_made_++);
+  } while (!offers_.emplace(send.id_, &send).second);
   OfferFrame offer{
       FrameKind::kOffer, route.envelope, send.id_, bytes, static_cast<std::int32_t>(early), !eager};
   if (lent) offer.loan = send.lender_.lend(byte_at(send.buffer_, send.type_->true_lb));

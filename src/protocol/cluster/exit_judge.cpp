@@ -36,10 +36,10 @@ std::optional<LostMachine> lowest(std::optional<LostMachine> a, std::optional<Lo
 
 }  // namespace
 
-ExitJudge::ExitJudge(const Job& job, MachineId self)
-    : job_(job), self_(self), has_ranks_(job.machines.size()) {
+ExitJudge::ExitJudge(const Directory& directory, MachineId self)
+    : directory_(directory), self_(self), has_ranks_(directory.machines()) {
   progress_.finalized = progress_.ended = has_ranks_;
-  for (const MachineId machine : job.machine_of) has_ranks_.set(machine);
+  for (const MachineId machine : directory.start().machine_of) has_ranks_.set(machine);
 }
 
 bool ExitJudge::merge(const JobProgress& other) {
@@ -95,7 +95,7 @@ void ExitJudge::note_late_end(const RankEnd& end) {
   constexpr std::array kOwnFaults{SIGSEGV, SIGBUS, SIGABRT, SIGFPE, SIGILL,
                                   SIGTRAP, SIGSYS, SIGXFSZ, SIGPIPE};
   if (std::ranges::count(kOwnFaults, WTERMSIG(end.wait_status)) > 0) {
-    note_exit(job_.machine_of[end.rank], exit_status_for(end.wait_status));
+    note_exit(directory_.machine_of(end.rank), exit_status_for(end.wait_status));
   }
 }
 
@@ -139,15 +139,15 @@ std::optional<LostMachine> ExitJudge::lost_machine(const MachineSet& final,
 
 std::optional<Verdict> ExitJudge::loss(const MachineSet& final, const MachineSet& crashed) const {
   if (progress_.any_lost && is_failure({progress_.lost_rank, progress_.lost_status})) {
-    return Verdict{
-        exit_status_for(progress_.lost_status),
-        formatted("rank {} on {} {}", progress_.lost_rank,
-                  name(job_.machine_of[progress_.lost_rank]), describe_end(progress_.lost_status))};
+    return Verdict{exit_status_for(progress_.lost_status),
+                   formatted("rank {} on {} {}", progress_.lost_rank,
+                             name(directory_.machine_of(progress_.lost_rank)),
+                             describe_end(progress_.lost_status))};
   }
   const std::optional<LostMachine> lost = lost_machine(final, crashed);
   if (!lost) return std::nullopt;
   const auto [machine, expelled] = *lost;
-  const auto& homes = job_.machine_of;
+  const auto& homes = directory_.start().machine_of;
   return Verdict{
       1, formatted("rank {} on {} was lost when that machine {}",
                    std::find(homes.begin(), homes.end(), machine) - homes.begin(), name(machine),

@@ -8,7 +8,7 @@ namespace tidelock::protocol::cluster {
 
 class ExitJudge {
  public:
-  ExitJudge(const Job& job, MachineId self);
+  ExitJudge(const Directory& directory, MachineId self);
 
   const JobProgress& progress() const { return progress_; }
   const LocalProgress& local() const { return local_; }
@@ -44,9 +44,9 @@ class ExitJudge {
   std::optional<LostMachine> lost_machine(const MachineSet& final, const MachineSet& crashed) const;
   std::optional<Verdict> loss(const MachineSet& final, const MachineSet& crashed) const;
   void note_exit(MachineId machine, std::int32_t code);
-  const std::string& name(MachineId machine) const { return job_.machines[machine].name; }
+  const std::string& name(MachineId machine) const { return directory_.machine(machine).name; }
 
-  const Job& job_;
+  const Directory& directory_;
   const MachineId self_;
   MachineSet has_ranks_;
   LocalProgress local_;

@@ -12,15 +12,16 @@ constexpr int kBatchesAtOnce = 4;
 
 }  // namespace
 
-Gossip::Gossip(const Job& job, MachineId self, Owner owner, Time now)
+Gossip::Gossip(const Directory& directory, MachineId self, Owner owner, Time now)
     : self_(self),
       owner_(std::move(owner)),
-      detector_(job.machines.size(), self, now, std::max(job.expel_after, timing::kPairBound)),
-      overlay_(job.machines.size(), self, detector_, now),
-      stalls_(self, detector_, job.expel_after),
-      expulsion_(job.machines.size(), self),
-      roster_(job, self, detector_, stalls_, expulsion_, owner_.machine_changed),
-      news_(job.machines.size()),
+      detector_(directory.machines(), self, now,
+                std::max(directory.start().expel_after, timing::kPairBound)),
+      overlay_(directory.machines(), self, detector_, now),
+      stalls_(self, detector_, directory.start().expel_after),
+      expulsion_(directory.machines(), self),
+      roster_(directory, self, detector_, stalls_, expulsion_, owner_.machine_changed),
+      news_(directory.machines()),
       random_(self + 1) {}
 
 void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {

@@ -17,7 +17,7 @@ class Gossip {
     const JobProgress& progress;                      // rides on heartbeats
   };
 
-  Gossip(const Job& job, MachineId self, Owner owner, Time now);
+  Gossip(const Directory& directory, MachineId self, Owner owner, Time now);
 
   void receive(MachineId from, const Datagram& datagram, Time now);
   // The part of receiving that goes on after an abort, for the list of lost ranks.

@@ -8,12 +8,12 @@ namespace tidelock::protocol {
 using namespace cluster;
 
 struct Membership::Parts {
-  Parts(const Job& job_description, MachineId self_id, Host& owner, Time now)
-      : job(job_description),
+  Parts(Directory& shared, MachineId self_id, Host& owner, Time now)
+      : directory(shared),
         self(self_id),
         host(owner),
-        judge(job, self),
-        gossip(job, self,
+        judge(directory, self),
+        gossip(directory, self,
                {.send = [this](MachineId to, Bytes payload) { host.send_datagram(to, payload); },
                 .machine_changed = [this](MachineId m, MachineState s) { machine_changed(m, s); },
                 .heard = [this](const NewsItem& item) { heard(item); },
@@ -38,7 +38,7 @@ struct Membership::Parts {
     const RankEnd end{item.subject, static_cast<std::int32_t>(item.detail), item.detail >> 32 != 0,
                       item.version};
     termination.rank_failed(end);
-    if (!gossip.roster().final()[job.machine_of[end.rank]]) {
+    if (!gossip.roster().final()[directory.machine_of(end.rank)]) {
       calls.emplace_back([=, this] { host.rank_failed(end); });
     }
   }
@@ -65,7 +65,7 @@ struct Membership::Parts {
     is_calling = false;
   }
 
-  const Job job;
+  Directory& directory;
   const MachineId self;
   Host& host;
   ExitJudge judge;
@@ -80,14 +80,14 @@ struct Membership::Parts {
   bool told_verdict = false;
 };
 
-Membership::Membership(const Job& job, MachineId self, Host& host, Time now)
-    : parts_(std::make_unique<Parts>(job, self, host, now)) {}
+Membership::Membership(Directory& directory, MachineId self, Host& host, Time now)
+    : parts_(std::make_unique<Parts>(directory, self, host, now)) {}
 
 Membership::~Membership() = default;
 
 void Membership::receive(MachineId from, Bytes payload, Time now) {
-  const Job& job = parts_->job;
-  const auto datagram = decode(payload, job.machines.size(), job.machine_of.size());
+  const Directory& directory = parts_->directory;
+  const auto datagram = decode(payload, directory.machines(), directory.ranks());
   if (!datagram || from == parts_->self) return;
   const bool is_heeded =
       state(from) != MachineState::kExpelled && !parts_->gossip.roster().cut_off()[from];

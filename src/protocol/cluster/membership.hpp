@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/job.hpp"
+#include "base/directory.hpp"
 #include "wire/control.hpp"
 
 namespace tidelock::protocol {
@@ -81,7 +81,7 @@ class Membership {
   };
 
   // Every `now` is running time, which leaves out the time that this engine was itself stopped.
-  Membership(const Job& job, MachineId self, Host& host, Time now);
+  Membership(Directory& directory, MachineId self, Host& host, Time now);
   ~Membership();
 
   void receive(MachineId from, Bytes payload, Time now);

@@ -5,15 +5,15 @@
 
 namespace tidelock::protocol::cluster {
 
-Roster::Roster(const Job& job, MachineId self, Detector& detector, const Stalls& stalls,
+Roster::Roster(const Directory& directory, MachineId self, Detector& detector, const Stalls& stalls,
                const Expulsion& expulsion, Report report)
     : self_(self),
-      expel_after_(job.expel_after),
+      expel_after_(directory.start().expel_after),
       detector_(detector),
       stalls_(stalls),
       expulsion_(expulsion),
       report_(std::move(report)),
-      states_(job.machines.size(), MachineState::kLive),
+      states_(directory.machines(), MachineState::kLive),
       final_(states_.size()),
       crashed_(final_),
       unreachable_(final_),

@@ -13,7 +13,7 @@ class Roster {
  public:
   using Report = std::function<void(MachineId machine, MachineState state)>;
 
-  Roster(const Job& job, MachineId self, Detector& detector, const Stalls& stalls,
+  Roster(const Directory& directory, MachineId self, Detector& detector, const Stalls& stalls,
          const Expulsion& expulsion, Report report);
 
   MachineState state(MachineId machine) const { return states_[machine]; }

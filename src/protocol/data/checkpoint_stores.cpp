@@ -49,7 +49,7 @@ DataPath::LocalCheckpointStore& DataPath::checkpoint_store_of(Rank rank) {
   LocalRank& owner = local(rank);
   if (LocalCheckpointStore* known = owner.store.load()) return *known;
   const std::lock_guard lock(stores_mutex_);
-  if (!layout_) layout_ = std::make_shared<checkpoint::Layout>(job_);
+  if (!layout_) layout_ = std::make_shared<checkpoint::Layout>(directory_.start());
   if (owner.store.load() == nullptr) {
     owner.store = stores_.emplace_back(std::make_shared<LocalCheckpointStore>(*this, rank)).get();
   }

@@ -95,11 +95,12 @@ class DataPath {
   };
 
   // The local ranks' traffic to each other machine is spread over up to `link indexes` links.
-  DataPath(const Job& job, MachineId self, std::size_t links_per_peer, const Parts& parts);
+  DataPath(const Directory& directory, MachineId self, std::size_t links_per_peer,
+           const Parts& parts);
   ~DataPath();
 
   // The most link indexes that any machine of the job uses.
-  static std::uint32_t most_links_per_peer(const Job& job);
+  static std::uint32_t most_links_per_peer(const Directory& directory);
 
   // Passes on what a local rank has published. Returns whether there was any.
   bool drain(Turn& turn, Rank rank, Reach reach);
@@ -190,7 +191,7 @@ class DataPath {
 
   // routing.cpp
   LocalRank& local(Rank rank) { return *locals_[local_index_[rank]]; }
-  bool is_local(Rank rank) const { return job_.machine_of[rank] == self_; }
+  bool is_local(Rank rank) const { return directory_.machine_of(rank) == self_; }
   LinkId link_between(Rank origin, Rank target) const;
   LinkId link_from(Rank remote) const { return link_between(remote, remote); }
   void enter(Turn& turn, LocalRank& target);
@@ -262,7 +263,7 @@ class DataPath {
   bool pass_relayed(Turn& turn);
   void put_on_trunk(Turn& turn, MachineId next, const wire::Record& record);
 
-  const Job& job_;
+  const Directory& directory_;
   const MachineId self_;
   const EngineClock& clock_;
   LeaseClock& lease_clock_;
@@ -270,24 +271,24 @@ class DataPath {
   Transport& transport_;
   Control& control_;
 
-  std::vector<std::unique_ptr<LocalRank>> locals_;
-  std::vector<std::uint32_t> local_index_;  // by rank
+  Table<std::unique_ptr<LocalRank>> locals_;
+  Table<std::uint32_t> local_index_;  // by rank
   // By rank. That of another machine's rank is learned from its records.
-  std::vector<std::atomic<std::uint8_t>> link_index_of_;
+  Table<std::atomic<std::uint8_t>> link_index_of_;
 
-  std::vector<std::atomic<bool>> fenced_;  // by rank: it opens no more epochs here
+  Table<std::atomic<bool>> fenced_;  // by rank: it opens no more epochs here
   Mutex ends_mutex_;
   std::vector<wire::End> ends_;
   std::set<wire::End> known_ends_;
   std::atomic<std::size_t> end_count_ = 0;
 
-  std::vector<Peer> peers_;
+  Table<Peer> peers_;
   std::atomic<bool> expelled_ = false;
   std::atomic<bool> over_budget_ = false;  // the backlogs of all links, at the last tick
   std::atomic<std::size_t> bytes_aside_ = 0;
 
   const std::uint32_t most_links_per_peer_;
-  std::vector<std::atomic<SharedLink*>> table_;
+  Table<std::atomic<SharedLink*>> table_;
   Mutex links_mutex_;
   std::vector<std::unique_ptr<SharedLink>> links_;
   std::vector<MachineId> linked_;

@@ -33,7 +33,7 @@ void DataPath::fence_off_rank(Turn& turn, Rank rank) {
 void DataPath::fence_off_machine(Turn& turn, MachineId machine) {
   const End end{End::Of::kMachine, machine};
   if (machine == self_ || expelled_ || knows(end)) return;
-  const auto is_there = [&](Rank rank) { return job_.machine_of[rank] == machine; };
+  const auto is_there = [&](Rank rank) { return directory_.machine_of(rank) == machine; };
   for (Rank rank = 0; rank < fenced_.size(); ++rank) {
     if (is_there(rank)) fenced_[rank] = true;
   }

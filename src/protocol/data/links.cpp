@@ -247,9 +247,6 @@ void DataPath::apply_held(Turn& turn, SharedLink& shared) {
 
 // Returns the records that must wait for a new lease.
 Bytes DataPath::apply(Turn& turn, SharedLink& shared, Bytes records, Server::Arrival arrival) {
-  const auto is_on = [&](Rank rank, MachineId machine) {
-    return rank < job_.machine_of.size() && job_.machine_of[rank] == machine;
-  };
   const LinkId id = shared.id;
   for (Bytes rest = records; const auto record = wire::take_record(rest); records = rest) {
     const wire::Header& header = record.header;
@@ -265,7 +262,7 @@ Bytes DataPath::apply(Turn& turn, SharedLink& shared, Bytes records, Server::Arr
       control_.from_engine(id.peer, record);
       continue;
     }
-    if (!is_on(header.source, id.peer)) continue;
+    if (!directory_.is_on(header.source, id.peer)) continue;
     if (header.kind == Kind::kOriginState) {
       const auto state = record.as<wire::OriginState>();
       if (!state) continue;
@@ -274,7 +271,7 @@ Bytes DataPath::apply(Turn& turn, SharedLink& shared, Bytes records, Server::Arr
       if (state->condition == wire::Condition::kFailed) control_.final_records_came(header.source);
       continue;
     }
-    if (!is_on(header.destination, self_)) continue;
+    if (!directory_.is_on(header.destination, self_)) continue;
     if (wire::is_request(header.kind)) {
       std::atomic<std::uint8_t>& link_index = link_index_of_[header.source];
       if (link_index.load(std::memory_order_relaxed) != id.link_index) link_index = id.link_index;

@@ -17,11 +17,12 @@ bool is_from_origin(Kind kind) { return !wire::is_reply(kind) && kind != Kind::k
 
 }  // namespace
 
-std::uint32_t DataPath::most_links_per_peer(const Job& job) {
-  std::vector<std::size_t> ranks(job.machines.size());
-  for (const MachineId machine : job.machine_of) ++ranks[machine];
-  const std::size_t most =
-      std::min({std::ranges::max(ranks), kMostLinksPerPeer, kMostLinks / job.machines.size()});
+std::uint32_t DataPath::most_links_per_peer(const Directory& directory) {
+  const std::size_t machines = directory.start().machines.size();  // so it never changes
+  std::size_t slots = 0;
+  for (MachineId id = 0; id < machines; ++id)
+    slots = std::max<std::size_t>(slots, directory.machine(id).slots);
+  const std::size_t most = std::min({slots, kMostLinksPerPeer, kMostLinks / machines});
   return static_cast<std::uint32_t>(std::max<std::size_t>(most, 1));
 }
 
@@ -29,29 +30,32 @@ DataPath::LocalRank::LocalRank(DataPath& path, Rank id, std::uint32_t its_link_i
     : data(path),
       rank(id),
       link_index(its_link_index),
-      touched(path.job_.machines.size()),
-      server(*this, now, path.job_.hold_limit) {}
+      touched(path.directory_.machines()),
+      server(*this, now, path.directory_.start().hold_limit) {}
 
-DataPath::DataPath(const Job& job, MachineId self, std::size_t links_per_peer, const Parts& parts)
-    : job_(job),
+DataPath::DataPath(const Directory& directory, MachineId self, std::size_t links_per_peer,
+                   const Parts& parts)
+    : directory_(directory),
       self_(self),
       clock_(parts.clock),
       lease_clock_(parts.lease_clock),
       host_(parts.host),
       transport_(parts.transport),
       control_(parts.control),
-      local_index_(job.machine_of.size()),
-      link_index_of_(job.machine_of.size()),
-      fenced_(job.machine_of.size()),
-      peers_(job.machines.size()),
-      most_links_per_peer_(most_links_per_peer(job)),
+      locals_(0, directory.machine(self).slots),
+      local_index_(directory.ranks()),
+      link_index_of_(directory.ranks()),
+      fenced_(directory.ranks()),
+      peers_(directory.machines()),
+      most_links_per_peer_(most_links_per_peer(directory)),
       table_(peers_.size() * most_links_per_peer_) {
-  const std::size_t ranks = std::ranges::count(job.machine_of, self);
+  const std::size_t slots = directory.machine(self).slots;
   links_per_peer = std::clamp<std::size_t>(links_per_peer, 1, most_links_per_peer_);
-  for (Rank rank = 0; rank < job.machine_of.size(); ++rank) {
+  for (Rank rank = 0; rank < directory.ranks(); ++rank) {
     if (!is_local(rank)) continue;
     // In blocks, as ranks are bound to cores.
-    const auto link_index = static_cast<std::uint8_t>(locals_.size() * links_per_peer / ranks);
+    const auto link_index =
+        static_cast<std::uint8_t>(number_of(directory.slot_of(rank)) * links_per_peer / slots);
     link_index_of_[rank] = link_index;
     local_index_[rank] = static_cast<std::uint32_t>(locals_.size());
     locals_.push_back(std::make_unique<LocalRank>(*this, rank, link_index));
@@ -61,7 +65,7 @@ DataPath::DataPath(const Job& job, MachineId self, std::size_t links_per_peer, c
 DataPath::~DataPath() = default;
 
 LinkId DataPath::link_between(Rank origin, Rank target) const {
-  return {job_.machine_of[is_local(origin) ? target : origin],
+  return {directory_.machine_of(is_local(origin) ? target : origin),
           link_index_of_[origin].load(std::memory_order_relaxed)};
 }
 
