@@ -276,6 +276,29 @@ TEST(CheckpointStores, OutliveAllMachinesButOne) {
   EXPECT_EQ(story.settled_step(1), 2);
 }
 
+// The earlier losses move copies, and bring neighbours together in the line of registrars.
+TEST(CheckpointStores, OutliveAQuarterOfTheMachinesInARunAfterEarlierLosses) {
+  for (int seed = 0; seed < 1000; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    const auto machines = static_cast<MachineId>(8 + seed % 17);
+    Story story(seed, machines, 2, {100, 100, 100});
+    const auto anywhere = [&] {
+      return static_cast<Rank>(story.below(std::uint64_t{2} * machines));
+    };
+    ASSERT_EQ(story.finish(story.save(1, anywhere())), Outcome::kDone);
+    for (auto losses = story.below(machines / 4 + 1); losses > 0; --losses, story.run()) {
+      const auto term = static_cast<std::uint32_t>(story.below(seed % 2 == 0 ? 6 : machines));
+      story.crash(story.registrar(term));
+    }
+    if (seed % 3 == 0) {
+      ASSERT_EQ(story.finish(story.save(1, anywhere())), Outcome::kDone);
+    }
+    const MachineId start = seed % 2 == 0 ? story.registrar(0) : anywhere() / 2;
+    for (MachineId i = 0; i < machines / 4; ++i) story.crash((start + i) % machines);
+    ASSERT_EQ(story.settled_step(), 1);
+  }
+}
+
 TEST(CheckpointStores, KeepTheOldCheckpointWhenMemoryIsShort) {
   for (MachineId scarce : {0, 2}) {
     Story story(scarce, 4, 2, {70'000, 70'000});

@@ -52,8 +52,16 @@ Rank Layout::opposite(Rank store) const {
   return by_machine_[(place_[store] + stores() / 2) % stores()];
 }
 
-Rank Layout::spread(const Name& name, std::uint64_t draw) const {
-  return by_machine_[scale(hash(name) + draw * kGolden, stores())];
+bool Layout::share_domain(Rank one, Rank other) const {
+  const std::size_t all = job_.machines.size();
+  const std::size_t ahead = (all + machine_of(other) - machine_of(one)) % all;
+  return ahead == 0 || std::min(ahead, all - ahead) < all / 4;
+}
+
+Rank Layout::draw_beside(Rank store, std::uint64_t draw) const {
+  const auto end = std::ranges::upper_bound(starts_, place_[store]);
+  const std::uint32_t start = *std::prev(end);
+  return by_machine_[start + (place_[store] - start + draw) % (*end - start)];
 }
 
 }  // namespace tidelock::protocol::checkpoint

@@ -21,8 +21,11 @@ class Layout {
   Rank registrar(const Name& name, std::uint32_t term) const;
   // Half the job away, so each store is the opposite of one, and racks do not share copies.
   Rank opposite(Rank store) const;
-  // Consecutive `draws` are spread evenly over all the stores.
-  Rank spread(const Name& name, std::uint64_t draw) const;
+  // Whether one fault may take both. A failure domain is any run of a quarter of the machines, in
+  // the order of the hosts.
+  bool share_domain(Rank one, Rank other) const;
+  // Consecutive `draws` are spread evenly over the stores of the machine that has `store`.
+  Rank draw_beside(Rank store, std::uint64_t draw) const;
 
  private:
   const Job& job_;

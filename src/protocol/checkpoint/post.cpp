@@ -5,7 +5,8 @@ namespace {
 
 // With two, a directory is no likelier to be lost than the copies that it lists.
 constexpr std::size_t kSuccessors = 2;
-constexpr std::uint64_t kDraws = 16;
+constexpr std::size_t kMostSuccessors = 8;
+constexpr int kFittest = 4;
 
 }  // namespace
 
@@ -36,37 +37,46 @@ std::uint32_t Post::term(const Name& name) const {
   return term;
 }
 
+// A failure only ever lengthens the line, so no living store is left with a stale directory.
 std::vector<Rank> Post::successors(const Name& name) const {
-  std::vector<Rank> found;
-  for (std::uint32_t next = term(name) + 1; next < layout.machines() && found.size() < kSuccessors;
-       ++next) {
-    if (const Rank store = layout.registrar(name, next); !failed(store)) found.push_back(store);
+  std::vector<Rank> line;  // with the registrar
+  bool spread = false;
+  for (std::uint32_t next = term(name); next < layout.machines(); ++next) {
+    const Rank store = layout.registrar(name, next);
+    if (failed(store)) continue;
+    for (const Rank earlier : line) spread |= !layout.share_domain(earlier, store);
+    line.push_back(store);
+    if (line.size() > (spread ? kSuccessors : kMostSuccessors)) break;
   }
-  return found;
+  return {line.begin() + (line.empty() ? 0 : 1), line.end()};
 }
 
-bool Post::is_good_partner(Rank first, Rank store) const {
-  return layout.machine_of(store) != layout.machine_of(first) &&
-         state_of(store) == MachineState::kLive;
+// Zero for one that cannot be. A silent machine only costs time, so the domain counts for more.
+int Post::fitness_as_partner(Rank first, Rank store) const {
+  const MachineState state = state_of(store);
+  if (is_final(state) || layout.machine_of(store) == layout.machine_of(first)) return 0;
+  return kFittest - (layout.share_domain(first, store) ? 2 : 0) -
+         (state == MachineState::kLive ? 0 : 1);
 }
 
 std::optional<Rank> Post::partner(const Name& name, Rank first, std::uint64_t draw) const {
   const Rank opposite = layout.opposite(first);
-  return is_good_partner(first, opposite) ? opposite : draw_partner(name, first, draw);
+  if (fitness_as_partner(first, opposite) == kFittest) return opposite;
+  return draw_partner(name, first, draw);
 }
 
 std::optional<Rank> Post::draw_partner(const Name& name, Rank first, std::uint64_t draw) const {
-  for (std::uint64_t i = 0; i < kDraws; ++i) {
-    const Rank store = layout.spread(name, draw * (2 * i + 1) + i * layout.stores());
-    if (is_good_partner(first, store)) return store;
-  }
-  std::optional<Rank> silent;
+  std::vector<Rank> fittest;  // one store of each such machine
+  int best = 1;
   for (std::uint32_t i = 0; i < layout.machines(); ++i) {
-    const Rank store = layout.registrar(name, (draw + i) % layout.machines());
-    if (is_good_partner(first, store)) return store;
-    if (layout.machine_of(store) != layout.machine_of(first) && !failed(store)) silent = store;
+    const Rank store = layout.registrar(name, i);
+    const int fitness = fitness_as_partner(first, store);
+    if (fitness > best) fittest.clear();
+    if (fitness >= best) fittest.push_back(store);
+    best = std::max(best, fitness);
   }
-  return silent;
+  if (fittest.empty()) return std::nullopt;
+  return layout.draw_beside(fittest[draw % fittest.size()], draw / fittest.size());
 }
 
 }  // namespace tidelock::protocol::checkpoint

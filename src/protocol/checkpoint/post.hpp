@@ -26,9 +26,10 @@ class Post {
   bool failed(Rank store) const { return is_final(state_of(store)); }
   std::uint32_t term(const Name& name) const;
   Rank registrar(const Name& name) const { return layout.registrar(name, term(name)); }
-  // The next in line after the registrar.
+  // The next in line after the registrar, as far as it takes to span two failure domains.
   std::vector<Rank> successors(const Name& name) const;
   // A store for a second copy, if there is another machine: the opposite one, or else a drawn one.
+  // It shares no failure domain with `first`, unless every machine that is left does.
   std::optional<Rank> partner(const Name& name, Rank first, std::uint64_t draw) const;
   std::optional<Rank> draw_partner(const Name& name, Rank first, std::uint64_t draw) const;
 
@@ -49,7 +50,7 @@ class Post {
 
  private:
   MachineState state_of(Rank store) const;
-  bool is_good_partner(Rank first, Rank store) const;
+  int fitness_as_partner(Rank first, Rank store) const;
 
   std::map<MachineId, MachineState> not_live_;
   bool news_ = false;
