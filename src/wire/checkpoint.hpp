@@ -35,6 +35,7 @@ enum class CheckpointOutcome : std::uint32_t {
   kNoMemory,
   kFault,      // a window's memory cannot be reached
   kAbandoned,  // by a member
+  kRefused,    // a member could not lock its segment
 };
 
 // One rank's share of a call. The checkpoint store reads or writes its window until it gives a

@@ -60,6 +60,8 @@ void check(Outcome outcome, const Name& name) {
                   name.text(), memory_limits());
     case Outcome::kFault:
       throw Error(MPI_ERR_OTHER, "the memory of a segment is no longer mapped");
+    case Outcome::kRefused:
+      throw Error(MPI_ERR_OTHER, "another rank could not lock its own segment");
     default:
       throw Error(MPIX_ERR_UNREACHABLE, "a rank has given the call up");
   }
@@ -127,15 +129,20 @@ std::int64_t run(Window& window, Task task, const char* name, std::int64_t step)
   std::optional<CheckpointCall> call;  // it ends only once every rank has its result
   const auto take_part = [&] {
     rma::OwnEpoch epoch(window);
-    wish.call.member = comm.rank();
-    wish.call.members = comm.size();
     if (task == Task::kSave && epoch.has_reports()) wish.call.veto = Outcome::kReported;
     const wire::CheckpointResult result = call.emplace(wish.call).await(&comm);
     check(result.outcome, wish.call.name);
     if (task == Task::kRestore) epoch.retire_reports();
     step = result.step;
   };
-  if (!error && wish.sound) attempt(error, take_part);
+  if (!error && wish.sound) {
+    wish.call.member = comm.rank();
+    wish.call.members = comm.size();
+    attempt(error, take_part);
+    // Without its lock it has not joined, and the others wait for it.
+    wish.call.veto = Outcome::kRefused;
+    if (!call) call.emplace(wish.call);
+  }
   agree_on(comm, error);
   return step;
 }
