@@ -26,4 +26,4 @@ The answer travels behind that rank's messages, so one with no frame before it p
 
 **Tests.** `test_a_rank_gives_up_and_finalizes`, `test_nobody_waits_for_a_rank_that_left_an_error_uncaught`.
 
-**An idle thread.** At first only threads that had made a call counted as able to end a wait. A tester (a model) showed a correct program whose worker had not yet made one, and it got a false error. Now every thread counts, and a second tester showed the price: with a pool of idle threads, mpi4py's `request.wait()` hangs as in 0.3.0. We kept the hang of a failed program over the error in a correct one. `every_wait_ends` lost its threads with that change, and `messages/python_idle_thread` is expected to fail.
+**An idle thread.** At first only threads that had made a call counted as able to end a wait. A tester (a model) showed a correct program whose worker had not yet made one, and it got a false error. Now every thread counts, and a second tester showed the price: with a pool of idle threads, mpi4py's `request.wait()` hangs as in 0.3.0. We kept the hang of a failed program over the error in a correct one. `every_wait_ends` lost its threads with that change, and an uncaught exception [no longer finalizes](python-uncaught.md).

@@ -14,7 +14,17 @@ Found by a tester of the clients (a model).
 
 **What a tester (a model) found in the first form.** A receive that was freed after an error lost its message, and each error looked at every request, so 40,000 errors took 22 s. Now only an error after a new transfer looks.
 
-**Still open.** Nonblocking collective, one-sided and file calls use the program's buffers in place. Halting them until the next wait would hang correct programs. `messages/python_dropped_collective` is expected to fail.
-An uncaught exception that is not MPI's moves no buffer, so a pending receive can crash its rank as Python ends. `messages/python_uncaught` is expected to fail.
+## The other calls
 
-**Tests.** `test_messages_outlive_the_buffers_that_an_exception_frees`, `test_errors_cost_little_and_a_freed_receive_is_filled`.
+A dropped `Ibcast` wrote its freed buffer, as with MPICH. Their algorithms cannot change buffers halfway, and halting them until the next wait would hang correct programs.
+
+| Call | Choice | Why |
+|---|---|---|
+| Collectives, collective file calls, `MPIX_Comm_iagree` | Packed copies from the start, stored by the completing wait | No algorithm changes, and any kind of exception is covered. Outputs are loaded too, so a short read keeps the rest |
+| `Rget`, `Rget_accumulate` | Done within the call | A copy was the first plan. But a flush must fill the buffer before any wait, and a flush does not show that the buffer still lives |
+| `Get` and the fetches | An MPI error first waits for them | They have no request, and the commonest case is a second `Lock` that raises. Waiting in each call would cost the overlap in every run |
+| A freed send | Copied at `MPI_Request_free` | The interpreter frees its buffer before mpi4py finalizes |
+
+**Left as it is.** A send or receive that the program drops without any MPI error uses the freed buffer, on any MPI. Always copying sends would end the single copy of long messages, and always copying receives would leave stale data in programs that never wait for them and work today.
+
+**Tests.** `test_messages_outlive_the_buffers_that_an_exception_frees`, `test_errors_cost_little_and_a_freed_receive_is_filled`, `test_no_call_uses_the_buffers_of_a_dropped_request`, `python/python_dropped_collective`.

@@ -17,9 +17,9 @@ def start(mpi):
         pytest.skip("needs MPI4PY_PYTHON")
     settings = {"PYTHONPATH": str(ROOT / "python"), "LD_LIBRARY_PATH": str(mpi.build / "lib")}
 
-    def start_script(name, flags=("-Bm", "mpi4py"), **layout):
+    def start_script(name, *arguments, flags=("-Bm", "mpi4py"), **layout):
         python, script = os.environ["MPI4PY_PYTHON"], Path(__file__).with_name(name)
-        return mpi.start(python, *flags, script, **layout, env=settings)
+        return mpi.start(python, *flags, script, *arguments, **layout, env=settings)
 
     return start_script
 
@@ -45,6 +45,29 @@ def test_nobody_waits_for_a_rank_that_left_an_error_uncaught(start):
 @pytest.mark.unsanitized
 def test_errors_cost_little_and_a_freed_receive_is_filled(start):
     assert start("freed.py", ranks=2).wait().stdout == "hello\n"
+
+
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("machines", [1, 3])
+def test_no_call_uses_the_buffers_of_a_dropped_request(start, machines, tmp_path):
+    assert start("sheltered.py", tmp_path, ranks=3, machines=machines).wait().stdout == "right\n"
+
+
+@pytest.mark.unsanitized
+@pytest.mark.parametrize(
+    "how, seen, status", [("raise", "failed", 1), ("exit", "failed", 5), ("return", "intact", 0)]
+)
+def test_a_script_ends_with_messages_pending(start, how, seen, status):
+    result = start("ends.py", how, flags=["-B"], ranks=2).wait(check=False)
+    assert (result.stdout, result.returncode) == (f"{seen}\n", status)
+
+
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("how", ["abort", "fatal"])
+def test_buffered_files_survive_the_end_of_the_job(start, how, tmp_path):
+    result = start("aborts.py", how, flags=["-B"], ranks=1, cwd=tmp_path).wait(check=False)
+    assert result.returncode != 0
+    assert result.stdout == (tmp_path / "run.log").read_text() == "the reason\n"
 
 
 def test_constants_are_those_of_the_headers(mpi):

@@ -5,6 +5,8 @@ import signal
 
 from mpi4py import MPI
 
+import tidelock
+
 world = MPI.COMM_WORLD
 if world.rank == 2:
     world.recv(source=0)
@@ -16,4 +18,4 @@ try:
 except MPI.Exception as error:
     if world.rank == 1:
         raise
-    print(error.Get_error_class() == MPI.ERR_OTHER)
+    print(error.Get_error_class() == tidelock.ERR_PROC_FAILED)

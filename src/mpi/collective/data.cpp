@@ -55,6 +55,11 @@ void Data::unpack(Bytes packed) const {
   }
 }
 
+void Data::move_to(ShelteredBuffers& shelter, Use use) {
+  if (size == 0) return;
+  *this = Data(shelter.add(base, count, *type, use), static_cast<MPI_Count>(size), MPI_BYTE);
+}
+
 void check_apart(const Data& sent, const Data& received) {
   if (sent.size > 0 && received.size > 0 && sent.base == received.base &&
       sent.type == received.type) {
@@ -126,6 +131,19 @@ Data Slots::operator[](int slot) const {
   data.size = each_;
   data.base = displaced(data.base, slot * data.count * data.type->extent);
   return data;
+}
+
+void Slots::move_to(ShelteredBuffers& shelter, Use use) {
+  whole_.move_to(shelter, use);
+  for (int slot = 0; Data & data : listed_) {
+    if (!whole_.type) {
+      data.move_to(shelter, use);
+    } else if (data.size > 0) {
+      data = Data(displaced(whole_.base, static_cast<std::int64_t>(offset(slot))),
+                  static_cast<MPI_Count>(data.size), MPI_BYTE);
+    }
+    ++slot;
+  }
 }
 
 Packed::Packed(std::span<const Data> pieces) {

@@ -9,8 +9,12 @@
 #include "mpi/binding/int_array.hpp"
 #include "mpi/collective/algorithm/operands.hpp"
 #include "mpi/datatype/datatype.hpp"
+#include "mpi/message/shelter.hpp"
 
 namespace tidelock::mpi::collective {
+
+using message::ShelteredBuffers;
+using Use = ShelteredBuffers::Use;
 
 // `count` items of a type. The default is for an argument that this rank ignores.
 struct Data {
@@ -27,6 +31,8 @@ struct Data {
   // The span holds `size` bytes.
   void pack(MutableBytes packed) const;
   void unpack(Bytes packed) const;
+  // From now on it names a copy there.
+  void move_to(ShelteredBuffers& shelter, Use use);
 
   void* base = nullptr;
   std::int64_t count = 0;
@@ -61,6 +67,7 @@ class Slots {
   }
   // All the data in order: a single piece, if the slots follow each other.
   std::span<const Data> pieces() const { return whole_.type ? std::span(&whole_, 1) : listed_; }
+  void move_to(ShelteredBuffers& shelter, Use use);
 
  private:
   void append(Data slot);
@@ -71,6 +78,14 @@ class Slots {
   std::vector<Data> listed_;  // empty if the slots are equal
   std::vector<std::size_t> offsets_;
 };
+
+// Moves Data or Slots to the call's sheltered buffers, if it has any.
+template <class Input, class Output>
+void shelter_in(ShelteredBuffers* shelter, Input& input, Output& output) {
+  if (shelter == nullptr) return;
+  input.move_to(*shelter, Use::kInput);
+  output.move_to(*shelter, Use::kOutput);
+}
 
 // The packed form of some data: the program's own memory where that is possible, or else a copy.
 class Packed {

@@ -14,12 +14,15 @@ namespace {
 // start several in different orders.
 class CollectiveRequest final : public Request, message::Task {
  public:
-  CollectiveRequest(Comm& owner, Plan plan)
-      : plan_(std::move(plan)), exchange_(owner, Exchange::Form::kRequest) {
+  CollectiveRequest(Comm& owner, Plan plan, std::unique_ptr<ShelteredBuffers> shelter)
+      : shelter_(std::move(shelter)),
+        plan_(std::move(plan)),
+        exchange_(owner, Exchange::Form::kRequest) {
     comm = owner.shared_from_this();
   }
 
   void restart() override {
+    if (shelter_) shelter_->load();
     try {
       exchange_.begin(plan_(exchange_));
     } catch (const std::bad_alloc&) {
@@ -33,6 +36,10 @@ class CollectiveRequest final : public Request, message::Task {
   // Time passes without input too.
   void refresh() override { advance(); }
   port::Awaited awaited() const override { return exchange_.awaited(); }
+
+  void prepare_status() override {
+    if (shelter_ && error() == nullptr) shelter_->store();
+  }
 
   void do_without(Rank finalized_peer) override {
     if (advancing_ || done()) return;
@@ -56,6 +63,7 @@ class CollectiveRequest final : public Request, message::Task {
     port::wake_threads();
   }
 
+  std::unique_ptr<ShelteredBuffers> shelter_;
   Plan plan_;
   Exchange exchange_;
   bool advancing_ = false;
@@ -96,16 +104,18 @@ void run_to_end(Exchange& exchange, Routine routine) {
   if (exchange.error()) throw Error(*exchange.error());
 }
 
-MPI_Request start(Comm& comm, Plan plan) {
+MPI_Request start(Comm& comm, Plan plan, std::unique_ptr<ShelteredBuffers> shelter) {
   message::begin_call();
-  auto request = std::make_shared<CollectiveRequest>(comm, std::move(plan));
+  auto request = std::make_shared<CollectiveRequest>(comm, std::move(plan), std::move(shelter));
   request->restart();
   return new_handle(std::move(request));
 }
 
-MPI_Request prepare(Comm& comm, Plan plan, MPI_Info info) {
+MPI_Request prepare(Comm& comm, Plan plan, std::unique_ptr<ShelteredBuffers> shelter,
+                    MPI_Info info) {
   info_of(info);  // no key has a meaning, but the handle must be good
-  return message::new_persistent_handle(std::make_shared<CollectiveRequest>(comm, std::move(plan)));
+  return message::new_persistent_handle(
+      std::make_shared<CollectiveRequest>(comm, std::move(plan), std::move(shelter)));
 }
 
 }  // namespace tidelock::mpi::collective

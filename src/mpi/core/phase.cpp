@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "mpi/core/error.hpp"
+#include "mpi/port/flush.hpp"
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi {
@@ -38,13 +39,20 @@ void check_outside_rank(std::string_view routine) {
 }
 
 void end_job(int status, std::string_view cause, bool follows_death) {
+  port::skip_exit_handler_if_flushing();
   if (phase == Phase::kRunning) {
     port::abort_job(status,
                     formatted("rank {} on {}: {}", port::my_rank(), port::machine_name(), cause),
                     follows_death);
   }
-  std::fflush(nullptr);
+  static int exit_status = 0;
+  exit_status = status;
   fmt::print(stderr, "tidelock: {}\n", cause);
+  if (phase == Phase::kForked) {
+    std::fflush(nullptr);  // its other buffers are copies of the rank's
+  } else {
+    port::flush_all_output([] { std::_Exit(exit_status); });
+  }
   std::_Exit(status);
 }
 

@@ -15,8 +15,11 @@
 #include "mpi/core/strings.hpp"
 #include "mpi/datatype/predefined.hpp"
 #include "mpi/message/finalize_probe.hpp"
+#include "mpi/message/freed_receives.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/message/shelter.hpp"
 #include "mpi/port/port.hpp"
+#include "mpi/port/python.hpp"
 #include "mpi/rma/finish.hpp"
 #include "mpi/rma/grants.hpp"
 #include "wire/arena.hpp"
@@ -89,6 +92,20 @@ void set_initial_errhandler(Info& info) {
   }
 }
 
+// mpi4py calls MPI_Finalize once the interpreter has ended, even after an uncaught exception, when
+// others may be waiting for this rank. Only the exit status tells, so the call is put off until
+// then. With any status but 0 the rank fails, like a C program that exits without MPI_Finalize.
+bool defer_for_python() {
+  static bool exiting = false;
+  if (exiting || port::python::is_running() || !port::python::is_main_program()) return false;
+  const auto finalize_if_successful = [](int status, void* /*unused*/) {
+    if (std::exchange(exiting, true) || status != EXIT_SUCCESS) return;
+    message::shelter_receives();
+    PMPI_Finalize();
+  };
+  return on_exit(finalize_if_successful, nullptr) == 0;
+}
+
 }  // namespace
 
 }  // namespace tidelock::mpi
@@ -130,10 +147,13 @@ void Init(int* argc, char*** argv) {
 
 void Finalize() {
   if (phase == Phase::kForked) return;  // as from an inherited exit handler
+  if (defer_for_python()) return;
   // Delete callbacks come first, because they may still use windows.
   message::finish();
   rma::finish();
   message::Departure departure;
+  const message::EndOfSends end_of_sends;
+  message::freed_receives::complete();
   port::finalize();
   phase = Phase::kFinalized;
 }

@@ -9,6 +9,8 @@
 
 #include "mpi/core/errhandler.hpp"
 #include "mpi/message/shelter.hpp"
+#include "mpi/port/python.hpp"
+#include "mpi/rma/pending_reads.hpp"
 
 namespace tidelock::mpi::entry {
 namespace {
@@ -22,11 +24,19 @@ Error as_error(const std::exception& cause) {
   return {MPI_ERR_OTHER, "{}", cause.what()};
 }
 
+// Python makes an exception of the error, and that frees the buffers of the calls that it leaves.
+void let_go_of_buffers() try {
+  message::shelter_requests();
+  rma::await_pending_reads();
+} catch (const std::bad_alloc&) {
+  return;  // no input can be taken, and the program must hear of its error all the same
+}
+
 template <class Handle>
 HandlerCall raise_on(const char* function, const Handle& owner, const std::exception& cause) {
   Error error = as_error(cause);
   error.in(function);
-  message::shelter_requests();
+  if (phase == Phase::kRunning && port::python::is_running()) let_go_of_buffers();
   if (error.win() != MPI_WIN_NULL) return raise(error.win(), error);
   if (error.file() != MPI_FILE_NULL) return raise(file::owner_of(error.file()), error);
   if (error.comm() != MPI_COMM_NULL) return raise(error.comm(), error);

@@ -113,7 +113,7 @@ Access::Access(File& file, const Operands& operands)
       need(file.need_of_locks(use_of(direction))),
       view(file.view),
       payload(operands.buffer, operands.count, datatype_of(operands.type), direction,
-              view->external32()) {
+              view->external32(), operands.shelter) {
   if (direction == Direction::kRead) {
     file.require_readable();
   } else {

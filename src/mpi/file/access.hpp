@@ -12,6 +12,7 @@ struct Operands {
   const void* buffer;
   MPI_Count count;
   MPI_Datatype type;
+  message::ShelteredBuffers* shelter = nullptr;
 };
 
 // Where a walk goes, and what it would cost.

@@ -21,25 +21,38 @@ std::int64_t native_bytes(const Datatype& type, std::int64_t bytes) {
 }  // namespace
 
 Payload::Payload(const void* buffer, std::int64_t count, const Datatype& type, Direction direction,
-                 bool external32)
+                 bool external32, message::ShelteredBuffers* shelter)
     : buffer_(const_cast<void*>(buffer)),
       type_(type.share()),
+      is_packed_(shelter != nullptr),
       direction_(direction),
       external32_(external32 && count > 0 && type.size > 0),
       bytes_(type.checked_bytes(buffer, count)) {
+  if (shelter != nullptr) {
+    using Use = message::ShelteredBuffers::Use;
+    buffer_ = shelter->add(buffer, count, type,
+                           direction == Direction::kRead ? Use::kOutput : Use::kInput);
+    shelter->load();
+  }
   if (external32_) {
     bytes_ = count * external32_size(type);
     whole_ = scratch_.take(bytes_).data();
     if (direction == Direction::kRead) return;
     Scratch native;
     const MutableBytes packed = native.take(count * type.size);
-    Cursor(type, count).pack(buffer, packed);
+    cursor_for(count).pack(buffer_, packed);
     to_external32(type, count, packed.data(), whole_);
+  } else if (is_packed_) {
+    whole_ = byte_at(buffer_, 0);
   } else if (type.dense || bytes_ == 0) {
     whole_ = byte_at(buffer, type.true_lb);
   } else {
     cursor_ = Cursor(type, count);
   }
+}
+
+Cursor Payload::cursor_for(std::int64_t count) const {
+  return is_packed_ ? Cursor(datatype_of(MPI_BYTE), count * type_->size) : Cursor(*type_, count);
 }
 
 MutableBytes Payload::room(std::int64_t bytes) {
@@ -68,7 +81,7 @@ std::int64_t Payload::finish() {
     Scratch native;
     const MutableBytes packed = native.take(count * type_->size);
     from_external32(*type_, count, whole_, packed.data());
-    Cursor(*type_, count).unpack(buffer_, packed.first(bytes));
+    cursor_for(count).unpack(buffer_, packed.first(bytes));
   }
   return bytes;
 }

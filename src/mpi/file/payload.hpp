@@ -3,6 +3,7 @@
 
 #include "mpi/datatype/cursor.hpp"
 #include "mpi/file/scratch.hpp"
+#include "mpi/message/shelter.hpp"
 
 namespace tidelock::mpi::file {
 
@@ -10,9 +11,9 @@ enum class Direction : std::uint8_t { kRead, kWrite };
 
 class Payload {
  public:
-  // Throws for a bad buffer, or a value that external32 cannot hold.
+  // Throws for a bad buffer, or a value that external32 cannot hold. `shelter` may be null.
   Payload(const void* buffer, std::int64_t count, const Datatype& type, Direction direction,
-          bool external32);
+          bool external32, message::ShelteredBuffers* shelter);
 
   std::int64_t bytes() const { return bytes_; }  // in the file
   // How much to ask for at once, if there is a choice.
@@ -30,8 +31,11 @@ class Payload {
  private:
   static constexpr std::int64_t kBatch = 1 << 20;
 
+  Cursor cursor_for(std::int64_t count) const;
+
   void* buffer_;
   DatatypePtr type_;
+  bool is_packed_;  // `buffer_` is a sheltered copy
   Direction direction_;
   bool external32_;
   std::int64_t bytes_;

@@ -114,14 +114,16 @@ MPI_Status in_order(MPI_File handle, const Operands& operands) {
 
 class JointRequest final : public Request {
  public:
-  JointRequest(File& owner, const Place& place, const Operands& operands)
-      : access_(std::make_shared<JointAccess>(owner, operands)) {
+  JointRequest(File& owner, const Place& place, Operands operands) {
+    operands.shelter = shelter_.get();
+    access_ = std::make_shared<JointAccess>(owner, operands);
     file = owner.handle;
     access_->place([&] { return place(owner, access_->etypes(), undo_); });
     access_->forbid_late_locks();
-    exchange_ = collective::start(*owner.comm, [access = access_](collective::Exchange& exchange) {
-      return access->run(exchange);
-    });
+    exchange_ = collective::start(
+        *owner.comm, [shelter = shelter_, access = access_](collective::Exchange& exchange) {
+          return access->run(exchange);
+        });
   }
 
   port::Awaited awaited() const override {
@@ -130,6 +132,10 @@ class JointRequest final : public Request {
   }
   void do_without(Rank finalized_peer) override {
     existing_request(exchange_)->do_without(finalized_peer);
+  }
+
+  void prepare_status() override {
+    if (shelter_ && error() == nullptr) shelter_->store();
   }
 
   void refresh() override {
@@ -146,6 +152,7 @@ class JointRequest final : public Request {
   }
 
  private:
+  std::shared_ptr<message::ShelteredBuffers> shelter_ = message::ShelteredBuffers::if_needed();
   std::shared_ptr<JointAccess> access_;
   Undo undo_;
   MPI_Request exchange_ = MPI_REQUEST_NULL;

@@ -53,8 +53,10 @@ enum class FrameKind : std::uint64_t {
   kSpares,        // see recovery/spares.cpp
   kPiece,         // then part of another frame
   kLastPiece,
-  kInquiry,     // nothing more: see finalize_probe.hpp
-  kFinalizing,  // nothing more: the answer
+  kInquiry,         // nothing more: see finalize_probe.hpp
+  kFinalizing,      // nothing more: the answer
+  kHaveYouSentAll,  // nothing more: see freed_receives.hpp
+  kSentAll,         // nothing more: the answer
 };
 
 inline constexpr std::size_t kEagerHeadBytes = sizeof(FrameKind) + sizeof(Envelope);

@@ -86,7 +86,11 @@ class Exchange final : public Request {
   std::optional<Error> interruption() override { return receive_.interruption(); }
   void cancel() override { receive_.cancel(); }
   void prepare_status() override { receive_.prepare_status(); }
-  void on_free() override { receive_.on_free(); }
+
+  void on_free() override {
+    send_.on_free();
+    receive_.on_free();
+  }
 
   void shelter() override {
     send_.shelter();

@@ -6,6 +6,7 @@
 
 #include "mpi/message/agreement.hpp"
 #include "mpi/message/finalize_probe.hpp"
+#include "mpi/message/freed_receives.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
 
@@ -87,6 +88,10 @@ class Dispatcher final : public port::Listener {
         return inquiries::on_inquiry(source);
       case FrameKind::kFinalizing:
         return inquiries::on_answer(source);
+      case FrameKind::kHaveYouSentAll:
+        return freed_receives::on_question(source);
+      case FrameKind::kSentAll:
+        return freed_receives::on_answer(source);
       case FrameKind::kPiece:
         return keep_piece(source, peek);
       case FrameKind::kLastPiece:

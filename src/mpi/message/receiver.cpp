@@ -58,6 +58,12 @@ void Receiver::forget(Receive& receive) {
   if (receive.id_ != 0) streams_.erase(std::exchange(receive.id_, 0));
 }
 
+std::vector<Receive*> Receiver::unfinished() {
+  std::vector<Receive*> receives = matcher_.all_posted();
+  for (const auto& [offer, receive] : streams_) receives.push_back(receive);
+  return receives;
+}
+
 void Receiver::close_collective_channel(ContextId context) {
   closed_to_collectives_.insert(context);
   drop_arrivals([this](const Arrival& arrival) { return unwanted(arrival.route.envelope); });
@@ -132,9 +138,7 @@ void Receiver::fill(std::uint64_t offer, Bytes payload) {
 
 void Receiver::on_news() {
   std::erase_if(incomplete_, [](const auto& entry) { return port::failed(entry.first); });
-  std::vector<Receive*> receives = matcher_.all_posted();
-  for (const auto& [offer, receive] : streams_) receives.push_back(receive);
-  for (Receive* receive : receives) {
+  for (Receive* receive : unfinished()) {
     const Route& route = receive->route_;
     if (std::optional<Error> error = obstacle(route.envelope.context, route.peer)) {
       // A local ring can carry all the rest before the engine has brought the sender the news.

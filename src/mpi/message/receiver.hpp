@@ -30,6 +30,7 @@ class Receiver {
   std::unique_ptr<Arrival> claim(Arrival& arrival);
   void deliver_claimed(Receive& receive, const Arrival& arrival);
   void forget(Receive& receive);
+  std::vector<Receive*> unfinished();
   Matcher& matcher() { return matcher_; }
 
   void close_collective_channel(ContextId context);

@@ -10,6 +10,7 @@
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
 #include "mpi/message/shelter.hpp"
+#include "mpi/port/python.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -107,6 +108,11 @@ void Send::shelter() {
   lender_.take_back();  // the receiver then asks for a stream
 }
 
+// Python frees the buffer with the request, or else at its own end, before MPI_Finalize.
+void Send::on_free() {
+  if (id_ != 0 && port::python::is_running()) shelter();
+}
+
 void Send::withdraw() {
   if (id_ == 0) return;
   // Its call could not wait any longer, for a reason of which the receiver will hear nothing else.
@@ -169,6 +175,10 @@ void Receive::leave_shelter() {
   shelter->cursor.unpack(shelter->buffer, Bytes(shelter->bytes.get(), received));
   cursor_ = shelter->cursor;
   buffer_ = shelter->buffer;
+}
+
+bool Receive::is_the_programs() const {
+  return route_.envelope.channel == Channel::kProgram || persistent;
 }
 
 void Receive::withdraw() { receiver.forget(*this); }

@@ -83,6 +83,7 @@ class Send : public Transfer, public boost::intrusive::list_base_hook<> {
   void start(const Route& route, Bytes bytes);
   void cancel() override;
   void shelter() override;
+  void on_free() override;
   port::Awaited awaited() const override { return awaited_on(route_, port::Activity::kSend); }
 
  private:
@@ -113,6 +114,7 @@ class Receive : public Transfer {
   void shelter() override;
   void prepare_status() override { leave_shelter(); }
   void on_free() override { leave_shelter(); }
+  bool is_the_programs() const;
   port::Awaited awaited() const override { return awaited_on(route_, port::Activity::kReceive); }
 
  private:

@@ -1,39 +1,26 @@
 // Ends the job from one rank, with its buffered output written first.
 #include <fmt/format.h>
 
-#include <csignal>
 #include <cstdio>
 #include <thread>
 
 #include "mpi/port/channel.hpp"
+#include "mpi/port/flush.hpp"
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
 
-constexpr unsigned kFlushSeconds = 3;
 constexpr Time kTimeForNews = 1s;
 
 int exit_status = 0;
 
-[[noreturn]] void leave(int /*signal*/ = 0) {
+[[noreturn]] void leave() {
   if (channel.mailbox != nullptr) {
     channel.outbox.publish();
     hurry();
   }
   _exit(exit_status);
-}
-
-// Another thread may hold a stream for ever, as one does while it waits for input.
-void flush_or_leave() {
-  sigset_t alarms;
-  sigemptyset(&alarms);
-  sigaddset(&alarms, SIGALRM);
-  std::signal(SIGALRM, leave);
-  pthread_sigmask(SIG_UNBLOCK, &alarms, nullptr);
-  alarm(kFlushSeconds);
-  std::fflush(stdout);
-  std::fflush(nullptr);
 }
 
 // A lock's report can come before the news of how its holder died, or with no death at all.
@@ -57,7 +44,7 @@ void abort_job(int status, std::string_view reason, bool follows_death) {
     std::byte* body = begin_record(wire::header_for<wire::Abort>(0, channel.rank, reason.size()));
     std::memcpy(wire::put(body, wire::Abort{status, follows_death}), reason.data(), reason.size());
   }
-  flush_or_leave();
+  flush_all_output(leave);
   leave();
 }
 

@@ -48,11 +48,17 @@ class FlagAgreement final : public Agreement {
            .acknowledged = as_members(on, acknowledged(on))});
   }
 
+  // Only now, because Python frees the flag of a request that it drops.
+  void prepare_status() override {
+    if (result_) *flag_ = *std::exchange(result_, std::nullopt);
+  }
+
  private:
   static constexpr int kHalf = 32;
 
   void on_decision() override {
-    *flag_ = static_cast<int>(decision.flags >> (comm->inter() && comm->local_first() ? kHalf : 0));
+    result_ =
+        static_cast<int>(decision.flags >> (comm->inter() && comm->local_first() ? kHalf : 0));
     for (const Member member : decision.failed) {
       if (decision.acknowledged && std::ranges::binary_search(*decision.acknowledged, member))
         continue;
@@ -64,6 +70,7 @@ class FlagAgreement final : public Agreement {
   }
 
   int* flag_;
+  std::optional<int> result_;
 };
 
 class Shrink final : public PendingCreation {
@@ -111,7 +118,12 @@ void Comm_revoke(MPI_Comm comm) {
 
 void Comm_is_revoked(MPI_Comm comm, int* flag) { *flag = port::revoked(informed(comm).context); }
 
-void Comm_agree(MPI_Comm comm, int* flag) { FlagAgreement(informed(comm), flag).wait(); }
+void Comm_agree(MPI_Comm comm, int* flag) {
+  FlagAgreement agreement(informed(comm), flag);
+  agreement.wait_until_done();
+  agreement.prepare_status();
+  agreement.wait();
+}
 
 void Comm_iagree(MPI_Comm comm, int* flag, MPI_Request* request) {
   *request = new_handle(std::make_shared<FlagAgreement>(informed(comm), flag));

@@ -7,6 +7,7 @@
 #include "mpi/creation/creation.hpp"
 #include "mpi/message/ballot_frames.hpp"
 #include "mpi/message/finalize_probe.hpp"
+#include "mpi/message/freed_receives.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/message/word.hpp"
@@ -99,6 +100,7 @@ void Comm_spare(MPI_Comm pool, MPI_Comm* newcomm) {
   if (auto error = message::obstacle(all->context, message::kAnyPeer)) throw *std::move(error);
   Pool& waits = spares().pool(all->context, all->group->members());
   waits.wait();
+  const message::EndOfSends end_of_sends;
   const auto is_over = [&] { return waits.state() != Pool::State::kWaiting; };
   port::wait_until([&] { return is_over() || lost_majority(*all->group); },
                    [] { return port::Awaited{port::Activity::kSpare}; });

@@ -130,6 +130,7 @@ class Access {
     epoch.spend(bytes);
   }
   void expect(Destination destination) { reads_.push(std::move(destination)); }
+  bool has_pending_reads() const { return !reads_.empty(); }
   // Completes the request once all that was issued so far has been applied. It fails if there are
   // more rejections by then than the `rejected` from before its operation.
   void watch(RequestPtr request, std::uint64_t rejected);

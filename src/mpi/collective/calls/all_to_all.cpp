@@ -74,11 +74,12 @@ Slots slots_of(const Comm& comm, const void* buffer, Shape... shape) {
   return {comm.peers().size(), buffer, shape...};
 }
 
-auto plan_all_to_all(Trade trade) {
+auto plan_all_to_all(ShelteredBuffers* shelter, Trade trade) {
   if (trade.incoming.count() == 0) {
     throw Error(MPI_ERR_BUFFER, "MPI_IN_PLACE is not allowed as the receive buffer");
   }
   if (!trade.in_place()) check_apart(trade.outgoing[0], trade.incoming[0]);
+  shelter_in(shelter, trade.outgoing, trade.incoming);
   return [trade = std::move(trade)](Exchange& exchange) {
     const std::size_t block = trade.incoming.size(0);
     const bool routed = trade.equal && !exchange.comm().inter() && block > 0 &&
@@ -96,25 +97,23 @@ using mpi::collective::plan_all_to_all;
 using mpi::collective::slots_of;
 
 TIDELOCK_COLLECTIVE(Alltoall, Ialltoall,
-                    plan_all_to_all({slots_of(comm, sendbuf, sendcount, sendtype),
-                                     slots_of(comm, recvbuf, recvcount, recvtype), true}),
+                    plan_all_to_all(shelter, {slots_of(comm, sendbuf, sendcount, sendtype),
+                                              slots_of(comm, recvbuf, recvcount, recvtype), true}),
                     const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
                     MPI_Count recvcount, MPI_Datatype recvtype)
 
-TIDELOCK_COLLECTIVE(Alltoallv, Ialltoallv,
-                    plan_all_to_all({slots_of(comm, sendbuf, sendcounts, sdispls, sendtype),
-                                     slots_of(comm, recvbuf, recvcounts, rdispls, recvtype),
-                                     false}),
-                    const void* sendbuf, IntArray sendcounts, IntArray sdispls,
-                    MPI_Datatype sendtype, void* recvbuf, IntArray recvcounts, IntArray rdispls,
-                    MPI_Datatype recvtype)
+TIDELOCK_COLLECTIVE(
+    Alltoallv, Ialltoallv,
+    plan_all_to_all(shelter, {slots_of(comm, sendbuf, sendcounts, sdispls, sendtype),
+                              slots_of(comm, recvbuf, recvcounts, rdispls, recvtype), false}),
+    const void* sendbuf, IntArray sendcounts, IntArray sdispls, MPI_Datatype sendtype,
+    void* recvbuf, IntArray recvcounts, IntArray rdispls, MPI_Datatype recvtype)
 
-TIDELOCK_COLLECTIVE(Alltoallw, Ialltoallw,
-                    plan_all_to_all({slots_of(comm, sendbuf, sendcounts, sdispls, sendtypes),
-                                     slots_of(comm, recvbuf, recvcounts, rdispls, recvtypes),
-                                     false}),
-                    const void* sendbuf, IntArray sendcounts, IntArray sdispls,
-                    const MPI_Datatype* sendtypes, void* recvbuf, IntArray recvcounts,
-                    IntArray rdispls, const MPI_Datatype* recvtypes)
+TIDELOCK_COLLECTIVE(
+    Alltoallw, Ialltoallw,
+    plan_all_to_all(shelter, {slots_of(comm, sendbuf, sendcounts, sdispls, sendtypes),
+                              slots_of(comm, recvbuf, recvcounts, rdispls, recvtypes), false}),
+    const void* sendbuf, IntArray sendcounts, IntArray sdispls, const MPI_Datatype* sendtypes,
+    void* recvbuf, IntArray recvcounts, IntArray rdispls, const MPI_Datatype* recvtypes)
 
 }  // namespace tidelock::api

@@ -23,8 +23,11 @@ Routine broadcast(Exchange& exchange, const Data& data, Root root) {
   if (!root.here) packed.store();
 }
 
-auto plan_broadcast(Root root, void* buffer, MPI_Count count, MPI_Datatype type) {
-  return [root, data = root.involved() ? Data(buffer, count, type) : Data()](Exchange& exchange) {
+auto plan_broadcast(ShelteredBuffers* shelter, Root root, void* buffer, MPI_Count count,
+                    MPI_Datatype type) {
+  Data data = root.involved() ? Data(buffer, count, type) : Data();
+  if (shelter != nullptr) data.move_to(*shelter, root.here ? Use::kInput : Use::kOutput);
+  return [root, data = std::move(data)](Exchange& exchange) {
     return broadcast(exchange, data, root);
   };
 }
@@ -36,7 +39,7 @@ namespace tidelock::api {
 
 using mpi::collective::plan_broadcast;
 
-TIDELOCK_COLLECTIVE(Bcast, Ibcast, plan_broadcast({comm, root}, buffer, count, datatype),
+TIDELOCK_COLLECTIVE(Bcast, Ibcast, plan_broadcast(shelter, {comm, root}, buffer, count, datatype),
                     void* buffer, MPI_Count count, MPI_Datatype datatype, int root)
 
 }  // namespace tidelock::api

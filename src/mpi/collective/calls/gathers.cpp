@@ -179,16 +179,26 @@ Blocks blocks_of(const Comm& comm, bool has_own, Own own, bool has_slots, const 
 }
 
 template <class... SlotArguments>
-auto plan_rooted(Routine (*routine)(Exchange&, Root, const Blocks&), const Comm& comm,
-                 int root_rank, Own own, SlotArguments... slots) {
+auto plan_rooted(ShelteredBuffers* shelter, Routine (*routine)(Exchange&, Root, const Blocks&),
+                 const Comm& comm, int root_rank, Own own, SlotArguments... slots) {
   const Root root(comm, root_rank);
-  return [routine, root, blocks = blocks_of(comm, root.member, own, root.here, slots...)](
-             Exchange& exchange) { return routine(exchange, root, blocks); };
+  Blocks blocks = blocks_of(comm, root.member, own, root.here, slots...);
+  if (routine == gather) {
+    shelter_in(shelter, blocks.mine, blocks.slots);
+  } else if (shelter != nullptr) {
+    blocks.slots.move_to(*shelter, Use::kInput);
+    blocks.mine.move_to(*shelter, own.buffer == MPI_IN_PLACE ? Use::kInput : Use::kOutput);
+  }
+  return [routine, root, blocks = std::move(blocks)](Exchange& exchange) {
+    return routine(exchange, root, blocks);
+  };
 }
 
 template <class... SlotArguments>
-auto plan_allgather(const Comm& comm, Own own, SlotArguments... slots) {
-  return [blocks = blocks_of(comm, true, own, true, slots...)](Exchange& exchange) {
+auto plan_allgather(ShelteredBuffers* shelter, const Comm& comm, Own own, SlotArguments... slots) {
+  Blocks blocks = blocks_of(comm, true, own, true, slots...);
+  shelter_in(shelter, blocks.mine, blocks.slots);
+  return [blocks = std::move(blocks)](Exchange& exchange) {
     return exchange.comm().inter() ? allgather_across(exchange, blocks)
                                    : allgather_within(exchange, blocks);
   };
@@ -202,38 +212,38 @@ namespace tidelock::api {
 using namespace mpi::collective;
 
 TIDELOCK_COLLECTIVE(Gather, Igather,
-                    plan_rooted(gather, comm, root, {sendbuf, sendcount, sendtype}, recvbuf,
-                                recvtype, recvcount),
+                    plan_rooted(shelter, gather, comm, root, {sendbuf, sendcount, sendtype},
+                                recvbuf, recvtype, recvcount),
                     const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
                     MPI_Count recvcount, MPI_Datatype recvtype, int root)
 
 TIDELOCK_COLLECTIVE(Gatherv, Igatherv,
-                    plan_rooted(gather, comm, root, {sendbuf, sendcount, sendtype}, recvbuf,
-                                recvtype, recvcounts, displs),
+                    plan_rooted(shelter, gather, comm, root, {sendbuf, sendcount, sendtype},
+                                recvbuf, recvtype, recvcounts, displs),
                     const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
                     IntArray recvcounts, IntArray displs, MPI_Datatype recvtype, int root)
 
 TIDELOCK_COLLECTIVE(Scatter, Iscatter,
-                    plan_rooted(scatter, comm, root, {recvbuf, recvcount, recvtype}, sendbuf,
-                                sendtype, sendcount),
+                    plan_rooted(shelter, scatter, comm, root, {recvbuf, recvcount, recvtype},
+                                sendbuf, sendtype, sendcount),
                     const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
                     MPI_Count recvcount, MPI_Datatype recvtype, int root)
 
 TIDELOCK_COLLECTIVE(Scatterv, Iscatterv,
-                    plan_rooted(scatter, comm, root, {recvbuf, recvcount, recvtype}, sendbuf,
-                                sendtype, sendcounts, displs),
+                    plan_rooted(shelter, scatter, comm, root, {recvbuf, recvcount, recvtype},
+                                sendbuf, sendtype, sendcounts, displs),
                     const void* sendbuf, IntArray sendcounts, IntArray displs,
                     MPI_Datatype sendtype, void* recvbuf, MPI_Count recvcount,
                     MPI_Datatype recvtype, int root)
 
 TIDELOCK_COLLECTIVE(Allgather, Iallgather,
-                    plan_allgather(comm, {sendbuf, sendcount, sendtype}, recvbuf, recvtype,
+                    plan_allgather(shelter, comm, {sendbuf, sendcount, sendtype}, recvbuf, recvtype,
                                    recvcount),
                     const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
                     MPI_Count recvcount, MPI_Datatype recvtype)
 
 TIDELOCK_COLLECTIVE(Allgatherv, Iallgatherv,
-                    plan_allgather(comm, {sendbuf, sendcount, sendtype}, recvbuf, recvtype,
+                    plan_allgather(shelter, comm, {sendbuf, sendcount, sendtype}, recvbuf, recvtype,
                                    recvcounts, displs),
                     const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
                     IntArray recvcounts, IntArray displs, MPI_Datatype recvtype)

@@ -66,8 +66,8 @@ Routine reduce(Exchange& exchange, const Operands& operands, Root root) {
   output.store();
 }
 
-auto plan_reduce(const Comm& comm, const void* send, void* receive, MPI_Count count,
-                 MPI_Datatype type, MPI_Op op, int root_rank) {
+auto plan_reduce(ShelteredBuffers* shelter, const Comm& comm, const void* send, void* receive,
+                 MPI_Count count, MPI_Datatype type, MPI_Op op, int root_rank) {
   const Root root(comm, root_rank);
   Operands operands;
   if (root.here && root.member) {
@@ -77,6 +77,7 @@ auto plan_reduce(const Comm& comm, const void* send, void* receive, MPI_Count co
   } else if (root.member) {
     operands = {{op, type}, {send, count, type}};
   }
+  shelter_in(shelter, operands.input, operands.output);
   return [operands = std::move(operands), root](Exchange& exchange) {
     return reduce(exchange, operands, root);
   };
@@ -95,7 +96,8 @@ Routine reduce_for_all(Exchange& exchange, const Operands& operands) {
   output.store();
 }
 
-auto plan_allreduce(Operands operands) {
+auto plan_allreduce(ShelteredBuffers* shelter, Operands operands) {
+  shelter_in(shelter, operands.input, operands.output);
   return [operands = std::move(operands)](Exchange& exchange) {
     return reduce_for_all(exchange, operands);
   };
@@ -109,8 +111,8 @@ Routine scan(Exchange& exchange, const Operands& operands, Prefix prefix) {
   output.store();
 }
 
-auto plan_scan(const Comm& comm, Prefix prefix, const void* send, void* receive, MPI_Count count,
-               MPI_Datatype type, MPI_Op op) {
+auto plan_scan(ShelteredBuffers* shelter, const Comm& comm, Prefix prefix, const void* send,
+               void* receive, MPI_Count count, MPI_Datatype type, MPI_Op op) {
   if (comm.inter()) throw Error(MPI_ERR_COMM, "a scan needs an intracommunicator");
   // Rank 0 of an exclusive scan has no result, and need not give a buffer for one.
   const bool has_result = prefix == Prefix::kInclusive || comm.rank() > 0;
@@ -118,6 +120,7 @@ auto plan_scan(const Comm& comm, Prefix prefix, const void* send, void* receive,
                           ? operands_of(comm, send, receive, count, type, op)
                           : Operands{{op, type}, {send, count, type}};
   if (!has_result) operands.output = {};
+  shelter_in(shelter, operands.input, operands.output);
   return [operands = std::move(operands), prefix](Exchange& exchange) {
     return scan(exchange, operands, prefix);
   };
@@ -140,11 +143,12 @@ Routine reduce_scatter(Exchange& exchange, const Combiner& combiner, const Slots
 
 // `counts` is one count, or an array of them.
 template <class Counts>
-auto plan_reduce_scatter(const Comm& comm, const void* send, void* receive, Counts counts,
-                         MPI_Datatype type, MPI_Op op) {
+auto plan_reduce_scatter(ShelteredBuffers* shelter, const Comm& comm, const void* send,
+                         void* receive, Counts counts, MPI_Datatype type, MPI_Op op) {
   Slots slots(comm.size(), in_place(comm, send) ? receive : send, counts, type);
   Data output(receive, slots[comm.rank()].count, type);
   if (!in_place(comm, send)) check_apart(slots.pieces().front(), output);
+  shelter_in(shelter, slots, output);
   return [combiner = Combiner(op, type), slots = std::move(slots), output = std::move(output)](
              Exchange& exchange) { return reduce_scatter(exchange, combiner, slots, output); };
 }
@@ -156,32 +160,36 @@ namespace tidelock::api {
 
 using namespace mpi::collective;
 
-TIDELOCK_COLLECTIVE(Reduce, Ireduce, plan_reduce(comm, sendbuf, recvbuf, count, datatype, op, root),
+TIDELOCK_COLLECTIVE(Reduce, Ireduce,
+                    plan_reduce(shelter, comm, sendbuf, recvbuf, count, datatype, op, root),
                     const void* sendbuf, void* recvbuf, MPI_Count count, MPI_Datatype datatype,
                     MPI_Op op, int root)
 
 TIDELOCK_COLLECTIVE(Allreduce, Iallreduce,
-                    plan_allreduce(operands_of(comm, sendbuf, recvbuf, count, datatype, op)),
+                    plan_allreduce(shelter,
+                                   operands_of(comm, sendbuf, recvbuf, count, datatype, op)),
                     const void* sendbuf, void* recvbuf, MPI_Count count, MPI_Datatype datatype,
                     MPI_Op op)
 
 TIDELOCK_COLLECTIVE(Scan, Iscan,
-                    plan_scan(comm, Prefix::kInclusive, sendbuf, recvbuf, count, datatype, op),
+                    plan_scan(shelter, comm, Prefix::kInclusive, sendbuf, recvbuf, count, datatype,
+                              op),
                     const void* sendbuf, void* recvbuf, MPI_Count count, MPI_Datatype datatype,
                     MPI_Op op)
 
 TIDELOCK_COLLECTIVE(Exscan, Iexscan,
-                    plan_scan(comm, Prefix::kExclusive, sendbuf, recvbuf, count, datatype, op),
+                    plan_scan(shelter, comm, Prefix::kExclusive, sendbuf, recvbuf, count, datatype,
+                              op),
                     const void* sendbuf, void* recvbuf, MPI_Count count, MPI_Datatype datatype,
                     MPI_Op op)
 
 TIDELOCK_COLLECTIVE(Reduce_scatter, Ireduce_scatter,
-                    plan_reduce_scatter(comm, sendbuf, recvbuf, recvcounts, datatype, op),
+                    plan_reduce_scatter(shelter, comm, sendbuf, recvbuf, recvcounts, datatype, op),
                     const void* sendbuf, void* recvbuf, IntArray recvcounts, MPI_Datatype datatype,
                     MPI_Op op)
 
 TIDELOCK_COLLECTIVE(Reduce_scatter_block, Ireduce_scatter_block,
-                    plan_reduce_scatter(comm, sendbuf, recvbuf, recvcount, datatype, op),
+                    plan_reduce_scatter(shelter, comm, sendbuf, recvbuf, recvcount, datatype, op),
                     const void* sendbuf, void* recvbuf, MPI_Count recvcount, MPI_Datatype datatype,
                     MPI_Op op)
 

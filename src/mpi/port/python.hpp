@@ -1,0 +1,12 @@
+// The Python interpreter that this process may hold. The library is linked with none.
+#pragma once
+
+namespace tidelock::mpi::port::python {
+
+bool is_running();
+// Whether it is the process's main program, and not embedded in another.
+bool is_main_program();
+// Runs statements on this thread, once it has the interpreter's lock.
+void run(const char* statements);
+
+}  // namespace tidelock::mpi::port::python
