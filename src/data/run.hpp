@@ -5,6 +5,23 @@
 
 namespace tidelock {
 
+// The least interval that holds some bytes.
+struct Stretch {
+  std::int64_t begin = INT64_MAX;
+  std::int64_t end = INT64_MIN;
+
+  static constexpr Stretch everything() { return {INT64_MIN, INT64_MAX}; }
+
+  bool empty() const { return begin >= end; }
+  bool meets(const Stretch& other) const {
+    return begin < other.end && other.begin < end && !empty() && !other.empty();
+  }
+  void cover(const Stretch& other) {
+    begin = other.begin < begin ? other.begin : begin;
+    end = other.end > end ? other.end : end;
+  }
+};
+
 // `count` blocks of `length` bytes. The first starts at `offset`, and each later one `stride`
 // bytes after the one before.
 struct Run {
@@ -21,22 +38,8 @@ struct Run {
   // All its bytes lie from lowest() up to limit().
   std::int64_t lowest() const { return offset + (stride < 0 ? (count - 1) * stride : 0); }
   std::int64_t limit() const { return offset + (stride > 0 ? (count - 1) * stride : 0) + length; }
+  Stretch stretch() const { return {lowest(), limit()}; }
 };
 static_assert(sizeof(Run) == 32);
-
-// The least interval that holds some bytes.
-struct Stretch {
-  std::int64_t begin = INT64_MAX;
-  std::int64_t end = INT64_MIN;
-
-  bool empty() const { return begin >= end; }
-  bool meets(const Stretch& other) const {
-    return begin < other.end && other.begin < end && !empty() && !other.empty();
-  }
-  void cover(const Stretch& other) {
-    begin = other.begin < begin ? other.begin : begin;
-    end = other.end > end ? other.end : end;
-  }
-};
 
 }  // namespace tidelock

@@ -68,6 +68,16 @@ inline std::int64_t packed_bytes(std::span<const Run> runs) {
   return bytes;
 }
 
+// Calls `visit` with the Stretch of each block, in the order of the packed bytes.
+template <class Visit>
+void for_each_block(std::span<const Run> runs, Visit visit) {
+  for (const Run& run : runs) {
+    for (std::int64_t i = 0, at = run.offset; i < run.count; ++i, at += run.stride) {
+      visit(Stretch{at, at + run.length});
+    }
+  }
+}
+
 // The runs that hold the packed bytes from `begin` up to `end`. Whole runs stay as they are.
 std::vector<Run> slice(std::span<const Run> runs, std::int64_t begin, std::int64_t end);
 

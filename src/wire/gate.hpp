@@ -85,8 +85,9 @@ struct Gate {
   // With kKeepLog: the offsets between which a saved write may have rewritten something.
   std::atomic<std::int64_t> kept_begin;
   std::atomic<std::int64_t> kept_end;
-  std::atomic<bool> is_overlapped;          // by another window, so only the engine may write
-  std::atomic<std::uint64_t> overlap_news;  // grows when the reports of such windows change
+  // The offsets between which only the engine may write, for the sake of reports.
+  std::atomic<std::int64_t> engine_begin;
+  std::atomic<std::int64_t> engine_end;
   // These three may say yes in vain.
   alignas(kCacheLine) std::atomic<bool> has_exclusive;
   std::atomic<bool> was_locked;                                 // since the engine last asked

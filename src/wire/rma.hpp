@@ -118,8 +118,8 @@ struct Repair {
 enum class Topic : std::uint64_t {
   kGeometry,
   kReports,
-  kGate,   // the geometry, with a GateAddress
-  kSpoil,  // the geometry, once the owner's `report` is marked as spoiled by its plain stores
+  kGate,    // the geometry, with a GateAddress
+  kDetach,  // an empty geometry, once the region at `address` has been checked for plain stores
 };
 
 // Waits for the grant of `epoch`, if the target has that epoch.
@@ -129,7 +129,7 @@ struct Query {
   std::uint64_t query = 0;
   ContextId window = 0;
   Topic topic{};
-  ReportId report = 0;
+  std::int64_t address = 0;
 };
 
 // Followed by the packed bytes, which mean nothing unless `valid`.

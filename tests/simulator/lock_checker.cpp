@@ -53,6 +53,11 @@ class LockChecker::Window final : public protocol::Memory {
     return Result::kDone;
   }
 
+  Result inspect(std::span<const Run> runs, std::byte* packed) override {
+    gather(packed, checker_.targets_[rank_].cells.data(), runs);
+    return Result::kDone;
+  }
+
   Moved write(std::span<const Run> runs, const std::byte* packed) override {
     require(!checker_.operations_.at(runs[0].stride).staged, "the engine made a rank's store");
     checker_.write(rank_, runs, packed);

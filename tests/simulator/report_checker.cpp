@@ -83,6 +83,8 @@ void LockChecker::check_report(const Target& target, const Question& question,
   require(heard.head.origin == report.origin &&
               heard.head.cause == static_cast<std::uint32_t>(report.cause),
           "report {} on rank {} names another origin or cause", id, question.target);
+  require(heard.head.is_spoiled == 0, "report {} on rank {} is spoiled, though nobody stored", id,
+          question.target);
   if (report.epoch == nullptr) {
     return require(heard.ranges.empty(), "report {} on rank {} should be empty", id,
                    question.target);

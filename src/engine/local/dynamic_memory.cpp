@@ -17,6 +17,11 @@ bool DynamicMemory::has_attached(std::span<const Run> runs) {
   return std::ranges::all_of(runs, [this](const Run& run) { return regions_.contain(run); });
 }
 
+Stretch DynamicMemory::region_from(std::int64_t offset) {
+  has_attached({});
+  return regions_.region_from(offset);
+}
+
 // Surveys take at most a tenth of the time, however often regions change.
 bool DynamicMemory::may_stall() {
   const std::uint64_t written = log().written.load();

@@ -13,6 +13,7 @@ class DynamicMemory final : public ProcessMemory {
       : ProcessMemory(gates, owner, mark, 0, 0), log_(std::move(log)) {}
 
   bool has_attached(std::span<const Run> runs) override;
+  Stretch region_from(std::int64_t offset) override;
   bool may_stall() override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
   Moved write(std::span<const Run> runs, const std::byte* packed) override;

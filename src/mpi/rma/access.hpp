@@ -20,7 +20,7 @@ struct CountedReport {
   wire::ReportId id = 0;
   Rank origin = 0;
   int cause = 0;
-  bool is_spoiled = false;  // see TornBytes
+  bool is_spoiled = false;  // by a plain store into its ranges
   wire::RangeList ranges;
 };
 

@@ -47,7 +47,8 @@ bool LocalGate::lock(const wire::Lock& lock, std::uint64_t earlier) {
   return false;
 }
 
-[[gnu::always_inline]] inline Answer LocalGate::begin_write(wire::EpochId epoch, std::size_t runs) {
+[[gnu::always_inline]] inline Answer LocalGate::begin_write(wire::EpochId epoch,
+                                                            std::span<const Run> runs) {
   channel.mailbox->stage.clear();
   return patiently(
       user_, entry_turn_,
@@ -63,7 +64,7 @@ bool LocalGate::lock(const wire::Lock& lock, std::uint64_t earlier) {
 Answer LocalGate::put_block(wire::EpochId epoch, std::int64_t offset, std::int64_t length,
                             const std::byte* from, std::int64_t element) {
   const Run block{offset, length};
-  if (const Answer answer = begin_write(epoch, 1); answer != Answer::kYes) return answer;
+  if (const Answer answer = begin_write(epoch, {&block, 1}); answer != Answer::kYes) return answer;
   channel.mailbox->stage.describe({&block, 1});
   return end_write({&block, 1},
                    guarded_block(gate_, user_.permit(), base_ + offset, from, length, element));
@@ -71,7 +72,7 @@ Answer LocalGate::put_block(wire::EpochId epoch, std::int64_t offset, std::int64
 
 Answer LocalGate::put(wire::EpochId epoch, std::span<const Run> runs, Source source,
                       std::int64_t element) {
-  if (const Answer answer = begin_write(epoch, runs.size()); answer != Answer::kYes) return answer;
+  if (const Answer answer = begin_write(epoch, runs); answer != Answer::kYes) return answer;
   // The last writer's core has the log's lines too. Past the log's end, this fetches in vain.
   claim_lines(byte_at(&user_.next_entry(), 0),
               {0, std::ssize(runs) * std::int64_t{sizeof(wire::Gate::Entry)}});
@@ -92,7 +93,7 @@ Answer LocalGate::update(wire::EpochId epoch, std::span<const Run> runs, const U
   std::byte* const values = scratch.data();
   const std::int64_t bytes = packed_bytes(runs);
   const std::int64_t element = update.element;
-  if (const Answer answer = begin_write(epoch, runs.size()); answer != Answer::kYes) return answer;
+  if (const Answer answer = begin_write(epoch, runs); answer != Answer::kYes) return answer;
   load(runs, values);
   if (update.fetched != nullptr) copy_cached(update.fetched, values, bytes);
   if (!update.compares) {

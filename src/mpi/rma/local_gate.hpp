@@ -80,7 +80,7 @@ class LocalGate {
   }
   // Writers could spoil every try from outside, so this keeps them out.
   Answer get_inside(wire::EpochId epoch, std::span<const Run> runs, std::byte* fetched);
-  Answer begin_write(wire::EpochId epoch, std::size_t runs);
+  Answer begin_write(wire::EpochId epoch, std::span<const Run> runs);
   bool leave_armed();
   Answer end_write(std::span<const Run> runs, bool stored);
 

@@ -92,11 +92,6 @@ void flush_all(MPI_Win win, Purpose purpose) {
   if (auto error = complete_used(window, purpose)) throw *std::move(error);
 }
 
-// A get may be on its way into the window's own memory.
-void let_gets_land(Access& access) {
-  if (access.is_open() && access.epoch.has_records_under_way()) access.reach(Purpose::kProgress);
-}
-
 [[gnu::always_inline]] inline Access& prepare_unlock(Window& window, int rank) {
   Access& access = window.access(rank);
   check_locked(access);
@@ -104,26 +99,21 @@ void let_gets_land(Access& access) {
     throw Error(MPI_ERR_RMA_SYNC, "the epoch on rank {} is not from MPI_Win_lock", rank);
   }
   await_grants(access.id());
-  if (window.torn.remembers() && window.watches(rank)) {
-    let_gets_land(access);
-    window.torn.compare(access, window);
-  }
   if (access.gate) hear_engine();
   return access;
 }
 
 // Loads and stores may follow at once, so these locks cannot be lazy. A flush brings the grant, or
 // the error of an unseen report.
-void await_direct_lock(Window& window, Access& access) {
+void await_direct_lock(Access& access) {
   if (!access.epoch.granted()) access.reach(Purpose::kFlush);
-  if (window.watches(access.target) && !access.epoch.failed()) window.torn.remember(access, window);
 }
 
 Access& lock_for_all(Window& window, int target) try {
   Access& access = window.access(target);
   window.prepare(access);
   window.open(access, Mode::kSharedAll);
-  await_direct_lock(window, access);
+  await_direct_lock(access);
   return access;
 } catch (const std::bad_alloc&) {
   window.close_all();
@@ -160,7 +150,7 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
   window.open(access, lock_type == MPI_LOCK_EXCLUSIVE ? Mode::kExclusive : Mode::kShared);
   try {
     if (window.is_direct(rank)) {
-      await_direct_lock(window, access);
+      await_direct_lock(access);
     } else {
       put_off_grant(access.id());
       // Another thread's MPI_Win_flush_all would have to wait for the grant, which can deadlock.
@@ -238,10 +228,6 @@ void Win_unlock_all(MPI_Win win) try {
   Window& window = windows.get(win);
   if (window.phase != Phase::kLockAll) {
     throw Error(MPI_ERR_RMA_SYNC, "the window has no epoch from MPI_Win_lock_all");
-  }
-  if (window.torn.remembers()) {
-    for (Access* access : std::vector(window.opened)) let_gets_land(*access);
-    window.torn.compare(window.access(window.comm->rank()), window);
   }
   auto error = complete_used(window, Purpose::kUnlock);
   window.close_all();

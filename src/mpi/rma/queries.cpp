@@ -55,7 +55,7 @@ class Replies final : public port::WindowListener {
   }
 };
 
-Question ask(Access& access, wire::Mode mode, wire::Topic topic, wire::ReportId report = 0) {
+Question ask(Access& access, wire::Mode mode, wire::Topic topic, std::int64_t address = 0) {
   const auto place = questions.insert(
       questions.end(), {++questions_asked, &access, mode, false, access.obstacle(mode)});
   BOOST_SCOPE_EXIT_ALL(&) { questions.erase(place); };
@@ -71,7 +71,7 @@ Question ask(Access& access, wire::Mode mode, wire::Topic topic, wire::ReportId 
     const bool waits = in_epoch && access.error() == MPI_SUCCESS;
     if (waits) access.announce();
     port::post(access.peer,
-               wire::Query{waits ? access.id() : 0, place->id, access.window, topic, report});
+               wire::Query{waits ? access.id() : 0, place->id, access.window, topic, address});
     access.await_that(
         [&] { return place->answered || place->error != MPI_SUCCESS || grant_failed(); });
   }
@@ -111,9 +111,10 @@ void seek_gate(Access& access, bool direct, void* own_base) {
   }
 }
 
-void spoil_report(Access& own, wire::ReportId report) {
-  std::optional<Error> lost;  // with the window, which the unlock will say
-  attempt(lost, [&] { ask(own, wire::Mode::kShared, wire::Topic::kSpoil, report); });
+void check_region(Access& own, const void* base) {
+  const auto address = static_cast<std::int64_t>(value_of(base));
+  std::optional<Error> lost;  // with the window, which its next epoch will say
+  attempt(lost, [&] { ask(own, wire::Mode::kShared, wire::Topic::kDetach, address); });
 }
 
 std::vector<CountedReport> ask_reports(Access& access) {

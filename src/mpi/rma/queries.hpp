@@ -12,8 +12,8 @@ void listen();
 wire::Geometry ask_geometry(Access& access, wire::Mode mode);
 std::vector<CountedReport> ask_reports(Access& access);
 
-// Tells the target, which is this rank, that plain stores have made a report untrue.
-void spoil_report(Access& own, wire::ReportId report);
+// Has the target, which is this rank, look for plain stores into what reports have of one region.
+void check_region(Access& own, const void* base);
 
 // Gives `access` its target's gate, if that is on this machine and would be of use.
 void seek_gate(Access& access, bool direct, void* own_base);

@@ -5,6 +5,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/port/channel.hpp"
 #include "mpi/port/grants.hpp"
+#include "mpi/rma/queries.hpp"
 #include "mpi/rma/window.hpp"
 
 namespace tidelock::mpi::rma {
@@ -19,11 +20,10 @@ Regions& regions_of(MPI_Win win) {
   return *regions;
 }
 
-// The program may unmap what it has detached, so this is the last chance to read it. The watch ends
-// there, since a new one after each of many detaches would take minutes.
-void check_detached_bytes(Window& window) {
-  if (window.torn.is_within(*window.regions)) return;
-  window.torn.compare(window.access(window.comm->rank()), window);
+// The program may unmap what it detaches, so this is the last chance to find a store there.
+void check_before_detach(Window& window, const void* base) {
+  Access& own = window.access(window.comm->rank());
+  if (own.gate && own.gate->user().newest_report() != 0) check_region(own, base);
 }
 
 }  // namespace
@@ -82,8 +82,9 @@ void Win_attach(MPI_Win win, void* base, MPI_Aint size) {
 
 void Win_detach(MPI_Win win, const void* base) {
   mpi::port::await_grants();
-  mpi::rma::regions_of(win).detach(base);
-  mpi::rma::check_detached_bytes(mpi::rma::windows.get(win));
+  mpi::rma::Regions& regions = mpi::rma::regions_of(win);
+  mpi::rma::check_before_detach(mpi::rma::windows.get(win), base);
+  regions.detach(base);
 }
 
 }  // namespace tidelock::api

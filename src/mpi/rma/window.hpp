@@ -8,7 +8,6 @@
 #include "mpi/message/transfer.hpp"
 #include "mpi/rma/access.hpp"
 #include "mpi/rma/regions.hpp"
-#include "mpi/rma/torn_bytes.hpp"
 
 namespace tidelock::mpi::rma {
 
@@ -62,9 +61,6 @@ struct Window {
     return target == comm->rank() || flavor == MPI_WIN_FLAVOR_SHARED;
   }
 
-  // Whether `torn` watches that target.
-  bool watches(int target) const { return target == comm->rank(); }
-
   CommPtr comm;  // a private duplicate, whose context names the window
   MPI_Win handle = MPI_WIN_NULL;
   int flavor = 0;
@@ -77,7 +73,6 @@ struct Window {
   std::vector<Segment> segments;
   std::optional<Regions> regions;  // of a dynamic window
   int lender = 0;                  // the rank that found a shared window's room
-  TornBytes torn;
 
   Phase phase = Phase::kIdle;
   bool may_conflict = true;       // in Phase::kLockAll, unless the program has said otherwise

@@ -1,5 +1,7 @@
 #include "protocol/gate/gate_user.hpp"
 
+#include <algorithm>
+
 #include "data/claim_line.hpp"
 
 namespace tidelock::protocol {
@@ -72,6 +74,11 @@ Answer GateUser::begin_lock(const wire::Lock& lock) {
 Answer GateUser::back_out(Answer answer) {
   leave();
   return answer;
+}
+
+bool GateUser::is_only_for_engine(std::span<const Run> runs) const {
+  const Stretch bytes{gate_.engine_begin.load(kRelaxed), gate_.engine_end.load(kRelaxed)};
+  return std::ranges::any_of(runs, [&](const Run& run) { return bytes.meets(run.stretch()); });
 }
 
 void GateUser::give_way() {

@@ -39,8 +39,6 @@ class GateUser {
   int seats() const { return seats_; }
   // Zero if no report is open.
   wire::ReportId newest_report() const { return gate_.newest_report.load(); }
-  std::uint64_t overlap_news() const { return gate_.overlap_news.load(); }
-  bool is_overlapped() const { return gate_.is_overlapped.load(std::memory_order_relaxed); }
 
   // Differs between two refusals if others have come and gone in between.
   std::uint64_t obstacle() const { return obstacle_; }
@@ -64,8 +62,8 @@ class GateUser {
 
   // For a read that keeps writers out.
   Answer enter(wire::EpochId epoch) { return enter(epoch, 0); }
-  // For a write of at most so many runs, which may read first. The Stage must be clear.
-  Answer begin_write(wire::EpochId epoch, std::size_t runs);
+  // For a write of at most these runs, which may read first. The Stage must be clear.
+  Answer begin_write(wire::EpochId epoch, std::span<const Run> written);
   // Inside: whether a write may matter to a report, even if it needs no saving.
   bool must_log() const { return (next_ & (Gate::kKeepLog | Gate::Count::kMask)) != 0; }
   // Where the next entry of the log will go.
@@ -166,6 +164,7 @@ class GateUser {
     return done;
   }
   Answer back_out(Answer answer);
+  bool is_only_for_engine(std::span<const Run> runs) const;
   void give_way();
   Others others_for(wire::Mode mode, bool inside);
   bool is_saved(const Gate::Entry& entry) const {
@@ -194,11 +193,12 @@ class GateUser {
 
 // Until the rank has left, the engine may read the log as it was. So new entries go where none was.
 [[gnu::always_inline]] inline GateUser::Answer GateUser::begin_write(wire::EpochId epoch,
-                                                                     std::size_t runs) {
+                                                                     std::span<const Run> written) {
   if (const Answer answer = enter(epoch, Gate::kArmed); answer != Answer::kYes) return answer;
-  if (is_overlapped()) [[unlikely]] {
-    return back_out(Answer::kNo);
+  if (gate_.engine_end.load(std::memory_order_relaxed) > 0) [[unlikely]] {
+    if (is_only_for_engine(written)) return back_out(Answer::kNo);
   }
+  const std::size_t runs = written.size();
   writer_ = epoch == kLockless ? 0 : Seat::round_of(seat_.state.load(std::memory_order_relaxed));
   const std::uint64_t first = Gate::First::in(word_) % Gate::kLogEntries;
   const std::uint64_t count = Gate::Count::in(word_);

@@ -88,8 +88,8 @@ void Gatekeeper::finished() {
 
 void Gatekeeper::open(const Terms& terms) {
   gate_.newest_report.store(terms.newest_report, std::memory_order_relaxed);
-  gate_.is_overlapped.store(terms.is_overlapped, std::memory_order_relaxed);
-  gate_.overlap_news.store(terms.overlap_news, std::memory_order_relaxed);
+  gate_.engine_begin.store(terms.only_for_engine.begin, std::memory_order_relaxed);
+  gate_.engine_end.store(terms.only_for_engine.end, std::memory_order_relaxed);
   gate_.kept_begin.store(terms.unsaved.begin, std::memory_order_relaxed);
   gate_.kept_end.store(terms.unsaved.end, std::memory_order_relaxed);
   const std::uint64_t word =

@@ -34,8 +34,7 @@ class Gatekeeper {
     bool for_long = false;
     Stretch unsaved;  // where a write may rewrite what a holder or a report has
     wire::ReportId newest_report = 0;
-    bool is_overlapped = false;
-    std::uint64_t overlap_news = 0;
+    Stretch only_for_engine;
   };
 
   // A seat at one instant.

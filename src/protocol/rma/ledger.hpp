@@ -80,7 +80,7 @@ class Ledger {
   bool has_unsaved() const { return !batches_.empty(); }
   // An interval that holds those bytes. It is tight while only reports have any.
   Stretch unsaved() const {
-    return batches_.size() == reported_batches_ ? reported_ : Stretch{INT64_MIN, INT64_MAX};
+    return batches_.size() == reported_batches_ ? reported_ : Stretch::everything();
   }
   // Zero if no report is open.
   wire::ReportId newest() const { return reports_.empty() ? 0 : reports_.back()->id; }

@@ -37,6 +37,13 @@ class Memory {
   // Whether the window is dynamic and has all these bytes. It learns of the latest changes first.
   virtual bool has_attached(std::span<const Run> /*runs*/) { return false; }
 
+  // The first attached region that ends after `offset`, or an empty one beyond all offsets.
+  virtual Stretch region_from(std::int64_t /*offset*/) { return Stretch::everything(); }
+
+  // Whether some of its bytes are or were in a window that this server cannot compare with it:
+  // another rank's, or one over a second mapping of them.
+  virtual bool is_exposed_elsewhere() const { return false; }
+
   // Whether these bytes are known to be zeros that take no memory, as they would once read.
   virtual bool is_hole(std::int64_t /*offset*/, std::int64_t /*length*/) const { return false; }
 
@@ -66,6 +73,11 @@ class Memory {
       packed += run.bytes();
     }
     return {};
+  }
+
+  // A load that is no part of an operation.
+  virtual Result inspect(std::span<const Run> runs, std::byte* packed) {
+    return load(runs, packed);
   }
 
   // Null if local ranks cannot get there by themselves.

@@ -26,6 +26,9 @@ class Operation {
   std::span<const Run> runs() const { return std::span(runs_).first(header_.runs); }
   std::size_t bytes() const { return bytes_; }
   bool reads() const { return wire::reads(header_.action); }
+  bool only_looks() const {
+    return header_.action == wire::Action::kGet || header_.action == wire::Action::kCheck;
+  }
   bool is_put() const { return header_.action == wire::Action::kPut; }
   bool continued() const { return header_.continued != 0; }
 

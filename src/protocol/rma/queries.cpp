@@ -31,12 +31,8 @@ void Server::answer(const wire::Record& request) {
   if (is_mute(rank, target)) return;
   if (target == nullptr) {
     reply(rank, origin, wire::Geometry{query->query, -1});
-  } else if (query->topic != wire::Topic::kReports) {
+  } else if (query->topic != wire::Topic::kReports && query->topic != wire::Topic::kDetach) {
     if (query->topic == wire::Topic::kGate && !target->gate) add_gate(*target);
-    if (query->topic == wire::Topic::kSpoil && origin == rank) {
-      for (const auto& report : target->ledger.reports())
-        report->is_spoiled |= report->id == query->report;
-    }
     reply(rank, origin,
           wire::Geometry{query->query, target->bounds.size(), target->unit,
                          target->gate ? target->gate->address() : wire::GateAddress{}});
@@ -62,7 +58,13 @@ void Server::continue_answers(Target& target) {
 bool Server::continue_answer(Target& target, Answer& answer) {
   shut_gate(target);
   if (!answer.begun && (!target.doomed.empty() || target.dying > 0)) return false;
+  if (!answer.begun && !has_compared(target, answer)) return false;
+  if (answer.query.topic == wire::Topic::kDetach) {
+    reply(target.rank, answer.origin, wire::Geometry{answer.query.query});
+    return true;
+  }
   if (!std::exchange(answer.begun, true)) {
+    answer.is_exposed_elsewhere = target.memory->is_exposed_elsewhere();
     for (const auto& report : boost::adaptors::reverse(target.ledger.reports())) {
       answer.readers.emplace_back(target.ledger, report);
     }
@@ -77,6 +79,9 @@ bool Server::continue_answer(Target& target, Answer& answer) {
     const bool done = reader.read(ranges, allowance_);
     allowance_ -= kPerReport + kPerRangeSent * std::ssize(ranges);
     if (ranges.empty() && !done) continue;
+    for (wire::Ranges& each : ranges) {
+      if (each.flags == 0 && answer.is_exposed_elsewhere) each.flags = wire::kDirect;
+    }
     const Report& report = reader.report();
     const wire::Report head{answer.query.query,
                             report.id,

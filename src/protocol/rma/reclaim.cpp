@@ -36,6 +36,7 @@ bool Server::revoke_window(Rank rank, ContextId window) {
 void Server::evict(Target& target, std::optional<Ending> ending) {
   Effort unlimited = std::numeric_limits<Effort>::max();
   remove_gate(target);
+  drop_digests(target, target.ledger.newest());
   end_all(target, ending, unlimited);
 }
 
@@ -185,6 +186,7 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
   invariant(!epoch.seated() && epoch.target->is_shut(), "a report is of one who can write no more");
   Target& target = *epoch.target;
   Ledger& ledger = target.ledger;
+  for_each_overlapping(target, [&](Target& other) { shut_gate(other); });  // for new terms
   const Report& report = epoch.direct
                              ? ledger.file_direct(target.bounds.size(), epoch.origin, cause)
                              : ledger.file(epoch.writer, epoch.origin, cause, in_doubt, allowance_);
@@ -196,17 +198,24 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
     epoch.from->fenced = std::make_unique<LockEvent>(event);
   }
   ++counters_.reclaims;
-  tell_overlapping(target);
+  if (!epoch.direct && report.first != 0) {
+    target.digests.add(ledger);
+    take_digests(target);
+  }
   close(epoch);
 }
 
-// An epoch whose unlock went unanswered would otherwise leave its report once contact returns.
-void Server::forget_losses(Target& target) {
+void Server::repair(Target& target, const wire::Repair& repair) {
+  const wire::ReportId through = repair.is_restore != 0 ? target.ledger.newest() : repair.through;
+  drop_digests(target, through);
+  target.ledger.retire(through);
+  if (repair.is_restore == 0) return;
+  // An epoch whose unlock went unanswered would otherwise leave its report once contact returns.
   for (auto place = target.lockless.begin(); place != target.lockless.end();) {
     Epoch& epoch = *place++;
     if (epoch.state == Epoch::State::kUnlocked) close(epoch);
   }
-  target.ledger.retire(target.ledger.newest());
+  record_restore(target);
 }
 
 void Server::drop_waiter(Epoch& epoch, Cause cause, Ending ending) {

@@ -62,7 +62,7 @@ void Server::take_gate(Target& target, std::size_t dead) {
     if (!is_within(target, run)) return;
     const bool unsaved =
         writer != nullptr && round.value_or(writer->sight.round) == writer->sight.round;
-    unsaved ? target.ledger.record(writer->writer, run) : target.ledger.record_saved(run);
+    record_write(target, unsaved ? &writer->writer : nullptr, run);
   };
   gate.read_log(record);
 
@@ -168,14 +168,15 @@ void Server::open_shut_gates() {
     LockQueue& lock = target.lock;
     const bool strangers = lock.holding() > target.seated.size() || !target.unsure.empty();
     const bool queue = lock.waiting() > 0;
+    const bool is_simple = target.is_simple();
     target.gate->open({
-        .barred = strangers || queue || !target.doomed.empty(),
+        .barred =
+            strangers || queue || !target.doomed.empty() || (!is_simple && awaits_digests(target)),
         .for_long =
             strangers || (queue && (lock.waiters().front().far || lock.waiters().back().far)),
         .unsaved = target.ledger.unsaved(),
         .newest_report = target.ledger.newest(),
-        .is_overlapped = target.may_overlap(),
-        .overlap_news = target.overlap_news,
+        .only_for_engine = is_simple ? Stretch() : only_for_engine(target),
     });
   }
 }

@@ -41,8 +41,9 @@ void Server::read_regions(Rank rank, ContextId window) {
 }
 
 std::pair<std::shared_ptr<Memory>, std::int64_t> Server::share_memory(Rank rank, ContextId window) {
-  const Target* target = find_target(rank, window);
+  Target* target = find_target(rank, window);
   if (target == nullptr) return {};
+  compare_around(*target);
   target->memory->base();  // for the thread that will share it
   return {target->memory, target->bounds.size()};
 }
@@ -176,7 +177,7 @@ void Server::advance(Target& target) {
 // Grants for as long as it can. An epoch that has arrived whole comes and goes within the loop.
 void Server::grant_waiters(Target& target) {
   const auto ready = [&](Epoch& epoch) {
-    if (epoch.from->paused) return false;
+    if (epoch.from->paused || (epoch.direct && awaits_digests(target))) return false;
     if (host_.leased(epoch.origin) && (!epoch.exclusive() || is_still_wanted(epoch))) return true;
     defer(target);
     return false;
@@ -254,10 +255,8 @@ bool Server::step(Epoch& epoch, const wire::Record& request) {
       }
       return true;
     case Kind::kRepair:
-      if (const auto repair = request.as<wire::Repair>(); repair && held && epoch.exclusive()) {
-        if (epoch.target->ledger.newest() != 0) tell_overlapping(*epoch.target);
-        repair->is_restore != 0 ? forget_losses(*epoch.target)
-                                : epoch.target->ledger.retire(repair->through);
+      if (const auto body = request.as<wire::Repair>(); body && held && epoch.exclusive()) {
+        repair(*epoch.target, *body);
       }
       return true;
     case Kind::kQuery:
@@ -281,6 +280,10 @@ bool Server::operate(Epoch& epoch, Bytes body) {
   epoch.rejecting = (epoch.rejecting && operation.continued()) ||
                     !(std::ranges::all_of(operation.runs(), within) ||
                       target.memory->has_attached(operation.runs()));
+  const std::byte* before = nullptr;
+  if (!target.is_simple() && !epoch.rejecting && !operation.only_looks()) [[unlikely]] {
+    before = prepare_write(target, operation.runs());
+  }
   std::byte* fetched = nullptr;
   if (operation.reads()) {
     fetched = reply(target.rank, epoch.origin, wire::Data{epoch.id, 1}, operation.bytes());
@@ -291,8 +294,8 @@ bool Server::operate(Epoch& epoch, Bytes body) {
   target.written |= outcome.wrote;
   const auto record = [&](std::span<const Run> runs) {
     for (const Run& run : runs) {
-      epoch.locks() ? target.ledger.record(epoch.writer, run) : target.ledger.record_saved(run);
-      if (target.may_overlap()) record_in_others(target, run);
+      record_write(target, epoch.locks() ? &epoch.writer : nullptr, run, before);
+      if (before != nullptr) before += run.bytes();
     }
   };
   if (outcome.result == Memory::Result::kDone) {

@@ -1,8 +1,9 @@
 // The target side of every epoch on some ranks' windows. Granting, applying and reclaiming all
 // happen here, one after another, which is what makes fencing exact. server.cpp has the life of a
 // healthy epoch, reclaim.cpp what faults do to it, queries.cpp what others may ask, seats.cpp what
-// local ranks do through gates, holding.cpp why records wait, overlaps.cpp windows that share
-// bytes, and slices.cpp the jobs that are too long for one call.
+// local ranks do through gates, holding.cpp why records wait, writes.cpp how writes are
+// recorded, overlaps.cpp windows that share bytes, plain_stores.cpp the writes that nobody records,
+// and slices.cpp the jobs that are too long for one call.
 #pragma once
 
 #include <boost/container_hash/hash.hpp>
@@ -143,7 +144,7 @@ class Server {
   void judge_holders(Target& target);
   void drop_waiter(Epoch& epoch, Cause cause, wire::Ending ending);
   void reclaim(Epoch& epoch, Cause cause, bool in_doubt);
-  void forget_losses(Target& target);
+  void repair(Target& target, const wire::Repair& repair);
   void note_refusal(const wire::Header& request);
   void announce(const LockEvent& event);
   LockEvent event_for(const Epoch& epoch, LockEvent::Kind kind, Cause cause) const;
@@ -169,11 +170,53 @@ class Server {
   void look_at_seats(Target& target);
   void follow(Epoch& epoch, Gatekeeper::Sight sight);
 
+  // writes.cpp
+  // Comes before a write that the engine makes. Returns the packed bytes that are there now, if a
+  // digest needs them. They are valid until the next call.
+  const std::byte* prepare_write(Target& target, std::span<const Run> runs);
+  // Every write that has landed in a window comes here, be it an operation, an entry of a gate's
+  // log or a restore. `writer` is null if it needs no saving.
+  void record_write(Target& target, Writer* writer, const Run& run,
+                    const std::byte* before = nullptr) {
+    writer != nullptr ? target.ledger.record(*writer, run) : target.ledger.record_saved(run);
+    if (!target.is_simple()) [[unlikely]] {
+      record_for_others(target, run, before);
+    }
+  }
+  void record_for_others(Target& target, const Run& run, const std::byte* before);
+  void take_turn(Target& target, const Stretch& written);
+  void record_restore(Target& target);
+  Stretch only_for_engine(Target& target);
+
+  // plain_stores.cpp
+  bool is_done(Target& target, Progress progress);
+  bool take_digests(Target& target);
+  void drop_digests(Target& target, wire::ReportId through);
+  void end_wait_for_digests(Target& target);
+  bool awaits_digests(Target& target);
+  bool has_compared(Target& target, Answer& answer);
+  void compare_around(Target& target);
+
   // overlaps.cpp
   void add_footprint(Target& target, const wire::Expose& window);
   void remove_footprint(Target& target);
-  void tell_overlapping(const Target& target);
-  void record_in_others(Target& target, const Run& run);
+  // These call `visit` for each other window of the target's rank that may have some of its bytes,
+  // or some of those at these offsets.
+  template <class Visit>
+  void for_each_overlapping(Target& target, Visit visit) {
+    if (!target.may_overlap()) return;
+    for_each_over(target, {0, target.is_dynamic ? INT64_MAX : target.bounds.size()},
+                  [&](Target& other) {
+                    if (other.may_overlap()) visit(other);
+                  });
+  }
+  template <class Visit>
+  void for_each_over(Target& target, const Stretch& offsets, Visit visit) {
+    const Stretch addresses{target.address + offsets.begin, target.address + offsets.end};
+    for (const auto& [bytes, other] : footprints_) {
+      if (bytes.meets(addresses) && other != &target && other->rank == target.rank) visit(*other);
+    }
+  }
 
   // slices.cpp
   void schedule(Target& target);
@@ -193,6 +236,7 @@ class Server {
 
   Table<Target> targets_;
   std::vector<Footprint> footprints_;
+  std::vector<std::byte> before_;  // as prepare_write() found them
   std::set<Rank> ended_owners_;
   std::unordered_map<Rank, Origin> origins_;
   std::size_t paused_ = 0;  // origins

@@ -63,6 +63,7 @@ void Server::attend(Target& target) {
     if (allowance_ <= 0) return schedule(target);
     carry_out_doom(target.doomed.front());
   }
+  take_digests(target);
   resume_held(target);
   advance(target);
   if (target.lost) return;

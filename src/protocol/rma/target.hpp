@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "protocol/rma/bounds.hpp"
+#include "protocol/rma/digests.hpp"
 #include "protocol/rma/lock_queue.hpp"
 #include "protocol/rma/memory.hpp"
 
@@ -15,7 +16,10 @@ namespace tidelock::protocol {
 struct Answer {
   Rank origin = 0;
   wire::Query query;
+  std::uint64_t comparison = 0;               // of all digests, which must come first
+  std::optional<Digests::Comparison> region;  // or only of one that is to be detached
   bool begun = false;
+  bool is_exposed_elsewhere = false;  // the window, when the answer began
   Share share;
   std::vector<Ledger::Reader> readers;  // the newest report first
 };
@@ -33,10 +37,12 @@ struct Target {
 
   std::int64_t address = 0;  // in its owner, of offset 0
   bool is_dynamic = false;
-  bool is_under_dynamic = false;   // such a window may have written some of its bytes
-  std::size_t overlaps = 0;        // other windows, none of them dynamic, that have some of them
-  std::uint64_t overlap_news = 0;  // as in its gate
+  bool is_under_dynamic = false;  // such a window may have written some of its bytes
+  std::size_t overlaps = 0;       // other windows, none of them dynamic, that have some of them
+  bool wrote_last = false;        // of the windows that overlap it, so its gate may take writes
   bool may_overlap() const { return overlaps > 0 || is_dynamic || is_under_dynamic; }
+  // Whether a write concerns nothing but its ledger.
+  bool is_simple() const { return !may_overlap() && digests.empty(); }
 
   void tell_owner() {
     if (std::exchange(written, false) && memory && memory->on_written) memory->on_written();
@@ -57,6 +63,7 @@ struct Target {
   Beginnings granted;  // of those that have had their turn
   Beginnings locked;   // of those among them that have had a lock
   Ledger ledger;
+  Digests digests;
   std::list<Answer> answers;
   std::optional<Time> contended_since;
   bool review_due = false;  // of its holders

@@ -1,0 +1,190 @@
+#include "protocol/rma/digest.hpp"
+
+#include <bit>
+
+#include "data/strided.hpp"
+
+namespace tidelock::protocol {
+namespace {
+
+constexpr std::int64_t kPieceBytes = 16 * 1024;
+
+// By eight bits, the word that has ones in those bytes.
+constexpr auto kByteMasks = [] {
+  std::array<std::uint64_t, 256> masks{};
+  for (std::size_t bits = 0; bits < masks.size(); ++bits) {
+    std::array<std::uint8_t, 8> bytes{};
+    for (std::size_t i = 0; i < bytes.size(); ++i) bytes[i] = (bits >> i & 1) != 0 ? 0xff : 0;
+    masks[bits] = std::bit_cast<std::uint64_t>(bytes);
+  }
+  return masks;
+}();
+
+// Never 0, so a change of one word always shows. Changes of several cancel only by chance.
+std::uint64_t weight_of(std::int64_t word) {
+  constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
+  std::uint64_t weight = static_cast<std::uint64_t>(word + 1) * kOdd;
+  weight = (weight ^ weight >> 29) * kOdd;
+  weight = (weight ^ weight >> 32) * kOdd;
+  return weight ^ weight >> 29;
+}
+
+// Calls visit(word, bits, value) for each aligned word of the block. `bits` are its bytes within
+// the block, and the value is zero in the others, or in all if there are no `values`.
+template <class Visit>
+void for_each_word(const Stretch& block, const std::byte* values, Visit visit) {
+  for (std::int64_t at = block.begin; at < block.end;) {
+    const std::int64_t into = at % 8;
+    const std::int64_t length = std::min(8 - into, block.end - at);
+    std::uint64_t value = 0;
+    if (values != nullptr && length == 8) {
+      std::memcpy(&value, values + (at - block.begin), 8);
+    } else if (values != nullptr) {
+      std::memcpy(byte_at(&value, into), values + (at - block.begin), length);
+    }
+    visit(at / 8, static_cast<std::uint8_t>(((1 << length) - 1) << into), value);
+    at += length;
+  }
+}
+
+Effort effort_to_read(std::span<const Run> runs, Memory& memory) {
+  Effort effort = memory.base() != nullptr ? 100 : 3000;
+  for (const Run& run : runs) effort += run.bytes() / 3 + run.count * (memory.base() ? 5 : 50);
+  return effort;
+}
+
+bool waits_for_disk(std::span<const Run> runs, Memory& memory) {
+  return memory.may_stall() && !memory.is_at_hand(runs, false);
+}
+
+}  // namespace
+
+std::optional<Digest::Sum> Digest::Piece::read(Memory& memory) {
+  std::array<std::byte, kPieceBytes> packed;
+  if (memory.inspect(runs, packed.data()) != Memory::Result::kDone) return std::nullopt;
+  Sum found = 0;
+  const std::byte* values = packed.data();
+  for_each_block(runs, [&](const Stretch& block) {
+    for_each_word(block, values, [&](std::int64_t word, std::uint8_t, std::uint64_t value) {
+      found += Sum{watched.empty() ? value : value & kByteMasks[bits_of(word)]} * weight_of(word);
+    });
+    values += block.end - block.begin;
+  });
+  return found;
+}
+
+// The block lies within `bytes`.
+void Digest::Piece::take_out(const Stretch& block, const std::byte* values) {
+  if (watched.empty()) {
+    watched.resize((bytes.end - 1) / 8 - bytes.begin / 8 + 1);
+    for_each_block(runs, [&](const Stretch& each) {
+      for_each_word(each, nullptr, [&](auto word, auto bits, auto) { bits_of(word) |= bits; });
+    });
+  }
+  for_each_word(block, values, [&](std::int64_t word, std::uint8_t bits, std::uint64_t value) {
+    bits &= bits_of(word);
+    bits_of(word) ^= bits;
+    left -= std::popcount(bits);
+    sum -= Sum{value & kByteMasks[bits]} * weight_of(word);
+  });
+}
+
+void Digest::Piece::drop() { *this = {.bytes = bytes}; }
+
+Digest::Digest(Ledger& ledger, const std::shared_ptr<Report>& report)
+    : report_(report), reader_(std::in_place, ledger, report) {}
+
+Stretch Digest::watched() const {
+  if (!is_taken()) return Stretch::everything();
+  return pieces_.empty() ? Stretch()
+                         : Stretch{pieces_.front().bytes.begin, pieces_.back().bytes.end};
+}
+
+// Takes the bytes below `limit` from those that are in no piece yet.
+std::vector<Run> Digest::cut_below(std::int64_t limit) {
+  std::vector<Run> cut;
+  while (!untaken_.empty() && untaken_.front().offset < limit) {
+    Run& run = untaken_.front();
+    const std::int64_t room = limit - run.offset - run.length;
+    const std::int64_t blocks =
+        room < 0 || run.count == 1 ? 1 : std::min(run.count, room / run.stride + 1);
+    cut.push_back({run.offset, run.length + std::min<std::int64_t>(room, 0), blocks, run.stride});
+    run.offset += blocks * run.stride;
+    run.count -= blocks;
+    if (run.count == 0) untaken_.pop_front();
+    if (room < 0) untaken_.push_front({limit, -room});
+  }
+  return cut;
+}
+
+Progress Digest::take(Memory& memory, Effort& allowance) {
+  if (reader_) {
+    std::vector<wire::Ranges> ranges;
+    const bool done = reader_->read(ranges, allowance);
+    for (const auto& [run, flags] : ranges) {
+      if (flags == 0) untaken_.push_back(run);
+    }
+    if (!done) return Progress::kNeedsTime;
+    reader_.reset();
+  }
+  while (!is_taken()) {
+    if (allowance <= 0) return Progress::kNeedsTime;
+    if (!next_) {
+      const std::int64_t begin = untaken_.front().offset;
+      const Stretch region = memory.region_from(begin);
+      if (region.begin > begin) {
+        cut_below(region.begin);
+        continue;
+      }
+      std::vector<Run> runs = cut_below(std::min(region.end, begin + kPieceBytes));
+      next_ = {.bytes = {begin, runs.back().limit()}, .left = packed_bytes(runs)};
+      next_->runs = std::move(runs);
+    }
+    if (waits_for_disk(next_->runs, memory)) return Progress::kNeedsDisk;
+    allowance -= effort_to_read(next_->runs, memory);
+    if (const auto sum = next_->read(memory)) pieces_.emplace_back(*std::move(next_)).sum = *sum;
+    next_.reset();
+  }
+  return Progress::kDone;
+}
+
+// The first that ends after `offset`.
+std::deque<Digest::Piece>::iterator Digest::piece_from(std::int64_t offset) {
+  return std::ranges::upper_bound(pieces_, offset, {}, [](const Piece& p) { return p.bytes.end; });
+}
+
+// What is detached cannot be read, and no rollback can write it.
+Progress Digest::compare(Memory& memory, Stretch& rest, Effort& allowance) {
+  for (auto piece = piece_from(rest.begin); piece != pieces_.end() && piece->bytes.meets(rest);
+       rest.begin = piece++->bytes.end) {
+    if (piece->left == 0) continue;
+    if (allowance <= 0) return Progress::kNeedsTime;
+    if (waits_for_disk(piece->runs, memory)) return Progress::kNeedsDisk;
+    allowance -= effort_to_read(piece->runs, memory);
+    if (piece->read(memory).value_or(piece->sum) == piece->sum) continue;
+    report_->is_spoiled = true;
+    pieces_.clear();
+    break;
+  }
+  return Progress::kDone;
+}
+
+void Digest::rewritten(Memory& memory, const Stretch& block, const std::byte* before) {
+  for (auto piece = piece_from(block.begin); piece != pieces_.end() && piece->bytes.meets(block);
+       ++piece) {
+    if (piece->left == 0) continue;
+    const Stretch part{std::max(block.begin, piece->bytes.begin),
+                       std::min(block.end, piece->bytes.end)};
+    if (part.begin == piece->bytes.begin && part.end == piece->bytes.end) {
+      piece->drop();
+      continue;
+    }
+    piece->take_out(part, before != nullptr ? before + (part.begin - block.begin) : nullptr);
+    const auto sum = before != nullptr ? piece->sum : piece->read(memory);
+    sum && piece->left > 0 ? void(piece->sum = *sum) : piece->drop();
+  }
+  while (!pieces_.empty() && pieces_.front().left == 0) pieces_.pop_front();
+  while (!pieces_.empty() && pieces_.back().left == 0) pieces_.pop_back();
+}
+
+}  // namespace tidelock::protocol
