@@ -1,5 +1,7 @@
 #include "launch/watch/writer.hpp"
 
+#include <system_error>
+
 namespace tidelock::launch {
 namespace {
 
@@ -18,9 +20,16 @@ Writer::~Writer() {
 
 bool Writer::has_room() const { return taken_ - written_ < kRoomBytes; }
 
-void Writer::put(int fd, std::string text) {
+bool Writer::has_thread() try {
   if (!thread_.joinable()) thread_ = std::thread([this] { work(); });
+  return true;
+} catch (const std::system_error&) {
+  return false;
+}
+
+void Writer::put(int fd, std::string text) {
   taken_ += text.size();
+  if (!has_thread()) return write(fd, text);
   const std::lock_guard lock(mutex_);
   queue_.emplace_back(fd, std::move(text));
   changed_.notify_one();
@@ -34,9 +43,13 @@ void Writer::work() {
     const auto [fd, text] = std::move(queue_.front());
     queue_.pop_front();
     lock.unlock();
-    write_(fd, text);
-    written_ += text.size();
+    write(fd, text);
   }
+}
+
+void Writer::write(int fd, std::string_view text) {
+  write_(fd, text);
+  written_ += text.size();
 }
 
 }  // namespace tidelock::launch

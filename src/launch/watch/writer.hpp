@@ -15,7 +15,7 @@ class Writer {
  public:
   using Write = std::function<void(int fd, std::string_view text)>;
 
-  // The thread starts with the first text.
+  // The thread starts with the first text. While the system gives none, put() itself writes.
   explicit Writer(Write write) : write_(std::move(write)) {}
   // Waits until all is written.
   ~Writer();
@@ -28,7 +28,9 @@ class Writer {
   std::uint64_t written() const { return written_; }
 
  private:
+  bool has_thread();
   void work();
+  void write(int fd, std::string_view text);
 
   Write write_;
   std::mutex mutex_;
