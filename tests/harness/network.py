@@ -1,9 +1,12 @@
 """Hosts in network namespaces on a private bridge, with cuts that drop packets silently."""
 
 import secrets
+import shlex
 import subprocess
 import tempfile
 from pathlib import Path
+
+_WIRING = Path(__file__).parents[1] / "cases/lib/wiring.sh"
 
 
 def _run(*command, script=""):
@@ -45,7 +48,7 @@ class Network:
 
     def __enter__(self):
         try:
-            self._add_namespace(self._name, "link add switch up type bridge")
+            self._make(self._name, f"add_namespace {self._name} && add_switch switch")
             for host in self.hosts:
                 self._add_host(host)
         except BaseException:
@@ -57,20 +60,19 @@ class Network:
         _run("ip", "-batch", "-", script="".join(f"netns del {name}\n" for name in self._made))
         self._folder.cleanup()
 
-    def _add_namespace(self, name, *steps):
-        _run("ip", "netns", "add", name)
-        self._made.append(name)
-        _run("ip", "-n", name, "-batch", "-", script="\n".join(["link set lo up", *steps, ""]))
+    def _make(self, namespace, steps):
+        try:
+            _run(
+                "sh",
+                script=f"SWITCH_NAMESPACE={self._name}; . {shlex.quote(str(_WIRING))}; {steps}",
+            )
+        finally:
+            if Path("/run/netns", namespace).exists():
+                self._made.append(namespace)
 
     def _add_host(self, host):
-        self._add_namespace(
-            self.namespace(host),
-            f"link add eth0 mtu {self._mtu} type veth"
-            f" peer name port{host} mtu {self._mtu} netns {self._name}",
-            f"address add {self.addresses[host]}/16 dev eth0",
-            "link set eth0 up",
-        )
-        _run("ip", "-n", self._name, "link", "set", f"port{host}", "master", "switch", "up")
+        name, address = self.namespace(host), self.addresses[host]
+        self._make(name, f"add_host {name} {address}/16 switch port{host} {self._mtu}")
         self.nft(host, _FILTER)
 
     def namespace(self, host):
