@@ -12,3 +12,9 @@ add_executable(mpiexec mpiexec.cpp)
 target_link_libraries(mpiexec PRIVATE tidelock_launch)
 add_custom_command(TARGET mpiexec POST_BUILD
   COMMAND ${CMAKE_COMMAND} -E create_symlink mpiexec $<TARGET_FILE_DIR:mpiexec>/mpirun)
+
+# A login on another host has not loaded the module that the compiler and its runtime came from.
+if(HAS_STATIC_CXX_RUNTIME AND NOT TIDELOCK_SANITIZE)
+  target_link_options(mpiexec PRIVATE -static-libstdc++)
+  target_link_options(tidelock PRIVATE -static-libstdc++)
+endif()

@@ -53,13 +53,39 @@ def test_several_programs_form_one_job_with_their_own_variables_and_directories(
     assert len(reports(result.stdout, "done")) == 3
 
 
+def test_x_after_a_colon_is_for_that_program_alone(mpiexec):
+    def part(name):
+        return ["sh", "-c", f"echo {name} $A $B"]
+
+    second = ["-x", "A=2", "-x", "B=b", *part("second")]
+    result = mpiexec("-x", "A=1", *part("first"), ":", *second, ":", *part("third"))
+    assert sorted(result.stdout.splitlines()) == ["first 1", "second 2 b", "third 1"]
+
+
+def test_programs_may_repeat_an_option_of_the_job(mpiexec):
+    part = ["--bind-to", "none", "-genv", "A", "a", "-n", 1, "sh", "-c", "echo $A"]
+    assert mpiexec(*part, ":", *part).stdout == "a\na\n"
+
+
 @pytest.mark.parametrize(
     "text, options, expected",
     [
         ("A\nB\n", "-n 4", "AABB"),
         ("A slots=1\nB slots=3 max_slots=8\n", "", "ABBB"),
         ("A:3\nB:1\n", "", "AAAB"),
-        ("A\nB\nA\nB\nB", "", "AABBB"),
+        ("A\nB\nA\nB\nB", "", "ABABB"),
+        ("A\nB\nA\nB\nB", "--map-by slot", "AABBB"),
+        ("A:2\nB:2\nA\nB\n", "--map-by seq", "AABBAB"),
+        ("A\nA\nB\nA\n", "-n 3", "AAB"),
+        ("A\nB\nA\n", "-n 6", "AABBAA"),
+        ("A\nB\nA\n", "-ppn 2", "AABB"),
+        ("A\tone.site.test one # /etc/hosts\nB two slots=2\n", "", "ABB"),
+        ("A 2 all.q@A UNDEFINED\nB 1 all.q@B <NULL>\nA 1 long.q@A 0,0:0,1\n", "", "AABA"),
+        ("A 1 all.q@A UNDEFINED\n", "", "A"),
+        ("one A\ntwo B 2\n", "", "ABB"),
+        ("A A B\n", "", "AAB"),
+        ("# LSB_MCPU_HOSTS\nA 1 B 2\n", "", "ABB"),
+        ("A np=2\nB np=1\n", "", "AAB"),
         ("\ufeff# hosts\r\n\r\n  A\tslots = 2 # big\r\nme@B : 1\r\n", "", "AAB"),
         ('"A";"2"\r\nB,1\r\n', "", "AAB"),
         ("A max_slots=8 cpu=2\nB:1 binding=user:4,6\n", "", "AAB"),
@@ -74,6 +100,11 @@ def test_hostfiles(mpi, mpiexec, tmp_path, loopback, text, options, expected):
     (tmp_path / "hosts").write_bytes(text.translate(str.maketrans(names)).encode())
     result = mpiexec("-machinefile", "hosts", *options.split(), mpi.program(SUBJECT))
     assert hosts_by_rank(result.stdout) == [names[letter] for letter in expected]
+
+
+def test_two_names_of_one_host_are_one_machine(mpi, mpiexec, loopback):
+    result = mpiexec("--host", f"localhost,{loopback[1]},127.0.0.1", mpi.program(SUBJECT))
+    assert hosts_by_rank(result.stdout) == ["localhost", loopback[1], "localhost"]
 
 
 def test_a_pbs_allocation_gives_the_hosts(mpi, mpiexec, tmp_path, loopback):
@@ -139,6 +170,13 @@ def test_spare_cores_are_shared_out_unless_threads_need_more(mpi):
         ("--bind-to moon true", 2, "takes one of"),
         ("-f absent true", 2, "cannot read the hostfile absent"),
         ("-f bad true", 2, "bad, line 2: a slot count"),
+        ("-f racks true", 2, "racks, line 1: 'rack1' follows 'localhost'"),
+        ("-f sheet true", 2, "sheet, line 2: 'NaN' follows '127.0.0.1'"),
+        ("--host a@localhost,b@localhost true", 2, "both user=a and user=b"),
+        ("-ppn 2 true : -N 1 true", 2, "-N is for the whole job, so it cannot be both '2' and '1'"),
+        ("-genv A 1 true : -genv A 2 true", 2, "-genv A is for the whole job"),
+        ("true : --host localhost true", 2, "give it before the first program"),
+        ("true : --bind-to core true", 2, "give it before the first program"),
         ("-f /dev/null true", 2, "names no host"),
         ("--host localhost,2.0 --machines 2 true", 2, "'2.0' is not a host name"),
         ("--host 127.0.0.010 true", 2, "not a host name"),
@@ -161,6 +199,8 @@ def test_spare_cores_are_shared_out_unless_threads_need_more(mpi):
 )
 def test_a_mistake_gets_one_message(mpiexec, tmp_path, arguments, status, message):
     (tmp_path / "bad").write_text("localhost\nlocalhost slots=many\n")
+    (tmp_path / "racks").write_text("localhost rack1\nlocalhost rack2\n")
+    (tmp_path / "sheet").write_text("localhost,2\n127.0.0.1,NaN\n")
     (tmp_path / "bad").chmod(0o640)
     (tmp_path / "script").write_text("#!/absent/shell\n")
     (tmp_path / "script").chmod(0o755)

@@ -50,6 +50,29 @@ def test_the_job_outlives_a_killed_task_and_a_node_that_slurm_marks_down(mpi, si
     eventually(lambda: not site.tidelock_pids(site.net.hosts))
 
 
+def test_a_step_that_slurm_ends_costs_one_node_and_is_explained(mpi, site, go):
+    command = [mpi.mpiexec, "--expel-after", 5, mpi.program(SUBJECT), "wait", go]
+    job = mpi.spawn(*site.on(0), "salloc", "--no-kill", "-N3", *command)
+    ready(job, 3)
+    steps = site.run("squeue", "-hs", "-o", "%N %i").stdout.splitlines()
+    site.run("scancel", "--signal=KILL", dict(line.split() for line in steps)["node2"])
+    job.wait_for("Slurm ended the step on node2: srun: .*Killed")
+    job.wait_for("node2 crashed")
+    go.touch()
+    assert hosts_by_rank(job.wait().stdout) == ["node1", "node3"]
+
+
+def test_a_later_job_gets_the_nodes_that_are_left(mpi, site):
+    Path("script").write_text(
+        "scontrol update NodeName=node2 State=DOWN Reason=test\n"
+        f"{mpi.mpiexec} {mpi.program(SUBJECT)} && ! {mpi.mpiexec} --host node1,node2 true\n"
+    )
+    result = site.run("salloc", "--no-kill", "-N3", "-n5", "--gpus-per-task=1", "sh", "script")
+    assert hosts_by_rank(result.stdout) == ["node1", "node1", "node3"]
+    assert "no longer has node2" in result.stderr
+    assert "node2 is not in the Slurm allocation, whose nodes are node1, node3" in result.stderr
+
+
 @pytest.fixture
 def lab(mpi, network, tmp_path):
     """Two nodes of four CPUs, under names that are in no DNS."""
@@ -71,6 +94,19 @@ def test_ranks_get_the_cpus_of_all_their_nodes_tasks(mpi, lab):
     what = "$SLURM_PROCID $SLURM_LOCALID $SLURM_CPUS_ON_NODE $SLURM_CPUS_PER_TASK"
     seen = seen_by_ranks(mpi, lab, "-n4 -c2", what, setup="export SRUN_CPUS_PER_TASK=2")
     assert seen == ["0 0 4 2", "1 1 4 2", "2 0 4 2", "3 1 4 2"]
+
+
+def test_ranks_see_the_jobs_nodes_and_a_step_that_is_asked_to_outlive_an_oom_kill(mpi, lab):
+    what = "$SLURM_NODEID $SLURM_NNODES $SLURM_JOB_NUM_NODES $SLURM_OOM_KILL_STEP"
+    seen = seen_by_ranks(mpi, lab, "-N2 -n2", what, setup="export SLURM_OOM_KILL_STEP=1")
+    assert seen == ["0 2 2 0", "1 2 2 0"]
+
+
+def test_hosts_may_be_listed_by_host_name_or_address(mpi, lab):
+    hosts = f"node2,{lab.net.addresses[1]},n2"
+    command = [mpi.mpiexec, "-l", "--host", hosts, "printenv", "SLURMD_NODENAME"]
+    lines = lab.run("salloc", "-N2", *command).stdout.splitlines()
+    assert sorted(lines) == ["[0] n2", "[1] n1", "[2] n2"]
 
 
 def test_ranks_on_part_of_a_node_are_bound_within_the_jobs_cpus(mpi, lab):

@@ -18,8 +18,7 @@ namespace tidelock::launch {
 Agents::Agents(Plan& plan, engine::Poller& poller, const RunningClock& clock, Handlers handlers)
     : plan_(plan), poller_(poller), clock_(clock), handlers_(std::move(handlers)) {
   const std::size_t count = plan.self ? 1 : plan.hosts.size();
-  require_descriptors(plan.stand_ins || plan.remote.by_srun ? count : 2 * count,
-                      "the job's machines");
+  require_descriptors(plan.stand_ins ? count : 2 * count, "the job's machines");
   for (MachineId id = 0; id < plan.hosts.size(); ++id) {
     if (plan.self && id != *plan.self) continue;
     Entry& agent = entries_[id];
@@ -30,7 +29,9 @@ Agents::Agents(Plan& plan, engine::Poller& poller, const RunningClock& clock, Ha
   listener_ = listen_on(plan.remote.launcher);
   plan.remote.launcher = local_address(listener_.get());
   poller.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_caller(); });
-  starter_.emplace(plan, poller, handlers_.start_failed);
+  starter_.emplace(plan, poller, [this](MachineId machine, const std::string& reason) {
+    handlers_.command_failed(entries_.at(machine), reason);
+  });
 }
 
 void Agents::fork_agent(Entry& agent) {
@@ -142,11 +143,17 @@ void Agents::reap() {
   });
 }
 
-void Agents::wait_for_children(Time limit) {
-  const Time deadline = read_clock() + limit;
-  while ((!local_agents_.empty() || (starter_ && starter_->any_running())) &&
-         read_clock() < deadline) {
+std::size_t Agents::count_children() const {
+  return local_agents_.size() + (starter_ ? starter_->running() : 0);
+}
+
+// Slurm takes a while to see off many steps, so this waits for as long as children keep exiting.
+void Agents::wait_for_children(Time patience) {
+  Time deadline = read_clock() + patience;
+  for (std::size_t left = count_children(); left > 0 && read_clock() < deadline;) {
     if (poller_.wait(100ms)) poller_.dispatch();
+    if (std::exchange(left, count_children()) > count_children())
+      deadline = read_clock() + patience;
   }
 }
 

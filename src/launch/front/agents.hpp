@@ -35,7 +35,8 @@ class Agents {
   struct Handlers {
     std::function<void(Entry&, const std::string& type, const Json& message)> message;
     std::function<void(Entry&)> lost;
-    RemoteStarter::Failure start_failed;
+    // Its ssh or srun has failed, which may be long after the start.
+    std::function<void(Entry&, const std::string& reason)> command_failed;
   };
 
   // Forks until every agent has called, so no thread may be started before that.
@@ -47,7 +48,7 @@ class Agents {
   bool silent(const Entry& agent) const;
 
   bool srun_has_ended() const {
-    return plan_.remote.by_srun && starter_ && !starter_->any_running();
+    return plan_.remote.by_srun && starter_ && starter_->running() == 0;
   }
 
   // Calls off the logins that have not begun.
@@ -71,7 +72,8 @@ class Agents {
   void accept_caller();
   void on_caller_message(Caller& caller, const std::string& type, const Json& message);
   void on_message(Entry& agent, const std::string& type, const Json& message);
-  void wait_for_children(Time limit);
+  std::size_t count_children() const;
+  void wait_for_children(Time patience);
 
   Plan& plan_;
   engine::Poller& poller_;

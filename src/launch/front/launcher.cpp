@@ -37,9 +37,7 @@ class Launcher {
                    on_message(agent, type, message);
                  },
                  [this](Entry& agent) { on_agent_lost(agent); },
-                 [this](const std::string& reason) {
-                   if (!started_) end_job(1, reason);
-                 }}),
+                 [this](Entry& agent, const auto& reason) { on_command_failed(agent, reason); }}),
         transcript_(plan_, std::move(events_file_)),
         result_(agents_.entries().size()),
         stdin_(poller_, {[this](std::uint64_t piece, const std::string& text) {
@@ -270,6 +268,13 @@ class Launcher {
   void on_agent_lost(Entry& agent) {
     if (started_ && !plan_.hosts[agent.machine].local) return;
     on_ended(agent, {{"lost", "its agent ended"}, {"started", started_}});
+  }
+
+  // An agent outlives its ssh, but not its srun.
+  void on_command_failed(const Entry& agent, const std::string& reason) {
+    if (!started_) return end_job(1, formatted("cannot start {}: {}", name(agent), reason));
+    if (!plan_.remote.by_srun || agent.ended || result_.settled()) return;
+    transcript_.console().say(formatted("Slurm ended the step on {}: {}", name(agent), reason));
   }
 
   void give_up_starting() {

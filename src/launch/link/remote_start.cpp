@@ -20,7 +20,6 @@ namespace tidelock::launch {
 namespace {
 
 constexpr std::size_t kMostSaidBytes = 1000;
-constexpr std::string_view kBySlurmName = "slurm";
 
 std::vector<MachineId> remote_machines(const Plan& plan) {
   std::vector<MachineId> machines;
@@ -51,6 +50,13 @@ std::string other_name_of(const std::filesystem::path& mpiexec) {
   return usable ? mpirun : mpiexec;
 }
 
+Strings start_command(const Plan& plan, MachineId machine) {
+  if (!plan.remote.by_srun) return ssh_command(plan, machine);
+  return slurm::srun_command(
+      plan, machine,
+      {other_name_of(plan.remote.mpiexec), std::string(kAgentOption), std::to_string(machine)});
+}
+
 }  // namespace
 
 RemoteStarter::RemoteStarter(const Plan& plan, engine::Poller& poller, Failure on_exit)
@@ -59,14 +65,6 @@ RemoteStarter::RemoteStarter(const Plan& plan, engine::Poller& poller, Failure o
       on_exit_(std::move(on_exit)),
       invitation_(pack({{"version", TIDELOCK_VERSION}, {"plan", plan}})) {
   const std::vector<MachineId> machines = remote_machines(plan);
-  if (plan.remote.by_srun) {
-    const Strings agent{other_name_of(plan.remote.mpiexec), std::string(kAgentOption),
-                        std::string(kBySlurmName)};
-    for (const Strings& command : slurm::srun_commands(plan, machines, agent)) {
-      start(command, "the hosts with srun");
-    }
-    return;
-  }
   waiting_.assign(machines.begin(), machines.end());
   log_in();
 }
@@ -79,16 +77,16 @@ void RemoteStarter::has_called(MachineId machine) {
 void RemoteStarter::log_in() {
   for (; !waiting_.empty() && logging_in_.size() < plan_.remote.fanout; waiting_.pop_front()) {
     logging_in_.insert(waiting_.front());
-    start(ssh_command(plan_, waiting_.front()), plan_.hosts[waiting_.front()].name);
+    start(waiting_.front());
   }
 }
 
-void RemoteStarter::start(const Strings& command, std::string what) {
+void RemoteStarter::start(MachineId machine) {
   Pipe errors = make_pipe();
   set_nonblocking(errors.read.get());
-  const pid_t pid =
-      spawn(command, file_holding(invitation_).get(), open_null().get(), errors.write.get());
-  Command& started = commands_.emplace_back(Command{std::move(what), pid, std::move(errors.read)});
+  const pid_t pid = spawn(start_command(plan_, machine), file_holding(invitation_).get(),
+                          open_null().get(), errors.write.get());
+  Command& started = commands_.emplace_back(Command{machine, pid, std::move(errors.read)});
   poller_.watch(started.errors.get(), EPOLLIN,
                 [this, &started](std::uint32_t) { listen_to(started); });
 }
@@ -115,11 +113,11 @@ void RemoteStarter::child_changed(pid_t pid, int wait_status) {
   if (wait_status == 0) return;
   Strings said = split(command->said, "\r\n");
   if (said.empty()) said.push_back("the command " + describe_wait_status(wait_status));
-  on_exit_(formatted("cannot start {}: {}", command->what, fmt::join(said, "; ")));
+  on_exit_(command->machine, formatted("{}", fmt::join(said, "; ")));
 }
 
-bool RemoteStarter::any_running() const {
-  return std::ranges::any_of(commands_, [](const Command& command) { return command.pid != 0; });
+std::size_t RemoteStarter::running() const {
+  return std::ranges::count_if(commands_, [](const Command& command) { return command.pid != 0; });
 }
 
 void RemoteStarter::signal_all(int signal) {
@@ -136,13 +134,7 @@ std::pair<Plan, MachineId> read_invitation(const std::string& which) {
         formatted("this host has Tidelock {}, but the launcher has {}", TIDELOCK_VERSION, version));
   }
   const Plan plan = invitation.at("plan");
-  if (which != kBySlurmName) {
-    return {plan, parse_integer(which, kAgentOption, 0, std::ssize(plan.hosts) - 1)};
-  }
-  const char* node = std::getenv("SLURMD_NODENAME");
-  const auto host = std::ranges::find(plan.hosts, node != nullptr ? node : "", &Host::name);
-  if (host == plan.hosts.end()) throw UserError("the hosts must be named as Slurm names its nodes");
-  return {plan, host - plan.hosts.begin()};
+  return {plan, parse_integer(which, kAgentOption, 0, std::ssize(plan.hosts) - 1)};
 }
 
 }  // namespace tidelock::launch

@@ -1,4 +1,4 @@
-// Starts agents on other hosts: with an ssh for each, or with srun. Each gets the plan, which holds
+// Starts agents on other hosts: with an ssh or an srun for each. Each gets the plan, which holds
 // the key, on its standard input, and then calls the launcher directly. No host starts another,
 // since a login may end with the host that it came from.
 #pragma once
@@ -16,28 +16,28 @@ inline constexpr std::string_view kAgentOption = "--agent";
 
 class RemoteStarter {
  public:
-  using Failure = std::function<void(const std::string& reason)>;
+  using Failure = std::function<void(MachineId, const std::string& reason)>;
 
-  // `on_exit` hears of each ssh or srun that fails, which matters only until the job has started.
+  // `on_exit` hears of each ssh or srun that fails.
   RemoteStarter(const Plan& plan, engine::Poller& poller, Failure on_exit);
 
   // Only so many logins are under way at once.
   void has_called(MachineId machine);
   void start_no_more() { waiting_.clear(); }
   void child_changed(pid_t pid, int wait_status);
-  bool any_running() const;
+  std::size_t running() const;
   // Ending the commands ends no agent under ssh, and every agent under srun.
   void signal_all(int signal);
 
  private:
   struct Command {
-    std::string what;
+    MachineId machine = 0;
     pid_t pid = 0;
     Fd errors;
     std::string said;
   };
 
-  void start(const Strings& command, std::string what);
+  void start(MachineId machine);
   void log_in();
   bool listen_to(Command& command);
 

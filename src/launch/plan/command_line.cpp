@@ -1,6 +1,7 @@
 #include "launch/plan/command_line.hpp"
 
 #include <deque>
+#include <map>
 
 #include "base/format.hpp"
 #include "launch/plan/options.hpp"
@@ -39,7 +40,35 @@ bool detach_value(std::string& word, Words& words) {
   return true;
 }
 
-void parse_option(Words& words, CommandLine& request, Program& program) {
+// Other launchers take some options for each program. Here one value would silently serve all.
+class JobWideValues {
+ public:
+  void note(const Option& option, const GivenOption& use) {
+    if (option.scope == Option::Scope::kProgram || use.values.empty()) return;
+    const std::string subject = use.values.size() == 2 ? use.values[0] : "";
+    const Given given{use.request.plan.programs.size(), use.values.back()};
+    const auto [earlier, is_new] = given_.try_emplace({&option, subject}, given);
+    if (is_new && given.program > 0 && option.scope == Option::Scope::kPlacement) {
+      throw UserError(use.name + " is for the whole job; give it before the first program");
+    }
+    if (earlier->second.program != given.program && earlier->second.value != given.value) {
+      throw UserError(formatted("{} is for the whole job, so it cannot be both '{}' and '{}'",
+                                subject.empty() ? use.name : use.name + " " + subject,
+                                earlier->second.value, given.value));
+    }
+    earlier->second.value = given.value;
+  }
+
+ private:
+  struct Given {
+    std::size_t program;
+    std::string value;
+  };
+
+  std::map<std::pair<const Option*, std::string>, Given> given_;
+};
+
+void parse_option(Words& words, CommandLine& request, Program& program, JobWideValues& job_wide) {
   GivenOption use{request, program, take(words)};
   const bool attached = detach_value(use.name, words);
   const Option& option = find_option(use.name);
@@ -52,6 +81,7 @@ void parse_option(Words& words, CommandLine& request, Program& program) {
     if (wanted == 2 && use.values.size() == 1) detach_value(use.values[0], words);
   }
   option.apply(use);
+  job_wide.note(option, use);
 }
 
 }  // namespace
@@ -59,10 +89,11 @@ void parse_option(Words& words, CommandLine& request, Program& program) {
 CommandLine parse_command_line(const Strings& arguments) {
   CommandLine request;
   Words words(arguments.begin(), arguments.end());
+  JobWideValues job_wide;
   while (true) {
     Program program;
     while (!words.empty() && words.front().starts_with('-') && words.front() != "--") {
-      parse_option(words, request, program);
+      parse_option(words, request, program, job_wide);
       if (request.action != CommandLine::Action::kRun) return request;
     }
     if (!words.empty() && words.front() == "--") words.pop_front();

@@ -18,7 +18,7 @@ struct CommandLine {
   std::string launcher;
   std::uint16_t port = 0;
   Strings environment;  // NAME=VALUE for every program
-  Strings exported;     // those of them that -x took from this host
+  Strings exported;     // the settings that -x took from this host
   std::string directory;
 };
 

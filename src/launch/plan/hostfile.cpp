@@ -29,10 +29,24 @@ void set_slots(Written& entry, std::string_view text) {
   entry.slots = slots;
 }
 
+bool is_address(const std::string& name) {
+  in_addr address{};
+  return inet_pton(AF_INET, name.c_str(), &address) == 1;
+}
+
+std::string without_domain(const std::string& name) {
+  return is_address(name) ? name : name.substr(0, name.find('.'));
+}
+
+bool names_agree(const std::string& one, const std::string& other) {
+  return boost::iequals(one, other) || boost::iequals(without_domain(one), other) ||
+         boost::iequals(one, without_domain(other));
+}
+
 // The resolver would take "2.0" for the address 2.0.0.0, and read "10.0.0.010" as octal.
 bool is_stray_number(const std::string& name) {
   in_addr address{};
-  return inet_aton(name.c_str(), &address) != 0 && inet_pton(AF_INET, name.c_str(), &address) != 1;
+  return inet_aton(name.c_str(), &address) != 0 && !is_address(name);
 }
 
 // NAME, USER@NAME or NAME:SLOTS.
@@ -55,27 +69,60 @@ Written parse_name(std::string word) {
   return entry;
 }
 
+struct Setting {
+  std::string_view names;
+  void (*apply)(Written& entry, const std::string& value);
+};
+
+// A setting that describes the host, and not just its entry, also needs a line in add_entry.
+constexpr std::array kSettings{
+    Setting{"slots cpu count np",
+            [](Written& entry, const std::string& value) { set_slots(entry, value); }},
+    Setting{"max_slots max-slots",
+            [](Written& entry, const std::string& value) {
+              if (!entry.has_slots) entry.slots = parse_slots(value);
+            }},
+    Setting{"port",
+            [](Written& entry, const std::string& value) {
+              entry.port = parse_integer(value, "port", 1, 65535);
+            }},
+    Setting{"user username", [](Written& entry, const std::string& value) { entry.user = value; }},
+    Setting{"binding ifhn", [](Written&, const std::string&) {}},
+};
+
 void apply_setting(Written& entry, const std::string& word) {
   const auto equals = word.find('=');
   const std::string name = boost::to_lower_copy(word.substr(0, equals));
-  const std::string value = word.substr(equals + 1);
-  if (name == "slots" || name == "cpu" || name == "count") {
-    set_slots(entry, value);
-  } else if (name == "max_slots" || name == "max-slots") {
-    if (!entry.has_slots) entry.slots = parse_slots(value);
-  } else if (name == "port") {
-    entry.port = parse_integer(value, "port", 1, 65535);
-  } else if (name == "user" || name == "username") {
-    entry.user = value;
-  } else if (name != "binding" && name != "ifhn") {
-    throw UserError(formatted("unknown setting '{}'; use slots=, port= or user=", word));
+  for (const Setting& setting : kSettings) {
+    if (std::ranges::count(split(setting.names, " "), name) > 0) {
+      return setting.apply(entry, word.substr(equals + 1));
+    }
   }
+  throw UserError(formatted("unknown setting '{}'; use slots=, port= or user=", word));
+}
+
+void add_entry(HostEntry& host, const HostEntry& entry) {
+  const auto agree = [&](std::string HostEntry::*field, const char* setting) {
+    if ((host.*field).empty()) host.*field = entry.*field;
+    if ((entry.*field).empty() || host.*field == entry.*field) return;
+    throw UserError(formatted("{0} is listed with both {1}={2} and {1}={3}", host.name, setting,
+                              host.*field, entry.*field));
+  };
+  agree(&HostEntry::user, "user");
+  host.slots = std::min<Rank>(host.slots + entry.slots, kMaxRanks + 1);
 }
 
 // Commas and semicolons part words too, except in MPICH's "binding=user:4,6".
-Strings words_of(const std::string& line) {
+Strings words_of(std::string line) {
+  line.erase(std::min(line.find('#'), line.size()));
+  std::erase(line, '"');  // as a spreadsheet saves it
+  for (const char* sign : {"=", ":"}) {
+    Strings parts = split_keeping_empty(line, sign);
+    for (std::string& part : parts) boost::trim(part);
+    line = boost::join(parts, sign);
+  }
   Strings words;
-  for (const std::string& token : split(line, " \t")) {
+  for (const std::string& token : split(line, " \t\n")) {
     for (const std::string& word : split(token, ",;")) {
       words.push_back(word);
       if (boost::istarts_with(word, "binding=")) break;
@@ -84,19 +131,14 @@ Strings words_of(const std::string& line) {
   return words;
 }
 
-std::vector<Written> parse_line(std::string line) {
-  line.erase(std::min(line.find('#'), line.size()));
-  std::erase(line, '"');  // as a spreadsheet saves it
-  for (const char* sign : {"=", ":"}) {
-    Strings parts = split_keeping_empty(line, sign);
-    for (std::string& part : parts) boost::trim(part);
-    line = boost::join(parts, sign);
-  }
+bool is_count(const std::string& word) { return boost::all(word, boost::is_digit()); }
+
+std::vector<Written> parse_words(const Strings& words) {
   std::vector<Written> entries;
-  for (const std::string& word : words_of(line)) {
+  for (const std::string& word : words) {
     if (!entries.empty() && word.find('=') != std::string::npos) {
       apply_setting(entries.back(), word);
-    } else if (!entries.empty() && boost::all(word, boost::is_digit())) {
+    } else if (!entries.empty() && is_count(word)) {
       set_slots(entries.back(), word);
     } else {
       entries.push_back(parse_name(word));
@@ -106,36 +148,101 @@ std::vector<Written> parse_line(std::string line) {
   return entries;
 }
 
+// "HOST SLOTS QUEUE@HOST PROCESSORS"
+bool is_grid_engine_line(const Strings& words) {
+  if (words.size() < 3 || !is_count(words[1])) return false;
+  const auto at = words[2].find('@');
+  return at != std::string::npos &&
+         boost::iequals(without_domain(words[2].substr(at + 1)), without_domain(words[0]));
+}
+
+// A row of a table such as /etc/hosts has one address among the host's names. This takes the names
+// out of `words`.
+Strings take_other_names(Strings& words) {
+  const auto end = std::ranges::find_if(words, [](const std::string& word) {
+    return is_count(word) || word.find_first_of("=:@") != std::string::npos;
+  });
+  Strings names(words.begin(), end);
+  if (std::erase_if(names, is_address) != 1) return {};
+  for (const std::string& name : names) std::erase(words, parse_name(name).name);
+  return names;
+}
+
+std::vector<Written> parse_line(const std::string& line, bool is_only_line) {
+  Strings words = words_of(line);
+  if (is_grid_engine_line(words)) words.resize(2);
+  const bool is_list = line.find_first_of(",;") < line.find('#');
+  const Strings other_names = is_list ? Strings{} : take_other_names(words);
+  std::vector<Written> entries = parse_words(words);
+  if (!other_names.empty()) entries[0].other_names = other_names;
+  // It may as well be another name of the first, or its rack, or a heading.
+  const auto other = std::ranges::find_if(
+      entries, [&](const Written& entry) { return entry.name != entries[0].name; });
+  if (other != entries.end() && !is_only_line) {
+    throw UserError(formatted("'{}' follows '{}'; give each line one host, or start it with #",
+                              other->name, entries[0].name));
+  }
+  return entries;
+}
+
+std::vector<HostEntry> those_with_slots(const std::vector<Written>& written,
+                                        std::string_view source) {
+  std::vector<HostEntry> entries(written.begin(), written.end());
+  std::erase_if(entries, [](const HostEntry& entry) { return entry.slots == 0; });
+  if (entries.empty()) throw UserError(formatted("{} names no host", source));
+  return entries;
+}
+
 }  // namespace
 
-std::vector<HostEntry> parse_hosts(std::string_view text, std::string_view source) {
+bool HostEntry::is_called(const std::string& text) const {
+  const auto agrees = [&](const std::string& own) { return names_agree(own, text); };
+  return agrees(name) || std::ranges::any_of(other_names, agrees);
+}
+
+std::vector<HostEntry> parse_hostfile(std::string_view text, std::string_view source) {
   if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
   if (text.find('\0') != std::string_view::npos) {
     throw UserError(formatted("{} is not plain text; save it as UTF-8", source));
   }
   const std::string unix_text = boost::replace_all_copy(std::string(text), "\r\n", "\n");
   const Strings lines = split_keeping_empty(unix_text, "\r\n");
+  const auto has_words = [](const std::string& line) { return !words_of(line).empty(); };
+  const bool one_line = std::ranges::count_if(lines, has_words) == 1;
 
-  std::vector<HostEntry> hosts;
-  std::map<std::pair<std::string, std::uint16_t>, std::size_t> seen;
+  std::vector<Written> entries;
   for (std::size_t number = 1; number <= lines.size(); ++number) {
     try {
-      for (const HostEntry& entry : parse_line(lines[number - 1])) {
-        const auto [place, is_new] =
-            seen.try_emplace({boost::to_lower_copy(entry.name), entry.port}, hosts.size());
-        if (is_new) {
-          hosts.push_back(entry);
-        } else {
-          hosts[place->second].slots += entry.slots;
-        }
-      }
+      std::ranges::move(parse_line(lines[number - 1], one_line), std::back_inserter(entries));
     } catch (const UserError& error) {
       throw UserError(formatted("{}, line {}: {}", source, number, error.what()));
     }
   }
-  std::erase_if(hosts, [](const HostEntry& host) { return host.slots == 0; });
-  if (hosts.empty()) throw UserError(formatted("{} names no host", source));
-  return hosts;
+  return those_with_slots(entries, source);
+}
+
+std::vector<HostEntry> parse_host_list(const std::string& text, std::string_view source) {
+  std::vector<Written> entries;
+  try {
+    entries = parse_words(words_of(text));
+  } catch (const UserError& error) {
+    throw UserError(formatted("{}: {}", source, error.what()));
+  }
+  return those_with_slots(entries, source);
+}
+
+DistinctHosts::DistinctHosts(const std::vector<HostEntry>& entries) {
+  std::map<std::pair<std::string, std::uint16_t>, MachineId> seen;
+  for (const HostEntry& entry : entries) {
+    const auto [place, is_new] =
+        seen.try_emplace({boost::to_lower_copy(entry.name), entry.port}, hosts.size());
+    if (is_new) {
+      hosts.push_back(entry);
+    } else {
+      add_entry(hosts[place->second], entry);
+    }
+    host_of_entry.push_back(place->second);
+  }
 }
 
 }  // namespace tidelock::launch

@@ -69,16 +69,11 @@ std::string machine_name(const HostEntry& entry) {
 }
 
 MachineId find_self(const CommandLine& request) {
-  const auto short_name = [](const std::string& name) { return name.substr(0, name.find('.')); };
   std::vector<MachineId> near;
   for (MachineId id = 0; id < request.hosts.size(); ++id) {
     const HostEntry& entry = request.hosts[id];
     if (boost::iequals(machine_name(entry), request.self)) return id;
-    if (boost::iequals(entry.name, request.self) ||
-        boost::iequals(short_name(entry.name), request.self) ||
-        boost::iequals(entry.name, short_name(request.self))) {
-      near.push_back(id);
-    }
+    if (entry.is_called(request.self)) near.push_back(id);
   }
   if (near.size() == 1) return near[0];
   throw UserError(formatted("--self {} matches {} host in the list, which starts with {}",
@@ -101,10 +96,10 @@ std::vector<HostEntry> allocation_for(const CommandLine& request) {
   }
   const char* path = std::getenv("PBS_NODEFILE");
   if (path == nullptr) return {};
-  return parse_hosts(read_file(path, "PBS node file"), path);
+  return parse_hostfile(read_file(path, "PBS node file"), path);
 }
 
-Host locate(const CommandLine& request, MachineId id, const std::vector<HostEntry>& allocated) {
+Host locate(const CommandLine& request, MachineId id, slurm::NodeFinder& nodes) {
   const HostEntry& entry = request.hosts[id];
   const Plan& plan = request.plan;
   Host host{.name = machine_name(entry),
@@ -116,19 +111,41 @@ Host locate(const CommandLine& request, MachineId id, const std::vector<HostEntr
     host.local = true;
     return host;
   }
-  const auto node = std::ranges::find(allocated, entry.name, &HostEntry::name);
-  const bool is_allocated = node != allocated.end();
-  if (is_allocated) host.slurm = node->slurm;
-  host.address.ip = resolve(is_allocated && !node->address.empty() ? node->address : entry.name);
+  const HostEntry* node = nodes.find(entry);
+  if (node != nullptr) host.slurm = node->slurm;
+  // Another name of a node may stand for another of its networks.
+  const bool by_slurm = node != nullptr && node->name == entry.name && !node->address.empty();
+  host.address.ip = resolve(by_slurm ? node->address : entry.name);
   if (plan.self) {
     if (host.address.port == 0) host.address.port = kDefaultPort;
     host.local = id == *plan.self;
   } else {
     // Outside a step, ranks would get this shell's CPUs and GPUs, and none of Slurm's signals.
     host.local = request.launcher.empty() && is_own_address(host.address.ip) &&
-                 !(is_allocated && plan.remote.by_srun);
+                 (host.slurm.node.empty() || !plan.remote.by_srun);
+    if (plan.remote.by_srun && !host.local && host.slurm.node.empty()) {
+      throw UserError(formatted("{} is not in the Slurm allocation, whose nodes are {}", entry.name,
+                                nodes.names()));
+    }
   }
   return host;
+}
+
+// Two names of one host must not pass for two machines, which are trusted to fail apart. With
+// --self, the hosts may resolve names differently, and two such machines cannot share their port.
+void merge_aliases(Plan& plan) {
+  if (plan.stand_ins || plan.self) return;
+  std::map<std::pair<std::string, std::uint16_t>, MachineId> seen;
+  std::vector<MachineId> merged;
+  for (Host& host : std::exchange(plan.hosts, {})) {
+    // Slurm may run several nodes at one address.
+    const std::string where =
+        host.slurm.node.empty() ? to_string(host.address.ip) : host.slurm.node;
+    const auto [place, is_new] = seen.try_emplace({where, host.address.port}, plan.hosts.size());
+    if (is_new) plan.hosts.push_back(std::move(host));
+    merged.push_back(place->second);
+  }
+  for (MachineId& machine : plan.machine_of) machine = merged[machine];
 }
 
 // Many systems map their own name to a loopback address, which means another host elsewhere.
@@ -151,14 +168,16 @@ void make_addresses_meaningful(Plan& plan) {
 // A share that an earlier attempt left waiting has the same hosts and key, and must not join.
 void describe_launch(CommandLine& request) {
   Plan& plan = request.plan;
-  Strings typed = request.environment;
-  for (const std::string& setting : request.exported) std::erase(typed, setting);
-  Json commands = typed;
+  const auto typed = [&](Strings settings) {
+    for (const std::string& setting : request.exported) std::erase(settings, setting);
+    return settings;
+  };
+  Json commands = typed(request.environment);
   for (Program& program : plan.programs) {
     if (program.directory.empty()) program.directory = std::filesystem::current_path();
     const std::string directory =
         (std::filesystem::path(program.directory) / "").lexically_normal();
-    commands.push_back({program.ranks, program.command, program.environment, directory});
+    commands.push_back({program.ranks, program.command, typed(program.environment), directory});
   }
   plan.commands = pack(commands);
   // The parts of an array, or of a heterogeneous job, have ids of their own beside the whole's.
@@ -222,10 +241,11 @@ Plan make_plan(CommandLine request) {
     request.hosts = stand_ins(std::max<MachineId>(request.machines, 1));
     plan.stand_ins = true;
   }
+  plan.machine_of = place_ranks(request.hosts, request.order, count_ranks(request));
+  request.hosts = DistinctHosts(request.hosts).hosts;
   if (!request.self.empty()) plan.self = find_self(request);
   if (!request.key_file.empty()) require_private(request.key_file);
   plan.key = request.key_file.empty() ? random_key() : read_key_file(request.key_file);
-  plan.machine_of = place_ranks(request.hosts, request.order, count_ranks(request));
 
   const MachineId used = std::ranges::max(plan.machine_of) + 1;
   if (plan.self >= used) {
@@ -233,7 +253,9 @@ Plan make_plan(CommandLine request) {
                               request.self),
                     0);
   }
-  for (MachineId id = 0; id < used; ++id) plan.hosts.push_back(locate(request, id, allocated));
+  slurm::NodeFinder nodes(allocated);
+  for (MachineId id = 0; id < used; ++id) plan.hosts.push_back(locate(request, id, nodes));
+  merge_aliases(plan);
   make_addresses_meaningful(plan);
   describe_launch(request);
   describe_surroundings(request);

@@ -15,6 +15,9 @@
 namespace tidelock::launch {
 namespace {
 
+constexpr auto kPlacement = Option::Scope::kPlacement;
+constexpr auto kProgram = Option::Scope::kProgram;
+
 Rank count(const GivenOption& use) { return parse_integer(use.values[0], use.name, 1, kMaxRanks); }
 
 std::string one_of(const GivenOption& use, const std::string& value, std::string_view choices) {
@@ -53,8 +56,11 @@ void map_by(GivenOption& use) {
     used = 0;
   } else {
     // Within a host, ranks take the units of --bind-to in turn whichever of these is named.
-    const auto choices = "node, slot, core, hwthread, socket, package, numa, ppr:N:node";
-    use.request.order.round_robin = one_of(use, parts[0], choices) == "node";
+    const std::string unit =
+        one_of(use, parts[0], "seq, node, slot, core, hwthread, socket, package, numa, ppr:N:node");
+    use.request.order.way = unit == "seq"    ? RankOrder::Way::kAsListed
+                            : unit == "node" ? RankOrder::Way::kRoundRobin
+                                             : RankOrder::Way::kHostByHost;
   }
   apply_modifiers(use, std::span(parts).subspan(used));
 }
@@ -74,11 +80,13 @@ std::string setting(const GivenOption& use) { return use.values[0] + "=" + use.v
 
 void export_variable(GivenOption& use) {
   const std::string& word = use.values[0];
+  const bool is_first = use.request.plan.programs.empty();
+  Strings& environment = is_first ? use.request.environment : use.program.environment;
   if (word.find('=') != std::string::npos) {
-    use.request.environment.push_back(word);
+    environment.push_back(word);
   } else if (const char* value = std::getenv(word.c_str())) {
-    use.request.environment.push_back(word + "=" + value);
-    use.request.exported.push_back(use.request.environment.back());
+    environment.push_back(word + "=" + value);
+    use.request.exported.push_back(environment.back());
   }
 }
 
@@ -95,29 +103,33 @@ void output_filename(GivenOption& use) {
   use.request.plan.output.stderr_pattern = stem + ".%r.err";
 }
 
-void add_hosts(GivenOption& use, std::string_view text, std::string_view source) {
+void set_hosts(GivenOption& use, std::vector<HostEntry> hosts) {
   if (!use.request.hosts.empty()) {
     throw UserError(use.name + " comes after another list of hosts; give one for the whole job");
   }
-  use.request.hosts = parse_hosts(text, source);
+  use.request.hosts = std::move(hosts);
 }
 
 void ignore(GivenOption& /*use*/) {}
 
 const std::vector<Option> kOptions = {
     {"-n -np -c", "N", "start N ranks (default: one for each slot of the hosts)",
-     [](GivenOption& use) { use.program.ranks = count(use); }},
+     [](GivenOption& use) { use.program.ranks = count(use); }, kProgram},
     {"-ppn -N --npernode", "N", "put N ranks on each host",
-     [](GivenOption& use) { use.request.order.per_host = count(use); }},
+     [](GivenOption& use) { use.request.order.per_host = count(use); }, kPlacement},
     {"--machines", "M", "run M stand-in machines on this host, with ranks in equal blocks",
      [](GivenOption& use) {
        use.request.machines = parse_integer(use.values[0], use.name, 1, 16384);
      }},
     {"-f --hostfile --machinefile", "FILE",
      "read the hosts from FILE (default: the Slurm or PBS allocation, or this host)",
-     [](GivenOption& use) { add_hosts(use, read_file(use.values[0], "hostfile"), use.values[0]); }},
+     [](GivenOption& use) {
+       set_hosts(use, parse_hostfile(read_file(use.values[0], "hostfile"), use.values[0]));
+     },
+     kPlacement},
     {"-H --host --hosts", "A[:SLOTS],B...", "name the hosts here",
-     [](GivenOption& use) { add_hosts(use, use.values[0], use.name); }},
+     [](GivenOption& use) { set_hosts(use, parse_host_list(use.values[0], use.name)); },
+     kPlacement},
     {"--self", "HOST", "start only this host's share; a scheduler runs the command on every host",
      [](GivenOption& use) { use.request.self = use.values[0]; }},
     {"--key-file", "FILE", "read the job's secret from FILE (needed with --self; default: random)",
@@ -159,19 +171,22 @@ const std::vector<Option> kOptions = {
            one_of(use, boost::to_lower_copy(use.values[0]),
                   "mpi_errors_are_fatal, mpi_errors_abort, mpi_errors_return"));
      }},
-    {"-x", "NAME[=VALUE]", "set a variable for every rank (most are forwarded anyway)",
-     export_variable},
-    {"-genv", "NAME VALUE", "the same",
+    {"-x", "NAME[=VALUE]",
+     "set a variable for every rank, or after a colon for that program (most are forwarded anyway)",
+     export_variable, kProgram},
+    {"-genv", "NAME VALUE", "set a variable for every rank",
      [](GivenOption& use) { use.request.environment.push_back(setting(use)); }},
     {"-env", "NAME VALUE", "set a variable for the ranks of this program",
-     [](GivenOption& use) { use.program.environment.push_back(setting(use)); }},
+     [](GivenOption& use) { use.program.environment.push_back(setting(use)); }, kProgram},
     {"-wdir -wd", "DIRECTORY", "run this program, and those after it, in DIRECTORY",
-     [](GivenOption& use) { use.request.directory = std::filesystem::absolute(use.values[0]); }},
-    {"--map-by", "slot|node|ppr:N:node", "fill each host, or deal ranks to the hosts in turn",
-     map_by},
+     [](GivenOption& use) { use.request.directory = std::filesystem::absolute(use.values[0]); },
+     kProgram},
+    {"--map-by", "seq|slot|node|ppr:N:node",
+     "follow the list (the default), fill each host, or deal ranks to the hosts in turn", map_by,
+     kPlacement},
     {"--bind-to --cpu-bind", "UNIT",
      "none, hwthread, core, socket, numa, or auto (the default): an equal share for each rank",
-     bind_to},
+     bind_to, kPlacement},
     {"-l --prepend-rank --tag-output --label", "", "start each line of output with [RANK]",
      [](GivenOption& use) { use.request.plan.output.label = true; }},
     {"--outfile-pattern", "PATTERN",
@@ -191,11 +206,12 @@ const std::vector<Option> kOptions = {
     {"-disable-auto-cleanup --enable-recovery --oversubscribe --allow-run-as-root "
      "--use-hwthread-cpus",
      "", "accepted; this is how Tidelock always works", ignore},
-    {"--with-ft", "VALUE", "likewise", ignore},
+    {"--with-ft", "VALUE", "likewise", ignore, kProgram},
     {"-envall -genvall", "",
      "accepted; all variables are forwarded but a host's own, such as HOSTNAME and SSH_*", ignore},
-    {"-envlist -genvlist", "NAMES", "likewise", ignore},
-    {"--mca --gmca --omca --prtemca --pmixmca", "NAME VALUE", "Open MPI's tuning; ignored", ignore},
+    {"-envlist -genvlist", "NAMES", "likewise", ignore, kProgram},
+    {"--mca --gmca --omca --prtemca --pmixmca", "NAME VALUE", "Open MPI's tuning; ignored", ignore,
+     kProgram},
     {"-h --help", "", "print this text",
      [](GivenOption& use) { use.request.action = CommandLine::Action::kHelp; }},
     {"-V --version", "", "print the version",

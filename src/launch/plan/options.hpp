@@ -15,10 +15,18 @@ struct GivenOption {
 };
 
 struct Option {
+  // What it means in a job of several programs.
+  enum class Scope : std::uint8_t {
+    kJob,        // two programs cannot have different values
+    kPlacement,  // likewise, and a later program cannot have one that the first lacks
+    kProgram,
+  };
+
   std::string_view names;   // each is taken with one dash or two
   std::string_view values;  // a word for each
   std::string_view help;
   std::function<void(GivenOption&)> apply;
+  Scope scope = Scope::kJob;
 };
 
 const std::vector<Option>& options();

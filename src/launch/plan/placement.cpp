@@ -11,16 +11,23 @@ Rank slots_of(const HostEntry& host, const RankOrder& order) {
   return order.per_host != 0 ? order.per_host : host.slots;
 }
 
-// Fills the hosts' slots in order, or one slot of each host in turn.
-std::vector<MachineId> list_slots(const std::vector<HostEntry>& hosts, const RankOrder& order) {
+// The host of each slot, in the order in which ranks take them.
+std::vector<MachineId> list_slots(const std::vector<HostEntry>& entries, const RankOrder& order) {
+  const DistinctHosts distinct(entries);
+  std::vector<MachineId> machines;
+  if (order.way == RankOrder::Way::kAsListed && order.per_host == 0) {
+    for (std::size_t i = 0; i < entries.size(); ++i) {
+      machines.insert(machines.end(), entries[i].slots, distinct.host_of_entry[i]);
+    }
+    return machines;
+  }
   std::vector<std::pair<Rank, MachineId>> slots;
-  for (MachineId host = 0; host < hosts.size(); ++host) {
-    for (Rank slot = 0; slot < slots_of(hosts[host], order); ++slot) {
+  for (MachineId host = 0; host < distinct.hosts.size(); ++host) {
+    for (Rank slot = 0; slot < slots_of(distinct.hosts[host], order); ++slot) {
       slots.emplace_back(slot, host);
     }
   }
-  if (order.round_robin) std::ranges::sort(slots);
-  std::vector<MachineId> machines;
+  if (order.way == RankOrder::Way::kRoundRobin) std::ranges::sort(slots);
   machines.reserve(slots.size());
   for (const auto& [slot, host] : slots) machines.push_back(host);
   return machines;
@@ -28,22 +35,24 @@ std::vector<MachineId> list_slots(const std::vector<HostEntry>& hosts, const Ran
 
 }  // namespace
 
-Rank count_slots(const std::vector<HostEntry>& hosts, const RankOrder& order) {
+Rank count_slots(const std::vector<HostEntry>& entries, const RankOrder& order) {
+  const DistinctHosts distinct(entries);
   std::uint64_t total = 0;
-  for (const HostEntry& host : hosts) total += slots_of(host, order);
+  for (const HostEntry& host : distinct.hosts) total += slots_of(host, order);
   if (total > kMaxRanks) {
     throw UserError(formatted("the hosts have more than {} slots in all", kMaxRanks));
   }
   return total;
 }
 
-std::vector<MachineId> place_ranks(const std::vector<HostEntry>& hosts, const RankOrder& order,
+std::vector<MachineId> place_ranks(const std::vector<HostEntry>& entries, const RankOrder& order,
                                    Rank ranks) {
-  const std::uint64_t slot_count = count_slots(hosts, order);
+  const std::uint64_t slot_count = count_slots(entries, order);
   if (slot_count == 0) throw UserError("the hosts have no slots");
-  const std::vector<MachineId> slots = list_slots(hosts, order);
+  const std::vector<MachineId> slots = list_slots(entries, order);
   // Extra ranks stretch every block alike, so that neighbouring ranks still share a host.
-  const bool stretch = ranks > slot_count && !order.round_robin && order.per_host == 0;
+  const bool stretch =
+      ranks > slot_count && order.way != RankOrder::Way::kRoundRobin && order.per_host == 0;
   std::vector<MachineId> machine_of(ranks);
   for (Rank rank = 0; rank < ranks; ++rank) {
     machine_of[rank] = slots[stretch ? rank * slot_count / ranks : rank % slot_count];

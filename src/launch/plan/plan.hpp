@@ -17,16 +17,13 @@ inline constexpr long kMaxRanks = 1 << 20;
 inline constexpr std::array kGpuVariables{"CUDA_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES",
                                           "ZE_AFFINITY_MASK", "GPU_DEVICE_ORDINAL"};
 
-// What a Slurm allocation has on a node. Nodes that are alike in this are started by one srun.
+// What a Slurm allocation has on a node.
 struct SlurmShare {
   static constexpr int kWhole = -1;
 
+  std::string node;        // as Slurm names it; empty if the host is not in the allocation
   int component = kWhole;  // of a heterogeneous allocation
   std::size_t gpus = 0;
-  // Slurm gives a step more GPUs than the poorest node has only if the step has one node.
-  bool needs_own_step = false;
-
-  auto operator<=>(const SlurmShare&) const = default;
 };
 
 struct Host {

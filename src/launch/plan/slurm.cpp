@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <set>
 
 #include "base/format.hpp"
+#include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
+#include "launch/watch/words.hpp"
 
 namespace tidelock::launch::slurm {
 namespace {
@@ -52,23 +55,27 @@ Strings lines_from(const Strings& query) {
   }
 }
 
-std::string expand_names(const std::string& nodes) {
-  return output_of({"scontrol", "show", "hostnames", nodes});
+Strings expand_names(const Strings& ranges) {
+  if (ranges.empty()) return {};
+  const std::string list = formatted("{}", fmt::join(ranges, ","));
+  return split(output_of({"scontrol", "show", "hostnames", list}), "\n");
 }
 
-// A node's name need not be a host name.
-std::map<std::string, std::string> node_addresses(const std::string& nodes) {
-  std::map<std::string, std::string> addresses;
-  for (const std::string& line : lines_from({"sinfo", "-ahN", "-o", "%N %o", "-n", nodes})) {
-    if (const Strings words = split(line, " "); words.size() == 2) addresses[words[0]] = words[1];
+// A node's name need not be a host name. Gives each node's address, and then its host name.
+std::map<std::string, Strings> node_addresses(const std::string& nodes) {
+  std::map<std::string, Strings> addresses;
+  for (const std::string& line : lines_from({"sinfo", "-ahN", "-o", "%N %o %n", "-n", nodes})) {
+    if (const Strings words = split(line, " "); words.size() > 1) {
+      addresses[words[0]].assign(words.begin() + 1, words.end());
+    }
   }
   return addresses;
 }
 
 // From lines such as "Nodes=n[1-2] CPU_IDs=0-3 Mem=0 GRES=gpu:a100:2(IDX:0-1)".
-std::map<std::string, std::size_t> node_gpus(const std::string& job) {
+std::map<std::string, std::size_t> node_gpus(const Strings& job_record) {
   std::map<std::size_t, Strings> by_count;
-  for (const std::string& line : lines_from({"scontrol", "--details", "show", "job", job})) {
+  for (const std::string& line : job_record) {
     const Strings words = split(line, " ");
     if (words.empty() || !words[0].starts_with("Nodes=")) continue;
     std::size_t count = 0;
@@ -79,52 +86,53 @@ std::map<std::string, std::size_t> node_gpus(const std::string& job) {
   }
   std::map<std::string, std::size_t> gpus;
   for (const auto& [count, nodes] : by_count) {
-    for (const std::string& name :
-         split(expand_names(formatted("{}", fmt::join(nodes, ","))), "\n"))
-      gpus[name] = count;
+    for (const std::string& name : expand_names(nodes)) gpus[name] = count;
   }
   return gpus;
 }
 
-std::vector<HostEntry> hosts_of(int component) {
-  const std::string nodes = variable(name_in(component, "SLURM_JOB_NODELIST"));
-  std::vector<HostEntry> hosts = parse_hosts(expand_names(nodes), "Slurm's node list");
-  const auto counts = expand_counts(variable(name_in(component, "SLURM_TASKS_PER_NODE")));
-  auto addresses = node_addresses(nodes);
-  auto gpus = node_gpus(variable(name_in(component, "SLURM_JOB_ID")));
-  std::size_t fewest = SIZE_MAX;
-  for (std::size_t i = 0; i < hosts.size(); ++i) {
-    if (i < counts.size()) hosts[i].slots = std::max<Rank>(counts[i], 1);
-    hosts[i].address = addresses[hosts[i].name];
-    hosts[i].slurm = {component, gpus[hosts[i].name]};
-    fewest = std::min(fewest, hosts[i].slurm.gpus);
+// The variables tell how the allocation began. A node that has failed since is gone from the
+// record.
+std::set<std::string> present_nodes(const Strings& job_record) {
+  Strings ranges;
+  for (const std::string& line : job_record) {
+    const Strings words = split(line, " =");
+    if (words.size() > 1 && words[0] == "NodeList") ranges.push_back(words[1]);
   }
-  for (HostEntry& host : hosts) host.slurm.needs_own_step = host.slurm.gpus > fewest;
-  return hosts;
+  const Strings names = expand_names(ranges);
+  return {names.begin(), names.end()};
 }
 
-// Whatever the site's defaults, neither a dead node nor a task that ends may end the other tasks.
-Strings srun_command(const Plan& plan, const std::vector<MachineId>& machines,
-                     const Strings& command) {
-  Strings words{"env"};
-  for (const std::string& setting : plan.environment) {
-    if (describes_tasks(setting))
-      words.push_back("--unset=" + setting.substr(0, setting.find('=')));
+std::vector<HostEntry> hosts_of(int component) {
+  const std::string nodes = variable(name_in(component, "SLURM_JOB_NODELIST"));
+  const Strings names = expand_names({nodes});
+  const auto counts = expand_counts(variable(name_in(component, "SLURM_TASKS_PER_NODE")));
+  const Strings job_record = lines_from(
+      {"scontrol", "--details", "show", "job", variable(name_in(component, "SLURM_JOB_ID"))});
+  const std::set<std::string> present = present_nodes(job_record);
+  auto addresses = node_addresses(nodes);
+  auto gpus = node_gpus(job_record);
+  std::vector<HostEntry> hosts;
+  Strings lost;
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    const std::string& name = names[i];
+    if (!present.empty() && !present.contains(name)) {
+      lost.push_back(name);
+      continue;
+    }
+    const Strings& others = addresses[name];
+    hosts.push_back({.name = name,
+                     .other_names = others,
+                     .slots = i < counts.size() ? std::max<Rank>(counts[i], 1) : 1,
+                     .address = others.empty() ? "" : others[0],
+                     .slurm = {name, component, gpus[name]}});
   }
-  Strings names;
-  for (const MachineId machine : machines) names.push_back(plan.hosts[machine].name);
-  words.insert(
-      words.end(),
-      {"srun", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--overlap",
-       "--whole", "--cpu-bind=none", "--input=all", "--export=ALL", "--ntasks-per-node=1",
-       "--job-name=tidelock", formatted("--nodes={}", names.size()),
-       formatted("--ntasks={}", names.size()), formatted("--nodelist={}", fmt::join(names, ","))});
-  // Left to itself, the step would get only as many GPUs as one of the user's tasks.
-  const auto [component, gpus, alone] = plan.hosts[machines[0]].slurm;
-  if (gpus > 0) words.push_back(formatted("--gpus{}={}", alone ? "" : "-per-node", gpus));
-  if (component != SlurmShare::kWhole) words.push_back(formatted("--het-group={}", component));
-  words.insert(words.end(), command.begin(), command.end());
-  return words;
+  if (hosts.empty()) throw UserError(formatted("the allocation no longer has {}", nodes), 1);
+  if (!lost.empty()) {
+    write_all(STDERR_FILENO,
+              formatted("tidelock: the allocation no longer has {}\n", fmt::join(lost, ", ")));
+  }
+  return hosts;
 }
 
 }  // namespace
@@ -150,6 +158,29 @@ std::vector<HostEntry> allocated_hosts() {
   return hosts;
 }
 
+const HostEntry* NodeFinder::find(const HostEntry& entry) {
+  if (nodes_.empty()) return nullptr;
+  auto node = std::ranges::find(nodes_, entry.name, &HostEntry::name);
+  if (node != nodes_.end()) return &*node;
+  node = std::ranges::find_if(nodes_, [&](const HostEntry& one) {
+    return one.is_called(entry.name) || entry.is_called(one.name);
+  });
+  if (node != nodes_.end()) return &*node;
+  const Ip address = resolve(entry.name);
+  while (addresses_.size() < nodes_.size()) {
+    const HostEntry& next = nodes_[addresses_.size()];
+    addresses_.push_back(resolve(next.address.empty() ? next.name : next.address));
+  }
+  const auto same = std::ranges::find(addresses_, address);
+  return same != addresses_.end() ? &nodes_[same - addresses_.begin()] : nullptr;
+}
+
+std::string NodeFinder::names() const {
+  Strings names;
+  for (const HostEntry& node : nodes_) names.push_back(node.name);
+  return list_names(names);
+}
+
 void refuse_copies() {
   // Of the tasks of `srun --pty bash`, only the first has a terminal, and the rest end at once.
   const bool shell = !variable("SLURM_PTY_PORT").empty() && variable("SLURM_PROCID") == "0";
@@ -160,8 +191,9 @@ void refuse_copies() {
 }
 
 bool describes_tasks(const std::string& setting) {
-  constexpr std::array kSigns{"SLURM_GPUS", "_GRES",  "_PER_TASK", "TASKS",  "NPROCS",  "_BIND",
-                              "_DIST",      "_EXACT", "_HINT",     "_PLANE", "_LABELIO"};
+  constexpr std::array kSigns{"SLURM_GPUS", "_GRES",  "_PER_TASK", "TASKS",
+                              "NPROCS",     "_BIND",  "_DIST",     "_EXACT",
+                              "_HINT",      "_PLANE", "_LABELIO",  "CPUS_PER_GPU"};
   const std::string name = setting.substr(0, setting.find('='));
   if (name.ends_with("_ON_NODE")) return false;
   return (name.starts_with("SLURM_") || name.starts_with("SRUN_")) &&
@@ -169,23 +201,35 @@ bool describes_tasks(const std::string& setting) {
                              [&](const char* sign) { return name.find(sign) != name.npos; });
 }
 
-std::vector<Strings> srun_commands(const Plan& plan, const std::vector<MachineId>& machines,
-                                   const Strings& command) {
-  std::map<std::pair<SlurmShare, MachineId>, std::vector<MachineId>> steps;
-  for (const MachineId id : machines) {
-    const SlurmShare& share = plan.hosts[id].slurm;
-    steps[{share, share.needs_own_step ? id : 0}].push_back(id);
+// srun kills a whole step when its connection to one node breaks, even under --no-kill, so no two
+// machines share a step. Whatever the site's defaults, a rank that ends must not end the step.
+Strings srun_command(const Plan& plan, MachineId machine, const Strings& command) {
+  Strings words{"env"};
+  for (const std::string& setting : plan.environment) {
+    if (describes_tasks(setting))
+      words.push_back("--unset=" + setting.substr(0, setting.find('=')));
   }
-  std::vector<Strings> commands;
-  commands.reserve(steps.size());
-  for (const auto& [key, members] : steps) commands.push_back(srun_command(plan, members, command));
-  return commands;
+  const auto& [node, component, gpus] = plan.hosts[machine].slurm;
+  // Releases before 24.11 would refuse the option that this variable stands for.
+  words.insert(words.end(),
+               {"SLURM_OOM_KILL_STEP=0", "srun", "--no-kill", "--kill-on-bad-exit=0", "--wait=0",
+                "--mpi=none", "--overlap", "--whole", "--cpu-bind=none", "--input=all",
+                "--export=ALL", "--ntasks-per-node=1", "--job-name=tidelock", "--nodes=1",
+                "--ntasks=1", "--nodelist=" + node});
+  // Left to itself, the step would get only as many GPUs as one of the user's tasks.
+  if (gpus > 0) words.push_back(formatted("--gpus={}", gpus));
+  if (component != SlurmShare::kWhole) words.push_back(formatted("--het-group={}", component));
+  words.insert(words.end(), command.begin(), command.end());
+  return words;
 }
 
 Strings rank_settings(const Plan& plan, const Variables& variables, Rank rank, std::size_t place) {
-  Strings settings{formatted("SLURM_PROCID={}", rank), formatted("SLURM_LOCALID={}", place),
+  Strings settings{formatted("SLURM_PROCID={}", rank),
+                   formatted("SLURM_LOCALID={}", place),
                    formatted("SLURM_NTASKS={}", plan.machine_of.size()),
-                   formatted("SLURM_NPROCS={}", plan.machine_of.size())};
+                   formatted("SLURM_NPROCS={}", plan.machine_of.size()),
+                   formatted("SLURM_NODEID={}", plan.machine_of[rank]),
+                   formatted("SLURM_NNODES={}", plan.hosts.size())};
   const auto value = [&](const std::string& name) {
     const auto found = variables.find(name);
     return found != variables.end() ? found->second : "";

@@ -1,4 +1,4 @@
-// All that Tidelock knows of Slurm. Each machine is one task of a step, with all that the
+// All that Tidelock knows of Slurm. Each machine is the only task of a step, with all that the
 // allocation has on its node, and Tidelock shares that out among the ranks as Slurm would have.
 #pragma once
 
@@ -7,14 +7,28 @@
 namespace tidelock::launch::slurm {
 
 bool in_allocation();
-// The nodes of every component of the allocation. Throws UserError.
+// The nodes that every component of the allocation still has. Says which it has lost, and throws
+// UserError.
 std::vector<HostEntry> allocated_hosts();
 // Throws UserError if srun has started several copies of this command.
 void refuse_copies();
 
-// Together they run `command` once on each of `machines`.
-std::vector<Strings> srun_commands(const Plan& plan, const std::vector<MachineId>& machines,
-                                   const Strings& command);
+// Finds the node that the user means, by any of its names or its address.
+class NodeFinder {
+ public:
+  explicit NodeFinder(std::vector<HostEntry> nodes) : nodes_(std::move(nodes)) {}
+
+  // Null if there is none. Throws UserError if a name has no address.
+  const HostEntry* find(const HostEntry& entry);
+  std::string names() const;
+
+ private:
+  std::vector<HostEntry> nodes_;
+  std::vector<Ip> addresses_;  // of each node, once a name has failed to match
+};
+
+// Runs `command` on the machine's node.
+Strings srun_command(const Plan& plan, MachineId machine, const Strings& command);
 // Whether a NAME=VALUE setting is about the user's tasks, and so is hidden from that srun.
 bool describes_tasks(const std::string& setting);
 
