@@ -15,8 +15,18 @@ An owner's plain store under a lock on the second window was lost likewise. That
 | Merge the logs of two gates | They have no common order. An older write that is entered late makes torn bytes pass for rewritten |
 | Compare the bytes, as for [an owner's store](store_after_report.md) | Work that is redone often puts the same value |
 
-**What remains.** Windows of different ranks over the same shared memory, or over two mappings of one file, are not compared. Nor does a checkpoint's restore of one window count as a write to another.
+**Restores.** A restore wrote straight to memory. It is now recorded, as one write of the whole window, when its closing `Repair` reaches the server: see [one write path](../one-write-path.md).
 
-**Cost.** On one machine, writes to overlapping windows go through the engine, which a tester (a model) measured as 35 to 160 times slower for short ones. A write in any other gate reads one more flag, on a cache line that it holds. Creating or freeing a window, and each write to a dynamic or overlapping one, looks through an array of the rank's windows.
+**Other ranks' windows, and second mappings.** Each rank has its own server under its own mutex, so no order exists between writes through two ranks' windows. `Exposures` keeps, for the machine, which bytes of which file each window has (from the arena's offset, or from `/proc/PID/maps`, which was read already). Windows that meet there at different ranks or addresses are marked for good, and their answers give `MPIX_RANGE_DIRECT` in place of flags 0.
 
-**Test.** `cases/epochs/second_window`, in six forms; `cases/epochs/late_second_window`. `cases/epochs/second_window-neighbour` and `cases/epochs/restored_second_window` are expected to fail.
+| Not built | Why |
+|---|---|
+| Rely on [digests](../report-digests.md) | They miss a put of the same value, which is what redone work makes |
+| File a report of the whole segment, as for shared windows | A holder that only read would then cost a rebuild, and a window that is made after the report would be missed. Changing the flag in the answer covers both |
+| Record the write in the other rank's ledger | It needs two servers' locks at once, and their gates shut, for each write |
+
+**What remains.** The mark is for the whole window, not only for the bytes in common. A dynamic window's mappings are surveyed at most a tenth of the time, so memory that is mapped, attached and written within some milliseconds of the last survey is known only at that window's next operation. Machines do not compare one file. In these cases a write that changes a byte still spoils the report.
+
+**Cost.** At first every write to overlapping windows went through the engine, which a tester (a model) measured as 35 to 160 times slower for short ones. [One write path](../one-write-path.md) removed that, unless writes alternate between the windows. Creating or freeing a window, and each write that the engine makes to a dynamic or overlapping one, looks through an array of the rank's windows.
+
+**Tests.** `cases/reports/second_window`, `late_second_window`, `restored_second_window` and `windows_in_turn`.

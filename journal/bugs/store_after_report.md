@@ -21,3 +21,5 @@
 **Cost.** While a report is open, a copy of up to 16 MiB for each epoch on one's own window.
 
 **Tests.** `cases/local/store_after_report`, whose variant `same` is expected to fail; `cases/epochs/torn_copy`, `cases/epochs/pulled_halo`.
+
+**Since replaced** by [digests in the engine](../report-digests.md), which close all of the above but the store of the same value.

@@ -13,3 +13,5 @@
 **Cost.** While a report is open, each epoch on one's own window reads all of its ranges with flags 0 twice, and not just 16 MiB.
 
 **Test.** `cases/epochs/store_in_long_report`, in three forms; `cases/epochs/slow_detach`. `cases/epochs/store_in_long_report-dynamic-beside` is expected to fail.
+
+**Since replaced** by [digests in the engine](../report-digests.md), which close all of the above but the store of the same value.

@@ -16,6 +16,9 @@ struct Stretch {
   bool meets(const Stretch& other) const {
     return begin < other.end && other.begin < end && !empty() && !other.empty();
   }
+  Stretch within(const Stretch& other) const {
+    return {begin > other.begin ? begin : other.begin, end < other.end ? end : other.end};
+  }
   void cover(const Stretch& other) {
     begin = other.begin < begin ? other.begin : begin;
     end = other.end > end ? other.end : end;

@@ -114,7 +114,8 @@ class Loop final : public Engine, Machine::Host {
   bool ranks_started_ = false;
   DatagramSocket datagrams_;
   TcpTransport transport_;
-  Gates gates_;  // outlives the machine, which borrows them
+  Gates gates_;                  // outlives the machine, which borrows them
+  Exposures exposures_{arena_};  // likewise
   Machine machine_;
   Streams streams_;
   Crew crew_;
@@ -197,14 +198,14 @@ std::unique_ptr<protocol::Memory> Loop::open_memory(Rank rank, const wire::Expos
   local(rank).mark = window.mark;
   std::unique_ptr<protocol::Memory> memory;
   if (window.backing == wire::Backing::kArena) {
-    memory = std::make_unique<ArenaMemory>(gates_, arena_, oom_scores_, window.place, window.size);
+    memory = std::make_unique<ArenaMemory>(gates_, exposures_, arena_, oom_scores_, rank, window);
   } else if (window.backing == wire::Backing::kDynamic) {
     memory = std::make_unique<DynamicMemory>(
-        gates_, local(rank), window.mark,
+        gates_, exposures_, local(rank), window.mark,
         arena_.map(window.place, sizeof(wire::RegionLog), Mapping::Use::kNeeded));
   } else {
-    memory = std::make_unique<ProcessMemory>(gates_, local(rank), window.mark, window.place,
-                                             window.size);
+    memory = std::make_unique<ProcessMemory>(gates_, exposures_, local(rank), window.mark,
+                                             window.place, window.size);
   }
   memory->on_written = [&port = local(rank), id = window.window] { port.written(id); };
   return memory;

@@ -83,11 +83,13 @@ class Bench {
   Arena arena_{Directory(job_), 0, {}};
   std::deque<RankPort> ports_;
   Gates gates_{arena_, ports_};
+  Exposures exposures_{arena_};
   RegionLog* log_ = nullptr;
   RankPort owner_{0, arena_.map_mailbox(0)};
   const pid_t pid_ = owner_.pid = getpid();
   std::byte mark_{};
-  DynamicMemory memory_{gates_, owner_, reinterpret_cast<std::uintptr_t>(&mark_), make_log()};
+  DynamicMemory memory_{gates_, exposures_, owner_, reinterpret_cast<std::uintptr_t>(&mark_),
+                        make_log()};
 };
 
 TEST(Fuzz, Regions) {

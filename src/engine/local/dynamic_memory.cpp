@@ -11,7 +11,11 @@ bool DynamicMemory::has_attached(std::span<const Run> runs) {
   const std::uint64_t unread = log().written.load() - read_;
   for (std::uint64_t i = 0; i < std::min<std::uint64_t>(unread, RegionLog::kChanges); ++i) {
     const auto [address, size] = log().changes[read_++ % RegionLog::kChanges];
-    size < 0 ? regions_.detach(address) : regions_.attach(address, size);
+    if (size >= 0) {
+      if (regions_.attach(address, size)) expose({address, address + size});
+    } else if (const Stretch region = regions_.region_from(address); regions_.detach(address)) {
+      withdraw(region);
+    }
   }
   if (unread != 0) log().read.store(read_, std::memory_order_release);
   return std::ranges::all_of(runs, [this](const Run& run) { return regions_.contain(run); });
@@ -22,12 +26,23 @@ Stretch DynamicMemory::region_from(std::int64_t offset) {
   return regions_.region_from(offset);
 }
 
+// A region may have been attached before a survey had found its mapping.
+void DynamicMemory::expose_shared_regions() {
+  for (const auto& [mapped, place] : files().shared_among(Stretch::everything())) {
+    for (Stretch region = regions_.region_from(mapped.begin); region.meets(mapped);
+         region = regions_.region_from(region.end)) {
+      expose(region);
+    }
+  }
+}
+
 // Surveys take at most a tenth of the time, however often regions change.
 bool DynamicMemory::may_stall() {
   const std::uint64_t written = log().written.load();
   if (written != surveyed_ && read_clock() >= next_survey_) {
     const Time began = read_clock();
     survey();
+    expose_shared_regions();
     surveyed_ = written;
     next_survey_ = began + std::min(10 * (read_clock() - began), Time(100ms));
   }

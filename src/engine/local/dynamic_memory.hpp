@@ -9,8 +9,9 @@ namespace tidelock::engine {
 
 class DynamicMemory final : public ProcessMemory {
  public:
-  DynamicMemory(Gates& gates, RankPort& owner, std::uint64_t mark, Mapping log)
-      : ProcessMemory(gates, owner, mark, 0, 0), log_(std::move(log)) {}
+  DynamicMemory(Gates& gates, Exposures& exposures, RankPort& owner, std::uint64_t mark,
+                Mapping log)
+      : ProcessMemory(gates, exposures, owner, mark, 0, 0), log_(std::move(log)) {}
 
   bool has_attached(std::span<const Run> runs) override;
   Stretch region_from(std::int64_t offset) override;
@@ -20,6 +21,7 @@ class DynamicMemory final : public ProcessMemory {
 
  private:
   wire::RegionLog& log() const { return *log_.as<wire::RegionLog>(); }
+  void expose_shared_regions();
   template <class Transfer>
   Moved visit(std::span<const Run> runs, Transfer transfer);
 

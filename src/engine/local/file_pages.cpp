@@ -1,6 +1,7 @@
 #include "engine/local/file_pages.hpp"
 
 #include <fcntl.h>
+#include <sys/sysmacros.h>
 
 #include <fstream>
 #include <sstream>
@@ -27,17 +28,38 @@ bool is_on_disk(std::string_view path) {
 
 void FilePages::survey(pid_t thread) {
   parts_.clear();
+  shared_.clear();
   std::ifstream maps(formatted("/proc/{}/maps", thread));
   for (std::string line; std::getline(maps, line);) {
     const std::size_t path = line.find('/');
-    if (path == std::string::npos || !is_on_disk(std::string_view(line).substr(path))) continue;
-    std::uint64_t start = 0;
-    std::uint64_t end = 0;
-    char dash = 0;
+    const bool on_disk =
+        path != std::string::npos && is_on_disk(std::string_view(line).substr(path));
+    const bool is_shared = line.substr(line.find(' ') + 1, 4).ends_with('s');
+    if (!on_disk && !is_shared) continue;
+    Stretch addresses;
+    FilePlace place;
+    unsigned major = 0;
+    unsigned minor = 0;
+    char mark = 0;
     std::string mode;
-    std::istringstream(line) >> std::hex >> start >> dash >> end >> mode;
-    parts_.emplace(end, Part{start, mode.ends_with('s')});
+    std::istringstream(line) >> std::hex >> addresses.begin >> mark >> addresses.end >> mode >>
+        place.offset >> major >> mark >> minor >> std::dec >> place.inode;
+    place.device = makedev(major, minor);
+    if (on_disk)
+      parts_.emplace(addresses.end, Part{static_cast<std::uint64_t>(addresses.begin), is_shared});
+    if (is_shared) shared_.emplace(addresses.end, Shared{addresses, place});
   }
+}
+
+std::vector<FilePages::Shared> FilePages::shared_among(const Stretch& addresses) const {
+  std::vector<Shared> found;
+  for (auto each = shared_.upper_bound(addresses.begin);
+       each != shared_.end() && each->second.addresses.meets(addresses); ++each) {
+    const auto& [mapped, place] = each->second;
+    const Stretch both = mapped.within(addresses);
+    found.push_back({both, place + (both.begin - mapped.begin)});
+  }
+  return found;
 }
 
 // A file system may hold up a write to a shared page even if that is in memory.

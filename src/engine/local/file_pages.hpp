@@ -1,4 +1,5 @@
-// Which of a process's addresses lie in mapped files, where a touch may wait for a disk.
+// Which of a process's addresses lie in mapped files, where a touch may wait for a disk, and which
+// in memory that it shares.
 #pragma once
 
 #include <sys/types.h>
@@ -6,6 +7,9 @@
 #include <cstdint>
 #include <map>
 #include <span>
+#include <vector>
+
+#include "engine/local/exposures.hpp"
 
 namespace tidelock::engine {
 
@@ -13,8 +17,17 @@ class FilePages {
  public:
   using Span = std::pair<std::uint64_t, std::uint64_t>;  // start and end
 
-  // Reads /proc. Files in memory do not count.
+  struct Shared {
+    Stretch addresses;
+    FilePlace place;  // of the first
+  };
+
+  // Reads /proc.
   void survey(pid_t thread);
+  // The shared mappings that meet these addresses, each cut down to them.
+  std::vector<Shared> shared_among(const Stretch& addresses) const;
+
+  // For these two, files in memory do not count.
   bool meet(std::uint64_t start, std::uint64_t end) const {
     const auto next = parts_.upper_bound(start);
     return next != parts_.end() && next->second.start < end;
@@ -33,6 +46,7 @@ class FilePages {
   void forget(Parts::iterator part, std::uint64_t page);
 
   Parts parts_;
+  std::map<std::int64_t, Shared> shared_;  // by their ends
 };
 
 }  // namespace tidelock::engine

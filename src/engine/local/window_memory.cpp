@@ -5,6 +5,7 @@
 
 #include <array>
 #include <climits>
+#include <utility>
 
 #include "base/memory_limits.hpp"
 #include "base/threads.hpp"
@@ -32,12 +33,26 @@ struct Pieces {
   std::byte* end = nullptr;
 };
 
+// They are the rank's word, so they may be nonsense.
+Stretch addresses_of(std::uint64_t start, std::int64_t size) {
+  constexpr std::uint64_t kFar = std::uint64_t{1} << 60;
+  if (start > kFar || std::cmp_greater(size, kFar)) return {};
+  return {static_cast<std::int64_t>(start), static_cast<std::int64_t>(start + size)};
+}
+
 }  // namespace
 
-ArenaMemory::ArenaMemory(Gates& gates, const Arena& arena, OomScores& scores, std::uint64_t place,
-                         std::int64_t size)
-    : Memory(nullptr), gates_(gates), arena_(arena), scores_(scores), place_(place), size_(size) {
-  arena.check_in_heaps(place, size);
+ArenaMemory::ArenaMemory(Gates& gates, Exposures& exposures, const Arena& arena, OomScores& scores,
+                         Rank owner, const wire::Expose& window)
+    : Memory(nullptr),
+      gates_(gates),
+      arena_(arena),
+      scores_(scores),
+      place_(window.place),
+      size_(window.size),
+      exposed_(exposures, owner) {
+  arena.check_in_heaps(place_, size_);
+  exposed_.add(addresses_of(window.address, size_), exposures.in_arena(place_));
 }
 
 std::byte* ArenaMemory::map() {
@@ -78,14 +93,15 @@ ArenaMemory::Moved ArenaMemory::write(std::span<const Run> runs, const std::byte
   return transfer(pwrite, runs, packed);
 }
 
-ProcessMemory::ProcessMemory(Gates& gates, RankPort& owner, std::uint64_t mark,
-                             std::uint64_t address, std::int64_t size)
+ProcessMemory::ProcessMemory(Gates& gates, Exposures& exposures, RankPort& owner,
+                             std::uint64_t mark, std::uint64_t address, std::int64_t size)
     : Memory(nullptr),
       gates_(gates),
       owner_(owner),
       mark_(mark),
       address_(address),
-      end_(address + size) {
+      end_(address + size),
+      exposed_(exposures, owner.rank()) {
   const auto check = [&](std::span<const Run> runs) {
     std::byte byte{};
     errno = EFAULT;  // a partial read sets none
@@ -97,6 +113,11 @@ ProcessMemory::ProcessMemory(Gates& gates, RankPort& owner, std::uint64_t mark,
   for (const Run& end : {Run{0, 1}, Run{size - 1, 1}}) {
     if (!files_.meet(address + end.offset, address + end.offset + 1)) check({&end, 1});
   }
+  expose(addresses_of(address, size));
+}
+
+void ProcessMemory::expose(const Stretch& addresses) {
+  for (const auto& [part, place] : files_.shared_among(addresses)) exposed_.add(part, place);
 }
 
 bool ProcessMemory::is_at_hand(std::span<const Run> runs, bool writes) {

@@ -9,6 +9,7 @@
 #include "engine/local/oom_scores.hpp"
 #include "engine/local/pager.hpp"
 #include "protocol/rma/memory.hpp"
+#include "wire/control.hpp"
 
 namespace tidelock::engine {
 
@@ -18,10 +19,11 @@ namespace tidelock::engine {
 class ArenaMemory : public protocol::Memory {
  public:
   // Throws std::system_error unless those bytes are all in the heaps.
-  ArenaMemory(Gates& gates, const Arena& arena, OomScores& scores, std::uint64_t place,
-              std::int64_t size);
+  ArenaMemory(Gates& gates, Exposures& exposures, const Arena& arena, OomScores& scores, Rank owner,
+              const wire::Expose& window);
   ~ArenaMemory() override { scores_.remove_window(mapping_); }
 
+  bool is_exposed_elsewhere() const override { return exposed_.has_met_another(); }
   bool is_hole(std::int64_t offset, std::int64_t length) const override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
   Moved write(std::span<const Run> runs, const std::byte* packed) override;
@@ -38,6 +40,7 @@ class ArenaMemory : public protocol::Memory {
   std::uint64_t place_;
   std::int64_t size_;
   Mapping mapping_;
+  Exposures::Window exposed_;
 };
 
 // A program's own memory, reached by system calls. Each first touches the program's mark, so none
@@ -45,9 +48,10 @@ class ArenaMemory : public protocol::Memory {
 class ProcessMemory : public protocol::Memory {
  public:
   // Throws std::system_error if the first or last of `size` bytes cannot be read.
-  ProcessMemory(Gates& gates, RankPort& owner, std::uint64_t mark, std::uint64_t address,
-                std::int64_t size);
+  ProcessMemory(Gates& gates, Exposures& exposures, RankPort& owner, std::uint64_t mark,
+                std::uint64_t address, std::int64_t size);
 
+  bool is_exposed_elsewhere() const override { return exposed_.has_met_another(); }
   bool may_stall() override { return files_.meet(address_, end_); }
   bool is_at_hand(std::span<const Run> runs, bool writes) override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
@@ -57,6 +61,9 @@ class ProcessMemory : public protocol::Memory {
  protected:
   // Looks again for mapped files.
   void survey() { files_.survey(thread_); }
+  // Makes known what the last survey found to be shared among these addresses.
+  void expose(const Stretch& addresses);
+  void withdraw(const Stretch& addresses) { exposed_.remove(addresses); }
   const FilePages& files() const { return files_; }
 
  private:
@@ -74,6 +81,7 @@ class ProcessMemory : public protocol::Memory {
   std::uint64_t end_;
   FilePages files_;
   Pager pager_;
+  Exposures::Window exposed_;
 };
 
 }  // namespace tidelock::engine

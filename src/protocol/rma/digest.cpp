@@ -173,8 +173,7 @@ void Digest::rewritten(Memory& memory, const Stretch& block, const std::byte* be
   for (auto piece = piece_from(block.begin); piece != pieces_.end() && piece->bytes.meets(block);
        ++piece) {
     if (piece->left == 0) continue;
-    const Stretch part{std::max(block.begin, piece->bytes.begin),
-                       std::min(block.end, piece->bytes.end)};
+    const Stretch part = block.within(piece->bytes);
     if (part.begin == piece->bytes.begin && part.end == piece->bytes.end) {
       piece->drop();
       continue;

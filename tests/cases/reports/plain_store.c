@@ -1,9 +1,13 @@
 // A holder dies after a put of 8 cells, and rank 2 then saves a put to cell 1. The owner stores to
 // cell 1, which must leave the report usable, and then to cell 2, which must spoil it.
-// "unlocked": it takes no lock. "old_lock": its shared lock is older than the report. "signs": it
-// flips the top bit of two cells. "reattached": it stores while the memory is detached. "long": the
-// put has 256 MiB, and the lock must come within 5 s. "restored": cells 0 and 1 are restored
-// through a second window after the store. With "control" it does not store to cell 2.
+//   unlocked    it takes no lock
+//   old_lock    its shared lock is older than the report
+//   signs       it flips the top bit of two cells
+//   reattached  it stores while the memory is detached
+//   restored    cells 0 and 1 are then restored through a second window
+//   long        the put has 256 MiB, and rank 2's epoch must end within 5 s
+//   at_once     it only stores to the last cell, as soon as it can have a lock
+// With "control" it makes no store that would spoil the report.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -58,7 +62,14 @@ int main(int c, char** v) {
     raise(SIGKILL);
   }
   MPI_Recv(0, 0, MPI_BYTE, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-  if (rank == 2) {
+  if (has(v, "at_once")) {
+    while (MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win) == MPIX_ERR_LOCK_RECLAIMED) {
+    }
+    if (!control) base[cells - 1] = 42;
+    MPI_Win_unlock(0, win);
+    ok = read_report(win) == (control ? MPI_SUCCESS : MPI_ERR_RMA_CONFLICT);
+    printf("RESULT name=plain_store ok=%d\n", ok);
+  } else if (rank == 2) {
     const double began = MPI_Wtime();
     MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, win);
     MPIX_Win_reclaim_count(win, 0, &count);

@@ -4,13 +4,18 @@
 // The memory is from malloc, or with "mapped" from MPI_Alloc_mem. "first" or "second" makes that
 // window dynamic. With "control" the saved put goes through the first window. With "store"
 // the owner stores to cell 3 under its lock on the second, and the report must be refused.
-// With "neighbour" the memory is shared, and the second window is used at rank 3.
+// With "neighbour" the memory is shared, and the second window is used at rank 3. With "remapped"
+// it is over a second mapping. No cell may then be called safe to roll back. "file" shares a file,
+// unless "apart" gives each rank its own, which must leave all four cells safe.
+#include <fcntl.h>
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 static int has(char** words, const char* word) {
   while (*words && strcmp(*words, word)) words++;
@@ -42,6 +47,14 @@ static long* shared_cells(int rank) {
   return cells;
 }
 
+static long* cells_in_file(int owner) {
+  char name[32];
+  sprintf(name, "cells%d", owner);
+  const int file = open(name, O_RDWR | O_CREAT, 0600);
+  if (ftruncate(file, 80) != 0) exit(2);
+  return mmap(0, 80, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+}
+
 int main(int c, char** v) {
   int rank, ok = 1;
   const long zeros[4] = {0}, ones[4] = {1, 1, 1, 1};
@@ -52,10 +65,13 @@ int main(int c, char** v) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   if (has(v, "mapped")) MPI_Alloc_mem(80, MPI_INFO_NULL, &cells);
   const int target = has(v, "neighbour") ? 3 : 0;
+  const int is_hidden = (target != 0 || has(v, "remapped")) && !has(v, "apart");
   if (target != 0) cells = shared_cells(rank);
+  if (has(v, "file")) cells = cells_in_file(is_hidden && target != 0 ? 0 : rank);
+  long* const again = has(v, "remapped") ? cells_in_file(rank) : cells;
   memset(cells, 0, 80);
   const MPI_Aint at = expose(cells, has(v, "first"), &first);
-  const MPI_Aint at_second = expose(cells + 2, has(v, "second"), &second);
+  const MPI_Aint at_second = expose(again + 2, has(v, "second"), &second);
   if (rank == 2) {  // older than the holder's put, so it rewrites nothing
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, second);
     MPI_Put(zeros, 1, MPI_LONG, 0, at_second, 1, MPI_LONG, second);
@@ -105,7 +121,9 @@ int main(int c, char** v) {
     }
     MPIX_Win_repaired(first, 0);
     MPI_Get(found, 4, MPI_LONG, 0, at, 4, MPI_LONG, first);
-    ok &= MPI_Win_unlock(0, first) == MPI_SUCCESS && !memcmp(found, zeros, 24) && found[3] == 1;
+    ok &= MPI_Win_unlock(0, first) == MPI_SUCCESS && found[3] == !has(v, "apart");
+    if (is_hidden) ok &= lengths[0] >= 24 && flags[0] == MPIX_RANGE_DIRECT;
+    if (!is_hidden) ok &= !memcmp(found, zeros, 24);
     printf("RESULT name=second_window ok=%d cells=%ld,%ld,%ld,%ld\n", ok, found[0], found[1],
            found[2], found[3]);
   }

@@ -1,0 +1,44 @@
+#include "engine/local/exposures.hpp"
+
+#include <sys/stat.h>
+
+#include <mutex>
+
+#include "base/fd.hpp"
+
+namespace tidelock::engine {
+
+Exposures::Exposures(const Arena& arena) {
+  struct stat file {};
+  checked(fstat(arena.fd(), &file), "fstat");
+  arena_ = {file.st_dev, file.st_ino};
+  shared_heap_ = in_arena(arena.page().heaps.shared_start);
+}
+
+void Exposures::Window::add(const Stretch& addresses, const FilePlace& place) {
+  const bool is_own = all_.arena_ <= place && place < all_.shared_heap_;
+  if (addresses.empty() || is_own || mine_.contains(addresses.begin)) return;
+  const std::int64_t bytes = addresses.end - addresses.begin;
+  const std::lock_guard lock(all_.mutex_);
+  const auto end = all_.parts_.lower_bound(place + bytes);
+  for (auto each = all_.parts_.lower_bound(place + -all_.longest_); each != end; ++each) {
+    const auto& [other, there] = each->second;
+    const std::int64_t lead = place.offset - each->first.offset;
+    if (lead >= there.end - there.begin) continue;
+    if (other->rank_ == rank_ && there.begin + lead == addresses.begin) continue;
+    other->has_met_another_ = has_met_another_ = true;
+  }
+  all_.longest_ = std::max(all_.longest_, bytes);
+  mine_[addresses.begin] = all_.parts_.insert({place, {this, addresses}});
+}
+
+void Exposures::Window::remove(const Stretch& addresses) {
+  auto each = mine_.lower_bound(addresses.begin);
+  for (; each != mine_.end() && each->first < addresses.end; each = mine_.erase(each)) {
+    const std::lock_guard lock(all_.mutex_);
+    all_.parts_.erase(each->second);
+    if (all_.parts_.empty()) all_.longest_ = 0;
+  }
+}
+
+}  // namespace tidelock::engine

@@ -1,0 +1,75 @@
+// Which bytes of shared memory the windows of this machine expose. A rank's server sees the writes
+// through that rank's windows and compares them by address. This finds what it cannot: the same
+// bytes at another rank, or at another address. Any thread may call it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <map>
+
+#include "base/ids.hpp"
+#include "base/mutex.hpp"
+#include "data/run.hpp"
+#include "engine/local/arena.hpp"
+
+namespace tidelock::engine {
+
+// A byte of a file, which may be one in memory.
+struct FilePlace {
+  dev_t device = 0;
+  ino_t inode = 0;
+  std::int64_t offset = 0;
+
+  FilePlace operator+(std::int64_t bytes) const { return {device, inode, offset + bytes}; }
+  auto operator<=>(const FilePlace&) const = default;
+};
+
+class Exposures {
+ public:
+  class Window;
+
+  explicit Exposures(const Arena& arena);
+
+  FilePlace in_arena(std::uint64_t offset) const {
+    return arena_ + static_cast<std::int64_t>(offset);
+  }
+
+ private:
+  struct Part {
+    Window* window;
+    Stretch addresses;
+  };
+  using Parts = std::multimap<FilePlace, Part>;  // by their first bytes
+
+  FilePlace arena_;
+  FilePlace shared_heap_;  // each byte below is one rank's own
+
+  Mutex mutex_;
+  Parts parts_;
+  std::int64_t longest_ = 0;  // since there were none
+};
+
+// One thread at a time may change it.
+class Exposures::Window {
+ public:
+  Window(Exposures& all, Rank rank) : all_(all), rank_(rank) {}
+  ~Window() { remove(Stretch::everything()); }
+  Window(const Window&) = delete;
+  Window& operator=(const Window&) = delete;
+
+  // The rank has these addresses mapped from `place` on. A second call for them does nothing.
+  void add(const Stretch& addresses, const FilePlace& place);
+  void remove(const Stretch& addresses);
+
+  // This stays true, since what was written through the other window outlasts it.
+  bool has_met_another() const { return has_met_another_; }
+
+ private:
+  Exposures& all_;
+  const Rank rank_;
+  std::map<std::int64_t, Parts::iterator> mine_;  // by address
+  std::atomic<bool> has_met_another_ = false;
+};
+
+}  // namespace tidelock::engine
