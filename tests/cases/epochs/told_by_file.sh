@@ -1,5 +1,5 @@
 #!/bin/sh
-# told_by_file.sh BIN [control|fence|post]: see told_by_file.c. Hosts 1 and 4 lose host 2's packets for about 1.2 s.
+# told_by_file.sh BIN [control|fence|post|flag]: see told_by_file.c. Hosts 1 and 4 lose host 2's packets for about 1.2 s.
 # They lose datagrams, which carry the news, for 1.5 s more.
 # control: datagrams get through all the time.
 . "$(dirname "$0")/../lib/hosts.sh"
