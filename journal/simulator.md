@@ -246,4 +246,20 @@ Seven minutes of each fuzzer (304,000 datagram, 372,000 frame and 498,000 record
 
 Of 20,000 fresh seeds at `aec7fb4`, from 930100001, this one failed, and it fails alike in 0.3.0: "rank 8 has missed some news".
 Six machines of seven pause for 38 s. A rank dies on the seventh, which is then cut off and exits. The six wake, hear of the death, and wait for that rank's last messages from a machine that is silent and not yet expelled.
-The manual allows that wait, but the checker counts the time as calm. With its rule changed for one run, to ask only that every rank knows of the death, the seed passed. We left the rule as strict as it was, so the seed still fails.
+The manual allows that wait, but the checker counts the time as calm. With its rule changed for one run, to ask only that every rank knows of the death, the seed passed.
+
+The rule was wrong. The six cannot know that the seventh has left, and if it were only cut off, it could still bring messages that a failed receive would lose. The relaxation that we first tried was too lax, since it never asked for the messages.
+Now a rank may lack them only while the dead rank's machine has really gone and is still taken for unreachable, and it must know of the death all the same. The suite runs the seed, and requires that branch.
+
+## Checks that notice a missing question
+
+With the target's question to the origin taken out (`is_still_wanted` always true), the random scenario passed 2,000 seeds. Only a question helps when two machines stop with their clocks and then hear only each other, which chance never arranged.
+
+| Check | Without the question | With it |
+|---|---|---|
+| `clocks-still --machines 3` | 40 of 300 seeds fail | 0 of 500 |
+| The random scenario, which now stages that in one seed of 20 | 7 of seeds 1 to 1,000 fail | 0 |
+| `cases/epochs/told_by_file flag`: the owner redoes the work by a plain store | The old put lands on top | Holds |
+
+I first staged it in one seed of 40, on three to six machines, and seeds 1 to 1,000 still passed: a fourth machine brings the time. Staged seeds are chosen by their number, so the others keep their stories.
+A third idea, to check the promise only for bytes that a later epoch touched, is weaker than the check that we have, and was left out.

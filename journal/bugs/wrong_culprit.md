@@ -12,4 +12,4 @@ The first plan was to probe on real links and wait for further complaints. That 
 
 **Cost.** Up to 8 dials every 0.5 s, on a machine that is named and not yet cleared.
 
-**Tests.** `cases/grey/wrong_culprit`, and two stories of stuck pairs in `unit/membership_test.cpp`. The simulator does not model trials.
+**Tests.** `cases/grey/wrong_culprit`, and two stories of stuck pairs in `unit/membership_test.cpp`. Trials have since been [graded](sick_host.md), and the simulator models them.

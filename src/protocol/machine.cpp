@@ -100,7 +100,14 @@ void Machine::crash_confirmed(MachineId peer) {
   tell_membership(&Membership::crash_confirmed, peer);
 }
 
-void Machine::trial_passed() { tell_membership(&Membership::trial_passed); }
+std::vector<MachineId> Machine::witnesses() {
+  return ask_membership(std::mem_fn(&Membership::witnesses));
+}
+
+bool Machine::trial_passed(std::uint64_t trials) {
+  tell_membership(&Membership::trial_passed, trials);
+  return !witnesses().empty();
+}
 
 void Machine::abort_job(const Verdict& verdict) {
   tell_membership(&Membership::announce_abort, verdict);

@@ -72,7 +72,10 @@ class Machine : Membership::Host, DataPath::Control {
   // A new connection carries the link.
   void connected(LinkId link);
   void crash_confirmed(MachineId peer);
-  void trial_passed();
+  // The machines to begin a run of trials with: see Stalls.
+  std::vector<MachineId> witnesses();
+  // That many have passed in a row. Returns whether the run should go on.
+  bool trial_passed(std::uint64_t trials);
 
   void tick();
   // Runs what was posted, and sends what is ready. Every other call must be followed by this one.

@@ -83,27 +83,25 @@ void Machine::tell_reach(MachineId machine) {
 void Machine::watch_links(MachineId machine) {
   Peer& peer = peers_[machine];
   const Now now = clock_.now();
-  Time stalled_since = now.running;
+  Time stuck_since = now.running;
   bool answered = false;
   data_.each_link(turn_, machine, [&](Link& link) {
     const Time since = link.stalled_since().value_or(now.running);
     if (peer.state == MachineState::kLive) {
       link.withhold_promises(now.running - since >= timing::kPromiseInStall);
     }
-    if (link.take_round_trip(now, timing::kVouchEvery)) {
-      answered = true;
-    } else {
-      stalled_since = std::min(stalled_since, since);
-    }
+    answered |= link.take_round_trip(now, timing::kVouchEvery);
+    stuck_since = std::min(stuck_since, link.stuck_since().value_or(now.running));
   });
-  if (peer.state == MachineState::kLive && stalled_since == now.running) peer.awaited_since.reset();
-  const bool is_stalled = now.running - stalled_since >= timing::kWorthAComplaint;
-  if (is_stalled) tell_membership(&Membership::stream_stalled, machine, stalled_since);
+  const bool is_stuck = now.running - stuck_since >= timing::kWorthAComplaint;
+  const bool works = stuck_since == now.running || (answered && !is_stuck);
+  if (peer.state == MachineState::kLive && works) peer.awaited_since.reset();
+  if (is_stuck) tell_membership(&Membership::stream_stalled, machine, stuck_since);
   if (answered &&
       (peer.state != MachineState::kLive || now.real - peer.vouched_at >= timing::kVouchEvery)) {
     peer.vouched_at = now.real;
     tell_membership(&Membership::round_trip_completed, machine);
-    if (!is_stalled) tell_membership(&Membership::stream_recovered, machine);
+    if (!is_stuck) tell_membership(&Membership::stream_recovered, machine);
     repeat_pauses(machine);
   }
 }

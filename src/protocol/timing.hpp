@@ -104,6 +104,11 @@ inline constexpr Time kLargeJobGrace = 8s;
 inline constexpr Time kVouchEvery = 100ms;    // a stream's round trips are passed to the detector
 inline constexpr Time kWorthAComplaint = 1s;  // and so is a stall of this length
 inline constexpr Time kStallLimit = 8s;       // for a stream between two machines that others hear
+// A crowded machine's answers may be late for this long before that limit begins to run.
+inline constexpr Time kLongestCrowding = 20s;
+// For one trial of a new connection, which takes two round trips.
+inline constexpr Time kTrialLimit = kLease;
+inline constexpr Time kTrialsTake = 1s;  // from a complaint until their results are known
 // When a partition heals, machines come back into view over a second or two. A majority that has
 // just formed must not expel those that are merely next.
 inline constexpr Time kNewMajorityWait = 3s;
@@ -116,6 +121,7 @@ static_assert(kLongestRoundTrip >= kLease);
 static_assert(kPromiseInStall >= kHarmless && kPromiseInStall + kPromise < kSilenceLimit);
 static_assert(kSilenceLimit < kStallLimit && kLatestProbe + kProbeEvery + kStallLimit < kPairBound);
 static_assert(3 * retry_pace(UINT32_MAX) < kStallLimit, "a slow stream shows that it moves");
+static_assert(kTrialLimit < kTrialsTake && kStallLimit + kTrialsTake < kPairBound);
 // An epoch of this age asks for progress before it unlocks, since its machine may have been
 // expelled.
 inline constexpr Time kOldEpoch = 3s;

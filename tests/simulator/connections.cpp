@@ -8,6 +8,7 @@ namespace tidelock::simulator {
 using protocol::Dialer;
 
 constexpr std::uint32_t kLifeline = UINT32_MAX;  // in place of a link index
+constexpr std::uint32_t kTrial = kLifeline - 1;
 constexpr std::array<std::byte, 48> kGreeting{};
 
 std::size_t Connections::send(LinkId id, std::span<const Bytes> frames) {
@@ -76,7 +77,14 @@ void Connections::tick() {
   const Time now = node_.machine().clock().now().running;
   std::erase_if(dials_, [](const auto& each) { return each.second.empty(); });
   for (const auto& [link, dials] : dials_) {
-    if (now - dials[0]->started > timing::kHandshakeLimit) abandon(dials[0]);
+    const Time limit = link.link_index == kTrial ? timing::kTrialLimit : timing::kHandshakeLimit;
+    if (now - dials[0]->started > limit) abandon(dials[0]);
+  }
+  if (now - tried_at_ >= timing::kProbeEvery) {
+    tried_at_ = now;
+    for (const MachineId id : node_.machine().witnesses()) {
+      if (dials_[{id, kTrial}].empty()) dial({id, kTrial}, 1);
+    }
   }
   if (now - lifelines_checked_at_ < timing::kRedialEvery) return;
   if (is_final(node_.state_of(node_.id))) return;
@@ -172,6 +180,12 @@ void Connections::established(const SocketPtr& socket, MachineId id, const Hello
   if (is_parted(node_.state_of(id)) || is_final(node_.state_of(node_.id))) return socket->reset();
   protocol::Machine& machine = node_.machine();
   const LinkId link{id, hello.link_index};
+  if (hello.link_index == kTrial) {
+    if (hello.dialler != node_.id) return;  // the dialler resets it
+    world_.statistics.count("trials passed");
+    if (machine.trial_passed(hello.dial_number)) dial(link, hello.dial_number + 1);
+    return socket->reset();
+  }
   if (is_stream) {
     Stream& stream = streams_[link];
     const Time now = machine.clock().now().running;

@@ -73,6 +73,7 @@ class Connections final : public protocol::Transport {
   std::map<MachineId, std::array<SocketPtr, 2>> lifelines_;  // theirs and ours
   std::vector<SocketPtr> sockets_;                           // every one that this machine has had
   std::set<MachineId> partners_;
+  Time tried_at_ = protocol::kLongAgo;
   Time lifelines_checked_at_ = protocol::kLongAgo;
 };
 

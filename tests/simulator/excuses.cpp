@@ -68,7 +68,7 @@ bool Excuses::for_losing_contact(MachineId observer, MachineId subject, Time sin
     const bool breaks_pair = fault->hits_links() && (fault->blocks(observer, subject, true) ||
                                                      fault->blocks(subject, observer, true));
     if (!fault->is_mild() && (fault->hides(subject, observer) || breaks_pair)) return true;
-    if (!fault->is_mild() && fault->kind == Kind::kLoss) return true;
+    if (!fault->is_mild() && (fault->kind == Kind::kLoss || fault->is_sickness())) return true;
     if (fault->kind != Kind::kReset) lesser.push_back(fault);
   }
   // Two short faults make one long one, unless there is time to recover between them.
@@ -194,6 +194,9 @@ Time Excuses::deadline_for_call(Time called) const {
     const Time turns =
         static_cast<int>(pairs) * kPairBound - (plan.faults.size() == 1 ? kBound : 0s);
     if (fault.hits_links()) allowance += std::min(lasts, turns);
+    // A lossy path has lucky spells, and each puts off the complaint.
+    const int spells = fault.kind == Kind::kLossyPath ? 3 : 1;
+    if (fault.is_sickness()) allowance += std::min<Time>(lasts, spells * kPairBound);
     if (fault.kind == Kind::kRankHang) {
       allowance += std::min(lasts, static_cast<int>(fault.ranks.size()) * plan.job.hold_limit);
     }

@@ -28,8 +28,22 @@ const std::map<std::string, Fault::Kind> kOutages{
     {"freeze", Fault::Kind::kPause}, {"cut", Fault::Kind::kCut},
     {"cut-in", Fault::Kind::kCutIn}, {"cut-out", Fault::Kind::kCutOut}};
 
-Plan draw_plan(const Options& options, Random& random, Statistics& statistics) {
-  if (options.scenario == "random") return random_plan(random, options.machines);
+const std::map<std::string, Fault::Kind> kSicknesses{{"late-path", Fault::Kind::kLatePath},
+                                                     {"lossy-path", Fault::Kind::kLossyPath},
+                                                     {"thin-path", Fault::Kind::kThinPath}};
+
+// Chance alone almost never lines up two still clocks with a late request, or leaves a sick machine
+// alone for long enough. So a few seeds stage those.
+Plan draw_any_plan(std::uint64_t seed, Random& random, std::size_t machines) {
+  if (machines == 0 && seed % 20 == 10) return two_still_plan(random, 3, 5800ms);
+  if (machines != 0 || seed % 40 != 0) return random_plan(random, machines);
+  using enum Fault::Kind;
+  machines = 3 + random.below(4);
+  return sickness_plan(random, machines, random.pick({kLatePath, kLossyPath, kThinPath}), 60s);
+}
+
+Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Statistics& statistics) {
+  if (options.scenario == "random") return draw_any_plan(seed, random, options.machines);
   const auto length_or = [&](double usual) {
     return duration_cast<Time>(std::chrono::duration<double>(options.pause.value_or(usual)));
   };
@@ -45,6 +59,11 @@ Plan draw_plan(const Options& options, Random& random, Statistics& statistics) {
   if (options.scenario == "clock-jump") return jump_plan(random, options.machines, length_or(2));
   if (options.scenario == "clock-still")
     return still_plan(random, options.machines, length_or(5.8));
+  if (options.scenario == "clocks-still")
+    return two_still_plan(random, options.machines, length_or(5.8));
+  if (kSicknesses.contains(options.scenario)) {
+    return sickness_plan(random, options.machines, kSicknesses.at(options.scenario), length_or(60));
+  }
   if (options.scenario == "clock-rate") {
     return rate_plan(random, options.machines, length_or(2), options.lag.value_or(15) / 100);
   }
@@ -64,7 +83,7 @@ int simulate(const Options& options) {
   std::uint64_t fingerprint = 0;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
     Random random(seed);
-    Plan plan = draw_plan(options, random, statistics);
+    Plan plan = draw_plan(options, seed, random, statistics);
     if (options.fatal_errors) plan.program = Plan::Program::kFatalErrors;
     plan.bypasses = options.bypass || seed % 3 == 2;
     plan.late_gets = options.late_gets;
@@ -95,7 +114,8 @@ int main(int argc, char** argv) try {
   tidelock::simulator::Options options;
   std::vector<std::string> scenarios{"random",   "quiet",      "pauses",     "deaths",
                                      "cut-pair", "clock-jump", "clock-rate", "clock-still",
-                                     "crowd",    "relays",     "flapping"};
+                                     "crowd",    "relays",     "flapping",   "clocks-still"};
+  for (const auto& [name, kind] : tidelock::simulator::kSicknesses) scenarios.push_back(name);
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");

@@ -11,6 +11,7 @@ using Kind = Fault::Kind;
 namespace {
 
 constexpr Time kDetectionBound = 3800ms;
+constexpr Time kSicknessBound = 55s;  // a lossy path may have several lucky spells
 
 // From the end of --expel-after until every machine has the new view.
 Time agreement_bound(std::size_t machines) { return machines <= 32 ? 3s : 6s; }
@@ -37,6 +38,7 @@ void MembershipChecker::start() {
     };
     during(kDetectionBound, &MembershipChecker::check_noticed);
     during(settled, &MembershipChecker::check_settled);
+    if (fault.is_sickness()) during(kSicknessBound, &MembershipChecker::check_sick_one_is_out);
     if (fault.end() == kForever) {
       scheduler.at(fault.at + 5001ms, [this] { check_recovered(); });
     } else {
@@ -99,6 +101,13 @@ bool MembershipChecker::has_had_trouble_for_long() const {
 void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
   if (!expelled_[subject] && !world_.nodes[subject].is_gone()) {
     require(has_had_trouble_for_long(), "m{} expelled m{} too soon", observer, subject);
+    const Fault& first = world_.plan.faults.at(0);
+    require(!first.is_sickness() || first.machines[subject],
+            "m{} was expelled in place of the sick machine", subject);
+    if (first.is_sickness()) {
+      world_.statistics.note("sick machine expelled after, s",
+                             seconds(world_.scheduler.now() - first.at));
+    }
     world_.statistics.count("live machines expelled");
   }
   expelled_.set(subject);
@@ -170,6 +179,18 @@ void MembershipChecker::check_settled(const Fault& fault) {
   }
 }
 
+// Unless no epoch needs its paths.
+void MembershipChecker::check_sick_one_is_out(const Fault& fault) {
+  const Plan& plan = world_.plan;
+  const auto is_sick = [&](Rank rank) { return fault.machines[plan.job.machine_of[rank]]; };
+  for (const Rank origin : plan.origins) {
+    for (const Rank target : plan.targets) {
+      require(is_sick(origin) == is_sick(target) || expelled_ == fault.machines,
+              "the sick machine has not been expelled");
+    }
+  }
+}
+
 // Once one of a pair that cannot talk has said so, the other agrees, and then exactly one goes.
 void MembershipChecker::follow_pair(MachineId a, MachineId b) {
   const Plan& plan = world_.plan;
@@ -229,6 +250,17 @@ bool MembershipChecker::is_in_contact(MachineId machine) const {
   return is_member(machine) && std::ranges::none_of(world_.nodes, has_parted);
 }
 
+// The dead rank's machine has gone without a word, so it passes for silent and may yet bring them.
+// Its windows must be known to be lost all the same.
+bool MembershipChecker::awaits_last_messages(const ModelRank& rank, Rank lost) {
+  const std::vector<MachineId>& home = world_.plan.job.machine_of;
+  const bool awaits =
+      rank.knows_failed(lost) && world_.nodes[home[lost]].is_gone() &&
+      world_.nodes[home[rank.rank]].state_of(home[lost]) == MachineState::kUnreachable;
+  if (awaits) world_.statistics.count("last messages awaited from a machine that has gone");
+  return awaits;
+}
+
 // What one rank in contact with the others has known for a while, all know.
 void MembershipChecker::check_news() {
   std::set<ContextId> revoked;
@@ -248,7 +280,9 @@ void MembershipChecker::check_news() {
     if (!revoked.empty() || !failed.empty()) world_.statistics.count("news checked");
     for (const ModelRank& rank : world_.ranks) {
       if (!rank.is_running() || !is_in_contact(world_.plan.job.machine_of[rank.rank])) continue;
-      const auto knows = [&](Rank lost) { return rank.has_heard_out(lost); };
+      const auto knows = [&](Rank lost) {
+        return rank.has_heard_out(lost) || awaits_last_messages(rank, lost);
+      };
       require(std::ranges::includes(rank.revoked(), revoked) && std::ranges::all_of(failed, knows),
               "rank {} has missed some news", rank.rank);
       require(!has_handler || !world_.nodes[world_.plan.job.machine_of[rank.rank]].is_patient(),

@@ -8,6 +8,7 @@
 
 namespace tidelock::simulator {
 
+class ModelRank;
 class World;
 
 class MembershipChecker {
@@ -39,6 +40,8 @@ class MembershipChecker {
   void check_told(const Fault& fault, const MachineSet& out);
   void check_recovered();
   void check_news();
+  bool awaits_last_messages(const ModelRank& rank, Rank lost);
+  void check_sick_one_is_out(const Fault& fault);
 
   World& world_;
   MachineSet expelled_;

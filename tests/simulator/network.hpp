@@ -25,6 +25,10 @@ class Network {
       if (fault->blocks(from, to, is_stream)) return std::nullopt;
       if (fault->kind == Fault::Kind::kLoss && random_.chance(0.2)) return std::nullopt;
       if (fault->kind == Fault::Kind::kDelay) delay += random_.between(0s, 400ms);
+      if (!fault->is_sickness() || fault->machines[from] == fault->machines[to]) continue;
+      const std::optional<Time> more = pass_sick_path(*fault, from, bytes);
+      if (!more) return std::nullopt;
+      delay += *more;
     }
     if (random_.chance(plan_.loss)) return std::nullopt;
     const std::optional<Time> arriving = pass_through(to, bytes);
@@ -54,6 +58,20 @@ class Network {
     return busy_until - now;
   }
 
+  std::optional<Time> pass_sick_path(const Fault& fault, MachineId from, std::size_t bytes) {
+    if (fault.kind != Fault::Kind::kThinPath) {
+      return random_.chance(fault.loss) ? std::nullopt : std::optional(fault.delay);
+    }
+    if (!fault.machines[from]) return 0s;
+    constexpr std::int64_t kHeaders = 66;
+    const Time now = scheduler_.now();
+    Time& busy_until = thin_until_[from];
+    if (busy_until - now > fault.delay) return std::nullopt;
+    busy_until = std::max(busy_until, now) +
+                 (static_cast<std::int64_t>(bytes) + kHeaders) * Time(1s) / fault.bytes_a_second;
+    return busy_until - now;
+  }
+
   Time warm_up(MachineId from, MachineId to) {
     const Time now = scheduler_.now();
     Link& link = links_[std::uint64_t{std::min(from, to)} << 32 | std::max(from, to)];
@@ -66,6 +84,7 @@ class Network {
   Random& random_;
   std::vector<const Fault*> faults_;
   std::vector<Time> busy_until_ = std::vector<Time>(plan_.job.machines.size());
+  std::unordered_map<MachineId, Time> thin_until_;
   std::unordered_map<std::uint64_t, Link> links_;
 };
 

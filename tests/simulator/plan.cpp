@@ -31,15 +31,20 @@ bool Fault::hides(MachineId subject, MachineId observer) const {
 }
 
 std::string Fault::describe() const {
-  constexpr std::array kNames{"rank kill",  "rank pause", "rank hang",   "kill",
-                              "power loss", "pause",      "suspension",  "clock jump",
-                              "cut",        "inward cut", "outward cut", "link cut",
-                              "stream cut", "reset",      "loss",        "delay"};
+  constexpr std::array kNames{"rank kill",   "rank pause", "rank hang",  "kill",     "power loss",
+                              "pause",       "suspension", "clock jump", "cut",      "inward cut",
+                              "outward cut", "link cut",   "stream cut", "reset",    "loss",
+                              "delay",       "late path",  "lossy path", "thin path"};
   const auto list = [](const MachineSet& set) {
     std::vector<MachineId> members;
     for_each_machine(set, [&](MachineId machine) { members.push_back(machine); });
     return fmt::format("{}", fmt::join(members, " "));
   };
+  if (is_sickness()) {
+    return fmt::format("{} for {:.3f} s: machines [{}], {:.3f} s, loss {}, {} bytes a second",
+                       kNames[static_cast<int>(kind)], seconds(duration), list(machines),
+                       seconds(delay), loss, bytes_a_second);
+  }
   return fmt::format("{}{}{} for {:.3f} s: machines [{}] others [{}] ranks [{}]",
                      one_way ? "one-way " : "", kNames[static_cast<int>(kind)],
                      still_clock ? " with a still clock" : "", seconds(duration), list(machines),
@@ -377,6 +382,45 @@ Plan still_plan(Random& random, std::size_t machines, Time length) {
                   .still_clock = true}};
   plan.gag = {{origin, target}, at, at + length + 1s};
   plan.finish = at + length + 3s;
+  return plan;
+}
+
+Plan two_still_plan(Random& random, std::size_t machines, Time length) {
+  Plan plan = still_plan(random, machines, length);
+  const MachineId origin = plan.origins[0];
+  MachineId third = 0;
+  while (third == origin || third == plan.targets[0]) ++third;
+  plan.origins = {origin, third};
+  plan.faults[1].machines.set(third);
+  plan.faults.push_back({.kind = Kind::kLinkCut,
+                         .at = plan.faults[1].at,
+                         .duration = length + 1s,
+                         .machines = plan.nobody().set(origin),
+                         .others = plan.nobody().set(third)});
+  return plan;
+}
+
+Plan sickness_plan(Random& random, std::size_t machines, Kind kind, Time length) {
+  Plan plan = quiet_plan(machines);
+  add_locks(random, plan);
+  plan.job.expel_after = random.pick<Time>({5s, 5s, 12s});
+  plan.longest_rest = 500ms;
+  plan.loaded = true;
+  Fault fault{.kind = kind,
+              .at = earliest_fault(plan) + random.between(1s, 2s),
+              .duration = length,
+              .machines = scattered(random, plan, 1),
+              .others = plan.nobody()};
+  if (kind == Kind::kLatePath) {
+    fault.delay = random.between(430ms, random.pick<Time>({500ms, 1s, 2s}));
+  } else if (kind == Kind::kLossyPath) {
+    fault.loss = random.pick({0.5, 0.6, 0.7, 0.8, 0.9});
+  } else {
+    fault.delay = random.between(1s, 3s);
+    fault.bytes_a_second = random.pick({500, 1000, 2000});
+  }
+  plan.finish = fault.end() + 7s;
+  plan.faults.push_back(std::move(fault));
   return plan;
 }
 

@@ -30,6 +30,10 @@ struct Fault {
     kReset,      // of every connection of `machines`
     kLoss,       // of a fifth of all packets
     kDelay,      // of every packet, by up to 400 ms
+    // The rest leave `machines` heard, but may leave them unable to carry epochs.
+    kLatePath,   // their packets take `delay` longer, each way
+    kLossyPath,  // the fraction `loss` of their packets is lost, each way
+    kThinPath,   // they send `bytes_a_second`, from a queue that holds up to `delay`
   };
 
   Kind kind{};
@@ -40,6 +44,9 @@ struct Fault {
   bool one_way = false;
   bool still_clock = false;  // during a pause or suspension, as under a hypervisor
   std::vector<Rank> ranks;
+  Time delay{};
+  double loss = 0;
+  std::int64_t bytes_a_second = 0;
 
   Time end() const;
   bool hits_ranks() const { return kind <= Kind::kRankHang; }
@@ -47,7 +54,8 @@ struct Fault {
   bool stops() const { return kind == Kind::kPause || kind == Kind::kSuspend; }
   bool is_cut() const { return kind >= Kind::kCut && kind <= Kind::kCutOut; }
   bool hits_links() const { return kind == Kind::kLinkCut || kind == Kind::kStreamCut; }
-  bool is_weather() const { return kind >= Kind::kLoss; }
+  bool is_weather() const { return kind == Kind::kLoss || kind == Kind::kDelay; }
+  bool is_sickness() const { return kind >= Kind::kLatePath; }
   // The contract says that a program must not notice it.
   bool is_mild() const;
   bool blocks(MachineId from, MachineId to, bool is_stream) const;
@@ -134,6 +142,11 @@ Plan rate_plan(Random& random, std::size_t machines, Time jump, double lag);
 // A target's machine is paused with its clock, while a request is on its way there. The request
 // arrives soon after the machine has woken.
 Plan still_plan(Random& random, std::size_t machines, Time length);
+// The same, but a third machine is paused with the target's, and for a while the two hear only each
+// other. So no clock tells them that time has passed, and only a question to the origin does.
+Plan two_still_plan(Random& random, std::size_t machines, Time length);
+// One machine's paths are late, lossy or thin for `length`, and nothing else is wrong.
+Plan sickness_plan(Random& random, std::size_t machines, Fault::Kind kind, Time length);
 // Gives the machines of any plan clocks whose rates differ by up to the fraction `lag`.
 void vary_clocks(Random& random, Plan& plan, double lag);
 

@@ -41,6 +41,7 @@ def test_random_faults_break_no_promise(mpi, first):
         "news checked",
         "epochs that knew of a failure",
         "frames sent as datagrams",
+        "trials passed",
     ]:
         assert figure(output, branch) > 0
 
@@ -79,6 +80,18 @@ def test_seeds_that_once_failed(mpi, seed):
 @pytest.mark.parametrize("seed", [914401512, 914413248])
 def test_a_pause_of_the_last_machine_is_a_suspension_of_the_job(mpi, seed):
     assert figure(simulate(mpi, "--patient", "--seed", seed), "failures") == 0
+
+
+def test_a_dead_ranks_last_messages_are_awaited_until_its_machine_is_expelled(mpi):
+    output = simulate(mpi, "--seed", 930100823)
+    assert figure(output, "last messages awaited from a machine that has gone") > 0
+
+
+@pytest.mark.parametrize("machines", [3, 12])
+@pytest.mark.parametrize("sickness", ["late-path", "lossy-path", "thin-path"])
+def test_a_machine_that_cannot_carry_epochs_is_expelled_and_no_other(mpi, sickness, machines):
+    output = simulate(mpi, sickness, "--machines", machines, "--seeds", 25)
+    assert figure(output, "sick machine expelled after, s", "mean") < 15
 
 
 def test_an_expulsion_does_not_wait_for_a_lowest_machine_that_slept(mpi):
@@ -131,6 +144,11 @@ def test_no_abandoned_write_lands_while_clock_rates_differ_by_40_percent(mpi):
 
 def test_no_abandoned_write_lands_on_a_woken_machine_that_has_heard_nothing_newer(mpi):
     arguments = ["clock-still", "--machines", 2, "--seeds", 200]
+    assert figure(simulate(mpi, *arguments), "UNREACHABLE") > 0
+
+
+def test_no_abandoned_write_lands_on_two_woken_machines_that_hear_only_each_other(mpi):
+    arguments = ["clocks-still", "--machines", 3, "--seeds", 200]
     assert figure(simulate(mpi, *arguments), "UNREACHABLE") > 0
 
 

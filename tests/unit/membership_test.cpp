@@ -8,6 +8,8 @@
 #include <deque>
 #include <set>
 
+#include "protocol/cluster/datagram.hpp"
+
 namespace tidelock::protocol {
 namespace {
 
@@ -78,6 +80,8 @@ class MembershipTest : public testing::Test {
       if (isolated_.contains(from) || isolated_.contains(to) || machines_[to].verdict) continue;
       if (deaf_.contains(to) && !deaf_.contains(from)) continue;
       if (unheard_.contains(from) && !unheard_.contains(to)) continue;
+      const std::size_t count = machines_.size();
+      if (without_news_.contains(to) && cluster::decode(bytes, count, count).value().news) continue;
       at(to).receive(from, bytes, now_);
     }
   }
@@ -123,8 +127,9 @@ class MembershipTest : public testing::Test {
   std::deque<Machine> machines_;
   std::deque<std::tuple<MachineId, MachineId, std::vector<std::byte>>> packets_;
   std::set<MachineId> isolated_;
-  std::set<MachineId> deaf_;     // everybody hears them, but they hear only each other
-  std::set<MachineId> unheard_;  // they hear everybody, but only they hear each other
+  std::set<MachineId> deaf_;          // everybody hears them, but they hear only each other
+  std::set<MachineId> unheard_;       // they hear everybody, but only they hear each other
+  std::set<MachineId> without_news_;  // they hear everything else
 };
 
 TEST_F(MembershipTest, AHealthyJobEndsWithoutWaitingForATick) {
@@ -336,11 +341,51 @@ TEST_F(MembershipTest, OfAStuckPairTheEndThatFailsItsTrialsIsExpelled) {
   at(1).stream_stalled(4, stalled, now_);
   run(100ms);
   EXPECT_EQ(at(4).witnesses(), (std::vector<MachineId>{0, 2, 3}));
-  at(4).trial_passed(now_);
+  at(4).trial_passed(32, now_);
   EXPECT_TRUE(at(4).witnesses().empty());
   run(4s);
   EXPECT_EQ(at(0).state(1), MachineState::kExpelled);
   EXPECT_EQ(at(0).state(4), MachineState::kLive);
+}
+
+TEST_F(MembershipTest, OfAStuckPairTheEndThatPassesOnlyAFewTrialsInARowIsExpelled) {
+  start(5, 1, kTolerant);
+  const Time stalled = now_;
+  run(8s);
+  at(1).stream_stalled(4, stalled, now_);
+  run(100ms);
+  at(1).trial_passed(9, now_);
+  at(4).trial_passed(32, now_);
+  run(4s);
+  EXPECT_EQ(at(0).state(1), MachineState::kExpelled);
+  EXPECT_EQ(at(0).state(4), MachineState::kLive);
+}
+
+TEST_F(MembershipTest, VotersSpareAnEndWhoseTrialsTheProposerHasNotHeardOf) {
+  start(5, 1, kTolerant);
+  const Time stalled = now_;
+  run(8s);
+  at(0).stream_stalled(4, stalled, now_);
+  run(100ms);
+  without_news_ = {0};
+  at(4).trial_passed(32, now_);
+  run(4s);
+  without_news_.clear();
+  run(4s);
+  EXPECT_EQ(at(1).state(0), MachineState::kExpelled);
+  EXPECT_EQ(at(1).state(4), MachineState::kLive);
+}
+
+TEST_F(MembershipTest, AStuckMachineThatKeepsFallingSilentAndReturningIsExpelled) {
+  start(5, 1, kTolerant);
+  const Time stalled = now_;
+  while (now_ < 60s && at(0).state(4) != MachineState::kExpelled) {
+    isolated_ = {4};
+    run(4s);
+    isolated_.clear();
+    for (const Time end = now_ + 3s; now_ < end; run(20ms)) at(1).stream_stalled(4, stalled, now_);
+  }
+  EXPECT_EQ(at(0).state(4), MachineState::kExpelled);
 }
 
 TEST_F(MembershipTest, ASickMachineThatPassesItsTrialsCostsOneHealthyOneAtMost) {
@@ -350,7 +395,7 @@ TEST_F(MembershipTest, ASickMachineThatPassesItsTrialsCostsOneHealthyOneAtMost) 
     run(8s);
     at(1).stream_stalled(partner, stalled, now_);
     run(100ms);
-    for (const MachineId id : {MachineId{1}, partner}) at(id).trial_passed(now_);
+    for (const MachineId id : {MachineId{1}, partner}) at(id).trial_passed(32, now_);
     run(4s);
   }
   EXPECT_EQ(at(0).state(1), MachineState::kExpelled);

@@ -220,7 +220,9 @@ Connector::Attempts::iterator Connector::fail(Attempts::iterator attempt, int er
 void Connector::tick(Time now) {
   now_ = now;
   for (auto place = attempts_.begin(); place != attempts_.end();) {
-    const bool is_late = now - place->second.started > timing::kHandshakeLimit;
+    const bool is_trial = place->first.first.link_index == Hello::kTrial;
+    const bool is_late =
+        now - place->second.started > (is_trial ? timing::kTrialLimit : timing::kHandshakeLimit);
     place = is_late ? fail(place, ETIMEDOUT) : std::next(place);
   }
   if (!std::exchange(listening_, true)) poller_.change(listener_.get(), EPOLLIN);

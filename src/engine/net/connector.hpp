@@ -18,7 +18,7 @@ void reset_connection(Fd& socket);
 struct Hello {
   // A lifeline carries nothing, so a crash always closes it in order and never resets it.
   static constexpr std::uint32_t kLifeline = UINT32_MAX;
-  // A trial is only a handshake, in packets of the largest size.
+  // A trial is only a handshake, in packets of the largest size. Its dial_number counts its run.
   static constexpr std::uint32_t kTrial = kLifeline - 1;
 
   MachineId dialler = 0;

@@ -64,7 +64,10 @@ Streams::~Streams() {
 }
 
 void Streams::established(Fd socket, MachineId id, const Hello& hello) {
-  if (hello.link_index == Hello::kTrial && hello.dialler == self_) machine_.trial_passed();
+  if (hello.link_index == Hello::kTrial && hello.dialler == self_ &&
+      machine_.trial_passed(hello.dial_number)) {
+    connector_.dial({id, Hello::kTrial}, hello.dial_number + 1);
+  }
   if (is_parted(machine_.state(id)) || is_final(machine_.state(self_)) ||
       (hello.link_index >= links_per_peer_ && hello.link_index != Hello::kLifeline)) {
     reset_connection(socket);
@@ -141,7 +144,7 @@ void Streams::dial_if_due(LinkId id, Dialer& dialer) {
   machine_.data().with_link(machine_.turn(), id, [&](protocol::Link& link) {
     const Time now = machine_.clock().now().running;
     const auto carried = [&] { return transport_.health(id).carried; };
-    if (connected && !link.stalled_since()) connector_.take_dials(id);
+    if (connected && !link.stuck_since()) connector_.take_dials(id);
     if (connected) dialer.watch_traffic(link, now, std::ref(carried));
     dial_number = dialer.dial_if_due(link, connected, is_live, now, std::ref(path));
   });
@@ -151,11 +154,13 @@ void Streams::dial_if_due(LinkId id, Dialer& dialer) {
 std::optional<std::string> Streams::describe_stall(MachineId machine) {
   for (LinkId id{machine}; id.link_index < links_per_peer_; ++id.link_index) {
     Time stalled{};
+    Time round_trip{};
     std::size_t backlog = 0;
     machine_.data().with_link(machine_.turn(), id, [&](const protocol::Link& link) {
       const Time now = machine_.clock().now().running;
-      stalled = now - link.stalled_since().value_or(now);
+      stalled = now - link.stuck_since().value_or(now);
       backlog = link.out.backlog();
+      round_trip = link.round_trip();
     });
     if (stalled < timing::kBound) continue;
     const Connector::Dials dials = connector_.take_dials(id);
@@ -163,6 +168,10 @@ std::optional<std::string> Streams::describe_stall(MachineId machine) {
         "{} bytes unanswered for {} s; {} dials, {} answered by its kernel and {} by its "
         "engine",
         backlog, stalled / 1s, dials.made, dials.connected, dials.answered);
+    if (round_trip >= timing::kLease) {
+      seen += formatted("; the last answer took {} ms, and counts only within {}", round_trip / 1ms,
+                        timing::kLease / 1ms);
+    }
     if (dials.last_error != 0) {
       seen += "; last error: " + std::generic_category().message(dials.last_error);
     }
@@ -181,8 +190,9 @@ void Streams::tick() {
   for (auto& [link, dialer] : dialers_) dial_if_due(link, dialer);
   if (now - tried_at_ >= timing::kProbeEvery) {
     tried_at_ = now;
-    for (const MachineId id : machine_.ask_membership(std::mem_fn(&Membership::witnesses))) {
-      connector_.dial({id, Hello::kTrial}, 0);
+    for (const MachineId id : machine_.witnesses()) {
+      const LinkId link{id, Hello::kTrial};
+      if (!connector_.is_dialling(link)) connector_.dial(link, 1);
     }
   }
   if (now - lifelines_checked_at_ < timing::kRedialEvery) return;

@@ -62,7 +62,7 @@ struct NewsItem {
     kRevoked,     // detail: the context
     kStall,       // subject: the complainant; detail: the other machine above a version
     kRank,        // a wire::RankNews. subject: the rank; detail: the topic
-    kCleared,     // as the kStall that it answers; version: the end whose streams work elsewhere
+    kCleared,     // as the kStall that it answers; version: twice a grade, + 1 unless the subject's
     kResigned,    // subject: a machine that has been without a majority for --expel-after
   };
   Kind kind{};

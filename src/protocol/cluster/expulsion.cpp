@@ -3,6 +3,8 @@
 
 namespace tidelock::protocol::cluster {
 
+constexpr int kMostBackOff = 3;
+
 Expulsion::Expulsion(std::size_t machines, MachineId self)
     : self_(self),
       patience_(machines <= 32 ? timing::kBallotPatience : 4 * timing::kBallotPatience),
@@ -48,11 +50,14 @@ bool Expulsion::tick(const Opinion& opinion, Time now) {
   if (ballot_) {
     const bool can_finish =
         opinion.live[proposer(*ballot_)] && is_quorum(opinion.live, ballot_->crashed);
-    if ((can_finish || !is_first) && now - voted_at_ < patience_ + opinion.deference) return false;
+    // A proposer whose own paths are late must leave the next one time to take over.
+    const Time patience = patience_ * (proposer(*ballot_) == self_ ? begun_ * begun_ : 1);
+    if ((can_finish || !is_first) && now - voted_at_ < patience + opinion.deference) return false;
   } else if (!(is_first && opinion.crashed.intersects(members_)) &&
              (opinion.overdue.none() || now - opinion.deference < rest_until_)) {
     return false;
   }
+  begun_ = std::min(begun_ + 1, kMostBackOff);
   const std::uint64_t round = ballot_ ? (ballot_->number >> 32) + 1 : 1;
   vote({.view = view_,
         .number = round << 32 | self_,
@@ -108,6 +113,7 @@ void Expulsion::enter(std::uint32_t view, MachineSet members) {
   members_ = std::move(members);
   ballot_.reset();
   accepted_ = 0;
+  begun_ = 0;
 }
 
 }  // namespace tidelock::protocol::cluster

@@ -47,6 +47,7 @@ class Expulsion {
   MachineSet members_;
   std::optional<ViewProposal> ballot_;  // the highest seen, for which this machine has voted
   Time voted_at_{};
+  int begun_ = 0;  // ballots, by this machine in this view
   std::uint64_t accepted_ = 0;
   MachineSet accepted_value_;
   Time rest_until_ = Time::min();

@@ -153,8 +153,8 @@ std::vector<MachineId> Gossip::witnesses() const {
   return found;
 }
 
-void Gossip::trial_passed(Time now) {
-  for (const NewsItem& item : stalls_.clearances(roster_.final())) learn(item, now);
+void Gossip::trial_passed(std::uint64_t trials, Time now) {
+  for (const NewsItem& item : stalls_.clearances(roster_.final(), trials)) learn(item, now);
 }
 
 void Gossip::send_heartbeat(Time now) {

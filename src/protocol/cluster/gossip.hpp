@@ -31,7 +31,7 @@ class Gossip {
   void stream_stalled(MachineId machine, Time since, Time now);
   void stream_recovered(MachineId machine, Time now);
   std::vector<MachineId> witnesses() const;
-  void trial_passed(Time now);
+  void trial_passed(std::uint64_t trials, Time now);
   // Sends the news that is waiting, unless a burst has used up this tick's allowance.
   void flush_news();
   void send_all_news();

@@ -161,8 +161,8 @@ void Membership::crash_confirmed(MachineId machine, Time now) {
   parts_->settle(now);
 }
 
-void Membership::trial_passed(Time now) {
-  if (parts_->termination.is_running()) parts_->gossip.trial_passed(now);
+void Membership::trial_passed(std::uint64_t trials, Time now) {
+  if (parts_->termination.is_running()) parts_->gossip.trial_passed(trials, now);
   parts_->settle(now);
 }
 

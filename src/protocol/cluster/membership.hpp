@@ -109,7 +109,8 @@ class Membership {
   void stream_stalled(MachineId machine, Time since, Time now);  // repeated while it lasts
   void stream_recovered(MachineId machine, Time now);            // no link is stalled
   void crash_confirmed(MachineId machine, Time now);
-  void trial_passed(Time now);  // full packets went to a witness and back, on a new connection
+  // Full packets went to a witness and back in time, on so many new connections in a row.
+  void trial_passed(std::uint64_t trials, Time now);
 
   // News from this machine's ranks, for every machine.
   void announce_rank_failed(const RankEnd& end, Time now);

@@ -74,7 +74,7 @@ void Roster::review(Time now) {
 }
 
 MachineSet Roster::suspects(Time now) const {
-  return detector_.silent() | stalls_.involved(~live(), now) | resigned();
+  return detector_.silent() | stalls_.suspects(~live(), now) | resigned();
 }
 
 Expulsion::Opinion Roster::opinion(Time now) const {

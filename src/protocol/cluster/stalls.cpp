@@ -2,7 +2,6 @@
 #include "protocol/cluster/stalls.hpp"
 
 #include <algorithm>
-#include <set>
 
 namespace tidelock::protocol::cluster {
 
@@ -11,7 +10,8 @@ namespace tidelock::protocol::cluster {
 Stalls::Stalls(MachineId self, const Detector& detector, Time expel_after)
     : self_(self),
       detector_(detector),
-      first_limit_(timing::kStallLimit + std::max<Time>(expel_after - timing::kPairBound, 0s)),
+      longest_silence_(std::max(expel_after, timing::kPairBound)),
+      first_limit_(timing::kStallLimit + longest_silence_ - timing::kPairBound),
       has_connected_(detector.silent().size()) {}
 
 std::uint32_t Stalls::own_version(MachineId machine) const {
@@ -23,10 +23,15 @@ NewsItem Stalls::next_version(MachineId machine) const {
   return {NewsItem::Kind::kStall, self_, std::uint64_t{machine} << 32 | (own_version(machine) + 1)};
 }
 
+// Time for which a machine was silent altogether says nothing about one pair. But a machine that
+// keeps falling silent and returning must not put off the verdict for ever.
+Time Stalls::heard_since(MachineId machine, Time trouble_began) const {
+  return std::min(detector_.since(machine), trouble_began + longest_silence_);
+}
+
 std::optional<NewsItem> Stalls::stalled(MachineId machine, Time since, Time now) const {
   const Time limit = has_connected_[machine] ? timing::kStallLimit : first_limit_;
-  // Time for which the machine was silent altogether says nothing about this pair.
-  if (detector_.silent()[machine] || now - std::max(since, detector_.since(machine)) < limit ||
+  if (detector_.silent()[machine] || now - std::max(since, heard_since(machine, since)) < limit ||
       own_version(machine) % 2 == 1) {
     return std::nullopt;
   }
@@ -41,24 +46,27 @@ void Stalls::apply(const NewsItem& item, Time now) {
   Complaint& complaint = complaints_[{item.subject, item.detail >> 32}];
   const auto version = static_cast<std::uint32_t>(item.detail);
   if (item.kind == NewsItem::Kind::kCleared) {
-    std::uint32_t& cleared = complaint.cleared[item.version == item.subject ? 0 : 1];
-    cleared = std::max(cleared, version);
+    auto& cleared = complaint.cleared[item.version % 2];
+    cleared = std::max(cleared, {version, item.version / 2});
   } else if (version > complaint.version) {
     complaint.version = version;
     complaint.since = now;
   }
 }
 
-std::vector<NewsItem> Stalls::clearances(const MachineSet& absent) const {
+std::vector<NewsItem> Stalls::clearances(const MachineSet& absent, std::uint64_t trials) const {
+  const auto grade = static_cast<std::uint32_t>(std::ranges::upper_bound(kTrialsForGrade, trials) -
+                                                kTrialsForGrade.begin());
   std::vector<NewsItem> found;
   for (const auto& [pair, complaint] : complaints_) {
     const auto [a, b] = pair;
+    const int end = a == self_ ? 0 : 1;
     if (complaint.version % 2 == 0 || absent[a] || absent[b] || (a != self_ && b != self_) ||
-        complaint.cleared[a == self_ ? 0 : 1] == complaint.version) {
+        complaint.grade(end) >= grade) {
       continue;
     }
     found.push_back(
-        {NewsItem::Kind::kCleared, a, std::uint64_t{b} << 32 | complaint.version, self_});
+        {NewsItem::Kind::kCleared, a, std::uint64_t{b} << 32 | complaint.version, 2 * grade + end});
   }
   return found;
 }
@@ -68,8 +76,8 @@ std::vector<Stalls::Pair> Stalls::pairs(const MachineSet& absent, Time age, Time
   for (const auto& [pair, complaint] : complaints_) {
     const auto [a, b] = pair;
     if (complaint.version % 2 == 0 || absent[a] || absent[b]) continue;
-    const Time since =
-        std::max({complaint.since - timing::kStallLimit, detector_.since(a), detector_.since(b)});
+    const Time since = std::max({complaint.since - timing::kStallLimit,
+                                 heard_since(a, complaint.since), heard_since(b, complaint.since)});
     if (now - since >= age) found.push_back(pair);
   }
   return found;
@@ -89,20 +97,38 @@ MachineSet Stalls::involved(const MachineSet& absent, Time now) const {
   return found;
 }
 
+// Each machine's best in any standing complaint.
+std::map<MachineId, std::uint32_t> Stalls::grades(const MachineSet& absent) const {
+  std::map<MachineId, std::uint32_t> found;
+  for (const auto& [pair, complaint] : complaints_) {
+    const auto [a, b] = pair;
+    if (complaint.version % 2 == 0 || absent[a] || absent[b]) continue;
+    found[a] = std::max(found[a], complaint.grade(0));
+    found[b] = std::max(found[b], complaint.grade(1));
+  }
+  return found;
+}
+
+// The sick machine may be the one that proposes, and the last to hear how the trials went.
+MachineSet Stalls::suspects(const MachineSet& absent, Time now) const {
+  std::map<MachineId, std::uint32_t> grade = grades(absent);
+  MachineSet found(absent.size());
+  for (const auto& [a, b] : pairs(absent, timing::kStallLimit + timing::kTrialsTake, now)) {
+    if (grade[a] <= grade[b]) found.set(a);
+    if (grade[b] <= grade[a]) found.set(b);
+  }
+  return found;
+}
+
 MachineSet Stalls::culprits(const MachineSet& absent, Time age, Time now) const {
   // Younger complaints count too, and so do those whose other end has gone for it.
   std::map<MachineId, int> mentions;
-  std::set<MachineId> cleared;
   for (const auto& [pair, complaint] : complaints_) {
-    if (complaint.version % 2 == 0) continue;
-    const auto [a, b] = pair;
-    ++mentions[a], ++mentions[b];
-    if (absent[a] || absent[b]) continue;
-    if (complaint.cleared[0] == complaint.version) cleared.insert(a);
-    if (complaint.cleared[1] == complaint.version) cleared.insert(b);
+    if (complaint.version % 2 == 1) ++mentions[pair.first], ++mentions[pair.second];
   }
+  std::map<MachineId, std::uint32_t> grade = grades(absent);
   const auto blame = [&](MachineId each) {
-    return std::tuple(!cleared.contains(each), mentions[each], each);
+    return std::tuple(kTrialsForGrade.size() - grade[each], mentions[each], each);
   };
   MachineSet found(absent.size());
   for (const auto& [a, b] : pairs(absent, age, now)) {

@@ -1,6 +1,7 @@
 // Pairs of machines whose stream is stuck although both are heard by the rest of the job. The one
 // that notices complains to everybody, and withdraws the complaint if the stream recovers. One pair
-// says nothing about which end is at fault, so each tries its streams on others and clears itself.
+// says nothing about which end is at fault, so each tries new connections to others, one after
+// another. It gets a grade for the longest run of them that succeeded in time.
 #pragma once
 
 #include <array>
@@ -12,6 +13,9 @@ namespace tidelock::protocol::cluster {
 
 class Stalls {
  public:
+  // The runs of trials that earn each grade. A path that loses many packets passes a few by luck.
+  static constexpr std::array<std::uint64_t, 3> kTrialsForGrade{1, 8, 32};
+
   Stalls(MachineId self, const Detector& detector, Time expel_after);
 
   void note_connected(MachineId machine) { has_connected_.set(machine); }
@@ -19,8 +23,10 @@ class Stalls {
   // These return the news to announce, if any.
   std::optional<NewsItem> stalled(MachineId machine, Time since, Time now) const;
   std::optional<NewsItem> recovered(MachineId machine) const;
-  // The news that clears this machine, for each standing complaint in which it is not yet cleared.
-  std::vector<NewsItem> clearances(const MachineSet& absent) const;
+  // The news of this machine's grade after so many trials in a row, for each standing complaint in
+  // which it has a lower one.
+  std::vector<NewsItem> clearances(const MachineSet& absent,
+                                   std::uint64_t trials = kTrialsForGrade.back()) const;
 
   void apply(const NewsItem& item, Time now);
 
@@ -29,6 +35,8 @@ class Stalls {
   MachineSet partners(const MachineSet& absent, Time age, Time now) const;
   // Both machines of every pair.
   MachineSet involved(const MachineSet& absent, Time now) const;
+  // The same, less those whose trials went better than the other's or may still be under way.
+  MachineSet suspects(const MachineSet& absent, Time now) const;
   // One machine of every pair, and few in all.
   MachineSet culprits(const MachineSet& absent, Time age, Time now) const;
 
@@ -37,15 +45,23 @@ class Stalls {
   struct Complaint {
     std::uint32_t version = 0;  // odd while it stands
     Time since{};
-    std::array<std::uint32_t, 2> cleared{};  // for each end, of which version
+    // For each end: the version that its best grade is for, and that grade.
+    std::array<std::pair<std::uint32_t, std::uint32_t>, 2> cleared{};
+
+    std::uint32_t grade(int end) const {
+      return cleared[end].first == version ? cleared[end].second : 0;
+    }
   };
 
   std::uint32_t own_version(MachineId machine) const;
   NewsItem next_version(MachineId machine) const;
   std::vector<Pair> pairs(const MachineSet& absent, Time age, Time now) const;
+  std::map<MachineId, std::uint32_t> grades(const MachineSet& absent) const;
+  Time heard_since(MachineId machine, Time trouble_began) const;
 
   const MachineId self_;
   const Detector& detector_;
+  const Time longest_silence_;
   const Time first_limit_;
   MachineSet has_connected_;  // a stream with this machine, ever
   std::map<Pair, Complaint> complaints_;

@@ -47,7 +47,7 @@ void Dialer::watch_traffic(Link& link, Time now, const std::function<std::uint64
   const bool is_first = std::exchange(looked_at_, now) < std::max(*stalled_since, adopted_at_);
   const std::uint64_t bytes = carried();
   if (!is_first && bytes - carried_ < kMoreThanProbes) return;
-  if (!is_first) link.moved(now);
+  if (!is_first) link.moved(bytes - carried_, now);
   carried_ = bytes;
 }
 

@@ -10,7 +10,9 @@ void Link::connected(Now now) {
   out.restart();
   probe_due_ |= stalled_since_.has_value();  // the last probe may be too old to earn a lease
   // No probe could leave until now, and the handshake has shown that the two can talk.
-  if (!std::exchange(was_connected_, true) && stalled_since_) stalled_since_ = now.running;
+  const bool is_first = !std::exchange(was_connected_, true);
+  if (is_first && stalled_since_) stalled_since_ = now.running;
+  stuck_.connected(now.running, is_first);
 }
 
 void Link::flush(Now now) {
@@ -46,9 +48,18 @@ void Link::received(Bytes frames, Now now) {
   if (stalled_since_ && echo_ > echo_before && std::exchange(crept_, true)) {
     stalled_since_ = now.running;
   }
+  if (echo_ > echo_before) note_answer(now);
   if (in.holding() && !leased(now)) probe(now);
   answer_due_ |= awaited_lease && leased(now);
-  if (echo_ > echo_before && clock_.read(now) - echo_ < timing::kLease) round_trip_at_ = now.real;
+}
+
+void Link::note_answer(Now now) {
+  const bool crowded = crowded_ || peer_crowded_;
+  round_trip_ = clock_.read(now) - echo_;
+  if (round_trip_ >= timing::kLease) return stuck_.answered_late(now.running, crowded);
+  round_trip_at_ = now.real;
+  stuck_.answered_in_time(now.running, crowded);
+  if (stalled_since_) stuck_.probed(now.running);  // a newer probe is under way
 }
 
 void Link::take(Bytes frames, Now now) {
@@ -100,6 +111,7 @@ void Link::read(const FrameHeader& header, Now now) {
 
 void Link::probe_at_once(Now now) {
   probe_due_ = true;
+  stuck_.probed(now.running);
   if (stalled_since_) return;
   stalled_since_ = now.running;
   crept_ = false;
@@ -126,7 +138,9 @@ void Link::check(Now now) {
 void Link::tick(Now now) {
   bypass.tick();
   const auto waiting = out.waiting_since();
-  if (in.holding()) {
+  if (stuck_.since() && !stalled_since_) {
+    probe_at_once(now);  // it has still to show that it has recovered
+  } else if (in.holding()) {
     probe(now);
   } else if (stalled_since_ || echo_ < echo_wanted_ ||
              (waiting && now.running - *waiting >= timing::kProbeEvery)) {

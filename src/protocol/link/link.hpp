@@ -11,6 +11,7 @@
 #include "protocol/link/inbound.hpp"
 #include "protocol/link/lease_clock.hpp"
 #include "protocol/link/outbound.hpp"
+#include "protocol/link/stuck_clock.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::protocol {
@@ -69,11 +70,17 @@ class Link {
   void check(Now now);
   void answer() { answer_due_ = true; }
   bool frame_due() const { return probe_due_ || answer_due_ || must_ask(); }
-  // The running time since which a probe has gone unanswered.
+  // The running time since which a probe has gone unanswered and nothing has moved. A new
+  // connection may help then.
   std::optional<Time> stalled_since() const { return stalled_since_; }
-  // Its bytes are moving, so it is only slow.
-  void moved(Time running) {
+  // The running time since which it has been unable to carry epochs, even if something moves.
+  std::optional<Time> stuck_since() const { return stuck_.since(); }
+  // The latest that has ended.
+  Time round_trip() const { return round_trip_; }
+  // Its connection has carried this much more.
+  void moved(std::uint64_t bytes, Time running) {
     if (stalled_since_) stalled_since_ = running;
+    stuck_.moved(bytes, running);
   }
   bool is_stalled(Now now) const {
     return stalled_since_ && now.running - *stalled_since_ >= timing::kProbeEvery;
@@ -104,6 +111,7 @@ class Link {
   void seal(Now now);
   void take(Bytes frames, Now now);
   void read(const FrameHeader& header, Now now);
+  void note_answer(Now now);
 
   LeaseClock& clock_;
   const Time pace_;
@@ -130,6 +138,8 @@ class Link {
   Time probed_at_ = kLongAgo;
   std::optional<Time> stalled_since_;
   bool crept_ = false;  // the echo has advanced during this stall
+  StuckClock stuck_;
+  Time round_trip_{};
 
   Time peer_probed_at_ = kLongAgo;  // in real time
   Time round_trip_at_ = kLongAgo;   // in real time

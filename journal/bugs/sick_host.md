@@ -1,0 +1,52 @@
+# A host that answers heartbeats but cannot carry epochs
+
+**Found by** a tester of grey failures (a model): with a round trip of 0.9 s at one host, healthy ranks still waited after 740 s. A reader (a model) suspected that a lossy host gets its healthy peer expelled.
+
+## Five causes
+
+`cases/network/sick_host` and the simulator's `late-path`, `lossy-path` and `thin-path` showed five.
+
+| Cause | How we knew | Fix |
+|---|---|---|
+| Late answers counted as progress, though they earn no lease. So did any 4 KiB, including the same bytes again on each new connection | 89 of 100 seeds of `late-path` left a call blocked. Four real runs of four hung | `StuckClock` runs until an answer comes in time |
+| One lucky answer ended a wait, or withdrew a complaint | With 60% loss and `--expel-after 30`, an ensemble on six hosts was unfinished at 75 s, with no event | After a wait longer than the lease, three more answers in a row are needed. The same run then took 31 s, twice |
+| One lucky trial cleared the lossy host, and the tie went against the later host | With 60 to 70% loss, the healthy host was expelled in 4 of 8 runs | Trials are graded by their longest run, and each has 0.85 s. Voters spare the better end, since the sick host may propose before it has heard |
+| A late proposer began a new ballot every second. None finished, and each made the next proposer wait anew | 26 of 300 seeds of `late-path`, once the first cause was gone. Those that I traced had the first machine sick | A proposer waits 1, 4 and then 9 times as long for its own ballots |
+| Each return from a silence restarted the times of a stuck pair, so a machine that flaps was never expelled | By reading; a unit test shows it | A silence postpones each of them by `--expel-after` at most, or 10 s |
+
+## Telling sickness from work
+
+The released contract says that work is no fault, and a thin link with a large put also has no answer for a minute.
+
+| Option | Why not, or why |
+|---|---|
+| Pass over a waiter that has no lease | Helps only waiters. A holder, a message or a barrier still hangs |
+| One clock for dials and complaints | A link behind its own deep queue would be dialled again, start its transfer anew, and never finish. So the old clock still decides on dials and promises |
+| Ask the kernel for TCP's round trip | It cannot tell a late path from a queue that our own data fills. Its average also needs 14 samples to follow a jump to 0.9 s. Not built |
+| Allow 8 s plus the backlog at some least rate | A late host with 2 MiB under way would get over a minute. Not built |
+| **Bytes excuse the wait while they move, but count little once late answers get past them** | A probe behind a queue gets no answer until that drains. On a late path, answers keep coming |
+
+A crowded machine's answers can be late from load alone, so those are excused, but for 20 s at most: probes alone can make a sick machine look crowded.
+`crowd --machines 1000 --pause 2 --seconds 15` has the same fingerprint before and after.
+
+## Results
+
+Four hosts as network namespaces, `--expel-after 5`, one run each unless stated, with 15 jobs at once on three cores. The time is from the fault until the healthy hosts had exited.
+
+| Fault | Seconds | Before |
+|---|---|---|
+| Round trip of 0.86 or 1 s | 11; 13 if it is the first host | Hung |
+| 1 s, and it sends 100 messages a second | 16 | Hung |
+| 1 s, with 1 MiB under way; 2.8 s | 20; 24 | Hung; not run |
+| 60 to 65% loss each way, 14 runs | 10 to 19 | 15 to over 65, or the wrong host |
+| 50% loss | 29 | Not run |
+| 30% loss, with puts of 1 MiB | 27 | Over 65 |
+| 40% loss | Not expelled in 45 s. The healthy ranks had done their epochs in 3.3 s | The same |
+| 16 kbit/s from a queue of 2 s | 10 | 11 |
+
+## What is left
+
+- A host that loses 40% of its packets does carry epochs, a few each second, and whoever waits for its ranks goes at their pace. Naming it as slow is another job.
+- A host whose own bulk transfer keeps a network queue over 0.85 s for 8 s is taken for sick on its other links. It does hang their users.
+- A link thinner than 4 KiB/s now counts as stuck. The old limit was 0.5 KiB/s.
+- The simulator's frames are tiny, so only unit tests and real cases cover the rules about bytes.
