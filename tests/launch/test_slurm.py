@@ -73,6 +73,31 @@ def test_a_later_job_gets_the_nodes_that_are_left(mpi, site):
     assert "node2 is not in the Slurm allocation, whose nodes are node1, node3" in result.stderr
 
 
+def test_jobs_side_by_side_take_different_slots_and_free_them(mpi, site):
+    Path("rank").write_text("echo $SLURMD_NODENAME >> $1; until [ -e go ]; do sleep .1; done\n")
+    Path("script").write_text(
+        f"""
+        {mpi.mpiexec} -n 2 sh rank a & {mpi.mpiexec} -n 2 -ppn 2 sh rank b &
+        {mpi.mpiexec} -n 2 sh rank c &
+        until [ "$(cat a b c 2>/dev/null | wc -l)" = 6 ]; do sleep .1; done
+        {mpi.mpiexec} -n 1 printenv SLURMD_NODENAME > crowded 2>&1
+        touch go; wait
+        {mpi.mpiexec} -n 3 sh rank later
+        """
+    )
+    result = site.run("salloc", "-Q", "-N3", "-n6", "sh", "script")
+    *jobs, later = (sorted(Path(job).read_text().split()) for job in ("a", "b", "c", "later"))
+    assert sorted(jobs) == [[f"node{number}"] * 2 for number in (1, 2, 3)]
+    assert later == ["node1", "node1", "node2"] and result.stderr == ""
+    assert Path("crowded").read_text().endswith("shares their hosts\nnode1\n")
+
+
+def test_a_job_that_a_rank_starts_stays_on_its_node(mpi, site):
+    member = [mpi.mpiexec, "-n", 2, "hostname"]
+    result = site.run("salloc", "-N2", "-n2", mpi.mpiexec, "-l", *member)
+    assert sorted(result.stdout.splitlines()) == ["[0] node1"] * 2 + ["[1] node2"] * 2
+
+
 @pytest.fixture
 def lab(mpi, network, tmp_path):
     """Two nodes of four CPUs, under names that are in no DNS."""

@@ -1,5 +1,6 @@
 #include "launch/link/remote_start.hpp"
 
+#include <sys/auxv.h>
 #include <sys/epoll.h>
 #include <sys/wait.h>
 
@@ -19,6 +20,8 @@
 namespace tidelock::launch {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr std::size_t kMostSaidBytes = 1000;
 
 std::vector<MachineId> remote_machines(const Plan& plan) {
@@ -29,24 +32,64 @@ std::vector<MachineId> remote_machines(const Plan& plan) {
   return machines;
 }
 
+// A host that serves a folder to the others often has a link where they mount it. The kernel's
+// path to the folder then exists on that host alone, and the one that the user typed on all.
+fs::path typed_directory() {
+  const char* typed = std::getenv("PWD");
+  std::error_code absent;
+  return typed != nullptr && fs::equivalent(typed, ".", absent) ? typed : fs::current_path(absent);
+}
+
+void move_paths(Plan& plan, const std::string& from, const std::string& to) {
+  const auto move = [&](std::string& path) {
+    if ((path + "/").starts_with(from + "/")) path.replace(0, from.size(), to);
+  };
+  for (Program& program : plan.programs) move(program.directory);
+  move(plan.output.stdout_pattern);
+  move(plan.output.stderr_pattern);
+}
+
+std::string quote(const std::string& word) {
+  return formatted("'{}'", boost::replace_all_copy(word, "'", "'\\''"));
+}
+
+// In words that C shells understand too.
+std::string agent_command(const Plan& plan, MachineId machine) {
+  const auto run = [&](const std::string& mpiexec) {
+    return formatted("exec {} {} {}", quote(mpiexec), kAgentOption, machine);
+  };
+  const std::string& real = plan.remote.mpiexec;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const fs::path typed = typed_directory() / reinterpret_cast<const char*>(getauxval(AT_EXECFN));
+  if (typed == real) return run(real);
+  return formatted("test -x {} && {}; {}", quote(real), run(real), run(typed));
+}
+
+std::string invitation_to(const Plan& plan) {
+  std::error_code absent;
+  return pack({{"version", TIDELOCK_VERSION},
+               {"plan", plan},
+               {"directory", fs::current_path(absent).string()},
+               {"typed_directory", typed_directory().string()}});
+}
+
 Strings ssh_command(const Plan& plan, MachineId machine) {
   Strings command = plan.remote.shell;
   if (command[0] == "ssh" || command[0].ends_with("/ssh")) {
     command.insert(command.end(), {"-x", "-T", "-o", "BatchMode=yes"});  // nobody is there to ask
   }
-  const std::string quoted = boost::replace_all_copy(plan.remote.mpiexec, "'", "'\\''");
   command.push_back(plan.hosts[machine].login);
-  command.push_back(formatted("exec '{}' {} {}", quoted, kAgentOption, machine));
+  command.push_back(agent_command(plan, machine));
   return command;
 }
 
 // Whoever picks the launcher by its name must not pick srun too, which answers SIGTERM by killing
 // the ranks.
-std::string other_name_of(const std::filesystem::path& mpiexec) {
-  const std::filesystem::path mpirun = mpiexec.parent_path() / "mpirun";
+std::string other_name_of(const fs::path& mpiexec) {
+  const fs::path mpirun = mpiexec.parent_path() / "mpirun";
   std::error_code absent;
-  const bool usable = program_invocation_short_name != mpirun.filename() &&
-                      std::filesystem::equivalent(mpirun, mpiexec, absent);
+  const bool usable =
+      program_invocation_short_name != mpirun.filename() && fs::equivalent(mpirun, mpiexec, absent);
   return usable ? mpirun : mpiexec;
 }
 
@@ -60,10 +103,7 @@ Strings start_command(const Plan& plan, MachineId machine) {
 }  // namespace
 
 RemoteStarter::RemoteStarter(const Plan& plan, engine::Poller& poller, Failure on_exit)
-    : plan_(plan),
-      poller_(poller),
-      on_exit_(std::move(on_exit)),
-      invitation_(pack({{"version", TIDELOCK_VERSION}, {"plan", plan}})) {
+    : plan_(plan), poller_(poller), on_exit_(std::move(on_exit)), invitation_(invitation_to(plan)) {
   const std::vector<MachineId> machines = remote_machines(plan);
   waiting_.assign(machines.begin(), machines.end());
   log_in();
@@ -133,7 +173,12 @@ std::pair<Plan, MachineId> read_invitation(const std::string& which) {
     throw UserError(
         formatted("this host has Tidelock {}, but the launcher has {}", TIDELOCK_VERSION, version));
   }
-  const Plan plan = invitation.at("plan");
+  Plan plan = invitation.at("plan");
+  std::error_code absent;
+  if (const std::string real = invitation.at("directory");
+      !real.empty() && !fs::exists(real, absent)) {
+    move_paths(plan, real, invitation.at("typed_directory"));
+  }
   return {plan, parse_integer(which, kAgentOption, 0, std::ssize(plan.hosts) - 1)};
 }
 

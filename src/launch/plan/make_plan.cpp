@@ -11,6 +11,7 @@
 #include "base/format.hpp"
 #include "launch/link/json.hpp"
 #include "launch/plan/key.hpp"
+#include "launch/plan/slot_claims.hpp"
 #include "launch/plan/slurm.hpp"
 #include "launch/system/deadline.hpp"
 #include "launch/system/files.hpp"
@@ -91,6 +92,7 @@ std::vector<HostEntry> allocation_for(const CommandLine& request) {
     return by_srun ? slurm::allocated_hosts() : std::vector<HostEntry>{};
   }
   if (slurm::in_allocation()) {
+    if (slurm::is_among_ranks()) return {};
     slurm::refuse_copies();
     return slurm::allocated_hosts();
   }
@@ -158,8 +160,9 @@ void make_addresses_meaningful(Plan& plan) {
       plan.hosts, [](const Host& host) { return !host.local && !host.address.ip.is_loopback(); });
   plan.remote.launcher.ip = Ip::loopback();
   if (far == plan.hosts.end() || plan.self) return;
-  plan.remote.launcher.ip = plan.interface.empty() ? source_address_for(far->name, far->address.ip)
-                                                   : interface_address(plan.interface);
+  // A login node may lack the interface. A host of the job that does says so itself.
+  const std::optional<Ip> own = find_interface(plan.interface);
+  plan.remote.launcher.ip = own ? *own : source_address_for(far->name, far->address.ip);
   for (Host& host : plan.hosts) {
     if (host.address.ip.is_loopback()) host.address.ip = plan.remote.launcher.ip;
   }
@@ -235,13 +238,19 @@ Plan make_plan(CommandLine request) {
   }
   plan.remote.by_srun = request.launcher != "ssh" && slurm::in_allocation();
   const std::vector<HostEntry> allocated = allocation_for(request);
-  if (request.hosts.empty()) request.hosts = allocated;
+  const bool takes_allocation = request.hosts.empty() && !allocated.empty();
+  if (takes_allocation) request.hosts = allocated;
   if (request.hosts.empty()) {
     if (!request.self.empty()) throw UserError("--self needs --hostfile");
     request.hosts = stand_ins(std::max<MachineId>(request.machines, 1));
     plan.stand_ins = true;
   }
-  plan.machine_of = place_ranks(request.hosts, request.order, count_ranks(request));
+  const Rank ranks = count_ranks(request);
+  if (takes_allocation && request.self.empty()) {
+    const char* id = std::getenv(slurm::in_allocation() ? "SLURM_JOB_ID" : "PBS_NODEFILE");
+    request.hosts = claim_slots(id != nullptr ? id : "", allocated, request.order, ranks);
+  }
+  plan.machine_of = place_ranks(request.hosts, request.order, ranks);
   request.hosts = DistinctHosts(request.hosts).hosts;
   if (!request.self.empty()) plan.self = find_self(request);
   if (!request.key_file.empty()) require_private(request.key_file);

@@ -181,6 +181,10 @@ std::string NodeFinder::names() const {
   return list_names(names);
 }
 
+bool is_among_ranks() {
+  return !variable(kJobVariable).empty() && count_in(variable("SLURM_NTASKS")) > 1;
+}
+
 void refuse_copies() {
   // Of the tasks of `srun --pty bash`, only the first has a terminal, and the rest end at once.
   const bool shell = !variable("SLURM_PTY_PORT").empty() && variable("SLURM_PROCID") == "0";

@@ -10,6 +10,8 @@ bool in_allocation();
 // The nodes that every component of the allocation still has. Says which it has lost, and throws
 // UserError.
 std::vector<HostEntry> allocated_hosts();
+// Whether one of a job's several ranks has run this command. Its own job then belongs on its host.
+bool is_among_ranks();
 // Throws UserError if srun has started several copies of this command.
 void refuse_copies();
 

@@ -36,6 +36,19 @@ std::vector<std::pair<std::string, Ip>> list_interfaces() {
   return found;
 }
 
+bool is_in_subnet(const Ip& ip, const std::string& subnet) {
+  const auto slash = subnet.find('/');
+  if (slash == std::string::npos) return false;
+  const std::optional<Ip> base = Ip::parse(subnet.substr(0, slash));
+  if (!base) throw UserError(formatted("'{}' is not a subnet, such as 10.8.0.0/16", subnet));
+  const long width = base->family() == AF_INET ? 32 : 128;
+  const long bits = parse_integer(subnet.substr(slash + 1), "a subnet's length", 0, width);
+  for (long bit = 0; bit < 128 - width + bits; ++bit) {
+    if (((ip.bytes[bit / 8] ^ base->bytes[bit / 8]) & (0x80 >> bit % 8)) != 0) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 std::string host_name() {
@@ -64,11 +77,18 @@ Ip resolve(const std::string& name) {
   return ip;
 }
 
+std::optional<Ip> find_interface(const std::string& name) {
+  for (const auto& [interface, address] : list_interfaces()) {
+    if (interface == name || is_in_subnet(address, name)) return address;
+  }
+  return std::nullopt;
+}
+
 Ip interface_address(const std::string& name) {
+  if (const std::optional<Ip> ip = find_interface(name)) return *ip;
   Strings names;
   for (const auto& [interface, address] : list_interfaces()) {
-    if (interface == name) return address;
-    names.push_back(interface);
+    names.push_back(formatted("{} ({})", interface, to_string(address)));
   }
   throw UserError(
       formatted("no interface {} has an IPv4 address; these do: {}", name, fmt::join(names, ", ")));

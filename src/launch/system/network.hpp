@@ -13,6 +13,8 @@ inline constexpr std::uint16_t kDefaultPort = 7460;
 
 std::string host_name();
 bool is_own_address(Ip ip);
+// This host's address on the interface of that name, or in a subnet such as "10.8.0.0/16".
+std::optional<Ip> find_interface(const std::string& name);
 
 // These throw UserError.
 Ip resolve(const std::string& name);

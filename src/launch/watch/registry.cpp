@@ -15,6 +15,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+bool is_unattended(const Fd& file) { return flock(file.get(), LOCK_EX | LOCK_NB) == 0; }
+
+}  // namespace
+
 // Not under XDG_RUNTIME_DIR or TMPDIR, which end with a login and differ between sessions.
 fs::path private_folder() {
   const char* chosen = std::getenv("TIDELOCK_RUN_DIR");
@@ -28,10 +32,6 @@ fs::path private_folder() {
   }
   return folder;
 }
-
-bool is_unattended(const Fd& file) { return flock(file.get(), LOCK_EX | LOCK_NB) == 0; }
-
-}  // namespace
 
 Registration::Registration(const Plan& plan, bool runs_here, bool write) {
   try {

@@ -9,6 +9,9 @@
 
 namespace tidelock::launch {
 
+// Where this user's notes on this host are. Throws if others could write there.
+std::filesystem::path private_folder();
+
 struct JobNote {
   std::string id;
   std::string program;
