@@ -21,8 +21,8 @@ Hiding variables was my whole plan, and fixed the CPUs only. What a step of one 
 | | `--gpus-per-node=2`, on the richer node alone | refused |
 | | `--gpus=2`, on the richer node alone | 2 |
 
-So the counts are read from `scontrol --details show job`. The poorest nodes share a step, and each
-richer node has its own. Tidelock then deals out the device lists, and sets `SLURM_LOCALID`, by which wrapper scripts
+So the counts are read from `scontrol --details show job`. Each node has [a step of its own](step-for-each-node.md), which asks
+for them with `--gpus`. Tidelock then deals out the device lists, and sets `SLURM_LOCALID`, by which wrapper scripts
 pick a GPU and which had been 0 for all. The tests use device files in place of GPUs, and no control
 groups. No other release of Slurm has been tried.
 

@@ -92,6 +92,13 @@ def test_jobs_side_by_side_take_different_slots_and_free_them(mpi, site):
     assert Path("crowded").read_text().endswith("shares their hosts\nnode1\n")
 
 
+def test_the_limit_on_processes_grows_with_the_sruns(mpi, site):
+    shown = f"exec {mpi.mpiexec} sh -c 'cat /proc/$LAUNCHER/limits'"
+    limited = ["prlimit", "--nproc=4096:", "sh", "-c", f"export LAUNCHER=$$; {shown}"]
+    lines = site.run("salloc", "-N3", *limited).stdout.splitlines()
+    assert {line.split()[2] for line in lines if "processes" in line} == {str(4096 + 3 * 6)}
+
+
 def test_a_job_that_a_rank_starts_stays_on_its_node(mpi, site):
     member = [mpi.mpiexec, "-n", 2, "hostname"]
     result = site.run("salloc", "-N2", "-n2", mpi.mpiexec, "-l", *member)
@@ -122,7 +129,7 @@ def test_ranks_get_the_cpus_of_all_their_nodes_tasks(mpi, lab):
 
 
 def test_ranks_see_the_jobs_nodes_and_a_step_that_is_asked_to_outlive_an_oom_kill(mpi, lab):
-    what = "$SLURM_NODEID $SLURM_NNODES $SLURM_JOB_NUM_NODES $SLURM_OOM_KILL_STEP"
+    what = "$SLURM_NODEID $SLURM_NNODES $SLURM_JOB_NUM_NODES $SLURM_OOM_KILL_STEP $SLURM_PTY_PORT"
     seen = seen_by_ranks(mpi, lab, "-N2 -n2", what, setup="export SLURM_OOM_KILL_STEP=1")
     assert seen == ["0 2 2 0", "1 2 2 0"]
 

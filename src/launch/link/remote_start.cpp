@@ -2,6 +2,7 @@
 
 #include <sys/auxv.h>
 #include <sys/epoll.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -93,6 +94,15 @@ std::string other_name_of(const fs::path& mpiexec) {
   return usable ? mpirun : mpiexec;
 }
 
+// A common soft limit of 4,096 would not do for 1,000 nodes.
+void allow_sruns(std::size_t count) {
+  constexpr rlim_t kThreadsEach = 6;
+  rlimit limit{};
+  getrlimit(RLIMIT_NPROC, &limit);
+  limit.rlim_cur += std::min(limit.rlim_max - limit.rlim_cur, rlim_t{count} * kThreadsEach);
+  setrlimit(RLIMIT_NPROC, &limit);
+}
+
 Strings start_command(const Plan& plan, MachineId machine) {
   if (!plan.remote.by_srun) return ssh_command(plan, machine);
   return slurm::srun_command(
@@ -105,6 +115,7 @@ Strings start_command(const Plan& plan, MachineId machine) {
 RemoteStarter::RemoteStarter(const Plan& plan, engine::Poller& poller, Failure on_exit)
     : plan_(plan), poller_(poller), on_exit_(std::move(on_exit)), invitation_(invitation_to(plan)) {
   const std::vector<MachineId> machines = remote_machines(plan);
+  if (plan.remote.by_srun) allow_sruns(machines.size());
   waiting_.assign(machines.begin(), machines.end());
   log_in();
 }

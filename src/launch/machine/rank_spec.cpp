@@ -37,6 +37,7 @@ Variables variables_for(const Plan& plan, const Program& program, bool local) {
         plan.remote.by_srun ? slurm::describes_tasks(setting) : !belongs_to_host(setting);
     if (!local && missing) assign(variables, setting);
   }
+  if (plan.remote.by_srun && !local) variables.erase(slurm::kTerminalVariable);
   for (const std::string& setting : program.environment) assign(variables, setting);
   // mpi4py would reduce objects on a hidden communicator, which no revocation reaches.
   variables.try_emplace("MPI4PY_RC_FAST_REDUCE", "0");

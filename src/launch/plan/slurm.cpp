@@ -187,7 +187,7 @@ bool is_among_ranks() {
 
 void refuse_copies() {
   // Of the tasks of `srun --pty bash`, only the first has a terminal, and the rest end at once.
-  const bool shell = !variable("SLURM_PTY_PORT").empty() && variable("SLURM_PROCID") == "0";
+  const bool shell = !variable(kTerminalVariable).empty() && variable("SLURM_PROCID") == "0";
   if (shell || count_in(variable("SLURM_STEP_NUM_TASKS")) <= 1) return;
   throw UserError(
       "srun started several copies of mpiexec, and each would run the whole job; "
@@ -205,7 +205,7 @@ bool describes_tasks(const std::string& setting) {
                              [&](const char* sign) { return name.find(sign) != name.npos; });
 }
 
-// srun kills a whole step when its connection to one node breaks, even under --no-kill, so no two
+// srun kills a whole step when one of its nodes has rebooted, even under --no-kill, so no two
 // machines share a step. Whatever the site's defaults, a rank that ends must not end the step.
 Strings srun_command(const Plan& plan, MachineId machine, const Strings& command) {
   Strings words{"env"};
@@ -215,11 +215,13 @@ Strings srun_command(const Plan& plan, MachineId machine, const Strings& command
   }
   const auto& [node, component, gpus] = plan.hosts[machine].slurm;
   // Releases before 24.11 would refuse the option that this variable stands for.
+  words.emplace_back("SLURM_OOM_KILL_STEP=0");
+  // srun lets a step outlive a broken connection only if this is set, as it is for a user's shell.
+  words.push_back(formatted("{}=0", kTerminalVariable));
   words.insert(words.end(),
-               {"SLURM_OOM_KILL_STEP=0", "srun", "--no-kill", "--kill-on-bad-exit=0", "--wait=0",
-                "--mpi=none", "--overlap", "--whole", "--cpu-bind=none", "--input=all",
-                "--export=ALL", "--ntasks-per-node=1", "--job-name=tidelock", "--nodes=1",
-                "--ntasks=1", "--nodelist=" + node});
+               {"srun", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--overlap",
+                "--whole", "--cpu-bind=none", "--input=all", "--export=ALL", "--ntasks-per-node=1",
+                "--job-name=tidelock", "--nodes=1", "--ntasks=1", "--nodelist=" + node});
   // Left to itself, the step would get only as many GPUs as one of the user's tasks.
   if (gpus > 0) words.push_back(formatted("--gpus={}", gpus));
   if (component != SlurmShare::kWhole) words.push_back(formatted("--het-group={}", component));

@@ -6,6 +6,9 @@
 
 namespace tidelock::launch::slurm {
 
+// Set for the tasks of `srun --pty`. An agent has it too, and must keep it from the ranks.
+inline constexpr const char* kTerminalVariable = "SLURM_PTY_PORT";
+
 bool in_allocation();
 // The nodes that every component of the allocation still has. Says which it has lost, and throws
 // UserError.
