@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from string import Template
 
-from generator import c_headers, c_wrappers, fortran_entries, fortran_modules
+from generator import c_headers, c_wrappers, fortran_check, fortran_entries, fortran_modules
 from generator.model import Description
 from generator.parse import read_description
 
@@ -43,6 +43,8 @@ def generate_fortran(description: Description, build: Path) -> None:
         write(build / folder / "mpif.h", "mpif.h", {**parts, "integers": parts[integers]})
     write(build / "include/mpif-ext.h", "mpif-ext.h", parts)
     write(build / "generated/fortran/modules.f90", "modules.f90", parts)
+    rows = {"rows": fortran_check.rows(description)}
+    write(build / "generated/fortran/check/routines.inc", "routines.inc", rows)
     for prefix in "", "p":
         entries = {"entries": fortran_entries.entries(description, prefix)}
         write(build / f"generated/fortran/{prefix}mpi_entries.cpp", "entries.cpp", entries)

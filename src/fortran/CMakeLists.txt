@@ -34,6 +34,8 @@ add_custom_command(OUTPUT modules.o
   DEPENDS ${generated}/modules.f90)
 
 sources_in(fortran_sources .)
+sources_in(check_sources ./check)
+list(REMOVE_ITEM fortran_sources ${check_sources})
 add_library(tidelock_fortran SHARED ${fortran_sources} modules.o
   ${generated}/mpi_entries.cpp ${generated}/pmpi_entries.cpp)
 target_include_directories(tidelock_fortran PRIVATE ${CMAKE_SOURCE_DIR}/src)
@@ -42,6 +44,21 @@ target_compile_definitions(tidelock_fortran PRIVATE TIDELOCK_GFORTRAN=${is_gfort
 target_compile_options(tidelock_fortran PRIVATE -fno-plt)
 target_link_libraries(tidelock_fortran PRIVATE mpi_abi)
 make_lean_library(tidelock_fortran ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+
+# The wrapper's check reads a dump that only gfortran makes.
+if(is_gfortran)
+  set(checker libexec/tidelock/check_fortran)
+  add_executable(check_fortran ${check_sources})
+  target_include_directories(check_fortran
+    PRIVATE ${CMAKE_SOURCE_DIR}/src ${CMAKE_BINARY_DIR}/generated ${CMAKE_BINARY_DIR}/include)
+  target_link_libraries(check_fortran PRIVATE fmt::fmt-header-only)
+  if(HAS_STATIC_CXX_RUNTIME AND NOT TIDELOCK_SANITIZE)
+    target_link_options(check_fortran PRIVATE -static-libstdc++)
+  endif()
+  set_property(TARGET check_fortran
+    PROPERTY RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec/tidelock)
+  add_dependencies(tidelock_fortran check_fortran)
+endif()
 
 foreach(name mpifort mpif90 mpif77)
   add_compiler_wrapper(${name} ${fortran} FC "-ltidelock_fortran -lmpi_abi" ${fortran_options})

@@ -1,7 +1,8 @@
 #!/bin/sh
-# class_component.sh BIN [control]: gfortran gives a class(*) dummy the wrong cells of a component,
+# class_component.sh BIN [FORM]: gfortran gives a class(*) dummy the wrong cells of a component,
 # and a receive fills those with no error. `control` declares the dummy real.
 BIN=$(cd "$1" && pwd) WORK=$(mktemp -d)
+. "$(dirname "$0")/../lib/fortran.sh"
 trap 'rm -rf "$WORK"' EXIT
 cd "$WORK" || exit 2
 cat > p.F90 <<'END'
@@ -24,7 +25,7 @@ contains
 end
 END
 [ "$2" = control ] && form='real(8)' || form='class(*)'
-"$BIN/mpifort" -O2 "-DFORM=$form" p.F90 -o p || exit 2
+build_or_be_refused "$2" -O2 "-DFORM=$form" p.F90 -o p
 timeout -k 5 60 "$BIN/mpiexec" -n 1 ./p > out
 cat out
 grep -q ' ok=1' out

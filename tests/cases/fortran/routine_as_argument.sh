@@ -1,7 +1,8 @@
 #!/bin/sh
-# routine_as_argument.sh BIN [control]: with `use mpi`, MPI_Send given to an external dummy takes an
+# routine_as_argument.sh BIN [FORM]: with `use mpi`, MPI_Send given to an external dummy takes an
 # address for a descriptor. `control` gives the dummy its interface.
 BIN=$(cd "$1" && pwd) WORK=$(mktemp -d)
+. "$(dirname "$0")/../lib/fortran.sh"
 trap 'rm -rf "$WORK"' EXIT
 cd "$WORK" || exit 2
 cat > p.F90 <<'END'
@@ -24,7 +25,7 @@ contains
 end
 END
 [ "$2" = control ] && form='procedure(MPI_Send)' || form='external'
-"$BIN/mpifort" -O2 "-DFORM=$form" p.F90 -o p || exit 2
+build_or_be_refused "$2" -O2 "-DFORM=$form" p.F90 -o p
 timeout -k 5 60 "$BIN/mpiexec" -n 1 ./p > out
 cat out
 grep -q ' ok=1' out

@@ -1,7 +1,8 @@
 #!/bin/sh
-# wrapped_component.sh BIN [control]: gfortran gives the program's own routine a copy of cells%u,
+# wrapped_component.sh BIN [FORM]: gfortran gives the program's own routine a copy of cells%u,
 # and a receive that is begun there fills the copy, with no error. `control` passes a plain array.
 BIN=$(cd "$1" && pwd) WORK=$(mktemp -d)
+. "$(dirname "$0")/../lib/fortran.sh"
 trap 'rm -rf "$WORK"' EXIT
 cd "$WORK" || exit 2
 cat > p.F90 <<'END'
@@ -31,7 +32,7 @@ contains
 end
 END
 [ "$2" = control ] && buffer=plain || buffer=cells%u
-"$BIN/mpifort" -O2 "-DBUFFER=$buffer" p.F90 -o p || exit 2
+build_or_be_refused "$2" -O2 "-DBUFFER=$buffer" p.F90 -o p
 timeout -k 5 60 "$BIN/mpiexec" -n 1 ./p > out
 cat out
 grep -q ' ok=1' out

@@ -1,0 +1,100 @@
+#include "fortran/check/callees.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "fortran/check/routines.hpp"
+#include "fortran/check/variable.hpp"
+
+namespace tidelock::fortran::check {
+namespace {
+
+constexpr int kDeepest = 4;  // procedures may be recursive
+
+// Parts of the names of the routines that can end an operation, or the use of memory.
+constexpr std::array<Text, 11> kEndings{"wait",     "test",         "get_status", "flush",
+                                        "unlock",   "fence",        "complete",   "detach",
+                                        "win_free", "request_free", "finalize"};
+
+bool is_within(const Scope* inner, const Scope* outer) {
+  return inner != nullptr && (inner == outer || is_within(inner->host, outer));
+}
+
+}  // namespace
+
+Callees::Callees(const std::deque<Dump>& dumps) {
+  for (const Dump& dump : dumps) {
+    for (const Scope& scope : dump.scopes) procedures_.emplace(scope.name, &scope);
+  }
+}
+
+const Scope* Callees::procedure_of(const Call& call) const {
+  const Symbol* symbol = call.scope->find(call.name);
+  if (symbol == nullptr || symbol->has("DUMMY") || symbol->has("POINTER")) return nullptr;
+  const auto [first, last] = procedures_.equal_range(call.name);
+  for (auto each = first; each != last; ++each) {
+    const Scope* host = each->second->host;
+    const bool is_it = host == nullptr ? !symbol->has("-PROC") || symbol->has("EXTERNAL")
+                       : is_within(call.scope, host)
+                           ? host->find(call.name) == symbol
+                           : symbol->has("USE-ASSOC(" + std::string(host->name) + ")");
+    if (is_it) return each->second;
+  }
+  return nullptr;
+}
+
+std::optional<Dummy> Callees::dummy_for(const Call& call, std::size_t place) const {
+  const Scope* procedure = procedure_of(call);
+  const Symbol* own = procedure != nullptr ? procedure->find(procedure->name) : nullptr;
+  if (own == nullptr) return std::nullopt;
+  const std::vector<Text> names = split(own->dummies, ' ');
+  const Symbol* symbol = place < names.size() ? procedure->find(names[place]) : nullptr;
+  if (symbol == nullptr) return std::nullopt;
+  return Dummy{procedure, names[place], symbol};
+}
+
+bool Callees::may_complete(const Scope& procedure, int depth) const {
+  const bool calls_function = std::ranges::any_of(procedure.symbols, [](const auto& entry) {
+    const Symbol& symbol = entry.second;
+    return symbol.has("FUNCTION") && symbol.has("OUTER-DEPENDENCY") && !symbol.has("INTRINSIC") &&
+           generic_name(entry.first).empty();
+  });
+  return calls_function || std::ranges::any_of(procedure.calls, [&](const Call& call) {
+           if (const Text name = generic_name(call.name); !name.empty()) {
+             return std::ranges::any_of(kEndings,
+                                        [&](Text ending) { return contains(name, ending); });
+           }
+           const Scope* callee = procedure_of(call);
+           return callee == nullptr || depth == kDeepest || may_complete(*callee, depth + 1);
+         });
+}
+
+Uses Callees::uses_of(const Dummy& dummy, int depth) const {
+  Uses uses;
+  for (const Call& call : dummy.procedure->calls) {
+    const Routine* routine = routine_of(call);
+    for (std::size_t place = 0; place < call.arguments.size(); ++place) {
+      const std::optional<Variable> argument = Variable::of(call.arguments[place], *call.scope);
+      if (!argument || argument->root != dummy.symbol) continue;
+      Uses one;
+      if (routine != nullptr) {
+        one.is_buffer = std::ranges::count(routine->buffers, place, &BufferArgument::place) > 0;
+        one.outlasts_call = one.is_buffer && routine->is_lasting;
+        one.is_packed = !takes_descriptors(call.name);
+      } else if (const auto next = dummy_for(call, place); next && depth < kDeepest) {
+        one = uses_of(*next, depth + 1);
+      }
+      uses.is_buffer |= one.is_buffer;
+      uses.outlasts_call |= one.outlasts_call;
+      uses.is_packed |=
+          one.outlasts_call && one.is_packed && call.arguments[place].ends_with("(FULL)");
+    }
+  }
+  const Text shape = dummy.symbol->shape;
+  uses.is_packed |= contains(shape, "AS_EXPLICIT") || contains(shape, "AS_ASSUMED_SIZE") ||
+                    dummy.symbol->has("CONTIGUOUS");
+  uses.outlasts_call = uses.outlasts_call && !may_complete(*dummy.procedure, depth);
+  return uses;
+}
+
+}  // namespace tidelock::fortran::check

@@ -1,0 +1,62 @@
+// The declarations and calls of a source file, as -fdump-fortran-original prints them. What cannot
+// be understood is left out, so that it is never refused.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <unordered_map>
+
+#include "fortran/check/text.hpp"
+
+namespace tidelock::fortran::check {
+
+// A variable, a component, a derived type or a procedure.
+struct Symbol {
+  bool has(Text attribute) const { return contains(attributes, attribute); }
+
+  Text name;  // of a component
+  Text type;  // such as "REAL 8" or "DERIVED cell"
+  Text attributes;
+  Text shape;  // such as "2 [0] AS_EXPLICIT 0 3 1 4"; empty for a scalar
+  Text dummies;
+  Text associated_with;
+  std::vector<Symbol> components;
+};
+
+struct Scope;
+
+struct Call {
+  Text name;
+  std::vector<Text> arguments;  // in the order of the dummies
+  const Scope* scope;
+};
+
+// A program unit, a procedure, or a construct with names of its own.
+struct Scope {
+  // These look in the enclosing scopes too, and may return null.
+  const Symbol* find(Text wanted) const;
+  const Symbol* find_variable(Text wanted) const;  // null too if the name is ambiguous
+  const Symbol* find_type(Text wanted) const;
+  const Scope& procedure() const {
+    return name.empty() && host != nullptr ? host->procedure() : *this;
+  }
+
+  const Scope* host = nullptr;
+  Text name;  // empty for a construct
+  std::unordered_map<Text, Symbol> symbols;
+  // The dump calls a variable by its own name, even where `use` has given it another.
+  std::unordered_multimap<Text, const Symbol*> renamed;
+  std::vector<Call> calls;  // of a procedure and its constructs, but for those under `if (.false.)`
+};
+
+struct Dump {
+  Dump(std::string source_file, std::string printed);
+  Dump(const Dump&) = delete;
+  Dump& operator=(const Dump&) = delete;
+
+  const std::string source;
+  const std::string text;
+  std::deque<Scope> scopes;
+};
+
+}  // namespace tidelock::fortran::check

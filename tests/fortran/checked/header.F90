@@ -1,0 +1,109 @@
+! Calls with mpif.h. A comment after a call gives the verdict of mpifort's check.
+#define POST(buffer) call MPI_Irecv(buffer, n, MPI_INTEGER, 0, 0, MPI_COMM_SELF, q, e)
+#define SEND(buffer) call MPI_Send(buffer, n, MPI_INTEGER, 0, 0, MPI_COMM_SELF, e)
+module grids
+  type cell
+    integer :: h, u, layers(3)
+    integer, allocatable :: deep(:, :)
+    integer :: plane(2, 2)
+  end type
+  integer :: shared(4, 4)
+end module
+
+subroutine sections(n, dummy, assumed)
+  use grids, renamed => shared
+  implicit none
+  include 'mpif.h'
+  integer :: n, q, e, i, dummy(n, *), assumed(:, :), field(0:3, 4), thin(1, 4), picks(2)
+  integer(8) :: wide
+  integer(MPI_ADDRESS_KIND) :: address
+  integer, allocatable :: grown(:, :)
+  type(cell) :: cells(4), one
+  complex :: z(4)
+  character(8) :: word
+  POST(field)
+  POST(field(:, 2))
+  POST(field(1:2, 2))
+  POST(field(0:3, 2:3))
+  POST(field(1, 2))
+  POST(field(1, 2:2))
+  POST(field(wide, i:i))
+  POST(field(0:n, :))
+  POST(field(0:3:1, 1))
+  POST(thin(1, :))
+  POST(dummy(1:n, 2:3))
+  POST(grown(:, i))
+  POST(cells(2)%u)
+  POST(cells(i)%layers)
+  POST(one%deep(:, 1))
+  POST(word(2:5))
+  SEND(field(1, :))
+  SEND(cells%u)
+  call MPI_Isend('it''s (', 6, MPI_CHARACTER, 0, 0, MPI_COMM_SELF, q, e)
+  call MPI_Irecv(field(1, :), 0, MPI_INTEGER, 0, 0, MPI_COMM_SELF, q, e)
+  POST(field(1, :)) ! error
+  POST(field(wide, :)) ! error
+  POST(field(0:3:2, 1)) ! error
+  POST(field(3:0:-1, 1)) ! error
+  POST(field(1:n, 1:2)) ! error
+  POST(field(picks, 1)) ! error
+  POST(renamed(1:3, :)) ! error
+  POST(dummy(2, 1:4)) ! error
+  POST(assumed(2, 1:4)) ! error
+  POST(one%plane(1, :)) ! error
+  POST(cells%u) ! error
+  POST(cells(2:3)%layers(1)) ! error
+  POST(z%re) ! error
+10 if (n > 1) POST(field(2, :)) ! error
+  call PMPI_Put(field(1, :), 4, MPI_INTEGER, 0, address, 4, MPI_INTEGER, q, e) ! error
+  call MPI_Get_address(field(1, :), address, e) ! error
+  POST(grown(1, :)) ! warning
+  POST(field(1, 1:n)) ! warning
+  POST(one%deep(i, :)) ! warning
+  call MPI_F_sync_reg(field(1, :)) ! warning
+  if (kind(n) == 8) then
+    POST(field(1, :))
+  else if (kind(n) == 4) then
+    POST(field(1, :)) ! error
+  else
+    if (n > 1) POST(field(1, :))
+  end if
+  block
+    integer :: field(1, 4)
+    POST(field(1, :))
+  end block
+  POST(field(1, :)) ! error
+  associate (column => field(:, 1), row => field(1, :), u => cells%u)
+    SEND(column)
+    SEND(u)
+    SEND(row(2))
+    SEND(row) ! error until 14
+  end associate
+end subroutine
+
+subroutine same_name(n)
+  use grids, renamed => shared
+  include 'mpif.h'
+  integer :: shared(2, 4), q, e
+  POST(renamed(1:2, 1))
+  POST(renamed(:, :))
+  POST(shared(1:2, :))
+end subroutine
+
+subroutine kinds(room, n)
+  implicit none
+  include 'mpif.h'
+  real(8) :: x(4), y(4), either(4), room(*)
+  real(4) :: small(4)
+  integer :: n, e
+  call MPI_Allreduce(small, y(1), 0, MPI_REAL, MPI_SUM, MPI_COMM_SELF, e)
+  call MPI_Allreduce(MPI_IN_PLACE, small, n, MPI_REAL, MPI_SUM, MPI_COMM_SELF, e)
+  call MPI_Gather(small, 4, MPI_REAL, y, 4, MPI_REAL, 0, MPI_COMM_SELF, e)
+  if (n == 4) call MPI_Bcast(either, 4, MPI_REAL, 0, MPI_COMM_SELF, e)
+  if (n == 8) call MPI_Bcast(either, 4, MPI_REAL8, 0, MPI_COMM_SELF, e)
+  call MPI_Allreduce(MPI_IN_PLACE, x, n, MPI_REAL, MPI_MAX, MPI_COMM_SELF, e) ! error
+  call MPI_Bcast(x, 4, MPI_REAL, 0, MPI_COMM_SELF, e) ! error
+  call MPI_Bcast(small, 4, MPI_DOUBLE_PRECISION, 0, MPI_COMM_SELF, e) ! warning
+  call MPI_Bcast(y, 8, MPI_REAL, 0, MPI_COMM_SELF, e) ! warning
+  call MPI_Bcast(room, n, MPI_REAL, 0, MPI_COMM_SELF, e) ! warning
+end subroutine

@@ -1,0 +1,101 @@
+"""mpifort's check of calls that use the wrong memory."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+WRONG = """\
+      subroutine halo(field)
+      include 'mpif.h'
+      integer field(4, 4), request, error
+      call MPI_Irecv(field(%s), 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF,
+     &  request, error)
+      end
+"""
+PROJECT = """
+cmake_minimum_required(VERSION 3.22)
+project(model Fortran)
+find_package(MPI REQUIRED)
+set(CMAKE_Fortran_COMPILER_LAUNCHER ${MPI_Fortran_COMPILER} --check)
+add_library(model halo.f)
+target_link_libraries(model MPI::MPI_Fortran)
+"""
+
+
+@pytest.fixture
+def mpifort(mpi, tmp_path):
+    def run(*arguments):
+        return mpi.spawn(mpi.build / "bin/mpifort", *arguments, cwd=tmp_path).wait(check=False)
+
+    if not run("--version").stdout.startswith("GNU Fortran"):
+        pytest.skip("the check needs gfortran")
+    return run
+
+
+@pytest.mark.parametrize("name", ["header.F90", "modules.f90"])
+def test_each_call_gets_its_verdict(mpifort, name):
+    source = Path(__file__).parent / "checked" / name
+    version = int(mpifort("-dumpversion").stdout.split(".")[0])
+    expected = set()
+    for number, line in enumerate(source.read_text().splitlines(), 1):
+        mark = re.search(r"\) ! (error|warning)(?: until (\d+))?$", line)
+        if mark and version <= int(mark[2] or version):
+            expected.add((str(number), mark[1]))
+    result = mpifort("--check", "-ffree-line-length-none", "-fdefault-real-8", source)
+    found = set(re.findall(rf"{name}:(\d+): (error|warning): ", result.stderr))
+    if version > 15:  # whose own faults are unknown, so that the check only warns of them
+        found, expected = ({number for number, _ in each} for each in (found, expected))
+    assert (found, result.returncode) == (expected, 1), result.stderr
+
+
+def test_a_wrong_call_is_refused_with_its_line_and_remedy(mpifort, tmp_path):
+    (tmp_path / "halo.f").write_text(WRONG % "1, :")
+    result = mpifort("-w", "-c", "halo.f", "-o", "out.o")
+    assert re.match(r"halo.f:[45]: error: argument 1 of mpi_irecv .*\n  Remedy: ", result.stderr)
+    assert result.returncode == 1 and not (tmp_path / "out.o").exists()
+    assert mpifort("-E", "-cpp", "halo.f").returncode == 0
+    assert mpifort("--no-check", "-c", "halo.f", "-o", "out.o").returncode == 0
+    assert (tmp_path / "out.o").exists()
+
+
+def test_the_check_of_a_right_file_says_and_leaves_nothing(mpifort, tmp_path):
+    (tmp_path / "halo.f").write_text(WRONG % ":, 1")
+    assert mpifort("--check", "halo.f").returncode == 0
+    assert mpifort("-cpp", "-MD", "-MF", "needs", "-c", "halo.f", "-oout.o").stderr == ""
+    assert sorted(path.name for path in tmp_path.glob("[hno]*")) == ["halo.f", "needs", "out.o"]
+
+
+def test_a_wrong_datatype_that_no_option_caused_is_a_warning(mpifort, tmp_path):
+    call = "call MPI_Allreduce(MPI_IN_PLACE, x, 1, MPI_REAL, MPI_SUM, MPI_COMM_SELF, i)"
+    (tmp_path / "sum.f90").write_text(f"use mpi\nreal(8) x\n{call}\nend\n")
+    result = mpifort("-c", "sum.f90")
+    assert result.returncode == 0 and result.stderr.startswith("sum.f90:3: warning: ")
+    assert mpifort("-w", "-c", "sum.f90").stderr == ""
+
+
+def test_the_compiler_reports_a_syntax_error_once(mpifort, tmp_path):
+    (tmp_path / "halo.f").write_text(WRONG % "(")
+    result = mpifort("--check", "halo.f")
+    assert (result.returncode, result.stderr.count("Error:")) == (1, 1)
+
+
+def test_a_call_is_followed_into_another_file_of_the_command(mpifort, tmp_path):
+    text = (Path(__file__).parent / "checked/modules.f90").read_text()
+    (tmp_path / "halos.f90").write_text(text[: text.index("subroutine handing_on")])
+    (tmp_path / "step.f90").write_text("use halos\ntype(cell) :: c(3)\ncall post(c%u)\nend\n")
+    assert mpifort("--check", "halos.f90", "step.f90").stderr.startswith("step.f90:3: error: ")
+
+
+@pytest.mark.unsanitized  # FindMPI drops the sanitizer's options
+def test_cmake_runs_the_check_as_a_launcher(mpi, mpifort, tmp_path):
+    (tmp_path / "CMakeLists.txt").write_text(PROJECT)
+    (tmp_path / "halo.f").write_text(WRONG % ":, 1")
+    compiler = mpifort("-show").stdout.split()[0]
+    settings = [f"-DMPI_HOME={mpi.build}", f"-DCMAKE_Fortran_COMPILER={compiler}"]
+    mpi.spawn("cmake", "-GNinja", "-S.", "-Bout", *settings, cwd=tmp_path).wait()
+    mpi.spawn("cmake", "--build", "out", cwd=tmp_path).wait()
+    assert (tmp_path / "out/libmodel.a").exists()
+    (tmp_path / "halo.f").write_text(WRONG % "1, :")
+    result = mpi.spawn("cmake", "--build", "out", cwd=tmp_path).wait(check=False)
+    assert result.returncode != 0 and re.search(r"halo.f:[45]: error: ", result.stdout)
