@@ -16,4 +16,4 @@ That comes too late if they have exited. So each beat says whether a folder has 
 The status is still 0 if the room runs out only during the cut, or by a quota, and the host's ranks have all exited before the write fails, and the cut outlasts the job. `mpiexec` says that it had no last word from the host.
 By then no engine is left to carry the news. Failing every job with an unheard host would fail those whose output is safe in the spool, and holding each rank's exit until its output is safe would make every job's end wait for its reader.
 
-**Tests.** `operator/full_spool` and `late_spool`, whose form `filled` is expected to fail.
+**Tests.** `operator/full_spool` and `late_spool`. The prediction has since given way to [a reserve](../reserved-spool.md).

@@ -58,14 +58,33 @@ def test_bytes_pass_unchanged_to_a_slow_reader(mpi, tmp_path):
     assert (tmp_path / "out").read_bytes() == data
 
 
-def test_a_ranks_filter_is_waited_for_and_its_daemon_is_not(mpi):
+@pytest.mark.parametrize("linger, status", [(0, 0), (1.5, 1)])
+def test_a_ranks_daemon_is_killed_and_then_its_filter_finishes(mpi, linger, status):
     script = "exec > >(sleep 1; sort -n); sleep 600 & echo 2; echo 1"
-    job = mpi.spawn(mpi.mpiexec, "bash", "-c", script)
-    result = job.wait(timeout=20)
-    assert result.stdout == "1\n2\n" and not job.pids()
-    assert re.fullmatch(
+    job = mpi.spawn(mpi.mpiexec, "--linger", linger, "bash", "-c", script)
+    result = job.wait(timeout=20, check=False)
+    assert result.stdout == "1\n2\n" and result.returncode == status and not job.pids()
+    assert re.match(
         r"tidelock: \S+ killed what ranks on \S+ left running.*: sleep\n", result.stderr
     )
+    assert ("--linger" in result.stderr) == (status != 0)
+
+
+def test_no_linger_names_nothing_if_nothing_is_left(mpiexec):
+    assert mpiexec("--linger", 0, "-n", 4, "--machines", 4, "true").stderr == ""
+
+
+def test_a_filter_that_prints_for_ever_does_not_hold_the_job(mpi):
+    reader = "while head -c 2000000 | grep -c y; do sleep .1; done > /dev/null"
+    script = f"set -o pipefail; {mpi.mpiexec} --linger 1 bash -c 'exec > >(yes)' | {reader}"
+    result = mpi.spawn("bash", "-c", script).wait(timeout=40, check=False)
+    assert result.returncode == 1 and "left running" in result.stderr
+
+
+def test_a_reader_that_pauses_costs_a_leftover_no_time(mpi):
+    script = f"{mpi.mpiexec} --linger 2 sh -c 'seq 3000000 &' | (sleep 5; wc -l)"
+    result = mpi.spawn("sh", "-c", script).wait()
+    assert result.stdout == "3000000\n" and result.stderr == ""
 
 
 BUSY = "for ((end = SECONDS + 3; SECONDS < end;)); do :; done"

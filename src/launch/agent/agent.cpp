@@ -24,9 +24,8 @@ namespace tidelock::launch {
 namespace {
 
 constexpr Time kTurn = 100ms;
-// How long what the ranks leave running may take after a job that succeeded, and one that failed.
-constexpr Time kTimeForLeftovers = 30s;
-constexpr Time kHurriedTimeForLeftovers = 2s;
+// The most that leftovers get after a job that failed, and filters once the rest has been killed.
+constexpr Time kShortLinger = 2s;
 
 void take_on(const Inheritance& inheritance) {
   umask(inheritance.umask);
@@ -101,7 +100,8 @@ class Agent {
                                          uplink_.send("input_wanted", {{"piece", piece}});
                                        }});
     dup2(open_null().get(), STDIN_FILENO);
-    uplink_.send("ready", {{"address", address}});
+    uplink_.reserve_spool(parts_.ranks.size());
+    uplink_.send("ready", {{"can_spool", uplink_.can_spool()}, {"address", address}});
   }
 
   void give_up(const std::string& reason, int status) {
@@ -150,50 +150,39 @@ class Agent {
     }
   }
 
-  // Waiting for the job's reader takes nothing from `left`. But it could go on for ever, so it
-  // counts against what is no filter whenever `wait_counts`. Returns the time that filters are
-  // owed.
-  Time watch_leftovers(Leftovers& leftovers, Time left, const std::function<bool()>& wait_counts) {
-    Time counted_to = clock_.running();
-    Time waited{};
-    while (left > waited && leftovers.look(clock_.running(), streams_->output_waits())) {
+  // Takes turns while `any_left`, for up to `left`. With `spares_pause`, time in which the job's
+  // reader takes nothing does not count.
+  void linger(Time left, bool spares_pause, const std::function<bool()>& any_left) {
+    for (Time counted_to = clock_.running(); left > 0s && any_left();) {
       const Time before = clock_.running();
-      printed_ = false;
       // A look reads all of /proc, and a turn passes on only one pipeful.
-      child_changed_ = false;
+      printed_ = child_changed_ = false;
       while (!child_changed_ && clock_.running() - before < kTurn) turn();
-      if (hurried_) left = std::min(left, kHurriedTimeForLeftovers);
+      const bool hurries = hurried_ || called_off_;
+      if (hurries) left = std::min(left, kShortLinger);
       const Time since = std::exchange(counted_to, clock_.running());
-      if (uplink_.has_room() || hurried_) {
-        left -= counted_to - since;
-      } else if (wait_counts()) {
-        waited += counted_to - since;
-      }
+      if (!spares_pause || hurries || printed_ || uplink_.has_room()) left -= counted_to - since;
     }
-    return std::max<Time>(left, 0s);
   }
 
   void await_leftovers(Json& outcome) {
     const bool succeeded = outcome.at("status") == 0;
-    input_pipes_.insert(streams_->input_identity());
-    Leftovers leftovers(input_pipes_);
-    Time owed =
-        watch_leftovers(leftovers, succeeded ? kTimeForLeftovers : kHurriedTimeForLeftovers,
-                        [&] { return !succeeded || (printed_ && !leftovers.has_filters()); });
-    // The others may have kept the filters' pipes open until now.
-    const bool cut_others = leftovers.keep_only_filters();
-    if (!leftovers.killed().empty()) owed += kHurriedTimeForLeftovers;
-    watch_leftovers(leftovers, owed, [] { return false; });
-    const bool cut_filters = leftovers.give_up();
-    if (cut_others || cut_filters) {
+    // The agent's own helpers need a moment to die.
+    const Time limit = std::max(from_seconds(plan_.limits.linger_s), kTurn);
+    linger(succeeded ? limit : std::min(limit, kShortLinger), succeeded && limit > kTurn,
+           Leftovers::any);
+    Leftovers leftovers;
+    linger(kShortLinger, true, [&] { return leftovers.kill_all_but_readers(); });
+    const bool cut_readers = leftovers.kill_all();
+    if (succeeded ? leftovers.killed().empty() : !cut_readers) return;
+    if (plan_.limits.linger_s > 0) {
       outcome["flaw"] = {
           {"status", 1},
           {"reason", formatted("output may be lost: on {}, a process that a rank left running had "
-                               "to be killed at its work; make the rank's script wait for it or "
-                               "end it",
+                               "to be killed; end it in the rank's script, give it longer with "
+                               "--linger, or use --linger 0 if it does not matter",
                                plan_.hosts[self_].name)}};
     }
-    if (succeeded ? leftovers.killed().empty() : !cut_filters) return;
     Json record = new_record(plan_, "leftovers_killed", self_, self_);
     record["cause"] = list_names({leftovers.killed().begin(), leftovers.killed().end()});
     uplink_.publish("events", {{"records", Json::array({record})}});
@@ -208,7 +197,10 @@ class Agent {
 
   void stand_in_for_launcher() {
     // The launcher may never hear of the loss from this host.
-    if (uplink_.spool_error() != 0 && !std::exchange(told_loss_, true)) engine_->fail_ranks();
+    if (uplink_.is_out_of_room() && !std::exchange(told_loss_, true)) {
+      engine_->fail_ranks();
+      uplink_.say_here("this host is running out of room for output, so the job will fail");
+    }
     const double limit = plan_.limits.run_timeout_s;
     if (!uplink_.attended() && limit > 0 && job_time_ > from_seconds(limit)) {
       engine_->abort_job({{"status", kTimeLimitStatus}, {"reason", time_limit_reason(limit)}});
@@ -308,7 +300,6 @@ class Agent {
     if (type == "events") uplink_.publish(type, message);
     if (type == "flaw") uplink_.send(type, flaw_ = message);
     if (type == "gone") job_end_.machine_gone(message.at("machine"));
-    if (type == "input_pipe") input_pipes_.insert(message.at("identity").get<std::string>());
     if (type == "follow" &&
         others_.follow(message.at("leader"), Time(message.at("greeted_at").get<Time::rep>()))) {
       engine_->suspend(true);
@@ -357,7 +348,6 @@ class Agent {
   std::optional<EngineProcess> engine_;
   std::optional<Registration> registration_;
   std::string launcher_trouble_ = "it does not answer";
-  std::set<std::string> input_pipes_;  // that ranks read, and so their helpers may have inherited
   std::map<int, std::uint64_t> signal_serials_;
   Json flaw_;
   Json outcome_;

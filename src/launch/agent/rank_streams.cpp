@@ -4,13 +4,12 @@
 #include <poll.h>
 #include <sys/epoll.h>
 
-#include <algorithm>
+#include <array>
 #include <boost/algorithm/string/replace.hpp>
 #include <cstring>
 #include <filesystem>
 
 #include "base/clock.hpp"
-#include "base/file_identity.hpp"
 #include "base/format.hpp"
 #include "launch/system/files.hpp"
 
@@ -47,7 +46,6 @@ RankStreams::RankStreams(const Plan& plan, std::vector<RankSpec>& ranks, engine:
       input_ = std::move(pipe.write);
       set_nonblocking(input_.get());
     }
-    input_identity_ = file_identity(spec.input.get());
   }
 }
 
@@ -124,11 +122,6 @@ bool RankStreams::input_is_used_up() const {
   if (!input_ || !unwritten_input_.empty()) return false;
   pollfd closed{.fd = input_.get()};
   return poll(&closed, 1, 0) == 0 && !holds_unread_bytes(input_);
-}
-
-bool RankStreams::output_waits() const {
-  return std::ranges::any_of(sources_,
-                             [](const Source& source) { return holds_unread_bytes(source.pipe); });
 }
 
 void RankStreams::end_input() {

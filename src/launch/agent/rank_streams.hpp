@@ -28,9 +28,7 @@ class RankStreams {
   bool has_had_input() const { return pieces_ > 0; }
   // Rank 0 has read all that it has been given, and there was to be more.
   bool input_is_used_up() const;
-  const std::string& input_identity() const { return input_identity_; }
 
-  bool output_waits() const;
   void tick(Time now);
   // Passes on all that is left, once the ranks have ended.
   void drain();
@@ -56,7 +54,6 @@ class RankStreams {
   std::list<Source> sources_;
   std::vector<Source*> parked_;  // unread until the sink has room, which holds up their ranks
   Fd input_;
-  std::string input_identity_;
   std::string unwritten_input_;
   std::uint64_t pieces_ = 0;
 };

@@ -16,20 +16,34 @@ constexpr std::size_t kBytesPerRecord = 256;   // about
 constexpr std::size_t kProbeBytes = 16 << 10;  // more than any packet
 // The launcher's host is then taken to be lost, as TCP by itself would take it.
 constexpr Time kLongestCut = 900s;
-// More than a host usually has left to write once its ranks have exited.
-constexpr std::size_t kLastOutputBytes = 16 << 20;
+// What a rank's two pipes hold, and as much again that has been read from them.
+constexpr std::size_t kBytesPerRank = 256 << 10;
 
 // The launcher holds every agent's window while its reader is slow.
 std::size_t window_bytes(const Plan& plan) {
   return std::clamp<std::size_t>((32 << 20) / plan.hosts.size(), 64 << 10, 4 << 20);
 }
 
+// How much may be on its way to the spool.
+std::size_t spool_window_bytes(const Plan& plan) {
+  return std::max<std::size_t>(window_bytes(plan), 1 << 20);
+}
+
 }  // namespace
 
 Uplink::Uplink(const Plan& plan, MachineId self, engine::Poller& poller, const RunningClock& clock,
                Fd socket, Handlers handlers)
-    : plan_(plan), self_(self), poller_(poller), clock_(clock), handlers_(std::move(handlers)) {
+    : plan_(plan),
+      self_(self),
+      poller_(poller),
+      clock_(clock),
+      handlers_(std::move(handlers)),
+      spool_({plan.programs[0].directory, "/tmp"}) {
   connect(std::move(socket));
+}
+
+void Uplink::reserve_spool(std::size_t ranks) {
+  if (!is_local()) spool_.reserve(spool_window_bytes(plan_) + ranks * kBytesPerRank);
 }
 
 void Uplink::connect(Fd socket) {
@@ -119,7 +133,9 @@ bool Uplink::has_backlog() {
 bool Uplink::can_deliver() {
   if (launcher_stopped()) return false;
   if (attended()) return unacknowledged_bytes_ < window_bytes(plan_);
-  return !transcript_ || transcript_->console().has_room();
+  if (!transcript_) return true;
+  const Writer& writer = transcript_->console().writer();
+  return writer.taken() - writer.written() < spool_window_bytes(plan_);
 }
 
 void Uplink::on_message(const std::string& type, const Json& message) {
@@ -174,23 +190,16 @@ void Uplink::tick() {
       now - dialled_at_ >= (gone_ ? kSilentAfter : kBeatInterval))
     redial();
   if (now >= next_beat_ && channel_->unsent_bytes() == 0) {
-    could_spool_ = can_spool();
-    send("beat", {{"can_spool", could_spool_}});
+    send("beat");
     next_beat_ = now + kBeatInterval;
   }
   // Without room here, what was sent is better kept for a launcher that is only stopped.
-  if (!attended() && (could_spool_ || gone_ || !channel_->host_answers())) write_unacknowledged();
+  if (!attended() && (can_spool() || gone_ || !channel_->host_answers())) write_unacknowledged();
   while (!backlog_.empty() && can_deliver()) {
     Json kept = backlog_.pop();
     deliver(kept.at(0), std::move(kept.at(1)));
   }
   if (transcript_) transcript_->tick(read_clock());
-}
-
-// The working directory is asked last, since its server may hang.
-bool Uplink::can_spool() const {
-  return is_local() || has_free_space("/tmp", kLastOutputBytes) ||
-         has_free_space(plan_.programs[0].directory, kLastOutputBytes);
 }
 
 // The launcher may have shown some of it, and a line twice is better than a line lost.
@@ -220,14 +229,13 @@ Transcript& Uplink::own_transcript() {
     const Fd unwritable(open("/dev/null", O_RDONLY | O_CLOEXEC));
     for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) dup2(unwritable.get(), stream);
   }
-  const std::string name = plan_.spool_name(plan_.hosts[self_].name);
-  const Strings spool_paths{plan_.programs[0].directory + "/" + name, "/tmp/" + name};
+  spool_.set_name(plan_.spool_name(plan_.hosts[self_].name));
   Fd events_file;
   try {
     events_file = open_events_file(plan_.output.events_file, O_NONBLOCK);
   } catch (const UserError&) {  // NOLINT(bugprone-empty-catch): the lines are still written
   }
-  return transcript_.emplace(plan_, std::move(events_file), spool_paths);
+  return transcript_.emplace(plan_, std::move(events_file), &spool_);
 }
 
 }  // namespace tidelock::launch

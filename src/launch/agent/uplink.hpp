@@ -25,6 +25,12 @@ class Uplink {
   Uplink(const Plan& plan, MachineId self, engine::Poller& poller, const RunningClock& clock,
          Fd socket, Handlers handlers);
 
+  // Sets room aside for all that so many ranks can have printed, and nobody has yet written.
+  void reserve_spool(std::size_t ranks);
+  bool can_spool() const { return is_local() || spool_.has_reserve(); }
+  // Whether output may be lost from now on, or has been.
+  bool is_out_of_room() { return spool_.ran_short() || spool_error() != 0; }
+
   void send(std::string_view type, Json message = Json::object());
   // For "output" and "events".
   void publish(const std::string& type, Json message);
@@ -67,7 +73,6 @@ class Uplink {
   bool is_local() const { return plan_.hosts[self_].local; }
   bool launcher_stopped() const { return spooling_ && is_local() && !gone_; }
   bool can_deliver();
-  bool can_spool() const;
   void deliver(const std::string& type, Json message);
   bool nothing_gets_through() const;
   void write_unacknowledged();
@@ -78,6 +83,7 @@ class Uplink {
   engine::Poller& poller_;
   const RunningClock& clock_;
   Handlers handlers_;
+  Spool spool_;
   std::optional<Channel> channel_;
   std::deque<Published> unacknowledged_;
   Backlog backlog_;
@@ -99,7 +105,6 @@ class Uplink {
   bool spooling_ = false;
   bool probe_lost_ = false;
   bool has_spooled_ = false;
-  bool could_spool_ = true;  // at the latest beat
   int earlier_spool_error_ = 0;
   std::optional<Transcript> transcript_;
 };

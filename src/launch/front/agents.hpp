@@ -25,7 +25,7 @@ class Agents {
     bool hung_up = false;
     bool spool_told = false;
     bool loss_told = false;
-    bool can_spool = true;  // at its latest beat
+    bool can_spool = true;  // it has reserved room for its last output
     bool ready = false;
     bool stopped = false;
     bool suspended = false;  // it has confirmed the latest Ctrl-Z

@@ -161,7 +161,8 @@ class Launcher {
 
   // Freeing large windows takes time, and an agent that is doing so still has output to send.
   bool hears_leftovers() {
-    return clock_.running() < *farewell_at_ + 10 * kFarewell &&
+    return clock_.running() <
+               *farewell_at_ + 10 * kFarewell + from_seconds(plan_.limits.linger_s) &&
            count([&](auto& one) { return !one.ended && !agents_.silent(one); }) > 0;
   }
 
@@ -180,11 +181,10 @@ class Launcher {
       transcript_.show(type, message);
       agent.unwritten.emplace_back(agent.received, transcript_.console().writer().taken());
       if (type == "events") note_losses(message.at("records"));
-    } else if (type == "beat") {
-      agent.can_spool = message.at("can_spool");
     } else if (type == "hello") {
       repeat_orders(agent);
     } else if (type == "ready") {
+      agent.can_spool = message.at("can_spool");
       on_ready(agent, message.at("address"));
     } else if (type == "failed") {
       const bool own = message.contains("machine") && !plan_.stand_ins;

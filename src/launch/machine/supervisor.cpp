@@ -68,7 +68,6 @@ class MachineSupervisor final : public engine::Supervisor {
   void rank_attached(Rank rank, pid_t pid) override {
     ranks_.attached(rank, pid);
     if (rank == first_rank_) agent_.send("attached", {{"pid", pid}});
-    if (const auto pipe = input_pipe_of(pid)) agent_.send("input_pipe", {{"identity", *pipe}});
   }
 
   void rank_corrupted(Rank rank) override { ranks_.signal(rank, SIGKILL); }

@@ -153,6 +153,12 @@ const std::vector<Option> kOptions = {
      [](GivenOption& use) {
        use.request.plan.limits.run_timeout_s = parse_seconds(use.values[0], use.name, 0);
      }},
+    {"--linger", "SECONDS",
+     "wait this long for what ranks leave running, then fail (default: 30; 0 kills it and "
+     "succeeds)",
+     [](GivenOption& use) {
+       use.request.plan.limits.linger_s = parse_seconds(use.values[0], use.name, 0);
+     }},
     {"--expel-after", "SECONDS", "expel a machine that is silent this long (default: 30, least 5)",
      [](GivenOption& use) {
        use.request.plan.limits.expel_after_s =

@@ -55,6 +55,7 @@ struct Limits {
   double hold_limit_s = 600;
   double start_timeout_s = 60;
   double run_timeout_s = 0;  // 0 for none
+  double linger_s = 30;
 };
 
 // How hosts other than the launcher's are started, and how they call back.

@@ -4,7 +4,6 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
-#include <sys/statvfs.h>
 
 #include <array>
 #include <filesystem>
@@ -70,14 +69,6 @@ int write_all(int fd, std::string_view text) {
     }
   }
   return 0;
-}
-
-bool has_free_space(const std::string& directory, std::size_t bytes) {
-  struct statvfs disk {};
-  if (access(directory.c_str(), W_OK) != 0 || statvfs(directory.c_str(), &disk) != 0) return false;
-  // A file system without a limit gives 0 as its total.
-  return (disk.f_blocks == 0 || disk.f_bavail * disk.f_frsize >= bytes) &&
-         (disk.f_files == 0 || disk.f_favail > 0);
 }
 
 Fd file_holding(std::string_view text) {

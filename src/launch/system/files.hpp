@@ -24,8 +24,6 @@ std::string read_to_end(int fd);
 std::string read_file(const std::string& path, std::string_view what);
 // Returns 0, or the errno that stopped it.
 int write_all(int fd, std::string_view text);
-// Whether a new file in `directory` could take `bytes`, quotas aside.
-bool has_free_space(const std::string& directory, std::size_t bytes);
 // An unnamed file that holds `text`, for another process to read at its own pace.
 Fd file_holding(std::string_view text);
 Fd open_null();

@@ -73,19 +73,12 @@ std::vector<pid_t> list_children() {
 }
 
 std::vector<pid_t> descendants_of(pid_t ancestor) {
-  return descendants_of_each({ancestor}).at(ancestor);
-}
-
-std::map<pid_t, std::vector<pid_t>> descendants_of_each(const std::vector<pid_t>& ancestors) {
   auto children = children_by_parent();
-  std::map<pid_t, std::vector<pid_t>> families;
-  for (const pid_t ancestor : ancestors) {
-    std::vector<pid_t>& found = families[ancestor] = std::exchange(children[ancestor], {});
-    for (std::size_t i = 0; i < found.size(); ++i) {
-      for (const pid_t child : std::exchange(children[found[i]], {})) found.push_back(child);
-    }
+  std::vector<pid_t> found = std::exchange(children[ancestor], {});
+  for (std::size_t i = 0; i < found.size(); ++i) {
+    for (const pid_t child : std::exchange(children[found[i]], {})) found.push_back(child);
   }
-  return families;
+  return found;
 }
 
 Strings own_environment() {

@@ -30,8 +30,6 @@ std::string output_of(const Strings& command);
 void reap_children(const std::function<void(pid_t, int wait_status)>& handler);
 std::vector<pid_t> list_children();
 std::vector<pid_t> descendants_of(pid_t ancestor);
-// None of the `ancestors` may descend from another.
-std::map<pid_t, std::vector<pid_t>> descendants_of_each(const std::vector<pid_t>& ancestors);
 // Makes this process the parent of descendants that lose their own.
 void adopt_orphans();
 // For a process that does not lead its session.

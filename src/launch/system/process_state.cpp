@@ -1,6 +1,7 @@
 #include "launch/system/process_state.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -8,7 +9,6 @@
 #include <filesystem>
 
 #include "base/fd.hpp"
-#include "base/file_identity.hpp"
 #include "base/format.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/text.hpp"
@@ -129,48 +129,13 @@ std::optional<pid_t> parent_of(pid_t pid) {
   return status ? std::optional(static_cast<pid_t>(status.number("PPid"))) : std::nullopt;
 }
 
-std::optional<std::string> input_pipe_of(pid_t pid) {
+bool reads_a_pipe(pid_t pid) {
   struct stat input {};
-  if (stat(formatted("/proc/{}/fd/0", pid).c_str(), &input) < 0 || !S_ISFIFO(input.st_mode)) {
-    return std::nullopt;
-  }
-  return file_identity(input);
-}
-
-bool has_unread_input(pid_t pid) {
-  const std::string path = formatted("/proc/{}/fd/0", pid);
-  return holds_unread_bytes(Fd(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
-}
-
-std::vector<std::string> named_pipes_of(pid_t pid) {
-  std::vector<std::string> pipes;
-  const auto note = [&](const fs::path& path, auto examine) {
-    if (struct stat about{}; examine(path.c_str(), &about) == 0 && S_ISFIFO(about.st_mode)) {
-      pipes.push_back(file_identity(about));
-    }
-  };
-  const fs::path directory = formatted("/proc/{}/cwd", pid);
-  // These links are not followed, since /dev/stdout would be the caller's.
-  for (const std::string& word : arguments_of(pid)) note(directory / word, lstat);
-  for (const fs::path& link : entries_of(formatted("/proc/{}/fd", pid))) {
-    std::error_code closed;
-    // A link's permissions are its descriptor's mode.
-    const fs::perms mode = fs::symlink_status(link, closed).permissions();
-    const bool reads = (mode & fs::perms::owner_write) == fs::perms::none;
-    if (reads && fs::read_symlink(link, closed).is_absolute()) note(link, stat);
-  }
-  return pipes;
+  return stat(formatted("/proc/{}/fd/0", pid).c_str(), &input) == 0 && S_ISFIFO(input.st_mode);
 }
 
 std::vector<std::string> arguments_of(pid_t pid) {
   return split(kernel_file(formatted("/proc/{}/cmdline", pid)), std::string_view("\0", 1));
-}
-
-bool is_at_work(pid_t pid) {
-  return std::ranges::any_of(entries_of(formatted("/proc/{}/task", pid)), [](const fs::path& task) {
-    const char state = Status(task).state();
-    return state == 'R' || state == 'D';
-  });
 }
 
 std::string program_name_of(pid_t pid) {

@@ -25,17 +25,10 @@ enum class Halt : std::uint8_t {
 };
 
 std::optional<pid_t> parent_of(pid_t pid);
-// The identity of a process's standard input, if that is a pipe.
-std::optional<std::string> input_pipe_of(pid_t pid);
-// Whether that pipe holds anything.
-bool has_unread_input(pid_t pid);
-// The identities of the named pipes that are among its arguments, or that it has open for reading
-// alone, even if they have been removed.
-std::vector<std::string> named_pipes_of(pid_t pid);
+// As its standard input.
+bool reads_a_pipe(pid_t pid);
 // Empty once it has ended.
 std::vector<std::string> arguments_of(pid_t pid);
-// Whether one of its threads wants a processor, or waits for a disk.
-bool is_at_work(pid_t pid);
 std::string program_name_of(pid_t pid);
 // The wait status of a process that has ended, until it is reaped.
 std::optional<int> zombie_status(pid_t pid);

@@ -1,6 +1,5 @@
 #include "launch/watch/console.hpp"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -29,9 +28,9 @@ std::size_t atomic_prefix(std::string_view text) {
 
 }  // namespace
 
-Console::Console(bool label, Strings spool_paths)
+Console::Console(bool label, Spool* spool)
     : label_(label),
-      spool_paths_(std::move(spool_paths)),
+      spool_(spool),
       streams_merged_(same_file(STDOUT_FILENO, STDERR_FILENO)),
       writer_([this](int stream, std::string_view text) { write_piece(stream, text); }) {}
 
@@ -70,21 +69,8 @@ void Console::write_piece(int stream, std::string_view rest) {
     }
     rest.remove_prefix(length);
   }
-  if (!rest.empty()) spool(rest);
-}
-
-void Console::spool(std::string_view text) {
-  constexpr int kFlags = O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC;
-  int first_error = 0;
-  for (std::size_t tried = 0; tried < spool_paths_.size(); ++tried) {
-    if (!spool_) spool_ = Fd(open(spool_paths_.front().c_str(), kFlags, 0666));
-    const int error = spool_ ? write_all(spool_.get(), text) : errno;
-    if (error == 0) return;
-    if (first_error == 0) first_error = error;
-    spool_.reset();
-    std::rotate(spool_paths_.begin(), spool_paths_.begin() + 1, spool_paths_.end());
-  }
-  spool_error_ = first_error;
+  if (rest.empty() || spool_ == nullptr) return;
+  if (const int error = spool_->write(rest)) spool_error_ = error;
 }
 
 }  // namespace tidelock::launch

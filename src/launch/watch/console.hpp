@@ -4,20 +4,20 @@
 
 #include "base/fd.hpp"
 #include "launch/plan/plan.hpp"
+#include "launch/watch/spool.hpp"
 #include "launch/watch/writer.hpp"
 
 namespace tidelock::launch {
 
 class Console {
  public:
-  // Output that a standard descriptor will not take goes to one of `spool_paths` that will.
-  explicit Console(bool label, Strings spool_paths = {});
+  // Output that a standard descriptor will not take goes to `spool`, if there is one.
+  explicit Console(bool label, Spool* spool = nullptr);
 
   // `stream` is STDOUT_FILENO or STDERR_FILENO.
   void rank_output(Rank rank, int stream, std::string_view text);
   void say(std::string_view line);
 
-  bool has_room() const { return writer_.has_room(); }
   bool idle() const { return writer_.idle(); }
   const Writer& writer() const { return writer_; }
   // The errno of a write that failed, or 0.
@@ -28,11 +28,9 @@ class Console {
  private:
   void put(int stream, std::optional<Rank> author, std::string_view label, std::string_view text);
   void write_piece(int stream, std::string_view rest);
-  void spool(std::string_view text);
 
   bool label_;
-  Strings spool_paths_;  // the one in use is first
-  Fd spool_;
+  Spool* spool_;
   std::array<std::optional<Rank>, 3> unfinished_line_;  // by stream
   bool streams_merged_;
   std::atomic<int> error_ = 0;

@@ -11,8 +11,8 @@ constexpr Time kGatherFor = 250ms;
 
 }  // namespace
 
-Transcript::Transcript(const Plan& plan, Fd events_file, Strings spool_paths)
-    : plan_(plan), console_(plan.output.label, std::move(spool_paths)) {
+Transcript::Transcript(const Plan& plan, Fd events_file, Spool* spool)
+    : plan_(plan), console_(plan.output.label, spool) {
   if (events_file) events_.emplace(std::move(events_file), plan.output.events_file, console_);
 }
 

@@ -11,7 +11,7 @@ namespace tidelock::launch {
 class Transcript {
  public:
   // `events_file` may be empty.
-  Transcript(const Plan& plan, Fd events_file, Strings spool_paths = {});
+  Transcript(const Plan& plan, Fd events_file, Spool* spool = nullptr);
   ~Transcript() { flush(); }
 
   // Takes an agent's "output" or "events" message.

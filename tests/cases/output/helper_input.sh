@@ -18,5 +18,5 @@ C
 "$bin/mpicc" model.c -o model || exit 2
 echo 5 > input
 [ "$2" = control ] && wrapper='./model < input' || wrapper='./model <<< 5'
-SECONDS=0; "$bin/mpiexec" -n 2 bash -c "$wrapper" < /dev/null > /dev/null; status=$?
+SECONDS=0; "$bin/mpiexec" --linger 0 -n 2 bash -c "$wrapper" < /dev/null > /dev/null; status=$?
 result helper_input $((status == 0 && SECONDS < 10)) status=$status seconds=$SECONDS

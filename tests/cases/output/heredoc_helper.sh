@@ -15,5 +15,5 @@ fi
 ./member 1
 W
 chmod +x wrapper
-SECONDS=0; timeout 50 "$bin/mpiexec" -n 2 ./wrapper "$2" < /dev/null; status=$?
+SECONDS=0; timeout 50 "$bin/mpiexec" --linger 0 -n 2 ./wrapper "$2" < /dev/null; status=$?
 result heredoc_helper $((status == 0 && SECONDS < 10)) status=$status seconds=$SECONDS

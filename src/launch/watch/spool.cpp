@@ -1,0 +1,67 @@
+#include "launch/watch/spool.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/format.hpp"
+#include "launch/system/files.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+bool allocate(const Fd& file, off_t from, off_t bytes) {
+  return fallocate(file.get(), FALLOC_FL_KEEP_SIZE, from, bytes) == 0;
+}
+
+}  // namespace
+
+// Gives back the room past the end.
+Spool::~Spool() {
+  if (uses_reserve_) std::ignore = ftruncate(reserve_.get(), lseek(reserve_.get(), 0, SEEK_END));
+}
+
+// The preferred folder is tried last, since it may be on a server that hangs.
+void Spool::reserve(std::size_t bytes) {
+  for (auto folder = folders_.rbegin(); folder != folders_.rend() && !reserve_; ++folder) {
+    Fd file(open(folder->c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0666));
+    if (!file || !allocate(file, 0, 2 * static_cast<off_t>(bytes))) continue;
+    reserve_ = std::move(file);
+    reserve_folder_ = *folder;
+    reserved_bytes_ = static_cast<off_t>(bytes);
+  }
+}
+
+int Spool::write(std::string_view text) {
+  if (!uses_reserve_) {
+    const int error = write_in_a_folder(text);
+    if (error == 0 || !name_reserve()) return error;
+  }
+  used_bytes_ += std::ssize(text);
+  if (!allocate(reserve_, used_bytes_, reserved_bytes_)) ran_short_ = true;
+  return write_all(reserve_.get(), text);
+}
+
+int Spool::write_in_a_folder(std::string_view text) {
+  constexpr int kFlags = O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC;
+  int first_error = 0;
+  for (std::size_t tried = 0; tried < folders_.size(); ++tried) {
+    if (!file_) file_ = Fd(open((folders_.front() + "/" + name_).c_str(), kFlags, 0666));
+    const int error = file_ ? write_all(file_.get(), text) : errno;
+    if (error == 0) return 0;
+    if (first_error == 0) first_error = error;
+    file_.reset();
+    std::rotate(folders_.begin(), folders_.begin() + 1, folders_.end());
+  }
+  return first_error;
+}
+
+bool Spool::name_reserve() {
+  const std::string source = formatted("/proc/self/fd/{}", reserve_.get());
+  const std::string path = formatted("{}/{}.more", reserve_folder_, name_);
+  uses_reserve_ =
+      reserve_ && linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0;
+  return uses_reserve_;
+}
+
+}  // namespace tidelock::launch
