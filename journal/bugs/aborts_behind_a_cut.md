@@ -8,7 +8,7 @@
 
 **Fix.** An abort after the cut-off is marked, and only machines that have resigned obey it. An earlier abort or exit code is sent to the launcher at once, and beats a 0 there. At first it travelled with the machine's outcome, which never came if a mate of the rank ran on, or the host was then lost.
 
-**What remains.** With `--self`, the majority and its launchers see exactly a power loss, which a program with handlers may survive. No fix exists, so `cases/operator/abort_expelled` is expected to fail.
+**What remains.** With `--self`, the majority and its launchers see exactly a power loss, which a program with handlers may survive. No fix exists, so the manual lists it as a limit, and `launch/abort_expelled` is expected to fail.
 
 **Cost.** None.
 
