@@ -51,7 +51,10 @@ void Machine::settle() {
 }
 
 void Machine::advance_clock() {
-  if (const Time slept = clock_.advance(); slept > 0s) membership_.woke(slept, running());
+  const Time slept = clock_.advance();
+  if (slept > 0s) membership_.woke(slept, running());
+  // Ranks cannot tell a freeze from their own work, and must hear of it before any later news.
+  if (slept >= timing::kHarmless) post([this] { tell_all(wire::Silence{self_, false}); });
 }
 
 bool Machine::is_patient() {
