@@ -5,13 +5,69 @@
 namespace tidelock {
 
 Directory::Directory(const Job& start)
-    : start_(start), machines_(0, start.machines.size()), ranks_(0, start.machine_of.size()) {
+    : start_(start),
+      machines_(0, start.machines.size()),
+      ranks_(0, start.machine_of.size()),
+      worlds_(1) {
   std::vector<std::uint32_t> used(start.machines.size());
   for (const MachineId id : start.machine_of) ranks_.push_back({id, SlotId{used[id]++}});
   for (MachineEntry entry : start.machines) {
     entry.slots = std::max(entry.slots, used[machines()]);
     machines_.push_back(std::move(entry));
   }
+  worlds_[0].end = static_cast<Rank>(ranks());
+  worlds_[0].running_in_family = 1;
+}
+
+WorldId Directory::world_of(Rank rank) const {
+  std::uint32_t low = 0;
+  for (auto high = static_cast<std::uint32_t>(worlds() - 1); low < high;) {
+    const std::uint32_t middle = (low + high) / 2;
+    if (rank < worlds_[middle].end) {
+      high = middle;
+    } else {
+      low = middle + 1;
+    }
+  }
+  return WorldId{low};
+}
+
+std::vector<Rank> Directory::ranks_of(WorldId id, MachineId machine) const {
+  std::vector<Rank> found;
+  for (Rank rank = world(id).first; rank < world(id).end; ++rank) {
+    if (machine_of(rank) == machine) found.push_back(rank);
+  }
+  return found;
+}
+
+bool Directory::can_add(const WorldStart& start) const {
+  std::uint64_t size = 0;
+  for (const SlotRun& run : start.slots) {
+    const std::uint64_t end = std::uint64_t{number_of(run.first)} + run.count;
+    if (run.machine >= machines() || end > machine(run.machine).slots) return false;
+    size += run.count;
+  }
+  return size > 0 && size <= kMostRanks - ranks() &&
+         (!start.parent || (has(*start.parent) && !is_forgotten(*start.parent)));
+}
+
+// The world comes first, so that a reader who sees a rank finds its world.
+WorldId Directory::add_world(const WorldStart& start) {
+  const WorldId id{static_cast<std::uint32_t>(worlds())};
+  worlds_.grow_to(worlds() + 1, [&](std::size_t, WorldEntry& entry) {
+    entry.first = entry.end = static_cast<Rank>(ranks());
+    for (const SlotRun& run : start.slots) entry.end += run.count;
+    entry.family = start.parent ? world(*start.parent).family : id;
+    entry.token = start.token;
+    ++worlds_[number_of(entry.family)].running_in_family;
+  });
+  for_each_place(start, [this](Place place) { ranks_.push_back(place); });
+  return id;
+}
+
+void Directory::end_world(WorldId id) {
+  worlds_[number_of(id)].has_ended = true;
+  --worlds_[number_of(world(id).family)].running_in_family;
 }
 
 }  // namespace tidelock

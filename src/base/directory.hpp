@@ -1,13 +1,52 @@
 // The machines, ranks and worlds that a job has had, as far as one machine knows. It only grows, in
 // the same order on every machine, so an id means the same everywhere and for ever.
 //
-// Any thread may read it without a lock. Only Membership adds to it.
+// Any thread may read it without a lock. Only Membership changes it.
 #pragma once
+
+#include <optional>
 
 #include "base/job.hpp"
 #include "base/table.hpp"
 
 namespace tidelock {
+
+// Consecutive slots of one machine.
+struct SlotRun {
+  MachineId machine = 0;
+  SlotId first{};
+  std::uint32_t count = 0;
+};
+
+// A world that is yet to be added.
+struct WorldStart {
+  // Chosen by whoever asks for it. At most one world is started for each, and none for zero.
+  std::uint64_t token = 0;
+  // A world with whose ranks it will communicate. Without one it begins a family of its own.
+  std::optional<WorldId> parent;
+  std::vector<SlotRun> slots;  // in the order of its ranks
+};
+
+// Calls visit(Place) for each rank.
+template <class Visit>
+void for_each_place(const WorldStart& start, Visit visit) {
+  for (const SlotRun& run : start.slots) {
+    for (std::uint32_t i = 0; i < run.count; ++i) {
+      visit(Place{run.machine, SlotId{number_of(run.first) + i}});
+    }
+  }
+}
+
+struct WorldEntry {
+  Rank first = 0;
+  Rank end = 0;
+  // Worlds that may communicate are a family, which goes by the id of its oldest. Its ranks hear of
+  // each other's failures and revocations, and of no others.
+  WorldId family{};
+  std::uint64_t token = 0;
+  std::atomic<bool> has_ended = false;
+  std::atomic<std::uint32_t> running_in_family = 0;  // worlds; kept in the entry of the oldest
+};
 
 class Directory {
  public:
@@ -20,15 +59,33 @@ class Directory {
   const MachineEntry& machine(MachineId id) const { return machines_[id]; }
 
   std::size_t ranks() const { return ranks_.size(); }
+  Place place_of(Rank rank) const { return ranks_[rank]; }
   MachineId machine_of(Rank rank) const { return ranks_[rank].machine; }
   SlotId slot_of(Rank rank) const { return ranks_[rank].slot; }
   // Takes any number, such as one from a record.
   bool is_on(Rank rank, MachineId id) const { return rank < ranks() && machine_of(rank) == id; }
+  WorldId world_of(Rank rank) const;
+  WorldId family_of(Rank rank) const { return world(world_of(rank)).family; }
+  WorldRank world_rank_of(Rank rank) const { return WorldRank{rank - world(world_of(rank)).first}; }
+
+  std::size_t worlds() const { return worlds_.size(); }
+  bool has(WorldId id) const { return number_of(id) < worlds(); }
+  const WorldEntry& world(WorldId id) const { return worlds_[number_of(id)]; }
+  // Those on one machine.
+  std::vector<Rank> ranks_of(WorldId id, MachineId machine) const;
+  // Every world of its family has ended. So nobody is left who could need any news of it.
+  bool is_forgotten(WorldId id) const { return world(world(id).family).running_in_family == 0; }
+
+  // Whether it has ranks, and its slots and a family to join exist. The slots may be in use.
+  bool can_add(const WorldStart& start) const;
+  WorldId add_world(const WorldStart& start);
+  void end_world(WorldId id);
 
  private:
   const Job& start_;
   Table<MachineEntry> machines_;
   Table<Place> ranks_;
+  Table<WorldEntry> worlds_;
 };
 
 }  // namespace tidelock

@@ -17,7 +17,7 @@ void Machine::end_passed_on(const wire::End& end) {
   post([=, this] {
     if (end.of == wire::End::Of::kRank) await_gossip(static_cast<Rank>(end.subject));
     if (end.of == wire::End::Of::kWindow)
-      tell_membership(&Membership::announce_revoked, end.subject);
+      tell_membership(&Membership::announce_revoked, data_.family_of(end), end.subject);
   });
 }
 
@@ -25,11 +25,13 @@ void Machine::end_passed_on(const wire::End& end) {
 // told sooner could end the job with an error of its own, which would hide the cause.
 void Machine::await_gossip(Rank rank) {
   const Time until = running() + timing::kFinalRecordsLimit + timing::kPendingFailureLimit;
-  if (!failed_[rank]) pending_failures_.try_emplace(rank, PendingFailure{until});
+  if (failed_.contains(rank) || is_forgotten(rank)) return;
+  pending_failures_.try_emplace(rank, PendingFailure{until});
 }
 
 void Machine::await_final_records(Rank rank) {
-  if (heard_out_[rank] || failed_[rank]) return tell_failure(rank);
+  if (heard_out_.contains(rank) || failed_.contains(rank) || is_forgotten(rank))
+    return tell_failure(rank);
   const Time until = running() + timing::kPendingFailureLimit;
   PendingFailure& pending =
       pending_failures_.try_emplace(rank, PendingFailure{until}).first->second;
@@ -39,7 +41,7 @@ void Machine::await_final_records(Rank rank) {
 
 void Machine::final_records_came(Rank rank) {
   post([=, this] {
-    heard_out_[rank] = true;
+    if (!is_forgotten(rank)) heard_out_.insert(rank);
     const auto found = pending_failures_.find(rank);
     if (found != pending_failures_.end() && found->second.announced) tell_failure(rank);
   });
@@ -47,9 +49,8 @@ void Machine::final_records_came(Rank rank) {
 
 void Machine::tell_failure(Rank rank) {
   pending_failures_.erase(rank);
-  if (failed_[rank]) return;
-  failed_[rank] = true;
-  tell_all(wire::RankFailed{rank});
+  if (is_forgotten(rank) || !failed_.insert(rank).second) return;
+  tell_family(directory_.family_of(rank), wire::RankFailed{rank});
 }
 
 // A path that stays cut must not keep a dead rank's locks. Its messages may come for as long as the
@@ -61,11 +62,11 @@ void Machine::tick_pending_failures() {
     if (running() < pending.until) continue;
     if (!std::exchange(pending.lost, true)) {
       data_.each_server(turn_, [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
-      tell_all(wire::RankLost{rank});
+      tell_family(directory_.family_of(rank), wire::RankLost{rank});
     }
     const bool has_parted =
         is_parted(peers_[directory_.machine_of(rank)].state) || is_final(peers_[self_].state);
-    if (heard_out_[rank] || has_parted) tell_failure(rank);
+    if (heard_out_.contains(rank) || has_parted) tell_failure(rank);
   }
 }
 

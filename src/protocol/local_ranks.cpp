@@ -28,8 +28,9 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
     case Kind::kAttach:
       return with<wire::Attach>(record, [&](const auto& attach) {
         host_.rank_attached(rank, attach.pid);
-        post([this] {
-          if (!std::exchange(progress_.initialized, true)) announce_progress();
+        post([=, this] {
+          LocalWorld& world = world_of(rank);
+          if (!std::exchange(world.progress.initialized, true)) announce_progress(world);
         });
       });
     case Kind::kExpose:
@@ -51,7 +52,8 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
     case Kind::kAnnounceRevocation:
       return with<wire::AnnounceRevocation>(record, [&](const auto& revoke) {
         data_.fence_off_window(turn, revoke.context);
-        tell_membership(&Membership::announce_revoked_now, revoke.context);
+        tell_membership(&Membership::announce_revoked_now, directory_.family_of(rank),
+                        revoke.context);
         data_.tell(turn, rank, wire::Done{});
       });
     case Kind::kCheckpointCall:
@@ -66,7 +68,10 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
       });
     case Kind::kRevokeContext:
       return with<wire::RevokeContext>(record, [&](const auto& revoke) {
-        post([=, this] { tell_membership(&Membership::announce_revoked, revoke.context); });
+        post([=, this] {
+          tell_membership(&Membership::announce_revoked, directory_.family_of(rank),
+                          revoke.context);
+        });
       });
     case Kind::kRankNews:
       return with<wire::RankNews>(record, [&](wire::RankNews news) {
@@ -80,7 +85,7 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
             .status = abort.status,
             .reason = {reinterpret_cast<const char*>(reason.data()), reason.size()},
             .follows_death = abort.follows_death != 0};
-        post([=, this] { abort_job(verdict); });
+        post([=, this] { abort_world(directory_.world_of(rank), verdict); });
       });
     default:
       return false;
@@ -101,14 +106,25 @@ int Machine::expose(Turn& turn, Rank rank, const wire::Expose& window) {
   return added ? 0 : EEXIST;
 }
 
+void Machine::each_local(const std::function<void(LocalRank&)>& action) {
+  for (auto& [id, world] : worlds_) std::ranges::for_each(world.ranks, action);
+}
+
 void Machine::note(LocalRank& rank, wire::Milestone milestone) {
-  bool& flag = milestone == wire::Milestone::kTolerant        ? progress_.tolerant
-               : milestone == wire::Milestone::kWindowHandler ? progress_.window_handler
-               : milestone == wire::Milestone::kCommunicates  ? progress_.communicates
+  LocalWorld& world = world_of(rank.rank);
+  LocalProgress& progress = world.progress;
+  bool& flag = milestone == wire::Milestone::kTolerant        ? progress.tolerant
+               : milestone == wire::Milestone::kWindowHandler ? progress.window_handler
+               : milestone == wire::Milestone::kCommunicates  ? progress.communicates
                : milestone == wire::Milestone::kNoticed       ? rank.noticed
                                                               : rank.finalized;
-  if (!std::exchange(flag, true)) announce_progress();
+  if (!std::exchange(flag, true)) announce_progress(world);
   announce_finalized();
+}
+
+bool Machine::rank_finalized(Rank rank) const {
+  const std::vector<LocalRank>& ranks = worlds_.at(directory_.world_of(rank)).ranks;
+  return std::ranges::lower_bound(ranks, rank, {}, &LocalRank::rank)->finalized;
 }
 
 void Machine::rank_stopped(Rank rank) {
@@ -132,12 +148,13 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   ended.ended = true;
   ended.stopped_since.reset();
   ended.paused = false;
-  if (progress_.exit_code == 0 && WIFEXITED(wait_status)) {
-    progress_.exit_code = WEXITSTATUS(wait_status);
+  LocalWorld& world = world_of(rank);
+  if (world.progress.exit_code == 0 && WIFEXITED(wait_status)) {
+    world.progress.exit_code = WEXITSTATUS(wait_status);
   }
   data_.with_server(turn_, rank, [&](Server& server) { server.owner_ended(rank); });
   if (ended.finalized && WIFSIGNALED(wait_status)) host_.rank_failed({rank, wait_status});
-  if (!ended.finalized || !all_finalized_) {
+  if (!ended.finalized || !world.all_finalized) {
     data_.tell_targets(turn_, rank, Condition::kFailed);
     data_.flush(turn_);
     unannounced_.push_back({{rank, wait_status, ended.finalized}, running()});
@@ -151,15 +168,15 @@ void Machine::rank_ended(Rank rank, int wait_status) {
 }
 
 void Machine::tick_ranks() {
-  for (LocalRank& rank : locals_) {
+  each_local([this](LocalRank& rank) {
     if (rank.paused || !rank.stopped_since ||
         running() - *rank.stopped_since < timing::kPauseLimit) {
-      continue;
+      return;
     }
     announce_pause(rank, true);
     rank.paused = !is_patient();  // otherwise a stopped rank is only a slow one
     if (rank.paused) data_.tell_targets(turn_, rank.rank, Condition::kPaused);
-  }
+  });
 }
 
 // The news waits a little for a dead rank's last records to arrive. It then says which machines
@@ -180,20 +197,24 @@ void Machine::announce_ends() {
     tell_membership(&Membership::announce_rank_failed, end);
     return true;
   });
-  announce_progress();
+  for (auto& [id, world] : worlds_) announce_progress(world);
 }
 
 // A rank counts as ended only once its failure is announced, or the job could end without it.
-void Machine::announce_progress() {
-  progress_.any_survivor = std::ranges::any_of(locals_, &LocalRank::finalized);
-  progress_.noticed = std::ranges::any_of(
-      locals_, [](const LocalRank& rank) { return rank.noticed && rank.finalized; });
-  if (unannounced_.empty()) {
-    progress_.all_ended = std::ranges::all_of(locals_, &LocalRank::ended);
-    progress_.all_finalized = std::ranges::all_of(
-        locals_, [](const LocalRank& rank) { return rank.finalized || rank.ended; });
+void Machine::announce_progress(LocalWorld& world) {
+  LocalProgress& progress = world.progress;
+  progress.any_survivor = std::ranges::any_of(world.ranks, &LocalRank::finalized);
+  progress.noticed = std::ranges::any_of(
+      world.ranks, [](const LocalRank& rank) { return rank.noticed && rank.finalized; });
+  const auto is_its = [&](const PendingEnd& pending) {
+    return &world_of(pending.end.rank) == &world;
+  };
+  if (std::ranges::none_of(unannounced_, is_its)) {
+    progress.all_ended = std::ranges::all_of(world.ranks, &LocalRank::ended);
+    progress.all_finalized = std::ranges::all_of(
+        world.ranks, [](const LocalRank& rank) { return rank.finalized || rank.ended; });
   }
-  tell_membership(&Membership::announce_progress, progress_);
+  tell_membership(&Membership::announce_progress, progress);
 }
 
 }  // namespace tidelock::protocol

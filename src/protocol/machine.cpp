@@ -10,17 +10,11 @@ Machine::Machine(Directory& directory, MachineId self, std::size_t links_per_pee
       clock_([&host] { return host.read_clock(); }),
       lease_clock_(clock_.now().real),
       peers_(directory.machines()),
-      local_index_(directory.ranks()),
-      failed_(directory.ranks()),
-      heard_out_(directory.ranks()),
       data_(directory, self, links_per_peer, {clock_, lease_clock_, host, transport, *this}),
       membership_(directory, self, *this, running()) {
-  for (Rank rank = 0; rank < directory.ranks(); ++rank) {
-    if (directory.machine_of(rank) != self) continue;
-    local_index_[rank] = static_cast<std::uint32_t>(locals_.size());
-    locals_.push_back({.rank = rank});
-  }
-  if (locals_.empty()) errands_.emplace_back([this] { announce_progress(); });
+  add_local_ranks(kFirstWorld);
+  LocalWorld& first = worlds_.at(kFirstWorld);
+  if (first.ranks.empty()) errands_.emplace_back([this, &first] { announce_progress(first); });
 }
 
 Machine::~Machine() = default;
@@ -124,17 +118,17 @@ void Machine::rank_failed(const RankEnd& end) {
   post([=, this] { follow_failure(end); });
 }
 
-void Machine::context_revoked(ContextId context) {
+void Machine::context_revoked(WorldId family, ContextId context) {
   post([=, this] {
     data_.fence_off_window(turn_, context);
-    tell_all(wire::RevokeContext{context});
+    tell_family(family, wire::RevokeContext{context});
   });
 }
 
-void Machine::all_finalized() {
-  post([this] {
-    all_finalized_ = true;
-    tell_all(wire::AllFinalized{});
+void Machine::all_finalized(WorldId world) {
+  post([=, this] {
+    worlds_.at(world).all_finalized = true;
+    tell(worlds_.at(world), wire::AllFinalized{});
   });
 }
 
@@ -169,8 +163,9 @@ void Machine::tick() {
 Snapshot Machine::snapshot() {
   Snapshot snapshot;
   for (const Peer& peer : peers_) snapshot.machines.push_back(peer.state);
-  for (Rank rank = 0; rank < failed_.size(); ++rank) {
-    if (failed_[rank] || is_final(peers_[directory_.machine_of(rank)].state)) {
+  for (Rank rank = 0; rank < directory_.ranks(); ++rank) {
+    if (failed_.contains(rank) ||
+        (is_final(peers_[directory_.machine_of(rank)].state) && !is_forgotten(rank))) {
       snapshot.failed_ranks.push_back(rank);
     }
   }

@@ -4,7 +4,8 @@
 // One thread runs it, and may wait for the data path's locks. Membership has a lock of its own and
 // never waits, so that another thread can keep the heartbeats going. What other threads have for
 // the control plane, they post. machine.cpp joins the parts, local_ranks.cpp follows this machine's
-// ranks, peers.cpp the other machines, and failures.cpp tells of the failures of single ranks.
+// ranks, peers.cpp the other machines, worlds.cpp the worlds, and failures.cpp tells of the
+// failures of single ranks.
 #pragma once
 
 #include "protocol/cluster/membership.hpp"
@@ -18,7 +19,7 @@ class Machine : Membership::Host, DataPath::Control {
  public:
   class Host : public DataPath::Host {
    public:
-    // These five may be called on any thread.
+    // These six may be called on any thread.
     // Throws std::system_error if the memory cannot be had.
     virtual std::unique_ptr<Memory> open_memory(Rank rank, const wire::Expose& window) = 0;
     virtual void rank_attached(Rank rank, std::int64_t pid) = 0;
@@ -26,6 +27,8 @@ class Machine : Membership::Host, DataPath::Control {
     // Something was posted, so settle() is due.
     virtual void errands_waiting() = 0;
     virtual Time read_clock() const = 0;
+    // The world is in the directory. Once this returns, its ranks here must have their queues.
+    virtual void prepare_world(WorldId /*world*/) {}
 
     // In a final state, the peer's links are closed. If the machine is this one, every link is.
     virtual void machine_changed(MachineId machine, MachineState state) = 0;
@@ -35,6 +38,13 @@ class Machine : Membership::Host, DataPath::Control {
     virtual void job_failed(const Verdict& /*flaw*/) {}
     virtual void dismiss_ranks() = 0;
     virtual void job_ended(const Verdict& verdict) = 0;
+
+    // For worlds other than the first: see Membership::Host. Each machine is told of each world,
+    // and must then start the ranks that it has of it.
+    virtual void world_started(WorldId /*world*/) {}
+    virtual void world_refused(std::uint64_t /*token*/) {}
+    virtual void dismiss_world(WorldId /*world*/) {}
+    virtual void world_ended(WorldId /*world*/, const Verdict& /*verdict*/) {}
 
    protected:
     ~Host() = default;
@@ -67,8 +77,10 @@ class Machine : Membership::Host, DataPath::Control {
   void rank_stopped(Rank rank);
   void rank_continued(Rank rank);
   void rank_ended(Rank rank, int wait_status);
-  bool rank_finalized(Rank rank) const { return locals_[local_index_[rank]].finalized; }
+  bool rank_finalized(Rank rank) const;
   void abort_job(const Verdict& verdict);
+  void start_world(const WorldStart& start);
+  void abort_world(WorldId world, const Verdict& verdict);
   // A new connection carries the link.
   void connected(LinkId link);
   void crash_confirmed(MachineId peer);
@@ -91,7 +103,8 @@ class Machine : Membership::Host, DataPath::Control {
     bool reclaimed = false;             // its epochs here have been ended, in its present silence
     bool given_up = false;              // local ranks have been told that it is unreachable
     Time vouched_at = kLongAgo;
-    std::uint64_t pauses_told = 0;  // on a stream
+    std::uint64_t pauses_told = 0;             // on a stream
+    std::optional<wire::MachineChanged> told;  // to local ranks, last
   };
 
   struct LocalRank {
@@ -103,6 +116,12 @@ class Machine : Membership::Host, DataPath::Control {
     bool finalized = false;
     bool finalized_announced = false;
     bool ended = false;
+  };
+
+  struct LocalWorld {
+    std::vector<LocalRank> ranks;  // in order
+    LocalProgress progress;
+    bool all_finalized = false;  // so they may leave MPI_Finalize
   };
 
   struct PendingEnd {
@@ -126,21 +145,37 @@ class Machine : Membership::Host, DataPath::Control {
   void send_datagram(MachineId to, Bytes payload) override;
   void machine_changed(MachineId machine, MachineState state) override;
   void rank_failed(const RankEnd& end) override;
-  void context_revoked(ContextId context) override;
-  void all_finalized() override;
+  void context_revoked(WorldId family, ContextId context) override;
+  void all_finalized(WorldId world) override;
   void job_failed(const Verdict& flaw) override;
   void dismiss_ranks() override;
   void job_ended(const Verdict& verdict) override;
   void lock_event(const LockEvent& event) override;
   void checkpoint_event(const CheckpointEvent& event) override;
 
+  // worlds.cpp
+  bool is_forgotten(Rank rank) const { return directory_.is_forgotten(directory_.world_of(rank)); }
+  bool take_amendment(MachineId from, Bytes amendment) override;
+  void amendment_made(Bytes amendment) override;
+  void world_added(WorldId world, const EarlierNews& missed) override;
+  bool add_local_ranks(WorldId world);
+  void catch_up(WorldId world, const EarlierNews& missed);
+  void world_refused(std::uint64_t token) override;
+  void dismiss_world(WorldId world) override;
+  void world_ended(WorldId world, const Verdict& verdict) override;
+  void forget_ranks();
+
   // local_ranks.cpp
-  LocalRank& local(Rank rank) { return locals_[local_index_[rank]]; }
+  LocalWorld& world_of(Rank rank) { return worlds_.at(directory_.world_of(rank)); }
+  LocalRank& local(Rank rank) {
+    return *std::ranges::lower_bound(world_of(rank).ranks, rank, {}, &LocalRank::rank);
+  }
+  void each_local(const std::function<void(LocalRank&)>& action);
   int expose(Turn& turn, Rank rank, const wire::Expose& window);
   void note(LocalRank& rank, wire::Milestone milestone);
   void tick_ranks();
   void announce_ends();
-  void announce_progress();
+  void announce_progress(LocalWorld& world);
 
   // rank_news.cpp
   void announce_pause(LocalRank& rank, bool paused);
@@ -173,8 +208,18 @@ class Machine : Membership::Host, DataPath::Control {
   void tell_reach(MachineId machine);
 
   template <wire::Plain Body>
+  void tell(const LocalWorld& world, const Body& body) {
+    for (const LocalRank& each : world.ranks) data_.tell(turn_, each.rank, body);
+  }
+  template <wire::Plain Body>
+  void tell_family(WorldId family, const Body& body) {
+    for (const auto& [id, world] : worlds_) {
+      if (directory_.world(id).family == family) tell(world, body);
+    }
+  }
+  template <wire::Plain Body>
   void tell_all(const Body& body) {
-    for (const LocalRank& each : locals_) data_.tell(turn_, each.rank, body);
+    for (const auto& [id, world] : worlds_) tell(world, body);
   }
 
   const Directory& directory_;
@@ -190,16 +235,12 @@ class Machine : Membership::Host, DataPath::Control {
   std::vector<MachineId> giving_up_;
   Standing standing_{directory_, self_};
 
-  std::vector<LocalRank> locals_;
-  std::vector<std::uint32_t> local_index_;  // by rank
-  LocalProgress progress_;
-  std::uint64_t pauses_ = 0;  // the sum of theirs
+  std::map<WorldId, LocalWorld> worlds_;  // the first, and those that run here
+  std::uint64_t pauses_ = 0;              // the sum of their ranks'
   bool job_has_spares_ = false;
   std::vector<PendingEnd> unannounced_;
-  bool all_finalized_ = false;  // so local ranks may leave MPI_Finalize
-  // These two are by rank.
-  std::vector<bool> failed_;     // as local ranks have been told
-  std::vector<bool> heard_out_;  // its final records have come
+  std::set<Rank> failed_;     // as local ranks have been told
+  std::set<Rank> heard_out_;  // whose final records have come
   struct PendingFailure {
     Time until;
     bool announced = false;  // by gossip

@@ -70,12 +70,13 @@ void Machine::reclaim_machine(MachineId machine, Cause cause) {
 }
 
 void Machine::tell_reach(MachineId machine) {
-  const Peer& peer = peers_[machine];
+  Peer& peer = peers_[machine];
   const wire::Reach reach = is_final(peer.state)                       ? wire::Reach::kFailed
                             : peer.state == MachineState::kCutOff      ? wire::Reach::kCutOff
                             : peer.state == MachineState::kUnreachable ? wire::Reach::kUnreachable
                                                                        : wire::Reach::kLive;
-  tell_all(wire::MachineChanged{machine, peer.link_generation, reach});
+  peer.told = {machine, peer.link_generation, reach};
+  tell_all(*peer.told);
 }
 
 // Gives membership the evidence of the links to one machine. Any link shows that it lives, and any

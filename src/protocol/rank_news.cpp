@@ -17,24 +17,24 @@ void Machine::repeat_pauses(MachineId to) {
   const auto lacks_gossip = [&](const Membership& all) { return all.lacks_gossip(to, running()); };
   if (peers_[to].pauses_told == pauses_ || !ask_membership(lacks_gossip)) return;
   peers_[to].pauses_told = pauses_;
-  for (const LocalRank& rank : locals_) {
-    if (rank.pauses == 0) continue;
+  each_local([&](const LocalRank& rank) {
+    if (rank.pauses == 0) return;
     data_.tell_engine(turn_, to, RankNews{RankNews::kPaused, rank.rank, rank.pauses});
-  }
+  });
 }
 
 // Spares must not wait for a rank that has finalized. No other job needs to hear of each.
 void Machine::announce_finalized() {
-  for (LocalRank& rank : locals_) {
-    if (!job_has_spares_ || !rank.finalized || std::exchange(rank.finalized_announced, true))
-      continue;
+  if (!job_has_spares_) return;
+  each_local([this](LocalRank& rank) {
+    if (!rank.finalized || std::exchange(rank.finalized_announced, true)) return;
     tell_membership(&Membership::announce_rank_news, RankNews{RankNews::kFinalized, rank.rank, 1});
-  }
+  });
 }
 
 void Machine::rank_news(const RankNews& news) {
   post([=, this] {
-    tell_all(news);
+    tell_family(directory_.family_of(news.rank), news);
     if (news.topic != RankNews::kPaused && !std::exchange(job_has_spares_, true))
       announce_finalized();
   });

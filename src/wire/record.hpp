@@ -34,6 +34,7 @@ enum class Kind : std::uint32_t {
   kRelayed,
   kCheckpointStore,
   kVouch,
+  kAmendment,  // a view that starts or ends worlds, encoded as a datagram
   // Rank to its own engine.
   kAttach,
   kExpose,

@@ -31,12 +31,12 @@ Datagram sound_datagram(Input& input, Time running) {
                                 {{input.below<NewsItem::Kind>(4), machine(),
                                   std::uint64_t{machine()} << 32 | input.below(4)}}}};
     case 4:
-      return {.progress =
-                  JobProgress{input.ConsumeBool(), input.rarely(), input.rarely(), input.rarely(),
-                              machine(), input.rarely(), input.rarely(), machine(),
-                              input.below<std::int32_t>(300), many(), many(),
-                              input.rarely() ? std::optional(LostMachine{machine(), input.rarely()})
-                                             : std::nullopt}};
+      return {.progress = WorldProgress{input.ConsumeBool(), input.rarely(), input.rarely(),
+                                        input.rarely(), machine(), input.rarely(), input.rarely(),
+                                        machine(), input.below<std::int32_t>(300), many(), many(),
+                                        input.rarely()
+                                            ? std::optional(LostMachine{machine(), input.rarely()})
+                                            : std::nullopt}};
     default:
       return {.notice = VerdictNotice{clock.count(), machine(), input.rarely(), input.rarely(), 1,
                                       "why", input.rarely()}};
@@ -53,10 +53,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     std::vector<std::byte> bytes =
         encode(sound_datagram(subject.input, subject.machine.clock().now().running));
     subject.input.damage(bytes);
-    const std::size_t ranks = subject.job.machine_of.size();
-    if (const auto datagram = decode(bytes, Subject::kMachines, ranks)) {
+    if (const auto datagram = decode(bytes, subject.directory)) {
       const std::vector<std::byte> again = encode(*datagram);
-      insist(encode(decode(again, Subject::kMachines, ranks).value()) == again);
+      insist(encode(decode(again, subject.directory).value()) == again);
     }
     const auto stamp = subject.input.ConsumeIntegral<std::int64_t>();
     bytes.insert(bytes.begin(), tidelock::wire::bytes_of(stamp).begin(),

@@ -44,6 +44,8 @@ Plan draw_any_plan(std::uint64_t seed, Random& random, std::size_t machines) {
 
 Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Statistics& statistics) {
   if (options.scenario == "random") return draw_any_plan(seed, random, options.machines);
+  if (options.scenario == "worlds") return worlds_plan(random, options.machines);
+  if (options.scenario == "series") return series_plan(random, options.machines, options.trials);
   const auto length_or = [&](double usual) {
     return duration_cast<Time>(std::chrono::duration<double>(options.pause.value_or(usual)));
   };
@@ -116,16 +118,17 @@ int main(int argc, char** argv) try {
                                      "cut-pair", "clock-jump", "clock-rate", "clock-still",
                                      "crowd",    "relays",     "flapping",   "clocks-still"};
   for (const auto& [name, kind] : tidelock::simulator::kSicknesses) scenarios.push_back(name);
+  scenarios.insert(scenarios.end(), {"worlds", "series"});
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");
   app.add_option("scenario", options.scenario)->check(CLI::IsMember(scenarios));
   app.add_option("--seed", options.first, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds to run");
-  app.add_option("--machines", options.machines, "Optional only for the random scenario")
+  app.add_option("--machines", options.machines, "Optional only for random and worlds")
       ->check(CLI::Range(2, 5000));
   app.add_option("--victims", options.victims, "How many machines an outage hits");
-  app.add_option("--trials", options.trials, "Pauses and cuts for each seed");
+  app.add_option("--trials", options.trials, "Pauses and cuts, or a series' worlds, for each seed");
   app.add_option("--seconds", options.seconds, "For how long a crowd begins new epochs");
   app.add_option(
       "--pause", options.pause,
@@ -138,7 +141,8 @@ int main(int argc, char** argv) try {
   app.add_flag("--late-gets", options.late_gets, "Excuse a get that is served after it failed");
   app.add_flag("--verbose", options.verbose, "Print every step that matters");
   CLI11_PARSE(app, argc, argv);
-  if (options.scenario != "random" && options.victims >= options.machines) {
+  const bool draws_size = options.scenario == "random" || options.scenario == "worlds";
+  if (!draws_size && options.victims >= options.machines) {
     throw std::invalid_argument("this scenario needs --machines, and fewer --victims than that");
   }
   return tidelock::simulator::simulate(options);

@@ -162,6 +162,7 @@ void ModelRank::poll() {
 void ModelRank::hear(const wire::Record& record) {
   using wire::Kind;
   const Kind kind = record.header.kind;
+  world_.later.check_concerns(node_, rank, record);
   if (wire::is_reply(kind) || kind == Kind::kRevoked) return hear_reply(record);
   if (kind == Kind::kMessage) {
     require(record.as<std::uint64_t>() == ++messages_received_[record.header.source],

@@ -109,9 +109,11 @@ void Node::dismiss_ranks() {
   world_.scheduler.trace("m{} dismisses its ranks", id);
   world_.outcome.ranks_dismissed(id);
   for (ModelRank* rank : ranks) rank->dismiss();
+  world_.later.dismiss(*this, std::nullopt);
 }
 
 void Node::exit() {
+  world_.later.job_ended(*this, *verdict_);
   world_.outcome.job_ended(id, *verdict_);
   for (MachineId other = 0; other < world_.nodes.size(); ++other) {
     if (membership().must_reset_on_leaving(other)) connections_.drop(other);
@@ -144,9 +146,15 @@ void Node::take_datagram(Datagram datagram) {
   });
 }
 
-std::byte* Node::deliver(Rank rank, std::size_t bytes) { return world_.ranks[rank].deliver(bytes); }
+std::byte* Node::deliver(Rank rank, std::size_t bytes) {
+  return rank < world_.ranks.size() ? world_.ranks[rank].deliver(bytes)
+                                    : world_.later.rank(*this, rank).deliver(bytes);
+}
 
-protocol::Outbox& Node::outbox(Rank rank) { return world_.ranks[rank].outbox; }
+protocol::Outbox& Node::outbox(Rank rank) {
+  return rank < world_.ranks.size() ? world_.ranks[rank].outbox
+                                    : world_.later.rank(*this, rank).outbox;
+}
 
 std::unique_ptr<protocol::Memory> Node::open_memory(Rank rank, const wire::Expose& /*window*/) {
   return world_.locks.open_memory(rank);
@@ -157,7 +165,18 @@ void Node::machine_changed(MachineId machine, protocol::MachineState state) {
   world_.membership.machine_changed(id, machine, state);
 }
 
-void Node::rank_failed(const protocol::RankEnd& end) { world_.outcome.rank_failed(id, end.rank); }
+void Node::rank_failed(const protocol::RankEnd& end) {
+  if (end.rank < world_.ranks.size()) world_.outcome.rank_failed(id, end.rank);
+}
+
+void Node::prepare_world(WorldId world) { world_.later.prepare(*this, world); }
+void Node::world_started(WorldId world) { world_.later.started(*this, world); }
+void Node::world_refused(std::uint64_t token) { world_.later.refused(*this, token); }
+void Node::dismiss_world(WorldId world) { world_.later.dismiss(*this, world); }
+
+void Node::world_ended(WorldId world, const protocol::Verdict& verdict) {
+  world_.later.ended(*this, world, verdict);
+}
 
 void Node::lock_event(const protocol::LockEvent& event) { world_.locks.lock_event(event); }
 

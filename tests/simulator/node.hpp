@@ -27,6 +27,7 @@ class Node final : protocol::Machine::Host {
   bool is_patient() const { return !gone_ && membership().is_patient(); }
   // The true time, less what has passed with a still clock and no datagram has told of since.
   Time known_time() const;
+  const Directory& directory() const { return directory_; }
   protocol::Machine& machine() { return machine_; }
   std::vector<MachineId> lifelines() const { return membership().lifelines(); }
   protocol::MachineState state_of(MachineId other) const { return membership().state(other); }
@@ -35,7 +36,7 @@ class Node final : protocol::Machine::Host {
   Connections& connections() { return connections_; }
 
   const MachineId id;
-  std::vector<ModelRank*> ranks;
+  std::vector<ModelRank*> ranks;  // of the first world
 
  private:
   std::byte* deliver(Rank rank, std::size_t bytes) override;
@@ -52,6 +53,11 @@ class Node final : protocol::Machine::Host {
   void lock_event(const protocol::LockEvent& event) override;
   void dismiss_ranks() override;
   void job_ended(const protocol::Verdict& verdict) override { verdict_ = verdict; }
+  void prepare_world(WorldId world) override;
+  void world_started(WorldId world) override;
+  void world_refused(std::uint64_t token) override;
+  void dismiss_world(WorldId world) override;
+  void world_ended(WorldId world, const protocol::Verdict& verdict) override;
 
   struct Datagram {
     MachineId from;

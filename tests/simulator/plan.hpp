@@ -5,7 +5,7 @@
 
 #include "base/job.hpp"
 #include "protocol/cluster/datagram.hpp"
-#include "simulator/scheduler.hpp"
+#include "simulator/later_plan.hpp"
 
 namespace tidelock::simulator {
 
@@ -110,7 +110,8 @@ struct Plan {
   bool late_gets = false;  // are excused, for clocks that differ by more than a lease allows
 
   std::vector<Fault> faults;
-  Time finish{};  // when the ranks finalize
+  std::vector<WorldScript> worlds;  // after the first
+  Time finish{};                    // when the ranks finalize
 };
 
 // A job of that many machines, with one rank on each, no locks and no faults.

@@ -39,6 +39,7 @@ void World::run() {
     last = std::max(last, fault.end() == kForever ? fault.at : fault.end());
   }
   membership.start();
+  later.start();
   patrol();
   // The slowest way out: to be cut off from one machine, and then from those that left because of
   // it.

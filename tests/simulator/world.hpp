@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulator/excuses.hpp"
+#include "simulator/later_worlds.hpp"
 #include "simulator/membership_checker.hpp"
 #include "simulator/model_rank.hpp"
 #include "simulator/node.hpp"
@@ -34,6 +35,7 @@ class World {
   LockChecker locks;
   MembershipChecker membership;
   OutcomeChecker outcome;
+  LaterWorlds later{*this};
   std::deque<Node> nodes;
   std::deque<ModelRank> ranks;
 

@@ -35,8 +35,10 @@ class MembershipTest : public testing::Test {
     void machine_changed(MachineId /*machine*/, MachineState /*state*/) override { ++changes; }
     void rank_news(const wire::RankNews&) override {}
     void rank_failed(const RankEnd& end) override { failed.push_back(end.rank); }
-    void context_revoked(ContextId context) override { revoked.push_back(context); }
-    void all_finalized() override { finalized = true; }
+    void context_revoked(WorldId /*family*/, ContextId context) override {
+      revoked.push_back(context);
+    }
+    void all_finalized(WorldId /*world*/) override { finalized = true; }
     void job_failed(const Verdict& /*flaw*/) override { has_flaw = true; }
     void dismiss_ranks() override { ++dismissals; }
     void job_ended(const Verdict& result) override { verdict = result; }
@@ -80,8 +82,9 @@ class MembershipTest : public testing::Test {
       if (isolated_.contains(from) || isolated_.contains(to) || machines_[to].verdict) continue;
       if (deaf_.contains(to) && !deaf_.contains(from)) continue;
       if (unheard_.contains(from) && !unheard_.contains(to)) continue;
-      const std::size_t count = machines_.size();
-      if (without_news_.contains(to) && cluster::decode(bytes, count, count).value().news) continue;
+      if (without_news_.contains(to) &&
+          cluster::decode(bytes, machines_[to].directory).value().news)
+        continue;
       at(to).receive(from, bytes, now_);
     }
   }
@@ -428,7 +431,7 @@ TEST_F(MembershipTest, NewsIsBatchedAndOutlivesItsAnnouncer) {
   isolated_ = {7};
   const int before = machines_[0].sent;
   for (Rank rank = 1; rank < 128; ++rank) at(0).announce_rank_failed({rank, SIGKILL}, now_);
-  at(0).announce_revoked(99, now_);
+  at(0).announce_revoked(kFirstWorld, 99, now_);
   run(100ms);
   EXPECT_LE(machines_[0].sent - before, 50);
   isolated_ = {0};

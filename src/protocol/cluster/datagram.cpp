@@ -16,16 +16,27 @@ template <class T>
 concept Scalar = std::is_integral_v<T> || std::is_enum_v<T>;
 
 void fields(auto& io, Is<Heartbeat> auto& s) {
-  io(s.clock_ns, s.echo, s.wants_reply, s.view, s.news_received, s.news_digest, s.ages);
+  io(s.clock_ns, s.echo, s.wants_reply, s.view, s.news_received, s.news_digest, s.ages,
+     s.news_logged);
 }
+void fields(auto& io, Is<WorldId> auto& s) { io(s); }
+void fields(auto& io, Is<SlotRun> auto& s) { io(s.machine, s.first, s.count); }
+void fields(auto& io, Is<WorldStart> auto& s) { io(s.token, s.parent, s.slots); }
+void fields(auto& io, Is<WorldEnd> auto& s) { io(s.world, s.status, s.reason); }
 void fields(auto& io, Is<ViewProposal> auto& s) {
-  io(s.view, s.number, s.accepting, s.prior, s.crashed, s.voters, s.value);
+  io(s.view, s.number, s.accepting, s.prior, s.crashed, s.voters, s.value, s.changes.starts,
+     s.changes.ends);
 }
-void fields(auto& io, Is<View> auto& s) { io(s.number, s.removed, s.crashed); }
-void fields(auto& io, Is<NewsItem> auto& s) { io(s.kind, s.subject, s.detail, s.version); }
-void fields(auto& io, Is<NewsBatch> auto& s) { io(s.first, s.items); }
+void fields(auto& io, Is<View> auto& s) {
+  io(s.number, s.removed, s.crashed, s.amendments, s.changes.starts, s.changes.ends);
+}
+void fields(auto& io, Is<NewsItem> auto& s) {
+  io(s.kind, s.subject, s.detail, s.version);
+  if (s.kind == NewsItem::Kind::kWorld) io(s.report);
+}
+void fields(auto& io, Is<NewsBatch> auto& s) { io(s.first, s.items, s.end); }
 void fields(auto& io, Is<LostMachine> auto& s) { io(s.machine, s.expelled); }
-void fields(auto& io, Is<JobProgress> auto& s) {
+void fields(auto& io, Is<WorldProgress> auto& s) {
   io(s.initialized, s.tolerant, s.noticed, s.any_survivor, s.exit_machine, s.exit_code, s.any_lost,
      s.lost_rank, s.lost_status, s.finalized, s.ended, s.lost_machine, s.window_handler,
      s.communicates);
@@ -33,6 +44,7 @@ void fields(auto& io, Is<JobProgress> auto& s) {
 void fields(auto& io, Is<VerdictNotice> auto& s) {
   io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason, s.settled, s.resigned);
 }
+void fields(auto& io, Is<WorldReport> auto& s) { io(s.progress, s.abort); }
 void fields(auto& io, Is<Parting> auto& s) { io(s.resigned); }
 void fields(auto& io, Is<Hail> auto& s) { io(s.is_answer); }
 void fields(auto& io, Is<Datagram> auto& s) {
@@ -55,6 +67,7 @@ class Writer {
     std::memcpy(bytes_.data() + bytes_.size() - size, data, size);
   }
   void put(Scalar auto value) { put_raw(&value, sizeof value); }
+  void put(const WorldProgress& progress) { fields(*this, progress); }
 
   template <class Section>
   void put(const std::optional<Section>& section) {
@@ -97,6 +110,7 @@ class Reader {
     rest_ = rest_.subspan(size);
   }
   void get(Scalar auto& value) { get_raw(&value, sizeof value); }
+  void get(WorldProgress& progress) { fields(*this, progress); }
   void get(bool& value) { value = next<std::uint8_t>() != 0; }
 
   template <class T>
@@ -137,16 +151,18 @@ class Reader {
   bool overrun_ = false;
 };
 
-bool is_valid(const NewsItem& item, std::size_t machines, std::size_t ranks) {
+bool is_valid(const NewsItem& item, const Directory& directory) {
+  const std::size_t machines = directory.machines();
   switch (item.kind) {
     case NewsItem::Kind::kCrashed:
     case NewsItem::Kind::kResigned:
       return item.subject < machines;
     case NewsItem::Kind::kRankFailed:
     case NewsItem::Kind::kRank:
-      return item.subject < ranks;
+      return item.subject < directory.ranks();
     case NewsItem::Kind::kRevoked:
-      return true;
+    case NewsItem::Kind::kWorld:
+      return directory.has(WorldId{item.subject});
     case NewsItem::Kind::kStall:
     case NewsItem::Kind::kCleared:
       return item.subject < machines && (item.detail >> 32) < machines;
@@ -160,35 +176,78 @@ bool is_valid(const Heartbeat& heartbeat, std::size_t machines) {
          heartbeat.clock_ns < kLatestClock.count();
 }
 
-bool is_valid(const JobProgress& progress, std::size_t machines, std::size_t ranks) {
-  return progress.exit_machine < machines && progress.lost_rank < ranks &&
+bool is_valid(const WorldProgress& progress, const Directory& directory) {
+  const std::size_t machines = directory.machines();
+  return progress.exit_machine < machines &&
+         (!progress.any_lost || progress.lost_rank < directory.ranks()) &&
          (!progress.lost_machine || progress.lost_machine->machine < machines);
 }
 
-bool is_valid(const Datagram& datagram, std::size_t machines, std::size_t ranks) {
+bool is_valid(const WorldReport& report, const Directory& directory) {
+  return is_valid(report.progress, directory);
+}
+
+bool is_valid(const Datagram& datagram, const Directory& directory) {
+  const std::size_t machines = directory.machines();
   const auto& [heartbeat, ballot, view, news, progress, notice, parting, hail] = datagram;
-  const auto valid_item = [&](const NewsItem& item) { return is_valid(item, machines, ranks); };
+  const auto valid_item = [&](const NewsItem& item) { return is_valid(item, directory); };
   return (!heartbeat || is_valid(*heartbeat, machines)) &&
          (!ballot || static_cast<MachineId>(ballot->number) < machines) &&
          (!news || std::all_of(news->items.begin(), news->items.end(), valid_item)) &&
-         (!progress || is_valid(*progress, machines, ranks)) &&
+         (!progress || is_valid(*progress, directory)) &&
          (!notice || notice->reason.size() <= VerdictNotice::kLongestReason);
+}
+
+template <class Whole>
+std::vector<std::byte> write(const Whole& whole) {
+  Writer writer;
+  fields(writer, whole);
+  return writer.take();
+}
+
+template <class Whole>
+std::optional<Whole> read(Bytes bytes, const Directory& directory) {
+  Reader reader(bytes, directory.machines());
+  Whole whole;
+  fields(reader, whole);
+  if (!reader.read_exactly() || !is_valid(whole, directory)) return std::nullopt;
+  return whole;
 }
 
 }  // namespace
 
-std::vector<std::byte> encode(const Datagram& datagram) {
-  Writer writer;
-  fields(writer, datagram);
-  return writer.take();
+bool WorldChanges::has_start(std::uint64_t token) const {
+  return std::ranges::find(starts, token, &WorldStart::token) != starts.end();
 }
 
-std::optional<Datagram> decode(Bytes bytes, std::size_t machines, std::size_t ranks) {
-  Reader reader(bytes, machines);
-  Datagram datagram;
-  fields(reader, datagram);
-  if (!reader.read_exactly() || !is_valid(datagram, machines, ranks)) return std::nullopt;
-  return datagram;
+void WorldChanges::merge(const WorldChanges& other) {
+  constexpr std::size_t kRoom = kLargestPayload - 400;  // the rest of a ballot, at 1,000 machines
+  std::size_t bytes = 0;
+  for (const WorldStart& start : starts) bytes += write(start).size();
+  for (const WorldEnd& end : ends) bytes += write(end).size();
+  const auto add = [&](auto& list, const auto& change) {
+    const std::size_t more = write(change).size();
+    if (bytes > 0 && bytes + more > kRoom) return;
+    bytes += more;
+    list.push_back(change);
+  };
+  for (const WorldStart& start : other.starts) {
+    if (!has_start(start.token)) add(starts, start);
+  }
+  for (const WorldEnd& end : other.ends) {
+    if (std::ranges::find(ends, end.world, &WorldEnd::world) == ends.end()) add(ends, end);
+  }
+}
+
+std::vector<std::byte> encode(const Datagram& datagram) { return write(datagram); }
+std::vector<std::byte> encode(const WorldReport& report) { return write(report); }
+
+std::optional<Datagram> decode(Bytes bytes, const Directory& directory) {
+  return read<Datagram>(bytes, directory);
+}
+
+std::optional<WorldReport> decode_report(Bytes bytes, const Directory& directory) {
+  return read<WorldReport>(bytes, directory);
 }
 
 }  // namespace tidelock::protocol::cluster

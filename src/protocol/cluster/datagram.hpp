@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/directory.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::protocol::cluster {
@@ -35,6 +36,27 @@ struct Heartbeat {
   std::uint32_t news_received = 0;  // how much of the receiver's log the sender has
   std::uint64_t news_digest = 0;
   std::vector<std::uint8_t> ages;  // for each machine, the beats since it was last known to work
+  std::uint32_t news_logged = 0;   // the length of the sender's own log
+};
+
+// The end of a world other than the first: each of its ranks has ended, or its machine is final.
+struct WorldEnd {
+  WorldId world{};
+  std::int32_t status = 0;
+  std::string reason;
+};
+
+// What one view changes in the Directory, or what a machine wishes that one would.
+struct WorldChanges {
+  static constexpr std::size_t kMostRuns = 4096;  // of one world, which must fit into a datagram
+
+  std::vector<WorldStart> starts;
+  std::vector<WorldEnd> ends;
+
+  bool empty() const { return starts.empty() && ends.empty(); }
+  bool has_start(std::uint64_t token) const;
+  // Adds those that are not here yet, until they fill a packet. The rest wait for the next view.
+  void merge(const WorldChanges& other);
 };
 
 // One attempt to decide the next view, with the votes that the sender knows of.
@@ -47,38 +69,46 @@ struct ViewProposal {
   MachineSet voters;
   // Whom to remove. In a first phase without a prior ballot, whom all the voters would expel.
   MachineSet value;
+  // Decided together with the value. In such a first phase, what any of the voters wishes for.
+  WorldChanges changes;
 };
 
 struct View {
   std::uint32_t number = 0;
   MachineSet removed;  // by this view and all before it
   MachineSet crashed;  // as far as the sender knows
+  // An amendment is a view with changes. A machine may skip other views, but no amendment.
+  std::uint32_t amendments = 0;  // so far, this one included
+  WorldChanges changes;
 };
 
 struct NewsItem {
   enum class Kind : std::uint8_t {
     kCrashed,     // subject: the machine
     kRankFailed,  // a RankEnd. detail: `finalizing` above its wait status; version: `owed`
-    kRevoked,     // detail: the context
+    kRevoked,     // subject: the family of worlds that uses it; detail: the context
     kStall,       // subject: the complainant; detail: the other machine above a version
     kRank,        // a wire::RankNews. subject: the rank; detail: the topic
     kCleared,     // as the kStall that it answers; version: twice a grade, + 1 unless the subject's
     kResigned,    // subject: a machine that has been without a majority for --expel-after
+    kWorld,       // subject: a world other than the first
   };
   Kind kind{};
   std::uint32_t subject = 0;
   std::uint64_t detail = 0;
   std::uint32_t version = 0;
+  std::vector<std::byte> report;  // for kWorld: an encoded WorldReport
 
   bool operator<(const NewsItem& other) const {
-    return std::tie(kind, subject, detail, version) <
-           std::tie(other.kind, other.subject, other.detail, other.version);
+    return std::tie(kind, subject, detail, version, report) <
+           std::tie(other.kind, other.subject, other.detail, other.version, other.report);
   }
 };
 
 struct NewsBatch {
   std::uint32_t first = 0;  // position in the sender's log
   std::vector<NewsItem> items;
+  std::uint32_t end = 0;  // the position after them. The log has gaps where news was forgotten
 };
 
 // A machine that became final before its ranks were known to have finalized, or without an error
@@ -90,8 +120,8 @@ struct LostMachine {
   friend auto operator<=>(const LostMachine&, const LostMachine&) = default;
 };
 
-// The progress of the whole job. Two of these merge to the same result in either order.
-struct JobProgress {
+// The progress of one world. Two of these merge to the same result in either order.
+struct WorldProgress {
   bool initialized = false;
   bool tolerant = false;
   bool noticed = false;
@@ -107,7 +137,7 @@ struct JobProgress {
   bool window_handler = false;
   bool communicates = false;
 
-  friend bool operator==(const JobProgress&, const JobProgress&) = default;
+  friend bool operator==(const WorldProgress&, const WorldProgress&) = default;
 };
 
 struct VerdictNotice {
@@ -121,6 +151,12 @@ struct VerdictNotice {
   std::string reason;
   bool settled = false;   // some machine may leave with it
   bool resigned = false;  // its origin had, so an abort ends only the machines that have too
+};
+
+// All that one of a later world's machines knows of it.
+struct WorldReport {
+  WorldProgress progress;
+  std::optional<VerdictNotice> abort;
 };
 
 // All that a machine says to one that it has cut off. It also asks whether it has been expelled.
@@ -138,7 +174,7 @@ struct Datagram {
   std::optional<ViewProposal> ballot;
   std::optional<View> view;
   std::optional<NewsBatch> news;
-  std::optional<JobProgress> progress;
+  std::optional<WorldProgress> progress;  // of the first world
   std::optional<VerdictNotice> notice;
   std::optional<Parting> parting;
   std::optional<Hail> hail;
@@ -148,7 +184,10 @@ struct Datagram {
 inline constexpr std::size_t kLargestPayload = 1500 - 20 - 8 - 32 - 8;
 
 std::vector<std::byte> encode(const Datagram& datagram);
-// Returns nothing unless the bytes are well formed, and name only machines and ranks of the job.
-std::optional<Datagram> decode(Bytes bytes, std::size_t machines, std::size_t ranks);
+std::vector<std::byte> encode(const WorldReport& report);
+// These return nothing unless the bytes are well formed, and name only what the directory has. The
+// changes of a view or a ballot are checked only when they are made.
+std::optional<Datagram> decode(Bytes bytes, const Directory& directory);
+std::optional<WorldReport> decode_report(Bytes bytes, const Directory& directory);
 
 }  // namespace tidelock::protocol::cluster

@@ -1,4 +1,4 @@
-// Merging the machines' progress, and the rules for a job's exit status.
+// Merging the machines' progress, and the rules for a world's exit status.
 #include "protocol/cluster/exit_judge.hpp"
 
 #include <sys/wait.h>
@@ -36,15 +36,19 @@ std::optional<LostMachine> lowest(std::optional<LostMachine> a, std::optional<Lo
 
 }  // namespace
 
-ExitJudge::ExitJudge(const Directory& directory, MachineId self)
-    : directory_(directory), self_(self), has_ranks_(directory.machines()) {
+ExitJudge::ExitJudge(const Directory& directory, WorldId world, MachineId self)
+    : directory_(directory),
+      world_(directory.world(world)),
+      self_(self),
+      has_ranks_(directory.machines()) {
   progress_.finalized = progress_.ended = has_ranks_;
-  for (const MachineId machine : directory.start().machine_of) has_ranks_.set(machine);
+  for (Rank rank = world_.first; rank < world_.end; ++rank)
+    has_ranks_.set(directory.machine_of(rank));
 }
 
-bool ExitJudge::merge(const JobProgress& other) {
+bool ExitJudge::merge(const WorldProgress& other) {
   if (other == progress_) return false;
-  const JobProgress before = progress_;
+  const WorldProgress before = progress_;
   progress_.initialized |= other.initialized;
   progress_.tolerant |= other.tolerant;
   progress_.window_handler |= other.window_handler;
@@ -147,11 +151,10 @@ std::optional<Verdict> ExitJudge::loss(const MachineSet& final, const MachineSet
   const std::optional<LostMachine> lost = lost_machine(final, crashed);
   if (!lost) return std::nullopt;
   const auto [machine, expelled] = *lost;
-  const auto& homes = directory_.start().machine_of;
-  return Verdict{
-      1, formatted("rank {} on {} was lost when that machine {}",
-                   std::find(homes.begin(), homes.end(), machine) - homes.begin(), name(machine),
-                   expelled ? "fell silent and was expelled" : "crashed")};
+  Rank rank = world_.first;
+  while (rank < world_.end && directory_.machine_of(rank) != machine) ++rank;
+  return Verdict{1, formatted("rank {} on {} was lost when that machine {}", rank, name(machine),
+                              expelled ? "fell silent and was expelled" : "crashed")};
 }
 
 std::optional<Verdict> ExitJudge::fatal_loss(const MachineSet& final,

@@ -1,4 +1,4 @@
-// How far the job's ranks have come, and what its exit status should be.
+// How far a world's ranks have come, and what its exit status should be.
 #pragma once
 
 #include "protocol/cluster/datagram.hpp"
@@ -8,13 +8,14 @@ namespace tidelock::protocol::cluster {
 
 class ExitJudge {
  public:
-  ExitJudge(const Directory& directory, MachineId self);
+  ExitJudge(const Directory& directory, WorldId world, MachineId self);
 
-  const JobProgress& progress() const { return progress_; }
+  const WorldProgress& progress() const { return progress_; }
+  const MachineSet& has_ranks() const { return has_ranks_; }
   const LocalProgress& local() const { return local_; }
 
   // Returns whether the progress changed.
-  bool merge(const JobProgress& other);
+  bool merge(const WorldProgress& other);
   void set_local(const LocalProgress& progress);
   void note_rank_end(const RankEnd& end);
   void note_late_end(const RankEnd& end);
@@ -47,10 +48,11 @@ class ExitJudge {
   const std::string& name(MachineId machine) const { return directory_.machine(machine).name; }
 
   const Directory& directory_;
+  const WorldEntry& world_;
   const MachineId self_;
   MachineSet has_ranks_;
   LocalProgress local_;
-  JobProgress progress_;
+  WorldProgress progress_;
 };
 
 }  // namespace tidelock::protocol::cluster

@@ -33,13 +33,14 @@ bool Expulsion::receive(const ViewProposal& ballot, const MachineSet& suspects, 
   }
   if (stage(ballot) < stage(*ballot_)) return false;
   ballot_->voters |= ballot.voters;
-  if (!ballot.accepting) merge(ballot.prior, ballot.value);
+  if (!ballot.accepting) merge(ballot.prior, ballot.value, ballot.changes);
   return advance(now);
 }
 
 bool Expulsion::receive(const View& view) {
-  if (view.number <= view_) return false;
-  enter(view.number, members_ - view.removed);
+  const bool is_next = view.amendments == amendments_ + (view.changes.empty() ? 0 : 1);
+  if (view.number <= view_ || (!is_next && !view.removed[self_])) return false;
+  enter(view.number, members_ - view.removed, view.changes);
   return true;
 }
 
@@ -53,7 +54,7 @@ bool Expulsion::tick(const Opinion& opinion, Time now) {
     // A proposer whose own paths are late must leave the next one time to take over.
     const Time patience = patience_ * (proposer(*ballot_) == self_ ? begun_ * begun_ : 1);
     if ((can_finish || !is_first) && now - voted_at_ < patience + opinion.deference) return false;
-  } else if (!(is_first && opinion.crashed.intersects(members_)) &&
+  } else if (!opinion.wants_view && !(is_first && opinion.crashed.intersects(members_)) &&
              (opinion.overdue.none() || now - opinion.deference < rest_until_)) {
     return false;
   }
@@ -76,26 +77,32 @@ void Expulsion::vote(ViewProposal ballot, const MachineSet& suspects, Time now) 
   if (ballot_->accepting) {
     accepted_ = ballot_->number;
     accepted_value_ = ballot_->value;
+    accepted_changes_ = ballot_->changes;
+  } else if (accepted_ == 0) {
+    merge(0, suspects, wishes);
   } else {
-    merge(accepted_, accepted_ == 0 ? suspects : accepted_value_);
+    merge(accepted_, accepted_value_, accepted_changes_);
   }
 }
 
-// A value that may have been decided comes first. Otherwise any voter can spare a machine.
-void Expulsion::merge(std::uint64_t prior, const MachineSet& value) {
+// A value that may have been decided comes first. Otherwise any voter can spare a machine, and add
+// its wishes.
+void Expulsion::merge(std::uint64_t prior, const MachineSet& value, const WorldChanges& changes) {
   if (prior > ballot_->prior) {
     ballot_->prior = prior;
     ballot_->value = value;
+    ballot_->changes = changes;
   } else if (ballot_->prior == 0) {
     ballot_->value &= value;
+    ballot_->changes.merge(changes);
   }
 }
 
 bool Expulsion::advance(Time now) {
   if (!is_quorum(ballot_->voters, ballot_->crashed)) return false;
   if (ballot_->accepting) {
-    if (ballot_->value.none()) rest_until_ = now + patience_;
-    enter(view_ + 1, members_ - ballot_->value);
+    if (ballot_->value.none() && ballot_->changes.empty()) rest_until_ = now + patience_;
+    enter(view_ + 1, members_ - ballot_->value, std::move(ballot_->changes));
     return true;
   }
   if (proposer(*ballot_) != self_) return false;
@@ -108,9 +115,11 @@ bool Expulsion::advance(Time now) {
   return true;
 }
 
-void Expulsion::enter(std::uint32_t view, MachineSet members) {
+void Expulsion::enter(std::uint32_t view, MachineSet members, WorldChanges changes) {
   view_ = view;
   members_ = std::move(members);
+  changes_ = std::move(changes);
+  if (!changes_.empty()) ++amendments_;
   ballot_.reset();
   accepted_ = 0;
   begun_ = 0;

@@ -1,6 +1,7 @@
-// Agreement on an ordered series of views, each of which removes machines from the last. Each view
-// is one instance of Paxos among the members of the one before. Votes travel as sets that merge,
-// so they spread by gossip and no machine has to hear from all the others.
+// Agreement on an ordered series of views, each of which removes machines from the last, or starts
+// and ends worlds. Each view is one instance of Paxos among the members of the one before. Votes
+// travel as sets that merge, so they spread by gossip and no machine has to hear from all the
+// others.
 #pragma once
 
 #include "protocol/cluster/datagram.hpp"
@@ -13,9 +14,10 @@ class Expulsion {
   struct Opinion {
     MachineSet crashed;
     MachineSet live;
-    MachineSet suspects;  // whose expulsion it would vote for
-    MachineSet overdue;   // whose expulsion it would propose
-    Time deference{};     // for which it leaves proposing to lower machines
+    MachineSet suspects;      // whose expulsion it would vote for
+    MachineSet overdue;       // whose expulsion it would propose
+    Time deference{};         // for which it leaves proposing to lower machines
+    bool wants_view = false;  // for its wishes
   };
 
   Expulsion(std::size_t machines, MachineId self);
@@ -23,7 +25,7 @@ class Expulsion {
   // The caller must have stopped listening to the machines in ballot.crashed. These return whether
   // this machine has cast a vote or entered a view, which is worth passing on at once.
   bool receive(const ViewProposal& ballot, const MachineSet& suspects, Time now);
-  bool receive(const View& view);
+  bool receive(const View& view);  // ignores one that follows an amendment which it has missed
   bool tick(const Opinion& opinion, Time now);
 
   bool is_quorum(const MachineSet& voters, const MachineSet& crashed) const;
@@ -31,25 +33,33 @@ class Expulsion {
   std::uint32_t view() const { return view_; }
   const MachineSet& members() const { return members_; }
   const std::optional<ViewProposal>& ballot() const { return ballot_; }
+  std::uint32_t amendments() const { return amendments_; }
+  const WorldChanges& changes() const { return changes_; }  // those of the present view
+
+  // What this machine adds to each ballot. The caller must review them in each new view.
+  WorldChanges wishes;
 
  private:
   static MachineId proposer(const ViewProposal& ballot) {
     return static_cast<MachineId>(ballot.number);
   }
   void vote(ViewProposal ballot, const MachineSet& suspects, Time now);
-  void merge(std::uint64_t prior, const MachineSet& value);
+  void merge(std::uint64_t prior, const MachineSet& value, const WorldChanges& changes);
   bool advance(Time now);
-  void enter(std::uint32_t view, MachineSet members);
+  void enter(std::uint32_t view, MachineSet members, WorldChanges changes);
 
   const MachineId self_;
   const Time patience_;  // with one phase of a ballot
   std::uint32_t view_ = 0;
   MachineSet members_;
+  std::uint32_t amendments_ = 0;
+  WorldChanges changes_;
   std::optional<ViewProposal> ballot_;  // the highest seen, for which this machine has voted
   Time voted_at_{};
   int begun_ = 0;  // ballots, by this machine in this view
   std::uint64_t accepted_ = 0;
   MachineSet accepted_value_;
+  WorldChanges accepted_changes_;
   Time rest_until_ = Time::min();
 };
 

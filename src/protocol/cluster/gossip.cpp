@@ -9,11 +9,13 @@ namespace {
 // The first news leaves at once. What follows closely waits for the tick, and leaves in batches.
 constexpr int kFlushesPerTick = 3;
 constexpr int kBatchesAtOnce = 4;
+constexpr int kAmendmentsAtOnce = 16;
 
 }  // namespace
 
 Gossip::Gossip(const Directory& directory, MachineId self, Owner owner, Time now)
-    : self_(self),
+    : directory_(directory),
+      self_(self),
       owner_(std::move(owner)),
       detector_(directory.machines(), self, now,
                 std::max(directory.start().expel_after, timing::kPairBound)),
@@ -32,16 +34,32 @@ void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
   }
   if (datagram.news) receive_news(from, *datagram.news, now);
   if (datagram.heartbeat) receive_heartbeat(from, *datagram.heartbeat, now);
-  if (datagram.view) {
-    learn_crashes(datagram.view->crashed, now);
-    if (!is_expelled() && expulsion_.receive(*datagram.view)) follow_expulsion(now);
-  }
+  if (datagram.view) receive_view(*datagram.view, now);
   if (datagram.ballot) {
     learn_crashes(datagram.ballot->crashed, now);
     if (!is_expelled() && expulsion_.receive(*datagram.ballot, roster_.suspects(now), now)) {
       follow_expulsion(now);
     }
   }
+}
+
+View Gossip::view() const {
+  return {expulsion_.view(), ~expulsion_.members(), roster_.crashed(), expulsion_.amendments(),
+          expulsion_.changes()};
+}
+
+void Gossip::receive_view(const View& view, Time now) {
+  learn_crashes(view.crashed, now);
+  if (!is_expelled() && expulsion_.receive(view)) follow_expulsion(now);
+}
+
+void Gossip::send_views_after(std::uint32_t known, MachineId to) {
+  auto next = std::ranges::upper_bound(amendments_, known, {}, &View::number);
+  for (int sent = 0; next != amendments_.end() && next->number < expulsion_.view(); ++next) {
+    if (sent++ == kAmendmentsAtOnce) return;
+    send(to, {.view = *next});
+  }
+  send(to, {.view = view()});
 }
 
 void Gossip::receive_from_parted(MachineId from, const Datagram& datagram, Time now) {
@@ -61,7 +79,7 @@ void Gossip::receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time 
   detector_.receive(from, heartbeat, now);
   if (heartbeat.wants_reply) overlay_.owe_reply(from);
   if (!detector_.link_works(from, now)) return;
-  if (heartbeat.view < expulsion_.view()) send(from, {.view = view()});
+  if (heartbeat.view < expulsion_.view()) send_views_after(heartbeat.view, from);
   news_.compare(from, heartbeat);
   send_news(from);
 }
@@ -77,8 +95,35 @@ void Gossip::receive_failures(const NewsBatch& batch, Time now) {
   }
 }
 
+// News of machines counts as the first world's, which lasts as long as the job.
+WorldId Gossip::family_of(const NewsItem& item) const {
+  using enum NewsItem::Kind;
+  if (item.kind == kRankFailed || item.kind == kRank) return directory_.family_of(item.subject);
+  return item.kind == kRevoked ? WorldId{item.subject} : kFirstWorld;
+}
+
+bool Gossip::is_obsolete(const NewsItem& item) const {
+  if (item.kind == NewsItem::Kind::kWorld) return directory_.world(WorldId{item.subject}).has_ended;
+  return directory_.is_forgotten(family_of(item));
+}
+
+void Gossip::forget_news() {
+  news_.forget_if([this](const NewsItem& item) { return is_obsolete(item); });
+}
+
+EarlierNews Gossip::news_of(WorldId family) const {
+  EarlierNews found;
+  for (const NewsItem& item : news_.items()) {
+    if (family_of(item) != family) continue;
+    if (item.kind == NewsItem::Kind::kRevoked) found.revoked.push_back(item.detail);
+    if (item.kind == NewsItem::Kind::kRank)
+      found.ranks.push_back({item.detail, item.subject, item.version});
+  }
+  return found;
+}
+
 void Gossip::learn(const NewsItem& item, Time now) {
-  if (is_expelled() || !news_.add(item)) return;
+  if (is_expelled() || is_obsolete(item) || !news_.add(item)) return;
   if (item.kind == NewsItem::Kind::kCrashed) {
     // If the others believe that this machine has crashed, it is as good as expelled.
     roster_.make_final(item.subject,
@@ -109,6 +154,10 @@ void Gossip::follow_expulsion(Time now) {
     roster_.make_final(machine, MachineState::kExpelled);
   });
   review(now);
+  const View entered = view();
+  if (!entered.changes.empty()) amendments_.push_back(entered);
+  if (!entered.changes.ends.empty()) ends_wished_at_ = now;
+  owner_.entered(entered);
 }
 
 void Gossip::review(Time now) {
@@ -126,12 +175,24 @@ void Gossip::watch(Time now) {
 
 void Gossip::tick(Time now) {
   watch(now);
+  propose(now);
+  if (!is_expelled()) send_heartbeat(now);
+}
+
+void Gossip::wish_end(const WorldEnd& end, Time now) {
+  if (wishes().ends.empty()) ends_wished_at_ = now;
+  wishes().ends.push_back(end);
+}
+
+// Every machine comes to wish for a world's end, so that is left to the lowest at first.
+void Gossip::propose(Time now) {
   const bool is_calm = !expulsion_.ballot() && roster_.live() == expulsion_.members() &&
                        stalls_.involved(roster_.final(), now).none() && roster_.resigned().none();
-  if (!is_calm && !roster_.has_resigned() && expulsion_.tick(roster_.opinion(now), now)) {
-    follow_expulsion(now);
-  }
-  if (!is_expelled()) send_heartbeat(now);
+  if ((is_calm && wishes().empty()) || roster_.has_resigned() || is_expelled()) return;
+  Expulsion::Opinion opinion = roster_.opinion(now);
+  opinion.wants_view = !wishes().starts.empty() ||
+                       (!wishes().ends.empty() && now - ends_wished_at_ >= opinion.deference);
+  if (expulsion_.tick(opinion, now)) follow_expulsion(now);
 }
 
 void Gossip::round_trip_completed(MachineId machine, Time now) {
@@ -166,6 +227,9 @@ void Gossip::send_heartbeat(Time now) {
       .progress = owner_.progress};
   detector_.describe(*datagram.heartbeat, turn->to, now);
   news_.describe(*datagram.heartbeat, turn->to);
+  if (datagram.ballot && !datagram.ballot->changes.empty()) {  // they may fill a packet
+    send(turn->to, {.ballot = std::exchange(datagram.ballot, std::nullopt)});
+  }
   std::vector<std::byte> payload = encode(datagram);
   if (payload.size() > kLargestPayload && datagram.ballot) {
     random_() % 2 == 0 ? datagram.ballot.reset() : datagram.progress.reset();

@@ -13,8 +13,9 @@ class Gossip {
   struct Owner {
     std::function<void(MachineId to, Bytes payload)> send;
     Roster::Report machine_changed;
-    std::function<void(const NewsItem& item)> heard;  // of a rank or a context; once for each
-    const JobProgress& progress;                      // rides on heartbeats
+    std::function<void(const NewsItem& item)> heard;  // of a rank, context or world; once for each
+    std::function<void(const View& view)> entered;    // if this machine is a member of it
+    const WorldProgress& progress;                    // rides on heartbeats
   };
 
   Gossip(const Directory& directory, MachineId self, Owner owner, Time now);
@@ -22,6 +23,7 @@ class Gossip {
   void receive(MachineId from, const Datagram& datagram, Time now);
   // The part of receiving that goes on after an abort, for the list of lost ranks.
   void receive_failures(const NewsBatch& batch, Time now);
+  void receive_view(const View& view, Time now);
   void tick(Time now);
   // The part of a tick that only judges who is silent.
   void watch(Time now);
@@ -35,6 +37,18 @@ class Gossip {
   // Sends the news that is waiting, unless a burst has used up this tick's allowance.
   void flush_news();
   void send_all_news();
+
+  // What this machine wants of the next view. The caller must review them in each that it enters.
+  WorldChanges& wishes() { return expulsion_.wishes; }
+  void wish_end(const WorldEnd& end, Time now);
+  // Begins a ballot if there is reason to. Each tick does too.
+  void propose(Time now);
+  std::size_t amendments() const { return amendments_.size(); }
+  // What a new rank of the family has not been told.
+  EarlierNews news_of(WorldId family) const;
+  // Drops the news of worlds that have ended.
+  void forget_news();
+  std::size_t news_kept() const { return news_.items().size(); }
 
   void send(MachineId to, const Datagram& datagram);
   void flood(const Datagram& datagram);
@@ -57,8 +71,12 @@ class Gossip {
   void transmit(MachineId to, Bytes payload);
   void send_news(MachineId to);
   void send_news_ahead_of(const Datagram& datagram, MachineId to);
-  View view() const { return {expulsion_.view(), ~expulsion_.members(), roster_.crashed()}; }
+  void send_views_after(std::uint32_t known, MachineId to);
+  View view() const;
+  WorldId family_of(const NewsItem& item) const;
+  bool is_obsolete(const NewsItem& item) const;
 
+  const Directory& directory_;
   const MachineId self_;
   const Owner owner_;
   Detector detector_;
@@ -68,7 +86,9 @@ class Gossip {
   Roster roster_;
   News news_;
   std::uint32_t followed_view_ = 0;
-  int flushes_ = 0;  // since the last tick
+  std::vector<View> amendments_;
+  Time ends_wished_at_{};  // or the last was granted
+  int flushes_ = 0;        // since the last tick
   std::minstd_rand random_;
 };
 

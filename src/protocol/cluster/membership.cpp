@@ -1,4 +1,4 @@
-// Joins the gossip to the job's termination, and tells the host what comes of both.
+// Joins the gossip to the job's worlds and its termination, and tells the host what comes of them.
 #include "protocol/cluster/membership.hpp"
 
 #include "protocol/cluster/termination.hpp"
@@ -12,23 +12,41 @@ struct Membership::Parts {
       : directory(shared),
         self(self_id),
         host(owner),
-        judge(directory, self),
+        first(directory, kFirstWorld, self),
         gossip(directory, self,
                {.send = [this](MachineId to, Bytes payload) { host.send_datagram(to, payload); },
                 .machine_changed = [this](MachineId m, MachineState s) { machine_changed(m, s); },
                 .heard = [this](const NewsItem& item) { heard(item); },
-                .progress = judge.progress()},
+                .entered = [this](const View& view) { entered(view); },
+                .progress = first.judge.progress()},
                now),
-        termination(self, judge, gossip) {}
+        later(directory, self, gossip, first.judge.progress(), host, calls),
+        termination(self, first, later, gossip) {}
 
   void machine_changed(MachineId machine, MachineState state) {
     calls.emplace_back([=, this] { host.machine_changed(machine, state); });
+    later.machine_changed();
     termination.machine_changed(machine);
   }
 
+  void entered(const View& view) {
+    if (!view.changes.empty()) {
+      calls.emplace_back([this, bytes = encode({.view = view})] { host.amendment_made(bytes); });
+      termination.later_worlds_changed();
+    }
+    later.enter(view);
+  }
+
+  bool is_first(Rank rank) const { return directory.world_of(rank) == kFirstWorld; }
+
   void heard(const NewsItem& item) {
+    if (item.kind == NewsItem::Kind::kWorld) {
+      const std::optional<WorldReport> report = decode_report(item.report, directory);
+      if (report) later.hear(WorldId{item.subject}, *report);
+      return;
+    }
     if (item.kind == NewsItem::Kind::kRevoked) {
-      calls.emplace_back([=, this] { host.context_revoked(item.detail); });
+      calls.emplace_back([=, this] { host.context_revoked(WorldId{item.subject}, item.detail); });
       return;
     }
     if (item.kind == NewsItem::Kind::kRank) {
@@ -37,7 +55,8 @@ struct Membership::Parts {
     }
     const RankEnd end{item.subject, static_cast<std::int32_t>(item.detail), item.detail >> 32 != 0,
                       item.version};
-    termination.rank_failed(end);
+    later.rank_failed(end);
+    if (is_first(end.rank)) termination.rank_failed(end);
     if (!gossip.roster().final()[directory.machine_of(end.rank)]) {
       calls.emplace_back([=, this] { host.rank_failed(end); });
     }
@@ -45,10 +64,12 @@ struct Membership::Parts {
 
   // Runs after every input. The host is called last, and may call back in.
   void settle(Time now) {
+    const bool is_ending = !termination.is_running() && !gossip.is_expelled();
+    if (!is_ending && later.advance(now)) termination.later_worlds_changed();
     termination.advance(now);
     if (termination.is_watching()) gossip.flush_news();
     if (termination.all_finalized() && !std::exchange(told_finalized, true)) {
-      calls.emplace_back([this] { host.all_finalized(); });
+      calls.emplace_back([this] { host.all_finalized(kFirstWorld); });
     }
     if (const auto& flaw = termination.flaw(); flaw && !std::exchange(told_flaw, true)) {
       calls.emplace_back([this, given = *flaw] { host.job_failed(given); });
@@ -68,11 +89,12 @@ struct Membership::Parts {
   Directory& directory;
   const MachineId self;
   Host& host;
-  ExitJudge judge;
+  std::deque<std::function<void()>> calls;  // to the host
+  WorldWatch first;
   Gossip gossip;
+  LaterWorlds later;
   Termination termination;
 
-  std::deque<std::function<void()>> calls;  // to the host
   bool is_calling = false;
   bool told_finalized = false;
   bool told_flaw = false;
@@ -86,8 +108,7 @@ Membership::Membership(Directory& directory, MachineId self, Host& host, Time no
 Membership::~Membership() = default;
 
 void Membership::receive(MachineId from, Bytes payload, Time now) {
-  const Directory& directory = parts_->directory;
-  const auto datagram = decode(payload, directory.machines(), directory.ranks());
+  const auto datagram = decode(payload, parts_->directory);
   if (!datagram || from == parts_->self) return;
   const bool is_heeded =
       state(from) != MachineState::kExpelled && !parts_->gossip.roster().cut_off()[from];
@@ -100,9 +121,21 @@ void Membership::receive(MachineId from, Bytes payload, Time now) {
   parts_->settle(now);
 }
 
+// The survivors of a crash may decide a view anew if none of them knows it. So none may learn it
+// from the dead: see Expulsion::is_quorum.
+bool Membership::receive_amendment(MachineId from, Bytes amendment, Time now) {
+  Gossip& gossip = parts_->gossip;
+  const auto datagram = decode(amendment, parts_->directory);
+  if (!datagram || !datagram->view) return false;
+  if (!gossip.roster().crashed()[from]) gossip.receive_view(*datagram->view, now);
+  parts_->settle(now);
+  return datagram->view->amendments <= gossip.amendments();
+}
+
 void Membership::tick(Time now) {
   if (parts_->termination.is_running()) {
     parts_->gossip.tick(now);
+    parts_->later.tick(now);
   } else if (parts_->termination.is_watching()) {
     parts_->gossip.watch(now);
   }
@@ -118,7 +151,13 @@ MachineState Membership::state(MachineId machine) const {
   return parts_->gossip.roster().state(machine);
 }
 
-bool Membership::is_patient() const { return !parts_->judge.progress().window_handler; }
+bool Membership::is_patient() const {
+  return !parts_->first.judge.progress().window_handler && !parts_->later.has_window_handler();
+}
+
+bool Membership::is_free(Place place) const { return parts_->later.is_free(place); }
+
+std::size_t Membership::news_kept() const { return parts_->gossip.news_kept(); }
 
 bool Membership::lacks_gossip(MachineId machine, Time now) const {
   const Detector& detector = parts_->gossip.detector();
@@ -167,20 +206,24 @@ void Membership::trial_passed(std::uint64_t trials, Time now) {
 }
 
 void Membership::announce_rank_failed(const RankEnd& end, Time now) {
-  parts_->termination.own_rank_failed(end);
+  parts_->is_first(end.rank) ? parts_->termination.own_rank_failed(end)
+                             : parts_->later.own_rank_failed(end);
   parts_->settle(now);
 }
 
-void Membership::announce_late_end(const RankEnd& end) { parts_->judge.note_late_end(end); }
+void Membership::announce_late_end(const RankEnd& end) {
+  parts_->is_first(end.rank) ? parts_->first.judge.note_late_end(end)
+                             : parts_->later.note_late_end(end);
+}
 
-void Membership::announce_revoked(ContextId context, Time now) {
+void Membership::announce_revoked(WorldId family, ContextId context, Time now) {
   if (parts_->termination.is_running())
-    parts_->gossip.learn({NewsItem::Kind::kRevoked, 0, context}, now);
+    parts_->gossip.learn({NewsItem::Kind::kRevoked, number_of(family), context}, now);
   parts_->settle(now);
 }
 
-void Membership::announce_revoked_now(ContextId context, Time now) {
-  announce_revoked(context, now);
+void Membership::announce_revoked_now(WorldId family, ContextId context, Time now) {
+  announce_revoked(family, context, now);
   if (parts_->termination.is_running()) parts_->gossip.send_all_news();
 }
 
@@ -195,8 +238,20 @@ void Membership::announce_abort(const Verdict& verdict, Time now) {
   parts_->settle(now);
 }
 
+void Membership::abort_world(WorldId world, const Verdict& verdict, Time now) {
+  if (world == kFirstWorld) return announce_abort(verdict, now);
+  parts_->later.abort(world, verdict, now);
+  parts_->settle(now);
+}
+
+void Membership::start_world(const WorldStart& start, Time now) {
+  parts_->later.ask_for(start);
+  parts_->settle(now);
+}
+
 void Membership::announce_progress(const LocalProgress& progress, Time now) {
-  parts_->termination.set_progress(progress);
+  progress.world == kFirstWorld ? parts_->termination.set_progress(progress)
+                                : parts_->later.set_progress(progress);
   parts_->settle(now);
 }
 

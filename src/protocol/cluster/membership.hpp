@@ -33,7 +33,8 @@ struct RankEnd {
   std::uint32_t owed = 0;  // the bits of the machines that may lack some of its last records
 };
 
-// The state of this machine's ranks. Every field only ever moves away from its default.
+// The state of this machine's ranks of one world. Every field only ever moves away from its
+// default.
 struct LocalProgress {
   bool initialized = false;     // some rank has called MPI_Init
   bool tolerant = false;        // some rank has set an error handler
@@ -44,6 +45,7 @@ struct LocalProgress {
   bool any_survivor = false;    // some rank has finalized
   std::int32_t exit_code = 0;   // the first non-zero code with which a rank exited by itself
   bool communicates = false;    // some rank has begun a call that does
+  WorldId world = kFirstWorld;
 };
 
 struct Verdict {
@@ -52,6 +54,12 @@ struct Verdict {
   bool all_ended = false;       // every machine that is not final has seen its ranks to their end
   bool overtook_abort = false;  // an order to abort came when the job was already complete
   bool follows_death = false;   // a survivor's fatal error, so the death decides the status
+};
+
+// What a family's ranks were told before a world joined it, other than failures.
+struct EarlierNews {
+  std::vector<ContextId> revoked;
+  std::vector<wire::RankNews> ranks;
 };
 
 class Membership {
@@ -64,10 +72,10 @@ class Membership {
     virtual void machine_changed(MachineId machine, MachineState state) = 0;
     // Each of these is called at most once for a value, on the announcing machine too.
     virtual void rank_failed(const RankEnd& end) = 0;
-    virtual void context_revoked(ContextId context) = 0;
+    virtual void context_revoked(WorldId family, ContextId context) = 0;
     virtual void rank_news(const wire::RankNews& news) = 0;
-    // Every rank of the job has finalized or failed, or no majority is left to say so.
-    virtual void all_finalized() = 0;
+    // Every rank of the world has finalized or failed, or no majority is left to say so.
+    virtual void all_finalized(WorldId world) = 0;
     // An abort or an exit code from before any cut-off. It fails the job even if a majority never
     // hears of it. Called at most once.
     virtual void job_failed(const Verdict& flaw) = 0;
@@ -75,6 +83,17 @@ class Membership {
     virtual void dismiss_ranks() = 0;
     // The engine must now end its ranks and exit. Others no longer depend on it.
     virtual void job_ended(const Verdict& verdict) = 0;
+
+    // Every machine is told of the same worlds and verdicts, in the same order. The world is in the
+    // directory already. `missed` is empty unless it has ranks here.
+    virtual void world_added(WorldId /*world*/, const EarlierNews& /*missed*/) {}
+    virtual void world_ended(WorldId /*world*/, const Verdict& /*verdict*/) {}
+    // Comes before those two, for their view. Links must carry it ahead of whatever names them.
+    virtual void amendment_made(Bytes /*amendment*/) {}
+    // Answers start_world().
+    virtual void world_refused(std::uint64_t /*token*/) {}
+    // A later world was aborted, so its ranks here must be ended. Called at most once for each.
+    virtual void dismiss_world(WorldId /*world*/) {}
 
    protected:
     ~Host() = default;
@@ -85,6 +104,8 @@ class Membership {
   ~Membership();
 
   void receive(MachineId from, Bytes payload, Time now);
+  // One that a link has carried. If this returns false, nothing after it there may be acted on.
+  bool receive_amendment(MachineId from, Bytes amendment, Time now);
   void tick(Time now);              // about every 20 ms
   void woke(Time slept, Time now);  // `slept` has just been left out
   // The machine is silent only because its engine waits, so its time to expulsion begins anew.
@@ -93,6 +114,8 @@ class Membership {
   MachineState state(MachineId machine) const;
   // No rank is known to have set an error handler on a window, so an error there ends the job.
   bool is_patient() const;
+  bool is_free(Place place) const;
+  std::size_t news_kept() const;
   // No heartbeat has lately brought word of that machine, so news may not reach it.
   bool lacks_gossip(MachineId machine, Time now) const;
   // A few machines to keep an idle connection to, so that their kernels can confirm a crash.
@@ -116,12 +139,19 @@ class Membership {
   void announce_rank_failed(const RankEnd& end, Time now);
   // The rank had left MPI_Finalize, so no other needs to know; but a signal may still fail the job.
   void announce_late_end(const RankEnd& end);
-  void announce_revoked(ContextId context, Time now);
+  void announce_revoked(WorldId family, ContextId context, Time now);
   // The same, but the news is sent before this returns, even within a burst.
-  void announce_revoked_now(ContextId context, Time now);
+  void announce_revoked_now(WorldId family, ContextId context, Time now);
   void announce_rank_news(const wire::RankNews& news, Time now);
-  void announce_abort(const Verdict& verdict, Time now);
+  void announce_abort(const Verdict& verdict, Time now);  // of the whole job
+  // The same for the first world. Any other is aborted alone.
+  void abort_world(WorldId world, const Verdict& verdict, Time now);
   void announce_progress(const LocalProgress& progress, Time now);
+
+  // Asks for a world on free slots, which are taken all or none. Unless the job ends first, either
+  // a world with its token is added, or world_refused() is called. That is final, unless this
+  // machine is out of the job or without a majority, or another asks with the same token.
+  void start_world(const WorldStart& start, Time now);
 
  private:
   struct Parts;

@@ -2,6 +2,8 @@
 // and passes its log on, so a fact outlives its announcer. Heartbeats compare logs and repair loss.
 #pragma once
 
+#include <functional>
+#include <map>
 #include <set>
 
 #include "protocol/cluster/datagram.hpp"
@@ -14,6 +16,9 @@ class News {
 
   // Returns whether the item is new.
   bool add(const NewsItem& item);
+  // The caller must not add them again, or the logs would never seem the same.
+  void forget_if(const std::function<bool(const NewsItem&)>& is_obsolete);
+  const std::set<NewsItem>& items() const { return known_; }
   // The caller adds the batch's items.
   void note_received(MachineId from, const NewsBatch& batch);
 
@@ -21,7 +26,7 @@ class News {
   // Whatever the heartbeat's sender may lack becomes unsent again.
   void compare(MachineId from, const Heartbeat& heartbeat);
 
-  bool has_unsent(MachineId to) const { return peers_[to].sent < log_.size(); }
+  bool has_unsent(MachineId to) const { return peers_[to].sent < logged_; }
   NewsBatch next_batch(MachineId to);
 
  private:
@@ -30,8 +35,9 @@ class News {
     std::uint32_t received = 0;  // of the peer's log, without a gap
   };
 
-  std::vector<NewsItem> log_;
   std::set<NewsItem> known_;
+  std::map<std::uint32_t, std::set<NewsItem>::iterator> log_;  // by position
+  std::uint32_t logged_ = 0;
   std::uint64_t digest_ = 0;  // of the items, in any order
   std::vector<Peer> peers_;
 };

@@ -26,7 +26,7 @@ void Termination::machine_changed(MachineId machine) {
 }
 
 void Termination::rank_failed(const RankEnd& end) {
-  end.finalizing ? judge_.note_late_end(end) : judge_.note_rank_end(end);
+  first_.rank_failed(end);
   progressed_ = true;
 }
 
@@ -35,7 +35,7 @@ void Termination::connection_closed(MachineId machine, Time now) {
   if (farewell_) {
     farewell_->gone(machine);
     if (!farewell_->is_informed(machine)) witnesses_.reset(machine);
-  } else if (all_finalized_) {
+  } else if (all_finalized() && (judge_.progress().ended[self_] || !later_.keep_job_going())) {
     closes_.emplace_back(machine, now);
   } else if (is_running() && !is_final(roster_.state(machine))) {
     gossip_.learn({NewsItem::Kind::kCrashed, machine}, now);
@@ -45,8 +45,7 @@ void Termination::connection_closed(MachineId machine, Time now) {
 void Termination::own_rank_failed(const RankEnd& end) {
   rank_failed(end);
   // A rank that aborts, or is dismissed, ends because the job does.
-  if (!farewell_ || (WIFSIGNALED(end.wait_status) && !dismisses_ranks_))
-    unannounced_.push_back(end);
+  if (!farewell_ || (WIFSIGNALED(end.wait_status) && !dismisses_ranks_)) first_.announce_later(end);
 }
 
 void Termination::set_progress(const LocalProgress& progress) {
@@ -83,30 +82,14 @@ void Termination::tick(Time now) {
        closes_.pop_front()) {
     gossip_.learn({NewsItem::Kind::kCrashed, closes_.front().first}, now);
   }
-  if (is_running() && loss_clock_ && !all_finalized_) abort_if_intolerant(now);
-}
-
-// Only with word from every reachable machine that was sent after the grace: a handler that was
-// set behind a short cut must count.
-void Termination::abort_if_intolerant(Time now) {
-  if (judge_.progress().tolerant || (!roster_.has_majority() && roster_.cut_off().none())) return;
-  // A program that has yet to communicate may be reading its input, and set its handler afterwards.
-  const bool is_starting = judge_.progress().initialized && !judge_.progress().communicates;
-  const Time due = *loss_clock_ + (is_starting ? roster_.expel_after() : timing::kHandlerGrace);
-  bool is_due = shared_clock(now) >= due;
-  for_each_machine(roster_.live().reset(self_), [&](MachineId machine) {
-    is_due &= gossip_.detector().known_until(machine) >= due;
-  });
-  if (!is_due) return;
-  if (const auto verdict = judge_.fatal_loss(roster_.final(), roster_.crashed())) {
-    end_job(*verdict, true, now);
-  }
+  if (!is_running()) return;
+  if (const auto verdict = first_.overdue_loss(gossip_, now)) end_job(*verdict, true, now);
 }
 
 void Termination::advance(Time now) {
   if (verdict_) return;
   if (std::exchange(progressed_, false) && is_watching()) {
-    announce_failures(now);
+    first_.announce_failures(gossip_, now);
     if (is_running()) follow_progress(now);
   }
   if (gossip_.is_expelled()) follow_expulsion(now);
@@ -141,25 +124,17 @@ MachineSet Termination::unaware(Time now) const {
   return found;
 }
 
-void Termination::announce_failures(Time now) {
-  std::erase_if(unannounced_, [&](const RankEnd& end) {
-    if (!judge_.is_failure(end)) return false;
-    const auto how =
-        std::uint64_t{end.finalizing} << 32 | static_cast<std::uint32_t>(end.wait_status);
-    gossip_.learn({NewsItem::Kind::kRankFailed, end.rank, how, end.owed}, now);
-    return true;
-  });
-}
-
 void Termination::follow_progress(Time now) {
   const MachineSet& final = roster_.final();
-  if (!loss_clock_ && judge_.fatal_loss(final, roster_.crashed())) loss_clock_ = shared_clock(now);
-  const JobProgress& progress = judge_.progress();
-  all_finalized_ |= (progress.finalized | final | roster_.cut_off()).all();
-  if (all_finalized_ && judge_.local().all_ended) judge_.note_ended(final, roster_.crashed());
+  const WorldProgress& progress = judge_.progress();
+  first_.follow(gossip_, now);
+  const bool goes_on = later_.keep_job_going();
+  if (all_finalized() && judge_.local().all_ended && !goes_on)
+    judge_.note_ended(final, roster_.crashed());
   share_progress();
+  if (goes_on) return exit_.reset();
 
-  MachineSet missing = ~(progress.ended | final);
+  MachineSet missing = first_.missing(roster_);
   // Once a machine has been given up, what a minority knows of it may never have reached the
   // rest. Then only their verdict counts.
   if (missing.none() && progress.lost_machine && !roster_.has_majority()) {
@@ -177,21 +152,21 @@ void Termination::follow_progress(Time now) {
 
 // Heartbeats carry the progress too. This only makes the steps that ranks wait for quick.
 void Termination::share_progress() {
-  const JobProgress& progress = judge_.progress();
+  const WorldProgress& progress = judge_.progress();
   const std::array milestones{progress.initialized, progress.tolerant, progress.window_handler,
-                              all_finalized_};
+                              all_finalized()};
   if (std::exchange(flooded_, milestones) != milestones) gossip_.flood({.progress = progress});
-  const MachineSet& done = all_finalized_ ? progress.ended : progress.finalized;
+  const MachineSet& done = all_finalized() ? progress.ended : progress.finalized;
   if (const auto parent = judge_.parent_if_done(done, roster_.final())) {
-    const std::pair report(*parent, all_finalized_);
+    const std::pair report(*parent, all_finalized());
     if (std::exchange(reported_, report) != report) gossip_.send(*parent, {.progress = progress});
   }
 }
 
 void Termination::follow_expulsion(Time now) {
   if (!exit_) exit_ = {now + timing::kExpelledStay, judge_.expelled_verdict()};
-  all_finalized_ |= judge_.local().all_finalized;
-  if (judge_.local().all_ended) exit_->at = now;
+  first_.follow_expulsion();
+  if (judge_.local().all_ended && !later_.has_ranks_running_here()) exit_->at = now;
 }
 
 void Termination::end_job(const Verdict& verdict, bool aborted, Time now) {

@@ -1,21 +1,26 @@
-// How a job ends on one machine: finalizing, a verdict, and then a farewell or a lone exit.
+// How a job ends on one machine: finalizing, a verdict, and then a farewell or a lone exit. The
+// verdict is the first world's, and unless that is aborted the job waits for the later ones.
 #pragma once
 
 #include <deque>
 
-#include "protocol/cluster/exit_judge.hpp"
 #include "protocol/cluster/farewell.hpp"
-#include "protocol/cluster/gossip.hpp"
+#include "protocol/cluster/later_worlds.hpp"
 
 namespace tidelock::protocol::cluster {
 
 class Termination {
  public:
-  Termination(MachineId self, ExitJudge& judge, Gossip& gossip)
-      : self_(self), judge_(judge), gossip_(gossip), roster_(gossip.roster()) {}
+  Termination(MachineId self, WorldWatch& first, const LaterWorlds& later, Gossip& gossip)
+      : self_(self),
+        first_(first),
+        judge_(first.judge),
+        later_(later),
+        gossip_(gossip),
+        roster_(gossip.roster()) {}
 
   // What has come of it. None of these is ever taken back.
-  bool all_finalized() const { return all_finalized_; }
+  bool all_finalized() const { return first_.all_finalized(); }
   bool dismisses_ranks() const { return dismisses_ranks_; }
   const std::optional<Verdict>& flaw() const { return flaw_; }
   const std::optional<Verdict>& verdict() const { return verdict_; }
@@ -29,10 +34,11 @@ class Termination {
 
   void receive(MachineId from, const Datagram& datagram, Time now);
   void machine_changed(MachineId machine);
+  void later_worlds_changed() { progressed_ = true; }
   void rank_failed(const RankEnd& end);
   void connection_closed(MachineId machine, Time now);
 
-  // From this machine's ranks.
+  // From this machine's ranks of the first world.
   void own_rank_failed(const RankEnd& end);
   void set_progress(const LocalProgress& progress);
   void abort(const Verdict& verdict, Time now);
@@ -48,10 +54,8 @@ class Termination {
     Verdict verdict;
   };
 
-  void abort_if_intolerant(Time now);
   void follow_progress(Time now);
   void share_progress();
-  void announce_failures(Time now);
   MachineSet unaware(Time now) const;
   bool stays_for_the_unaware(Time now) const;
   void follow_expulsion(Time now);
@@ -60,11 +64,12 @@ class Termination {
   Time shared_clock(Time now) const { return gossip_.detector().shared_clock(now); }
 
   const MachineId self_;
+  WorldWatch& first_;
   ExitJudge& judge_;
+  const LaterWorlds& later_;
   Gossip& gossip_;
   const Roster& roster_;
 
-  bool all_finalized_ = false;
   bool dismisses_ranks_ = false;
   std::optional<Verdict> flaw_;
   std::optional<Verdict> verdict_;
@@ -76,9 +81,7 @@ class Termination {
   std::optional<Exit> exit_;
 
   bool progressed_ = false;
-  std::vector<RankEnd> unannounced_;  // exits, until it is known that the program uses MPI
   std::deque<std::pair<MachineId, Time>> closes_;  // of connections, since all finalized
-  std::optional<Time> loss_clock_;                 // the shared clock at the first fatal loss
   std::array<bool, 4> flooded_{};
   std::optional<std::pair<MachineId, bool>> reported_;  // to which parent, and which step
 };

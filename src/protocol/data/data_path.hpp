@@ -77,6 +77,8 @@ class DataPath {
     virtual void end_passed_on(const wire::End& /*end*/) {}
     // All that a dead rank had sent here has been acted on.
     virtual void final_records_came(Rank /*rank*/) {}
+    // Another machine's pass_on(). Returns false if it and all that follows must be ignored.
+    virtual bool take_amendment(MachineId /*from*/, Bytes /*amendment*/) { return false; }
     // last_question() has grown.
     virtual void membership_questioned() {}
 
@@ -155,6 +157,14 @@ class DataPath {
   void fence_off_machine(Turn& turn, MachineId machine);
   void fence_off_window(Turn& turn, ContextId context);  // ignores a context that is no window's
 
+  // Every link carries the amendment ahead of its next record, as it does an End.
+  void pass_on(Bytes amendment);
+  // Makes room for the directory's first `total` ranks. Any thread may call these two.
+  void add_ranks(std::size_t total);
+  void forget_ends();  // those of the families that the directory has forgotten
+  std::size_t ends_kept();
+  WorldId family_of(const wire::End& end) const;
+
   void with_server(Turn& turn, Rank rank, const std::function<void(Server&)>& action);
   void each_server(Turn& turn, const std::function<void(Server&)>& action);
   // These pass over links that were never used, or are closed.
@@ -186,12 +196,14 @@ class DataPath {
     std::atomic<MachineState> state = MachineState::kLive;
     std::uint32_t link_generation = 0;  // these two under links_mutex_
     bool linked = false;
+    bool fenced = false;                        // under ends_mutex_
     std::atomic<std::uint32_t> counted_in = 0;  // a window of the crowd's meter
   };
 
   // routing.cpp
   LocalRank& local(Rank rank) { return *locals_[local_index_[rank]]; }
   bool is_local(Rank rank) const { return directory_.machine_of(rank) == self_; }
+  bool is_rank(Rank rank) const { return rank < fenced_.size(); }  // it may lag the directory
   LinkId link_between(Rank origin, Rank target) const;
   LinkId link_from(Rank remote) const { return link_between(remote, remote); }
   void enter(Turn& turn, LocalRank& target);
@@ -278,9 +290,13 @@ class DataPath {
 
   Table<std::atomic<bool>> fenced_;  // by rank: it opens no more epochs here
   Mutex ends_mutex_;
-  std::vector<wire::End> ends_;
+  struct Logged {
+    wire::End end;
+    std::vector<std::byte> amendment;  // in its place, unless this is empty
+  };
+  std::map<std::size_t, Logged> log_;  // by position
   std::set<wire::End> known_ends_;
-  std::atomic<std::size_t> end_count_ = 0;
+  std::atomic<std::size_t> logged_ = 0;
 
   Table<Peer> peers_;
   std::atomic<bool> expelled_ = false;
@@ -288,6 +304,7 @@ class DataPath {
   std::atomic<std::size_t> bytes_aside_ = 0;
 
   const std::uint32_t most_links_per_peer_;
+  const std::size_t links_per_peer_;
   Table<std::atomic<SharedLink*>> table_;
   Mutex links_mutex_;
   std::vector<std::unique_ptr<SharedLink>> links_;

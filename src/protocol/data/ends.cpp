@@ -1,7 +1,8 @@
 // Keeps news from overtaking the writes that it ends. Before any rank here is told of a failure or
 // of a window's revocation, the servers here are fenced and the End is logged. Every link then
 // carries it ahead of its next record, so whatever follows from the news finds fencing in place.
-// A report is news too, so none is filed before that.
+// A report is news too, so none is filed before that. The same log carries new worlds ahead of the
+// records that name their ranks.
 #include "protocol/data/local_rank.hpp"
 #include "protocol/data/shared_link.hpp"
 
@@ -11,15 +12,15 @@ using wire::End;
 
 bool DataPath::knows(const End& end) {
   const std::lock_guard lock(ends_mutex_);
-  return known_ends_.contains(end);
+  return known_ends_.contains(end) || directory_.is_forgotten(family_of(end));
 }
 
 // Only once its fence is complete, because another thread that finds it here goes straight on.
 void DataPath::log(const End& end) {
   const std::lock_guard lock(ends_mutex_);
-  if (!known_ends_.insert(end).second) return;
-  ends_.push_back(end);
-  end_count_ = ends_.size();
+  if (directory_.is_forgotten(family_of(end)) || !known_ends_.insert(end).second) return;
+  log_[logged_].end = end;
+  ++logged_;
 }
 
 void DataPath::fence_off_rank(Turn& turn, Rank rank) {
@@ -34,9 +35,12 @@ void DataPath::fence_off_machine(Turn& turn, MachineId machine) {
   const End end{End::Of::kMachine, machine};
   if (machine == self_ || expelled_ || knows(end)) return;
   const auto is_there = [&](Rank rank) { return directory_.machine_of(rank) == machine; };
+  std::unique_lock lock(ends_mutex_);  // so that no rank is added there meanwhile
+  peers_[machine].fenced = true;
   for (Rank rank = 0; rank < fenced_.size(); ++rank) {
     if (is_there(rank)) fenced_[rank] = true;
   }
+  lock.unlock();
   each_server(turn, [&](Server& server) { server.fence_off_origins(is_there); });
   log(end);
   each_server(turn, [&](Server& server) { server.origins_lost(is_there, Cause::kFailed); });
@@ -72,12 +76,19 @@ std::byte* DataPath::append_to(SharedLink& shared, const wire::Header& header, N
   const auto start = [&](const wire::Header& its) {
     return wire::start_record(shared.link->append(wire::record_bytes(its.body_bytes), now), its);
   };
-  if (shared.ends_sent != end_count_.load(std::memory_order_acquire)) [[unlikely]] {
+  if (shared.log_sent != logged_.load(std::memory_order_acquire)) [[unlikely]] {
     const std::lock_guard lock(ends_mutex_);
-    for (; shared.ends_sent < ends_.size(); ++shared.ends_sent) {
-      wire::put(start(wire::header_for<End>(0, 0)), ends_[shared.ends_sent]);
-      shared.link->note_end();
+    for (auto next = log_.lower_bound(shared.log_sent); next != log_.end(); ++next) {
+      const auto& [end, amendment] = next->second;
+      if (amendment.empty()) {
+        wire::put(start(wire::header_for<End>(0, 0)), end);
+        shared.link->note_end();
+      } else {
+        const auto bytes = static_cast<std::uint32_t>(amendment.size());
+        std::ranges::copy(amendment, start({bytes, wire::Kind::kAmendment}));
+      }
     }
+    shared.log_sent = logged_;
   }
   return start(header);
 }

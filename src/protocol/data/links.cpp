@@ -250,6 +250,12 @@ Bytes DataPath::apply(Turn& turn, SharedLink& shared, Bytes records, Server::Arr
   const LinkId id = shared.id;
   for (Bytes rest = records; const auto record = wire::take_record(rest); records = rest) {
     const wire::Header& header = record.header;
+    if (shared.is_ignored) break;
+    if (header.kind == Kind::kAmendment) {
+      leave(turn);
+      shared.is_ignored = !control_.take_amendment(id.peer, record.body);
+      continue;
+    }
     if (header.kind == Kind::kRelayed) {
       take_relayed(turn, shared, record);
       continue;

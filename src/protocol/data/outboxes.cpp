@@ -68,7 +68,7 @@ bool DataPath::drain_locked(Turn& turn, LocalRank& sender, Reach reach,
 DataPath::SharedLink* DataPath::link_for(Turn& turn, LocalRank& sender,
                                          const wire::Header& header) {
   const Rank to = header.destination;
-  if (to >= directory_.ranks() || !is_for_rank(header.kind) || is_local(to)) return nullptr;
+  if (!is_rank(to) || !is_for_rank(header.kind) || is_local(to)) return nullptr;
   sender.touched[directory_.machine_of(to)] = true;
   return open_link(turn, link_between(sender.rank, to));
 }
@@ -130,7 +130,7 @@ void DataPath::send_set_aside(Turn& turn, LocalRank& sender, Reach reach,
 
 // Acts on a record that takes no link. Returns false if no rank may send it.
 bool DataPath::pass(Turn& turn, const wire::Record& record) {
-  if (record.header.destination >= directory_.ranks()) return false;
+  if (!is_rank(record.header.destination)) return false;
   if (!is_for_rank(record.header.kind)) {
     leave(turn);
     return control_.from_rank(turn, record);

@@ -43,23 +43,14 @@ DataPath::DataPath(const Directory& directory, MachineId self, std::size_t links
       transport_(parts.transport),
       control_(parts.control),
       locals_(0, directory.machine(self).slots),
-      local_index_(directory.ranks()),
-      link_index_of_(directory.ranks()),
-      fenced_(directory.ranks()),
+      local_index_(0, directory.ranks()),
+      link_index_of_(0, directory.ranks()),
+      fenced_(0, directory.ranks()),
       peers_(directory.machines()),
       most_links_per_peer_(most_links_per_peer(directory)),
+      links_per_peer_(std::clamp<std::size_t>(links_per_peer, 1, most_links_per_peer_)),
       table_(peers_.size() * most_links_per_peer_) {
-  const std::size_t slots = directory.machine(self).slots;
-  links_per_peer = std::clamp<std::size_t>(links_per_peer, 1, most_links_per_peer_);
-  for (Rank rank = 0; rank < directory.ranks(); ++rank) {
-    if (!is_local(rank)) continue;
-    // In blocks, as ranks are bound to cores.
-    const auto link_index =
-        static_cast<std::uint8_t>(number_of(directory.slot_of(rank)) * links_per_peer / slots);
-    link_index_of_[rank] = link_index;
-    local_index_[rank] = static_cast<std::uint32_t>(locals_.size());
-    locals_.push_back(std::make_unique<LocalRank>(*this, rank, link_index));
-  }
+  add_ranks(directory.ranks());
 }
 
 DataPath::~DataPath() = default;

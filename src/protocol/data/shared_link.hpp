@@ -28,11 +28,12 @@ struct DataPath::SharedLink {
   const LinkId id;
   Mutex input_mutex;  // also keeps what link->in holds in place
   std::uint64_t deliveries = 0;
+  bool is_ignored = false;  // since an amendment that was refused
 
   alignas(wire::kCacheLine) Mutex mutex;
   std::optional<Link> link;
   std::uint32_t reclaimed_link_generation = 0;  // the epochs of earlier ones have been reclaimed
-  std::size_t ends_sent = 0;                    // of the log
+  std::size_t log_sent = 0;                     // a position in the log of ends
   boost::container::flat_set<Rank> to_retry;    // whose servers wait for its next frame
   const Turn* to_flush = nullptr;               // a turn that will
   Route route;

@@ -1,0 +1,86 @@
+// The life of each world after the first, on one machine. A view starts it, and a later view ends
+// it and gives its verdict, so every machine has the same. In between, the machines that have its
+// ranks report its progress as news.
+//
+// Every machine follows every world, since all of a world's own machines may be lost.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "protocol/cluster/slots.hpp"
+#include "protocol/cluster/world_watch.hpp"
+
+namespace tidelock::protocol::cluster {
+
+class LaterWorlds {
+ public:
+  // The host is not called at once. Each call is added to `calls`.
+  LaterWorlds(Directory& directory, MachineId self, Gossip& gossip, const WorldProgress& first,
+              Membership::Host& host, std::deque<std::function<void()>>& calls);
+
+  bool is_free(Place place) const;
+  bool has_window_handler() const;
+  bool has_ranks_running_here() const;
+  // Whether the job must go on for their sake.
+  bool keep_job_going() const;
+
+  // From this machine and its ranks.
+  void ask_for(const WorldStart& start);
+  void set_progress(const LocalProgress& progress);
+  void own_rank_failed(const RankEnd& end);
+  void note_late_end(const RankEnd& end);
+  void abort(WorldId id, const Verdict& verdict, Time now);
+
+  // From the gossip.
+  void enter(const View& view);
+  void machine_changed();
+  void rank_failed(const RankEnd& end);  // of any world
+  void hear(WorldId id, const WorldReport& report);
+
+  void tick(Time now);
+  // Must follow every input. Returns whether any world has moved on.
+  bool advance(Time now);
+
+ private:
+  struct World {
+    World(const Directory& directory, WorldId id, MachineId self)
+        : watch(directory, id, self), is_here(watch.judge.has_ranks()[self]) {}
+
+    WorldWatch watch;
+    const bool is_here;
+    std::optional<VerdictNotice> abort;  // the earliest
+    std::optional<Time> overdue_since;   // of a fatal loss
+    bool must_report = false;
+    bool told_finalized = false;
+    bool told_to_dismiss = false;
+    bool end_wished = false;
+  };
+
+  // Null if it has ended, or is the first. Otherwise advance() will look at it.
+  World* change(WorldId id);
+  bool can_start(const WorldStart& start) const;
+  bool may_ask() const;
+  void start(const WorldStart& start, std::set<Place>& taken);
+  void end(const WorldEnd& end);
+  void review_wishes();
+  void follow(WorldId id, World& world, Time now);
+  void follow_own_ranks(WorldId id, World& world, Time now);
+
+  Directory& directory_;
+  const MachineId self_;
+  Gossip& gossip_;
+  const Roster& roster_;
+  const WorldProgress& first_;
+  Membership::Host& host_;
+  std::deque<std::function<void()>>& calls_;
+
+  Slots slots_;
+  std::set<std::uint64_t> tokens_{0};  // that have had their world
+  std::map<WorldId, World> running_;
+  std::set<WorldId> changed_;
+  bool wishes_changed_ = false;
+};
+
+}  // namespace tidelock::protocol::cluster

@@ -1,0 +1,86 @@
+// What a machine does when a world starts or ends.
+#include "protocol/machine.hpp"
+
+namespace tidelock::protocol {
+
+void Machine::start_world(const WorldStart& start) {
+  tell_membership(&Membership::start_world, start);
+}
+
+void Machine::abort_world(WorldId world, const Verdict& verdict) {
+  tell_membership(&Membership::abort_world, world, verdict);
+}
+
+bool Machine::take_amendment(MachineId from, Bytes amendment) {
+  const std::lock_guard lock(membership_mutex_);
+  advance_clock();
+  return membership_.receive_amendment(from, amendment, running());
+}
+
+void Machine::amendment_made(Bytes amendment) { data_.pass_on(amendment); }
+
+// The very next record on a link may be for one of its ranks, so that much cannot wait.
+void Machine::world_added(WorldId world, const EarlierNews& missed) {
+  host_.prepare_world(world);
+  data_.add_ranks(directory_.world(world).end);
+  post([=, this] {
+    if (add_local_ranks(world)) catch_up(world, missed);
+    host_.world_started(world);
+  });
+}
+
+bool Machine::add_local_ranks(WorldId world) {
+  const std::vector<Rank> ranks = directory_.ranks_of(world, self_);
+  if (ranks.empty() && world != kFirstWorld) return false;
+  LocalWorld& added = worlds_[world];
+  added.progress.world = world;
+  for (const Rank rank : ranks) added.ranks.push_back({.rank = rank});
+  return true;
+}
+
+// Tells new ranks what older ones were told before them.
+void Machine::catch_up(WorldId world, const EarlierNews& missed) {
+  const LocalWorld& added = worlds_.at(world);
+  for (MachineId machine = 0; machine < peers_.size(); ++machine) {
+    const Peer& peer = peers_[machine];
+    if (peer.told) tell(added, *peer.told);
+    if (peer.state != MachineState::kLive && !is_final(peer.state)) {
+      tell(added, wire::Silence{machine, 1});
+    }
+  }
+  const WorldId family = directory_.world(world).family;
+  for (const Rank rank : failed_) {
+    if (directory_.family_of(rank) == family) tell(added, wire::RankFailed{rank});
+  }
+  for (const auto& [rank, pending] : pending_failures_) {
+    if (pending.lost && directory_.family_of(rank) == family) tell(added, wire::RankLost{rank});
+  }
+  for (const ContextId context : missed.revoked) tell(added, wire::RevokeContext{context});
+  for (const wire::RankNews& news : missed.ranks) tell(added, news);
+}
+
+void Machine::world_refused(std::uint64_t token) {
+  post([=, this] { host_.world_refused(token); });
+}
+
+void Machine::dismiss_world(WorldId world) {
+  post([=, this] { host_.dismiss_world(world); });
+}
+
+void Machine::world_ended(WorldId world, const Verdict& verdict) {
+  post([=, this] {
+    worlds_.erase(world);
+    if (directory_.is_forgotten(world)) forget_ranks();
+    host_.world_ended(world, verdict);
+  });
+}
+
+void Machine::forget_ranks() {
+  const auto is_obsolete = [this](Rank rank) { return is_forgotten(rank); };
+  std::erase_if(failed_, is_obsolete);
+  std::erase_if(heard_out_, is_obsolete);
+  std::erase_if(pending_failures_, [&](const auto& each) { return is_obsolete(each.first); });
+  data_.forget_ends();
+}
+
+}  // namespace tidelock::protocol

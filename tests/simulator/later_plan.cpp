@@ -1,0 +1,61 @@
+#include "simulator/plan.hpp"
+
+namespace tidelock::simulator {
+namespace {
+
+using Ending = WorldScript::Ending;
+using Parent = WorldScript::Parent;
+
+void add_slots(Plan& plan, MachineId machine, std::size_t spare) {
+  plan.job.machines[machine].slots = std::ranges::count(plan.job.machine_of, machine) + spare;
+}
+
+WorldScript draw_script(Random& random, const Plan& plan, Time at) {
+  return {.at = at,
+          .asker = static_cast<MachineId>(random.below(plan.job.machines.size())),
+          .ranks = 1 + random.below(5),
+          .ending = random.pick({Ending::kFinalize, Ending::kFinalize, Ending::kExitCode,
+                                 Ending::kAbort, Ending::kKill}),
+          .tolerant = random.chance(0.5)};
+}
+
+}  // namespace
+
+Plan worlds_plan(Random& random, std::size_t machines) {
+  Plan plan = random_plan(random, machines);
+  for (MachineId machine = 0; machine < plan.job.machines.size(); ++machine) {
+    add_slots(plan, machine, random.below(4));
+  }
+  std::vector<Time> moments{0s, plan.finish};
+  for (const Fault& fault : plan.faults) {
+    moments.insert(moments.end(), {fault.at, fault.at, fault.at + plan.job.expel_after});
+    if (fault.end() != kForever) moments.push_back(fault.end());
+  }
+  for (const Time moment : moments) {
+    // Those of one moment are rivals, and the shortest leads put a fault inside their ballot.
+    const Time lead = random.between(0s, random.pick<Time>({1ms, 1ms, 30ms, 3s}));
+    const Time at = std::min(moment, plan.finish + 20ms) - lead + random.pick<Time>({0s, 0s, 10ms});
+    for (std::size_t left = random.below(4); left > 0; --left) {
+      WorldScript script = draw_script(random, plan, at + random.between(0s, 200us));
+      script.parent = random.pick({Parent::kNone, Parent::kNone, Parent::kFirst, Parent::kNewest});
+      script.lasts = random.between(0s, random.pick<Time>({10ms, 1s, 6s}));
+      script.errors_are_fatal = random.chance(0.6);
+      plan.worlds.push_back(script);
+    }
+  }
+  return plan;
+}
+
+Plan series_plan(Random& random, std::size_t machines, int count) {
+  Plan plan = quiet_plan(machines);
+  for (int spare = 0; spare < 4; ++spare) add_slots(plan, random.below(machines), 2);
+  plan.finish = 1s;
+  for (int made = 0; made < count; ++made) {
+    plan.worlds.push_back(draw_script(random, plan, plan.finish));
+    plan.finish += machines <= 32 ? 200ms : 5s;
+  }
+  plan.finish += 2s;
+  return plan;
+}
+
+}  // namespace tidelock::simulator

@@ -1,0 +1,31 @@
+// The worlds that machines ask for while a simulated job runs.
+#pragma once
+
+#include "simulator/scheduler.hpp"
+
+namespace tidelock::simulator {
+
+struct Plan;
+
+struct WorldScript {
+  static constexpr int kAbortStatus = 71;
+  // What its last rank does.
+  enum class Ending : std::uint8_t { kFinalize, kExitCode, kAbort, kKill };
+  enum class Parent : std::uint8_t { kNone, kFirst, kNewest };
+
+  Time at{};
+  MachineId asker = 0;
+  std::size_t ranks = 1;  // or as many as there are free slots
+  Parent parent = Parent::kNone;
+  Time lasts{};
+  Ending ending = Ending::kFinalize;
+  bool tolerant = false;
+  bool errors_are_fatal = true;  // or else, without a handler, ranks wait for the dead for ever
+};
+
+// A random plan, with spare slots, and worlds that start and end around its faults and its finish.
+Plan worlds_plan(Random& random, std::size_t machines);
+// No faults, and `count` short worlds, one after another on the same few slots.
+Plan series_plan(Random& random, std::size_t machines, int count);
+
+}  // namespace tidelock::simulator

@@ -1,0 +1,227 @@
+#include "simulator/later_worlds.hpp"
+
+#include <csignal>
+
+#include "simulator/world.hpp"
+#include "wire/unique_ids.hpp"
+
+namespace tidelock::simulator {
+
+using protocol::Verdict;
+using Ending = WorldScript::Ending;
+
+void LaterWorlds::start() {
+  wishes_.resize(world_.plan.worlds.size());
+  for (std::size_t index = 0; index < wishes_.size(); ++index) {
+    const WorldScript& script = world_.plan.worlds[index];
+    world_.scheduler.at(script.at, [this, index, &node = world_.nodes[script.asker]] {
+      node.run([this, index] { ask(index); });
+    });
+  }
+}
+
+LaterRank& LaterWorlds::rank(const Node& node, Rank rank) { return ranks_.at({node.id, rank}); }
+
+std::size_t LaterWorlds::index_of(const Node& node, WorldId id) {
+  return node.directory().world(id).token - 1;
+}
+
+bool LaterWorlds::is_calm(Time since) const {
+  return world_.excuses.is_calm(since - 6s) && !world_.membership.any_cut_off() &&
+         std::ranges::none_of(world_.nodes, [this](const Node& each) { return is_out(each); });
+}
+
+bool LaterWorlds::is_out(const Node& node) const {
+  return node.is_gone() || world_.membership.expelled()[node.id] ||
+         world_.membership.has_seen_cut_off(node.id);
+}
+
+WorldStart LaterWorlds::draw_start(const Node& node, std::size_t index) {
+  const WorldScript& script = world_.plan.worlds[index];
+  const Directory& directory = node.directory();
+  WorldStart start{.token = index + 1};
+  if (script.parent == WorldScript::Parent::kFirst) start.parent = kFirstWorld;
+  if (script.parent == WorldScript::Parent::kNewest) {
+    start.parent = WorldId{static_cast<std::uint32_t>(directory.worlds() - 1)};
+  }
+  for (MachineId machine = 0; machine < directory.machines(); ++machine) {
+    for (std::uint32_t slot = 0; slot < directory.machine(machine).slots; ++slot) {
+      if (node.membership().is_free({machine, SlotId{slot}})) {
+        start.slots.push_back({machine, SlotId{slot}, 1});
+      }
+    }
+  }
+  while (start.slots.size() > script.ranks) {
+    start.slots.erase(start.slots.begin() +
+                      static_cast<int>(world_.random.below(start.slots.size())));
+  }
+  return start;
+}
+
+void LaterWorlds::ask(std::size_t index) {
+  Node& node = world_.nodes[world_.plan.worlds[index].asker];
+  const WorldStart start = draw_start(node, index);
+  if (start.slots.empty()) return;
+  const Time now = world_.scheduler.now();
+  world_.scheduler.trace("m{} asks for world #{} of {}", node.id, start.token, start.slots.size());
+  wishes_[index] = {.asked_at = now, .size = start.slots.size()};
+  node.machine().start_world(start);
+  world_.scheduler.after(world_.nodes.size() <= 32 ? 5s : 20s, [=, this] {
+    require(wishes_[index].answered || !is_calm(now) || world_.outcome.may_be_ending(),
+            "the wish for world #{} has had no answer", index + 1);
+  });
+}
+
+// A decision may be lost, but only with every machine that knew of it.
+void LaterWorlds::check_agreed(const Node& node, const std::string& text) {
+  world_.scheduler.trace("m{} learns that {}", node.id, text);
+  const std::size_t place = decisions_known_[node.id]++;
+  if (place < decisions_.size() && decisions_[place].text != text) {
+    for (const MachineId knower : decisions_[place].knowers) {
+      require(world_.nodes[knower].is_gone(), "m{} says that {}, and m{} that {}", knower,
+              decisions_[place].text, node.id, text);
+    }
+    decisions_.resize(place);
+    world_.statistics.count("decisions lost with all who knew them");
+  }
+  if (place == decisions_.size()) decisions_.push_back({text});
+  decisions_[place].knowers.push_back(node.id);
+}
+
+void LaterWorlds::check_slot_is_free(const Node& node, Rank rank) const {
+  const Directory& directory = node.directory();
+  for (Rank other = 0; other < rank; ++other) {
+    if (directory.place_of(other) != directory.place_of(rank)) continue;
+    require(other < world_.ranks.size() ? world_.ranks[other].has_ended()
+                                        : ranks_.at({node.id, other}).is_reaped(),
+            "rank {} was given the slot in which rank {} runs", rank, other);
+    return world_.statistics.count("slots used again");
+  }
+}
+
+void LaterWorlds::prepare(Node& node, WorldId id) {
+  const std::size_t index = index_of(node, id);
+  for (const Rank rank : node.directory().ranks_of(id, node.id)) {
+    check_slot_is_free(node, rank);
+    const auto made =
+        ranks_.try_emplace({node.id, rank}, world_, node, rank, world_.plan.worlds[index]);
+    wishes_[index].ranks.push_back(&made.first->second);
+  }
+}
+
+void LaterWorlds::started(Node& node, WorldId id) {
+  const WorldEntry& entry = node.directory().world(id);
+  check_agreed(
+      node, fmt::format("world {} is #{}, from rank {}", number_of(id), entry.token, entry.first));
+  Wish& wish = wishes_[index_of(node, id)];
+  require(!wish.refused_for_good, "world #{} was started after it had been refused", entry.token);
+  const Time now = world_.scheduler.now();
+  if (world_.plan.faults.empty())
+    world_.statistics.note("world started after, s", seconds(now - *wish.asked_at));
+  if (node.id == world_.plan.worlds[index_of(node, id)].asker) {
+    wish.answered = true;
+    world_.statistics.count(is_calm(now) ? "worlds started" : "worlds started amid faults");
+  }
+  for (const Rank each : node.directory().ranks_of(id, node.id)) rank(node, each).start();
+}
+
+void LaterWorlds::refused(const Node& node, std::uint64_t token) {
+  world_.scheduler.trace("m{} is refused world #{}", node.id, token);
+  Wish& wish = wishes_[token - 1];
+  require(!std::exchange(wish.answered, true), "the wish for world #{} was answered twice", token);
+  wish.refused_for_good = !is_out(node);
+  world_.statistics.count("worlds refused");
+}
+
+void LaterWorlds::dismiss(const Node& node, std::optional<WorldId> id) {
+  for (auto& [key, each] : ranks_) {
+    if (key.first != node.id || (id && node.directory().world_of(each.rank) != id)) continue;
+    each.end_process(SIGKILL);
+  }
+  if (!id) return;
+  const WorldScript& script = world_.plan.worlds[index_of(node, *id)];
+  require(!script.tolerant || script.ending == Ending::kAbort ||
+              !is_calm(*wishes_[index_of(node, *id)].asked_at),
+          "world {} was aborted although it has a handler", number_of(*id));
+}
+
+void LaterWorlds::ended(const Node& node, WorldId id, const Verdict& verdict) {
+  check_agreed(node, fmt::format("world {} ended with {}: {}", number_of(id), verdict.status,
+                                 verdict.reason));
+  const std::size_t index = index_of(node, id);
+  if (node.id == world_.plan.worlds[index].asker) {
+    world_.statistics.count(verdict.status == 0 ? "worlds that succeeded" : "worlds that failed");
+    if (world_.scheduler.now() < world_.plan.finish)
+      world_.statistics.count("worlds that the first outlived");
+  }
+  for (const auto& [key, each] : ranks_) {
+    const Node& home = world_.nodes[key.first];
+    require(!each.is_alive() || is_out(home) || home.directory().world_of(each.rank) != id,
+            "world {} ended while rank {} ran", number_of(id), each.rank);
+  }
+  check_status(world_.plan.worlds[index], wishes_[index], verdict.status);
+}
+
+void LaterWorlds::check_status(const WorldScript& script, const Wish& wish, int status) const {
+  const auto finished = std::ranges::count_if(wish.ranks, &LaterRank::has_left_finalize);
+  const auto finalizing = std::ranges::count_if(wish.ranks, &LaterRank::is_finalizing);
+  require(status != 0 || (script.tolerant ? finalizing > 0 : std::cmp_equal(finished, wish.size)),
+          "a world of {} succeeded, of which {} had finalized", wish.size, finished);
+  if (!is_calm(*wish.asked_at) || world_.outcome.may_be_ending()) return;
+  const bool survives_kill = script.tolerant && wish.size > 1;
+  const int expected = script.ending == Ending::kFinalize   ? 0
+                       : script.ending == Ending::kExitCode ? 3
+                       : script.ending == Ending::kAbort    ? WorldScript::kAbortStatus
+                       : survives_kill                      ? 0
+                                                            : 128 + SIGKILL;
+  require(status == expected, "a world ended with {} and not with {}", status, expected);
+  world_.statistics.count("statuses of worlds checked");
+}
+
+void LaterWorlds::job_ended(Node& node, const Verdict& verdict) {
+  if (wishes_.empty()) return;
+  for (const auto& [key, each] : ranks_) {
+    const Node& home = world_.nodes[key.first];
+    const std::size_t index = index_of(home, home.directory().world_of(each.rank));
+    const Node& asker = world_.nodes[world_.plan.worlds[index].asker];
+    require(!verdict.all_ended || !each.is_alive() || is_out(home) || is_out(asker),
+            "m{} took the job for complete while rank {} ran", node.id, each.rank);
+  }
+  world_.statistics.note("news kept at the end",
+                         static_cast<double>(node.membership().news_kept()));
+  world_.statistics.note("ends kept at the end",
+                         static_cast<double>(node.machine().data().ends_kept()));
+}
+
+void LaterWorlds::check_concerns(const Node& node, Rank hearer, const wire::Record& record) const {
+  using wire::Kind;
+  std::uint64_t subject = hearer;
+  if (record.header.kind == Kind::kRankFailed || record.header.kind == Kind::kRankLost) {
+    subject = record.as<wire::RankFailed>().value().rank;
+  } else if (record.header.kind == Kind::kRankNews) {
+    subject = record.as<wire::RankNews>().value().rank;
+  } else if (record.header.kind == Kind::kRevokeContext) {
+    subject = wire::maker_of(record.as<wire::RevokeContext>().value().context).value_or(0);
+  }
+  if (subject >= node.directory().ranks()) return;  // a context may come before its maker
+  require(node.directory().family_of(subject) == node.directory().family_of(hearer),
+          "rank {} was told of rank {}, or its context, in another family", hearer, subject);
+}
+
+void LaterWorlds::finalize_returned(const Node& node, Rank rank) {
+  if (world_.membership.any_cut_off() || is_out(node)) return;
+  const Directory& directory = node.directory();
+  const WorldEntry& entry = directory.world(directory.world_of(rank));
+  for (Rank other = entry.first; other < entry.end; ++other) {
+    const MachineId home = directory.machine_of(other);
+    const auto found = ranks_.find({home, other});
+    require(
+        is_out(world_.nodes[home]) ||
+            (found != ranks_.end() && (found->second.is_finalizing() || !found->second.is_alive())),
+        "rank {} left MPI_Finalize before rank {} entered it", rank, other);
+  }
+  if (world_.scheduler.now() > world_.plan.finish + 1s)
+    world_.statistics.count("ranks that outlived the first world");
+}
+
+}  // namespace tidelock::simulator

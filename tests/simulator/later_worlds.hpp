@@ -1,0 +1,59 @@
+// Asks for the plan's worlds, runs their ranks, and checks the promises about them. That they do no
+// harm to the first world is for the other checkers to see.
+#pragma once
+
+#include "simulator/later_rank.hpp"
+
+namespace tidelock::simulator {
+
+class LaterWorlds {
+ public:
+  explicit LaterWorlds(World& world) : world_(world) {}
+
+  void start();
+  LaterRank& rank(const Node& node, Rank rank);
+
+  // From engines.
+  void prepare(Node& node, WorldId id);
+  void started(Node& node, WorldId id);
+  void refused(const Node& node, std::uint64_t token);
+  void dismiss(const Node& node, std::optional<WorldId> id);  // all, if none is named
+  void ended(const Node& node, WorldId id, const protocol::Verdict& verdict);
+  void job_ended(Node& node, const protocol::Verdict& verdict);
+
+  // From ranks. News of a rank or a context must reach no other family.
+  void check_concerns(const Node& node, Rank hearer, const wire::Record& record) const;
+  void finalize_returned(const Node& node, Rank rank);
+
+ private:
+  struct Wish {
+    std::optional<Time> asked_at;
+    bool answered = false;
+    bool refused_for_good = false;
+    std::vector<LaterRank*> ranks;  // as far as their machines have started them
+    std::size_t size = 0;
+  };
+  // What machines have been told, in order.
+  struct Decision {
+    std::string text;
+    std::vector<MachineId> knowers;
+  };
+
+  void ask(std::size_t index);
+  WorldStart draw_start(const Node& node, std::size_t index);
+  void check_agreed(const Node& node, const std::string& text);
+  void check_slot_is_free(const Node& node, Rank rank) const;
+  void check_status(const WorldScript& script, const Wish& wish, int status) const;
+  bool is_calm(Time since) const;
+  bool is_out(const Node& node) const;
+  // A token is one more than the place of its script in the plan.
+  static std::size_t index_of(const Node& node, WorldId id);
+
+  World& world_;
+  std::vector<Wish> wishes_;
+  std::map<std::pair<MachineId, Rank>, LaterRank> ranks_;
+  std::vector<Decision> decisions_;
+  std::map<MachineId, std::size_t> decisions_known_;
+};
+
+}  // namespace tidelock::simulator

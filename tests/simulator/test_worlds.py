@@ -1,0 +1,33 @@
+"""Worlds that start and end while a simulated job runs."""
+
+import pytest
+
+from simulator.test_simulator import figure, short_stacks, simulate  # noqa: F401
+
+pytestmark = [pytest.mark.computing, pytest.mark.cores(1)]
+
+
+@pytest.mark.parametrize("first", [1, 101])
+def test_worlds_come_and_go_amid_faults_and_break_no_promise(mpi, first):
+    output = simulate(mpi, "worlds", "--seed", first, "--seeds", 100)
+    for branch in [
+        "worlds started amid faults",
+        "worlds refused",
+        "worlds that succeeded",
+        "worlds that failed",
+        "worlds that the first outlived",
+        "ranks that outlived the first world",
+        "statuses of worlds checked",
+        "slots used again",
+    ]:
+        assert figure(output, branch) > 0
+
+
+@pytest.mark.parametrize("machines", [2, 9])
+def test_a_series_of_worlds_starts_quickly_and_leaves_no_news_behind(mpi, machines):
+    output = simulate(mpi, "series", "--machines", machines, "--trials", 100)
+    assert figure(output, "worlds started") == 100
+    assert figure(output, "statuses of worlds checked") == 100 * machines
+    assert figure(output, "world started after, s", "most") < 0.1
+    assert figure(output, "news kept at the end", "most") == 0
+    assert figure(output, "ends kept at the end", "most") == 0
