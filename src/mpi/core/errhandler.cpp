@@ -6,6 +6,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/core/error_codes.hpp"
 #include "mpi/core/handles.hpp"
+#include "mpi/core/other_mpi.hpp"
 #include "mpi/core/phase.hpp"
 #include "mpi/port/port.hpp"
 
@@ -61,7 +62,8 @@ std::shared_ptr<Errhandler> choose(MPI_Errhandler handle, Function* Errhandler::
 [[noreturn]] void die(int code, const std::string& cause) {
   const bool follows_death = code == MPIX_ERR_PROC_FAILED || code == MPIX_ERR_PROC_FAILED_PENDING ||
                              code == MPIX_ERR_LOCK_RECLAIMED;
-  end_job(code > 0 && code < 126 ? code : EXIT_FAILURE, cause, follows_death);
+  end_job(code > 0 && code < 126 ? code : EXIT_FAILURE,
+          is_fault_class(code) ? cause : cause + note_on_other_mpi(), follows_death);
 }
 
 HandlerCall prepare(const Errhandler* handler, std::uintptr_t owner, const Error& error) {
