@@ -42,8 +42,17 @@ and without it the cost is only what it was before. The case is `slurm_keepalive
 
 ## After a loss
 
-Slurm's variables describe the allocation as it began. The job's record, which was read for GPUs anyway, has the nodes that are left. A node that is dead but not yet marked down stays in the list:
-after a restart of the controller healthy nodes look the same, and leaving them out would crowd the others. The start then fails with that node's name.
+Slurm's variables describe the allocation as it began. The job's record, which was read for GPUs anyway, has the nodes that are left. But Slurm marks a dead node down only after
+`SlurmdTimeout`, 300 s, while a job that lost it may end within 30. The next start then failed after about 9 s.
+
+| Option | Why not |
+|---|---|
+| Leave out what `sinfo` shows as not responding | It comes late, and after a restart of the controller healthy nodes may look the same |
+| Start again when an `srun` fails | It would have to tell a dead node from other failures by `srun`'s words |
+| Call each node's `slurmd` first | Right, since `srun` must reach that port. But I expect an error in every node's log at every start |
+| Call the engine's port, and `slurmd` only where that is silent for 0.3 s | Chosen, and the only one built. A firewall costs the 0.3 s, and a dead node up to 8 s more |
+
+A node that answers but has no `slurmd` yet, in the middle of a reboot, still fails the start.
 
 `SLURM_OOM_KILL_STEP=0` is from reading alone, since 22.05 has no such setting. A step of one node has `SLURM_STEP_NUM_TASKS=1`, so a rank can now run an MPI program of its own.
 

@@ -73,6 +73,18 @@ def test_a_later_job_gets_the_nodes_that_are_left(mpi, site):
     assert "node2 is not in the Slurm allocation, whose nodes are node1, node3" in result.stderr
 
 
+def test_a_dead_node_is_left_out_and_one_behind_a_firewall_is_not(mpi, site):
+    site.net.nft(1, f"add rule ip faults loss ip saddr {site.net.addresses[0]} tcp dport 7460 drop")
+    script = f"echo granted; until [ -e go ]; do sleep .1; done; {mpi.mpiexec} hostname"
+    job = mpi.spawn(*site.on(0), "salloc", "--no-kill", "-N3", "sh", "-c", script)
+    job.wait_for("^granted")
+    site.cut_power(2)
+    Path("go").touch()
+    result = job.wait()
+    assert sorted(result.stdout.split()) == ["granted", "node1", "node3"]
+    assert "no answer from node2;" in result.stderr
+
+
 def test_jobs_side_by_side_take_different_slots_and_free_them(mpi, site):
     Path("rank").write_text("echo $SLURMD_NODENAME >> $1; until [ -e go ]; do sleep .1; done\n")
     Path("script").write_text(

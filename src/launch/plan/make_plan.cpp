@@ -240,6 +240,9 @@ Plan make_plan(CommandLine request) {
   const std::vector<HostEntry> allocated = allocation_for(request);
   const bool takes_allocation = request.hosts.empty() && !allocated.empty();
   if (takes_allocation) request.hosts = allocated;
+  if (takes_allocation && plan.remote.by_srun && request.self.empty()) {
+    slurm::drop_silent(request.hosts);
+  }
   if (request.hosts.empty()) {
     if (!request.self.empty()) throw UserError("--self needs --hostfile");
     request.hosts = stand_ins(std::max<MachineId>(request.machines, 1));
@@ -248,7 +251,7 @@ Plan make_plan(CommandLine request) {
   const Rank ranks = count_ranks(request);
   if (takes_allocation && request.self.empty()) {
     const char* id = std::getenv(slurm::in_allocation() ? "SLURM_JOB_ID" : "PBS_NODEFILE");
-    request.hosts = claim_slots(id != nullptr ? id : "", allocated, request.order, ranks);
+    request.hosts = claim_slots(id != nullptr ? id : "", request.hosts, request.order, ranks);
   }
   plan.machine_of = place_ranks(request.hosts, request.order, ranks);
   request.hosts = DistinctHosts(request.hosts).hosts;

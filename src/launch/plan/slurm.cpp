@@ -7,6 +7,7 @@
 #include "base/format.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
+#include "launch/system/reachability.hpp"
 #include "launch/watch/words.hpp"
 
 namespace tidelock::launch::slurm {
@@ -135,6 +136,27 @@ std::vector<HostEntry> hosts_of(int component) {
   return hosts;
 }
 
+Ip ip_of(const HostEntry& node) { return resolve(node.address.empty() ? node.name : node.address); }
+
+// Those of the nodes in `ports` that do not answer there.
+Strings silent_at(const std::map<std::string, std::uint16_t>& ports,
+                  const std::vector<HostEntry>& nodes, Time patience) {
+  Strings called;
+  std::vector<Address> addresses;
+  for (const HostEntry& node : nodes) {
+    if (!ports.contains(node.name)) continue;
+    try {
+      addresses.push_back({ip_of(node), ports.at(node.name)});
+      called.push_back(node.name);
+    } catch (const UserError&) {
+      continue;  // that is told if the job needs the node
+    }
+  }
+  Strings silent;
+  for (const std::size_t i : find_silent(addresses, patience)) silent.push_back(called[i]);
+  return silent;
+}
+
 }  // namespace
 
 bool in_allocation() {
@@ -168,8 +190,7 @@ const HostEntry* NodeFinder::find(const HostEntry& entry) {
   if (node != nodes_.end()) return &*node;
   const Ip address = resolve(entry.name);
   while (addresses_.size() < nodes_.size()) {
-    const HostEntry& next = nodes_[addresses_.size()];
-    addresses_.push_back(resolve(next.address.empty() ? next.name : next.address));
+    addresses_.push_back(ip_of(nodes_[addresses_.size()]));
   }
   const auto same = std::ranges::find(addresses_, address);
   return same != addresses_.end() ? &nodes_[same - addresses_.begin()] : nullptr;
@@ -179,6 +200,29 @@ std::string NodeFinder::names() const {
   Strings names;
   for (const HostEntry& node : nodes_) names.push_back(node.name);
   return list_names(names);
+}
+
+// Only slurmd's port is sure to be open to this host. But slurmd logs an error for a call that says
+// nothing, so it is spared wherever another port shows that the node is there.
+void drop_silent(std::vector<HostEntry>& nodes) {
+  if (nodes.size() == 1) return;
+  std::map<std::string, std::uint16_t> ports;
+  for (const HostEntry& node : nodes) ports[node.name] = kDefaultPort;
+  const Strings suspects = silent_at(ports, nodes, 300ms);
+  if (suspects.empty()) return;
+  ports.clear();
+  const std::string list = formatted("{}", fmt::join(suspects, ","));
+  for (const std::string& line :
+       lines_from({"sinfo", "-ahN", "-O", "NodeList:256,Port", "-n", list})) {
+    if (const Strings words = split(line, " "); words.size() == 2)
+      ports[words[0]] = count_in(words[1]);
+  }
+  const Strings silent = silent_at(ports, nodes, 8s);
+  if (silent.empty() || silent.size() == nodes.size()) return;
+  std::erase_if(nodes,
+                [&](const HostEntry& node) { return std::ranges::count(silent, node.name) > 0; });
+  write_all(STDERR_FILENO, formatted("tidelock: no answer from {}; the job gets the other nodes\n",
+                                     list_names(silent)));
 }
 
 bool is_among_ranks() {

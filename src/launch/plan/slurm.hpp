@@ -13,6 +13,9 @@ bool in_allocation();
 // The nodes that every component of the allocation still has. Says which it has lost, and throws
 // UserError.
 std::vector<HostEntry> allocated_hosts();
+// Slurm takes minutes to mark a dead node down. This takes out, and names, those of the nodes that
+// srun could not reach.
+void drop_silent(std::vector<HostEntry>& nodes);
 // Whether one of a job's several ranks has run this command. Its own job then belongs on its host.
 bool is_among_ranks();
 // Throws UserError if srun has started several copies of this command.
