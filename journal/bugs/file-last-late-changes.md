@@ -29,4 +29,4 @@ A third machine's long pause thus refuses a change that was safe, until the rank
 
 A missing file has no bytes to lock, and NFS keeps a folder's lock to one machine. The close of a revoked file may wait for nobody. Bytes that the program has locked cannot be locked again.
 
-**Tests.** In `files/`: `late_change-group_iwrite`, `guarded_iwrite`, `frozen_sharer`, `refused_sharer`.
+**Tests.** In `files/`: `late_change-group_iwrite`, `guarded_iwrite`, `frozen_sharer`, `cut_sharer`, `refused_sharer`.
