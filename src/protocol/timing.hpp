@@ -22,8 +22,13 @@ inline constexpr Time kLongestStep = 200ms;
 inline constexpr Time kStuckAfter = 600ms;
 inline constexpr Time kExcuseEvery = 400ms;       // if a disk is the cause
 inline constexpr Time kLongestLifelineWait = 1s;  // before it starts its ranks
-inline constexpr Time kHeldLong = 30s;     // a lock that others wait for is then named in an event
-inline constexpr Time kJoinFreely = 32ms;  // until then, MPI_Win_lock_all may pass any waiter
+inline constexpr Time kHeldLong = 30s;  // a lock that others wait for is then named in an event
+
+// Intents.
+inline constexpr Time kFirstSpell = 32ms;  // after a recall, in which nobody joins the holders
+// A rank whose intent was overtaken gives up a wait for a lock after once or twice this long.
+inline constexpr Time kOvertakenWait = 2s;
+static_assert(kOvertakenWait >= kHarmless && 2 * kOvertakenWait < kBound);
 
 // Workers.
 inline constexpr Time kMergeWait = 15us;         // for ranks that were just answered to call again

@@ -9,6 +9,7 @@
 
 #include "base/futex.hpp"
 #include "wire/gate.hpp"
+#include "wire/intent.hpp"
 #include "wire/local_ring.hpp"
 #include "wire/wait_notice.hpp"
 #include "wire/worker.hpp"
@@ -21,7 +22,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 10;
+inline constexpr std::uint32_t kArenaVersion = 11;
 
 // Offsets in the arena. A rank's `index` is its number among its machine's.
 struct Heaps {
@@ -88,6 +89,7 @@ struct Mailbox {
   std::array<LocalRing, kLocalRings> local_rings;
   SendPool send_pool;
   WaitNotice wait_notice;
+  alignas(kCacheLine) std::array<IntentSlot, IntentSlot::kCount> intents;
   std::atomic<std::uint32_t> closed;  // the rank has ended, so no process may become it
 
   static std::uint64_t watch_bit(ContextId window) { return std::uint64_t{1} << window % 64; }

@@ -19,12 +19,14 @@ enum class Kind : std::uint32_t {
   kSync,
   kConfirm,
   kRepair,
+  kIntent,  // also between the engines of a window's ranks
   kQuery,
   // Target to origin.
   kData,
   kAck,
   kOver,
   kGeometry,
+  kIntentNews,
   kReport,
   // Engine to engine.
   kRevoke,

@@ -34,8 +34,7 @@ inline bool is_sane(const Run& run) {
 enum class Mode : std::uint8_t {
   kExclusive,
   kShared,
-  kSharedAll,  // from MPI_Win_lock_all: joins shared holders ahead of waiting writers
-  kActive,     // fence or post/start: no lock, never reclaimed, no report
+  kActive,  // fence or post/start: no lock, never reclaimed, no report
 };
 
 // Whether the epoch has a seat in the target's gate.
@@ -91,6 +90,7 @@ enum class Purpose : std::uint32_t {
   kAbandon,  // the unlock failed as unreachable; if the target applied it, it files a report
   kLeaveWithoutUnlock,  // the holder goes without an unlock, and is reclaimed as if it had died
   kLastProgress,  // as kProgress, but an epoch that still waits for its grant is ended instead
+  kStopWaiting,   // ends an epoch that still waits for its grant, and does nothing to any other
 };
 
 struct Sync {

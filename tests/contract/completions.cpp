@@ -36,7 +36,7 @@ CASE(flush_covers_what_another_thread_is_flushing) {
   } else if (me == next) {
     await("held");
     Cell value = kUntouched;
-    CHECK_MPI(MPI_Win_lock_all(0, window.win));
+    CHECK_MPI(MPI_Win_lock_all(MPI_MODE_NOCHECK, window.win));  // so the get waits, and not this
     CHECK_MPI(window.get(kTarget, 0, &value));
     std::thread first([&] {
       cue_call("first");

@@ -147,29 +147,11 @@ CASE(shared_holders_hold_together) {
   CHECK_MPI(window.unlock(kTarget));
 }
 
-CASE(lock_all_joins_readers_ahead_of_a_writer) {
-  StagedWindow window;
-  if (me == holder) {
-    window.hold(kTarget, MPI_LOCK_SHARED);
-    cue("held");
-    await("joined");
-    CHECK_MPI(window.unlock(kTarget));
-  } else if (me == kBystander) {
-    await("held");
-    CHECK_MPI(window.write_epoch(kTarget, 0, 1));
-  } else if (me == next) {
-    await_queued(kBystander);
-    CHECK_MPI(MPI_Win_lock_all(0, window.win));
-    CHECK_EQ(window.read(kTarget, 0), 0);
-    cue("joined");
-    CHECK_MPI(MPI_Win_unlock_all(window.win));
-  }
-}
-
+// The assertion is false here. Only that lets an exclusive lock in, which shows what is locked.
 CASE(lock_all_takes_each_target_at_first_use) {
   StagedWindow window;
   if (me == next) {
-    CHECK_MPI(MPI_Win_lock_all(0, window.win));
+    CHECK_MPI(MPI_Win_lock_all(MPI_MODE_NOCHECK, window.win));
     CHECK_MPI(window.put(kBystander, 0, 1));
     CHECK_MPI(MPI_Win_flush_all(window.win));
     cue("opened");

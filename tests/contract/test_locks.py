@@ -14,7 +14,6 @@ from contract.matrix import LAYOUTS, each
         "a_failed_grant_also_ends_the_wait",
         "announced_lock_is_held",
         "shared_holders_hold_together",
-        "lock_all_joins_readers_ahead_of_a_writer",
         "lock_all_takes_each_target_at_first_use",
     ],
 )

@@ -126,9 +126,10 @@ CASE(a_late_write_comes_before_the_next_readers) {
 }
 
 // Rank 0 is late with `change` under an exclusive lock, and rank 1 follows under a shared one.
-// Returns what the file then holds.
+// On one window those would take turns. Returns what the file then holds.
 Data follow(const std::function<int(MPI_File)>& change, const std::function<int(MPI_File)>& next) {
-  MPI_Win win = new_window();
+  MPI_Win windows[] = {new_window(), new_window()};
+  MPI_Win win = windows[me == 0 ? 0 : 1];
   MPI_File file = me < 2 ? open_on(MPI_COMM_SELF, "followed") : MPI_FILE_NULL;
   CHECK_MPI(MPI_Barrier(world));
   CHECK_MPI(me == 0 ? MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win) : MPI_Win_lock_all(0, win));
@@ -140,7 +141,7 @@ Data follow(const std::function<int(MPI_File)>& change, const std::function<int(
   }
   CHECK_MPI(me == 0 ? MPI_Win_unlock(0, win) : MPI_Win_unlock_all(win));
   if (me < 2) CHECK_MPI(MPI_File_close(&file));
-  CHECK_MPI(MPI_Win_free(&win));
+  for (MPI_Win& each : windows) CHECK_MPI(MPI_Win_free(&each));
   return contents("followed");
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "protocol/data/outbox.hpp"
@@ -38,6 +39,7 @@ class MemoryOutbox final : public protocol::Outbox {
   }
   void warn_of_revocation() override { ++revocations; }
   std::uint64_t position() const override { return popped_; }
+  wire::IntentSlot& intent_slot(std::size_t index) override { return intent_slots_[index]; }
 
   std::uint64_t refused = 0;
   std::uint64_t revocations = 0;
@@ -49,6 +51,7 @@ class MemoryOutbox final : public protocol::Outbox {
   };
 
   std::deque<Entry> entries_;
+  std::map<std::size_t, wire::IntentSlot> intent_slots_;
   std::uint64_t popped_ = 0;
   bool closed_ = false;
 };

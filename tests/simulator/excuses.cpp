@@ -111,6 +111,22 @@ bool Excuses::rank_was_halted(Rank rank, Time since) const {
   return stopped > 2s || idle > world_.plan.soonest(world_.plan.job.hold_limit) - kLastUse;
 }
 
+bool Excuses::rank_was_held_up(Rank rank) const {
+  const std::optional<Time> since = world_.ranks[rank].nested_since();
+  const Time limit = world_.plan.soonest(world_.plan.job.hold_limit) - kLastUse;
+  return since && world_.scheduler.now() - *since > limit && !is_calm(*since - kBound, nullptr);
+}
+
+bool Excuses::for_overtaking(Rank rank, Time since) const {
+  const MachineId home = world_.plan.job.machine_of[rank];
+  const auto was_out_of_touch = [&](const Node& other) {
+    return other.id != home && !other.is_gone() &&
+           (for_losing_contact(other.id, home, since) || for_losing_contact(home, other.id, since));
+  };
+  return for_losing_patience() &&
+         (rank_was_halted(rank, since) || std::ranges::any_of(world_.nodes, was_out_of_touch));
+}
+
 bool Excuses::was_stopped(MachineId machine, Time since) const {
   return std::ranges::any_of(world_.plan.faults, [&](const Fault& fault) {
     return stops(fault, machine) && fault.at <= world_.scheduler.now() &&

@@ -19,6 +19,10 @@ class Excuses {
   bool links_were_disturbed(MachineId machine, Time since) const;
   // Whether it was stopped for over 2 s, or idle for the hold limit.
   bool rank_was_halted(Rank rank, Time since) const;
+  // A fault has kept it waiting for one lock until another lay unused for the hold limit.
+  bool rank_was_held_up(Rank rank) const;
+  // For taking the rank's intent from it.
+  bool for_overtaking(Rank rank, Time since) const;
   // Whether the machine was stopped, or its clock jumped, at some time from `since` on.
   bool was_stopped(MachineId machine, Time since) const;
   // No fault has begun, ended or lasted from `since` on, other than `fault` and older deaths.

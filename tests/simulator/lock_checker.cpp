@@ -235,6 +235,7 @@ void LockChecker::saved(EpochRecord& epoch, std::size_t reads_answered) {
 bool LockChecker::has_excuse(Rank origin, Rank target, Time since) const {
   const std::vector<MachineId>& home = world_.plan.job.machine_of;
   const Excuses& excuses = world_.excuses;
+  if (excuses.rank_was_held_up(origin)) return true;
   if (!excuses.for_losing_patience() && !world_.nodes[home[origin]].is_gone()) return false;
   return excuses.rank_was_halted(origin, since) ||
          excuses.for_losing_contact(home[origin], home[target], since) ||
@@ -260,6 +261,10 @@ void LockChecker::failed(EpochRecord& epoch, Failure outcome) {
   } else if (outcome == Failure::kUnseenReport) {
     require(epoch.applied == 0, "{} was refused after it had acted", name(epoch));
     require(!targets_[epoch.target].reports.empty(), "{} was told of no report", name(epoch));
+  } else if (outcome == Failure::kLockLost && epoch.stopped_waiting) {
+    world_.statistics.count("waits given up by overtaken ranks");
+    require(world_.excuses.for_overtaking(epoch.origin, epoch.began_at),
+            "{} gave up its wait for no reason", name(epoch));
   } else {
     require(has_excuse(epoch.origin, epoch.target, epoch.began_at),
             "{} failed with {} for no reason", name(epoch), error);

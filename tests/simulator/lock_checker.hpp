@@ -65,6 +65,7 @@ struct EpochRecord {
   std::optional<std::size_t> saveable;  // a report has said that no more will be
 
   bool unlock_sent = false;
+  bool stopped_waiting = false;  // because its origin's intent was overtaken
   bool reclaimed = false;
   bool superseded = false;  // an epoch that conflicts with it has acted since it did
   Failure outcome = Failure::kNone;

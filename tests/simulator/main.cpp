@@ -21,6 +21,7 @@ struct Options {
   bool bypass = false;
   bool late_gets = false;
   bool verbose = false;
+  Plan::Nesting nesting = Plan::Nesting::kNone;
 };
 
 const std::map<std::string, Fault::Kind> kOutages{
@@ -89,6 +90,7 @@ int simulate(const Options& options) {
     if (options.fatal_errors) plan.program = Plan::Program::kFatalErrors;
     plan.bypasses = options.bypass || seed % 3 == 2;
     plan.late_gets = options.late_gets;
+    plan.nesting = options.nesting;
     if (options.patient) plan.window_handler_at = kForever;
     if (options.lag && plan.clock_gains.empty()) vary_clocks(random, plan, *options.lag / 100);
     World world(plan, random, statistics, options.verbose);
@@ -139,6 +141,12 @@ int main(int argc, char** argv) try {
   app.add_flag("--patient", options.patient, "No rank sets an error handler on a window");
   app.add_flag("--bypass", options.bypass, "Short frames travel as datagrams in every seed");
   app.add_flag("--late-gets", options.late_gets, "Excuse a get that is served after it failed");
+  using Nesting = tidelock::simulator::Plan::Nesting;
+  const std::map<std::string, Nesting> nestings{{"sound", Nesting::kSound},
+                                                {"without-intents", Nesting::kWithoutIntents},
+                                                {"early-unlocks", Nesting::kEarlyUnlocks}};
+  app.add_option("--nesting", options.nesting, "Mix MPI_Win_lock_all with nested exclusive locks")
+      ->transform(CLI::CheckedTransformer(nestings));
   app.add_flag("--verbose", options.verbose, "Print every step that matters");
   CLI11_PARSE(app, argc, argv);
   const bool draws_size = options.scenario == "random" || options.scenario == "worlds";

@@ -6,6 +6,7 @@
 namespace tidelock::simulator {
 
 using protocol::OriginEpoch;
+using wire::Intent;
 using wire::Purpose;
 
 protocol::Outlook ModelRank::outlook(Rank target) const {
@@ -18,20 +19,38 @@ protocol::Outlook ModelRank::outlook(Rank target) const {
 }
 
 void ModelRank::follow_news() {
-  if (record_ != nullptr) post_to_target(epoch().hear(outlook(record_->target)));
+  each_open_epoch([this] { post_to_target(epoch().hear(outlook(record_->target))); });
 }
 
 void ModelRank::lock() {
   Random& random = world_.random;
   const Rank target = world_.plan.draw_target(random, rank);
-  const auto mode = random.chance(0.7) ? wire::Mode::kExclusive
-                                       : random.pick({wire::Mode::kShared, wire::Mode::kSharedAll});
+  const bool nests = world_.plan.nesting != Plan::Nesting::kNone;
+  const Intent all = nests ? Intent::kAll : Intent::kNone;
+  plan_nest(target, random.chance(nests ? 0.5 : 0.7) ? Intent::kExclusive
+                                                     : random.pick({Intent::kNone, all}));
+  begin_epoch();
+}
+
+void ModelRank::begin_epoch() {
+  const Rank target = nest_.targets.front();
+  nest_.targets.pop_front();
+  const auto mode =
+      nest_.intent == Intent::kExclusive ? wire::Mode::kExclusive : wire::Mode::kShared;
   const bool far = world_.plan.job.machine_of[target] != world_.plan.job.machine_of[rank];
   access_ = &accesses_.try_emplace(target, far).first->second;
   record_ = &world_.locks.begin_epoch(rank, target, mode);
   record_->known_failed = heard_failed_;
   reads_answered_ = 0;
   repairing_ = false;
+  nest_.epochs.push_back(record_);
+  nest_.epochs.size() == 1 ? enter_intent() : open_epoch();
+}
+
+void ModelRank::open_epoch() {
+  Random& random = world_.random;
+  const Rank target = record_->target;
+  const auto mode = record_->exclusive ? wire::Mode::kExclusive : wire::Mode::kShared;
   epoch().open(record_->id, mode, false, outlook(target));
   if (epoch().failed()) return next(&ModelRank::fail, 30ms);
 
@@ -43,7 +62,7 @@ void ModelRank::lock() {
       {static_cast<std::uint32_t>(sizeof number + tail.size()), wire::Kind::kMessage, rank, target},
       wire::bytes_of(number), tail);
   if (random.chance(0.02)) post(rank, wire::RevokeContext{kWindow + 1 + random.below(20)});
-  if (!far && !access_->gate && random.chance(0.7)) {
+  if (epoch().lock().far == 0 && !access_->gate && random.chance(0.7)) {
     post(target, wire::Query{.window = kWindow, .topic = wire::Topic::kGate});
   }
   visit_ = {};
@@ -62,7 +81,7 @@ void ModelRank::work() {
   if (epoch().failed()) return fail();
   const std::uint64_t choice = world_.random.below(10);
   if (choice >= 6 || record_->operations.size() >= 12) {
-    return complete(choice < 8 ? Purpose::kFlush : Purpose::kUnlock);
+    return choice < 8 ? complete(Purpose::kFlush) : finish_target();
   }
   const OperationRecord& operation = world_.locks.draw_operation(*record_);
   if (access_->gate && epoch().may_use_gate()) return begin_visit(operation);
@@ -168,7 +187,7 @@ void ModelRank::close() {
 
 void ModelRank::end_epoch() {
   close();
-  next(&ModelRank::idle);
+  unwind();
 }
 
 void ModelRank::ask_reports() {
@@ -190,7 +209,7 @@ void ModelRank::fail() {
   world_.locks.told(rank, record_->target, epoch().lock().seen);
   world_.locks.failed(*record_, failure);
   close();
-  if (world_.plan.program != Plan::Program::kFatalErrors) return next(&ModelRank::idle);
+  if (world_.plan.program != Plan::Program::kFatalErrors) return unwind();
   const std::string reason = fmt::format("rank {} met a fatal error", rank);
   world_.outcome.rank_aborting(reason);
   post(rank, wire::Abort{70}, std::as_bytes(std::span(reason)));
@@ -202,7 +221,15 @@ void ModelRank::hear_reply(const wire::Record& record) {
   const Kind kind = record.header.kind;
   if (kind == Kind::kRevoked) ++revocations_heard_;
   if (kind == Kind::kGeometry) return hear_geometry(record);
-  if (record_ == nullptr || record.as<wire::EpochId>() != record_->id) return;
+  if (kind == Kind::kIntentNews) return hear_intent_news(record.as<wire::IntentNews>().value());
+  each_open_epoch([&] {
+    if (record.as<wire::EpochId>() == record_->id) hear_in_epoch(record);
+  });
+}
+
+void ModelRank::hear_in_epoch(const wire::Record& record) {
+  using wire::Kind;
+  const Kind kind = record.header.kind;
   if (kind == Kind::kRevoked) {
     epoch().hear(record.as<wire::Revoked>().value());
   } else if (kind == Kind::kAck) {

@@ -22,6 +22,7 @@ void ModelRank::start() {
     return next(&ModelRank::exit, world_.plan.finish + world_.random.between(0s, 10ms));
   }
   post(rank, wire::Attach{});
+  introduce_members();
   post(rank, wire::Expose{.window = kWindow, .size = kWindowBytes});
   if (world_.plan.program == Plan::Program::kTolerant) {
     post(rank, wire::Note{wire::Milestone::kTolerant});

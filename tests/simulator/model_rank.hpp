@@ -7,6 +7,7 @@
 
 #include "harness/memory_outbox.hpp"
 #include "protocol/machine.hpp"
+#include "protocol/origin/intent_user.hpp"
 #include "protocol/origin/origin_epoch.hpp"
 #include "simulator/lock_checker.hpp"
 
@@ -41,6 +42,8 @@ class ModelRank {
   std::optional<Time> blocked_since() const { return blocked_since_; }
   // Whether that call is to a machine with which there has been no stream yet, and is excused.
   bool awaits_slow_first_dial() const;
+  // When it took the first of its locks, if it has or has just had several.
+  std::optional<Time> nested_since() const;
   const std::set<ContextId>& revoked() const { return revoked_; }
   bool knows_failed(Rank other) const;
   // And that no more messages will come, which alone ends a receive.
@@ -78,6 +81,8 @@ class ModelRank {
     if (body) post(record_->target, *body);
   }
   void lock();
+  void begin_epoch();
+  void open_epoch();
   void begin_work();
   void announce();
   void work();
@@ -96,9 +101,25 @@ class ModelRank {
   void reports_counted();
   void fail();
   void hear_reply(const wire::Record& record);
+  void hear_in_epoch(const wire::Record& record);
   void hear_geometry(const wire::Record& record);
   void hear_report(Bytes body);
   void follow_news();
+
+  // model_nesting.cpp
+  struct OpenEpoch;
+  void introduce_members();
+  void plan_nest(Rank first, wire::Intent intent);
+  void enter_intent();
+  void finish_target();
+  void set_aside();
+  void swap_with(OpenEpoch& other);
+  void each_open_epoch(const std::function<void()>& visit);
+  void await_grants();
+  void take_up_last();
+  void unlock();
+  void unwind();
+  void hear_intent_news(const wire::IntentNews& news);
 
   // model_gate.cpp
   void lock_in_gate();
@@ -151,7 +172,23 @@ class ModelRank {
   std::map<Rank, Access> accesses_;
   std::unique_ptr<wire::Stage> stage_;
 
-  // Of the open epoch.
+  // Of the locks that it holds together. Without nesting there is one.
+  struct OpenEpoch {
+    Access* access = nullptr;
+    EpochRecord* record = nullptr;
+    std::size_t reads_answered = 0;
+  };
+  struct Nest {
+    wire::Intent intent{};
+    std::deque<Rank> targets;  // that it has yet to lock
+    bool has_entered = false;
+    std::vector<const EpochRecord*> epochs;
+    std::vector<OpenEpoch> aside;  // all that are open, but the current one
+  };
+  Nest nest_;
+  protocol::IntentUser intent_{outbox.intent_slot(0)};
+
+  // Of the current epoch.
   Access* access_ = nullptr;
   EpochRecord* record_ = nullptr;
   protocol::OriginEpoch::Call call_;

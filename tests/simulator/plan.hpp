@@ -77,6 +77,10 @@ struct Plan {
   Time longest_rest = 3s;  // between epochs, except around the start and end of each fault
   Rank grid_width = 0;  // if set, ranks lock their four neighbours on a torus instead of `targets`
   Rank draw_target(Random& random, Rank origin) const;
+  // Whether ranks use MPI_Win_lock_all and nest exclusive locks. The last two do it wrongly, to
+  // show that the checkers notice.
+  enum class Nesting : std::uint8_t { kNone, kSound, kWithoutIntents, kEarlyUnlocks };
+  Nesting nesting = Nesting::kNone;
 
   bool one_core = false;          // so that each machine sends on one link index
   bool bypasses = false;          // short frames travel as datagrams, on any link

@@ -46,6 +46,28 @@ def test_random_faults_break_no_promise(mpi, first):
         assert figure(output, branch) > 0
 
 
+@pytest.mark.parametrize("first", [1, 251])
+def test_lock_all_beside_nested_locks_breaks_no_promise(mpi, first):
+    output = simulate(mpi, "--nesting", "sound", "--seed", first, "--seeds", 250)
+    for branch in [
+        "waits for an intent",
+        "reads of several targets",
+        "updates of several targets",
+        "overtaken ranks told",
+        "reclaims",
+    ]:
+        assert figure(output, branch) > 0
+
+
+@pytest.mark.parametrize(
+    "mistake, finding",
+    [("without-intents", "has been blocked since"), ("early-unlocks", "half an update")],
+)
+def test_the_checkers_notice_a_deadlock_and_half_an_update(mpi, mistake, finding):
+    run = mpi.spawn(mpi.program("simulator/simulator"), "--nesting", mistake, "--seeds", 150)
+    assert finding in run.wait(timeout=900, check=False).stdout
+
+
 @pytest.mark.parametrize("first", [1, 301])
 def test_faults_inside_gates_break_no_promise(mpi, first):
     """On two machines, many origins share their target's."""

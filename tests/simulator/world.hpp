@@ -8,6 +8,7 @@
 #include "simulator/node.hpp"
 #include "simulator/outcome_checker.hpp"
 #include "simulator/statistics.hpp"
+#include "simulator/update_checker.hpp"
 
 namespace tidelock::simulator {
 
@@ -33,6 +34,7 @@ class World {
   Network network;
   Excuses excuses;
   LockChecker locks;
+  UpdateChecker updates{*this};
   MembershipChecker membership;
   OutcomeChecker outcome;
   LaterWorlds later{*this};

@@ -88,7 +88,7 @@ TEST_F(ServerTest, ADeathWithManyWindowsIsFencedAtOnceAndReclaimedInSlices) {
   constexpr ContextId kWindows = 1500;
   for (ContextId window = 1; window <= kWindows; ++window) {
     expose(window);
-    for (Rank origin = 1; origin < 5; ++origin) lock(origin, window, Mode::kSharedAll);
+    for (Rank origin = 1; origin < 5; ++origin) lock(origin, window, Mode::kShared);
   }
   server.origins_lost([](Rank origin) { return origin <= 2; }, Cause::kUnreachable);
   put(1, kWindows, {0, 8});
@@ -102,7 +102,7 @@ TEST_F(ServerTest, ADeathWithManyWindowsIsFencedAtOnceAndReclaimedInSlices) {
 TEST_F(ServerTest, ADeadOwnersEpochsAreEndedInSlices) {
   for (ContextId window = 1; window <= 300; ++window) {
     expose(window);
-    for (Rank origin = 1; origin <= 100; ++origin) lock(origin, window, Mode::kSharedAll);
+    for (Rank origin = 1; origin <= 100; ++origin) lock(origin, window, Mode::kShared);
   }
   server.owner_ended(0);
   for (ContextId window = 1; window <= 300; ++window) put(1, window, {0, 8});

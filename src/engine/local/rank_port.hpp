@@ -47,6 +47,7 @@ class RankPort final : public protocol::Outbox {
   void condemn() override;
   void warn_of_revocation() override;
   std::uint64_t position() const override { return outbox_.position(); }
+  wire::IntentSlot& intent_slot(std::size_t index) override { return mailbox_->intents[index]; }
 
   // The inbox. Space for a record to the rank, valid until the next call.
   std::byte* deliver(std::size_t bytes);

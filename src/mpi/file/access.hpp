@@ -42,7 +42,7 @@ struct Access {
 
   const Direction direction;
   Storage& storage;
-  const Guard::Need need;
+  Guard::Need need;
   const std::shared_ptr<const View> view;
   Payload payload;
   Walk walk;

@@ -74,7 +74,9 @@ JointAccess::JointAccess(File& file, const Operands& operands)
 void JointAccess::place(const std::function<MPI_Offset()>& find) {
   first_error_.attempt([&] {
     access_->place_at(find());
-    unmerged_ = access_->need != Guard::Need::kNone || file_->is_copy;
+    // No exclusive lock is granted while a merger keeps its own MPI_Win_lock_all.
+    const bool merger_confirms = hold_ == Hold::kAll && !file_->atomic;
+    unmerged_ = (access_->need != Guard::Need::kNone && !merger_confirms) || file_->is_copy;
     if (access_->direction == Direction::kRead && !unmerged_ && !access_->walk.done()) {
       uncut_ = access_->walk;
       end_with_file();
@@ -144,6 +146,7 @@ Routine JointAccess::transfer(Exchange& exchange) {
   } else if (!all.refused && !may_wait_ && all.survives_loss && all.needs_turn(all.least_active)) {
     first_error_.attempt([&] { refuse_without_turns(); });
   } else if (!all.refused && all.favours_merging(ranks)) {
+    if (all.writers > 0 && is_confirmed(all.most)) access_->need = Guard::Need::kIfPossible;
     Merge merge(exchange, *file_, *access_, all.hints, all.survey.span, first_error_);
     entrusted_ = all.writers > 0;
     co_await merge.run();

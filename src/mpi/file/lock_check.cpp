@@ -21,8 +21,9 @@ void each_lock(const rma::Window& window, Visit visit) {
   for (rma::Access* access : window.opened) {
     if (!access->is_open()) continue;
     const bool direct = window.is_direct(access->target);
-    // Programs keep an MPI_Win_lock_all for their whole run, and must still write after a loss.
-    if (all || access->epoch.is_leaving()) {
+    if (window.keeps_writers_out()) {
+      visit(*access, Hold::kAll);
+    } else if (all || access->epoch.is_leaving()) {
       visit(*access, Hold::kUnconfirmed);
     } else if (access->mode() == wire::Mode::kExclusive) {
       visit(*access, direct ? Hold::kDirect : Hold::kExclusive);
@@ -37,12 +38,39 @@ void each_lock(Visit visit) {
   rma::windows.for_each([&](MPI_Win /*handle*/, rma::Window& window) { each_lock(window, visit); });
 }
 
+// Programs keep an MPI_Win_lock_all for their whole run, and must still write after the loss of a
+// target. What counts is whether an exclusive lock can have been granted anywhere.
+constexpr bool is_asked_at_target(Hold hold) { return hold > Hold::kAll; }
+
+void await_arbiter(const rma::Window& window, std::uint32_t question) {
+  const auto is_moot = [&] { return !window.keeps_writers_out() || port::expelled(); };
+  port::wait_until([&] { return window.intent->is_settled(question) || is_moot(); });
+  if (window.intent->is_answered(question) || is_moot()) return;
+  throw Error(MPIX_ERR_UNREACHABLE,
+              "files cannot be changed under MPI_Win_lock_all while most machines do not answer");
+}
+
+void refuse_lost_lock_all(MPI_Win /*handle*/, const rma::Window& window) {
+  if (window.phase != rma::Phase::kLockAll) return;
+  const auto was_revoked = [](const rma::Access* access) { return access->epoch.was_revoked(); };
+  if (!window.intent->is_overtaken() && std::ranges::none_of(window.opened, was_revoked)) return;
+  throw Error(
+      MPIX_ERR_LOCK_LOST,
+      "files cannot be changed until MPI_Win_unlock_all: another rank may have been granted "
+      "an exclusive lock");
+}
+
 // All targets are asked at once. Other threads may end epochs and windows during the wait.
 void confirm_locks() {
+  std::vector<std::pair<std::shared_ptr<rma::Window>, std::uint32_t>> questions;
+  rma::windows.for_each([&](MPI_Win handle, rma::Window& window) {
+    if (!window.keeps_writers_out()) return;
+    questions.emplace_back(rma::windows.share(handle), window.intent->ask());
+  });
   std::list<rma::Access::Completion> answers;
   each_lock([&](rma::Access& access, Hold hold) {
     // A lock that another thread is waiting for guards nothing yet.
-    if (!is_confirmed(hold) || !access.epoch.granted() || access.epoch.failed()) return;
+    if (!is_asked_at_target(hold) || !access.epoch.granted() || access.epoch.failed()) return;
     if (!access.complete_in_gate(wire::Purpose::kProgress)) {
       answers.emplace_back(access, wire::Purpose::kProgress);
     }
@@ -50,6 +78,7 @@ void confirm_locks() {
   for (rma::Access::Completion& answer : answers) {
     if (answer.is_linked()) answer.await();
   }
+  for (const auto& [window, question] : questions) await_arbiter(*window, question);
 }
 
 // Whether a failed lock guards nothing: the program knows that it never had it, or as far as is
@@ -68,7 +97,7 @@ bool has_no_successor(const rma::Access& access) {
 
 void refuse_failed_lock(const rma::Access& access, Hold hold) {
   const int error = access.error();
-  if (!is_confirmed(hold) || error == MPI_SUCCESS) return;
+  if (!is_asked_at_target(hold) || error == MPI_SUCCESS) return;
   if (hold == Hold::kShared && has_no_successor(access)) return;
   throw Error(error, "files cannot be changed until a failed lock is unlocked: {}",
               access.describe(error).message());
@@ -109,6 +138,7 @@ void refuse_if_replaced() {
 void refuse_if_known_replaced() {
   port::poll();
   each_lock(refuse_failed_lock);
+  rma::windows.for_each(refuse_lost_lock_all);
   if (port::expelled()) {
     throw Error(MPIX_ERR_UNREACHABLE, "an expelled machine may not change files");
   }

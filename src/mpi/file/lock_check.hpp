@@ -8,8 +8,9 @@ namespace tidelock::mpi::file {
 // The windows' locks that a rank has not unlocked, any of which may guard a file. In rising order.
 enum class Hold : std::uint8_t {
   kNone,
-  kUnconfirmed,  // MPI_Win_lock_all, and shared ones that cannot pass on while this rank lives
-  kDirect,       // exclusive ones that cannot
+  kUnconfirmed,  // shared ones that cannot pass on while this rank lives, or that nobody else wants
+  kAll,          // MPI_Win_lock_all, which one question confirms for all targets
+  kDirect,       // exclusive ones that cannot pass on
   kShared,
   kExclusive,
 };
@@ -25,8 +26,9 @@ bool holds_lock_with_handler();
 bool ends_job(const ErrhandlerSlot& slot);
 
 // Throws if this rank is expelled, or may have lost a confirmed lock that it has not unlocked.
-// It asks the locks' targets, and so may wait. Call it inside the Guard of the bytes to be changed:
-// however long the rank is then paused, the next holder gets at them only after the change.
+// It asks the locks' targets or their window's arbiter, and so may wait. Call it inside the Guard
+// of the bytes to be changed: however long the rank is then paused, the next holder gets at them
+// only after the change.
 void refuse_if_replaced();
 // The same by what this rank has heard, so it never waits.
 void refuse_if_known_replaced();

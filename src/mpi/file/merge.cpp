@@ -5,6 +5,7 @@
 
 #include "mpi/file/block_writer.hpp"
 #include "mpi/file/guard.hpp"
+#include "mpi/file/lock_check.hpp"
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi::file {
@@ -172,7 +173,8 @@ void Merge::write_chunk() {
   if (chunk.empty()) return;
   const ByteSpan span{unwritten_at_, unwritten_at_ + std::ssize(chunk)};
   first_error_.attempt([&] {
-    const Guard guard(*file_.storage, span, Guard::Use::kWrite, Guard::Need::kNone);
+    const Guard guard(*file_.storage, span, Guard::Use::kWrite, access_.need);
+    if (access_.need != Guard::Need::kNone) refuse_if_replaced();
     if (file_.merges_over || port::expelled()) {
       throw Error(MPI_ERR_IO, "the file's collective calls have failed");
     }

@@ -5,6 +5,7 @@
 #include <boost/scope_exit.hpp>
 
 #include "mpi/port/news.hpp"
+#include "mpi/rma/intent.hpp"
 
 namespace tidelock::mpi::rma {
 namespace {
@@ -72,6 +73,9 @@ Access* Access::of(wire::EpochId epoch) {
 }
 
 void Access::route(const wire::Record& record) {
+  if (record.header.kind == wire::Kind::kIntentNews) {
+    return Intent::route(record.as<wire::IntentNews>().value());
+  }
   if (record.header.kind == wire::Kind::kRevoked) ++revocations_heard;
   if (Access* access = of(record.as<wire::EpochId>().value())) access->on_reply(record);
 }
@@ -81,6 +85,13 @@ void Access::route_news() {
     if (access == nullptr || !access->is_open()) continue;
     if (const auto sync = access->epoch.hear(access->outlook())) port::post(access->peer, *sync);
     access->settle_requests();
+  }
+}
+
+void Access::route_overtaking(ContextId window) {
+  for (Access* access : registry.slots) {
+    if (access == nullptr || access->window != window || !access->is_open()) continue;
+    if (const auto sync = access->epoch.hear_overtaking()) port::post(access->peer, *sync);
   }
 }
 

@@ -80,6 +80,7 @@ class Access {
   // Hands a reply to its epoch, and news to every epoch.
   static void route(const wire::Record& record);
   static void route_news();
+  static void route_overtaking(ContextId window);
 
   // Takes the lock in the gate, or else asks for it without hurry.
   void open(wire::Mode mode, bool direct);

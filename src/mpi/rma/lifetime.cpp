@@ -46,7 +46,8 @@ int offer_memory(const Window& window) {
                 : offer(window, wire::Backing::kProcess, value_of(window.base));
 }
 
-void expose(const Window& window) {
+void expose(Window& window) {
+  window.intent.emplace(window.comm->context, *window.comm->group);
   const int error = window.regions
                         ? offer(window, wire::Backing::kDynamic, window.regions->log_offset())
                         : offer_memory(window);

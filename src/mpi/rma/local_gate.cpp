@@ -28,10 +28,8 @@ bool LocalGate::map_window() {
 }
 
 bool LocalGate::lock(const wire::Lock& lock, std::uint64_t earlier) {
-  LinePlace out_of_line;
   lock_turn_.excludes = lock.mode == wire::Mode::kExclusive;
-  LinePlace& turn = lock.mode == wire::Mode::kSharedAll ? out_of_line : lock_turn_;
-  return Answer::kYes == patiently(user_, turn, [&] {
+  return Answer::kYes == patiently(user_, lock_turn_, [&] {
            if (!channel.outbox.is_read_up_to(earlier)) {
              port::hurry();
              return Answer::kUnlikely;

@@ -52,7 +52,7 @@ void check_same_elements(const TypedBuffer& local, const TypedBuffer& target) {
 [[gnu::noinline]] void open_implicitly(Window& window, Access& access) {
   window.prepare(access);
   if (access.is_open()) return;  // by another thread
-  if (window.phase == Phase::kLockAll) return window.open(access, wire::Mode::kSharedAll);
+  if (window.phase == Phase::kLockAll) return window.open(access, wire::Mode::kShared);
   if (window.phase == Phase::kFence ||
       (window.phase == Phase::kStart && window.started->contains(access.peer))) {
     return window.open(access, wire::Mode::kActive);
@@ -111,9 +111,6 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
     if (watcher && access.gate) poll_for_gate();
     access.give_way_to_flushes();
     if (!access.is_open()) open_implicitly(window, access);
-    if (window.phase == Phase::kLockAll && window.may_conflict && !access.epoch.granted()) {
-      put_off_grant(access.id());
-    }
     // The target drops the rest of a call that it has rejected, so calls must not be interleaved.
     if (dynamic) access.await_calls();
     if (access.epoch.is_leaving()) [[unlikely]] {

@@ -51,7 +51,7 @@ void check_locked(const Access& access) {
   await_grants(access.id());
   if (access.gate) poll_for_gate();
   if (window.phase == Phase::kLockAll && !access.is_open()) window.prepare(access);
-  if (window.phase == Phase::kLockAll && !access.is_open()) window.open(access, Mode::kSharedAll);
+  if (window.phase == Phase::kLockAll && !access.is_open()) window.open(access, Mode::kShared);
   check_locked(access);
   ungranted_epoch = 0;
   if (!access.complete_in_gate(purpose)) access.complete(purpose);
@@ -67,6 +67,21 @@ void check_locked(const Access& access) {
   flush_by_any_means(window, rank, purpose);
 }
 
+// No lock is released before the last is granted. So an epoch that succeeds has seen no half of an
+// update, even if its intent was overtaken. A lone lock that is still awaited is the last.
+void prepare_unlock_all(const Window& window, std::span<Access* const> used) {
+  if (std::ranges::any_of(used, &Access::is_old)) {
+    return void(complete_all(used, Purpose::kProgress));
+  }
+  if (!window.keeps_writers_out()) return;
+  boost::container::small_vector<Access*, 16> awaited;
+  for (Access* access : used) {
+    if (!access->epoch.granted() && !access->epoch.failed()) awaited.push_back(access);
+  }
+  if (awaited.size() == 1) return awaited[0]->reach(Purpose::kUnlock);
+  complete_all({awaited.data(), awaited.size()}, Purpose::kProgress);
+}
+
 std::optional<Error> complete_used(Window& window, Purpose purpose) {
   await_grants(window.opened.size() == 1 ? window.opened[0]->id() : 0);
   poll_for_gate();
@@ -79,9 +94,7 @@ std::optional<Error> complete_used(Window& window, Purpose purpose) {
     port::poll_politely();  // a program may be spinning on its own window
     if (purpose != Purpose::kUnlock) check_not_revoked(window.comm->context);
   }
-  if (purpose == Purpose::kUnlock && std::ranges::any_of(used, &Access::is_old)) {
-    complete_all({used.data(), used.size()}, Purpose::kProgress);
-  }
+  if (purpose == Purpose::kUnlock) prepare_unlock_all(window, {used.data(), used.size()});
   return complete_all({used.data(), used.size()}, purpose);
 }
 
@@ -109,10 +122,48 @@ void await_direct_lock(Access& access) {
   if (!access.epoch.granted()) access.reach(Purpose::kFlush);
 }
 
+void check_may_lock(const Window& window, const Access& access) {
+  if ((window.phase != Phase::kLocks && !is_idle(window)) ||
+      window.intent->kind() == wire::Intent::kAll) {
+    throw Error(MPI_ERR_RMA_SYNC, "the window already has an epoch of another kind");
+  }
+  if (access.is_open()) throw Error(MPI_ERR_RMA_SYNC, "rank {} is already locked", access.target);
+}
+
+// Another thread may open something meanwhile.
+[[gnu::noinline]] void await_exclusive_intent(const Window& window, const Access& access) {
+  window.intent->await_grant([&] { return access.obstacle(Mode::kExclusive) != MPI_SUCCESS; });
+  check_may_lock(window, access);
+}
+
+[[gnu::always_inline]] inline void open_exclusive(Window& window, Access& access) try {
+  if (!window.intent->enter(wire::Intent::kExclusive)) await_exclusive_intent(window, access);
+  window.open(access, Mode::kExclusive);
+} catch (...) {
+  window.intent->leave();
+  throw;
+}
+
+void check_may_lock_all(const Window& window, wire::Intent own) {
+  if (!is_idle(window) || window.intent->kind() != own) {
+    throw Error(MPI_ERR_RMA_SYNC, "the window already has an open epoch");
+  }
+}
+
+void keep_writers_out(Window& window) try {
+  if (window.intent->enter(wire::Intent::kAll)) return;
+  window.intent->await_grant(
+      [&] { return port::expelled() || port::revoked(window.comm->context); });
+  check_may_lock_all(window, wire::Intent::kAll);
+} catch (...) {
+  window.intent->leave();
+  throw;
+}
+
 Access& lock_for_all(Window& window, int target) try {
   Access& access = window.access(target);
   window.prepare(access);
-  window.open(access, Mode::kSharedAll);
+  window.open(access, Mode::kShared);
   await_direct_lock(access);
   return access;
 } catch (const std::bad_alloc&) {
@@ -142,12 +193,10 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
   } else {
     window.prepare(access);
   }
-  if (window.phase != Phase::kLocks && !is_idle(window)) {
-    throw Error(MPI_ERR_RMA_SYNC, "the window already has an epoch of another kind");
-  }
-  if (access.is_open()) throw Error(MPI_ERR_RMA_SYNC, "rank {} is already locked", rank);
+  check_may_lock(window, access);
+  lock_type == MPI_LOCK_EXCLUSIVE ? open_exclusive(window, access)
+                                  : window.open(access, Mode::kShared);
   window.phase = Phase::kLocks;
-  window.open(access, lock_type == MPI_LOCK_EXCLUSIVE ? Mode::kExclusive : Mode::kShared);
   try {
     if (window.is_direct(rank)) {
       await_direct_lock(access);
@@ -193,11 +242,11 @@ void Win_lock_all(int assert, MPI_Win win) {
   Window& window = windows.get(win);
   check_assertions(assert, MPI_MODE_NOCHECK);
   await_grants();
-  if (!is_idle(window)) throw Error(MPI_ERR_RMA_SYNC, "the window already has an open epoch");
+  check_may_lock_all(window, wire::Intent::kNone);
   mpi::port::poll();
+  if (assert != MPI_MODE_NOCHECK) keep_writers_out(window);
   for (auto& [target, access] : window.accesses) access.epoch.forget_failure();
   window.phase = Phase::kLockAll;
-  window.may_conflict = assert != MPI_MODE_NOCHECK;
   // Other targets are taken at first use, but loads and stores give no sign of theirs.
   const bool shared = window.flavor == MPI_WIN_FLAVOR_SHARED;
   const int first = shared ? 0 : window.comm->rank();

@@ -45,7 +45,10 @@ void Window::open(Access& access, wire::Mode mode) {
 void Window::close(Access& access) {
   access.close();
   const auto place = std::find(opened.rbegin(), opened.rend(), &access);
-  if (place != opened.rend()) opened.erase(std::next(place).base());
+  if (place != opened.rend()) {
+    opened.erase(std::next(place).base());
+    if (access.mode() == wire::Mode::kExclusive) intent->leave();
+  }
   if (opened.empty()) phase = Phase::kIdle;
 }
 
@@ -61,7 +64,11 @@ void Window::let_records_arrive() const {
 // A report says that this rank has failed, so none of its writes may land after one.
 void Window::close_all() {
   if (would_leave_report()) let_records_arrive();
-  for (Access* access : opened) access->leave_without_unlock();
+  for (Access* access : opened) {
+    access->leave_without_unlock();
+    if (access->mode() == wire::Mode::kExclusive) intent->leave();
+  }
+  if (keeps_writers_out()) intent->leave();
   opened.clear();
   phase = Phase::kIdle;
 }

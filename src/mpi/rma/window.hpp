@@ -7,6 +7,7 @@
 #include "mpi/memory/heap.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/rma/access.hpp"
+#include "mpi/rma/intent.hpp"
 #include "mpi/rma/regions.hpp"
 
 namespace tidelock::mpi::rma {
@@ -56,6 +57,10 @@ struct Window {
   void let_records_arrive() const;
   // Unlike the communicator's list, this waits for no rank's last messages.
   std::vector<Rank> failed() const;
+  // Whether MPI_Win_lock_all has taken an intent, as it does unless told that nothing conflicts.
+  bool keeps_writers_out() const {
+    return phase == Phase::kLockAll && intent->kind() == wire::Intent::kAll;
+  }
   // Whether this rank can reach the target's memory by loads and stores.
   bool is_direct(int target) const {
     return target == comm->rank() || flavor == MPI_WIN_FLAVOR_SHARED;
@@ -75,7 +80,7 @@ struct Window {
   int lender = 0;                  // the rank that found a shared window's room
 
   Phase phase = Phase::kIdle;
-  bool may_conflict = true;       // in Phase::kLockAll, unless the program has said otherwise
+  std::optional<Intent> intent;   // from its creation on
   std::uint64_t null_locks = 0;   // on MPI_PROC_NULL, which open no epoch
   GroupPtr started;               // in Phase::kStart
   std::optional<Error> unposted;  // why one of `started` never posted

@@ -194,7 +194,8 @@ class DataPath {
  private:
   struct Peer {
     std::atomic<MachineState> state = MachineState::kLive;
-    std::uint32_t link_generation = 0;  // these two under links_mutex_
+    std::atomic<bool> given_up = false;  // and it has not come back since
+    std::uint32_t link_generation = 0;   // these two under links_mutex_
     bool linked = false;
     bool fenced = false;                        // under ends_mutex_
     std::atomic<std::uint32_t> counted_in = 0;  // a window of the crowd's meter

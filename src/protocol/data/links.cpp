@@ -95,6 +95,7 @@ void DataPath::set_state(MachineId machine, MachineState state) {
   {
     const std::lock_guard lock(links_mutex_);
     peers_[machine].state = state;
+    if (state == MachineState::kLive) peers_[machine].given_up = false;
     if (machine == self_ && is_final(state)) expelled_ = true;
   }
   tell_checkpoint_stores(machine);
@@ -118,6 +119,7 @@ bool DataPath::start_link_generation(Turn& turn, MachineId peer, std::uint32_t l
     promised |= link.promised(turn.now_ = clock_.now());
   });
   if (promised) return false;
+  peers_[peer].given_up = true;
   if (is_parted(peers_[peer].state)) return true;  // its links make no promise again
   each_link(turn, peer,
             [&](Link& link) { link.start_link_generation(link_generation, turn.now_); });

@@ -10,7 +10,7 @@ namespace tidelock::protocol {
 struct DataPath::LocalRank final : Server::Host {
   LocalRank(DataPath& path, Rank id, std::uint32_t its_link_index);
 
-  std::byte* send(const wire::Header& header) override { return data.send(*turn, header); }
+  std::byte* send(const wire::Header& header) override;
   bool has_room(Rank origin, std::uint64_t& place) override {
     return data.has_room(*turn, origin, rank, place);
   }
@@ -21,6 +21,13 @@ struct DataPath::LocalRank final : Server::Host {
   }
   void depend_on(Rank origin) override { data.depend_on(*turn, origin, rank); }
   void lock_event(const LockEvent& event) override { data.control_.lock_event(event); }
+  wire::Reach reach_of(Rank other) override;
+  bool is_local(Rank other) override { return data.is_local(other); }
+  bool is_outnumbered() override;
+  Buffer take_mail() override;
+  wire::IntentSlot* intent_slot(std::size_t index) override {
+    return index < wire::IntentSlot::kCount ? &data.host_.outbox(rank).intent_slot(index) : nullptr;
+  }
 
   DataPath& data;
   const Rank rank;
@@ -37,6 +44,9 @@ struct DataPath::LocalRank final : Server::Host {
   Time now{};
   Server server;
   bool slice_queued = false;
+
+  Mutex mail_mutex;
+  Buffer mail;  // see intent::Host::take_mail()
 
   alignas(wire::kCacheLine) Mutex inbox_mutex;
   const Turn* to_publish = nullptr;  // a turn that will

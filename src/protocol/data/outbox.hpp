@@ -1,7 +1,7 @@
 // A local rank's queue of records, as the data path reads it: from one thread at a time.
 #pragma once
 
-#include "wire/record.hpp"
+#include "wire/intent.hpp"
 
 namespace tidelock::protocol {
 
@@ -19,6 +19,8 @@ class Outbox {
   // Warns the rank that a Revoked is coming. What it published before is found by refresh().
   virtual void warn_of_revocation() = 0;
   virtual std::uint64_t position() const = 0;
+  // `index` is less than IntentSlot::kCount.
+  virtual wire::IntentSlot& intent_slot(std::size_t index) = 0;
 
  protected:
   ~Outbox() = default;

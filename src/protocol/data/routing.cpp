@@ -144,7 +144,8 @@ std::byte* DataPath::send(Turn& turn, const wire::Header& header) {
   }
   const std::size_t bytes = wire::record_bytes(header.body_bytes);
   if (header.kind == Kind::kCheckpointStore) return mail_checkpoint_store(turn, header);
-  if (header.kind == Kind::kRevoke || header.kind == Kind::kRevokeDone) {
+  if (header.kind == Kind::kRevoke || header.kind == Kind::kRevokeDone ||
+      header.kind == Kind::kIntent) {
     return wire::start_record(turn.loopback_.extend(bytes), header);
   }
   LocalRank& receiver = local(header.destination);

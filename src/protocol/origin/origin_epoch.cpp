@@ -23,7 +23,7 @@ void OriginEpoch::open(wire::EpochId id, wire::Mode mode, bool direct, const Out
   lock_.seating = wire::Seating::kNone;
   phase_ = Phase::kOpen;
   failure_ = outlook.obstacle(mode);
-  failure_told_ = false;
+  failure_told_ = waited_when_overtaken_ = false;
   presence_ = failed() ? Presence::kNone : Presence::kUnannounced;
   issued_ = wire::record_bytes(sizeof(wire::Lock));
   synced_ = acked_ = 0;
@@ -178,6 +178,12 @@ std::optional<wire::Sync> OriginEpoch::hear(const Outlook& outlook) {
   if (abandoned && phase_ == Phase::kOpen) phase_ = Phase::kSilenced;
   if (abandoned && unanswered) return wire::Sync{id(), issued_, Purpose::kAbandon};
   return std::nullopt;
+}
+
+std::optional<wire::Sync> OriginEpoch::hear_overtaking() {
+  if (granted() || failed() || presence_ != Presence::kAnnounced) return std::nullopt;
+  if (!std::exchange(waited_when_overtaken_, true)) return std::nullopt;
+  return wire::Sync{id(), issued_, Purpose::kStopWaiting};
 }
 
 }  // namespace tidelock::protocol

@@ -89,6 +89,8 @@ class OriginEpoch {
   Failure failure() const { return failure_; }
   bool failed() const { return failure_ != Failure::kNone; }
   std::uint64_t rejected() const { return rejected_; }
+  // Whether the target took the lock from this rank, because another waited.
+  bool was_revoked() const { return cut_.has_value(); }
   // Whether the lock is known to have been reclaimed or abandoned, even if failure() is another.
   bool was_given_up(std::uint32_t link_generation) const {
     return cut_ || lock_.link_generation != link_generation;
@@ -175,6 +177,9 @@ class OriginEpoch {
   void hear(const wire::Over& over);
   void hear(const wire::Revoked& revoked);
   std::optional<wire::Sync> hear(const Outlook& outlook);
+  // The rank's intent is still overtaken, so a wait for a grant may be part of a deadlock. One that
+  // lasts from one such notice to the next is given up.
+  std::optional<wire::Sync> hear_overtaking();
 
  private:
   // After the grant nothing is parked, so credit only bounds what engines buffer.
@@ -213,6 +218,7 @@ class OriginEpoch {
   Presence presence_ = Presence::kNone;
   Failure failure_ = Failure::kNone;
   bool failure_told_ = false;
+  bool waited_when_overtaken_ = false;
 
   wire::Ticket issued_ = 0;
   wire::Ticket synced_ = 0;

@@ -38,7 +38,6 @@ struct Epoch {
   };
 
   Hook at_target;  // among its waiters, its holders, or those that need no lock
-  Hook as_joiner;
   Hook as_held;    // granted, but its records wait
   Hook of_origin;  // or, once doomed, in the target's list of those
 

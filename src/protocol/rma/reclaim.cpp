@@ -16,6 +16,7 @@ constexpr Effort kPerEvent = 10'000;  // the host writes it out
 }  // namespace
 
 void Server::withdraw(Rank rank, ContextId window) {
+  intents_.withdraw(window);
   const auto found = targets_.find({rank, window});
   if (found == targets_.end()) return;
   evict(found->second, Ending::kLockLost);
@@ -41,6 +42,7 @@ void Server::evict(Target& target, std::optional<Ending> ending) {
 }
 
 void Server::owner_ended(Rank rank) {
+  intents_.rank_changed(rank, wire::Condition::kFailed);
   ended_owners_.insert(rank);
   for (auto& [key, target] : targets_) {
     if (target.rank == rank) lose(target);
@@ -72,6 +74,7 @@ bool Server::end_all(Target& target, std::optional<Ending> ending, Effort& allow
 }
 
 void Server::origin_changed(Rank rank, wire::Condition condition) {
+  intents_.rank_changed(rank, condition);
   Origin& origin = origins_[rank];
   paused_ -= origin.paused ? 1 : 0;
   origin.paused = condition == wire::Condition::kPaused;

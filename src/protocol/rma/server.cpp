@@ -105,6 +105,7 @@ Epoch* Server::add_epoch(Target& target, Rank origin, const wire::Lock& lock) {
 
 void Server::handle(const wire::Record& request, Arrival arrival) {
   if (request.header.kind == Kind::kLock) return open(request, arrival);
+  if (request.header.kind == Kind::kIntent) return intents_.handle(request);
   const auto id = request.as<wire::EpochId>();
   if (!id) return;
   Epoch* epoch = find_epoch(request.header.source, *id);
@@ -158,9 +159,10 @@ void Server::open(const wire::Record& request, Arrival arrival) {
 void Server::park(Epoch& epoch, const wire::Record& request) {
   Target& target = *epoch.target;
   const auto sync = request.header.kind == Kind::kSync ? request.as<wire::Sync>() : std::nullopt;
-  const bool gives_up = sync && (sync->purpose == Purpose::kRelease ||
-                                 sync->purpose == Purpose::kLeaveWithoutUnlock ||
-                                 sync->purpose == Purpose::kLastProgress);
+  const bool gives_up =
+      sync &&
+      (sync->purpose == Purpose::kRelease || sync->purpose == Purpose::kLeaveWithoutUnlock ||
+       sync->purpose == Purpose::kLastProgress || sync->purpose == Purpose::kStopWaiting);
   if (gives_up || epoch.parked.size() > 2 * wire::kEagerCredit) {
     end(epoch, Ending::kLockLost);
     return advance(target);
@@ -185,8 +187,8 @@ void Server::grant_waiters(Target& target) {
   while (target.lock.waiting() > 0) {
     if (target.lost || !target.doomed.empty()) return;  // it is scheduled
     if (paused_ > 0) drop_paused_waiters(target);
-    Epoch* next = target.lock.next(now_, hold_limit_, ready);
-    if (next == nullptr || target.dying > 0 || !target.unsure.empty()) break;
+    Epoch* next = target.lock.next();
+    if (next == nullptr || !ready(*next) || target.dying > 0 || !target.unsure.empty()) break;
     if (allowance_ <= 0 && !next->parked.empty()) return schedule(target);
     grant(*next);
   }
@@ -202,7 +204,7 @@ void Server::grant_waiters(Target& target) {
 void Server::grant(Epoch& epoch) {
   Target& target = *epoch.target;
   invariant(target.is_shut() && !epoch.doomed, "a grant finds the gate shut and its origin there");
-  target.lock.grant(epoch, now_);
+  target.lock.grant(epoch);
   target.granted.note(epoch.source, epoch.arrived_by);
   target.locked.note(epoch.source, epoch.arrived_by);
   target.ledger.open();
@@ -317,7 +319,7 @@ bool Server::operate(Epoch& epoch, Bytes body) {
 }
 
 bool Server::synchronize(Epoch& epoch, const wire::Sync& sync) {
-  if (epoch.state == Epoch::State::kRevoking) return true;
+  if (epoch.state == Epoch::State::kRevoking || sync.purpose == Purpose::kStopWaiting) return true;
   if (sync.purpose == Purpose::kRelease) {
     close(epoch);
     return false;

@@ -11,6 +11,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "protocol/intent/keepers.hpp"
 #include "protocol/rma/operation.hpp"
 #include "protocol/rma/target.hpp"
 #include "wire/control.hpp"
@@ -19,10 +20,8 @@ namespace tidelock::protocol {
 
 class Server {
  public:
-  class Host {
+  class Host : public intent::Host {
    public:
-    // Space for the body of a record, valid until the next call.
-    virtual std::byte* send(const wire::Header& header) = 0;
     // Whether the link to `origin` is not backed up, or has delivered all before `place`. If so,
     // `place` becomes its end. If not, the host calls retry() when it has moved.
     virtual bool has_room(Rank origin, std::uint64_t& place) = 0;
@@ -33,9 +32,6 @@ class Server {
     // Whether `origin` is sure not to have given up on its requests. If not, the host finds out,
     // and then calls retry().
     virtual bool leased(Rank origin) = 0;
-    // Others wait on `origin`, so a broken path to it should be noticed.
-    virtual void depend_on(Rank origin) = 0;
-    virtual void lock_event(const LockEvent& event) = 0;
 
    protected:
     ~Host() = default;
@@ -233,6 +229,7 @@ class Server {
   Host& host_;
   const Time& now_;
   Time hold_limit_;
+  intent::Keepers intents_{host_, now_, hold_limit_};
 
   Table<Target> targets_;
   std::vector<Footprint> footprints_;

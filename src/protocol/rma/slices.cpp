@@ -27,6 +27,7 @@ void Server::retry() {
 }
 
 void Server::tick() {
+  intents_.tick();
   for (; !watched_.empty(); watched_.pop_front()) {
     watched_.front().review_due = true;
     schedule(watched_.front());

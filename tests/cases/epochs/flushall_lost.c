@@ -26,7 +26,7 @@ int main(int c, char** v) {
   MPI_Barrier(MPI_COMM_WORLD);
   if (r == 0) {
     pthread_t t;
-    MPI_Win_lock_all(0, win);
+    MPI_Win_lock_all(MPI_MODE_NOCHECK, win);  // so the put waits, and not this
     MPI_Put(&x, 1, MPI_LONG, 1, 0, 1, MPI_LONG, win);
     pthread_create(&t, 0, other, 0);
     usleep(100000);

@@ -58,7 +58,7 @@ int main(int argc, char** argv) {
       }
     } else {
       pthread_t thread;
-      MPI_Win_lock_all(0, win);
+      MPI_Win_lock_all(MPI_MODE_NOCHECK, win);  // so the put waits, and not this
       pthread_create(&thread, NULL, put, NULL);
       usleep(20000);
       if (!control) MPI_Win_flush_all(win);

@@ -1,0 +1,229 @@
+#include "protocol/intent/keeper.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/timing.hpp"
+
+namespace tidelock::protocol::intent {
+
+using wire::Condition;
+using wire::Intent;
+using Slot = wire::IntentSlot;
+using News = wire::IntentNews::Of;
+using Step = wire::IntentRecord::Step;
+
+Keeper::Keeper(Member self, Slot& slot) : self_(std::move(self)), slot_(slot) { publish(); }
+
+void Keeper::add_members(Bytes ranks) {
+  while (const auto rank = wire::take<Rank>(ranks)) self_.ranks.push_back(*rank);
+}
+
+void Keeper::hear(Rank source, const wire::IntentRecord& record) {
+  if (self_.ranks.empty()) return;
+  if (record.step == Step::kQuestion) {
+    question_ = record.number;
+    send_ping();
+  } else if (record.step != Step::kLook) {
+    hear_peer(source, record);
+  }
+  follow_rank();
+}
+
+void Keeper::hear_peer(Rank source, const wire::IntentRecord& record) {
+  // In any term, since an epoch of the opposite kind may have run.
+  if (record.step == Step::kOvertake && !is_within(held_, record.intent)) overtake(true);
+  if (record.step == Step::kPassOn) {
+    self_.send(record.number, {.step = Step::kOvertake, .intent = record.intent});
+  }
+  if (record.term < self_.term) return self_.send(source, {.step = Step::kTerm});
+  if (record.term > self_.term) begin_term(record.term);
+  switch (record.step) {
+    case Step::kStatus:
+      if (!arbiter_ && record.wanted != Intent::kNone) arbiter_.emplace(self_);
+      if (arbiter_) arbiter_->hear(source, record);
+      break;
+    case Step::kPing:
+      self_.send(source, {.number = record.number, .step = Step::kPong});
+      break;
+    case Step::kGrant:
+      if (wanted_ != Intent::kNone && record.number == requests_) take(wanted_, false);
+      break;
+    case Step::kRecall:
+      owes_status_ = true;
+      if (!is_within(held_, record.intent)) {
+        recall();
+      } else if (!is_overtaken_) {
+        recalled_at_.reset();
+        publish();
+      }
+      break;
+    case Step::kPong:
+      if (question_ == record.number) question_.reset();
+      tell_rank(News::kAnswer, record.number);
+      break;
+    default:
+      break;
+  }
+}
+
+// Terms only rise, so a former arbiter that returns gives way to its successor.
+void Keeper::begin_term(std::uint64_t term) {
+  self_.term = term;
+  if (arbiter_) arbiter_->resign();
+  arbiter_.reset();
+  owes_status_ |= wanted_ != Intent::kNone;
+  if (question_) send_ping();
+}
+
+void Keeper::tick() {
+  if (wanted_ != Intent::kNone || question_) follow_arbiter();
+  if (question_) follow_question();
+  follow_rank();
+  if (arbiter_ && arbiter_->is_busy()) arbiter_->tick();
+}
+
+// While the rank waits. On a side that is outnumbered nobody can be asked, so it goes ahead.
+void Keeper::follow_arbiter() {
+  if (self_.host.is_outnumbered()) {
+    if (wanted_ != Intent::kNone) take(wanted_, true);
+    return;
+  }
+  std::uint64_t term = self_.term;
+  for (std::size_t left = self_.ranks.size(); left > 1; --left, ++term) {
+    if (self_.is_live(self_.arbiter_in(term))) break;
+  }
+  if (term != self_.term) begin_term(term);
+  depend_on(self_.arbiter());
+}
+
+void Keeper::follow_question() {
+  const bool is_lost = !self_.is_live(pinged_);
+  is_lost || self_.host.is_outnumbered() ? send_ping() : depend_on(pinged_);
+}
+
+void Keeper::depend_on(Rank member) const {
+  if (self_.now - asked_at_ < timing::kProbeEvery) return;
+  if (!self_.has_failed(member)) self_.host.depend_on(member);
+}
+
+std::uint8_t Keeper::read_use() const {
+  return condition_ == Condition::kFailed ? 0 : slot_.use.load();
+}
+
+void Keeper::follow_rank() {
+  const std::uint8_t use = read_use();
+  const Intent wanted = (use & Slot::kWaiting) != 0 ? wire::intent_in(use) : Intent::kNone;
+  if (wanted != Intent::kNone && wanted != held_) recall();
+  if (recalled_at_ && read_use() != bits_of(held_)) {
+    take(Intent::kNone, false);
+  } else if (recalled_at_) {
+    judge_use();
+  }
+  if (held_ != Intent::kNone) {
+    if (!recalled_at_) admit();
+  } else if (wanted != wanted_) {
+    wanted_ = wanted;
+    ++requests_;
+    owes_status_ = true;
+  }
+  if (std::exchange(owes_status_, false)) send_status();
+}
+
+// Of an intent that has been recalled.
+void Keeper::judge_use() {
+  if (condition_ == Condition::kPaused) return overtake(true);
+  const Time kept = self_.now - *recalled_at_;
+  if (!is_overtaken_ && kept >= timing::kHeldLong && !std::exchange(is_named_, true)) {
+    self_.host.lock_event({.kind = LockEvent::Kind::kHeldLong,
+                           .window = self_.window,
+                           .target = self_.rank,
+                           .origin = self_.rank,
+                           .idle = kept});
+  }
+  if (self_.hold_limit != 0s && kept >= self_.hold_limit) overtake(false);
+  if (noticed_at_ && self_.now - *noticed_at_ >= timing::kOvertakenWait) {
+    noticed_at_ = self_.now;
+    tell_rank(News::kOvertaking);
+  }
+}
+
+// Only the arbiter's own grant needs no status.
+void Keeper::take(Intent intent, bool overtaken) {
+  held_ = intent;
+  wanted_ = Intent::kNone;
+  owes_status_ |= intent == Intent::kNone;
+  recalled_at_.reset();
+  noticed_at_.reset();
+  is_overtaken_ = false;
+  overtaken ? overtake(true) : publish();
+  if (intent != Intent::kNone) admit();
+}
+
+// The engine marks the use itself, or a recall could always come before the rank had woken.
+void Keeper::admit() {
+  std::uint8_t waiting = bits_of(held_) | Slot::kWaiting;
+  if (slot_.use.compare_exchange_strong(waiting, bits_of(held_))) tell_rank(News::kGrant);
+}
+
+void Keeper::recall() {
+  if (held_ == Intent::kNone || recalled_at_) return;
+  recalled_at_ = self_.now;
+  is_named_ = false;
+  publish();
+}
+
+// A deadlock can follow. If a fault is to blame, it must end soon, so the rank is told to stop
+// waiting. Otherwise it ends as any other does, when a target finds its lock held too long.
+void Keeper::overtake(bool for_a_fault) {
+  if (for_a_fault && !noticed_at_) noticed_at_ = self_.now;
+  if (std::exchange(is_overtaken_, true)) return;
+  recalled_at_ = self_.now;
+  owes_status_ = true;
+  publish();
+}
+
+void Keeper::publish() {
+  slot_.held.store(bits_of(held_) | (recalled_at_ ? Slot::kRecalled : 0) |
+                   (is_overtaken_ ? Slot::kOvertaken : 0));
+}
+
+void Keeper::send_status() {
+  asked_at_ = self_.now;
+  self_.send(self_.arbiter(), {.number = requests_,
+                               .step = Step::kStatus,
+                               .intent = is_overtaken_ ? Intent::kNone : held_,
+                               .wanted = wanted_});
+}
+
+// The answer follows any kOvertake that the arbiter had sent by then. An arbiter on this machine
+// sends none, but may have been replaced unawares, which any member elsewhere would know.
+void Keeper::send_ping() {
+  Host& host = self_.host;
+  if (host.is_outnumbered()) {
+    return tell_rank(News::kNoAnswer, *std::exchange(question_, std::nullopt));
+  }
+  pinged_ = self_.arbiter();
+  if (self_.is_live(pinged_) && host.is_local(pinged_))
+    pinged_ = self_.successor().value_or(pinged_);
+  asked_at_ = self_.now;
+  self_.send(pinged_, {.number = *question_, .step = Step::kPing});
+}
+
+void Keeper::tell_rank(News of, std::uint32_t number) {
+  wire::put(self_.host.send(wire::header_for<wire::IntentNews>(self_.rank, self_.rank)),
+            wire::IntentNews{self_.window, number, of});
+}
+
+void Keeper::leave() {
+  if (self_.ranks.empty()) return;
+  if (arbiter_ && arbiter_->is_busy()) {
+    ++self_.term;
+    return arbiter_->resign();
+  }
+  if (!recalled_at_ && wanted_ == Intent::kNone) return;
+  take(Intent::kNone, false);
+  send_status();
+}
+
+}  // namespace tidelock::protocol::intent

@@ -1,0 +1,68 @@
+// Holds one rank's intent on one window, so that the rank need not be in the library to give it up.
+// It follows the arbiter from term to term, and is the arbiter in its own. It outlives its rank.
+#pragma once
+
+#include "protocol/intent/arbiter.hpp"
+
+namespace tidelock::protocol::intent {
+
+class Keeper {
+ public:
+  // Every member of a new window holds the exclusive intent.
+  Keeper(Member self, wire::IntentSlot& slot);
+  Keeper(const Keeper&) = delete;
+  Keeper& operator=(const Keeper&) = delete;
+
+  void add_members(Bytes ranks);
+  void hear(Rank source, const wire::IntentRecord& record);
+  void set_condition(wire::Condition condition) {
+    if (condition_ != wire::Condition::kFailed) condition_ = condition;
+  }
+  void tick();
+  // Whether it needs ticks.
+  bool is_busy() const {
+    return recalled_at_ || wanted_ != wire::Intent::kNone || question_ ||
+           (arbiter_ && arbiter_->is_busy());
+  }
+  // The window is freed here, so another member must arbitrate.
+  void leave();
+
+ private:
+  void hear_peer(Rank source, const wire::IntentRecord& record);
+  void begin_term(std::uint64_t term);
+  void follow_arbiter();
+  void follow_question();
+  void follow_rank();
+  std::uint8_t read_use() const;
+  void judge_use();
+  void take(wire::Intent intent, bool overtaken);
+  void admit();
+  void recall();
+  void overtake(bool for_a_fault);
+  void publish();
+  void send_status();
+  void send_ping();
+  void depend_on(Rank member) const;
+  void tell_rank(wire::IntentNews::Of of, std::uint32_t number = 0);
+
+  Member self_;
+  wire::IntentSlot& slot_;
+  wire::Condition condition_ = wire::Condition::kRunning;
+
+  wire::Intent held_ = wire::Intent::kExclusive;
+  std::optional<Time> recalled_at_;
+  bool is_named_ = false;  // as holding it for long since then
+  bool is_overtaken_ = false;
+  std::optional<Time> noticed_at_;  // if a fault was the cause: when the rank was last told
+
+  wire::Intent wanted_ = wire::Intent::kNone;
+  std::uint32_t requests_ = 0;
+  std::optional<std::uint32_t> question_;  // the rank's latest, until it is answered
+  Rank pinged_ = 0;
+  Time asked_at_{};
+  bool owes_status_ = false;
+
+  std::optional<Arbiter> arbiter_;
+};
+
+}  // namespace tidelock::protocol::intent

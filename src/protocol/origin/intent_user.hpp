@@ -1,0 +1,51 @@
+// A rank's side of its intent on one window. Nothing here waits. The library and the simulator are
+// its two hosts.
+#pragma once
+
+#include <utility>
+
+#include "wire/intent.hpp"
+
+namespace tidelock::protocol {
+
+class IntentUser {
+  using Slot = wire::IntentSlot;
+
+ public:
+  explicit IntentUser(Slot& slot) : slot_(slot) {}
+
+  // What the rank's epochs are under, or wait for.
+  wire::Intent intent() const { return intent_; }
+
+  // Comes before each epoch, and its intent must not be the opposite of another's. If it returns
+  // false, the host tells the engine to look, and waits for is_granted().
+  bool enter(wire::Intent intent) {
+    if (epochs_++ != 0) return is_granted();
+    intent_ = intent;
+    slot_.use.store(bits_of(intent));
+    if (slot_.held.load() == bits_of(intent)) return true;
+    slot_.use.store(bits_of(intent) | Slot::kWaiting);
+    return false;
+  }
+  bool is_granted() const { return (slot_.use.load() & Slot::kWaiting) == 0; }
+  bool is_overtaken() const {
+    return epochs_ != 0 && is_granted() && (slot_.held.load() & Slot::kOvertaken) != 0;
+  }
+
+  // Ends an epoch, or its wait. Returns whether the engine should look. Without a fence this may
+  // miss a recall, which the engine's next tick makes up for.
+  bool leave() {
+    if (--epochs_ != 0) return false;
+    const bool waited = !is_granted();
+    slot_.use.store(0, std::memory_order_release);
+    const wire::Intent used = std::exchange(intent_, wire::Intent::kNone);
+    return waited || slot_.held.load(std::memory_order_relaxed) != bits_of(used);
+  }
+
+ private:
+  Slot& slot_;
+  wire::Intent intent_ = wire::Intent::kNone;
+  std::size_t epochs_ = 0;
+};
+
+}  // namespace tidelock::protocol

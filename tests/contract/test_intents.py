@@ -1,0 +1,49 @@
+"""MPI_Win_lock_all beside exclusive locks."""
+
+from contract.matrix import LAYOUTS, each
+
+KINDS = ["exclusive", "all"]
+
+
+@each("layout", ["together", "holder_with_target", "apart"])
+@each("order, threads", [("up", 0), ("down", 0), ("up", 1)])
+def test_readers_of_all_meet_nested_writers(case, layout, order, threads):
+    case("readers_of_all_meet_nested_writers", layout, order=order, threads=threads)
+
+
+@each("layout", LAYOUTS)
+@each("held", KINDS)
+@each("rule", ["the_two_kinds_take_turns", "a_newcomer_joins_its_kind_ahead_of_the_other"])
+def test_rule(case, rule, held, layout):
+    case(rule, layout, held=held)
+
+
+@each("held, mixed", [("exclusive", 0), ("exclusive", 1), ("all", 1)])
+def test_one_kind_of_epoch_needs_no_arbiter(case, held, mixed):
+    case("one_kind_of_epoch_needs_no_arbiter", fault="freeze", held=held, mixed=mixed)
+
+
+def test_a_first_use_waits_for_no_other_target(case):
+    case("a_first_use_waits_for_no_other_target", fault="freeze")
+
+
+@each("victim", [0, 1])
+@each("held", KINDS)
+@each("fault", ["kill", "crash", "pause", "freeze", "isolate"])
+def test_a_lost_holder_makes_way_for_the_other_kind(case, fault, held, victim):
+    case("a_lost_holder_makes_way_for_the_other_kind", fault=fault, held=held, victim=victim)
+
+
+@each("fault", ["kill", "crash", "freeze"])
+def test_a_survivor_writes_files_without_the_arbiter(case, fault):
+    case("a_survivor_writes_files_without_the_arbiter", fault=fault)
+
+
+@each("layout", ["together", "apart"])
+def test_a_deadlock_with_an_overtaken_rank_ends(case, layout):
+    case("a_deadlock_with_an_overtaken_rank_ends", layout, fault="pause")
+
+
+@each("held", KINDS)
+def test_a_wait_for_the_other_kind_ends_at_a_revocation(case, held):
+    case("a_wait_for_the_other_kind_ends_at_a_revocation", held=held)
