@@ -54,14 +54,21 @@ class Chaos {
                                             : ~side_) -
                         machine.crashed;
       const MachineSet suspects = ~live.set(id);
-      machine.expulsion.tick({machine.crashed, live, suspects, suspects}, now_);
+      machine.expulsion.wishes.starts.resize(random_() % 2, {.token = sent_.size() + 1});
+      machine.expulsion.tick({machine.crashed, live, suspects, suspects, 0s, choice < 15}, now_);
     } else if (!sent_.empty()) {
       const std::size_t age = random_() % (choice < 90 ? 4 : sent_.size());
       const Message& message = sent_[sent_.size() - 1 - age % sent_.size()];
       if (side_[message.from] == side_[id]) deliver(machine, message);
     }
     const Expulsion& state = machine.expulsion;
-    sent_.push_back({id, state.ballot(), {state.view(), ~state.members(), machine.crashed}});
+    sent_.push_back(
+        {id,
+         state.ballot(),
+         {state.view(), ~state.members(), machine.crashed, state.amendments(), state.changes()}});
+    if (state.members()[id] && !machine.views.contains(state.view())) {
+      for (const WorldStart& start : state.changes().starts) machine.worlds.push_back(start.token);
+    }
     machine.views[state.view()] = state.members();
   }
 
@@ -79,11 +86,25 @@ class Chaos {
     return views.rbegin()->first;
   }
 
+  // The most worlds that a living machine knows, or nothing if another's do not begin the same.
+  std::optional<std::size_t> agreed_worlds() const {
+    std::vector<std::uint64_t> longest;
+    for (MachineId id = 0; id < size_; ++id) {
+      if (dead_[id]) continue;
+      const std::vector<std::uint64_t>& own = machines_[id].worlds;
+      const auto [mine, theirs] = std::ranges::mismatch(own, longest);
+      if (mine != own.end() && theirs != longest.end()) return std::nullopt;
+      if (mine != own.end()) longest = own;
+    }
+    return longest.size();
+  }
+
  private:
   struct Machine {
     Expulsion expulsion;
     MachineSet crashed;
     std::map<std::uint32_t, MachineSet> views;
+    std::vector<std::uint64_t> worlds;  // their tokens, in order
   };
   struct Message {
     MachineId from;
@@ -125,6 +146,7 @@ class Chaos {
 
 TEST(Expulsion, LivingMachinesNeverHoldTwoVersionsOfAView) {
   int decided = 0;
+  int with_worlds = 0;
   for (unsigned seed = 0; seed < 20'000; ++seed) {
     Chaos chaos(seed);
     std::optional<std::uint32_t> view;
@@ -133,10 +155,21 @@ TEST(Expulsion, LivingMachinesNeverHoldTwoVersionsOfAView) {
       if (step % 5 != 0) continue;
       view = chaos.agreed_view();
       ASSERT_TRUE(view) << "seed " << seed << ", step " << step;
+      ASSERT_TRUE(chaos.agreed_worlds()) << "seed " << seed << ", step " << step;
     }
     decided += *view > 0 ? 1 : 0;
+    with_worlds += chaos.agreed_worlds() > 1 ? 1 : 0;
   }
   EXPECT_GT(decided, 5000);
+  EXPECT_GT(with_worlds, 1000);
+}
+
+TEST(Expulsion, AMachineThatIsRemovedHidesNoAmendmentFromThoseThatItTells) {
+  const View view{.number = 5, .removed = set_of(5, {4}), .amendments = 2};
+  Expulsion removed(5, 4);
+  ASSERT_TRUE(removed.receive(view));
+  Expulsion lagging(5, 3);
+  EXPECT_FALSE(lagging.receive(View{removed.view(), ~removed.members(), {}, removed.amendments()}));
 }
 
 }  // namespace

@@ -136,6 +136,7 @@ struct WorldProgress {
   std::optional<LostMachine> lost_machine;  // the lowest without which some machine has ended
   bool window_handler = false;
   bool communicates = false;
+  bool worlds_abandoned = false;  // by a machine that has ended without a majority to end them
 
   friend bool operator==(const WorldProgress&, const WorldProgress&) = default;
 };

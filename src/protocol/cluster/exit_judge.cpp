@@ -54,6 +54,7 @@ bool ExitJudge::merge(const WorldProgress& other) {
   progress_.window_handler |= other.window_handler;
   progress_.communicates |= other.communicates;
   progress_.noticed |= other.noticed;
+  progress_.worlds_abandoned |= other.worlds_abandoned;
   progress_.any_survivor |= other.any_survivor;
   progress_.finalized |= other.finalized;
   progress_.ended |= other.ended;

@@ -22,6 +22,7 @@ class ExitJudge {
   // Only once this machine knows that all have finalized. So whoever can see a connection close
   // because the job is over already knows that this may happen.
   void note_ended(const MachineSet& final, const MachineSet& crashed);
+  void note_worlds_abandoned() { progress_.worlds_abandoned = true; }
 
   // In a program that never calls MPI_Init, a rank that exits has not failed.
   bool is_failure(const RankEnd& end) const;

@@ -41,6 +41,7 @@ bool Expulsion::receive(const View& view) {
   const bool is_next = view.amendments == amendments_ + (view.changes.empty() ? 0 : 1);
   if (view.number <= view_ || (!is_next && !view.removed[self_])) return false;
   enter(view.number, members_ - view.removed, view.changes);
+  amendments_ = view.amendments;  // even one that is removed passes the view on
   return true;
 }
 

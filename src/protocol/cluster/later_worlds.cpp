@@ -180,6 +180,7 @@ void LaterWorlds::tick(Time now) {
 
 bool LaterWorlds::advance(Time now) {
   const bool is_out = roster_.has_resigned() || gossip_.is_expelled();
+  are_abandoned_ |= is_out && (!running_.empty() || !gossip_.wishes().starts.empty());
   if (is_out && !gossip_.wishes().starts.empty()) review_wishes();
   const bool moves = !changed_.empty();
   while (!changed_.empty() || wishes_changed_) {

@@ -25,6 +25,8 @@ class LaterWorlds {
   bool has_ranks_running_here() const;
   // Whether the job must go on for their sake.
   bool keep_job_going() const;
+  // This machine resigned while one was running, or while it asked for one.
+  bool are_abandoned() const { return are_abandoned_; }
 
   // From this machine and its ranks.
   void ask_for(const WorldStart& start);
@@ -81,6 +83,7 @@ class LaterWorlds {
   std::map<WorldId, World> running_;
   std::set<WorldId> changed_;
   bool wishes_changed_ = false;
+  bool are_abandoned_ = false;
 };
 
 }  // namespace tidelock::protocol::cluster

@@ -128,6 +128,7 @@ void Termination::follow_progress(Time now) {
   const MachineSet& final = roster_.final();
   const WorldProgress& progress = judge_.progress();
   first_.follow(gossip_, now);
+  if (later_.are_abandoned()) judge_.note_worlds_abandoned();
   const bool goes_on = later_.keep_job_going();
   if (all_finalized() && judge_.local().all_ended && !goes_on)
     judge_.note_ended(final, roster_.crashed());
@@ -136,8 +137,9 @@ void Termination::follow_progress(Time now) {
 
   MachineSet missing = first_.missing(roster_);
   // Once a machine has been given up, what a minority knows of it may never have reached the
-  // rest. Then only their verdict counts.
-  if (missing.none() && progress.lost_machine && !roster_.has_majority()) {
+  // rest. Then only their verdict counts. So it does if an end was held back for later worlds.
+  if (missing.none() && (progress.lost_machine || progress.worlds_abandoned) &&
+      !roster_.has_majority()) {
     missing = ~(roster_.live() | final);
   }
   if (missing.none() && roster_.live().find_first() == self_) {

@@ -1,0 +1,152 @@
+// Stories about later worlds that chance seldom tells in the simulator.
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <set>
+
+#include "protocol/cluster/membership.hpp"
+
+namespace tidelock::protocol {
+namespace {
+
+using Blob = std::vector<std::byte>;
+
+class WorldsTest : public testing::Test {
+ protected:
+  struct Machine final : Membership::Host {
+    Machine(WorldsTest& owner, MachineId self)
+        : test(owner), id(self), directory(owner.job_), membership(directory, self, *this, 0s) {}
+
+    void send_datagram(MachineId to, Bytes payload) override {
+      test.packets_.push_back({id, to, {payload.begin(), payload.end()}});
+    }
+    void machine_changed(MachineId /*machine*/, MachineState /*state*/) override {}
+    void rank_failed(const RankEnd& /*end*/) override {}
+    void context_revoked(WorldId /*family*/, ContextId /*context*/) override {}
+    void rank_news(const wire::RankNews& /*news*/) override {}
+    void all_finalized(WorldId /*world*/) override {}
+    void job_failed(const Verdict& /*flaw*/) override {}
+    void dismiss_ranks() override {}
+    void job_ended(const Verdict& result) override { verdict = result; }
+    void amendment_made(Bytes bytes) override {
+      amendments.emplace_back(bytes.begin(), bytes.end());
+    }
+    void world_added(WorldId world, const EarlierNews& /*missed*/) override {
+      added.push_back(directory.world(world).token);
+    }
+    void world_refused(std::uint64_t token) override { refused.push_back(token); }
+
+    WorldsTest& test;
+    MachineId id;
+    Directory directory;
+    Membership membership;
+    std::vector<Blob> amendments;
+    std::vector<std::uint64_t> added;
+    std::vector<std::uint64_t> refused;
+    std::optional<Verdict> verdict;
+  };
+  using Tokens = std::vector<std::uint64_t>;
+
+  // Three machines, each with one rank and a free slot.
+  WorldsTest() {
+    for (MachineId id = 0; id < 3; ++id) machines_.emplace_back(*this, id);
+    run(500ms);
+  }
+
+  Membership& at(MachineId id) { return machines_[id].membership; }
+
+  void ask(MachineId asker, std::uint64_t token, std::initializer_list<MachineId> hosts) {
+    WorldStart start{token};
+    for (const MachineId host : hosts) start.slots.push_back({host, SlotId{1}, 1});
+    at(asker).start_world(start, now_);
+  }
+
+  void finish(MachineId id, WorldId world) {
+    at(id).announce_progress({.initialized = true,
+                              .all_finalized = true,
+                              .all_ended = true,
+                              .any_survivor = true,
+                              .world = world},
+                             now_);
+  }
+
+  void run(Time duration) {
+    for (const Time end = now_ + duration; now_ < end; now_ += 20ms) {
+      for (Machine& machine : machines_) machine.membership.tick(now_);
+      for (; !packets_.empty(); packets_.pop_front()) {
+        const auto& [from, to, bytes] = packets_.front();
+        if (from != isolated_ && to != isolated_) at(to).receive(from, bytes, now_);
+      }
+    }
+  }
+
+  const Job job_{.machines = {{"m0", {}, 2}, {"m1", {}, 2}, {"m2", {}, 2}},
+                 .machine_of = {0, 1, 2},
+                 .expel_after = 5s};
+  Time now_{};
+  std::deque<Machine> machines_;
+  std::deque<std::tuple<MachineId, MachineId, Blob>> packets_;
+  std::optional<MachineId> isolated_;
+};
+
+TEST_F(WorldsTest, OfRivalsForASlotOneWinsAndTheOtherTakesNone) {
+  ask(0, 10, {0, 1});
+  ask(2, 20, {1, 2});
+  run(100ms);
+  ASSERT_EQ(machines_[1].added.size(), 1);
+  const bool first_won = machines_[1].added[0] == 10;
+  for (const Machine& machine : machines_) EXPECT_EQ(machine.added, machines_[1].added);
+  EXPECT_EQ(machines_[first_won ? 2 : 0].refused, Tokens{first_won ? 20U : 10U});
+  EXPECT_TRUE(at(1).is_free({first_won ? 2U : 0U, SlotId{1}}));
+  EXPECT_EQ(machines_[1].directory.world_rank_of(4), WorldRank{1});
+}
+
+TEST_F(WorldsTest, ALinkBringsAWorldThatTheGossipHasNot) {
+  isolated_ = 2;
+  ask(0, 10, {2});
+  run(100ms);
+  ASSERT_EQ(machines_[2].added, Tokens{});
+  EXPECT_TRUE(at(2).receive_amendment(0, machines_[0].amendments.at(0), now_));
+  EXPECT_TRUE(at(2).receive_amendment(1, machines_[1].amendments.at(0), now_));
+  EXPECT_EQ(machines_[2].added, Tokens{10});
+}
+
+// By then the survivor may have voted for another version of that view.
+TEST_F(WorldsTest, NoWorldIsLearnedFromAMachineThatIsKnownToHaveCrashed) {
+  isolated_ = 2;
+  ask(0, 10, {2});
+  run(100ms);
+  at(2).crash_confirmed(0, now_);
+  EXPECT_FALSE(at(2).receive_amendment(0, machines_[0].amendments.at(0), now_));
+  EXPECT_EQ(machines_[2].added, Tokens{});
+}
+
+TEST_F(WorldsTest, TheJobWaitsForAWorldThatItsLastRankAskedFor) {
+  finish(0, kFirstWorld);
+  finish(1, kFirstWorld);
+  run(100ms);
+  ask(2, 10, {1});
+  finish(2, kFirstWorld);
+  run(3s);
+  for (const Machine& machine : machines_) ASSERT_FALSE(machine.verdict);
+  finish(1, WorldId{1});
+  run(3s);
+  for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.value().status, 0);
+}
+
+// The others have not heard of its end, so they count it as lost.
+TEST_F(WorldsTest, AMachineThatIsCutOffWhileItAsksDoesNotSucceedAlone) {
+  at(2).announce_progress({.initialized = true, .all_finalized = true, .any_survivor = true}, now_);
+  finish(0, kFirstWorld);
+  finish(1, kFirstWorld);
+  run(100ms);
+  isolated_ = 2;
+  ask(2, 10, {2});
+  finish(2, kFirstWorld);
+  run(15s);
+  EXPECT_EQ(machines_[2].refused, Tokens{10});
+  for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.value().status, 1);
+}
+
+}  // namespace
+}  // namespace tidelock::protocol
