@@ -39,7 +39,7 @@ Plan worlds_plan(Random& random, std::size_t machines) {
       WorldScript script = draw_script(random, plan, at + random.between(0s, 200us));
       script.parent = random.pick({Parent::kNone, Parent::kNone, Parent::kFirst, Parent::kNewest});
       script.lasts = random.between(0s, random.pick<Time>({10ms, 1s, 6s}));
-      script.errors_are_fatal = random.chance(0.6);
+      script.meets_errors = random.chance(0.6);
       plan.worlds.push_back(script);
     }
   }

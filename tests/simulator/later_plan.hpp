@@ -20,7 +20,7 @@ struct WorldScript {
   Time lasts{};
   Ending ending = Ending::kFinalize;
   bool tolerant = false;
-  bool errors_are_fatal = true;  // or else, without a handler, ranks wait for the dead for ever
+  bool meets_errors = true;  // at once after a loss, or else its ranks compute for a while
 };
 
 // A random plan, with spare slots, and worlds that start and end around its faults and its finish.

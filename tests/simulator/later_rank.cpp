@@ -67,7 +67,6 @@ void LaterRank::hear(const wire::Record& record) {
   } else if (record.header.kind == Kind::kMachineChanged) {
     const auto change = record.as<wire::MachineChanged>().value();
     if (change.reach >= wire::Reach::kCutOff) parted_.insert(change.machine);
-    cut_off_ |= change.reach == wire::Reach::kCutOff;
   } else if (record.header.kind == Kind::kAllFinalized) {
     world_.later.finalize_returned(node_, rank);
     released_ = true;
@@ -99,13 +98,22 @@ void LaterRank::act() {
     has_all &= received_[other] == kMessages || is_lost(other);
     has_lost_any |= is_lost(other);
   }
-  if (has_lost_any && !script_.tolerant) {
-    if (script_.errors_are_fatal || cut_off_) abort(true);
-    return;
-  }
+  if (has_lost_any && !script_.tolerant) return meet_loss();
   if (!has_all && !is_lost(rank)) return;
   finalizing_ = true;
   post(wire::Note{wire::Milestone::kFinalized});
+}
+
+// One that computes on is left to its engine, until its next call meets the error.
+void LaterRank::meet_loss() {
+  const Time now = world_.scheduler.now();
+  if (!lost_since_) lost_since_ = now;
+  if (!script_.meets_errors) {
+    if (now - *lost_since_ < 4s) return;
+    require(!world_.later.is_calm(started_at_) || world_.outcome.may_be_ending(),
+            "rank {} runs on after a loss, with no handler", rank);
+  }
+  abort(true);
 }
 
 void LaterRank::send_messages() {

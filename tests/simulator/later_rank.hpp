@@ -43,6 +43,7 @@ class LaterRank {
   void step();
   void hear(const wire::Record& record);
   void act();
+  void meet_loss();
   void send_messages();
   void abort(bool follows_death);
   bool is_lost(Rank other) const;
@@ -52,9 +53,9 @@ class LaterRank {
   const WorldScript& script_;
   const WorldEntry& own_;
   Time started_at_{};
+  std::optional<Time> lost_since_;
   bool ended_ = false;
   bool reaped_ = false;
-  bool cut_off_ = false;  // from some machine, which no rank can wait out
   bool aborting_ = false;
   bool finalizing_ = false;
   bool released_ = false;

@@ -25,6 +25,9 @@ class LaterWorlds {
   void check_concerns(const Node& node, Rank hearer, const wire::Record& record) const;
   void finalize_returned(const Node& node, Rank rank);
 
+  // No fault has had any effect from then on, and every machine is in the job.
+  bool is_calm(Time since) const;
+
  private:
   struct Wish {
     std::optional<Time> asked_at;
@@ -44,7 +47,6 @@ class LaterWorlds {
   void check_agreed(const Node& node, const std::string& text);
   void check_slot_is_free(const Node& node, Rank rank) const;
   void check_status(const WorldScript& script, const Wish& wish, int status) const;
-  bool is_calm(Time since) const;
   bool is_out(const Node& node) const;
   // A token is one more than the place of its script in the plan.
   static std::size_t index_of(const Node& node, WorldId id);
