@@ -14,7 +14,7 @@ filed under the search that had found them (`first`, `late`, `remains`). Older e
 | shelf; lane | send pool; local ring |
 | island; board | machine group; shared buffer |
 | rumour; last words | pending failure; final records |
-| `Turn` | `DataPath::Turn`; a gate's `LinePlace`; the overlay's `Contact` |
+| `Turn` | `data::Turn`; a gate's `LinePlace`; the overlay's `Contact` |
 | `Verdict` | the job's `Verdict`; a file's `FirstError`; an epoch's `Completion` |
 | `Standing` | the machine's `Standing`; a rank's `PeerState` |
 | `Outlook`, `Departure` | those of an epoch and of `MPI_Finalize`; a file's `CommonFacts` and `EarlyExit` |

@@ -6,7 +6,7 @@
 namespace tidelock::protocol {
 
 void Machine::follow_failure(const RankEnd& end) {
-  data_.fence_off_rank(turn_, end.rank);
+  data_.fences().fence_off_rank(turn_, end.rank);
   const bool is_owed = (end.owed & RankEnd::bit_of(self_)) != 0;
   is_owed&& directory_.machine_of(end.rank) != self_ ? await_final_records(end.rank)
                                                      : tell_failure(end.rank);
@@ -17,7 +17,7 @@ void Machine::end_passed_on(const wire::End& end) {
   post([=, this] {
     if (end.of == wire::End::Of::kRank) await_gossip(static_cast<Rank>(end.subject));
     if (end.of == wire::End::Of::kWindow)
-      tell_membership(&Membership::announce_revoked, data_.family_of(end), end.subject);
+      tell_membership(&Membership::announce_revoked, data_.ends().family_of(end), end.subject);
   });
 }
 
@@ -61,7 +61,8 @@ void Machine::tick_pending_failures() {
     PendingFailure& pending = place++->second;
     if (running() < pending.until) continue;
     if (!std::exchange(pending.lost, true)) {
-      data_.each_server(turn_, [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
+      data_.ranks().each_server(turn_,
+                                [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
       tell_family(directory_.family_of(rank), wire::RankLost{rank});
     }
     const bool has_parted =

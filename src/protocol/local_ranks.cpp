@@ -35,32 +35,32 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
       });
     case Kind::kExpose:
       return with<wire::Expose>(record, [&](const auto& window) {
-        data_.tell(turn, rank, wire::Done{expose(turn, rank, window)});
+        data_.router().tell(turn, rank, wire::Done{expose(turn, rank, window)});
       });
     case Kind::kReadRegions:
       return with<wire::ReadRegions>(record, [&](const auto& read) {
-        data_.with_server(turn, rank,
-                          [&](Server& server) { server.read_regions(rank, read.window); });
-        data_.tell(turn, rank, wire::Done{});
+        data_.ranks().with_server(turn, rank,
+                                  [&](Server& server) { server.read_regions(rank, read.window); });
+        data_.router().tell(turn, rank, wire::Done{});
       });
     case Kind::kWithdraw:
       return with<wire::Withdraw>(record, [&](const auto& withdraw) {
-        data_.with_server(turn, rank,
-                          [&](Server& server) { server.withdraw(rank, withdraw.window); });
-        data_.tell(turn, rank, wire::Done{});
+        data_.ranks().with_server(turn, rank,
+                                  [&](Server& server) { server.withdraw(rank, withdraw.window); });
+        data_.router().tell(turn, rank, wire::Done{});
       });
     case Kind::kAnnounceRevocation:
       return with<wire::AnnounceRevocation>(record, [&](const auto& revoke) {
-        data_.fence_off_window(turn, revoke.context);
+        data_.fences().fence_off_window(turn, revoke.context);
         tell_membership(&Membership::announce_revoked_now, directory_.family_of(rank),
                         revoke.context);
-        data_.tell(turn, rank, wire::Done{});
+        data_.router().tell(turn, rank, wire::Done{});
       });
     case Kind::kCheckpointCall:
     case Kind::kCheckpointEnd:
-      return data_.call_checkpoint_store(turn, record);
+      return stores_.call(turn, record);
     case Kind::kNudge:
-      data_.depend_on(turn, rank, record.header.destination);
+      data_.leases().depend_on(turn, rank, record.header.destination);
       return true;
     case Kind::kNote:
       return with<wire::Note>(record, [&](const auto& body) {
@@ -101,7 +101,7 @@ int Machine::expose(Turn& turn, Rank rank, const wire::Expose& window) {
     return error.code().value();
   }
   bool added = false;
-  data_.with_server(
+  data_.ranks().with_server(
       turn, rank, [&](Server& server) { added = server.expose(rank, window, std::move(memory)); });
   return added ? 0 : EEXIST;
 }
@@ -136,14 +136,15 @@ void Machine::rank_continued(Rank rank) {
   LocalRank& continued = local(rank);
   continued.stopped_since.reset();
   announce_pause(continued, false);
-  if (std::exchange(continued.paused, false)) data_.tell_targets(turn_, rank, Condition::kRunning);
+  if (std::exchange(continued.paused, false))
+    data_.origins().tell_targets(turn_, rank, Condition::kRunning);
 }
 
 void Machine::rank_ended(Rank rank, int wait_status) {
   LocalRank& ended = local(rank);
   if (ended.ended) return;
-  data_.close_outbox(turn_, rank);
-  data_.end_checkpoint_store_calls(turn_, rank);
+  data_.outboxes().close(turn_, rank);
+  stores_.end_calls(turn_, rank);
   run_errands();  // its last notes, which must not announce an end without its cause
   ended.ended = true;
   ended.stopped_since.reset();
@@ -152,15 +153,16 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   if (world.progress.exit_code == 0 && WIFEXITED(wait_status)) {
     world.progress.exit_code = WEXITSTATUS(wait_status);
   }
-  data_.with_server(turn_, rank, [&](Server& server) { server.owner_ended(rank); });
+  data_.ranks().with_server(turn_, rank, [&](Server& server) { server.owner_ended(rank); });
   if (ended.finalized && WIFSIGNALED(wait_status)) host_.rank_failed({rank, wait_status});
   if (!ended.finalized || !world.all_finalized) {
-    data_.tell_targets(turn_, rank, Condition::kFailed);
+    data_.origins().tell_targets(turn_, rank, Condition::kFailed);
     data_.flush(turn_);
     unannounced_.push_back({{rank, wait_status, ended.finalized}, running()});
   } else {
     // MPI_Finalize releases every lock, but that is only the rank's word.
-    data_.each_server(turn_, [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
+    data_.ranks().each_server(turn_,
+                              [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
     const std::lock_guard lock(membership_mutex_);
     membership_.announce_late_end({rank, wait_status});
   }
@@ -175,7 +177,7 @@ void Machine::tick_ranks() {
     }
     announce_pause(rank, true);
     rank.paused = !is_patient();  // otherwise a stopped rank is only a slow one
-    if (rank.paused) data_.tell_targets(turn_, rank.rank, Condition::kPaused);
+    if (rank.paused) data_.origins().tell_targets(turn_, rank.rank, Condition::kPaused);
   });
 }
 
@@ -185,14 +187,14 @@ void Machine::announce_ends() {
   std::erase_if(unannounced_, [&](const PendingEnd& pending) {
     RankEnd end = pending.end;
     const bool may_wait = running() - pending.since < timing::kFinalRecordsLimit;
-    for (const MachineId machine : data_.still_owed(end.rank, pending.since)) {
+    for (const MachineId machine : data_.origins().still_owed(end.rank, pending.since)) {
       if (may_wait && peers_[machine].state == MachineState::kLive) return false;
       end.owed |= RankEnd::bit_of(machine);
     }
     // A machine that merely shares a bit with one of those would wait for ever.
     for (MachineId machine = 0; machine < peers_.size(); ++machine) {
       if ((end.owed & RankEnd::bit_of(machine)) == 0 || machine == self_) continue;
-      data_.ensure_final_records(turn_, end.rank, machine);
+      data_.origins().ensure_final_records(turn_, end.rank, machine);
     }
     tell_membership(&Membership::announce_rank_failed, end);
     return true;

@@ -89,7 +89,7 @@ void Machine::datagram(MachineId from, Bytes payload) {
 }
 
 void Machine::connected(LinkId link) {
-  data_.resume(turn_, link, true);
+  data_.links().resume(turn_, link, true);
   tell_membership(&Membership::stream_connected, link.peer);
 }
 
@@ -120,7 +120,7 @@ void Machine::rank_failed(const RankEnd& end) {
 
 void Machine::context_revoked(WorldId family, ContextId context) {
   post([=, this] {
-    data_.fence_off_window(turn_, context);
+    data_.fences().fence_off_window(turn_, context);
     tell_family(family, wire::RevokeContext{context});
   });
 }
@@ -155,6 +155,7 @@ void Machine::checkpoint_event(const CheckpointEvent& event) {
 void Machine::tick() {
   run_errands();
   data_.tick(turn_);
+  stores_.tick();
   tick_peers();
   tick_pending_failures();
   tick_ranks();
@@ -169,8 +170,8 @@ Snapshot Machine::snapshot() {
       snapshot.failed_ranks.push_back(rank);
     }
   }
-  data_.each_server(turn_, [&](Server& server) { server.describe(snapshot); });
-  data_.describe_checkpoint_stores(turn_, snapshot);
+  data_.ranks().each_server(turn_, [&](Server& server) { server.describe(snapshot); });
+  stores_.describe(turn_, snapshot);
   return snapshot;
 }
 

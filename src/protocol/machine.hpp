@@ -9,15 +9,15 @@
 #pragma once
 
 #include "protocol/cluster/membership.hpp"
-#include "protocol/data/data_path.hpp"
+#include "protocol/data/checkpoint_stores.hpp"
 #include "protocol/standing.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::protocol {
 
-class Machine : Membership::Host, DataPath::Control {
+class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
  public:
-  class Host : public DataPath::Host {
+  class Host : public DataPath::Host, public CheckpointStores::Host {
    public:
     // These six may be called on any thread.
     // Throws std::system_error if the memory cannot be had.
@@ -209,7 +209,7 @@ class Machine : Membership::Host, DataPath::Control {
 
   template <wire::Plain Body>
   void tell(const LocalWorld& world, const Body& body) {
-    for (const LocalRank& each : world.ranks) data_.tell(turn_, each.rank, body);
+    for (const LocalRank& each : world.ranks) data_.router().tell(turn_, each.rank, body);
   }
   template <wire::Plain Body>
   void tell_family(WorldId family, const Body& body) {
@@ -250,6 +250,7 @@ class Machine : Membership::Host, DataPath::Control {
       pending_failures_;  // failed, and the gossip or their final records are awaited
 
   DataPath data_;
+  CheckpointStores stores_{data_, host_, *this};
   Turn turn_;
   std::mutex membership_mutex_;  // also for advancing the clock
   Membership membership_;

@@ -6,8 +6,9 @@ namespace tidelock::protocol {
 void Machine::follow_machine(MachineId machine, MachineState state) {
   Peer& peer = peers_[machine];
   const MachineState before = std::exchange(peer.state, state);
-  if (is_final(state)) data_.fence_off_machine(turn_, machine);
+  if (is_final(state)) data_.fences().fence_off_machine(turn_, machine);
   data_.set_state(machine, state);
+  stores_.machine_changed(machine);
   standing_.machine_changed(machine, state);
   if (machine == self_) {
     if (is_final(state)) tell_reach(machine);
@@ -16,7 +17,7 @@ void Machine::follow_machine(MachineId machine, MachineState state) {
   } else if (state == MachineState::kLive) {
     peer.reclaimed = false;
     peer.awaited_since.reset();
-    data_.each_link(turn_, machine, [&](Link& link) {
+    data_.links().each_link(turn_, machine, [&](Link& link) {
       link.withhold_promises(false);
       link.probe_at_once(clock_.now());
     });
@@ -50,14 +51,14 @@ bool Machine::waits_out(const Peer& peer) {
 void Machine::give_up_when_allowed(MachineId machine) {
   Peer& peer = peers_[machine];
   if (peer.given_up || peer.state == MachineState::kLive || is_final(peer.state)) return;
-  data_.each_link(turn_, machine, [](Link& link) { link.withhold_promises(true); });
+  data_.links().each_link(turn_, machine, [](Link& link) { link.withhold_promises(true); });
   if (!peer.reclaimed) {
     if (waits_out(peer)) return;
     peer.reclaimed = true;
     reclaim_machine(machine, Cause::kUnreachable);
   }
-  if (!data_.start_link_generation(turn_, machine, peer.link_generation + 1)) return;
-  if (peer.state == MachineState::kCutOff) data_.close_links(machine);
+  if (!data_.leases().start_link_generation(turn_, machine, peer.link_generation + 1)) return;
+  if (peer.state == MachineState::kCutOff) data_.links().close(machine);
   ++peer.link_generation;
   peer.given_up = true;
   tell_reach(machine);
@@ -66,7 +67,7 @@ void Machine::give_up_when_allowed(MachineId machine) {
 void Machine::reclaim_machine(MachineId machine, Cause cause) {
   if (is_final(peers_[self_].state)) return;
   const auto lost = [&](Rank rank) { return directory_.machine_of(rank) == machine; };
-  data_.each_server(turn_, [&](Server& server) { server.origins_lost(lost, cause); });
+  data_.ranks().each_server(turn_, [&](Server& server) { server.origins_lost(lost, cause); });
 }
 
 void Machine::tell_reach(MachineId machine) {
@@ -86,7 +87,7 @@ void Machine::watch_links(MachineId machine) {
   const Now now = clock_.now();
   Time stuck_since = now.running;
   bool answered = false;
-  data_.each_link(turn_, machine, [&](Link& link) {
+  data_.links().each_link(turn_, machine, [&](Link& link) {
     const Time since = link.stalled_since().value_or(now.running);
     if (peer.state == MachineState::kLive) {
       link.withhold_promises(now.running - since >= timing::kPromiseInStall);
@@ -112,15 +113,15 @@ void Machine::membership_questioned() {
 }
 
 void Machine::seek_vouchers() {
-  data_.settle_questions(standing_.settled());
-  const Standing::Ticket ticket = data_.last_question();
+  stores_.settle_questions(standing_.settled());
+  const Standing::Ticket ticket = stores_.last_question();
   for (const auto& [to, way] : standing_.ask(ticket, running())) {
     send_vouch(to, {.ticket = ticket}, way);
   }
 }
 
 void Machine::send_vouch(MachineId to, const wire::Vouch& vouch, Standing::Way way) {
-  if (way == Standing::Way::kStream) return data_.tell_engine(turn_, to, vouch);
+  if (way == Standing::Way::kStream) return data_.links().tell_engine(turn_, to, vouch);
   host_.send_datagram(to, wire::bytes_of(vouch));
 }
 
@@ -145,7 +146,7 @@ void Machine::from_engine(MachineId from, const wire::Record& record) {
 
 void Machine::tick_peers() {
   seek_vouchers();
-  for (const MachineId machine : data_.linked_machines()) watch_links(machine);
+  for (const MachineId machine : data_.links().linked_machines()) watch_links(machine);
   std::erase_if(giving_up_, [&](MachineId machine) {
     give_up_when_allowed(machine);
     const Peer& peer = peers_[machine];

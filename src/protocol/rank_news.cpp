@@ -19,7 +19,7 @@ void Machine::repeat_pauses(MachineId to) {
   peers_[to].pauses_told = pauses_;
   each_local([&](const LocalRank& rank) {
     if (rank.pauses == 0) return;
-    data_.tell_engine(turn_, to, RankNews{RankNews::kPaused, rank.rank, rank.pauses});
+    data_.links().tell_engine(turn_, to, RankNews{RankNews::kPaused, rank.rank, rank.pauses});
   });
 }
 

@@ -17,7 +17,7 @@ bool Machine::take_amendment(MachineId from, Bytes amendment) {
   return membership_.receive_amendment(from, amendment, running());
 }
 
-void Machine::amendment_made(Bytes amendment) { data_.pass_on(amendment); }
+void Machine::amendment_made(Bytes amendment) { data_.ends().pass_on(amendment); }
 
 // The very next record on a link may be for one of its ranks, so that much cannot wait.
 void Machine::world_added(WorldId world, const EarlierNews& missed) {
@@ -80,7 +80,7 @@ void Machine::forget_ranks() {
   std::erase_if(failed_, is_obsolete);
   std::erase_if(heard_out_, is_obsolete);
   std::erase_if(pending_failures_, [&](const auto& each) { return is_obsolete(each.first); });
-  data_.forget_ends();
+  data_.ends().forget();
 }
 
 }  // namespace tidelock::protocol

@@ -41,7 +41,7 @@ void feed(protocol::Machine& machine, protocol::Reassembly& input, Bytes bytes) 
       input = {};
       return;
     }
-    machine.data().receive(machine.turn(), {kPeer, 0}, *frames);
+    machine.data().input().receive(machine.turn(), {kPeer, 0}, *frames);
   }
 }
 

@@ -48,7 +48,7 @@ class Subject final : protocol::Machine::Host, protocol::Transport {
       } else {
         machine.rank_ended(input.below(kLocalRanks), 9);
       }
-      machine.data().do_chore(machine.turn());
+      machine.data().chores().do_one(machine.turn());
       machine.settle();
     }
   }
@@ -57,8 +57,8 @@ class Subject final : protocol::Machine::Host, protocol::Transport {
   void send(const wire::Record& record) {
     if (!record) return;
     outboxes_.at(record.header.source).post(record.header, record.body);
-    machine.data().drain(machine.turn(), record.header.source,
-                         protocol::DataPath::Reach::kUntilCongested);
+    machine.data().outboxes().drain(machine.turn(), record.header.source,
+                                    protocol::DataPath::Reach::kUntilCongested);
   }
 
  private:

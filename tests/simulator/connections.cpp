@@ -38,7 +38,7 @@ bool Connections::send_datagram(LinkId id, std::uint16_t /*port*/, Bytes frame) 
   Node& peer = world_.nodes[id.peer];
   const auto arrive = [&peer, link = LinkId{node_.id, id.link_index},
                        bytes = std::vector(frame.begin(), frame.end())] {
-    peer.machine().data().receive_datagram(peer.machine().turn(), link, bytes);
+    peer.machine().data().input().receive_datagram(peer.machine().turn(), link, bytes);
   };
   for (int copies = world_.random.chance(0.02) ? 2 : 1; copies > 0; --copies) {
     if (const auto delay = world_.network.transit(node_.id, id.peer, false, frame.size())) {
@@ -61,7 +61,7 @@ void Connections::dial_if_due(LinkId id) {
     if (!newest || newest->is_backing_off()) return kLosing;
     return greets ? kGreeting : kQuiet;
   };
-  machine.data().with_link(machine.turn(), id, [&](const protocol::Link& link) {
+  machine.data().links().with_link(machine.turn(), id, [&](const protocol::Link& link) {
     const auto dial_number = stream.dialer.dial_if_due(
         link, bool(stream.socket), is_live, machine.clock().now().running, std::ref(path));
     if (!dial_number) return;
@@ -227,7 +227,7 @@ void Connections::read(LinkId id, SocketPtr& socket) {
       rest = rest.subspan(count);
       const auto frames = input.filled(count);
       require(frames.has_value(), "m{} cannot read the stream from m{}", node_.id, id.peer);
-      if (frames && !frames->empty()) machine.data().receive(machine.turn(), id, *frames);
+      if (frames && !frames->empty()) machine.data().input().receive(machine.turn(), id, *frames);
     }
   }
 }

@@ -44,7 +44,8 @@ void LaterRank::step() {
   if (!aborting_) act();
   node_.run([this] {
     protocol::Machine& machine = node_.machine();
-    machine.data().drain(machine.turn(), rank, protocol::DataPath::Reach::kUntilCongested);
+    machine.data().outboxes().drain(machine.turn(), rank,
+                                    protocol::DataPath::Reach::kUntilCongested);
     require(outbox.refused == 0, "the engine refused a record of rank {}", rank);
   });
   world_.scheduler.after(world_.random.between(1ms, 20ms),

@@ -190,7 +190,7 @@ void LaterWorlds::job_ended(Node& node, const Verdict& verdict) {
   world_.statistics.note("news kept at the end",
                          static_cast<double>(node.membership().news_kept()));
   world_.statistics.note("ends kept at the end",
-                         static_cast<double>(node.machine().data().ends_kept()));
+                         static_cast<double>(node.machine().data().ends().kept()));
 }
 
 void LaterWorlds::check_concerns(const Node& node, Rank hearer, const wire::Record& record) const {

@@ -59,7 +59,7 @@ void ModelRank::end_process(int wait_status) {
   if (std::exchange(ended_, true)) return;
   world_.scheduler.after(world_.random.between(0s, 1ms), [=, this] {
     node_.run([=, this] {
-      node_.machine().data().close_outbox(node_.machine().turn(), rank);
+      node_.machine().data().outboxes().close(node_.machine().turn(), rank);
       node_.machine().settle();
       world_.locks.owner_ended(rank);
       world_.outcome.rank_ended(rank, wait_status, node_.machine().rank_finalized(rank));
@@ -96,7 +96,7 @@ void ModelRank::hurry() {
 
 void ModelRank::drain() {
   protocol::Machine& machine = node_.machine();
-  machine.data().drain(machine.turn(), rank, protocol::DataPath::Reach::kUntilCongested);
+  machine.data().outboxes().drain(machine.turn(), rank, protocol::DataPath::Reach::kUntilCongested);
   require(outbox.refused == 0, "the engine refused a record of rank {}", rank);
 }
 

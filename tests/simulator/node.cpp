@@ -61,11 +61,11 @@ void Node::run(const Scheduler::Task& task) {
     has_errands_ = false;
     machine_.settle();
   } while (has_errands_);
-  if (machine_.data().has_chores() && !std::exchange(chore_due_, true)) {
+  if (machine_.data().chores().any() && !std::exchange(chore_due_, true)) {
     world_.scheduler.after(world_.random.between(0s, 1ms), [this] {
       run([this] {
         chore_due_ = false;
-        machine_.data().do_chore(machine_.turn());
+        machine_.data().chores().do_one(machine_.turn());
       });
     });
   }

@@ -7,6 +7,7 @@
 
 #include "harness/memory_outbox.hpp"
 #include "protocol/checkpoint/notes.hpp"
+#include "protocol/data/checkpoint_stores.hpp"
 
 namespace tidelock::protocol {
 namespace {
@@ -15,7 +16,11 @@ using Blob = std::vector<std::byte>;
 constexpr Rank kEach = 24;  // ranks on each of two machines
 constexpr std::size_t kBulk = 32 * 1024;
 
-class Side final : DataPath::Host, DataPath::Control, Transport {
+class Side final : DataPath::Host,
+                   DataPath::Control,
+                   Transport,
+                   CheckpointStores::Host,
+                   CheckpointStores::Control {
  public:
   Side(const Directory& directory, MachineId self, Time& time)
       : time_(time), data(directory, self, 1, {clock_, lease_clock_, *this, *this, *this}) {}
@@ -24,13 +29,13 @@ class Side final : DataPath::Host, DataPath::Control, Transport {
     const wire::Header header{static_cast<std::uint32_t>(bytes), wire::Kind::kMessage, from,
                               (from + kEach) % (2 * kEach)};
     for (int i = 0; i < count; ++i) outboxes[from].post(header, Blob(bytes));
-    data.drain(turn, from, DataPath::Reach::kUntilCongested);
+    data.outboxes().drain(turn, from, DataPath::Reach::kUntilCongested);
     data.flush(turn);
   }
 
   void do_chores() {
     clock_.advance();
-    while (data.has_chores()) data.do_chore(turn);
+    while (data.chores().any()) data.chores().do_one(turn);
     data.flush(turn);
   }
 
@@ -40,7 +45,7 @@ class Side final : DataPath::Host, DataPath::Control, Transport {
     for (; frames > 0 && !other.sent_.empty(); --frames, other.sent_.pop_front()) {
       burst.insert(burst.end(), other.sent_.front().begin(), other.sent_.front().end());
     }
-    data.receive(turn, {from, 0}, burst);
+    data.input().receive(turn, {from, 0}, burst);
     data.flush(turn);
   }
 
@@ -73,6 +78,7 @@ class Side final : DataPath::Host, DataPath::Control, Transport {
   std::array<int, kEach> delivered{};  // by the sender's number on its machine
   Time cost{};                         // of each record
   DataPath data;
+  CheckpointStores stores{data, *this, *this};
   Turn turn;
 };
 
@@ -128,7 +134,7 @@ TEST_F(DataPathTest, TheLastRankGetsAWordInAmongBulk) {
 TEST_F(DataPathTest, APausedRanksRecordsDoNotStayBehindTheNewsOfIt) {
   for (Rank rank = 0; rank < 3; ++rank) here.send_messages(rank, 300, kBulk);
   ASSERT_TRUE(here.outboxes[2].refresh());
-  here.data.tell_targets(here.turn, 2, wire::Condition::kPaused);
+  here.data.origins().tell_targets(here.turn, 2, wire::Condition::kPaused);
   EXPECT_FALSE(here.outboxes[2].refresh());
 }
 
@@ -138,7 +144,7 @@ TEST_F(DataPathTest, SlowInputIsAppliedInSlices) {
   Time longest{};
   for (Time before = time; there.delivered[0] < 200; before = time) {
     there.receive(here, 0, SIZE_MAX);
-    there.data.do_chore(there.turn);
+    there.data.chores().do_one(there.turn);
     longest = std::max(longest, time - before);
     ASSERT_GT(time, before);
   }
@@ -153,17 +159,17 @@ TEST_F(DataPathTest, AThreadThatServesRanksLeavesACheckpointToOthersForAWhile) {
   here.send_messages(0, 1, 8);
   there.receive(here, 0, SIZE_MAX);
   ASSERT_EQ(there.delivered[0], 1);
-  there.data.tell(there.turn, kEach, Settle{{.topic = checkpoint::Order::kTopic}});
-  ASSERT_TRUE(there.data.has_chore_for(there.turn, time));  // the mail, which queues a slice
-  there.data.do_chore(there.turn);
-  EXPECT_FALSE(there.data.has_chore_for(there.turn, time));
-  EXPECT_TRUE(there.data.has_chore_for(Turn{}, time));
-  EXPECT_TRUE(there.data.has_chore_for(there.turn, time + 1ms));  // it has been idle since
+  there.data.router().tell(there.turn, kEach, Settle{{.topic = checkpoint::Order::kTopic}});
+  ASSERT_TRUE(there.data.chores().any_for(there.turn, time));  // the mail, which queues a slice
+  there.data.chores().do_one(there.turn);
+  EXPECT_FALSE(there.data.chores().any_for(there.turn, time));
+  EXPECT_TRUE(there.data.chores().any_for(Turn{}, time));
+  EXPECT_TRUE(there.data.chores().any_for(there.turn, time + 1ms));  // it has been idle since
 
   time += 3ms;
   here.send_messages(0, 1, 8);
   there.receive(here, 0, SIZE_MAX);
-  EXPECT_TRUE(there.data.has_chore_for(there.turn, time));
+  EXPECT_TRUE(there.data.chores().any_for(there.turn, time));
 }
 
 }  // namespace

@@ -47,7 +47,8 @@ class Bench final : Machine::Host, protocol::Transport {
     writer_.publish();
     if (nonsense.one_in(1000)) mailbox_->outbox.published = nonsense.number(1 << 20);
     if (nonsense.one_in(100)) mailbox_->inbox.consumed = nonsense.number(1 << 20);
-    machine_.data().drain(machine_.turn(), kSuspect, protocol::DataPath::Reach::kEverything);
+    machine_.data().outboxes().drain(machine_.turn(), kSuspect,
+                                     protocol::DataPath::Reach::kEverything);
     step(nonsense);
   }
 
@@ -79,7 +80,8 @@ class Bench final : Machine::Host, protocol::Transport {
   template <class Body>
   void send(const Body& body) {
     honest_.post(kHonest, kHonest, body);
-    machine_.data().drain(machine_.turn(), kHonest, protocol::DataPath::Reach::kEverything);
+    machine_.data().outboxes().drain(machine_.turn(), kHonest,
+                                     protocol::DataPath::Reach::kEverything);
   }
 
   void step(Nonsense& nonsense) {

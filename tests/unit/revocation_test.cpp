@@ -18,7 +18,7 @@ class Revocation : public testing::Test, DataPath::Host, DataPath::Control, Tran
   void lock(Rank origin) {
     const wire::Lock request{.epoch = 1, .window = 1};
     outboxes[origin].post(wire::header_for<wire::Lock>(origin, 0), wire::bytes_of(request));
-    data.drain(turn, origin, DataPath::Reach::kEverything);
+    data.outboxes().drain(turn, origin, DataPath::Reach::kEverything);
   }
 
   Outbox& outbox(Rank rank) override { return outboxes[rank]; }
@@ -42,13 +42,13 @@ class Revocation : public testing::Test, DataPath::Host, DataPath::Control, Tran
 };
 
 TEST_F(Revocation, EndsThoughItsHolderHasEnded) {
-  data.with_server(turn, 0, [](Server& server) {
+  data.ranks().with_server(turn, 0, [](Server& server) {
     server.expose(0, {.window = 1}, std::make_unique<NoBytes>());
   });
   lock(1);
   lock(2);
-  data.tell_targets(turn, 1, wire::Condition::kPaused);
-  data.close_outbox(turn, 1);
+  data.origins().tell_targets(turn, 1, wire::Condition::kPaused);
+  data.outboxes().close(turn, 1);
   ASSERT_TRUE(events.empty());
   data.flush(turn);
   ASSERT_EQ(events.size(), 1);

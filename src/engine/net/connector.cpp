@@ -58,8 +58,8 @@ Connector::Connector(Poller& poller, Fd listener, const Directory& directory, Ma
       listener_(std::move(listener)),
       directory_(directory),
       self_(self),
-      most_accepted_(kSpareAttempts + directory.machines() *
-                                          (protocol::DataPath::most_links_per_peer(directory) + 1)),
+      most_accepted_(kSpareAttempts +
+                     directory.machines() * (protocol::data::Links::most_per_peer(directory) + 1)),
       envelopes_(key, "connection", self, directory.machines()),
       handlers_(std::move(handlers)) {
   checked(fcntl(listener_.get(), F_SETFL, O_NONBLOCK), "fcntl");

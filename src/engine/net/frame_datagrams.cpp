@@ -27,7 +27,7 @@ FrameDatagrams::FrameDatagrams(const Directory& directory, MachineId self, const
       self_(self),
       key_(keyed_hash(session_key, std::as_bytes(std::span(std::string_view("frames"))))) {
   while (sockets_.size() <
-         std::min<std::size_t>(sets, protocol::DataPath::most_links_per_peer(directory))) {
+         std::min<std::size_t>(sets, protocol::data::Links::most_per_peer(directory))) {
     Fd fd(checked(socket(ip.family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
     checked(call_with(bind, fd.get(), {ip}), "bind");
     const std::uint16_t port = local_address(fd.get()).port;
@@ -66,7 +66,8 @@ bool FrameDatagrams::read(protocol::DataPath& data, protocol::Turn& turn, std::s
   const auto proof = wire::take<std::uint64_t>(rest);
   if (proof != proof_of(rest)) return true;
   if (const auto label = wire::take<Label>(rest); label && label->to == self_) {
-    data.receive_datagram(turn, {label->from, static_cast<std::uint32_t>(label->link_index)}, rest);
+    data.input().receive_datagram(
+        turn, {label->from, static_cast<std::uint32_t>(label->link_index)}, rest);
   }
   return true;
 }

@@ -49,7 +49,7 @@ Streams::Streams(Poller& poller, Fd listener, const Directory& directory, Machin
                  std::function<void(Fd)> admin)
     : poller_(poller),
       self_(self),
-      links_per_peer_(protocol::DataPath::most_links_per_peer(directory)),
+      links_per_peer_(protocol::data::Links::most_per_peer(directory)),
       machine_(machine),
       transport_(transport),
       connector_(poller, std::move(listener), directory, self, key,
@@ -141,7 +141,7 @@ void Streams::dial_if_due(LinkId id, Dialer& dialer) {
     const int timeouts = transport_.health(id).timeouts;
     return timeouts >= kTimeoutsOfBackOff ? kBackedOff : timeouts > 0 ? kLosing : kQuiet;
   };
-  machine_.data().with_link(machine_.turn(), id, [&](protocol::Link& link) {
+  machine_.data().links().with_link(machine_.turn(), id, [&](protocol::Link& link) {
     const Time now = machine_.clock().now().running;
     const auto carried = [&] { return transport_.health(id).carried; };
     if (connected && !link.stuck_since()) connector_.take_dials(id);
@@ -156,7 +156,7 @@ std::optional<std::string> Streams::describe_stall(MachineId machine) {
     Time stalled{};
     Time round_trip{};
     std::size_t backlog = 0;
-    machine_.data().with_link(machine_.turn(), id, [&](const protocol::Link& link) {
+    machine_.data().links().with_link(machine_.turn(), id, [&](const protocol::Link& link) {
       const Time now = machine_.clock().now().running;
       stalled = now - link.stuck_since().value_or(now);
       backlog = link.out.backlog();

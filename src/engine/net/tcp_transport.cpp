@@ -20,7 +20,7 @@ constexpr std::uint32_t kBusyFramesPerTick = 24;
 
 TcpTransport::TcpTransport(const Directory& directory, FrameDatagrams datagrams,
                            std::function<void(LinkId)> needs_care)
-    : links_per_peer_(protocol::DataPath::most_links_per_peer(directory)),
+    : links_per_peer_(protocol::data::Links::most_per_peer(directory)),
       needs_care_(std::move(needs_care)),
       datagrams_(std::move(datagrams)),
       table_(directory.machines() * links_per_peer_) {
@@ -141,7 +141,7 @@ void TcpTransport::serve(protocol::DataPath& data, protocol::Turn& turn, Connect
       std::ranges::copy(rest, connection.remainder.extend(rest.size()));
       watch(connection, EPOLL_CTL_MOD);
       lock.unlock();
-      data.resume(turn, connection.id, false);
+      data.links().resume(turn, connection.id, false);
     }
   }
   if (events == EPOLLOUT || connection.visits.fetch_add(1) != 0) return;
@@ -167,7 +167,7 @@ bool TcpTransport::read(protocol::DataPath& data, protocol::Turn& turn, Connecti
     end(connection, count == 0 ? State::kClosed : State::kBroken);
     return false;
   }
-  if (!frames->empty()) data.receive(turn, connection.id, *frames);
+  if (!frames->empty()) data.input().receive(turn, connection.id, *frames);
   return count == std::ssize(space);
 }
 

@@ -81,8 +81,8 @@ bool Crew::take_turn(Worker& worker) {
   // With nothing to merge it with, a request should not wait behind what the network brings.
   if (active && worker.ports.size() == 1) parts_.data.flush(worker.turn);
   active |= poll(worker, worker);
-  if (parts_.data.has_chore_for(worker.turn, worker.now)) {
-    parts_.data.do_chore(worker.turn);
+  if (parts_.data.chores().any_for(worker.turn, worker.now)) {
+    parts_.data.chores().do_one(worker.turn);
     active = true;
   }
   // Nobody else reads the links of a worker that sleeps, so even a busy one must.
@@ -96,8 +96,8 @@ bool Crew::serve_ranks(Worker& worker, const Worker& owner) {
     if (!port->take_call()) continue;
     active = true;
     worker.merging.called(port->rank());
-    parts_.data.drain(worker.turn, port->rank(), DataPath::Reach::kUntilCongested);
-    if (port->has_backlog()) parts_.data.republish(worker.turn, port->rank());
+    parts_.data.outboxes().drain(worker.turn, port->rank(), DataPath::Reach::kUntilCongested);
+    if (port->has_backlog()) parts_.data.ranks().republish(worker.turn, port->rank());
   }
   return active;
 }
@@ -169,7 +169,7 @@ void Crew::yield(Worker& worker) {
 }
 
 bool Crew::is_needed(const Worker& worker) const {
-  return stopping_ || parts_.data.has_chores() ||
+  return stopping_ || parts_.data.chores().any() ||
          std::ranges::any_of(worker.ports, &RankPort::is_calling);
 }
 

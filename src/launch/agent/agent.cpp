@@ -75,7 +75,7 @@ class Agent {
   void prepare() {
     // An engine that ran out later could only fall silent. Beside its links it has a lifeline or a
     // dial to each machine, and each rank starts with both ends of two pipes.
-    const std::size_t links = protocol::DataPath::most_links_per_peer(Directory(plan_.job()));
+    const std::size_t links = protocol::data::Links::most_per_peer(Directory(plan_.job()));
     const std::size_t ranks = plan_.ranks_on(self_).size();
     require_descriptors((links + 1) * plan_.hosts.size() + 4 * ranks,
                         formatted("{} with {} here", counted(plan_.hosts.size(), "machine"),

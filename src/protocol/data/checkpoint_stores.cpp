@@ -1,7 +1,6 @@
-// Runs the checkpoint store of each local rank, under a mutex of its own, so that a checkpoint
-// holds up no epoch. A checkpoint store is made when it is first needed.
+#include "protocol/data/checkpoint_stores.hpp"
+
 #include "protocol/checkpoint/store.hpp"
-#include "protocol/data/local_rank.hpp"
 
 namespace tidelock::protocol {
 
@@ -10,26 +9,26 @@ using checkpoint::CheckpointStore;
 // About four slices long, so that saves take a small share of threads that are all busy.
 constexpr Time kSlicePatience = 2ms;
 
-struct DataPath::LocalCheckpointStore final : checkpoint::Host {
-  LocalCheckpointStore(DataPath& path, Rank rank)
-      : data(path), store(rank, *path.layout_, *this, now) {}
+struct CheckpointStores::Local final : checkpoint::Host {
+  Local(CheckpointStores& stores, Rank rank)
+      : all(stores), store(rank, *stores.layout_, *this, now) {}
 
-  std::byte* send(const wire::Header& header) override { return data.send(*turn, header); }
-  checkpoint::Block allocate(std::size_t bytes) override { return data.host_.allocate(bytes); }
+  std::byte* send(const wire::Header& header) override { return all.router_.send(*turn, header); }
+  checkpoint::Block allocate(std::size_t bytes) override { return all.host_.allocate(bytes); }
   std::uint64_t question_membership() override {
-    const std::uint64_t question = ++data.last_question_;
-    if (!is_settled(question)) data.control_.membership_questioned();
+    const std::uint64_t question = ++all.last_question_;
+    if (!is_settled(question)) all.control_.membership_questioned();
     return question;
   }
   bool is_settled(std::uint64_t question) override {
-    return question <= data.settled_question_.load();
+    return question <= all.settled_question_.load();
   }
-  bool has_failed(Rank rank) override { return data.fenced_[rank].load(); }
+  bool has_failed(Rank rank) override { return all.ends_.is_fenced(rank); }
   void checkpoint_event(const CheckpointEvent& event) override {
-    data.control_.checkpoint_event(event);
+    all.control_.checkpoint_event(event);
   }
 
-  DataPath& data;
+  CheckpointStores& all;
 
   Mutex mutex;
   Turn* turn = nullptr;
@@ -45,55 +44,78 @@ struct DataPath::LocalCheckpointStore final : checkpoint::Host {
   Buffer mail;
 };
 
-DataPath::LocalCheckpointStore& DataPath::checkpoint_store_of(Rank rank) {
-  LocalRank& owner = local(rank);
-  if (LocalCheckpointStore* known = owner.store.load()) return *known;
-  const std::lock_guard lock(stores_mutex_);
-  if (!layout_) layout_ = std::make_shared<checkpoint::Layout>(directory_.start());
-  if (owner.store.load() == nullptr) {
-    owner.store = stores_.emplace_back(std::make_shared<LocalCheckpointStore>(*this, rank)).get();
-  }
-  return *owner.store.load();
+CheckpointStores::CheckpointStores(DataPath& data, Host& host, Control& control)
+    : context_(data.context()),
+      ends_(data.ends()),
+      chores_(data.chores()),
+      ranks_(data.ranks()),
+      router_(data.router()),
+      host_(host),
+      control_(control) {
+  constexpr wire::Kind kKind = wire::Kind::kCheckpointStore;
+  data.handlers().for_rank.add(kKind, [this](Turn& turn, const wire::Record& record) {
+    with_store(turn, record.header.destination,
+               [&](CheckpointStore& store) { store.receive(record); });
+  });
+  data.handlers().mail.add(kKind, std::bind_front(&CheckpointStores::mail, this));
 }
 
-void DataPath::with_checkpoint_store(Turn& turn, Rank rank,
-                                     const std::function<void(CheckpointStore&)>& action) {
-  leave(turn);
-  LocalCheckpointStore& held = checkpoint_store_of(rank);
+CheckpointStores::~CheckpointStores() = default;
+
+CheckpointStores::Local* CheckpointStores::find(const data::LocalRank& owner) {
+  return owner.index < by_index_.size() ? by_index_[owner.index].load() : nullptr;
+}
+
+CheckpointStores::Local& CheckpointStores::store_of(Rank rank) {
+  const data::LocalRank& owner = ranks_.at(rank);
+  if (Local* known = find(owner)) return *known;
+  const std::lock_guard lock(mutex_);
+  if (!layout_) layout_ = std::make_unique<checkpoint::Layout>(context_.directory.start());
+  by_index_.grow_to(owner.index + 1);
+  std::atomic<Local*>& place = by_index_[owner.index];
+  if (place.load() == nullptr)
+    place = stores_.emplace_back(std::make_unique<Local>(*this, rank)).get();
+  return *place.load();
+}
+
+void CheckpointStores::with_store(Turn& turn, Rank rank,
+                                  const std::function<void(CheckpointStore&)>& action) {
+  ranks_.leave(turn);
+  Local& held = store_of(rank);
   const std::lock_guard lock(held.mutex);
-  turn.now_ = clock_.now();
+  turn.now = context_.clock.now();
   held.turn = &turn;
-  held.now = std::max(held.now, turn.now_.running);
+  held.now = std::max(held.now, turn.now.running);
   if (!std::exchange(held.introduced, true)) {
-    for (MachineId machine = 0; machine < peers_.size(); ++machine) {
-      held.store.machine_changed(machine, peers_[machine].state);
+    for (MachineId machine = 0; machine < context_.directory.machines(); ++machine) {
+      held.store.machine_changed(machine, context_.state(machine));
     }
   }
   action(held.store);
-  stop_writing(turn);
+  turn.stop_writing();
   held.wants_tick.store(held.store.wants_tick(), std::memory_order_relaxed);
   if (!held.store.busy() || std::exchange(held.slice_queued, true)) return;
   const auto slice = [this, rank, &held](Turn& later) {
-    with_checkpoint_store(later, rank, [&](CheckpointStore& store) {
+    with_store(later, rank, [&](CheckpointStore& store) {
       held.slice_queued = false;
       store.work();
     });
   };
-  add_chore(slice, kSlicePatience);
+  chores_.add(slice, kSlicePatience);
 }
 
-std::byte* DataPath::mail_checkpoint_store(Turn& turn, const wire::Header& header) {
+std::byte* CheckpointStores::mail(Turn& turn, const wire::Header& header) {
   const Rank rank = header.destination;
-  stop_writing(turn);
-  LocalCheckpointStore& held = checkpoint_store_of(rank);
-  start_writing(turn, held.mail_mutex);
+  turn.stop_writing();
+  Local& held = store_of(rank);
+  turn.start_writing(held.mail_mutex);
   if (held.mail.empty()) {
-    add_chore([this, rank, &held](Turn& later) {
-      with_checkpoint_store(later, rank, [&](CheckpointStore& store) {
-        start_writing(later, held.mail_mutex);
-        const Buffer mail = std::exchange(held.mail, {});
-        stop_writing(later);
-        for (Bytes rest = mail.view(); const auto record = wire::take_record(rest);) {
+    chores_.add([this, rank, &held](Turn& later) {
+      with_store(later, rank, [&](CheckpointStore& store) {
+        later.start_writing(held.mail_mutex);
+        const Buffer records = std::exchange(held.mail, {});
+        later.stop_writing();
+        for (Bytes rest = records.view(); const auto record = wire::take_record(rest);) {
           store.receive(record);
         }
       });
@@ -102,73 +124,63 @@ std::byte* DataPath::mail_checkpoint_store(Turn& turn, const wire::Header& heade
   return wire::start_record(held.mail.extend(wire::record_bytes(header.body_bytes)), header);
 }
 
-void DataPath::accept_for_checkpoint_store(Turn& turn, const wire::Record& record) {
-  with_checkpoint_store(turn, record.header.destination,
-                        [&](CheckpointStore& store) { store.receive(record); });
-}
-
-bool DataPath::call_checkpoint_store(Turn& turn, const wire::Record& record) {
+bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
   const Rank rank = record.header.source;
   if (record.header.kind == wire::Kind::kCheckpointEnd) {
     const auto end = record.as<wire::CheckpointEnd>();
     if (!end) return false;
-    with_checkpoint_store(turn, rank, [&](CheckpointStore& store) { store.end_call(end->call); });
-    tell(turn, rank, wire::Done{});
+    with_store(turn, rank, [&](CheckpointStore& store) { store.end_call(end->call); });
+    router_.tell(turn, rank, wire::Done{});
     return true;
   }
-  const auto call = record.as<wire::CheckpointCall>();
-  if (!call || !call->is_sound()) return false;
+  const auto asked = record.as<wire::CheckpointCall>();
+  if (!asked || !asked->is_sound()) return false;
   checkpoint::Window window;
-  if (call->task != wire::CheckpointTask::kDrop) {
-    with_server(turn, rank, [&](Server& server) {
-      std::tie(window.memory, window.size) = server.share_memory(rank, call->window);
+  if (asked->task != wire::CheckpointTask::kDrop) {
+    ranks_.with_server(turn, rank, [&](Server& server) {
+      std::tie(window.memory, window.size) = server.share_memory(rank, asked->window);
     });
     if (!window.memory) return false;
   }
-  with_checkpoint_store(
-      turn, rank, [&](CheckpointStore& store) { store.begin_call(*call, std::move(window)); });
+  with_store(turn, rank,
+             [&](CheckpointStore& store) { store.begin_call(*asked, std::move(window)); });
   return true;
 }
 
-void DataPath::end_checkpoint_store_calls(Turn& turn, Rank rank) {
-  if (local(rank).store.load() != nullptr)
-    with_checkpoint_store(turn, rank, &CheckpointStore::rank_ended);
+void CheckpointStores::end_calls(Turn& turn, Rank rank) {
+  if (find(ranks_.at(rank)) != nullptr) with_store(turn, rank, &CheckpointStore::rank_ended);
 }
 
-// These two leave it to the workers, so that the control plane waits for no checkpoint store's
-// slice.
-void DataPath::tell_checkpoint_stores(MachineId machine) {
-  for (const auto& each : locals_) {
-    if (each->store.load() == nullptr) continue;
-    add_chore([this, machine, rank = each->rank](Turn& turn) {
-      with_checkpoint_store(turn, rank, [&](CheckpointStore& store) {
-        store.machine_changed(machine, peers_[machine].state);
+void CheckpointStores::machine_changed(MachineId machine) {
+  for (const auto& each : ranks_.all()) {
+    if (find(*each) == nullptr) continue;
+    chores_.add([this, machine, rank = each->rank](Turn& turn) {
+      with_store(turn, rank, [&](CheckpointStore& store) {
+        store.machine_changed(machine, context_.state(machine));
       });
     });
   }
 }
 
-void DataPath::tick_checkpoint_stores() {
-  for (const auto& each : locals_) {
-    LocalCheckpointStore* held = each->store.load();
+void CheckpointStores::tick() {
+  for (const auto& each : ranks_.all()) {
+    Local* held = find(*each);
     if (held == nullptr || !held->wants_tick.exchange(false)) continue;
-    add_chore([this, rank = each->rank](Turn& turn) {
-      with_checkpoint_store(turn, rank, &CheckpointStore::tick);
-    });
+    chores_.add(
+        [this, rank = each->rank](Turn& turn) { with_store(turn, rank, &CheckpointStore::tick); });
   }
 }
 
-void DataPath::settle_questions(std::uint64_t through) {
+void CheckpointStores::settle_questions(std::uint64_t through) {
   if (through <= settled_question_.load()) return;
   settled_question_ = through;
-  tick_checkpoint_stores();
+  tick();
 }
 
-void DataPath::describe_checkpoint_stores(Turn& turn, Snapshot& snapshot) {
-  for (const auto& each : locals_) {
-    if (each->store.load() == nullptr) continue;
-    with_checkpoint_store(turn, each->rank,
-                          [&](const CheckpointStore& store) { store.describe(snapshot); });
+void CheckpointStores::describe(Turn& turn, Snapshot& snapshot) {
+  for (const auto& each : ranks_.all()) {
+    if (find(*each) == nullptr) continue;
+    with_store(turn, each->rank, [&](const CheckpointStore& store) { store.describe(snapshot); });
   }
 }
 

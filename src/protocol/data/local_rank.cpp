@@ -1,35 +1,52 @@
 #include "protocol/data/local_rank.hpp"
 
-namespace tidelock::protocol {
+#include "protocol/data/backlogs.hpp"
+#include "protocol/data/leases.hpp"
+#include "protocol/data/router.hpp"
 
-// Each thread loops its own records back, so two threads' could change places.
-std::byte* DataPath::LocalRank::send(const wire::Header& header) {
-  if (header.kind != wire::Kind::kIntent || !is_local(header.destination)) {
-    return data.send(*turn, header);
-  }
-  data.send(*turn, {0, header.kind, header.source, header.destination});
-  LocalRank& receiver = data.local(header.destination);
-  start_writing(*turn, receiver.mail_mutex);
-  return wire::start_record(receiver.mail.extend(wire::record_bytes(header.body_bytes)), header);
+namespace tidelock::protocol::data {
+
+LocalRank::LocalRank(const ServerSupport& its_support, Rank id, std::uint32_t its_index)
+    : support(its_support),
+      rank(id),
+      index(its_index),
+      touched(support.context.directory.machines()),
+      server(*this, now, support.context.directory.start().hold_limit) {}
+
+std::byte* LocalRank::send(const wire::Header& header) {
+  return support.router.send(*turn, header);
 }
 
-Buffer DataPath::LocalRank::take_mail() {
-  start_writing(*turn, mail_mutex);
-  return std::exchange(mail, {});
+bool LocalRank::has_room(Rank origin, std::uint64_t& place) {
+  return support.backlogs.has_room(*turn, origin, rank, place);
 }
 
-wire::Reach DataPath::LocalRank::reach_of(Rank other) {
-  if (other >= data.directory_.ranks()) return wire::Reach::kFailed;
-  const Peer& peer = data.peers_[data.directory_.machine_of(other)];
+bool LocalRank::leased(Rank origin) { return support.leases.leased(*turn, origin, rank); }
+
+Time LocalRank::lease_time() {
+  return support.context.lease_clock.read(turn->now = support.context.clock.now());
+}
+
+Time LocalRank::wanted_at(Rank origin, Time needed) {
+  return support.leases.wanted_at(*turn, origin, rank, needed);
+}
+
+void LocalRank::depend_on(Rank origin) { support.leases.depend_on(*turn, origin, rank); }
+
+void LocalRank::lock_event(const LockEvent& event) { support.context.control.lock_event(event); }
+
+wire::Reach LocalRank::reach_of(Rank other) {
+  const Context& context = support.context;
+  if (other >= context.directory.ranks()) return wire::Reach::kFailed;
+  const Context::Peer& peer = context.peers[context.directory.machine_of(other)];
   if (is_final(peer.state)) return wire::Reach::kFailed;
   return peer.given_up ? wire::Reach::kUnreachable : wire::Reach::kLive;
 }
 
-bool DataPath::LocalRank::is_outnumbered() {
+bool LocalRank::is_outnumbered() {
   std::ptrdiff_t lead = 0;  // of the live machines over the silent ones
   bool has_given_up = false;
-  for (MachineId machine = 0; machine < data.peers_.size(); ++machine) {
-    const Peer& peer = data.peers_[machine];
+  for (const Context::Peer& peer : support.context.peers) {
     const MachineState state = peer.state;
     if (is_final(state)) continue;
     lead += state == MachineState::kLive ? 1 : -1;
@@ -38,4 +55,14 @@ bool DataPath::LocalRank::is_outnumbered() {
   return has_given_up && lead < 0;
 }
 
-}  // namespace tidelock::protocol
+Buffer LocalRank::take_mail() {
+  turn->start_writing(mail_mutex);
+  return std::exchange(mail, {});
+}
+
+wire::IntentSlot* LocalRank::intent_slot(std::size_t slot) {
+  if (slot >= wire::IntentSlot::kCount) return nullptr;
+  return &support.context.host.outbox(rank).intent_slot(slot);
+}
+
+}  // namespace tidelock::protocol::data

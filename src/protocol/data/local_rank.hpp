@@ -2,37 +2,45 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
-#include "protocol/data/data_path.hpp"
+#include "protocol/data/context.hpp"
+#include "protocol/rma/server.hpp"
+#include "wire/queue.hpp"
 
-namespace tidelock::protocol {
+namespace tidelock::protocol::data {
 
-struct DataPath::LocalRank final : Server::Host {
-  LocalRank(DataPath& path, Rank id, std::uint32_t its_link_index);
+class Backlogs;
+class Leases;
+class Router;
+
+// What a server needs of the rest of the data path.
+struct ServerSupport {
+  const Context& context;
+  Router& router;
+  Leases& leases;
+  Backlogs& backlogs;
+};
+
+struct LocalRank final : Server::Host {
+  LocalRank(const ServerSupport& its_support, Rank id, std::uint32_t its_index);
 
   std::byte* send(const wire::Header& header) override;
-  bool has_room(Rank origin, std::uint64_t& place) override {
-    return data.has_room(*turn, origin, rank, place);
-  }
-  bool leased(Rank origin) override { return data.leased(*turn, origin, rank); }
-  Time lease_time() override { return data.lease_clock_.read(turn->now_ = data.clock_.now()); }
-  Time wanted_at(Rank origin, Time needed) override {
-    return data.wanted_at(*turn, origin, rank, needed);
-  }
-  void depend_on(Rank origin) override { data.depend_on(*turn, origin, rank); }
-  void lock_event(const LockEvent& event) override { data.control_.lock_event(event); }
+  bool has_room(Rank origin, std::uint64_t& place) override;
+  bool leased(Rank origin) override;
+  Time lease_time() override;
+  Time wanted_at(Rank origin, Time needed) override;
+  void depend_on(Rank origin) override;
+  void lock_event(const LockEvent& event) override;
   wire::Reach reach_of(Rank other) override;
-  bool is_local(Rank other) override { return data.is_local(other); }
+  bool is_local(Rank other) override { return support.context.is_local(other); }
   bool is_outnumbered() override;
   Buffer take_mail() override;
-  wire::IntentSlot* intent_slot(std::size_t index) override {
-    return index < wire::IntentSlot::kCount ? &data.host_.outbox(rank).intent_slot(index) : nullptr;
-  }
+  wire::IntentSlot* intent_slot(std::size_t slot) override;
 
-  DataPath& data;
+  const ServerSupport support;
   const Rank rank;
-  const std::uint32_t link_index;
-  std::atomic<LocalCheckpointStore*> store = nullptr;
+  const std::uint32_t index;  // among the local ranks
 
   alignas(wire::kCacheLine) Mutex outbox_mutex;
   // Records for links that stood still, taken out of the way of those for others.
@@ -52,4 +60,4 @@ struct DataPath::LocalRank final : Server::Host {
   const Turn* to_publish = nullptr;  // a turn that will
 };
 
-}  // namespace tidelock::protocol
+}  // namespace tidelock::protocol::data

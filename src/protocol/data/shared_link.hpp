@@ -4,9 +4,11 @@
 #include <boost/container/flat_set.hpp>
 #include <deque>
 
-#include "protocol/data/data_path.hpp"
+#include "protocol/data/turn.hpp"
+#include "protocol/link/link.hpp"
+#include "wire/queue.hpp"
 
-namespace tidelock::protocol {
+namespace tidelock::protocol::data {
 
 // The way of a link's frames. A trunk is a link that carries those of others.
 struct Route {
@@ -20,10 +22,19 @@ struct Route {
   void use_as_trunk(Time now) { direct_until = trunk_until = now + timing::kDirectFor; }
 };
 
-struct DataPath::SharedLink {
+struct SharedLink {
   SharedLink(LinkId its_id, std::uint32_t link_generation, LeaseClock& clock, std::size_t machines,
              DatagramTerms terms)
       : id(its_id), link(std::in_place, link_generation, clock, machines, terms) {}
+
+  // The turn will send what the link has ready. It must hold `mutex`.
+  void mark(Turn& turn) {
+    if (std::exchange(to_flush, &turn) != &turn) turn.links.push_back(this);
+  }
+  // Space for the record's body, with no End ahead of it. The link must be open.
+  std::byte* start_record(const wire::Header& header, Now now) {
+    return wire::start_record(link->append(wire::record_bytes(header.body_bytes), now), header);
+  }
 
   const LinkId id;
   Mutex input_mutex;  // also keeps what link->in holds in place
@@ -45,4 +56,4 @@ struct DataPath::SharedLink {
   bool line_queued = false;
 };
 
-}  // namespace tidelock::protocol
+}  // namespace tidelock::protocol::data

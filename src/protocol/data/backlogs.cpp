@@ -1,0 +1,46 @@
+#include "protocol/data/backlogs.hpp"
+
+namespace tidelock::protocol::data {
+
+constexpr std::size_t kSmallBacklog = 2 * Link::kAcknowledgeEvery;
+constexpr std::size_t kLargeBacklog = 8 << 20;
+constexpr std::size_t kLargeBacklogOfAnswers = 2 << 20;
+constexpr std::size_t kBacklogBudget = 32 << 20;
+
+bool Backlogs::is_congested(const SharedLink& shared, Now now) const {
+  if (!shared.link) return false;
+  // A link that may be broken must not hold up the rank's traffic to others.
+  return is_backed_up(shared.link->out, kLargeBacklog, now) && context_.is_live(shared.id.peer) &&
+         !shared.link->is_stalled(now);
+}
+
+bool Backlogs::is_backed_up(const Outbound& out, std::size_t most, Now now) const {
+  if (out.backlog() < kSmallBacklog) return false;
+  return out.backlog() >= most || over_budget_.load(std::memory_order_relaxed) ||
+         now.running - out.waiting_since().value_or(now.running) >= timing::kLongestQueueing;
+}
+
+bool Backlogs::has_room(Turn& turn, Rank origin, Rank target, std::uint64_t& place) {
+  SharedLink* shared = context_.is_local(origin) ? nullptr : links_.find(links_.from(origin));
+  if (shared == nullptr) return true;
+  turn.start_writing(shared->mutex);
+  if (!shared->link) return true;
+  const Outbound& out = shared->link->out;
+  if (out.acknowledged_bytes() < place && is_backed_up(out, kLargeBacklogOfAnswers, turn.now)) {
+    shared->to_retry.insert(target);
+    return false;
+  }
+  place = out.acknowledged_bytes() + out.backlog();
+  return true;
+}
+
+void Backlogs::measure(SharedLink& shared) {
+  const Outbound& out = shared.link->out;
+  measured_ += out.backlog();
+  const std::uint64_t before = std::exchange(shared.acknowledged_at_tick, out.acknowledged_bytes());
+  shared.stands_still = before == out.acknowledged_bytes() && out.backlog() >= kSmallBacklog;
+}
+
+void Backlogs::end_tick() { over_budget_ = std::exchange(measured_, 0) >= kBacklogBudget; }
+
+}  // namespace tidelock::protocol::data

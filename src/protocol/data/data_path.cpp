@@ -1,0 +1,82 @@
+#include "protocol/data/data_path.hpp"
+
+#include "base/invariant.hpp"
+#include "protocol/data/link_output.hpp"
+
+namespace tidelock::protocol {
+
+using data::SharedLink;
+
+DataPath::DataPath(const Directory& directory, MachineId self, std::size_t links_per_peer,
+                   const data::Surroundings& surroundings)
+    : context_{surroundings, directory, self}, links_(context_, ends_, links_per_peer) {
+  add_ranks(directory.ranks());
+  for (const wire::Kind kind : {wire::Kind::kVouch, wire::Kind::kRankNews}) {
+    handlers_.for_engine.add(kind, [this](Turn&, SharedLink& from, const wire::Record& record) {
+      context_.control.from_engine(from.id.peer, record);
+    });
+  }
+  handlers_.for_engine.add(
+      wire::Kind::kAmendment, [this](Turn& turn, SharedLink& from, const wire::Record& record) {
+        ranks_.leave(turn);
+        from.is_ignored = !context_.control.take_amendment(from.id.peer, record.body);
+      });
+}
+
+void DataPath::add_ranks(std::size_t total) {
+  const std::lock_guard lock(growth_mutex_);
+  links_.add_ranks(total);
+  ranks_.add_ranks(total);
+  ends_.add_ranks(total);  // last, since records may then name them
+}
+
+void DataPath::publish(Turn& turn) {
+  invariant(turn.target == nullptr && turn.writing == nullptr, "a turn ends with no lock held");
+  router_.accept_loopback(turn);
+  ranks_.publish(turn);
+}
+
+void DataPath::flush(Turn& turn) {
+  relays_.pass_on(turn, input_);
+  do {
+    publish(turn);
+    // The newest first: a grant that follows an unlock has more waiting on it than the unlock has.
+    for (; !turn.links.empty(); turn.links.pop_back()) {
+      transmit(*turn.links.back(), turn.now, relays_, context_.transport);
+    }
+  } while (relays_.pass_on(turn, input_));
+}
+
+void DataPath::tick(Turn& turn) {
+  // What a rank has not hurried leaves all the same.
+  for (const auto& each : ranks_.all()) outboxes_.drain(turn, each->rank, Reach::kUntilCongested);
+  turn.now = context_.clock.now();
+  relays_.tick(turn.now.running);
+  for (SharedLink* shared : links_.all()) tick_link(turn, *shared);
+  backlogs_.end_tick();
+  if (!context_.expelled) ranks_.each_server(turn, [](Server& server) { server.tick(); });
+}
+
+void DataPath::tick_link(Turn& turn, SharedLink& shared) {
+  const std::lock_guard lock(shared.mutex);
+  outboxes_.move_line_if_due(shared, turn.now);
+  if (!shared.link) return;
+  Link& link = *shared.link;
+  link.tick(turn.now);
+  shared.route.batch_under_way = false;  // in case no answer comes
+  backlogs_.measure(shared);
+  const bool overdue = link.out.release_overdue(turn.now.running - timing::kDatagramOverdue);
+  if (relays_.reroute(shared, turn.now) || overdue || link.frame_due() || shared.route.batch_kept) {
+    shared.mark(turn);
+  }
+}
+
+void DataPath::set_state(MachineId machine, MachineState state) {
+  context_.peers[machine].state = state;
+  if (state == MachineState::kLive) context_.peers[machine].given_up = false;
+  if (!is_final(state)) return;
+  if (machine == context_.self) context_.expelled = true;
+  links_.close(machine);
+}
+
+}  // namespace tidelock::protocol

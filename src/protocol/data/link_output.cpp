@@ -1,0 +1,36 @@
+#include "protocol/data/link_output.hpp"
+
+namespace tidelock::protocol::data {
+namespace {
+
+void try_bypass(SharedLink& shared, Transport& transport) {
+  Link& link = *shared.link;
+  const std::optional<Bytes> frame = link.out.lone_short_frame();
+  const Bypass::Use use = frame ? link.bypass.choose() : Bypass::Use::kNone;
+  if (use == Bypass::Use::kNone) return;
+  const bool left = transport.send_datagram(shared.id, link.bypass.peer_port(), *frame);
+  if (left && use == Bypass::Use::kAlone) link.out.withhold();
+}
+
+}  // namespace
+
+void transmit(SharedLink& shared, Now now, Relays& relays, Transport& transport) {
+  const std::lock_guard lock(shared.mutex);
+  shared.to_flush = nullptr;
+  if (!shared.link) return;
+  if (Relays::keeps_batch_back(shared, now)) return;
+  shared.link->flush(now);
+  relays.reroute(shared, now);
+  if (!shared.route.relay) try_bypass(shared, transport);
+  Outbound& out = shared.link->out;
+  std::array<Bytes, 16> frames;
+  while (const std::size_t count = out.unsent(frames)) {
+    const std::span<const Bytes> burst(frames.data(), count);
+    const std::size_t taken =
+        shared.route.relay ? relays.send(shared, burst) : transport.send(shared.id, burst);
+    out.sent(taken);
+    if (taken < count) return;
+  }
+}
+
+}  // namespace tidelock::protocol::data

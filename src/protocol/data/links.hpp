@@ -1,0 +1,96 @@
+// This machine's links: which one a rank's records take, and space on them.
+#pragma once
+
+#include <functional>
+
+#include "protocol/data/end_log.hpp"
+
+namespace tidelock::protocol::data {
+
+class Links {
+ public:
+  // The local ranks' traffic to each other machine is spread over up to `links_per_peer` links.
+  Links(const Context& context, EndLog& ends, std::size_t links_per_peer);
+
+  // The most link indexes that any machine of the job uses.
+  static std::uint32_t most_per_peer(const Directory& directory);
+  bool is_possible(LinkId id) const {
+    return id.peer < peers_.size() && id.link_index < most_per_peer_;
+  }
+
+  // Makes room for the directory's first `total` ranks. One thread at a time.
+  void add_ranks(std::size_t total);
+  std::uint32_t index_of(Rank origin) const {
+    return index_of_[origin].load(std::memory_order_relaxed);
+  }
+  // That of another machine's rank is learned from its records.
+  void note_index(Rank origin, std::uint32_t link_index) {
+    if (index_of(origin) != link_index) index_of_[origin] = static_cast<std::uint8_t>(link_index);
+  }
+  LinkId between(Rank origin, Rank target) const {
+    return {context_.directory.machine_of(context_.is_local(origin) ? target : origin),
+            index_of(origin)};
+  }
+  LinkId from(Rank remote) const { return between(remote, remote); }
+
+  // Null if it was never used.
+  SharedLink* find(LinkId id) { return slot(id).load(std::memory_order_acquire); }
+  // Null if it was never used, and the two machines have parted.
+  SharedLink* open(LinkId id) {
+    SharedLink* shared = find(id);
+    return shared != nullptr ? shared : make(id);
+  }
+  std::vector<SharedLink*> all();
+  std::vector<SharedLink*> to(MachineId peer);
+  std::vector<MachineId> linked_machines();
+  // Later links begin with this link generation. Fails if more than `known` have been opened.
+  bool set_generation(MachineId peer, std::uint32_t link_generation, std::size_t known);
+  // Every link, if the machine is this one.
+  void close(MachineId machine);
+
+  // These pass over links that were never used, or are closed.
+  void with_link(Turn& turn, LinkId id, const std::function<void(Link&)>& action);
+  void each_link(Turn& turn, MachineId peer, const std::function<void(Link&)>& action);
+  // The transport has room again. If it `lost` frames, those not yet acknowledged are sent again.
+  void resume(Turn& turn, LinkId id, bool lost);
+
+  // Space for a record's body. It is this thread's until it next takes or drops a lock.
+  std::byte* append(Turn& turn, LinkId id, const wire::Header& header);
+  // The same for an open link whose state is locked.
+  std::byte* append_to(SharedLink& shared, const wire::Header& header, Now now) {
+    ends_.bring_up_to_date(shared, now);
+    return shared.start_record(header, now);
+  }
+  // For another machine's control plane.
+  template <wire::Plain Body>
+  void tell_engine(Turn& turn, MachineId machine, const Body& body) {
+    turn.now = context_.clock.now();
+    wire::put(append(turn, {machine, 0}, wire::header_for<Body>(0, 0)), body);
+    turn.stop_writing();
+  }
+
+ private:
+  struct Peer {
+    std::uint32_t link_generation = 0;
+    std::size_t opened = 0;
+  };
+
+  std::atomic<SharedLink*>& slot(LinkId id) {
+    return table_[id.peer * most_per_peer_ + id.link_index];
+  }
+  SharedLink* make(LinkId id);
+
+  const Context& context_;
+  EndLog& ends_;
+  const std::uint32_t most_per_peer_;
+  const std::size_t own_per_peer_;
+  Table<std::atomic<std::uint8_t>> index_of_;  // by rank
+  Table<std::atomic<SharedLink*>> table_;
+
+  Mutex mutex_;
+  Table<Peer> peers_;
+  std::vector<std::unique_ptr<SharedLink>> links_;
+  std::vector<MachineId> linked_;
+};
+
+}  // namespace tidelock::protocol::data

@@ -1,0 +1,81 @@
+#include "protocol/data/local_ranks.hpp"
+
+namespace tidelock::protocol::data {
+
+LocalRanks::LocalRanks(const ServerSupport& support, Handlers& handlers, Chores& chores)
+    : context_(support.context),
+      support_(support),
+      chores_(chores),
+      ranks_(0, context_.directory.machine(context_.self).slots),
+      index_of_(0, context_.directory.ranks()) {
+  handlers.mail.add(wire::Kind::kIntent, std::bind_front(&LocalRanks::mail_server, this));
+}
+
+void LocalRanks::add_ranks(std::size_t total) {
+  index_of_.grow_to(total, [&](Rank rank, std::uint32_t& index) {
+    if (!context_.is_local(rank)) return;
+    index = static_cast<std::uint32_t>(ranks_.size());
+    ranks_.push_back(std::make_unique<LocalRank>(support_, rank, index));
+  });
+}
+
+// The clock is read under the lock, so no other thread acts there between a lease and its use.
+void LocalRanks::enter(Turn& turn, LocalRank& target) {
+  leave(turn);
+  target.server_mutex.lock();
+  turn.target = &target;
+  turn.now = context_.clock.now();
+  target.turn = &turn;
+  target.now = std::max(target.now, turn.now.running);
+}
+
+void LocalRanks::leave(Turn& turn) {
+  turn.stop_writing();
+  if (turn.target == nullptr) return;
+  LocalRank& target = *std::exchange(turn.target, nullptr);
+  target.server.open_gates();
+  if (target.server.busy() && !context_.expelled && !std::exchange(target.slice_queued, true)) {
+    chores_.add([this, &target](Turn& later) {
+      enter(later, target);
+      target.slice_queued = false;
+      if (!context_.expelled) target.server.work();
+      leave(later);
+    });
+  }
+  target.server_mutex.unlock();
+}
+
+void LocalRanks::with_server(Turn& turn, Rank rank, const std::function<void(Server&)>& action) {
+  enter(turn, at(rank));
+  action(at(rank).server);
+  leave(turn);
+}
+
+void LocalRanks::each_server(Turn& turn, const std::function<void(Server&)>& action) {
+  for (const auto& each : ranks_) {
+    enter(turn, *each);
+    action(each->server);
+    leave(turn);
+  }
+}
+
+// Each thread loops its own records back, so two threads' could change places. Only an empty record
+// goes that way, and has the server take its mail.
+std::byte* LocalRanks::mail_server(Turn& turn, const wire::Header& header) {
+  wire::start_record(turn.loopback.extend(wire::record_bytes(0)),
+                     {0, header.kind, header.source, header.destination});
+  LocalRank& receiver = at(header.destination);
+  turn.start_writing(receiver.mail_mutex);
+  return wire::start_record(receiver.mail.extend(wire::record_bytes(header.body_bytes)), header);
+}
+
+void LocalRanks::publish(Turn& turn) {
+  for (LocalRank* receiver : turn.inboxes) {
+    const std::lock_guard lock(receiver->inbox_mutex);
+    receiver->to_publish = nullptr;
+    context_.host.publish(receiver->rank);
+  }
+  turn.inboxes.clear();
+}
+
+}  // namespace tidelock::protocol::data

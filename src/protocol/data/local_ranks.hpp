@@ -1,0 +1,50 @@
+// This machine's ranks: the way into their servers, and into their inboxes. Each has a Server of
+// its own under a mutex, so fencing is serial for each target.
+#pragma once
+
+#include "protocol/data/chores.hpp"
+#include "protocol/data/handlers.hpp"
+#include "protocol/data/local_rank.hpp"
+
+namespace tidelock::protocol::data {
+
+class LocalRanks {
+ public:
+  LocalRanks(const ServerSupport& support, Handlers& handlers, Chores& chores);
+
+  // Takes in those of the directory's first `total` ranks that are here. One thread at a time.
+  void add_ranks(std::size_t total);
+  LocalRank& at(Rank rank) { return *ranks_[index_of_[rank]]; }
+  const Table<std::unique_ptr<LocalRank>>& all() const { return ranks_; }
+
+  // The turn keeps that server locked until it leaves, or enters another.
+  void enter(Turn& turn, LocalRank& target);
+  // Drops every lock that the turn has kept.
+  void leave(Turn& turn);
+  void with_server(Turn& turn, Rank rank, const std::function<void(Server&)>& action);
+  void each_server(Turn& turn, const std::function<void(Server&)>& action);
+
+  // Space for a record's body in its destination's inbox.
+  std::byte* deliver(Turn& turn, const wire::Header& header) {
+    LocalRank& receiver = at(header.destination);
+    turn.start_writing(receiver.inbox_mutex);
+    if (std::exchange(receiver.to_publish, &turn) != &turn) turn.inboxes.push_back(&receiver);
+    const std::size_t bytes = wire::record_bytes(header.body_bytes);
+    return wire::start_record(context_.host.deliver(receiver.rank, bytes), header);
+  }
+  // Has the host publish again, for a rank that has made room in its inbox.
+  void republish(Turn& turn, Rank rank) { turn.inboxes.push_back(&at(rank)); }
+  // Shows the ranks what this turn has delivered.
+  void publish(Turn& turn);
+
+ private:
+  std::byte* mail_server(Turn& turn, const wire::Header& header);
+
+  const Context& context_;
+  const ServerSupport support_;
+  Chores& chores_;
+  Table<std::unique_ptr<LocalRank>> ranks_;
+  Table<std::uint32_t> index_of_;  // by rank
+};
+
+}  // namespace tidelock::protocol::data

@@ -1,0 +1,97 @@
+#include "protocol/data/origins.hpp"
+
+namespace tidelock::protocol::data {
+
+using wire::Kind;
+
+Origins::Origins(const Context& context, Handlers& handlers, Links& links, LocalRanks& ranks,
+                 Router& router, Outboxes& outboxes, Fences& fences)
+    : context_(context),
+      links_(links),
+      ranks_(ranks),
+      router_(router),
+      outboxes_(outboxes),
+      fences_(fences) {
+  handlers.for_engine.add(Kind::kOriginState, std::bind_front(&Origins::take_state, this));
+  handlers.for_rank.add(Kind::kRevoke, std::bind_front(&Origins::take_revoke, this));
+  handlers.for_rank.add(Kind::kRevokeDone, std::bind_front(&Origins::take_revoke_done, this));
+}
+
+void Origins::tell_targets(Turn& turn, Rank rank, wire::Condition condition) {
+  LocalRank& origin = ranks_.at(rank);
+  const std::lock_guard lock(origin.outbox_mutex);
+  turn.now = context_.clock.now();
+  outboxes_.drain_locked(turn, origin, Reach::kEverything);
+  // Its End thus follows its last records, and precedes each report of its death on any machine.
+  if (condition == wire::Condition::kFailed) fences_.fence_off_rank(turn, rank);
+  ranks_.each_server(turn, [&](Server& server) { server.origin_changed(rank, condition); });
+  for (MachineId machine = 0; machine < context_.directory.machines(); ++machine) {
+    if (origin.touched[machine]) tell_machine(turn, origin, machine, condition);
+  }
+}
+
+void Origins::tell_machine(Turn& turn, const LocalRank& origin, MachineId machine,
+                           wire::Condition condition) {
+  const LinkId id{machine, links_.index_of(origin.rank)};
+  wire::put(links_.append(turn, id, wire::header_for<wire::OriginState>(origin.rank, 0)),
+            wire::OriginState{condition});
+  links_.with_link(turn, id, [&](Link& link) { link.probe_at_once(turn.now); });
+}
+
+void Origins::ensure_final_records(Turn& turn, Rank rank, MachineId machine) {
+  LocalRank& origin = ranks_.at(rank);
+  const std::lock_guard lock(origin.outbox_mutex);
+  turn.now = context_.clock.now();
+  if (!origin.touched[machine]) tell_machine(turn, origin, machine, wire::Condition::kFailed);
+}
+
+std::vector<MachineId> Origins::still_owed(Rank rank, Time by) {
+  std::vector<MachineId> owed;
+  LocalRank& origin = ranks_.at(rank);
+  const std::lock_guard lock(origin.outbox_mutex);
+  for (MachineId machine = 0; machine < context_.directory.machines(); ++machine) {
+    SharedLink* shared =
+        origin.touched[machine] ? links_.find({machine, links_.index_of(origin.rank)}) : nullptr;
+    if (shared == nullptr) continue;
+    const std::lock_guard state(shared->mutex);
+    const auto waiting = shared->link ? shared->link->out.waiting_since() : std::nullopt;
+    if (waiting && *waiting <= by) owed.push_back(machine);
+  }
+  return owed;
+}
+
+void Origins::take_state(Turn& turn, const SharedLink& from, const wire::Record& record) {
+  const Rank origin = record.header.source;
+  const auto state = record.as<wire::OriginState>();
+  if (!state || !context_.directory.is_on(origin, from.id.peer)) return;
+  ranks_.each_server(turn, [&](Server& each) { each.origin_changed(origin, state->condition); });
+  if (state->condition == wire::Condition::kFailed) context_.control.final_records_came(origin);
+}
+
+// The rank publishes a Confirm and then looks for a warning; this does the opposite. So either the
+// drain finds the Confirm, or the rank waits for the Revoked that says whether it did.
+void Origins::take_revoke(Turn& turn, const wire::Record& request) {
+  const auto revoke = request.as<wire::Revoke>();
+  if (!revoke) return;
+  ranks_.leave(turn);
+  LocalRank& origin = ranks_.at(request.header.destination);
+  const std::lock_guard lock(origin.outbox_mutex);
+  Outbox& outbox = context_.host.outbox(origin.rank);
+  outbox.warn_of_revocation();
+  outboxes_.drain_locked(turn, origin, Reach::kEverything);
+  router_.tell(turn, origin.rank, wire::Revoked{revoke->epoch, outbox.position()});
+  wire::put(
+      router_.send(turn, wire::header_for<wire::RevokeDone>(origin.rank, request.header.source)),
+      wire::RevokeDone{revoke->epoch});
+  turn.stop_writing();
+}
+
+void Origins::take_revoke_done(Turn& turn, const wire::Record& record) {
+  LocalRank& target = ranks_.at(record.header.destination);
+  if (turn.target != &target) ranks_.enter(turn, target);
+  if (const auto done = record.as<wire::RevokeDone>()) {
+    target.server.revoke_done(record.header.source, done->epoch);
+  }
+}
+
+}  // namespace tidelock::protocol::data
