@@ -33,18 +33,16 @@ std::uint64_t weight_of(std::int64_t word) {
 // the block, and the value is zero in the others, or in all if there are no `values`.
 template <class Visit>
 void for_each_word(const Stretch& block, const std::byte* values, Visit visit) {
-  for (std::int64_t at = block.begin; at < block.end;) {
-    const std::int64_t into = at % 8;
-    const std::int64_t length = std::min(8 - into, block.end - at);
+  const auto visit_part = [&](std::int64_t at, std::int64_t length) __attribute__((always_inline)) {
+    const std::int64_t into = length == 8 ? 0 : at % 8;
     std::uint64_t value = 0;
-    if (values != nullptr && length == 8) {
-      std::memcpy(&value, values + (at - block.begin), 8);
-    } else if (values != nullptr) {
-      std::memcpy(byte_at(&value, into), values + (at - block.begin), length);
-    }
-    visit(at / 8, static_cast<std::uint8_t>(((1 << length) - 1) << into), value);
-    at += length;
-  }
+    if (values != nullptr) std::memcpy(byte_at(&value, into), values + (at - block.begin), length);
+    visit(at >> 3, static_cast<std::uint8_t>(((1 << length) - 1) << into), value);
+  };
+  std::int64_t at = std::min((block.begin + 7) & -8, block.end);
+  if (at > block.begin) visit_part(block.begin, at - block.begin);
+  for (; at + 8 <= block.end; at += 8) visit_part(at, 8);
+  if (at < block.end) visit_part(at, block.end - at);
 }
 
 Effort effort_to_read(std::span<const Run> runs, Memory& memory) {
