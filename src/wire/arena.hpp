@@ -1,5 +1,5 @@
 // The layout of a machine's shared memory: one sparse, unnamed file that its engine and ranks map.
-// In order, it holds the machine's page, each rank's mailbox, each rank's own heap, and
+// In order, it holds the machine's page, each slot's mailbox, each slot's own heap, and
 // a heap for gates and what ranks allocate together, which must outlive any of them.
 #pragma once
 
@@ -22,9 +22,9 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 11;
+inline constexpr std::uint32_t kArenaVersion = 12;
 
-// Offsets in the arena. A rank's `index` is its number among its machine's.
+// Offsets in the arena.
 struct Heaps {
   static constexpr std::uint64_t kAmple = std::uint64_t{1} << 47;  // for each rank, with no limit
 
@@ -33,13 +33,21 @@ struct Heaps {
   std::uint64_t shared_start;
   std::uint64_t end;
 
-  std::uint64_t own_start(std::size_t index) const { return start + index * own_bytes; }
+  std::uint64_t own_start(SlotId slot) const { return start + number_of(slot) * own_bytes; }
 };
 
-// Followed by the machine of every rank of the job.
+struct RankEntry {
+  Place place;
+  WorldId world;
+  WorldId family;
+};
+
 struct MachinePage {
   std::uint32_t version;
-  Rank ranks;
+  // The table has a RankEntry for each of the job's ranks. It follows this page until it has to
+  // grow. Read `ranks` first: a table that is found afterwards has at least that many.
+  std::atomic<Rank> ranks;
+  std::atomic<std::uint64_t> rank_table;  // its offset
   std::int32_t engine_pid;
   std::uint64_t pid_namespace;  // the engine's
   Pacing pacing;
@@ -50,9 +58,6 @@ struct MachinePage {
   std::atomic<std::uint64_t> shared_heap_used;
   std::array<WorkerState, kMostWorkers> workers;
 
-  static std::size_t bytes_for(std::size_t ranks) {
-    return sizeof(MachinePage) + ranks * sizeof(MachineId);
-  }
   // Takes whole pages of the shared heap, for good.
   std::optional<std::uint64_t> take_shared(std::uint64_t bytes) {
     std::uint64_t used = shared_heap_used.load();
@@ -61,7 +66,6 @@ struct MachinePage {
     } while (!shared_heap_used.compare_exchange_weak(used, used + bytes));
     return heaps.shared_start + used;
   }
-  MachineId* machine_of() { return reinterpret_cast<MachineId*>(this + 1); }
 };
 
 struct Mailbox {
@@ -119,10 +123,10 @@ struct Mailbox {
   }
 };
 
-constexpr std::uint64_t mailbox_start(std::size_t index) {
+constexpr std::uint64_t mailbox_start(SlotId slot) {
   constexpr std::uint64_t kFirst = 16 << 20;
   constexpr std::uint64_t kUnit = 64 * 1024;  // whole pages on every system
-  return kFirst + index * (sizeof(Mailbox) / kUnit + 1) * kUnit;
+  return kFirst + number_of(slot) * (sizeof(Mailbox) / kUnit + 1) * kUnit;
 }
 
 }  // namespace tidelock::wire

@@ -11,9 +11,9 @@ namespace tidelock::engine {
 namespace {
 
 // The file is sparse, but `ulimit -f` applies to its size all the same.
-wire::Heaps plan_heaps(std::size_t ranks) {
+wire::Heaps plan_heaps(std::uint32_t ranks) {
   constexpr std::uint64_t kUnit = 4 << 20;
-  const std::uint64_t start = (wire::mailbox_start(ranks) + kUnit - 1) / kUnit * kUnit;
+  const std::uint64_t start = (wire::mailbox_start(SlotId{ranks}) + kUnit - 1) / kUnit * kUnit;
   rlimit limit{};
   getrlimit(RLIMIT_FSIZE, &limit);
   if (limit.rlim_cur < start) {
@@ -38,15 +38,40 @@ Arena::Arena(const Directory& directory, MachineId self, wire::Pacing pacing)
   checked(ftruncate(fd(), static_cast<off_t>(heaps_.end)), "sizing the shared memory");
   // No rank can then pull pages from under the engine.
   checked(fcntl(fd(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL), "fcntl");
-  page_ = map_fixture(0, wire::MachinePage::bytes_for(directory.ranks()));
+  page_ = map_fixture(0, sizeof(wire::MachinePage));
   page().version = wire::kArenaVersion;
-  page().ranks = static_cast<Rank>(directory.ranks());
   page().engine_pid = getpid();
   page().pid_namespace = pid_namespace();
   page().pacing = pacing;
   page().heaps = heaps_;
   directory.machine(self).name.copy(page().name.data(), page().name.size() - 1);
-  std::ranges::copy(directory.start().machine_of, page().machine_of());
+  place_rank_table(sizeof(wire::MachinePage), directory.ranks());
+  add_ranks(directory);
+}
+
+void Arena::place_rank_table(std::uint64_t offset, std::size_t room) {
+  Mapping table = map_fixture(offset, room * sizeof(wire::RankEntry));
+  std::copy_n(rank_table_.as<wire::RankEntry>(), ranks_, table.as<wire::RankEntry>());
+  rank_table_ = std::move(table);
+  page().rank_table = offset;
+}
+
+// A rank may go on reading a table that has been outgrown, so that stays as it is.
+void Arena::add_ranks(const Directory& directory) {
+  const auto total = static_cast<Rank>(directory.ranks());
+  if (total * sizeof(wire::RankEntry) > rank_table_.size()) {
+    const std::uint64_t bytes = whole_pages(2 * sizeof(wire::RankEntry) * total);
+    const std::optional<std::uint64_t> offset = page().take_shared(bytes);
+    if (!offset) throw std::runtime_error("ulimit -f leaves no room to list the job's new ranks");
+    check_in_heaps(*offset, bytes);
+    place_rank_table(*offset, bytes / sizeof(wire::RankEntry));
+  }
+  for (; ranks_ < total; ++ranks_) {
+    const WorldId world = directory.world_of(ranks_);
+    rank_table_.as<wire::RankEntry>()[ranks_] = {directory.place_of(ranks_), world,
+                                                 directory.world(world).family};
+  }
+  page().ranks = total;
 }
 
 Mapping Arena::map_fixture(std::uint64_t offset, std::uint64_t bytes) const {
@@ -59,8 +84,8 @@ Mapping Arena::map_fixture(std::uint64_t offset, std::uint64_t bytes) const {
   }
 }
 
-Mapping Arena::map_mailbox(std::size_t rank_index) const {
-  return map_fixture(wire::mailbox_start(rank_index), sizeof(wire::Mailbox));
+Mapping Arena::map_mailbox(std::uint32_t slot) const {
+  return map_fixture(wire::mailbox_start(SlotId{slot}), sizeof(wire::Mailbox));
 }
 
 void Arena::check_in_heaps(std::uint64_t offset, std::uint64_t bytes) const {
@@ -74,10 +99,10 @@ Mapping Arena::map(std::uint64_t offset, std::uint64_t bytes, Mapping::Use use) 
   return {fd(), offset, bytes, use};
 }
 
-pid_t Arena::process_of(std::size_t rank_index) const {
+pid_t Arena::process_of(std::uint32_t slot) const {
   struct flock lock {};
   lock.l_type = F_WRLCK;
-  lock.l_start = static_cast<off_t>(wire::mailbox_start(rank_index));
+  lock.l_start = static_cast<off_t>(wire::mailbox_start(SlotId{slot}));
   lock.l_len = 1;
   return fcntl(fd(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK ? lock.l_pid : 0;
 }

@@ -1,4 +1,5 @@
-// The engine's hold on its machine's shared memory. Any thread may call any method.
+// The engine's hold on its machine's shared memory. Any thread may call any method, and one at
+// a time add_ranks().
 #pragma once
 
 #include "base/directory.hpp"
@@ -15,7 +16,9 @@ class Arena {
 
   int fd() const { return file_.get(); }
   wire::MachinePage& page() const { return *page_.as<wire::MachinePage>(); }
-  Mapping map_mailbox(std::size_t rank_index) const;
+  // Shows the ranks here all that the directory has. Throws as the constructor does.
+  void add_ranks(const Directory& directory);
+  Mapping map_mailbox(std::uint32_t slot) const;
   // Throws std::system_error unless they are.
   void check_in_heaps(std::uint64_t offset, std::uint64_t bytes) const;
   // Maps a window. Throws std::system_error, also if its bytes are not all in the heaps.
@@ -23,19 +26,22 @@ class Arena {
               Mapping::Use use = Mapping::Use::kOptional) const;
 
   // The process that has locked the rank's mailbox, or 0 if it has ended.
-  pid_t process_of(std::size_t rank_index) const;
+  pid_t process_of(std::uint32_t slot) const;
 
   // Starts to free what an ended rank allocated for itself. Its windows must be closed first.
-  void scrap(std::size_t rank_index) {
-    scrapper_.scrap(heaps_.own_start(rank_index), heaps_.own_bytes);
+  void scrap(std::uint32_t slot) {
+    scrapper_.scrap(heaps_.own_start(SlotId{slot}), heaps_.own_bytes);
   }
 
  private:
   Mapping map_fixture(std::uint64_t offset, std::uint64_t bytes) const;
+  void place_rank_table(std::uint64_t offset, std::size_t room);
 
   wire::Heaps heaps_;
   Fd file_;
   Mapping page_;
+  Mapping rank_table_;
+  Rank ranks_ = 0;  // in it
   Scrapper scrapper_;
 };
 

@@ -69,7 +69,8 @@ Comm& intercomm_of(MPI_Comm handle) {
 }
 
 void create_predefined_comms() {
-  predefine(MPI_COMM_WORLD, "MPI_COMM_WORLD", kWorldContext, Group::world());
+  const wire::IdRange ids = wire::ids_of(port::world_start());
+  predefine(MPI_COMM_WORLD, "MPI_COMM_WORLD", ids.first + ids.size - 1, Group::world());
   predefine(MPI_COMM_SELF, "MPI_COMM_SELF", fresh_contexts(1), Group::strided(port::my_rank(), 1));
 }
 
@@ -101,10 +102,11 @@ HandlerCall raise(MPI_Comm handle, const Error& error) {
   return comm != nullptr ? comm->errhandler.raise(handle, error) : raise_unattached(error);
 }
 
+// The last of a rank's ids is kept for MPI_COMM_WORLD.
 ContextId fresh_contexts(std::uint32_t count) {
   static ContextId used = 0;
   const wire::IdRange own = wire::ids_of(port::my_rank());
-  if (count > own.size - used)
+  if (count >= own.size - used)
     port::abort_job(1, "a rank has used up its ids for communicators", false);
   return own.first + std::exchange(used, used + count);
 }

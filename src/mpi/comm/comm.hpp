@@ -18,7 +18,6 @@
 namespace tidelock::mpi {
 
 inline constexpr ContextId kNoContext = 0;
-inline constexpr ContextId kWorldContext = 1;
 inline constexpr ContextId kParentlessContext = 2;  // for constructors that take only groups
 
 struct Topology;

@@ -16,7 +16,7 @@ HandleTable<MPI_Group, const Group> groups{MPI_GROUP_NULL, MPI_ERR_GROUP, "group
 }  // namespace
 
 GroupPtr Group::world() {
-  static const GroupPtr kWorld = strided(0, static_cast<int>(port::world_size()));
+  static const GroupPtr kWorld = strided(port::world_start(), static_cast<int>(port::world_size()));
   return kWorld;
 }
 

@@ -29,7 +29,7 @@ Ballot meet_remote_leader(const Comm& team, std::uint64_t name, const Comm& brid
   std::ranges::copy(local.members(), std::back_inserter(mine));
   // They outlive a revocation, so that the other leader's call meets this one and not the next.
   const auto receive = message::Letter<message::Receive>::post(
-      from, std::vector<std::uint64_t>(port::world_size() + 2));
+      from, std::vector<std::uint64_t>(port::ranks_so_far() + 2));
   const auto send = message::Letter<message::Send>::post(to, mine);
   const auto swapped = [&] { return receive->done() && send->done(); };
   message::wait_for(*receive, [&] { return swapped() || port::revoked(team.context); });

@@ -136,10 +136,12 @@ Guard::Attempt set_lock_around(int fd, int type, ByteSpan bytes, Guard::Need nee
 std::optional<Rank> stopped_holder(const Storage& storage, Patience patience) {
   const port::Entry entry;
   port::poll();
-  for (Rank rank = 0; rank < port::world_size(); ++rank) {
-    if (is_stopped(rank, patience) && conflicts(storage.fd(), F_WRLCK, badge_of(rank))) return rank;
-  }
-  return std::nullopt;
+  std::optional<Rank> found;
+  port::for_each_in_family([&](Rank rank) {
+    if (!found && is_stopped(rank, patience) && conflicts(storage.fd(), F_WRLCK, badge_of(rank)))
+      found = rank;
+  });
+  return found;
 }
 
 void refuse_stopped_holder(const Storage& storage) {

@@ -13,7 +13,7 @@ namespace {
 
 // Where Yama restricts such copies, allows them to the descendants of this machine's engine.
 std::uint64_t open_to_neighbours() {
-  if (port::world_size() > 1) prctl(PR_SET_PTRACER, getpgrp());
+  if (port::ranks_so_far() > 1) prctl(PR_SET_PTRACER, getpgrp());
   return getpid();
 }
 

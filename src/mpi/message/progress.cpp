@@ -104,8 +104,10 @@ class Dispatcher final : public port::Listener {
   void on_news() override {
     ++news_count;
     detail::cut_off_ranks.clear();
-    for (Rank rank = 0; rank < port::world_size(); ++rank) {
-      if (port::cut_off(rank) && !port::failed(rank)) detail::cut_off_ranks.push_back(rank);
+    if (port::lost_majority()) {
+      port::for_each_in_family([](Rank rank) {
+        if (port::cut_off(rank) && !port::failed(rank)) detail::cut_off_ranks.push_back(rank);
+      });
     }
     sender.on_news();
     receiver.on_news();

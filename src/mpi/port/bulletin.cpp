@@ -47,11 +47,12 @@ bool silent(Rank rank) {
 }
 
 bool may_have_been_silent_since(Time when) {
-  for (Rank rank = 0; rank < world_size(); ++rank) {
+  bool found = false;
+  for_each_in_family([&](Rank rank) {
     const auto heard = silence_heard_at.find(machine_of(rank));
-    if (heard != silence_heard_at.end() && heard->second >= when && !failed(rank)) return true;
-  }
-  return false;
+    found |= heard != silence_heard_at.end() && heard->second >= when && !failed(rank);
+  });
+  return found;
 }
 
 void note_silence(const wire::Silence& silence) {

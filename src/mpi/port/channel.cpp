@@ -47,7 +47,7 @@ wire::Attach identify() {
   if (channel.shares_pids) return {getpid()};
   struct flock lock {};
   lock.l_type = F_WRLCK;
-  lock.l_start = static_cast<off_t>(wire::mailbox_start(channel.index));
+  lock.l_start = static_cast<off_t>(wire::mailbox_start(channel.slot));
   lock.l_len = 1;
   checked(fcntl(channel.arena, F_SETLK, &lock), "locking the mailbox");
   return {};
@@ -67,15 +67,14 @@ void attach() {
   channel.bell = descriptor_in(wire::kBellVariable);
   unsetenv(wire::kRankVariable);
 
-  const Mapping head(channel.arena, 0, sizeof(wire::MachinePage), Mapping::Use::kNeeded);
-  if (head.as<wire::MachinePage>()->version != wire::kArenaVersion) {
+  channel.page = map_for_good<wire::MachinePage>(0, sizeof(wire::MachinePage));
+  if (channel.page->version != wire::kArenaVersion) {
     throw std::runtime_error("this MPI library and mpiexec come from different Tidelock versions");
   }
-  channel.page = map_for_good<wire::MachinePage>(
-      0, wire::MachinePage::bytes_for(head.as<wire::MachinePage>()->ranks));
-  channel.index = index_of(channel.rank);
+  find_own_world();
+  channel.slot = slot_of(channel.rank);
   auto* mailbox =
-      map_for_good<wire::Mailbox>(wire::mailbox_start(channel.index), sizeof(wire::Mailbox));
+      map_for_good<wire::Mailbox>(wire::mailbox_start(channel.slot), sizeof(wire::Mailbox));
   if (mailbox->outbox.published.load() != 0) {
     throw std::runtime_error(formatted("rank {} has already run an MPI program", channel.rank));
   }
@@ -90,14 +89,7 @@ void attach() {
 }
 
 Rank my_rank() { return channel.rank; }
-Rank world_size() { return channel.page->ranks; }
-MachineId machine_of(Rank rank) { return channel.page->machine_of()[rank]; }
 std::string machine_name() { return channel.page->name.data(); }
-
-std::size_t index_of(Rank rank) {
-  const MachineId* machines = channel.page->machine_of();
-  return std::count(machines, machines + rank, machines[rank]);
-}
 
 void call_engine() {
   channel.hurried = channel.outbox.position();

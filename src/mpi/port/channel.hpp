@@ -15,7 +15,7 @@ struct Channel {
   int arena = -1;
   int bell = -1;
   wire::MachinePage* page = nullptr;
-  std::size_t index = 0;  // among its machine's ranks
+  SlotId slot{};
   wire::Mailbox* mailbox = nullptr;
   wire::WorkerState* worker = nullptr;
   wire::QueueWriter<> outbox;
@@ -27,8 +27,8 @@ struct Channel {
 
 inline Channel channel;
 
-// The rank's number among those of its machine.
-std::size_t index_of(Rank rank);
+void find_own_world();
+SlotId slot_of(Rank rank);
 
 void wait_for_space(std::size_t bytes);
 // Makes the engine read all that is published now, and not at its next tick.

@@ -19,8 +19,7 @@ constexpr std::uint32_t kInCell = ~std::uint32_t{0};
 
 // Another rank of this machine, or this one.
 struct Neighbour {
-  explicit Neighbour(Rank world_rank)
-      : rank(world_rank), mailbox_start(wire::mailbox_start(index_of(rank))) {
+  explicit Neighbour(Rank id) : rank(id), mailbox_start(wire::mailbox_start(slot_of(rank))) {
     try {
       mapping = Mapping(channel.arena, mailbox_start, sizeof(Mailbox));
     } catch (const std::system_error&) {

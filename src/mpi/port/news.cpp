@@ -27,11 +27,13 @@ struct Heard {
 // Never destroyed: programs call MPI_Finalize from exit handlers.
 Heard& heard = *new Heard;
 
-bool has_met(Rank rank, Fate fate) { return !heard.fates.empty() && heard.fates[rank] >= fate; }
+bool has_met(Rank rank, Fate fate) {
+  return rank < heard.fates.size() && heard.fates[rank] >= fate;
+}
 
 void hear_fate(Rank rank, Fate fate) {
   if (has_met(rank, fate)) return;
-  heard.fates.resize(world_size());
+  heard.fates.resize(ranks_so_far());
   if (std::exchange(heard.fates[rank], fate) == Fate::kAlive) heard.dead_in_order.push_back(rank);
   if (fate == Fate::kFailed) heard.failed_in_order.push_back(rank);
   heard.fresh = true;
@@ -45,9 +47,9 @@ void hear_machine(const wire::MachineChanged& change) {
   heard.machines[change.machine] = {change.reach, change.link_generation};
   heard.lost_majority |= change.reach == wire::Reach::kCutOff;
   if (change.reach != wire::Reach::kFailed) return;
-  for (Rank rank = 0; rank < world_size(); ++rank) {
+  for_each_in_family([&](Rank rank) {
     if (machine_of(rank) == change.machine) hear_fate(rank, Fate::kFailed);
-  }
+  });
 }
 
 }  // namespace

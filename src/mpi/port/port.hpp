@@ -2,6 +2,7 @@
 // Everything here is called with the library lock held.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -20,7 +21,12 @@ void finalize();
 [[noreturn]] void abort_job(int status, std::string_view reason, bool follows_death);
 
 Rank my_rank();
+// Its world has the ranks from world_start() on.
+Rank world_start();
 Rank world_size();
+Rank ranks_so_far();  // of the job, in all worlds
+// The ranks with which it could communicate, in order.
+void for_each_in_family(const std::function<void(Rank)>& visit);
 MachineId machine_of(Rank rank);
 std::string machine_name();
 

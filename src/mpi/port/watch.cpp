@@ -36,10 +36,10 @@ void wait_for_write(ContextId window) {
 }
 
 wire::Mailbox& mailbox_of(Rank owner) {
-  if (mailboxes.empty()) mailboxes.resize(world_size());
+  if (owner >= mailboxes.size()) mailboxes.resize(ranks_so_far());
   std::unique_ptr<Mapping>& mailbox = mailboxes[owner];
   if (!mailbox) {
-    mailbox = std::make_unique<Mapping>(channel.arena, wire::mailbox_start(index_of(owner)),
+    mailbox = std::make_unique<Mapping>(channel.arena, wire::mailbox_start(slot_of(owner)),
                                         offsetof(wire::Mailbox, watched) + wire::kCacheLine,
                                         Mapping::Use::kNeeded);
   }

@@ -11,7 +11,7 @@ using Answer = LocalGate::Answer;
 LocalGate::LocalGate(const wire::Geometry& window, void* own)
     : mapping_(channel.arena, window.gate.gate, sizeof(wire::Gate)),
       gate_(*mapping_.as<wire::Gate>()),
-      user_(gate_, window.gate, channel.index),
+      user_(gate_, window.gate, number_of(channel.slot)),
       window_offset_(window.gate.window),
       window_bytes_(window.size),
       unit_(window.unit),

@@ -101,7 +101,7 @@ void seek_gate(Access& access, bool direct, void* own_base) {
   try {
     const wire::Geometry answer = ask(access, wire::Mode::kShared, wire::Topic::kGate).geometry;
     const wire::GateAddress& address = answer.gate;
-    if (address.token == 0 || port::channel.index >= address.seats) return;
+    if (address.token == 0 || number_of(port::channel.slot) >= address.seats) return;
     // Where the engine must make the operations, a lock that travels with them costs nothing.
     if (direct || address.window != 0) {
       access.gate.emplace(answer, own_base);
