@@ -24,6 +24,14 @@ void Machine::world_added(WorldId world, const EarlierNews& missed) {
   host_.prepare_world(world);
   data_.add_ranks(directory_.world(world).end);
   post([=, this] {
+    const WorldEntry& entry = directory_.world(world);
+    // Ranks take a machine's failure for that of the ranks that they know to be on it.
+    std::set<MachineId> homes;
+    for (Rank rank = entry.first; rank < entry.end; ++rank)
+      homes.insert(directory_.machine_of(rank));
+    for (const MachineId home : homes) {
+      if (is_final(peers_[home].state)) tell_family(entry.family, *peers_[home].told);
+    }
     if (add_local_ranks(world)) catch_up(world, missed);
     host_.world_started(world);
   });
@@ -81,6 +89,7 @@ void Machine::forget_ranks() {
   std::erase_if(heard_out_, is_obsolete);
   std::erase_if(pending_failures_, [&](const auto& each) { return is_obsolete(each.first); });
   data_.ends().forget();
+  data_.ranks().retire();
 }
 
 }  // namespace tidelock::protocol

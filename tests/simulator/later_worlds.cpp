@@ -187,6 +187,9 @@ void LaterWorlds::job_ended(Node& node, const Verdict& verdict) {
     require(!verdict.all_ended || !each.is_alive() || is_out(home) || is_out(asker),
             "m{} took the job for complete while rank {} ran", node.id, each.rank);
   }
+  int servers = 0;
+  node.machine().data().ranks().each([&](const auto& /*rank*/) { ++servers; });
+  world_.statistics.note("servers at work at the end", servers);
   world_.statistics.note("news kept at the end",
                          static_cast<double>(node.membership().news_kept()));
   world_.statistics.note("ends kept at the end",

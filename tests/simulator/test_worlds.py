@@ -24,10 +24,11 @@ def test_worlds_come_and_go_amid_faults_and_break_no_promise(mpi, first):
 
 
 @pytest.mark.parametrize("machines", [2, 9])
-def test_a_series_of_worlds_starts_quickly_and_leaves_no_news_behind(mpi, machines):
+def test_a_series_of_worlds_starts_quickly_and_leaves_nothing_behind(mpi, machines):
     output = simulate(mpi, "series", "--machines", machines, "--trials", 100)
     assert figure(output, "worlds started") == 100
     assert figure(output, "statuses of worlds checked") == 100 * machines
     assert figure(output, "world started after, s", "most") < 0.1
     assert figure(output, "news kept at the end", "most") == 0
+    assert figure(output, "servers at work at the end", "most") == 1  # of the first world
     assert figure(output, "ends kept at the end", "most") == 0

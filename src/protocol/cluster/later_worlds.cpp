@@ -171,7 +171,7 @@ void LaterWorlds::hear(WorldId id, const WorldReport& report) {
 // News may come later than the heartbeats which show that it was sent, so the grace is given again.
 void LaterWorlds::tick(Time now) {
   for (auto& [id, world] : running_) {
-    if (!world.is_here || world.abort) continue;
+    if (!world.is_here || world.abort || world.watch.all_finalized()) continue;
     const std::optional<Verdict> loss = world.watch.overdue_loss(gossip_, now);
     world.overdue_since = loss ? std::optional(world.overdue_since.value_or(now)) : std::nullopt;
     if (loss && now - *world.overdue_since >= timing::kHandlerGrace) abort(id, *loss, now);

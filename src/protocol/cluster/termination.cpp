@@ -82,7 +82,7 @@ void Termination::tick(Time now) {
        closes_.pop_front()) {
     gossip_.learn({NewsItem::Kind::kCrashed, closes_.front().first}, now);
   }
-  if (!is_running()) return;
+  if (!is_running() || (all_finalized() && !later_.keep_job_going())) return;
   if (const auto verdict = first_.overdue_loss(gossip_, now)) end_job(*verdict, true, now);
 }
 

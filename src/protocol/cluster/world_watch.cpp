@@ -39,7 +39,7 @@ void WorldWatch::follow(const Gossip& gossip, Time now) {
 std::optional<Verdict> WorldWatch::overdue_loss(const Gossip& gossip, Time now) const {
   const Roster& roster = gossip.roster();
   const WorldProgress& progress = judge.progress();
-  if (!loss_clock_ || all_finalized_ || progress.tolerant) return std::nullopt;
+  if (!loss_clock_ || progress.tolerant) return std::nullopt;
   if (!roster.has_majority() && roster.cut_off().none()) return std::nullopt;
   // A program that has yet to communicate may be reading its input, and set its handler afterwards.
   const bool is_starting = progress.initialized && !progress.communicates;

@@ -49,7 +49,7 @@ void DataPath::flush(Turn& turn) {
 
 void DataPath::tick(Turn& turn) {
   // What a rank has not hurried leaves all the same.
-  for (const auto& each : ranks_.all()) outboxes_.drain(turn, each->rank, Reach::kUntilCongested);
+  ranks_.each([&](const auto& each) { outboxes_.drain(turn, each.rank, Reach::kUntilCongested); });
   turn.now = context_.clock.now();
   relays_.tick(turn.now.running);
   for (SharedLink* shared : links_.all()) tick_link(turn, *shared);

@@ -33,11 +33,11 @@ void Fences::fence_off_window(Turn& turn, ContextId context) {
   const End end{End::Of::kWindow, context};
   if (ends_.knows(end)) return;
   bool is_window = false;
-  for (const auto& each : ranks_.all()) {
-    ranks_.with_server(turn, each->rank, [&](Server& server) {
-      is_window |= server.revoke_window(each->rank, context);
+  ranks_.each([&](const LocalRank& each) {
+    ranks_.with_server(turn, each.rank, [&](Server& server) {
+      is_window |= server.revoke_window(each.rank, context);
     });
-  }
+  });
   if (is_window) ends_.add(end);
 }
 

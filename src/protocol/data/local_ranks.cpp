@@ -7,16 +7,31 @@ LocalRanks::LocalRanks(const ServerSupport& support, Handlers& handlers, Chores&
       support_(support),
       chores_(chores),
       ranks_(0, context_.directory.machine(context_.self).slots),
-      index_of_(0, context_.directory.ranks()) {
+      index_of_(0, context_.directory.ranks()),
+      in_service_(0, context_.directory.machine(context_.self).slots) {
   handlers.mail.add(wire::Kind::kIntent, std::bind_front(&LocalRanks::mail_server, this));
 }
 
 void LocalRanks::add_ranks(std::size_t total) {
+  const std::lock_guard lock(service_mutex_);
+  std::size_t gap = 0;
   index_of_.grow_to(total, [&](Rank rank, std::uint32_t& index) {
     if (!context_.is_local(rank)) return;
     index = static_cast<std::uint32_t>(ranks_.size());
     ranks_.push_back(std::make_unique<LocalRank>(support_, rank, index));
+    while (gap < in_service_.size() && in_service_[gap].load() != nullptr) ++gap;
+    in_service_.grow_to(gap + 1);
+    in_service_[gap] = ranks_[index].get();
   });
+}
+
+void LocalRanks::retire() {
+  const Directory& directory = context_.directory;
+  const std::lock_guard lock(service_mutex_);
+  for (std::atomic<LocalRank*>& place : in_service_) {
+    const LocalRank* each = place;
+    if (each != nullptr && directory.is_forgotten(directory.world_of(each->rank))) place = nullptr;
+  }
 }
 
 // The clock is read under the lock, so no other thread acts there between a lease and its use.
@@ -52,11 +67,11 @@ void LocalRanks::with_server(Turn& turn, Rank rank, const std::function<void(Ser
 }
 
 void LocalRanks::each_server(Turn& turn, const std::function<void(Server&)>& action) {
-  for (const auto& each : ranks_) {
-    enter(turn, *each);
-    action(each->server);
+  each([&](LocalRank& target) {
+    enter(turn, target);
+    action(target.server);
     leave(turn);
-  }
+  });
 }
 
 // Each thread loops its own records back, so two threads' could change places. Only an empty record

@@ -16,6 +16,15 @@ class LocalRanks {
   void add_ranks(std::size_t total);
   LocalRank& at(Rank rank) { return *ranks_[index_of_[rank]]; }
   const Table<std::unique_ptr<LocalRank>>& all() const { return ranks_; }
+  // Passes over the retired, whose families the directory has forgotten. Their entries stay, since
+  // another thread may still hold one.
+  template <class Action>
+  void each(Action action) {
+    for (const std::atomic<LocalRank*>& place : in_service_) {
+      if (LocalRank* rank = place.load(std::memory_order_acquire)) action(*rank);
+    }
+  }
+  void retire();
 
   // The turn keeps that server locked until it leaves, or enters another.
   void enter(Turn& turn, LocalRank& target);
@@ -44,7 +53,9 @@ class LocalRanks {
   const ServerSupport support_;
   Chores& chores_;
   Table<std::unique_ptr<LocalRank>> ranks_;
-  Table<std::uint32_t> index_of_;  // by rank
+  Table<std::uint32_t> index_of_;              // by rank
+  Mutex service_mutex_;                        // for changing the next
+  Table<std::atomic<LocalRank*>> in_service_;  // with gaps, which new ranks fill
 };
 
 }  // namespace tidelock::protocol::data
