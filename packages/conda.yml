@@ -13,6 +13,7 @@ dependencies:
   - python
   - fmt
   - libsodium
+  - xxhash
   - cli11
   - nlohmann_json
   - libboost-headers

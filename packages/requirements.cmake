@@ -18,6 +18,8 @@ find_package(nlohmann_json 3.10 QUIET)
 require(nlohmann_json_FOUND "nlohmann-json 3.10 or later" "nlohmann-json3-dev, json-devel")
 find_path(BOOST_HEADERS boost/intrusive/list.hpp)
 require(BOOST_HEADERS "Boost's headers" "libboost-dev, boost-devel")
+find_path(XXHASH_HEADERS xxhash.h)
+require(XXHASH_HEADERS "xxHash 0.8 or later" "libxxhash-dev, xxhash-devel")
 # With the static one, a built tree runs on hosts that have only the C and C++ runtimes.
 find_library(SODIUM NAMES libsodium.a sodium NAMES_PER_DIR)
 find_path(SODIUM_HEADERS sodium.h)
@@ -30,7 +32,7 @@ endif()
 
 set(THREADS_PREFER_PTHREAD_FLAG ON)
 find_package(Threads REQUIRED)
-include_directories(SYSTEM ${BOOST_HEADERS} ${SODIUM_HEADERS})
+include_directories(SYSTEM ${BOOST_HEADERS} ${SODIUM_HEADERS} ${XXHASH_HEADERS})
 # Before glibc 2.34 these were libraries of their own.
 link_libraries(Threads::Threads ${CMAKE_DL_LIBS} rt)
 include(CheckLinkerFlag)

@@ -29,6 +29,7 @@ requirements:
     - libboost-headers
     - libsodium
     - nlohmann_json
+    - xxhash
   run:
     - bash
   # Every MPI has the same file names.

@@ -5,6 +5,7 @@
 #include "base/format.hpp"
 #include "launch/system/command.hpp"
 #include "launch/tool/actions.hpp"
+#include "launch/tool/checkpoints.hpp"
 #include "launch/tool/status.hpp"
 #include "launch/watch/words.hpp"
 
@@ -104,12 +105,20 @@ int run(int argc, char** argv) {
       ->check(CLI::Range(0.0, 1e6));
   inject->callback([&] { fmt::print("{}\n", inject_fault(contact_job(choice), fault)); });
 
+  std::string folder;
+  bool whole = true;
+  CLI::App* checkpoints =
+      app.add_subcommand("checkpoints", "List and verify what a checkpoint folder holds");
+  checkpoints->add_option("folder", folder, "As given to mpiexec --checkpoint-dir")->required();
+  checkpoints->add_flag("--json", as_json, "Print JSON");
+  checkpoints->callback([&] { whole = show_checkpoints(folder, as_json); });
+
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }
-  return 0;
+  return whole ? 0 : 1;
 }
 
 }  // namespace

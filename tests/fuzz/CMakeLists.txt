@@ -1,6 +1,6 @@
 # The fuzzers need Clang and instrumented libraries, so test_fuzz.py builds them in a folder of their
 # own. Other builds compile them without linking, which is what the linters need.
-foreach(input datagrams frames records)
+foreach(input datagrams folders frames records)
   if(TIDELOCK_SANITIZE MATCHES "fuzzer")
     add_executable(fuzz_${input} ${input}.cpp)
     target_link_options(fuzz_${input} PRIVATE -fsanitize=fuzzer)

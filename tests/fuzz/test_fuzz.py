@@ -4,7 +4,7 @@ import pytest
 
 from harness.launcher import ROOT
 
-FUZZERS = ["fuzz_datagrams", "fuzz_frames", "fuzz_records"]
+FUZZERS = ["fuzz_datagrams", "fuzz_folders", "fuzz_frames", "fuzz_records"]
 
 
 @pytest.mark.computing

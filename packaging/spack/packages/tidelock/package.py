@@ -35,6 +35,7 @@ class Tidelock(CMakePackage):
     depends_on("cli11@2.1:", type="build")
     depends_on("fmt@8:", type="build")
     depends_on("nlohmann-json@3.10:", type="build")
+    depends_on("xxhash@0.8:", type="build")
     depends_on("libsodium")
 
     requires("platform=linux")

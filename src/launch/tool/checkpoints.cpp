@@ -1,0 +1,86 @@
+#include "launch/tool/checkpoints.hpp"
+
+#include <fmt/chrono.h>
+
+#include <set>
+
+#include "base/format.hpp"
+#include "engine/disk/folder.hpp"
+#include "launch/link/json.hpp"
+#include "launch/system/user_error.hpp"
+#include "protocol/disk/contents.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+namespace disk = protocol::disk;
+
+Json describe(const disk::Name& name, const disk::Entry& entry, const Strings& errors) {
+  std::uint64_t bytes = 0;
+  for (const disk::Location& segment : entry.segments) bytes += segment.size;
+  return {{"name", name.text()}, {"step", entry.step},          {"ranks", entry.segments.size()},
+          {"bytes", bytes},      {"written", entry.written_at}, {"whole", errors.empty()}};
+}
+
+// A running job may replace or move a checkpoint while it is read. That is no damage.
+std::optional<disk::Entry> verify_latest(disk::Files& files, const disk::Name& name,
+                                         disk::Entry entry, Strings& errors) {
+  while (!(errors = verify(files, entry)).empty()) {
+    const std::optional<disk::Catalog> now = read_contents(files).catalog;
+    if (now && !now->entries.contains(name)) return std::nullopt;
+    if (!now || now->entries.at(name) == entry) break;
+    entry = now->entries.at(name);
+  }
+  return entry;
+}
+
+Json inspect(disk::Files& files) {
+  const disk::Contents contents = read_contents(files);
+  if (contents.is_new()) {
+    throw UserError(
+        formatted("{} is not a checkpoint folder: it has no catalog", files.path_of("")));
+  }
+  Json checkpoints = Json::array();
+  std::set<std::string> damage;
+  for (const auto& [name, error] : contents.errors) damage.insert(error.what());
+  for (const std::string& name : files.list()) {
+    if (!name.starts_with(disk::kDamagedPrefix)) continue;
+    damage.insert(files.path_of(name) +
+                  " is a damaged copy that a job has replaced; it may be deleted");
+  }
+  for (const auto& [name, listed] : contents.catalog.value_or(disk::Catalog{}).entries) {
+    Strings errors;
+    const auto entry = verify_latest(files, name, listed, errors);
+    if (!entry) continue;
+    checkpoints.push_back(describe(name, *entry, errors));
+    damage.insert(errors.begin(), errors.end());
+  }
+  return {{"checkpoints", checkpoints}, {"damage", damage}};
+}
+
+std::string as_table(const Json& checkpoints) {
+  static constexpr const char* kRow = "{:<24} {:>10} {:>6} {:>14}  {:<19}  {}\n";
+  std::string table = formatted(kRow, "NAME", "STEP", "RANKS", "BYTES", "WRITTEN", "STATE");
+  for (const Json& each : checkpoints) {
+    const auto time = each.at("written").get<std::time_t>();
+    std::tm local{};
+    table += formatted(kRow, to_text(each.at("name")), each.at("step").dump(),
+                       each.at("ranks").dump(), each.at("bytes").dump(),
+                       localtime_r(&time, &local) != nullptr ? formatted("{:%F %T}", local) : "",
+                       each.at("whole") ? "whole" : "damaged");
+  }
+  return table;
+}
+
+}  // namespace
+
+bool show_checkpoints(const std::string& path, bool as_json) {
+  engine::Folder folder(path);
+  const Json found = inspect(folder);
+  fmt::print("{}", as_json ? to_text(found, 2) + "\n" : as_table(found.at("checkpoints")));
+  std::fflush(stdout);
+  for (const std::string text : found.at("damage")) fmt::print(stderr, "tidelock: {}\n", text);
+  return found.at("damage").empty();
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,49 @@
+// The catalog lists every checkpoint of a folder, and where its segments are. Replacing it is what
+// stores or drops one. docs/checkpoint-format.md describes the bytes, and every release must read
+// them.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/disk/pack.hpp"
+#include "wire/checkpoint.hpp"
+
+namespace tidelock::protocol::disk {
+
+using Name = wire::CheckpointName;
+
+// Tells one save from every other. Later saves of a name have higher ones.
+struct SaveId {
+  std::uint64_t job = 0;
+  std::uint64_t serial = 0;
+
+  explicit operator bool() const { return serial != 0; }
+  auto operator<=>(const SaveId&) const = default;
+};
+
+struct Entry {
+  SaveId save;
+  std::int64_t step = 0;
+  std::int64_t written_at = 0;     // in seconds since 1970
+  std::vector<Location> segments;  // by rank in the window
+
+  bool operator==(const Entry&) const = default;
+};
+
+struct Catalog {
+  static constexpr std::uint64_t kVersion = 1;
+  static constexpr std::uint64_t kFirstSerial = 1;  // of the empty one that a folder starts with
+
+  std::uint64_t serial = kFirstSerial;
+  std::map<Name, Entry> entries;
+
+  std::set<PackId> packs() const;
+  bool operator==(const Catalog&) const = default;
+};
+
+std::vector<std::byte> encode(const Catalog& catalog);
+// Throws FileError, which names `path`.
+Catalog decode(Bytes bytes, const std::string& path);
+
+}  // namespace tidelock::protocol::disk

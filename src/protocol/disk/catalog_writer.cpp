@@ -1,0 +1,146 @@
+#include "protocol/disk/catalog_writer.hpp"
+
+#include <cerrno>
+
+#include "base/format.hpp"
+#include "protocol/disk/repack.hpp"
+
+namespace tidelock::protocol::disk {
+
+namespace {
+
+// It is copied, since only a rename from the subfolder is sure to fail once the tenure is over.
+void keep_aside(Files& files, const std::string& name, const std::string& copy_name) {
+  const std::vector<std::byte> bytes = read_whole(files, name);
+  files.remove(copy_name);
+  const auto copy = files.create(copy_name);
+  copy->append(bytes);
+  copy->sync();
+}
+
+}  // namespace
+
+std::uint32_t next_job_number(Files& files) {
+  std::uint32_t last = 0;
+  for (const std::string& name : files.list()) {
+    if (const auto tenure = tenure_named(name)) last = std::max(last, tenure->job);
+    if (const auto pack = pack_named(name)) last = std::max(last, pack->tenure.job);
+  }
+  // A pack that is missing keeps its name, so that no new one is taken for it.
+  for (const PackId& pack : read_contents(files).packs) last = std::max(last, pack.tenure.job);
+  return last + 1;
+}
+
+// Throws if there is a later one. The last tenure's subfolder is never removed.
+std::vector<Tenure> CatalogWriter::earlier_tenures() {
+  std::vector<Tenure> earlier;
+  for (const std::string& name : files_.list()) {
+    const Tenure other = tenure_named(name).value_or(tenure_);
+    if (other < tenure_) earlier.push_back(other);
+    if (other <= tenure_) continue;
+    right_ = std::max(right_,
+                      other.job == tenure_.job ? Right::kPassedOnInJob : Right::kPassedToOtherJob);
+  }
+  if (right_ != Right::kHeld) throw FileError(files_.path_of(""), FileError::kTakenOver);
+  return earlier;
+}
+
+// Renaming it would not do: an NFS client would go on using it under its old name.
+void CatalogWriter::remove_subfolder(Tenure tenure) {
+  constexpr int kTries = 8;  // its writer may be adding a file just now
+  for (int tries = 1;; ++tries) {
+    for (const char* copy : kCatalogNames) files_.remove(name_of(tenure) + "/" + copy);
+    try {
+      return files_.remove(name_of(tenure));
+    } catch (const FileError& error) {
+      if (error.code() != ENOTEMPTY || tries == kTries) throw;
+    }
+  }
+}
+
+void CatalogWriter::open() {
+  if (catalog_) return;
+  earlier_tenures();
+  try {
+    files_.make_folder(name_of(tenure_));
+  } catch (const FileError& error) {
+    if (error.code() != EEXIST) throw;
+  }
+  // Of two that open at once, one sees the other, since each has made its subfolder before it
+  // looks.
+  const std::vector<Tenure> earlier = earlier_tenures();
+  files_.sync_names();
+  for (const Tenure other : earlier) remove_subfolder(other);
+  files_.sync_names();
+
+  Contents contents = read_contents(files_);
+  if (contents.is_new()) return replace({});
+  if (!contents.catalog) throw FileError(contents.errors.begin()->second);
+  for (const auto& [name, error] : contents.errors) {
+    warnings_.push_back(formatted("{}, but the other copy is whole", error.what()));
+    if (error.code() == FileError::kDamaged) damaged_ = name;
+  }
+  catalog_ = std::move(contents.catalog);
+  in_both_ = contents.in_both;
+  listed_ = std::move(contents.packs);
+}
+
+void CatalogWriter::commit(const std::vector<Change>& changes) {
+  open();
+  earlier_tenures();
+  if (changes.empty() && in_both_) return;
+  Catalog next = *catalog_;
+  for (const auto& [name, entry] : changes) {
+    if (entry) {
+      (next.entries[name] = *entry).written_at = files_.seconds_since_1970();
+    } else {
+      next.entries.erase(name);
+    }
+  }
+  if (next == *catalog_ && in_both_) return;
+  repack(files_, next, {tenure_, PackId::kRepacked, ++repacked_}, unreadable_);
+  next.serial = ++catalog_->serial;  // a failed one's is not used again
+  try {
+    replace(std::move(next));
+  } catch (const FileError&) {
+    earlier_tenures();  // which has the better reason, if the subfolder is gone
+    throw;
+  }
+}
+
+// Whatever needs space comes first, so that a full disk changes neither copy.
+void CatalogWriter::replace(Catalog next) {
+  const std::vector<std::byte> bytes = encode(next);
+  const auto draft_of = [&](const char* copy) { return name_of(tenure_) + "/" + copy; };
+  for (const char* copy : kCatalogNames) files_.remove(draft_of(copy));
+  for (const char* copy : kCatalogNames) {
+    const auto file = files_.create(draft_of(copy));
+    file->append(bytes);
+    file->sync();
+  }
+  if (damaged_) {
+    const auto copy = formatted("{}{}-{}", kDamagedPrefix, tenure_.job, tenure_.term);
+    keep_aside(files_, *std::exchange(damaged_, std::nullopt), copy);
+  }
+  in_both_ = false;
+  listed_.merge(next.packs());
+  for (const char* copy : kCatalogNames) files_.rename(draft_of(copy), copy);
+  files_.sync_names();
+  in_both_ = true;
+  listed_ = next.packs();
+  catalog_ = std::move(next);
+}
+
+void CatalogWriter::sweep(const std::function<bool(const PackId&)>& is_spent) {
+  for (const std::string& name : files_.list()) {
+    const auto pack = pack_named(name);
+    if (!pack || listed_.contains(*pack)) continue;
+    // Without a catalog, it knows only that it has listed none of its own.
+    const bool unwanted = pack->tenure == tenure_
+                              ? pack->source == PackId::kRepacked || is_spent(*pack)
+                              : pack->tenure < tenure_ && catalog() != nullptr;
+    if (unwanted) files_.remove(name);
+  }
+}
+
+}  // namespace tidelock::protocol::disk

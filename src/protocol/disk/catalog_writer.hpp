@@ -1,0 +1,64 @@
+// The one who may replace a folder's catalog, for one tenure. It blocks, so a disk thread runs it.
+//
+// A catalog is prepared in the tenure's own subfolder, and renamed into place. A later tenure first
+// removes that subfolder, and only then reads the catalog. So however long an earlier one sleeps,
+// it can replace nothing afterwards, and all that it deletes was in no catalog that others see.
+// That needs no clock and no lock.
+#pragma once
+
+#include <functional>
+
+#include "protocol/disk/contents.hpp"
+
+namespace tidelock::protocol::disk {
+
+// Higher than any in the folder. It is the job's that makes the subfolder of its first term.
+std::uint32_t next_job_number(Files& files);
+
+class CatalogWriter {
+ public:
+  enum class Right : std::uint8_t { kHeld, kPassedOnInJob, kPassedToOtherJob };
+
+  // What a name is to have: an entry, or none.
+  struct Change {
+    Name name;
+    std::optional<Entry> entry;
+  };
+
+  CatalogWriter(Files& files, Tenure tenure) : files_(files), tenure_(tenure) {}
+
+  // Takes the folder over, unless it has. A new one gets its first catalog. Throws FileError.
+  void open();
+  // Once this returns, the catalog with these changes survives a power cut and the loss of any one
+  // file. After a FileError the folder has all of them or none, and catalog() has none.
+  void commit(const std::vector<Change>& changes);
+  // Deletes the packs that no catalog lists or will. Of those that this tenure's machines wrote, it
+  // deletes only what `is_spent`.
+  void sweep(const std::function<bool(const PackId&)>& is_spent);
+
+  // Null unless the folder is open, and was this tenure's at the last look.
+  const Catalog* catalog() const {
+    return right_ == Right::kHeld && catalog_ ? &*catalog_ : nullptr;
+  }
+  Right right() const { return right_; }
+  // What was wrong with a copy of the catalog that the other has made up for.
+  std::vector<std::string> take_warnings() { return std::exchange(warnings_, {}); }
+
+ private:
+  std::vector<Tenure> earlier_tenures();
+  void remove_subfolder(Tenure tenure);
+  void replace(Catalog next);
+
+  Files& files_;
+  const Tenure tenure_;
+  Right right_ = Right::kHeld;
+  std::optional<Catalog> catalog_;
+  bool in_both_ = false;                // each copy is catalog_, and is synced
+  std::set<PackId> listed_;             // by any catalog that a power cut might leave
+  std::optional<std::string> damaged_;  // a copy that is to be kept aside before it is replaced
+  std::vector<std::string> warnings_;
+  std::uint32_t repacked_ = 0;
+  std::set<PackId> unreadable_;
+};
+
+}  // namespace tidelock::protocol::disk

@@ -1,0 +1,48 @@
+#include "protocol/disk/contents.hpp"
+
+#include <algorithm>
+#include <cerrno>
+
+namespace tidelock::protocol::disk {
+
+Contents read_contents(Files& files) {
+  // Before the copies are read, since a folder's first pack comes after both.
+  const bool has_packs = std::ranges::any_of(
+      files.list(), [](const std::string& name) { return pack_named(name).has_value(); });
+  Contents contents;
+  for (const char* name : kCatalogNames) {
+    try {
+      Catalog copy = decode(read_whole(files, name), files.path_of(name));
+      contents.packs.merge(copy.packs());
+      contents.in_both = contents.catalog == copy;
+      if (!contents.catalog || copy.serial > contents.catalog->serial) {
+        contents.catalog = std::move(copy);
+      }
+    } catch (const FileError& error) {
+      if (error.code() == FileError::kLaterVersion) throw;
+      contents.errors.emplace(name, error);
+    }
+  }
+  // The job that began the folder may have been killed before it had made both.
+  if (contents.catalog ? contents.catalog->serial == Catalog::kFirstSerial : !has_packs) {
+    std::erase_if(contents.errors, [](const auto& each) { return each.second.code() == ENOENT; });
+  }
+  return contents;
+}
+
+std::vector<std::string> verify(Files& files, const Entry& entry) {
+  std::map<PackId, std::string> errors;
+  for (const Location& segment : entry.segments) {
+    try {
+      SegmentReader(files, segment).for_each_extent([](Bytes) {});
+    } catch (const FileError& error) {
+      errors.emplace(segment.pack, error.what());
+    }
+  }
+  std::vector<std::string> texts;
+  texts.reserve(errors.size());
+  for (const auto& [pack, text] : errors) texts.push_back(text);
+  return texts;
+}
+
+}  // namespace tidelock::protocol::disk

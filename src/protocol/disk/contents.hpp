@@ -1,0 +1,25 @@
+// What a checkpoint folder holds, going by the two copies of its catalog. Reading changes nothing.
+#pragma once
+
+#include "protocol/disk/catalog.hpp"
+
+namespace tidelock::protocol::disk {
+
+struct Contents {
+  // The later of the copies that are whole. None if the folder is new, or if it cannot be known.
+  std::optional<Catalog> catalog;
+  bool in_both = false;    // the copies are the same
+  std::set<PackId> packs;  // that either lists
+  // Of each copy that should be whole and is not, by its name.
+  std::map<std::string, FileError> errors;
+
+  bool is_new() const { return !catalog && errors.empty(); }
+};
+
+// Throws FileError if the folder cannot be listed, or is from a later release.
+Contents read_contents(Files& files);
+
+// Reads every byte of the checkpoint, and returns what is wrong with each file that is at fault.
+std::vector<std::string> verify(Files& files, const Entry& entry);
+
+}  // namespace tidelock::protocol::disk
