@@ -187,3 +187,8 @@ def restore(win: MPI.Win, name: str) -> int:
 def drop_checkpoint(name: str) -> None:
     """Frees the checkpoint of that name, if there is one."""
     _check(_library["MPIX_Checkpoint_drop"](_name(name)))
+
+
+def sync_checkpoint(name: str) -> None:
+    """Waits until every finished save of that name is in the job's checkpoint folder."""
+    _check(_library["MPIX_Checkpoint_sync"](_name(name)))

@@ -16,6 +16,7 @@
 #include "engine/local/oom_scores.hpp"
 #include "engine/net/streams.hpp"
 #include "engine/workers/crew.hpp"
+#include "protocol/checkpoint/disk.hpp"
 
 namespace tidelock::engine {
 namespace {
@@ -49,6 +50,9 @@ Fd make_bell() { return Fd(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "even
 class Loop final : public Engine, Machine::Host {
  public:
   Loop(Setup setup, Supervisor& supervisor);
+  ~Loop() {
+    if (disk_ != nullptr) disk_->leave_stores();
+  }
   Verdict run();
 
   Poller& poller() override { return poller_; }
@@ -75,6 +79,7 @@ class Loop final : public Engine, Machine::Host {
   protocol::checkpoint::Block allocate(std::size_t bytes) override {
     return allocate_for_copies(bytes);
   }
+  protocol::checkpoint::Disk* disk() override { return disk_; }
   void rank_attached(Rank rank, std::int64_t pid) override;
   void send_datagram(MachineId to, Bytes payload) override { datagrams_.send(to, payload); }
   void errands_waiting() override { eventfd_write(errand_bell_.get(), 1); }
@@ -98,6 +103,7 @@ class Loop final : public Engine, Machine::Host {
   Directory directory_{job_};
   MachineId self_;
   Supervisor& supervisor_;
+  protocol::checkpoint::Disk* disk_;
   wire::Pacing pacing_;
   std::vector<Placement> placements_;
   Poller poller_;
@@ -125,6 +131,7 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
     : job_(std::move(setup.job)),
       self_(setup.self),
       supervisor_(supervisor),
+      disk_(setup.disk),
       pacing_(pacing_for(directory_, setup.host_processes)),
       placements_(place_workers(setup.rank_processors, pacing_.crowded)),
       arena_(directory_, setup.self, pacing_),

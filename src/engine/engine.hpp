@@ -11,6 +11,7 @@
 #include "base/job.hpp"
 #include "engine/net/session.hpp"
 #include "engine/poller.hpp"
+#include "protocol/checkpoint/host.hpp"
 #include "protocol/observation.hpp"
 #include "wire/wait_notice.hpp"
 
@@ -26,6 +27,7 @@ struct Setup {
   std::size_t host_processes = 0;
   // For each of this machine's ranks in order, the processors that it is bound to, if any.
   std::vector<std::vector<int>> rank_processors;
+  protocol::checkpoint::Disk* disk = nullptr;  // if the job has a checkpoint folder
 };
 
 // The running engine, as its supervisor sees it.

@@ -3,6 +3,7 @@
 
 #include <system_error>
 
+#include "protocol/checkpoint/disk.hpp"
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
@@ -202,6 +203,22 @@ void Machine::announce_ends() {
   for (auto& [id, world] : worlds_) announce_progress(world);
 }
 
+// The job goes on until every save is written, since all its machines are needed for that.
+void Machine::follow_last_writes() {
+  LocalWorld& first = worlds_.at(kFirstWorld);
+  if (!first.all_finalized || !first.awaits_writes) return;
+  checkpoint::Disk& disk = *host_.disk();
+  disk.closing = true;
+  const auto is_cut_off = [](const Peer& peer) { return peer.state == MachineState::kCutOff; };
+  if (disk.unwritten > 0 && !is_final(state(self_)) && std::ranges::none_of(peers_, is_cut_off))
+    return;
+  // Behind the news of any save that was given up.
+  post([this, &first] {
+    first.awaits_writes = false;
+    announce_progress(first);
+  });
+}
+
 // A rank counts as ended only once its failure is announced, or the job could end without it.
 void Machine::announce_progress(LocalWorld& world) {
   LocalProgress& progress = world.progress;
@@ -212,7 +229,8 @@ void Machine::announce_progress(LocalWorld& world) {
     return &world_of(pending.end.rank) == &world;
   };
   if (std::ranges::none_of(unannounced_, is_its)) {
-    progress.all_ended = std::ranges::all_of(world.ranks, &LocalRank::ended);
+    progress.all_ended =
+        std::ranges::all_of(world.ranks, &LocalRank::ended) && !world.awaits_writes;
     progress.all_finalized = std::ranges::all_of(
         world.ranks, [](const LocalRank& rank) { return rank.finalized || rank.ended; });
   }

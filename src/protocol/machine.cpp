@@ -14,6 +14,7 @@ Machine::Machine(Directory& directory, MachineId self, std::size_t links_per_pee
       membership_(directory, self, *this, running()) {
   add_local_ranks(kFirstWorld);
   LocalWorld& first = worlds_.at(kFirstWorld);
+  first.awaits_writes = host.disk() != nullptr;
   if (first.ranks.empty()) errands_.emplace_back([this, &first] { announce_progress(first); });
 }
 
@@ -149,7 +150,11 @@ void Machine::lock_event(const LockEvent& event) {
 }
 
 void Machine::checkpoint_event(const CheckpointEvent& event) {
-  post([=, this] { host_.checkpoint_event(event); });
+  post([=, this] {
+    host_.checkpoint_event(event);
+    std::int32_t& code = worlds_.at(kFirstWorld).progress.exit_code;
+    if (event.left_unwritten && code == 0) code = LocalProgress::kSaveUnwritten;
+  });
 }
 
 void Machine::tick() {
@@ -159,6 +164,7 @@ void Machine::tick() {
   tick_peers();
   tick_pending_failures();
   tick_ranks();
+  follow_last_writes();
 }
 
 Snapshot Machine::snapshot() {

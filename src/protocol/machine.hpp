@@ -122,6 +122,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
     std::vector<LocalRank> ranks;  // in order
     LocalProgress progress;
     bool all_finalized = false;  // so they may leave MPI_Finalize
+    bool awaits_writes = false;  // of checkpoints, before it has ended here
   };
 
   struct PendingEnd {
@@ -176,6 +177,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   void tick_ranks();
   void announce_ends();
   void announce_progress(LocalWorld& world);
+  void follow_last_writes();
 
   // rank_news.cpp
   void announce_pause(LocalRank& rank, bool paused);

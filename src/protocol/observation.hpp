@@ -51,14 +51,17 @@ struct TargetSnapshot {
   std::vector<ReportSummary> reports;
 };
 
-// The number of copies of a checkpoint has changed, other than by saving it.
+// The number of copies of a checkpoint has changed, other than by saving it. Or something is wrong
+// with the checkpoint folder, and then the name may be empty.
 struct CheckpointEvent {
   std::string name;
-  std::int64_t step = 0;  // -1 if that is lost too
-  int copies = 0;         // of the segment that has fewest: 2, 1, or 0 once it is lost
+  std::int64_t step = 0;        // -1 if that is lost too
+  int copies = 0;               // of the segment that has fewest: 2, 1, or 0 once it is lost
+  std::string trouble;          // with a file, which it names
+  bool left_unwritten = false;  // at the end of the job, which therefore fails
 };
 
-// A checkpoint whose directory this machine keeps. One machine does so for each.
+// A checkpoint whose list this machine keeps. One machine does so for each.
 struct CheckpointSnapshot {
   std::string name;
   std::int64_t step = 0;

@@ -50,6 +50,11 @@ inline constexpr Time kBlocksKeptFor = 1s;   // of a checkpoint, for the next
 inline constexpr Time kCopyAgainAfter = 1s;  // when a machine had no memory for a checkpoint's copy
 static_assert(kTrimAfterDeath > std::max(kIdleAfter, 2 * kTrimEvery));
 
+// The checkpoint folder.
+inline constexpr Time kWriteEvery = 1s;        // unless somebody waits for it
+inline constexpr Time kGatherWrites = 2ms;     // for the rest of a machine's segments
+inline constexpr Time kWriteAgainAfter = 10s;  // after a failure, unless somebody waits for it
+
 // The roll call.
 inline constexpr Time kCallEvery = 200ms;
 inline constexpr Time kAskAroundAfter = 1s;

@@ -24,7 +24,7 @@ struct CheckpointName {
   alignas(8) std::array<char, kLongest + 1> bytes{};
 };
 
-enum class CheckpointTask : std::uint64_t { kSave, kRestore, kDrop };
+enum class CheckpointTask : std::uint64_t { kSave, kRestore, kDrop, kSync };
 
 enum class CheckpointOutcome : std::uint32_t {
   kNone,
@@ -36,6 +36,9 @@ enum class CheckpointOutcome : std::uint32_t {
   kFault,      // a window's memory cannot be reached
   kAbandoned,  // by a member
   kRefused,    // a member could not lock its segment
+  kNoFolder,   // the job has no checkpoint folder
+  kNoSpace,    // in that folder
+  kFileError,
 };
 
 // One rank's share of a call. The checkpoint store reads or writes its window until it gives a
@@ -52,8 +55,9 @@ struct CheckpointCall {
   std::uint32_t unused = 0;
   CheckpointName name;
 
+  bool has_window() const { return task <= CheckpointTask::kRestore; }
   bool is_sound() const {
-    return call != 0 && task <= CheckpointTask::kDrop && member < members && name.bytes.back() == 0;
+    return call != 0 && task <= CheckpointTask::kSync && member < members && name.bytes.back() == 0;
   }
 };
 

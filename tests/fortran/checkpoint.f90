@@ -17,6 +17,11 @@ program checkpoint
   field = [(i + me, i = 1, n)]
   call MPIX_Win_checkpoint(win, name, 2_MPI_COUNT_KIND**40, ierr)
   call check(ierr == MPI_SUCCESS, 'the save')
+  if (command_argument_count() > 0) then  ! it has a checkpoint folder
+    call MPIX_Checkpoint_sync(name, ierr)
+    call check(ierr == MPI_SUCCESS, 'the sync')
+    call MPI_Barrier(MPI_COMM_WORLD)
+  end if
   field = 0
   call MPIX_Win_restore(win, 'tide', step, ierr)
   call check(ierr == MPI_SUCCESS .and. step == 2_MPI_COUNT_KIND**40, 'the step')

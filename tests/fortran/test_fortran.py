@@ -152,3 +152,7 @@ def test_every_loaded_object_knows_in_place_and_bottom(mpi, tmp_path, binding):
 @LAYOUTS
 def test_checkpoint_is_saved_restored_and_dropped(mpi, machines):
     mpi.run("fortran/checkpoint", ranks=3, machines=machines)
+
+
+def test_checkpoint_is_synced(mpi, tmp_path):
+    mpi.run("fortran/checkpoint", "sync", ranks=3, options=["--checkpoint-dir", tmp_path])

@@ -32,6 +32,7 @@ if world.rank < 2:
 assert error_class_of(world.recv, None, 0) == tidelock.ERR_PROC_FAILED
 assert tidelock.restore(win, "tidé") == 1 << 40
 assert cells == saved
+assert error_class_of(tidelock.sync_checkpoint, "tidé") == MPI.ERR_UNSUPPORTED_OPERATION
 tidelock.drop_checkpoint("tidé")
 assert error_class_of(tidelock.restore, win, "tidé") == tidelock.ERR_NO_CHECKPOINT
 assert error_class_of(tidelock.checkpoint, win, "a\0b", 0) == MPI.ERR_ARG

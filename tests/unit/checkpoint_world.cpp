@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "protocol/disk/catalog_writer.hpp"
+
 namespace tidelock::protocol::checkpoint {
 namespace {
 
@@ -48,10 +50,10 @@ std::byte* CheckpointWorld::Node::send(const wire::Header& header) {
   return wire::start_record(record.extend(wire::record_bytes(header.body_bytes)), header);
 }
 
-Block CheckpointWorld::Node::allocate(std::size_t bytes) {
+Block CheckpointWorld::allocate(MachineId machine, std::size_t bytes) {
   const auto size = static_cast<std::int64_t>(bytes);
-  std::int64_t& used = world.used_[machine];
-  if (size > world.limits_[machine] - used) return nullptr;
+  std::int64_t& used = used_[machine];
+  if (size > limits_[machine] - used) return nullptr;
   used += size;
   auto* block = new std::byte[bytes];
   std::memset(block, 0xEE, bytes);
@@ -61,7 +63,8 @@ Block CheckpointWorld::Node::allocate(std::size_t bytes) {
           }};
 }
 
-CheckpointWorld::CheckpointWorld(std::uint64_t seed, MachineId machines, Rank ranks_each)
+CheckpointWorld::CheckpointWorld(std::uint64_t seed, MachineId machines, Rank ranks_each,
+                                 disk::ModelFiles* folder)
     : name(Name::of("name " + std::to_string(seed))),
       random_(seed),
       lag_(random_()),
@@ -73,6 +76,12 @@ CheckpointWorld::CheckpointWorld(std::uint64_t seed, MachineId machines, Rank ra
       lost_(machines),
       silent_(machines),
       killed_(job_.machine_of.size()) {
+  if (folder != nullptr) {
+    const std::uint32_t number = next_job_number(*folder);
+    disk::CatalogWriter(*folder, {number, 0}).open();
+    for (MachineId machine = 0; machine < machines; ++machine)
+      disks_.emplace_back(*this, *folder, number, machine);
+  }
   for (Rank rank = 0; rank < job_.machine_of.size(); ++rank) nodes_.emplace_back(*this, rank);
 }
 
@@ -110,11 +119,36 @@ bool CheckpointWorld::step() {
       node.news.pop_front();
     });
   }
+  offer_disk_work(actions, slow);
   for (ModelCall& each : calls_) offer_moves(each, actions);
   if (!slow.empty() && (actions.empty() || below(100) == 0)) actions.swap(slow);
   if (actions.empty()) return false;
   actions[below(actions.size())]();
   return true;
+}
+
+// A machine that is silent, or has been expelled, still reaches the file system.
+void CheckpointWorld::offer_disk_work(std::vector<Action>& actions, std::vector<Action>& slow) {
+  const auto offer = [&](MachineId machine, std::list<Action>& tasks) {
+    if (crashed_[machine] || tasks.empty()) return;
+    (is_slow(machine, ~Rank{1}) ? slow : actions).emplace_back([this, &tasks] {
+      const auto chosen = std::next(tasks.begin(), static_cast<int>(below(tasks.size())));
+      const Action task = std::move(*chosen);
+      tasks.erase(chosen);
+      task();
+    });
+  };
+  for (ModelDisk& each : disks_) {
+    if (!disk_is_stuck) offer(each.machine, each.tasks);
+  }
+  for (Node& node : nodes_) offer(node.machine, node.handed_over);
+}
+
+bool CheckpointWorld::close() {
+  for (ModelDisk& each : disks_) each.closing = true;
+  pass_time(timing::kTick);
+  return std::ranges::all_of(
+      disks_, [&](const ModelDisk& each) { return lost_[each.machine] || each.unwritten == 0; });
 }
 
 int CheckpointWorld::run(int most) {

@@ -7,7 +7,9 @@
 #include <list>
 #include <random>
 
+#include "protocol/checkpoint/disk.hpp"
 #include "protocol/checkpoint/store.hpp"
+#include "unit/model_files.hpp"
 
 namespace tidelock::protocol::checkpoint {
 
@@ -44,9 +46,10 @@ struct ModelCall {
 
 class CheckpointWorld {
  public:
-  CheckpointWorld(std::uint64_t seed, MachineId machines, Rank ranks_each);
+  CheckpointWorld(std::uint64_t seed, MachineId machines, Rank ranks_each,
+                  disk::ModelFiles* folder = nullptr);
 
-  // A drop has one rank, and no contents that matter.
+  // A drop or a sync has one rank, and no contents that matter.
   ModelCall& call(Task task, const std::vector<Rank>& ranks, std::vector<Contents> contents,
                   std::int64_t step = 0);
   // Returns false if nothing can happen.
@@ -66,6 +69,11 @@ class CheckpointWorld {
   MachineId registrar(std::uint32_t term) const {
     return layout_.machine_of(layout_.registrar(name, term));
   }
+  MachineId cataloguer(std::uint32_t term) const {
+    return layout_.machine_of(layout_.registrar({}, term));
+  }
+  // As when every rank has finalized. Returns whether the job could end now.
+  bool close();
   void limit_memory(MachineId machine, std::int64_t bytes) { limits_[machine] = bytes; }
 
   std::int64_t memory(MachineId machine) const { return lost_[machine] ? 0 : used_[machine]; }
@@ -75,14 +83,31 @@ class CheckpointWorld {
 
   Name name;
   std::vector<CheckpointEvent> events;
+  bool disk_is_stuck = false;
   std::int64_t records = 0;
   std::int64_t bytes_between_machines = 0;
 
  private:
+  using Action = std::function<void()>;
+
+  struct ModelDisk final : Disk {
+    ModelDisk(CheckpointWorld& its_world, disk::Files& folder, std::uint32_t number,
+              MachineId its_machine)
+        : Disk(folder, number, its_machine), world(its_world), machine(its_machine) {}
+    Block allocate(std::size_t bytes) override { return world.allocate(machine, bytes); }
+    void start(Action task, Time /*delay*/) override { tasks.push_back(std::move(task)); }
+
+    CheckpointWorld& world;
+    MachineId machine;
+    std::list<Action> tasks;
+  };
+
   struct Node final : Host {
     Node(CheckpointWorld& its_world, Rank its_rank);
     std::byte* send(const wire::Header& header) override;
-    Block allocate(std::size_t bytes) override;
+    Block allocate(std::size_t bytes) override { return world.allocate(machine, bytes); }
+    Disk* disk() override { return world.disks_.empty() ? nullptr : &world.disks_[machine]; }
+    void run_in_store(Action action) override { handed_over.push_back(std::move(action)); }
     std::uint64_t question_membership() override { return 1; }
     bool is_settled(std::uint64_t /*question*/) override { return true; }
     bool has_failed(Rank other) override { return world.killed_[other]; }
@@ -92,11 +117,12 @@ class CheckpointWorld {
     Rank rank;
     MachineId machine;
     std::deque<std::pair<MachineId, MachineState>> news;
+    std::list<Action> handed_over;
     CheckpointStore store;
   };
 
-  using Action = std::function<void()>;
-
+  Block allocate(MachineId machine, std::size_t bytes);
+  void offer_disk_work(std::vector<Action>& actions, std::vector<Action>& slow);
   bool is_slow(Rank from, Rank to) const;
   void announce(MachineId machine, MachineState state);
   void deliver(Rank from, Rank to);
@@ -115,6 +141,7 @@ class CheckpointWorld {
   std::vector<bool> lost_;
   std::vector<bool> silent_;
   std::vector<bool> killed_;
+  std::deque<ModelDisk> disks_;  // none without a folder
   std::deque<Node> nodes_;
   std::map<std::pair<Rank, Rank>, std::deque<Buffer>> queues_;
   std::list<ModelCall> calls_;

@@ -12,6 +12,7 @@
 #include "launch/agent/other_shares.hpp"
 #include "launch/agent/rank_streams.hpp"
 #include "launch/agent/uplink.hpp"
+#include "launch/folder/folder_claim.hpp"
 #include "launch/link/job_end_probe.hpp"
 #include "launch/machine/event_recorder.hpp"
 #include "launch/system/files.hpp"
@@ -100,6 +101,7 @@ class Agent {
                                          uplink_.send("input_wanted", {{"piece", piece}});
                                        }});
     dup2(open_null().get(), STDIN_FILENO);
+    if (self_ == 0 && !plan_.checkpoint_dir.empty()) begin_folder_claim(plan_);
     uplink_.reserve_spool(parts_.ranks.size());
     uplink_.send("ready", {{"can_spool", uplink_.can_spool()}, {"address", address}});
   }

@@ -30,6 +30,7 @@ EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Polle
     : clock_(clock),
       on_message_(std::move(on_message)),
       is_share_(plan.self.has_value()),
+      has_folder_(!plan.checkpoint_dir.empty()),
       ranks_left_(parts.ranks.size()) {
   command_ = parts.ranks.empty() ? Strings{} : parts.ranks[0].executable->arguments;
   Pipe lifeline = make_pipe();
@@ -143,7 +144,8 @@ void EngineProcess::keep_deadlines() {
   if (warned_at_ && !is_share_) {
     if (now - *warned_at_ >= kTimeToSave) abort_job(warning_);
   } else if (const auto since = warned_at_ ? warned_at_ : evicted_at_) {
-    if (ranks_left_ == 0 || now - *since >= kTimeToSave) finish();
+    // With a checkpoint folder, the engine may have saves to write for ranks that have ended.
+    if ((ranks_left_ == 0 && !has_folder_) || now - *since >= kTimeToSave) finish();
   }
 }
 

@@ -56,6 +56,7 @@ class EngineProcess {
   const RunningClock& clock_;
   std::function<void(const std::string&, const Json&)> on_message_;
   bool is_share_;  // no launcher hears the whole job
+  bool has_folder_;
   std::size_t ranks_left_;
   Fd lifeline_;
   pid_t pid_ = 0;

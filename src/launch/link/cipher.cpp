@@ -12,6 +12,8 @@ namespace tidelock::launch {
 namespace {
 
 constexpr std::size_t kVersionBytes = 16;
+constexpr std::size_t kKeyTagAt = engine::kAdminGreeting.size() + kVersionBytes;
+constexpr std::size_t kKeyTagBytes = 8;
 constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
 
 const unsigned char* raw(std::string_view text) {
@@ -30,8 +32,18 @@ Cipher::Cipher(const Key& job_key, Side side)
     : job_key_(job_key), side_(side), greeting_(engine::kAdminGreeting) {
   greeting_ += TIDELOCK_VERSION;
   greeting_.resize(kGreetingBytes);
-  const std::size_t fixed = engine::kAdminGreeting.size() + kVersionBytes;
+  std::copy_n(derive(job_key, "key tag").begin(), kKeyTagBytes, &greeting_[kKeyTagAt]);
+  const std::size_t fixed = kKeyTagAt + kKeyTagBytes;
   randombytes_buf(greeting_.data() + fixed, kGreetingBytes - fixed);
+}
+
+std::string Cipher::key_tag(const Key& job_key) {
+  return key_tag_in(Cipher(job_key, Side::kAnswerer).greeting());
+}
+
+std::string Cipher::key_tag_in(std::string_view greeting) {
+  const unsigned char* tag = raw(greeting) + kKeyTagAt;
+  return formatted("{:02x}", fmt::join(tag, tag + kKeyTagBytes, ""));
 }
 
 void Cipher::accept_greeting(std::string_view theirs) {

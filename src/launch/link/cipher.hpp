@@ -17,9 +17,14 @@ struct WrongKey : std::runtime_error {
 class Cipher {
  public:
   enum class Side : std::uint8_t { kCaller, kAnswerer };
-  static constexpr std::size_t kGreetingBytes = 52;  // "TLad", version [16], random [32]
+  static constexpr std::size_t kGreetingBytes =
+      52;  // "TLad", version [16], key tag [8], random [24]
 
   Cipher(const Key& job_key, Side side);
+
+  // Lets one who lacks the key tell this job from another that has since been given its port.
+  static std::string key_tag(const Key& job_key);
+  static std::string key_tag_in(std::string_view greeting);
 
   const std::string& greeting() const { return greeting_; }
   bool ready() const { return ready_; }

@@ -27,7 +27,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inheritance, umask, stack_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteStart, by_srun, shell, fanout, mpiexec, launcher)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, key, hosts, machine_of, programs, environment, inheritance,
                                    commands, scheduler_job, output, limits, remote, bind_to,
-                                   units_per_rank, interface, stand_ins, reads_stdin, interactive)
+                                   units_per_rank, interface, stand_ins, reads_stdin, interactive,
+                                   checkpoint_dir)
 
 // MessagePack, whose strings may hold any bytes.
 std::string pack(const Json& value);

@@ -95,8 +95,12 @@ void EventRecorder::lock_event(const protocol::LockEvent& event) {
 
 void EventRecorder::checkpoint_event(const protocol::CheckpointEvent& event) {
   constexpr std::array kNames{"checkpoint_lost", "checkpoint_at_risk", "checkpoint_safe"};
-  Json entry = record(kNames.at(event.copies), self_);
-  entry.update({{"name", event.name}, {"step", event.step}});
+  Json entry = record(!event.trouble.empty() ? "checkpoint_folder"
+                      : event.left_unwritten ? "checkpoint_unwritten"
+                                             : kNames.at(event.copies),
+                      self_);
+  if (!event.name.empty()) entry.update({{"name", event.name}, {"step", event.step}});
+  if (!event.trouble.empty()) entry["cause"] = event.trouble;
   fresh_.push_back(std::move(entry));
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/clock.hpp"
 #include "engine/net/roll_call.hpp"
+#include "launch/folder/folder_claim.hpp"
 #include "launch/machine/admin_desk.hpp"
 #include "launch/machine/event_recorder.hpp"
 #include "launch/machine/rank_processes.hpp"
@@ -93,12 +94,24 @@ class MachineSupervisor final : public engine::Supervisor {
   }
   void admin_connected(Fd connection) override { desk_->admit(std::move(connection)); }
 
+  void claim_folder() {
+    if (plan_.checkpoint_dir.empty()) return;
+    folder_.emplace(plan_, self_, [this](const std::string& text) {
+      events_.checkpoint_event({.trouble = text});
+      send_events();
+    });
+  }
+  protocol::checkpoint::Disk* start_disk() {
+    return disk_ = folder_ ? &folder_->start_disk() : nullptr;
+  }
+
   void finish(const protocol::Verdict& verdict) {
     send_events();
     Json outcome = events_.outcome(verdict);
     if (const auto& late = ranks_.late_exit()) {
       outcome["flaw"] = {{"status", late->status}, {"reason", late->reason}};
     }
+    if (folder_ && outcome.at("majority") && outcome.at("first_live")) folder_->release();
     tell_last("outcome", std::move(outcome));
     ranks_.terminate();
   }
@@ -117,6 +130,7 @@ class MachineSupervisor final : public engine::Supervisor {
     if (engine_ == nullptr) return;
     if (type == "abort") engine_->abort_job({message.at("status"), message.at("reason")});
     if (type == "warn") ranks_.warn(message.at("signalled"));
+    if (type == "warn" && disk_ != nullptr) disk_->hurried = true;
     if (type == "fail") ranks_.fail();
     if (type == "signal") ranks_.signal_all(message.at("signal"));
   }
@@ -138,6 +152,8 @@ class MachineSupervisor final : public engine::Supervisor {
   RankProcesses ranks_;
   EventRecorder events_;
   std::optional<AdminDesk> desk_;
+  std::optional<FolderClaim> folder_;
+  protocol::checkpoint::Disk* disk_ = nullptr;
 };
 
 std::size_t count_host_processes(const Plan& plan, MachineId self) {
@@ -175,16 +191,18 @@ void run_machine(const Plan& plan, MachineParts parts) {
   MachineSupervisor supervisor(plan, parts);
   try {
     const Job job = plan.job();
+    supervisor.claim_folder();
     engine::Setup setup{
         .job = job,
         .self = parts.self,
         .session = engine::roll_call(parts.port.datagrams.get(), job, parts.self, plan.key,
                                      from_seconds(plan.limits.start_timeout_s),
-                                     {plan.commands, plan.scheduler_job}),
+                                     {plan.commands + plan.checkpoint_dir, plan.scheduler_job}),
         .listener = std::move(parts.port.listener),
         .datagrams = std::move(parts.port.datagrams),
         .host_processes = count_host_processes(plan, parts.self),
-        .rank_processors = std::move(rank_processors)};
+        .rank_processors = std::move(rank_processors),
+        .disk = supervisor.start_disk()};
     supervisor.finish(engine::run(std::move(setup), supervisor));
   } catch (const std::exception& error) {
     supervisor.tell_last("error", {{"reason", error.what()}});

@@ -110,6 +110,12 @@ void set_hosts(GivenOption& use, std::vector<HostEntry> hosts) {
   use.request.hosts = std::move(hosts);
 }
 
+void checkpoint_dir(GivenOption& use) {
+  if (use.values[0].empty()) throw UserError(use.name + " needs a folder");
+  std::string& path = use.request.plan.checkpoint_dir = std::filesystem::absolute(use.values[0]);
+  while (path.size() > 1 && path.ends_with('/')) path.pop_back();
+}
+
 void ignore(GivenOption& /*use*/) {}
 
 const std::vector<Option> kOptions = {
@@ -169,6 +175,9 @@ const std::vector<Option> kOptions = {
      [](GivenOption& use) {
        use.request.plan.limits.hold_limit_s = parse_seconds(use.values[0], use.name, 0);
      }},
+    {"--checkpoint-dir", "DIR",
+     "also write checkpoints to DIR, which every host must see, for later jobs to restore",
+     checkpoint_dir},
     {"--initial-errhandler", "NAME",
      "start with mpi_errors_are_fatal (the default), mpi_errors_abort or mpi_errors_return",
      [](GivenOption& use) {

@@ -88,6 +88,7 @@ struct Plan {
   std::string bind_to = "auto";
   std::size_t units_per_rank = 1;  // of those that bind_to names
   std::string interface;
+  std::string checkpoint_dir;  // an absolute path, or empty
   bool stand_ins = false;
   bool reads_stdin = true;
   bool interactive = false;  // the launcher's input is a terminal

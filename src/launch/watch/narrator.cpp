@@ -70,9 +70,13 @@ std::string machine_line(const Group& group) {
 }
 
 std::string checkpoint_line(const Group& group) {
-  const char* news = group.event == "checkpoint_lost"      ? "lost"
-                     : group.event == "checkpoint_at_risk" ? "down to one copy"
-                                                           : "on two machines again";
+  if (group.checkpoints.empty()) return group.cause;
+  const std::string news = group.event == "checkpoint_folder"
+                               ? "not restored, because " + group.cause
+                           : group.event == "checkpoint_unwritten" ? "not written to disk"
+                           : group.event == "checkpoint_lost"      ? "lost"
+                           : group.event == "checkpoint_at_risk"   ? "down to one copy"
+                                                                   : "on two machines again";
   return formatted("checkpoint{} {}: {}", group.checkpoints.size() > 1 ? "s" : "",
                    list_names(group.checkpoints), news);
 }
@@ -135,9 +139,9 @@ Strings narrate(const std::vector<Json>& records) {
     const auto time = static_cast<std::time_t>(group.time);
     const bool of_machines = group.event.starts_with("machine_") || group.event == "link_stuck";
     lines.push_back(formatted("{:%T} {}", *std::localtime(&time),
-                              of_machines                 ? machine_line(group)
-                              : group.checkpoints.empty() ? rank_line(group)
-                                                          : checkpoint_line(group)));
+                              of_machines                               ? machine_line(group)
+                              : !group.event.starts_with("checkpoint_") ? rank_line(group)
+                                                                        : checkpoint_line(group)));
   }
   return lines;
 }

@@ -1,5 +1,5 @@
-// Saving, restoring and dropping checkpoints. The checkpoint stores do the work. The ranks only
-// check that they mean the same, keep others out of their segments, and agree on the result.
+// Saving, restoring, syncing and dropping checkpoints. The checkpoint stores do the work. The ranks
+// only check that they mean the same, keep others out of their segments, and agree on the result.
 #include <mpi-ext.h>
 
 #include <bit>
@@ -33,6 +33,7 @@ constexpr std::array kErrors{MPI_ERR_ARG,
                              MPI_ERR_SIZE,
                              MPIX_ERR_LOCK_RECLAIMED,
                              MPI_ERR_NO_MEM,
+                             MPI_ERR_IO,
                              MPI_ERR_OTHER};
 
 Name checked_name(const char* text) {
@@ -62,6 +63,14 @@ void check(Outcome outcome, const Name& name) {
       throw Error(MPI_ERR_OTHER, "the memory of a segment is no longer mapped");
     case Outcome::kRefused:
       throw Error(MPI_ERR_OTHER, "another rank could not lock its own segment");
+    case Outcome::kNoFolder:
+      throw Error(MPI_ERR_UNSUPPORTED_OPERATION, "the job was started without --checkpoint-dir");
+    case Outcome::kNoSpace:
+      throw Error(MPI_ERR_NO_SPACE, "the checkpoint folder has no room for '{}'", name.text());
+    case Outcome::kFileError:
+      throw Error(MPI_ERR_IO,
+                  "the checkpoint folder has failed for '{}'; the job's messages say how",
+                  name.text());
     default:
       throw Error(MPIX_ERR_UNREACHABLE, "a rank has given the call up");
   }
@@ -147,6 +156,14 @@ std::int64_t run(Window& window, Task task, const char* name, std::int64_t step)
   return step;
 }
 
+void run_alone(Task task, const char* name) {
+  message::begin_call();
+  const wire::CheckpointCall request{
+      .call = fresh_contexts(1), .task = task, .name = checked_name(name)};
+  CheckpointCall call(request);
+  check(call.await(nullptr).outcome, request.name);
+}
+
 }  // namespace
 }  // namespace tidelock::mpi::checkpoint
 
@@ -162,12 +179,8 @@ void Win_restore(MPI_Win win, const char* name, MPI_Count* step) {
   *step = run(mpi::rma::windows.get(win), Task::kRestore, name, 0);
 }
 
-void Checkpoint_drop(const char* name) {
-  mpi::message::begin_call();
-  const wire::CheckpointCall request{
-      .call = mpi::fresh_contexts(1), .task = Task::kDrop, .name = checked_name(name)};
-  CheckpointCall call(request);
-  check(call.await(nullptr).outcome, request.name);
-}
+void Checkpoint_drop(const char* name) { run_alone(Task::kDrop, name); }
+
+void Checkpoint_sync(const char* name) { run_alone(Task::kSync, name); }
 
 }  // namespace tidelock::api

@@ -10,6 +10,9 @@ namespace tidelock::protocol::checkpoint {
 
 inline constexpr std::int64_t kExtentBytes = 2 << 20;  // a huge page
 
+// A block that is being written to disk has a second owner, and must stay as it is.
+inline bool is_sole(const Block& block) { return block.use_count() == 1; }
+
 class Blocks {
  public:
   explicit Blocks(const Post& post) : post_(post) {}
@@ -22,7 +25,7 @@ class Blocks {
   }
 
   void give_back(Block block, std::int64_t bytes) {
-    if (!block || bytes != kExtentBytes) return;
+    if (!is_sole(block) || bytes != kExtentBytes) return;
     if (spare_.empty()) free_at_ = post_.now + timing::kBlocksKeptFor;
     spare_.push_back(std::move(block));
   }

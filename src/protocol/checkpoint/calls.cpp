@@ -8,6 +8,8 @@ void Calls::begin(const wire::CheckpointCall& call, Window window) {
       calls_.try_emplace(call.call, Call{call.name, note, std::move(window.memory)});
   if (!added) return;
   if (call.veto != Outcome::kNone) receive({{call.call, call.step, call.veto}});
+  if (call.task == Task::kSync && post_.disk == nullptr)
+    receive({{call.call, 0, Outcome::kNoFolder}});
   join(place->second);
 }
 

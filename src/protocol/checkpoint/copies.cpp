@@ -23,13 +23,14 @@ Copies::Slot* Copies::find(const Name& name, std::uint32_t segment) {
   return found == slots_.end() ? nullptr : &found->second;
 }
 
-void Copies::receive(Rank from, const Name& name, const Order& order) {
+void Copies::receive(Rank from, const Name& name, const Order& order, Bytes tail) {
   const Duty duty{name, from, order};
-  if (order.serial == 0 || order.verb > Verb::kFetch || !is_size(order.size) ||
+  if (order.serial == 0 || order.verb > Verb::kLoad || !is_size(order.size) ||
       order.source >= post_.layout.stores()) {
     return answer(duty, Outcome::kFault);
   }
   if (order.verb == Verb::kFetch) return start_inflow(duty);
+  if (order.verb == Verb::kWrite) return start_write(duty, tail);
   if (order.verb == Verb::kComplete) {
     outflows_.push_back(
         {.name = name,
@@ -50,6 +51,7 @@ void Copies::receive(Rank from, const Name& name, const Order& order) {
   }
   start_draft(slot, order);
   if (order.verb == Verb::kCopy) return start_inflow(duty);
+  if (order.verb == Verb::kLoad) return start_load(duty, tail);
   slot.call = order.call;
   answer(duty,
          calls_.memory(order.call, order.size) == nullptr ? Outcome::kAbandoned : Outcome::kDone);

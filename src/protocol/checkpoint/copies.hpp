@@ -1,5 +1,6 @@
 // The copies that one store holds. It decides nothing: copies.cpp carries out registrars' orders,
-// and transfers.cpp moves the bytes, as fast as each receiver gives credit.
+// transfers.cpp moves the bytes, as fast as each receiver gives credit, and disk_copies.cpp writes
+// and loads them.
 #pragma once
 
 #include <list>
@@ -14,7 +15,7 @@ class Copies {
  public:
   Copies(Post& post, Calls& calls);
 
-  void receive(Rank from, const Name& name, const Order& order);
+  void receive(Rank from, const Name& name, const Order& order, Bytes tail);
   void receive(Rank from, const Name& name, const Pull& pull);
   void receive(Rank from, const Name& name, const Credit& credit);
   void receive(Rank from, const Name& name, const Piece& piece, Bytes packed);
@@ -72,6 +73,10 @@ class Copies {
   void end_inflow(Inflow inflow, Outcome outcome, bool source_failed = false);
   Outcome send_piece(Outflow& outflow, Effort& allowance);
   void send_pieces(Effort& allowance);
+
+  // disk_copies.cpp
+  void start_write(const Duty& duty, Bytes tail);
+  void start_load(const Duty& duty, Bytes tail);
 
   Post& post_;
   Calls& calls_;

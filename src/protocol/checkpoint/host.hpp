@@ -1,6 +1,7 @@
 // What a store needs from its engine.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "protocol/observation.hpp"
@@ -17,6 +18,8 @@ struct Window {
   std::int64_t size = 0;
 };
 
+class Disk;
+
 class Host {
  public:
   // Space for the body of a record to a rank or to a store, which may be this one. It is valid
@@ -32,6 +35,10 @@ class Host {
   // True of any failure that the sender of a record had heard of, before that record is received.
   virtual bool has_failed(Rank rank) = 0;
   virtual void checkpoint_event(const CheckpointEvent& event) = 0;
+  // Null if the job has no checkpoint folder.
+  virtual Disk* disk() = 0;
+  // Any thread may call this. `action` is run soon, as one more call of the store.
+  virtual void run_in_store(std::function<void()> action) = 0;
 
  protected:
   ~Host() = default;

@@ -77,7 +77,9 @@ bool Draft::keep(const Changes& changes, Blocks& blocks, Effort& allowance) {
     const std::int64_t start = index * kExtentBytes;
     const bool dense = offset == start && std::cmp_greater(2 * changes.bytes(),
                                                            std::min(kPieceBytes, size() - offset));
-    if (!dense && base_ != nullptr && base_->extents[index]) return log(changes, blocks, allowance);
+    if (!dense && base_ != nullptr && is_sole(base_->extents[index])) {
+      return log(changes, blocks, allowance);
+    }
     fill_to(start);
     extent = blocks.take(extent_end(start) - start, allowance);
     if (!extent) return false;

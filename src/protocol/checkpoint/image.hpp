@@ -20,12 +20,15 @@ struct Image {
   void discard(Blocks& blocks);
 };
 
-// An extent that seems to have changed throughout is written afresh, and later takes the old one's
-// place. Other changes are logged, and later applied. So a draft costs about what has changed.
+// An extent that seems to have changed throughout, or is on its way to disk, is written afresh, and
+// later takes the old one's place. Other changes are logged, and later applied. So a draft costs
+// about what has changed.
 class Draft {
  public:
   // `base` is null to start from zeros. Otherwise it must stay as it is until merge().
   Draft(std::int64_t size, const Image* base);
+  // One that is finished already.
+  explicit Draft(Image whole) : base_(nullptr), fresh_(std::move(whole)), reached_(size()) {}
 
   std::int64_t size() const { return fresh_.size; }
   const std::byte* before(std::int64_t offset) const {

@@ -1,6 +1,7 @@
 // What stores say to each other. Each record is an Envelope, and then the note that it names.
 #pragma once
 
+#include "protocol/disk/catalog.hpp"
 #include "wire/checkpoint.hpp"
 
 namespace tidelock::protocol::checkpoint {
@@ -8,6 +9,7 @@ namespace tidelock::protocol::checkpoint {
 using Name = wire::CheckpointName;
 using Outcome = wire::CheckpointOutcome;
 using Task = wire::CheckpointTask;
+using disk::SaveId;
 using CallId = ContextId;
 // Names one round of a registrar's orders, and the copies that it makes. Never 0, and never reused.
 using Serial = std::uint64_t;
@@ -29,6 +31,9 @@ enum class Topic : std::uint32_t {
   kCredit,
   kPiece,
   kLast,
+  kRequest,
+  kPart,
+  kReply,
 };
 
 struct Envelope {
@@ -72,11 +77,13 @@ struct Order {
     kCopy,      // from `source`
     kSettle,    // on the copy `keep`, and free any other
     kFetch,     // into the member's window, from `source`
+    kWrite,     // the copy `keep` into a pack. The Part to be filled in follows
+    kLoad,      // a copy from a pack. Its Location follows
   };
   Verb verb{};
   std::uint32_t segment = 0;
   Serial serial = 0;
-  Serial keep = 0;  // the copy that the directory lists at this store, if any
+  Serial keep = 0;  // the copy that the registrar lists at this store, if any
   CallId call = 0;  // none when copying again
   std::int64_t size = 0;
   Serial source_copy = 0;
@@ -89,7 +96,8 @@ struct Answer {
   Serial serial = 0;
   std::uint32_t segment = 0;
   Outcome outcome{};
-  std::uint64_t source_failed = 0;  // its machine
+  std::uint32_t source_failed = 0;  // its machine
+  std::int32_t file_error = 0;      // the code of a FileError
 };
 
 // Tells a new registrar of a copy, which it may not know of and would then never free.
@@ -106,7 +114,7 @@ struct Drop {
   std::uint32_t unused = 0;
 };
 
-// A directory for a successor. It is followed by part of a list of Drops and then Segments.
+// A list for a successor. It is followed by part of a list of Drops and then Segments.
 struct Replica {
   static constexpr Topic kTopic = Topic::kReplica;
   Serial serial = 0;
@@ -116,6 +124,8 @@ struct Replica {
   std::uint64_t first = 0;  // byte of that list
   std::uint32_t drops = 0;  // in all
   std::uint32_t segments = 0;
+  SaveId save;
+  SaveId written;
 };
 
 struct Replicated {
@@ -152,6 +162,41 @@ struct Last {
   Serial serial = 0;
   std::uint32_t segment = 0;
   Outcome outcome{};
+};
+
+// From a registrar to the cataloguer of that term. It gets a Reply, unless a later one has come.
+struct Request {
+  static constexpr Topic kTopic = Topic::kRequest;
+  enum class Verb : std::uint32_t { kCheck, kLookUp, kDrop };
+  Serial serial = 0;
+  Verb verb{};
+  std::uint32_t term = 0;
+};
+
+// One segment that has been written, for the cataloguer of that term. All the parts of a save
+// together are a request.
+struct Part {
+  static constexpr Topic kTopic = Topic::kPart;
+  Serial serial = 0;
+  SaveId save;
+  std::int64_t step = 0;
+  std::uint32_t segment = 0;
+  std::uint32_t segments = 0;
+  std::uint32_t term = 0;
+  Outcome outcome{};
+  disk::Location location;
+  std::uint64_t parts_in_pack = 0;
+};
+
+// What the catalog has for the name. For a look-up, Locations follow.
+struct Reply {
+  static constexpr Topic kTopic = Topic::kReply;
+  Serial serial = 0;
+  Outcome outcome{};           // kDone if the request is carried out, and the catalog is synced
+  std::uint32_t is_known = 0;  // it can be read, and is still this job's
+  SaveId save;                 // none if it has nothing
+  std::int64_t step = 0;
+  std::uint64_t more = 0;  // Locations, in further replies
 };
 
 }  // namespace tidelock::protocol::checkpoint

@@ -3,7 +3,7 @@
 namespace tidelock::protocol::checkpoint {
 namespace {
 
-// With two, a directory is no likelier to be lost than the copies that it lists.
+// With two, a list is no likelier to be lost than the copies that it lists.
 constexpr std::size_t kSuccessors = 2;
 constexpr std::size_t kMostSuccessors = 8;
 constexpr int kFittest = 4;
@@ -23,6 +23,14 @@ MachineState Post::state_of(Rank store) const {
   return known == not_live_.end() ? MachineState::kLive : known->second;
 }
 
+std::set<MachineId> Post::failed_machines() const {
+  std::set<MachineId> all;
+  for (const auto& [machine, state] : not_live_) {
+    if (is_final(state)) all.insert(machine);
+  }
+  return all;
+}
+
 void Post::hear_term(const Name& name, std::uint32_t term) {
   for (std::uint32_t earlier = 0; earlier < std::min(term, layout.machines()); ++earlier) {
     hear_failed(layout.registrar(name, earlier));
@@ -37,7 +45,7 @@ std::uint32_t Post::term(const Name& name) const {
   return term;
 }
 
-// A failure only ever lengthens the line, so no living store is left with a stale directory.
+// A failure only ever lengthens the line, so no living store is left with a stale list.
 std::vector<Rank> Post::successors(const Name& name) const {
   std::vector<Rank> line;  // with the registrar
   bool spread = false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/checkpoint/host.hpp"
 #include "protocol/checkpoint/layout.hpp"
@@ -11,7 +12,7 @@ namespace tidelock::protocol::checkpoint {
 class Post {
  public:
   Post(Rank store, const Layout& its_layout, Host& its_host, const Time& its_now)
-      : self(store), layout(its_layout), host(its_host), now(its_now) {}
+      : self(store), layout(its_layout), host(its_host), now(its_now), disk(its_host.disk()) {}
 
   void machine_changed(MachineId machine, MachineState state);
   // For what another store knew first. Failure is final and never mistaken, so hearsay will do.
@@ -24,10 +25,14 @@ class Post {
   bool take_news() { return std::exchange(news_, false); }
 
   bool failed(Rank store) const { return is_final(state_of(store)); }
+  std::set<MachineId> failed_machines() const;
   std::uint32_t term(const Name& name) const;
   Rank registrar(const Name& name) const { return layout.registrar(name, term(name)); }
   // The next in line after the registrar, as far as it takes to span two failure domains.
   std::vector<Rank> successors(const Name& name) const;
+  // The line of cataloguers is that of the empty name.
+  std::uint32_t cataloguer_term() const { return term({}); }
+  Rank cataloguer(std::uint32_t term) const { return layout.registrar({}, term); }
   // A store for a second copy, if there is another machine: the opposite one, or else a drawn one.
   // It shares no failure domain with `first`, unless every machine that is left does.
   std::optional<Rank> partner(const Name& name, Rank first, std::uint64_t draw) const;
@@ -47,6 +52,7 @@ class Post {
   const Layout& layout;
   Host& host;
   const Time& now;
+  Disk* const disk;
 
  private:
   MachineState state_of(Rank store) const;

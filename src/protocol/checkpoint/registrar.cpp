@@ -12,7 +12,7 @@ Registrar::Registrar(Post& post, const Name& name) : post_(post), name_(name) {
   if (post_.registrar(name_) == post_.self) take_over();
 }
 
-// The last registrar may have sent a later directory to some successors, and told only some
+// The last registrar may have sent a later list to some successors, and told only some
 // holders.
 void Registrar::take_over() {
   leading_ = true;
@@ -48,7 +48,7 @@ void Registrar::receive(Rank from, const Leave& leave) {
   if (leading_ && drops_.erase(leave.call) != 0) replicate();
 }
 
-// A member that goes ends the call, unless the directory has been replaced by then.
+// A member that goes ends the call, unless the list has been replaced by then.
 void Registrar::depart(CallId id, Rank store) {
   const auto found = calls_.find(id);
   if (found == calls_.end() || found->second.present.erase(store) == 0) return;
@@ -62,9 +62,14 @@ void Registrar::conclude(CallId id, Outcome outcome) {
   if (id == serving_) {
     serving_ = 0;
     phase_ = Phase::kIdle;
-    awaited_.clear();
+    // A copy that has just been loaded is of no use to others until it is settled.
+    for (const auto& [holder, order] : std::exchange(awaited_, {})) {
+      if (order.verb == Order::Verb::kSettle) unsettled_.insert(holder);
+    }
     next_ = {};
+    loading_.clear();
   }
+  syncs_.erase(id);
   const auto found = calls_.find(id);
   if (found == calls_.end() || found->second.outcome != Outcome::kNone) return;
   Call& call = found->second;
@@ -81,8 +86,8 @@ void Registrar::receive(Rank from, const Answer& answer) {
 void Registrar::receive(Rank from, const Holding& holding) {
   if (!leading_) return;
   unsettled_.emplace(from, holding.segment);
-  if (holding.settled == 0 || !directory_.blank() || phase_ != Phase::kIdle) return;
-  // Every store that had the directory has failed.
+  if (holding.settled == 0 || !list_.blank() || phase_ != Phase::kIdle) return;
+  // Every store that had the list has failed.
   commit({.step = -1, .saved_at = post_.now, .lost = true});
   announce(0);
 }
@@ -100,11 +105,12 @@ void Registrar::machines_failed() {
   }
   for (const auto& [id, store] : gone) depart(id, store);
   std::erase_if(awaited_, [&](const auto& each) { return post_.failed(each.first.first); });
+  forget_request_to_the_failed();
   const bool fewer_drops = forget_lost_drops();
   if (std::exchange(successors_, post_.successors(name_)) != successors_ || fewer_drops)
     replicate();
   review_at_ = post_.now;
-  announce(directory_.surviving(post_));
+  announce(list_.surviving(post_));
 }
 
 // Returns whether there were any.
@@ -112,31 +118,34 @@ bool Registrar::forget_lost_drops() {
   return std::erase_if(drops_, [&](const auto& drop) { return post_.failed(drop.second); }) != 0;
 }
 
-void Registrar::commit(Directory directory) {
+void Registrar::commit(CopyList list) {
   unsettle_all();
-  directory_ = std::move(directory);
+  list_ = std::move(list);
   replicate();
 }
 
 void Registrar::replicate() {
+  count_unwritten();
   replica_ = post_.next_serial(name_);
   behind_ = {successors_.begin(), successors_.end()};
   std::vector<std::byte> all(drops_.size() * sizeof(Drop) +
-                             directory_.segments.size() * sizeof(Segment));
+                             list_.segments.size() * sizeof(Segment));
   std::byte* place = all.data();
   for (const auto& [call, store] : drops_) place = wire::put(place, Drop{call, store});
-  for (const Segment& segment : directory_.segments) place = wire::put(place, segment);
+  for (const Segment& segment : list_.segments) place = wire::put(place, segment);
   for (const Rank store : successors_) {
     std::size_t first = 0;
     do {
       const Bytes part = Bytes(all).subspan(first, std::min(all.size() - first, kPartBytes));
       const Replica note{replica_,
-                         directory_.step,
-                         (post_.now - directory_.saved_at).count(),
-                         directory_.lost,
+                         list_.step,
+                         (post_.now - list_.saved_at).count(),
+                         list_.lost,
                          first,
                          static_cast<std::uint32_t>(drops_.size()),
-                         static_cast<std::uint32_t>(directory_.segments.size())};
+                         static_cast<std::uint32_t>(list_.segments.size()),
+                         list_.save,
+                         written_};
       std::ranges::copy(part, post_.send(store, name_, note, part.size()));
       first += part.size();
     } while (first < all.size());
@@ -165,10 +174,12 @@ void Registrar::receive(Rank from, const Replica& replica, Bytes part) {
     segments.push_back(*segment);
   }
   drops_ = std::move(drops);
-  directory_ = {std::move(segments), replica.step,
-                post_.now - std::clamp<Time>(Time(replica.age), 0s, Time::max() / 2),
-                replica.lost != 0};
-  announced_ = directory_.lost ? 0 : 2;
+  list_ = {std::move(segments), replica.step,
+           post_.now - std::clamp<Time>(Time(replica.age), 0s, Time::max() / 2), replica.lost != 0,
+           replica.save};
+  written_ = replica.written;
+  count_unwritten();
+  announced_ = list_.lost ? 0 : 2;
   post_.send(from, name_, Replicated{replica.serial});
 }
 
@@ -177,21 +188,22 @@ void Registrar::receive(Rank from, const Replicated& replicated) {
 }
 
 bool Registrar::unneeded() const {
-  return directory_.blank() && drops_.empty() && incoming_.empty() && calls_.empty() &&
-         phase_ == Phase::kIdle && behind_.empty() && awaited_.empty() && unsettled_.empty();
+  return list_.blank() && drops_.empty() && incoming_.empty() && calls_.empty() &&
+         phase_ == Phase::kIdle && behind_.empty() && awaited_.empty() && unsettled_.empty() &&
+         !asked_;
 }
 
 void Registrar::announce(int copies) {
-  if (directory_.blank() || std::exchange(announced_, copies) == copies) return;
-  post_.host.checkpoint_event({std::string(name_.text()), directory_.step, copies});
+  if (list_.blank() || std::exchange(announced_, copies) == copies) return;
+  post_.host.checkpoint_event({std::string(name_.text()), list_.step, copies});
 }
 
 void Registrar::describe(Snapshot& snapshot) const {
-  if (!leading_ || directory_.blank()) return;
+  if (!leading_ || list_.blank()) return;
   CheckpointSnapshot& entry = snapshot.checkpoints.emplace_back(
-      CheckpointSnapshot{std::string(name_.text()), directory_.step, directory_.surviving(post_),
-                         post_.now - directory_.saved_at, directory_.segments.size()});
-  for (const Segment& segment : directory_.segments) entry.bytes += segment.size;
+      CheckpointSnapshot{std::string(name_.text()), list_.step, list_.surviving(post_),
+                         post_.now - list_.saved_at, list_.segments.size()});
+  for (const Segment& segment : list_.segments) entry.bytes += segment.size;
 }
 
 }  // namespace tidelock::protocol::checkpoint

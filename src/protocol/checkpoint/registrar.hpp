@@ -1,16 +1,16 @@
 // The keeper of one name: the first store in the name's line whose machine has not failed. It
-// serves one call at a time, in rounds of orders, and acts on a directory only once its successors
+// serves one call at a time, in rounds of orders, and acts on a list only once its successors
 // have it. So a successor can go on from what it has, and calls that it finds unfinished start
 // again, except for drops that have taken effect.
 //
 // registrar.cpp follows calls, failures and successors. rounds.cpp saves, restores and copies
-// again.
+// again. disk_rounds.cpp writes, syncs and loads.
 #pragma once
 
 #include <deque>
 #include <set>
 
-#include "protocol/checkpoint/directory.hpp"
+#include "protocol/checkpoint/copy_list.hpp"
 
 namespace tidelock::protocol::checkpoint {
 
@@ -25,11 +25,15 @@ class Registrar {
   void receive(Rank from, const Holding& holding);
   void receive(Rank from, const Replica& replica, Bytes part);
   void receive(Rank from, const Replicated& replicated);
+  void receive(Rank from, const Reply& reply, Bytes locations);
   void machines_failed();
   // Does whatever the last input, or the time, has made possible.
   void advance();
 
-  bool wants_tick() const { return review_at_.has_value() || phase_ == Phase::kChecking; }
+  bool wants_tick() const {
+    return review_at_.has_value() || phase_ == Phase::kChecking ||
+           (leading_ && counted_ && !asked_);
+  }
   // Whether it has nothing to keep and nothing to do.
   bool unneeded() const;
   void describe(Snapshot& snapshot) const;
@@ -57,7 +61,23 @@ class Registrar {
     kRepairing,
     kChecking,
     kFetching,
-    kDropping
+    kDropping,
+    kAsking,  // the cataloguer, for the call that is being served
+    kLoading
+  };
+
+  // Of the cataloguer, and unanswered.
+  struct Asked {
+    Request request;
+    SaveId save;  // that the list then had
+    bool closing = false;
+    std::set<Rank> writers;  // whose Parts are the request, if it is to write that save
+    std::vector<disk::Location> locations;
+  };
+
+  struct Sync {
+    SaveId save;
+    Serial since = 0;
   };
 
   using Holder = std::pair<Rank, std::uint32_t>;  // a store, and a segment
@@ -67,15 +87,17 @@ class Registrar {
   void conclude(CallId id, Outcome outcome);
   void depart(CallId id, Rank store);
   bool forget_lost_drops();
-  void commit(Directory directory);
+  void commit(CopyList list);
   void replicate();
   void announce(int copies);
 
   // rounds.cpp
   bool start_something();
+  void serve(const Call& call);
+  void drop_from_memory();
   bool review();
   void start_round(Phase phase);
-  void order(Rank store, Order order);
+  void order(Rank store, Order order, Bytes tail = {});
   Serial listed(Rank store, std::uint32_t segment);
   void unsettle_all();
   void settle(Phase phase);
@@ -87,11 +109,25 @@ class Registrar {
   void continue_restore();
   void note_failure(Rank store, const Order& order, const Answer& answer);
 
+  // disk_rounds.cpp
+  bool is_unwritten() const { return list_.save && list_.save != written_; }
+  bool is_in_memory() const { return !list_.segments.empty() && list_.surviving(post_) > 0; }
+  void count_unwritten();
+  void set_written(SaveId save);
+  bool follow_up_on_disk();
+  void ask(Request::Verb verb);
+  void start_write();
+  void forget_request_to_the_failed();
+  void answer_syncs(const Asked& asked, const Reply& reply);
+  void look_up();
+  void start_load(const Reply& reply, const std::vector<disk::Location>& locations);
+  void finish_load();
+
   Post& post_;
   const Name name_;
   bool leading_ = false;
 
-  Directory directory_;
+  CopyList list_;
   std::map<CallId, Rank> drops_;     // replicated with it: see Drop
   std::vector<std::byte> incoming_;  // of a replica
   std::vector<Rank> successors_;
@@ -106,12 +142,22 @@ class Registrar {
   Serial round_ = 0;
   std::uint64_t question_ = 0;  // of its membership, before a restore
   std::map<Holder, Order> awaited_;
-  std::set<Holder> unsettled_;  // may hold something that the directory does not list
-  Directory next_;
+  std::set<Holder> unsettled_;  // may hold something that is not listed
+  CopyList next_;
   std::vector<bool> done_;  // segments that are fetched, or that are complete without a partner
 
   std::optional<Time> review_at_;  // of how many copies are left
   int announced_ = 2;
+  bool is_fresh_from_disk_ = false;  // so its having one copy is no news
+
+  SaveId written_;        // replicated with the list
+  bool counted_ = false;  // in Disk::unwritten
+  std::optional<Asked> asked_;
+  std::map<CallId, Sync> syncs_;  // that have had their turn, and wait for the disk
+  std::optional<Time> write_at_;
+  Time retry_at_{};
+  std::vector<disk::Location> loading_;
+  std::map<disk::PackId, int> unreadable_;  // in the last attempt at that, with the error's code
 };
 
 }  // namespace tidelock::protocol::checkpoint

@@ -3,6 +3,7 @@
 // lacking.
 #include "protocol/checkpoint/registrar.hpp"
 
+#include "protocol/checkpoint/disk.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::protocol::checkpoint {
@@ -21,7 +22,17 @@ void Registrar::advance() {
       case Phase::kChecking:
         // The successors may have been expelled along with it.
         if (!post_.host.is_settled(question_)) return;
-        start_restore(calls_.at(serving_));
+        if (const Call& call = calls_.at(serving_); call.task == Task::kRestore) {
+          start_restore(call);
+        } else {
+          syncs_[std::exchange(serving_, 0)] = {list_.save, post_.next_serial(name_)};
+          phase_ = Phase::kIdle;
+        }
+        break;
+      case Phase::kAsking:
+        return;
+      case Phase::kLoading:
+        finish_load();
         break;
       case Phase::kFetching:
         continue_restore();
@@ -46,39 +57,53 @@ bool Registrar::start_something() {
     return true;
   }
   if (review_at_ && *review_at_ <= post_.now && review()) return true;
+  if (follow_up_on_disk()) return true;
   for (; !queue_.empty() && serving_ == 0; queue_.pop_front()) {
     const auto found = calls_.find(queue_.front());
     if (found != calls_.end() && found->second.outcome == Outcome::kNone) serving_ = found->first;
   }
   if (serving_ == 0) return false;
-  const Call& call = calls_.at(serving_);
+  serve(calls_.at(serving_));
+  return true;
+}
+
+void Registrar::serve(const Call& call) {
   const auto has_failed = [&](Rank store) { return post_.host.has_failed(store); };
   if (std::ranges::any_of(call.present, has_failed)) {
     // Its Leave may be far behind, and calls that began after its failure may have been served.
     conclude(serving_, Outcome::kAbandoned);
   } else if (call.task == Task::kSave) {
     start_save(call);
-  } else if (call.task == Task::kRestore) {
+  } else if (call.task == Task::kRestore || (call.task == Task::kSync && post_.disk != nullptr)) {
     // A successor that has taken over does not answer, so an expelled registrar gets no further.
     replicate();
     question_ = post_.host.question_membership();
     phase_ = Phase::kChecking;
+  } else if (post_.disk != nullptr && !drops_.contains(serving_)) {
+    // The folder first, or a restore could bring back what memory has dropped.
+    set_written({});
+    ask(Request::Verb::kDrop);
+    phase_ = Phase::kAsking;
   } else {
-    if (!directory_.blank() && drops_.try_emplace(serving_, call.members.at(0).store).second) {
-      commit({});
-    }
-    phase_ = Phase::kDropping;
+    drop_from_memory();
   }
-  return true;
+}
+
+void Registrar::drop_from_memory() {
+  const Rank dropper = calls_.at(serving_).members.at(0).store;
+  if ((!list_.blank() || post_.disk != nullptr) && drops_.try_emplace(serving_, dropper).second)
+    commit({});
+  phase_ = Phase::kDropping;
 }
 
 // Returns whether it has started on something.
 bool Registrar::review() {
   review_at_.reset();
-  if (directory_.segments.empty()) return false;
-  const int copies = directory_.surviving(post_);
-  announce(copies);
-  if (copies == 0) commit({.step = directory_.step, .saved_at = directory_.saved_at, .lost = true});
+  if (list_.segments.empty()) return false;
+  const int copies = list_.surviving(post_);
+  if (!std::exchange(is_fresh_from_disk_, false) || copies == 0) announce(copies);
+  if (copies == 0)
+    commit({.step = list_.step, .saved_at = list_.saved_at, .lost = true, .save = list_.save});
   return copies == 0 || (copies == 1 && start_repair());
 }
 
@@ -87,27 +112,27 @@ void Registrar::start_round(Phase phase) {
   round_ = post_.next_serial(name_);
 }
 
-void Registrar::order(Rank store, Order order) {
+void Registrar::order(Rank store, Order order, Bytes tail) {
   if (post_.failed(store)) return;
   order.serial = round_;
   order.call = serving_;
   order.keep = listed(store, order.segment);
-  if (order.verb == Verb::kBegin || order.verb == Verb::kCopy) {
+  if (order.verb == Verb::kBegin || order.verb == Verb::kCopy || order.verb == Verb::kLoad) {
     unsettled_.emplace(store, order.segment);
   }
   awaited_.emplace(Holder{store, order.segment}, order);
-  post_.send(store, name_, order);
+  std::ranges::copy(tail, post_.send(store, name_, order, tail.size()));
 }
 
 Serial Registrar::listed(Rank store, std::uint32_t segment) {
   const Copy* copy =
-      segment < directory_.segments.size() ? directory_.segments[segment].copy_at(store) : nullptr;
+      segment < list_.segments.size() ? list_.segments[segment].copy_at(store) : nullptr;
   return copy == nullptr ? 0 : copy->serial;
 }
 
 void Registrar::unsettle_all() {
-  for (std::uint32_t i = 0; i < directory_.segments.size(); ++i) {
-    for (const Copy& copy : directory_.segments[i].copies) {
+  for (std::uint32_t i = 0; i < list_.segments.size(); ++i) {
+    for (const Copy& copy : list_.segments[i].copies) {
       if (copy.survives(post_)) unsettled_.emplace(copy.store, i);
     }
   }
@@ -123,11 +148,11 @@ void Registrar::settle(Phase phase) {
 void Registrar::start_save(const Call& call) {
   start_round(Phase::kSaving);
   next_ = {.step = call.step};
+  if (post_.disk != nullptr) next_.save = {post_.disk->job, round_};
   done_.assign(call.size, false);
   for (const auto& [i, member] : call.members) {
     next_.segments.push_back({member.size, {Copy{round_, member.store}}});
-    const bool has_base =
-        listed(member.store, i) != 0 && directory_.segments[i].size == member.size;
+    const bool has_base = listed(member.store, i) != 0 && list_.segments[i].size == member.size;
     order(member.store,
           {.verb = Verb::kBegin, .segment = i, .size = member.size, .changes_only = has_base});
   }
@@ -140,8 +165,8 @@ void Registrar::continue_save() {
     if (copies[1].survives(post_) || done_[i]) continue;
     const Rank member = copies[0].store;
     // If the last checkpoint has a copy here, the holder of its other copy needs only the changes.
-    if (listed(member, i) != 0 && directory_.segments[i].size == size) {
-      const auto& last = directory_.segments[i].copies;
+    if (listed(member, i) != 0 && list_.segments[i].size == size) {
+      const auto& last = list_.segments[i].copies;
       const Copy& other = last[last[0].serial != 0 && last[0].store == member ? 1 : 0];
       if (other.survives(post_)) {
         order_copy(i, other.store, true);
@@ -159,7 +184,7 @@ void Registrar::continue_save() {
   if (!awaited_.empty()) return;
   next_.saved_at = post_.now;
   commit(std::exchange(next_, {}));
-  announced_ = directory_.surviving(post_);
+  announced_ = list_.surviving(post_);
   phase_ = Phase::kCommitting;
 }
 
@@ -176,7 +201,7 @@ void Registrar::order_copy(std::uint32_t segment, Rank partner, bool changes_onl
 
 bool Registrar::start_repair() {
   start_round(Phase::kRepairing);
-  next_ = directory_;
+  next_ = list_;
   for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
     Segment& segment = next_.segments[i];
     if (segment.surviving(post_) == 2) continue;
@@ -196,7 +221,8 @@ bool Registrar::start_repair() {
 
 // No byte moves until every holder has shown that it is still there, or is known to have failed.
 void Registrar::start_restore(const Call& call) {
-  const std::vector<Segment>& segments = directory_.segments;
+  const std::vector<Segment>& segments = list_.segments;
+  if (post_.disk != nullptr && !is_in_memory()) return look_up();
   if (segments.empty()) return conclude(serving_, Outcome::kMissing);
   const auto fits = [&](const auto& each) { return segments[each.first].size == each.second.size; };
   if (call.size != segments.size() || !std::ranges::all_of(call.members, fits)) {
@@ -210,15 +236,16 @@ void Registrar::start_restore(const Call& call) {
 void Registrar::continue_restore() {
   Call& call = calls_.at(serving_);
   const bool fetched = std::ranges::count(done_, false) == 0;
-  if (fetched) call.step = directory_.step;
-  if (fetched || directory_.surviving(post_) == 0) {
+  if (fetched) call.step = list_.step;
+  if (!fetched && post_.disk != nullptr && !is_in_memory()) return look_up();
+  if (fetched || list_.surviving(post_) == 0) {
     return conclude(serving_, fetched ? Outcome::kDone : Outcome::kMissing);
   }
   start_round(Phase::kFetching);
   for (const auto& [i, member] : call.members) {
     if (done_[i]) continue;
     done_[i] = true;
-    const auto& [first, second] = directory_.segments[i].copies;
+    const auto& [first, second] = list_.segments[i].copies;
     const bool nearer =
         post_.layout.machine_of(second.store) == post_.layout.machine_of(member.store);
     const Copy& copy =
@@ -233,20 +260,25 @@ void Registrar::continue_restore() {
 
 void Registrar::note_failure(Rank store, const Order& order, const Answer& answer) {
   if (answer.source_failed != 0) post_.hear_failed(order.source);
-  const auto strike = [&](Rank holder, Directory& directory) {
-    if (order.segment >= directory.segments.size()) return;
-    if (Copy* copy = directory.segments[order.segment].copy_at(holder)) *copy = {};
+  const auto strike = [&](Rank holder, CopyList& list) {
+    if (order.segment >= list.segments.size()) return;
+    if (Copy* copy = list.segments[order.segment].copy_at(holder)) *copy = {};
     review_at_ = std::max(review_at_.value_or(post_.now), post_.now);
   };
   const bool source_lacks_it = answer.outcome == Outcome::kMissing;
   if (order.verb == Verb::kSettle) {
-    strike(store, directory_);
+    strike(store, list_);
+  } else if (order.verb == Verb::kWrite) {
+    strike(store, list_);
+    asked_.reset();
+  } else if (order.verb == Verb::kLoad && answer.outcome == Outcome::kFileError) {
+    unreadable_.emplace(loading_.at(order.segment).pack, answer.file_error);
   } else if (phase_ == Phase::kRepairing) {
     strike(store, next_);
     if (source_lacks_it) strike(order.source, next_);
     if (!source_lacks_it) review_at_ = post_.now + timing::kCopyAgainAfter;
   } else if (phase_ == Phase::kFetching && source_lacks_it) {
-    strike(order.source, directory_);
+    strike(order.source, list_);
     done_[order.segment] = false;
   } else {
     conclude(serving_, source_lacks_it ? Outcome::kAbandoned : answer.outcome);

@@ -33,13 +33,22 @@ void CheckpointStore::receive(const wire::Record& record) {
 void CheckpointStore::dispatch(Rank from, const Envelope& envelope, Bytes body) {
   const Name& name = envelope.name;
   const auto to_copies = [&](const auto& note, Bytes) { copies_.receive(from, name, note); };
-  on<Order>(envelope, body, to_copies);
+  on<Order>(envelope, body,
+            [&](const Order& order, Bytes tail) { copies_.receive(from, name, order, tail); });
   on<Pull>(envelope, body, to_copies);
   on<Credit>(envelope, body, to_copies);
   on<Last>(envelope, body, to_copies);
   on<Piece>(envelope, body,
             [&](const Piece& piece, Bytes packed) { copies_.receive(from, name, piece, packed); });
   on<Result>(envelope, body, [&](const Result& result, Bytes) { calls_.receive(result); });
+
+  const auto to_cataloguer = [&](const auto& note, Bytes) {
+    if (post_.disk != nullptr && post_.cataloguer(note.term) == post_.self) {
+      cataloguer(note.term).receive(name, note);
+    }
+  };
+  on<Request>(envelope, body, to_cataloguer);
+  on<Part>(envelope, body, to_cataloguer);
 
   const auto to_registrar = [&](const auto&... arguments) {
     const auto registrar = registrars_.try_emplace(name, post_, name).first;
@@ -54,6 +63,12 @@ void CheckpointStore::dispatch(Rank from, const Envelope& envelope, Bytes body) 
   on<Leave>(envelope, body, without_tail);
   on<Answer>(envelope, body, without_tail);
   on<Replicated>(envelope, body, without_tail);
+  on<Reply>(envelope, body, to_registrar);
+}
+
+// Whoever names a term has heard that the earlier cataloguers have failed.
+Cataloguer& CheckpointStore::cataloguer(std::uint32_t term) {
+  return cataloguer_ ? *cataloguer_ : cataloguer_.emplace(post_, term);
 }
 
 void CheckpointStore::machine_changed(MachineId machine, MachineState state) {
@@ -65,6 +80,9 @@ void CheckpointStore::spread_news() {
   if (!post_.take_news() || expelled()) return;
   calls_.machines_failed();
   copies_.machines_failed();
+  // The last one may have been expelled, and still be writing.
+  const std::uint32_t term = post_.cataloguer_term();
+  if (post_.disk != nullptr && post_.cataloguer(term) == post_.self) cataloguer(term);
   for (auto& [name, registrar] : registrars_) registrar.machines_failed();
   review_due_ = true;
   tick();

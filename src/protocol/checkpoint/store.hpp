@@ -2,9 +2,11 @@
 // lasts as long as the machine does. Stores share nothing, so a machine's can all run at once.
 //
 // A store has three roles. Calls speaks for its own rank, Copies holds copies of anybody's
-// segments, and a Registrar keeps the directory of a name.
+// segments, and a Registrar keeps the list of a name. One store of a job that has a checkpoint
+// folder is also its Cataloguer.
 #pragma once
 
+#include "protocol/checkpoint/cataloguer.hpp"
 #include "protocol/checkpoint/copies.hpp"
 #include "protocol/checkpoint/registrar.hpp"
 
@@ -16,7 +18,8 @@ class CheckpointStore {
   CheckpointStore(Rank rank, const Layout& layout, Host& host, const Time& now)
       : post_(rank, layout, host, now) {}
 
-  // For its own rank. A drop has no window. After either end, no window of the call is touched.
+  // For its own rank. A drop or a sync has no window. After either end, no window of the call is
+  // touched.
   void begin_call(const wire::CheckpointCall& call, Window window);
   void end_call(CallId id);
   void rank_ended();
@@ -38,6 +41,7 @@ class CheckpointStore {
 
   bool expelled() const { return post_.failed(post_.self); }
   void dispatch(Rank from, const Envelope& envelope, Bytes body);
+  Cataloguer& cataloguer(std::uint32_t term);
   void spread_news();
   void advance(Registrars::iterator registrar);
 
@@ -46,6 +50,7 @@ class CheckpointStore {
   Copies copies_{post_, calls_};
   Registrars registrars_;
   bool review_due_ = false;  // at one of them
+  std::optional<Cataloguer> cataloguer_;
 };
 
 }  // namespace tidelock::protocol::checkpoint

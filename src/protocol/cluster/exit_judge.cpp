@@ -191,6 +191,9 @@ Verdict ExitJudge::verdict(const MachineSet& final, const MachineSet& crashed) c
 }
 
 Verdict ExitJudge::exit_verdict() const {
+  if (progress_.exit_code == LocalProgress::kSaveUnwritten) {
+    return {1, "the last save of a checkpoint could not be written to the checkpoint folder"};
+  }
   return {progress_.exit_code, formatted("a rank on {} exited with status {}",
                                          name(progress_.exit_machine), progress_.exit_code)};
 }

@@ -36,6 +36,8 @@ struct RankEnd {
 // The state of this machine's ranks of one world. Every field only ever moves away from its
 // default.
 struct LocalProgress {
+  static constexpr std::int32_t kSaveUnwritten = -1;  // in place of an exit code
+
   bool initialized = false;     // some rank has called MPI_Init
   bool tolerant = false;        // some rank has set an error handler
   bool window_handler = false;  // on a window

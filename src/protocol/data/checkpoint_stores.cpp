@@ -11,7 +11,7 @@ constexpr Time kSlicePatience = 2ms;
 
 struct CheckpointStores::Local final : checkpoint::Host {
   Local(CheckpointStores& stores, Rank rank)
-      : all(stores), store(rank, *stores.layout_, *this, now) {}
+      : all(stores), owner(rank), store(rank, *stores.layout_, *this, now) {}
 
   std::byte* send(const wire::Header& header) override { return all.router_.send(*turn, header); }
   checkpoint::Block allocate(std::size_t bytes) override { return all.host_.allocate(bytes); }
@@ -27,8 +27,15 @@ struct CheckpointStores::Local final : checkpoint::Host {
   void checkpoint_event(const CheckpointEvent& event) override {
     all.control_.checkpoint_event(event);
   }
+  checkpoint::Disk* disk() override { return all.host_.disk(); }
+  void run_in_store(std::function<void()> action) override {
+    all.chores_.add([this, action = std::move(action)](Turn& later) {
+      all.with_store(later, owner, [&](CheckpointStore&) { action(); });
+    });
+  }
 
   CheckpointStores& all;
+  const Rank owner;
 
   Mutex mutex;
   Turn* turn = nullptr;
@@ -136,7 +143,7 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
   const auto asked = record.as<wire::CheckpointCall>();
   if (!asked || !asked->is_sound()) return false;
   checkpoint::Window window;
-  if (asked->task != wire::CheckpointTask::kDrop) {
+  if (asked->has_window()) {
     ranks_.with_server(turn, rank, [&](Server& server) {
       std::tie(window.memory, window.size) = server.share_memory(rank, asked->window);
     });
@@ -153,7 +160,8 @@ void CheckpointStores::end_calls(Turn& turn, Rank rank) {
 
 void CheckpointStores::machine_changed(MachineId machine) {
   for (const auto& each : ranks_.all()) {
-    if (find(*each) == nullptr) continue;
+    // One that has never been needed may now be the cataloguer.
+    if (find(*each) == nullptr && host_.disk() == nullptr) continue;
     chores_.add([this, machine, rank = each->rank](Turn& turn) {
       with_store(turn, rank, [&](CheckpointStore& store) {
         store.machine_changed(machine, context_.state(machine));

@@ -20,6 +20,8 @@ class CheckpointStores {
    public:
     // For the copies of checkpoints. Null if memory is short.
     virtual checkpoint::Block allocate(std::size_t /*bytes*/) { return nullptr; }
+    // Null if the job has no checkpoint folder.
+    virtual checkpoint::Disk* disk() { return nullptr; }
 
    protected:
     ~Host() = default;

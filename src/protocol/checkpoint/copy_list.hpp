@@ -27,11 +27,12 @@ struct Segment {
   }
 };
 
-struct Directory {
+struct CopyList {
   std::vector<Segment> segments;  // none if the name has no checkpoint
   std::int64_t step = 0;
   Time saved_at{};
   bool lost = false;  // it had one
+  SaveId save;        // also of one that is lost, if that is known
 
   bool blank() const { return segments.empty() && !lost; }
   // Of the segment that has fewest.

@@ -1,0 +1,179 @@
+#include "launch/folder/folder_claim.hpp"
+
+#include <fcntl.h>
+
+#include <filesystem>
+#include <future>
+#include <thread>
+
+#include "base/clock.hpp"
+#include "base/format.hpp"
+#include "engine/net/proof.hpp"
+#include "launch/system/files.hpp"
+#include "launch/system/user_error.hpp"
+#include "protocol/disk/catalog_writer.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+namespace disk = protocol::disk;
+using disk::FileError;
+
+constexpr std::size_t kTokenBytes = 8;
+constexpr std::string_view kOwner = "job-";
+constexpr Time kLookEvery = 10ms;
+
+// The same on every host, before any port is known.
+std::string token_of(const Plan& plan) {
+  const std::string text = "checkpoint folder " + plan.commands;
+  const Key hash = engine::keyed_hash(plan.key, std::as_bytes(std::span(text)));
+  return formatted("{:02x}", fmt::join(hash.begin(), hash.begin() + kTokenBytes, ""));
+}
+
+std::string starting_file(const std::string& token) { return "starting-" + token; }
+
+std::string owner_file(std::uint32_t job, const std::string& token) {
+  return formatted("{}{}-{}", kOwner, job, token);
+}
+
+// Zero if it is no owner's file. The folder may hold the user's files too.
+std::uint32_t number_in(const std::string& name) {
+  const std::string token = name.substr(name.rfind('-') + 1);
+  if (!name.starts_with(kOwner) || token.size() != 2 * kTokenBytes ||
+      token.find_first_not_of("0123456789abcdef") != std::string::npos)
+    return 0;
+  const auto job =
+      static_cast<std::uint32_t>(std::strtoul(name.c_str() + kOwner.size(), nullptr, 10));
+  return owner_file(job, token) == name ? job : 0;
+}
+
+// So that a new folder's own name survives a power cut.
+void make_folders(const std::filesystem::path& path) {
+  if (std::filesystem::exists(path)) return;
+  make_folders(path.parent_path());
+  std::filesystem::create_directory(path);
+  engine::Folder(path.parent_path()).sync_names();
+}
+
+}  // namespace
+
+void begin_folder_claim(const Plan& plan) try {
+  make_folders(plan.checkpoint_dir);
+  engine::Folder(plan.checkpoint_dir)
+      .open_descriptor(starting_file(token_of(plan)), O_WRONLY | O_CREAT);
+} catch (const std::runtime_error& error) {
+  const auto* failure = dynamic_cast<const std::system_error*>(&error);
+  throw UserError(formatted("cannot keep checkpoints in {}: {}", plan.checkpoint_dir,
+                            failure != nullptr ? failure->code().message() : error.what()));
+}
+
+FolderClaim::FolderClaim(const Plan& plan, MachineId self, const Say& say)
+    : plan_(plan), self_(self), token_(token_of(plan)) {
+  if (self != 0) {
+    await_first_machine();
+    return;
+  }
+  folder_ = new engine::Folder(plan.checkpoint_dir);
+  try {
+    take(say);
+  } catch (const std::runtime_error&) {
+    folder_->remove(starting_file(token_));
+    throw;
+  }
+}
+
+// The number is drawn first, so that of two jobs that have both found the folder free, one fails to
+// make its subfolder.
+void FolderClaim::take(const Say& say) {
+  const std::uint32_t job = disk::next_job_number(*folder_);
+  const Strings names = folder_->list();
+  for (const std::string& name : names) {
+    if (number_in(name) != 0) await_end_of_owner(plan_, *folder_, name, say);
+  }
+  try {
+    folder_->make_folder(name_of(disk::Tenure{job, 0}));
+  } catch (const FileError& error) {
+    if (error.code() != EEXIST) throw;
+    throw std::runtime_error(plan_.checkpoint_dir + " is in use by a job that has just started");
+  }
+  // On a full disk it says nothing, and the job can still restore.
+  write_all(folder_->open_descriptor(starting_file(token_), O_WRONLY | O_CREAT | O_TRUNC).get(),
+            describe_owner(plan_));
+  held_ = hold_owner_file(*folder_, starting_file(token_));
+  folder_->rename(starting_file(token_), owner_file(job, token_));
+  open_catalog(job, say);
+  for (const std::string& name : names) {
+    if (number_in(name) != 0) folder_->remove(name);
+  }
+}
+
+void FolderClaim::open_catalog(std::uint32_t job, const Say& say) {
+  disk::CatalogWriter writer(*folder_, {job, 0});
+  try {
+    writer.open();
+  } catch (const FileError& error) {
+    const disk::Contents contents = read_contents(*folder_);
+    if (contents.catalog || contents.is_new()) throw;
+    return say(
+        formatted("{}, and the other copy is no better; no checkpoint can be read from that folder "
+                  "or written to it",
+                  error.what()));
+  }
+  if (writer.catalog()->entries.empty()) {
+    say(plan_.checkpoint_dir + " is new or empty, so there is no checkpoint to restore");
+  }
+}
+
+std::uint32_t FolderClaim::find_number() {
+  std::uint32_t job = 0;
+  for (const std::string& name : folder_->list()) {
+    if (name.ends_with(token_)) job = std::max(job, number_in(name));
+  }
+  return job;
+}
+
+// Under one launcher the first machine is up already. The second is for it to say why it has
+// failed.
+void FolderClaim::await_first_machine() {
+  const Time patience = plan_.self ? from_seconds(plan_.limits.start_timeout_s) : 1s;
+  const Time last =
+      plan_.self ? read_clock() + patience + from_seconds(plan_.limits.expel_after_s) : Time::max();
+  bool seen = false;
+  for (Time deadline = read_clock() + patience; read_clock() < deadline;
+       std::this_thread::sleep_for(kLookEvery)) {
+    if (folder_ == nullptr && !std::filesystem::exists(plan_.checkpoint_dir)) continue;
+    if (folder_ == nullptr) folder_ = new engine::Folder(plan_.checkpoint_dir);
+    const Strings names = folder_->list();
+    if (std::ranges::count(names, starting_file(token_)) != 0) {
+      seen = true;
+      deadline = std::min(read_clock() + 1s, last);
+    } else if (find_number() != 0) {
+      return;
+    }
+  }
+  const std::string& first = plan_.hosts[0].name;
+  if (seen)
+    throw std::runtime_error(
+        formatted("{} is in use, or {} has failed to take it", plan_.checkpoint_dir, first));
+  throw std::runtime_error(formatted(
+      "{} is not shared with {}{}; --checkpoint-dir needs a file system that every machine sees",
+      plan_.checkpoint_dir, first, plan_.self ? ", or that host has not started" : ""));
+}
+
+protocol::checkpoint::Disk& FolderClaim::start_disk() {
+  const std::uint32_t job = find_number();
+  if (job == 0) throw FileError(plan_.checkpoint_dir, FileError::kTakenOver);
+  if (!held_) held_ = hold_owner_file(*folder_, owner_file(job, token_));
+  disk_ = new engine::DiskThreads(*folder_, job, self_, plan_.ranks_on(self_).size());
+  return *disk_;
+}
+
+void FolderClaim::release() {
+  const auto remove = std::make_shared<std::packaged_task<void()>>(
+      [folder = folder_, name = owner_file(disk_->job, token_)] { folder->remove(name); });
+  const std::future<void> removed = remove->get_future();
+  disk_->start([remove] { (*remove)(); }, 0s);
+  removed.wait_for(1s);
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,178 @@
+#include "launch/folder/folder_owner.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "base/clock.hpp"
+#include "base/format.hpp"
+#include "engine/engine.hpp"
+#include "launch/link/cipher.hpp"
+#include "launch/link/json.hpp"
+#include "launch/watch/words.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+using protocol::disk::FileError;
+
+constexpr Time kLook = 1s;
+// A job that has just been killed holds its ports until its memory has been freed.
+constexpr Time kTimeToDie = 2s;
+
+// In rising order of what counts, if machines differ.
+enum class Sign : std::uint8_t { kDead, kSilent, kAlive };
+
+struct Owner {
+  std::string id;
+  std::string key_tag;
+  double expel_after_s = 0;
+  Strings hosts;
+  std::vector<Address> addresses;  // none if they mean nothing to other hosts
+  std::string boot;                // of its first host
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Owner, id, key_tag, expel_after_s, hosts, addresses, boot)
+
+std::string boot_id() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
+
+// None if the file is gone. One that says nothing, as on a full disk, is that of a silent job.
+std::optional<Owner> read_owner(const Plan& plan, engine::Folder& folder, const std::string& name) {
+  try {
+    return Json::parse(read_whole(folder, name)).get<Owner>();
+  } catch (const FileError& error) {
+    if (error.code() == ENOENT) return std::nullopt;
+    throw;
+  } catch (const Json::exception&) {
+    return Owner{.id = "unknown", .expel_after_s = plan.limits.expel_after_s};
+  }
+}
+
+// A lock that is not seen may yet be held on another host, if the file system keeps them apart.
+Sign sign_from_lock(const Owner& owner, const engine::Folder& folder, const std::string& name) try {
+  flock lock{.l_type = F_WRLCK};
+  if (fcntl(folder.open_descriptor(name, O_RDONLY).get(), F_OFD_GETLK, &lock) != 0)
+    return Sign::kSilent;
+  if (lock.l_type != F_UNLCK) return Sign::kAlive;
+  return owner.boot == boot_id() ? Sign::kDead : Sign::kSilent;
+} catch (const FileError&) {
+  return Sign::kSilent;
+}
+
+// One connection to an engine's port. A suspended engine accepts it, and then says nothing.
+class Knock {
+ public:
+  explicit Knock(Address address) {
+    try {
+      socket_ = start_connecting(address);
+    } catch (const std::system_error& error) {
+      end(error.code().value());
+    }
+  }
+
+  Sign sign() const { return sign_; }
+  pollfd wish() const { return {socket_.get(), static_cast<short>(connected_ ? POLLIN : POLLOUT)}; }
+
+  void proceed(const Owner& owner) {
+    if (!std::exchange(connected_, true)) {
+      const std::string_view hello = engine::kAdminGreeting;
+      if (send(socket_.get(), hello.data(), hello.size(), MSG_NOSIGNAL) < 0) return end(errno);
+      sign_ = Sign::kAlive;
+      return;
+    }
+    std::array<char, Cipher::kGreetingBytes> more{};
+    const ssize_t count = recv(socket_.get(), more.data(), more.size() - greeting_.size(), 0);
+    if (count <= 0) return end(0);
+    greeting_.append(more.data(), count);
+    if (greeting_.size() < more.size()) return;
+    if (Cipher::key_tag_in(greeting_) != owner.key_tag) sign_ = Sign::kDead;
+    socket_.reset();
+  }
+
+ private:
+  void end(int error) {
+    sign_ = error == ECONNREFUSED ? Sign::kDead : Sign::kSilent;
+    socket_.reset();
+  }
+
+  Fd socket_;
+  Sign sign_ = Sign::kSilent;
+  bool connected_ = false;
+  std::string greeting_;
+};
+
+Sign sign_from_ports(const Owner& owner, const Plan& plan) {
+  std::set<std::string> own;  // ports that this job has, so that the other has them no longer
+  for (const Host& host : plan.hosts) own.insert(to_string(host.address));
+  std::vector<Knock> knocks;
+  for (const Address address : owner.addresses) {
+    if (!own.contains(to_string(address))) knocks.emplace_back(address);
+  }
+  for (const Time deadline = read_clock() + kLook; read_clock() < deadline;) {
+    std::vector<pollfd> wishes(knocks.size());
+    std::ranges::transform(knocks, wishes.begin(), &Knock::wish);
+    if (std::ranges::all_of(wishes, [](const pollfd& each) { return each.fd < 0; })) break;
+    poll(wishes.data(), wishes.size(), 100);
+    for (std::size_t i = 0; i < knocks.size(); ++i) {
+      if (wishes[i].revents != 0) knocks[i].proceed(owner);
+    }
+  }
+  Sign sign = Sign::kDead;
+  for (const Knock& knock : knocks) sign = std::max(sign, knock.sign());
+  return sign;
+}
+
+}  // namespace
+
+std::string describe_owner(const Plan& plan) {
+  Owner owner{.id = plan.job_id(),
+              .key_tag = Cipher::key_tag(plan.key),
+              .expel_after_s = plan.limits.expel_after_s,
+              .boot = boot_id()};
+  for (const Host& host : plan.hosts) {
+    owner.hosts.push_back(host.name);
+    if (!plan.on_loopback()) owner.addresses.push_back(host.address);
+  }
+  return to_text(owner) + "\n";
+}
+
+Fd hold_owner_file(const engine::Folder& folder, const std::string& name) {
+  Fd file = folder.open_descriptor(name, O_RDONLY);
+  flock lock{.l_type = F_RDLCK};
+  fcntl(file.get(), F_OFD_SETLK, &lock);  // where there are no locks, nobody asks for one either
+  return file;
+}
+
+void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::string& name,
+                        const Say& say) {
+  const Time began = read_clock();
+  bool told = false;
+  for (Time alive_at = began;; std::this_thread::sleep_for(kLook / 10)) {
+    const std::optional<Owner> owner = read_owner(plan, folder, name);
+    if (!owner) return;
+    const Sign sign = owner->addresses.empty() ? sign_from_lock(*owner, folder, name)
+                                               : sign_from_ports(*owner, plan);
+    const Time now = read_clock();
+    if (sign == Sign::kAlive) alive_at = now;
+    if (sign == Sign::kDead) return;
+    if (sign == Sign::kAlive && now - began >= kTimeToDie) {
+      throw std::runtime_error(
+          formatted("{} is in use by job {}, which is still running{}{}", folder.path_of(""),
+                    owner->id, owner->hosts.empty() ? "" : " on ", list_names(owner->hosts)));
+    }
+    if (sign != Sign::kSilent) continue;
+    if (to_seconds(now - alive_at) >= owner->expel_after_s) return;
+    if (std::exchange(told, true)) continue;
+    say(formatted("job {}, which had {}, does not answer; it loses the folder after {} s of that",
+                  owner->id, folder.path_of(""), owner->expel_after_s));
+  }
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,23 @@
+// The file by which a job shows that it has a checkpoint folder, and how another finds out whether
+// it still lives. That only spares a living job: a wrong answer could spoil no checkpoint.
+#pragma once
+
+#include <functional>
+
+#include "engine/disk/folder.hpp"
+#include "launch/plan/plan.hpp"
+
+namespace tidelock::launch {
+
+using Say = std::function<void(const std::string&)>;
+
+// What that file holds.
+std::string describe_owner(const Plan& plan);
+// Shows that the job lives, for as long as the descriptor is open.
+Fd hold_owner_file(const engine::Folder& folder, const std::string& name);
+// Returns once the job of that file is dead, or has been silent for its --expel-after. Throws
+// std::runtime_error if it lives. `plan` is of the job that asks.
+void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::string& name,
+                        const Say& say);
+
+}  // namespace tidelock::launch

@@ -1,0 +1,176 @@
+#include "protocol/checkpoint/cataloguer.hpp"
+
+#include "protocol/checkpoint/disk.hpp"
+#include "protocol/disk/catalog_writer.hpp"
+
+namespace tidelock::protocol::checkpoint {
+namespace {
+
+using disk::CatalogWriter;
+using disk::PackId;
+
+constexpr std::size_t kLocationsAtOnce = 1024;
+static_assert(kLocationsAtOnce * sizeof(disk::Location) < wire::kMaxBodyBytes - 1024);
+
+}  // namespace
+
+struct Cataloguer::Batch {
+  std::vector<Item> items;
+  std::set<PackId> spent;       // no later batch will list these
+  std::set<MachineId> failed;   // nor any pack of these
+  std::set<PackId> assembling;  // but for these
+
+  CatalogWriter::Right right{};
+  bool has_catalog = false;
+  std::vector<std::string> warnings;
+  std::string trouble;
+};
+
+// What the disk thread keeps between batches.
+struct Cataloguer::Books {
+  void serve(Batch& batch) {
+    Outcome outcome = Outcome::kDone;
+    try {
+      writer.open();
+      writer.commit(changes_of(batch));
+    } catch (const disk::FileError& error) {
+      outcome = outcome_of(error);
+      batch.trouble = error.what();
+    }
+    const disk::Catalog* catalog = writer.catalog();
+    for (Item& item : batch.items) {
+      if (item.outcome == Outcome::kDone || catalog == nullptr) item.outcome = outcome;
+      item.entry.reset();
+      if (catalog && catalog->entries.contains(item.name))
+        item.entry = catalog->entries.at(item.name);
+    }
+    batch.right = writer.right();
+    batch.has_catalog = catalog != nullptr;
+    batch.warnings = writer.take_warnings();
+  }
+
+  std::vector<CatalogWriter::Change> changes_of(const Batch& batch) const {
+    std::vector<CatalogWriter::Change> changes;
+    const disk::Catalog* catalog = writer.catalog();
+    for (const Item& item : batch.items) {
+      const bool changes_it = item.entry || item.request.verb == Request::Verb::kDrop;
+      if (!changes_it || catalog == nullptr) continue;
+      // An expelled registrar may not know that its successor has saved.
+      const auto listed = catalog->entries.find(item.name);
+      if (listed != catalog->entries.end() &&
+          listed->second.save > SaveId{job, item.request.serial})
+        continue;
+      changes.push_back({item.name, item.entry});
+    }
+    return changes;
+  }
+
+  void sweep(Batch& batch) try {
+    spent.merge(batch.spent);
+    writer.sweep([&](const PackId& pack) {
+      return spent.erase(pack) != 0 ||
+             (batch.failed.contains(pack.source - 1) && !batch.assembling.contains(pack));
+    });
+  } catch (const disk::FileError& error) {
+    if (batch.trouble.empty()) batch.trouble = error.what();
+  }
+
+  std::uint32_t job;
+  CatalogWriter writer;
+  std::set<PackId> spent;
+};
+
+Cataloguer::Cataloguer(Post& post, std::uint32_t term)
+    : post_(post),
+      books_(std::make_shared<Books>(
+          Books{post.disk->job, CatalogWriter(post.disk->files, {post.disk->job, term})})) {
+  start_batch();
+}
+
+// Whatever a registrar asks ends what it had asked before, unless that is complete.
+bool Cataloguer::supersedes(const Name& name, Serial serial) {
+  Serial& latest = latest_[name];
+  if (serial <= latest) return false;
+  latest = serial;
+  assembling_.erase(name);
+  return true;
+}
+
+void Cataloguer::receive(const Name& name, const Request& request) {
+  if (!supersedes(name, request.serial)) return;
+  waiting_.push_back({name, request});
+  start_batch();
+}
+
+void Cataloguer::receive(const Name& name, const Part& part) {
+  --unheard_parts_.try_emplace(part.location.pack, part.parts_in_pack).first->second;
+  if (part.segments <= post_.layout.stores() && supersedes(name, part.serial)) {
+    const disk::Entry entry{part.save, part.step, 0, std::vector<disk::Location>(part.segments)};
+    assembling_[name] = {{name, {.serial = part.serial}, entry}, part.segments};
+  }
+  const auto found = assembling_.find(name);
+  if (found == assembling_.end() || part.serial != latest_[name]) return;
+  auto& [item, missing] = found->second;
+  if (part.outcome != Outcome::kDone || part.segment >= item.entry->segments.size()) {
+    item = {name, item.request, std::nullopt, part.outcome};
+  } else {
+    item.entry->segments[part.segment] = part.location;
+    if (--missing > 0) return;
+  }
+  waiting_.push_back(std::move(item));
+  assembling_.erase(found);
+  start_batch();
+}
+
+void Cataloguer::start_batch() {
+  if (post_.failed(post_.self) || std::exchange(busy_, true)) return;
+  const auto batch = std::make_shared<Batch>(
+      Batch{.items = std::exchange(waiting_, {}), .failed = post_.failed_machines()});
+  for (const auto& [name, assembly] : assembling_) {
+    for (const auto& segment : assembly.item.entry->segments)
+      batch->assembling.insert(segment.pack);
+  }
+  std::erase_if(unheard_parts_, [&](const auto& each) {
+    const auto& [pack, parts] = each;
+    if (parts > 0 || batch->assembling.contains(pack))
+      return batch->failed.contains(pack.source - 1);
+    batch->spent.insert(pack);
+    return true;
+  });
+  post_.disk->run(post_.host, [this, books = books_, batch] {
+    books->serve(*batch);
+    books->sweep(*batch);
+    return [this, batch] { finish(*batch); };
+  });
+}
+
+void Cataloguer::finish(const Batch& batch) {
+  // This machine has been expelled. Registrars will hear of that, and ask its successor.
+  if (batch.right == CatalogWriter::Right::kPassedOnInJob) return;
+  for (const std::string& warning : batch.warnings)
+    post_.host.checkpoint_event({.trouble = warning});
+  if (std::exchange(trouble_, batch.trouble) != batch.trouble && !batch.trouble.empty()) {
+    post_.host.checkpoint_event({.trouble = batch.trouble});
+  }
+  for (const Item& item : batch.items) reply(item, batch.has_catalog);
+  busy_ = false;
+  if (!waiting_.empty()) start_batch();
+}
+
+void Cataloguer::reply(const Item& item, bool is_known) {
+  Reply note{.serial = item.request.serial, .outcome = item.outcome, .is_known = is_known};
+  std::span<const disk::Location> rest;
+  if (item.entry) {
+    note.save = item.entry->save;
+    note.step = item.entry->step;
+    if (item.request.verb == Request::Verb::kLookUp) rest = item.entry->segments;
+  }
+  do {
+    const Bytes part = std::as_bytes(rest.first(std::min(rest.size(), kLocationsAtOnce)));
+    rest = rest.subspan(part.size() / sizeof(disk::Location));
+    note.more = rest.size();
+    std::ranges::copy(part, post_.send(post_.registrar(item.name), item.name, note, part.size()));
+  } while (!rest.empty());
+}
+
+}  // namespace tidelock::protocol::checkpoint

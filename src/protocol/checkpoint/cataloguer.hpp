@@ -1,0 +1,50 @@
+// The one store of a job that changes the catalog of its checkpoint folder. It puts saves together
+// from the parts that machines have written, and serves all the requests that are waiting with one
+// commit. A successor inherits only the folder, since registrars repeat what is unanswered.
+#pragma once
+
+#include "protocol/checkpoint/post.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+class Cataloguer {
+ public:
+  // It takes the folder over at once.
+  Cataloguer(Post& post, std::uint32_t term);
+
+  void receive(const Name& name, const Request& request);
+  void receive(const Name& name, const Part& part);
+
+ private:
+  // A request, or a save whose parts have come or have failed. The commit makes it the reply.
+  struct Item {
+    Name name;
+    Request request;
+    std::optional<disk::Entry> entry;
+    Outcome outcome = Outcome::kDone;
+  };
+
+  struct Assembly {
+    Item item;
+    std::size_t missing = 0;
+  };
+
+  struct Batch;
+  struct Books;
+
+  bool supersedes(const Name& name, Serial serial);
+  void start_batch();
+  void finish(const Batch& batch);
+  void reply(const Item& item, bool is_known);
+
+  Post& post_;
+  std::shared_ptr<Books> books_;
+  std::map<Name, Serial> latest_;
+  std::map<Name, Assembly> assembling_;
+  std::map<disk::PackId, std::uint64_t> unheard_parts_;
+  std::vector<Item> waiting_;
+  bool busy_ = false;
+  std::string trouble_;  // that was told last
+};
+
+}  // namespace tidelock::protocol::checkpoint

@@ -1,0 +1,69 @@
+// What the stores of one machine share of the checkpoint folder. Whatever touches a file runs on a
+// thread that serves nothing else. Any thread may call this.
+//
+// It writes all the segments that are waiting together, into as few packs as suit their sizes.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "protocol/checkpoint/image.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+Outcome outcome_of(const disk::FileError& error);
+
+class Disk {
+ public:
+  struct Write {
+    Host* host = nullptr;
+    Name name;
+    Part part;    // its location and outcome are filled in
+    Image image;  // shares its blocks with the store's copy, which leaves them as they are
+    std::string trouble;
+    std::function<void(Write&)> done;  // in the store
+  };
+
+  Disk(disk::Files& its_files, std::uint32_t its_job, MachineId self)
+      : files(its_files), job(its_job), self_(self) {}
+
+  void write(Write write);
+  // `task` may block. What it returns is run in the store of `host`.
+  void run(Host& host, std::function<std::function<void()>()> task);
+  // Null if memory is short.
+  virtual Block allocate(std::size_t bytes) = 0;
+  // No store is called afterwards. Tasks may yet be stuck in a file system, and use this object.
+  void leave_stores();
+
+  disk::Files& files;
+  const std::uint32_t job;  // its number in the folder
+  // The job has been warned of its end, so no save waits for others to be written with it.
+  std::atomic<bool> hurried = false;
+  // Every rank has finalized. A save that then cannot be written is given up, and fails the job.
+  std::atomic<bool> closing = false;
+  // Names whose last save is not written, among those whose lists this machine's stores hold.
+  std::atomic<std::int64_t> unwritten = 0;
+
+ protected:
+  ~Disk() = default;
+  // On a thread that may block, and not before `delay` has passed.
+  virtual void start(std::function<void()> task, Time delay) = 0;
+
+ private:
+  using Writes = std::vector<std::shared_ptr<Write>>;
+
+  void write_waiting();
+  void write_pack(const Writes& writes);
+  void hand_over(Host& host, std::function<void()> action);
+
+  const MachineId self_;
+  std::mutex mutex_;
+  std::map<std::pair<Name, std::uint32_t>, std::shared_ptr<Write>> waiting_;  // by segment
+  bool writing_ = false;
+  bool stores_left_ = false;
+  // These two belong to the one task that is writing.
+  std::uint32_t packs_ = 0;
+  bool failing_ = false;
+};
+
+}  // namespace tidelock::protocol::checkpoint

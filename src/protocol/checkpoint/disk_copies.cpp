@@ -1,0 +1,76 @@
+// How a store's copies get into the checkpoint folder, and back.
+#include "protocol/checkpoint/copies.hpp"
+#include "protocol/checkpoint/disk.hpp"
+
+namespace tidelock::protocol::checkpoint {
+namespace {
+
+struct Loaded {
+  Image image;
+  Outcome outcome = Outcome::kDone;
+  int file_error = 0;
+};
+
+void load(Disk& disk, const disk::Location& location, Loaded& loaded) try {
+  disk::SegmentReader reader(disk.files, location);
+  Image& image = loaded.image;
+  image = {static_cast<std::int64_t>(location.size),
+           std::vector<Block>(disk::extents_in(location.size))};
+  for (std::size_t i = 0; i < image.extents.size(); ++i) {
+    if (reader.is_zeros(i)) continue;
+    image.extents[i] = disk.allocate(disk::bytes_of_extent(i, location.size));
+    if (!image.extents[i]) throw std::bad_alloc();
+    reader.read(i, image.extents[i].get());
+  }
+} catch (const disk::FileError& error) {
+  loaded = {.outcome = Outcome::kFileError, .file_error = error.code()};
+} catch (const std::bad_alloc&) {
+  loaded = {.outcome = Outcome::kNoMemory};
+}
+
+}  // namespace
+
+// The answer says only that the copy is safe from later saves. The cataloguer hears the rest.
+void Copies::start_write(const Duty& duty, Bytes tail) {
+  const auto part = wire::take<Part>(tail);
+  const Slot* slot = find(duty.name, duty.order.segment);
+  if (!part || post_.disk == nullptr) return answer(duty, Outcome::kFault);
+  if (slot == nullptr || slot->settled != duty.order.keep || slot->settled == 0 || slot->merging ||
+      slot->draft) {
+    return answer(duty, Outcome::kMissing);
+  }
+  const auto done = [this](Disk::Write& write) {
+    write.image.discard(blocks_);
+    if (!write.trouble.empty()) post_.host.checkpoint_event({.trouble = write.trouble});
+    const Rank cataloguer = post_.cataloguer(write.part.term);
+    if (!post_.failed(cataloguer)) post_.send(cataloguer, write.name, write.part);
+  };
+  post_.disk->write({&post_.host, duty.name, *part, slot->image, {}, done});
+  answer(duty, Outcome::kDone);
+}
+
+// Into a draft, so that no window changes before every byte of every segment has been checked.
+void Copies::start_load(const Duty& duty, Bytes tail) {
+  const auto location = wire::take<disk::Location>(tail);
+  if (!location || post_.disk == nullptr) return answer(duty, Outcome::kFault);
+  post_.disk->run(post_.host, [this, duty, &disk = *post_.disk, location = *location] {
+    const auto loaded = std::make_shared<Loaded>();
+    load(disk, location, *loaded);
+    return [this, duty, loaded] {
+      Slot* slot = find(duty.name, duty.order.segment);
+      const bool wanted = slot != nullptr && slot->drafted == duty.order.serial;
+      if (wanted && loaded->outcome == Outcome::kDone) {
+        slot->draft.emplace(std::exchange(loaded->image, {}));
+        slot->complete = true;
+      }
+      loaded->image.discard(blocks_);
+      post_.send(duty.registrar, duty.name,
+                 Answer{.serial = duty.order.serial,
+                        .segment = duty.order.segment,
+                        .outcome = wanted ? loaded->outcome : Outcome::kAbandoned,
+                        .file_error = loaded->file_error});
+    };
+  });
+}
+
+}  // namespace tidelock::protocol::checkpoint

@@ -1,0 +1,156 @@
+// What a registrar does about the checkpoint folder. It has one request to the cataloguer under way
+// at a time. Only a drop, and a restore that finds nothing in memory, make other calls wait for it.
+#include "protocol/checkpoint/registrar.hpp"
+
+#include "protocol/checkpoint/disk.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+using Verb = Order::Verb;
+
+// Before any record that tells of the change, so that no job ends between the two.
+void Registrar::count_unwritten() {
+  if (post_.disk == nullptr || std::exchange(counted_, is_unwritten()) == is_unwritten()) return;
+  post_.disk->unwritten += counted_ ? 1 : -1;
+}
+
+void Registrar::set_written(SaveId save) {
+  const bool was_unwritten = is_unwritten();
+  written_ = save;
+  if (is_unwritten() != was_unwritten) replicate();
+}
+
+// Returns whether it has started a round.
+bool Registrar::follow_up_on_disk() {
+  if (post_.disk == nullptr || asked_) return false;
+  const bool closing = post_.disk->closing;
+  if (is_unwritten() && is_in_memory()) {
+    // On the second, so that a machine writes the saves of many names together.
+    if (!write_at_) write_at_ = (post_.now / timing::kWriteEvery + 1) * timing::kWriteEvery;
+    const bool is_due = post_.now >= retry_at_ && (post_.now >= *write_at_ || post_.disk->hurried);
+    if (!is_due && !closing && syncs_.empty()) return false;
+    start_write();
+    return true;
+  }
+  if (!syncs_.empty() || (is_unwritten() && closing)) ask(Request::Verb::kCheck);
+  return false;
+}
+
+void Registrar::ask(Request::Verb verb) {
+  asked_ = {
+      {post_.next_serial(name_), verb, post_.cataloguer_term()}, list_.save, post_.disk->closing};
+  post_.send(post_.cataloguer(asked_->request.term), name_, asked_->request);
+}
+
+void Registrar::start_write() {
+  start_round(Phase::kIdle);
+  write_at_.reset();
+  asked_ = {
+      {round_, Request::Verb::kCheck, post_.cataloguer_term()}, list_.save, post_.disk->closing};
+  Part part{.serial = round_,
+            .save = list_.save,
+            .step = list_.step,
+            .segments = static_cast<std::uint32_t>(list_.segments.size()),
+            .term = asked_->request.term};
+  for (; part.segment < part.segments; ++part.segment) {
+    const auto& [first, second] = list_.segments[part.segment].copies;
+    const Rank writer = (first.survives(post_) ? first : second).store;
+    asked_->writers.insert(writer);
+    order(writer, {.verb = Verb::kWrite, .segment = part.segment}, wire::bytes_of(part));
+  }
+}
+
+void Registrar::forget_request_to_the_failed() {
+  if (!asked_ ||
+      (!post_.failed(post_.cataloguer(asked_->request.term)) &&
+       std::ranges::none_of(asked_->writers, [&](Rank each) { return post_.failed(each); }))) {
+    return;
+  }
+  asked_.reset();
+  if (phase_ != Phase::kAsking) return;
+  queue_.push_front(std::exchange(serving_, 0));
+  phase_ = Phase::kIdle;
+}
+
+void Registrar::receive(Rank /*from*/, const Reply& reply, Bytes locations) {
+  if (!asked_ || reply.serial != asked_->request.serial) return;
+  while (const auto location = wire::take<disk::Location>(locations)) {
+    asked_->locations.push_back(*location);
+  }
+  if (reply.more != 0) return;
+  const Asked asked = *std::exchange(asked_, std::nullopt);
+  if (reply.outcome == Outcome::kDone) set_written(reply.save);
+  const bool failed = reply.outcome != Outcome::kDone || reply.save != asked.save;
+  if (!asked.writers.empty()) retry_at_ = failed ? post_.now + timing::kWriteAgainAfter : Time{};
+  answer_syncs(asked, reply);
+  if (asked.closing && is_unwritten() && (!is_in_memory() || (failed && !asked.writers.empty()))) {
+    post_.host.checkpoint_event(
+        {.name = std::string(name_.text()), .step = list_.step, .left_unwritten = true});
+    set_written(list_.save);
+  }
+  if (phase_ != Phase::kAsking) return;
+  if (asked.request.verb == Request::Verb::kLookUp) return start_load(reply, asked.locations);
+  reply.outcome == Outcome::kDone ? drop_from_memory() : conclude(serving_, reply.outcome);
+}
+
+void Registrar::answer_syncs(const Asked& asked, const Reply& reply) {
+  const bool is_durable = reply.outcome == Outcome::kDone && reply.save;
+  for (const auto& [id, sync] : std::map(syncs_)) {
+    const bool began_later = sync.since < asked.request.serial;
+    if (is_durable && (reply.save == sync.save || (began_later && reply.save == asked.save))) {
+      conclude(id, Outcome::kDone);
+    } else if (began_later && reply.outcome != Outcome::kDone) {
+      conclude(id, reply.outcome);
+    } else if (began_later && !is_in_memory()) {
+      // An earlier job's is as synced as can be. One that this job has lost unwritten is not.
+      conclude(id, is_durable && list_.blank() ? Outcome::kDone : Outcome::kMissing);
+    }
+  }
+}
+
+void Registrar::look_up() {
+  ask(Request::Verb::kLookUp);
+  phase_ = Phase::kAsking;
+}
+
+// The segments become a checkpoint in memory, from which the restore then goes on as any other.
+void Registrar::start_load(const Reply& reply, const std::vector<disk::Location>& locations) {
+  if (reply.is_known == 0) return conclude(serving_, Outcome::kFileError);
+  if (locations.empty()) return conclude(serving_, Outcome::kMissing);
+  // The cataloguer may have moved a segment while it was being read.
+  if (!unreadable_.empty() && locations == loading_) {
+    for (const auto& [pack, code] : unreadable_) {
+      const disk::FileError error(post_.disk->files.path_of(name_of(pack)), code);
+      post_.host.checkpoint_event(
+          {.name = std::string(name_.text()), .step = reply.step, .trouble = error.what()});
+    }
+    return conclude(serving_, Outcome::kFileError);
+  }
+  const Call& call = calls_.at(serving_);
+  const auto fits = [&](const auto& each) {
+    return std::cmp_equal(locations[each.first].size, each.second.size);
+  };
+  if (call.size != locations.size() || !std::ranges::all_of(call.members, fits)) {
+    return conclude(serving_, Outcome::kWrongSize);
+  }
+  start_round(Phase::kLoading);
+  loading_ = locations;
+  unreadable_.clear();
+  next_ = {.step = reply.step, .saved_at = post_.now, .save = reply.save};
+  for (const auto& [i, member] : call.members) {
+    next_.segments.push_back({member.size, {Copy{round_, member.store}}});
+    order(member.store, {.verb = Verb::kLoad, .segment = i, .size = member.size},
+          wire::bytes_of(locations[i]));
+  }
+}
+
+void Registrar::finish_load() {
+  if (!unreadable_.empty()) return look_up();
+  written_ = next_.save;
+  commit(std::exchange(next_, {}));
+  is_fresh_from_disk_ = true;
+  review_at_ = post_.now;
+  phase_ = Phase::kChecking;
+}
+
+}  // namespace tidelock::protocol::checkpoint

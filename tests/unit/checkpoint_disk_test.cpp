@@ -1,0 +1,311 @@
+// Checkpoints in the folder of a simulated job. The power is cut before every operation on a file.
+#include <gtest/gtest.h>
+
+#include "protocol/disk/contents.hpp"
+#include "unit/checkpoint_story.hpp"
+
+namespace tidelock::protocol::checkpoint {
+namespace {
+
+using disk::ModelFiles;
+
+const std::vector<std::size_t> kSizes{3000, 0, 500};
+constexpr std::int64_t kMissing = Story::kMissing;
+
+// What a later job on other machines restores.
+std::int64_t step_in(ModelFiles folder, const Name& name, const std::vector<std::size_t>& sizes) {
+  Story later(1, 2, 2, sizes, &folder);
+  later.name = name;
+  const ModelCall& restore = later.restore(1);
+  later.run();
+  return later.restored(restore);
+}
+
+struct Site {
+  Site(std::uint64_t seed, MachineId machines, const std::vector<std::size_t>& sizes = kSizes)
+      : random(seed), job(seed, machines, 2, sizes, &folder) {}
+
+  std::int64_t step_after_power_cut() {
+    return step_in(folder.after_power_cut(random), job.name, job.sizes);
+  }
+
+  void save_and_sync(std::int64_t step) {
+    ASSERT_EQ(job.finish(job.save(step)), Outcome::kDone);
+    ASSERT_EQ(job.finish(job.sync(3)), Outcome::kDone);
+  }
+
+  // Lets the job come to its end.
+  void close() {
+    for (int turns = 0; turns < 5; ++turns, job.run()) job.close();
+    ASSERT_TRUE(job.close());
+  }
+
+  std::set<disk::PackId> packs() {
+    std::set<disk::PackId> all;
+    for (const std::string& name : folder.list()) {
+      if (const auto pack = disk::pack_named(name)) all.insert(*pack);
+    }
+    return all;
+  }
+
+  bool has_told(std::string_view text) const {
+    return std::ranges::any_of(job.events, [&](const CheckpointEvent& event) {
+      return event.trouble.find(text) != std::string::npos;
+    });
+  }
+  bool has_failed() const {
+    return std::ranges::any_of(job.events, &CheckpointEvent::left_unwritten);
+  }
+
+  std::mt19937_64 random;
+  ModelFiles folder;
+  Story job;
+};
+
+enum class Work : std::uint8_t { kWrite, kSync, kDrop, kLoad, kClose };
+
+class EachDiskStep : public testing::TestWithParam<std::tuple<Work, Fault>> {};
+
+// Step 1 is synced, and step 2 is in memory, unless the work is a later job's restore.
+TEST_P(EachDiskStep, KeepsWhatWasSynced) {
+  const auto [work, fault] = GetParam();
+  constexpr MachineId kMachines = 5;
+  for (int at = 0, reached = 0; reached >= at - 1; ++at) {
+    for (MachineId victim = 0; victim < kMachines; ++victim) {
+      SCOPED_TRACE(testing::Message() << "step " << at << ", machine " << victim);
+      Site site(at * kMachines + victim, kMachines);
+      site.save_and_sync(1);
+      std::optional<Story> second;
+      if (work == Work::kLoad)
+        second.emplace(at, kMachines, 2, kSizes, &site.folder).name = site.job.name;
+      Story& job = second ? *second : site.job;
+      const std::int64_t last = second ? 1 : 2;
+      ASSERT_TRUE(second || job.finish(job.save(2)) == Outcome::kDone);
+      ModelCall* during = work == Work::kSync   ? &job.sync(7)
+                          : work == Work::kDrop ? &job.drop(7)
+                          : work == Work::kLoad ? &job.restore(3)
+                                                : nullptr;
+      const auto check_power_cut = [&, work = work] {
+        const std::int64_t step = site.step_after_power_cut();
+        const std::int64_t after = work == Work::kDrop ? kMissing : last;
+        const bool is_done = during != nullptr && during->outcome == Outcome::kDone;
+        EXPECT_TRUE(step == after || (!is_done && (step == 1 || step == last))) << step;
+      };
+      site.folder.on_operation = [&](const std::string&) { check_power_cut(); };
+      if (work == Work::kWrite) job.pass_time(timing::kWriteEvery);
+      if (work == Work::kClose) job.close();
+      reached = std::max(reached, job.run(at));
+      job.strike(fault, victim, during);
+      while (work == Work::kClose && !job.close()) ASSERT_TRUE(job.step());
+      if (work == Work::kClose) {
+        ASSERT_EQ(site.step_after_power_cut(), 2);
+      }
+      while (during != nullptr && during->outcome == Outcome::kNone) ASSERT_TRUE(job.step());
+      check_power_cut();
+      job.run();
+
+      const bool is_done = during != nullptr && during->outcome == Outcome::kDone;
+      ASSERT_TRUE(during == nullptr || is_done || during->revoked ||
+                  std::ranges::any_of(during->members,
+                                      [&](auto& each) { return !job.is_alive(each.rank); }));
+      ASSERT_TRUE(work != Work::kLoad || !is_done || job.restored(*during) == 1);
+      const ModelCall& restore = job.restore(1);
+      job.run();
+      const std::int64_t step = job.restored(restore);
+      ASSERT_TRUE(work == Work::kDrop ? step == kMissing || (step == 2 && !is_done) : step == last);
+      ASSERT_EQ(job.finish(job.sync(1)), step == kMissing ? Outcome::kMissing : Outcome::kDone);
+      ASSERT_EQ(site.step_after_power_cut(), step);
+      ASSERT_EQ(job.finish(job.sync(1)), step == kMissing ? Outcome::kMissing : Outcome::kDone);
+      ASSERT_EQ(job.settled_step(), step);
+      site.folder.on_operation = nullptr;
+      ASSERT_TRUE(site.packs() == read_contents(site.folder).packs);
+      ASSERT_FALSE(HasFailure());
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(CheckpointFolders, EachDiskStep,
+                         testing::Combine(testing::Values(Work::kWrite, Work::kSync, Work::kDrop,
+                                                          Work::kLoad, Work::kClose),
+                                          testing::Values(Fault::kCrash, Fault::kSilence,
+                                                          Fault::kExpulsion, Fault::kRankDeath)));
+
+// Machines go in bursts, operations on files fail, and nothing waits for quiet.
+TEST(CheckpointFolders, NeverGoBackPastASync) {
+  const char* seeds = std::getenv("CHECKPOINT_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  for (int seed = 0; seed < (seeds == nullptr ? 100 : std::stoi(seeds)); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    constexpr MachineId kMachines = 9;
+    Site site(seed, kMachines);
+    Story& job = site.job;
+    site.save_and_sync(0);
+    std::int64_t synced = 0;
+    const bool is_flaky = seed % 3 == 0;
+    site.folder.on_operation = [&](const std::string& name) {
+      EXPECT_GE(site.step_after_power_cut(), synced);
+      if (is_flaky && job.below(60) == 0) throw disk::FileError(name, EIO);
+    };
+    int left = kMachines;
+    const auto finish = [&](const ModelCall& call) {
+      while (call.outcome == Outcome::kNone && job.step()) {
+        if (job.below(100) == 0) job.pass_time(timing::kWriteEvery);
+        if (job.below(400) != 0) continue;
+        for (auto burst = 1 + job.below(3); burst > 0 && left > 3; --burst) {
+          const auto victim = static_cast<MachineId>(job.below(kMachines));
+          if (!job.is_alive(2 * victim)) continue;
+          job.below(2) == 0 ? job.crash(victim) : job.expel(victim);
+          --left;
+        }
+      }
+      EXPECT_NE(call.outcome, Outcome::kNone);
+      return call.outcome == Outcome::kDone;
+    };
+    std::int64_t saved = 0;
+    for (std::int64_t step = 1; step < 12; ++step) {
+      const auto anywhere = [&] {
+        return static_cast<Rank>(job.below(std::uint64_t{2} * kMachines));
+      };
+      const int left_before = left;
+      const bool is_saved = finish(job.save(step, anywhere()));
+      if (is_saved) saved = step;
+      // Several losses at once can take every trace of a save.
+      if (job.below(2) == 0 && finish(job.sync(anywhere())) && is_saved && left_before - left < 3)
+        synced = saved;
+      if (job.below(2) == 0) continue;
+      const ModelCall& restore = job.restore(anywhere());
+      if (finish(restore)) {
+        ASSERT_GE(job.restored(restore), synced);
+      } else {
+        ASSERT_TRUE(restore.outcome == Outcome::kAbandoned ||
+                    (is_flaky && restore.outcome == Outcome::kFileError));
+      }
+      ASSERT_FALSE(HasFailure());
+    }
+  }
+}
+
+TEST(CheckpointFolders, WriteTheSaveThatWasOrderedWhileLaterOnesGoOnInMemory) {
+  for (int seed = 0; seed < 6; ++seed) {
+    Site site(seed, 3, {kExtentBytes + 70'000});
+    Story& job = site.job;
+    ASSERT_EQ(job.finish(job.save(1)), Outcome::kDone);
+    job.disk_is_stuck = true;
+    const ModelCall& sync = job.sync(3);
+    job.run();
+    for (std::int64_t step = 2; step < 5; ++step, job.pass_time(1s)) {
+      Contents bytes = job.all_at(seed % 2 == 0 ? 1 : step)[0];
+      bytes[1000 * step] = std::byte{0};
+      ASSERT_EQ(job.finish(job.call(Task::kSave, {0}, {bytes}, step)), Outcome::kDone);
+      const ModelCall& restore = job.restore(2);
+      ASSERT_EQ(job.finish(restore), Outcome::kDone);
+      ASSERT_TRUE(restore.members[0].window->bytes == bytes);
+    }
+    job.run();
+    ASSERT_LE(job.memory(), 3 * job.bytes());
+    ASSERT_EQ(sync.outcome, Outcome::kNone);
+    job.disk_is_stuck = false;
+    while (read_contents(site.folder).catalog.value().entries.empty()) ASSERT_TRUE(job.step());
+    ASSERT_EQ(site.step_after_power_cut(), 1);
+    ASSERT_EQ(job.finish(sync), Outcome::kDone);
+  }
+}
+
+TEST(CheckpointFolders, GoBackToTheDiskWhenMemoryHasLostBothCopies) {
+  for (int seed = 0; seed < 50; ++seed) {
+    Site site(seed, 8);
+    Story& job = site.job;
+    site.save_and_sync(1);
+    ASSERT_EQ(job.finish(job.save(2)), Outcome::kDone);
+    job.crash(0);
+    job.crash(4);
+    ASSERT_EQ(job.finish(job.sync(3)), Outcome::kMissing);
+    if (seed % 2 == 0) {
+      const ModelCall& restore = job.restore(2);
+      job.run();
+      ASSERT_EQ(job.restored(restore), 1);
+    }
+    site.close();
+    ASSERT_EQ(site.has_failed(), seed % 2 != 0);
+  }
+}
+
+TEST(CheckpointFolders, KeepTheLastSyncedOnAFullDiskAndGoOnOnceThereIsRoom) {
+  for (std::size_t room = 0; room < 4000; room += 100) {
+    Site site(room, 3);
+    Story& job = site.job;
+    site.save_and_sync(1);
+    site.folder.capacity = site.folder.bytes_used() + room;
+    ASSERT_EQ(job.finish(job.save(2)), Outcome::kDone);
+    ASSERT_EQ(job.finish(job.sync(0)), Outcome::kNoSpace) << room;
+    ASSERT_TRUE(site.has_told("No space"));
+    ASSERT_EQ(site.step_after_power_cut(), 1);
+    if (room % 200 == 0) site.folder.capacity = SIZE_MAX;
+    site.close();
+    ASSERT_EQ(site.has_failed(), room % 200 != 0);
+    ASSERT_EQ(site.step_after_power_cut(), room % 200 == 0 ? 2 : 1);
+  }
+}
+
+TEST(CheckpointFolders, NameADamagedFileAndChangeNeitherItNorTheWindow) {
+  Site site(1, 3);
+  site.save_and_sync(1);
+  const std::string pack = name_of(
+      read_contents(site.folder).catalog.value().entries.at(site.job.name).segments[0].pack);
+  site.folder.nodes.at(pack)->bytes.at(0) ^= std::byte{1};
+  for (int job = 0; job < 2; ++job) {
+    Story later(job, 4, 1, kSizes, &site.folder);
+    later.name = site.job.name;
+    const ModelCall& restore = later.restore(1);
+    ASSERT_EQ(later.finish(restore), Outcome::kFileError);
+    ASSERT_TRUE(later.holds(restore, Story::kUnsaved));
+    ASSERT_EQ(later.events.at(0).trouble, pack + " is damaged");
+    ASSERT_EQ(later.memory(), 0);
+  }
+}
+
+TEST(CheckpointFolders, CountNothingOfAJobThatHasLostTheFolder) {
+  for (int seed = 0; seed < 100; ++seed) {
+    Site site(seed, 3);
+    Story& job = site.job;
+    site.save_and_sync(1);
+    ASSERT_EQ(job.finish(job.save(2)), Outcome::kDone);
+    job.pass_time(timing::kWriteEvery);
+    job.run(seed / 2);
+    Story later(seed, 2, 2, kSizes, &site.folder);
+    ASSERT_EQ(later.finish(later.save(3)), Outcome::kDone);
+    ASSERT_EQ(later.finish(later.sync(0)), Outcome::kDone);
+    if (seed % 2 == 0) job.crash(job.cataloguer(0));
+    job.run();
+    ASSERT_EQ(job.finish(job.sync(0)), Outcome::kFileError);
+    ASSERT_EQ(job.finish(job.drop(0)), Outcome::kFileError);
+    ASSERT_TRUE(site.has_told("taken over"));
+    ASSERT_EQ(site.step_after_power_cut(), 3);
+  }
+}
+
+TEST(CheckpointFolders, NeedFilesInProportionToTheMachines) {
+  constexpr MachineId kMachines = 4;
+  ModelFiles folder;
+  Story job(1, kMachines, 16, {100}, &folder);
+  for (Rank rank = 0; rank < 16 * kMachines; ++rank) {
+    job.name = Name::of(std::to_string(rank));
+    ASSERT_EQ(job.finish(job.save(1, rank)), Outcome::kDone);
+  }
+  job.disk_is_stuck = true;  // for the moment in which a machine gathers its writes
+  job.pass_time(timing::kWriteEvery);
+  job.run();
+  job.disk_is_stuck = false;
+  job.run();
+  EXPECT_EQ(read_contents(folder).catalog.value().entries.size(), 16 * kMachines);
+  EXPECT_EQ(folder.list().size(), kMachines + 3);
+}
+
+TEST(CheckpointFolders, AreNeededForASync) {
+  Story job(1, 2, 2, kSizes);
+  ASSERT_EQ(job.finish(job.save(1)), Outcome::kDone);
+  EXPECT_EQ(job.finish(job.sync(0)), Outcome::kNoFolder);
+  EXPECT_EQ(job.settled_step(), 1);
+}
+
+}  // namespace
+}  // namespace tidelock::protocol::checkpoint
