@@ -18,7 +18,9 @@ And only an answer from every used target, inside the file's lock, orders a writ
 If a shared holder's whole machine is frozen until the lock passes on, and the target's machine then crashes, the news of the loss dies with it. The holder sees only a death, and writes.
 Refusing after every death would close that, and break the promise that independent calls work after one. A rank cannot tell a freeze from its own work; its engine could, unless the clock stood still too. That was [built later](file-last-late-changes.md).
 
+[Intents](../intents.md) have since given `MPI_Win_lock_all` one place to ask.
+
 **Cost.** A write of 4 bytes took 2.2 µs. With a shared lock to confirm it takes 6.1 µs if the target is on the same machine, and 22 µs behind loopback TCP (best of five runs of 4,000, on a busy host).
 Collective writes under such a lock are not merged. While its target is silent, or after the lock was lost, the program must unlock before it changes a file.
 
-**Tests.** `clients/shared_successor-reversed`, `clients/saved_after_death`; the scene `second_writer` of `clients/late_change`. Its scene `lock_all` is expected to fail.
+**Tests.** `clients/shared_successor-reversed`, `clients/saved_after_death`; the scene `second_writer` of `clients/late_change`. Its scenes `lock_all` and `group_all`.

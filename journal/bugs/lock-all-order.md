@@ -14,9 +14,9 @@ Asking for all the locks at once, and only holding each until all are granted, k
 **Cost.** Under `MPI_Win_lock_all`, the first uses of targets on other machines take a round trip each, one after another, and a target that is locked or silent holds up the later ones. `MPI_MODE_NOCHECK` says that no lock conflicts, so it is spared that.
 A rank that uses B and then A can now deadlock with that writer, as it would with two calls of `MPI_Win_lock`, where it used to see half the update. Under `MPI_THREAD_SERIALIZED` each remote epoch takes a round trip more. Not timed.
 
-**Still open.** A tester of the epochs (a model) found the first two. Each case is expected to fail.
+**What this left.** A tester of the epochs (a model) found the first two. [Intents](../intents.md) have since fixed all three, and replaced the waits for first uses.
 
-| Case in `epochs/` | How it shows | Why it stays |
+| Case in `epochs/` | How it shows | Why it stayed |
 |---|---|---|
 | `lock_all_handed_on` | Under `MPI_THREAD_MULTIPLE` one thread gets A and is joined, another gets B, and they see half an update | The library cannot tell that from threads that call at once. The first use would have to block, which hung the tests as above |
 | `lock_all_own_first` | Rank B reads A under `MPI_Win_lock_all`, and deadlocks with a writer that locks A and then B | Its own window is locked first, since loads give no sign. Letting go of it meanwhile would show half an update |

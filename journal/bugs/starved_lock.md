@@ -17,4 +17,4 @@ A tester (a model) showed that in the first version a spell could outlast `--hol
 
 **Cost.** A joiner can be held back for half as long as the writer has waited. A chain of holders that each wait for the next takes up to twice as long while a writer waits.
 
-**Test.** `cases/epochs/starved_lock`, `cases/epochs/held_joiner`. `cases/epochs/starved_lock-400-brief`, with longer epochs, is expected to fail.
+**Test.** `cases/epochs/starved_lock`, `cases/epochs/held_joiner`. `cases/epochs/starved_lock-400-brief`, with longer epochs, failed until the rule [moved to the window's arbiter](../intents.md).

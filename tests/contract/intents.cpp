@@ -177,6 +177,7 @@ CASE(a_lost_holder_makes_way_for_the_other_kind) {
     CHECK_WITHIN(kBound, await("fault"));
     CHECK_MPI(let_go(window, !all, kBystander));
     if (is_fatal(fault())) await_failure(victim);
+    if (number("and_arbiter", 0) != 0) inject(0, "crash"), await_failure(0);
     wake(victim);
   } else if (me == kBystander) {
     await_blocked("asking");

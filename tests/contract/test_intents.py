@@ -34,6 +34,11 @@ def test_a_lost_holder_makes_way_for_the_other_kind(case, fault, held, victim):
     case("a_lost_holder_makes_way_for_the_other_kind", fault=fault, held=held, victim=victim)
 
 
+def test_a_holder_learns_of_its_loss_though_the_arbiter_is_lost_first(case):
+    name = "a_lost_holder_makes_way_for_the_other_kind"
+    case(name, fault="isolate", held="all", victim=1, and_arbiter=1)
+
+
 @each("fault", ["kill", "crash", "freeze"])
 def test_a_survivor_writes_files_without_the_arbiter(case, fault):
     case("a_survivor_writes_files_without_the_arbiter", fault=fault)

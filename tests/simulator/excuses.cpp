@@ -112,9 +112,9 @@ bool Excuses::rank_was_halted(Rank rank, Time since) const {
 }
 
 bool Excuses::rank_was_held_up(Rank rank) const {
-  const std::optional<Time> since = world_.ranks[rank].nested_since();
-  const Time limit = world_.plan.soonest(world_.plan.job.hold_limit) - kLastUse;
-  return since && world_.scheduler.now() - *since > limit && !is_calm(*since - kBound, nullptr);
+  const Time held = world_.ranks[rank].nested_for();
+  return held > world_.plan.soonest(world_.plan.job.hold_limit) - kLastUse &&
+         !is_calm(world_.scheduler.now() - held - kBound, nullptr);
 }
 
 bool Excuses::for_overtaking(Rank rank, Time since) const {
@@ -123,8 +123,11 @@ bool Excuses::for_overtaking(Rank rank, Time since) const {
     return other.id != home && !other.is_gone() &&
            (for_losing_contact(other.id, home, since) || for_losing_contact(home, other.id, since));
   };
-  return for_losing_patience() &&
-         (rank_was_halted(rank, since) || std::ranges::any_of(world_.nodes, was_out_of_touch));
+  const auto has_left = [&](const Node& other) { return other.is_gone(); };
+  const bool is_outnumbered =
+      2 * std::ranges::count_if(world_.nodes, has_left) > std::ssize(world_.nodes);
+  return for_losing_patience() && (is_outnumbered || rank_was_halted(rank, since) ||
+                                   std::ranges::any_of(world_.nodes, was_out_of_touch));
 }
 
 bool Excuses::was_stopped(MachineId machine, Time since) const {
@@ -196,8 +199,10 @@ Time Excuses::deadline_for_call(Time called) const {
   const Plan& plan = world_.plan;
   Time start = called;
   for (const Fault& fault : plan.faults) {
-    // The end of a lone cut buys no time, unless lost packets may slow the recovery.
-    const bool is_lone_cut = fault.is_cut() && plan.faults.size() == 1 && plan.loss == 0;
+    // The end of a lone cut buys no time, unless lost packets may slow the recovery, or a rank that
+    // was overtaken returns into a deadlock.
+    const bool is_lone_cut = fault.is_cut() && plan.faults.size() == 1 && plan.loss == 0 &&
+                             plan.nesting == Plan::Nesting::kNone;
     if (fault.at > now) continue;
     start = std::max(start, fault.end() <= now && !is_lone_cut ? fault.end() : fault.at);
   }

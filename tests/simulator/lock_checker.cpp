@@ -330,13 +330,18 @@ void LockChecker::check_waits() {
   } else {
     patient_until_ = std::min(patient_until_, now);
   }
+  if (world_.plan.nesting != Plan::Nesting::kNone &&
+      std::ranges::any_of(world_.ranks, &ModelRank::holds_up_other_kind)) {
+    held_up_until_ = now;
+  }
   for (const Rank origin : world_.plan.origins) {
     const ModelRank& rank = world_.ranks[origin];
     if (!rank.is_running() || !rank.blocked_since()) continue;
     const Time called = *rank.blocked_since();
     if (rank.awaits_slow_first_dial()) continue;
-    require(now <= world_.excuses.deadline_for_call(std::max(called, patient_until_)),
-            "rank {} has been blocked since {:.3f}", origin, seconds(called));
+    require(
+        now <= world_.excuses.deadline_for_call(std::max({called, patient_until_, held_up_until_})),
+        "rank {} has been blocked since {:.3f}", origin, seconds(called));
   }
 }
 

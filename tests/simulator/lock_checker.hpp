@@ -155,6 +155,7 @@ class LockChecker {
   World& world_;
   Moment moment_ = 0;
   Time patient_until_{};
+  Time held_up_until_{};  // by a rank's intent
   std::deque<EpochRecord> epochs_;
   std::deque<OperationRecord> operations_;
   std::map<Rank, Target> targets_;

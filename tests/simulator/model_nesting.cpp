@@ -30,8 +30,18 @@ void ModelRank::plan_nest(Rank first, Intent intent) {
   if (intent == Intent::kExclusive) std::ranges::sort(nest_.targets);
 }
 
-std::optional<Time> ModelRank::nested_since() const {
-  return nest_.epochs.size() > 1 ? std::optional(nest_.epochs[0]->began_at) : std::nullopt;
+Time ModelRank::nested_for() const {
+  constexpr Time kLately = 2s;  // for its last records to reach their targets
+  const Time now = world_.scheduler.now();
+  const Time open = nest_.epochs.size() > 1 ? now - nest_.epochs[0]->began_at : 0s;
+  return std::max(open, now - longest_nest_ended_ < kLately ? longest_nest_ : 0s);
+}
+
+// The hold limit overtakes an intent too. A deadlock that follows lasts until it strikes again.
+bool ModelRank::holds_up_other_kind() const {
+  if (!is_running() || !blocked_since_ || intent_.intent() == Intent::kNone) return false;
+  const bool limit_can_strike = world_.plan.job.hold_limit < world_.scheduler.now();
+  return awaits_slow_first_dial() || (intent_.is_overtaken() && limit_can_strike);
 }
 
 void ModelRank::enter_intent() {
@@ -109,7 +119,12 @@ void ModelRank::unwind() {
     take_up_last();
     return next(&ModelRank::unlock);
   }
-  world_.updates.ended(nest_.epochs);
+  const Time now = world_.scheduler.now();
+  if (nest_.epochs.size() > 1 && now - nest_.epochs[0]->began_at == nested_for()) {
+    longest_nest_ = nested_for();
+    longest_nest_ended_ = now;
+  }
+  world_.updates.ended(std::exchange(nest_.epochs, {}));
   if (nest_.has_entered && intent_.leave()) {
     post(rank, wire::IntentRecord{.window = kWindow, .step = wire::IntentRecord::Step::kLook});
     hurry();

@@ -42,8 +42,10 @@ class ModelRank {
   std::optional<Time> blocked_since() const { return blocked_since_; }
   // Whether that call is to a machine with which there has been no stream yet, and is excused.
   bool awaits_slow_first_dial() const;
-  // When it took the first of its locks, if it has or has just had several.
-  std::optional<Time> nested_since() const;
+  // For how long it has held several locks, or had held them if that was lately.
+  Time nested_for() const;
+  // Whether it keeps an intent while it waits for something that may take longer than the bound.
+  bool holds_up_other_kind() const;
   const std::set<ContextId>& revoked() const { return revoked_; }
   bool knows_failed(Rank other) const;
   // And that no more messages will come, which alone ends a receive.
@@ -186,6 +188,8 @@ class ModelRank {
     std::vector<OpenEpoch> aside;  // all that are open, but the current one
   };
   Nest nest_;
+  Time longest_nest_{};  // of those that ended lately
+  Time longest_nest_ended_{};
   protocol::IntentUser intent_{outbox.intent_slot(0)};
 
   // Of the current epoch.

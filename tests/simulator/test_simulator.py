@@ -112,7 +112,7 @@ def test_a_dead_ranks_last_messages_are_awaited_until_its_machine_is_expelled(mp
 @pytest.mark.parametrize("machines", [3, 12])
 @pytest.mark.parametrize("sickness", ["late-path", "lossy-path", "thin-path"])
 def test_a_machine_that_cannot_carry_epochs_is_expelled_and_no_other(mpi, sickness, machines):
-    output = simulate(mpi, sickness, "--machines", machines, "--seeds", 25)
+    output = simulate(mpi, sickness, "--machines", machines, "--seeds", 100)
     assert figure(output, "sick machine expelled after, s", "mean") < 15
 
 

@@ -1,7 +1,7 @@
 #include "protocol/intent/arbiter.hpp"
 
+#include <algorithm>
 #include <bit>
-#include <ranges>
 #include <utility>
 
 #include "protocol/timing.hpp"
@@ -125,10 +125,11 @@ void Arbiter::overtake(Rank member) {
 bool Arbiter::may_join() const {
   const Time waited = self_.now - aimed_at_;
   if (recalled_.empty() || waited < timing::kFirstSpell) return false;
-  for (const Holder& holder : holders_ | std::views::values) {
+  for (const auto& [member, holder] : holders_) {
     if (holder.may_hold != opposite_of(goal_)) return false;
   }
-  const Time held = self_.now - std::ranges::min(recalled_ | std::views::values);
+  Time held{};  // by the oldest
+  for (const auto& [member, since] : recalled_) held = std::max(held, self_.now - since);
   if (held >= waited / 2 || (self_.hold_limit != 0s && held >= self_.hold_limit / 2)) return true;
   const auto halves = static_cast<std::uint64_t>(2 * waited / timing::kFirstSpell);
   return (halves & std::bit_floor(halves) / 2) != 0;
@@ -136,7 +137,7 @@ bool Arbiter::may_join() const {
 
 void Arbiter::resign() {
   for (const Waiters& each : waiters_) {
-    for (const Rank member : each | std::views::keys) self_.send(member, {.step = Step::kTerm});
+    for (const auto& [member, number] : each) self_.send(member, {.step = Step::kTerm});
   }
 }
 

@@ -87,24 +87,25 @@ static int write_record(MPI_File file) {
   return MPI_File_write_at(file, 0, record, kBytes, MPI_BYTE, MPI_STATUS_IGNORE);
 }
 
+static int locks_all(void) {
+  return (is("lock_all") && rank == kHolder) || (is("group_all") && rank != kNext);
+}
+
 // Returns once the lock is granted. The first epoch may only tell of a report.
 static void lock(int kind) {
   int reports, word;
-  if (rank != kHolder) {
+  if (rank != kHolder && !locks_all()) {
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, win);
     MPIX_Win_reclaim_count(win, kTarget, &reports);
     MPIX_Win_repaired(win, kTarget);
     MPI_Win_unlock(kTarget, win);
   }
-  is("lock_all") && rank == kHolder ? MPI_Win_lock_all(0, win)
-                                    : MPI_Win_lock(kind, kTarget, 0, win);
+  locks_all() ? MPI_Win_lock_all(0, win) : MPI_Win_lock(kind, kTarget, 0, win);
   MPI_Get(&word, 1, MPI_INT, kTarget, 0, 1, MPI_INT, win);
   MPI_Win_flush(kTarget, win);
 }
 
-static void unlock(void) {
-  is("lock_all") && rank == kHolder ? MPI_Win_unlock_all(win) : MPI_Win_unlock(kTarget, win);
-}
+static void unlock(void) { locks_all() ? MPI_Win_unlock_all(win) : MPI_Win_unlock(kTarget, win); }
 
 static int has_second_holder(void) { return is("second_deleter") || is("second_writer"); }
 static int is_joint(void) { return strncmp(scene, "group_", 6) == 0 || is("stopped_resize"); }
@@ -115,7 +116,7 @@ static void change_with_mate(MPI_File* file) {
   MPI_Request request;
   stop_in_change = rank == kMate && !is("group_close") && !is("stopped_resize");
   stop_holder_in_resize = rank == kMate && is("stopped_resize");
-  if (is("group_write")) {
+  if (is("group_write") || is("group_all")) {
     MPI_File_write_at_all(*file, 32L * rank, half, 32, MPI_BYTE, MPI_STATUS_IGNORE);
   } else if (is("group_iwrite")) {
     MPI_File_iwrite_at_all(*file, 32L * rank, half, 32, MPI_BYTE, &request);
@@ -180,7 +181,8 @@ static int play(void) {
     own = open(scene, O_RDWR);
     ok = lseek(own, 8, SEEK_SET) == 8 && lockf(own, F_LOCK, 8) == 0;
   }
-  if (rank == kHolder) lock(shared ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE);
+  if (rank == kHolder || (changes && locks_all()))
+    lock(shared ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE);
   MPI_Barrier(MPI_COMM_WORLD);
   sleeper = is_joint() && !is("group_close") && !is("stopped_resize") ? kMate : kHolder;
   if (changes && rank == kMate && !is_joint()) {
@@ -191,7 +193,7 @@ static int play(void) {
   if (changes) {
     is_joint() ? change_with_mate(&file) : change_alone(&file);
     stop_in_change = 0;
-    if (rank == kHolder || !is_joint()) unlock();
+    if (rank == kHolder || !is_joint() || locks_all()) unlock();
     if (file != MPI_FILE_NULL) MPI_File_close(&file);
     if (rank == kMate && !is_joint()) MPI_Send(0, 0, MPI_INT, kNext, 0, MPI_COMM_WORLD);
   } else if (rank == kNext) {
