@@ -28,13 +28,17 @@ const RankEntry& entry_of(Rank rank) {
   return table[rank];
 }
 
+Rank start_of(WorldId world) {
+  const auto found = std::ranges::lower_bound(table, world, {}, &RankEntry::world);
+  return static_cast<Rank>(found - table.begin());
+}
+
 }  // namespace
 
 void find_own_world() {
   const WorldId own = entry_of(channel.rank).world;
-  const auto world = std::ranges::equal_range(table, own, {}, &RankEntry::world);
-  first_in_world = static_cast<Rank>(world.begin() - table.begin());
-  ranks_in_world = static_cast<Rank>(world.size());
+  first_in_world = start_of(own);
+  ranks_in_world = start_of(WorldId{number_of(own) + 1}) - first_in_world;
 }
 
 Rank world_start() { return first_in_world; }
@@ -46,8 +50,7 @@ SlotId slot_of(Rank rank) { return entry_of(rank).place.slot; }
 void for_each_in_family(const std::function<void(Rank)>& visit) {
   map_new_entries();
   const WorldId family = table[channel.rank].family;
-  const auto oldest = std::ranges::lower_bound(table, family, {}, &RankEntry::world);
-  for (auto rank = static_cast<Rank>(oldest - table.begin()); rank < table.size(); ++rank) {
+  for (Rank rank = start_of(family); rank < table.size(); ++rank) {
     if (table[rank].family == family) visit(rank);
   }
 }
