@@ -263,3 +263,12 @@ With the target's question to the origin taken out (`is_still_wanted` always tru
 
 I first staged it in one seed of 40, on three to six machines, and seeds 1 to 1,000 still passed: a fourth machine brings the time. Staged seeds are chosen by their number, so the others keep their stories.
 A third idea, to check the promise only for bytes that a later epoch touched, is weaker than the check that we have, and was left out.
+
+## Two seeds that are still open
+
+After the [sick host's fix](bugs/sick_host.md), none of 8,000 fresh seeds failed (from 941000001), and one each of 3,000 with `--patient` and 3,000 with `--fatal-errors`. Neither is a wrong byte, and both stories are older than that fix. We changed neither the checks nor the system for them.
+
+| Seed | Story | Before the fix |
+|---|---|---|
+| 942002745, `--patient` | Six machines of seven pause, and the seventh cuts them off. They wake, and a call waits for its expulsion, which takes `--expel-after` from their waking. The checker allows 10 s | Fails alike |
+| 943000067, `--fatal-errors` | Two machines abort behind different cuts, and stay for a majority. They send no heartbeats by then, so they never see each other return, and one cuts the other off "too soon" | The same story, but the other had exited 3 ms earlier, which excuses it |
