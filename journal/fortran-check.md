@@ -19,11 +19,11 @@ The checker is in C++, because building a model must not need Python.
 ## What is refused
 
 A refusal needs a proof, and the rest is a warning. `field(1, :)` of an allocatable array is right if its first extent is 1, so it is warned of. `field(1:n, :)` is often the whole array, so nothing is said.
-One rule falls short of a proof: a deferred-length array whose indices start above 1 may be refused for a section that starts at its first element.
+Three rules at first refused right programs, and now warn. A deferred-length array's indices may start above 1. A procedure may choose by an argument between a blocking and a nonblocking call. And it may take an address only for a blocking call with `MPI_BOTTOM`.
 
 **A wrong guess.** The first form refused any reduction of reals with the datatype of another kind. That stopped ROMS, whose single-precision routines pass its double-precision datatype. Those calls are wrong, but a library may hold routines that a program never calls. So a datatype is refused only where an option has widened the reals.
 
-A probe without MPI set the versions. An `associate` name for a row is wrong up to gfortran 14, and right in 15. Components and deferred-length sections are wrong in all of 11 to 15, except sections of a dummy. Under a newer compiler those two are warnings.
+A probe without MPI set the versions. An `associate` name for a row is wrong up to gfortran 14, and right in 15. Components and deferred-length sections are wrong in all of 11 to 15, except sections of a dummy. Under a newer compiler a component gets a warning.
 
 ## Cost
 
@@ -38,4 +38,4 @@ A probe without MPI set the versions. An `associate` name for a row is wrong up 
 | A procedure in a file that is compiled apart | The dump of a module's user lacks the body. `mpifort --check` with all files covers it. A summary stored beside each module file could do so in ordinary builds |
 | flang with `mpif.h` | It has no such dump |
 
-**Tests.** `tests/fortran/test_check.py`, with each form and its right neighbours in `tests/fortran/checked`. The cases in `tests/cases/fortran` that end in `unchecked` are expected to fail, as is `section_put_undone component`.
+**Tests.** `tests/fortran/test_check.py`, with each form and its right neighbours in `tests/fortran/checked`. The cases in `tests/cases/fortran` that end in `unchecked` are expected to fail, as are `deferred_length_section` and `section_put_undone component`.

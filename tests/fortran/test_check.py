@@ -66,6 +66,14 @@ def test_the_check_of_a_right_file_says_and_leaves_nothing(mpifort, tmp_path):
     assert sorted(path.name for path in tmp_path.glob("[hno]*")) == ["halo.f", "needs", "out.o"]
 
 
+def test_the_check_takes_no_input_and_leaves_no_statistics(mpi, mpifort, tmp_path):
+    (tmp_path / "halo.f").write_text(WRONG % ":, 1")
+    (tmp_path / "out").mkdir()
+    script = 'echo "      end" | "$0" -fstack-usage halo.f -x f77 /dev/stdin -o out/model'
+    mpi.spawn("sh", "-c", script, mpi.build / "bin/mpifort", cwd=tmp_path).wait()
+    assert (tmp_path / "out/model").exists() and not list(tmp_path.glob("*.su"))
+
+
 def test_a_wrong_datatype_that_no_option_caused_is_a_warning(mpifort, tmp_path):
     call = "call MPI_Allreduce(MPI_IN_PLACE, x, 1, MPI_REAL, MPI_SUM, MPI_COMM_SELF, i)"
     (tmp_path / "sum.f90").write_text(f"use mpi\nreal(8) x\n{call}\nend\n")

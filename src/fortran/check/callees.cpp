@@ -80,12 +80,15 @@ Uses Callees::uses_of(const Dummy& dummy, int depth) const {
       if (routine != nullptr) {
         one.is_buffer = std::ranges::count(routine->buffers, place, &BufferArgument::place) > 0;
         one.outlasts_call = one.is_buffer && routine->is_lasting;
+        // An address may serve only within the procedure.
+        one.is_certain = !routine->name.ends_with("address");
         one.is_packed = !takes_descriptors(call.name);
       } else if (const auto next = dummy_for(call, place); next && depth < kDeepest) {
         one = uses_of(*next, depth + 1);
       }
       uses.is_buffer |= one.is_buffer;
       uses.outlasts_call |= one.outlasts_call;
+      uses.is_certain |= one.outlasts_call && one.is_certain && !call.follows_branch;
       uses.is_packed |=
           one.outlasts_call && one.is_packed && call.arguments[place].ends_with("(FULL)");
     }

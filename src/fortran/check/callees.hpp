@@ -15,6 +15,7 @@ struct Dummy {
 struct Uses {
   bool is_buffer = false;
   bool outlasts_call = false;  // an operation on it is still under way at the return
+  bool is_certain = false;     // that is so whenever the procedure is called
   bool is_packed = false;      // on its way to that operation, unless it is contiguous
 };
 

@@ -23,8 +23,10 @@ bool is_among(Text word, std::initializer_list<Text> words) {
 bool is_source(Text word) {
   std::string ending = std::filesystem::path(word).extension();
   for (char& letter : ending) letter = static_cast<char>(std::tolower(letter));
+  std::error_code ignored;
   return !word.starts_with('-') &&
-         is_among(ending, {".f", ".for", ".ftn", ".fpp", ".f77", ".f90", ".f95", ".f03", ".f08"});
+         is_among(ending, {".f", ".for", ".ftn", ".fpp", ".f77", ".f90", ".f95", ".f03", ".f08"}) &&
+         std::filesystem::is_regular_file(word, ignored);
 }
 
 // The last of the marks such as [model.f90:34:65] in a line of the tree, without its column.
@@ -70,8 +72,8 @@ Compiler::Compiler(std::span<char*> command) {
     } else if (is_source(word)) {
       sources_.emplace_back(word);
     } else if (!word.starts_with("-M") && !word.starts_with("-o") && !word.starts_with("-fdump-") &&
-               !word.starts_with("-save-temps") &&
-               !is_among(word, {"-", "--coverage", "-ftest-coverage"})) {
+               !word.starts_with("-save-temps") && !word.starts_with("-fcallgraph-info") &&
+               !is_among(word, {"-", "--coverage", "-ftest-coverage", "-fstack-usage"})) {
       command_.emplace_back(word);
     }
   }
@@ -137,6 +139,7 @@ std::optional<std::string> Compiler::output_with(const std::vector<std::string>&
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, ends[1], STDOUT_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
   pid_t child = 0;
   int status = posix_spawnp(&child, words[0], &actions, nullptr, words.data(), environ);

@@ -52,7 +52,7 @@ class Reader {
     while (!open_.empty() && open_.back().start >= indent) open_.pop_back();
     open(indent);
     procedure_ = open_.back().scope;
-    in_code_ = false;
+    in_code_ = has_branched_ = false;
   }
 
   // symtree: 'y' || symbol: 'y'
@@ -119,8 +119,10 @@ class Reader {
       follow_branches(line, indent);
     }
     statement_ = line;
+    for (const Text word : {"IF ", "SELECT ", "GOTO ", "DO WHILE "})
+      has_branched_ |= line.starts_with(word);
     if (dead_from_ || !remove_prefix(line, "CALL ")) return;
-    Call call{trimmed(take_until(line, "(")), {}, open_.back().scope};
+    Call call{trimmed(take_until(line, "(")), {}, open_.back().scope, has_branched_};
     for (Text group : split(take_group(line), ' ')) {
       Text argument = take_group(group);
       const std::vector<Text> words = split(argument, ' ');
@@ -148,6 +150,7 @@ class Reader {
   Symbol* symbol_ = nullptr;  // which the next lines describe
   Symbol ignored_;
   bool in_code_ = false;
+  bool has_branched_ = false;
   Text statement_;  // the last, until a construct's symbols have followed it
   Text associations_;
   // These two name `if` constructs by their indentation.

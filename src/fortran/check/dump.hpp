@@ -29,6 +29,7 @@ struct Call {
   Text name;
   std::vector<Text> arguments;  // in the order of the dummies
   const Scope* scope;
+  bool follows_branch;  // so its procedure may return without it
 };
 
 // A program unit, a procedure, or a construct with names of its own.

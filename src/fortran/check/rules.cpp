@@ -127,8 +127,8 @@ class Rules {
 
   void check_strings(const Variable& variable) {
     if (!variable.type.starts_with("CHARACTER") || !variable.type.ends_with("DEFERRED")) return;
-    // gfortran places a section of a dummy well.
-    report({.certainty = variable.root->has("DUMMY") ? kNo : variable.starts_late,
+    // gfortran places a section of a dummy well. Where the array starts is known only at run time.
+    report({.certainty = variable.starts_late && !variable.root->has("DUMMY") ? kLikely : kNo,
             .fault = "is a section of an array of deferred-length strings, for which gfortran "
                      "passes the start of the array",
             .remedy = "pass the section's first element, or give the strings a fixed length",
@@ -165,7 +165,7 @@ class Rules {
                            contains(dummy.symbol->shape, "AS_ASSUMED_SHAPE") &&
                            !dummy.symbol->type.starts_with("CLASS");
     if (!uses.is_packed && !is_hidden) return;
-    report({.certainty = variable.copied(),
+    report({.certainty = std::min(variable.copied(), uses.is_certain ? kProven : kLikely),
             .fault = fmt::format("is {}. It is copied on its way to an MPI call, which still needs "
                                  "the copy after it is freed",
                                  form_of(variable)),

@@ -73,14 +73,14 @@ struct Selection {
     } else if (is_single || has_steps) {
       leaves_gap = is_several(extent) == kNo ? kNo : kLikely;
     }
-    if (!parts[0].empty()) starts_late = !first ? kLikely : *first > 1 ? kProven : kNo;
+    if (!parts[0].empty()) starts_late = !first || *first > 1;
   }
 
   bool is_range = false;
   bool has_steps = false;
   Integer length;
   Certainty leaves_gap = kNo;
-  Certainty starts_late = kNo;  // if indices start at 1
+  bool starts_late = false;  // if indices start at 1
 };
 
 bool is_vector(Text subscript, const Scope& scope) {
@@ -96,7 +96,7 @@ void select(Variable& variable, Text subscripts, Text shape, const Scope& scope)
   bounds.resize(parts.size());
   if (parts.empty()) variable.is_array = true, variable.elements.reset();
   Certainty gap = kNo;
-  Certainty starts_late = kNo;
+  bool starts_late = false;
   for (std::size_t i = 0; i < parts.size(); ++i) {
     const Selection selection(parts[i], bounds[i]);
     if (!selection.is_range && is_vector(parts[i], scope)) {
@@ -107,7 +107,7 @@ void select(Variable& variable, Text subscripts, Text shape, const Scope& scope)
     const Certainty apart = selection.has_steps ? kProven : gap;
     variable.strided = std::max(variable.strided, std::min(apart, is_several(selection.length)));
     gap = std::max(gap, selection.leaves_gap);
-    starts_late = std::max(starts_late, selection.starts_late);
+    starts_late |= selection.starts_late;
     variable.elements = variable.elements && selection.length
                             ? Integer(*variable.elements * *selection.length)
                             : std::nullopt;

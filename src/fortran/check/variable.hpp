@@ -21,7 +21,7 @@ struct Variable {
   bool is_component = false;  // a part of each element of an array, as in cells%u
   bool is_picked = false;     // by a vector subscript
   Certainty strided = Certainty::kNo;
-  Certainty starts_late = Certainty::kNo;  // a section that leaves out its array's first element
+  bool starts_late = false;  // a section that may leave out its array's first element
   std::optional<std::int64_t> elements = 1;
 };
 

@@ -1,8 +1,7 @@
 #!/bin/sh
-# deferred_length_section.sh BIN [FORM]: a receive into names(2:3), of an allocatable array of
+# deferred_length_section.sh BIN [control]: a receive into names(2:3), of an allocatable array of
 # deferred-length strings, fills names(1:2), with no error. `control` fixes the length.
 BIN=$(cd "$1" && pwd) WORK=$(mktemp -d)
-. "$(dirname "$0")/../lib/fortran.sh"
 trap 'rm -rf "$WORK"' EXIT
 cd "$WORK" || exit 2
 cat > p.F90 <<'END'
@@ -20,7 +19,7 @@ program p
 end
 END
 [ "$2" = control ] && length=2 || length=:
-build_or_be_refused "$2" -O2 "-DLENGTH=$length" p.F90 -o p
+"$BIN/mpifort" -O2 "-DLENGTH=$length" p.F90 -o p || exit 2
 timeout -k 5 60 "$BIN/mpiexec" -n 1 ./p > out
 cat out
 grep -q ' ok=1' out

@@ -19,6 +19,24 @@ contains
     real(8) :: a(3)
     call MPI_Irecv(a, 3, MPI_REAL8, 0, 0, MPI_COMM_SELF, q)
   end subroutine
+  subroutine post_or_receive(a, blocks)
+    real(8) :: a(3)
+    logical :: blocks
+    if (blocks) then
+      call MPI_Recv(a, 3, MPI_REAL8, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE)
+    else
+      call post(a)
+    end if
+  end subroutine
+  subroutine send_by_address(a)
+    real(8) :: a(3)
+    integer(MPI_ADDRESS_KIND) :: at(1)
+    type(MPI_Datatype) :: placed
+    call MPI_Get_address(a, at(1))
+    call MPI_Type_create_hindexed(1, [3], at, MPI_REAL8, placed)
+    call MPI_Type_commit(placed)
+    call MPI_Send(MPI_BOTTOM, 1, placed, 0, 0, MPI_COMM_SELF)
+  end subroutine
   subroutine finish
     call MPI_Wait(q, MPI_STATUS_IGNORE)
   end subroutine
@@ -59,6 +77,8 @@ subroutine handing_on(cells, field)
   call exchange_by_function(cells%u)
   call share_any(field(:, 1))
   call MPI_Irecv(field(1, :), 3, MPI_REAL8, 0, 0, MPI_COMM_SELF, q)
+  call post_or_receive(field(1, :), .true.) ! warning
+  call send_by_address(field(1, :)) ! warning
   call post(cells%u) ! error
   call post_twice_removed(cells(1:2)%h) ! error
   call post_packed(field(1, :)) ! error
@@ -91,7 +111,7 @@ program windows_and_strings
   call MPI_Bcast(names, 4, MPI_CHARACTER, 0, MPI_COMM_SELF, e)
   call MPI_Bcast(names(1:2), 4, MPI_CHARACTER, 0, MPI_COMM_SELF, e)
   call MPI_Bcast(names(2), 4, MPI_CHARACTER, 0, MPI_COMM_SELF, e)
-  call MPI_Bcast(names(2:3), 4, MPI_CHARACTER, 0, MPI_COMM_SELF, e) ! error
+  call MPI_Bcast(names(2:3), 4, MPI_CHARACTER, 0, MPI_COMM_SELF, e) ! warning
   call MPI_Bcast(names(i:), 4, MPI_CHARACTER, 0, MPI_COMM_SELF, e) ! warning
   call MPI_Bcast(callback, 8, MPI_BYTE, 0, MPI_COMM_SELF, e) ! error until 11
   call with_interface(MPI_Send)
