@@ -21,7 +21,7 @@ A dropped `Ibcast` wrote its freed buffer, as with MPICH. Their algorithms canno
 | Call | Choice | Why |
 |---|---|---|
 | Collectives, collective file calls, `MPIX_Comm_iagree` | Packed copies from the start, stored by the completing wait | No algorithm changes, and any kind of exception is covered. Outputs are loaded too, so a short read keeps the rest |
-| `Rget`, `Rget_accumulate` | Done within the call | A copy was the first plan. But a flush must fill the buffer before any wait, and a flush does not show that the buffer still lives |
+| `Rget`, `Rget_accumulate` | As `Get`, below | A copy was the first plan. But a flush must fill the buffer before any wait, and a flush does not show that the buffer still lives |
 | `Get` and the fetches | An MPI error first waits for them | They have no request, and the commonest case is a second `Lock` that raises. Waiting in each call would cost the overlap in every run |
 | A freed send | Copied at `MPI_Request_free` | The interpreter frees its buffer before mpi4py finalizes |
 
@@ -31,11 +31,10 @@ A dropped `Ibcast` wrote its freed buffer, as with MPICH. Their algorithms canno
 |---|--:|--:|
 | `Iallreduce` and its wait, 8 bytes | 19 to 30 µs | 19 to 21 µs |
 | The same, 8 MiB | 5 to 9 ms | 20 to 21 ms |
-| 100 `Rget`s of 8 bytes, and one `Waitall` | 0.25 to 0.38 ms | 22 to 23 ms |
 
-The last is a round trip for each call. Treating `Rget` like `Get` would end that cost, but would leave its buffer unprotected from exceptions that are not MPI's. We chose safety, since `Get` and a flush give the overlap.
+At first `Rget` finished within its call. Then 100 of them and a `Waitall` took 22 ms in place of 0.3, and a program that polls its request stood still while the target was paused. That was undone, so its buffer is as safe as a receive's.
 mpi4py 3.1.4's own tests of nonblocking collectives, request-based one-sided calls and files pass with the copies (170 tests, 3 ranks).
 
-**Left as it is.** A send or receive that the program drops without any MPI error uses the freed buffer, on any MPI. Always copying sends would end the single copy of long messages, and always copying receives would leave stale data in programs that never wait for them and work today.
+**Left as it is.** A send, receive or get that the program drops without any MPI error uses the freed buffer, on any MPI. Always copying sends would end the single copy of long messages, and always copying receives would leave stale data in programs that never wait for them and work today.
 
 **Tests.** `test_messages_outlive_the_buffers_that_an_exception_frees`, `test_errors_cost_little_and_a_freed_receive_is_filled`, `test_no_call_uses_the_buffers_of_a_dropped_request`, `python/python_dropped_collective`.

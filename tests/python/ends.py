@@ -16,11 +16,15 @@ if world.rank == 0:
     time.sleep(0.5)  # until the other's interpreter has ended
     message = bytearray(LONG)
     try:
-        world.Irecv(message, 1, tag=2).Wait()
+        if how == "exit":  # see python_idle_thread among the cases
+            world.Recv(message, 1, tag=2)
+        else:
+            world.Irecv(message, 1, tag=2).Wait()
         world.Send(message, 1, tag=3)
         print("intact" if message == b"x" * LONG else "garbled")
     except MPI.Exception as error:
-        print("failed" if error.Get_error_class() == tidelock.ERR_PROC_FAILED else error)
+        known = {tidelock.ERR_PROC_FAILED: "failed", MPI.ERR_OTHER: "gave up"}
+        print(known[error.Get_error_class()])
 else:
     pending = world.Irecv(bytearray(LONG), 0, tag=3)
     world.send("ending", 0, tag=1)

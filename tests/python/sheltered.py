@@ -72,16 +72,14 @@ def check_reads():
     got, fetched, plain = (array("i", [0] * 1000) for _ in range(3))
     win.Lock_all()
     requests = [win.Rget(got, other)]
-    assert got[-1] == other + 1
-    requests.append(win.Rget_accumulate(got, fetched, other, op=MPI.NO_OP))
-    assert fetched[-1] == other + 1
-    MPI.Request.Waitall(requests)
+    requests.append(win.Rget_accumulate(array("i", plain), fetched, other, op=MPI.NO_OP))
     win.Get(plain, other)
     try:
         win.Get(got, ranks)
     except MPI.Exception:
-        seen = plain[-1]
-    assert seen == other + 1, "a get was still under way at an exception"
+        seen = {got[-1], fetched[-1], plain[-1]}
+    assert seen == {other + 1}, "a get was still under way at an exception"
+    MPI.Request.Waitall(requests)
     win.Unlock_all()
     win.Free()
 

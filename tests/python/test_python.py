@@ -55,11 +55,22 @@ def test_no_call_uses_the_buffers_of_a_dropped_request(start, machines, tmp_path
 
 @pytest.mark.unsanitized
 @pytest.mark.parametrize(
-    "how, seen, status", [("raise", "failed", 1), ("exit", "failed", 5), ("return", "intact", 0)]
+    "how, seen, status", [("raise", "failed", 1), ("exit", "gave up", 5), ("return", "intact", 0)]
 )
 def test_a_script_ends_with_messages_pending(start, how, seen, status):
     result = start("ends.py", how, flags=["-B"], ranks=2).wait(check=False)
     assert (result.stdout, result.returncode) == (f"{seen}\n", status)
+
+
+@pytest.mark.unsanitized
+def test_a_worker_that_has_done_its_part_may_exit_with_any_status(start):
+    result = start("exits_early.py", flags=["-B"], ranks=3).wait(check=False)
+    assert (result.stdout, result.returncode) == ("[1, 2]\n", 1)
+
+
+@pytest.mark.unsanitized
+def test_rget_returns_while_its_target_is_paused(start):
+    assert start("prefetch.py", ranks=2, machines=2).wait().stdout == "False 7\n"
 
 
 @pytest.mark.unsanitized

@@ -39,7 +39,6 @@ void check_outside_rank(std::string_view routine) {
 }
 
 void end_job(int status, std::string_view cause, bool follows_death) {
-  port::skip_exit_handler_if_flushing();
   if (phase == Phase::kRunning) {
     port::abort_job(status,
                     formatted("rank {} on {}: {}", port::my_rank(), port::machine_name(), cause),
@@ -48,11 +47,8 @@ void end_job(int status, std::string_view cause, bool follows_death) {
   static int exit_status = 0;
   exit_status = status;
   fmt::print(stderr, "tidelock: {}\n", cause);
-  if (phase == Phase::kForked) {
-    std::fflush(nullptr);  // its other buffers are copies of the rank's
-  } else {
-    port::flush_all_output([] { std::_Exit(exit_status); });
-  }
+  if (phase != Phase::kForked) port::flush_output_and([] { std::_Exit(exit_status); });
+  std::fflush(nullptr);  // its other buffers are copies of the rank's
   std::_Exit(status);
 }
 

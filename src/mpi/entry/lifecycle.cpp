@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/core/errhandler.hpp"
 #include "mpi/core/error.hpp"
 #include "mpi/core/info.hpp"
 #include "mpi/core/phase.hpp"
@@ -93,17 +94,22 @@ void set_initial_errhandler(Info& info) {
 }
 
 // mpi4py calls MPI_Finalize once the interpreter has ended, even after an uncaught exception, when
-// others may be waiting for this rank. Only the exit status tells, so the call is put off until
-// then. With any status but 0 the rank fails, like a C program that exits without MPI_Finalize.
+// others may be waiting for this rank. So the call is put off until the exit status is known. After
+// an exception the rank fails, like a C program that exits without MPI_Finalize. A script that has
+// chosen a status other than 0 may have done all its part, so it finalizes as after an error.
 bool defer_for_python() {
   static bool exiting = false;
   if (exiting || port::python::is_running() || !port::python::is_main_program()) return false;
-  const auto finalize_if_successful = [](int status, void* /*unused*/) {
-    if (std::exchange(exiting, true) || status != EXIT_SUCCESS) return;
+  const auto finalize_unless_failed = [](int status, void* /*unused*/) {
+    if (std::exchange(exiting, true)) return;
+    if (status != EXIT_SUCCESS) {
+      if (port::python::has_left_exception()) return;
+      has_had_error = true;
+    }
     message::shelter_receives();
     PMPI_Finalize();
   };
-  return on_exit(finalize_if_successful, nullptr) == 0;
+  return on_exit(finalize_unless_failed, nullptr) == 0;
 }
 
 }  // namespace
@@ -131,6 +137,7 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   main_thread = std::this_thread::get_id();
   phase = Phase::kRunning;
   pthread_atfork(nullptr, nullptr, note_fork);
+  port::python::watch_for_exception();
   const bool has_arguments = argc != nullptr && argv != nullptr;
   Info info = has_arguments ? describe_environment(*argc, *argv) : describe_environment(0, nullptr);
   info.set("maxprocs", std::to_string(port::world_size()));

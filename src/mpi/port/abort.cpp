@@ -44,8 +44,7 @@ void abort_job(int status, std::string_view reason, bool follows_death) {
     std::byte* body = begin_record(wire::header_for<wire::Abort>(0, channel.rank, reason.size()));
     std::memcpy(wire::put(body, wire::Abort{status, follows_death}), reason.data(), reason.size());
   }
-  flush_all_output(leave);
-  leave();
+  flush_output_and(leave);
 }
 
 }  // namespace tidelock::mpi::port

@@ -9,4 +9,8 @@ bool is_main_program();
 // Runs statements on this thread, once it has the interpreter's lock.
 void run(const char* statements);
 
+// After this, has_left_exception() tells whether the script has ended with an uncaught one.
+void watch_for_exception();
+bool has_left_exception();
+
 }  // namespace tidelock::mpi::port::python

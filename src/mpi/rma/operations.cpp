@@ -1,7 +1,6 @@
 // The put, get and atomic calls: their arguments, their epoch and their bounds.
 #include "mpi/binding/api.hpp"
 #include "mpi/datatype/op.hpp"
-#include "mpi/port/python.hpp"
 #include "mpi/rma/gate_polling.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/guard.hpp"
@@ -136,10 +135,7 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
     }
     if (watcher) access.watch(watcher, rejected);
   }
-  if (!watcher) return;
-  // Python may drop the request and free the buffer. A copy would not do, as a flush must fill it.
-  if (transfer.result.type != nullptr && port::python::is_running()) watcher->wait_until_done();
-  *request = new_handle(std::move(watcher));
+  if (watcher) *request = new_handle(std::move(watcher));
 }
 
 [[gnu::always_inline]] inline Transfer put(TypedBuffer origin, TypedBuffer target) {

@@ -11,6 +11,8 @@ program model
   integer :: e, unit
   call get_command_argument(1, form)
   call MPI_Init(e)
+  open(newunit=unit, file='fort.23')
+  write(unit, '(a)') 'the reason'
   do unit = 20, 22
     open(unit)
     write(unit, '(a)') 'the reason'
@@ -26,4 +28,4 @@ end
 END
 "$BIN/mpifort" model.f90 -o model || exit 2
 job -n 1 ./model "$form" < /dev/null && result 0 "status 0"
-expect 3 "$(cat fort.2? | grep -c 'the reason')"
+expect 4 "$(cat fort.2? | grep -c 'the reason')"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# abort_streams.sh BIN FORM: a C++ program's static log and unsynchronized std::cout must survive its MPI_Abort, and the status
-# must be the abort's, whatever an exit handler does first. It calls MPI, hangs or crashes. With "quits" only the status counts.
+# abort_streams.sh BIN FORM: a C++ program's unsynchronized std::cout must survive its MPI_Abort, and none of its exit handlers
+# or destructors may run. The status must be the abort's, though the flush of a C stream calls MPI, hangs, crashes or exits.
 . "$(dirname "$0")/../lib/common.sh"
 form=${options[0]} options=()
 cat > model.cpp <<'END'
@@ -9,24 +9,28 @@ cat > model.cpp <<'END'
 #include <unistd.h>
 #include <fstream>
 #include <iostream>
-std::ofstream logged("run.log");
+#include <thread>
 std::string form;
-void handler() {
-  if (form == "calls") MPI_Finalize(), MPI_Barrier(MPI_COMM_WORLD);
+void mark() { std::ofstream("finished"); }
+[[gnu::destructor]] void mark_last() { mark(); }
+struct Run { ~Run() { mark(); } } run;
+ssize_t on_write(void*, const char*, size_t bytes) {
+  if (form == "calls") MPI_Barrier(MPI_COMM_NULL);
   if (form == "hangs") sleep(99);
   if (form == "crashes") raise(SIGSEGV);
-  if (form == "quits") logged.flush(), std::cout.flush(), _exit(0);
+  if (form == "quits") std::thread(exit, 0).detach(), usleep(100000);
+  return bytes;
 }
 int main(int argc, char** argv) {
   std::ios::sync_with_stdio(false);
   form = argv[1];
   MPI_Init(&argc, &argv);
-  atexit(handler);
-  logged << "the reason\n";
+  atexit(mark);
+  fputs("text", fopencookie(nullptr, "w", {nullptr, on_write}));
   std::cout << "the reason\n";
   MPI_Abort(MPI_COMM_WORLD, 7);
 }
 END
-"$BIN/mpicxx" model.cpp -o model || exit 2
+"$BIN/mpicxx" -pthread model.cpp -o model || exit 2
 job -n 1 ./model "$form" > out 2> errors < /dev/null
-expect "7, 2 reasons, 0 other errors" "$?, $(cat run.log out | grep -c 'the reason') reasons, $(grep -c MPI_Barrier errors) other errors"
+expect "7, the reason, 0 marks" "$?, $(cat out), $(find . -name finished | wc -l) marks"
