@@ -20,4 +20,7 @@ inline std::string file_identity(int fd) {
 // The variable in which the launcher notes a descriptor's identity.
 inline std::string identity_variable(int fd) { return formatted("TIDELOCK_FILE_{}", fd); }
 
+// Holds the abstract name of a Unix socket, which sends the descriptors again to a rank that calls.
+inline constexpr const char* kDescriptorServerVariable = "TIDELOCK_DESCRIPTOR_SERVER";
+
 }  // namespace tidelock

@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -305,9 +306,25 @@ def test_sigterm_to_every_share_lets_its_ranks_save(mpi, key_file, loopback):
 def test_a_file_in_place_of_the_jobs_descriptor_is_left_alone(mpi, mpiexec):
     Path("data").write_text("precious")
     script = f'eval "exec $TIDELOCK_BELL_FD<> data"; exec {mpi.program(SUBJECT)}'
-    result = mpiexec("bash", "-c", script, check=False)
-    assert result.returncode != 0 and "opened a file as descriptor" in result.stderr
+    assert len(reports(mpiexec("-n", 2, "bash", "-c", script).stdout, "done")) == 2
     assert Path("data").read_text() == "precious"
+
+
+def test_a_wrapper_may_close_the_jobs_descriptors(mpi, mpiexec):
+    wrapper = [sys.executable, "-c", "import subprocess, sys; exit(subprocess.call(sys.argv[1:]))"]
+    result = mpiexec("-n", 4, "--machines", 2, *wrapper, mpi.program(SUBJECT))
+    assert [report["size"] for report in reports(result.stdout, "done").values()] == [4] * 4
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="changing user needs root")
+@pytest.mark.parametrize("user, count", [(0, 2), (65534, 0)])
+def test_only_the_jobs_user_gets_its_descriptors_again(mpiexec, user, count):
+    script = f"""import array, os, socket
+os.setuid({user})
+server = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+server.connect("\\0" + os.environ["TIDELOCK_DESCRIPTOR_SERVER"])
+print(len(socket.recv_fds(server, 1, 8)[1]))"""
+    assert mpiexec(sys.executable, "-c", script).stdout == f"{count}\n"
 
 
 def test_a_program_that_outlives_its_wrapper_cannot_become_the_rank(mpi, go):

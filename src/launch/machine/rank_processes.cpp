@@ -45,6 +45,7 @@ RankProcesses::RankProcesses(std::vector<RankSpec> specs, Handlers handlers)
 void RankProcesses::prepare(const Plan& plan, engine::Engine& engine) {
   engine_ = &engine;
   if (plan.machine_of.size() > 1) trap_.emplace(plan, engine);
+  descriptor_server_.emplace(engine);
   engine::Poller& poller = engine.poller();
   adopt_orphans();
   child_signals_.emplace(poller, std::initializer_list<int>{SIGCHLD}, [this](int) { reap(); });
@@ -52,8 +53,7 @@ void RankProcesses::prepare(const Plan& plan, engine::Engine& engine) {
 
 void RankProcesses::start(int lifeline) {
   std::vector<int> inherited = engine_->rank_descriptors();
-  Strings for_all;
-  for_all.reserve(inherited.size());
+  Strings for_all{descriptor_server_->setting()};
   for (const int fd : inherited) for_all.push_back(identity_variable(fd) + "=" + file_identity(fd));
   inherited.push_back(lifeline);
   if (trap_) trap_->set_for(inherited, for_all);

@@ -6,6 +6,7 @@
 #include "base/clock.hpp"
 #include "base/running_clock.hpp"
 #include "engine/engine.hpp"
+#include "launch/machine/descriptor_server.hpp"
 #include "launch/machine/other_mpi_trap.hpp"
 #include "launch/machine/rank_starter.hpp"
 #include "launch/system/files.hpp"
@@ -105,6 +106,7 @@ class RankProcesses {
   std::map<pid_t, Process*> by_child_;
   std::optional<Signals> child_signals_;
   std::optional<OtherMpiTrap> trap_;
+  std::optional<DescriptorServer> descriptor_server_;
   bool warned_ = false;
   bool failed_ = false;
   std::optional<protocol::Verdict> late_exit_;

@@ -2,11 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
-#include <sys/socket.h>
 
 #include <csignal>
-#include <cstring>
 
+#include "base/descriptor_passing.hpp"
 #include "engine/engine.hpp"
 #include "engine/net/roll_call.hpp"
 #include "launch/plan/key.hpp"
@@ -29,17 +28,8 @@ void send_offer(const engine::Engine& engine) {
   std::string settings;
   for (const std::string& setting : engine.rank_environment(0)) settings += setting + '\0';
 
-  const std::size_t descriptor_bytes = descriptors.size() * sizeof(int);
   std::array<iovec, 2> parts{{{&offer, sizeof offer}, {settings.data(), settings.size()}}};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof offer.descriptors)> control{};
-  const cmsghdr header{CMSG_LEN(descriptor_bytes), SOL_SOCKET, SCM_RIGHTS};
-  std::memcpy(control.data(), &header, sizeof header);
-  std::memcpy(control.data() + CMSG_LEN(0), descriptors.data(), descriptor_bytes);
-  const msghdr packet{.msg_iov = parts.data(),
-                      .msg_iovlen = parts.size(),
-                      .msg_control = control.data(),
-                      .msg_controllen = CMSG_SPACE(descriptor_bytes)};
-  checked(sendmsg(STDIN_FILENO, &packet, MSG_NOSIGNAL), "sendmsg");
+  checked(send_descriptors(STDIN_FILENO, parts, descriptors), "sendmsg");
 }
 
 // With one rank there is nobody to tell of anything.

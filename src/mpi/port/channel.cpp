@@ -2,9 +2,11 @@
 #include "mpi/port/channel.hpp"
 
 #include <fcntl.h>
+#include <sys/un.h>
 
 #include <cstdlib>
 
+#include "base/descriptor_passing.hpp"
 #include "base/file_identity.hpp"
 #include "base/format.hpp"
 #include "base/pid_namespace.hpp"
@@ -20,19 +22,45 @@ int number_in(const char* variable) {
   return std::stoi(text);
 }
 
-// Keeps the descriptor from programs that the rank starts.
-int descriptor_in(const char* variable) {
-  const int fd = number_in(variable);
-  checked(fcntl(fd, F_SETFD, FD_CLOEXEC),
-          "a program between mpiexec and this one closed the descriptors of the job");
-  const char* given = channel.launched ? std::getenv(identity_variable(fd).c_str()) : nullptr;
-  if (given != nullptr && given != file_identity(fd)) {
-    throw std::runtime_error(formatted(
-        "a program between mpiexec and this one opened a file as descriptor {}, which the job "
-        "needs; use one from 3 to 9",
-        fd));
+// Whether `fd` is the file that the launcher gave under `number`.
+bool is_as_given(int fd, int number) {
+  const char* given = channel.launched ? std::getenv(identity_variable(number).c_str()) : nullptr;
+  return given == nullptr || given == file_identity(fd);
+}
+
+std::vector<Fd> ask_for_descriptors() {
+  const char* name = std::getenv(kDescriptorServerVariable);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t length = std::string_view(name != nullptr ? name : "")
+                                 .copy(&address.sun_path[1], sizeof address.sun_path - 1);
+  const Fd server(checked(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "socket"));
+  if (TEMP_FAILURE_RETRY(connect(server.get(), reinterpret_cast<const sockaddr*>(&address),
+                                 offsetof(sockaddr_un, sun_path) + 1 + length)) < 0) {
+    return {};
   }
-  return fd;
+  char filler = 0;
+  std::array<iovec, 1> parts{{{&filler, 1}}};
+  return receive_descriptors(server.get(), parts, 2);
+}
+
+// A wrapper may have closed them, or opened files of its own under their numbers.
+void take_descriptors() {
+  channel.arena = number_in(wire::kArenaVariable);
+  channel.bell = number_in(wire::kBellVariable);
+  if (!is_as_given(channel.arena, channel.arena) || !is_as_given(channel.bell, channel.bell)) {
+    std::vector<Fd> again = ask_for_descriptors();
+    if (again.size() != 2 || !is_as_given(again[0].get(), channel.arena)) {
+      throw std::runtime_error(
+          "a program between mpiexec and this one closed the descriptors of the job, and they "
+          "cannot be had again by another user, in another network namespace or after the job");
+    }
+    channel.arena = again[0].release();
+    channel.bell = again[1].release();
+  }
+  // Keeps them from programs that the rank starts.
+  for (const int fd : {channel.arena, channel.bell}) {
+    checked(fcntl(fd, F_SETFD, FD_CLOEXEC), "the descriptors of the job");
+  }
 }
 
 // The mapping lasts as long as the process.
@@ -63,8 +91,7 @@ void attach() {
   channel.launched = std::getenv(wire::kRankVariable) != nullptr;
   if (!channel.launched) start_own_engine();
   channel.rank = number_in(wire::kRankVariable);
-  channel.arena = descriptor_in(wire::kArenaVariable);
-  channel.bell = descriptor_in(wire::kBellVariable);
+  take_descriptors();
   unsetenv(wire::kRankVariable);
 
   channel.page = map_for_good<wire::MachinePage>(0, sizeof(wire::MachinePage));

@@ -11,7 +11,7 @@
 #include <cstring>
 #include <filesystem>
 
-#include "base/fd.hpp"
+#include "base/descriptor_passing.hpp"
 #include "base/format.hpp"
 
 namespace tidelock::mpi::port {
@@ -72,18 +72,10 @@ void take_offer(const Fd& socket) {
   Offer offer;
   std::array<char, 4096> settings{};
   std::array<iovec, 2> parts{{{&offer, sizeof offer}, {settings.data(), settings.size() - 2}}};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof offer.descriptors)> control{};
-  msghdr packet{.msg_iov = parts.data(),
-                .msg_iovlen = parts.size(),
-                .msg_control = control.data(),
-                .msg_controllen = control.size()};
-  if (TEMP_FAILURE_RETRY(recvmsg(socket.get(), &packet, MSG_CMSG_CLOEXEC)) <= 0) {
-    throw std::runtime_error("the engine for this process did not start");
-  }
-  std::array<int, Offer::kMostDescriptors> arrived{};
-  std::memcpy(arrived.data(), control.data() + CMSG_LEN(0), sizeof arrived);
+  const std::vector<Fd> arrived = receive_descriptors(socket.get(), parts, Offer::kMostDescriptors);
+  if (arrived.empty()) throw std::runtime_error("the engine for this process did not start");
   for (std::size_t i = 0; i < offer.descriptor_count; ++i) {
-    checked(dup3(Fd(arrived.at(i)).get(), offer.descriptors[i], O_CLOEXEC), "dup3");
+    checked(dup3(arrived.at(i).get(), offer.descriptors[i], O_CLOEXEC), "dup3");
   }
   for (char* setting = settings.data(); *setting != '\0'; setting += std::strlen(setting) + 1) {
     const char* equals = std::strchr(setting, '=');
