@@ -107,6 +107,12 @@ def test_two_names_of_one_host_are_one_machine(mpi, mpiexec, loopback):
     assert hosts_by_rank(result.stdout) == ["localhost", loopback[1], "localhost"]
 
 
+def test_a_files_only_line_may_mix_names_and_an_address(mpi, mpiexec, tmp_path, loopback):
+    (tmp_path / "hosts").write_text(f"localhost {loopback[1]}\n")
+    result = mpiexec("-f", "hosts", mpi.program(SUBJECT))
+    assert hosts_by_rank(result.stdout) == ["localhost", loopback[1]]
+
+
 def test_a_pbs_allocation_gives_the_hosts(mpi, mpiexec, tmp_path, loopback):
     nodes = [loopback[0]] * 2 + [loopback[1]] * 3
     (tmp_path / "nodes").write_text("\n".join(nodes) + "\n")

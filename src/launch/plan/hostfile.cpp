@@ -171,7 +171,7 @@ Strings take_other_names(Strings& words) {
 std::vector<Written> parse_line(const std::string& line, bool is_only_line) {
   Strings words = words_of(line);
   if (is_grid_engine_line(words)) words.resize(2);
-  const bool is_list = line.find_first_of(",;") < line.find('#');
+  const bool is_list = is_only_line || line.find_first_of(",;") < line.find('#');
   const Strings other_names = is_list ? Strings{} : take_other_names(words);
   std::vector<Written> entries = parse_words(words);
   if (!other_names.empty()) entries[0].other_names = other_names;
