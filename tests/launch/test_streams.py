@@ -74,6 +74,16 @@ def test_no_linger_names_nothing_if_nothing_is_left(mpiexec):
     assert mpiexec("--linger", 0, "-n", 4, "--machines", 4, "true").stderr == ""
 
 
+def test_an_agent_that_can_open_no_file_still_fails_the_job_for_a_leftover(mpi):
+    agent = "$(ps -o ppid= -p $PPID)"
+    script = f"sleep 600 & prlimit --nofile=3: --pid {agent}; echo done"
+    job = mpi.spawn(mpi.mpiexec, "--linger", 1, "sh", "-c", script)
+    result = job.wait(timeout=20, check=False)
+    assert (result.returncode, result.stdout) == (1, "done\n")
+    assert "could not be listed" in result.stderr
+    eventually(lambda: not job.pids())
+
+
 def test_a_filter_that_prints_for_ever_does_not_hold_the_job(mpi):
     reader = "while head -c 2000000 | grep -c y; do sleep .1; done > /dev/null"
     script = f"set -o pipefail; {mpi.mpiexec} --linger 1 bash -c 'exec > >(yes)' | {reader}"

@@ -17,9 +17,11 @@ std::vector<pid_t> mortal_children() {
   return children;
 }
 
+bool has_unlisted_children() { return has_children() && list_children().empty(); }
+
 }  // namespace
 
-bool Leftovers::any() { return !mortal_children().empty(); }
+bool Leftovers::any() { return !mortal_children().empty() || has_unlisted_children(); }
 
 bool Leftovers::kill_all_but_readers() {
   const std::vector<pid_t> children = mortal_children();
@@ -31,6 +33,8 @@ bool Leftovers::kill_all_but_readers() {
 }
 
 bool Leftovers::kill_all() {
+  // They die with the machine's process group, when the agent ends.
+  if (has_unlisted_children()) killed_.insert("processes that could not be listed");
   return std::ranges::count_if(mortal_children(), [this](pid_t child) { return end(child); }) > 0;
 }
 

@@ -58,7 +58,8 @@ int kill_on_hangup(const Fd& pipe, pid_t victim) {
 
 std::map<pid_t, std::vector<pid_t>> children_by_parent() {
   std::map<pid_t, std::vector<pid_t>> children;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+  std::error_code no_descriptor;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", no_descriptor)) {
     const auto pid = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
     if (const auto parent = parent_of(pid)) children[*parent].push_back(pid);
   }
@@ -67,8 +68,13 @@ std::map<pid_t, std::vector<pid_t>> children_by_parent() {
 
 }  // namespace
 
+bool has_children() {
+  siginfo_t any{};
+  return waitid(P_ALL, 0, &any, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
 std::vector<pid_t> list_children() {
-  if (siginfo_t any{}; waitid(P_ALL, 0, &any, WEXITED | WNOHANG | WNOWAIT) < 0) return {};
+  if (!has_children()) return {};
   return children_by_parent()[getpid()];
 }
 

@@ -28,6 +28,8 @@ std::string output_of(const Strings& command);
 
 // Calls `handler` for each child that has ended, stopped or continued.
 void reap_children(const std::function<void(pid_t, int wait_status)>& handler);
+bool has_children();
+// Empty too if this process can open no more files.
 std::vector<pid_t> list_children();
 std::vector<pid_t> descendants_of(pid_t ancestor);
 // Makes this process the parent of descendants that lose their own.

@@ -1,6 +1,7 @@
 #include "launch/watch/spool.hpp"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -10,8 +11,12 @@
 namespace tidelock::launch {
 namespace {
 
+// Some file systems allocate past the limit on a file's size, and then refuse the write.
 bool allocate(const Fd& file, off_t from, off_t bytes) {
-  return fallocate(file.get(), FALLOC_FL_KEEP_SIZE, from, bytes) == 0;
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  return static_cast<rlim_t>(from) + bytes <= limit.rlim_cur &&
+         fallocate(file.get(), FALLOC_FL_KEEP_SIZE, from, bytes) == 0;
 }
 
 }  // namespace

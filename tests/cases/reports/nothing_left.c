@@ -20,14 +20,14 @@ static pid_t parent_of(pid_t pid) {
   return pid;
 }
 
-// The engine, its agent and mpiexec. A limit of 0 stands for the hard one.
+// The engine, its agent and mpiexec.
 static void limit_runtime(int resource, rlim_t soft) {
   pid_t pid = getpid();
   for (int i = 0; i < 3; i++) {
     struct rlimit limit;
     pid = parent_of(pid);
     if (prlimit(pid, resource, NULL, &limit)) exit(2);
-    limit.rlim_cur = soft ? soft : limit.rlim_max;
+    limit.rlim_cur = soft;
     if (prlimit(pid, resource, &limit, NULL)) exit(2);
   }
 }
@@ -81,6 +81,5 @@ int main(int c, char** v) {
   MPI_Win_free(&own);
   MPI_Win_free(&win);
   MPI_Finalize();
-  limit_runtime(RLIMIT_NOFILE, 0);  // an agent reads /proc to clear up
   return !ok;
 }
