@@ -17,6 +17,9 @@ Ranks that have ended can add nothing, so what they printed fits. A host with no
 
 **What failed.** The file was first named when the room was reserved. The job's id is not final until the start, so the name was not the one that `mpiexec` gave; a test over ssh showed that.
 
-**What is left.** A process that outlives the ranks can print past the reserve, and so can many unfinished lines of nearly 1 MiB. Naming the file needs room in its folder. A file system that allocates anew at each write may not keep the reservation. Only tmpfs was filled in tests.
+**Processes that outlive the ranks.** They can print past the reserve, or be killed after `--linger`, when no engine is left to fail the job. So one bit, that some machine's last rank left processes, travels with the job's progress and its verdict. `mpiexec` fails a job that has the bit and an unheard host (`output/unheard_leftover`).
+This also fails such a job whose output is safe, or whose leftovers were on another host. Holding the last rank's exit until its leftovers end was not built: `--linger` counts from the job's end, which would then wait for itself. A word from the agent to `mpiexec` cannot pass the cut.
+
+**What is left.** Many unfinished lines of nearly 1 MiB can overrun the reserve. Naming the file needs room in its folder. A file system that allocates anew at each write may not keep the reservation. Only tmpfs was filled in tests.
 
 **Tests.** `output/late_spool` in four forms, `full_spool` and `false_spool_loss`.

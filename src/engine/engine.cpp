@@ -64,6 +64,7 @@ class Loop final : public Engine, Machine::Host {
   }
   void rank_stopped(Rank rank) override { machine_.rank_stopped(rank); }
   void rank_continued(Rank rank) override { machine_.rank_continued(rank); }
+  void note_leftovers(Rank rank) override { machine_.note_leftovers(rank); }
   void rank_ended(Rank rank, int wait_status) override;
   bool rank_finalized(Rank rank) const override { return machine_.rank_finalized(rank); }
   void abort_job(const Verdict& verdict) override { machine_.abort_job(verdict); }

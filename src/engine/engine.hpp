@@ -41,6 +41,8 @@ class Engine {
 
   virtual void rank_stopped(Rank rank) = 0;
   virtual void rank_continued(Rank rank) = 0;
+  // For the last rank, before its end: the ranks have left processes running.
+  virtual void note_leftovers(Rank rank) = 0;
   virtual void rank_ended(Rank rank, int wait_status) = 0;
   virtual bool rank_finalized(Rank rank) const = 0;
 

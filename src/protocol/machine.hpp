@@ -76,6 +76,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
 
   void rank_stopped(Rank rank);
   void rank_continued(Rank rank);
+  void note_leftovers(Rank rank) { world_of(rank).progress.leftovers = true; }
   void rank_ended(Rank rank, int wait_status);
   bool rank_finalized(Rank rank) const;
   void abort_job(const Verdict& verdict);

@@ -91,6 +91,13 @@ def test_a_filter_that_prints_for_ever_does_not_hold_the_job(mpi):
     assert result.returncode == 1 and "left running" in result.stderr
 
 
+def test_a_filter_outlasts_the_linger_if_its_reader_is_slow(mpi):
+    reader = "while head -c 100000 | tee -a out | grep -c . > /dev/null; do sleep .05; done"
+    rank = "bash -c 'exec > >(tac); seq 2300000'"
+    result = mpi.spawn("sh", "-c", f"{mpi.mpiexec} --linger 3 {rank} | {reader}").wait()
+    assert result.stderr == "" and Path("out").read_text().count("\n") == 2300000
+
+
 def test_a_reader_that_pauses_costs_a_leftover_no_time(mpi):
     script = f"{mpi.mpiexec} --linger 2 sh -c 'seq 3000000 &' | (sleep 5; wc -l)"
     result = mpi.spawn("sh", "-c", script).wait()

@@ -27,6 +27,8 @@ namespace {
 constexpr Time kTurn = 100ms;
 // The most that leftovers get after a job that failed, and filters once the rest has been killed.
 constexpr Time kShortLinger = 2s;
+// A slow reader is not a leftover's fault, but one that prints for ever must not hold the job.
+constexpr int kSlowReaderFactor = 10;
 
 void take_on(const Inheritance& inheritance) {
   umask(inheritance.umask);
@@ -153,17 +155,26 @@ class Agent {
   }
 
   // Takes turns while `any_left`, for up to `left`. With `spares_pause`, time in which the job's
-  // reader takes nothing does not count.
+  // reader takes nothing does not count, and time in which it is too slow counts less.
   void linger(Time left, bool spares_pause, const std::function<bool()>& any_left) {
     for (Time counted_to = clock_.running(); left > 0s && any_left();) {
       const Time before = clock_.running();
+      Time held_up{};
       // A look reads all of /proc, and a turn passes on only one pipeful.
       printed_ = child_changed_ = false;
-      while (!child_changed_ && clock_.running() - before < kTurn) turn();
-      const bool hurries = hurried_ || called_off_;
-      if (hurries) left = std::min(left, kShortLinger);
+      while (!child_changed_ && clock_.running() - before < kTurn) {
+        const bool had_room = uplink_.has_room();
+        const Time began = clock_.running();
+        turn();
+        if (!had_room) held_up += clock_.running() - began;
+      }
       const Time since = std::exchange(counted_to, clock_.running());
-      if (!spares_pause || hurries || printed_ || uplink_.has_room()) left -= counted_to - since;
+      left -= counted_to - since;
+      if (hurried_ || called_off_) {
+        left = std::min(left, kShortLinger);
+      } else if (spares_pause) {
+        left += printed_ ? held_up - held_up / kSlowReaderFactor : held_up;
+      }
     }
   }
 

@@ -155,6 +155,13 @@ class Launcher {
                                               name(agent))}});
     }
     if (unheard.empty()) return;
+    // They outlive their engine, so only their own host could say what became of them.
+    if (result_.get().value("leftovers", false) && plan_.limits.linger_s > 0) {
+      result_.note_flaw({{"status", 1},
+                         {"reason", formatted("output may be lost: nothing is known of what ranks "
+                                              "may have left running on {}",
+                                              list_names(unheard))}});
+    }
     transcript_.console().say(formatted("no last word from {}; any further output is there, in {}",
                                         list_names(unheard), plan_.spool_name("HOST")));
   }

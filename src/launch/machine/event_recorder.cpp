@@ -120,7 +120,8 @@ Json EventRecorder::outcome(const protocol::Verdict& verdict) const {
   return {{"status", verdict.status},       {"reason", verdict.reason},
           {"expelled", expelled},           {"majority", !expelled && 2 * live > voters},
           {"first_live", is_first_live()},  {"failed_ranks", failed_ranks_},
-          {"lost_machines", lost_machines}, {"overtook_abort", verdict.overtook_abort}};
+          {"lost_machines", lost_machines}, {"overtook_abort", verdict.overtook_abort},
+          {"leftovers", verdict.leftovers}};
 }
 
 }  // namespace tidelock::launch

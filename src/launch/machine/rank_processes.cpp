@@ -262,6 +262,10 @@ void RankProcesses::set_halt(Process& process, Halt halt) {
 void RankProcesses::set_ended(Process& process, int wait_status) {
   if (std::exchange(process.ended, true)) return;
   handlers_.moved(process.rank, 0);
+  const auto has_ended = [](const auto& entry) { return entry.second.ended; };
+  if (std::ranges::all_of(processes_, has_ended) && has_children()) {
+    engine_->note_leftovers(process.rank);
+  }
   engine_->rank_ended(process.rank, failed_ && wait_status == 0 ? W_EXITCODE(1, 0) : wait_status);
 }
 

@@ -39,10 +39,11 @@ void fields(auto& io, Is<LostMachine> auto& s) { io(s.machine, s.expelled); }
 void fields(auto& io, Is<WorldProgress> auto& s) {
   io(s.initialized, s.tolerant, s.noticed, s.any_survivor, s.exit_machine, s.exit_code, s.any_lost,
      s.lost_rank, s.lost_status, s.finalized, s.ended, s.lost_machine, s.window_handler,
-     s.communicates, s.worlds_abandoned);
+     s.communicates, s.worlds_abandoned, s.leftovers);
 }
 void fields(auto& io, Is<VerdictNotice> auto& s) {
-  io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason, s.settled, s.resigned);
+  io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason, s.settled, s.resigned,
+     s.leftovers);
 }
 void fields(auto& io, Is<WorldReport> auto& s) { io(s.progress, s.abort); }
 void fields(auto& io, Is<Parting> auto& s) { io(s.resigned); }

@@ -137,6 +137,7 @@ struct WorldProgress {
   bool window_handler = false;
   bool communicates = false;
   bool worlds_abandoned = false;  // by a machine that has ended without a majority to end them
+  bool leftovers = false;
 
   friend bool operator==(const WorldProgress&, const WorldProgress&) = default;
 };
@@ -152,6 +153,7 @@ struct VerdictNotice {
   std::string reason;
   bool settled = false;   // some machine may leave with it
   bool resigned = false;  // its origin had, so an abort ends only the machines that have too
+  bool leftovers = false;
 };
 
 // All that one of a later world's machines knows of it.

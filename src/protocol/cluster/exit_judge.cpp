@@ -56,6 +56,7 @@ bool ExitJudge::merge(const WorldProgress& other) {
   progress_.noticed |= other.noticed;
   progress_.worlds_abandoned |= other.worlds_abandoned;
   progress_.any_survivor |= other.any_survivor;
+  progress_.leftovers |= other.leftovers;
   progress_.finalized |= other.finalized;
   progress_.ended |= other.ended;
   progress_.lost_machine = lowest(progress_.lost_machine, other.lost_machine);
@@ -72,6 +73,7 @@ void ExitJudge::set_local(const LocalProgress& progress) {
   progress_.communicates |= progress.communicates || progress.any_survivor;
   progress_.noticed |= progress.noticed;
   progress_.any_survivor |= progress.any_survivor;
+  progress_.leftovers |= progress.leftovers;
   if (progress.all_finalized) progress_.finalized.set(self_);
   note_exit(self_, progress.exit_code);
 }

@@ -48,6 +48,7 @@ struct LocalProgress {
   std::int32_t exit_code = 0;   // the first non-zero code with which a rank exited by itself
   bool communicates = false;    // some rank has begun a call that does
   WorldId world = kFirstWorld;
+  bool leftovers = false;  // the ranks have ended, and left processes running
 };
 
 struct Verdict {
@@ -56,6 +57,7 @@ struct Verdict {
   bool all_ended = false;       // every machine that is not final has seen its ranks to their end
   bool overtook_abort = false;  // an order to abort came when the job was already complete
   bool follows_death = false;   // a survivor's fatal error, so the death decides the status
+  bool leftovers = false;       // some machine's ranks left processes running
 };
 
 // What a family's ranks were told before a world joined it, other than failures.

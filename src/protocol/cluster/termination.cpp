@@ -96,6 +96,7 @@ void Termination::advance(Time now) {
   if (farewell_ && farewell_->is_over(now) && !stays_for_the_unaware(now)) {
     const VerdictNotice& notice = farewell_->notice();
     verdict_ = {notice.status, notice.reason, !notice.aborted, overtook_abort_ && !notice.aborted};
+    verdict_->leftovers = notice.leftovers;
   } else if (exit_ && now >= exit_->at) {
     verdict_ = exit_->verdict;
   } else if (farewell_ && farewell_->is_drawn_out(now)) {
@@ -178,7 +179,8 @@ void Termination::end_job(const Verdict& verdict, bool aborted, Time now) {
                   .status = verdict.status,
                   .reason = verdict.reason.substr(0, VerdictNotice::kLongestReason),
                   .settled = !aborted,
-                  .resigned = roster_.has_resigned()},
+                  .resigned = roster_.has_resigned(),
+                  .leftovers = judge_.progress().leftovers},
                  now);
 }
 
