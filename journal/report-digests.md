@@ -43,8 +43,20 @@ Writers to bytes that stay reported pay for the subtraction, and local ones for 
 
 With one word reported, every share was between 0.92 and 1.19, before and after. The loss was accepted, since it ends with the repair.
 
+## Four regressions, found by comparing with the release
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| 62 ranks queued to lock, count and go on beside a report of 256 MiB. The last waited 9 to 15 s, where it had waited 0.03 s | Each count began a comparison after its grant | A count that waits with its lock takes the first comparison to begin after it arrived, or after the owner's last unlock if that is later |
+| With `--hold-limit 1` and 1 GiB, each repairer lost its lock during its count, again and again | The wait counted as idleness | It counts as a use while the server is working, but not while it waits for a disk |
+| A rank that only logged reports got `MPI_ERR_RMA_CONFLICT` while the owner repaired by stores | Its count compared in mid-repair | It shares the comparison of the owner's count until the owner unlocks. Nobody else can roll back before that |
+| A store was missed if half of the region had been attached again, or if the region was detached at the filing | A piece that could not be read was passed over, or never made | Such a piece spoils the report once any of it is attached |
+
+Reusing any recent comparison would also help ranks whose `MPI_Win_lock` waits for the grant, as under `MPI_THREAD_MULTIPLE`. But it would miss a store with no lock that came before the count, so those ranks still pay for one each.
+Comparing in `MPIX_Win_reclaim_ranges` would make that call communicate.
+
 ## What no digest can see
 
 A store of the value that is there leaves memory as it was. Only write protection would show it, and that makes system calls fail on those pages, such as a `read` into the window. So `cases/reports/store_after_report-same` stays expected to fail, and the manual has it as a limit. So is a store that comes before the digest with no lock to wait for it.
 
-**Tests.** `unit/digest_test.cpp` checks 200 random histories against a model. `cases/reports/plain_store`, `store_in_long_report` and `slow_detach` run real processes. The simulator, whose ranks never store, requires that no report is ever spoiled.
+**Tests.** `unit/digest_test.cpp` checks 200 random histories against a model. `cases/reports/plain_store`, `store_in_long_report`, `slow_detach`, `slow_count`, `watched_repair`, `reused_region` and `busy_neighbours` run real processes. The simulator, whose ranks never store, requires that no report is ever spoiled.

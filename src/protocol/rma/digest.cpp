@@ -51,6 +51,10 @@ Effort effort_to_read(std::span<const Run> runs, Memory& memory) {
   return effort;
 }
 
+bool holds(const Stretch& region, const Stretch& bytes) {
+  return region.begin <= bytes.begin && bytes.end <= region.end;
+}
+
 bool waits_for_disk(std::span<const Run> runs, Memory& memory) {
   return memory.may_stall() && !memory.is_at_hand(runs, false);
 }
@@ -69,6 +73,14 @@ std::optional<Digest::Sum> Digest::Piece::read(Memory& memory) {
     values += block.end - block.begin;
   });
   return found;
+}
+
+// No rollback can write what is detached. What is attached but cannot be compared may be new data.
+bool Digest::Piece::may_have_changed(Memory& memory) {
+  const std::optional<Sum> found = was_detached ? std::nullopt : read(memory);
+  if (found) return *found != sum;
+  const Stretch region = memory.region_from(bytes.begin);
+  return region.meets(bytes) && (was_detached || !holds(region, bytes));
 }
 
 // The block lies within `bytes`.
@@ -130,17 +142,16 @@ Progress Digest::take(Memory& memory, Effort& allowance) {
     if (!next_) {
       const std::int64_t begin = untaken_.front().offset;
       const Stretch region = memory.region_from(begin);
-      if (region.begin > begin) {
-        cut_below(region.begin);
-        continue;
-      }
-      std::vector<Run> runs = cut_below(std::min(region.end, begin + kPieceBytes));
+      const std::int64_t limit = region.begin > begin ? region.begin : region.end;
+      std::vector<Run> runs = cut_below(std::min(limit, begin + kPieceBytes));
       next_ = {.bytes = {begin, runs.back().limit()}, .left = packed_bytes(runs)};
       next_->runs = std::move(runs);
     }
     if (waits_for_disk(next_->runs, memory)) return Progress::kNeedsDisk;
     allowance -= effort_to_read(next_->runs, memory);
-    if (const auto sum = next_->read(memory)) pieces_.emplace_back(*std::move(next_)).sum = *sum;
+    const auto sum = next_->read(memory);
+    next_->was_detached = !sum && !holds(memory.region_from(next_->bytes.begin), next_->bytes);
+    if (sum || next_->was_detached) pieces_.emplace_back(*std::move(next_)).sum = sum.value_or(0);
     next_.reset();
   }
   return Progress::kDone;
@@ -151,7 +162,6 @@ std::deque<Digest::Piece>::iterator Digest::piece_from(std::int64_t offset) {
   return std::ranges::upper_bound(pieces_, offset, {}, [](const Piece& p) { return p.bytes.end; });
 }
 
-// What is detached cannot be read, and no rollback can write it.
 Progress Digest::compare(Memory& memory, Stretch& rest, Effort& allowance) {
   for (auto piece = piece_from(rest.begin); piece != pieces_.end() && piece->bytes.meets(rest);
        rest.begin = piece++->bytes.end) {
@@ -159,7 +169,7 @@ Progress Digest::compare(Memory& memory, Stretch& rest, Effort& allowance) {
     if (allowance <= 0) return Progress::kNeedsTime;
     if (waits_for_disk(piece->runs, memory)) return Progress::kNeedsDisk;
     allowance -= effort_to_read(piece->runs, memory);
-    if (piece->read(memory).value_or(piece->sum) == piece->sum) continue;
+    if (!piece->may_have_changed(memory)) continue;
     report_->is_spoiled = true;
     pieces_.clear();
     break;

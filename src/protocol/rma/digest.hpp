@@ -35,7 +35,7 @@ class Digest {
  private:
   __extension__ using Sum = unsigned __int128;
 
-  // It lies in one region of a dynamic window, so that it is attached wholly or not at all.
+  // In a dynamic window it lay in one region when it was cut, or between two.
   struct Piece {
     Sum sum = 0;
     Stretch bytes;
@@ -43,9 +43,11 @@ class Digest {
     std::int64_t left = 0;  // of their bytes
     // A bit for each of those, by words. It is empty until the first is rewritten.
     std::vector<std::uint8_t> watched;
+    bool was_detached = false;  // when it was to be read, so it has no sum
 
     std::uint8_t& bits_of(std::int64_t word) { return watched[word - bytes.begin / 8]; }
     std::optional<Sum> read(Memory& memory);
+    bool may_have_changed(Memory& memory);
     void take_out(const Stretch& block, const std::byte* values);
     void drop();
   };

@@ -58,6 +58,11 @@ struct Epoch {
   wire::ReportId seen = 0;
   wire::ReportId unseen = 0;  // a report that must be told before any operation is applied
 
+  // Numbers of the comparisons of the target's digests, or 0: the first to begin after a count that
+  // waits with it for the grant, and the one that its latest count had.
+  std::uint64_t queued_comparison = 0;
+  std::uint64_t comparison = 0;
+
   bool wants_seat = false;                 // in the target's gate
   std::size_t seat = Gatekeeper::kNobody;  // while it can act there
   Gatekeeper::Sight sight;                 // the last of that seat
@@ -82,6 +87,7 @@ struct Epoch {
 
   Time since{};  // waiting or held
   Time last_used{};
+  Time last_served{};  // by work on its count, which is a use but no sign of life
   bool named = false;  // as held for long
 
   void park(const wire::Record& request) {

@@ -35,6 +35,21 @@ bool Server::awaits_digests(Target& target) {
   return awaits;
 }
 
+// Ranks that queue for the lock and count would otherwise wait for a comparison each, in a row.
+// An owner that has counted under its exclusive lock may be repairing by stores, and until it
+// unlocks nobody else can roll anything back.
+std::uint64_t Server::comparison_for(Target& target, Epoch* asker) {
+  if (target.lock.holding() == 1) {
+    const Epoch& holder = target.lock.holders().front();
+    const bool is_repairing = holder.direct && holder.exclusive() && holder.comparison != 0;
+    if (is_repairing && &holder != asker) return holder.comparison;
+  }
+  if (asker == nullptr) return target.digests.next_comparison();
+  const std::uint64_t queued = std::exchange(asker->queued_comparison, 0);
+  return asker->comparison = queued == 0 ? target.digests.next_comparison()
+                                         : std::max(queued, target.comparison_after_stores);
+}
+
 bool Server::has_compared(Target& target, Answer& answer) {
   Digests& digests = target.digests;
   if (digests.empty()) return true;
@@ -46,7 +61,6 @@ bool Server::has_compared(Target& target, Answer& answer) {
     if (!answer.region) answer.region = {memory.region_from(answer.query.address)};
     return is_done(target, digests.compare(memory, *answer.region, allowance_));
   }
-  if (answer.comparison == 0) answer.comparison = digests.next_comparison();
   return is_done(target, digests.compare_through(answer.comparison, memory, allowance_));
 }
 

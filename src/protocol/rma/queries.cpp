@@ -36,9 +36,19 @@ void Server::answer(const wire::Record& request) {
     reply(rank, origin,
           wire::Geometry{query->query, target->bounds.size(), target->unit,
                          target->gate ? target->gate->address() : wire::GateAddress{}});
-  } else if (Answer answer{origin, *query}; !continue_answer(*target, answer)) {
-    target->answers.push_back(std::move(answer));
+  } else {
+    Answer answer{origin, *query};
+    if (query->topic == wire::Topic::kReports) {
+      answer.comparison = comparison_for(*target, epoch_of(*target, answer));
+    }
+    if (!continue_answer(*target, answer)) target->answers.push_back(std::move(answer));
   }
+}
+
+// Null if the question came outside an epoch, or that has ended.
+Epoch* Server::epoch_of(const Target& target, const Answer& answer) {
+  const auto found = epochs_.find({answer.origin, answer.query.epoch});
+  return found != epochs_.end() && found->second.target == &target ? &found->second : nullptr;
 }
 
 // Each answer that has had a share goes to the back.
@@ -99,8 +109,7 @@ bool Server::continue_answer(Target& target, Answer& answer) {
     if (done) answer.readers.pop_back();
   }
   reply(target.rank, answer.origin, wire::Report{answer.query.query});
-  const auto epoch = epochs_.find({answer.origin, answer.query.epoch});
-  if (epoch != epochs_.end() && epoch->second.target == &target) epoch->second.unseen = 0;
+  if (Epoch* epoch = epoch_of(target, answer)) epoch->unseen = 0;
   return true;
 }
 

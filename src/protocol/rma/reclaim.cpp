@@ -237,6 +237,11 @@ void Server::drop_paused_waiters(Target& target) {
 void Server::review_holders(Target& target) {
   if (!target.contended_since) return;
   watch(target);
+  // A holder whose count needs more time is not idle. One that waits for a disk or a link is.
+  for (const Answer& answer : target.answers) {
+    Epoch* asker = target.busy.is_linked() ? epoch_of(target, answer) : nullptr;
+    if (asker != nullptr) asker->last_served = now_;
+  }
   for (Epoch& holder : target.lock.holders()) {
     allowance_ -= kPerHolderSeen;
     if (now_ - holder.last_used >= timing::kProbeEvery) host_.depend_on(holder.origin);
@@ -257,7 +262,8 @@ void Server::judge_holders(Target& target) {
     Epoch& holder = *place++;
     if (waiters.empty() || !target.contended_since) break;
     if (holder.state == Epoch::State::kRevoking) continue;
-    const Time unused = now_ - std::max(holder.last_used, *target.contended_since);
+    const Time unused =
+        now_ - std::max({holder.last_used, holder.last_served, *target.contended_since});
     const bool paused = holder.from->paused;
     if (!paused && (hold_limit_ == 0s || unused < hold_limit_)) continue;
     holder.cause = paused ? Cause::kPaused : Cause::kHeldTooLong;

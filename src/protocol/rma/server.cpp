@@ -167,6 +167,12 @@ void Server::park(Epoch& epoch, const wire::Record& request) {
     end(epoch, Ending::kLockLost);
     return advance(target);
   }
+  if (request.header.kind == Kind::kQuery) {
+    const auto query = request.as<wire::Query>();
+    if (query && query->topic == wire::Topic::kReports) {
+      epoch.queued_comparison = target.digests.next_comparison();
+    }
+  }
   epoch.park(request);
   ask_early(epoch, request);
 }
@@ -368,9 +374,15 @@ bool Server::refuse(Epoch& epoch) {
   return false;
 }
 
+void Server::leave_queue(Epoch& epoch) {
+  Target& target = *epoch.target;
+  target.lock.remove(epoch);
+  if (epoch.direct) target.comparison_after_stores = target.digests.next_comparison();
+}
+
 // The lock passes on, and the epoch waits for its release.
 void Server::unlock(Epoch& epoch) {
-  epoch.target->lock.remove(epoch);
+  leave_queue(epoch);
   epoch.state = Epoch::State::kUnlocked;
   epoch.target->lockless.push_back(epoch);
 }
@@ -384,7 +396,7 @@ void Server::close(Epoch& epoch) {
   Target& target = *epoch.target;
   unseat(epoch);
   if (epoch.dying && --target.dying == 0) schedule(target);
-  if (epoch.in_queue()) target.lock.remove(epoch);
+  if (epoch.in_queue()) leave_queue(epoch);
   if (epoch.locks() && epoch.state != Epoch::State::kWaiting) {
     target.ledger.close(epoch.writer);
     if (target.ledger.has_litter()) schedule(target);

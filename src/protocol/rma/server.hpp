@@ -114,6 +114,7 @@ class Server {
   bool operate(Epoch& epoch, Bytes body);
   bool synchronize(Epoch& epoch, const wire::Sync& sync);
   bool refuse(Epoch& epoch);
+  static void leave_queue(Epoch& epoch);
   void unlock(Epoch& epoch);
   void end(Epoch& epoch, wire::Ending ending);
   void close(Epoch& epoch);
@@ -147,6 +148,7 @@ class Server {
 
   // queries.cpp
   void answer(const wire::Record& request);
+  Epoch* epoch_of(const Target& target, const Answer& answer);
   void continue_answers(Target& target);
   bool continue_answer(Target& target, Answer& answer);
 
@@ -190,6 +192,7 @@ class Server {
   void drop_digests(Target& target, wire::ReportId through);
   void end_wait_for_digests(Target& target);
   bool awaits_digests(Target& target);
+  std::uint64_t comparison_for(Target& target, Epoch* asker);
   bool has_compared(Target& target, Answer& answer);
   void compare_around(Target& target);
 

@@ -68,8 +68,8 @@ void Server::attend(Target& target) {
   resume_held(target);
   advance(target);
   if (target.lost) return;
-  if (std::exchange(target.review_due, false)) review_holders(target);
   continue_answers(target);
+  if (std::exchange(target.review_due, false)) review_holders(target);
   target.ledger.sweep(allowance_);
   if (target.ledger.has_litter()) schedule(target);
 }

@@ -64,6 +64,7 @@ struct Target {
   Beginnings locked;   // of those among them that have had a lock
   Ledger ledger;
   Digests digests;
+  std::uint64_t comparison_after_stores = 0;  // the first since a holder could store directly
   std::list<Answer> answers;
   std::optional<Time> contended_since;
   bool review_due = false;  // of its holders
