@@ -8,6 +8,7 @@
 
 #include "base/job.hpp"
 #include "mpi/file/lock_check.hpp"
+#include "mpi/file/own_locks.hpp"
 #include "mpi/file/view.hpp"
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/port.hpp"
@@ -86,18 +87,29 @@ ByteSpan overlap(const struct flock& lock, ByteSpan bytes) {
           ends_within ? lock.l_start + lock.l_len : bytes.end};
 }
 
-// A write lock of this process is in the way of the open file, but not of the process.
+// A write lock of this process is in the way of the open file, but not of the process. So is one
+// that has just been let go.
 bool is_own_to_write(int fd, const struct flock& lock, ByteSpan bytes) {
   const ByteSpan part = overlap(lock, bytes);
   struct flock others = lock_of(F_WRLCK, part);
   return lock.l_type == F_WRLCK && fcntl(fd, F_GETLK, &others) == 0 && others.l_type == F_UNLCK &&
-         conflicts(fd, F_RDLCK, part);
+         (lock.l_pid == getpid() || (lock.l_pid == -1 && has_own_write_lock(fd, part)));
 }
 
 // A lock of the program's that runs to the end of the file covers every claim and badge.
 bool is_claimed(int fd, int type, ByteSpan bytes) {
   const auto lock = obstacle(fd, type, claim_on(bytes));
   return lock && lock->l_type != F_UNLCK && !is_plainly_programs(*lock);
+}
+
+// What is known of a lock that is not plainly a program's.
+enum class Unnamed : std::uint8_t { kMayBeLibrarys, kIsPrograms, kIsUnknowable };
+
+// Beside a lock to the end of the file no holder has a badge. If that lock names no process, the
+// program's others will name none either.
+bool are_holders_unknowable(int fd) {
+  const auto lock = obstacle(fd, F_WRLCK, kPastClaims);
+  return lock && lock->l_type != F_UNLCK && lock->l_pid == -1;
 }
 
 // The library's holders take their badge first, if no lock runs to the end of the file. So while
@@ -115,22 +127,25 @@ void keep_own_badge(int fd) {
 
 // Locks all of the bytes that `need` does not leave out. If it fails, it may have locked some.
 Guard::Attempt set_lock_around(int fd, int type, ByteSpan bytes, Guard::Need need,
-                               bool has_all_badges) {
-  using enum Guard::Attempt;
+                               Unnamed unnamed = Unnamed::kMayBeLibrarys) {
+  using enum Guard::Outcome;
   for (std::vector<ByteSpan> rest{bytes}; !rest.empty();) {
     const ByteSpan part = rest.back();
     rest.pop_back();
     if (part.end <= part.begin || set_lock(fd, type, part)) continue;
-    if (errno != EAGAIN && errno != EACCES) return errno == EINTR ? kBusy : kFailed;
+    if (errno != EAGAIN && errno != EACCES) return {errno == EINTR ? kBusy : kFailed};
     const auto lock = obstacle(fd, type, part);
-    if (!lock || lock->l_type == F_UNLCK) return kBusy;
-    if (!has_all_badges && !is_plainly_programs(*lock)) return kBusy;
-    if (need == Guard::Need::kAlways && !is_own_to_write(fd, *lock, part)) return kBehindProgram;
+    if (!lock || lock->l_type == F_UNLCK) return {kBusy};
+    const bool is_programs = unnamed == Unnamed::kIsPrograms || is_plainly_programs(*lock);
+    if (!is_programs && unnamed == Unnamed::kMayBeLibrarys) return {kBusy};
+    if ((!is_programs || need == Guard::Need::kAlways) && !is_own_to_write(fd, *lock, part)) {
+      return {kBehindProgram, lock->l_pid, lock->l_start, lock->l_len};
+    }
     const ByteSpan left_out = overlap(*lock, part);
     rest.push_back({part.begin, left_out.begin});
     rest.push_back({left_out.end, part.end});
   }
-  return kLocked;
+  return {kLocked};
 }
 
 std::optional<Rank> stopped_holder(const Storage& storage, Patience patience) {
@@ -180,7 +195,8 @@ void Guard::wait_for_lock(ByteSpan bytes, int type, Need need) {
   const int fd = storage_.fd();
   Time waited{};
   Time unused{};
-  std::optional<Time> behind_program_since;
+  Attempt last;
+  Time same_since{};
   while (need == Need::kAlways || obstacle(fd, type, bytes)) {
     const bool overdue = waited >= timing::kPauseLimit;
     bool in_vain = false;
@@ -189,10 +205,10 @@ void Guard::wait_for_lock(ByteSpan bytes, int type, Need need) {
       in_vain = stuck || !conflicts(fd, F_WRLCK, bytes);
     } else {
       const Attempt attempt = try_lock(bytes, type, need, waited >= kClaimAfter);
-      if (attempt == Attempt::kLocked) break;
-      if (attempt == Attempt::kBehindProgram) {
-        if (!behind_program_since) behind_program_since = waited;
-        if (waited - *behind_program_since >= timing::kPauseLimit) {
+      if (attempt.outcome == Outcome::kLocked) break;
+      if (std::exchange(last, attempt) != attempt) same_since = waited;
+      if (attempt.outcome == Outcome::kBehindProgram) {
+        if (waited - same_since >= timing::kPauseLimit) {
           storage_.throw_aloud(
               Error(MPI_ERR_FILE_IN_USE, "a program keeps a lock on {}", storage_.path()));
         }
@@ -220,22 +236,25 @@ Guard::Attempt Guard::try_lock(ByteSpan bytes, int type, Need need, bool has_wai
     turn.lock();
   }
   const int fd = storage_.fd();
-  Attempt attempt = set_lock_around(fd, type, badge_of(port::my_rank()), Need::kIfPossible, false);
-  if (attempt == Attempt::kLocked) {
-    attempt = set_lock_around(fd, type, bytes, need, false);
-    if (attempt == Attempt::kBusy && has_waited && take_all_badges(fd, type)) {
-      attempt = set_lock_around(fd, type, bytes, need, true);
-      if (attempt == Attempt::kLocked) keep_own_badge(fd);
+  Attempt attempt = set_lock_around(fd, type, badge_of(port::my_rank()), Need::kIfPossible);
+  if (attempt.outcome == Outcome::kLocked) {
+    attempt = set_lock_around(fd, type, bytes, need);
+    const bool looks_closer = attempt.outcome == Outcome::kBusy && has_waited;
+    if (looks_closer && take_all_badges(fd, type)) {
+      attempt = set_lock_around(fd, type, bytes, need, Unnamed::kIsPrograms);
+      if (attempt.outcome == Outcome::kLocked) keep_own_badge(fd);
+    } else if (looks_closer && are_holders_unknowable(fd)) {
+      attempt = set_lock_around(fd, type, bytes, need, Unnamed::kIsUnknowable);
     }
   }
-  if (attempt == Attempt::kLocked) {
+  if (attempt.outcome == Outcome::kLocked) {
     among_threads_ = std::move(turn);
     return attempt;
   }
   const int cause = errno;
   set_lock(fd, F_UNLCK, {0, kFirstClaim});
   errno = cause;
-  if (attempt == Attempt::kFailed) throw_errno("lock", storage_.path());
+  if (attempt.outcome == Outcome::kFailed) throw_errno("lock", storage_.path());
   return attempt;
 }
 

@@ -15,7 +15,16 @@ class Guard {
   // bytes that a program has locked. kAlways leaves out only those that this process has, to write,
   // and throws MPI_ERR_FILE_IN_USE if a program keeps any others.
   enum class Need : std::uint8_t { kNone, kIfPossible, kAlways };
-  enum class Attempt : std::uint8_t { kLocked, kBusy, kBehindProgram, kFailed };
+  enum class Outcome : std::uint8_t { kLocked, kBusy, kBehindProgram, kFailed };
+  struct Attempt {
+    bool operator==(const Attempt&) const = default;
+
+    Outcome outcome = Outcome::kBusy;
+    // Of the program's lock, to tell one that is kept from a row of short ones.
+    pid_t process = 0;
+    std::int64_t start = 0;
+    std::int64_t length = 0;
+  };
 
   Guard(Storage& storage, ByteSpan bytes, Use use, Need need);
   ~Guard();
