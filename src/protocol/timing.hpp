@@ -26,6 +26,7 @@ inline constexpr Time kHeldLong = 30s;  // a lock that others wait for is then n
 
 // Intents.
 inline constexpr Time kFirstSpell = 32ms;  // after a recall, in which nobody joins the holders
+inline constexpr Time kThreadSpell = 1s;   // the same among one rank's threads
 // A rank whose intent was overtaken gives up a wait for a lock after once or twice this long.
 inline constexpr Time kOvertakenWait = 2s;
 static_assert(kOvertakenWait >= kHarmless && 2 * kOvertakenWait < kBound);

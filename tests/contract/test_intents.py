@@ -1,6 +1,6 @@
 """MPI_Win_lock_all beside exclusive locks."""
 
-from contract.matrix import LAYOUTS, each
+from contract.matrix import LAYOUTS, SILENCES, each
 
 KINDS = ["exclusive", "all"]
 
@@ -52,3 +52,38 @@ def test_a_deadlock_with_an_overtaken_rank_ends(case, layout):
 @each("held", KINDS)
 def test_a_wait_for_the_other_kind_ends_at_a_revocation(case, held):
     case("a_wait_for_the_other_kind_ends_at_a_revocation", held=held)
+
+
+@each("layout, fault", [("together", "pause"), ("apart", "pause"), *SILENCES])
+def test_an_overtaken_reader_sees_no_half_update(case, layout, fault):
+    case("an_overtaken_reader_sees_no_half_update", layout, fault=fault)
+
+
+@each("fault", ["kill", "crash", "freeze"])
+def test_a_reader_outlives_a_target_that_it_has_flushed(case, fault):
+    case("a_reader_outlives_a_target_that_it_has_flushed", fault=fault)
+
+
+def test_a_thread_joins_its_ranks_epochs_ahead_of_the_other_kind(case):
+    case("a_thread_joins_its_ranks_epochs_ahead_of_the_other_kind", threads=1)
+
+
+def test_a_newcomer_joins_its_kind_beside_a_silent_rank(case):
+    case("a_newcomer_joins_its_kind_beside_a_silent_rank", fault="freeze")
+
+
+@each("layout", ["together", "apart"])
+def test_overlapping_threads_let_the_other_kind_in(case, layout):
+    case("overlapping_threads_let_the_other_kind_in", layout, threads=1)
+
+
+def test_an_idle_holder_of_the_other_kind_loses_its_lock(case):
+    name = "an_idle_holder_of_the_other_kind_loses_its_lock"
+    case(name, limit=4, options=["--hold-limit", 4])
+
+
+@each("held", KINDS)
+def test_the_arbiter_and_a_holder_are_lost_together(case, held):
+    case(
+        "the_arbiter_and_a_holder_are_lost_together", ranks=5, machines=5, fault="freeze", held=held
+    )

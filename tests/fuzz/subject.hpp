@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdlib>
-#include <map>
 #include <system_error>
 
 #include "fuzz/input.hpp"
@@ -57,8 +56,7 @@ class Subject final : protocol::Machine::Host, protocol::Transport {
   // As from the record's source.
   void send(const wire::Record& record) {
     if (!record) return;
-    insist(record.header.source < kLocalRanks);
-    outboxes_[record.header.source].post(record.header, record.body);
+    outboxes_.at(record.header.source).post(record.header, record.body);
     machine.data().outboxes().drain(machine.turn(), record.header.source,
                                     protocol::DataPath::Reach::kUntilCongested);
   }
@@ -89,15 +87,12 @@ class Subject final : protocol::Machine::Host, protocol::Transport {
   }
 
   std::byte* deliver(Rank rank, std::size_t bytes) override {
-    insist(directory.is_on(rank, 0) && bytes <= wire::record_bytes(wire::kMaxBodyBytes));
+    insist(rank < kLocalRanks && bytes <= wire::record_bytes(wire::kMaxBodyBytes));
     delivered_ = std::vector<std::byte>(bytes);
     return delivered_.data();
   }
-  protocol::Outbox& outbox(Rank rank) override {
-    insist(directory.is_on(rank, 0));
-    return outboxes_[rank];
-  }
-  void publish(Rank rank) override { insist(directory.is_on(rank, 0)); }
+  protocol::Outbox& outbox(Rank rank) override { return outboxes_.at(rank); }
+  void publish(Rank rank) override { insist(rank < kLocalRanks); }
   void chores_waiting() override {}
   void errands_waiting() override {}
   Time read_clock() const override { return clock_; }
@@ -117,14 +112,14 @@ class Subject final : protocol::Machine::Host, protocol::Transport {
   void machine_changed(MachineId id, protocol::MachineState /*state*/) override {
     insist(id < kMachines);
   }
-  void rank_failed(const protocol::RankEnd& end) override { insist(end.rank < directory.ranks()); }
-  void lock_event(const protocol::LockEvent& event) override {
-    insist(directory.is_on(event.target, 0));
+  void rank_failed(const protocol::RankEnd& end) override {
+    insist(end.rank < job.machine_of.size());
   }
+  void lock_event(const protocol::LockEvent& event) override { insist(event.target < kLocalRanks); }
   void dismiss_ranks() override {}
   void job_ended(const protocol::Verdict& /*verdict*/) override { ended_ = true; }
 
-  std::map<Rank, harness::MemoryOutbox> outboxes_;
+  std::array<harness::MemoryOutbox, kLocalRanks> outboxes_;
   std::vector<std::byte> delivered_;
   int ticks_left_ = 60;  // enough for every time limit but the longest, and keeps runs quick
   bool ended_ = false;

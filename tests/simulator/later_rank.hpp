@@ -12,11 +12,11 @@
 namespace tidelock::simulator {
 
 class Node;
-class Simulation;
+class World;
 
 class LaterRank {
  public:
-  LaterRank(Simulation& simulation, Node& node, Rank rank_id, const WorldScript& script);
+  LaterRank(World& world, Node& node, Rank rank_id, const WorldScript& script);
 
   void start();
   void end_process(int wait_status);
@@ -48,7 +48,7 @@ class LaterRank {
   void abort(bool follows_death);
   bool is_lost(Rank other) const;
 
-  Simulation& simulation_;
+  World& world_;
   Node& node_;
   const WorldScript& script_;
   const WorldEntry& own_;

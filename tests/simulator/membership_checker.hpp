@@ -9,11 +9,11 @@
 namespace tidelock::simulator {
 
 class ModelRank;
-class Simulation;
+class World;
 
 class MembershipChecker {
  public:
-  explicit MembershipChecker(Simulation& simulation);
+  explicit MembershipChecker(World& world);
 
   // Schedules the checks of the time bounds.
   void start();
@@ -43,7 +43,7 @@ class MembershipChecker {
   bool awaits_last_messages(const ModelRank& rank, Rank lost);
   void check_sick_one_is_out(const Fault& fault);
 
-  Simulation& simulation_;
+  World& world_;
   MachineSet expelled_;
   std::vector<MachineSet> expelled_by_;
   std::vector<MachineSet> final_at_;

@@ -10,7 +10,7 @@ class UpdateChecker {
  public:
   using Nest = std::vector<const EpochRecord*>;
 
-  explicit UpdateChecker(Simulation& simulation) : simulation_(simulation) {}
+  explicit UpdateChecker(World& world) : world_(world) {}
 
   // Once the last of them is closed.
   void ended(const Nest& epochs);
@@ -18,7 +18,7 @@ class UpdateChecker {
  private:
   static void compare(const Nest& one, const Nest& other);
 
-  Simulation& simulation_;
+  World& world_;
   std::vector<Nest> finished_;
 };
 

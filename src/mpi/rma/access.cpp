@@ -105,6 +105,7 @@ protocol::Outlook Access::outlook() const {
 int Access::obstacle(wire::Mode mode) const { return class_of(outlook().obstacle(mode)); }
 int Access::error() const { return class_of(epoch.failure()); }
 Error Access::told() { return describe(class_of(epoch.tell())); }
+bool Access::is_callers() const { return opened_by_ == this_thread(); }
 bool Access::is_due(Purpose purpose) { return epoch.is_due(purpose, this_thread()); }
 
 int Access::hand_over_error() {
@@ -116,6 +117,7 @@ int Access::hand_over_error() {
 void Access::open(wire::Mode mode, bool direct) {
   epoch.open(++epochs_opened * kSlots + slot_, mode, direct, outlook());
   if (is_far()) opened_at_ = read_clock();
+  if (port::Entry::threaded) opened_by_ = this_thread();
   if (gate && !epoch.failed() && (!epoch.locks() || gate->lock(epoch.lock(), last_record_))) {
     return epoch.granted_in_gate();
   }

@@ -91,6 +91,8 @@ class Access {
   // Returns once nothing that the epoch has issued can still land. It gives up a place in a queue.
   void let_records_arrive();
   bool is_open() const { return epoch.is_open(); }
+  // Whether the calling thread opened the epoch. Only for a program with threads.
+  bool is_callers() const;
   wire::EpochId id() const { return epoch.id(); }
   wire::Mode mode() const { return epoch.lock().mode; }
   bool is_far() const { return epoch.lock().far != 0; }
@@ -207,6 +209,7 @@ class Access {
 
   const std::uint64_t slot_;
   Time opened_at_{};
+  std::uint64_t opened_by_ = 0;
   wire::Mailbox* owner_ = nullptr;  // the target's
   bool owner_untold_ = false;       // of a write in the gate
   std::uint64_t last_record_ = 0;   // of an epoch that the engine may still have, in the outbox

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "mpi/core/group.hpp"
+#include "mpi/port/port.hpp"
 #include "protocol/origin/intent_user.hpp"
 
 namespace tidelock::mpi::rma {
@@ -29,10 +30,12 @@ class Intent {
   void leave() {
     if (user_.leave()) [[unlikely]] {
       tell_engine();
+      port::wake_threads();  // that were held back
     }
   }
 
   // As far as this rank has heard.
+  bool is_recalled() const { return user_.is_recalled(); }
   bool is_overtaken() const { return user_.is_overtaken(); }
   // Asks the arbiter. Once the question is answered, is_overtaken() is up to date.
   std::uint32_t ask();

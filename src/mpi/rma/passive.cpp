@@ -2,6 +2,7 @@
 #include <mpi-ext.h>
 
 #include <boost/container/small_vector.hpp>
+#include <list>
 
 #include "mpi/binding/api.hpp"
 #include "mpi/core/phase.hpp"
@@ -94,8 +95,39 @@ std::optional<Error> complete_used(Window& window, Purpose purpose) {
     port::poll_politely();  // a program may be spinning on its own window
     if (purpose != Purpose::kUnlock) check_not_revoked(window.comm->context);
   }
+  if (purpose != Purpose::kProgress) window.flushed.note(window.opened.size());
   if (purpose == Purpose::kUnlock) prepare_unlock_all(window, {used.data(), used.size()});
   return complete_all({used.data(), used.size()}, purpose);
+}
+
+// MPI_Win_flush_all has answered for some targets, but their locks also guard the reads of targets
+// that were first used later. Only an exclusive lock that went ahead can have come between those.
+std::optional<Error> check_earlier_locks(Window& window) {
+  const std::vector<Access*> earlier(
+      window.opened.begin(),
+      window.opened.begin() + static_cast<std::ptrdiff_t>(window.flushed.followed));
+  Intent& intent = *window.intent;
+  if (!intent.is_overtaken() && std::ranges::any_of(earlier, &Access::is_old)) {
+    const std::uint32_t question = intent.ask();
+    port::wait_until([&] {
+      return intent.is_settled(question) || port::expelled() || port::revoked(window.comm->context);
+    });
+  }
+  if (!intent.is_overtaken()) return std::nullopt;
+  // Their operations are saved, so MPIX_Win_target_error must go on saying so.
+  std::list<Access::Completion> answers;
+  for (Access* access : earlier) {
+    if (!access->complete_in_gate(Purpose::kProgress)) {
+      answers.emplace_back(*access, Purpose::kProgress);
+    }
+  }
+  for (Access::Completion& answer : answers) answer.await();
+  for (const Access* access : earlier) {
+    if (access->epoch.granted() && access->epoch.failed()) {
+      return access->describe(MPIX_ERR_LOCK_LOST);
+    }
+  }
+  return std::nullopt;
 }
 
 void flush_all(MPI_Win win, Purpose purpose) {
@@ -130,8 +162,21 @@ void check_may_lock(const Window& window, const Access& access) {
   if (access.is_open()) throw Error(MPI_ERR_RMA_SYNC, "rank {} is already locked", access.target);
 }
 
+// Threads whose epochs overlap would keep a recalled intent for ever. But an open epoch may be
+// waiting for the caller, so that is held back only in every other spell.
+[[gnu::noinline]] void give_way_to_lock_all(Window& window, const Access& access) {
+  if (port::threads_take_turns || std::ranges::any_of(window.opened, &Access::is_callers)) return;
+  const Time since = window.held_back_since.value_or(read_clock());
+  window.held_back_since = since;
+  port::wait_until([&] {
+    return !window.intent->is_recalled() || (read_clock() - since) / timing::kThreadSpell % 2 != 0;
+  });
+  check_may_lock(window, access);
+}
+
 // Another thread may open something meanwhile.
-[[gnu::noinline]] void await_exclusive_intent(const Window& window, const Access& access) {
+[[gnu::noinline]] void await_exclusive_intent(Window& window, const Access& access) {
+  window.held_back_since.reset();
   window.intent->await_grant([&] { return access.obstacle(Mode::kExclusive) != MPI_SUCCESS; });
   check_may_lock(window, access);
 }
@@ -194,6 +239,10 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
     window.prepare(access);
   }
   check_may_lock(window, access);
+  if (mpi::port::Entry::threaded && lock_type == MPI_LOCK_EXCLUSIVE &&
+      window.intent->is_recalled()) {
+    give_way_to_lock_all(window, access);
+  }
   lock_type == MPI_LOCK_EXCLUSIVE ? open_exclusive(window, access)
                                   : window.open(access, Mode::kShared);
   window.phase = Phase::kLocks;
@@ -247,6 +296,7 @@ void Win_lock_all(int assert, MPI_Win win) {
   if (assert != MPI_MODE_NOCHECK) keep_writers_out(window);
   for (auto& [target, access] : window.accesses) access.epoch.forget_failure();
   window.phase = Phase::kLockAll;
+  window.flushed = {};
   // Other targets are taken at first use, but loads and stores give no sign of theirs.
   const bool shared = window.flavor == MPI_WIN_FLAVOR_SHARED;
   const int first = shared ? 0 : window.comm->rank();
@@ -278,7 +328,13 @@ void Win_unlock_all(MPI_Win win) try {
   if (window.phase != Phase::kLockAll) {
     throw Error(MPI_ERR_RMA_SYNC, "the window has no epoch from MPI_Win_lock_all");
   }
+  // An error would make the program redo writes that this call saves.
+  const bool only_reads = std::ranges::none_of(
+      window.opened, [](const Access* each) { return each->epoch.has_unsaved_writes(); });
   auto error = complete_used(window, Purpose::kUnlock);
+  if (!error && only_reads && window.flushed.followed != 0 && window.keeps_writers_out()) {
+    error = check_earlier_locks(window);
+  }
   window.close_all();
   if (error) throw *std::move(error);
 } catch (const std::bad_alloc&) {

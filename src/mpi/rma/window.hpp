@@ -36,6 +36,16 @@ struct Exposure {
 // Which calls have opened the window for this rank's operations.
 enum class Phase : std::uint8_t { kIdle, kLocks, kLockAll, kFence, kStart };
 
+// Counts of the first of a window's opened targets, for which MPI_Win_flush_all has answered.
+struct FlushedTargets {
+  void note(std::size_t opened) {
+    if (opened > all) followed = std::exchange(all, opened);
+  }
+
+  std::size_t all = 0;
+  std::size_t followed = 0;  // by another target's first use
+};
+
 struct Window {
   // Throws MPI_ERR_RANK.
   Access& access(int target) {
@@ -87,6 +97,8 @@ struct Window {
   std::optional<Exposure> exposure;
   std::unordered_map<int, Access> accesses;
   std::vector<Access*> opened;
+  FlushedTargets flushed;               // in Phase::kLockAll
+  std::optional<Time> held_back_since;  // threads' exclusive locks, for the other kind's sake
   std::array<Access*, 16> recent{};
 
   ErrhandlerSlot errhandler;

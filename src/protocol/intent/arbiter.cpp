@@ -126,6 +126,8 @@ bool Arbiter::may_join() const {
   const Time waited = self_.now - aimed_at_;
   if (recalled_.empty() || waited < timing::kFirstSpell) return false;
   for (const auto& [member, holder] : holders_) {
+    // A silent member has not said what it holds, but beside the others that cannot be the goal.
+    if (holder.may_hold == goal_ && !self_.is_live(member)) continue;
     if (holder.may_hold != opposite_of(goal_)) return false;
   }
   Time held{};  // by the oldest

@@ -28,9 +28,9 @@ class IntentUser {
     return false;
   }
   bool is_granted() const { return (slot_.use.load() & Slot::kWaiting) == 0; }
-  bool is_overtaken() const {
-    return epochs_ != 0 && is_granted() && (slot_.held.load() & Slot::kOvertaken) != 0;
-  }
+  // Of the intent that open epochs are under.
+  bool is_recalled() const { return is_used_and(Slot::kRecalled); }
+  bool is_overtaken() const { return is_used_and(Slot::kOvertaken); }
 
   // Ends an epoch, or its wait. Returns whether the engine should look. Without a fence this may
   // miss a recall, which the engine's next tick makes up for.
@@ -43,6 +43,10 @@ class IntentUser {
   }
 
  private:
+  bool is_used_and(std::uint8_t mark) const {
+    return epochs_ != 0 && is_granted() && (slot_.held.load() & mark) != 0;
+  }
+
   Slot& slot_;
   wire::Intent intent_ = wire::Intent::kNone;
   std::size_t epochs_ = 0;

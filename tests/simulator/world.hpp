@@ -12,13 +12,13 @@
 
 namespace tidelock::simulator {
 
-class Simulation {
+class World {
  public:
   static constexpr Time kSuspensionSkew = 300ms;
 
-  Simulation(const Plan& run_plan, Random& chance, Statistics& totals, bool verbose);
+  World(const Plan& run_plan, Random& chance, Statistics& totals, bool verbose);
   // An engine that goes shuts its gates, and must find nobody running there.
-  ~Simulation() {
+  ~World() {
     for (ModelRank& rank : ranks) rank.vanish();
     nodes.clear();
   }

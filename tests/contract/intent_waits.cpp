@@ -1,0 +1,174 @@
+// Waits for an intent, where faults, threads and limits meet them.
+#include <atomic>
+#include <thread>
+
+#include "stage.hpp"
+
+using namespace test;
+
+// MPI_Win_flush_all has answered for the first target, but its lock still guards the second read.
+CASE(an_overtaken_reader_sees_no_half_update) {
+  StagedWindow window;
+  if (me == holder) {
+    Cell first = kUntouched;
+    Cell second = kUntouched;
+    CHECK_MPI(MPI_Win_lock_all(0, window.win));
+    CHECK_MPI(window.get(kTarget, 0, &first));
+    CHECK_MPI(MPI_Win_flush_all(window.win));
+    cue("read");
+    await("woken");
+    poll_until("contact", [] { return state_of(kBystander) == MPIX_RANK_LIVE; });
+    window.get(kBystander, 0, &second);
+    const int error = MPI_Win_unlock_all(window.win);
+    CHECK_MSG(error != MPI_SUCCESS, "read %ld and %ld", first, second);
+    CHECK_LOCK_LOST(error);
+    int at_first = MPI_ERR_OTHER;
+    CHECK_MPI(MPIX_Win_target_error(window.win, kTarget, &at_first));
+    CHECK_EQ(at_first, MPI_SUCCESS);  // nothing there is to be redone
+  } else if (me == next) {
+    await("read");
+    inject(holder);
+    take_over(window);
+    window.hold(kBystander);
+    for (const int target : {kTarget, kBystander}) CHECK_MPI(window.put(target, 0, 1));
+    for (const int target : {kTarget, kBystander}) CHECK_MPI(window.unlock(target));
+    wake(holder);
+  }
+}
+
+// Without a writer, the loss of a target that was flushed fails no later read.
+CASE(a_reader_outlives_a_target_that_it_has_flushed) {
+  StagedWindow window;
+  if (me == holder) {
+    Cell value = kUntouched;
+    CHECK_MPI(MPI_Win_lock_all(0, window.win));
+    CHECK_MPI(window.get(kTarget, 0, &value));
+    CHECK_MPI(MPI_Win_flush_all(window.win));
+    inject(kTarget);
+    poll_until("its loss", [] { return state_of(kTarget) != MPIX_RANK_LIVE; });
+    CHECK_MPI(window.get(kBystander, 0, &value));
+    CHECK_MPI(MPI_Win_unlock_all(window.win));
+    wake(kTarget);
+  }
+  await("woken");
+}
+
+// The silent rank has no part in it, but the arbiter cannot learn what it holds.
+CASE(a_newcomer_joins_its_kind_beside_a_silent_rank) {
+  StagedWindow window;
+  if (me == holder) {
+    window.hold(holder);
+    inject(kTarget);
+    await("joined");
+    CHECK_MPI(window.unlock(holder));
+    wake(kTarget);
+  } else if (me == kBystander) {
+    await("fault");
+    poll_until("its silence", [] { return state_of(kTarget) != MPIX_RANK_LIVE; });
+    cue_call("asking");
+    CHECK_MPI(MPI_Win_lock_all(0, window.win));
+    CHECK(cued("joined"));
+    CHECK_MPI(MPI_Win_unlock_all(window.win));
+  } else if (me == next) {
+    await_blocked("asking");
+    sleep_for(2);
+    const double asked = now();
+    window.hold(next);
+    CHECK_WITHIN(kBound, asked);
+    cue("joined");
+    CHECK_MPI(window.unlock(next));
+  }
+  await("woken");
+}
+
+// Each epoch is short, but at any time one of the rank's threads has one open.
+CASE(overlapping_threads_let_the_other_kind_in) {
+  StagedWindow window;
+  if (me == holder) {
+    std::atomic<int> opened = 0;
+    const auto work = [&](int target) {
+      while (!cued("granted")) {
+        window.hold(target);
+        const int mine = ++opened;
+        if (mine == 10) cue("working");
+        for (const double began = now(); opened == mine && now() - began < 0.01;) sleep_for(0.001);
+        CHECK_MPI(window.unlock(target));
+      }
+    };
+    const std::jthread first(work, kTarget), second(work, kBystander), third(work, next);
+  } else if (me == next) {
+    const double asked = await("working");
+    CHECK_MPI(MPI_Win_lock_all(0, window.win));
+    cue("granted");
+    CHECK_WITHIN(kBound, asked);
+    CHECK_MPI(MPI_Win_unlock_all(window.win));
+  }
+}
+
+// The holder waits for another thread of its rank, which must not be held back for ever.
+CASE(a_thread_joins_its_ranks_epochs_ahead_of_the_other_kind) {
+  StagedWindow window;
+  if (me == holder) {
+    window.hold(kTarget);
+    cue("held");
+    await_blocked("asking");
+    sleep_for(kQuiet);
+    const double asked = now();
+    std::thread([&] { CHECK_MPI(window.write_epoch(kBystander, 0, 1)); }).join();
+    CHECK_WITHIN(kBound, asked);
+    CHECK_MPI(window.unlock(kTarget));
+  } else if (me == next) {
+    await("held");
+    cue_call("asking");
+    CHECK_MPI(MPI_Win_lock_all(0, window.win));
+    CHECK_EQ(window.read(kBystander, 0), 1);
+    CHECK_MPI(MPI_Win_unlock_all(window.win));
+  }
+}
+
+// A fifth rank keeps the majority.
+CASE(the_arbiter_and_a_holder_are_lost_together) {
+  StagedWindow window;
+  const bool all = option("held", "") == "all";
+  if (me == holder) {
+    CHECK_MPI(all ? MPI_Win_lock_all(0, window.win) : window.lock(kBystander));
+    CHECK_MPI(window.put(kBystander, 0, 1));
+    CHECK_MPI(window.flush(kBystander));
+    cue("held");
+    await("woken");
+    CHECK_LOCK_LOST(all ? MPI_Win_unlock_all(window.win) : window.unlock(kBystander));
+  } else if (me == next) {
+    await("held");
+    cue_call("asking");
+    CHECK_MPI(all ? window.lock(kBystander) : MPI_Win_lock_all(0, window.win));
+    CHECK_CLASS(window.flush(kBystander), MPIX_ERR_LOCK_RECLAIMED);
+    CHECK_WITHIN(kBound, await("striking"));
+    all ? window.unlock(kBystander) : MPI_Win_unlock_all(window.win);
+    cue("granted");
+  } else if (me == kBystander) {
+    await_blocked("asking");
+    cue("striking");
+    for (const int victim : {holder, kTarget}) inject(victim);
+    await("granted");
+    for (const int victim : {kTarget, holder}) wake(victim);
+  }
+  await("woken");
+}
+
+// The wait for the turn and the wait at the target each take one limit.
+CASE(an_idle_holder_of_the_other_kind_loses_its_lock) {
+  StagedWindow window;
+  if (me == holder) {
+    CHECK_MPI(MPI_Win_lock_all(0, window.win));
+    CHECK_MPI(window.flush(kTarget));
+    cue("held");
+    await("granted");
+    MPI_Win_unlock_all(window.win);
+  } else if (me == next) {
+    const double held = await("held");
+    take_over(window);
+    cue("granted");
+    CHECK_WITHIN(2.5 * static_cast<double>(number("limit", 0)), held);
+    CHECK_MPI(window.unlock(kTarget));
+  }
+}
