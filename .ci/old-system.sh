@@ -24,7 +24,9 @@ case $1 in
     ;;
   test)
     shift
-    (($#)) || set -- tests/{create,fortran,memory} tests/contract/test_{departures,turns}.py
+    # mpifort's check is for gfortran alone.
+    (($#)) || set -- tests/{create,fortran,memory} tests/contract/test_{departures,turns}.py \
+      --ignore=tests/fortran/test_check.py
     build-old/tests/memory/without ENOSYS newer -- \
       /usr/bin/python3 -m pytest --build=build-old -n "$((($(nproc) + 3) / 4))" -q "$@"
     ;;
