@@ -25,7 +25,7 @@ Now C has lost D and E, and they have lost C. The nearest safe rule is that cras
 
 So one of two, two of four with one crashed, and three of seven after four crashes all work. Two of five, with two crashed and one silent in the same moment, do not: they report it as cut off.
 
-**Evidence.** The simulator's detectors rarely disagree enough to test this: with the obvious rule put in, 1,000 seeds passed. So `tests/unit/expulsion_test.cpp` drives the agreement alone, with arbitrary opinions and
+**Evidence.** The simulator's detectors rarely disagree enough to test this: with the obvious rule put in, 1,000 seeds passed. So `tests/unit/views_test.cpp` drives the agreement alone, with arbitrary opinions and
 late messages. My first version of that test passed the wrong rule too, because its messages mixed too well. With a partition that lasts, it fails the wrong rule at seed 9,587 and passes the right one on 20,000.
 
 **A trap outside the agreement.** An expelled machine that wakes after the job has ended would find every connection closed in order, take all the others for crashed, and carry on as the lone

@@ -68,6 +68,9 @@ Medians of 201 timings, and the middle of three alternating runs, with all ranks
 | One rank takes each kind in turn, with a put in each | 3/3 | 50 µs | 44 µs |
 | Exclusive lock, put, unlock through a gate (the tenth percentile) | 2/1 | 80 ns | 88 ns |
 
+On 256 ranks and 32 stand-in machines, all on one core, one rank's first exclusive epoch and first `MPI_Win_lock_all` together took 25 ms, with the recall of every member. Each later pair took 15 µs, with the target on its own machine (one run).
+The simulator passed with `--nesting sound` on 1,000 machines, five of which lost power (one seed), and on 256 (six seeds). No window of 16,384 ranks was tried.
+
 The 8 ns are the slot's fenced store and its bookkeeping. Without the fence a recall could be missed, and a miss can be a deadlock. The engine could wait out the store instead, but that needs a bound on time or a visit to the rank's core.
 
 The first row is twice the second because of the round trip for the grants. One question to the arbiter after the unlocks would be cheaper. But by then the writes are saved, and no error can say so.

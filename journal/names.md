@@ -20,6 +20,7 @@ filed under the search that had found them (`first`, `late`, `remains`). Older e
 | `Outlook`, `Departure` | those of an epoch and of `MPI_Finalize`; a file's `CommonFacts` and `EarlyExit` |
 | `Ballot` | that of an agreement; the membership's `ViewProposal` |
 | `file/fence.*`; `fence_rank` | `file/lock_check.*`; `fence_off_rank` |
+| The simulator's `World`; `Group::world_rank`; the class `Expulsion` | `Simulation`; `job_rank`; `Views`, since a job can have several [worlds](directory.md) |
 
 A case keeps its own name, so `ls tests/cases/*/NAME.*` finds it. The 479 lines of `cases.txt` were counted before and after the move.
 

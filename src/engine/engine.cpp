@@ -40,7 +40,7 @@ std::deque<RankPort> open_ports(const Directory& directory, MachineId self, cons
   std::deque<RankPort> ports;
   for (Rank rank = 0; rank < directory.ranks(); ++rank) {
     if (directory.machine_of(rank) == self)
-      ports.emplace_back(rank, arena.map_mailbox(ports.size()));
+      ports.emplace_back(rank, arena.map_mailbox(directory.slot_of(rank)));
   }
   return ports;
 }
@@ -85,6 +85,7 @@ class Loop final : public Engine, Machine::Host {
   void send_datagram(MachineId to, Bytes payload) override { datagrams_.send(to, payload); }
   void errands_waiting() override { eventfd_write(errand_bell_.get(), 1); }
   Time read_clock() const override { return tidelock::read_clock(); }
+  void prepare_world(WorldId /*world*/) override { arena_.add_ranks(directory_); }
 
   void machine_changed(MachineId machine, MachineState state) override;
   void rank_failed(const protocol::RankEnd& end) override { supervisor_.rank_failed(end); }
@@ -96,7 +97,7 @@ class Loop final : public Engine, Machine::Host {
   void dismiss_ranks() override { supervisor_.dismiss_ranks(); }
   void job_ended(const Verdict& verdict) override { verdict_ = verdict; }
 
-  RankPort& local(Rank rank) { return locals_[index_of_[rank]]; }
+  RankPort& local(Rank rank) { return locals_[number_of(directory_.slot_of(rank))]; }
   void start_ranks_if_watched();
   void tick();
 
@@ -111,8 +112,7 @@ class Loop final : public Engine, Machine::Host {
   Arena arena_;
   Fd bell_ = make_bell();  // for the worker that listens
   Fd errand_bell_ = make_bell();
-  std::deque<RankPort> locals_;
-  std::vector<std::uint32_t> index_of_;  // by rank
+  std::deque<RankPort> locals_;  // by slot
   std::atomic<Time> turn_at_{};
   OomScores oom_scores_;
   ExecWatch exec_watch_;
@@ -137,7 +137,6 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
       placements_(place_workers(setup.rank_processors, pacing_.crowded)),
       arena_(directory_, setup.self, pacing_),
       locals_(open_ports(directory_, setup.self, arena_)),
-      index_of_(directory_.ranks()),
       datagrams_(std::move(setup.datagrams), directory_, setup.self, setup.session),
       transport_(
           directory_,
@@ -150,7 +149,6 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
                [this](Fd socket) { supervisor_.admin_connected(std::move(socket)); }),
       crew_({machine_.data(), machine_.clock(), transport_, locals_, arena_.page(), bell_.get()},
             placements_) {
-  for (std::uint32_t i = 0; i < locals_.size(); ++i) index_of_[locals_[i].rank()] = i;
   poller_.watch(errand_bell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
 }
 
@@ -220,14 +218,15 @@ std::unique_ptr<protocol::Memory> Loop::open_memory(Rank rank, const wire::Expos
 }
 
 void Loop::rank_attached(Rank rank, std::int64_t pid) {
-  local(rank).pid = pid != 0 ? static_cast<pid_t>(pid) : arena_.process_of(index_of_[rank]);
+  local(rank).pid =
+      pid != 0 ? static_cast<pid_t>(pid) : arena_.process_of(directory_.slot_of(rank));
   if (local(rank).pid == 0) return;
   machine_.post([=, this] { supervisor_.rank_attached(rank, local(rank).pid); });
 }
 
 void Loop::rank_ended(Rank rank, int wait_status) {
   machine_.rank_ended(rank, wait_status);
-  arena_.scrap(index_of_[rank]);
+  arena_.scrap(directory_.slot_of(rank));
   trim_at_ = read_clock() + timing::kTrimAfterDeath;
 }
 

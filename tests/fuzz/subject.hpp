@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdlib>
+#include <map>
 #include <system_error>
 
 #include "fuzz/input.hpp"
@@ -56,7 +57,8 @@ class Subject final : protocol::Machine::Host, protocol::Transport {
   // As from the record's source.
   void send(const wire::Record& record) {
     if (!record) return;
-    outboxes_.at(record.header.source).post(record.header, record.body);
+    insist(record.header.source < kLocalRanks);
+    outboxes_[record.header.source].post(record.header, record.body);
     machine.data().outboxes().drain(machine.turn(), record.header.source,
                                     protocol::DataPath::Reach::kUntilCongested);
   }
@@ -87,12 +89,15 @@ class Subject final : protocol::Machine::Host, protocol::Transport {
   }
 
   std::byte* deliver(Rank rank, std::size_t bytes) override {
-    insist(rank < kLocalRanks && bytes <= wire::record_bytes(wire::kMaxBodyBytes));
+    insist(directory.is_on(rank, 0) && bytes <= wire::record_bytes(wire::kMaxBodyBytes));
     delivered_ = std::vector<std::byte>(bytes);
     return delivered_.data();
   }
-  protocol::Outbox& outbox(Rank rank) override { return outboxes_.at(rank); }
-  void publish(Rank rank) override { insist(rank < kLocalRanks); }
+  protocol::Outbox& outbox(Rank rank) override {
+    insist(directory.is_on(rank, 0));
+    return outboxes_[rank];
+  }
+  void publish(Rank rank) override { insist(directory.is_on(rank, 0)); }
   void chores_waiting() override {}
   void errands_waiting() override {}
   Time read_clock() const override { return clock_; }
@@ -112,14 +117,14 @@ class Subject final : protocol::Machine::Host, protocol::Transport {
   void machine_changed(MachineId id, protocol::MachineState /*state*/) override {
     insist(id < kMachines);
   }
-  void rank_failed(const protocol::RankEnd& end) override {
-    insist(end.rank < job.machine_of.size());
+  void rank_failed(const protocol::RankEnd& end) override { insist(end.rank < directory.ranks()); }
+  void lock_event(const protocol::LockEvent& event) override {
+    insist(directory.is_on(event.target, 0));
   }
-  void lock_event(const protocol::LockEvent& event) override { insist(event.target < kLocalRanks); }
   void dismiss_ranks() override {}
   void job_ended(const protocol::Verdict& /*verdict*/) override { ended_ = true; }
 
-  std::array<harness::MemoryOutbox, kLocalRanks> outboxes_;
+  std::map<Rank, harness::MemoryOutbox> outboxes_;
   std::vector<std::byte> delivered_;
   int ticks_left_ = 60;  // enough for every time limit but the longest, and keeps runs quick
   bool ended_ = false;

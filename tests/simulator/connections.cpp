@@ -1,7 +1,7 @@
 // Dialling, reading and writing.
 #include "simulator/connections.hpp"
 
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
 
@@ -22,7 +22,8 @@ std::size_t Connections::send(LinkId id, std::span<const Bytes> frames) {
   for (Bytes rest = burst; !rest.empty();) {
     // Bursts are split now and then, so that a connection can break inside a frame.
     const std::size_t size = rest.size();
-    const std::size_t count = world_.random.chance(0.1) ? 1 + world_.random.below(size) : size;
+    const std::size_t count =
+        simulation_.random.chance(0.1) ? 1 + simulation_.random.below(size) : size;
     socket->send(rest.first(count));
     rest = rest.subspan(count);
   }
@@ -30,19 +31,19 @@ std::size_t Connections::send(LinkId id, std::span<const Bytes> frames) {
 }
 
 protocol::DatagramTerms Connections::datagram_terms(std::uint32_t /*link_index*/) const {
-  return {.port = world_.plan.bypasses, .least_frames_per_tick = 0};
+  return {.port = simulation_.plan.bypasses, .least_frames_per_tick = 0};
 }
 
 bool Connections::send_datagram(LinkId id, std::uint16_t /*port*/, Bytes frame) {
-  world_.statistics.count("frames sent as datagrams");
-  Node& peer = world_.nodes[id.peer];
+  simulation_.statistics.count("frames sent as datagrams");
+  Node& peer = simulation_.nodes[id.peer];
   const auto arrive = [&peer, link = LinkId{node_.id, id.link_index},
                        bytes = std::vector(frame.begin(), frame.end())] {
     peer.machine().data().input().receive_datagram(peer.machine().turn(), link, bytes);
   };
-  for (int copies = world_.random.chance(0.02) ? 2 : 1; copies > 0; --copies) {
-    if (const auto delay = world_.network.transit(node_.id, id.peer, false, frame.size())) {
-      world_.scheduler.after(*delay, [&peer, arrive] { peer.run(arrive); });
+  for (int copies = simulation_.random.chance(0.02) ? 2 : 1; copies > 0; --copies) {
+    if (const auto delay = simulation_.network.transit(node_.id, id.peer, false, frame.size())) {
+      simulation_.scheduler.after(*delay, [&peer, arrive] { peer.run(arrive); });
     }
   }
   return true;
@@ -65,9 +66,10 @@ void Connections::dial_if_due(LinkId id) {
     const auto dial_number = stream.dialer.dial_if_due(
         link, bool(stream.socket), is_live, machine.clock().now().running, std::ref(path));
     if (!dial_number) return;
-    world_.scheduler.trace("m{} dials m{}, generation {}", node_.id, id.peer, *dial_number);
-    world_.statistics.count("dials");
-    if (!world_.nodes[id.peer].is_gone()) world_.statistics.count("dials to machines that are up");
+    simulation_.scheduler.trace("m{} dials m{}, generation {}", node_.id, id.peer, *dial_number);
+    simulation_.statistics.count("dials");
+    if (!simulation_.nodes[id.peer].is_gone())
+      simulation_.statistics.count("dials to machines that are up");
     dial(id, *dial_number);
   });
 }
@@ -107,16 +109,16 @@ void Connections::dial(LinkId link, std::uint64_t dial_number) {
 void Connections::knock(const DialPtr& dial, Time backoff) {
   if (dial->is_over || dial->is_answered || node_.is_gone()) return;
   const MachineId peer = dial->link.peer;
-  world_.scheduler.after(backoff, [=, this] { knock(dial, 2 * backoff); });
-  if (world_.plan.gag.stops(node_.id, peer, world_.scheduler.now())) return;
-  const auto there = world_.network.transit(node_.id, peer, true);
+  simulation_.scheduler.after(backoff, [=, this] { knock(dial, 2 * backoff); });
+  if (simulation_.plan.gag.stops(node_.id, peer, simulation_.scheduler.now())) return;
+  const auto there = simulation_.network.transit(node_.id, peer, true);
   if (!there) return;
-  world_.scheduler.after(*there, [=, this] {
-    const auto back = world_.network.transit(peer, node_.id, true);
-    if (!back || world_.nodes[peer].is_gone()) return;
-    world_.scheduler.after(*back, [=, this] {
+  simulation_.scheduler.after(*there, [=, this] {
+    const auto back = simulation_.network.transit(peer, node_.id, true);
+    if (!back || simulation_.nodes[peer].is_gone()) return;
+    simulation_.scheduler.after(*back, [=, this] {
       if (node_.is_gone()) return;
-      world_.network.transit(node_.id, peer, true);  // an acknowledgment, or a reset
+      simulation_.network.transit(node_.id, peer, true);  // an acknowledgment, or a reset
       if (!std::exchange(dial->is_answered, true)) node_.run([=, this] { greet(dial); });
     });
   });
@@ -125,15 +127,16 @@ void Connections::knock(const DialPtr& dial, Time backoff) {
 void Connections::greet(const DialPtr& dial) {
   const MachineId peer = dial->link.peer;
   if (dial->is_over) return;
-  if (world_.nodes[peer].is_gone()) return abandon(dial);
+  if (simulation_.nodes[peer].is_gone()) return abandon(dial);
   for (const DialPtr& rival : std::vector(dials_[dial->link])) {
     if (rival != dial) abandon(rival);
   }
-  Connections& other = world_.nodes[peer].connections();
-  dial->socket =
-      sockets_.emplace_back(std::make_shared<Socket>(node_.id, world_.network, world_.scheduler));
+  Connections& other = simulation_.nodes[peer].connections();
+  dial->socket = sockets_.emplace_back(
+      std::make_shared<Socket>(node_.id, simulation_.network, simulation_.scheduler));
   Socket* theirs =
-      other.sockets_.emplace_back(std::make_shared<Socket>(peer, world_.network, world_.scheduler))
+      other.sockets_
+          .emplace_back(std::make_shared<Socket>(peer, simulation_.network, simulation_.scheduler))
           .get();
   Socket::join(dial->socket, other.sockets_.back());
   theirs->on_readable = [&other, theirs, hello = dial->hello] {
@@ -182,7 +185,7 @@ void Connections::established(const SocketPtr& socket, MachineId id, const Hello
   const LinkId link{id, hello.link_index};
   if (hello.link_index == kTrial) {
     if (hello.dialler != node_.id) return;  // the dialler resets it
-    world_.statistics.count("trials passed");
+    simulation_.statistics.count("trials passed");
     if (machine.trial_passed(hello.dial_number)) dial(link, hello.dial_number + 1);
     return socket->reset();
   }
@@ -192,8 +195,8 @@ void Connections::established(const SocketPtr& socket, MachineId id, const Hello
     if (!stream.dialer.adopt(hello.dial_number, hello.dialler, bool(stream.socket), now)) {
       return socket->reset();
     }
-    world_.scheduler.trace("m{} adopts generation {} from m{} for m{}", node_.id, hello.dial_number,
-                           hello.dialler, id);
+    simulation_.scheduler.trace("m{} adopts generation {} from m{} for m{}", node_.id,
+                                hello.dial_number, hello.dialler, id);
     stream.input = {};
     machine.connected(link);
     partners_.insert(id);

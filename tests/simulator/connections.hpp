@@ -12,13 +12,13 @@
 namespace tidelock::simulator {
 
 class Node;
-class World;
+class Simulation;
 
 using protocol::LinkId;
 
 class Connections final : public protocol::Transport {
  public:
-  Connections(World& world, Node& node) : world_(world), node_(node) {}
+  Connections(Simulation& simulation, Node& node) : simulation_(simulation), node_(node) {}
 
   std::size_t send(LinkId id, std::span<const Bytes> frames) override;
   protocol::DatagramTerms datagram_terms(std::uint32_t link_index) const override;
@@ -66,7 +66,7 @@ class Connections final : public protocol::Transport {
   void read(LinkId id, SocketPtr& socket);
   static void disconnect(SocketPtr& socket);
 
-  World& world_;
+  Simulation& simulation_;
   Node& node_;
   std::map<LinkId, Stream> streams_;
   std::map<LinkId, std::vector<DialPtr>> dials_;             // oldest first

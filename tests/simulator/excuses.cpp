@@ -1,7 +1,7 @@
 // The contract's allowances, in terms of the plan's faults.
 #include "simulator/excuses.hpp"
 
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
 namespace {
@@ -26,8 +26,8 @@ bool touches(const Fault& fault, MachineId a, MachineId b) {
 }  // namespace
 
 std::vector<const Fault*> Excuses::recent(Time since, MachineId a, MachineId b) const {
-  const std::vector<Fault>& faults = world_.plan.faults;
-  const Time now = world_.scheduler.now();
+  const std::vector<Fault>& faults = simulation_.plan.faults;
+  const Time now = simulation_.scheduler.now();
   // A machine recovers from nothing while it is stopped.
   Time start = since - kBound;
   for (auto fault = faults.rbegin(); fault != faults.rend(); ++fault) {
@@ -45,22 +45,23 @@ std::vector<const Fault*> Excuses::recent(Time since, MachineId a, MachineId b) 
 // Machines that are left with a small part of a large job find each other by one sweep. That is too
 // slow on cold links, and another fault can spoil it.
 bool Excuses::is_stranded(const std::vector<const Fault*>& faults, MachineId observer) const {
-  const std::size_t machines = world_.nodes.size();
-  if (machines <= 9 || (!world_.plan.cold_links && world_.plan.faults.size() == 1)) return false;
-  MachineSet hidden = world_.plan.nobody();
+  const std::size_t machines = simulation_.nodes.size();
+  if (machines <= 9 || (!simulation_.plan.cold_links && simulation_.plan.faults.size() == 1))
+    return false;
+  MachineSet hidden = simulation_.plan.nobody();
   for (const Fault* fault : faults) {
     for (MachineId other = 0; other < machines; ++other) {
       if (fault->hides(other, observer)) hidden.set(other);
     }
   }
   // On cold links, strangers answer too late to stand in for all of a machine's neighbours.
-  return hidden.count() > (world_.plan.cold_links ? 7 : machines / 2);
+  return hidden.count() > (simulation_.plan.cold_links ? 7 : machines / 2);
 }
 
 bool Excuses::for_losing_contact(MachineId observer, MachineId subject, Time since) const {
-  const MachineSet& expelled = world_.membership.expelled();
-  if (world_.nodes[subject].is_gone() || expelled[subject] || expelled[observer]) return true;
-  if (world_.membership.have_parted(observer, subject)) return true;
+  const MachineSet& expelled = simulation_.membership.expelled();
+  if (simulation_.nodes[subject].is_gone() || expelled[subject] || expelled[observer]) return true;
+  if (simulation_.membership.have_parted(observer, subject)) return true;
   const std::vector<const Fault*> faults = recent(since, observer, subject);
   std::vector<const Fault*> lesser;
   for (const Fault* fault : faults) {
@@ -87,15 +88,15 @@ bool Excuses::path_was_disturbed(MachineId a, MachineId b, Time since) const {
 }
 
 bool Excuses::links_were_disturbed(MachineId machine, Time since) const {
-  return std::ranges::all_of(world_.nodes[machine].lifelines(), [&](MachineId link) {
+  return std::ranges::all_of(simulation_.nodes[machine].lifelines(), [&](MachineId link) {
     return std::ranges::any_of(recent(since, machine, link),
                                [&](const Fault* fault) { return touches(*fault, machine, link); });
   });
 }
 
 bool Excuses::rank_was_halted(Rank rank, Time since) const {
-  const MachineId machine = world_.plan.job.machine_of[rank];
-  const Time now = world_.scheduler.now();
+  const MachineId machine = simulation_.plan.job.machine_of[rank];
+  const Time now = simulation_.scheduler.now();
   Time stopped{};
   Time idle{};
   for (const Fault* fault : recent(since, machine, machine)) {
@@ -108,59 +109,61 @@ bool Excuses::rank_was_halted(Rank rank, Time since) const {
       idle += std::min<Time>(lasted, 2s);
     }
   }
-  return stopped > 2s || idle > world_.plan.soonest(world_.plan.job.hold_limit) - kLastUse;
+  return stopped > 2s ||
+         idle > simulation_.plan.soonest(simulation_.plan.job.hold_limit) - kLastUse;
 }
 
 bool Excuses::rank_was_held_up(Rank rank) const {
-  const Time held = world_.ranks[rank].nested_for();
-  return held > world_.plan.soonest(world_.plan.job.hold_limit) - kLastUse &&
-         !is_calm(world_.scheduler.now() - held - kBound, nullptr);
+  const Time held = simulation_.ranks[rank].nested_for();
+  return held > simulation_.plan.soonest(simulation_.plan.job.hold_limit) - kLastUse &&
+         !is_calm(simulation_.scheduler.now() - held - kBound, nullptr);
 }
 
 bool Excuses::for_overtaking(Rank rank, Time since) const {
-  const MachineId home = world_.plan.job.machine_of[rank];
+  const MachineId home = simulation_.plan.job.machine_of[rank];
   const auto was_out_of_touch = [&](const Node& other) {
     return other.id != home && !other.is_gone() &&
            (for_losing_contact(other.id, home, since) || for_losing_contact(home, other.id, since));
   };
   const auto has_left = [&](const Node& other) { return other.is_gone(); };
   const bool is_outnumbered =
-      2 * std::ranges::count_if(world_.nodes, has_left) > std::ssize(world_.nodes);
+      2 * std::ranges::count_if(simulation_.nodes, has_left) > std::ssize(simulation_.nodes);
   return for_losing_patience() && (is_outnumbered || rank_was_halted(rank, since) ||
-                                   std::ranges::any_of(world_.nodes, was_out_of_touch));
+                                   std::ranges::any_of(simulation_.nodes, was_out_of_touch));
 }
 
 bool Excuses::was_stopped(MachineId machine, Time since) const {
-  return std::ranges::any_of(world_.plan.faults, [&](const Fault& fault) {
-    return stops(fault, machine) && fault.at <= world_.scheduler.now() &&
-           fault.end() + World::kSuspensionSkew >= since;
+  return std::ranges::any_of(simulation_.plan.faults, [&](const Fault& fault) {
+    return stops(fault, machine) && fault.at <= simulation_.scheduler.now() &&
+           fault.end() + Simulation::kSuspensionSkew >= since;
   });
 }
 
 bool Excuses::is_calm(Time since, const Fault* fault) const {
-  return std::ranges::none_of(world_.plan.faults, [&](const Fault& other) {
+  return std::ranges::none_of(simulation_.plan.faults, [&](const Fault& other) {
     const Time end = other.end() == kForever ? other.at : other.end();
-    return &other != fault && other.at <= world_.scheduler.now() && end >= since;
+    return &other != fault && other.at <= simulation_.scheduler.now() && end >= since;
   });
 }
 
 bool Excuses::for_losing_patience() const {
-  if (world_.has_window_handler() || world_.membership.any_cut_off() ||
-      world_.membership.expelled().any()) {
+  if (simulation_.has_window_handler() || simulation_.membership.any_cut_off() ||
+      simulation_.membership.expelled().any()) {
     return true;
   }
-  const Time now = world_.scheduler.now();
+  const Time now = simulation_.scheduler.now();
   Time trouble{};
-  for (const Fault& fault : world_.plan.faults) {
+  for (const Fault& fault : simulation_.plan.faults) {
     if (fault.at <= now) trouble += std::min(fault.end(), now) - fault.at + kLastUse;
   }
-  return trouble >= world_.plan.soonest(world_.plan.job.hold_limit);
+  return trouble >= simulation_.plan.soonest(simulation_.plan.job.hold_limit);
 }
 
 Time Excuses::after_running(Time from, Time length) const {
-  for (const Fault& fault : world_.plan.faults) {
+  for (const Fault& fault : simulation_.plan.faults) {
     const auto stands = [&](const Node& node) { return stops(fault, node.id) || node.is_gone(); };
-    if (fault.at > world_.scheduler.now() || !std::ranges::all_of(world_.nodes, stands)) continue;
+    if (fault.at > simulation_.scheduler.now() || !std::ranges::all_of(simulation_.nodes, stands))
+      continue;
     if (!fault.stops() || fault.end() <= from || fault.at >= from + length) continue;
     length -= std::max<Time>(fault.at - from, 0s);
     from = fault.end();
@@ -169,34 +172,34 @@ Time Excuses::after_running(Time from, Time length) const {
 }
 
 Time Excuses::end_of_patience() const {
-  const Time expel_after = world_.plan.job.expel_after;
+  const Time expel_after = simulation_.plan.job.expel_after;
   Time end{};
-  for (const Fault& fault : world_.plan.faults) {
-    if (fault.at > world_.scheduler.now() || fault.kind == Kind::kRankKill) continue;
+  for (const Fault& fault : simulation_.plan.faults) {
+    if (fault.at > simulation_.scheduler.now() || fault.kind == Kind::kRankKill) continue;
     end = std::max(end, fault.is_fatal() ? after_running(fault.at, expel_after) : fault.end());
   }
   // Machines that have left are silent for good: one may be cut off, and then leave in its turn.
-  const auto has_left = [&](const Node& node) { return world_.outcome.has_exited(node.id); };
-  if (std::ranges::any_of(world_.nodes, has_left)) end += 2 * expel_after;
+  const auto has_left = [&](const Node& node) { return simulation_.outcome.has_exited(node.id); };
+  if (std::ranges::any_of(simulation_.nodes, has_left)) end += 2 * expel_after;
   return end + kBound;
 }
 
 // Only a cut between single machines can keep a first connection from one that the rest hear.
 bool Excuses::for_slow_first_dial(MachineId a, MachineId b, Time called) const {
-  const Time now = world_.scheduler.now();
-  const Time extra = std::max<Time>(world_.plan.job.expel_after - kPairBound, 0s);
+  const Time now = simulation_.scheduler.now();
+  const Time extra = std::max<Time>(simulation_.plan.job.expel_after - kPairBound, 0s);
   const auto is_cutting = [&](const Fault& fault) {
     return fault.hits_links() && (fault.blocks(a, b, true) || fault.blocks(b, a, true)) &&
            fault.at <= now && now <= fault.end() + kBound;
   };
-  return std::ranges::any_of(world_.plan.faults, is_cutting) &&
+  return std::ranges::any_of(simulation_.plan.faults, is_cutting) &&
          now <= deadline_for_call(called) + extra;
 }
 
 // Each fault, and each return from one, can hold a queue up once more.
 Time Excuses::deadline_for_call(Time called) const {
-  const Time now = world_.scheduler.now();
-  const Plan& plan = world_.plan;
+  const Time now = simulation_.scheduler.now();
+  const Plan& plan = simulation_.plan;
   Time start = called;
   for (const Fault& fault : plan.faults) {
     // The end of a lone cut buys no time, unless lost packets may slow the recovery, or a rank that

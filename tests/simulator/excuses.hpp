@@ -5,11 +5,11 @@
 
 namespace tidelock::simulator {
 
-class World;
+class Simulation;
 
 class Excuses {
  public:
-  explicit Excuses(const World& world) : world_(world) {}
+  explicit Excuses(const Simulation& simulation) : simulation_(simulation) {}
 
   // Whether `observer` may have taken `subject` for unreachable at some time from `since` on.
   bool for_losing_contact(MachineId observer, MachineId subject, Time since) const;
@@ -44,7 +44,7 @@ class Excuses {
   // pause of all the machines that are left.
   Time after_running(Time from, Time length) const;
 
-  const World& world_;
+  const Simulation& simulation_;
 };
 
 }  // namespace tidelock::simulator

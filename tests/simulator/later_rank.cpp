@@ -2,16 +2,16 @@
 
 #include <csignal>
 
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 #include "wire/unique_ids.hpp"
 
 namespace tidelock::simulator {
 
 using Ending = WorldScript::Ending;
 
-LaterRank::LaterRank(World& world, Node& node, Rank rank_id, const WorldScript& script)
+LaterRank::LaterRank(Simulation& simulation, Node& node, Rank rank_id, const WorldScript& script)
     : rank(rank_id),
-      world_(world),
+      simulation_(simulation),
       node_(node),
       script_(script),
       own_(node.directory().world(node.directory().world_of(rank))) {}
@@ -19,7 +19,7 @@ LaterRank::LaterRank(World& world, Node& node, Rank rank_id, const WorldScript& 
 bool LaterRank::is_alive() const { return !ended_ && !node_.is_gone(); }
 
 void LaterRank::start() {
-  started_at_ = world_.scheduler.now();
+  started_at_ = simulation_.scheduler.now();
   post(wire::Attach{});
   if (script_.tolerant) post(wire::Note{wire::Milestone::kTolerant});
   if (script_.tolerant) post(wire::Note{wire::Milestone::kNoticed});
@@ -29,7 +29,7 @@ void LaterRank::start() {
 
 void LaterRank::end_process(int wait_status) {
   if (std::exchange(ended_, true)) return;
-  world_.scheduler.after(world_.random.between(0s, 1ms), [=, this] {
+  simulation_.scheduler.after(simulation_.random.between(0s, 1ms), [=, this] {
     node_.run([=, this] {
       reaped_ = true;
       node_.machine().rank_ended(rank, wait_status);
@@ -48,14 +48,14 @@ void LaterRank::step() {
                                     protocol::DataPath::Reach::kUntilCongested);
     require(outbox.refused == 0, "the engine refused a record of rank {}", rank);
   });
-  world_.scheduler.after(world_.random.between(1ms, 20ms),
-                         [this] { node_.when_running([this] { step(); }); });
+  simulation_.scheduler.after(simulation_.random.between(1ms, 20ms),
+                              [this] { node_.when_running([this] { step(); }); });
 }
 
 void LaterRank::hear(const wire::Record& record) {
   using wire::Kind;
   const Rank source = record.header.source;
-  world_.later.check_concerns(node_, rank, record);
+  simulation_.later.check_concerns(node_, rank, record);
   if (record.header.kind == Kind::kMessage) {
     require(record.as<std::uint64_t>() == ++received_[source],
             "a message from rank {} to {} was lost, repeated or reordered", source, rank);
@@ -69,7 +69,7 @@ void LaterRank::hear(const wire::Record& record) {
     const auto change = record.as<wire::MachineChanged>().value();
     if (change.reach >= wire::Reach::kCutOff) parted_.insert(change.machine);
   } else if (record.header.kind == Kind::kAllFinalized) {
-    world_.later.finalize_returned(node_, rank);
+    simulation_.later.finalize_returned(node_, rank);
     released_ = true;
   }
 }
@@ -86,7 +86,7 @@ void LaterRank::act() {
   if (finalizing_) return;
   const ContextId revoked = wire::ids_of(own_.first).first;
   if (sent_ == 0 && rank == own_.first) post(wire::RevokeContext{revoked});
-  const Time age = world_.scheduler.now() - started_at_;
+  const Time age = simulation_.scheduler.now() - started_at_;
   if (sent_ < kMessages && age * (kMessages - 1) >= script_.lasts * sent_) send_messages();
   if (is_odd_one && age >= script_.lasts / 2) {
     if (script_.ending == Ending::kAbort) return abort(false);
@@ -107,11 +107,11 @@ void LaterRank::act() {
 
 // One that computes on is left to its engine, until its next call meets the error.
 void LaterRank::meet_loss() {
-  const Time now = world_.scheduler.now();
+  const Time now = simulation_.scheduler.now();
   if (!lost_since_) lost_since_ = now;
   if (!script_.meets_errors) {
     if (now - *lost_since_ < 4s) return;
-    require(!world_.later.is_calm(started_at_) || world_.outcome.may_be_ending(),
+    require(!simulation_.later.is_calm(started_at_) || simulation_.outcome.may_be_ending(),
             "rank {} runs on after a loss, with no handler", rank);
   }
   abort(true);
@@ -123,7 +123,7 @@ void LaterRank::send_messages() {
     outbox.post({sizeof sent_, wire::Kind::kMessage, rank, other}, wire::bytes_of(sent_));
   };
   for (Rank other = own_.first; other < own_.end; ++other) send_to(other);
-  if (own_.family == kFirstWorld) send_to(rank % world_.ranks.size());
+  if (own_.family == kFirstWorld) send_to(rank % simulation_.ranks.size());
 }
 
 void LaterRank::abort(bool follows_death) {

@@ -12,11 +12,11 @@
 namespace tidelock::simulator {
 
 class Node;
-class World;
+class Simulation;
 
 class LaterRank {
  public:
-  LaterRank(World& world, Node& node, Rank rank_id, const WorldScript& script);
+  LaterRank(Simulation& simulation, Node& node, Rank rank_id, const WorldScript& script);
 
   void start();
   void end_process(int wait_status);
@@ -48,7 +48,7 @@ class LaterRank {
   void abort(bool follows_death);
   bool is_lost(Rank other) const;
 
-  World& world_;
+  Simulation& simulation_;
   Node& node_;
   const WorldScript& script_;
   const WorldEntry& own_;

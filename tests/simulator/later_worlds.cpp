@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 #include "wire/unique_ids.hpp"
 
 namespace tidelock::simulator {
@@ -11,10 +11,10 @@ using protocol::Verdict;
 using Ending = WorldScript::Ending;
 
 void LaterWorlds::start() {
-  wishes_.resize(world_.plan.worlds.size());
+  wishes_.resize(simulation_.plan.worlds.size());
   for (std::size_t index = 0; index < wishes_.size(); ++index) {
-    const WorldScript& script = world_.plan.worlds[index];
-    world_.scheduler.at(script.at, [this, index, &node = world_.nodes[script.asker]] {
+    const WorldScript& script = simulation_.plan.worlds[index];
+    simulation_.scheduler.at(script.at, [this, index, &node = simulation_.nodes[script.asker]] {
       node.run([this, index] { ask(index); });
     });
   }
@@ -27,17 +27,17 @@ std::size_t LaterWorlds::index_of(const Node& node, WorldId id) {
 }
 
 bool LaterWorlds::is_calm(Time since) const {
-  return world_.excuses.is_calm(since - 6s) && !world_.membership.any_cut_off() &&
-         std::ranges::none_of(world_.nodes, [this](const Node& each) { return is_out(each); });
+  return simulation_.excuses.is_calm(since - 6s) && !simulation_.membership.any_cut_off() &&
+         std::ranges::none_of(simulation_.nodes, [this](const Node& each) { return is_out(each); });
 }
 
 bool LaterWorlds::is_out(const Node& node) const {
-  return node.is_gone() || world_.membership.expelled()[node.id] ||
-         world_.membership.has_seen_cut_off(node.id);
+  return node.is_gone() || simulation_.membership.expelled()[node.id] ||
+         simulation_.membership.has_seen_cut_off(node.id);
 }
 
 WorldStart LaterWorlds::draw_start(const Node& node, std::size_t index) {
-  const WorldScript& script = world_.plan.worlds[index];
+  const WorldScript& script = simulation_.plan.worlds[index];
   const Directory& directory = node.directory();
   WorldStart start{.token = index + 1};
   if (script.parent == WorldScript::Parent::kFirst) start.parent = kFirstWorld;
@@ -53,36 +53,37 @@ WorldStart LaterWorlds::draw_start(const Node& node, std::size_t index) {
   }
   while (start.slots.size() > script.ranks) {
     start.slots.erase(start.slots.begin() +
-                      static_cast<int>(world_.random.below(start.slots.size())));
+                      static_cast<int>(simulation_.random.below(start.slots.size())));
   }
   return start;
 }
 
 void LaterWorlds::ask(std::size_t index) {
-  Node& node = world_.nodes[world_.plan.worlds[index].asker];
+  Node& node = simulation_.nodes[simulation_.plan.worlds[index].asker];
   const WorldStart start = draw_start(node, index);
   if (start.slots.empty()) return;
-  const Time now = world_.scheduler.now();
-  world_.scheduler.trace("m{} asks for world #{} of {}", node.id, start.token, start.slots.size());
+  const Time now = simulation_.scheduler.now();
+  simulation_.scheduler.trace("m{} asks for world #{} of {}", node.id, start.token,
+                              start.slots.size());
   wishes_[index] = {.asked_at = now, .size = start.slots.size()};
   node.machine().start_world(start);
-  world_.scheduler.after(world_.nodes.size() <= 32 ? 5s : 20s, [=, this] {
-    require(wishes_[index].answered || !is_calm(now) || world_.outcome.may_be_ending(),
+  simulation_.scheduler.after(simulation_.nodes.size() <= 32 ? 5s : 20s, [=, this] {
+    require(wishes_[index].answered || !is_calm(now) || simulation_.outcome.may_be_ending(),
             "the wish for world #{} has had no answer", index + 1);
   });
 }
 
 // A decision may be lost, but only with every machine that knew of it.
 void LaterWorlds::check_agreed(const Node& node, const std::string& text) {
-  world_.scheduler.trace("m{} learns that {}", node.id, text);
+  simulation_.scheduler.trace("m{} learns that {}", node.id, text);
   const std::size_t place = decisions_known_[node.id]++;
   if (place < decisions_.size() && decisions_[place].text != text) {
     for (const MachineId knower : decisions_[place].knowers) {
-      require(world_.nodes[knower].is_gone(), "m{} says that {}, and m{} that {}", knower,
+      require(simulation_.nodes[knower].is_gone(), "m{} says that {}, and m{} that {}", knower,
               decisions_[place].text, node.id, text);
     }
     decisions_.resize(place);
-    world_.statistics.count("decisions lost with all who knew them");
+    simulation_.statistics.count("decisions lost with all who knew them");
   }
   if (place == decisions_.size()) decisions_.push_back({text});
   decisions_[place].knowers.push_back(node.id);
@@ -92,10 +93,10 @@ void LaterWorlds::check_slot_is_free(const Node& node, Rank rank) const {
   const Directory& directory = node.directory();
   for (Rank other = 0; other < rank; ++other) {
     if (directory.place_of(other) != directory.place_of(rank)) continue;
-    require(other < world_.ranks.size() ? world_.ranks[other].has_ended()
-                                        : ranks_.at({node.id, other}).is_reaped(),
+    require(other < simulation_.ranks.size() ? simulation_.ranks[other].has_ended()
+                                             : ranks_.at({node.id, other}).is_reaped(),
             "rank {} was given the slot in which rank {} runs", rank, other);
-    return world_.statistics.count("slots used again");
+    return simulation_.statistics.count("slots used again");
   }
 }
 
@@ -103,8 +104,8 @@ void LaterWorlds::prepare(Node& node, WorldId id) {
   const std::size_t index = index_of(node, id);
   for (const Rank rank : node.directory().ranks_of(id, node.id)) {
     check_slot_is_free(node, rank);
-    const auto made =
-        ranks_.try_emplace({node.id, rank}, world_, node, rank, world_.plan.worlds[index]);
+    const auto made = ranks_.try_emplace({node.id, rank}, simulation_, node, rank,
+                                         simulation_.plan.worlds[index]);
     wishes_[index].ranks.push_back(&made.first->second);
   }
 }
@@ -115,22 +116,22 @@ void LaterWorlds::started(Node& node, WorldId id) {
       node, fmt::format("world {} is #{}, from rank {}", number_of(id), entry.token, entry.first));
   Wish& wish = wishes_[index_of(node, id)];
   require(!wish.refused_for_good, "world #{} was started after it had been refused", entry.token);
-  const Time now = world_.scheduler.now();
-  if (world_.plan.faults.empty())
-    world_.statistics.note("world started after, s", seconds(now - *wish.asked_at));
-  if (node.id == world_.plan.worlds[index_of(node, id)].asker) {
+  const Time now = simulation_.scheduler.now();
+  if (simulation_.plan.faults.empty())
+    simulation_.statistics.note("world started after, s", seconds(now - *wish.asked_at));
+  if (node.id == simulation_.plan.worlds[index_of(node, id)].asker) {
     wish.answered = true;
-    world_.statistics.count(is_calm(now) ? "worlds started" : "worlds started amid faults");
+    simulation_.statistics.count(is_calm(now) ? "worlds started" : "worlds started amid faults");
   }
   for (const Rank each : node.directory().ranks_of(id, node.id)) rank(node, each).start();
 }
 
 void LaterWorlds::refused(const Node& node, std::uint64_t token) {
-  world_.scheduler.trace("m{} is refused world #{}", node.id, token);
+  simulation_.scheduler.trace("m{} is refused world #{}", node.id, token);
   Wish& wish = wishes_[token - 1];
   require(!std::exchange(wish.answered, true), "the wish for world #{} was answered twice", token);
   wish.refused_for_good = !is_out(node);
-  world_.statistics.count("worlds refused");
+  simulation_.statistics.count("worlds refused");
 }
 
 void LaterWorlds::dismiss(const Node& node, std::optional<WorldId> id) {
@@ -139,7 +140,7 @@ void LaterWorlds::dismiss(const Node& node, std::optional<WorldId> id) {
     each.end_process(SIGKILL);
   }
   if (!id) return;
-  const WorldScript& script = world_.plan.worlds[index_of(node, *id)];
+  const WorldScript& script = simulation_.plan.worlds[index_of(node, *id)];
   require(!script.tolerant || script.ending == Ending::kAbort ||
               !is_calm(*wishes_[index_of(node, *id)].asked_at),
           "world {} was aborted although it has a handler", number_of(*id));
@@ -149,17 +150,18 @@ void LaterWorlds::ended(const Node& node, WorldId id, const Verdict& verdict) {
   check_agreed(node, fmt::format("world {} ended with {}: {}", number_of(id), verdict.status,
                                  verdict.reason));
   const std::size_t index = index_of(node, id);
-  if (node.id == world_.plan.worlds[index].asker) {
-    world_.statistics.count(verdict.status == 0 ? "worlds that succeeded" : "worlds that failed");
-    if (world_.scheduler.now() < world_.plan.finish)
-      world_.statistics.count("worlds that the first outlived");
+  if (node.id == simulation_.plan.worlds[index].asker) {
+    simulation_.statistics.count(verdict.status == 0 ? "worlds that succeeded"
+                                                     : "worlds that failed");
+    if (simulation_.scheduler.now() < simulation_.plan.finish)
+      simulation_.statistics.count("worlds that the first outlived");
   }
   for (const auto& [key, each] : ranks_) {
-    const Node& home = world_.nodes[key.first];
+    const Node& home = simulation_.nodes[key.first];
     require(!each.is_alive() || is_out(home) || home.directory().world_of(each.rank) != id,
             "world {} ended while rank {} ran", number_of(id), each.rank);
   }
-  check_status(world_.plan.worlds[index], wishes_[index], verdict.status);
+  check_status(simulation_.plan.worlds[index], wishes_[index], verdict.status);
 }
 
 void LaterWorlds::check_status(const WorldScript& script, const Wish& wish, int status) const {
@@ -167,7 +169,7 @@ void LaterWorlds::check_status(const WorldScript& script, const Wish& wish, int 
   const auto finalizing = std::ranges::count_if(wish.ranks, &LaterRank::is_finalizing);
   require(status != 0 || (script.tolerant ? finalizing > 0 : std::cmp_equal(finished, wish.size)),
           "a world of {} succeeded, of which {} had finalized", wish.size, finished);
-  if (!is_calm(*wish.asked_at) || world_.outcome.may_be_ending()) return;
+  if (!is_calm(*wish.asked_at) || simulation_.outcome.may_be_ending()) return;
   const bool survives_kill = script.tolerant && wish.size > 1;
   const int expected = script.ending == Ending::kFinalize   ? 0
                        : script.ending == Ending::kExitCode ? 3
@@ -175,25 +177,25 @@ void LaterWorlds::check_status(const WorldScript& script, const Wish& wish, int 
                        : survives_kill                      ? 0
                                                             : 128 + SIGKILL;
   require(status == expected, "a world ended with {} and not with {}", status, expected);
-  world_.statistics.count("statuses of worlds checked");
+  simulation_.statistics.count("statuses of worlds checked");
 }
 
 void LaterWorlds::job_ended(Node& node, const Verdict& verdict) {
   if (wishes_.empty()) return;
   for (const auto& [key, each] : ranks_) {
-    const Node& home = world_.nodes[key.first];
+    const Node& home = simulation_.nodes[key.first];
     const std::size_t index = index_of(home, home.directory().world_of(each.rank));
-    const Node& asker = world_.nodes[world_.plan.worlds[index].asker];
+    const Node& asker = simulation_.nodes[simulation_.plan.worlds[index].asker];
     require(!verdict.all_ended || !each.is_alive() || is_out(home) || is_out(asker),
             "m{} took the job for complete while rank {} ran", node.id, each.rank);
   }
   int servers = 0;
   node.machine().data().ranks().each([&](const auto& /*rank*/) { ++servers; });
-  world_.statistics.note("servers at work at the end", servers);
-  world_.statistics.note("news kept at the end",
-                         static_cast<double>(node.membership().news_kept()));
-  world_.statistics.note("ends kept at the end",
-                         static_cast<double>(node.machine().data().ends().kept()));
+  simulation_.statistics.note("servers at work at the end", servers);
+  simulation_.statistics.note("news kept at the end",
+                              static_cast<double>(node.membership().news_kept()));
+  simulation_.statistics.note("ends kept at the end",
+                              static_cast<double>(node.machine().data().ends().kept()));
 }
 
 void LaterWorlds::check_concerns(const Node& node, Rank hearer, const wire::Record& record) const {
@@ -212,19 +214,19 @@ void LaterWorlds::check_concerns(const Node& node, Rank hearer, const wire::Reco
 }
 
 void LaterWorlds::finalize_returned(const Node& node, Rank rank) {
-  if (world_.membership.any_cut_off() || is_out(node)) return;
+  if (simulation_.membership.any_cut_off() || is_out(node)) return;
   const Directory& directory = node.directory();
   const WorldEntry& entry = directory.world(directory.world_of(rank));
   for (Rank other = entry.first; other < entry.end; ++other) {
     const MachineId home = directory.machine_of(other);
     const auto found = ranks_.find({home, other});
     require(
-        is_out(world_.nodes[home]) ||
+        is_out(simulation_.nodes[home]) ||
             (found != ranks_.end() && (found->second.is_finalizing() || !found->second.is_alive())),
         "rank {} left MPI_Finalize before rank {} entered it", rank, other);
   }
-  if (world_.scheduler.now() > world_.plan.finish + 1s)
-    world_.statistics.count("ranks that outlived the first world");
+  if (simulation_.scheduler.now() > simulation_.plan.finish + 1s)
+    simulation_.statistics.count("ranks that outlived the first world");
 }
 
 }  // namespace tidelock::simulator

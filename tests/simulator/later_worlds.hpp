@@ -8,7 +8,7 @@ namespace tidelock::simulator {
 
 class LaterWorlds {
  public:
-  explicit LaterWorlds(World& world) : world_(world) {}
+  explicit LaterWorlds(Simulation& simulation) : simulation_(simulation) {}
 
   void start();
   LaterRank& rank(const Node& node, Rank rank);
@@ -51,7 +51,7 @@ class LaterWorlds {
   // A token is one more than the place of its script in the plan.
   static std::size_t index_of(const Node& node, WorldId id);
 
-  World& world_;
+  Simulation& simulation_;
   std::vector<Wish> wishes_;
   std::map<std::pair<MachineId, Rank>, LaterRank> ranks_;
   std::vector<Decision> decisions_;

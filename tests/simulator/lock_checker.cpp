@@ -2,7 +2,7 @@
 #include "simulator/lock_checker.hpp"
 
 #include "simulator/model_gate.hpp"
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
 
@@ -45,7 +45,7 @@ class LockChecker::Window final : public protocol::Memory {
 
   Result read(std::span<const Run> runs, std::byte* packed) override {
     const bool looks = checker_.operations_.at(runs[0].stride).staged;
-    if (looks) checker_.world_.statistics.count("stores looked for by the engine");
+    if (looks) checker_.simulation_.statistics.count("stores looked for by the engine");
     for (const std::uint64_t cell :
          looks ? checker_.load(rank_, runs) : checker_.touch(rank_, runs).before) {
       packed = wire::put(packed, cell);
@@ -67,7 +67,7 @@ class LockChecker::Window final : public protocol::Memory {
   std::unique_ptr<protocol::GateSite> make_gate() override {
     std::unique_ptr<wire::Gate>& gate = checker_.targets_[rank_].gate;
     gate = std::make_unique<wire::Gate>();
-    return std::make_unique<ModelGate>(checker_.world_, rank_, *gate);
+    return std::make_unique<ModelGate>(checker_.simulation_, rank_, *gate);
   }
 
  private:
@@ -82,14 +82,14 @@ std::unique_ptr<protocol::Memory> LockChecker::open_memory(Rank rank) {
 EpochRecord& LockChecker::begin_epoch(Rank origin, Rank target, wire::Mode mode) {
   EpochRecord& epoch = epochs_.emplace_back(EpochRecord{epochs_.size() + 1, origin, target,
                                                         mode == wire::Mode::kExclusive,
-                                                        world_.scheduler.now(), ++moment_});
-  epoch.known_start = world_.nodes[world_.plan.job.machine_of[origin]].known_time();
-  world_.scheduler.trace("{} begins", name(epoch));
+                                                        simulation_.scheduler.now(), ++moment_});
+  epoch.known_start = simulation_.nodes[simulation_.plan.job.machine_of[origin]].known_time();
+  simulation_.scheduler.trace("{} begins", name(epoch));
   return epochs_.back();
 }
 
 OperationRecord& LockChecker::draw_operation(EpochRecord& epoch) {
-  Random& random = world_.random;
+  Random& random = simulation_.random;
   const auto cells = [&](std::int64_t low, std::int64_t high) {
     return (low + static_cast<std::int64_t>(random.below(high - low + 1))) * kCellBytes;
   };
@@ -123,7 +123,7 @@ OperationRecord& LockChecker::touch(Rank rank, std::span<const Run> runs) {
   if (std::ranges::count(target.acting, &epoch) == 0) target.acting.push_back(&epoch);
   target.newest_start = std::max(target.newest_start, {epoch.known_start, epoch.began});
   target.newest_true_start = std::max(target.newest_true_start, {epoch.began_at, epoch.began});
-  world_.scheduler.trace("{} applies operation {}", name(epoch), epoch.applied);
+  simulation_.scheduler.trace("{} applies operation {}", name(epoch), epoch.applied);
   return operation;
 }
 
@@ -135,14 +135,14 @@ void LockChecker::check_may_act(const OperationRecord& operation, Target& target
   require(!target.lost, "{} acted on a dead rank's window", name(epoch));
   require(!epoch.reclaimed && !epoch.superseded, "{} acted after losing its lock", name(epoch));
   require(epoch.outcome != Failure::kUnseenReport, "{} acted although it was refused", name(epoch));
-  require(epoch.failed == 0 || (is_get && world_.plan.late_gets) ||
+  require(epoch.failed == 0 || (is_get && simulation_.plan.late_gets) ||
               newest < std::pair(epoch.failed_at, epoch.failed),
           "{} acted after an epoch that began after it had failed", name(epoch));
   require(!target.known_failed.contains(epoch.origin),
           "{} acted after an epoch that knew of its origin's failure", name(epoch));
   for (const Rank failed : epoch.known_failed) {
     if (failed == epoch.origin || !target.known_failed.insert(failed).second) continue;
-    world_.statistics.count("epochs that knew of a failure");
+    simulation_.statistics.count("epochs that knew of a failure");
   }
   for (const EpochRecord* other : target.acting) {
     require(other == &epoch || !epoch.known_failed.contains(other->origin) || other->reclaimed ||
@@ -218,7 +218,7 @@ void LockChecker::fetched(const EpochRecord& epoch, std::size_t read, Bytes data
 
 void LockChecker::saved(EpochRecord& epoch, std::size_t reads_answered) {
   epoch.saved = epoch.operations.size();
-  world_.scheduler.trace("{} has saved {} operations", name(epoch), epoch.saved);
+  simulation_.scheduler.trace("{} has saved {} operations", name(epoch), epoch.saved);
   require(epoch.applied == epoch.saved, "{} was told of success before its writes were applied",
           name(epoch));
   for (const OperationRecord* operation : epoch.operations) {
@@ -233,10 +233,10 @@ void LockChecker::saved(EpochRecord& epoch, std::size_t reads_answered) {
 }
 
 bool LockChecker::has_excuse(Rank origin, Rank target, Time since) const {
-  const std::vector<MachineId>& home = world_.plan.job.machine_of;
-  const Excuses& excuses = world_.excuses;
+  const std::vector<MachineId>& home = simulation_.plan.job.machine_of;
+  const Excuses& excuses = simulation_.excuses;
   if (excuses.rank_was_held_up(origin)) return true;
-  if (!excuses.for_losing_patience() && !world_.nodes[home[origin]].is_gone()) return false;
+  if (!excuses.for_losing_patience() && !simulation_.nodes[home[origin]].is_gone()) return false;
   return excuses.rank_was_halted(origin, since) ||
          excuses.for_losing_contact(home[origin], home[target], since) ||
          excuses.for_losing_contact(home[target], home[origin], since);
@@ -248,12 +248,12 @@ void LockChecker::failed(EpochRecord& epoch, Failure outcome) {
   const char* error = kNames[static_cast<int>(outcome)];
   epoch.outcome = outcome;
   epoch.failed = ++moment_;
-  epoch.failed_at = world_.scheduler.now();
-  world_.scheduler.trace("{} fails with {}", name(epoch), error);
-  world_.statistics.count(error);
+  epoch.failed_at = simulation_.scheduler.now();
+  simulation_.scheduler.trace("{} fails with {}", name(epoch), error);
+  simulation_.statistics.count(error);
   const auto is_out = [&](Rank rank) {
-    return world_.ranks[rank].has_ended() ||
-           world_.membership.expelled()[world_.plan.job.machine_of[rank]];
+    return simulation_.ranks[rank].has_ended() ||
+           simulation_.membership.expelled()[simulation_.plan.job.machine_of[rank]];
   };
   if (outcome == Failure::kTargetFailed) {
     require(is_out(epoch.target) || is_out(epoch.origin), "{} was told that a live rank had failed",
@@ -262,8 +262,8 @@ void LockChecker::failed(EpochRecord& epoch, Failure outcome) {
     require(epoch.applied == 0, "{} was refused after it had acted", name(epoch));
     require(!targets_[epoch.target].reports.empty(), "{} was told of no report", name(epoch));
   } else if (outcome == Failure::kLockLost && epoch.stopped_waiting) {
-    world_.statistics.count("waits given up by overtaken ranks");
-    require(world_.excuses.for_overtaking(epoch.origin, epoch.began_at),
+    simulation_.statistics.count("waits given up by overtaken ranks");
+    require(simulation_.excuses.for_overtaking(epoch.origin, epoch.began_at),
             "{} gave up its wait for no reason", name(epoch));
   } else {
     require(has_excuse(epoch.origin, epoch.target, epoch.began_at),
@@ -273,39 +273,42 @@ void LockChecker::failed(EpochRecord& epoch, Failure outcome) {
 
 void LockChecker::lock_event(const protocol::LockEvent& event) {
   if (event.kind != protocol::LockEvent::Kind::kReclaimed) return;
-  world_.scheduler.trace("rank {} reclaims its lock from rank {}: cause {}, {} bytes", event.target,
-                         event.origin, static_cast<int>(event.cause), event.bytes);
-  world_.statistics.count("reclaims");
-  require(event.cause != protocol::Cause::kHeldTooLong || event.idle >= world_.plan.job.hold_limit,
-          "rank {} held its lock too long, but was idle for less", event.origin);
-  require(event.cause != protocol::Cause::kPaused || world_.has_window_handler(),
+  simulation_.scheduler.trace("rank {} reclaims its lock from rank {}: cause {}, {} bytes",
+                              event.target, event.origin, static_cast<int>(event.cause),
+                              event.bytes);
+  simulation_.statistics.count("reclaims");
+  require(
+      event.cause != protocol::Cause::kHeldTooLong || event.idle >= simulation_.plan.job.hold_limit,
+      "rank {} held its lock too long, but was idle for less", event.origin);
+  require(event.cause != protocol::Cause::kPaused || simulation_.has_window_handler(),
           "rank {} lost its lock for a pause, in a job with no handler", event.origin);
-  const Time now = world_.scheduler.now();
-  const std::vector<MachineId>& home = world_.plan.job.machine_of;
-  for (const Fault& fault : world_.plan.faults) {
+  const Time now = simulation_.scheduler.now();
+  const std::vector<MachineId>& home = simulation_.plan.job.machine_of;
+  for (const Fault& fault : simulation_.plan.faults) {
     if (!fault.is_fatal() || fault.at > now || !fault.machines[home[event.origin]]) continue;
-    world_.statistics.note("dead machine's lock reclaimed after, s", seconds(now - fault.at));
+    simulation_.statistics.note("dead machine's lock reclaimed after, s", seconds(now - fault.at));
   }
   // An abandoned unlock is reported when its origin next runs, which may be long after the fault.
   const Time since =
       event.unlocked != 0 ? epochs_.at(event.unlocked - 1).began_at : now - event.idle;
   // The engine reclaims first, and only then says that it has expelled the holder's machine.
-  world_.scheduler.after(0s, [=, this] {
-    require(world_.ranks[event.origin].has_ended() || has_excuse(event.origin, event.target, since),
+  simulation_.scheduler.after(0s, [=, this] {
+    require(simulation_.ranks[event.origin].has_ended() ||
+                has_excuse(event.origin, event.target, since),
             "rank {} lost its lock on rank {} for no reason", event.origin, event.target);
   });
 
   Target& target = targets_[event.target];
   const bool process_alone =
       event.cause == protocol::Cause::kPaused || event.cause == protocol::Cause::kHeldTooLong ||
-      (event.cause == protocol::Cause::kFailed && world_.ranks[event.origin].has_ended() &&
-       !world_.excuses.path_was_disturbed(home[event.origin], home[event.target], now));
+      (event.cause == protocol::Cause::kFailed && simulation_.ranks[event.origin].has_ended() &&
+       !simulation_.excuses.path_was_disturbed(home[event.origin], home[event.target], now));
   Report report{event.origin, event.cause, nullptr, ++moment_, !process_alone};
   if (event.unlocked != 0) {
     EpochRecord& epoch = epochs_.at(event.unlocked - 1);
     require(epoch.outcome == Failure::kUnreachable && may_have_left_quietly(epoch),
             "{} was reported after its unlock, but had not been abandoned", name(epoch));
-    world_.statistics.count("abandoned unlocks reported");
+    simulation_.statistics.count("abandoned unlocks reported");
     epoch.flushes.push_back(epoch.applied);
     epoch.reclaimed = report.late = true;
     report.epoch = &epoch;
@@ -324,24 +327,24 @@ void LockChecker::lock_event(const protocol::LockEvent& event) {
 }
 
 void LockChecker::check_waits() {
-  const Time now = world_.scheduler.now();
-  if (std::ranges::any_of(world_.nodes, &Node::is_patient)) {
-    patient_until_ = world_.excuses.end_of_patience();
+  const Time now = simulation_.scheduler.now();
+  if (std::ranges::any_of(simulation_.nodes, &Node::is_patient)) {
+    patient_until_ = simulation_.excuses.end_of_patience();
   } else {
     patient_until_ = std::min(patient_until_, now);
   }
-  if (world_.plan.nesting != Plan::Nesting::kNone &&
-      std::ranges::any_of(world_.ranks, &ModelRank::holds_up_other_kind)) {
+  if (simulation_.plan.nesting != Plan::Nesting::kNone &&
+      std::ranges::any_of(simulation_.ranks, &ModelRank::holds_up_other_kind)) {
     held_up_until_ = now;
   }
-  for (const Rank origin : world_.plan.origins) {
-    const ModelRank& rank = world_.ranks[origin];
+  for (const Rank origin : simulation_.plan.origins) {
+    const ModelRank& rank = simulation_.ranks[origin];
     if (!rank.is_running() || !rank.blocked_since()) continue;
     const Time called = *rank.blocked_since();
     if (rank.awaits_slow_first_dial()) continue;
-    require(
-        now <= world_.excuses.deadline_for_call(std::max({called, patient_until_, held_up_until_})),
-        "rank {} has been blocked since {:.3f}", origin, seconds(called));
+    require(now <= simulation_.excuses.deadline_for_call(
+                       std::max({called, patient_until_, held_up_until_})),
+            "rank {} has been blocked since {:.3f}", origin, seconds(called));
   }
 }
 

@@ -14,7 +14,7 @@
 
 namespace tidelock::simulator {
 
-class World;
+class Simulation;
 using protocol::Failure;
 
 inline constexpr ContextId kWindow = 1;
@@ -86,7 +86,7 @@ struct Question {
 
 class LockChecker {
  public:
-  explicit LockChecker(World& world) : world_(world) {}
+  explicit LockChecker(Simulation& simulation) : simulation_(simulation) {}
 
   // From ranks.
   EpochRecord& begin_epoch(Rank origin, Rank target, wire::Mode mode);
@@ -152,7 +152,7 @@ class LockChecker {
   void check_rewritten(const Target& target, const Question& question, const EpochRecord& epoch,
                        std::size_t cell, bool flagged) const;
 
-  World& world_;
+  Simulation& simulation_;
   Moment moment_ = 0;
   Time patient_until_{};
   Time held_up_until_{};  // by a rank's intent

@@ -1,7 +1,7 @@
 // The simulator's command line. Exits 1 if any seed breaks a promise.
 #include <CLI/CLI.hpp>
 
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
 namespace {
@@ -93,18 +93,18 @@ int simulate(const Options& options) {
     plan.nesting = options.nesting;
     if (options.patient) plan.window_handler_at = kForever;
     if (options.lag && plan.clock_gains.empty()) vary_clocks(random, plan, *options.lag / 100);
-    World world(plan, random, statistics, options.verbose);
+    Simulation simulation(plan, random, statistics, options.verbose);
     try {
-      world.run();
+      simulation.run();
     } catch (const Violation& violation) {
       ++failures;
       fmt::print("FAILED seed {} ({} machines, {} faults) at {:.3f} s: {}\n", seed,
-                 world.nodes.size(), plan.faults.size(), seconds(world.scheduler.now()),
+                 simulation.nodes.size(), plan.faults.size(), seconds(simulation.scheduler.now()),
                  violation.what());
       std::fflush(stdout);
     }
-    statistics.note("machines", static_cast<double>(world.nodes.size()));
-    fingerprint += world.scheduler.fingerprint();
+    statistics.note("machines", static_cast<double>(simulation.nodes.size()));
+    fingerprint += simulation.scheduler.fingerprint();
   }
   statistics.print();
   fmt::print("seeds: {}\nfailures: {}\nfingerprint: {}\n", options.seeds, failures, fingerprint);

@@ -1,7 +1,7 @@
 // Safety is checked at each change of state, and the time bounds when they fall due.
 #include "simulator/membership_checker.hpp"
 
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
 
@@ -18,22 +18,22 @@ Time agreement_bound(std::size_t machines) { return machines <= 32 ? 3s : 6s; }
 
 }  // namespace
 
-MembershipChecker::MembershipChecker(World& world)
-    : world_(world),
-      expelled_(world.plan.nobody()),
+MembershipChecker::MembershipChecker(Simulation& simulation)
+    : simulation_(simulation),
+      expelled_(simulation.plan.nobody()),
       expelled_by_(expelled_.size(), expelled_),
       final_at_(expelled_by_),
       cut_off_by_(expelled_by_) {}
 
 void MembershipChecker::start() {
-  Scheduler& scheduler = world_.scheduler;
-  const Plan& plan = world_.plan;
+  Scheduler& scheduler = simulation_.scheduler;
+  const Plan& plan = simulation_.plan;
   const Time settled = plan.job.expel_after + agreement_bound(expelled_.size());
   for (const Fault& fault : plan.faults) {
     const auto during = [&](Time delay, void (MembershipChecker::*check)(const Fault&)) {
       if (fault.at + delay >= fault.end()) return;
       scheduler.at(fault.at + delay, [=, this, &fault] {
-        if (!world_.outcome.may_be_ending()) (this->*check)(fault);
+        if (!simulation_.outcome.may_be_ending()) (this->*check)(fault);
       });
     };
     during(kDetectionBound, &MembershipChecker::check_noticed);
@@ -43,7 +43,8 @@ void MembershipChecker::start() {
       scheduler.at(fault.at + 5001ms, [this] { check_recovered(); });
     } else {
       scheduler.at(fault.end(), [this, &fault] {
-        world_.scheduler.after(1500ms, [this, &fault, out = expelled_] { check_told(fault, out); });
+        simulation_.scheduler.after(1500ms,
+                                    [this, &fault, out = expelled_] { check_told(fault, out); });
       });
       scheduler.at(fault.end() + 5001ms, [this] { check_recovered(); });
     }
@@ -52,37 +53,39 @@ void MembershipChecker::start() {
 }
 
 bool MembershipChecker::is_member(MachineId machine) const {
-  return world_.nodes[machine].is_running() && !expelled_[machine];
+  return simulation_.nodes[machine].is_running() && !expelled_[machine];
 }
 
 void MembershipChecker::machine_changed(MachineId observer, MachineId subject, MachineState state) {
   constexpr std::array kNames{"live", "unreachable", "cut off", "crashed", "expelled"};
-  const Time now = world_.scheduler.now();
-  world_.scheduler.trace("m{} sees m{} as {}", observer, subject, kNames[static_cast<int>(state)]);
+  const Time now = simulation_.scheduler.now();
+  simulation_.scheduler.trace("m{} sees m{} as {}", observer, subject,
+                              kNames[static_cast<int>(state)]);
   require(!final_at_[observer][subject], "m{} changed the final state of m{}", observer, subject);
   final_at_[observer][subject] = is_final(state);
   require(!cut_off_by_[observer][subject] || is_final(state), "m{} took back its cut-off of m{}",
           observer, subject);
-  if (state == MachineState::kUnreachable) world_.statistics.count("suspicions");
+  if (state == MachineState::kUnreachable) simulation_.statistics.count("suspicions");
   measure(observer, subject, state);
   if (state == MachineState::kExpelled) {
     check_expulsion(observer, subject);
   } else if (state == MachineState::kCrashed) {
-    require(world_.nodes[subject].is_gone(), "m{} says that m{} has crashed", observer, subject);
-    require(!world_.outcome.has_exited(subject) || any_cut_off() || expelled_[subject] ||
-                !world_.excuses.is_calm(now - 10s),
+    require(simulation_.nodes[subject].is_gone(), "m{} says that m{} has crashed", observer,
+            subject);
+    require(!simulation_.outcome.has_exited(subject) || any_cut_off() || expelled_[subject] ||
+                !simulation_.excuses.is_calm(now - 10s),
             "m{} took the exit of m{} for a crash", observer, subject);
     // It could outlive a crash without a majority, and succeed.
-    require(!world_.outcome.has_failed_the_job(subject), "m{} took the failure of m{} for a crash",
-            observer, subject);
-  } else if (state != MachineState::kLive && !world_.outcome.may_be_ending()) {
-    require(world_.excuses.for_losing_contact(observer, subject, now),
+    require(!simulation_.outcome.has_failed_the_job(subject),
+            "m{} took the failure of m{} for a crash", observer, subject);
+  } else if (state != MachineState::kLive && !simulation_.outcome.may_be_ending()) {
+    require(simulation_.excuses.for_losing_contact(observer, subject, now),
             "m{} suspects m{} for no reason", observer, subject);
     follow_pair(observer, subject);
   }
   if (state != MachineState::kCutOff) return;
-  require(has_had_trouble_for_long() || world_.nodes[subject].is_gone(), "m{} cut m{} off too soon",
-          observer, subject);
+  require(has_had_trouble_for_long() || simulation_.nodes[subject].is_gone(),
+          "m{} cut m{} off too soon", observer, subject);
   saw_cut_off_.insert(observer);
   cut_off_by_[observer].set(subject);
 }
@@ -90,25 +93,25 @@ void MembershipChecker::machine_changed(MachineId observer, MachineId subject, M
 // The faults must add up to --expel-after, less the time to notice that one has ended.
 bool MembershipChecker::has_had_trouble_for_long() const {
   Time trouble{};
-  const Time now = world_.scheduler.now();
-  for (const Fault& fault : world_.plan.faults) {
+  const Time now = simulation_.scheduler.now();
+  for (const Fault& fault : simulation_.plan.faults) {
     if (fault.at > now || fault.hits_ranks() || fault.kind == Kind::kSuspend) continue;
     trouble += std::min(fault.end(), now) - fault.at + 2s;
   }
-  return trouble >= world_.plan.soonest(world_.plan.job.expel_after);
+  return trouble >= simulation_.plan.soonest(simulation_.plan.job.expel_after);
 }
 
 void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
-  if (!expelled_[subject] && !world_.nodes[subject].is_gone()) {
+  if (!expelled_[subject] && !simulation_.nodes[subject].is_gone()) {
     require(has_had_trouble_for_long(), "m{} expelled m{} too soon", observer, subject);
-    const Fault& first = world_.plan.faults.at(0);
+    const Fault& first = simulation_.plan.faults.at(0);
     require(!first.is_sickness() || first.machines[subject],
             "m{} was expelled in place of the sick machine", subject);
     if (first.is_sickness()) {
-      world_.statistics.note("sick machine expelled after, s",
-                             seconds(world_.scheduler.now() - first.at));
+      simulation_.statistics.note("sick machine expelled after, s",
+                                  seconds(simulation_.scheduler.now() - first.at));
     }
-    world_.statistics.count("live machines expelled");
+    simulation_.statistics.count("live machines expelled");
   }
   expelled_.set(subject);
   if (observer == subject) return;
@@ -119,11 +122,11 @@ void MembershipChecker::check_expulsion(MachineId observer, MachineId subject) {
 }
 
 void MembershipChecker::measure(MachineId observer, MachineId subject, MachineState state) {
-  const Plan& plan = world_.plan;
-  if (plan.faults.size() != 1 || world_.outcome.may_be_ending()) return;
+  const Plan& plan = simulation_.plan;
+  if (plan.faults.size() != 1 || simulation_.outcome.may_be_ending()) return;
   const Fault& fault = plan.faults[0];
-  const Time now = world_.scheduler.now();
-  Statistics& statistics = world_.statistics;
+  const Time now = simulation_.scheduler.now();
+  Statistics& statistics = simulation_.statistics;
   if (!fault.hides(subject, observer)) {
     if (state == MachineState::kUnreachable && !fault.hits_links() && !fault.machines[observer]) {
       statistics.count("bystanders suspected");
@@ -142,10 +145,10 @@ void MembershipChecker::measure(MachineId observer, MachineId subject, MachineSt
 
 void MembershipChecker::check_noticed(const Fault& fault) {
   for (MachineId observer = 0; observer < expelled_.size(); ++observer) {
-    if (!is_member(observer) || world_.excuses.was_stopped(observer, fault.at - 2s)) continue;
+    if (!is_member(observer) || simulation_.excuses.was_stopped(observer, fault.at - 2s)) continue;
     for (MachineId subject = 0; subject < expelled_.size(); ++subject) {
       require(subject == observer || !fault.hides(subject, observer) ||
-                  world_.nodes[observer].state_of(subject) != MachineState::kLive,
+                  simulation_.nodes[observer].state_of(subject) != MachineState::kLive,
               "m{} has not noticed the silence of m{}", observer, subject);
     }
   }
@@ -153,10 +156,10 @@ void MembershipChecker::check_noticed(const Fault& fault) {
 
 // Every hidden machine is final by now, or else reported as cut off for want of a majority.
 void MembershipChecker::check_settled(const Fault& fault) {
-  if (!world_.excuses.is_calm(fault.at - 5s, &fault)) return;
+  if (!simulation_.excuses.is_calm(fault.at - 5s, &fault)) return;
   for (MachineId observer = 0; observer < expelled_.size(); ++observer) {
     if (!is_member(observer)) continue;
-    const Node& node = world_.nodes[observer];
+    const Node& node = simulation_.nodes[observer];
     std::size_t reachable = 0;
     std::size_t current = 0;
     for (MachineId other = 0; other < expelled_.size(); ++other) {
@@ -173,15 +176,16 @@ void MembershipChecker::check_settled(const Fault& fault) {
       const MachineState state = node.state_of(subject);
       require(is_final(state) || (state == MachineState::kCutOff && !has_majority),
               "m{} is still undecided about m{}", observer, subject);
-      require(state != MachineState::kExpelled || may_expel || &fault != world_.plan.faults.data(),
-              "m{} expelled m{} without a majority", observer, subject);
+      require(
+          state != MachineState::kExpelled || may_expel || &fault != simulation_.plan.faults.data(),
+          "m{} expelled m{} without a majority", observer, subject);
     }
   }
 }
 
 // Unless no epoch needs its paths.
 void MembershipChecker::check_sick_one_is_out(const Fault& fault) {
-  const Plan& plan = world_.plan;
+  const Plan& plan = simulation_.plan;
   const auto is_sick = [&](Rank rank) { return fault.machines[plan.job.machine_of[rank]]; };
   for (const Rank origin : plan.origins) {
     for (const Rank target : plan.targets) {
@@ -193,50 +197,50 @@ void MembershipChecker::check_sick_one_is_out(const Fault& fault) {
 
 // Once one of a pair that cannot talk has said so, the other agrees, and then exactly one goes.
 void MembershipChecker::follow_pair(MachineId a, MachineId b) {
-  const Plan& plan = world_.plan;
+  const Plan& plan = simulation_.plan;
   if (plan.faults.size() != 1 || !plan.faults[0].hits_links() || expelled_.size() < 3 ||
       plan.faults[0].others.count() != 1) {
     return;
   }
   const auto later = [&](Time delay, const Scheduler::Task& check) {
-    if (world_.scheduler.now() + delay >= plan.faults[0].end()) return;
-    world_.scheduler.after(delay, [=, this] {
-      if (!world_.outcome.may_be_ending()) check();
+    if (simulation_.scheduler.now() + delay >= plan.faults[0].end()) return;
+    simulation_.scheduler.after(delay, [=, this] {
+      if (!simulation_.outcome.may_be_ending()) check();
     });
   };
   later(1s, [=, this] {
-    require(expelled_.any() || world_.nodes[b].state_of(a) != MachineState::kLive,
+    require(expelled_.any() || simulation_.nodes[b].state_of(a) != MachineState::kLive,
             "m{} still takes m{} for reachable", b, a);
   });
   later(std::max<Time>(plan.job.expel_after - 10s, 0s) + agreement_bound(expelled_.size()),
         [=, this] {
           require(expelled_.count() == 1 && (expelled_[a] || expelled_[b]),
                   "not exactly one of m{} and m{} was expelled", a, b);
-          world_.statistics.count("stuck pairs resolved");
+          simulation_.statistics.count("stuck pairs resolved");
         });
 }
 
 void MembershipChecker::check_told(const Fault& fault, const MachineSet& out) {
-  if (world_.outcome.may_be_ending() || !world_.excuses.is_calm(fault.at - 5s, &fault) ||
-      std::ranges::any_of(world_.nodes, &Node::is_gone)) {
+  if (simulation_.outcome.may_be_ending() || !simulation_.excuses.is_calm(fault.at - 5s, &fault) ||
+      std::ranges::any_of(simulation_.nodes, &Node::is_gone)) {
     return;
   }
   for_each_machine(out, [&](MachineId machine) {
-    require(world_.nodes[machine].state_of(machine) == MachineState::kExpelled,
+    require(simulation_.nodes[machine].state_of(machine) == MachineState::kExpelled,
             "m{} has not learned that it was expelled", machine);
-    world_.statistics.count("expelled machines told");
+    simulation_.statistics.count("expelled machines told");
   });
 }
 
 void MembershipChecker::check_recovered() {
-  if (world_.outcome.may_be_ending()) return;
-  const Time now = world_.scheduler.now();
-  const bool is_calm = world_.excuses.is_calm(now - 5s);
+  if (simulation_.outcome.may_be_ending()) return;
+  const Time now = simulation_.scheduler.now();
+  const bool is_calm = simulation_.excuses.is_calm(now - 5s);
   for (MachineId observer = 0; observer < expelled_.size(); ++observer) {
     if (!is_member(observer)) continue;
     for (MachineId subject = 0; subject < expelled_.size(); ++subject) {
-      require(world_.nodes[observer].state_of(subject) == MachineState::kLive ||
-                  world_.excuses.for_losing_contact(observer, subject, now),
+      require(simulation_.nodes[observer].state_of(subject) == MachineState::kLive ||
+                  simulation_.excuses.for_losing_contact(observer, subject, now),
               "m{} has not seen m{} return", observer, subject);
     }
   }
@@ -247,17 +251,17 @@ bool MembershipChecker::is_in_contact(MachineId machine) const {
   const auto has_parted = [&](const Node& other) {
     return is_member(other.id) && cut_off_by_[machine][other.id];
   };
-  return is_member(machine) && std::ranges::none_of(world_.nodes, has_parted);
+  return is_member(machine) && std::ranges::none_of(simulation_.nodes, has_parted);
 }
 
 // The dead rank's machine has gone without a word, so it passes for silent and may yet bring them.
 // Its windows must be known to be lost all the same.
 bool MembershipChecker::awaits_last_messages(const ModelRank& rank, Rank lost) {
-  const std::vector<MachineId>& home = world_.plan.job.machine_of;
+  const std::vector<MachineId>& home = simulation_.plan.job.machine_of;
   const bool awaits =
-      rank.knows_failed(lost) && world_.nodes[home[lost]].is_gone() &&
-      world_.nodes[home[rank.rank]].state_of(home[lost]) == MachineState::kUnreachable;
-  if (awaits) world_.statistics.count("last messages awaited from a machine that has gone");
+      rank.knows_failed(lost) && simulation_.nodes[home[lost]].is_gone() &&
+      simulation_.nodes[home[rank.rank]].state_of(home[lost]) == MachineState::kUnreachable;
+  if (awaits) simulation_.statistics.count("last messages awaited from a machine that has gone");
   return awaits;
 }
 
@@ -266,26 +270,29 @@ void MembershipChecker::check_news() {
   std::set<ContextId> revoked;
   std::set<Rank> failed;
   bool has_handler = false;
-  for (const ModelRank& rank : world_.ranks) {
-    if (!rank.is_running() || !is_in_contact(world_.plan.job.machine_of[rank.rank])) continue;
-    has_handler |= !world_.nodes[world_.plan.job.machine_of[rank.rank]].is_patient();
+  for (const ModelRank& rank : simulation_.ranks) {
+    if (!rank.is_running() || !is_in_contact(simulation_.plan.job.machine_of[rank.rank])) continue;
+    has_handler |= !simulation_.nodes[simulation_.plan.job.machine_of[rank.rank]].is_patient();
     revoked.insert(rank.revoked().begin(), rank.revoked().end());
-    for (const Rank lost : world_.outcome.lost_ranks()) {
+    for (const Rank lost : simulation_.outcome.lost_ranks()) {
       if (rank.knows_failed(lost)) failed.insert(lost);
     }
   }
-  world_.scheduler.after(1500ms, [=, this] {
-    if (world_.outcome.may_be_ending() || !world_.excuses.is_calm(world_.scheduler.now() - 6500ms))
+  simulation_.scheduler.after(1500ms, [=, this] {
+    if (simulation_.outcome.may_be_ending() ||
+        !simulation_.excuses.is_calm(simulation_.scheduler.now() - 6500ms))
       return;
-    if (!revoked.empty() || !failed.empty()) world_.statistics.count("news checked");
-    for (const ModelRank& rank : world_.ranks) {
-      if (!rank.is_running() || !is_in_contact(world_.plan.job.machine_of[rank.rank])) continue;
+    if (!revoked.empty() || !failed.empty()) simulation_.statistics.count("news checked");
+    for (const ModelRank& rank : simulation_.ranks) {
+      if (!rank.is_running() || !is_in_contact(simulation_.plan.job.machine_of[rank.rank]))
+        continue;
       const auto knows = [&](Rank lost) {
         return rank.has_heard_out(lost) || awaits_last_messages(rank, lost);
       };
       require(std::ranges::includes(rank.revoked(), revoked) && std::ranges::all_of(failed, knows),
               "rank {} has missed some news", rank.rank);
-      require(!has_handler || !world_.nodes[world_.plan.job.machine_of[rank.rank]].is_patient(),
+      require(!has_handler ||
+                  !simulation_.nodes[simulation_.plan.job.machine_of[rank.rank]].is_patient(),
               "the machine of rank {} has not heard of a window's handler", rank.rank);
     }
   });

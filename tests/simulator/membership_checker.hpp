@@ -9,11 +9,11 @@
 namespace tidelock::simulator {
 
 class ModelRank;
-class World;
+class Simulation;
 
 class MembershipChecker {
  public:
-  explicit MembershipChecker(World& world);
+  explicit MembershipChecker(Simulation& simulation);
 
   // Schedules the checks of the time bounds.
   void start();
@@ -43,7 +43,7 @@ class MembershipChecker {
   bool awaits_last_messages(const ModelRank& rank, Rank lost);
   void check_sick_one_is_out(const Fault& fault);
 
-  World& world_;
+  Simulation& simulation_;
   MachineSet expelled_;
   std::vector<MachineSet> expelled_by_;
   std::vector<MachineSet> final_at_;

@@ -1,6 +1,6 @@
 // A model rank's program: random epochs, run by the real OriginEpoch.
 #include "simulator/model_rank.hpp"
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 #include "wire/ranges.hpp"
 
 namespace tidelock::simulator {
@@ -11,7 +11,7 @@ using wire::Purpose;
 
 protocol::Outlook ModelRank::outlook(Rank target) const {
   protocol::Outlook outlook{.expelled = knows_failed(rank), .failed = knows_failed(target)};
-  const auto machine = machines_.find(world_.plan.job.machine_of[target]);
+  const auto machine = machines_.find(simulation_.plan.job.machine_of[target]);
   if (machine == machines_.end()) return outlook;
   outlook.reach = machine->second.reach;
   outlook.link_generation = machine->second.link_generation;
@@ -23,9 +23,9 @@ void ModelRank::follow_news() {
 }
 
 void ModelRank::lock() {
-  Random& random = world_.random;
-  const Rank target = world_.plan.draw_target(random, rank);
-  const bool nests = world_.plan.nesting != Plan::Nesting::kNone;
+  Random& random = simulation_.random;
+  const Rank target = simulation_.plan.draw_target(random, rank);
+  const bool nests = simulation_.plan.nesting != Plan::Nesting::kNone;
   const Intent all = nests ? Intent::kAll : Intent::kNone;
   plan_nest(target, random.chance(nests ? 0.5 : 0.7) ? Intent::kExclusive
                                                      : random.pick({Intent::kNone, all}));
@@ -37,9 +37,9 @@ void ModelRank::begin_epoch() {
   nest_.targets.pop_front();
   const auto mode =
       nest_.intent == Intent::kExclusive ? wire::Mode::kExclusive : wire::Mode::kShared;
-  const bool far = world_.plan.job.machine_of[target] != world_.plan.job.machine_of[rank];
+  const bool far = simulation_.plan.job.machine_of[target] != simulation_.plan.job.machine_of[rank];
   access_ = &accesses_.try_emplace(target, far).first->second;
-  record_ = &world_.locks.begin_epoch(rank, target, mode);
+  record_ = &simulation_.locks.begin_epoch(rank, target, mode);
   record_->known_failed = heard_failed_;
   reads_answered_ = 0;
   repairing_ = false;
@@ -48,7 +48,7 @@ void ModelRank::begin_epoch() {
 }
 
 void ModelRank::open_epoch() {
-  Random& random = world_.random;
+  Random& random = simulation_.random;
   const Rank target = record_->target;
   const auto mode = record_->exclusive ? wire::Mode::kExclusive : wire::Mode::kShared;
   epoch().open(record_->id, mode, false, outlook(target));
@@ -71,19 +71,19 @@ void ModelRank::open_epoch() {
 
 void ModelRank::begin_work() {
   if (!epoch().granted()) announce();
-  next(world_.random.chance(0.25) ? &ModelRank::ask_reports : &ModelRank::work);
+  next(simulation_.random.chance(0.25) ? &ModelRank::ask_reports : &ModelRank::work);
 }
 
 void ModelRank::announce() { post_to_target(epoch().announce(access_->gate.has_value())); }
 
 void ModelRank::work() {
-  if (world_.random.chance(0.3)) poll();
+  if (simulation_.random.chance(0.3)) poll();
   if (epoch().failed()) return fail();
-  const std::uint64_t choice = world_.random.below(10);
+  const std::uint64_t choice = simulation_.random.below(10);
   if (choice >= 6 || record_->operations.size() >= 12) {
     return choice < 8 ? complete(Purpose::kFlush) : finish_target();
   }
-  const OperationRecord& operation = world_.locks.draw_operation(*record_);
+  const OperationRecord& operation = simulation_.locks.draw_operation(*record_);
   if (access_->gate && epoch().may_use_gate()) return begin_visit(operation);
   send(operation);
   next(&ModelRank::work);
@@ -146,7 +146,7 @@ void ModelRank::confirm() {
 
 void ModelRank::check_revocations() {
   if (outbox.revocations <= revocations_heard_) return confirmed();
-  world_.statistics.count("flushes that raced a revocation");
+  simulation_.statistics.count("flushes that raced a revocation");
   await([this, due = outbox.revocations] { return revocations_heard_ >= due; },
         &ModelRank::confirmed);
 }
@@ -159,9 +159,9 @@ void ModelRank::confirmed() {
 
 void ModelRank::succeed() {
   record_->confirmed = record_->operations.size();
-  world_.locks.saved(*record_, reads_answered_);
+  simulation_.locks.saved(*record_, reads_answered_);
   if (call_.purpose == Purpose::kUnlock) {
-    world_.statistics.count("epochs completed");
+    simulation_.statistics.count("epochs completed");
     return next(&ModelRank::end_epoch, 0s);
   }
   const auto repair = epoch().repair();
@@ -169,7 +169,7 @@ void ModelRank::succeed() {
     return next(&ModelRank::work);
   }
   post(record_->target, *repair);
-  world_.locks.repairing(*record_, repair->through);
+  simulation_.locks.repairing(*record_, repair->through);
   complete_by_engine(Purpose::kFlush);
 }
 
@@ -191,7 +191,7 @@ void ModelRank::end_epoch() {
 }
 
 void ModelRank::ask_reports() {
-  question_ = world_.locks.ask(record_->target);
+  question_ = simulation_.locks.ask(record_->target);
   announce();
   if (!epoch().granted()) post_to_target(epoch().sync(Purpose::kProgress));
   post(record_->target, wire::Query{record_->id, record_->id, kWindow, wire::Topic::kReports});
@@ -200,18 +200,18 @@ void ModelRank::ask_reports() {
 
 void ModelRank::reports_counted() {
   if (epoch().failed()) return fail();
-  repairing_ = epoch().repair() && record_->exclusive && world_.random.chance(0.3);
+  repairing_ = epoch().repair() && record_->exclusive && simulation_.random.chance(0.3);
   repairing_ ? complete(Purpose::kFlush) : next(&ModelRank::work);
 }
 
 void ModelRank::fail() {
   const protocol::Failure failure = epoch().tell();
-  world_.locks.told(rank, record_->target, epoch().lock().seen);
-  world_.locks.failed(*record_, failure);
+  simulation_.locks.told(rank, record_->target, epoch().lock().seen);
+  simulation_.locks.failed(*record_, failure);
   close();
-  if (world_.plan.program != Plan::Program::kFatalErrors) return unwind();
+  if (simulation_.plan.program != Plan::Program::kFatalErrors) return unwind();
   const std::string reason = fmt::format("rank {} met a fatal error", rank);
-  world_.outcome.rank_aborting(reason);
+  simulation_.outcome.rank_aborting(reason);
   post(rank, wire::Abort{70}, std::as_bytes(std::span(reason)));
   await([] { return false; }, nullptr);
 }
@@ -239,7 +239,7 @@ void ModelRank::hear_in_epoch(const wire::Record& record) {
   } else if (kind == Kind::kData && !epoch().failed()) {
     Bytes data = record.body;
     if (wire::take<wire::Data>(data).value().valid == 0) return;
-    world_.locks.fetched(*record_, reads_answered_++, data);
+    simulation_.locks.fetched(*record_, reads_answered_++, data);
   } else if (kind == Kind::kReport && !epoch().failed()) {
     hear_report(record.body);
   }
@@ -253,7 +253,7 @@ void ModelRank::hear_geometry(const wire::Record& record) {
   const auto seat =
       static_cast<std::size_t>(std::ranges::find(neighbours, this) - neighbours.begin());
   std::optional<protocol::GateUser>& gate = accesses_.at(target).gate;
-  if (!gate) gate.emplace(world_.locks.gate_of(target), geometry.gate, seat);
+  if (!gate) gate.emplace(simulation_.locks.gate_of(target), geometry.gate, seat);
 }
 
 void ModelRank::hear_report(Bytes body) {
@@ -267,8 +267,8 @@ void ModelRank::hear_report(Bytes body) {
     return;
   }
   if (!question.answer.empty()) epoch().counted(question.answer.back().head.report);
-  world_.locks.told(rank, record_->target, epoch().lock().seen);
-  world_.locks.answered(question);
+  simulation_.locks.told(rank, record_->target, epoch().lock().seen);
+  simulation_.locks.answered(question);
   question_.reset();
 }
 

@@ -3,7 +3,7 @@
 #include "simulator/model_gate.hpp"
 
 #include "protocol/rma/operation.hpp"
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
 namespace {
@@ -15,11 +15,11 @@ constexpr std::size_t kMostSteps = 4;
 
 // Keeps what an operation read and what it would write.
 struct Draft final : protocol::Memory {
-  Draft(World& its_world, Rank its_target)
-      : Memory(nullptr), world(its_world), target(its_target) {}
+  Draft(Simulation& its_world, Rank its_target)
+      : Memory(nullptr), simulation(its_world), target(its_target) {}
 
   Result read(std::span<const Run> runs, std::byte* packed) override {
-    before = world.locks.load(target, runs);
+    before = simulation.locks.load(target, runs);
     std::ranges::copy(std::as_bytes(std::span(before)), packed);
     return Result::kDone;
   }
@@ -29,7 +29,7 @@ struct Draft final : protocol::Memory {
     return {};
   }
 
-  World& world;
+  Simulation& simulation;
   Rank target;
   std::vector<std::uint64_t> before;
   std::vector<std::uint64_t> after;
@@ -37,26 +37,26 @@ struct Draft final : protocol::Memory {
 
 }  // namespace
 
-ModelGate::ModelGate(World& world, Rank owner, wire::Gate& gate)
-    : world_(world), owner_(owner), gate_(gate) {
-  for (const ModelRank* rank : world.nodes[world.plan.job.machine_of[owner]].ranks) {
+ModelGate::ModelGate(Simulation& simulation, Rank owner, wire::Gate& gate)
+    : simulation_(simulation), owner_(owner), gate_(gate) {
+  for (const ModelRank* rank : simulation.nodes[simulation.plan.job.machine_of[owner]].ranks) {
     ranks_.push_back(rank->rank);
   }
 }
 
 const wire::Stage& ModelGate::stage(std::size_t seat) const {
-  return world_.ranks[ranks_[seat]].stage();
+  return simulation_.ranks[ranks_[seat]].stage();
 }
 
 void ModelGate::linger() {
   const std::size_t seat = wire::Gate::Occupant::in(gate_.word) - 1;
-  if (!world_.locks.is_lost(owner_) && world_.random.chance(0.5))
-    world_.ranks[ranks_[seat]].finish_step();
+  if (!simulation_.locks.is_lost(owner_) && simulation_.random.chance(0.5))
+    simulation_.ranks[ranks_[seat]].finish_step();
 }
 
 void ModelGate::halt(std::size_t seat) {
-  world_.statistics.count("writes fenced in a gate");
-  world_.ranks[ranks_[seat]].lose_core();
+  simulation_.statistics.count("writes fenced in a gate");
+  simulation_.ranks[ranks_[seat]].lose_core();
 }
 
 wire::Stage& ModelRank::stage() {
@@ -81,7 +81,7 @@ void ModelRank::finish_lock() {
   visit_.inside = false;
   if (access_->gate->leave()) {
     epoch().granted_in_gate();
-    world_.statistics.count("locks taken in a gate");
+    simulation_.statistics.count("locks taken in a gate");
   }
   begin_work();
 }
@@ -89,8 +89,8 @@ void ModelRank::finish_lock() {
 void ModelRank::begin_visit(const OperationRecord& operation) {
   visit_ = {.operations = {&operation}};
   while (operation.action == wire::Action::kPut && visit_.operations.size() < kMostSteps &&
-         world_.random.chance(0.4)) {
-    OperationRecord& step = world_.locks.draw_operation(*record_);
+         simulation_.random.chance(0.4)) {
+    OperationRecord& step = simulation_.locks.draw_operation(*record_);
     step.action = wire::Action::kPut;
     visit_.operations.push_back(&step);
   }
@@ -104,7 +104,7 @@ void ModelRank::begin_visit(const OperationRecord& operation) {
 }
 
 void ModelRank::read() {
-  visit_.before = world_.locks.load(record_->target, visit_.runs);
+  visit_.before = simulation_.locks.load(record_->target, visit_.runs);
   next(&ModelRank::end_read);
 }
 
@@ -136,7 +136,7 @@ void ModelRank::prepare() {
   const std::vector<std::byte> body = body_of(visit_.operation());
   protocol::Operation& operation = protocol::Operation::scratch();
   require(operation.decode(body), "rank {} made a malformed operation", rank);
-  Draft draft(world_, record_->target);
+  Draft draft(simulation_, record_->target);
   std::vector<std::byte> fetched(operation.bytes());
   operation.apply(draft, fetched.data());
   visit_.before = std::move(draft.before);
@@ -144,7 +144,7 @@ void ModelRank::prepare() {
   if (visit_.after.empty()) return next(&ModelRank::leave);
   const Bytes packed = std::as_bytes(std::span(visit_.after));
   if (visit_.step == 0) stage().describe(visit_.runs);
-  world_.locks.set_staged(visit_.operations, true);
+  simulation_.locks.set_staged(visit_.operations, true);
   visit_.progress.next = static_cast<std::uint16_t>(packed.size());
   visit_.progress.place ^= wire::Stage::kPlaceBytes;
   std::ranges::copy(packed, &stage().values[visit_.progress.place]);
@@ -153,16 +153,16 @@ void ModelRank::prepare() {
 }
 
 void ModelRank::count_as_applied() {
-  world_.locks.applied_in_gate(visit_.operation(), visit_.before, visit_.after);
-  world_.statistics.count("operations applied in a gate");
+  simulation_.locks.applied_in_gate(visit_.operation(), visit_.before, visit_.after);
+  simulation_.statistics.count("operations applied in a gate");
   visit_.after.empty() ? epoch().use() : epoch().wrote();
   if (!wire::reads(visit_.operation().action)) return;
-  world_.locks.fetched(*record_, reads_answered_++, std::as_bytes(std::span(visit_.before)));
+  simulation_.locks.fetched(*record_, reads_answered_++, std::as_bytes(std::span(visit_.before)));
 }
 
 // These three are the restartable sequence.
 void ModelRank::check_permit() {
-  const std::uint64_t word = world_.locks.gate_of(record_->target).word;
+  const std::uint64_t word = simulation_.locks.gate_of(record_->target).word;
   visit_.permitted = (word & ~wire::Gate::kWanted) == access_->gate->permit();
   if (visit_.permitted) return next(&ModelRank::announce_store);
   stage().progress = {visit_.progress.written};
@@ -193,14 +193,14 @@ void ModelRank::log() {
 void ModelRank::leave() {
   visit_.inside = false;
   const bool left = access_->gate->leave();
-  world_.locks.set_staged(visit_.operations, false);
+  simulation_.locks.set_staged(visit_.operations, false);
   // The engine reads the Stage in the same turn in which it fences its rank.
   require(left || !access_->gate->is_detained(), "rank {} was kept in a gate", rank);
   if (visit_.after.empty() && left) count_as_applied();
   if (visit_.after.empty() ? left : visit_.stored) ++visit_.step;
   if (visit_.step == visit_.operations.size()) return next(&ModelRank::work);
   require(!left, "rank {} was refused a store, and not fenced", rank);
-  if (visit_.step > 0) world_.statistics.count("puts cut short in a gate");
+  if (visit_.step > 0) simulation_.statistics.count("puts cut short in a gate");
   give_up_visit(Answer::kSoon);
 }
 

@@ -7,12 +7,12 @@
 
 namespace tidelock::simulator {
 
-class World;
+class Simulation;
 
 class ModelGate final : public protocol::GateSite {
  public:
   // `gate` outlives this, as ranks keep their mappings.
-  ModelGate(World& world, Rank owner, wire::Gate& gate);
+  ModelGate(Simulation& simulation, Rank owner, wire::Gate& gate);
 
   wire::Gate& gate() override { return gate_; }
   wire::GateAddress address() const override { return {.token = 1, .seats = ranks_.size()}; }
@@ -22,7 +22,7 @@ class ModelGate final : public protocol::GateSite {
   void halt(std::size_t seat) override;
 
  private:
-  World& world_;
+  Simulation& simulation_;
   Rank owner_;
   wire::Gate& gate_;
   std::vector<Rank> ranks_;

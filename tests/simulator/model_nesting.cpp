@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "simulator/model_rank.hpp"
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
 
@@ -12,7 +12,7 @@ using wire::Purpose;
 using Nesting = Plan::Nesting;
 
 void ModelRank::introduce_members() {
-  std::vector<Rank> members(world_.ranks.size());
+  std::vector<Rank> members(simulation_.ranks.size());
   std::iota(members.begin(), members.end(), 0);
   post(rank, wire::IntentRecord{.window = kWindow, .step = wire::IntentRecord::Step::kMembers},
        std::as_bytes(std::span(members)));
@@ -20,11 +20,11 @@ void ModelRank::introduce_members() {
 
 // Writers keep to one order among themselves. A reader has none.
 void ModelRank::plan_nest(Rank first, Intent intent) {
-  const Plan& plan = world_.plan;
+  const Plan& plan = simulation_.plan;
   nest_ = {.intent = intent, .targets = {first}};
   if (plan.nesting == Nesting::kNone || intent == Intent::kNone) return;
-  for (std::size_t more = world_.random.below(3); more > 0; --more) {
-    const Rank target = plan.draw_target(world_.random, rank);
+  for (std::size_t more = simulation_.random.below(3); more > 0; --more) {
+    const Rank target = plan.draw_target(simulation_.random, rank);
     if (std::ranges::count(nest_.targets, target) == 0) nest_.targets.push_back(target);
   }
   if (intent == Intent::kExclusive) std::ranges::sort(nest_.targets);
@@ -32,7 +32,7 @@ void ModelRank::plan_nest(Rank first, Intent intent) {
 
 Time ModelRank::nested_for() const {
   constexpr Time kLately = 2s;  // for its last records to reach their targets
-  const Time now = world_.scheduler.now();
+  const Time now = simulation_.scheduler.now();
   const Time open = nest_.epochs.size() > 1 ? now - nest_.epochs[0]->began_at : 0s;
   return std::max(open, now - longest_nest_ended_ < kLately ? longest_nest_ : 0s);
 }
@@ -40,15 +40,15 @@ Time ModelRank::nested_for() const {
 // The hold limit overtakes an intent too. A deadlock that follows lasts until it strikes again.
 bool ModelRank::holds_up_other_kind() const {
   if (!is_running() || !blocked_since_ || intent_.intent() == Intent::kNone) return false;
-  const bool limit_can_strike = world_.plan.job.hold_limit < world_.scheduler.now();
+  const bool limit_can_strike = simulation_.plan.job.hold_limit < simulation_.scheduler.now();
   return awaits_slow_first_dial() || (intent_.is_overtaken() && limit_can_strike);
 }
 
 void ModelRank::enter_intent() {
-  const bool is_left_out = world_.plan.nesting > Nesting::kSound;
+  const bool is_left_out = simulation_.plan.nesting > Nesting::kSound;
   nest_.has_entered = nest_.intent != Intent::kNone && !is_left_out;
   if (!nest_.has_entered || intent_.enter(nest_.intent)) return open_epoch();
-  world_.statistics.count("waits for an intent");
+  simulation_.statistics.count("waits for an intent");
   post(rank, wire::IntentRecord{.window = kWindow, .step = wire::IntentRecord::Step::kLook});
   const auto is_in_vain = [this] {
     const protocol::Outlook seen = outlook(record_->target);
@@ -62,7 +62,7 @@ void ModelRank::enter_intent() {
 void ModelRank::finish_target() {
   if (nest_.targets.empty()) {
     const bool is_alone = nest_.aside.empty();
-    if (is_alone || world_.plan.nesting == Nesting::kEarlyUnlocks)
+    if (is_alone || simulation_.plan.nesting == Nesting::kEarlyUnlocks)
       return complete(Purpose::kUnlock);
     set_aside();
     return await_grants();
@@ -119,12 +119,12 @@ void ModelRank::unwind() {
     take_up_last();
     return next(&ModelRank::unlock);
   }
-  const Time now = world_.scheduler.now();
+  const Time now = simulation_.scheduler.now();
   if (nest_.epochs.size() > 1 && now - nest_.epochs[0]->began_at == nested_for()) {
     longest_nest_ = nested_for();
     longest_nest_ended_ = now;
   }
-  world_.updates.ended(std::exchange(nest_.epochs, {}));
+  simulation_.updates.ended(std::exchange(nest_.epochs, {}));
   if (nest_.has_entered && intent_.leave()) {
     post(rank, wire::IntentRecord{.window = kWindow, .step = wire::IntentRecord::Step::kLook});
     hurry();
@@ -134,7 +134,7 @@ void ModelRank::unwind() {
 
 void ModelRank::hear_intent_news(const wire::IntentNews& news) {
   if (news.of != wire::IntentNews::Of::kOvertaking || !intent_.is_overtaken()) return;
-  world_.statistics.count("overtaken ranks told");
+  simulation_.statistics.count("overtaken ranks told");
   each_open_epoch([this] {
     const auto sync = epoch().hear_overtaking();
     record_->stopped_waiting |= sync.has_value();

@@ -3,7 +3,7 @@
 
 #include <csignal>
 
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
 namespace {
@@ -12,19 +12,21 @@ constexpr Time kNudgeEvery = 500ms;
 
 }  // namespace
 
-ModelRank::ModelRank(World& world, Rank rank_id)
-    : rank(rank_id), world_(world), node_(world.nodes[world.plan.job.machine_of[rank]]) {
+ModelRank::ModelRank(Simulation& simulation, Rank rank_id)
+    : rank(rank_id),
+      simulation_(simulation),
+      node_(simulation.nodes[simulation.plan.job.machine_of[rank]]) {
   node_.ranks.push_back(this);
 }
 
 void ModelRank::start() {
-  if (world_.plan.program == Plan::Program::kWithoutMpi) {
-    return next(&ModelRank::exit, world_.plan.finish + world_.random.between(0s, 10ms));
+  if (simulation_.plan.program == Plan::Program::kWithoutMpi) {
+    return next(&ModelRank::exit, simulation_.plan.finish + simulation_.random.between(0s, 10ms));
   }
   post(rank, wire::Attach{});
   introduce_members();
   post(rank, wire::Expose{.window = kWindow, .size = kWindowBytes});
-  if (world_.plan.program == Plan::Program::kTolerant) {
+  if (simulation_.plan.program == Plan::Program::kTolerant) {
     post(rank, wire::Note{wire::Milestone::kTolerant});
     post(rank, wire::Note{wire::Milestone::kNoticed});
   }
@@ -40,15 +42,15 @@ bool ModelRank::knows_failed(Rank other) const {
 }
 
 bool ModelRank::has_heard_out(Rank other) const {
-  const auto machine = machines_.find(world_.plan.job.machine_of[other]);
+  const auto machine = machines_.find(simulation_.plan.job.machine_of[other]);
   return heard_out_.contains(other) ||
          (machine != machines_.end() && machine->second.reach == wire::Reach::kFailed);
 }
 
 bool ModelRank::awaits_slow_first_dial() const {
-  const MachineId home = world_.plan.job.machine_of[record_->target];
+  const MachineId home = simulation_.plan.job.machine_of[record_->target];
   return home != node_.id && !node_.connections().has_had_stream_with(home) &&
-         world_.excuses.for_slow_first_dial(node_.id, home, *blocked_since_);
+         simulation_.excuses.for_slow_first_dial(node_.id, home, *blocked_since_);
 }
 
 void ModelRank::kill() { end_process(SIGKILL); }
@@ -57,12 +59,12 @@ void ModelRank::dismiss() { end_process(0); }
 
 void ModelRank::end_process(int wait_status) {
   if (std::exchange(ended_, true)) return;
-  world_.scheduler.after(world_.random.between(0s, 1ms), [=, this] {
+  simulation_.scheduler.after(simulation_.random.between(0s, 1ms), [=, this] {
     node_.run([=, this] {
       node_.machine().data().outboxes().close(node_.machine().turn(), rank);
       node_.machine().settle();
-      world_.locks.owner_ended(rank);
-      world_.outcome.rank_ended(rank, wait_status, node_.machine().rank_finalized(rank));
+      simulation_.locks.owner_ended(rank);
+      simulation_.outcome.rank_ended(rank, wait_status, node_.machine().rank_finalized(rank));
       node_.machine().rank_ended(rank, wait_status);
     });
   });
@@ -83,7 +85,7 @@ void ModelRank::resume(bool visibly) {
   if (!visibly) return;
   --stops_;
   // The rank may well act before its engine hears.
-  world_.scheduler.after(world_.random.between(0s, 1ms), [this] {
+  simulation_.scheduler.after(simulation_.random.between(0s, 1ms), [this] {
     node_.run([this] {
       if (stops_ == 0) node_.machine().rank_continued(rank);
     });
@@ -91,7 +93,7 @@ void ModelRank::resume(bool visibly) {
 }
 
 void ModelRank::hurry() {
-  world_.scheduler.after(20us, [this] { node_.run([this] { drain(); }); });
+  simulation_.scheduler.after(20us, [this] { node_.run([this] { drain(); }); });
 }
 
 void ModelRank::drain() {
@@ -108,31 +110,31 @@ std::byte* ModelRank::deliver(std::size_t bytes) {
 
 void ModelRank::next(Step step, Time delay) {
   step_ = step;
-  step_at_ = world_.scheduler.now() + delay;
+  step_at_ = simulation_.scheduler.now() + delay;
   wake_after(delay);
 }
 
 // Some steps are slow, so that faults land between any two.
 void ModelRank::next(Step step) {
-  next(step, world_.random.between(0s, world_.random.chance(0.3) ? 12ms : 20us));
+  next(step, simulation_.random.between(0s, simulation_.random.chance(0.3) ? 12ms : 20us));
 }
 
 void ModelRank::await(std::function<bool()> done, Step step) {
   hurry();
   awaited_ = std::move(done);
-  if (record_ != nullptr) blocked_since_ = world_.scheduler.now();
+  if (record_ != nullptr) blocked_since_ = simulation_.scheduler.now();
   next(step, 0s);
 }
 
 void ModelRank::wake_after(Time delay) {
-  world_.scheduler.after(delay, [this, alarm = ++alarms_] {
+  simulation_.scheduler.after(delay, [this, alarm = ++alarms_] {
     if (alarm == alarms_) node_.when_running([this] { wake(); });
   });
 }
 
 void ModelRank::wake() {
   if (ended_ || halts_ > 0) return;
-  const Time now = world_.scheduler.now();
+  const Time now = simulation_.scheduler.now();
   if (awaited_ || record_ == nullptr) poll();
   if (awaited_ && !awaited_()) {
     if (!blocked_since_) return;
@@ -145,8 +147,8 @@ void ModelRank::wake() {
   }
   if (now < step_at_) return wake_after(step_at_ - now);
   if (blocked_since_) {
-    world_.statistics.note(is_first_call_ ? "first call to a machine, s" : "longest call, s",
-                           seconds(now - *blocked_since_));
+    simulation_.statistics.note(is_first_call_ ? "first call to a machine, s" : "longest call, s",
+                                seconds(now - *blocked_since_));
   }
   awaited_ = nullptr;
   blocked_since_.reset();
@@ -163,7 +165,7 @@ void ModelRank::poll() {
 void ModelRank::hear(const wire::Record& record) {
   using wire::Kind;
   const Kind kind = record.header.kind;
-  world_.later.check_concerns(node_, rank, record);
+  simulation_.later.check_concerns(node_, rank, record);
   if (wire::is_reply(kind) || kind == Kind::kRevoked) return hear_reply(record);
   if (kind == Kind::kMessage) {
     require(record.as<std::uint64_t>() == ++messages_received_[record.header.source],
@@ -183,7 +185,7 @@ void ModelRank::hear(const wire::Record& record) {
     const auto change = record.as<wire::MachineChanged>().value();
     machines_[change.machine] = change;
     if (change.reach == wire::Reach::kFailed && change.machine != node_.id) {
-      for (const ModelRank* other : world_.nodes[change.machine].ranks)
+      for (const ModelRank* other : simulation_.nodes[change.machine].ranks)
         heard_failed_.insert(other->rank);
     }
   } else if (kind == Kind::kRevokeContext) {
@@ -196,29 +198,29 @@ void ModelRank::hear(const wire::Record& record) {
 }
 
 void ModelRank::idle() {
-  const Plan& plan = world_.plan;
-  const Time now = world_.scheduler.now();
+  const Plan& plan = simulation_.plan;
+  const Time now = simulation_.scheduler.now();
   if (now >= plan.finish) return finalize();
   if (std::ranges::count(plan.origins, rank) == 0) return next(&ModelRank::idle, plan.finish - now);
   // Busy around each fault's start and end, and mostly asleep otherwise, to keep runs short.
-  Time rest = world_.random.between(0s, plan.longest_rest);
+  Time rest = simulation_.random.between(0s, plan.longest_rest);
   for (const Fault& fault : plan.faults) {
     for (const Time edge : {fault.at, fault.end()}) {
       if (now < edge + 60ms) rest = std::min(rest, std::max<Time>(edge - 120ms - now, 0s));
     }
   }
   if (now + rest >= plan.finish) return next(&ModelRank::idle, plan.finish - now);
-  next(&ModelRank::lock, rest + world_.random.between(0s, 10ms));
+  next(&ModelRank::lock, rest + simulation_.random.between(0s, 10ms));
 }
 
 void ModelRank::finalize() {
   post(rank, wire::Note{wire::Milestone::kFinalized});
-  world_.outcome.rank_finalizing(rank);
+  simulation_.outcome.rank_finalizing(rank);
   await([this] { return all_finalized_ || knows_failed(rank); }, &ModelRank::exit);
 }
 
 void ModelRank::exit() {
-  if (all_finalized_) world_.outcome.finalize_returned(rank);
+  if (all_finalized_) simulation_.outcome.finalize_returned(rank);
   end_process(0);
 }
 

@@ -17,7 +17,7 @@ class Node;
 
 class ModelRank {
  public:
-  ModelRank(World& world, Rank rank_id);
+  ModelRank(Simulation& simulation, Rank rank_id);
 
   void start();
   void kill();
@@ -139,7 +139,7 @@ class ModelRank {
   void log();
   void leave();
 
-  World& world_;
+  Simulation& simulation_;
   Node& node_;
   bool ended_ = false;
   int halts_ = 0;

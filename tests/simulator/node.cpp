@@ -1,7 +1,7 @@
 // The engine's turn, and what faults do to it.
 #include "simulator/node.hpp"
 
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
 namespace {
@@ -9,51 +9,52 @@ namespace {
 constexpr std::size_t kDatagramBuffer = 92;  // what Linux holds of 1,100-byte datagrams
 constexpr int kStorm = 1000;                 // datagrams from one machine in one tick
 
-std::int64_t draw_drift(World& world, MachineId id) {
-  const auto gain = world.plan.clock_gains.find(id);
-  const double planned = gain == world.plan.clock_gains.end() ? 0 : gain->second * 1e6;
-  return static_cast<std::int64_t>(planned + static_cast<double>(world.random.below(201))) - 100;
+std::int64_t draw_drift(Simulation& simulation, MachineId id) {
+  const auto gain = simulation.plan.clock_gains.find(id);
+  const double planned = gain == simulation.plan.clock_gains.end() ? 0 : gain->second * 1e6;
+  return static_cast<std::int64_t>(planned + static_cast<double>(simulation.random.below(201))) -
+         100;
 }
 
 }  // namespace
 
-Node::Node(World& world, MachineId machine_id)
+Node::Node(Simulation& simulation, MachineId machine_id)
     : id(machine_id),
-      world_(world),
-      clock_offset_(world.random.between(1s, 1000h)),
-      clock_drift_(draw_drift(world, id)),
-      directory_(world.plan.job),
-      connections_(world, *this),
-      machine_(directory_, id, world.plan.one_core ? 1 : 1 + id % 3, *this, connections_),
+      simulation_(simulation),
+      clock_offset_(simulation.random.between(1s, 1000h)),
+      clock_drift_(draw_drift(simulation, id)),
+      directory_(simulation.plan.job),
+      connections_(simulation, *this),
+      machine_(directory_, id, simulation.plan.one_core ? 1 : 1 + id % 3, *this, connections_),
       membership_(machine_.ask_membership([](const protocol::Membership& all) { return &all; })) {}
 
 Time Node::read_clock() const {
-  const Time now = world_.scheduler.now();
+  const Time now = simulation_.scheduler.now();
   return clock_offset_ + now + now * clock_drift_ / 1'000'000;
 }
 
-Time Node::known_time() const { return world_.scheduler.now() - unknown_; }
+Time Node::known_time() const { return simulation_.scheduler.now() - unknown_; }
 
 void Node::start() {
   run([this] { connections_.tick(); });
-  world_.scheduler.after(world_.random.between(0s, timing::kTick), [this] { tick(); });
+  simulation_.scheduler.after(simulation_.random.between(0s, timing::kTick), [this] { tick(); });
 }
 
 void Node::tick() {
   run([this] {
-    world_.statistics.note_burst(std::exchange(sent_since_tick_, 0));
+    simulation_.statistics.note_burst(std::exchange(sent_since_tick_, 0));
     machine_.beat();
     machine_.tick();
     connections_.tick();
     // The real loop sleeps in whole milliseconds, and never catches up.
-    const Time gap = timing::kTick + world_.random.between(0s, 1ms);
-    world_.scheduler.after(gap + world_.network.lateness(), [this] { tick(); });
+    const Time gap = timing::kTick + simulation_.random.between(0s, 1ms);
+    simulation_.scheduler.after(gap + simulation_.network.lateness(), [this] { tick(); });
   });
 }
 
 void Node::run(const Scheduler::Task& task) {
   if (gone_) return;
-  if (in_engine_) return world_.scheduler.after(0s, [=, this] { run(task); });
+  if (in_engine_) return simulation_.scheduler.after(0s, [=, this] { run(task); });
   if (pauses_ > 0) return waiting_.push_back([=, this] { run(task); });
   in_engine_ = true;
   task();
@@ -62,7 +63,7 @@ void Node::run(const Scheduler::Task& task) {
     machine_.settle();
   } while (has_errands_);
   if (machine_.data().chores().any() && !std::exchange(chore_due_, true)) {
-    world_.scheduler.after(world_.random.between(0s, 1ms), [this] {
+    simulation_.scheduler.after(simulation_.random.between(0s, 1ms), [this] {
       run([this] {
         chore_due_ = false;
         machine_.data().chores().do_one(machine_.turn());
@@ -83,19 +84,19 @@ void Node::when_running(const Scheduler::Task& task) {
 
 void Node::pause(bool still_clock) {
   ++pauses_;
-  if (still_clock && still_pauses_++ == 0) still_since_ = world_.scheduler.now();
+  if (still_clock && still_pauses_++ == 0) still_since_ = simulation_.scheduler.now();
 }
 
 // A woken machine finds everything at once, and takes it in any order.
 void Node::resume(bool still_clock) {
   if (still_clock && --still_pauses_ == 0) {
-    const Time stood = world_.scheduler.now() - still_since_;
+    const Time stood = simulation_.scheduler.now() - still_since_;
     clock_offset_ -= stood + stood * clock_drift_ / 1'000'000;
     unknown_ += stood;
   }
   if (--pauses_ > 0) return;
   for (Scheduler::Task& task : std::exchange(waiting_, {})) {
-    world_.scheduler.after(world_.random.between(0s, 2ms), std::move(task));
+    simulation_.scheduler.after(simulation_.random.between(0s, 2ms), std::move(task));
   }
 }
 
@@ -106,16 +107,16 @@ void Node::crash(bool kernel_survives) {
 }
 
 void Node::dismiss_ranks() {
-  world_.scheduler.trace("m{} dismisses its ranks", id);
-  world_.outcome.ranks_dismissed(id);
+  simulation_.scheduler.trace("m{} dismisses its ranks", id);
+  simulation_.outcome.ranks_dismissed(id);
   for (ModelRank* rank : ranks) rank->dismiss();
-  world_.later.dismiss(*this, std::nullopt);
+  simulation_.later.dismiss(*this, std::nullopt);
 }
 
 void Node::exit() {
-  world_.later.job_ended(*this, *verdict_);
-  world_.outcome.job_ended(id, *verdict_);
-  for (MachineId other = 0; other < world_.nodes.size(); ++other) {
+  simulation_.later.job_ended(*this, *verdict_);
+  simulation_.outcome.job_ended(id, *verdict_);
+  for (MachineId other = 0; other < simulation_.nodes.size(); ++other) {
     if (membership().must_reset_on_leaving(other)) connections_.drop(other);
   }
   connections_.abandon_handshakes();
@@ -124,13 +125,14 @@ void Node::exit() {
 
 void Node::send_datagram(MachineId to, Bytes payload) {
   require(++sent_since_tick_ <= kStorm, "m{} is in a storm of datagrams", id);
-  world_.statistics.note_datagram(id, to, payload.size(), world_.scheduler.now());
-  const auto delay = world_.network.transit(id, to, false, payload.size());
+  simulation_.statistics.note_datagram(id, to, payload.size(), simulation_.scheduler.now());
+  const auto delay = simulation_.network.transit(id, to, false, payload.size());
   if (!delay) return;
   Datagram datagram{id, {payload.begin(), payload.end()}, known_time()};
-  world_.scheduler.after(*delay, [&node = world_.nodes[to], sent = std::move(datagram)]() mutable {
-    node.take_datagram(std::move(sent));
-  });
+  simulation_.scheduler.after(
+      *delay, [&node = simulation_.nodes[to], sent = std::move(datagram)]() mutable {
+        node.take_datagram(std::move(sent));
+      });
 }
 
 void Node::take_datagram(Datagram datagram) {
@@ -140,44 +142,44 @@ void Node::take_datagram(Datagram datagram) {
   run([this] {
     for (; !datagrams_.empty(); datagrams_.pop_front()) {
       const Datagram& next = datagrams_.front();
-      unknown_ = std::min(unknown_, world_.scheduler.now() - next.sent);
+      unknown_ = std::min(unknown_, simulation_.scheduler.now() - next.sent);
       machine_.datagram(next.from, next.payload);
     }
   });
 }
 
 std::byte* Node::deliver(Rank rank, std::size_t bytes) {
-  return rank < world_.ranks.size() ? world_.ranks[rank].deliver(bytes)
-                                    : world_.later.rank(*this, rank).deliver(bytes);
+  return rank < simulation_.ranks.size() ? simulation_.ranks[rank].deliver(bytes)
+                                         : simulation_.later.rank(*this, rank).deliver(bytes);
 }
 
 protocol::Outbox& Node::outbox(Rank rank) {
-  return rank < world_.ranks.size() ? world_.ranks[rank].outbox
-                                    : world_.later.rank(*this, rank).outbox;
+  return rank < simulation_.ranks.size() ? simulation_.ranks[rank].outbox
+                                         : simulation_.later.rank(*this, rank).outbox;
 }
 
 std::unique_ptr<protocol::Memory> Node::open_memory(Rank rank, const wire::Expose& /*window*/) {
-  return world_.locks.open_memory(rank);
+  return simulation_.locks.open_memory(rank);
 }
 
 void Node::machine_changed(MachineId machine, protocol::MachineState state) {
   if (is_parted(state)) connections_.drop(machine);
-  world_.membership.machine_changed(id, machine, state);
+  simulation_.membership.machine_changed(id, machine, state);
 }
 
 void Node::rank_failed(const protocol::RankEnd& end) {
-  if (end.rank < world_.ranks.size()) world_.outcome.rank_failed(id, end.rank);
+  if (end.rank < simulation_.ranks.size()) simulation_.outcome.rank_failed(id, end.rank);
 }
 
-void Node::prepare_world(WorldId world) { world_.later.prepare(*this, world); }
-void Node::world_started(WorldId world) { world_.later.started(*this, world); }
-void Node::world_refused(std::uint64_t token) { world_.later.refused(*this, token); }
-void Node::dismiss_world(WorldId world) { world_.later.dismiss(*this, world); }
+void Node::prepare_world(WorldId world) { simulation_.later.prepare(*this, world); }
+void Node::world_started(WorldId world) { simulation_.later.started(*this, world); }
+void Node::world_refused(std::uint64_t token) { simulation_.later.refused(*this, token); }
+void Node::dismiss_world(WorldId world) { simulation_.later.dismiss(*this, world); }
 
 void Node::world_ended(WorldId world, const protocol::Verdict& verdict) {
-  world_.later.ended(*this, world, verdict);
+  simulation_.later.ended(*this, world, verdict);
 }
 
-void Node::lock_event(const protocol::LockEvent& event) { world_.locks.lock_event(event); }
+void Node::lock_event(const protocol::LockEvent& event) { simulation_.locks.lock_event(event); }
 
 }  // namespace tidelock::simulator

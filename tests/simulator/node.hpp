@@ -9,7 +9,7 @@ class ModelRank;
 
 class Node final : protocol::Machine::Host {
  public:
-  Node(World& world, MachineId machine_id);
+  Node(Simulation& simulation, MachineId machine_id);
 
   void start();
   // Runs `task` in the engine: now, or when it wakes, or never.
@@ -69,7 +69,7 @@ class Node final : protocol::Machine::Host {
   void take_datagram(Datagram datagram);
   void exit();
 
-  World& world_;
+  Simulation& simulation_;
   Time clock_offset_;
   const std::int64_t clock_drift_;  // in parts per million
   int pauses_ = 0;

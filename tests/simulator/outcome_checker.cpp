@@ -1,28 +1,29 @@
 // The contract's rules for the end of a job.
 #include "simulator/outcome_checker.hpp"
 
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
 
 using protocol::Verdict;
 
-MachineId OutcomeChecker::home(Rank rank) const { return world_.plan.job.machine_of[rank]; }
+MachineId OutcomeChecker::home(Rank rank) const { return simulation_.plan.job.machine_of[rank]; }
 
 bool OutcomeChecker::is_out(Rank rank) const {
-  return world_.ranks[rank].has_ended() || world_.membership.expelled()[home(rank)];
+  return simulation_.ranks[rank].has_ended() || simulation_.membership.expelled()[home(rank)];
 }
 
 bool OutcomeChecker::is_sound(MachineId machine) const {
-  return !world_.membership.expelled()[machine] &&
-         (has_exited(machine) || !world_.nodes[machine].is_gone());
+  return !simulation_.membership.expelled()[machine] &&
+         (has_exited(machine) || !simulation_.nodes[machine].is_gone());
 }
 
 bool OutcomeChecker::may_be_ending() const {
-  if (!aborts_.empty() || world_.scheduler.now() >= world_.plan.finish) return true;
+  if (!aborts_.empty() || simulation_.scheduler.now() >= simulation_.plan.finish) return true;
   const auto out = [this](const ModelRank& rank) { return is_out(rank.rank); };
-  return world_.plan.program == Plan::Program::kTolerant ? std::ranges::all_of(world_.ranks, out)
-                                                         : std::ranges::any_of(world_.ranks, out);
+  return simulation_.plan.program == Plan::Program::kTolerant
+             ? std::ranges::all_of(simulation_.ranks, out)
+             : std::ranges::any_of(simulation_.ranks, out);
 }
 
 bool OutcomeChecker::has_failed_the_job(MachineId machine) const {
@@ -31,13 +32,14 @@ bool OutcomeChecker::has_failed_the_job(MachineId machine) const {
 }
 
 void OutcomeChecker::rank_ended(Rank rank, int wait_status, bool finalized) {
-  const bool is_tolerant = world_.plan.program == Plan::Program::kTolerant;
+  const bool is_tolerant = simulation_.plan.program == Plan::Program::kTolerant;
   if (wait_status != 0) killed_.insert(rank);
   if (wait_status == 0 || (finalized && is_tolerant)) return;
   lost_ranks_.insert(rank);
-  if (is_tolerant || world_.plan.faults.size() != 1) return;
-  world_.scheduler.after(4s, [this] {
-    require(std::ranges::all_of(world_.nodes, &Node::is_gone), "the job outlived a fatal loss");
+  if (is_tolerant || simulation_.plan.faults.size() != 1) return;
+  simulation_.scheduler.after(4s, [this] {
+    require(std::ranges::all_of(simulation_.nodes, &Node::is_gone),
+            "the job outlived a fatal loss");
   });
 }
 
@@ -50,27 +52,28 @@ void OutcomeChecker::rank_failed(MachineId observer, Rank rank) {
 
 void OutcomeChecker::rank_finalizing(Rank rank) {
   finalizing_.insert(rank);
-  last_finalize_ = world_.scheduler.now();
+  last_finalize_ = simulation_.scheduler.now();
 }
 
 void OutcomeChecker::finalize_returned(Rank rank) {
-  if (world_.membership.any_cut_off() || !is_sound(home(rank))) return;
-  for (Rank other = 0; other < world_.ranks.size(); ++other) {
+  if (simulation_.membership.any_cut_off() || !is_sound(home(rank))) return;
+  for (Rank other = 0; other < simulation_.ranks.size(); ++other) {
     require(finalizing_.contains(other) || is_out(other),
             "rank {} left MPI_Finalize before rank {} entered it", rank, other);
   }
 }
 
 void OutcomeChecker::ranks_dismissed(MachineId machine) {
-  farewell_ends_[machine] = world_.scheduler.now() + timing::kFarewellLimit;
+  farewell_ends_[machine] = simulation_.scheduler.now() + timing::kFarewellLimit;
 }
 
 void OutcomeChecker::job_ended(MachineId machine, const Verdict& verdict) {
-  const Node& node = world_.nodes[machine];
-  world_.scheduler.trace("m{} exits with {}: {}", machine, verdict.status, verdict.reason);
+  const Node& node = simulation_.nodes[machine];
+  simulation_.scheduler.trace("m{} exits with {}: {}", machine, verdict.status, verdict.reason);
   require((verdict.status == 0) == verdict.reason.empty(), "m{} gave no reason", machine);
-  if (world_.plan.faults.empty()) {
-    world_.statistics.note("job ended after, s", seconds(world_.scheduler.now() - last_finalize_));
+  if (simulation_.plan.faults.empty()) {
+    simulation_.statistics.note("job ended after, s",
+                                seconds(simulation_.scheduler.now() - last_finalize_));
   }
   if (node.state_of(machine) == protocol::MachineState::kExpelled) {
     return require(verdict.status != 0, "m{} was expelled, but exits with 0", machine);
@@ -85,24 +88,25 @@ void OutcomeChecker::job_ended(MachineId machine, const Verdict& verdict) {
           "m{} names an abort that never was", machine);
   check_status(machine, verdict);
   check_agreement(machine, verdict);
-  verdicts_[machine] = {verdict, world_.scheduler.now()};
+  verdicts_[machine] = {verdict, simulation_.scheduler.now()};
 }
 
 // A machine stops voting before the job ends only if no rank runs on its whole side of a cut.
 void OutcomeChecker::check_cut_off(const Node& node) const {
-  require(world_.membership.has_seen_cut_off(node.id), "m{} left, but was never cut off", node.id);
-  for (const Node& other : world_.nodes) {
+  require(simulation_.membership.has_seen_cut_off(node.id), "m{} left, but was never cut off",
+          node.id);
+  for (const Node& other : simulation_.nodes) {
     require(node.state_of(other.id) != protocol::MachineState::kLive ||
                 std::ranges::all_of(other.ranks, &ModelRank::has_ended),
             "m{} left while ranks ran on m{}", node.id, other.id);
   }
-  world_.statistics.count("cut-off machines that left");
+  simulation_.statistics.count("cut-off machines that left");
 }
 
 void OutcomeChecker::check_status(MachineId machine, const Verdict& verdict) const {
   const auto on_sound_machine = [this](Rank rank) { return is_sound(home(rank)); };
   bool should_succeed = false;
-  if (world_.plan.program == Plan::Program::kTolerant) {
+  if (simulation_.plan.program == Plan::Program::kTolerant) {
     should_succeed = std::ranges::any_of(finalizing_, [&](Rank rank) {
       return !lost_ranks_.contains(rank) && on_sound_machine(rank);
     });
@@ -110,7 +114,7 @@ void OutcomeChecker::check_status(MachineId machine, const Verdict& verdict) con
     require(verdict.status != 0 || std::ranges::none_of(lost_ranks_, on_sound_machine),
             "m{} exits with 0 after a fatal loss", machine);
     should_succeed =
-        lost_ranks_.empty() && std::ranges::all_of(world_.ranks, [&](const auto& each) {
+        lost_ranks_.empty() && std::ranges::all_of(simulation_.ranks, [&](const auto& each) {
           return on_sound_machine(each.rank);
         });
   }
@@ -124,7 +128,7 @@ void OutcomeChecker::check_agreement(MachineId machine, const Verdict& verdict) 
   const auto is_own = [this](MachineId each, const Verdict& its) {
     return its.status != 0 && (ended_cut_off_.contains(each) || !is_sound(each));
   };
-  const Excuses& excuses = world_.excuses;
+  const Excuses& excuses = simulation_.excuses;
   for (const auto& [other, exit] : verdicts_) {
     auto [theirs, when] = exit;
     // A machine that stays on for a majority chose its reason long before it exits.

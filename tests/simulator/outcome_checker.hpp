@@ -10,11 +10,11 @@
 namespace tidelock::simulator {
 
 class Node;
-class World;
+class Simulation;
 
 class OutcomeChecker {
  public:
-  explicit OutcomeChecker(World& world) : world_(world) {}
+  explicit OutcomeChecker(Simulation& simulation) : simulation_(simulation) {}
 
   void rank_ended(Rank rank, int wait_status, bool finalized);
   void rank_failed(MachineId observer, Rank rank);
@@ -39,7 +39,7 @@ class OutcomeChecker {
   void check_status(MachineId machine, const protocol::Verdict& verdict) const;
   void check_agreement(MachineId machine, const protocol::Verdict& verdict) const;
 
-  World& world_;
+  Simulation& simulation_;
   std::map<MachineId, Time> farewell_ends_;  // for one that does not stay on for a majority
   std::set<std::pair<MachineId, Rank>> failures_heard_;
   std::set<Rank> killed_;  // even after MPI_Finalize

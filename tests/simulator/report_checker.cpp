@@ -1,6 +1,6 @@
 // Whether the reports that ranks are given are complete and exact.
 #include "simulator/lock_checker.hpp"
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
 namespace {
@@ -101,8 +101,9 @@ void LockChecker::check_report(const Target& target, const Question& question,
           question.target, epoch.id);
   require(epoch.saved <= *epoch.saveable, "report {} on rank {} gives up saved writes of epoch {}",
           id, question.target, epoch.id);
-  if (!heard.ranges.empty()) world_.statistics.count("reports with ranges checked");
-  if (std::ranges::count(marks, wire::kInDoubt) > 0) world_.statistics.count("reports in doubt");
+  if (!heard.ranges.empty()) simulation_.statistics.count("reports with ranges checked");
+  if (std::ranges::count(marks, wire::kInDoubt) > 0)
+    simulation_.statistics.count("reports in doubt");
 }
 
 // The target made its answer at some moment between the question and now.

@@ -1,6 +1,6 @@
 #include "simulator/update_checker.hpp"
 
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
 
@@ -11,8 +11,8 @@ void UpdateChecker::ended(const Nest& epochs) {
     if (!epoch->operations.empty()) acted.push_back(epoch);
   }
   if (acted.size() < 2) return;
-  world_.statistics.count(acted[0]->exclusive ? "updates of several targets"
-                                              : "reads of several targets");
+  simulation_.statistics.count(acted[0]->exclusive ? "updates of several targets"
+                                                   : "reads of several targets");
   for (const Nest& other : finished_) compare(acted, other);
   finished_.push_back(std::move(acted));
 }

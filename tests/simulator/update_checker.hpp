@@ -10,7 +10,7 @@ class UpdateChecker {
  public:
   using Nest = std::vector<const EpochRecord*>;
 
-  explicit UpdateChecker(World& world) : world_(world) {}
+  explicit UpdateChecker(Simulation& simulation) : simulation_(simulation) {}
 
   // Once the last of them is closed.
   void ended(const Nest& epochs);
@@ -18,7 +18,7 @@ class UpdateChecker {
  private:
   static void compare(const Nest& one, const Nest& other);
 
-  World& world_;
+  Simulation& simulation_;
   std::vector<Nest> finished_;
 };
 

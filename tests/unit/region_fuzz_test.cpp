@@ -85,7 +85,7 @@ class Bench {
   Gates gates_{arena_, ports_};
   Exposures exposures_{arena_};
   RegionLog* log_ = nullptr;
-  RankPort owner_{0, arena_.map_mailbox(0)};
+  RankPort owner_{0, arena_.map_mailbox(SlotId{0})};
   const pid_t pid_ = owner_.pid = getpid();
   std::byte mark_{};
   DynamicMemory memory_{gates_, exposures_, owner_, reinterpret_cast<std::uintptr_t>(&mark_),

@@ -84,8 +84,8 @@ Mapping Arena::map_fixture(std::uint64_t offset, std::uint64_t bytes) const {
   }
 }
 
-Mapping Arena::map_mailbox(std::uint32_t slot) const {
-  return map_fixture(wire::mailbox_start(SlotId{slot}), sizeof(wire::Mailbox));
+Mapping Arena::map_mailbox(SlotId slot) const {
+  return map_fixture(wire::mailbox_start(slot), sizeof(wire::Mailbox));
 }
 
 void Arena::check_in_heaps(std::uint64_t offset, std::uint64_t bytes) const {
@@ -99,10 +99,10 @@ Mapping Arena::map(std::uint64_t offset, std::uint64_t bytes, Mapping::Use use) 
   return {fd(), offset, bytes, use};
 }
 
-pid_t Arena::process_of(std::uint32_t slot) const {
+pid_t Arena::process_of(SlotId slot) const {
   struct flock lock {};
   lock.l_type = F_WRLCK;
-  lock.l_start = static_cast<off_t>(wire::mailbox_start(SlotId{slot}));
+  lock.l_start = static_cast<off_t>(wire::mailbox_start(slot));
   lock.l_len = 1;
   return fcntl(fd(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK ? lock.l_pid : 0;
 }

@@ -18,7 +18,7 @@ class Arena {
   wire::MachinePage& page() const { return *page_.as<wire::MachinePage>(); }
   // Shows the ranks here all that the directory has. Throws as the constructor does.
   void add_ranks(const Directory& directory);
-  Mapping map_mailbox(std::uint32_t slot) const;
+  Mapping map_mailbox(SlotId slot) const;
   // Throws std::system_error unless they are.
   void check_in_heaps(std::uint64_t offset, std::uint64_t bytes) const;
   // Maps a window. Throws std::system_error, also if its bytes are not all in the heaps.
@@ -26,12 +26,10 @@ class Arena {
               Mapping::Use use = Mapping::Use::kOptional) const;
 
   // The process that has locked the rank's mailbox, or 0 if it has ended.
-  pid_t process_of(std::uint32_t slot) const;
+  pid_t process_of(SlotId slot) const;
 
   // Starts to free what an ended rank allocated for itself. Its windows must be closed first.
-  void scrap(std::uint32_t slot) {
-    scrapper_.scrap(heaps_.own_start(SlotId{slot}), heaps_.own_bytes);
-  }
+  void scrap(SlotId slot) { scrapper_.scrap(heaps_.own_start(slot), heaps_.own_bytes); }
 
  private:
   Mapping map_fixture(std::uint64_t offset, std::uint64_t bytes) const;

@@ -108,7 +108,7 @@ void agree_on(Comm& comm, const std::optional<Error>& error) {
   agreement.wait();
   const Ballot& decision = agreement.decision;
   if (!decision.failed.empty()) {
-    const Rank rank = comm.everyone->world_rank(static_cast<int>(decision.failed.front()));
+    const Rank rank = comm.everyone->job_rank(static_cast<int>(decision.failed.front()));
     if (!port::failed(rank)) throw message::absence_of(rank);
     throw Error(MPIX_ERR_PROC_FAILED, "rank {} has failed", decision.failed.front());
   }

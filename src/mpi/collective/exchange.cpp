@@ -37,7 +37,7 @@ auto& reserve = *new std::unique_ptr<std::byte[]>(new std::byte[kReserveBytes]);
 
 MachineGroups machine_groups_of(const Group& group) {
   return {group.size(), group.my_rank(),
-          [&](int rank) { return port::machine_of(group.world_rank(rank)); }};
+          [&](int rank) { return port::machine_of(group.job_rank(rank)); }};
 }
 
 }  // namespace
@@ -153,9 +153,9 @@ bool Exchange::check_size(std::size_t actual, std::size_t expected) {
   return actual == expected;
 }
 
-Rank Exchange::world_rank(int peer) const {
-  return peer < comm_.size() ? comm_.group->world_rank(peer)
-                             : comm_.remote_group->world_rank(peer - comm_.size());
+Rank Exchange::job_rank(int peer) const {
+  return peer < comm_.size() ? comm_.group->job_rank(peer)
+                             : comm_.remote_group->job_rank(peer - comm_.size());
 }
 
 message::Send& Exchange::next_send() { return *sends_.emplace_back(spare_sends.take()); }
@@ -168,13 +168,13 @@ message::Receive& Exchange::next_receive(std::size_t expected) {
 }
 
 void Exchange::send(int peer, Bytes bytes) {
-  next_send().start(message::collective_to(comm_, world_rank(peer), sequence_),
+  next_send().start(message::collective_to(comm_, job_rank(peer), sequence_),
                     error_ ? Bytes() : bytes);
 }
 
 void Exchange::receive(int peer, MutableBytes bytes) {
   next_receive(bytes.size())
-      .start(message::collective_from(comm_, world_rank(peer), sequence_), bytes);
+      .start(message::collective_from(comm_, job_rank(peer), sequence_), bytes);
 }
 
 void Exchange::send_some(int peer, Bytes bytes) {
@@ -187,13 +187,13 @@ void Exchange::receive_some(int peer, MutableBytes bytes) {
 
 void Exchange::send_some(int peer, const Data& data) {
   if (data.size == 0) return;
-  next_send().start(message::collective_to(comm_, world_rank(peer), sequence_), data.base,
-                    data.count, *data.type);
+  next_send().start(message::collective_to(comm_, job_rank(peer), sequence_), data.base, data.count,
+                    *data.type);
 }
 
 void Exchange::receive_some(int peer, const Data& data) {
   if (data.size == 0) return;
-  next_receive(data.size).start(message::collective_from(comm_, world_rank(peer), sequence_),
+  next_receive(data.size).start(message::collective_from(comm_, job_rank(peer), sequence_),
                                 data.base, data.count, *data.type);
 }
 

@@ -89,7 +89,7 @@ class Exchange {
     std::size_t expected = 0;
   };
 
-  Rank world_rank(int peer) const;
+  Rank job_rank(int peer) const;
   message::Send& next_send();
   message::Receive& next_receive(std::size_t expected);
   bool collect();

@@ -39,11 +39,10 @@ struct Comm : std::enable_shared_from_this<Comm> {
 
   // Whether `everyone` starts with the local group.
   bool local_first() const {
-    return !inter() || remote_group->size() == 0 ||
-           group->world_rank(0) < remote_group->world_rank(0);
+    return !inter() || remote_group->size() == 0 || group->job_rank(0) < remote_group->job_rank(0);
   }
 
-  // World ranks of the members of either group that are known to have failed, in the order heard.
+  // Job ranks of the members of either group that are known to have failed, in the order heard.
   const std::vector<Rank>& failed() const;
 
   void set_groups(GroupPtr local, GroupPtr remote);

@@ -52,20 +52,20 @@ GroupPtr Group::of(std::vector<Rank> members) {
   return std::make_shared<Group>(std::move(group));
 }
 
-int Group::search(Rank world_rank) const {
+int Group::search(Rank job_rank) const {
   if (stride_ != 0) {
-    const int distance = static_cast<int>(world_rank) - first_;
+    const int distance = static_cast<int>(job_rank) - first_;
     const int rank = distance / stride_;
     return distance % stride_ == 0 && rank >= 0 && rank < size_ ? rank : MPI_UNDEFINED;
   }
   const auto found =
-      std::ranges::lower_bound(sorted_, world_rank, {}, [&](int rank) { return members_[rank]; });
-  return found != sorted_.end() && members_[*found] == world_rank ? *found : MPI_UNDEFINED;
+      std::ranges::lower_bound(sorted_, job_rank, {}, [&](int rank) { return members_[rank]; });
+  return found != sorted_.end() && members_[*found] == job_rank ? *found : MPI_UNDEFINED;
 }
 
 std::vector<Rank> Group::members() const {
   std::vector<Rank> result(size_);
-  for (int rank = 0; rank < size_; ++rank) result[rank] = world_rank(rank);
+  for (int rank = 0; rank < size_; ++rank) result[rank] = job_rank(rank);
   return result;
 }
 
@@ -74,7 +74,7 @@ int Group::compare(const Group& other) const {
   if (size_ != other.size_) return MPI_UNEQUAL;
   int result = MPI_IDENT;
   for (int rank = 0; rank < size_; ++rank) {
-    const int there = other.rank_of(world_rank(rank));
+    const int there = other.rank_of(job_rank(rank));
     if (there == MPI_UNDEFINED) return MPI_UNEQUAL;
     if (there != rank) result = MPI_SIMILAR;
   }

@@ -1,4 +1,5 @@
-// An ordered set of world ranks. Groups are immutable and shared.
+// An ordered set of job ranks: processes, by their numbers in the whole job. Groups are immutable
+// and shared.
 #pragma once
 
 #include <mpi.h>
@@ -18,9 +19,9 @@ class Group {
  public:
   static GroupPtr world();
   static GroupPtr empty();
-  // World ranks first, first + stride, ... Takes constant memory. `stride` is not zero.
+  // Job ranks first, first + stride, ... Takes constant memory. `stride` is not zero.
   static GroupPtr strided(Rank first, int size, int stride = 1);
-  // Distinct world ranks. Takes constant memory if they are evenly spaced.
+  // Distinct job ranks. Takes constant memory if they are evenly spaced.
   static GroupPtr of(std::vector<Rank> members);
 
   int size() const { return size_; }
@@ -28,16 +29,16 @@ class Group {
   int my_rank() const { return my_rank_; }
 
   // `rank` must be in [0, size).
-  Rank world_rank(int rank) const {
+  Rank job_rank(int rank) const {
     return members_.empty() ? static_cast<Rank>(first_ + rank * stride_) : members_[rank];
   }
   // MPI_UNDEFINED if it is no member.
-  int rank_of(Rank world_rank) const {
-    if (stride_ != 1) return search(world_rank);
-    const Rank rank = world_rank - static_cast<Rank>(first_);
+  int rank_of(Rank job_rank) const {
+    if (stride_ != 1) return search(job_rank);
+    const Rank rank = job_rank - static_cast<Rank>(first_);
     return rank < static_cast<Rank>(size_) ? static_cast<int>(rank) : MPI_UNDEFINED;
   }
-  bool contains(Rank world_rank) const { return rank_of(world_rank) != MPI_UNDEFINED; }
+  bool contains(Rank job_rank) const { return rank_of(job_rank) != MPI_UNDEFINED; }
 
   std::vector<Rank> members() const;
   // MPI_IDENT, MPI_SIMILAR or MPI_UNEQUAL.
@@ -45,14 +46,14 @@ class Group {
 
  private:
   Group() = default;
-  int search(Rank world_rank) const;
+  int search(Rank job_rank) const;
 
   int size_ = 0;
   int my_rank_ = MPI_UNDEFINED;
   int first_ = 0;
   int stride_ = 0;             // zero if the members are listed
   std::vector<Rank> members_;  // by rank in the group
-  std::vector<int> sorted_;    // ranks in the group, in order of world rank
+  std::vector<int> sorted_;    // ranks in the group, in order of job rank
 };
 
 // Throws for a bad handle.

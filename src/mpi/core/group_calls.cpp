@@ -39,7 +39,7 @@ class Selection {
   std::vector<Rank> excluded() const {
     std::vector<Rank> rest;
     for (int rank = 0; rank < group_->size(); ++rank) {
-      if (!chosen_[rank]) rest.push_back(group_->world_rank(rank));
+      if (!chosen_[rank]) rest.push_back(group_->job_rank(rank));
     }
     return rest;
   }
@@ -49,7 +49,7 @@ class Selection {
     check_rank(rank, group_->size());
     if (chosen_[rank]) throw Error(MPI_ERR_RANK, "rank {} is named twice", rank);
     chosen_[rank] = true;
-    members_.push_back(group_->world_rank(static_cast<int>(rank)));
+    members_.push_back(group_->job_rank(static_cast<int>(rank)));
   }
 
   GroupPtr group_;
@@ -87,7 +87,7 @@ void Group_translate_ranks(MPI_Group group1, int n, const int ranks1[], MPI_Grou
   }
   for (int& translated : list(ranks2, n)) {
     const int rank = *ranks1++;
-    translated = rank == MPI_PROC_NULL ? rank : to->rank_of(from->world_rank(rank));
+    translated = rank == MPI_PROC_NULL ? rank : to->rank_of(from->job_rank(rank));
   }
 }
 

@@ -40,7 +40,7 @@ void inherit(const Comm& parent, Comm& child, const Info& info) {
 
 void check_subgroup(const Comm& parent, const Group& group) {
   for (int rank = 0; rank < group.size(); ++rank) {
-    if (parent.group->contains(group.world_rank(rank))) continue;
+    if (parent.group->contains(group.job_rank(rank))) continue;
     throw Error(MPI_ERR_GROUP, "rank {} of the group is not in the communicator", rank);
   }
 }
@@ -50,7 +50,7 @@ GroupPtr members_on(const Group& side, const Group& everyone,
                     const std::vector<Ballot::Entry>& chosen) {
   std::vector<Rank> members;
   for (const Ballot::Entry& entry : chosen) {
-    const Rank rank = everyone.world_rank(static_cast<int>(entry.member));
+    const Rank rank = everyone.job_rank(static_cast<int>(entry.member));
     if (side.contains(rank)) members.push_back(rank);
   }
   return Group::of(std::move(members));
@@ -83,7 +83,7 @@ bool splits_by_machine(const Comm& comm, int split_type, const Info& info) {
 
 std::optional<Error> absence(const Ballot& decision, const Group& members) {
   if (decision.failed.empty()) return std::nullopt;
-  return message::absence_of(members.world_rank(static_cast<int>(decision.failed.front())));
+  return message::absence_of(members.job_rank(static_cast<int>(decision.failed.front())));
 }
 
 Ballot unanimous(Agreement& agreement, const Group& members) {
@@ -139,7 +139,7 @@ CommPtr create_from_group(Comm& parent, GroupPtr group) {
   if (parent.inter()) return split(parent, member ? 0 : MPI_UNDEFINED, group->my_rank());
   const ContextId first = agree_to_create(parent).context;
   if (!member) return nullptr;
-  const ContextId context = first + parent.group->rank_of(group->world_rank(0));
+  const ContextId context = first + parent.group->rank_of(group->job_rank(0));
   return child_of(parent, context, std::move(group));
 }
 

@@ -24,7 +24,7 @@ std::uint64_t share_new_series(const Comm& parent, const Group& members,
   std::uint64_t series = fresh_contexts(1) | kOwnSeries;
   if (me > 0) {
     message::Route from =
-        message::collective_from(parent, members.world_rank((me - 1) / kFanOut), name);
+        message::collective_from(parent, members.job_rank((me - 1) / kFanOut), name);
     from.envelope.channel = Channel::kLeaders;
     const auto letter = message::Letter<message::Receive>::post(from, {0});
     attend(*letter, members, names);
@@ -37,7 +37,7 @@ std::uint64_t share_new_series(const Comm& parent, const Group& members,
   }
   for (int child = me * kFanOut + 1; child <= (me + 1) * kFanOut && child < members.size();
        ++child) {
-    message::Route to = message::collective_to(parent, members.world_rank(child), name);
+    message::Route to = message::collective_to(parent, members.job_rank(child), name);
     to.envelope.channel = Channel::kLeaders;
     message::Letter<message::Send>::post(to, {series});
   }

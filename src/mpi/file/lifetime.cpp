@@ -59,7 +59,7 @@ std::vector<int> order_mergers(const Group& group) {
   std::map<MachineId, int> seen;
   std::vector<int> places(group.size());
   for (int rank = 0; rank < group.size(); ++rank) {
-    places[rank] = seen[port::machine_of(group.world_rank(rank))]++;
+    places[rank] = seen[port::machine_of(group.job_rank(rank))]++;
   }
   std::vector<int> ranks(group.size());
   std::iota(ranks.begin(), ranks.end(), 0);
@@ -232,7 +232,7 @@ Settled settle(Comm& comm, FirstError& first_error, bool says = false) {
     first_error.note(Error(MPI_ERR_IO, "the call failed at another rank"));
   }
   int first = 0;
-  while (first < comm.rank() && port::failed(comm.group->world_rank(first))) ++first;
+  while (first < comm.rank() && port::failed(comm.group->job_rank(first))) ++first;
   return {first == comm.rank(), agreement.error() == nullptr && (outcome.flags & kSilent) == 0};
 }
 

@@ -25,7 +25,7 @@ struct Meeting {
 
 bool any_stopped(const Group& group) {
   for (int rank = 0; rank < group.size(); ++rank) {
-    if (is_stopped(group.world_rank(rank), Patience::kBounded)) return true;
+    if (is_stopped(group.job_rank(rank), Patience::kBounded)) return true;
   }
   return false;
 }

@@ -83,7 +83,7 @@ class Series final : Consensus::Host {
 
   std::vector<Rank> awaited() const {
     std::vector<Rank> ranks;
-    for (const Member member : consensus_.awaited()) ranks.push_back(members_->world_rank(member));
+    for (const Member member : consensus_.awaited()) ranks.push_back(members_->job_rank(member));
     return ranks;
   }
 
@@ -107,7 +107,7 @@ class Series final : Consensus::Host {
   };
 
   bool failed(Member member) const override {
-    const Rank rank = members_->world_rank(member);
+    const Rank rank = members_->job_rank(member);
     return port::failed(rank) || (rank != port::my_rank() && finalization_of(rank).heard());
   }
 
@@ -119,7 +119,7 @@ class Series final : Consensus::Host {
                                .from = static_cast<Member>(members_->my_rank()),
                                .kind = message.kind,
                                .closing = closing_ && rounds_.size() == 1};
-    send_ballot(members_->world_rank(to), frame, message.ballot);
+    send_ballot(members_->job_rank(to), frame, message.ballot);
   }
 
   void seal(Ballot& decision) override { decision.context = fresh_contexts(members_->size()); }

@@ -11,7 +11,7 @@ inline Rank peer_of(const Comm& comm, int rank) {
   if (rank == MPI_PROC_NULL) return kNoPeer;
   const Group& peers = comm.peers();
   check_rank(rank, peers.size());
-  return peers.world_rank(rank);
+  return peers.job_rank(rank);
 }
 
 inline std::uint64_t checked_tag(int tag) {

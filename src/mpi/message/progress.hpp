@@ -39,7 +39,7 @@ inline void begin_call() {
   if (!detail::cut_off_ranks.empty()) port::poll();
 }
 
-// The world rank of a member that is cut off and has not failed. Takes no time if nobody is.
+// The job rank of a member that is cut off and has not failed. Takes no time if nobody is.
 std::optional<Rank> first_cut_off(const Group& group);
 
 // Work that goes on while the program is in any MPI call, such as a nonblocking collective.

@@ -25,10 +25,10 @@ inline constexpr std::uint64_t kAnyTag = ~std::uint64_t{0};
 
 struct Route {
   Envelope envelope;
-  Rank peer;  // world rank
+  Rank peer;  // job rank
 };
 
-// Routes on a communicator's collective channel. `peer` is the world rank of a member of either
+// Routes on a communicator's collective channel. `peer` is the job rank of a member of either
 // group, and `tag` is anything but kAnyTag.
 inline Route collective_to(const Comm& comm, Rank peer, std::uint64_t tag) {
   return {{comm.context, tag, static_cast<std::int32_t>(port::my_rank()), Channel::kCollective},

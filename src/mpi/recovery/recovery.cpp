@@ -62,7 +62,7 @@ class FlagAgreement final : public Agreement {
     for (const Member member : decision.failed) {
       if (decision.acknowledged && std::ranges::binary_search(*decision.acknowledged, member))
         continue;
-      const Rank rank = comm->everyone->world_rank(static_cast<int>(member));
+      const Rank rank = comm->everyone->job_rank(static_cast<int>(member));
       if (!port::failed(rank)) return fail(message::absence_of(rank));
       return fail(Error(MPIX_ERR_PROC_FAILED,
                         "world rank {} has failed, and not all have acknowledged it", rank));

@@ -19,7 +19,7 @@ void Comm_rank_state(MPI_Comm comm, int rank, int* state) {
     throw Error(MPI_ERR_RANK, "rank {} is outside the communicator's {}", rank, peers.size());
   }
   port::poll();
-  const Rank peer = peers.world_rank(rank);
+  const Rank peer = peers.job_rank(rank);
   if (port::dead(peer) ||
       (port::expelled() && port::machine_of(peer) == port::machine_of(port::my_rank()))) {
     *state = MPIX_RANK_FAILED;

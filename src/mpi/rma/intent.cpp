@@ -43,7 +43,7 @@ Intent::Intent(ContextId window, const Group& members)
     std::byte* place = wire::put(
         port::begin_record(wire::header_for<wire::IntentRecord>(me, me, count * sizeof(Rank))),
         wire::IntentRecord{.window = window, .number = slot_, .step = Step::kMembers});
-    for (int i = 0; i < count; ++i) place = wire::put(place, members.world_rank(first + i));
+    for (int i = 0; i < count; ++i) place = wire::put(place, members.job_rank(first + i));
     port::end_record();
   }
 }

@@ -21,7 +21,7 @@ struct Wish {
 
 void check_one_machine(const Comm& comm) {
   for (int rank = 0; rank < comm.size(); ++rank) {
-    if (port::machine_of(comm.group->world_rank(rank)) != port::machine_of(port::my_rank())) {
+    if (port::machine_of(comm.group->job_rank(rank)) != port::machine_of(port::my_rank())) {
       throw Error(MPI_ERR_RMA_SHARED, "rank {} is on another machine", rank);
     }
   }

@@ -24,7 +24,7 @@ Access& Window::look_up(int target) {
     throw Error(MPI_ERR_RANK, "rank {} is outside the window's group of {}", target, comm->size());
   }
   Access& access =
-      accesses.try_emplace(target, comm->context, target, comm->group->world_rank(target))
+      accesses.try_emplace(target, comm->context, target, comm->group->job_rank(target))
           .first->second;
   recent[target % recent.size()] = &access;
   return access;

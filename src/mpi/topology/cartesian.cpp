@@ -147,7 +147,7 @@ void Cart_sub(MPI_Comm comm, const int* remain_dims, MPI_Comm* newcomm) {
     }
     ++axis;
   }
-  for (Rank& member : members) member = parent.group->world_rank(static_cast<int>(member));
+  for (Rank& member : members) member = parent.group->job_rank(static_cast<int>(member));
   *newcomm =
       with_grid(create_from_group(parent, Group::of(std::move(members))), std::move(subgrid));
 }

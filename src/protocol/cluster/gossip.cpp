@@ -21,8 +21,8 @@ Gossip::Gossip(const Directory& directory, MachineId self, Owner owner, Time now
                 std::max(directory.start().expel_after, timing::kPairBound)),
       overlay_(directory.machines(), self, detector_, now),
       stalls_(self, detector_, directory.start().expel_after),
-      expulsion_(directory.machines(), self),
-      roster_(directory, self, detector_, stalls_, expulsion_, owner_.machine_changed),
+      views_(directory.machines(), self),
+      roster_(directory, self, detector_, stalls_, views_, owner_.machine_changed),
       news_(directory.machines()),
       random_(self + 1) {}
 
@@ -37,25 +37,25 @@ void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
   if (datagram.view) receive_view(*datagram.view, now);
   if (datagram.ballot) {
     learn_crashes(datagram.ballot->crashed, now);
-    if (!is_expelled() && expulsion_.receive(*datagram.ballot, roster_.suspects(now), now)) {
-      follow_expulsion(now);
+    if (!is_expelled() && views_.receive(*datagram.ballot, roster_.suspects(now), now)) {
+      follow_views(now);
     }
   }
 }
 
 View Gossip::view() const {
-  return {expulsion_.view(), ~expulsion_.members(), roster_.crashed(), expulsion_.amendments(),
-          expulsion_.changes()};
+  return {views_.view(), ~views_.members(), roster_.crashed(), views_.amendments(),
+          views_.changes()};
 }
 
 void Gossip::receive_view(const View& view, Time now) {
   learn_crashes(view.crashed, now);
-  if (!is_expelled() && expulsion_.receive(view)) follow_expulsion(now);
+  if (!is_expelled() && views_.receive(view)) follow_views(now);
 }
 
 void Gossip::send_views_after(std::uint32_t known, MachineId to) {
   auto next = std::ranges::upper_bound(amendments_, known, {}, &View::number);
-  for (int sent = 0; next != amendments_.end() && next->number < expulsion_.view(); ++next) {
+  for (int sent = 0; next != amendments_.end() && next->number < views_.view(); ++next) {
     if (sent++ == kAmendmentsAtOnce) return;
     send(to, {.view = *next});
   }
@@ -68,7 +68,7 @@ void Gossip::receive_from_parted(MachineId from, const Datagram& datagram, Time 
   if (datagram.heartbeat || (datagram.parting && is_final(state))) send(from, {.view = view()});
   if (state == MachineState::kExpelled) return;
   // A closing connection can overtake a crashed machine's last datagrams. Its news still counts,
-  // but not its votes and views (see Expulsion::is_quorum), except to make this machine stop.
+  // but not its votes and views (see Views::is_quorum), except to make this machine stop.
   if (datagram.news && state == MachineState::kCrashed) receive_news(from, *datagram.news, now);
   if (datagram.view && datagram.view->removed[self_]) {
     roster_.make_final(self_, MachineState::kExpelled);
@@ -79,7 +79,7 @@ void Gossip::receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time 
   detector_.receive(from, heartbeat, now);
   if (heartbeat.wants_reply) overlay_.owe_reply(from);
   if (!detector_.link_works(from, now)) return;
-  if (heartbeat.view < expulsion_.view()) send_views_after(heartbeat.view, from);
+  if (heartbeat.view < views_.view()) send_views_after(heartbeat.view, from);
   news_.compare(from, heartbeat);
   send_news(from);
 }
@@ -145,12 +145,12 @@ void Gossip::learn_crashes(const MachineSet& crashed, Time now) {
   });
 }
 
-void Gossip::follow_expulsion(Time now) {
-  if (expulsion_.view() == followed_view_) return flood({.ballot = expulsion_.ballot()});
-  followed_view_ = expulsion_.view();
+void Gossip::follow_views(Time now) {
+  if (views_.view() == followed_view_) return flood({.ballot = views_.ballot()});
+  followed_view_ = views_.view();
   flood({.view = view()});  // on the old links, which may lead to the machines that it removes
-  if (!expulsion_.members()[self_]) return roster_.make_final(self_, MachineState::kExpelled);
-  for_each_machine(~(expulsion_.members() | roster_.final()), [&](MachineId machine) {
+  if (!views_.members()[self_]) return roster_.make_final(self_, MachineState::kExpelled);
+  for_each_machine(~(views_.members() | roster_.final()), [&](MachineId machine) {
     roster_.make_final(machine, MachineState::kExpelled);
   });
   review(now);
@@ -186,13 +186,13 @@ void Gossip::wish_end(const WorldEnd& end, Time now) {
 
 // Every machine comes to wish for a world's end, so that is left to the lowest at first.
 void Gossip::propose(Time now) {
-  const bool is_calm = !expulsion_.ballot() && roster_.live() == expulsion_.members() &&
+  const bool is_calm = !views_.ballot() && roster_.live() == views_.members() &&
                        stalls_.involved(roster_.final(), now).none() && roster_.resigned().none();
   if ((is_calm && wishes().empty()) || roster_.has_resigned() || is_expelled()) return;
-  Expulsion::Opinion opinion = roster_.opinion(now);
+  Views::Opinion opinion = roster_.opinion(now);
   opinion.wants_view = !wishes().starts.empty() ||
                        (!wishes().ends.empty() && now - ends_wished_at_ >= opinion.deference);
-  if (expulsion_.tick(opinion, now)) follow_expulsion(now);
+  if (views_.tick(opinion, now)) follow_views(now);
 }
 
 void Gossip::round_trip_completed(MachineId machine, Time now) {
@@ -223,7 +223,7 @@ void Gossip::send_heartbeat(Time now) {
   if (!turn) return;
   Datagram datagram{
       .heartbeat = Heartbeat{.wants_reply = turn->wants_reply, .view = followed_view_},
-      .ballot = expulsion_.ballot(),
+      .ballot = views_.ballot(),
       .progress = owner_.progress};
   detector_.describe(*datagram.heartbeat, turn->to, now);
   news_.describe(*datagram.heartbeat, turn->to);

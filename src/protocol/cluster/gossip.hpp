@@ -39,7 +39,7 @@ class Gossip {
   void send_all_news();
 
   // What this machine wants of the next view. The caller must review them in each that it enters.
-  WorldChanges& wishes() { return expulsion_.wishes; }
+  WorldChanges& wishes() { return views_.wishes; }
   void wish_end(const WorldEnd& end, Time now);
   // Begins a ballot if there is reason to. Each tick does too.
   void propose(Time now);
@@ -65,7 +65,7 @@ class Gossip {
   void receive_from_parted(MachineId from, const Datagram& datagram, Time now);
   void receive_news(MachineId from, const NewsBatch& batch, Time now);
   void learn_crashes(const MachineSet& crashed, Time now);
-  void follow_expulsion(Time now);
+  void follow_views(Time now);
   void review(Time now);
   void send_heartbeat(Time now);
   void transmit(MachineId to, Bytes payload);
@@ -82,7 +82,7 @@ class Gossip {
   Detector detector_;
   Overlay overlay_;
   Stalls stalls_;
-  Expulsion expulsion_;
+  Views views_;
   Roster roster_;
   News news_;
   std::uint32_t followed_view_ = 0;

@@ -122,7 +122,7 @@ void Membership::receive(MachineId from, Bytes payload, Time now) {
 }
 
 // The survivors of a crash may decide a view anew if none of them knows it. So none may learn it
-// from the dead: see Expulsion::is_quorum.
+// from the dead: see Views::is_quorum.
 bool Membership::receive_amendment(MachineId from, Bytes amendment, Time now) {
   Gossip& gossip = parts_->gossip;
   const auto datagram = decode(amendment, parts_->directory);

@@ -6,12 +6,12 @@
 namespace tidelock::protocol::cluster {
 
 Roster::Roster(const Directory& directory, MachineId self, Detector& detector, const Stalls& stalls,
-               const Expulsion& expulsion, Report report)
+               const Views& views, Report report)
     : self_(self),
       expel_after_(directory.start().expel_after),
       detector_(detector),
       stalls_(stalls),
-      expulsion_(expulsion),
+      views_(views),
       report_(std::move(report)),
       states_(directory.machines(), MachineState::kLive),
       final_(states_.size()),
@@ -51,11 +51,11 @@ MachineSet Roster::silent_for(Time age, Time now) const {
 void Roster::review(Time now) {
   const MachineSet out_of_reach = detector_.silent() | stalls_.partners(final_, 0s, now);
   if (out_of_reach.none() && unreachable_.none() && has_majority()) return;
-  if (has_resigned() || !expulsion_.is_quorum(live(), crashed_)) {
+  if (has_resigned() || !views_.is_quorum(live(), crashed_)) {
     majority_since_.reset();
     const MachineSet long_silent =
         silent_for(expel_after_, now) | (detector_.silent() & forsaken_by_);
-    if (long_silent.any() && !expulsion_.is_quorum(~(final_ | long_silent), crashed_)) {
+    if (long_silent.any() && !views_.is_quorum(~(final_ | long_silent), crashed_)) {
       note_resigned(self_);
     }
     if (has_resigned()) {
@@ -77,12 +77,12 @@ MachineSet Roster::suspects(Time now) const {
   return detector_.silent() | stalls_.suspects(~live(), now) | resigned();
 }
 
-Expulsion::Opinion Roster::opinion(Time now) const {
-  Expulsion::Opinion opinion{crashed_, live(), suspects(now), MachineSet(states_.size())};
+Views::Opinion Roster::opinion(Time now) const {
+  Views::Opinion opinion{crashed_, live(), suspects(now), MachineSet(states_.size())};
   // The lowest live machine may see things otherwise, so the others follow in widening waves.
   MachineSet lower = opinion.live - resigned_;
   lower.resize(self_);
-  opinion.deference = static_cast<int>(std::bit_width(lower.count())) * expulsion_.patience();
+  opinion.deference = static_cast<int>(std::bit_width(lower.count())) * views_.patience();
   if (has_majority() && *majority_since_ <= now - opinion.deference - timing::kNewMajorityWait) {
     // The first complaint must wait for the trials, which show the end that is at fault.
     const Time age = std::max(expel_after_, timing::kPairBound) + opinion.deference;

@@ -3,9 +3,9 @@
 
 #include <functional>
 
-#include "protocol/cluster/expulsion.hpp"
 #include "protocol/cluster/membership.hpp"
 #include "protocol/cluster/stalls.hpp"
+#include "protocol/cluster/views.hpp"
 
 namespace tidelock::protocol::cluster {
 
@@ -14,7 +14,7 @@ class Roster {
   using Report = std::function<void(MachineId machine, MachineState state)>;
 
   Roster(const Directory& directory, MachineId self, Detector& detector, const Stalls& stalls,
-         const Expulsion& expulsion, Report report);
+         const Views& views, Report report);
 
   MachineState state(MachineId machine) const { return states_[machine]; }
   const MachineSet& final() const { return final_; }
@@ -37,7 +37,7 @@ class Roster {
   void review(Time now);
 
   MachineSet suspects(Time now) const;
-  Expulsion::Opinion opinion(Time now) const;
+  Views::Opinion opinion(Time now) const;
 
  private:
   MachineSet silent_for(Time age, Time now) const;
@@ -47,7 +47,7 @@ class Roster {
   const Time expel_after_;
   Detector& detector_;
   const Stalls& stalls_;
-  const Expulsion& expulsion_;
+  const Views& views_;
   const Report report_;
   std::vector<MachineState> states_;
   MachineSet final_;

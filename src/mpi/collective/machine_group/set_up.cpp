@@ -21,7 +21,7 @@ Routine set_up_shared_buffer(Exchange& exchange) {
   if (offset == 0) co_return;
 
   std::vector<Rank> ranks(team.size);
-  for (int i = 0; i < team.size; ++i) ranks[i] = exchange.comm().group->world_rank(team.rank(i));
+  for (int i = 0; i < team.size; ++i) ranks[i] = exchange.comm().group->job_rank(team.rank(i));
   std::unique_ptr<SharedBuffer> shared_buffer = SharedBuffer::join(offset, ranks, team.me);
   std::byte joined{shared_buffer != nullptr};
   co_await allreduce(exchange, all_of(), {&joined, 1}, {&joined, 1});

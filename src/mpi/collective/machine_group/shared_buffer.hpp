@@ -62,7 +62,7 @@ class SharedBuffer final : public port::Condition {
   // Whether the last wait is over. Any thread may ask.
   bool holds() const override;
   void before_sleep() override;
-  // The world ranks that it is waiting for.
+  // The job ranks that it is waiting for.
   std::vector<Rank> laggards() const;
   // Call when others may have been waiting for what is now in the shared buffer.
   void wake_sleepers();

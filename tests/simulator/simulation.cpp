@@ -1,11 +1,11 @@
 // Starting the machines, injecting the faults, and waiting for the end.
-#include "simulator/world.hpp"
+#include "simulator/simulation.hpp"
 
 namespace tidelock::simulator {
 
 using Kind = Fault::Kind;
 
-World::World(const Plan& run_plan, Random& chance, Statistics& totals, bool verbose)
+Simulation::Simulation(const Plan& run_plan, Random& chance, Statistics& totals, bool verbose)
     : plan(run_plan),
       random(chance),
       statistics(totals),
@@ -19,7 +19,7 @@ World::World(const Plan& run_plan, Random& chance, Statistics& totals, bool verb
   for (Rank rank = 0; rank < plan.job.machine_of.size(); ++rank) ranks.emplace_back(*this, rank);
 }
 
-void World::run() {
+void Simulation::run() {
   scheduler.trace(
       "{} machines, ranks on [{}], expel after {} s, hold limit {} s, program {}, "
       "loss {}, finish at {:.3f}",
@@ -50,7 +50,7 @@ void World::run() {
   statistics.end_run();
 }
 
-void World::set_window_handler(Rank rank) {
+void Simulation::set_window_handler(Rank rank) {
   Node& node = nodes[plan.job.machine_of[rank]];
   node.run([this, &node, rank] {
     has_window_handler_ = true;
@@ -60,13 +60,13 @@ void World::set_window_handler(Rank rank) {
   });
 }
 
-void World::patrol() {
+void Simulation::patrol() {
   if (plan.waits_are_bounded) locks.check_waits();
   over_ = std::ranges::all_of(nodes, &Node::is_gone);
   scheduler.after(50ms, [this] { patrol(); });
 }
 
-void World::begin(const Fault& fault) {
+void Simulation::begin(const Fault& fault) {
   scheduler.trace("FAULT {}", fault.describe());
   statistics.count("faults");
   network.begin(fault);
@@ -78,7 +78,7 @@ void World::begin(const Fault& fault) {
   });
 }
 
-void World::strike_machine(const Fault& fault, Node& node) {
+void Simulation::strike_machine(const Fault& fault, Node& node) {
   if (fault.is_fatal()) {
     node.crash(fault.kind == Kind::kKill);
   } else if (fault.stops()) {
@@ -92,7 +92,7 @@ void World::strike_machine(const Fault& fault, Node& node) {
   }
 }
 
-void World::strike_rank(const Fault& fault, ModelRank& rank) {
+void Simulation::strike_rank(const Fault& fault, ModelRank& rank) {
   if (fault.kind == Kind::kRankKill) return rank.kill();
   const bool visibly = fault.kind == Kind::kRankPause;
   rank.stop(visibly);

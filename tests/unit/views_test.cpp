@@ -1,6 +1,6 @@
 // Agreement on views, under worse conditions than the simulator's detectors would ever produce:
 // arbitrary opinions, rival proposers, and messages that arrive late, twice or never.
-#include "protocol/cluster/expulsion.hpp"
+#include "protocol/cluster/views.hpp"
 
 #include <gtest/gtest.h>
 
@@ -17,12 +17,12 @@ MachineSet set_of(std::size_t machines, std::initializer_list<MachineId> members
   return set;
 }
 
-TEST(Expulsion, QuorumsShrinkOnlyAsFarAsIsSafe) {
-  const Expulsion four(4, 0);
+TEST(Views, QuorumsShrinkOnlyAsFarAsIsSafe) {
+  const Views four(4, 0);
   EXPECT_TRUE(four.is_quorum(set_of(4, {0, 1, 2}), set_of(4, {})));
   EXPECT_FALSE(four.is_quorum(set_of(4, {0, 1}), set_of(4, {})));
   EXPECT_TRUE(four.is_quorum(set_of(4, {0, 1}), set_of(4, {3})));
-  const Expulsion five(5, 0);
+  const Views five(5, 0);
   // Machines 2, 3 and 4 may have expelled 0 and 1 before two of them crashed.
   EXPECT_FALSE(five.is_quorum(set_of(5, {0, 1}), set_of(5, {3, 4})));
   EXPECT_TRUE(five.is_quorum(set_of(5, {0, 1}), set_of(5, {2, 3, 4})));
@@ -46,7 +46,7 @@ class Chaos {
       dead_.set(id);
     } else if (choice < 10) {
       machine.crashed |= dead_ & (any_set() | any_set());
-    } else if (!machine.expulsion.members()[id]) {
+    } else if (!machine.agreement.members()[id]) {
       return;
     } else if (choice < 25) {
       MachineSet live = (random_() % 2 == 0 ? any_set()
@@ -54,14 +54,14 @@ class Chaos {
                                             : ~side_) -
                         machine.crashed;
       const MachineSet suspects = ~live.set(id);
-      machine.expulsion.wishes.starts.resize(random_() % 2, {.token = sent_.size() + 1});
-      machine.expulsion.tick({machine.crashed, live, suspects, suspects, 0s, choice < 15}, now_);
+      machine.agreement.wishes.starts.resize(random_() % 2, {.token = sent_.size() + 1});
+      machine.agreement.tick({machine.crashed, live, suspects, suspects, 0s, choice < 15}, now_);
     } else if (!sent_.empty()) {
       const std::size_t age = random_() % (choice < 90 ? 4 : sent_.size());
       const Message& message = sent_[sent_.size() - 1 - age % sent_.size()];
       if (side_[message.from] == side_[id]) deliver(machine, message);
     }
-    const Expulsion& state = machine.expulsion;
+    const Views& state = machine.agreement;
     sent_.push_back(
         {id,
          state.ballot(),
@@ -101,7 +101,7 @@ class Chaos {
 
  private:
   struct Machine {
-    Expulsion expulsion;
+    Views agreement;
     MachineSet crashed;
     std::map<std::uint32_t, MachineSet> views;
     std::vector<std::uint64_t> worlds;  // their tokens, in order
@@ -124,14 +124,14 @@ class Chaos {
   MachineSet any_set() { return MachineSet(size_, random_()); }
 
   void deliver(Machine& machine, const Message& message) {
-    if (machine.crashed[message.from] || !machine.expulsion.members()[message.from]) return;
+    if (machine.crashed[message.from] || !machine.agreement.members()[message.from]) return;
     if (message.ballot) {
       machine.crashed |= message.ballot->crashed;
-      machine.expulsion.receive(*message.ballot, any_set() | (side_[message.from] ? ~side_ : side_),
+      machine.agreement.receive(*message.ballot, any_set() | (side_[message.from] ? ~side_ : side_),
                                 now_);
     } else {
       machine.crashed |= message.view.crashed;
-      machine.expulsion.receive(message.view);
+      machine.agreement.receive(message.view);
     }
   }
 
@@ -144,7 +144,7 @@ class Chaos {
   Time now_{};
 };
 
-TEST(Expulsion, LivingMachinesNeverHoldTwoVersionsOfAView) {
+TEST(Views, LivingMachinesNeverHoldTwoVersionsOfAView) {
   int decided = 0;
   int with_worlds = 0;
   for (unsigned seed = 0; seed < 20'000; ++seed) {
@@ -164,11 +164,11 @@ TEST(Expulsion, LivingMachinesNeverHoldTwoVersionsOfAView) {
   EXPECT_GT(with_worlds, 1000);
 }
 
-TEST(Expulsion, AMachineThatIsRemovedHidesNoAmendmentFromThoseThatItTells) {
+TEST(Views, AMachineThatIsRemovedHidesNoAmendmentFromThoseThatItTells) {
   const View view{.number = 5, .removed = set_of(5, {4}), .amendments = 2};
-  Expulsion removed(5, 4);
+  Views removed(5, 4);
   ASSERT_TRUE(removed.receive(view));
-  Expulsion lagging(5, 3);
+  Views lagging(5, 3);
   EXPECT_FALSE(lagging.receive(View{removed.view(), ~removed.members(), {}, removed.amendments()}));
 }
 

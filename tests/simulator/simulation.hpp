@@ -12,13 +12,13 @@
 
 namespace tidelock::simulator {
 
-class World {
+class Simulation {
  public:
   static constexpr Time kSuspensionSkew = 300ms;
 
-  World(const Plan& run_plan, Random& chance, Statistics& totals, bool verbose);
+  Simulation(const Plan& run_plan, Random& chance, Statistics& totals, bool verbose);
   // An engine that goes shuts its gates, and must find nobody running there.
-  ~World() {
+  ~Simulation() {
     for (ModelRank& rank : ranks) rank.vanish();
     nodes.clear();
   }

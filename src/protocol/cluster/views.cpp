@@ -1,11 +1,11 @@
 // Proposing, voting and deciding.
-#include "protocol/cluster/expulsion.hpp"
+#include "protocol/cluster/views.hpp"
 
 namespace tidelock::protocol::cluster {
 
 constexpr int kMostBackOff = 3;
 
-Expulsion::Expulsion(std::size_t machines, MachineId self)
+Views::Views(std::size_t machines, MachineId self)
     : self_(self),
       patience_(machines <= 32 ? timing::kBallotPatience : 4 * timing::kBallotPatience),
       members_(~MachineSet(machines)) {}
@@ -16,14 +16,14 @@ Expulsion::Expulsion(std::size_t machines, MachineId self)
 //   disjoint, for each would hold a machine that voted after one of the other's voters had died.
 // - Every member that has not crashed. None of them knows another decision, and none will learn
 //   one, because they have stopped listening to the dead.
-bool Expulsion::is_quorum(const MachineSet& voters, const MachineSet& crashed) const {
+bool Views::is_quorum(const MachineSet& voters, const MachineSet& crashed) const {
   const std::size_t votes = (voters & members_).count();
   return 2 * votes > members_.count() ||
          (2 * votes == members_.count() && crashed.intersects(members_)) ||
          (members_ - crashed).is_subset_of(voters);
 }
 
-bool Expulsion::receive(const ViewProposal& ballot, const MachineSet& suspects, Time now) {
+bool Views::receive(const ViewProposal& ballot, const MachineSet& suspects, Time now) {
   if (ballot.view != view_) return false;
   const auto stage = [](const ViewProposal& b) { return std::pair(b.number, b.accepting); };
   if (!ballot_ || stage(ballot) > stage(*ballot_)) {
@@ -37,7 +37,7 @@ bool Expulsion::receive(const ViewProposal& ballot, const MachineSet& suspects, 
   return advance(now);
 }
 
-bool Expulsion::receive(const View& view) {
+bool Views::receive(const View& view) {
   const bool is_next = view.amendments == amendments_ + (view.changes.empty() ? 0 : 1);
   if (view.number <= view_ || (!is_next && !view.removed[self_])) return false;
   enter(view.number, members_ - view.removed, view.changes);
@@ -45,7 +45,7 @@ bool Expulsion::receive(const View& view) {
   return true;
 }
 
-bool Expulsion::tick(const Opinion& opinion, Time now) {
+bool Views::tick(const Opinion& opinion, Time now) {
   // Rival proposers cost time, never safety.
   if (!is_quorum(opinion.live, opinion.crashed)) return false;
   const bool is_first = opinion.deference == 0s;
@@ -71,7 +71,7 @@ bool Expulsion::tick(const Opinion& opinion, Time now) {
   return true;
 }
 
-void Expulsion::vote(ViewProposal ballot, const MachineSet& suspects, Time now) {
+void Views::vote(ViewProposal ballot, const MachineSet& suspects, Time now) {
   ballot_ = std::move(ballot);
   ballot_->voters.set(self_);
   voted_at_ = now;
@@ -88,7 +88,7 @@ void Expulsion::vote(ViewProposal ballot, const MachineSet& suspects, Time now) 
 
 // A value that may have been decided comes first. Otherwise any voter can spare a machine, and add
 // its wishes.
-void Expulsion::merge(std::uint64_t prior, const MachineSet& value, const WorldChanges& changes) {
+void Views::merge(std::uint64_t prior, const MachineSet& value, const WorldChanges& changes) {
   if (prior > ballot_->prior) {
     ballot_->prior = prior;
     ballot_->value = value;
@@ -99,7 +99,7 @@ void Expulsion::merge(std::uint64_t prior, const MachineSet& value, const WorldC
   }
 }
 
-bool Expulsion::advance(Time now) {
+bool Views::advance(Time now) {
   if (!is_quorum(ballot_->voters, ballot_->crashed)) return false;
   if (ballot_->accepting) {
     if (ballot_->value.none() && ballot_->changes.empty()) rest_until_ = now + patience_;
@@ -116,7 +116,7 @@ bool Expulsion::advance(Time now) {
   return true;
 }
 
-void Expulsion::enter(std::uint32_t view, MachineSet members, WorldChanges changes) {
+void Views::enter(std::uint32_t view, MachineSet members, WorldChanges changes) {
   view_ = view;
   members_ = std::move(members);
   changes_ = std::move(changes);

@@ -8,7 +8,7 @@
 
 namespace tidelock::protocol::cluster {
 
-class Expulsion {
+class Views {
  public:
   // What this machine believes at the moment.
   struct Opinion {
@@ -20,7 +20,7 @@ class Expulsion {
     bool wants_view = false;  // for its wishes
   };
 
-  Expulsion(std::size_t machines, MachineId self);
+  Views(std::size_t machines, MachineId self);
 
   // The caller must have stopped listening to the machines in ballot.crashed. These return whether
   // this machine has cast a vote or entered a view, which is worth passing on at once.
