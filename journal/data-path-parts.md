@@ -1,6 +1,6 @@
 # The data path in parts
 
-**Problem.** `DataPath` was one class over seven files, with 90 methods that could all reach every table and five levels of locks. Within one hour, later worlds, `MPI_Win_lock_all`'s new records and disk checkpoints each had to edit its header, and each change rebuilt the engine and the simulator.
+**Problem.** `DataPath` was one class over seven files, with 90 methods that could all reach every table and five levels of locks. Later worlds, `MPI_Win_lock_all`'s new records and disk checkpoints each had to edit its header, and each change rebuilt the engine and the simulator.
 
 | Option | Why not, or why |
 |---|---|
