@@ -27,6 +27,21 @@ A third machine's long pause thus refuses a change that was safe, until the rank
 
 ## Left as limits
 
-A missing file has no bytes to lock, and NFS keeps a folder's lock to one machine. The close of a revoked file may wait for nobody. Bytes that the program has locked cannot be locked again.
+A late change is ordered only if its writer holds a lock in the kernel that the next holder meets, and has confirmed the window's lock inside it. Each of these lacks one of the two. Those with a test are expected to fail.
+
+| Change | Why it stays | Test |
+|---|---|---|
+| Under a program's lock to the end of the file | Every byte that could stand for those is locked too. A second file needs a writable folder, and a name that all jobs find | `late_change-within_endless_lockf` |
+| A creation in a folder that cannot be read | There is nothing to open and lock | `late_change-create` |
+| The deletion at a revoked close, by a rank with no lock | It may wait for nobody, so it cannot ask the holder. Never deleting would leave a file behind at each recovery | `late_change-group_revoked` |
+| The part of a rank that has as strong a lock of its own | Nothing says which lock guards which bytes. Turns for all would end parallel writes, and let one lost lock refuse every rank's | `late_change-group_own_lock` |
+| A shared holder that was cut off from its target alone | It sees just what `saved_after_loss` sees, which must write | `cut_sharer-pair` |
+| Under `MPI_Win_lock_all`, with half of the machines cut off | It sees just what the survivors of the other half's loss see | None |
+| A nonblocking collective read, at a rank with no lock | It cannot wait while input is handled. It changes no file | None |
+
+## Bytes under a program's finite lock
+
+They cannot be locked again, so a paused writer's change there landed after the next holder's. Whoever leaves bytes out now locks one far byte in their place, and so meets the others that do.
+That orders writes under different locks of programs too, which costs only time. `late_change-within_lockf` tests it.
 
 **Tests.** In `files/`: `late_change-group_iwrite`, `guarded_iwrite`, `frozen_sharer`, `cut_sharer`, `refused_sharer`.

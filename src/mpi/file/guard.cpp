@@ -29,6 +29,10 @@ constexpr std::int64_t kFirstClaim = Walk::kBeyond + kFarBytes;
 constexpr ByteSpan kPastClaims{kFirstClaim + Walk::kBeyond / 2,
                                kFirstClaim + Walk::kBeyond / 2 + 1};
 
+// Stands for whatever bytes a holder leaves out, so that those who pass a program's lock take
+// turns.
+constexpr ByteSpan kLeftOut{Walk::kBeyond, Walk::kBeyond + 1};
+
 struct flock lock_of(int type, ByteSpan bytes) {
   struct flock lock {};
   lock.l_type = static_cast<short>(type);
@@ -142,6 +146,7 @@ Guard::Attempt set_lock_around(int fd, int type, ByteSpan bytes, Guard::Need nee
       return {kBehindProgram, lock->l_pid, lock->l_start, lock->l_len};
     }
     const ByteSpan left_out = overlap(*lock, part);
+    if (need == Guard::Need::kIfPossible && part.begin < Walk::kBeyond) rest.push_back(kLeftOut);
     rest.push_back({part.begin, left_out.begin});
     rest.push_back({left_out.end, part.end});
   }

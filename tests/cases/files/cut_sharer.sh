@@ -1,6 +1,7 @@
 #!/bin/sh
 # As frozen_sharer.c, but the holder's host is cut off. Rank 1's shared lock on rank 2 passes to rank 0, which writes a record.
 # Rank 2's machine crashes, and the cut heals. Rank 1's write must be refused until it has unlocked.
+# With "pair" the holder is cut off from rank 2 alone.
 . "$(dirname "$0")/../lib/hosts.sh"
 cat > model.c <<'END'
 #include <mpi-ext.h>
@@ -45,7 +46,8 @@ int main(void) {
 END
 "$BIN/mpicc" model.c -o model || exit 2
 make_hosts 4; start_job 40 -n 4 ./model
-drop_both_ways 2 ''; touch cut
+if [ "$2" = pair ]; then drop 2 'ip saddr 10.99.0.3'; drop 3 'ip saddr 10.99.0.2'; else drop_both_ways 2 ''; fi
+touch cut
 for _ in $(seq 200); do [ -e crashed ] && break; sleep 0.1; done
 heal; wait
 [ "$(cat record)" = 01 ]; ok=$((!$?))

@@ -124,6 +124,13 @@ static void change_with_mate(MPI_File* file) {
   } else if (is("group_close")) {
     if (rank == kHolder) raise(SIGSTOP);
     MPI_File_close(file);
+  } else if (is("group_own_lock")) {
+    if (rank == kMate) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kNext, 0, win), stop_if_due();
+    MPI_File_write_at_all(*file, 32L * rank, half, 32, MPI_BYTE, MPI_STATUS_IGNORE);
+    if (rank == kMate) MPI_Win_unlock(kNext, win);
+  } else if (is("group_revoked")) {
+    MPIX_Comm_revoke(pair);
+    MPI_File_close(file);
   } else if (creates()) {
     *file = open_on(pair, kNew);
   } else {
@@ -172,7 +179,8 @@ static int is_next_holders(void) {
 
 static int play(void) {
   const int changes = rank == kHolder || (rank == kMate && (is_joint() || has_second_holder()));
-  const int deletes = is("group_close") || is("new_file") ? MPI_MODE_DELETE_ON_CLOSE : 0;
+  const int deletes =
+      is("group_close") || is("group_revoked") || is("new_file") ? MPI_MODE_DELETE_ON_CLOSE : 0;
   const int shared = is("second_writer") || is("group_resize");
   int ok = 1, own = -1, done = 0;
   MPI_File file = MPI_FILE_NULL;
@@ -180,6 +188,10 @@ static int play(void) {
   if (rank == kHolder && is("beside_lockf")) {
     own = open(scene, O_RDWR);
     ok = lseek(own, 8, SEEK_SET) == 8 && lockf(own, F_LOCK, 8) == 0;
+  }
+  if (rank == kHolder && (is("within_lockf") || is("within_endless_lockf"))) {
+    own = open(scene, O_RDWR);
+    ok = lockf(own, F_LOCK, is("within_lockf") ? kBytes : 0) == 0;
   }
   if (rank == kHolder || (changes && locks_all()))
     lock(shared ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE);
