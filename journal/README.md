@@ -142,6 +142,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [strictness-of-changed-tests](strictness-of-changed-tests.md) | Tests that changed with the later fixes |
 | [checks/languages](checks/languages.md) | Trials of logs at an abort, Python's endings, freed receives and `mpifort`'s check |
 | [checks/launcher](checks/launcher.md) | Trials of host lists, Slurm's steps, exit statuses and leftovers |
+| [checks/reports-and-files](checks/reports-and-files.md) | Trials of report digests, programs' file locks and late file changes |
 | [layout-review](layout-review.md) | The source, read as a stranger would |
 | [layers](layers.md) | Making the library's folders depend one way |
 | [names](names.md) | Old names and their replacements |
