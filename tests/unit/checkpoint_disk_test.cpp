@@ -192,14 +192,17 @@ TEST(CheckpointFolders, WriteTheSaveThatWasOrderedWhileLaterOnesGoOnInMemory) {
     job.disk_is_stuck = true;
     const ModelCall& sync = job.sync(3);
     job.run();
-    for (std::int64_t step = 2; step < 5; ++step, job.pass_time(1s)) {
+    for (std::int64_t step = 2; step < 5; ++step) {
       Contents bytes = job.all_at(seed % 2 == 0 ? 1 : step)[0];
       bytes[1000 * step] = std::byte{0};
+      if (seed % 3 == 0) std::ranges::fill(bytes, std::byte(step));
       ASSERT_EQ(job.finish(job.call(Task::kSave, {0}, {bytes}, step)), Outcome::kDone);
       const ModelCall& restore = job.restore(2);
       ASSERT_EQ(job.finish(restore), Outcome::kDone);
       ASSERT_TRUE(restore.members[0].window->bytes == bytes);
     }
+    job.run();
+    job.pass_time(timing::kBlocksKeptFor);
     job.run();
     ASSERT_LE(job.memory(), 3 * job.bytes());
     ASSERT_EQ(sync.outcome, Outcome::kNone);
@@ -207,6 +210,33 @@ TEST(CheckpointFolders, WriteTheSaveThatWasOrderedWhileLaterOnesGoOnInMemory) {
     while (read_contents(site.folder).catalog.value().entries.empty()) ASSERT_TRUE(job.step());
     ASSERT_EQ(site.step_after_power_cut(), 1);
     ASSERT_EQ(job.finish(sync), Outcome::kDone);
+  }
+}
+
+// So packs are shared, and some saves are committed while the parts of others are still coming.
+TEST(CheckpointFolders, HoldManyNamesThatAreWrittenAtOnce) {
+  for (int seed = 0; seed < 150; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    constexpr MachineId kMachines = 6;
+    Site site(seed, kMachines);
+    Story& job = site.job;
+    const std::array names{Name::of("a"), Name::of("b"), Name::of("c"), Name::of("d")};
+    for (std::int64_t step = 1; step <= 3; ++step) {
+      for (const Name& name : names) {
+        job.name = name;
+        const ModelCall& save = job.save(step, static_cast<Rank>(job.below(kMachines)));
+        while (save.outcome == Outcome::kNone) ASSERT_TRUE(job.step());
+        if (job.below(3) == 0) job.pass_time(timing::kWriteEvery);
+      }
+    }
+    job.close();
+    job.run(seed);
+    if (seed % 2 == 0) job.crash(static_cast<MachineId>(job.below(kMachines)));
+    site.close();
+    for (const Name& name : names) {
+      job.name = name;
+      ASSERT_EQ(site.step_after_power_cut(), 3);
+    }
   }
 }
 

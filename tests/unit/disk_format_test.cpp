@@ -183,6 +183,27 @@ TEST(DiskFormat, KeepsADamagedCopyOfTheCatalogWhenItIsReplaced) {
   EXPECT_TRUE(files.nodes.at("damaged-catalog-2-0")->bytes == damaged);
 }
 
+// The first job died between its two renames. The second can neither read the later copy, nor
+// write.
+TEST(DiskFormat, KeepsThePacksOfACopyOfTheCatalogThatItCouldNotRead) {
+  ModelFiles files;
+  Author first(files, 1);
+  first.store({{Name::of("a"), {Data(9, std::byte{1})}}});
+  const auto earlier = files.nodes.at("catalog-2");
+  const Checkpoints later{{Name::of("a"), {Data(9, std::byte{2})}}};
+  first.store(later);
+  files.nodes["catalog-2"] = earlier;
+  Author second(files, 2);
+  files.on_operation = [](const std::string& name) {
+    if (name.ends_with("catalog-1")) throw FileError(name, name == "catalog-1" ? EIO : ENOENT);
+  };
+  files.nodes.erase("writer-1-0");
+  EXPECT_THROW(second.writer.commit({}), FileError);
+  second.sweep();
+  files.on_operation = nullptr;
+  EXPECT_TRUE(read_all(files) == later);
+}
+
 TEST(DiskFormat, TellsALaterVersionFromDamage) {
   ModelFiles files;
   Author(files, 1).writer.open();

@@ -79,6 +79,7 @@ void CatalogWriter::open() {
   for (const auto& [name, error] : contents.errors) {
     warnings_.push_back(formatted("{}, but the other copy is whole", error.what()));
     if (error.code() == FileError::kDamaged) damaged_ = name;
+    has_unread_copy_ = error.code() != FileError::kDamaged && error.code() != ENOENT;
   }
   catalog_ = std::move(contents.catalog);
   in_both_ = contents.in_both;
@@ -127,6 +128,7 @@ void CatalogWriter::replace(Catalog next) {
   for (const char* copy : kCatalogNames) files_.rename(draft_of(copy), copy);
   files_.sync_names();
   in_both_ = true;
+  has_unread_copy_ = false;
   listed_ = next.packs();
   catalog_ = std::move(next);
 }
@@ -138,7 +140,7 @@ void CatalogWriter::sweep(const std::function<bool(const PackId&)>& is_spent) {
     // Without a catalog, it knows only that it has listed none of its own.
     const bool unwanted = pack->tenure == tenure_
                               ? pack->source == PackId::kRepacked || is_spent(*pack)
-                              : pack->tenure < tenure_ && catalog() != nullptr;
+                              : pack->tenure < tenure_ && catalog() != nullptr && !has_unread_copy_;
     if (unwanted) files_.remove(name);
   }
 }

@@ -55,6 +55,7 @@ class CatalogWriter {
   std::optional<Catalog> catalog_;
   bool in_both_ = false;                // each copy is catalog_, and is synced
   std::set<PackId> listed_;             // by any catalog that a power cut might leave
+  bool has_unread_copy_ = false;        // which may be whole, and list other packs
   std::optional<std::string> damaged_;  // a copy that is to be kept aside before it is replaced
   std::vector<std::string> warnings_;
   std::uint32_t repacked_ = 0;
