@@ -101,6 +101,13 @@ def test_an_expulsion(busy_job):
     job.finish(RANKS - expelled)
 
 
+def test_a_crash_while_checkpoints_are_written(busy_job, tmp_path):
+    job = busy_job(options=["--checkpoint-dir", tmp_path / "saves"])
+    job.watch_until(lambda: any((tmp_path / "saves").glob("pack-*")))
+    job.strike("crash", VICTIM)
+    job.finish(RANKS - len(job.ranks_struck("crash", VICTIM)))
+
+
 def test_lost_connections(busy_job, network):
     net = network(3)
     job = busy_job(net=net)
