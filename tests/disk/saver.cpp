@@ -117,8 +117,12 @@ int main(int argc, char** argv) {
   CHECK_MPI(MPI_Comm_rank(group, &member));
   zeros = static_cast<std::size_t>(number("zeros", 0));
   size = member == 2 ? 0 : zeros + static_cast<std::size_t>(number("bytes", 3000)) + member;
-  CHECK_MPI(
-      MPI_Win_allocate(static_cast<MPI_Aint>(size), 1, MPI_INFO_NULL, group, &cells, &window));
+  const auto bytes = static_cast<MPI_Aint>(size);
+  std::vector<unsigned char> own(number("create", 0) != 0 ? size : 0);
+  cells = own.data();
+  CHECK_MPI(number("create", 0) != 0
+                ? MPI_Win_create(cells, bytes, 1, MPI_INFO_NULL, group, &window)
+                : MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, group, &cells, &window));
   if (option("errors", "return") != "fatal") MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
   announce_ready();
   for (int i = 1; i < argc; ++i) {

@@ -139,8 +139,10 @@ void FolderClaim::await_first_machine() {
   const Time last =
       plan_.self ? read_clock() + patience + from_seconds(plan_.limits.expel_after_s) : Time::max();
   bool seen = false;
-  for (Time deadline = read_clock() + patience; read_clock() < deadline;
+  // The last look starts after the deadline, since this process may have been held up until then.
+  for (Time looked_at = read_clock(), deadline = looked_at + patience; looked_at < deadline;
        std::this_thread::sleep_for(kLookEvery)) {
+    looked_at = read_clock();
     if (folder_ == nullptr && !std::filesystem::exists(plan_.checkpoint_dir)) continue;
     if (folder_ == nullptr) folder_ = new engine::Folder(plan_.checkpoint_dir);
     const Strings names = folder_->list();

@@ -106,8 +106,13 @@ class MachineSupervisor final : public engine::Supervisor {
   }
 
   void finish(const protocol::Verdict& verdict) {
-    send_events();
     Json outcome = events_.outcome(verdict);
+    if (disk_ != nullptr && disk_->unwritten > 0 && !outcome.at("expelled")) {
+      events_.checkpoint_event(
+          {.trouble = "the job ended before the last save of a checkpoint was known to be in " +
+                      plan_.checkpoint_dir});
+    }
+    send_events();
     if (const auto& late = ranks_.late_exit()) {
       outcome["flaw"] = {{"status", late->status}, {"reason", late->reason}};
     }
