@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from harness.faults import Job
 from harness.process import eventually
 
 
@@ -71,3 +72,36 @@ def test_a_job_that_has_finalized_writes_every_name_although_a_machine_crashes(
     gate.unlink()
     assert job.finish().returncode == 0
     assert folder.steps() == {"a": 2, "b": 3, "c": 4}
+
+
+@pytest.mark.parametrize("number", [signal.SIGCONT, signal.SIGSTOP])
+def test_a_job_keeps_the_folder_when_its_command_is_run_again_on_a_lost_host(
+    folder, network, mpi, number
+):
+    """The new share is to have the same ports as the job that lives on."""
+    net = network(3)
+    job = Job(
+        mpi, "disk/saver", "groups=3", "loop:m", **folder.settings(net=net, ranks=3, machines=3)
+    )
+    eventually(lambda: all(f"m{group} synced" in job.output for group in range(3)))
+    job.processes[0].kill()
+    job.processes[1].wait_for("crashed")
+    for process in job.processes[1:]:
+        process.signal_all(number)
+    options = ["--checkpoint-dir", folder.path, "--start-timeout", "3"]
+    again = net.start_host(mpi, 0, "disk/saver", "groups=3", "loop:m", ranks=3, options=options)
+    assert "is in use" in again.wait(check=False).stderr
+    for process in job.processes[1:]:
+        process.signal_all(signal.SIGCONT)
+    before = folder.steps()["m1"]
+    eventually(lambda: folder.steps()["m1"] > before + 6)
+
+
+def test_the_same_shares_get_the_folder_at_once_from_a_job_that_was_killed(folder, network):
+    net = network(3)
+    job = folder.session(net=net, ranks=3)
+    job.ask("save:1:a", "sync:a")
+    job.kill()
+    later = folder.session(net=net, ranks=3)
+    assert later.ask("restore:a") == ["1"]
+    assert later.finish().returncode == 0 and "tidelock:" not in later.output

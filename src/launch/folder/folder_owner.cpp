@@ -69,7 +69,8 @@ Sign sign_from_lock(const Owner& owner, const engine::Folder& folder, const std:
 // One connection to an engine's port. A suspended engine accepts it, and then says nothing.
 class Knock {
  public:
-  explicit Knock(Address address) {
+  // `if_mute` is the sign that such a port gives.
+  Knock(Address address, Sign if_mute) : if_mute_(if_mute) {
     try {
       socket_ = start_connecting(address);
     } catch (const std::system_error& error) {
@@ -84,7 +85,7 @@ class Knock {
     if (!std::exchange(connected_, true)) {
       const std::string_view hello = engine::kAdminGreeting;
       if (send(socket_.get(), hello.data(), hello.size(), MSG_NOSIGNAL) < 0) return end(errno);
-      sign_ = Sign::kAlive;
+      sign_ = if_mute_;
       return;
     }
     std::array<char, Cipher::kGreetingBytes> more{};
@@ -92,7 +93,7 @@ class Knock {
     if (count <= 0) return end(0);
     greeting_.append(more.data(), count);
     if (greeting_.size() < more.size()) return;
-    if (Cipher::key_tag_in(greeting_) != owner.key_tag) sign_ = Sign::kDead;
+    sign_ = Cipher::key_tag_in(greeting_) == owner.key_tag ? Sign::kAlive : Sign::kDead;
     socket_.reset();
   }
 
@@ -102,18 +103,24 @@ class Knock {
     socket_.reset();
   }
 
+  Sign if_mute_;
   Fd socket_;
   Sign sign_ = Sign::kSilent;
   bool connected_ = false;
   std::string greeting_;
 };
 
-Sign sign_from_ports(const Owner& owner, const Plan& plan) {
-  std::set<std::string> own;  // ports that this job has, so that the other has them no longer
+// A port that this job has is the other's no longer. But a share knows that only of its own. At the
+// rest of its job's ports, a share that waits is as mute as a suspended engine, so the lock
+// decides.
+Sign sign_from_ports(const Owner& owner, const Plan& plan, bool is_locked) {
+  std::set<std::string> own;
   for (const Host& host : plan.hosts) own.insert(to_string(host.address));
   std::vector<Knock> knocks;
   for (const Address address : owner.addresses) {
-    if (!own.contains(to_string(address))) knocks.emplace_back(address);
+    const bool is_own = own.contains(to_string(address));
+    if (is_own && (!plan.self || to_string(address) == to_string(plan.hosts[0].address))) continue;
+    knocks.emplace_back(address, is_own && !is_locked ? Sign::kDead : Sign::kAlive);
   }
   for (const Time deadline = read_clock() + kLook; read_clock() < deadline;) {
     std::vector<pollfd> wishes(knocks.size());
@@ -157,8 +164,8 @@ void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::str
   for (Time alive_at = began;; std::this_thread::sleep_for(kLook / 10)) {
     const std::optional<Owner> owner = read_owner(plan, folder, name);
     if (!owner) return;
-    const Sign sign = owner->addresses.empty() ? sign_from_lock(*owner, folder, name)
-                                               : sign_from_ports(*owner, plan);
+    Sign sign = sign_from_lock(*owner, folder, name);
+    if (!owner->addresses.empty()) sign = sign_from_ports(*owner, plan, sign == Sign::kAlive);
     const Time now = read_clock();
     if (sign == Sign::kAlive) alive_at = now;
     if (sign == Sign::kDead) return;
