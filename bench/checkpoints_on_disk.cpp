@@ -82,7 +82,7 @@ int main(int argc, char** argv) {
   std::vector<double> ours;
   for (MPI_Count round = 0; round < kRounds; ++round) {
     const std::string name = "round " + std::to_string(round);
-    const std::string path = folder + "/plain " + name + " of " + std::to_string(me);
+    const std::string path = folder + "/plain-" + std::to_string(round * 1'000'000 + me);
     std::mt19937_64 random(round * 1'000'000 + me);
     std::ranges::generate(words, random);
     if (me == 0) empty_cache(folder);
