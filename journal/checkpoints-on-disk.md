@@ -83,6 +83,9 @@ They found one fault at their first run: a restore that was abandoned just after
 | Successors do not count unwritten names | 2 |
 | An expelled cataloguer answers | 2 |
 
+A tester (a model) then found three faults outside that logic, which `tests/disk/test_interruptions.py` now covers. A share under `--self` took all its job's ports for its own, so running the command again on a lost host took the folder from the living job.
+A machine that was held up for a second while the folder was claimed refused the job. And an abort left a save unwritten without a word.
+
 ## What is left
 
 - `MPIX_Win_icheckpoint`, named failure domains, copies on empty machines, and the ensemble's use of a folder.
