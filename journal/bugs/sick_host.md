@@ -44,10 +44,18 @@ Four hosts as network namespaces, `--expel-after 5`, one run each unless stated,
 | 40% loss | Not expelled in 45 s. The healthy ranks had done their epochs in 3.3 s | The same |
 | 16 kbit/s from a queue of 2 s | 10 | 11 |
 
+## A host that is only busy
+
+At first, bytes excused only the link that carried them. In `cases/network/busy_host`, three hosts write to a fourth through 2 Mbit/s with a queue of 3 s, and a fifth makes short epochs there.
+That one's link carries nothing and its answers are late, so the healthy target was expelled, and its window lost. Queues of 1 and 1.5 s did no harm in single runs.
+
+Now a machine adds up the bytes of its links whose waits have outlasted a lease. While those pass 64 KiB/s, its frames say so, and late answers on any of its links are excused.
+Counting all its bytes would let a busy target excuse a sick peer for ever. Using the mark of a crowded machine would bring in relays, and its excuse ends after 20 s. Neither was built.
+[The check](../checks/locks.md) has the counts.
+
 ## What is left
 
 - A host that loses 40% of its packets does carry epochs, a few each second, and whoever waits for its ranks goes at their pace. Naming it as slow is another job.
-- A host whose own bulk transfer keeps a network queue over 0.85 s for 8 s is taken for sick on its other links. It does hang their users.
 - A link thinner than 4 KiB/s now counts as stuck. The old limit was 0.5 KiB/s.
 - The simulator's frames are tiny, so only unit tests and real cases cover the rules about bytes.
 - The time to expel a lossy host has a long tail: in 250 seeds on 12 machines the mean was 13.1 s and the most 46 s. The two longest of the first 25 had 50% loss and 90% loss. A test of the mean over 25 seeds therefore failed when a change to the model shifted them (15.16 s against 15). It now takes 100 seeds, with the same limit. Over 250 seeds, that change had moved the mean from 12.85 to 13.09 s.

@@ -40,7 +40,9 @@ Time ModelRank::nested_for() const {
 // The hold limit overtakes an intent too. A deadlock that follows lasts until it strikes again.
 bool ModelRank::holds_up_other_kind() const {
   if (!is_running() || !blocked_since_ || intent_.intent() == Intent::kNone) return false;
-  const bool limit_can_strike = simulation_.plan.job.hold_limit < simulation_.scheduler.now();
+  const Time limit = simulation_.plan.job.hold_limit;
+  const Time now = simulation_.scheduler.now();
+  const bool limit_can_strike = limit < now && now - *blocked_since_ <= 2 * limit;
   return awaits_slow_first_dial() || (intent_.is_overtaken() && limit_can_strike);
 }
 

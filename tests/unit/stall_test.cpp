@@ -66,7 +66,8 @@ TEST(Stall, IsRestartedByBytesThatMoveButNotByProbes) {
     Dialer dialer;
     link.probe_at_once({1s, 1s});
     for (Time now = 1s; now < 9s; now += 20ms) {
-      dialer.watch_traffic(link, now, [&] { return 1'000'000 + bytes_a_second * now / 1s; });
+      PathLoad path;
+      dialer.watch_traffic(link, path, now, [&] { return 1'000'000 + bytes_a_second * now / 1s; });
     }
     return link.stalled_since();
   };

@@ -77,5 +77,17 @@ TEST(StuckClock, IsStoppedByOneAnswerAfterALongWaitThatBytesExplain) {
   EXPECT_FALSE(clock.since());
 }
 
+TEST(PathLoad, IsFullOnlyWhileBulkMoves) {
+  PathLoad trickle;
+  PathLoad bulk;
+  for (Time now = 250ms; now <= 60s; now += 250ms) {
+    trickle.carried(10'000, now);
+    bulk.carried(50'000, now);
+    EXPECT_FALSE(trickle.is_full(now));
+    EXPECT_TRUE(bulk.is_full(now) || now < 1s);
+  }
+  EXPECT_FALSE(bulk.is_full(63s));
+}
+
 }  // namespace
 }  // namespace tidelock::protocol

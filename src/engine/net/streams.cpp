@@ -145,7 +145,7 @@ void Streams::dial_if_due(LinkId id, Dialer& dialer) {
     const Time now = machine_.clock().now().running;
     const auto carried = [&] { return transport_.health(id).carried; };
     if (connected && !link.stuck_since()) connector_.take_dials(id);
-    if (connected) dialer.watch_traffic(link, now, std::ref(carried));
+    if (connected) dialer.watch_traffic(link, path_load_, now, std::ref(carried));
     dial_number = dialer.dial_if_due(link, connected, is_live, now, std::ref(path));
   });
   if (dial_number) connector_.dial(id, *dial_number);

@@ -50,6 +50,7 @@ class Streams {
   Connector connector_;
   std::map<LinkId, protocol::Dialer> dialers_;
   std::set<LinkId> direct_;  // whose latest connection passes no relay
+  protocol::PathLoad path_load_;
   Time tried_at_ = protocol::kLongAgo;
   std::vector<std::array<Fd, 2>> lifelines_;  // by machine: theirs, and ours
   Time lifelines_checked_at_ = protocol::kLongAgo;

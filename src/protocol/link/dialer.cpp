@@ -40,14 +40,16 @@ bool Dialer::waits_behind_back_off(const Link& link, Time now, const std::functi
   return path() == Path::kBackedOff;
 }
 
-void Dialer::watch_traffic(Link& link, Time now, const std::function<std::uint64_t()>& carried) {
+void Dialer::watch_traffic(Link& link, PathLoad& path, Time now,
+                           const std::function<std::uint64_t()>& carried) {
   constexpr std::uint64_t kMoreThanProbes = 4096;
+  link.announce_full_path(path.is_full(now));
   const std::optional<Time> stalled_since = link.stalled_since();
   if (!stalled_since || now - looked_at_ < timing::kProbeEvery / 4) return;
   const bool is_first = std::exchange(looked_at_, now) < std::max(*stalled_since, adopted_at_);
   const std::uint64_t bytes = carried();
   if (!is_first && bytes - carried_ < kMoreThanProbes) return;
-  if (!is_first) link.moved(bytes - carried_, now);
+  if (!is_first) link.moved(bytes - carried_, now, path);
   carried_ = bytes;
 }
 

@@ -28,8 +28,10 @@ class Dialer {
   std::optional<std::uint64_t> dial_if_due(const Link& link, bool connected, bool peer_live,
                                            Time now, const std::function<Path()>& path);
   // A probe may be waiting behind other bytes, and work is no fault. So a link is not stalled while
-  // the bytes that its connection has `carried` keep growing.
-  void watch_traffic(Link& link, Time now, const std::function<std::uint64_t()>& carried);
+  // the bytes that its connection has `carried` keep growing. They may also fill the machine's
+  // `path`, which makes its other links late.
+  void watch_traffic(Link& link, PathLoad& path, Time now,
+                     const std::function<std::uint64_t()>& carried);
   // Whether a new connection, dialled by `from`, is to carry the link. Both ends choose alike.
   bool adopt(std::uint64_t dial_number, MachineId from, bool connected, Time now);
 

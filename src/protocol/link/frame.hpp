@@ -17,7 +17,8 @@ struct FrameHeader {
   std::uint8_t crowded = 0;  // the sender would rather have short frames by way of a relay
   std::uint8_t hears_datagrams = 0;  // some of the receiver's have reached the sender lately
   std::uint16_t datagram_port = 0;   // where the sender takes them, if anywhere
-  std::uint16_t has_end = 0;         // some record of the frame is an End
+  std::uint8_t has_end = 0;          // some record of the frame is an End
+  std::uint8_t path_is_full = 0;     // the sender's, so its answers are late from work
 };
 static_assert(sizeof(FrameHeader) == 48);
 

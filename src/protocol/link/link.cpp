@@ -31,7 +31,8 @@ void Link::seal(Now now) {
                      .promise = !withholding_,
                      .probe = asks,
                      .crowded = crowded_,
-                     .has_end = std::exchange(end_unsealed_, false)};
+                     .has_end = std::exchange(end_unsealed_, false),
+                     .path_is_full = path_is_full_};
   bypass.describe(header, now.running);
   out.seal(header, now.running);
   unacknowledged_ = 0;
@@ -56,7 +57,10 @@ void Link::received(Bytes frames, Now now) {
 void Link::note_answer(Now now) {
   const bool crowded = crowded_ || peer_crowded_;
   round_trip_ = clock_.read(now) - echo_;
-  if (round_trip_ >= timing::kLease) return stuck_.answered_late(now.running, crowded);
+  if (round_trip_ >= timing::kLease) {
+    if (path_is_full_ || peers_path_is_full_) stuck_.excuse(now.running);
+    return stuck_.answered_late(now.running, crowded);
+  }
   round_trip_at_ = now.real;
   stuck_.answered_in_time(now.running, crowded);
   if (stalled_since_) stuck_.probed(now.running);  // a newer probe is under way
@@ -88,6 +92,7 @@ void Link::read(const FrameHeader& header, Now now) {
   out.acknowledge(header.acked);
   bypass.read(header);
   peer_crowded_ = header.crowded != 0;
+  peers_path_is_full_ = header.path_is_full != 0;
   peer_link_generation_ = std::max(peer_link_generation_, header.link_generation);
   if (Time(header.stamp) > peer_stamp_) {
     peer_stamp_ = Time(header.stamp);

@@ -77,11 +77,13 @@ class Link {
   std::optional<Time> stuck_since() const { return stuck_.since(); }
   // The latest that has ended.
   Time round_trip() const { return round_trip_; }
-  // Its connection has carried this much more.
-  void moved(std::uint64_t bytes, Time running) {
+  // Its connection has carried this much more. `path` is the whole machine's.
+  void moved(std::uint64_t bytes, Time running, PathLoad& path) {
     if (stalled_since_) stalled_since_ = running;
+    if (stuck_.is_behind_work(running)) path.carried(bytes, running);
     stuck_.moved(bytes, running);
   }
+  void announce_full_path(bool is_full) { path_is_full_ = is_full; }
   bool is_stalled(Now now) const {
     return stalled_since_ && now.running - *stalled_since_ >= timing::kProbeEvery;
   }
@@ -125,6 +127,8 @@ class Link {
   bool withholding_ = false;
   bool crowded_ = false;
   bool peer_crowded_ = false;
+  bool path_is_full_ = false;
+  bool peers_path_is_full_ = false;
 
   bool end_unsealed_ = false;
   std::uint64_t last_end_ = 0;  // the sequence number of the last frame that has come with one

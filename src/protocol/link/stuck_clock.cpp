@@ -15,7 +15,27 @@ constexpr std::uint64_t kBytesPerSecondAmongAnswers = 64 * 1024;
 // Each new connection carries the same bytes again.
 constexpr int kMostNewConnections = 3;
 
+// A path is full once its bytes explain this much of the future, which a trickle never does.
+constexpr Time kFullPathLead = 1s;
+constexpr Time kMostPathLead = 3s;
+
+Time explained_by(std::uint64_t bytes, std::uint64_t rate) {
+  return static_cast<std::int64_t>(bytes * 1000 / rate) * 1ms;
+}
+
 }  // namespace
+
+void PathLoad::carried(std::uint64_t bytes, Time now) {
+  const Time explained = explained_by(bytes, kBytesPerSecondAmongAnswers);
+  explained_until_ = std::min(std::max(explained_until_, now) + explained, now + kMostPathLead);
+}
+
+bool PathLoad::is_full(Time now) const { return explained_until_ >= now + kFullPathLead; }
+
+bool StuckClock::is_behind_work(Time now) const {
+  return wait_ && now - wait_->began >= timing::kLease &&
+         wait_->new_connections <= kMostNewConnections;
+}
 
 void StuckClock::probed(Time now) {
   if (!wait_) wait_ = Wait{.began = now, .since = now, .unanswered_since = now};
@@ -39,7 +59,7 @@ void StuckClock::moved(std::uint64_t bytes, Time now) {
   if (!wait_ || wait_->new_connections > kMostNewConnections) return;
   const bool among_answers = now - wait_->late_answer_at < 2 * timing::kProbeEvery;
   const std::uint64_t rate = among_answers ? kBytesPerSecondAmongAnswers : kBytesPerSecond;
-  const Time explained = static_cast<std::int64_t>(bytes * 1000 / rate) * 1ms;
+  const Time explained = explained_by(bytes, rate);
   for (Time* start : {&wait_->since, &wait_->unanswered_since}) {
     *start = std::min(*start + explained, now);
   }
