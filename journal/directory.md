@@ -42,7 +42,7 @@ be cheaper, but stop at a cut between one pair, and nobody would be left to judg
 With links not carrying amendments, 12 of 100 seeds of `simulator worlds` lose a message.
 
 Seed 930000414 of `worlds` failed the check that news spreads, over a rank of the first world. Its machine had cut the others off while they were paused, so they waited for its final records
-until they expelled it. That is as designed, and the check allows no such wait. The check was left as it is.
+until they expelled it. We took that for the design, but [the check was right](simulator.md#three-seeds-in-which-a-machines-word-was-ignored).
 
 A decision can still vanish with every machine that knew of it, and its ranks' numbers are then given out again. No survivor has heard of the first use, but a file of events might hold both.
 

@@ -264,11 +264,17 @@ With the target's question to the origin taken out (`is_still_wanted` always tru
 I first staged it in one seed of 40, on three to six machines, and seeds 1 to 1,000 still passed: a fourth machine brings the time. Staged seeds are chosen by their number, so the others keep their stories.
 A third idea, to check the promise only for bytes that a later epoch touched, is weaker than the check that we have, and was left out.
 
-## Two seeds that are still open
+## Three seeds in which a machine's word was ignored
 
-After the [sick host's fix](bugs/sick_host.md), none of 8,000 fresh seeds failed (from 941000001), and one each of 3,000 with `--patient` and 3,000 with `--fatal-errors`. Neither is a wrong byte, and both stories are older than that fix. We changed neither the checks nor the system for them.
+After the [sick host's fix](bugs/sick_host.md), none of 8,000 fresh seeds failed (from 941000001), and one each of 3,000 with `--patient` and 3,000 with `--fatal-errors`. A third came from `worlds`.
+None was a wrong byte. Each looked like a check that asked for too much, and each was the system's fault. No check was changed.
 
-| Seed | Story | Before the fix |
+| Seed | Story | Fix |
 |---|---|---|
-| 942002745, `--patient` | Six machines of seven pause, and the seventh cuts them off. They wake, and a call waits for its expulsion, which takes `--expel-after` from their waking. The checker allows 10 s | Fails alike |
-| 943000067, `--fatal-errors` | Two machines abort behind different cuts, and stay for a majority. They send no heartbeats by then, so they never see each other return, and one cuts the other off "too soon" | The same story, but the other had exited 3 ms earlier, which excuses it |
+| 942002745, `--patient` | Six machines of seven pause, and the seventh cuts them off. They wake, and it tells them that it has resigned. They used that only to resign themselves, so a call waited for `--expel-after` from their waking | A parting is news of a resignation, and a majority expels the resigned at once |
+| 930000414, `worlds` | The same, with a dead rank on the resigned machine, whose last messages were awaited | The same. The expulsion comes 25 ms after the waking |
+| 943000067, `--fatal-errors` | Three machines abort behind different cuts, and stay for a majority. They exchange verdicts but send no heartbeats, so their states went between live and unreachable every 2.7 s, and one then cut another off | Once its ranks are dismissed, a machine stops watching those that have sent it a verdict |
+
+For the last seed, two other ways were not built. Excusing the cut-off would have left false events in the job's record. Watching nobody after the dismissal would have removed the cut-off that ends the stay.
+
+**Left.** In a job of over nine machines, two that stay need not be neighbours, and then never exchange verdicts. One could still cut the other off, having truly heard nothing of it. No seed has shown that.

@@ -120,6 +120,14 @@ def test_an_expulsion_does_not_wait_for_a_lowest_machine_that_slept(mpi):
     assert figure(simulate(mpi, "--patient", "--seed", 612007054), "failures") == 0
 
 
+def test_a_majority_that_wakes_after_its_cut_off_expels_the_resigned_in_time(mpi):
+    assert figure(simulate(mpi, "--patient", "--seed", 942002745), "live machines expelled") == 1
+
+
+def test_machines_that_stay_after_an_abort_do_not_cut_each_other_off(mpi):
+    assert figure(simulate(mpi, "--fatal-errors", "--seed", 943000067), "failures") == 0
+
+
 def test_a_machine_that_wakes_after_its_cut_off_is_told_so(mpi):
     assert figure(simulate(mpi, "--seed", 710704284), "failures") == 0
 

@@ -23,6 +23,10 @@ def test_worlds_come_and_go_amid_faults_and_break_no_promise(mpi, first):
         assert figure(output, branch) > 0
 
 
+def test_a_woken_majority_does_not_await_news_from_a_machine_that_has_resigned(mpi):
+    assert figure(simulate(mpi, "worlds", "--seed", 930000414), "live machines expelled") == 1
+
+
 @pytest.mark.parametrize("machines", [2, 9])
 def test_a_series_of_worlds_starts_quickly_and_leaves_nothing_behind(mpi, machines):
     output = simulate(mpi, "series", "--machines", machines, "--trials", 100)

@@ -327,6 +327,29 @@ TEST_F(MembershipTest, AMachineThatHasResignedIsExpelledAndItsAbortIsItsOwn) {
   }
 }
 
+// As after a pause of the majority, which has seen none of the silence.
+TEST_F(MembershipTest, AMajorityExpelsAtOnceAMachineThatSaysItHasResigned) {
+  start(5, 1, kTolerant);
+  isolated_ = {4};
+  cluster::MachineSet resigned(5);
+  resigned.set(4);
+  at(2).receive(4, cluster::encode({.parting = cluster::Parting{resigned}}), now_);
+  run(1s);
+  for (MachineId id = 0; id < 4; ++id) EXPECT_EQ(at(id).state(4), MachineState::kExpelled);
+}
+
+TEST_F(MembershipTest, MachinesThatStayAfterAnAbortDoNotTakeEachOtherForSilent) {
+  start(7, 1, kTolerant);
+  isolated_ = {2, 3, 4, 5, 6};
+  at(0).announce_abort({3, "three"}, now_);
+  run(4500ms);
+  ASSERT_FALSE(machines_[0].verdict);
+  EXPECT_EQ(at(0).state(2), MachineState::kUnreachable);
+  EXPECT_EQ(at(0).state(1), MachineState::kLive);
+  run(1s);
+  expect_verdict(3, "three");
+}
+
 TEST_F(MembershipTest, TheAbortOfADeafSideDoesNotEndTheMajority) {
   start(5, 1, kTolerant);
   deaf_ = {0, 1};

@@ -24,7 +24,7 @@ class Detector {
   // These return whether silent() changed.
   bool heard_directly(MachineId machine, Time now);
   bool tick(Time now);
-  void forget(MachineId machine);             // it is final
+  void forget(MachineId machine);             // it is final, or its silence means nothing
   void give_up(MachineId machine, Time now);  // it stays silent, whatever is heard of it
   void excuse(MachineId machine, Time now) {  // its silence begins anew
     if (silent_[machine] && !forgotten_[machine]) since_[machine] = now;

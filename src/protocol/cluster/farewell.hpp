@@ -30,6 +30,7 @@ class Farewell {
   bool is_over(Time now) const;
   // Whether an abort has taken longer than usual to pass on, so that the ranks should not wait.
   bool is_drawn_out(Time now) const;
+  const MachineSet& informed() const { return informed_; }
   bool is_informed(MachineId machine) const { return informed_[machine]; }
   // Whether the job fails, and that machine may not know it.
   bool may_miss_a_failure(MachineId machine) const;

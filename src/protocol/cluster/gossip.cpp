@@ -28,7 +28,7 @@ Gossip::Gossip(const Directory& directory, MachineId self, Owner owner, Time now
 
 void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
   if (is_parted(roster_.state(from))) return receive_from_parted(from, datagram, now);
-  if (datagram.parting) roster_.note_forsaken_by(datagram.parting->resigned);
+  if (datagram.parting) receive_parting(*datagram.parting, now);
   if (datagram.hail) {
     datagram.hail->is_answer ? overlay_.hail_answered(from) : send(from, {.hail = Hail{true}});
   }
@@ -73,6 +73,14 @@ void Gossip::receive_from_parted(MachineId from, const Datagram& datagram, Time 
   if (datagram.view && datagram.view->removed[self_]) {
     roster_.make_final(self_, MachineState::kExpelled);
   }
+}
+
+// Those that it names will never return, so a majority need not wait out --expel-after.
+void Gossip::receive_parting(const Parting& parting, Time now) {
+  roster_.note_forsaken_by(parting.resigned);
+  for_each_machine(parting.resigned, [&](MachineId machine) {
+    learn({NewsItem::Kind::kResigned, machine}, now);
+  });
 }
 
 void Gossip::receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now) {

@@ -56,12 +56,14 @@ class Gossip {
   const Roster& roster() const { return roster_; }
   void woke(Time slept, Time now) { detector_.woke(slept, now); }
   void excuse(MachineId machine, Time now) { detector_.excuse(machine, now); }
+  void stop_watching(MachineId machine) { detector_.forget(machine); }
   const Detector& detector() const { return detector_; }
   const Overlay& overlay() const { return overlay_; }
   bool is_expelled() const { return roster_.final()[self_]; }
 
  private:
   void receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now);
+  void receive_parting(const Parting& parting, Time now);
   void receive_from_parted(MachineId from, const Datagram& datagram, Time now);
   void receive_news(MachineId from, const NewsBatch& batch, Time now);
   void learn_crashes(const MachineSet& crashed, Time now);

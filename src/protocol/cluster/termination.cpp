@@ -71,6 +71,11 @@ void Termination::tick(Time now) {
   if (farewell_ && !verdict_) {
     for (const MachineId machine : gossip_.overlay().links()) farewell_->include(machine, now);
     farewell_->tick(now, shared_clock(now));
+    // Those that have the verdict send no heartbeats, and no rank is left here to wait for them.
+    if (dismisses_ranks_) {
+      for_each_machine(farewell_->informed() - roster_.cut_off(),
+                       [&](MachineId machine) { gossip_.stop_watching(machine); });
+    }
     if (farewell_->is_over(now) && now - reminded_at_ >= timing::kVerdictSpread &&
         stays_for_the_unaware(now)) {
       reminded_at_ = now;  // those that have an abort of their own send no heartbeats to answer
