@@ -88,6 +88,8 @@ A machine that was held up for a second while the folder was claimed refused the
 
 ## What is left
 
+- A machine gathers its writes for only 2 ms. One job of 256 ranks on 8 machines and two cores saved 1,024 small names and left 165 files, where a dozen would do. A later job on 5 machines restored them all.
+  Writes that nobody waits for could gather for longer, and commits could be paced likewise.
 - `MPIX_Win_icheckpoint`, named failure domains, copies on empty machines, and the ensemble's use of a folder.
 - Lost unsynced writes on real processes. Only the model drops them; killing every process leaves the page cache.
 - The rate of the ensemble while it saves to disk, and the time from `SIGTERM` to a saved exit, are not measured.
