@@ -160,6 +160,20 @@ def test_one_copy_of_the_catalog_is_enough_and_none_is_an_error(folder, harm):
     assert folder.files() == before and folder.show().returncode == 1
 
 
+@pytest.mark.parametrize("copy", ["catalog-1", "catalog-2"])
+def test_a_catalog_from_another_folder_is_damage(folder, tmp_path, copy):
+    folder.run("save:1:b", "sync:b", "save:2:b")
+    other = folder.path.rename(tmp_path / "other")
+    folder.run("save:1:a")
+    shutil.copy(other / copy, folder.path)
+    before = folder.files()
+    result = folder.start("restore:a").wait()
+    assert "restore:a -> io" in result.stdout and "from another folder" in result.stderr
+    assert folder.files() == before and copy in folder.show().stderr
+    (folder.path / copy).unlink()
+    assert folder.run("restore:a") == ["1"]
+
+
 def test_the_tool_refuses_what_is_no_checkpoint_folder(folder):
     assert "No such file" in (absent := folder.show()).stderr and absent.returncode != 0
     folder.path.mkdir()

@@ -105,3 +105,23 @@ def test_the_same_shares_get_the_folder_at_once_from_a_job_that_was_killed(folde
     later = folder.session(net=net, ranks=3)
     assert later.ask("restore:a") == ["1"]
     assert later.finish().returncode == 0 and "tidelock:" not in later.output
+
+
+class Unnoticed(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="a known issue", raises=Unnoticed, strict=True)
+def test_a_job_fails_if_an_unwritten_save_is_lost_with_every_list_of_its_copies(
+    folder, gate, stuck
+):
+    """The first machine has no list for this name."""
+    job = folder.session(env=stuck, ranks=8, machines=8)
+    hold_up_a_write(job, gate)
+    job.tell("")
+    job.await_lines("passed", job.ranks)
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        job.signal(number, [-group for group in job.groups[1:]])
+    gate.unlink()
+    if job.finish().returncode == 0 and folder.steps() != {"a": 2}:
+        raise Unnoticed

@@ -75,6 +75,7 @@ class ModelFiles final : public Files {
     unsynced_.clear();
   }
   std::string path_of(const std::string& name) const override { return name; }
+  std::uint64_t random_number() override { return ++drawn; }
   std::int64_t seconds_since_1970() const override { return 1'800'000'000; }
 
   using Nodes = std::map<std::string, std::shared_ptr<Node>>;
@@ -83,6 +84,7 @@ class ModelFiles final : public Files {
   std::function<void(const std::string&)> on_operation;
   std::size_t capacity = SIZE_MAX;
   int syncs = 0;
+  std::uint64_t drawn = 0;
 
  private:
   struct Handle final : Output, Input {

@@ -6,6 +6,7 @@
 
 #include <cstdio>
 #include <ctime>
+#include <random>
 
 namespace tidelock::engine {
 namespace {
@@ -132,6 +133,11 @@ void Folder::remove(const std::string& name) {
 
 void Folder::sync_names() {
   insist(path_, [&] { return fsync(folder_.get()); });
+}
+
+std::uint64_t Folder::random_number() {
+  std::random_device source;
+  return std::uniform_int_distribution<std::uint64_t>()(source);
 }
 
 std::string Folder::path_of(const std::string& name) const {

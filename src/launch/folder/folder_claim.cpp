@@ -114,10 +114,9 @@ void FolderClaim::open_catalog(std::uint32_t job, const Say& say) {
   } catch (const FileError& error) {
     const disk::Contents contents = read_contents(*folder_);
     if (contents.catalog || contents.is_new()) throw;
-    return say(
-        formatted("{}, and the other copy is no better; no checkpoint can be read from that folder "
-                  "or written to it",
-                  error.what()));
+    return say(formatted(
+        "{}{}; no checkpoint can be read from that folder or written to it", error.what(),
+        error.code() == FileError::kUnmatched ? "" : ", and the other copy is no better"));
   }
   if (writer.catalog()->entries.empty()) {
     say(plan_.checkpoint_dir + " is new or empty, so there is no checkpoint to restore");

@@ -107,7 +107,7 @@ class MachineSupervisor final : public engine::Supervisor {
 
   void finish(const protocol::Verdict& verdict) {
     Json outcome = events_.outcome(verdict);
-    if (disk_ != nullptr && disk_->unwritten > 0 && !outcome.at("expelled")) {
+    if (disk_ != nullptr && disk_->unwritten > 0 && outcome.at("majority")) {
       events_.checkpoint_event(
           {.trouble = "the job ended before the last save of a checkpoint was known to be in " +
                       plan_.checkpoint_dir});

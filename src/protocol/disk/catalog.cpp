@@ -14,6 +14,7 @@ struct Start {
 };
 
 struct Head {
+  std::uint64_t folder = 0;
   std::uint64_t serial = 0;
   std::uint64_t entries = 0;
 };
@@ -26,7 +27,7 @@ struct EntryHead {
   std::int64_t written_at = 0;
   std::uint64_t segments = 0;
 };
-static_assert(sizeof(Start) == 16 && sizeof(Head) == 16 && sizeof(EntryHead) == 104);
+static_assert(sizeof(Start) == 16 && sizeof(Head) == 24 && sizeof(EntryHead) == 104);
 
 bool is_sound(const EntryHead& head) {
   return !head.name.text().empty() && head.name == Name::of(head.name.text()) && head.save &&
@@ -63,7 +64,7 @@ std::vector<std::byte> encode(const Catalog& catalog) {
     std::ranges::copy(more, bytes.end() - std::ssize(more));
   };
   append(Start{});
-  append(Head{catalog.serial, catalog.entries.size()});
+  append(Head{catalog.folder, catalog.serial, catalog.entries.size()});
   for (const auto& [name, entry] : catalog.entries) {
     append(EntryHead{name, entry.save, entry.step, entry.written_at, entry.segments.size()});
     for (const Location& segment : entry.segments) append(segment);
@@ -85,7 +86,7 @@ Catalog decode(Bytes bytes, const std::string& path) {
   if (start.version > Catalog::kVersion) throw FileError(path, FileError::kLaterVersion);
   Head head;
   require(wire::take_into(head, bytes));
-  Catalog catalog{head.serial};
+  Catalog catalog{.serial = head.serial, .folder = head.folder};
   while (catalog.entries.size() < head.entries) require(take_entry(bytes, catalog));
   require(bytes.empty());
   return catalog;

@@ -37,6 +37,7 @@ struct Catalog {
 
   std::uint64_t serial = kFirstSerial;
   std::map<Name, Entry> entries;
+  std::uint64_t folder = 0;  // drawn for its first catalog, so that another folder's is told apart
 
   std::set<PackId> packs() const;
   bool operator==(const Catalog&) const = default;

@@ -74,7 +74,7 @@ void CatalogWriter::open() {
   files_.sync_names();
 
   Contents contents = read_contents(files_);
-  if (contents.is_new()) return replace({});
+  if (contents.is_new()) return replace({.folder = files_.random_number()});
   if (!contents.catalog) throw FileError(contents.errors.begin()->second);
   for (const auto& [name, error] : contents.errors) {
     warnings_.push_back(formatted("{}, but the other copy is whole", error.what()));

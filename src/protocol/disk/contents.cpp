@@ -14,6 +14,13 @@ Contents read_contents(Files& files) {
     try {
       Catalog copy = decode(read_whole(files, name), files.path_of(name));
       contents.packs.merge(copy.packs());
+      if (contents.catalog && contents.catalog->folder != copy.folder) {
+        // Nothing tells which is the stranger, and going by the wrong one would delete every pack.
+        for (const char* each : kCatalogNames)
+          contents.errors.emplace(each, FileError(files.path_of(each), FileError::kUnmatched));
+        contents.catalog.reset();
+        return contents;
+      }
       contents.in_both = contents.catalog == copy;
       if (!contents.catalog || copy.serial > contents.catalog->serial) {
         contents.catalog = std::move(copy);

@@ -17,6 +17,7 @@ class FileError : public std::runtime_error {
   static constexpr int kDamaged = -1;       // it is there, but is not what was written
   static constexpr int kLaterVersion = -2;  // of the format
   static constexpr int kTakenOver = -3;     // by a later writer of the folder
+  static constexpr int kUnmatched = -4;     // the two copies of the catalog
 
   // `code` is one of those, or an errno.
   FileError(const std::string& path, int code);
@@ -57,6 +58,8 @@ class Files {
   virtual void remove(const std::string& name) = 0;
   // Makes the changes to the folder's own names survive a power cut.
   virtual void sync_names() = 0;
+
+  virtual std::uint64_t random_number() = 0;
 
   // For people.
   virtual std::string path_of(const std::string& name) const = 0;
