@@ -143,6 +143,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checks/disk](checks/disk.md) | Trials of checkpoint folders under kills, power cuts, damage and rival jobs |
 | [checks/languages](checks/languages.md) | Trials of logs at an abort, Python's endings, freed receives and `mpifort`'s check |
 | [checks/launcher](checks/launcher.md) | Trials of host lists, Slurm's steps, exit statuses and leftovers |
+| [checks/locks](checks/locks.md) | Trials of the promises under load, of intents, and of busy machines |
 | [checks/reports-and-files](checks/reports-and-files.md) | Trials of report digests, programs' file locks and late file changes |
 | [layout-review](layout-review.md) | The source, read as a stranger would |
 | [layers](layers.md) | Making the library's folders depend one way |

@@ -25,9 +25,10 @@ def figure(output, name, which=""):
     return float(line[1].partition(which)[2].split()[0] if which else line[1])
 
 
-@pytest.mark.parametrize("first", [1, 251, 501, 751])
+@pytest.mark.parametrize("first", [1, 273, 545, 817])
 def test_random_faults_break_no_promise(mpi, first):
-    output = simulate(mpi, "--seed", first, "--seeds", 250)
+    """A thousand random stories, and the staged ones among their seeds."""
+    output = simulate(mpi, "--seed", first, "--seeds", 272)
     for branch in [
         "reclaims",
         "reports with ranges checked",
