@@ -69,6 +69,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | Entry | Subject |
 |---|---|
 | [checkpoints](checkpoints.md) | Who decides, where the copies are, and how changes are found |
+| [checkpoints-on-disk](checkpoints-on-disk.md) | One catalog, packs by machine, and keeping late writers out |
 | [spares](spares.md) | Spares and replacements |
 | [agreement](agreement.md) | Agreement, and creating communicators with it |
 | [ensemble-recovery](ensemble-recovery.md) | The ensemble's first design for recovery |
@@ -261,3 +262,4 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | | [late-acknowledgments](paths/late-acknowledgments.patch) | Delayed acknowledgments | [ensemble-at-scale](ensemble-at-scale.md) |
 | | [postcards](paths/postcards.patch) | Messages straight between ranks | [postcards](postcards.md) |
 | Checkpoints | [checkpoint-parity](paths/checkpoint-parity.patch) | Parity in place of second copies | [checkpoints](checkpoints.md) |
+| | [disk-writers-and-own-pieces](paths/disk-writers-and-own-pieces.patch) | Writing several packs at once, and a shorter way to restore | [checkpoints-on-disk](checkpoints-on-disk.md) |

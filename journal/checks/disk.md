@@ -1,6 +1,6 @@
 # Trials of checkpoints on disk
 
-These were run on real processes, on one core and ext4, by somebody who did not write the feature. The figures count jobs.
+These were run on real processes, on one core and ext4, by a model that did not write the feature. The figures count jobs.
 
 ## Found
 
