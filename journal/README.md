@@ -131,6 +131,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [fault-tests](fault-tests.md) | How fault tests order their steps |
 | [fault-runs](fault-runs.md) | Early runs of those tests |
 | [chance-in-tests](chance-in-tests.md) | Tests that failed by chance |
+| [shared-cores](shared-cores.md) | Letting tests that mostly wait share cores |
 | [own-cores](own-cores.md) | Giving tests their own cores |
 | [thread-sanitizer](thread-sanitizer.md) | The engine under ThreadSanitizer |
 

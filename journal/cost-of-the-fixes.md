@@ -163,3 +163,19 @@ Whole runs and checkpoints, in milliseconds, with the same commands as above.
 | 2/2 | Restore | 62; 55; 69 | 60; 62; 58 | 0.97 |
 
 File calls under a window's lock, restores in large jobs and overlapping windows were timed only on a busy host. Their files in `bugs/` have those figures.
+
+## After the directory, intents and digests
+
+`368f791` against `380fdab`, ten alternating runs each, 16 ranks on four machines and 16 cores of a virtual machine whose host had other work. Every answer was checked, and the ensemble's was the same each time.
+
+| Median (range) | Before | After |
+|---|--:|--:|
+| Ensemble, `--group 4 --steps 100 --members 256`, in seconds | 7.03 (6.25 to 7.80) | 6.97 (5.76 to 7.38) |
+| `halo`, thousands of operations a second | 454 (392 to 540) | 439 (402 to 492) |
+| `queue-atomic --work-us 10` | 109 (87 to 128) | 100 (75 to 119) |
+| `queue-counter --work-us 10` | 257 (207 to 315) | 264 (207 to 299) |
+
+No median lies outside the other's range. The hot queue's 8% is the one to watch.
+
+The split of `DataPath` by itself (`d38dcec` to `372d25e`) first seemed to cost the ensemble 12%: 9.56 s (8.95 to 11.60) against 10.75 s (10.30 to 13.45), in five pairs of 512 members, and the split lost every pair.
+With the order reversed, in ten pairs of 256 members, the split won eight: 7.05 s (6.01 to 7.92) against 7.51 s (6.23 to 8.20) before it. Whichever ran second was slower both times, so this method cannot see a difference under about 10%.

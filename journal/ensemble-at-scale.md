@@ -127,3 +127,8 @@ By arithmetic, an 18-hour run that saves every 5 minutes loses at most 331 s, or
 
 A group with no spare could dissolve, and leave its checkpoint for a whole group in the next round. But then every group waits for that member at the end,
 and a machine's death would idle a whole pod. It shrinks and starts the member again instead.
+
+## 4,096 ranks after the directory and intents
+
+At `73618e3`, on 256 stand-in machines and 12 busy cores, `--group 16 --members 512 --steps 20 --tile 16` gave the answer `25d5377f356ea5cc` twice without faults, and again through one kill and two crashes, two of them under a halo lock.
+The longest gaps between two steps were 9.2 and 6.4 s without faults and 7.6 s with them, which is the crowding. `make demo`, from a fresh clone of `772dd16`, took 159 s with its build, and gave the fault-free bits in both parts.
