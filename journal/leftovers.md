@@ -14,6 +14,6 @@ This withdraws the promise of 0.3.0 that an idle monitor costs nothing. No rule 
 **What stayed.** Processes whose input is a pipe are killed 2 s after the rest. Otherwise a monitor that holds `gzip`'s input open leaves every log empty, also with `--linger 0` and after a crash. This decides only the order.
 
 **The job's reader.** Time in which it takes nothing does not count, so a pager costs nothing. Time in which it is merely too slow first counted in full, so that a filter that prints for ever could not hold the job.
-That failed a right job: `tac` of 6 million lines before a reader of 1 MB/s lost a quarter of them, where 0.3.0 took 47 s and lost none. Nothing tells the two filters apart, so such time now counts a tenth. It is summed turn by turn, since a look at the end of a turn mostly follows an acknowledgement and finds room.
+That failed a right job: `tac` of 6 million lines before a reader of 1 MB/s lost a quarter of them, where 0.4.0 took 47 s and lost none. Nothing tells the two filters apart, so such time now counts a tenth. It is summed turn by turn, since a look at the end of a turn mostly follows an acknowledgement and finds room.
 
 **Tests.** `output/sleeping_helper`, and those of leftovers in `tests/launch/test_streams.py`. The cases with a monitor now pass `--linger 0`.

@@ -1,22 +1,22 @@
 # Checks of host lists, Slurm's steps, exit statuses and leftovers
 
-Each trial ran once on 0.3.0 and once on the new launcher, on private hosts or in a private Slurm 22.05 of three nodes.
+Each trial ran once on 0.4.0 and once on the new launcher, on private hosts or in a private Slurm 22.05 of three nodes.
 
 ## Found
 
 | Find | State |
 |---|---|
-| A hostfile's only line, `a b 10.9.0.4`, passed for a row of `/etc/hosts`, so the job silently had one host. 0.3.0 used three | Fixed |
-| A filter before a slow reader was killed after 30 s, and lost a quarter of its lines. 0.3.0 lost none | Fixed for up to ten times `--linger`; see [leftovers](../leftovers.md) |
+| A hostfile's only line, `a b 10.9.0.4`, passed for a row of `/etc/hosts`, so the job silently had one host. 0.4.0 used three | Fixed |
+| A filter before a slow reader was killed after 30 s, and lost a quarter of its lines. 0.4.0 lost none | Fixed for up to ten times `--linger`; see [leftovers](../leftovers.md) |
 | A leftover on a host that is cut off from `mpiexec` was killed, or overran the disk, with status 0 | Fixed; see [reserved-spool](../reserved-spool.md) |
 | An agent with no descriptor to spare ended when it looked for leftovers | Fixed |
 | The reserve could grow past `ulimit -f` on ext4, where writes then fail | Fixed from reading, with no test. A job needs a limit of 24 MiB to start at all |
-| With `/tmp` read-only, two hosts' reserves took most of a 24 MiB working directory, and ranks that wrote 10 MB failed. 0.3.0 ran them | Open: the reserve's documented cost |
+| With `/tmp` read-only, two hosts' reserves took most of a 24 MiB working directory, and ranks that wrote 10 MB failed. 0.4.0 ran them | Open: the reserve's documented cost |
 
 ## Held
 
 - 23 trials under Slurm. They covered `scancel` with `USR1`, `USR2`, `INT`, `HUP`, `TERM`, `KILL`, `--batch`, `--full` and one step; `--signal` and the time limit; a suspension of 12 s with `--expel-after 5`; a million lines of input; statuses 7, 124 and 127; a killed `mpiexec`; jobs side by side; `SLURM_HOSTFILE`; and `srun` or `mpiexec` inside a rank or a step.
-  Signals and statuses were those of 0.3.0, but that cancelling one step now costs one node, and no process was left. At the time limit each rank had two `SIGTERM`s, as with 0.3.0.
+  Signals and statuses were those of 0.4.0, but that cancelling one step now costs one node, and no process was left. At the time limit each rank had two `SIGTERM`s, as with 0.4.0.
 - 58 hostfiles and command lines. Beside the find above, placement differed only as the changelog says.
 - A job with no cut ran with a full working directory and a read-only `/tmp`.
 - From reading, a node is left out only if its `slurmd` does not answer, which `srun` needs too, and `mpiexec` names it.
