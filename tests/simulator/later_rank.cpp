@@ -68,6 +68,7 @@ void LaterRank::hear(const wire::Record& record) {
   } else if (record.header.kind == Kind::kMachineChanged) {
     const auto change = record.as<wire::MachineChanged>().value();
     if (change.reach >= wire::Reach::kCutOff) parted_.insert(change.machine);
+    cut_off_ |= change.reach == wire::Reach::kCutOff;
   } else if (record.header.kind == Kind::kAllFinalized) {
     simulation_.later.finalize_returned(node_, rank);
     released_ = true;
@@ -105,7 +106,7 @@ void LaterRank::act() {
   post(wire::Note{wire::Milestone::kFinalized});
 }
 
-// One that computes on is left to its engine, until its next call meets the error.
+// One that computes on is left to its engine, unless that is cut off and can end no world.
 void LaterRank::meet_loss() {
   const Time now = simulation_.scheduler.now();
   if (!lost_since_) lost_since_ = now;
@@ -113,6 +114,7 @@ void LaterRank::meet_loss() {
     if (now - *lost_since_ < 4s) return;
     require(!simulation_.later.is_calm(started_at_) || simulation_.outcome.may_be_ending(),
             "rank {} runs on after a loss, with no handler", rank);
+    if (!cut_off_) return;
   }
   abort(true);
 }

@@ -58,6 +58,7 @@ class LaterRank {
   bool reaped_ = false;
   bool aborting_ = false;
   bool finalizing_ = false;
+  bool cut_off_ = false;
   bool released_ = false;
 
   Buffer inbox_;
