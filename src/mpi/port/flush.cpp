@@ -125,6 +125,8 @@ void flush_output_and(void (*leave)()) {
     on_interruption(0);
   }
   at_end = leave;
+  // A write to a closed pipe, or past the limit on a file's size, must fail and not kill the rank.
+  for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
   struct sigaction action {};
   action.sa_handler = on_interruption;
   action.sa_flags = SA_NODEFER;
