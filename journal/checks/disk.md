@@ -48,3 +48,8 @@ Nothing ran on NFS or Lustre, or with more than 96 ranks. Failure domains were o
 | `unit/checkpoint_test.cpp`, `checkpoint_world.cpp` | As strict. The story moved to a header, and the disk is optional |
 | `fortran/checkpoint.f90`, `python/resume.py`, `fuzz/test_fuzz.py` | They only gained checks |
 | `cases/open/checkpoints.txt` | `rack_after_repair` must now pass |
+
+## Found by repeating the tests
+
+`test_of_two_jobs_that_start_together_one_gets_the_folder` failed once in ten runs, and in its one run under the sanitizers. A job made its numbered subfolder first, and only then its owner's file.
+Another that looked in between drew the next number, found no owner, and took the folder from a living job. The owner's file now comes first. A new test holds a job up just there: it failed before, and passed ten runs after. The unchanged first test then passed 100.

@@ -130,6 +130,19 @@ def test_of_two_jobs_that_start_together_one_gets_the_folder(folder):
     assert "is in use" in loser.output and "ready" not in loser.output
 
 
+def test_a_job_that_is_held_up_while_it_takes_the_folder_keeps_it(folder, tmp_path):
+    gate = tmp_path / "stuck"
+    gate.touch()
+    settings = {"LD_PRELOAD": str(folder.launcher.program("preload/libstuck_sync.so"))}
+    settings |= {"STUCK_AFTER_MKDIR_WHILE": str(gate), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    first = folder.start("save:1:a", "sync:a", env=settings)
+    eventually(lambda: gate.stat().st_size > 0)
+    second = folder.start("save:2:a", "sync:a").wait(check=False)
+    gate.unlink()
+    assert "is in use" in second.output and "ready" not in second.output, second
+    assert "sync:a -> ok" in first.wait().stdout and folder.steps() == {"a": 1}
+
+
 def test_a_stuck_file_system_delays_only_the_calls_that_need_it(folder, tmp_path):
     gate = tmp_path / "stuck"
     settings = {"LD_PRELOAD": str(folder.launcher.program("preload/libstuck_sync.so"))}

@@ -83,27 +83,30 @@ FolderClaim::FolderClaim(const Plan& plan, MachineId self, const Say& say)
 }
 
 // The number is drawn first, so that of two jobs that have both found the folder free, one fails to
-// make its subfolder.
+// make its subfolder. The owner's file comes before that subfolder, so a job that draws the next
+// number finds the owner too.
 void FolderClaim::take(const Say& say) {
   const std::uint32_t job = disk::next_job_number(*folder_);
   const Strings names = folder_->list();
   for (const std::string& name : names) {
     if (number_in(name) != 0) await_end_of_owner(plan_, *folder_, name, say);
   }
-  try {
-    folder_->make_folder(name_of(disk::Tenure{job, 0}));
-  } catch (const FileError& error) {
-    if (error.code() != EEXIST) throw;
-    throw std::runtime_error(plan_.checkpoint_dir + " is in use by a job that has just started");
-  }
   // On a full disk it says nothing, and the job can still restore.
   write_all(folder_->open_descriptor(starting_file(token_), O_WRONLY | O_CREAT | O_TRUNC).get(),
             describe_owner(plan_));
   held_ = hold_owner_file(*folder_, starting_file(token_));
-  folder_->rename(starting_file(token_), owner_file(job, token_));
+  const std::string own = owner_file(job, token_);
+  folder_->rename(starting_file(token_), own);
+  try {
+    folder_->make_folder(name_of(disk::Tenure{job, 0}));
+  } catch (const FileError& error) {
+    folder_->remove(own);
+    if (error.code() != EEXIST) throw;
+    throw std::runtime_error(plan_.checkpoint_dir + " is in use by a job that has just started");
+  }
   open_catalog(job, say);
   for (const std::string& name : names) {
-    if (number_in(name) != 0) folder_->remove(name);
+    if (number_in(name) != 0 && name != own) folder_->remove(name);
   }
 }
 
