@@ -22,7 +22,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 12;
+inline constexpr std::uint32_t kArenaVersion = 13;
 
 // Offsets in the arena.
 struct Heaps {
@@ -48,6 +48,7 @@ struct MachinePage {
   // grow. Read `ranks` first: a table that is found afterwards has at least that many.
   std::atomic<Rank> ranks;
   std::atomic<std::uint64_t> rank_table;  // its offset
+  std::atomic<std::uint32_t> slots;       // of all the machines that have not been lost
   std::int32_t engine_pid;
   std::uint64_t pid_namespace;  // the engine's
   Pacing pacing;
@@ -66,6 +67,12 @@ struct MachinePage {
     } while (!shared_heap_used.compare_exchange_weak(used, used + bytes));
     return heaps.shared_start + used;
   }
+};
+
+// How a rank's world came to be. The token is zero unless a rank asked for it.
+struct Birth {
+  std::uint64_t token;
+  Rank asker;
 };
 
 struct Mailbox {
@@ -95,6 +102,7 @@ struct Mailbox {
   WaitNotice wait_notice;
   alignas(kCacheLine) std::array<IntentSlot, IntentSlot::kCount> intents;
   std::atomic<std::uint32_t> closed;  // the rank has ended, so no process may become it
+  Birth birth;
 
   static std::uint64_t watch_bit(ContextId window) { return std::uint64_t{1} << window % 64; }
   // Call after completing writes to the rank's part of the window.

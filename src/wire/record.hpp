@@ -48,6 +48,9 @@ enum class Kind : std::uint32_t {
   kRevokeContext,  // also the other way
   kRankNews,       // also the other way, and between engines
   kAbort,
+  kStartWorld,
+  kCallOffWorld,
+  kEvict,
   kCheckpointCall,
   kCheckpointEnd,
   // Engine to its own rank.
@@ -58,6 +61,7 @@ enum class Kind : std::uint32_t {
   kMachineChanged,
   kSilence,
   kAllFinalized,
+  kWorldAnswer,
   kCheckpointResult,
 };
 
