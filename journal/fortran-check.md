@@ -25,6 +25,8 @@ Three rules at first refused right programs, and now warn. A deferred-length arr
 
 A probe without MPI set the versions. An `associate` name for a row is wrong up to gfortran 14, and right in 15. Components and deferred-length sections are wrong in all of 11 to 15, except sections of a dummy. Under a newer compiler a component gets a warning.
 
+**Deferred-length sections are a limit.** The address is already wrong when the call begins. Built with gfortran 12 and `mpif.h`, the program of `deferred_length_section` fills `names(1:2)` on MPICH 5 and on Open MPI 5 too, and its control passes on both. Its test stays, expected to fail.
+
 ## Cost
 
 [The manual](../docs/languages.md#the-check-at-build-time) has the figures. A file is skipped unless its text names a routine that takes a buffer, or includes a file. When any `mpi_` counted, also in comments, MITgcm's check took 31 s where it now takes 6.
