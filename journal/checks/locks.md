@@ -31,7 +31,7 @@ Reading found each of these, and the load found none. The first four have cases 
 | An idle holder of the other kind loses its lock after twice the hold limit: 8.0 s for 4 | The manual now says so. One limit would need the wait to be sent to the target |
 | [A healthy target behind a full, thin link was expelled](../bugs/sick_host.md#a-host-that-is-only-busy). `busy_host` failed in 8 of 9 runs, and in 0 of 9 with the last release | Fixed, and 0 of 15 failed. Eight forms of `sick_host` still expelled the sick host, in 11 to 25 s |
 
-The first fix leaves out an unlock that saves writes, because a program would redo them after an error. Refusing the first use of B instead would miss a rank that is stopped just after that check.
+The first fix leaves out an unlock that saves writes, because a program would redo them after an error. Refusing the first use of B instead would miss a rank that is stopped just after that check. [A later fix](../bugs/overtaken-reader.md) covers both.
 
 These held:
 

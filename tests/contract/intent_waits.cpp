@@ -36,6 +36,92 @@ CASE(an_overtaken_reader_sees_no_half_update) {
   }
 }
 
+namespace {
+
+void read_first_target(Window& window) {
+  Cell first = kUntouched;
+  CHECK_MPI(MPI_Win_lock_all(0, window.win));
+  CHECK_MPI(window.get(kTarget, 0, &first));
+  CHECK_MPI(MPI_Win_flush_all(window.win));
+  cue("read");
+}
+
+// The call that `by=` names must fail, and say that only the second target's work is to be redone.
+void fail_at_second_target(Window& window) {
+  const std::string by = option("by", "");
+  if (by == "flush") CHECK_CLASS(window.flush(kBystander), MPIX_ERR_LOCK_LOST);
+  if (by == "flush_all") CHECK_CLASS(MPI_Win_flush_all(window.win), MPIX_ERR_LOCK_LOST);
+  CHECK_LOCK_LOST(MPI_Win_unlock_all(window.win));
+  CHECK_EQ(window.target_error(kTarget), MPI_SUCCESS);
+  CHECK_LOCK_LOST(window.target_error(kBystander));
+  cue("failed");
+}
+
+void finish_update(Window& window) {
+  for (const int target : {kTarget, kBystander}) CHECK_MPI(window.put(target, 0, 1));
+  for (const int target : {kTarget, kBystander}) CHECK_MPI(window.unlock(target));
+}
+
+// Returns whether the reader's write was applied. If so, it must be safe to roll back.
+bool check_unsaved(Window& window) {
+  await("failed");
+  CHECK_MPI(window.lock(kBystander));
+  const std::vector<Report> reports = window.reports(kBystander);
+  const Cell written = window.read(kBystander, 1);
+  CHECK_EQ(std::ssize(reports), written);
+  if (written != 0) CHECK_RANGES(reports[0].ranges, {kCell, kCell, 0});
+  CHECK_MPI(window.unlock(kBystander));
+  return written != 0;
+}
+
+}  // namespace
+
+CASE(an_overtaken_reader_saves_nothing_at_a_new_target) {
+  StagedWindow window;
+  if (me == holder) {
+    Cell second = kUntouched;
+    read_first_target(window);
+    await("woken");
+    poll_until("contact", [] { return state_of(kBystander) == MPIX_RANK_LIVE; });
+    window.get(kBystander, 0, &second);
+    window.add(kBystander, 1, 1);
+    fail_at_second_target(window);
+  } else if (me == next) {
+    await("read");
+    inject(holder);
+    take_over(window);
+    window.hold(kBystander);
+    finish_update(window);
+    wake(holder);
+    CHECK(!check_unsaved(window) || fault() != "pause");
+  }
+}
+
+// The reader still has its first lock when it asks for the second, and loses it in the queue.
+CASE(a_reader_that_loses_a_lock_before_its_next_grant_saves_nothing) {
+  StagedWindow window;
+  if (me == holder) {
+    Cell second = kUntouched;
+    read_first_target(window);
+    await_blocked("asking");
+    CHECK_MPI(window.get(kBystander, 0, &second));
+    CHECK_MPI(window.add(kBystander, 1, 1));
+    fail_at_second_target(window);
+  } else if (me == next) {
+    await("read");
+    window.hold(kBystander);
+    {
+      const std::jthread keeps_in_use([&](const std::stop_token& stop) {
+        for (; !stop.stop_requested(); sleep_for(0.02)) window.read(kBystander, 0);
+      });
+      cue_call("asking");
+      take_over(window);
+    }
+    finish_update(window);
+    CHECK(check_unsaved(window));
+  }
+}
+
 // Without a writer, the loss of a target that was flushed fails no later read.
 CASE(a_reader_outlives_a_target_that_it_has_flushed) {
   StagedWindow window;

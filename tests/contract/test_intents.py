@@ -59,6 +59,17 @@ def test_an_overtaken_reader_sees_no_half_update(case, layout, fault):
     case("an_overtaken_reader_sees_no_half_update", layout, fault=fault)
 
 
+@each("layout, fault", [("together", "pause"), ("apart", "freeze")])
+def test_an_overtaken_reader_saves_nothing_at_a_new_target(case, layout, fault):
+    case("an_overtaken_reader_saves_nothing_at_a_new_target", layout, fault=fault)
+
+
+@each("layout, by", [("apart", "unlock_all"), ("apart", "flush_all"), ("together", "flush")])
+def test_a_reader_that_loses_a_lock_before_its_next_grant_saves_nothing(case, layout, by):
+    name = "a_reader_that_loses_a_lock_before_its_next_grant_saves_nothing"
+    case(name, layout, by=by, threads=1, options=["--hold-limit", 2])
+
+
 @each("fault", ["kill", "crash", "freeze"])
 def test_a_reader_outlives_a_target_that_it_has_flushed(case, fault):
     case("a_reader_outlives_a_target_that_it_has_flushed", fault=fault)

@@ -26,6 +26,7 @@ struct Registry {
 Registry& registry = *new Registry;
 std::uint64_t epochs_opened = 0;
 std::uint64_t revocations_heard = 0;
+std::uint64_t losses = 0;
 
 // Unlike a thread's id, this is never used again.
 std::uint64_t this_thread() {
@@ -95,6 +96,8 @@ void Access::route_overtaking(ContextId window) {
   }
 }
 
+std::uint64_t Access::losses_heard() { return losses; }
+
 protocol::Outlook Access::outlook() const {
   if (!port::has_news()) return {};
   const port::PeerState standing = port::peer_state_of(peer);
@@ -124,8 +127,25 @@ void Access::open(wire::Mode mode, bool direct) {
   announce();
 }
 
+void Access::open_as_lost() {
+  epoch.open(++epochs_opened * kSlots + slot_, wire::Mode::kShared, false, outlook());
+  epoch.give_up();
+}
+
+void Access::give_up() {
+  announce();
+  if (const auto record = epoch.give_up()) {
+    port::post(peer, *record);
+    last_record_ = port::channel.outbox.position();
+    port::hurry();
+  }
+  settle_requests();
+  port::wake_threads();
+}
+
 void Access::close() {
   if (!is_open()) return;
+  has_new_lock = false;
   if (gate) epoch.leave(gate->user());
   tell_owner();
   completions_.clear_and_dispose([&](Completion* other) {
@@ -244,12 +264,11 @@ bool Access::Completion::confirm() {
   return is_linked() && access_.epoch.confirmed(call_, position);
 }
 
-void Access::complete(Purpose purpose) {
-  Completion completion(*this, purpose);
-  completion.await();
-  auto error = completion.conclude();
+void Access::Completion::finish() {
+  await();
+  auto error = conclude();
   if (!error) return;
-  if (purpose == Purpose::kFlush && completion.is_linked()) epoch.tell_rejections(this_thread());
+  if (call_.purpose == Purpose::kFlush && is_linked()) access_.epoch.tell_rejections(this_thread());
   throw *std::move(error);
 }
 
@@ -273,6 +292,7 @@ void Access::on_reply(const wire::Record& record) {
 // After a failure, no reply touches the program's buffers.
 void Access::settle_requests() {
   if (epoch.failed()) reads_.clear();
+  if (epoch.failure() == Failure::kLockLost) ++losses;
   for (; !watchers_.empty() && epoch.has_reached(watchers_.front().ticket); watchers_.pop_front()) {
     const Watcher& watcher = watchers_.front();
     if (epoch.failed()) {

@@ -45,6 +45,8 @@ class Access {
     std::optional<Error> conclude();
     // The same, for a call that completes all targets.
     std::optional<Error> conclude_among_all();
+    // Waits, and throws the error, for a call that completes this target alone.
+    void finish();
 
    private:
     friend Access;
@@ -81,9 +83,15 @@ class Access {
   static void route(const wire::Record& record);
   static void route_news();
   static void route_overtaking(ContextId window);
+  // Rises whenever an epoch of this rank is found to have lost its lock.
+  static std::uint64_t losses_heard();
 
   // Takes the lock in the gate, or else asks for it without hurry.
   void open(wire::Mode mode, bool direct);
+  // Opens a shared epoch that has failed already.
+  void open_as_lost();
+  // Fails the epoch with MPIX_ERR_LOCK_LOST, and frees its lock. Unsaved writes leave a report.
+  void give_up();
   // Leaves the epoch, and keeps its error. Tells the target, unless an unlock or an error has.
   void close();
   // The same, for an epoch that the program may never have unlocked. That leaves a report.
@@ -143,8 +151,9 @@ class Access {
   void wrote_in_gate() { epoch.wrote(), owner_untold_ = true; }
   // Completes the epoch's operations without the engine, if it can. The caller has polled.
   bool complete_in_gate(wire::Purpose purpose) {
-    const bool completed =
-        gate && !would_split_a_call(purpose) && epoch.complete_in(gate->user(), purpose);
+    const bool completed = gate && !would_split_a_call(purpose) &&
+                           !(has_new_lock && purpose == wire::Purpose::kFlush) &&
+                           epoch.complete_in(gate->user(), purpose);
     tell_owner();
     return completed;
   }
@@ -165,7 +174,7 @@ class Access {
   // Sends one, and returns once it is acknowledged or the epoch is over.
   void reach(wire::Purpose purpose) { Completion(*this, purpose).await(); }
   // Completes this target's operations, and throws their error. An unlock needs close() as well.
-  void complete(wire::Purpose purpose);
+  void complete(wire::Purpose purpose) { Completion(*this, purpose).finish(); }
   template <class Done>
   void await_that(Done done) {
     port::hurry();
@@ -185,6 +194,7 @@ class Access {
 
   protocol::OriginEpoch epoch;
   std::optional<LocalGate> gate;
+  bool has_new_lock = false;  // which check_new_locks() has yet to judge
   bool gate_sought = false;
   bool loss_told = false;  // of its segment of a shared window, by MPI_Win_lock_all
   std::vector<CountedReport> reports;

@@ -4,6 +4,7 @@
 #include "mpi/rma/gate_polling.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/guard.hpp"
+#include "mpi/rma/new_locks.hpp"
 #include "mpi/rma/queries.hpp"
 #include "mpi/rma/transfer.hpp"
 #include "mpi/rma/window.hpp"
@@ -51,7 +52,7 @@ void check_same_elements(const TypedBuffer& local, const TypedBuffer& target) {
 [[gnu::noinline]] void open_implicitly(Window& window, Access& access) {
   window.prepare(access);
   if (access.is_open()) return;  // by another thread
-  if (window.phase == Phase::kLockAll) return window.open(access, wire::Mode::kShared);
+  if (window.phase == Phase::kLockAll) return open_new_lock(window, access);
   if (window.phase == Phase::kFence ||
       (window.phase == Phase::kStart && window.started->contains(access.peer))) {
     return window.open(access, wire::Mode::kActive);

@@ -2,13 +2,13 @@
 #include <mpi-ext.h>
 
 #include <boost/container/small_vector.hpp>
-#include <list>
 
 #include "mpi/binding/api.hpp"
 #include "mpi/core/phase.hpp"
 #include "mpi/rma/ending.hpp"
 #include "mpi/rma/gate_polling.hpp"
 #include "mpi/rma/grants.hpp"
+#include "mpi/rma/new_locks.hpp"
 #include "mpi/rma/window.hpp"
 
 namespace tidelock::mpi::rma {
@@ -52,16 +52,23 @@ void check_locked(const Access& access) {
   await_grants(access.id());
   if (access.gate) poll_for_gate();
   if (window.phase == Phase::kLockAll && !access.is_open()) window.prepare(access);
-  if (window.phase == Phase::kLockAll && !access.is_open()) window.open(access, Mode::kShared);
+  if (window.phase == Phase::kLockAll && !access.is_open()) open_new_lock(window, access);
   check_locked(access);
   ungranted_epoch = 0;
-  if (!access.complete_in_gate(purpose)) access.complete(purpose);
+  if (access.has_new_lock) check_new_locks(window, std::array{&access});
+  if (access.complete_in_gate(purpose)) return;
+  Access::Completion completion(access, purpose);
+  if (access.has_new_lock) {
+    completion.await();
+    check_new_locks(window, std::array{&access});
+  }
+  completion.finish();
 }
 
 [[gnu::always_inline]] inline void flush(int rank, MPI_Win win, Purpose purpose) {
   Window& window = windows.get(win);
   Access* access = window.known(rank);
-  if (access != nullptr && access->gate && ungranted_epoch == 0) {
+  if (access != nullptr && access->gate && ungranted_epoch == 0 && !access->has_new_lock) {
     poll_for_gate();
     if (access->epoch.locks() && access->complete_in_gate(purpose)) return;
   }
@@ -69,18 +76,22 @@ void check_locked(const Access& access) {
 }
 
 // No lock is released before the last is granted. So an epoch that succeeds has seen no half of an
-// update, even if its intent was overtaken. A lone lock that is still awaited is the last.
-void prepare_unlock_all(const Window& window, std::span<Access* const> used) {
-  if (std::ranges::any_of(used, &Access::is_old)) {
-    return void(complete_all(used, Purpose::kProgress));
-  }
+// update, even if its intent was overtaken. The unlocks themselves show that their locks have
+// lasted, but none is awaited at a target for which MPI_Win_flush_all has answered.
+void prepare_unlock_all(Window& window, std::span<Access* const> used) {
+  if (std::ranges::any_of(used, &Access::is_old)) complete_all(used, Purpose::kProgress);
   if (!window.keeps_writers_out()) return;
+  const auto was_used = [](const Access* each) { return each->epoch.was_used(); };
+  const bool needs_check = window.intent->is_overtaken() ||
+                           std::ranges::count_if(window.opened, was_used) != std::ssize(used);
   boost::container::small_vector<Access*, 16> awaited;
   for (Access* access : used) {
     if (!access->epoch.granted() && !access->epoch.failed()) awaited.push_back(access);
   }
-  if (awaited.size() == 1) return awaited[0]->reach(Purpose::kUnlock);
+  // A lone lock that is still awaited is the last.
+  if (awaited.size() == 1 && !needs_check) return awaited[0]->reach(Purpose::kUnlock);
   complete_all({awaited.data(), awaited.size()}, Purpose::kProgress);
+  if (needs_check) check_new_locks(window, used);
 }
 
 std::optional<Error> complete_used(Window& window, Purpose purpose) {
@@ -95,39 +106,13 @@ std::optional<Error> complete_used(Window& window, Purpose purpose) {
     port::poll_politely();  // a program may be spinning on its own window
     if (purpose != Purpose::kUnlock) check_not_revoked(window.comm->context);
   }
-  if (purpose != Purpose::kProgress) window.flushed.note(window.opened.size());
-  if (purpose == Purpose::kUnlock) prepare_unlock_all(window, {used.data(), used.size()});
-  return complete_all({used.data(), used.size()}, purpose);
-}
-
-// MPI_Win_flush_all has answered for some targets, but their locks also guard the reads of targets
-// that were first used later. Only an exclusive lock that went ahead can have come between those.
-std::optional<Error> check_earlier_locks(Window& window) {
-  const std::vector<Access*> earlier(
-      window.opened.begin(),
-      window.opened.begin() + static_cast<std::ptrdiff_t>(window.flushed.followed));
-  Intent& intent = *window.intent;
-  if (!intent.is_overtaken() && std::ranges::any_of(earlier, &Access::is_old)) {
-    const std::uint32_t question = intent.ask();
-    port::wait_until([&] {
-      return intent.is_settled(question) || port::expelled() || port::revoked(window.comm->context);
-    });
+  const std::span<Access* const> targets(used.data(), used.size());
+  if (purpose == Purpose::kUnlock) {
+    prepare_unlock_all(window, targets);
+    return complete_all(targets, purpose);
   }
-  if (!intent.is_overtaken()) return std::nullopt;
-  // Their operations are saved, so MPIX_Win_target_error must go on saying so.
-  std::list<Access::Completion> answers;
-  for (Access* access : earlier) {
-    if (!access->complete_in_gate(Purpose::kProgress)) {
-      answers.emplace_back(*access, Purpose::kProgress);
-    }
-  }
-  for (Access::Completion& answer : answers) answer.await();
-  for (const Access* access : earlier) {
-    if (access->epoch.granted() && access->epoch.failed()) {
-      return access->describe(MPIX_ERR_LOCK_LOST);
-    }
-  }
-  return std::nullopt;
+  check_new_locks(window, targets);  // those that a gate has granted can then stay there
+  return complete_all(targets, purpose, [&] { check_new_locks(window, targets); });
 }
 
 void flush_all(MPI_Win win, Purpose purpose) {
@@ -296,7 +281,7 @@ void Win_lock_all(int assert, MPI_Win win) {
   if (assert != MPI_MODE_NOCHECK) keep_writers_out(window);
   for (auto& [target, access] : window.accesses) access.epoch.forget_failure();
   window.phase = Phase::kLockAll;
-  window.flushed = {};
+  window.losses_at_lock_all = Access::losses_heard();
   // Other targets are taken at first use, but loads and stores give no sign of theirs.
   const bool shared = window.flavor == MPI_WIN_FLAVOR_SHARED;
   const int first = shared ? 0 : window.comm->rank();
@@ -328,13 +313,7 @@ void Win_unlock_all(MPI_Win win) try {
   if (window.phase != Phase::kLockAll) {
     throw Error(MPI_ERR_RMA_SYNC, "the window has no epoch from MPI_Win_lock_all");
   }
-  // An error would make the program redo writes that this call saves.
-  const bool only_reads = std::ranges::none_of(
-      window.opened, [](const Access* each) { return each->epoch.has_unsaved_writes(); });
   auto error = complete_used(window, Purpose::kUnlock);
-  if (!error && only_reads && window.flushed.followed != 0 && window.keeps_writers_out()) {
-    error = check_earlier_locks(window);
-  }
   window.close_all();
   if (error) throw *std::move(error);
 } catch (const std::bad_alloc&) {

@@ -85,7 +85,8 @@ void check_assertions(int given, int allowed) {
   }
 }
 
-std::optional<Error> complete_all(std::span<Access* const> accesses, wire::Purpose purpose) {
+std::optional<Error> complete_all(std::span<Access* const> accesses, wire::Purpose purpose,
+                                  const std::function<void()>& before_saving) {
   std::list<Access::Completion> completions;
   for (Access* access : accesses) {
     if (!access->complete_in_gate(purpose)) {
@@ -95,6 +96,7 @@ std::optional<Error> complete_all(std::span<Access* const> accesses, wire::Purpo
     }
   }
   for (Access::Completion& completion : completions) completion.await();
+  before_saving();
   std::optional<Error> first;
   for (Access::Completion& completion : completions) {
     auto error = completion.conclude_among_all();

@@ -36,16 +36,6 @@ struct Exposure {
 // Which calls have opened the window for this rank's operations.
 enum class Phase : std::uint8_t { kIdle, kLocks, kLockAll, kFence, kStart };
 
-// Counts of the first of a window's opened targets, for which MPI_Win_flush_all has answered.
-struct FlushedTargets {
-  void note(std::size_t opened) {
-    if (opened > all) followed = std::exchange(all, opened);
-  }
-
-  std::size_t all = 0;
-  std::size_t followed = 0;  // by another target's first use
-};
-
 struct Window {
   // Throws MPI_ERR_RANK.
   Access& access(int target) {
@@ -97,7 +87,8 @@ struct Window {
   std::optional<Exposure> exposure;
   std::unordered_map<int, Access> accesses;
   std::vector<Access*> opened;
-  FlushedTargets flushed;               // in Phase::kLockAll
+  std::uint64_t losses_at_lock_all = 0;
+  Time up_to_date_until{};  // the arbiter cannot give this machine up sooner after its last answer
   std::optional<Time> held_back_since;  // threads' exclusive locks, for the other kind's sake
   std::array<Access*, 16> recent{};
 
@@ -118,6 +109,9 @@ void check_assertions(int given, int allowed);
 using mpi::attempt;
 
 // Completes all of `accesses` at once, and returns the first error. The caller has polled.
-std::optional<Error> complete_all(std::span<Access* const> accesses, wire::Purpose purpose);
+// `before_saving` runs once the engines have answered.
+std::optional<Error> complete_all(
+    std::span<Access* const> accesses, wire::Purpose purpose,
+    const std::function<void()>& before_saving = [] {});
 
 }  // namespace tidelock::mpi::rma

@@ -48,6 +48,14 @@ std::optional<wire::Sync> OriginEpoch::close() {
   return wire::Sync{id(), issued_, Purpose::kRelease};
 }
 
+std::optional<wire::Sync> OriginEpoch::give_up() {
+  if (failed() || phase_ != Phase::kOpen) return std::nullopt;
+  failure_ = Failure::kLockLost;
+  if (std::exchange(presence_, Presence::kNone) != Presence::kAnnounced) return std::nullopt;
+  return wire::Sync{id(), issued_,
+                    has_unsaved_writes() ? Purpose::kLeaveWithoutUnlock : Purpose::kRelease};
+}
+
 Failure OriginEpoch::tell() {
   failure_told_ = failed();
   if (phase_ == Phase::kSilenced) phase_ = Phase::kOpen;

@@ -77,7 +77,9 @@ class OriginEpoch {
     presence_ = Presence::kNone;
     return {id(), issued_, wire::Purpose::kLeaveWithoutUnlock};
   }
-  // Whether others may be waiting for that release.
+  // Ends the epoch as if its lock had been reclaimed. Unsaved writes leave a report.
+  std::optional<wire::Sync> give_up();
+  // Whether others may be waiting for the release.
   bool holds_up_others() const { return presence_ == Presence::kAnnounced; }
 
   bool is_open() const { return phase_ != Phase::kClosed; }
@@ -111,6 +113,7 @@ class OriginEpoch {
 
   // Operations. Each counts as a use, even if it is refused.
   void use() { ++uses_; }
+  bool was_used() const { return uses_ > 0; }
   void wrote() { written_ = ++uses_; }
   // `bytes` are sent or asked for now, and `planned` by the end of the call.
   bool has_ample_credit(std::size_t planned) const {
