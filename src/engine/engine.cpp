@@ -87,6 +87,9 @@ class Loop final : public Engine, Machine::Host {
   Time read_clock() const override { return tidelock::read_clock(); }
   void prepare_world(WorldId /*world*/) override { arena_.add_ranks(directory_); }
 
+  void write_fate(Rank rank, wire::Fate fate, std::uint32_t number) override {
+    arena_.write_fate(rank, fate, number);
+  }
   void machine_changed(MachineId machine, MachineState state) override;
   void rank_failed(const protocol::RankEnd& end) override { supervisor_.rank_failed(end); }
   void lock_event(const protocol::LockEvent& event) override { supervisor_.lock_event(event); }

@@ -171,8 +171,8 @@ Snapshot Machine::snapshot() {
   Snapshot snapshot;
   for (const Peer& peer : peers_) snapshot.machines.push_back(peer.state);
   for (Rank rank = 0; rank < directory_.ranks(); ++rank) {
-    if (failed_.contains(rank) ||
-        (is_final(peers_[directory_.machine_of(rank)].state) && !is_forgotten(rank))) {
+    if ((failed_.contains(rank) || is_final(peers_[directory_.machine_of(rank)].state)) &&
+        !is_forgotten(rank)) {
       snapshot.failed_ranks.push_back(rank);
     }
   }

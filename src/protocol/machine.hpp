@@ -8,6 +8,7 @@
 // failures of single ranks.
 #pragma once
 
+#include "base/id_set.hpp"
 #include "protocol/cluster/membership.hpp"
 #include "protocol/data/checkpoint_stores.hpp"
 #include "protocol/standing.hpp"
@@ -30,6 +31,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
     // The world is in the directory. Once this returns, its ranks here must have their queues.
     virtual void prepare_world(WorldId /*world*/) {}
 
+    // Into the table that the ranks here share: see wire::Fates.
+    virtual void write_fate(Rank /*rank*/, wire::Fate /*fate*/, std::uint32_t /*number*/) {}
     // In a final state, the peer's links are closed. If the machine is this one, every link is.
     virtual void machine_changed(MachineId machine, MachineState state) = 0;
     virtual void rank_failed(const RankEnd& end) = 0;
@@ -192,7 +195,9 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   void follow_failure(const RankEnd& end);
   void await_gossip(Rank rank);
   void await_final_records(Rank rank);
+  bool note_failure(Rank rank);
   void tell_failure(Rank rank);
+  void tell_failures_with_machines(Rank first);
   void tick_pending_failures();
 
   // peers.cpp
@@ -242,8 +247,9 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   std::uint64_t pauses_ = 0;              // the sum of their ranks'
   bool job_has_spares_ = false;
   std::vector<PendingEnd> unannounced_;
-  std::set<Rank> failed_;     // as local ranks have been told
-  std::set<Rank> heard_out_;  // whose final records have come
+  Rank ranks_known_ = static_cast<Rank>(directory_.ranks());  // it may lag the directory
+  IdSet failed_;                                              // as local ranks have been told
+  IdSet heard_out_;                                           // whose final records have come
   struct PendingFailure {
     Time until;
     bool announced = false;  // by gossip

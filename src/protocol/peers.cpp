@@ -13,6 +13,7 @@ void Machine::follow_machine(MachineId machine, MachineState state) {
   if (machine == self_) {
     if (is_final(state)) tell_reach(machine);
   } else if (is_final(state)) {
+    tell_failures_with_machines(0);
     tell_reach(machine);
   } else if (state == MachineState::kLive) {
     peer.reclaimed = false;

@@ -24,14 +24,7 @@ void Machine::world_added(WorldId world, const EarlierNews& missed) {
   host_.prepare_world(world);
   data_.add_ranks(directory_.world(world).end);
   post([=, this] {
-    const WorldEntry& entry = directory_.world(world);
-    // Ranks take a machine's failure for that of the ranks that they know to be on it.
-    std::set<MachineId> homes;
-    for (Rank rank = entry.first; rank < entry.end; ++rank)
-      homes.insert(directory_.machine_of(rank));
-    for (const MachineId home : homes) {
-      if (is_final(peers_[home].state)) tell_family(entry.family, *peers_[home].told);
-    }
+    tell_failures_with_machines(std::exchange(ranks_known_, directory_.world(world).end));
     if (add_local_ranks(world)) catch_up(world, missed);
     host_.world_started(world);
   });
@@ -49,6 +42,7 @@ bool Machine::add_local_ranks(WorldId world) {
 // Tells new ranks what older ones were told before them.
 void Machine::catch_up(WorldId world, const EarlierNews& missed) {
   const LocalWorld& added = worlds_.at(world);
+  if (failed_.size() > 0) tell(added, wire::Fates{wire::Fate::kFailed, failed_.size()});
   for (MachineId machine = 0; machine < peers_.size(); ++machine) {
     const Peer& peer = peers_[machine];
     if (peer.told) tell(added, *peer.told);
@@ -57,9 +51,6 @@ void Machine::catch_up(WorldId world, const EarlierNews& missed) {
     }
   }
   const WorldId family = directory_.world(world).family;
-  for (const Rank rank : failed_) {
-    if (directory_.family_of(rank) == family) tell(added, wire::RankFailed{rank});
-  }
   for (const auto& [rank, pending] : pending_failures_) {
     if (pending.lost && directory_.family_of(rank) == family) tell(added, wire::RankLost{rank});
   }
@@ -84,10 +75,7 @@ void Machine::world_ended(WorldId world, const Verdict& verdict) {
 }
 
 void Machine::forget_ranks() {
-  const auto is_obsolete = [this](Rank rank) { return is_forgotten(rank); };
-  std::erase_if(failed_, is_obsolete);
-  std::erase_if(heard_out_, is_obsolete);
-  std::erase_if(pending_failures_, [&](const auto& each) { return is_obsolete(each.first); });
+  std::erase_if(pending_failures_, [&](const auto& each) { return is_forgotten(each.first); });
   data_.ends().forget();
   data_.ranks().retire();
 }

@@ -8,6 +8,7 @@
 #include <array>
 
 #include "base/futex.hpp"
+#include "wire/control.hpp"
 #include "wire/gate.hpp"
 #include "wire/intent.hpp"
 #include "wire/local_ring.hpp"
@@ -22,7 +23,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 13;
+inline constexpr std::uint32_t kArenaVersion = 14;
 
 // Offsets in the arena.
 struct Heaps {
@@ -40,6 +41,8 @@ struct RankEntry {
   Place place;
   WorldId world;
   WorldId family;
+  std::array<std::uint32_t, kKindsOfFate> fate_numbers;  // zero until it has met that fate
+  Rank next_failed;  // entry n names the rank whose failure has the number n + 1
 };
 
 struct MachinePage {

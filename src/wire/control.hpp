@@ -97,9 +97,16 @@ struct Abort {
   std::int32_t follows_death = 0;  // a fatal error that only tells of another rank's death
 };
 
-struct RankFailed {
-  static constexpr Kind kKind = Kind::kRankFailed;
-  std::uint64_t rank = 0;
+// What can become of a rank for good. Only a job with spares hears of the second.
+enum class Fate : std::uint32_t { kFailed, kFinalized };
+inline constexpr std::size_t kKindsOfFate = 2;
+
+// An engine numbers the ranks that meet each fate, from 1, in the table that its ranks share. A
+// number counts for a rank only once this has reached it, so fates keep their place among messages.
+struct Fates {
+  static constexpr Kind kKind = Kind::kFates;
+  Fate fate{};
+  std::uint32_t count = 0;
 };
 
 enum class Reach : std::uint64_t { kLive, kUnreachable, kCutOff, kFailed };

@@ -57,7 +57,7 @@ enum class Kind : std::uint32_t {
   kDone,
   kRevoked,
   kRankLost,
-  kRankFailed,
+  kFates,
   kMachineChanged,
   kSilence,
   kAllFinalized,

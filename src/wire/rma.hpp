@@ -199,7 +199,7 @@ struct Report {
   std::uint8_t is_spoiled = 0;
 };
 
-// The rank has failed, and its windows are lost. Its RankFailed waits for its last messages.
+// The rank has failed, and its windows are lost. Its Fate waits for its last messages.
 struct RankLost {
   static constexpr Kind kKind = Kind::kRankLost;
   std::uint64_t rank = 0;

@@ -59,9 +59,10 @@ void LaterRank::hear(const wire::Record& record) {
   if (record.header.kind == Kind::kMessage) {
     require(record.as<std::uint64_t>() == ++received_[source],
             "a message from rank {} to {} was lost, repeated or reordered", source, rank);
-  } else if (record.header.kind == Kind::kRankFailed) {
-    require(failed_.insert(record.as<wire::RankFailed>().value().rank).second,
-            "rank {} heard of a failure twice", rank);
+  } else if (record.header.kind == Kind::kFates) {
+    node_.read_fates(rank, record, failures_heard_, [this](Rank other) {
+      require(failed_.insert(other).second, "rank {} heard of a failure twice", rank);
+    });
   } else if (record.header.kind == Kind::kRevokeContext) {
     require(revoked_.insert(record.as<wire::RevokeContext>().value().context).second,
             "rank {} heard of a revocation twice", rank);

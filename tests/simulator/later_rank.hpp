@@ -64,6 +64,7 @@ class LaterRank {
   Buffer inbox_;
   std::uint64_t sent_ = 0;
   std::map<Rank, std::uint64_t> received_;
+  std::uint32_t failures_heard_ = 0;
   std::set<Rank> failed_;
   std::set<MachineId> parted_;
   std::set<ContextId> revoked_;

@@ -201,8 +201,8 @@ void LaterWorlds::job_ended(Node& node, const Verdict& verdict) {
 void LaterWorlds::check_concerns(const Node& node, Rank hearer, const wire::Record& record) const {
   using wire::Kind;
   std::uint64_t subject = hearer;
-  if (record.header.kind == Kind::kRankFailed || record.header.kind == Kind::kRankLost) {
-    subject = record.as<wire::RankFailed>().value().rank;
+  if (record.header.kind == Kind::kRankLost) {
+    subject = record.as<wire::RankLost>().value().rank;
   } else if (record.header.kind == Kind::kRankNews) {
     subject = record.as<wire::RankNews>().value().rank;
   } else if (record.header.kind == Kind::kRevokeContext) {

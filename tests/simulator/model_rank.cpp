@@ -176,9 +176,13 @@ void ModelRank::hear(const wire::Record& record) {
             record.header.source);
     Bytes failed = record.body.subspan(sizeof(std::uint64_t));
     while (const auto other = wire::take<Rank>(failed)) heard_failed_.insert(*other);
-  } else if (kind == Kind::kRankFailed || kind == Kind::kRankLost) {
-    const auto other = static_cast<Rank>(record.as<wire::RankFailed>().value().rank);
-    if (kind == Kind::kRankFailed) heard_out_.insert(other);
+  } else if (kind == Kind::kFates) {
+    node_.read_fates(rank, record, failures_heard_, [this](Rank other) {
+      heard_out_.insert(other);
+      heard_failed_.insert(other);
+    });
+  } else if (kind == Kind::kRankLost) {
+    const auto other = static_cast<Rank>(record.as<wire::RankLost>().value().rank);
     failed_.insert(other);
     heard_failed_.insert(other);
   } else if (kind == Kind::kMachineChanged) {
@@ -186,7 +190,7 @@ void ModelRank::hear(const wire::Record& record) {
     machines_[change.machine] = change;
     if (change.reach == wire::Reach::kFailed && change.machine != node_.id) {
       for (const ModelRank* other : simulation_.nodes[change.machine].ranks)
-        heard_failed_.insert(other->rank);
+        require(heard_out_.contains(other->rank), "rank {} has outlived its machine", other->rank);
     }
   } else if (kind == Kind::kRevokeContext) {
     require(revoked_.insert(record.as<wire::RevokeContext>().value().context).second,

@@ -156,6 +156,7 @@ class ModelRank {
   std::uint64_t alarms_ = 0;  // only the latest one counts
 
   std::map<MachineId, wire::MachineChanged> machines_;
+  std::uint32_t failures_heard_ = 0;
   std::set<Rank> failed_;
   std::set<Rank> heard_out_;     // those of them that can send no more
   std::set<Rank> heard_failed_;  // from its engine, or from other ranks

@@ -162,6 +162,21 @@ std::unique_ptr<protocol::Memory> Node::open_memory(Rank rank, const wire::Expos
   return simulation_.locks.open_memory(rank);
 }
 
+void Node::write_fate(Rank rank, wire::Fate fate, std::uint32_t number) {
+  if (fate != wire::Fate::kFailed) return;
+  failures_.push_back(rank);
+  require(number == failures_.size(), "m{} has skipped a failure's number", id);
+}
+
+void Node::read_fates(Rank rank, const wire::Record& record, std::uint32_t& heard,
+                      const std::function<void(Rank)>& hear) const {
+  const auto [fate, count] = record.as<wire::Fates>().value();
+  while (fate == wire::Fate::kFailed && heard < count) {
+    const Rank failed = failures_.at(heard++);
+    if (directory_.family_of(failed) == directory_.family_of(rank)) hear(failed);
+  }
+}
+
 void Node::machine_changed(MachineId machine, protocol::MachineState state) {
   if (is_parted(state)) connections_.drop(machine);
   simulation_.membership.machine_changed(id, machine, state);

@@ -33,6 +33,10 @@ class Node final : protocol::Machine::Host {
   protocol::MachineState state_of(MachineId other) const { return membership().state(other); }
   // There is one thread, so it needs no lock.
   const protocol::Membership& membership() const { return *membership_; }
+  // Calls `hear` for each failure in the rank's family that the record tells it of. `heard` counts
+  // the failures of which it has been told.
+  void read_fates(Rank rank, const wire::Record& record, std::uint32_t& heard,
+                  const std::function<void(Rank)>& hear) const;
   Connections& connections() { return connections_; }
 
   const MachineId id;
@@ -48,6 +52,7 @@ class Node final : protocol::Machine::Host {
   std::unique_ptr<protocol::Memory> open_memory(Rank rank, const wire::Expose& window) override;
   void send_datagram(MachineId to, Bytes payload) override;
   void rank_attached(Rank /*rank*/, std::int64_t /*pid*/) override {}
+  void write_fate(Rank rank, wire::Fate fate, std::uint32_t number) override;
   void machine_changed(MachineId machine, protocol::MachineState state) override;
   void rank_failed(const protocol::RankEnd& end) override;
   void lock_event(const protocol::LockEvent& event) override;
@@ -84,6 +89,7 @@ class Node final : protocol::Machine::Host {
   std::vector<Scheduler::Task> waiting_;
   std::deque<Datagram> datagrams_;
   std::optional<protocol::Verdict> verdict_;
+  std::vector<Rank> failures_;
   Directory directory_;
   Connections connections_;
   protocol::Machine machine_;

@@ -58,6 +58,7 @@ void Arena::place_rank_table(std::uint64_t offset, std::size_t room) {
 
 // A rank may go on reading a table that has been outgrown, so that stays as it is.
 void Arena::add_ranks(const Directory& directory) {
+  const std::lock_guard lock(rank_table_mutex_);
   const auto total = static_cast<Rank>(directory.ranks());
   if (total * sizeof(wire::RankEntry) > rank_table_.size()) {
     const std::uint64_t bytes = whole_pages(2 * sizeof(wire::RankEntry) * total);
@@ -72,6 +73,13 @@ void Arena::add_ranks(const Directory& directory) {
                                                  directory.world(world).family};
   }
   page().ranks = total;
+}
+
+void Arena::write_fate(Rank rank, wire::Fate fate, std::uint32_t number) {
+  const std::lock_guard lock(rank_table_mutex_);
+  auto* table = rank_table_.as<wire::RankEntry>();
+  std::atomic_ref(table[rank].fate_numbers[number_of(fate)]) = number;
+  if (fate == wire::Fate::kFailed) table[number - 1].next_failed = rank;
 }
 
 Mapping Arena::map_fixture(std::uint64_t offset, std::uint64_t bytes) const {

@@ -1,6 +1,7 @@
-// The engine's hold on its machine's shared memory. Any thread may call any method, and one at
-// a time add_ranks().
+// The engine's hold on its machine's shared memory. Any thread may call any method.
 #pragma once
+
+#include <mutex>
 
 #include "base/directory.hpp"
 #include "base/mapping.hpp"
@@ -16,6 +17,7 @@ class Arena {
 
   int fd() const { return file_.get(); }
   wire::MachinePage& page() const { return *page_.as<wire::MachinePage>(); }
+  void write_fate(Rank rank, wire::Fate fate, std::uint32_t number);
   // Shows the ranks here all that the directory has. Throws as the constructor does.
   void add_ranks(const Directory& directory);
   Mapping map_mailbox(SlotId slot) const;
@@ -38,6 +40,7 @@ class Arena {
   wire::Heaps heaps_;
   Fd file_;
   Mapping page_;
+  std::mutex rank_table_mutex_;
   Mapping rank_table_;
   Rank ranks_ = 0;  // in it
   Scrapper scrapper_;

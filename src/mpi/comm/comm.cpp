@@ -1,6 +1,8 @@
 // The life of a communicator: its context, its handle and its errors.
 #include "mpi/comm/comm.hpp"
 
+#include <algorithm>
+
 #include "mpi/core/error_codes.hpp"
 #include "mpi/core/phase.hpp"
 #include "mpi/port/port.hpp"
@@ -41,10 +43,19 @@ void Comm::set_groups(GroupPtr local, GroupPtr remote) {
       local_first() ? concatenate(*group, *remote_group) : concatenate(*remote_group, *group);
 }
 
+// Looks through the new failures or through the members, whichever are fewer.
 const std::vector<Rank>& Comm::failed() const {
-  const std::vector<Rank>& all = port::failed_ranks();
-  for (; failures_examined_ < all.size(); ++failures_examined_) {
-    if (everyone->contains(all[failures_examined_])) failed_.push_back(all[failures_examined_]);
+  if (port::failures() - failures_examined_ > static_cast<std::size_t>(everyone->size())) {
+    failed_.clear();
+    for (int member = 0; member < everyone->size(); ++member) {
+      if (port::failed(everyone->job_rank(member))) failed_.push_back(everyone->job_rank(member));
+    }
+    std::ranges::sort(failed_, {}, port::failure_number);
+    failures_examined_ = port::failures();
+  }
+  for (; failures_examined_ < port::failures(); ++failures_examined_) {
+    const Rank rank = port::failed_rank(failures_examined_ + 1);
+    if (everyone->contains(rank)) failed_.push_back(rank);
   }
   return failed_;
 }

@@ -18,9 +18,8 @@ enum Reason : std::uint8_t { kFailure, kRevocation, kCut, kMistake };
 std::optional<Error> excuse_of(std::uint64_t name, const Group& everyone) {
   // The word may overtake the news of the failure, which must be listed before an error shows it.
   if (Word(name, kFailure).heard()) {
-    for (const Rank rank : port::failed_ranks()) {
-      if (everyone.contains(rank))
-        return Error(MPIX_ERR_PROC_FAILED, "world rank {} has failed", rank);
+    for (const Rank rank : everyone.members()) {
+      if (port::failed(rank)) return Error(MPIX_ERR_PROC_FAILED, "world rank {} has failed", rank);
     }
   }
   if (Word(name, kRevocation).heard()) {

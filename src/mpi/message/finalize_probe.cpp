@@ -43,7 +43,7 @@ Departure::Departure() : began_(read_clock()) {
 }
 
 void Departure::advance() {
-  if (!has_had_error && port::failed_ranks().empty()) return;
+  if (!has_had_error && !port::any_failed()) return;
   if (read_clock() - began_ < kSilentDeparture || port::expelled()) return;
   unschedule();
   somebody_gave_up().say();

@@ -26,7 +26,7 @@ int exit_status = 0;
 // A lock's report can come before the news of how its holder died, or with no death at all.
 void await_news_of_death() {
   const Entry entry;
-  for (Time waited{}; failed_ranks().empty() && waited < kTimeForNews; waited += 1ms) {
+  for (Time waited{}; !any_failed() && waited < kTimeForNews; waited += 1ms) {
     std::this_thread::sleep_for(1ms);
     poll();
   }

@@ -1,5 +1,6 @@
 #include "mpi/port/bulletin.hpp"
 
+#include <algorithm>
 #include <boost/container_hash/hash.hpp>
 #include <unordered_map>
 #include <unordered_set>
@@ -47,10 +48,12 @@ bool silent(Rank rank) {
 }
 
 bool may_have_been_silent_since(Time when) {
+  const auto is_recent = [&](const auto& heard) { return heard.second >= when; };
+  if (std::ranges::none_of(silence_heard_at, is_recent)) return false;
   bool found = false;
   for_each_in_family([&](Rank rank) {
     const auto heard = silence_heard_at.find(machine_of(rank));
-    found |= heard != silence_heard_at.end() && heard->second >= when && !failed(rank);
+    found |= heard != silence_heard_at.end() && is_recent(*heard) && !failed(rank);
   });
   return found;
 }
@@ -62,6 +65,11 @@ void note_silence(const wire::Silence& silence) {
   } else {
     silent_machines.erase(silence.machine);
   }
+}
+
+void forget_machine(MachineId machine) {
+  silent_machines.erase(machine);
+  silence_heard_at.erase(machine);
 }
 
 }  // namespace tidelock::mpi::port

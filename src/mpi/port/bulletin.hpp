@@ -20,5 +20,6 @@ bool silent(Rank rank);
 // all are to one that is cut off.
 bool may_have_been_silent_since(Time when);
 void note_silence(const wire::Silence& silence);
+void forget_machine(MachineId machine);  // it has failed
 
 }  // namespace tidelock::mpi::port

@@ -29,6 +29,11 @@ inline Channel channel;
 
 void find_own_world();
 SlotId slot_of(Rank rank);
+bool is_in_family(Rank rank);
+// Fates are written only into the newest table of ranks. This finds it.
+void follow_rank_table();
+// Its number there, which may be ahead of what this rank has heard, or else zero.
+std::uint32_t written_fate(Rank rank, wire::Fate fate);
 
 void wait_for_space(std::size_t bytes);
 // Makes the engine read all that is published now, and not at its next tick.

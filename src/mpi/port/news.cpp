@@ -1,8 +1,10 @@
 #include "mpi/port/news.hpp"
 
+#include <map>
 #include <unordered_map>
 #include <unordered_set>
 
+#include "base/id_set.hpp"
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/listeners.hpp"
 #include "wire/rma.hpp"
@@ -10,14 +12,12 @@
 namespace tidelock::mpi::port {
 namespace {
 
-// Each includes those before it.
-enum class Fate : std::uint8_t { kAlive, kDead, kLost, kFailed };
-
 struct Heard {
-  std::vector<Fate> fates;  // by rank; empty until the first death
-  std::vector<Rank> dead_in_order;
-  std::vector<Rank> failed_in_order;
-  std::unordered_map<MachineId, PeerState> machines;
+  std::array<std::uint32_t, wire::kKindsOfFate> fates{};  // how many of each
+  // The dead that have not yet failed, and whether their windows are lost.
+  std::map<Rank, bool> dying;
+  std::unordered_map<MachineId, PeerState> machines;  // that have been given up, and not failed
+  IdSet failed_machines;
   std::unordered_set<ContextId> revoked;
   bool lost_majority = false;
   bool expelled = false;
@@ -27,29 +27,29 @@ struct Heard {
 // Never destroyed: programs call MPI_Finalize from exit handlers.
 Heard& heard = *new Heard;
 
-bool has_met(Rank rank, Fate fate) {
-  return rank < heard.fates.size() && heard.fates[rank] >= fate;
+std::uint32_t number_among(wire::Fate fate, Rank rank) {
+  const std::uint32_t count = heard.fates[number_of(fate)];
+  const std::uint32_t number = count == 0 ? 0 : written_fate(rank, fate);
+  return number <= count ? number : 0;
 }
 
-void hear_fate(Rank rank, Fate fate) {
-  if (has_met(rank, fate)) return;
-  heard.fates.resize(ranks_so_far());
-  if (std::exchange(heard.fates[rank], fate) == Fate::kAlive) heard.dead_in_order.push_back(rank);
-  if (fate == Fate::kFailed) heard.failed_in_order.push_back(rank);
-  heard.fresh = true;
+void hear_fates(const wire::Fates& fates) {
+  follow_rank_table();
+  heard.fates.at(number_of(fates.fate)) = fates.count;
+  std::erase_if(heard.dying, [](const auto& each) { return failed(each.first); });
 }
 
 void hear_machine(const wire::MachineChanged& change) {
   if (change.machine == machine_of(my_rank())) {
     heard.expelled = true;
-    return;
+  } else if (change.reach == wire::Reach::kFailed) {
+    heard.machines.erase(change.machine);
+    heard.failed_machines.insert(change.machine);
+    forget_machine(change.machine);
+  } else {
+    heard.machines[change.machine] = {change.reach, change.link_generation};
+    heard.lost_majority |= change.reach == wire::Reach::kCutOff;
   }
-  heard.machines[change.machine] = {change.reach, change.link_generation};
-  heard.lost_majority |= change.reach == wire::Reach::kCutOff;
-  if (change.reach != wire::Reach::kFailed) return;
-  for_each_in_family([&](Rank rank) {
-    if (machine_of(rank) == change.machine) hear_fate(rank, Fate::kFailed);
-  });
 }
 
 }  // namespace
@@ -63,10 +63,10 @@ void hear(const wire::Record& record) {
     note_silence(record.as<wire::Silence>().value());
   }
   heard.fresh = true;
-  if (record.header.kind == wire::Kind::kRankFailed) {
-    hear_fate(static_cast<Rank>(record.as<wire::RankFailed>().value().rank), Fate::kFailed);
+  if (record.header.kind == wire::Kind::kFates) {
+    hear_fates(record.as<wire::Fates>().value());
   } else if (record.header.kind == wire::Kind::kRankLost) {
-    hear_fate(static_cast<Rank>(record.as<wire::RankLost>().value().rank), Fate::kLost);
+    heard.dying[static_cast<Rank>(record.as<wire::RankLost>().value().rank)] = true;
   } else if (record.header.kind == wire::Kind::kMachineChanged) {
     hear_machine(record.as<wire::MachineChanged>().value());
   } else if (record.header.kind == wire::Kind::kRevokeContext) {
@@ -84,22 +84,47 @@ bool spread_news() {
 }
 
 bool has_news() {
-  return heard.expelled || !heard.fates.empty() || !heard.machines.empty() ||
+  return heard.expelled || failures() != 0 || !heard.dying.empty() || !heard.machines.empty() ||
          !heard.revoked.empty();
 }
 
 PeerState peer_state_of(Rank rank) {
-  if (heard.machines.empty()) return {};
-  const auto found = heard.machines.find(machine_of(rank));
+  if (heard.machines.empty() && heard.failed_machines.size() == 0) return {};
+  const MachineId machine = machine_of(rank);
+  if (heard.failed_machines.contains(machine)) return {wire::Reach::kFailed};
+  const auto found = heard.machines.find(machine);
   return found == heard.machines.end() ? PeerState{} : found->second;
 }
 
-void note_dead(Rank rank) { hear_fate(rank, Fate::kDead); }
-bool dead(Rank rank) { return has_met(rank, Fate::kDead); }
-const std::vector<Rank>& dead_ranks() { return heard.dead_in_order; }
-bool lost(Rank rank) { return has_met(rank, Fate::kLost); }
-bool failed(Rank rank) { return has_met(rank, Fate::kFailed); }
-const std::vector<Rank>& failed_ranks() { return heard.failed_in_order; }
+void note_dead(Rank rank) {
+  if (!failed(rank)) heard.fresh |= heard.dying.try_emplace(rank, false).second;
+}
+
+bool dead(Rank rank) { return failed(rank) || heard.dying.contains(rank); }
+
+std::vector<Rank> dying_ranks() {
+  std::vector<Rank> ranks;
+  for (const auto& [rank, is_lost] : heard.dying) {
+    if (!failed(rank)) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+bool lost(Rank rank) {
+  const auto found = heard.dying.find(rank);
+  return failed(rank) || (found != heard.dying.end() && found->second);
+}
+
+std::uint32_t failures() { return heard.fates[number_of(wire::Fate::kFailed)]; }
+std::uint32_t failure_number(Rank rank) { return number_among(wire::Fate::kFailed, rank); }
+bool failed(Rank rank) { return failure_number(rank) != 0; }
+
+bool any_failed() {
+  static std::uint32_t strangers = 0;  // the first so many to fail are of other families
+  while (strangers < failures() && !is_in_family(failed_rank(strangers + 1))) ++strangers;
+  return strangers < failures();
+}
+
 bool cut_off(Rank rank) { return peer_state_of(rank).reach == wire::Reach::kCutOff; }
 bool lost_majority() { return heard.lost_majority; }
 bool expelled() { return heard.expelled; }

@@ -21,7 +21,7 @@ PeerState peer_state_of(Rank rank);
 // windows do not wait, and are lost. Even before that, a report may tell of it.
 bool lost(Rank rank);
 bool dead(Rank rank);
-const std::vector<Rank>& dead_ranks();  // in the order heard
+std::vector<Rank> dying_ranks();  // dead, and not yet failed
 void note_dead(Rank rank);
 
 // Takes in a record of news from the engine.

@@ -56,7 +56,7 @@ class Listener {
  public:
   // `payload` is 8-byte aligned and valid during the call. No method may wait.
   virtual void on_message(Rank source, Bytes payload) = 0;
-  // failed_ranks(), cut_off(), expelled() or revoked() has changed.
+  // failed(), cut_off(), expelled() or revoked() has changed.
   virtual void on_news() = 0;
   // Called after each batch of input, to advance whatever it unblocked.
   virtual void on_batch_end() = 0;
@@ -99,7 +99,11 @@ void wait_until(Done done) {
 
 // What this rank has heard so far. Failure is final and never mistaken.
 bool failed(Rank rank);
-const std::vector<Rank>& failed_ranks();  // in the order heard
+bool any_failed();  // of those with which it could communicate
+// Failures are numbered from 1, in the order heard. They may include other families'.
+std::uint32_t failures();
+std::uint32_t failure_number(Rank rank);  // zero unless failed(rank)
+Rank failed_rank(std::uint32_t number);
 // The rank's machine has been silent for --expel-after, and this side has no majority to expel it.
 bool cut_off(Rank rank);
 bool lost_majority();  // some machine is cut off, whether or not it has ranks left

@@ -47,6 +47,19 @@ Rank ranks_so_far() { return channel.page->ranks.load(); }
 MachineId machine_of(Rank rank) { return entry_of(rank).place.machine; }
 SlotId slot_of(Rank rank) { return entry_of(rank).place.slot; }
 
+bool is_in_family(Rank rank) {
+  const WorldId family = entry_of(rank).family;
+  return family == entry_of(channel.rank).family;
+}
+
+void follow_rank_table() { map_new_entries(); }
+Rank failed_rank(std::uint32_t number) { return table[number - 1].next_failed; }
+
+std::uint32_t written_fate(Rank rank, wire::Fate fate) {
+  if (rank >= table.size()) return 0;
+  return __atomic_load_n(&table[rank].fate_numbers[number_of(fate)], __ATOMIC_RELAXED);
+}
+
 void for_each_in_family(const std::function<void(Rank)>& visit) {
   map_new_entries();
   const WorldId family = table[channel.rank].family;

@@ -74,8 +74,10 @@ void Window::close_all() {
 }
 
 std::vector<Rank> Window::failed() const {
-  std::vector<Rank> ranks = port::dead_ranks();
+  std::vector<Rank> ranks = port::dying_ranks();
   std::erase_if(ranks, [&](Rank rank) { return !comm->group->contains(rank); });
+  const std::vector<Rank>& earlier = comm->failed();
+  ranks.insert(ranks.begin(), earlier.begin(), earlier.end());
   return ranks;
 }
 

@@ -64,7 +64,7 @@ void SharedBuffer::leave(Left shared_buffer) try {
   static auto& others = *new std::vector<Left>;
   static std::size_t failures_seen = 0;
   const bool gone = free_if_unused(shared_buffer);
-  const std::size_t failures = port::failed_ranks().size();
+  const std::size_t failures = port::failures();
   // Without a new failure, looking again only keeps the list short.
   if (std::exchange(failures_seen, failures) != failures || others.size() == others.capacity()) {
     std::erase_if(others, free_if_unused);
