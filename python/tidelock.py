@@ -167,6 +167,23 @@ def replace(comm: MPI.Comm, pool: MPI.Comm) -> MPI.Intracomm:
     return _new_comm("replace", comm, ctypes.c_void_p(pool.py2f()))
 
 
+def respawn(comm: MPI.Comm) -> MPI.Intracomm:
+    """Collective over the survivors: the same communicator with a new rank for each failed one."""
+    return _new_comm("respawn", comm)
+
+
+def get_respawned() -> MPI.Intracomm:
+    """In a rank that respawn started, its communicator. In any other, MPI.COMM_NULL."""
+    handle = ctypes.c_ssize_t()
+    _check(_library.MPIX_Comm_get_respawned(ctypes.byref(handle)))
+    return MPI.Intracomm(MPI.Comm.f2py(handle.value))
+
+
+def evict(comm: MPI.Comm, rank: int) -> None:
+    """Has one rank of the communicator killed, and returns at once."""
+    _call("evict", comm, rank)
+
+
 def _name(name: str) -> bytes:
     """C would cut a name short at a null. An empty one gives every rank ERR_ARG."""
     return b"" if "\0" in name else name.encode()

@@ -95,7 +95,8 @@ def attempt(routine: Routine, large: bool, call: str) -> Iterator[str]:
     yield "try {"
     if "anytime" not in routine.marks:
         yield "  require_running();"
-    if name.startswith("MPIX_") and name != "MPIX_Comm_spare":  # which counts once it is taken
+    # These two count only in a rank that takes a failed one's place.
+    if name.startswith("MPIX_") and name not in ("MPIX_Comm_spare", "MPIX_Comm_get_respawned"):
         yield "  port::note_failure_noticed();"
     if name.startswith("MPIX_Win_"):
         yield "  port::note_window_handler_set();"

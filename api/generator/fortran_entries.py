@@ -6,10 +6,11 @@ from .c_wrappers import error_owner
 from .fortran_forms import Procedure, procedures
 from .model import HANDLES, Description, Parameter, Routine, c_type, is_callback
 
+TEXTS = ["string", "strings", "string_lists"]
 ELEMENTS = {
     **dict.fromkeys([*HANDLES, "Status", "old_aint", "old_attribute"], "int"),
     **dict.fromkeys(["buffer", "location", "pointer", "logical", "detached"], "void"),
-    **dict.fromkeys(["string", "strings", "string_lists"], "char"),
+    **dict.fromkeys(TEXTS, "char"),
     "attribute": "MPI_Aint",
 }
 # How a value of each kind gets from Fortran to C. src/fortran/convert.hpp has the helpers.
@@ -17,6 +18,8 @@ INPUTS = {
     "attribute": "attribute(*{name})",
     "old_attribute": "attribute(*{name})",
     "string": "Text({name}, {name}_length).get()",
+    "strings": "Texts({name}, {name}_length, {length}).get()",
+    "string_lists": "TextLists({name}, {name}_length, {length}).get()",
 }
 OUTPUTS = {
     "index": "Indices({name}).get()",
@@ -28,6 +31,7 @@ EITHER_WAY = {
     "location": "buffer_address({name})",
     "Status": "statuses({name})",
     "weight": "weight_array({name})",
+    "errcode": "errcode_array({name})",
     "triple": "reinterpret_cast<int (*)[3]>({name})",
     "logical": "{name}",
     "c_int": "{{}}",
@@ -49,7 +53,7 @@ def formals(procedure: Procedure) -> str:
     if "returns" not in procedure.routine.marks:
         declared.append("int* ierror")
     # The lengths of strings follow all other arguments.
-    declared += [f"size_t {p.name}_length" for p in procedure.parameters if p.kind == "string"]
+    declared += [f"size_t {p.name}_length" for p in procedure.parameters if p.kind in TEXTS]
     return ", ".join(declared)
 
 
@@ -65,7 +69,7 @@ def actual(parameter: Parameter, procedure: Procedure) -> str:
     known = EITHER_WAY | (OUTPUTS if parameter.is_output else INPUTS)
     if kind == "index" and parameter.is_array:
         return f"Indices({name}, {parameter.length}).get()"
-    if kind == "string" and name in ("key", "value") and not parameter.is_output:
+    if kind == "string" and name in ("key", "value", "command") and not parameter.is_output:
         return f"Text({name}, {name}_length).unindented()"
     if name == "attribute_val" and not parameter.is_output:
         return f"tidelock_attribute_from_integer(*{name})"

@@ -15,7 +15,7 @@ WIDENED = {
     "extent": ("MPI_Aint", "MPI_Count"),
 }
 C_TYPES = {
-    **dict.fromkeys(["int", "bool", "index", "weight", "c_int", "triple"], "int"),
+    **dict.fromkeys(["int", "bool", "index", "weight", "errcode", "c_int", "triple"], "int"),
     **dict.fromkeys(["aint", "old_aint"], "MPI_Aint"),
     "long": "MPI_Count",
     "offset": "MPI_Offset",

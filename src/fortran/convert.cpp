@@ -38,6 +38,18 @@ Degrees degrees(MPI_Comm comm) {
   return found;
 }
 
+bool is_root(int root, int comm) {
+  int rank = 0;
+  return PMPI_Comm_rank(to_c<MPI_Comm>(comm), &rank) == MPI_SUCCESS && rank == root;
+}
+
+// A blank string ends a list of arguments. MPI_ARGV_NULL and MPI_ARGVS_NULL hold a zero.
+int count_arguments(const char* characters, std::size_t length, int stride) {
+  int count = 0;
+  while (*Text(characters + length * count * stride, length).get() != '\0') ++count;
+  return count;
+}
+
 }  // namespace
 
 Text::Text(const char* characters, std::size_t length) : text_(characters, length) {
@@ -45,6 +57,31 @@ Text::Text(const char* characters, std::size_t length) : text_(characters, lengt
 }
 
 const char* Text::unindented() const { return get() + std::strspn(get(), " "); }
+
+Texts::Texts(const char* characters, std::size_t length, int count, int stride) {
+  for (int i = 0; i < count; ++i) {
+    texts_.emplace_back(Text(characters + length * i * stride, length).unindented());
+  }
+}
+
+char** Texts::get() {
+  for (std::string& text : texts_) pointers_.push_back(text.data());
+  pointers_.push_back(nullptr);
+  return pointers_.data();
+}
+
+TextLists::TextLists(const char* characters, std::size_t length, int count) {
+  if (count <= 0 || length == 0 || *characters == '\0') return;
+  for (int i = 0; i < count; ++i) {
+    const char* row = characters + length * i;
+    rows_.emplace_back(row, length, count_arguments(row, length, count), count);
+  }
+}
+
+char*** TextLists::get() {
+  for (Texts& row : rows_) pointers_.push_back(row.get());
+  return rows_.empty() ? MPI_ARGVS_NULL : pointers_.data();
+}
 
 // It starts as the variable's own text, which a call that finds nothing then leaves alone.
 TextResult::TextResult(char* characters, std::size_t length, int capacity)
@@ -71,5 +108,13 @@ int peers_unless_in_place(const int* comm, void* sendbuf) {
 
 int indegree(const int* comm) { return degrees(to_c<MPI_Comm>(*comm)).in; }
 int outdegree(const int* comm) { return degrees(to_c<MPI_Comm>(*comm)).out; }
+
+int at_root(const int* count, const int* root, const int* comm) {
+  return is_root(*root, *comm) ? *count : 0;
+}
+
+int before_blank(const char* characters, std::size_t length, const int* root, const int* comm) {
+  return is_root(*root, *comm) ? count_arguments(characters, length, 1) : 0;
+}
 
 }  // namespace tidelock::fortran

@@ -10,6 +10,7 @@
 #include <string>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include "mpi/core/integer_attributes.hpp"
 
@@ -28,6 +29,7 @@ extern int tidelock_bottom, tidelock_in_place, tidelock_buffer_automatic;
 extern int tidelock_unweighted, tidelock_weights_empty;
 extern MPI_Status tidelock_ignored_status, tidelock_ignored_statuses;
 extern MPI_Status tidelock_no_f08_status, tidelock_no_f08_statuses;
+int* tidelock_errcodes_ignore();
 }
 
 namespace tidelock::fortran {
@@ -75,6 +77,12 @@ inline int* weight_array(int* weights) {
   const bool empty =
       weights == &tidelock_markers_.weights_empty || weights == &tidelock_weights_empty;
   return empty ? MPI_WEIGHTS_EMPTY : weights;
+}
+
+inline int* errcode_array(int* codes) {
+  const bool ignored =
+      codes == &tidelock_markers_.errcodes_ignore || codes == tidelock_errcodes_ignore();
+  return ignored ? MPI_ERRCODES_IGNORE : codes;
 }
 
 // An output that is an INTEGER in Fortran and 64 bits wide in C.
@@ -144,11 +152,33 @@ class Text {
  public:
   Text(const char* characters, std::size_t length);
   const char* get() const { return text_.c_str(); }
-  // Info keys and values lose their leading blanks too.
+  // Commands, and info keys and values, lose their leading blanks too.
   const char* unindented() const;
 
  private:
   std::string text_;
+};
+
+// `count` strings that lie `stride` strings apart, without blanks at either end, and then a null.
+class Texts {
+ public:
+  Texts(const char* characters, std::size_t length, int count, int stride = 1);
+  char** get();
+
+ private:
+  std::vector<std::string> texts_;
+  std::vector<char*> pointers_;
+};
+
+// The arguments of `count` commands, one to a row.
+class TextLists {
+ public:
+  TextLists(const char* characters, std::size_t length, int count);
+  char*** get();
+
+ private:
+  std::vector<Texts> rows_;
+  std::vector<char**> pointers_;
 };
 
 // A string result of up to `capacity` characters, to be cut or padded to the variable's length.
@@ -169,5 +199,8 @@ int peers(const int* comm);
 int peers_unless_in_place(const int* comm, void* sendbuf);
 int indegree(const int* comm);
 int outdegree(const int* comm);
+// The lengths of the spawning calls' arrays, which are 0 everywhere but at the root.
+int at_root(const int* count, const int* root, const int* comm);
+int before_blank(const char* characters, std::size_t length, const int* root, const int* comm);
 
 }  // namespace tidelock::fortran

@@ -82,16 +82,14 @@ static void abi_queries(void) {
 static void unsupported(void) {
   const int refused = MPI_ERR_UNSUPPORTED_OPERATION;
   MPI_Session session;
-  MPI_Comm children;
+  MPI_Comm clients;
   int provided;
   CHECK_CLASS(MPI_Register_datarep("x", NULL, NULL, NULL, NULL), refused);
   check_message(refused, "MPI_Register_datarep");
   CHECK_CLASS(MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, &session), refused);
   CHECK_CLASS(MPI_T_init_thread(MPI_THREAD_SINGLE, &provided), refused);
-  CHECK_CLASS(MPI_Comm_spawn("x", MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &children,
-                             MPI_ERRCODES_IGNORE),
-              refused);
-  check_message(refused, "MPI_Comm_spawn");
+  CHECK_CLASS(MPI_Comm_accept("x", MPI_INFO_NULL, 0, MPI_COMM_WORLD, &clients), refused);
+  check_message(refused, "MPI_Comm_accept");
 }
 
 int main(int argc, char** argv) {

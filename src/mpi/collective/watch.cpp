@@ -8,6 +8,7 @@
 #include "mpi/message/transfer.hpp"
 #include "mpi/message/word.hpp"
 #include "mpi/port/port.hpp"
+#include "mpi/port/worlds.hpp"
 
 namespace tidelock::mpi::collective {
 namespace {
@@ -94,8 +95,8 @@ void Watch::give_up(const Error& error) const {
 }
 
 Error Watch::member_failed() const {
-  return {MPIX_ERR_PROC_FAILED, "rank {} of MPI_COMM_WORLD, a member, has failed",
-          comm_->failed().front()};
+  return {MPIX_ERR_PROC_FAILED, "{}, a member, has failed",
+          port::label_of(comm_->failed().front())};
 }
 
 }  // namespace tidelock::mpi::collective

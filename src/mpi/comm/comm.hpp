@@ -23,6 +23,7 @@ inline constexpr ContextId kParentlessContext = 2;  // for constructors that tak
 struct Topology;
 struct CollectiveState;
 struct SendBuffer;
+struct Connection;
 
 struct Comm : std::enable_shared_from_this<Comm> {
   // `remote` is null unless it is an intercommunicator.
@@ -66,6 +67,7 @@ struct Comm : std::enable_shared_from_this<Comm> {
   std::uint64_t collective_sequence = 0;
   std::uint64_t intercomms_begun = 0;  // with this as the local communicator
   std::shared_ptr<SendBuffer> send_buffer;
+  std::shared_ptr<Connection> connection;  // null if all members are of one world
 
  private:
   mutable std::vector<Rank> failed_;

@@ -54,8 +54,6 @@ void Comm_compare(MPI_Comm comm1, MPI_Comm comm2, int* result) {
   *result = compare(comm_of(comm1), comm_of(comm2));
 }
 
-void Comm_get_parent(MPI_Comm* parent) { *parent = MPI_COMM_NULL; }
-
 void Comm_free(MPI_Comm* comm) {
   free_handle(*comm);
   *comm = MPI_COMM_NULL;

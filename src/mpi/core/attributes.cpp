@@ -73,7 +73,7 @@ int* predefined_attribute(int id) {
                                       {MPI_WTIME_IS_GLOBAL, 0},
                                       {MPIX_FT, 1},
                                       {MPI_APPNUM, program_number},
-                                      {MPI_UNIVERSE_SIZE, static_cast<int>(port::world_size())}};
+                                      {MPI_UNIVERSE_SIZE, universe_size}};
   if (id == MPI_LASTUSEDCODE) return last_used_code();
   const auto found = values.find(id);
   return found == values.end() ? nullptr : &found->second;

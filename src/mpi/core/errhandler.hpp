@@ -8,6 +8,8 @@
 
 namespace tidelock::mpi {
 
+inline constexpr const char* kInitialErrhandlerVariable = "TIDELOCK_INITIAL_ERRHANDLER";
+
 // The program's own handler, if any. An entry point runs it last of all, holding nothing: not the
 // library lock, nor anything with a destructor. So it may wait for threads, or leave by longjmp.
 struct [[nodiscard]] HandlerCall {

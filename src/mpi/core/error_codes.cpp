@@ -91,7 +91,7 @@ constexpr Class kClasses[] = {
     {MPIX_ERR_LOCK_RECLAIMED, "MPIX_ERR_LOCK_RECLAIMED",
      "the target has a reclaim report that this rank has not seen"},
     {MPIX_ERR_NO_CHECKPOINT, "MPIX_ERR_NO_CHECKPOINT", "the checkpoint is missing, or is lost"},
-    {MPIX_ERR_NO_SPARE, "MPIX_ERR_NO_SPARE", "too few spare ranks are waiting"},
+    {MPIX_ERR_NO_SPARE, "MPIX_ERR_NO_SPARE", "too few spare ranks or free slots"},
 };
 
 const Class* find_class(int code) {

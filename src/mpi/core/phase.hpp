@@ -15,6 +15,8 @@ inline std::atomic<Phase> phase = Phase::kBeforeInit;
 
 // Which program of mpiexec's command line this is, from 0.
 inline int program_number = 0;
+// The job's slots at MPI_Init.
+inline int universe_size = 0;
 
 // Ends the job with a message that names this rank, its machine and the cause.
 [[noreturn]] void end_job(int status, std::string_view cause, bool follows_death = false);

@@ -5,6 +5,7 @@
 
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/subgroup.hpp"
+#include "mpi/message/connections.hpp"
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
@@ -81,6 +82,13 @@ bool splits_by_machine(const Comm& comm, int split_type, const Info& info) {
 
 }  // namespace
 
+std::vector<Member> as_members(const Comm& comm, std::span<const Rank> ranks) {
+  std::vector<Member> members;
+  for (const Rank rank : ranks) members.push_back(comm.everyone->rank_of(rank));
+  std::ranges::sort(members);
+  return members;
+}
+
 std::optional<Error> absence(const Ballot& decision, const Group& members) {
   if (decision.failed.empty()) return std::nullopt;
   return message::absence_of(members.job_rank(static_cast<int>(decision.failed.front())));
@@ -102,6 +110,7 @@ Ballot agree_to_create(Comm& parent, Ballot ballot) {
 CommPtr child_of(const Comm& parent, ContextId context, GroupPtr local, GroupPtr remote) {
   auto child = std::make_shared<Comm>(context, std::move(local), std::move(remote));
   child->errhandler = parent.errhandler;
+  message::connections::inherit(parent, *child);
   return child;
 }
 

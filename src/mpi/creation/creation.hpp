@@ -18,6 +18,9 @@ CommPtr create_from_group(Comm& parent, GroupPtr group);
 // Null where `color` is MPI_UNDEFINED.
 CommPtr split(Comm& parent, int color, int key);
 
+// For a ballot: the places of job ranks in `comm.everyone`, sorted.
+std::vector<Member> as_members(const Comm& comm, std::span<const Rank> ranks);
+
 // The error for a decision that lacks some of `members`, if it does.
 std::optional<Error> absence(const Ballot& decision, const Group& members);
 

@@ -3,6 +3,7 @@
 #include "mpi/creation/creation.hpp"
 #include "mpi/creation/meeting.hpp"
 #include "mpi/creation/subgroup.hpp"
+#include "mpi/message/connections.hpp"
 #include "mpi/message/word.hpp"
 
 namespace tidelock::mpi {
@@ -26,6 +27,7 @@ MPI_Comm create(MPI_Group group, MPI_Info info, MPI_Errhandler handler, Build bu
     if (comm->rank() == MPI_UNDEFINED) throw Error(MPI_ERR_GROUP, "this rank is not in the group");
     apply_hints(*comm, info_of(info));
     build(*comm);
+    if (comm->context != kNoContext) message::connections::connect(*comm);
   } catch (const Error& error) {
     free_handle(handle);
     throw_on(*comm, error);

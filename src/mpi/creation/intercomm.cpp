@@ -4,11 +4,13 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
 #include "mpi/creation/meeting.hpp"
+#include "mpi/message/connections.hpp"
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/letter.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/word.hpp"
+#include "mpi/port/worlds.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -25,11 +27,13 @@ Ballot meet_remote_leader(const Comm& team, std::uint64_t name, const Comm& brid
   message::Route from = message::route_from(bridge, remote_leader, tag);
   to.envelope.channel = from.envelope.channel = Channel::kLeaders;
 
-  std::vector<std::uint64_t> mine{fresh_contexts(1), name};
+  std::vector<std::uint64_t> mine{fresh_contexts(2), name};
   std::ranges::copy(local.members(), std::back_inserter(mine));
+  // The remote group may have ranks that have yet to be started.
+  const std::size_t most = port::ranks_so_far() + port::slots();
   // They outlive a revocation, so that the other leader's call meets this one and not the next.
-  const auto receive = message::Letter<message::Receive>::post(
-      from, std::vector<std::uint64_t>(port::ranks_so_far() + 2));
+  const auto receive =
+      message::Letter<message::Receive>::post(from, std::vector<std::uint64_t>(most + 2));
   const auto send = message::Letter<message::Send>::post(to, mine);
   const auto swapped = [&] { return receive->done() && send->done(); };
   message::wait_for(*receive, [&] { return swapped() || port::revoked(team.context); });
@@ -83,7 +87,7 @@ GroupPtr remote_group_in(const Ballot& decision, const Group& local) {
   for (const Ballot::Entry& entry : decision.entries) {
     members.push_back(entry.first);
     if (!local.contains(entry.first)) continue;
-    throw Error(MPI_ERR_COMM, "world rank {} is in both groups", entry.first);
+    throw Error(MPI_ERR_COMM, "{} is in both groups", port::label_of(entry.first));
   }
   return Group::of(std::move(members));
 }
@@ -121,6 +125,7 @@ void Intercomm_create(MPI_Comm local_comm, int local_leader, MPI_Comm peer_comm,
     throw;
   }
   meet(*child, name, remote_name);
+  message::connections::connect(*child);
   *newintercomm = new_handle(std::move(child));
 }
 

@@ -7,6 +7,7 @@
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/message/word.hpp"
+#include "mpi/port/worlds.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -19,7 +20,8 @@ std::optional<Error> excuse_of(std::uint64_t name, const Group& everyone) {
   // The word may overtake the news of the failure, which must be listed before an error shows it.
   if (Word(name, kFailure).heard()) {
     for (const Rank rank : everyone.members()) {
-      if (port::failed(rank)) return Error(MPIX_ERR_PROC_FAILED, "world rank {} has failed", rank);
+      if (port::failed(rank))
+        return Error(MPIX_ERR_PROC_FAILED, "{} has failed", port::label_of(rank));
     }
   }
   if (Word(name, kRevocation).heard()) {

@@ -14,13 +14,16 @@
 #include "mpi/core/info.hpp"
 #include "mpi/core/phase.hpp"
 #include "mpi/core/strings.hpp"
+#include "mpi/creation/new_world.hpp"
 #include "mpi/datatype/predefined.hpp"
+#include "mpi/message/connections.hpp"
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/freed_receives.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/shelter.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/python.hpp"
+#include "mpi/port/worlds.hpp"
 #include "mpi/rma/finish.hpp"
 #include "mpi/rma/grants.hpp"
 #include "wire/arena.hpp"
@@ -83,7 +86,7 @@ void note_fork() {
 
 // Follows mpiexec's --initial-errhandler.
 void set_initial_errhandler(Info& info) {
-  const char* chosen = std::getenv("TIDELOCK_INITIAL_ERRHANDLER");
+  const char* chosen = std::getenv(kInitialErrhandlerVariable);
   const std::string_view name = chosen != nullptr ? chosen : "mpi_errors_are_fatal";
   info.set("mpi_initial_errhandler", name);
   if (name != "mpi_errors_return" && name != "mpi_errors_abort") return;
@@ -128,6 +131,7 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   unsetenv(wire::kOpenMpiVariable);
   if (const char* number = std::getenv(wire::kProgramVariable)) program_number = std::stoi(number);
   unsetenv(wire::kProgramVariable);  // a program that this one starts is a job of its own
+  universe_size = static_cast<int>(std::max(port::slots(), port::world_size()));
   define_predefined_types();
   message::start();
   port::await_grant = rma::await_pending_grant;
@@ -145,6 +149,8 @@ void Init_thread(int* argc, char*** argv, int required, int* provided) {
   info.set("thread_level", level);
   set_initial_errhandler(info);
   set_environment_info(std::move(info));
+  const port::Entry entry;  // the call began before there was a lock to take
+  join_callers();
 }
 
 void Init(int* argc, char*** argv) {
@@ -161,7 +167,9 @@ void Finalize() {
   message::Departure departure;
   const message::EndOfSends end_of_sends;
   message::freed_receives::complete();
+  message::connections::begin_partings();
   port::finalize();
+  message::connections::await_partings();
   phase = Phase::kFinalized;
 }
 

@@ -122,7 +122,10 @@ class Series final : Consensus::Host {
     send_ballot(members_->job_rank(to), frame, message.ballot);
   }
 
-  void seal(Ballot& decision) override { decision.context = fresh_contexts(members_->size()); }
+  // A lone rank that spawns needs a second context, for its connection.
+  void seal(Ballot& decision) override {
+    decision.context = fresh_contexts(std::max(members_->size(), 2));
+  }
 
   void advance() {
     while (!rounds_.empty()) {
@@ -230,12 +233,16 @@ void agreements::on_news() {
   std::erase_if(all_series, [](const auto& entry) { return entry.second.over(); });
 }
 
-void agreements::conclude(ContextId context, std::uint64_t series) {
+void agreements::close(ContextId context, std::uint64_t series, Agreement& last) {
   const auto found = all_series.find({context, series});
-  if (found == all_series.end()) return;  // a revocation has ended it
-  Agreement last;
+  if (found == all_series.end()) return last.complete();  // a revocation has ended it
   found->second.close(&last);
   if (found->second.over()) all_series.erase(found);
+}
+
+void agreements::conclude(ContextId context, std::uint64_t series) {
+  Agreement last;
+  close(context, series, last);
   last.wait_until_done();
 }
 

@@ -55,6 +55,8 @@ void on_news();
 void retire(ContextId context);
 // The same for one series, whose members all call this. It waits until they have, or cannot.
 void conclude(ContextId context, std::uint64_t series);
+// The same without waiting.
+void close(ContextId context, std::uint64_t series, Agreement& last);
 
 }  // namespace agreements
 }  // namespace tidelock::mpi

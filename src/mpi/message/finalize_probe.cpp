@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "mpi/message/word.hpp"
 #include "mpi/port/threads.hpp"
+#include "mpi/port/worlds.hpp"
 
 namespace tidelock::mpi::message {
 namespace {

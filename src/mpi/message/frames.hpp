@@ -51,6 +51,7 @@ enum class FrameKind : std::uint64_t {
   kWake,          // nothing more: the receiver has slept through something in a shared buffer
   kAgreement,     // see agreement.cpp
   kSpares,        // see recovery/spares.cpp
+  kNewRanks,      // see creation/welcome.cpp
   kPiece,         // then part of another frame
   kLastPiece,
   kInquiry,         // nothing more: see finalize_probe.hpp

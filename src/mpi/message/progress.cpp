@@ -34,6 +34,17 @@ void keep_piece(Rank source, Bytes piece) {
   frame.insert(frame.end(), piece.begin(), piece.end());
 }
 
+// Call once every transfer with them has ended.
+void forget_failed_ranks() {
+  static std::uint32_t forgotten = 0;
+  for (; forgotten < port::failures(); ++forgotten) {
+    const Rank rank = port::failed_rank(forgotten + 1);
+    sender.forget_peer(rank);
+    receiver.forget_peer(rank);
+    pieces.erase(rank);
+  }
+}
+
 class Dispatcher final : public port::Listener {
  public:
   void on_message(Rank source, Bytes payload) override {
@@ -84,6 +95,8 @@ class Dispatcher final : public port::Listener {
         return agreements::on_frame(source, payload);
       case FrameKind::kSpares:
         return on_spares_frame(source, payload);
+      case FrameKind::kNewRanks:
+        return on_new_ranks_frame(source, payload);
       case FrameKind::kInquiry:
         return inquiries::on_inquiry(source);
       case FrameKind::kFinalizing:
@@ -113,6 +126,7 @@ class Dispatcher final : public port::Listener {
     receiver.on_news();
     agreements::on_news();
     inquiries::on_news();
+    forget_failed_ranks();
   }
 
   void on_batch_end() override {

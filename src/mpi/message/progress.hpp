@@ -22,6 +22,7 @@ void finish();
 inline std::uint64_t news_count = 0;
 
 inline void (*on_spares_frame)(Rank source, Bytes frame) = nullptr;
+inline void (*on_new_ranks_frame)(Rank source, Bytes frame) = nullptr;
 
 namespace detail {
 inline std::vector<Rank> cut_off_ranks;

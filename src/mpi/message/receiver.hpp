@@ -30,6 +30,7 @@ class Receiver {
   std::unique_ptr<Arrival> claim(Arrival& arrival);
   void deliver_claimed(Receive& receive, const Arrival& arrival);
   void forget(Receive& receive);
+  void forget_peer(Rank failed) { debts_.erase(failed); }
   std::vector<Receive*> unfinished();
   Matcher& matcher() { return matcher_; }
 

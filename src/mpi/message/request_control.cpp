@@ -2,6 +2,7 @@
 #include <span>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/message/connections.hpp"
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/request.hpp"
@@ -90,6 +91,7 @@ void Comm_disconnect(MPI_Comm* comm) {
     message::wait_for(
         *request, [&] { return request->check() || request->interruption() || request->check(); });
   }
+  message::connections::disconnect(*ending);
   Comm_free(comm);
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "mpi/message/receiver.hpp"
+#include "mpi/port/worlds.hpp"
 #include "wire/unique_ids.hpp"
 
 namespace tidelock::mpi::message {
@@ -36,7 +37,8 @@ void Sender::send_word(const Route& route, std::uint64_t word) {
 // Credit bounds what one rank leaves with a receiver, but in a gather every rank sends to the same.
 // So now and then a collective's send waits for its receive: the more often, the larger the job.
 bool Sender::is_far_ahead(Rank peer, std::int64_t bytes) {
-  const std::int64_t share = kCollectiveLead / port::world_size();
+  const Rank senders = std::clamp(port::slots(), port::world_size(), port::ranks_so_far());
+  const std::int64_t share = kCollectiveLead / senders;
   if (share >= kEagerCredit) return false;
   std::int64_t& lead = peers_[peer].lead;
   lead += eager_cost(bytes);

@@ -20,6 +20,7 @@ class Sender {
   bool is_short_of_credit(Rank peer) { return peers_[peer].eager_credit < kEagerCredit * 3 / 4; }
   void cancel(Send& send);
   void forget(Send& send);
+  void forget_peer(Rank failed) { peers_.erase(failed); }
 
   void on_accept(Rank source, const StreamFrame& frame);
   void on_cancelled(const StreamFrame& frame);

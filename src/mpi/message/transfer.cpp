@@ -11,6 +11,7 @@
 #include "mpi/message/sender.hpp"
 #include "mpi/message/shelter.hpp"
 #include "mpi/port/python.hpp"
+#include "mpi/port/worlds.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -27,10 +28,10 @@ std::optional<Error> obstacle(ContextId context, Rank peer) {
   }
   if (port::revoked(context)) return Error(MPIX_ERR_REVOKED, "the communicator has been revoked");
   if (peer == kAnyPeer) return std::nullopt;
-  if (port::failed(peer)) return Error(MPIX_ERR_PROC_FAILED, "world rank {} has failed", peer);
+  if (port::failed(peer)) return Error(MPIX_ERR_PROC_FAILED, "{} has failed", port::label_of(peer));
   if (port::cut_off(peer)) {
-    return Error(MPIX_ERR_UNREACHABLE, "world rank {} is cut off, and no majority can expel it",
-                 peer);
+    return Error(MPIX_ERR_UNREACHABLE, "{} is cut off, and no majority can expel it",
+                 port::label_of(peer));
   }
   return std::nullopt;
 }
@@ -39,8 +40,8 @@ std::optional<Error> wildcard_obstacle(const Comm& comm) {
   if (std::optional<Error> error = obstacle(comm.context, kAnyPeer)) return error;
   for (const Rank rank : std::span(comm.failed()).subspan(comm.acknowledged)) {
     if (!comm.peers().contains(rank)) continue;
-    return Error(MPIX_ERR_PROC_FAILED,
-                 "world rank {}, a possible sender, has failed and is not acknowledged", rank);
+    return Error(MPIX_ERR_PROC_FAILED, "{}, a possible sender, has failed and is not acknowledged",
+                 port::label_of(rank));
   }
   if (const std::optional<Rank> rank = first_cut_off(comm.peers())) {
     return obstacle(comm.context, *rank);

@@ -5,6 +5,7 @@
 
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/local_rings.hpp"
+#include "mpi/port/new_ranks.hpp"
 #include "mpi/port/news.hpp"
 #include "mpi/port/patience.hpp"
 #include "mpi/port/threads.hpp"
@@ -45,6 +46,8 @@ void dispatch(const wire::Record& record) {
         static_cast<int>(record.as<wire::Done>().value().error);
   } else if (kind == Kind::kCheckpointResult) {
     listeners.checkpoints(record);
+  } else if (kind == Kind::kWorldAnswer) {
+    on_world_answer(record.as<wire::WorldAnswer>().value());
   } else if (kind == Kind::kAllFinalized) {
     all_finalized = true;
   } else {

@@ -1,7 +1,9 @@
 // Where the job's ranks are, from the table that the engine keeps in the arena.
 #include <algorithm>
 
+#include "base/format.hpp"
 #include "mpi/port/channel.hpp"
+#include "mpi/port/worlds.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
@@ -66,6 +68,15 @@ void for_each_in_family(const std::function<void(Rank)>& visit) {
   for (Rank rank = start_of(family); rank < table.size(); ++rank) {
     if (table[rank].family == family) visit(rank);
   }
+}
+
+WorldId world_of(Rank rank) { return entry_of(rank).world; }
+
+Rank slots() { return channel.page->slots.load(); }
+
+std::string label_of(Rank rank) {
+  const bool is_world_rank = first_in_world == 0 && rank < ranks_in_world;
+  return is_world_rank ? formatted("world rank {}", rank) : formatted("rank {} of the job", rank);
 }
 
 }  // namespace tidelock::mpi::port

@@ -9,19 +9,13 @@
 #include "mpi/message/revocation.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/port/channel.hpp"
+#include "mpi/port/worlds.hpp"
 
 namespace tidelock::mpi {
 namespace {
 
 std::span<const Rank> acknowledged(const Comm& comm) {
   return std::span(comm.failed()).first(comm.acknowledged);
-}
-
-std::vector<Member> as_members(const Comm& comm, std::span<const Rank> ranks) {
-  std::vector<Member> members;
-  for (const Rank rank : ranks) members.push_back(comm.everyone->rank_of(rank));
-  std::ranges::sort(members);
-  return members;
 }
 
 MPI_Group group_handle(std::span<const Rank> ranks) {
@@ -64,8 +58,8 @@ class FlagAgreement final : public Agreement {
         continue;
       const Rank rank = comm->everyone->job_rank(static_cast<int>(member));
       if (!port::failed(rank)) return fail(message::absence_of(rank));
-      return fail(Error(MPIX_ERR_PROC_FAILED,
-                        "world rank {} has failed, and not all have acknowledged it", rank));
+      return fail(Error(MPIX_ERR_PROC_FAILED, "{} has failed, and not all have acknowledged it",
+                        port::label_of(rank)));
     }
   }
 

@@ -1,6 +1,7 @@
 // Active-target synchronization: fence, and post, start, complete and wait.
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/collective.hpp"
+#include "mpi/port/worlds.hpp"
 #include "mpi/rma/ending.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/window.hpp"
@@ -21,7 +22,7 @@ GroupPtr subgroup(const Window& window, MPI_Group handle) {
   GroupPtr group = group_of(handle);
   for (const Rank member : group->members()) {
     if (!window.comm->group->contains(member)) {
-      throw Error(MPI_ERR_GROUP, "world rank {} is not in the window's group", member);
+      throw Error(MPI_ERR_GROUP, "{} is not in the window's group", port::label_of(member));
     }
   }
   return group;
