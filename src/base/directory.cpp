@@ -7,14 +7,17 @@ namespace tidelock {
 Directory::Directory(const Job& start)
     : start_(start),
       machines_(0, start.machines.size()),
+      stages_(0, start.machines.size()),
       ranks_(0, start.machine_of.size()),
       worlds_(1) {
   std::vector<std::uint32_t> used(start.machines.size());
   for (const MachineId id : start.machine_of) ranks_.push_back({id, SlotId{used[id]++}});
   for (MachineEntry entry : start.machines) {
     entry.slots = std::max(entry.slots, used[machines()]);
-    machines_.push_back(std::move(entry));
+    add_machine(entry);
+    note_joined(static_cast<MachineId>(machines() - 1));
   }
+  for (const MachineEntry& entry : start.added) add_machine(entry);
   worlds_[0].end = static_cast<Rank>(ranks());
   worlds_[0].running_in_family = 1;
 }
@@ -63,6 +66,11 @@ WorldId Directory::add_world(const WorldStart& start) {
   });
   for_each_place(start, [this](Place place) { ranks_.push_back(place); });
   return id;
+}
+
+void Directory::add_machine(const MachineEntry& entry) {
+  stages_.grow_to(machines() + 1);
+  machines_.push_back(entry);
 }
 
 void Directory::end_world(WorldId id) {

@@ -57,6 +57,9 @@ class Directory {
 
   std::size_t machines() const { return machines_.size(); }
   const MachineEntry& machine(MachineId id) const { return machines_[id]; }
+  // A machine that was added has no vote, and gets no rank or checkpoint, until it has joined.
+  bool has_joined(MachineId id) const { return stages_[id] != Stage::kAdded; }
+  bool has_retired(MachineId id) const { return stages_[id] == Stage::kRetired; }
 
   std::size_t ranks() const { return ranks_.size(); }
   Place place_of(Rank rank) const { return ranks_[rank]; }
@@ -80,10 +83,16 @@ class Directory {
   bool can_add(const WorldStart& start) const;
   WorldId add_world(const WorldStart& start);
   void end_world(WorldId id);
+  void add_machine(const MachineEntry& entry);
+  void note_joined(MachineId id) { stages_[id] = Stage::kJoined; }
+  void note_retired(MachineId id) { stages_[id] = Stage::kRetired; }
 
  private:
+  enum class Stage : std::uint8_t { kAdded, kJoined, kRetired };
+
   const Job& start_;
   Table<MachineEntry> machines_;
+  Table<std::atomic<Stage>> stages_;
   Table<Place> ranks_;
   Table<WorldEntry> worlds_;
 };

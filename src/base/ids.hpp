@@ -17,7 +17,9 @@ using MachineId = std::uint32_t;
 enum class WorldId : std::uint32_t {};  // ranks that were started together: one MPI_COMM_WORLD
 using ContextId = std::uint64_t;        // of a communicator or window
 
-inline constexpr Rank kMostRanks = 1 << 27;  // in the whole life of a job
+inline constexpr Rank kMostRanks = 1 << 27;           // in the whole life of a job
+inline constexpr MachineId kMostMachines = 1 << 20;   // likewise
+inline constexpr std::uint32_t kMostSlots = 1 << 16;  // of a machine that joins
 inline constexpr WorldId kFirstWorld{0};
 
 // A rank's number in its own world. Only in the first world is that the same as its Rank.

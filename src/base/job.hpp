@@ -26,6 +26,9 @@ struct Job {
   std::vector<MachineId> machine_of;  // by rank of the first world
   Time expel_after = 30s;
   Time hold_limit = 600s;  // zero for never
+  // Only for a machine that joins the running job: those that were added to `machines`, up to
+  // itself.
+  std::vector<MachineEntry> added;
 };
 
 }  // namespace tidelock

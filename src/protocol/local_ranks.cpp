@@ -209,9 +209,9 @@ void Machine::follow_last_writes() {
   if (!first.all_finalized || !first.awaits_writes) return;
   checkpoint::Disk& disk = *host_.disk();
   disk.closing = true;
-  const auto is_cut_off = [](const Peer& peer) { return peer.state == MachineState::kCutOff; };
-  if (disk.unwritten > 0 && !is_final(state(self_)) && std::ranges::none_of(peers_, is_cut_off))
-    return;
+  bool any_cut_off = false;
+  for (const Peer& peer : peers_) any_cut_off |= peer.state == MachineState::kCutOff;
+  if (disk.unwritten > 0 && !is_final(state(self_)) && !any_cut_off) return;
   // Behind the news of any save that was given up.
   post([this, &first] {
     first.awaits_writes = false;

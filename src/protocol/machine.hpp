@@ -4,8 +4,8 @@
 // One thread runs it, and may wait for the data path's locks. Membership has a lock of its own and
 // never waits, so that another thread can keep the heartbeats going. What other threads have for
 // the control plane, they post. machine.cpp joins the parts, local_ranks.cpp follows this machine's
-// ranks, peers.cpp the other machines, worlds.cpp the worlds, and failures.cpp tells of the
-// failures of single ranks.
+// ranks, peers.cpp the other machines, new_machines.cpp those that join, worlds.cpp the worlds, and
+// failures.cpp tells of the failures of single ranks.
 #pragma once
 
 #include "base/id_set.hpp"
@@ -49,6 +49,11 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
     virtual void dismiss_world(WorldId /*world*/) {}
     virtual void world_ended(WorldId /*world*/, const Verdict& /*verdict*/) {}
 
+    // For machines that join: see Membership::Host.
+    virtual void machine_added(MachineId /*machine*/, std::uint64_t /*token*/) {}
+    virtual void machine_joined(MachineId /*machine*/) {}
+    virtual void admission_refused(std::uint64_t /*token*/, const std::string& /*why*/) {}
+
    protected:
     ~Host() = default;
   };
@@ -85,6 +90,12 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   void abort_job(const Verdict& verdict);
   void start_world(const WorldStart& start);
   void abort_world(WorldId world, const Verdict& verdict);
+  // See Membership for these five.
+  void admit(std::uint64_t token, const MachineEntry& entry);
+  Welcome welcome(MachineId machine);
+  void take_welcome(const Welcome& welcome);
+  void ask_to_join();
+  void set_retiring(bool retiring);
   // A new connection carries the link.
   void connected(LinkId link);
   void crash_confirmed(MachineId peer);
@@ -161,7 +172,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   // worlds.cpp
   bool is_forgotten(Rank rank) const { return directory_.is_forgotten(directory_.world_of(rank)); }
   bool take_amendment(MachineId from, Bytes amendment) override;
-  void amendment_made(Bytes amendment) override;
+  void amendment_made(Bytes amendment, std::size_t machines) override;
   void world_added(WorldId world, const EarlierNews& missed) override;
   bool add_local_ranks(WorldId world);
   void catch_up(WorldId world, const EarlierNews& missed);
@@ -169,6 +180,12 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   void dismiss_world(WorldId world) override;
   void world_ended(WorldId world, const Verdict& verdict) override;
   void forget_ranks();
+
+  // new_machines.cpp
+  void make_room_for_machines(std::size_t total) override;
+  void machine_added(MachineId machine, std::uint64_t token) override;
+  void machine_joined(MachineId machine) override;
+  void admission_refused(std::uint64_t token, const std::string& why) override;
 
   // local_ranks.cpp
   LocalWorld& world_of(Rank rank) { return worlds_.at(directory_.world_of(rank)); }
@@ -213,6 +230,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   bool waits_out(const Peer& peer);
   void give_up_when_allowed(MachineId machine);
   void reclaim_machine(MachineId machine, Cause cause);
+  bool has_ranks_that_seem_alive(MachineId machine) const;
   void tell_reach(MachineId machine);
 
   template <wire::Plain Body>
@@ -239,7 +257,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   std::mutex errands_mutex_;
   std::deque<std::function<void()>> errands_;
 
-  std::vector<Peer> peers_;
+  Table<Peer> peers_;
   std::vector<MachineId> giving_up_;
   Standing standing_{directory_, self_};
 

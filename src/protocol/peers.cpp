@@ -14,7 +14,7 @@ void Machine::follow_machine(MachineId machine, MachineState state) {
     if (is_final(state)) tell_reach(machine);
   } else if (is_final(state)) {
     tell_failures_with_machines(0);
-    tell_reach(machine);
+    if (state != MachineState::kRetired || has_ranks_that_seem_alive(machine)) tell_reach(machine);
   } else if (state == MachineState::kLive) {
     peer.reclaimed = false;
     peer.awaited_since.reset();
@@ -71,6 +71,15 @@ void Machine::reclaim_machine(MachineId machine, Cause cause) {
   data_.ranks().each_server(turn_, [&](Server& server) { server.origins_lost(lost, cause); });
 }
 
+// The news of their ends may have gone with it.
+bool Machine::has_ranks_that_seem_alive(MachineId machine) const {
+  for (Rank rank = 0; rank < directory_.ranks(); ++rank) {
+    if (directory_.machine_of(rank) != machine || failed_.contains(rank)) continue;
+    if (!directory_.world(directory_.world_of(rank)).has_ended) return true;
+  }
+  return false;
+}
+
 void Machine::tell_reach(MachineId machine) {
   Peer& peer = peers_[machine];
   const wire::Reach reach = is_final(peer.state)                       ? wire::Reach::kFailed
@@ -117,7 +126,7 @@ void Machine::seek_vouchers() {
   stores_.settle_questions(standing_.settled());
   const Standing::Ticket ticket = stores_.last_question();
   for (const auto& [to, way] : standing_.ask(ticket, running())) {
-    send_vouch(to, {.ticket = ticket}, way);
+    send_vouch(to, {.ticket = ticket, .machines = standing_.machines()}, way);
   }
 }
 
@@ -130,7 +139,8 @@ void Machine::follow_vouch(MachineId from, const wire::Vouch& vouch, Standing::W
   if (vouch.is_answer != 0) {
     standing_.vouched(from, vouch.ticket, way);
     seek_vouchers();
-  } else if (peers_[from].state == MachineState::kLive && !is_final(peers_[self_].state)) {
+  } else if (peers_[from].state == MachineState::kLive && !is_final(peers_[self_].state) &&
+             directory_.has_joined(self_) && vouch.machines >= directory_.machines()) {
     send_vouch(from, {.ticket = vouch.ticket, .is_answer = 1}, way);
   }
 }

@@ -15,6 +15,12 @@ Standing::Standing(const Directory& directory, MachineId self)
   count();
 }
 
+void Standing::add_machine(Ticket latest) {
+  peers_.emplace_back();
+  settled_ = std::min(settled_, latest);
+  count();
+}
+
 void Standing::machine_changed(MachineId machine, MachineState state) {
   peers_[machine].state = state;
   if (is_final(state)) count();

@@ -27,6 +27,9 @@ class Standing {
 
   Standing(const Directory& directory, MachineId self);
 
+  // `latest` is the last ticket that has been given out.
+  void add_machine(Ticket latest);
+  std::uint32_t machines() const { return static_cast<std::uint32_t>(peers_.size()); }
   void machine_changed(MachineId machine, MachineState state);
   // Those that are to be asked now to vouch for that ticket, which is the latest.
   std::vector<Request> ask(Ticket ticket, Time now);

@@ -17,7 +17,9 @@ bool Machine::take_amendment(MachineId from, Bytes amendment) {
   return membership_.receive_amendment(from, amendment, running());
 }
 
-void Machine::amendment_made(Bytes amendment) { data_.ends().pass_on(amendment); }
+void Machine::amendment_made(Bytes amendment, std::size_t machines) {
+  data_.ends().pass_on(amendment, machines);
+}
 
 // The very next record on a link may be for one of its ranks, so that much cannot wait.
 void Machine::world_added(WorldId world, const EarlierNews& missed) {

@@ -250,7 +250,8 @@ struct Vouch {
 
   std::int64_t mark = kMark;
   std::uint64_t ticket = 0;
-  std::uint64_t is_answer = 0;
+  std::uint32_t is_answer = 0;
+  std::uint32_t machines = 0;  // that the asker knows of, and so counts its majority among
 };
 
 }  // namespace tidelock::wire

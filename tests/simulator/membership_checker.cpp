@@ -57,7 +57,7 @@ bool MembershipChecker::is_member(MachineId machine) const {
 }
 
 void MembershipChecker::machine_changed(MachineId observer, MachineId subject, MachineState state) {
-  constexpr std::array kNames{"live", "unreachable", "cut off", "crashed", "expelled"};
+  constexpr std::array kNames{"live", "unreachable", "cut off", "crashed", "expelled", "retired"};
   const Time now = simulation_.scheduler.now();
   simulation_.scheduler.trace("m{} sees m{} as {}", observer, subject,
                               kNames[static_cast<int>(state)]);

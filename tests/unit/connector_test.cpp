@@ -58,10 +58,10 @@ class ConnectorTest : public testing::Test {
 
 TEST_F(ConnectorTest, AcceptsAGreetingOnceAndOnlyUnderItsKey) {
   const Hello hello{.dialler = 1};
-  Envelopes genuine(Key{1}, "connection", 1, 2);
-  EXPECT_EQ(answer_to(Envelopes(Key{2}, "connection", 1, 2).wrap(0, wire::bytes_of(hello))),
+  Envelopes genuine(Key{1}, "connection", 1);
+  EXPECT_EQ(answer_to(Envelopes(Key{2}, "connection", 1).wrap(0, wire::bytes_of(hello))),
             -ECONNRESET);
-  EXPECT_EQ(answer_to(Envelopes(Key{1}, "datagram", 1, 2).wrap(0, wire::bytes_of(hello))),
+  EXPECT_EQ(answer_to(Envelopes(Key{1}, "datagram", 1).wrap(0, wire::bytes_of(hello))),
             -ECONNRESET);
   const Hello answer{.dialler = 0};
   EXPECT_EQ(answer_to(genuine.wrap(0, wire::bytes_of(answer))), -ECONNRESET);

@@ -28,7 +28,7 @@ class WorldsTest : public testing::Test {
     void job_failed(const Verdict& /*flaw*/) override {}
     void dismiss_ranks() override {}
     void job_ended(const Verdict& result) override { verdict = result; }
-    void amendment_made(Bytes bytes) override {
+    void amendment_made(Bytes bytes, std::size_t /*machines*/) override {
       amendments.emplace_back(bytes.begin(), bytes.end());
     }
     void world_added(WorldId world, const EarlierNews& /*missed*/) override {

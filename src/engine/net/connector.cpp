@@ -46,9 +46,13 @@ std::uint64_t digest_of(const Address& address) {
 
 }  // namespace
 
-void reset_connection(Fd& socket) {
+void reset_on_close(const Fd& socket) {
   const linger at_once{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
+
+void reset_connection(Fd& socket) {
+  reset_on_close(socket);
   socket.reset();
 }
 
@@ -60,7 +64,7 @@ Connector::Connector(Poller& poller, Fd listener, const Directory& directory, Ma
       self_(self),
       most_accepted_(kSpareAttempts +
                      directory.machines() * (protocol::data::Links::most_per_peer(directory) + 1)),
-      envelopes_(key, "connection", self, directory.machines()),
+      envelopes_(key, "connection", self),
       handlers_(std::move(handlers)) {
   checked(fcntl(listener_.get(), F_SETFL, O_NONBLOCK), "fcntl");
   poller_.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_some(); });
@@ -163,7 +167,9 @@ void Connector::resume(Id id) {
 }
 
 bool Connector::send_hello(const Attempt& attempt) {
-  const Bytes envelope = envelopes_.wrap(attempt.peer, wire::bytes_of(attempt.hello));
+  Hello own = attempt.hello;
+  own.machines = directory_.machines();
+  const Bytes envelope = envelopes_.wrap(attempt.peer, wire::bytes_of(own));
   std::vector<std::byte> bytes(envelope.begin(), envelope.end());
   if (attempt.hello.link_index == Hello::kTrial) bytes.resize(bytes.size() + kTrialPadding);
   return send(attempt.socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) >=
@@ -186,10 +192,11 @@ Connector::Step Connector::proceed(Attempt& attempt) {
   if (waiting != std::ssize(envelope)) return Step::kPending;
   recv(attempt.socket.get(), envelope.data(), envelope.size(), 0);
   auto letter = envelopes_.unwrap(envelope);
-  if (!letter) return Step::kFailed;
+  if (!letter || letter->from >= directory_.machines()) return Step::kFailed;
   const Hello hello = wire::take<Hello>(letter->payload).value_or(Hello{});
   if (ours) {
     if (!hello.is_direct()) attempt.hello.source = 0;
+    attempt.hello.machines = hello.machines;
     const bool echoed = letter->from == attempt.peer && hello == attempt.hello;
     return echoed ? Step::kEstablished : Step::kFailed;
   }
@@ -215,6 +222,12 @@ Connector::Attempts::iterator Connector::abandon(Attempts::iterator attempt) {
 Connector::Attempts::iterator Connector::fail(Attempts::iterator attempt, int error) {
   if (const LinkId link = attempt->first.first; link != kAccepted) dials_[link].last_error = error;
   return abandon(attempt);
+}
+
+void Connector::reset_attempts_on_close() const {
+  for (const auto& [id, attempt] : attempts_) {
+    if (attempt.stage == Stage::kAwaitAnswer) reset_on_close(attempt.socket);
+  }
 }
 
 void Connector::tick(Time now) {

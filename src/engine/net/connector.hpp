@@ -14,6 +14,8 @@ namespace tidelock::engine {
 // Closes with a reset. A live engine ends connections in no other way, so that an orderly close
 // proves a crash.
 void reset_connection(Fd& socket);
+// Makes its close a reset, even if the kernel does it.
+void reset_on_close(const Fd& socket);
 
 struct Hello {
   // A lifeline carries nothing, so a crash always closes it in order and never resets it.
@@ -27,6 +29,8 @@ struct Hello {
   // The dialler's address and port. The answer has 0 if the other end sees another: a relay may
   // then stand between them, and a close says only that it has gone.
   std::uint64_t source = 0;
+  // How many its sender knows of. A close proves a crash only to a machine that knows as many.
+  std::uint64_t machines = 0;
 
   bool is_direct() const { return source != 0; }
   friend bool operator==(const Hello&, const Hello&) = default;
@@ -58,6 +62,7 @@ class Connector {
   const Fd* greeting(protocol::LinkId link) const;
   // Since the last call.
   Dials take_dials(protocol::LinkId link);
+  void reset_attempts_on_close() const;
   void tick(Time now);
 
  private:

@@ -22,7 +22,7 @@ DatagramSocket::DatagramSocket(Fd socket, const Directory& directory, MachineId 
       directory_(directory),
       self_(self),
       session_(session),
-      envelopes_(session.key(), "datagram", self, directory.machines()),
+      envelopes_(session.key(), "datagram", self),
       incoming_(kLargestDatagram) {
   const int on = 1;  // or else a send that the queue refuses seems to succeed
   setsockopt(fd(), IPPROTO_IP, IP_RECVERR, &on, sizeof on);
@@ -66,7 +66,7 @@ void DatagramSocket::receive(const std::function<void(MachineId from, Bytes payl
     }
     const Bytes datagram = Bytes(incoming_).first(size);
     if (const auto letter = envelopes_.unwrap(datagram)) {
-      handler(letter->from, letter->payload);
+      if (letter->from < directory_.machines()) handler(letter->from, letter->payload);
     } else {
       answer_roll_call(datagram);
     }

@@ -43,9 +43,8 @@ bool Envelopes::Peer::accept(std::uint64_t serial) {
   return true;
 }
 
-Envelopes::Envelopes(const Key& session_key, std::string_view use, MachineId self,
-                     std::size_t machines)
-    : key_(keyed_hash(session_key, std::as_bytes(std::span(use)))), self_(self), peers_(machines) {}
+Envelopes::Envelopes(const Key& session_key, std::string_view use, MachineId self)
+    : key_(keyed_hash(session_key, std::as_bytes(std::span(use)))), self_(self) {}
 
 Bytes Envelopes::wrap(MachineId to, Bytes payload) {
   outgoing_.resize(payload.size() + kOverhead);
@@ -60,7 +59,7 @@ std::optional<Envelopes::Letter> Envelopes::unwrap(Bytes envelope) {
   const Bytes proved = envelope.first(envelope.size() - kProofBytes);
   Bytes payload = proved;
   const auto header = wire::take<Header>(payload);
-  if (!header || header->to != self_ || header->from >= peers_.size() ||
+  if (!header || header->to != self_ ||
       crypto_verify_16(keyed_hash(key_, proved).data(), raw(envelope.last(kProofBytes))) != 0 ||
       !peers_[header->from].accept(header->serial)) {
     return std::nullopt;

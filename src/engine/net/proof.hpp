@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <unordered_map>
 
 #include "base/directory.hpp"
 
@@ -22,10 +23,11 @@ class Envelopes {
   };
 
   // An envelope that was made for one `use` is no good for another.
-  Envelopes(const Key& session_key, std::string_view use, MachineId self, std::size_t machines);
+  Envelopes(const Key& session_key, std::string_view use, MachineId self);
 
   // Valid until the next call.
   Bytes wrap(MachineId to, Bytes payload);
+  // The sender may be a machine that this one has yet to hear of.
   std::optional<Letter> unwrap(Bytes envelope);
 
  private:
@@ -39,7 +41,7 @@ class Envelopes {
 
   Key key_;
   MachineId self_;
-  std::vector<Peer> peers_;
+  std::unordered_map<MachineId, Peer> peers_;
   std::vector<std::byte> outgoing_;
 };
 

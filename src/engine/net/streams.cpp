@@ -48,16 +48,16 @@ Streams::Streams(Poller& poller, Fd listener, const Directory& directory, Machin
                  const Key& key, protocol::Machine& machine, TcpTransport& transport,
                  std::function<void(Fd)> admin)
     : poller_(poller),
+      directory_(directory),
       self_(self),
       links_per_peer_(protocol::data::Links::most_per_peer(directory)),
       machine_(machine),
       transport_(transport),
       connector_(poller, std::move(listener), directory, self, key,
-                 {std::bind_front(&Streams::established, this), std::move(admin)}),
-      lifelines_(directory.machines()) {}
+                 {std::bind_front(&Streams::established, this), std::move(admin)}) {}
 
 Streams::~Streams() {
-  for (MachineId id = 0; id < lifelines_.size(); ++id) {
+  for (MachineId id = 0; id < directory_.machines(); ++id) {
     const auto must_reset = [&](const Membership& all) { return all.must_reset_on_leaving(id); };
     if (machine_.ask_membership(must_reset)) drop(id);
   }
@@ -85,8 +85,7 @@ void Streams::adopt_stream(LinkId link, Fd socket, const Hello& hello) {
                             machine_.clock().now().running)) {
     return reset_connection(socket);
   }
-  direct_.erase(link);
-  if (hello.is_direct()) direct_.insert(link);
+  hellos_[link] = hello;
   transport_.replace(link, std::move(socket));
   machine_.connected(link);
 }
@@ -105,12 +104,16 @@ void Streams::adopt_lifeline(MachineId id, Fd socket, const Hello& hello) {
     if (count < 0 && errno == EAGAIN) return;
     if (count < 0 && errno == ETIMEDOUT) lifelines_checked_at_ = protocol::kLongAgo;
     disconnect(lifeline);
-    if (count == 0 && hello.is_direct()) crash_confirmed(id);
+    if (count == 0 && close_is_proof(hello)) crash_confirmed(id);
   });
 }
 
 bool Streams::shows_crash(LinkId link, State state) const {
-  return state == State::kClosed && direct_.contains(link);
+  return state == State::kClosed && close_is_proof(hellos_.at(link));
+}
+
+bool Streams::close_is_proof(const Hello& hello) const {
+  return hello.is_direct() && hello.machines <= directory_.machines();
 }
 
 void Streams::crash_confirmed(MachineId id) {
@@ -195,7 +198,19 @@ void Streams::tick() {
       if (!connector_.is_dialling(link)) connector_.dial(link, 1);
     }
   }
-  if (now - lifelines_checked_at_ < timing::kRedialEvery) return;
+  if (now - lifelines_checked_at_ >= timing::kRedialEvery) dial_lifelines(now);
+}
+
+void Streams::renew_lifelines() {
+  transport_.reset_all_on_close();
+  connector_.reset_attempts_on_close();
+  for (auto& [id, pair] : lifelines_) {
+    for (Fd& lifeline : pair) disconnect(lifeline);
+  }
+  dial_lifelines(machine_.clock().now().running);
+}
+
+void Streams::dial_lifelines(Time now) {
   lifelines_checked_at_ = now;
   if (is_final(machine_.state(self_))) return;
   for (const MachineId id : machine_.ask_membership(std::mem_fn(&Membership::lifelines))) {
@@ -207,11 +222,12 @@ void Streams::tick() {
 }
 
 void Streams::drop(MachineId machine) {
-  for (MachineId id = 0; id < lifelines_.size(); ++id) {
+  for (MachineId id = 0; id < directory_.machines(); ++id) {
     if (id != machine && machine != self_) continue;
     for (std::uint32_t link_index = 0; link_index < links_per_peer_; ++link_index) {
       transport_.replace({id, link_index}, {});
       dialers_.erase({id, link_index});
+      hellos_.erase({id, link_index});
     }
     for (Fd& lifeline : lifelines_[id]) disconnect(lifeline);
   }

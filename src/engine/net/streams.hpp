@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "engine/net/connector.hpp"
 #include "engine/net/tcp_transport.hpp"
@@ -24,6 +23,8 @@ class Streams {
   // Ends all connections to a machine that has failed or is cut off, or to every machine if it is
   // this one.
   void drop(MachineId machine);
+  // No connection that is open now will prove this machine's crash: see Membership::welcome().
+  void renew_lifelines();
   void tick();
 
   // What was seen of a link to that machine, if one has been stuck for longer than a silence takes
@@ -39,20 +40,23 @@ class Streams {
   void adopt_lifeline(MachineId id, Fd socket, const Hello& hello);
   void dial_if_due(LinkId link, protocol::Dialer& dialer);
   bool shows_crash(LinkId link, TcpTransport::State state) const;
+  bool close_is_proof(const Hello& hello) const;
+  void dial_lifelines(Time now);
   void crash_confirmed(MachineId id);
   void disconnect(Fd& lifeline);
 
   Poller& poller_;
+  const Directory& directory_;
   MachineId self_;
   std::uint32_t links_per_peer_;
   protocol::Machine& machine_;
   TcpTransport& transport_;
   Connector connector_;
   std::map<LinkId, protocol::Dialer> dialers_;
-  std::set<LinkId> direct_;  // whose latest connection passes no relay
+  std::map<LinkId, Hello> hellos_;  // of each link's latest connection
   protocol::PathLoad path_load_;
   Time tried_at_ = protocol::kLongAgo;
-  std::vector<std::array<Fd, 2>> lifelines_;  // by machine: theirs, and ours
+  std::map<MachineId, std::array<Fd, 2>> lifelines_;  // theirs, and ours
   Time lifelines_checked_at_ = protocol::kLongAgo;
   bool has_had_lifeline_ = false;
 };

@@ -200,6 +200,13 @@ void TcpTransport::replace(LinkId link, Fd socket) {
   if (changed.socket) watch(changed, EPOLL_CTL_ADD);
 }
 
+void TcpTransport::reset_all_on_close() {
+  const std::lock_guard lock(table_mutex_);
+  for (const auto& each : connections_) {
+    if (each->socket) reset_on_close(each->socket);
+  }
+}
+
 TcpTransport::State TcpTransport::state(LinkId link) {
   Connection* found = find(link);
   if (found == nullptr) return State::kNone;

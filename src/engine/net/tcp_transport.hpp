@@ -35,6 +35,7 @@ class TcpTransport final : public protocol::Transport {
   bool send_datagram(LinkId link, std::uint16_t port, Bytes frame) override {
     return datagrams_.send(link, port, frame);
   }
+  void add_machines(std::size_t total) override { table_.grow_to(total * links_per_peer_); }
 
   std::size_t sets() const { return sets_.size(); }
   // Serves up to `most` ready connections of a set. Returns whether there were any.
@@ -44,6 +45,7 @@ class TcpTransport final : public protocol::Transport {
 
   // The rest is for one thread. An empty socket leaves the link without a connection.
   void replace(LinkId link, Fd socket);
+  void reset_all_on_close();
   State state(LinkId link);
   TcpState health(LinkId link);
   // Takes in what has arrived, as a peer's final records.

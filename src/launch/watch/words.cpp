@@ -7,7 +7,7 @@
 namespace tidelock::launch {
 
 std::string name_of(protocol::MachineState state) {
-  constexpr std::array kNames{"live", "unreachable", "cut_off", "crashed", "expelled"};
+  constexpr std::array kNames{"live", "unreachable", "cut_off", "crashed", "expelled", "retired"};
   return kNames.at(static_cast<std::size_t>(state));
 }
 

@@ -20,21 +20,30 @@ void fields(auto& io, Is<Heartbeat> auto& s) {
      s.news_logged);
 }
 void fields(auto& io, Is<WorldId> auto& s) { io(s); }
+void fields(auto& io, Is<MachineId> auto& s) { io(s); }
 void fields(auto& io, Is<SlotRun> auto& s) { io(s.machine, s.first, s.count); }
 void fields(auto& io, Is<WorldStart> auto& s) { io(s.token, s.parent, s.slots); }
 void fields(auto& io, Is<WorldEnd> auto& s) { io(s.world, s.status, s.reason); }
+void fields(auto& io, Is<Admission> auto& s) {
+  io(s.token, s.entry.name, s.entry.slots, s.entry.address.port);
+  for (auto& byte : s.entry.address.ip.bytes) io(byte);
+}
+void fields(auto& io, Is<WorldChanges> auto& s) {
+  io(s.starts, s.ends, s.admissions, s.joins, s.retirements);
+}
 void fields(auto& io, Is<ViewProposal> auto& s) {
-  io(s.view, s.number, s.accepting, s.prior, s.crashed, s.voters, s.value, s.changes.starts,
-     s.changes.ends);
+  io(s.view, s.number, s.accepting, s.prior, s.crashed, s.voters, s.value);
+  fields(io, s.changes);
 }
 void fields(auto& io, Is<View> auto& s) {
-  io(s.number, s.removed, s.crashed, s.amendments, s.changes.starts, s.changes.ends);
+  io(s.number, s.removed, s.crashed, s.amendments);
+  fields(io, s.changes);
 }
 void fields(auto& io, Is<NewsItem> auto& s) {
   io(s.kind, s.subject, s.detail, s.version);
   if (s.kind == NewsItem::Kind::kWorld) io(s.report);
 }
-void fields(auto& io, Is<NewsBatch> auto& s) { io(s.first, s.items, s.end); }
+void fields(auto& io, Is<NewsBatch> auto& s) { io(s.first, s.items, s.end, s.machines); }
 void fields(auto& io, Is<LostMachine> auto& s) { io(s.machine, s.expelled); }
 void fields(auto& io, Is<WorldProgress> auto& s) {
   io(s.initialized, s.tolerant, s.noticed, s.any_survivor, s.exit_machine, s.exit_code, s.any_lost,
@@ -55,6 +64,13 @@ void fields(auto& io, Is<Datagram> auto& s) {
 using Count = std::uint16_t;
 
 std::size_t bitmap_bytes(std::size_t machines) { return (machines + 7) / 8; }
+
+// Machines that have long gone take almost no room: in ages and bitmaps, two of these bytes in a
+// row are followed by the number of further ones.
+bool forms_runs(std::uint8_t byte) { return byte == 0 || byte == UINT8_MAX; }
+constexpr std::size_t kLongestRun = 2 + UINT8_MAX;
+
+using Octets = std::vector<std::uint8_t>;
 
 class Writer {
  public:
@@ -89,9 +105,28 @@ class Writer {
   void put(const MachineSet& set) {
     put(set.any());
     if (set.none()) return;
+    put(static_cast<MachineId>(set.size()));
     std::vector<MachineSet::block_type> blocks(set.num_blocks());
     boost::to_block_range(set, blocks.begin());
-    put_raw(blocks.data(), bitmap_bytes(set.size()));
+    put_runs({reinterpret_cast<const std::uint8_t*>(blocks.data()), bitmap_bytes(set.size())});
+  }
+
+  void put(const Octets& ages) {
+    put(static_cast<MachineId>(ages.size()));
+    put_runs(ages);
+  }
+
+  void put_runs(std::span<const std::uint8_t> rest) {
+    const auto begin_run = [](auto one, auto next) { return one == next && forms_runs(one); };
+    while (!rest.empty()) {
+      const std::size_t start = std::ranges::adjacent_find(rest, begin_run) - rest.begin();
+      std::size_t end = std::min(start + 2, rest.size());
+      put_raw(rest.data(), end);
+      if (start == rest.size()) return;
+      while (end < std::min(rest.size(), start + kLongestRun) && rest[end] == rest[start]) ++end;
+      put(static_cast<std::uint8_t>(end - start - 2));
+      rest = rest.subspan(end);
+    }
   }
 
   std::vector<std::byte> bytes_;
@@ -99,7 +134,7 @@ class Writer {
 
 class Reader {
  public:
-  Reader(Bytes bytes, std::size_t machines) : rest_(bytes), machines_(machines) {}
+  explicit Reader(Bytes bytes) : rest_(bytes) {}
   void operator()(auto&... values) { (get(values), ...); }
   bool read_exactly() const { return !overrun_ && rest_.empty(); }
 
@@ -139,16 +174,37 @@ class Reader {
   }
 
   void get(MachineSet& set) {
-    if (next<bool>()) {
-      std::vector<MachineSet::block_type> blocks((bitmap_bytes(machines_) + 7) / 8);
-      get_raw(blocks.data(), bitmap_bytes(machines_));
-      set.append(blocks.begin(), blocks.end());
+    if (!next<bool>()) return;
+    const std::size_t machines = next_machine_count();
+    std::vector<MachineSet::block_type> blocks((bitmap_bytes(machines) + 7) / 8);
+    get_runs({reinterpret_cast<std::uint8_t*>(blocks.data()), bitmap_bytes(machines)});
+    set.append(blocks.begin(), blocks.end());
+    set.resize(machines);
+  }
+
+  void get(Octets& ages) {
+    ages.resize(next_machine_count());
+    get_runs(ages);
+  }
+
+  std::size_t next_machine_count() {
+    const auto machines = next<MachineId>();
+    overrun_ |= machines > kMostMachines;
+    return overrun_ ? 0 : machines;
+  }
+
+  void get_runs(std::span<std::uint8_t> all) {
+    for (std::size_t at = 0, plain_since = 0; at < all.size() && !overrun_;) {
+      const auto byte = all[at++] = next<std::uint8_t>();
+      if (!forms_runs(byte) || at < plain_since + 2 || all[at - 2] != byte) continue;
+      const std::size_t more = next<std::uint8_t>();
+      overrun_ |= more > all.size() - at;
+      if (!overrun_) std::ranges::fill(all.subspan(at, more), byte);
+      plain_since = at += more;
     }
-    set.resize(machines_);
   }
 
   Bytes rest_;
-  const std::size_t machines_;
   bool overrun_ = false;
 };
 
@@ -171,9 +227,9 @@ bool is_valid(const NewsItem& item, const Directory& directory) {
   return false;
 }
 
-bool is_valid(const Heartbeat& heartbeat, std::size_t machines) {
+bool is_valid(const Heartbeat& heartbeat) {
   constexpr Time kLatestClock = kBeat * (std::numeric_limits<Beat>::max() / 2);  // eight months
-  return heartbeat.ages.size() == machines && heartbeat.echo >= 0 && heartbeat.clock_ns >= 0 &&
+  return heartbeat.echo >= 0 && heartbeat.clock_ns >= 0 &&
          heartbeat.clock_ns < kLatestClock.count();
 }
 
@@ -192,11 +248,41 @@ bool is_valid(const Datagram& datagram, const Directory& directory) {
   const std::size_t machines = directory.machines();
   const auto& [heartbeat, ballot, view, news, progress, notice, parting, hail] = datagram;
   const auto valid_item = [&](const NewsItem& item) { return is_valid(item, directory); };
-  return (!heartbeat || is_valid(*heartbeat, machines)) &&
+  const auto is_modest = [](const Admission& each) { return each.entry.slots <= kMostSlots; };
+  const auto valid_changes = [&](const auto& section) {
+    return !section || std::ranges::all_of(section->changes.admissions, is_modest);
+  };
+  return valid_changes(ballot) && valid_changes(view) && (!heartbeat || is_valid(*heartbeat)) &&
          (!ballot || static_cast<MachineId>(ballot->number) < machines) &&
          (!news || std::all_of(news->items.begin(), news->items.end(), valid_item)) &&
          (!progress || is_valid(*progress, directory)) &&
          (!notice || notice->reason.size() <= VerdictNotice::kLongestReason);
+}
+
+void fit_crashed(MachineSet& crashed, std::size_t machines) {
+  if (crashed.size() > machines) crashed.clear();
+  crashed.resize(machines);
+}
+
+void fit(WorldReport& report, std::size_t machines) {
+  resize_all(machines, report.progress.finalized, report.progress.ended);
+}
+
+void fit(Datagram& datagram, std::size_t machines) {
+  if (datagram.heartbeat) datagram.heartbeat->ages.resize(machines, Heartbeat::kTooOld);
+  if (auto& ballot = datagram.ballot) {
+    fit_crashed(ballot->crashed, machines);
+    resize_all(machines, ballot->voters, ballot->value);
+  }
+  if (auto& view = datagram.view) {
+    fit_crashed(view->crashed, machines);
+    view->removed.resize(machines);
+  }
+  if (datagram.news && datagram.news->machines > machines) datagram.news.reset();
+  auto& progress = datagram.progress;
+  if (progress && progress->ended.size() > machines) progress.reset();
+  if (progress) resize_all(machines, progress->finalized, progress->ended);
+  if (datagram.parting) datagram.parting->resigned.resize(machines);
 }
 
 template <class Whole>
@@ -208,10 +294,11 @@ std::vector<std::byte> write(const Whole& whole) {
 
 template <class Whole>
 std::optional<Whole> read(Bytes bytes, const Directory& directory) {
-  Reader reader(bytes, directory.machines());
+  Reader reader(bytes);
   Whole whole;
   fields(reader, whole);
   if (!reader.read_exactly() || !is_valid(whole, directory)) return std::nullopt;
+  fit(whole, directory.machines());
   return whole;
 }
 
@@ -223,9 +310,7 @@ bool WorldChanges::has_start(std::uint64_t token) const {
 
 void WorldChanges::merge(const WorldChanges& other) {
   constexpr std::size_t kRoom = kLargestPayload - 400;  // the rest of a ballot, at 1,000 machines
-  std::size_t bytes = 0;
-  for (const WorldStart& start : starts) bytes += write(start).size();
-  for (const WorldEnd& end : ends) bytes += write(end).size();
+  std::size_t bytes = empty() ? 0 : write(*this).size();
   const auto add = [&](auto& list, const auto& change) {
     const std::size_t more = write(change).size();
     if (bytes > 0 && bytes + more > kRoom) return;
@@ -237,6 +322,14 @@ void WorldChanges::merge(const WorldChanges& other) {
   }
   for (const WorldEnd& end : other.ends) {
     if (std::ranges::find(ends, end.world, &WorldEnd::world) == ends.end()) add(ends, end);
+  }
+  for (const Admission& each : other.admissions) {
+    if (std::ranges::count(admissions, each.token, &Admission::token) == 0) add(admissions, each);
+  }
+  for (const auto list : {&WorldChanges::joins, &WorldChanges::retirements}) {
+    for (const MachineId machine : other.*list) {
+      if (std::ranges::count(this->*list, machine) == 0) add(this->*list, machine);
+    }
   }
 }
 

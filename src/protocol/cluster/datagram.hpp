@@ -22,6 +22,8 @@ void for_each_machine(const MachineSet& set, Visit visit) {
   }
 }
 
+void resize_all(std::size_t machines, auto&... tables) { (tables.resize(machines), ...); }
+
 // An instant on the clock that the job's machines share, in steps of kBeat. Zero is never.
 using Beat = std::int32_t;
 using timing::kBeat;
@@ -46,14 +48,26 @@ struct WorldEnd {
   std::string reason;
 };
 
+// A machine that is yet to be added.
+struct Admission {
+  std::uint64_t token = 0;  // chosen by the member that asks for it
+  MachineEntry entry;
+};
+
 // What one view changes in the Directory, or what a machine wishes that one would.
 struct WorldChanges {
   static constexpr std::size_t kMostRuns = 4096;  // of one world, which must fit into a datagram
 
   std::vector<WorldStart> starts;
   std::vector<WorldEnd> ends;
+  std::vector<Admission> admissions;  // they get the next ids, in this order
+  std::vector<MachineId> joins;       // machines that were added earlier, and now get their votes
+  std::vector<MachineId> retirements;
 
-  bool empty() const { return starts.empty() && ends.empty(); }
+  bool empty() const { return ends.empty() && !are_urgent(); }
+  // Only one machine wishes for these, so it does not leave the ballot to others.
+  bool are_urgent() const { return extend_job() || !joins.empty() || !retirements.empty(); }
+  bool extend_job() const { return !starts.empty() || !admissions.empty(); }
   bool has_start(std::uint64_t token) const;
   // Adds those that are not here yet, until they fill a packet. The rest wait for the next view.
   void merge(const WorldChanges& other);
@@ -108,7 +122,8 @@ struct NewsItem {
 struct NewsBatch {
   std::uint32_t first = 0;  // position in the sender's log
   std::vector<NewsItem> items;
-  std::uint32_t end = 0;  // the position after them. The log has gaps where news was forgotten
+  std::uint32_t end = 0;       // the position after them. The log has gaps where news was forgotten
+  std::uint32_t machines = 0;  // that the sender knows of
 };
 
 // A machine that became final before its ranks were known to have finalized, or without an error
@@ -190,6 +205,8 @@ std::vector<std::byte> encode(const Datagram& datagram);
 std::vector<std::byte> encode(const WorldReport& report);
 // These return nothing unless the bytes are well formed, and name only what the directory has. The
 // changes of a view or a ballot are checked only when they are made.
+// Sets and ages get the directory's size. Of a sender that knows more machines, no word of a crash
+// or of the job's progress is kept: see Views::is_quorum and LaterWorlds::may_ask.
 std::optional<Datagram> decode(Bytes bytes, const Directory& directory);
 std::optional<WorldReport> decode_report(Bytes bytes, const Directory& directory);
 

@@ -11,6 +11,8 @@ constexpr Beat beats(Time duration) { return static_cast<Beat>(duration / kBeat)
 // Late enough that a stamp of zero is too old from the start.
 constexpr Time kClockOrigin = kBeat * (Heartbeat::kTooOld + 1);
 constexpr std::size_t kLargeJob = 64;
+// A stamp that tells others nothing, and earns no grace for starting.
+constexpr Beat kLongPast = 1;
 
 }  // namespace
 
@@ -33,6 +35,30 @@ Detector::Detector(std::size_t machines, MachineId self, Time now, Time streams_
 
 Time Detector::start_grace(std::size_t machines) {
   return machines > kLargeJob ? timing::kLargeJobGrace : 0s;
+}
+
+void Detector::grow(std::size_t machines, Time now) {
+  stamps_.resize(machines, kLongPast);
+  heard_.resize(machines, own_beat(now));
+  since_.resize(machines, now);
+  resize_all(machines, their_clock_, our_clock_, silent_, forgotten_);
+}
+
+Heartbeat Detector::summary() const {
+  Heartbeat summary;
+  summary.ages.resize(silent_.size());
+  for_each_machine(silent_, [&](MachineId each) { summary.ages[each] = Heartbeat::kTooOld; });
+  return summary;
+}
+
+// If it took the silent for live, it would spare them in every ballot.
+void Detector::start_from(const Heartbeat& summary, Time now) {
+  for (MachineId machine = 0; machine < stamps_.size(); ++machine) {
+    const bool is_silent = summary.ages[machine] == Heartbeat::kTooOld && !forgotten_[machine];
+    stamps_[machine] = kLongPast;
+    heard_[machine] = is_silent ? kLongPast : own_beat(now);
+    set_silent(machine, is_silent, now);
+  }
 }
 
 void Detector::describe(Heartbeat& heartbeat, MachineId to, Time now) const {

@@ -15,6 +15,12 @@ class Detector {
   Detector(std::size_t machines, MachineId self, Time now,
            Time streams_vouch_for = timing::kPairBound);
 
+  // Each new machine has the usual time to be heard.
+  void grow(std::size_t machines, Time now);
+  // What a member knows, and how a new machine begins from that.
+  Heartbeat summary() const;
+  void start_from(const Heartbeat& summary, Time now);
+
   // Fills in the clock, the echo and the ages.
   void describe(Heartbeat& heartbeat, MachineId to, Time now) const;
   void receive(MachineId from, const Heartbeat& heartbeat, Time now);

@@ -46,6 +46,12 @@ ExitJudge::ExitJudge(const Directory& directory, WorldId world, MachineId self)
     has_ranks_.set(directory.machine_of(rank));
 }
 
+// MPI_Finalize need not wait for a machine that came after the world.
+void ExitJudge::grow(std::size_t machines) {
+  resize_all(machines, has_ranks_, progress_.ended);
+  progress_.finalized.resize(machines, true);
+}
+
 bool ExitJudge::merge(const WorldProgress& other) {
   if (other == progress_) return false;
   const WorldProgress before = progress_;
@@ -138,7 +144,10 @@ std::optional<LostMachine> ExitJudge::lost_machine(const MachineSet& final,
   // As for a rank's late end: results are often written after MPI_Finalize.
   const bool must_end = progress_.initialized && !progress_.tolerant;
   const MachineSet& done = must_end ? progress_.ended : progress_.finalized;
-  const auto machine = ((final & has_ranks_) - done).find_first();
+  const MachineSet gone = (final & has_ranks_) - done;
+  auto machine = gone.find_first();
+  while (machine != MachineSet::npos && directory_.has_retired(machine))
+    machine = gone.find_next(machine);
   if (machine == MachineSet::npos) return progress_.lost_machine;
   return lowest(progress_.lost_machine,
                 LostMachine{static_cast<MachineId>(machine), !crashed[machine]});

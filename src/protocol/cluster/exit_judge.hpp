@@ -14,6 +14,7 @@ class ExitJudge {
   const MachineSet& has_ranks() const { return has_ranks_; }
   const LocalProgress& local() const { return local_; }
 
+  void grow(std::size_t machines);
   // Returns whether the progress changed.
   bool merge(const WorldProgress& other);
   void set_local(const LocalProgress& progress);

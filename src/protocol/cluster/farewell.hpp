@@ -20,6 +20,7 @@ class Farewell {
   Farewell(VerdictNotice notice, MachineSet audience, const MachineSet& awaited, Send send,
            Time now);
 
+  void grow(std::size_t machines) { resize_all(machines, audience_, informed_, heeded_); }
   void receive(MachineId from, const Datagram& datagram, Time now);
   // A new link, which takes the place of one that fell silent.
   void include(MachineId machine, Time now);

@@ -13,15 +13,15 @@ constexpr int kAmendmentsAtOnce = 16;
 
 }  // namespace
 
-Gossip::Gossip(const Directory& directory, MachineId self, Owner owner, Time now)
+Gossip::Gossip(Directory& directory, MachineId self, Owner owner, Time now)
     : directory_(directory),
       self_(self),
       owner_(std::move(owner)),
       detector_(directory.machines(), self, now,
                 std::max(directory.start().expel_after, timing::kPairBound)),
-      overlay_(directory.machines(), self, detector_, now),
+      overlay_(directory.start().machines.size(), self, detector_, now),
       stalls_(self, detector_, directory.start().expel_after),
-      views_(directory.machines(), self),
+      views_(directory.start().machines.size(), self),
       roster_(directory, self, detector_, stalls_, views_, owner_.machine_changed),
       news_(directory.machines()),
       random_(self + 1) {}
@@ -50,14 +50,18 @@ View Gossip::view() const {
 
 void Gossip::receive_view(const View& view, Time now) {
   learn_crashes(view.crashed, now);
+  // It cannot pass on a view that may remove machines which it does not know.
+  const bool follows_gap = view.amendments > amendments() + (view.changes.empty() ? 0 : 1);
+  if (follows_gap && view.removed[self_]) follow_own_removal();
   if (!is_expelled() && views_.receive(view)) follow_views(now);
 }
 
 void Gossip::send_views_after(std::uint32_t known, MachineId to) {
   auto next = std::ranges::upper_bound(amendments_, known, {}, &View::number);
-  for (int sent = 0; next != amendments_.end() && next->number < views_.view(); ++next) {
+  for (int sent = 0; next != amendments_.end(); ++next) {
     if (sent++ == kAmendmentsAtOnce) return;
     send(to, {.view = *next});
+    if (next->number == views_.view()) return;
   }
   send(to, {.view = view()});
 }
@@ -69,10 +73,8 @@ void Gossip::receive_from_parted(MachineId from, const Datagram& datagram, Time 
   if (state == MachineState::kExpelled) return;
   // A closing connection can overtake a crashed machine's last datagrams. Its news still counts,
   // but not its votes and views (see Views::is_quorum), except to make this machine stop.
-  if (datagram.news && state == MachineState::kCrashed) receive_news(from, *datagram.news, now);
-  if (datagram.view && datagram.view->removed[self_]) {
-    roster_.make_final(self_, MachineState::kExpelled);
-  }
+  if (datagram.news && is_final(state)) receive_news(from, *datagram.news, now);
+  if (datagram.view && datagram.view->removed[self_]) follow_own_removal();
 }
 
 // Those that it names will never return, so a majority need not wait out --expel-after.
@@ -89,6 +91,7 @@ void Gossip::receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time 
   if (!detector_.link_works(from, now)) return;
   if (heartbeat.view < views_.view()) send_views_after(heartbeat.view, from);
   news_.compare(from, heartbeat);
+  retirement_.shared_news = heartbeat.news_digest;
   send_news(from);
 }
 
@@ -156,13 +159,31 @@ void Gossip::learn_crashes(const MachineSet& crashed, Time now) {
 void Gossip::follow_views(Time now) {
   if (views_.view() == followed_view_) return flood({.ballot = views_.ballot()});
   followed_view_ = views_.view();
-  flood({.view = view()});  // on the old links, which may lead to the machines that it removes
-  if (!views_.members()[self_]) return roster_.make_final(self_, MachineState::kExpelled);
+  const View entered = view();
+  flood({.view = entered});  // on the old links, which may lead to the machines that it removes
+  follow_machine_changes(entered.changes, now);
+  follow_removals(now);
+  if (!is_expelled()) record(entered, now);
+}
+
+void Gossip::follow_removals(Time now) {
+  if (!views_.members()[self_]) return follow_own_removal();
   for_each_machine(~(views_.members() | roster_.final()), [&](MachineId machine) {
-    roster_.make_final(machine, MachineState::kExpelled);
+    roster_.make_final(machine, directory_.has_retired(machine) ? MachineState::kRetired
+                                                                : MachineState::kExpelled);
   });
   review(now);
-  const View entered = view();
+}
+
+// One that has wished to retire has nothing to lose, and may have missed the view that let it.
+void Gossip::follow_own_removal() {
+  roster_.make_final(self_,
+                     retirement_.was_wished ? MachineState::kRetired : MachineState::kExpelled);
+}
+
+void Gossip::record(const View& entered, Time now) {
+  wishes().retirements.clear();
+  retirement_.was_wished = false;
   if (!entered.changes.empty()) amendments_.push_back(entered);
   if (!entered.changes.ends.empty()) ends_wished_at_ = now;
   owner_.entered(entered);
@@ -253,9 +274,15 @@ void Gossip::transmit(MachineId to, Bytes payload) {
   owner_.send(to, encode({.parting = Parting{roster_.resigned()}}));
 }
 
+NewsBatch Gossip::next_news(MachineId to) {
+  NewsBatch batch = news_.next_batch(to);
+  batch.machines = static_cast<std::uint32_t>(directory_.machines());
+  return batch;
+}
+
 void Gossip::send_news(MachineId to) {
   for (int batch = 0; batch < kBatchesAtOnce && news_.has_unsent(to); ++batch) {
-    send(to, {.news = news_.next_batch(to)});
+    send(to, {.news = next_news(to)});
   }
 }
 

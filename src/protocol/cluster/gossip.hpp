@@ -1,5 +1,6 @@
 // Everything that keeps a running job's machines informed of each other: heartbeats, news and
-// ballots. The end of the job is left to its owner.
+// ballots. The end of the job is left to its owner. joining.cpp has the part for machines that
+// join, and retiring.cpp that for one which retires.
 #pragma once
 
 #include "protocol/cluster/news.hpp"
@@ -15,10 +16,11 @@ class Gossip {
     Roster::Report machine_changed;
     std::function<void(const NewsItem& item)> heard;  // of a rank, context or world; once for each
     std::function<void(const View& view)> entered;    // if this machine is a member of it
-    const WorldProgress& progress;                    // rides on heartbeats
+    std::function<void(const Admission&)> add_machine;  // to the directory
+    const WorldProgress& progress;                      // rides on heartbeats
   };
 
-  Gossip(const Directory& directory, MachineId self, Owner owner, Time now);
+  Gossip(Directory& directory, MachineId self, Owner owner, Time now);
 
   void receive(MachineId from, const Datagram& datagram, Time now);
   // The part of receiving that goes on after an abort, for the list of lost ranks.
@@ -50,6 +52,19 @@ class Gossip {
   void forget_news();
   std::size_t news_kept() const { return news_.items().size(); }
 
+  // What a machine that has just been added must know, and how it takes in each part of that.
+  std::vector<Datagram> welcome(MachineId machine);
+  void catch_up(MachineId from, const Datagram& datagram, Time now);
+  void wish_to_join() { wishes().joins = {self_}; }
+
+  // Holds until the next call or view.
+  void wish_to_retire(bool wanted);
+  bool has_retired() const { return roster_.state(self_) == MachineState::kRetired; }
+  // These take the place of receive() and tick() once it has.
+  void receive_in_retirement(MachineId from, const Datagram& datagram);
+  void announce_retirement(Time now);
+  std::vector<MachineId> unaware_of_retirement() const;
+
   void send(MachineId to, const Datagram& datagram);
   void flood(const Datagram& datagram);
 
@@ -59,7 +74,7 @@ class Gossip {
   void stop_watching(MachineId machine) { detector_.forget(machine); }
   const Detector& detector() const { return detector_; }
   const Overlay& overlay() const { return overlay_; }
-  bool is_expelled() const { return roster_.final()[self_]; }
+  bool is_expelled() const { return roster_.final()[self_]; }  // or has retired
 
  private:
   void receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now);
@@ -68,6 +83,12 @@ class Gossip {
   void receive_news(MachineId from, const NewsBatch& batch, Time now);
   void learn_crashes(const MachineSet& crashed, Time now);
   void follow_views(Time now);
+  void follow_machine_changes(const WorldChanges& changes, Time now);
+  void follow_removals(Time now);
+  void follow_own_removal();
+  void record(const View& entered, Time now);
+  void grow(Time now);
+  NewsBatch next_news(MachineId to);
   void review(Time now);
   void send_heartbeat(Time now);
   void transmit(MachineId to, Bytes payload);
@@ -78,7 +99,7 @@ class Gossip {
   WorldId family_of(const NewsItem& item) const;
   bool is_obsolete(const NewsItem& item) const;
 
-  const Directory& directory_;
+  Directory& directory_;
   const MachineId self_;
   const Owner owner_;
   Detector detector_;
@@ -92,6 +113,14 @@ class Gossip {
   Time ends_wished_at_{};  // or the last was granted
   int flushes_ = 0;        // since the last tick
   std::minstd_rand random_;
+
+  struct Retirement {
+    bool was_wished = false;
+    std::uint64_t shared_news = 0;  // the digest in the latest heartbeat that came
+    std::set<MachineId> aware;
+    Time announce_at = Time::min();
+  };
+  Retirement retirement_;
 };
 
 }  // namespace tidelock::protocol::cluster

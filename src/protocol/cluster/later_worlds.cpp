@@ -34,7 +34,7 @@ bool LaterWorlds::has_ranks_running_here() const {
 // A machine that has resigned will see no view end them.
 bool LaterWorlds::keep_job_going() const {
   if (roster_.has_resigned()) return has_ranks_running_here();
-  return !running_.empty() || !gossip_.wishes().starts.empty();
+  return !running_.empty() || gossip_.wishes().extend_job();
 }
 
 LaterWorlds::World* LaterWorlds::change(WorldId id) {
@@ -146,6 +146,11 @@ void LaterWorlds::review_wishes() {
   std::erase_if(wishes.ends, [this](const WorldEnd& end) { return !running_.contains(end.world); });
   if (settled > 0) machine_changed();
   wishes_changed_ = !wishes.empty();
+}
+
+void LaterWorlds::grow(std::size_t machines) {
+  slots_.add_machines();
+  for (auto& [id, world] : running_) world.watch.grow(machines);
 }
 
 void LaterWorlds::machine_changed() {

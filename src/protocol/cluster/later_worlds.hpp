@@ -37,6 +37,7 @@ class LaterWorlds {
 
   // From the gossip.
   void enter(const View& view);
+  void grow(std::size_t machines);
   void machine_changed();
   void rank_failed(const RankEnd& end);  // of any world
   void hear(WorldId id, const WorldReport& report);

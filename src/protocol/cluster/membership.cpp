@@ -18,6 +18,7 @@ struct Membership::Parts {
                 .machine_changed = [this](MachineId m, MachineState s) { machine_changed(m, s); },
                 .heard = [this](const NewsItem& item) { heard(item); },
                 .entered = [this](const View& view) { entered(view); },
+                .add_machine = [this](const Admission& admission) { add_machine(admission); },
                 .progress = first.judge.progress()},
                now),
         later(directory, self, gossip, first.judge.progress(), host, calls),
@@ -31,10 +32,40 @@ struct Membership::Parts {
 
   void entered(const View& view) {
     if (!view.changes.empty()) {
-      calls.emplace_back([this, bytes = encode({.view = view})] { host.amendment_made(bytes); });
+      calls.emplace_back([this, bytes = encode({.view = view}), machines = view.crashed.size()] {
+        host.amendment_made(bytes, machines);
+      });
       termination.later_worlds_changed();
     }
+    for (const MachineId machine : view.changes.joins) {
+      if (machine >= directory.machines() || !directory.has_joined(machine)) continue;
+      calls.emplace_back([=, this] { host.machine_joined(machine); });
+    }
     later.enter(view);
+  }
+
+  void add_machine(const Admission& admission) {
+    const auto id = static_cast<MachineId>(directory.machines());
+    host.make_room_for_machines(id + 1);
+    directory.add_machine(admission.entry);
+    later.grow(id + 1);
+    termination.grow(id + 1);
+    calls.emplace_back([=, this, token = admission.token] { host.machine_added(id, token); });
+  }
+
+  // As with worlds, a machine that has reported its end must not make the job longer.
+  void review_admissions() {
+    if (gossip.wishes().admissions.empty()) return;
+    const char* why =
+        gossip.is_expelled() ? "it is no longer in the job"
+        : !termination.is_running() || first.judge.progress().ended[self] ? "the job is ending"
+        : !gossip.roster().has_majority() ? "it cannot reach a majority of the job's machines"
+                                          : nullptr;
+    if (why == nullptr) return;
+    for (const Admission& each : std::exchange(gossip.wishes().admissions, {})) {
+      calls.emplace_back([this, why, token = each.token] { host.admission_refused(token, why); });
+    }
+    termination.later_worlds_changed();
   }
 
   bool is_first(Rank rank) const { return directory.world_of(rank) == kFirstWorld; }
@@ -64,6 +95,7 @@ struct Membership::Parts {
 
   // Runs after every input. The host is called last, and may call back in.
   void settle(Time now) {
+    review_admissions();
     const bool is_ending = !termination.is_running() && !gossip.is_expelled();
     if (!is_ending && later.advance(now)) termination.later_worlds_changed();
     termination.advance(now);
@@ -95,6 +127,7 @@ struct Membership::Parts {
   LaterWorlds later;
   Termination termination;
 
+  bool is_retiring = false;
   bool is_calling = false;
   bool told_finalized = false;
   bool told_flaw = false;
@@ -114,6 +147,8 @@ void Membership::receive(MachineId from, Bytes payload, Time now) {
       state(from) != MachineState::kExpelled && !parts_->gossip.roster().cut_off()[from];
   if (parts_->termination.is_running()) {
     parts_->gossip.receive(from, *datagram, now);
+  } else if (parts_->gossip.has_retired()) {
+    parts_->gossip.receive_in_retirement(from, *datagram);
   } else if (parts_->termination.is_watching() && is_heeded && datagram->news) {
     parts_->gossip.receive_failures(*datagram->news, now);
   }
@@ -134,10 +169,14 @@ bool Membership::receive_amendment(MachineId from, Bytes amendment, Time now) {
 
 void Membership::tick(Time now) {
   if (parts_->termination.is_running()) {
+    parts_->gossip.wish_to_retire(parts_->is_retiring && !parts_->later.has_ranks_running_here() &&
+                                  !parts_->gossip.wishes().extend_job());
     parts_->gossip.tick(now);
     parts_->later.tick(now);
   } else if (parts_->termination.is_watching()) {
     parts_->gossip.watch(now);
+  } else if (parts_->gossip.has_retired()) {
+    parts_->gossip.announce_retirement(now);
   }
   parts_->termination.tick(now);
   parts_->settle(now);
@@ -248,6 +287,37 @@ void Membership::start_world(const WorldStart& start, Time now) {
   parts_->later.ask_for(start);
   parts_->settle(now);
 }
+
+void Membership::admit(std::uint64_t token, const MachineEntry& entry, Time now) {
+  parts_->gossip.wishes().admissions.push_back({token, entry});
+  parts_->review_admissions();
+  if (parts_->termination.is_running()) parts_->gossip.propose(now);
+  parts_->settle(now);
+}
+
+Welcome Membership::welcome(MachineId machine) {
+  Welcome welcome{parts_->self};
+  for (const Datagram& part : parts_->gossip.welcome(machine))
+    welcome.parts.push_back(encode(part));
+  return welcome;
+}
+
+void Membership::catch_up(const Welcome& welcome, Time now) {
+  for (const std::vector<std::byte>& bytes : welcome.parts) {
+    const Datagram part = decode(bytes, parts_->directory).value();
+    parts_->gossip.catch_up(welcome.from, part, now);
+    if (part.progress) parts_->termination.receive(welcome.from, part, now);
+  }
+  parts_->settle(now);
+}
+
+void Membership::ask_to_join(Time now) {
+  parts_->gossip.wish_to_join();
+  if (parts_->termination.is_running()) parts_->gossip.propose(now);
+  parts_->settle(now);
+}
+
+void Membership::set_retiring(bool retiring, Time /*now*/) { parts_->is_retiring = retiring; }
 
 void Membership::announce_progress(const LocalProgress& progress, Time now) {
   progress.world == kFirstWorld ? parts_->termination.set_progress(progress)

@@ -17,6 +17,7 @@ enum class MachineState : std::uint8_t {
   kCutOff,       // given up for good by a side without a majority. It may be alive
   kCrashed,      // final: its own kernel said so
   kExpelled,     // final: a majority said so. May be said of this machine itself
+  kRetired,      // final: it had no work left, and asked to go. That is no loss
 };
 
 inline bool is_final(MachineState state) { return state >= MachineState::kCrashed; }
@@ -66,6 +67,12 @@ struct EarlierNews {
   std::vector<wire::RankNews> ranks;
 };
 
+// All that the job has decided and heard, for a machine that has just been added to it.
+struct Welcome {
+  MachineId from = 0;
+  std::vector<std::vector<std::byte>> parts;
+};
+
 class Membership {
  public:
   class Host {
@@ -93,11 +100,19 @@ class Membership {
     virtual void world_added(WorldId /*world*/, const EarlierNews& /*missed*/) {}
     virtual void world_ended(WorldId /*world*/, const Verdict& /*verdict*/) {}
     // Comes before those two, for their view. Links must carry it ahead of whatever names them.
-    virtual void amendment_made(Bytes /*amendment*/) {}
+    // `machines` is how many there were before it.
+    virtual void amendment_made(Bytes /*amendment*/, std::size_t /*machines*/) {}
     // Answers start_world().
     virtual void world_refused(std::uint64_t /*token*/) {}
     // A later world was aborted, so its ranks here must be ended. Called at most once for each.
     virtual void dismiss_world(WorldId /*world*/) {}
+
+    // Comes before the directory has that many. It may not call back.
+    virtual void make_room_for_machines(std::size_t /*total*/) {}
+    // Every machine is told of each. `token` is the one that admit() was given somewhere.
+    virtual void machine_added(MachineId /*machine*/, std::uint64_t /*token*/) {}
+    virtual void machine_joined(MachineId /*machine*/) {}
+    virtual void admission_refused(std::uint64_t /*token*/, const std::string& /*why*/) {}
 
    protected:
     ~Host() = default;
@@ -156,6 +171,19 @@ class Membership {
   // a world with its token is added, or world_refused() is called. That is final, unless this
   // machine is out of the job or without a majority, or another asks with the same token.
   void start_world(const WorldStart& start, Time now);
+
+  // Asks for a machine to be added. Unless the job ends first, that happens or is refused. A
+  // refusal for want of a majority is not final. If no welcome can be delivered, call
+  // crash_confirmed().
+  void admit(std::uint64_t token, const MachineEntry& entry, Time now);
+  // Only for the machine that asked. From then on, a close of one of its connections may count as
+  // its crash only where the new machine is known: see Views::is_quorum.
+  Welcome welcome(MachineId machine);
+  // For the new machine: this before any other call, and the next once others can see it crash.
+  void catch_up(const Welcome& welcome, Time now);
+  void ask_to_join(Time now);
+  // Whether this machine is draining, and has no checkpoint and no rank of the first world.
+  void set_retiring(bool retiring, Time now);
 
  private:
   struct Parts;

@@ -3,16 +3,13 @@
 
 #include <algorithm>
 
+#include "base/scramble.hpp"
+
 namespace tidelock::protocol::cluster {
 namespace {
 
 constexpr std::size_t kItemBytes = 17;  // without a report
 constexpr std::size_t kBatchBytes = 80 * kItemBytes;
-
-std::uint64_t scramble(std::uint64_t bits) {
-  for (int round = 0; round < 3; ++round) bits = (bits ^ (bits >> 31)) * 0x9e3779b97f4a7c15 + 1;
-  return bits;
-}
 
 std::uint64_t digest_of(const NewsItem& item) {
   const std::uint64_t head = std::uint64_t{item.subject} << 8 | static_cast<unsigned>(item.kind);

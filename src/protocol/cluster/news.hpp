@@ -13,6 +13,7 @@ namespace tidelock::protocol::cluster {
 class News {
  public:
   explicit News(std::size_t machines) : peers_(machines) {}
+  void grow(std::size_t machines) { peers_.resize(machines); }
 
   // Returns whether the item is new.
   bool add(const NewsItem& item);
@@ -26,6 +27,7 @@ class News {
   // Whatever the heartbeat's sender may lack becomes unsent again.
   void compare(MachineId from, const Heartbeat& heartbeat);
 
+  void start_over(MachineId to) { peers_[to].sent = 0; }
   bool has_unsent(MachineId to) const { return peers_[to].sent < logged_; }
   NewsBatch next_batch(MachineId to);
 

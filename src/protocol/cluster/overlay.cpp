@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/scramble.hpp"
+
 namespace tidelock::protocol::cluster {
 namespace {
 
@@ -19,12 +21,10 @@ constexpr int kUrgentGap = 1;
 constexpr int kSearchGap = 5;
 
 // Written out, because std::shuffle may differ between the builds on two hosts.
-std::vector<MachineId> ring_after(MachineId self, std::size_t machines, std::mt19937& random) {
+std::vector<MachineId> shuffled(std::size_t machines, std::mt19937& random) {
   std::vector<MachineId> ring(machines);
   std::iota(ring.begin(), ring.end(), 0);
   for (std::size_t i = machines; i > 1; --i) std::swap(ring[i - 1], ring[random() % i]);
-  std::rotate(ring.begin(), std::find(ring.begin(), ring.end(), self), ring.end());
-  ring.erase(ring.begin());
   return ring;
 }
 
@@ -38,8 +38,37 @@ Overlay::Overlay(std::size_t machines, MachineId self, const Detector& detector,
     : self_(self), detector_(detector), random_(self + 1), next_turn_(now), next_link_(self) {
   sweep_.due = now + Detector::start_grace(machines) + timing::kHarmless;
   std::mt19937 common(machines);
-  for (std::size_t i = 0; i < kRings; ++i) rings_.push_back(ring_after(self, machines, common));
-  relink(MachineSet(machines));
+  for (std::size_t i = 0; i < kRings; ++i) {
+    std::vector<MachineId>& ring = rings_.emplace_back(shuffled(machines, common));
+    std::vector<std::uint32_t>& places = first_places_.emplace_back(machines);
+    for (std::uint32_t place = 0; place < machines; ++place) places[ring[place]] = place;
+    std::erase(ring, self);
+    const auto from_here = [&](MachineId each) { return distance(i, each); };
+    std::ranges::rotate(ring, std::ranges::min_element(ring, {}, from_here));
+  }
+  const MachineSet nobody(detector.silent().size());
+  for (auto later = static_cast<MachineId>(machines); later < nobody.size(); ++later)
+    add(later, nobody);
+  relink(nobody);
+}
+
+std::uint64_t Overlay::distance(std::size_t ring, MachineId machine) const {
+  const std::vector<std::uint32_t>& places = first_places_[ring];
+  const auto angle = [&](MachineId each) {
+    return each < places.size() ? UINT64_MAX / places.size() * places[each]
+                                : scramble(each * kRings + ring);
+  };
+  return angle(machine) - angle(self_);
+}
+
+void Overlay::add(MachineId machine, const MachineSet& final) {
+  if (machine == self_) return;
+  for (std::size_t i = 0; i < kRings; ++i) {
+    std::vector<MachineId>& ring = rings_[i];
+    if (final.any()) std::erase_if(ring, [&](MachineId each) { return final[each]; });
+    const auto from_here = [&](MachineId each) { return distance(i, each); };
+    ring.insert(std::ranges::upper_bound(ring, from_here(machine), {}, from_here), machine);
+  }
 }
 
 std::vector<MachineId> Overlay::nearest(const MachineSet& eligible) const {

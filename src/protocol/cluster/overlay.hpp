@@ -10,6 +10,7 @@ namespace tidelock::protocol::cluster {
 
 // Every machine shuffles the job into the same few rings, and links to its nearest live machine on
 // either side in each. Links are therefore mutual, and close over any number of failures.
+// A machine that is added later gets a place in each ring by its id, and moves no other.
 class Overlay {
  public:
   struct Contact {
@@ -17,8 +18,11 @@ class Overlay {
     bool wants_reply;
   };
 
+  // `machines` are those that the job started with. The detector may know more.
   Overlay(std::size_t machines, MachineId self, const Detector& detector, Time now);
 
+  // relink() must follow. It also drops those that are final from the rings.
+  void add(MachineId machine, const MachineSet& final);
   // Call when a machine has become final, silent or live.
   void relink(const MachineSet& final);
   const std::vector<MachineId>& links() const { return links_; }
@@ -34,6 +38,8 @@ class Overlay {
   void hail_answered(MachineId machine);
 
  private:
+  // How far round the ring from this machine.
+  std::uint64_t distance(std::size_t ring, MachineId machine) const;
   std::vector<MachineId> nearest(const MachineSet& eligible) const;
   std::size_t working_links(Time now) const;
   bool is_lonely(Time now) const;
@@ -44,6 +50,7 @@ class Overlay {
 
   const MachineId self_;
   const Detector& detector_;
+  std::vector<std::vector<std::uint32_t>> first_places_;  // of the starting machines, in each ring
   std::vector<std::vector<MachineId>> rings_;  // each from after this machine round to before it
   MachineSet others_;                          // not final
   std::vector<MachineId> links_;

@@ -29,6 +29,10 @@ class Roster {
   Time expel_after() const { return expel_after_; }
   bool has_majority() const { return majority_since_.has_value(); }
 
+  void grow(std::size_t machines) {
+    resize_all(machines, states_, final_, crashed_, unreachable_, cut_off_, resigned_,
+               forsaken_by_);
+  }
   void make_final(MachineId machine, MachineState state);
   void note_resigned(MachineId machine) { resigned_.set(machine); }
   // One of these has cut this machine off, and all have resigned.

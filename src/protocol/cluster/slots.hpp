@@ -11,14 +11,21 @@ namespace tidelock::protocol::cluster {
 class Slots {
  public:
   explicit Slots(const Directory& directory) : directory_(directory) {
-    for (MachineId machine = 0; machine < directory.machines(); ++machine) {
-      starts_.push_back(static_cast<std::uint32_t>(users_.size()));
-      users_.resize(users_.size() + directory.machine(machine).slots, kNobody);
-    }
+    add_machines();
     for (Rank rank = 0; rank < directory.ranks(); ++rank) give_to(rank);
   }
 
-  bool is_free(Place place) const { return users_[index_of(place)] == kNobody; }
+  // Takes in the directory's new ones.
+  void add_machines() {
+    for (auto id = static_cast<MachineId>(starts_.size()); id < directory_.machines(); ++id) {
+      starts_.push_back(static_cast<std::uint32_t>(users_.size()));
+      users_.resize(users_.size() + directory_.machine(id).slots, kNobody);
+    }
+  }
+
+  bool is_free(Place place) const {
+    return directory_.has_joined(place.machine) && users_[index_of(place)] == kNobody;
+  }
   void give_to(Rank rank) { users_[index_of(directory_.place_of(rank))] = rank; }
   // The slot may have passed on already, on the word of a machine that heard sooner.
   void take_from(Rank rank) {

@@ -18,6 +18,7 @@ class Stalls {
 
   Stalls(MachineId self, const Detector& detector, Time expel_after);
 
+  void grow(std::size_t machines) { has_connected_.resize(machines); }
   void note_connected(MachineId machine) { has_connected_.set(machine); }
 
   // These return the news to announce, if any.

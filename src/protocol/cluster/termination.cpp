@@ -20,6 +20,12 @@ void Termination::receive(MachineId from, const Datagram& datagram, Time now) {
   if (farewell_) farewell_->receive(from, datagram, now);
 }
 
+void Termination::grow(std::size_t machines) {
+  first_.grow(machines);
+  witnesses_.resize(machines);
+  if (farewell_) farewell_->grow(machines);
+}
+
 void Termination::machine_changed(MachineId machine) {
   if (farewell_) farewell_->gone(machine);
   progressed_ = true;
@@ -97,6 +103,7 @@ void Termination::advance(Time now) {
     first_.announce_failures(gossip_, now);
     if (is_running()) follow_progress(now);
   }
+  if (gossip_.has_retired()) return follow_retirement(now);
   if (gossip_.is_expelled()) follow_expulsion(now);
   if (farewell_ && farewell_->is_over(now) && !stays_for_the_unaware(now)) {
     const VerdictNotice& notice = farewell_->notice();
@@ -175,6 +182,11 @@ void Termination::follow_expulsion(Time now) {
   if (!exit_) exit_ = {now + timing::kExpelledStay, judge_.expelled_verdict()};
   first_.follow_expulsion();
   if (judge_.local().all_ended && !later_.has_ranks_running_here()) exit_->at = now;
+}
+
+void Termination::follow_retirement(Time now) {
+  if (!exit_) exit_ = {now + roster_.expel_after(), {}};
+  if (gossip_.unaware_of_retirement().empty() || now >= exit_->at) verdict_ = Verdict{};
 }
 
 void Termination::end_job(const Verdict& verdict, bool aborted, Time now) {

@@ -33,6 +33,7 @@ class Termination {
   bool is_running() const { return is_watching() && !farewell_; }
 
   void receive(MachineId from, const Datagram& datagram, Time now);
+  void grow(std::size_t machines);
   void machine_changed(MachineId machine);
   void later_worlds_changed() { progressed_ = true; }
   void rank_failed(const RankEnd& end);
@@ -59,6 +60,7 @@ class Termination {
   MachineSet unaware(Time now) const;
   bool stays_for_the_unaware(Time now) const;
   void follow_expulsion(Time now);
+  void follow_retirement(Time now);
   void end_job(const Verdict& verdict, bool aborted, Time now);
   void begin_farewell(const VerdictNotice& notice, Time now);
   Time shared_clock(Time now) const { return gossip_.detector().shared_clock(now); }

@@ -3,23 +3,34 @@
 
 namespace tidelock::protocol::cluster {
 
+namespace {
+
 constexpr int kMostBackOff = 3;
+
+Time patience_among(std::size_t machines) {
+  return machines <= 32 ? timing::kBallotPatience : 4 * timing::kBallotPatience;
+}
+
+}  // namespace
 
 Views::Views(std::size_t machines, MachineId self)
     : self_(self),
-      patience_(machines <= 32 ? timing::kBallotPatience : 4 * timing::kBallotPatience),
-      members_(~MachineSet(machines)) {}
+      patience_(patience_among(machines)),
+      members_(~MachineSet(machines)),
+      electorate_(members_) {}
 
 // A majority of the members that have not crashed is not enough: the crashed ones may have formed
 // a majority with a machine that is now silent. Two smaller quorums are safe.
 // - Exactly half, if some member had crashed before the ballot began. Two such halves cannot be
 //   disjoint, for each would hold a machine that voted after one of the other's voters had died.
 // - Every member that has not crashed. None of them knows another decision, and none will learn
-//   one, because they have stopped listening to the dead.
+//   one, because they have stopped listening to the dead. Nor does a machine that they have never
+//   heard of: some member has welcomed it, and only those who know of it can learn of that member's
+//   crash.
 bool Views::is_quorum(const MachineSet& voters, const MachineSet& crashed) const {
-  const std::size_t votes = (voters & members_).count();
-  return 2 * votes > members_.count() ||
-         (2 * votes == members_.count() && crashed.intersects(members_)) ||
+  const std::size_t votes = (voters & electorate_).count();
+  return 2 * votes > electorate_.count() ||
+         (2 * votes == electorate_.count() && crashed.intersects(electorate_)) ||
          (members_ - crashed).is_subset_of(voters);
 }
 
@@ -40,7 +51,9 @@ bool Views::receive(const ViewProposal& ballot, const MachineSet& suspects, Time
 bool Views::receive(const View& view) {
   const bool is_next = view.amendments == amendments_ + (view.changes.empty() ? 0 : 1);
   if (view.number <= view_ || (!is_next && !view.removed[self_])) return false;
-  enter(view.number, members_ - view.removed, view.changes);
+  MachineSet removed = view.removed;
+  removed.resize(members_.size());
+  enter(view.number, members_ - removed, view.changes);
   amendments_ = view.amendments;  // even one that is removed passes the view on
   return true;
 }
@@ -110,10 +123,27 @@ bool Views::advance(Time now) {
   ViewProposal second = *ballot_;
   second.accepting = true;
   second.voters.reset();
-  if (second.prior == 0) second.value |= second.crashed;
+  if (second.prior == 0) settle_value(second);
   vote(std::move(second), {}, now);
   advance(now);
   return true;
+}
+
+// A machine stays if the same view gives it ranks, or if it has the last vote.
+void Views::settle_value(ViewProposal& ballot) const {
+  ballot.value |= ballot.crashed;
+  for (const MachineId machine : std::exchange(ballot.changes.retirements, {})) {
+    const auto needs_it = [machine](const WorldStart& start) {
+      return std::ranges::count(start.slots, machine, &SlotRun::machine) > 0;
+    };
+    if (machine >= members_.size() || ballot.value[machine] ||
+        (electorate_ - ballot.value).count() <= 1 ||
+        std::ranges::any_of(ballot.changes.starts, needs_it)) {
+      continue;
+    }
+    ballot.value.set(machine);
+    ballot.changes.retirements.push_back(machine);
+  }
 }
 
 void Views::enter(std::uint32_t view, MachineSet members, WorldChanges changes) {
@@ -121,6 +151,13 @@ void Views::enter(std::uint32_t view, MachineSet members, WorldChanges changes) 
   members_ = std::move(members);
   changes_ = std::move(changes);
   if (!changes_.empty()) ++amendments_;
+  for (const MachineId machine : changes_.joins) {
+    if (machine < members_.size()) electorate_.set(machine);
+  }
+  electorate_ &= members_;
+  members_.resize(members_.size() + changes_.admissions.size(), true);
+  electorate_.resize(members_.size());
+  patience_ = std::max(patience_, patience_among(members_.count()));
   ballot_.reset();
   accepted_ = 0;
   begun_ = 0;

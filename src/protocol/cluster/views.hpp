@@ -1,7 +1,6 @@
-// Agreement on an ordered series of views, each of which removes machines from the last, or starts
-// and ends worlds. Each view is one instance of Paxos among the members of the one before. Votes
-// travel as sets that merge, so they spread by gossip and no machine has to hear from all the
-// others.
+// Agreement on an ordered series of views, each of which removes or adds machines, or starts and
+// ends worlds. Each view is one instance of Paxos among the members of the one before. Votes travel
+// as sets that merge, so they spread by gossip and no machine has to hear from all the others.
 #pragma once
 
 #include "protocol/cluster/datagram.hpp"
@@ -20,6 +19,7 @@ class Views {
     bool wants_view = false;  // for its wishes
   };
 
+  // `machines` are those that the job started with. A later one first receives the amendments.
   Views(std::size_t machines, MachineId self);
 
   // The caller must have stopped listening to the machines in ballot.crashed. These return whether
@@ -32,6 +32,7 @@ class Views {
   Time patience() const { return patience_; }
   std::uint32_t view() const { return view_; }
   const MachineSet& members() const { return members_; }
+  const MachineSet& electorate() const { return electorate_; }  // the members that have joined
   const std::optional<ViewProposal>& ballot() const { return ballot_; }
   std::uint32_t amendments() const { return amendments_; }
   const WorldChanges& changes() const { return changes_; }  // those of the present view
@@ -46,12 +47,14 @@ class Views {
   void vote(ViewProposal ballot, const MachineSet& suspects, Time now);
   void merge(std::uint64_t prior, const MachineSet& value, const WorldChanges& changes);
   bool advance(Time now);
+  void settle_value(ViewProposal& ballot) const;
   void enter(std::uint32_t view, MachineSet members, WorldChanges changes);
 
   const MachineId self_;
-  const Time patience_;  // with one phase of a ballot
+  Time patience_;  // with one phase of a ballot
   std::uint32_t view_ = 0;
   MachineSet members_;
+  MachineSet electorate_;
   std::uint32_t amendments_ = 0;
   WorldChanges changes_;
   std::optional<ViewProposal> ballot_;  // the highest seen, for which this machine has voted

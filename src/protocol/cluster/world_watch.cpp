@@ -3,12 +3,20 @@
 namespace tidelock::protocol::cluster {
 
 WorldWatch::WorldWatch(const Directory& directory, WorldId world, MachineId self)
-    : judge(directory, world, self), self_(self), bystanders_(~judge.has_ranks()) {
-  if (world == kFirstWorld) bystanders_.reset();
+    : judge(directory, world, self),
+      self_(self),
+      is_first_(world == kFirstWorld),
+      bystanders_(~judge.has_ranks()) {
+  if (is_first_) bystanders_.reset();
 }
 
 MachineSet WorldWatch::missing(const Roster& roster) const {
   return ~(judge.progress().ended | roster.final() | bystanders_);
+}
+
+void WorldWatch::grow(std::size_t machines) {
+  judge.grow(machines);
+  bystanders_.resize(machines, !is_first_);
 }
 
 void WorldWatch::rank_failed(const RankEnd& end) {

@@ -16,6 +16,7 @@ class WorldWatch {
   // The machines that have yet to see their ranks to the end, and are not final.
   MachineSet missing(const Roster& roster) const;
 
+  void grow(std::size_t machines);
   void rank_failed(const RankEnd& end);
   // Of one of this machine's own ranks. An exit is kept until it is known that the program uses
   // MPI.
@@ -32,6 +33,7 @@ class WorldWatch {
 
  private:
   const MachineId self_;
+  const bool is_first_;
   MachineSet bystanders_;  // have no part in it. Every machine has one in the first world
   bool all_finalized_ = false;
   std::vector<RankEnd> unannounced_;

@@ -180,7 +180,7 @@ void CheckpointStores::tick() {
 }
 
 void CheckpointStores::settle_questions(std::uint64_t through) {
-  if (through <= settled_question_.load()) return;
+  if (through == settled_question_.load()) return;
   settled_question_ = through;
   tick();
 }

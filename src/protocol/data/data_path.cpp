@@ -30,6 +30,14 @@ void DataPath::add_ranks(std::size_t total) {
   ends_.add_ranks(total);  // last, since records may then name them
 }
 
+void DataPath::add_machines(std::size_t total) {
+  const std::lock_guard lock(growth_mutex_);
+  context_.transport.add_machines(total);
+  context_.peers.grow_to(total);
+  relays_.add_machines(total);
+  links_.add_machines(total);
+}
+
 void DataPath::publish(Turn& turn) {
   invariant(turn.target == nullptr && turn.writing == nullptr, "a turn ends with no lock held");
   router_.accept_loopback(turn);

@@ -42,6 +42,8 @@ class DataPath {
 
   // Makes room for the directory's first `total` ranks.
   void add_ranks(std::size_t total);
+  // The same for machines, before the directory has them.
+  void add_machines(std::size_t total);
 
   // The rest is for the control plane.
   void tick(Turn& turn);

@@ -18,20 +18,22 @@ void EndLog::add(const End& end) {
   ++logged_;
 }
 
-void EndLog::pass_on(Bytes amendment) {
+void EndLog::pass_on(Bytes amendment, std::size_t machines) {
+  if (context_.self >= machines) return;
   const std::lock_guard lock(mutex_);
   log_[logged_].amendment.assign(amendment.begin(), amendment.end());
+  log_[logged_].machines = machines;
   ++logged_;
 }
 
 void EndLog::append_rest(SharedLink& shared, Now now) {
   const std::lock_guard lock(mutex_);
   for (auto next = log_.lower_bound(shared.log_sent); next != log_.end(); ++next) {
-    const auto& [end, amendment] = next->second;
+    const auto& [end, amendment, machines] = next->second;
     if (amendment.empty()) {
       wire::put(shared.start_record(wire::header_for<End>(0, 0), now), end);
       shared.link->note_end();
-    } else {
+    } else if (shared.id.peer < machines) {
       const auto bytes = static_cast<std::uint32_t>(amendment.size());
       std::ranges::copy(amendment, shared.start_record({bytes, wire::Kind::kAmendment}, now));
     }

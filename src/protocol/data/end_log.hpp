@@ -19,7 +19,8 @@ class EndLog {
   bool knows(const wire::End& end);
   // Only once its fence is complete, because another thread that finds it here goes straight on.
   void add(const wire::End& end);
-  void pass_on(Bytes amendment);
+  // Only links among the `machines` that there were before it need it.
+  void pass_on(Bytes amendment, std::size_t machines);
   // Appends what the link has yet to carry. Its state must be locked.
   void bring_up_to_date(SharedLink& shared, Now now) {
     if (shared.log_sent != logged_.load(std::memory_order_acquire)) [[unlikely]] {
@@ -45,6 +46,7 @@ class EndLog {
   struct Logged {
     wire::End end;
     std::vector<std::byte> amendment;  // in its place, unless this is empty
+    std::size_t machines = 0;
   };
 
   void append_rest(SharedLink& shared, Now now);

@@ -34,6 +34,11 @@ void Links::add_ranks(std::size_t total) {
   });
 }
 
+void Links::add_machines(std::size_t total) {
+  table_.grow_to(total * most_per_peer_);
+  peers_.grow_to(total);
+}
+
 SharedLink* Links::make(LinkId id) {
   const std::lock_guard lock(mutex_);
   Peer& peer = peers_[id.peer];

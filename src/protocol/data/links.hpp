@@ -15,11 +15,12 @@ class Links {
   // The most link indexes that any machine of the job uses.
   static std::uint32_t most_per_peer(const Directory& directory);
   bool is_possible(LinkId id) const {
-    return id.peer < peers_.size() && id.link_index < most_per_peer_;
+    return id.peer < context_.directory.machines() && id.link_index < most_per_peer_;
   }
 
   // Makes room for the directory's first `total` ranks. One thread at a time.
   void add_ranks(std::size_t total);
+  void add_machines(std::size_t total);
   std::uint32_t index_of(Rank origin) const {
     return index_of_[origin].load(std::memory_order_relaxed);
   }

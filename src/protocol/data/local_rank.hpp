@@ -38,6 +38,15 @@ struct LocalRank final : Server::Host {
   Buffer take_mail() override;
   wire::IntentSlot* intent_slot(std::size_t slot) override;
 
+  // These two need the outbox locked.
+  bool has_touched(MachineId machine) const { return machine < touched.size() && touched[machine]; }
+  void touch(MachineId machine) {
+    if (machine >= touched.size()) [[unlikely]] {
+      touched.resize(machine + 1);
+    }
+    touched[machine] = true;
+  }
+
   const ServerSupport support;
   const Rank rank;
   const std::uint32_t index;  // among the local ranks

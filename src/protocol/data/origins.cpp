@@ -26,7 +26,7 @@ void Origins::tell_targets(Turn& turn, Rank rank, wire::Condition condition) {
   if (condition == wire::Condition::kFailed) fences_.fence_off_rank(turn, rank);
   ranks_.each_server(turn, [&](Server& server) { server.origin_changed(rank, condition); });
   for (MachineId machine = 0; machine < context_.directory.machines(); ++machine) {
-    if (origin.touched[machine]) tell_machine(turn, origin, machine, condition);
+    if (origin.has_touched(machine)) tell_machine(turn, origin, machine, condition);
   }
 }
 
@@ -42,7 +42,7 @@ void Origins::ensure_final_records(Turn& turn, Rank rank, MachineId machine) {
   LocalRank& origin = ranks_.at(rank);
   const std::lock_guard lock(origin.outbox_mutex);
   turn.now = context_.clock.now();
-  if (!origin.touched[machine]) tell_machine(turn, origin, machine, wire::Condition::kFailed);
+  if (!origin.has_touched(machine)) tell_machine(turn, origin, machine, wire::Condition::kFailed);
 }
 
 std::vector<MachineId> Origins::still_owed(Rank rank, Time by) {
@@ -50,8 +50,9 @@ std::vector<MachineId> Origins::still_owed(Rank rank, Time by) {
   LocalRank& origin = ranks_.at(rank);
   const std::lock_guard lock(origin.outbox_mutex);
   for (MachineId machine = 0; machine < context_.directory.machines(); ++machine) {
-    SharedLink* shared =
-        origin.touched[machine] ? links_.find({machine, links_.index_of(origin.rank)}) : nullptr;
+    SharedLink* shared = origin.has_touched(machine)
+                             ? links_.find({machine, links_.index_of(origin.rank)})
+                             : nullptr;
     if (shared == nullptr) continue;
     const std::lock_guard state(shared->mutex);
     const auto waiting = shared->link ? shared->link->out.waiting_since() : std::nullopt;

@@ -58,7 +58,7 @@ bool Outboxes::drain_locked(Turn& turn, LocalRank& sender, Reach reach,
 SharedLink* Outboxes::link_for(LocalRank& sender, const wire::Header& header) {
   const Rank to = header.destination;
   if (!ends_.is_rank(to) || !is_for_rank(header.kind) || context_.is_local(to)) return nullptr;
-  sender.touched[context_.directory.machine_of(to)] = true;
+  sender.touch(context_.directory.machine_of(to));
   return links_.open(links_.between(sender.rank, to));
 }
 

@@ -29,6 +29,7 @@ class Relays {
 
   // Moves on the frames that wait here. Returns whether this thread has moved any.
   bool pass_on(Turn& turn, LinkInput& input);
+  void add_machines(std::size_t total) { counted_in_.grow_to(total); }
   void tick(Time running) { crowd_.tick(running); }
 
  private:

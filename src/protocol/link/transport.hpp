@@ -34,6 +34,9 @@ class Transport {
     return false;
   }
 
+  // Makes room for links to that many machines. One thread at a time.
+  virtual void add_machines(std::size_t /*total*/) {}
+
  protected:
   ~Transport() = default;
 };

@@ -1,0 +1,51 @@
+// What a machine does when another joins the job, and when it joins or retires itself.
+#include "protocol/machine.hpp"
+
+namespace tidelock::protocol {
+
+void Machine::admit(std::uint64_t token, const MachineEntry& entry) {
+  tell_membership(&Membership::admit, token, entry);
+}
+
+Welcome Machine::welcome(MachineId machine) {
+  const std::lock_guard lock(membership_mutex_);
+  return membership_.welcome(machine);
+}
+
+void Machine::take_welcome(const Welcome& welcome) {
+  tell_membership(&Membership::catch_up, welcome);
+}
+
+void Machine::ask_to_join() { tell_membership(&Membership::ask_to_join); }
+
+void Machine::set_retiring(bool retiring) {
+  const bool is_idle = retiring && unannounced_.empty() &&
+                       std::ranges::all_of(worlds_.at(kFirstWorld).ranks, &LocalRank::ended);
+  tell_membership(&Membership::set_retiring, is_idle);
+}
+
+void Machine::make_room_for_machines(std::size_t total) {
+  peers_.grow_to(total);
+  data_.add_machines(total);
+}
+
+void Machine::machine_added(MachineId machine, std::uint64_t token) {
+  post([=, this] {
+    standing_.add_machine(stores_.last_question());
+    seek_vouchers();
+    host_.machine_added(machine, token);
+  });
+}
+
+void Machine::machine_joined(MachineId machine) {
+  post([=, this] {
+    stores_.machine_changed(machine);
+    host_.machine_joined(machine);
+  });
+}
+
+void Machine::admission_refused(std::uint64_t token, const std::string& why) {
+  post([=, this] { host_.admission_refused(token, why); });
+}
+
+}  // namespace tidelock::protocol
