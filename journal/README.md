@@ -71,6 +71,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checkpoints](checkpoints.md) | Who decides, where the copies are, and how changes are found |
 | [checkpoints-on-disk](checkpoints-on-disk.md) | One catalog, packs by machine, and keeping late writers out |
 | [spares](spares.md) | Spares and replacements |
+| [respawn](respawn.md) | Respawning and spawning in the library, and when a rank of a later world may end |
 | [agreement](agreement.md) | Agreement, and creating communicators with it |
 | [ensemble-recovery](ensemble-recovery.md) | The ensemble's first design for recovery |
 | [ensemble-at-scale](ensemble-at-scale.md) | Its waits, queues and greatest possible speed |

@@ -76,3 +76,7 @@ def test_cmake_finds_all_three_languages(mpi, tmp_path):
     assert "f08: TRUE" in found.stdout
     mpi.spawn("ninja", cwd=tmp_path).wait()
     mpi.run(tmp_path / "hello")
+
+
+def test_a_program_with_its_own_replace_builds_and_learns_its_command(mpi):
+    assert mpi.run("abi/own_replace", ranks=1).stdout == f"{mpi.program('abi/own_replace')}\n"

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <ctime>
 #include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "mpi/binding/api.hpp"
@@ -50,16 +51,23 @@ const char* name_of_thread_level(int level) {
   }
 }
 
+std::vector<std::string> command_line(int argc, char** argv) {
+  if (argv != nullptr && argc > 0) return {argv, argv + argc};
+  std::vector<std::string> words;
+  std::ifstream file("/proc/self/cmdline");
+  for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
+  return words;
+}
+
 // The same before, during and after MPI.
 Info describe_environment(int argc, char** argv) {
   Info info;
   const auto set = [&](const char* key, const std::string& value) {
     info.set(key, value.substr(0, MPI_MAX_INFO_VAL - 1));
   };
-  if (argv != nullptr && argc > 0) set("command", argv[0]);
-  if (argv != nullptr && argc > 1) {
-    set("argv", fmt::to_string(fmt::join(argv + 1, argv + argc, " ")));
-  }
+  const std::vector<std::string> words = command_line(argc, argv);
+  if (!words.empty()) set("command", words[0]);
+  if (words.size() > 1) set("argv", fmt::to_string(fmt::join(words.begin() + 1, words.end(), " ")));
   std::error_code removed;
   set("wdir", std::filesystem::current_path(removed));
   return info;

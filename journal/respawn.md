@@ -1,0 +1,41 @@
+# Respawning and spawning in the library
+
+**Problem.** The survivors of a communicator must get one result from a call that starts processes, whoever dies during it. New ranks must never run with a communicator that no
+survivor has, and nobody outside the communicator may be involved. [docs/new-ranks.md](../docs/new-ranks.md) has the rules. None of the alternatives below was built unless it says so.
+
+## One asker between two agreements
+
+The first agreement names the failed ranks and a fresh context, which is also the world's token. The lowest survivor asks the engines, sends each new rank the list of members, and waits
+for their answers. The second agreement carries its result. If it has died, that agreement has no result, everybody calls its token off, and the same decision begins the next attempt.
+
+The others vote in the second agreement at once, and the asker is the root of its tree. So after the last new rank has answered, only one trip down the tree is left.
+
+| Alternative | Why not |
+|---|---|
+| The amendment carries the members | Every machine keeps every amendment for ever, and the list of a large communicator is 64 KB |
+| Engines report that all new ranks have reached `MPI_Init` | A later world's progress is gossip, where an answer to the asker is one hop |
+| New ranks take part in the second agreement | The other survivors learn their numbers only from that agreement |
+| Every survivor admits every new rank | 2 million messages for 128 new ranks among 16,384. Instead new ranks ask the next caller if the asker dies |
+
+`MPI_Comm_spawn` may meet a revocation, after which some parents never make the call. It first makes a private duplicate in the way that a window does, which either all survivors have or none.
+That costs two more agreements, and from there on it is a respawn with the root as its asker.
+
+## When a rank may end
+
+An engine holds a rank in `MPI_Finalize` only for its own world. A respawned rank is often a world by itself, and so could end at once. But it may hold the only copy of an agreement's decision,
+and a rank that has ended in good order never counts as failed, so whoever turned to it would wait for ever.
+
+- **Each world tells the family that it has finalized.** This was built first. A new rank then keeps its slot until the whole first world ends, and 16,384 worlds of one rank would each wake all the others.
+- **Each rank asks every rank that it has known.** That is 55 million questions for 5,000 children of 11,000 parents.
+- **A last agreement on each communicator.** One that was made during a revocation may exist at only some members. Two ranks can then each wait for the other's vote.
+- **A last agreement on each communicator that brought worlds together,** shared by all that is made from it. This is what is there, since those few exist at all survivors or at none.
+
+Its first round shows that all have finished, and its second that all know so. No number of rounds lets the last one survive a death, since the member to ask again may have ended.
+So a rank that has the first decision and then sees a new death revokes the agreement, which releases all.
+
+## What is left
+
+- A decision can die with the asker's machine after the asker has started its world. No survivor knows that token, so the new ranks end only because a caller answers their question.
+  If they are paused until every caller has ended, they wait for ever.
+- An asker whose machine crashes just after it has admitted the new ranks can leave the others without its result. Those ranks are then killed after `MPI_Init` has returned in them.
+- One call can replace about 18,000 ranks, which is what a record holds.
