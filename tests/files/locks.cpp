@@ -57,7 +57,7 @@ int write_alone(MPI_File file, const Data& data) {
   return MPI_File_write_at(file, 0, data.data(), kBytes, MPI_BYTE, MPI_STATUS_IGNORE);
 }
 
-// Collective. Without a lock, rank 0 would merge the blocks.
+// Collective. Rank 0 merges the blocks.
 int write_blocks(MPI_File file) {
   deal(file, 16);
   return MPI_File_write_all(file, kOld.data(), kBytes / 4, MPI_BYTE, MPI_STATUS_IGNORE);
@@ -102,7 +102,7 @@ void overtake(int late, const std::function<int(MPI_File)>& call) {
 
 CASE(a_late_change_comes_before_the_next_holders) {
   overtake(1, [](MPI_File file) { return me == 1 ? write_alone(file, kOld) : MPI_SUCCESS; });
-  overtake(1, write_blocks);
+  overtake(0, write_blocks);
   overtake(1, write_nonblocking);
   overtake(0, cut_short);
   overtake(1, [](MPI_File) { return me == 1 ? MPI_File_delete("record", MPI_INFO_NULL) : 0; });
@@ -285,6 +285,11 @@ void write_side_by_side(int writers, const std::function<void()>& call) {
 CASE(ranks_with_a_lock_each_write_at_once) {
   MPI_Win win = new_window();
   MPI_File file = open_file("saved");
+  MPI_Info unmerged = MPI_INFO_NULL;
+  CHECK_MPI(MPI_Info_create(&unmerged));
+  CHECK_MPI(MPI_Info_set(unmerged, "collective_buffering", "false"));
+  CHECK_MPI(MPI_File_set_info(file, unmerged));
+  CHECK_MPI(MPI_Info_free(&unmerged));
   for (const auto& [holders, step] : {std::pair{ranks, 0}, {ranks, 1}, {1, 0}}) {
     const int target = (me + step) % ranks;
     if (me < holders) CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, win));

@@ -3,7 +3,6 @@
 #include "mpi/file/block_writer.hpp"
 #include "mpi/file/guard.hpp"
 #include "mpi/file/lock_check.hpp"
-#include "mpi/file/turns.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
@@ -151,12 +150,6 @@ void Access::run_alone() {
   (writes ? write_alone : read_alone)(storage, walk, payload);
 }
 
-void Access::run_in_turns(Comm& comm) {
-  const auto lock = [&] {
-    return std::make_shared<Guard>(storage, Survey::of(walk).span, Guard::Use::kWrite,
-                                   std::max(need, Guard::Need::kIfPossible));
-  };
-  change_in_turns(comm, !walk.done(), lock, [&] { write_alone(storage, walk, payload); });
-}
+void Access::write_unguarded() { write_alone(storage, walk, payload); }
 
 }  // namespace tidelock::mpi::file

@@ -37,8 +37,8 @@ struct Access {
   // Waits for an earlier holder of a window's lock, which may have stopped in its write.
   void await_earlier_holders();
   void run_alone();
-  // Collective, for a write. A rank that has done its part already only confirms its locks.
-  void run_in_turns(Comm& comm);
+  // For a caller that has the Guard.
+  void write_unguarded();
 
   const Direction direction;
   Storage& storage;

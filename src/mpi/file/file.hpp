@@ -59,6 +59,7 @@ struct File : std::enable_shared_from_this<File> {
   bool view_refused = false;
   MPI_Offset pointer = 0;  // in etypes
   SharedPointer shared_pointer;
+  bool has_noted_window = false;  // see revoked_close.hpp
   bool atomic = false;
   std::optional<MPI_Status> split;  // of a split collective call that has not been ended
   std::vector<std::weak_ptr<Request>> pending;

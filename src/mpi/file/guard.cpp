@@ -1,14 +1,16 @@
 #include "mpi/file/guard.hpp"
 
-#include <fcntl.h>
 #include <mpi-ext.h>
 
 #include <thread>
 #include <vector>
 
+#include "base/clock.hpp"
 #include "base/job.hpp"
+#include "mpi/file/byte_locks.hpp"
 #include "mpi/file/lock_check.hpp"
 #include "mpi/file/own_locks.hpp"
+#include "mpi/file/stand_in.hpp"
 #include "mpi/file/view.hpp"
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/port.hpp"
@@ -29,23 +31,8 @@ constexpr std::int64_t kFirstClaim = Walk::kBeyond + kFarBytes;
 constexpr ByteSpan kPastClaims{kFirstClaim + Walk::kBeyond / 2,
                                kFirstClaim + Walk::kBeyond / 2 + 1};
 
-// Stands for whatever bytes a holder leaves out, so that those who pass a program's lock take
-// turns.
+// Stands for whatever bytes a holder leaves out, which may be any: every other holder looks at it.
 constexpr ByteSpan kLeftOut{Walk::kBeyond, Walk::kBeyond + 1};
-
-struct flock lock_of(int type, ByteSpan bytes) {
-  struct flock lock {};
-  lock.l_type = static_cast<short>(type);
-  lock.l_start = bytes.begin;
-  lock.l_len = bytes.end - bytes.begin;
-  return lock;
-}
-
-// A lock of the open file, and not of the process, so that closing another descriptor keeps it.
-bool set_lock(int fd, int type, ByteSpan bytes) {
-  struct flock lock = lock_of(type, bytes);
-  return fcntl(fd, F_OFD_SETLK, &lock) == 0;
-}
 
 // One of the bytes between the data and the claims.
 ByteSpan far_byte(std::uint64_t number) {
@@ -68,23 +55,6 @@ ByteSpan claim_on(ByteSpan bytes) {
   return {kFirstClaim + bytes.begin / 2, kFirstClaim + (bytes.end - 1) / 2 + 1};
 }
 
-// A lock that is in the way, or one of type F_UNLCK. None if the file system has no locks.
-std::optional<struct flock> obstacle(int fd, int type, ByteSpan bytes) {
-  struct flock lock = lock_of(type, bytes);
-  return fcntl(fd, F_OFD_GETLK, &lock) == 0 ? std::optional(lock) : std::nullopt;
-}
-
-bool conflicts(int fd, int type, ByteSpan bytes) {
-  const auto lock = obstacle(fd, type, bytes);
-  return lock && lock->l_type != F_UNLCK;
-}
-
-// The library's locks belong to no process, and never run to the end of the file. A network file
-// system names no process even for a program's lock.
-bool is_plainly_programs(const struct flock& lock) {
-  return lock.l_type != F_UNLCK && (lock.l_pid != -1 || lock.l_len == 0);
-}
-
 ByteSpan overlap(const struct flock& lock, ByteSpan bytes) {
   const bool ends_within = lock.l_len != 0 && lock.l_len < bytes.end - lock.l_start;
   return {std::max<std::int64_t>(lock.l_start, bytes.begin),
@@ -102,19 +72,16 @@ bool is_own_to_write(int fd, const struct flock& lock, ByteSpan bytes) {
 
 // A lock of the program's that runs to the end of the file covers every claim and badge.
 bool is_claimed(int fd, int type, ByteSpan bytes) {
-  const auto lock = obstacle(fd, type, claim_on(bytes));
-  return lock && lock->l_type != F_UNLCK && !is_plainly_programs(*lock);
+  return is_librarys(obstacle(fd, type, claim_on(bytes)));
+}
+
+bool is_badge_covered(int fd) {
+  const auto lock = obstacle(fd, F_WRLCK, badge_of(port::my_rank()));
+  return lock && is_plainly_programs(*lock);
 }
 
 // What is known of a lock that is not plainly a program's.
-enum class Unnamed : std::uint8_t { kMayBeLibrarys, kIsPrograms, kIsUnknowable };
-
-// Beside a lock to the end of the file no holder has a badge. If that lock names no process, the
-// program's others will name none either.
-bool are_holders_unknowable(int fd) {
-  const auto lock = obstacle(fd, F_WRLCK, kPastClaims);
-  return lock && lock->l_type != F_UNLCK && lock->l_pid == -1;
-}
+enum class Unnamed : std::uint8_t { kMayBeLibrarys, kIsPrograms };
 
 // The library's holders take their badge first, if no lock runs to the end of the file. So while
 // this rank has every badge, whatever is in its way is a program's.
@@ -129,36 +96,78 @@ void keep_own_badge(int fd) {
   }
 }
 
+// Returns false if another lock is in the way.
+bool set_lock_or_throw(const Storage& storage, int type, ByteSpan bytes) {
+  if (set_lock(storage.fd(), type, bytes)) return true;
+  if (errno != EAGAIN && errno != EACCES && errno != EINTR) throw_errno("lock", storage.path());
+  return false;
+}
+
 // Locks all of the bytes that `need` does not leave out. If it fails, it may have locked some.
-Guard::Attempt set_lock_around(int fd, int type, ByteSpan bytes, Guard::Need need,
-                               Unnamed unnamed = Unnamed::kMayBeLibrarys) {
+Guard::Attempt set_lock_around(const Storage& storage, int type, ByteSpan bytes, Guard::Need need,
+                               Unnamed unnamed) {
   using enum Guard::Outcome;
+  const int fd = storage.fd();
+  Guard::Outcome outcome = kLocked;
   for (std::vector<ByteSpan> rest{bytes}; !rest.empty();) {
     const ByteSpan part = rest.back();
     rest.pop_back();
-    if (part.end <= part.begin || set_lock(fd, type, part)) continue;
-    if (errno != EAGAIN && errno != EACCES) return {errno == EINTR ? kBusy : kFailed};
+    if (part.end <= part.begin || set_lock_or_throw(storage, type, part)) continue;
     const auto lock = obstacle(fd, type, part);
     if (!lock || lock->l_type == F_UNLCK) return {kBusy};
-    const bool is_programs = unnamed == Unnamed::kIsPrograms || is_plainly_programs(*lock);
-    if (!is_programs && unnamed == Unnamed::kMayBeLibrarys) return {kBusy};
-    if ((!is_programs || need == Guard::Need::kAlways) && !is_own_to_write(fd, *lock, part)) {
+    if (unnamed == Unnamed::kMayBeLibrarys && is_librarys(lock)) return {kBusy};
+    if (need == Guard::Need::kAlways && !is_own_to_write(fd, *lock, part)) {
       return {kBehindProgram, lock->l_pid, lock->l_start, lock->l_len};
     }
     const ByteSpan left_out = overlap(*lock, part);
-    if (need == Guard::Need::kIfPossible && part.begin < Walk::kBeyond) rest.push_back(kLeftOut);
+    outcome = kLockedAround;
     rest.push_back({part.begin, left_out.begin});
     rest.push_back({left_out.end, part.end});
   }
-  return {kLocked};
+  return {outcome};
+}
+
+// Where every access needs its lock, none passes another process's, so that lock orders them.
+bool may_pass_programs(const Storage& storage) {
+  return storage.is_regular() && !storage.needs_locks();
+}
+
+// The program may since have let go of the lock that such a holder passed.
+bool is_written_unlocked(const Storage& storage) {
+  return may_pass_programs(storage) &&
+         (is_librarys(obstacle(storage.fd(), F_RDLCK, kLeftOut)) || StandIn(storage).is_taken());
+}
+
+// A reader has only to wait for it, so it does without one that cannot be made.
+bool take_stand_in(Storage& storage, int type) try {
+  const auto stand_in = std::make_shared<StandIn>(storage);
+  storage.stand_in = stand_in;
+  return stand_in->try_take(badge_of(port::my_rank()));
+} catch (const Error& error) {
+  storage.stand_in.reset();
+  if (type == F_RDLCK) return true;
+  storage.throw_aloud(Error(MPI_ERR_FILE_IN_USE,
+                            "a program has locked {} to its end, and nothing can be locked in its "
+                            "place: {}",
+                            storage.path(), error.message()));
+}
+
+// With `storage.locking`.
+void unlock_all(Storage& storage) {
+  set_lock(storage.fd(), F_UNLCK, {0, kFirstClaim});  // a claim may be another thread's
+  storage.stand_in.reset();
+  storage.holder = nullptr;
 }
 
 std::optional<Rank> stopped_holder(const Storage& storage, Patience patience) {
+  StandIn stand_in(storage);
+  const bool is_taken = may_pass_programs(storage) && stand_in.is_taken();
+  const int fd = is_taken ? stand_in.storage()->fd() : storage.fd();
   const port::Entry entry;
   port::poll();
   std::optional<Rank> found;
   port::for_each_in_family([&](Rank rank) {
-    if (!found && is_stopped(rank, patience) && conflicts(storage.fd(), F_WRLCK, badge_of(rank)))
+    if (!found && is_stopped(rank, patience) && is_librarys(obstacle(fd, F_WRLCK, badge_of(rank))))
       found = rank;
   });
   return found;
@@ -179,88 +188,125 @@ void refuse_stopped_holder(const Storage& storage) {
 Time nap(Time waited) {
   const Time length = std::clamp(waited / 16, kShortestNap, kLongestNap);
   const port::Absence absence;  // the holder may be a thread that needs the library
+  if (waited >= kClaimAfter) {
+    const port::Entry entry;  // the holder may be in a nonblocking call that needs this rank
+    port::poll();
+  }
   std::this_thread::sleep_for(length);
   return length;
 }
 
 }  // namespace
 
-Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need) : storage_(storage) {
-  if (storage.needs_locks()) need = Need::kAlways;
-  if (need == Need::kNone || bytes.end <= bytes.begin) return;
-  try {
-    wait_for_lock(bytes, use == Use::kRead ? F_RDLCK : F_WRLCK, need);
-  } catch (const Error&) {
-    set_lock(storage_.fd(), F_UNLCK, claim_on(bytes));
-    throw;
-  }
+Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need, std::defer_lock_t /*later*/)
+    : storage_(storage),
+      bytes_(bytes),
+      type_(use == Use::kRead ? F_RDLCK : F_WRLCK),
+      need_(storage.needs_locks() ? Need::kAlways : need),
+      among_threads_(storage.locking, std::defer_lock) {}
+
+Guard::Guard(Storage& storage, ByteSpan bytes, Use use, Need need)
+    : Guard(storage, bytes, use, need, std::defer_lock) {
+  while (!step(true)) count_wait(nap(waited_));
 }
 
-void Guard::wait_for_lock(ByteSpan bytes, int type, Need need) {
-  const int fd = storage_.fd();
-  Time waited{};
-  Time unused{};
-  Attempt last;
-  Time same_since{};
-  while (need == Need::kAlways || obstacle(fd, type, bytes)) {
-    const bool overdue = waited >= timing::kPauseLimit;
-    bool in_vain = false;
-    if (!overdue && unused < kLongestCourtesy && is_claimed(fd, type, bytes)) {
-      const bool stuck = waited >= kClaimAfter && stopped_holder(storage_, Patience::kBounded);
-      in_vain = stuck || !conflicts(fd, F_WRLCK, bytes);
-    } else {
-      const Attempt attempt = try_lock(bytes, type, need, waited >= kClaimAfter);
-      if (attempt.outcome == Outcome::kLocked) break;
-      if (std::exchange(last, attempt) != attempt) same_since = waited;
-      if (attempt.outcome == Outcome::kBehindProgram) {
-        if (waited - same_since >= timing::kPauseLimit) {
-          storage_.throw_aloud(
-              Error(MPI_ERR_FILE_IN_USE, "a program keeps a lock on {}", storage_.path()));
-        }
-      } else if (overdue) {
-        refuse_stopped_holder(storage_);
-      }
-      if (waited >= kClaimAfter) set_lock(fd, type, claim_on(bytes));
-    }
-    const Time slept = nap(waited);
-    waited += slept;
-    if (in_vain) unused += slept;
-  }
-  if (waited >= kClaimAfter) set_lock(fd, F_UNLCK, claim_on(bytes));
-}
-
-// A claim may be another thread's.
 Guard::~Guard() {
-  if (among_threads_) set_lock(storage_.fd(), F_UNLCK, {0, kFirstClaim});
+  drop_claim();
+  release();
 }
 
-Guard::Attempt Guard::try_lock(ByteSpan bytes, int type, Need need, bool has_waited) {
-  std::unique_lock turn(storage_.locking, std::try_to_lock);
-  if (!turn) {
-    const port::Absence absence;  // the thread whose turn it is may need the library
-    turn.lock();
+bool Guard::try_and_park() {
+  const Time now = read_clock();
+  if (const auto before = std::exchange(tried_at_, now)) {
+    count_wait(std::min(now - *before, kLongestNap));
   }
+  if (!step(false)) return false;
+  is_parked_ = among_threads_.owns_lock();
+  if (is_parked_) among_threads_.unlock();
+  return true;
+}
+
+bool Guard::resume() {
+  if (!std::exchange(is_parked_, false)) return need_ == Need::kNone;
+  if (among_threads_.try_lock() && storage_.holder != this) among_threads_.unlock();
+  return among_threads_.owns_lock();
+}
+
+void Guard::release() {
+  resume();
+  if (!among_threads_) return;
+  unlock_all(storage_);
+  among_threads_.unlock();
+}
+
+void Guard::count_wait(Time length) {
+  waited_ += length;
+  if (std::exchange(yields_in_vain_, false)) unused_ += length;
+}
+
+void Guard::drop_claim() {
+  if (std::exchange(has_claim_, false)) set_lock(storage_.fd(), F_UNLCK, claim_on(bytes_));
+}
+
+// Returns whether the wait is over.
+bool Guard::step(bool may_block) {
   const int fd = storage_.fd();
-  Attempt attempt = set_lock_around(fd, type, badge_of(port::my_rank()), Need::kIfPossible);
-  if (attempt.outcome == Outcome::kLocked) {
-    attempt = set_lock_around(fd, type, bytes, need);
-    const bool looks_closer = attempt.outcome == Outcome::kBusy && has_waited;
-    if (looks_closer && take_all_badges(fd, type)) {
-      attempt = set_lock_around(fd, type, bytes, need, Unnamed::kIsPrograms);
-      if (attempt.outcome == Outcome::kLocked) keep_own_badge(fd);
-    } else if (looks_closer && are_holders_unknowable(fd)) {
-      attempt = set_lock_around(fd, type, bytes, need, Unnamed::kIsUnknowable);
-    }
+  if (bytes_.end <= bytes_.begin || (need_ == Need::kIfPossible && !obstacle(fd, type_, bytes_))) {
+    need_ = Need::kNone;
   }
-  if (attempt.outcome == Outcome::kLocked) {
-    among_threads_ = std::move(turn);
-    return attempt;
+  if (need_ == Need::kNone) return true;
+  const bool overdue = waited_ >= timing::kPauseLimit;
+  if (!overdue && unused_ < kLongestCourtesy && is_claimed(fd, type_, bytes_)) {
+    const bool stuck = waited_ >= kClaimAfter && stopped_holder(storage_, Patience::kBounded);
+    yields_in_vain_ = stuck || !conflicts(fd, F_WRLCK, bytes_);
+    return false;
   }
-  const int cause = errno;
-  set_lock(fd, F_UNLCK, {0, kFirstClaim});
-  errno = cause;
-  if (attempt.outcome == Outcome::kFailed) throw_errno("lock", storage_.path());
-  return attempt;
+  if (!among_threads_.try_lock()) {
+    if (!may_block) return false;
+    const port::Absence absence;  // the thread whose turn it is may need the library
+    among_threads_.lock();
+  }
+  if (storage_.holder != nullptr) unlock_all(storage_);
+  storage_.holder = this;
+  const Attempt attempt = try_lock();
+  if (attempt.has_lock()) {
+    drop_claim();
+    return true;
+  }
+  release();
+  if (std::exchange(last_, attempt) != attempt) same_since_ = waited_;
+  if (attempt.outcome != Outcome::kBehindProgram) {
+    if (overdue) refuse_stopped_holder(storage_);
+  } else if (waited_ - same_since_ >= timing::kPauseLimit) {
+    storage_.throw_aloud(
+        Error(MPI_ERR_FILE_IN_USE, "a program keeps a lock on {}", storage_.path()));
+  }
+  if (waited_ >= kClaimAfter) has_claim_ |= set_lock(fd, type_, claim_on(bytes_));
+  return false;
+}
+
+Guard::Attempt Guard::try_lock() {
+  const int fd = storage_.fd();
+  const auto lock = [&](Unnamed unnamed) {
+    return set_lock_around(storage_, type_, bytes_, need_, unnamed);
+  };
+  const bool has_waited = waited_ >= kClaimAfter;
+  if (!set_lock_or_throw(storage_, type_, badge_of(port::my_rank())) ||
+      (has_waited && is_badge_covered(fd))) {
+    // No writer has a badge then, and one that takes it later finds the stand-in taken.
+    const bool is_alone = is_badge_covered(fd) &&
+                          (!may_pass_programs(storage_) || take_stand_in(storage_, type_)) &&
+                          is_badge_covered(fd);
+    return is_alone ? lock(Unnamed::kIsPrograms) : Attempt{};
+  }
+  Attempt attempt = lock(Unnamed::kMayBeLibrarys);
+  if (attempt.outcome == Outcome::kBusy && has_waited && take_all_badges(fd, type_)) {
+    attempt = lock(Unnamed::kIsPrograms);
+    keep_own_badge(fd);
+  }
+  const bool leaves_out = attempt.outcome == Outcome::kLockedAround && may_pass_programs(storage_);
+  if (leaves_out && !set_lock_or_throw(storage_, type_, kLeftOut)) return {};
+  return attempt.has_lock() && is_written_unlocked(storage_) ? Attempt{} : attempt;
 }
 
 bool is_stopped(Rank rank, Patience patience) {
@@ -270,14 +316,14 @@ bool is_stopped(Rank rank, Patience patience) {
 
 void await_readers(const Storage& storage, ByteSpan bytes) {
   for (Time waited{};; waited += nap(waited)) {
-    const auto lock = obstacle(storage.fd(), F_WRLCK, bytes);
-    if (!lock || lock->l_type == F_UNLCK || is_plainly_programs(*lock)) return;
+    if (!is_librarys(obstacle(storage.fd(), F_WRLCK, bytes))) return;
     if (waited >= timing::kPauseLimit) refuse_stopped_holder(storage);
   }
 }
 
 void await_writers(Storage& storage, ByteSpan bytes) {
-  if (bytes.end <= bytes.begin || !conflicts(storage.fd(), F_RDLCK, bytes)) return;
+  if (bytes.end <= bytes.begin) return;
+  if (!conflicts(storage.fd(), F_RDLCK, bytes) && !is_written_unlocked(storage)) return;
   const Guard guard(storage, bytes, storage.is_readable() ? Guard::Use::kRead : Guard::Use::kWrite,
                     Guard::Need::kIfPossible);
 }

@@ -7,7 +7,7 @@ namespace tidelock::mpi::file {
 
 // An NFS client shares its writes, and sees others', only at a lock, and may write whole pages
 // without one; so there it always locks. The kernel's locks cannot be taken from a rank that has
-// stopped, so its waiters throw MPIX_ERR_UNREACHABLE. It must not be made while input is handled.
+// stopped, so its waiters throw MPIX_ERR_UNREACHABLE. It must not wait while input is handled.
 class Guard {
  public:
   enum class Use : std::uint8_t { kRead, kWrite };
@@ -15,9 +15,10 @@ class Guard {
   // bytes that a program has locked. kAlways leaves out only those that this process has, to write,
   // and throws MPI_ERR_FILE_IN_USE if a program keeps any others.
   enum class Need : std::uint8_t { kNone, kIfPossible, kAlways };
-  enum class Outcome : std::uint8_t { kLocked, kBusy, kBehindProgram, kFailed };
+  enum class Outcome : std::uint8_t { kLocked, kLockedAround, kBusy, kBehindProgram };
   struct Attempt {
     bool operator==(const Attempt&) const = default;
+    bool has_lock() const { return outcome <= Outcome::kLockedAround; }
 
     Outcome outcome = Outcome::kBusy;
     // Of the program's lock, to tell one that is kept from a row of short ones.
@@ -31,12 +32,34 @@ class Guard {
   Guard(const Guard&) = delete;
   Guard& operator=(const Guard&) = delete;
 
+  // For a collective routine, which must not wait, and may go on in another call or thread.
+  Guard(Storage& storage, ByteSpan bytes, Use use, Need need, std::defer_lock_t later);
+  // Any other guard on the same Storage takes a parked lock away. Many tries throw as a wait would.
+  bool try_and_park();
+  // Returns whether it still had the parked lock, which it then keeps.
+  bool resume();
+  void release();
+
  private:
-  void wait_for_lock(ByteSpan bytes, int type, Need need);
-  Attempt try_lock(ByteSpan bytes, int type, Need need, bool has_waited);
+  bool step(bool may_block);
+  Attempt try_lock();
+  void count_wait(Time length);
+  void drop_claim();
 
   Storage& storage_;
+  ByteSpan bytes_;
+  int type_;
+  Need need_;
   std::unique_lock<std::mutex> among_threads_;
+  bool is_parked_ = false;
+
+  Time waited_{};
+  Time unused_{};  // of that, for a claim on bytes that were free
+  bool yields_in_vain_ = false;
+  bool has_claim_ = false;
+  Attempt last_;
+  Time same_since_{};
+  std::optional<Time> tried_at_;
 };
 
 // Waits, as a guard would, for one that writes any of the bytes, and keeps no later one waiting.

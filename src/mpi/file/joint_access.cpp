@@ -24,12 +24,11 @@ struct CommonFacts {
     active += lower.active;
     least = std::min(least, lower.least);
     most = std::max(most, lower.most);
-    least_active = std::min(least_active, lower.least_active);
-    survives_loss |= lower.survives_loss;
+    locks_late |= lower.locks_late;
   }
 
-  // One rank may hold a window's lock for all, but not for those that have as strong a one.
-  bool needs_turn(Hold hold) const { return writers > 1 && may_pass_on(most) && hold < most; }
+  // Nothing says which rank's lock on a window guards which bytes, so each guards all.
+  bool needs_turns() const { return writers > 0 && (is_confirmed(most) || locks_late); }
   bool has_guests() const { return least == Hold::kNone && most != Hold::kNone; }
 
   bool favours_merging(int ranks) const {
@@ -42,8 +41,7 @@ struct CommonFacts {
   Hints hints;
   Hold least;
   Hold most;
-  Hold least_active = Hold::kExclusive;
-  bool survives_loss = false;  // of a lock that can pass on, at some rank
+  bool locks_late = false;
   bool unmerged = false;
   bool refused = false;
   int writers = 0;
@@ -74,9 +72,7 @@ JointAccess::JointAccess(File& file, const Operands& operands)
 void JointAccess::place(const std::function<MPI_Offset()>& find) {
   first_error_.attempt([&] {
     access_->place_at(find());
-    // No exclusive lock is granted while a merger keeps its own MPI_Win_lock_all.
-    const bool merger_confirms = hold_ == Hold::kAll && !file_->atomic;
-    unmerged_ = (access_->need != Guard::Need::kNone && !merger_confirms) || file_->is_copy;
+    unmerged_ = file_->atomic || file_->is_copy;
     if (access_->direction == Direction::kRead && !unmerged_ && !access_->walk.done()) {
       uncut_ = access_->walk;
       end_with_file();
@@ -98,13 +94,14 @@ void JointAccess::await_earlier_holders() {
   if (uncut_) end_with_file();
 }
 
-// A turn waits for a file lock and for the windows' targets, which a nonblocking call cannot.
-void JointAccess::refuse_without_turns() {
-  file_->storage->throw_aloud(
-      Error(MPI_ERR_UNSUPPORTED_OPERATION,
-            "one rank's lock on a window cannot guard another's part of a nonblocking write to {}; "
-            "use the blocking call",
-            file_->name));
+// A holder may unlock before the call completes. A rank that has a window but no lock may rely on
+// another's, and so waits to hear.
+void JointAccess::forbid_waiting() {
+  may_wait_ = false;
+  if (!access_ || !access_->takes_locks()) return;
+  locks_late_ = access_->direction == Direction::kWrite && !is_confirmed(hold_) && has_window();
+  at_once_ = !locks_late_;
+  unmerged_ = true;
 }
 
 Routine JointAccess::run(Exchange& exchange) {
@@ -121,13 +118,12 @@ Routine JointAccess::transfer(Exchange& exchange) {
     CommonFacts own{.hints = file_->hints,
                     .least = hold_,
                     .most = hold_,
-                    .survives_loss = survives_loss_,
-                    .unmerged = unmerged_ || at_once_};
+                    .locks_late = locks_late_,
+                    .unmerged = unmerged_};
     if (first_error_.good()) {
       own.survey = Survey::of(access_->walk);
       own.writers = access_->direction == Direction::kWrite ? 1 : 0;
       own.active = access_->walk.done() ? 0 : 1;
-      if (own.active != 0) own.least_active = hold_;
     }
     return own;
   };
@@ -141,27 +137,23 @@ Routine JointAccess::transfer(Exchange& exchange) {
     all.refused = !first_error_.good();
     co_await share(exchange, all);
   }
+  WriteTurns turns(exchange, *access_, first_error_, is_confirmed(hold_), may_wait_);
   if (!all.refused && all.writers % ranks != 0) {
     first_error_.note(Error(MPI_ERR_NOT_SAME, "some ranks read while others write"));
-  } else if (!all.refused && !may_wait_ && all.survives_loss && all.needs_turn(all.least_active)) {
-    first_error_.attempt([&] { refuse_without_turns(); });
   } else if (!all.refused && all.favours_merging(ranks)) {
-    if (all.writers > 0 && is_confirmed(all.most)) access_->need = Guard::Need::kIfPossible;
     Merge merge(exchange, *file_, *access_, all.hints, all.survey.span, first_error_);
     entrusted_ = all.writers > 0;
-    co_await merge.run();
+    co_await merge.run(all.needs_turns() ? &turns : nullptr);
+  } else if (!all.refused && all.needs_turns()) {
+    Routine part = turns.run(Survey::of(access_->walk).span, [&] { access_->write_unguarded(); });
+    co_await part;
   } else if (!all.refused) {
-    has_turns_ = may_wait_ && all.needs_turn(all.least);
-    if (!at_once_ && !(has_turns_ && all.needs_turn(hold_))) run_alone();
+    if (!at_once_) run_alone();
     if (all.writers == 0) co_return;  // nobody's result depends on another's
   }
   co_await share(exchange, first_error_);
   // A rank that failed before this point waits for everybody's end_merges(), so none may succeed.
   if (std::exchange(entrusted_, false)) co_await share(exchange, first_error_);
-}
-
-void JointAccess::take_turns() {
-  if (has_turns_ && first_error_.good()) access_->run_in_turns(*file_->comm);
 }
 
 std::int64_t JointAccess::finish() {

@@ -16,39 +16,30 @@ class JointAccess {
   MPI_Offset etypes() const { return access_ ? access_->etypes() : -1; }  // negative if refused
   // `find` gives the offset, and may throw.
   void place(const std::function<MPI_Offset()>& find);
-  // For a nonblocking call. Its later steps may run while input is handled, when nothing can wait,
-  // or after the program has unlocked a window. So a part that takes locks is done in the first.
-  void forbid_late_locks() {
-    may_wait_ = false;
-    at_once_ = access_ && access_->takes_locks();
-  }
+  // For a nonblocking call, whose later steps may run while input is handled.
+  void forbid_waiting();
 
   collective::Routine run(collective::Exchange& exchange);
   // If that has failed: whether no live rank can still write this one's bytes.
   bool is_over() const { return !entrusted_ || file_->merges_over->done(); }
-  // If it has not. Writes the parts that other ranks' locks may guard, and then is collective.
-  void take_turns();
-  // After that. Returns how many of the program's bytes it covered, or throws.
+  // If it has not. Returns how many of the program's bytes it covered, or throws.
   std::int64_t finish();
 
  private:
   void end_with_file();
   void await_earlier_holders();
-  [[noreturn]] void refuse_without_turns();
   collective::Routine transfer(collective::Exchange& exchange);
 
   std::shared_ptr<File> file_;
   FirstError first_error_;
   std::optional<Access> access_;
   Hold hold_ = window_hold();
-  // Otherwise the loss of a lock ends the job, with its reason.
-  bool survives_loss_ = may_pass_on(hold_) && holds_lock_with_handler();
   std::optional<Walk> uncut_;  // before it was ended with the file
   bool may_wait_ = true;
-  bool has_turns_ = false;  // alike at all ranks
-  bool at_once_ = false;    // this rank does its own part before it hears from any other
-  bool unmerged_ = false;   // no other rank can do its part
-  bool entrusted_ = false;  // mergers may have bytes of this rank's to write
+  bool locks_late_ = false;  // its part needs a file lock, for which it cannot wait
+  bool at_once_ = false;     // this rank does its own part before it hears from any other
+  bool unmerged_ = false;    // no other rank can do its part
+  bool entrusted_ = false;   // mergers may have bytes of this rank's to write
 };
 
 }  // namespace tidelock::mpi::file

@@ -15,6 +15,7 @@
 #include "mpi/file/guard.hpp"
 #include "mpi/file/lock_check.hpp"
 #include "mpi/file/names.hpp"
+#include "mpi/file/revoked_close.hpp"
 #include "mpi/file/turns.hpp"
 #include "mpi/message/progress.hpp"
 
@@ -155,8 +156,10 @@ void open_everywhere(File& file, MPI_Info info) {
     file.hints.adopt(info_of(info));
     file.storage.emplace(path_of(file.name), flags_of(file.mode) & mask,
                          permissions_in(info_of(info)), patience_of(comm));
-    if (comm.size() > 1)
-      file.shared_pointer.open(*file.storage, first.token, comm.rank() == 0 ? O_CREAT : 0);
+    if (comm.size() == 1) return;
+    file.shared_pointer.open(*file.storage, first.token, comm.rank() == 0 ? O_CREAT : 0,
+                             comm.size());
+    note_windows_for(file);
   };
   const bool creates = comm.rank() == 0 && (file.mode & MPI_MODE_CREATE) != 0;
   together(comm, [&] {
@@ -211,6 +214,7 @@ void open_everywhere(File& file, MPI_Info info) {
 struct Settled {
   bool is_first = false;  // of the survivors, and so the one to clean up
   bool any_said = false;  // unknown, and so false, if the file is revoked
+  bool is_revoked = false;
 };
 
 // A collective that fails may do so at only some ranks. This ends alike at every survivor, unless
@@ -233,7 +237,8 @@ Settled settle(Comm& comm, FirstError& first_error, bool says = false) {
   }
   int first = 0;
   while (first < comm.rank() && port::failed(comm.group->job_rank(first))) ++first;
-  return {first == comm.rank(), agreement.error() == nullptr && (outcome.flags & kSilent) == 0};
+  const bool is_revoked = agreement.error() != nullptr;
+  return {first == comm.rank(), !is_revoked && (outcome.flags & kSilent) == 0, is_revoked};
 }
 
 void close_everywhere(File& file) {
@@ -254,7 +259,7 @@ void close_everywhere(File& file) {
     first_error.note(error);
   }
   const bool fenced = is_confirmed(window_hold());
-  auto [last_out, any_fenced] = settle(comm, first_error, fenced);
+  auto [last_out, any_fenced, revoked] = settle(comm, first_error, fenced);
   if (last_out) file.shared_pointer.remove_name();
   if (!deletes) return first_error.throw_if_bad(comm);
   // Another handle on the same file may have deleted it.
@@ -270,10 +275,14 @@ void close_everywhere(File& file) {
     const Settled after = settle(comm, first_error, fenced);
     last_out = after.is_first && !comm.failed().empty();
     any_fenced = after.any_said;  // the only holder may have died
+    revoked = after.is_revoked;
     if (first_error.good()) return;
   }
-  // It cannot ask another holder now.
-  if (last_out && (fenced || !any_fenced)) attempt([&] { deletion.run_alone(); });
+  if (revoked) {
+    attempt([&] { delete_if_unguarded(file, deletion); });
+  } else if (last_out && (fenced || !any_fenced)) {  // it cannot ask another holder now
+    attempt([&] { deletion.run_alone(); });
+  }
   settle(comm, first_error);
   first_error.throw_if_bad(comm);
 }
@@ -323,9 +332,9 @@ void File_open(MPI_Comm comm, const char* filename, int amode, MPI_Info info, MP
   FirstError first_error(*file->comm);
   first_error.attempt([&] { open_everywhere(*file, info); });
   // On a network, an open file that has no name may be lost to the other machines.
-  const auto [is_first, remote] =
-      settle(*file->comm, first_error, file->shared_pointer.is_remote());
-  if (is_first && !(remote && first_error.good())) file->shared_pointer.remove_name();
+  const Settled remote = settle(*file->comm, first_error, file->shared_pointer.is_remote());
+  if (remote.is_first && !(remote.any_said && first_error.good()))
+    file->shared_pointer.remove_name();
   first_error.throw_if_bad(*file->comm);
   file->errhandler = default_errhandler();
   file->mergers = order_mergers(*file->comm->group);

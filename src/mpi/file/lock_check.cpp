@@ -42,14 +42,6 @@ void each_lock(Visit visit) {
 // target. What counts is whether an exclusive lock can have been granted anywhere.
 constexpr bool is_asked_at_target(Hold hold) { return hold > Hold::kAll; }
 
-void await_arbiter(const rma::Window& window, std::uint32_t question) {
-  const auto is_moot = [&] { return !window.keeps_writers_out() || port::expelled(); };
-  port::wait_until([&] { return window.intent->is_settled(question) || is_moot(); });
-  if (window.intent->is_answered(question) || is_moot()) return;
-  throw Error(MPIX_ERR_UNREACHABLE,
-              "files cannot be changed under MPI_Win_lock_all while most machines do not answer");
-}
-
 void refuse_lost_lock_all(MPI_Win /*handle*/, const rma::Window& window) {
   if (window.phase != rma::Phase::kLockAll) return;
   const auto was_revoked = [](const rma::Access* access) { return access->epoch.was_revoked(); };
@@ -60,26 +52,28 @@ void refuse_lost_lock_all(MPI_Win /*handle*/, const rma::Window& window) {
       "an exclusive lock");
 }
 
-// All targets are asked at once. Other threads may end epochs and windows during the wait.
-void confirm_locks() {
-  std::vector<std::pair<std::shared_ptr<rma::Window>, std::uint32_t>> questions;
-  rma::windows.for_each([&](MPI_Win handle, rma::Window& window) {
-    if (!window.keeps_writers_out()) return;
-    questions.emplace_back(rma::windows.share(handle), window.intent->ask());
-  });
-  std::list<rma::Access::Completion> answers;
-  each_lock([&](rma::Access& access, Hold hold) {
-    // A lock that another thread is waiting for guards nothing yet.
-    if (!is_asked_at_target(hold) || !access.epoch.granted() || access.epoch.failed()) return;
-    if (!access.complete_in_gate(wire::Purpose::kProgress)) {
-      answers.emplace_back(access, wire::Purpose::kProgress);
-    }
-  });
-  for (rma::Access::Completion& answer : answers) {
-    if (answer.is_linked()) answer.await();
-  }
-  for (const auto& [window, question] : questions) await_arbiter(*window, question);
-}
+// A question to a window's arbiter.
+struct Question {
+  bool is_moot() const { return !window->keeps_writers_out() || port::expelled(); }
+  bool is_settled() const { return window->intent->is_settled(number) || is_moot(); }
+  bool has_failed() const { return !window->intent->is_answered(number) && !is_moot(); }
+
+  std::shared_ptr<rma::Window> window;
+  std::uint32_t number;
+};
+
+// A sync that a lock's target is to answer. Other threads may end its epoch and window meanwhile.
+struct Answer {
+  explicit Answer(rma::Access& asked)
+      : access(asked),
+        completion(asked, wire::Purpose::kProgress),
+        ticket(asked.epoch.call(wire::Purpose::kProgress).ticket) {}
+  bool has_come() const { return !completion.is_linked() || access.epoch.has_reached(ticket); }
+
+  rma::Access& access;
+  rma::Access::Completion completion;
+  wire::Ticket ticket;
+};
 
 // Whether a failed lock guards nothing: the program knows that it never had it, or as far as is
 // known it ended with its target or its window.
@@ -128,11 +122,63 @@ bool ends_job(const ErrhandlerSlot& slot) {
   return ends;
 }
 
+bool has_window() {
+  bool found = false;
+  rma::windows.for_each([&](MPI_Win /*handle*/, rma::Window& /*window*/) { found = true; });
+  return found;
+}
+
+struct Confirmation::Asked {
+  std::vector<Question> questions;
+  std::list<Answer> answers;
+  Time nudged{};
+};
+
+Confirmation::Confirmation() : asked_(std::make_unique<Asked>()) {
+  port::poll();
+  rma::windows.for_each([&](MPI_Win handle, rma::Window& window) {
+    if (!window.keeps_writers_out()) return;
+    asked_->questions.push_back({rma::windows.share(handle), window.intent->ask()});
+  });
+  each_lock([&](rma::Access& access, Hold hold) {
+    // A lock that another thread is waiting for guards nothing yet.
+    if (!is_asked_at_target(hold) || !access.epoch.granted() || access.epoch.failed()) return;
+    if (!access.complete_in_gate(wire::Purpose::kProgress)) asked_->answers.emplace_back(access);
+  });
+}
+
+Confirmation::~Confirmation() = default;
+
+bool Confirmation::test() {
+  auto& [questions, answers, nudged] = *asked_;
+  answers.remove_if([](const Answer& answer) { return answer.has_come(); });
+  // The engine notices a broken path only by what it sends.
+  if (!answers.empty() && read_clock() - nudged >= timing::kProbeEvery) {
+    nudged = read_clock();
+    for (const Answer& answer : answers) port::post(answer.access.peer, wire::Nudge{});
+  }
+  if (!answers.empty() || !std::ranges::all_of(questions, &Question::is_settled)) {
+    port::hurry();
+    return false;
+  }
+  if (std::ranges::any_of(questions, &Question::has_failed)) {
+    throw Error(MPIX_ERR_UNREACHABLE,
+                "files cannot be changed under MPI_Win_lock_all while most machines do not answer");
+  }
+  refuse_if_known_replaced();
+  return true;
+}
+
+void Confirmation::wait() {
+  for (Answer& answer : asked_->answers) {
+    if (answer.completion.is_linked()) answer.completion.await();
+  }
+  port::wait_until([&] { return test(); });
+}
+
 void refuse_if_replaced() {
   const port::Entry entry;
-  port::poll();
-  confirm_locks();
-  refuse_if_known_replaced();
+  Confirmation().wait();
 }
 
 void refuse_if_known_replaced() {

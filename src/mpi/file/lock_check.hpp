@@ -1,6 +1,8 @@
 // Keeps a rank from changing files once others may have taken over its work.
 #pragma once
 
+#include <memory>
+
 #include "mpi/core/errhandler.hpp"
 
 namespace tidelock::mpi::file {
@@ -16,13 +18,13 @@ enum class Hold : std::uint8_t {
 };
 
 constexpr bool is_confirmed(Hold hold) { return hold > Hold::kUnconfirmed; }
-constexpr bool may_pass_on(Hold hold) { return hold > Hold::kDirect; }
 
 // The highest of this rank's.
 Hold window_hold();
 inline bool holds_window_lock() { return window_hold() != Hold::kNone; }
 // The same, on a window whose errors do not end the job.
 bool holds_lock_with_handler();
+bool has_window();
 bool ends_job(const ErrhandlerSlot& slot);
 
 // Throws if this rank is expelled, or may have lost a confirmed lock that it has not unlocked.
@@ -32,5 +34,22 @@ bool ends_job(const ErrhandlerSlot& slot);
 void refuse_if_replaced();
 // The same by what this rank has heard, so it never waits.
 void refuse_if_known_replaced();
+
+// The steps of refuse_if_replaced(). It asks all targets at once, when it is made.
+class Confirmation {
+ public:
+  Confirmation();
+  ~Confirmation();
+  Confirmation(const Confirmation&) = delete;
+  Confirmation& operator=(const Confirmation&) = delete;
+
+  // Returns whether all have answered.
+  bool test();
+  void wait();
+
+ private:
+  struct Asked;
+  std::unique_ptr<Asked> asked_;
+};
 
 }  // namespace tidelock::mpi::file

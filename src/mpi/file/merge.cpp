@@ -5,7 +5,7 @@
 
 #include "mpi/file/block_writer.hpp"
 #include "mpi/file/guard.hpp"
-#include "mpi/file/lock_check.hpp"
+#include "mpi/file/share.hpp"
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi::file {
@@ -14,6 +14,12 @@ namespace {
 using collective::Routine;
 
 constexpr std::int64_t kSmallestChunk = 256 << 10;
+
+struct NextChunk {
+  void add(const NextChunk& lower) { chunk = std::min(chunk, lower.chunk); }
+
+  std::int64_t chunk;
+};
 
 template <class Items>
 MutableBytes bytes_of(Items& items) {
@@ -167,23 +173,29 @@ void Merge::assemble_chunk() {
   }
 }
 
+ByteSpan Merge::unwritten_span() const {
+  return {unwritten_at_, unwritten_at_ + std::ssize(unwritten_)};
+}
+
 // Only covered bytes are written, since the rest may be anybody's.
-void Merge::write_chunk() {
-  const Bytes chunk = std::exchange(unwritten_, {});
-  if (chunk.empty()) return;
-  const ByteSpan span{unwritten_at_, unwritten_at_ + std::ssize(chunk)};
-  first_error_.attempt([&] {
-    const Guard guard(*file_.storage, span, Guard::Use::kWrite, access_.need);
-    if (access_.need != Guard::Need::kNone) refuse_if_replaced();
-    if (file_.merges_over || port::expelled()) {
-      throw Error(MPI_ERR_IO, "the file's collective calls have failed");
-    }
-    BlockWriter writer(*file_.storage);
-    coverage_.for_each([&](std::size_t at, std::size_t length) {
-      writer.add(span.begin + static_cast<std::int64_t>(at), chunk.subspan(at, length));
-    });
-    writer.flush();
+void Merge::write_unguarded() {
+  if (file_.merges_over || port::expelled()) {
+    throw Error(MPI_ERR_IO, "the file's collective calls have failed");
+  }
+  BlockWriter writer(*file_.storage);
+  coverage_.for_each([&](std::size_t at, std::size_t length) {
+    writer.add(unwritten_at_ + static_cast<std::int64_t>(at), unwritten_.subspan(at, length));
   });
+  writer.flush();
+}
+
+void Merge::write_chunk() {
+  if (unwritten_.empty()) return;
+  first_error_.attempt([&] {
+    const Guard guard(*file_.storage, unwritten_span(), Guard::Use::kWrite, Guard::Need::kNone);
+    write_unguarded();
+  });
+  unwritten_ = {};
 }
 
 void Merge::read_chunk() {
@@ -234,18 +246,24 @@ Routine Merge::read_round() {
   access_.payload.fill(own_bytes_);
 }
 
-Routine Merge::run() {
+Routine Merge::run(WriteTurns* turns) {
   list_own_pieces();
   co_await announce();
   std::span<const Piece> own = own_pieces_;
   std::span<const Piece> served = served_pieces_;
-  while (!own.empty() || !served.empty()) {
-    const std::int64_t chunk =
-        std::min(own.empty() ? chunks_ : own[0].chunk, served.empty() ? chunks_ : served[0].chunk);
-    prepare_own(take_round(own, chunk / mergers_));
-    prepare_served(take_round(served, chunk / mergers_));
-    Routine round = access_.direction == Direction::kRead ? read_round() : write_round();
-    co_await round;
+  while (true) {
+    NextChunk next{
+        std::min(own.empty() ? chunks_ : own[0].chunk, served.empty() ? chunks_ : served[0].chunk)};
+    if (turns != nullptr) co_await share(exchange_, next);
+    if (next.chunk == chunks_) break;
+    prepare_own(take_round(own, next.chunk / mergers_));
+    prepare_served(take_round(served, next.chunk / mergers_));
+    Routine step = access_.direction == Direction::kRead ? read_round() : write_round();
+    co_await step;
+    if (turns == nullptr) continue;
+    step = turns->run(unwritten_span(), [this] { write_unguarded(); });
+    co_await step;
+    unwritten_ = {};
   }
   write_chunk();
 }

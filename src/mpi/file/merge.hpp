@@ -9,17 +9,19 @@
 #include "mpi/file/access.hpp"
 #include "mpi/file/coverage.hpp"
 #include "mpi/file/first_error.hpp"
+#include "mpi/file/write_turns.hpp"
 
 namespace tidelock::mpi::file {
 
 class Merge {
  public:
   // `span` holds every rank's access, and each of those ascends. A failure of the file goes to
-  // `verdict`, and the exchange goes on.
+  // `first_error`, and the exchange goes on.
   Merge(collective::Exchange& exchange, File& file, Access& access, const Hints& hints,
         ByteSpan span, FirstError& first_error);
 
-  collective::Routine run();
+  // With `turns`, by which the chunks are then written, all ranks take part in every round.
+  collective::Routine run(WriteTurns* turns);
 
  private:
   // What one rank has in one chunk.
@@ -46,6 +48,8 @@ class Merge {
   void prepare_served(std::span<const Piece> pieces);
   ByteSpan served_span() const;
   void assemble_chunk();
+  ByteSpan unwritten_span() const;
+  void write_unguarded();
   void write_chunk();
   void read_chunk();
   collective::Routine write_round();

@@ -9,6 +9,7 @@
 
 #include "mpi/file/guard.hpp"
 #include "mpi/file/lock_check.hpp"
+#include "mpi/file/stand_in.hpp"
 #include "mpi/file/view.hpp"
 
 namespace tidelock::mpi::file {
@@ -28,9 +29,10 @@ class FolderLock {
     const auto offset = std::hash<std::string>()(real.filename()) % Walk::kBeyond;
     byte_ = {static_cast<std::int64_t>(offset), static_cast<std::int64_t>(offset + 1)};
     try {
-      folder_.emplace(real.parent_path(), O_RDONLY | O_DIRECTORY, 0, patience);
-    } catch (const Error&) {
-      return;
+      open_nearest(folder_, (error ? fs::path(path) : real).parent_path(), patience);
+    } catch (const Error& cause) {
+      failure_ =
+          Error(cause.error_class(), "no folder above {} can be locked: {}", path, cause.message());
     }
   }
 
@@ -38,12 +40,14 @@ class FolderLock {
     if (folder_) await_readers(*folder_, byte_);
   }
   void take() {
-    if (folder_) guard_.emplace(*folder_, byte_, Guard::Use::kRead, Guard::Need::kIfPossible);
+    if (failure_) throw Error(*failure_);
+    guard_.emplace(*folder_, byte_, Guard::Use::kRead, Guard::Need::kIfPossible);
   }
 
  private:
   ByteSpan byte_{};
   std::optional<Storage> folder_;
+  std::optional<Error> failure_;
   std::optional<Guard> guard_;
 };
 

@@ -44,7 +44,8 @@ SharedPointer::~SharedPointer() {
   if (storage_) --hidden_files;
 }
 
-void SharedPointer::open(const Storage& beside, std::uint64_t token, int flags) {
+void SharedPointer::open(const Storage& beside, std::uint64_t token, int flags, int ranks) {
+  first_slot_at_ = ranks;
   make_room_for(++hidden_files);
   Error cause(MPI_ERR_IO, "{} is not a regular file in a folder", beside.path());
   for (const fs::path& folder : folders_for(beside)) {
@@ -78,7 +79,7 @@ MPI_Offset SharedPointer::update(Change change) {
     if (change(start_) != start_) refuse_if_replaced();
     return std::exchange(start_, change(start_));
   }
-  const ByteSpan place{slot_ * 8, slot_ * 8 + 8};
+  const ByteSpan place{first_slot_at_ + slot_ * 8, first_slot_at_ + slot_ * 8 + 8};
   const Guard guard(*storage_, place, Guard::Use::kWrite, Guard::Need::kAlways);
   MPI_Offset before = 0;
   storage_->read(place.begin, std::as_writable_bytes(std::span(&before, 1)));

@@ -16,9 +16,10 @@ class SharedPointer {
 
   // With O_CREAT at the first rank. Most programs never use it, so a failure waits until then.
   // A rank that is alone needs no hidden file, and does not call this.
-  void open(const Storage& beside, std::uint64_t token, int flags);
+  // The file begins with a byte for each of the ranks, which revoked_close.hpp uses.
+  void open(const Storage& beside, std::uint64_t token, int flags, int ranks);
   void remove_name() const;
-  const std::optional<Storage>& file() const { return storage_; }
+  std::optional<Storage>& file() { return storage_; }
   bool is_missing() const { return failure_ && failure_->error_class() == MPI_ERR_NO_SUCH_FILE; }
   // Whether it is in the folder of the file itself, and not only beside a link.
   bool is_beside(const Storage& file) const;
@@ -42,6 +43,7 @@ class SharedPointer {
 
   std::optional<Storage> storage_;
   std::optional<Error> failure_;
+  std::int64_t first_slot_at_ = 0;
   std::int64_t slots_ = 0;
   std::int64_t slot_ = 0;
   MPI_Offset start_ = 0;

@@ -8,6 +8,7 @@
 
 #include <cstdio>
 #include <cstring>
+#include <filesystem>
 
 namespace tidelock::mpi::file {
 namespace {
@@ -78,16 +79,20 @@ Storage::Storage(std::string path, int flags, int permissions, Patience patience
   // Even to write through a mapping, one must be allowed to read.
   if ((flags & O_ACCMODE) == O_WRONLY) readable_ = open_with((flags & ~O_ACCMODE) | O_RDWR) >= 0;
   if (fd() < 0) insist("open", [&] { return open_with(flags); });
+  if ((flags & O_DIRECTORY) != 0) return;
   struct stat file {};
   struct statfs system {};
   insist("examine", [&] { return fstat(fd_.get(), &file) | fstatfs(fd_.get(), &system); });
-  if ((flags & O_DIRECTORY) != 0) return;
   if (S_ISDIR(file.st_mode)) throw Error(MPI_ERR_BAD_FILE, "{} is a directory", path_);
   on_nfs_ = system.f_type == NFS_SUPER_MAGIC;
   const auto is = [&](unsigned type) { return system.f_type == type; };
   regular_ = S_ISREG(file.st_mode);
   local_ = regular_ && (is(EXT4_SUPER_MAGIC) || is(kXfs) || is(BTRFS_SUPER_MAGIC) ||
                         is(TMPFS_MAGIC) || is(OVERLAYFS_SUPER_MAGIC));
+  std::error_code unknown;
+  const std::filesystem::path real = std::filesystem::canonical(path_, unknown);
+  folder_ = (unknown ? std::filesystem::path(path_) : real).parent_path();
+  inode_ = file.st_ino;
 }
 
 std::optional<Identity> Storage::identity() const { return identify(fd(), "", AT_EMPTY_PATH); }

@@ -37,6 +37,9 @@ class Storage {
   Storage(std::string path, int flags, int permissions, Patience patience);
 
   const std::string& path() const { return path_; }
+  // These two are of a regular file, as it was opened. The folder has no links in it.
+  const std::string& folder() const { return folder_; }
+  std::uint64_t inode() const { return inode_; }
   int fd() const { return fd_.get(); }
   // Whether all who use the file share one copy of each page.
   bool is_local() const { return local_; }
@@ -68,7 +71,9 @@ class Storage {
   // may never look, so the first is printed too.
   [[noreturn]] void throw_aloud(const Error& error);
 
-  std::mutex locking;  // the threads share one set of locks
+  std::mutex locking;            // the threads share one set of locks, and these two
+  const void* holder = nullptr;  // the Guard that has them
+  std::shared_ptr<const void> stand_in;
 
  private:
   // Repeats a system call that a signal has interrupted.
@@ -78,6 +83,8 @@ class Storage {
   std::int64_t write_some(std::int64_t offset, Bytes bytes);
 
   std::string path_;
+  std::string folder_;
+  std::uint64_t inode_ = 0;
   Patience patience_;
   OwnFd fd_;
   bool readable_ = true;

@@ -81,7 +81,6 @@ MPI_Status run(File& file, JointAccess& access) {
     port::wait_until([&] { return access.is_over(); });
     throw;
   }
-  access.take_turns();
   return status_of(access.finish());
 }
 
@@ -119,7 +118,7 @@ class JointRequest final : public Request {
     access_ = std::make_shared<JointAccess>(owner, operands);
     file = owner.handle;
     access_->place([&] { return place(owner, access_->etypes(), undo_); });
-    access_->forbid_late_locks();
+    access_->forbid_waiting();
     exchange_ = collective::start(
         *owner.comm, [shelter = shelter_, access = access_](collective::Exchange& exchange) {
           return access->run(exchange);

@@ -23,15 +23,7 @@ struct Meeting {
   int turn;  // the lowest rank that has yet to make its change, or the communicator's size
 };
 
-bool any_stopped(const Group& group) {
-  for (int rank = 0; rank < group.size(); ++rank) {
-    if (is_stopped(group.job_rank(rank), Patience::kBounded)) return true;
-  }
-  return false;
-}
-
-// Returns whose turn it is. It lets go of `held` while it waits for a stopped rank, since those who
-// want the file would see only a holder that answers, and wait without bound.
+// Returns whose turn it is.
 int meet(Comm& comm, const FirstError& first_error, bool changes, Held& held) {
   Meeting meeting{first_error, changes ? comm.rank() : comm.size()};
   MPI_Request handle = collective::start(
@@ -40,7 +32,7 @@ int meet(Comm& comm, const FirstError& first_error, bool changes, Held& held) {
   const Time began = read_clock();
   port::wait_until([&] {
     if (request->check()) return true;
-    if (held && read_clock() - began >= kPromptAnswer && any_stopped(*comm.group)) held.reset();
+    if (held && must_let_go(*comm.group, began)) held.reset();
     return !held;
   });
   request->wait();
@@ -50,6 +42,14 @@ int meet(Comm& comm, const FirstError& first_error, bool changes, Held& held) {
 }
 
 }  // namespace
+
+bool must_let_go(const Group& group, Time waits_since) {
+  if (read_clock() - waits_since < kPromptAnswer) return false;
+  for (int rank = 0; rank < group.size(); ++rank) {
+    if (is_stopped(group.job_rank(rank), Patience::kBounded)) return true;
+  }
+  return false;
+}
 
 void change_in_turns(Comm& comm, bool changes, const std::function<Held()>& lock,
                      const std::function<void()>& change) {

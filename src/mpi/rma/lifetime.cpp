@@ -7,6 +7,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/collective.hpp"
 #include "mpi/creation/newborn.hpp"
+#include "mpi/rma/creation_hook.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/queries.hpp"
 #include "mpi/rma/segments.hpp"
@@ -118,6 +119,7 @@ Window& create(int flavor, MPI_Aint size, MPI_Aint unit, MPI_Info info, MPI_Comm
   if (!error) attempt(error, [&] { expose(*window); });
   settle(*window, newborn, std::move(error));
   *handle = window->handle = windows.insert(window);
+  if (on_window_created != nullptr) on_window_created();
   return *window;
 }
 

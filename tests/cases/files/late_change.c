@@ -46,7 +46,7 @@ int unlink(const char* path) {
 }
 
 int open(const char* path, int flags, ...) {
-  if (flags & O_CREAT) stop_if_due();
+  if ((flags & O_CREAT) && !strstr(path, "/.lock-")) stop_if_due();
   return openat(AT_FDCWD, path, flags, 0600);
 }
 
@@ -88,7 +88,8 @@ static int write_record(MPI_File file) {
 }
 
 static int locks_all(void) {
-  return (is("lock_all") && rank == kHolder) || (is("group_all") && rank != kNext);
+  return ((is("lock_all") || is("group_holder_all")) && rank == kHolder) ||
+         (is("group_all") && rank != kNext);
 }
 
 // Returns once the lock is granted. The first epoch may only tell of a report.
@@ -109,6 +110,7 @@ static void unlock(void) { locks_all() ? MPI_Win_unlock_all(win) : MPI_Win_unloc
 
 static int has_second_holder(void) { return is("second_deleter") || is("second_writer"); }
 static int is_joint(void) { return strncmp(scene, "group_", 6) == 0 || is("stopped_resize"); }
+static int lets_go(void) { return strstr(scene, "let_go") != NULL; }
 static int creates(void) { return strstr(scene, "create") != NULL; }
 
 static void change_with_mate(MPI_File* file) {
@@ -116,20 +118,22 @@ static void change_with_mate(MPI_File* file) {
   MPI_Request request;
   stop_in_change = rank == kMate && !is("group_close") && !is("stopped_resize");
   stop_holder_in_resize = rank == kMate && is("stopped_resize");
-  if (is("group_write") || is("group_all")) {
+  if (is("group_write") || is("group_all") || is("group_holder_all")) {
     MPI_File_write_at_all(*file, 32L * rank, half, 32, MPI_BYTE, MPI_STATUS_IGNORE);
   } else if (is("group_iwrite")) {
     MPI_File_iwrite_at_all(*file, 32L * rank, half, 32, MPI_BYTE, &request);
-    if (MPI_Wait(&request, MPI_STATUS_IGNORE) != MPI_SUCCESS) stop_if_due();  // it was refused
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
   } else if (is("group_close")) {
     if (rank == kHolder) raise(SIGSTOP);
     MPI_File_close(file);
-  } else if (is("group_own_lock")) {
-    if (rank == kMate) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kNext, 0, win), stop_if_due();
+  } else if (is("group_own_lock") || is("group_own_lock_late")) {
+    if (rank == kMate) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kNext, 0, win);
+    if (is("group_own_lock")) stop_if_due();
     MPI_File_write_at_all(*file, 32L * rank, half, 32, MPI_BYTE, MPI_STATUS_IGNORE);
     if (rank == kMate) MPI_Win_unlock(kNext, win);
-  } else if (is("group_revoked")) {
+  } else if (strstr(scene, "revoked")) {
     MPIX_Comm_revoke(pair);
+    if (is("group_revoked_early")) stop_if_due();
     MPI_File_close(file);
   } else if (creates()) {
     *file = open_on(pair, kNew);
@@ -179,8 +183,9 @@ static int is_next_holders(void) {
 
 static int play(void) {
   const int changes = rank == kHolder || (rank == kMate && (is_joint() || has_second_holder()));
-  const int deletes =
-      is("group_close") || is("group_revoked") || is("new_file") ? MPI_MODE_DELETE_ON_CLOSE : 0;
+  const int deletes = is("group_close") || strstr(scene, "revoked") || is("new_file")
+                          ? MPI_MODE_DELETE_ON_CLOSE
+                          : 0;
   const int shared = is("second_writer") || is("group_resize");
   int ok = 1, own = -1, done = 0;
   MPI_File file = MPI_FILE_NULL;
@@ -189,9 +194,10 @@ static int play(void) {
     own = open(scene, O_RDWR);
     ok = lseek(own, 8, SEEK_SET) == 8 && lockf(own, F_LOCK, 8) == 0;
   }
-  if (rank == kHolder && (is("within_lockf") || is("within_endless_lockf"))) {
-    own = open(scene, O_RDWR);
-    ok = lockf(own, F_LOCK, is("within_lockf") ? kBytes : 0) == 0;
+  if (rank == (lets_go() ? kNext : kHolder) && strstr(scene, "within_")) {
+    const struct flock range = {.l_type = F_WRLCK, .l_len = strstr(scene, "endless") ? 0 : kBytes};
+    own = open(scene, O_RDWR | O_CREAT);
+    ok = fcntl(own, strstr(scene, "ofd") ? F_OFD_SETLK : F_SETLK, &range) == 0;
   }
   if (rank == kHolder || (changes && locks_all()))
     lock(shared ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE);
@@ -216,7 +222,8 @@ static int play(void) {
       usleep(1000);
     }
     lock(MPI_LOCK_EXCLUSIVE);
-    ok = follow();
+    if (lets_go()) close(own), own = -1;
+    ok &= follow();
     wake(0);
     unlock();
     if (has_second_holder()) MPI_Recv(0, 0, MPI_INT, kMate, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);

@@ -1,0 +1,46 @@
+// The parts of a collective write, while any of the ranks holds a window's lock that may guard it.
+//
+// In each turn, every rank that can lock its bytes at once does so. Then all ranks confirm their
+// windows' locks, and those write. Nobody waits for a file lock, so ranks whose bytes overlap
+// cannot deadlock, and a nonblocking call can take turns too.
+#pragma once
+
+#include "mpi/collective/exchange.hpp"
+#include "mpi/file/access.hpp"
+#include "mpi/file/first_error.hpp"
+#include "mpi/message/progress.hpp"
+
+namespace tidelock::mpi::file {
+
+class WriteTurns final : message::Task {
+ public:
+  // `confirms` says whether this rank had a lock to confirm when it made the call.
+  WriteTurns(collective::Exchange& exchange, const Access& access, FirstError& first_error,
+             bool confirms, bool may_wait)
+      : exchange_(exchange),
+        access_(access),
+        first_error_(first_error),
+        confirms_(confirms),
+        may_wait_(may_wait) {}
+
+  // Collective. `write` changes no more than `bytes`, which may be none. An error at any rank ends
+  // the turns, and goes to every rank's `first_error`.
+  collective::Routine run(ByteSpan bytes, std::function<void()> write);
+
+ private:
+  struct Meeting;
+
+  collective::Routine meet(Meeting& meeting);
+  collective::Routine confirm();
+  void advance() override;
+
+  collective::Exchange& exchange_;
+  const Access& access_;
+  FirstError& first_error_;
+  const bool confirms_;
+  const bool may_wait_;
+  std::optional<Guard> guard_;
+  Time met_since_{};
+};
+
+}  // namespace tidelock::mpi::file
