@@ -27,7 +27,7 @@ A third machine's long pause thus refuses a change that was safe, until the rank
 
 ## Left as limits
 
-A late change is ordered only if its writer holds a lock in the kernel that the next holder meets, and has confirmed the window's lock inside it. Each of these lacks one of the two. Those with a test are expected to fail.
+A late change is ordered only if its writer holds a lock in the kernel that the next holder meets, and has confirmed the window's lock inside it. Each of these lacks one of the two. Those with a test have [since been fixed](file-one-rule.md), as has the refusal of a nonblocking write.
 
 | Change | Why it stays | Test |
 |---|---|---|

@@ -146,7 +146,10 @@ void Machine::job_ended(const Verdict& verdict) {
 }
 
 void Machine::lock_event(const LockEvent& event) {
-  post([=, this] { host_.lock_event(event); });
+  post([=, this] {
+    announce_lost_lock(event);
+    host_.lock_event(event);
+  });
 }
 
 void Machine::checkpoint_event(const CheckpointEvent& event) {

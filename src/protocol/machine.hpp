@@ -202,6 +202,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
 
   // rank_news.cpp
   void announce_pause(LocalRank& rank, bool paused);
+  void announce_lost_lock(const LockEvent& event);
   void repeat_pauses(MachineId to);
   void announce_finalized();
   void rank_news(const wire::RankNews& news) override;

@@ -25,8 +25,9 @@ struct LockEvent {
   Rank origin = 0;
   Time idle{};  // since the origin last used the lock
   std::size_t waiters = 0;
-  std::uint64_t bytes = 0;     // in the report
-  std::uint64_t unlocked = 0;  // the epoch, if it had let go and only its origin did not know
+  std::uint64_t bytes = 0;       // in the report
+  std::uint64_t unlocked = 0;    // the epoch, if it had let go and only its origin did not know
+  std::uint64_t far_shared = 0;  // the epoch, if it held a shared lock from another machine
 };
 
 struct LockUser {

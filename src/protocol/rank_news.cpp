@@ -1,4 +1,4 @@
-// What a machine tells the whole job about its own ranks: pauses, and waits as spares.
+// What a machine tells the whole job about ranks: pauses, lost locks, and waits as spares.
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
@@ -23,6 +23,14 @@ void Machine::repeat_pauses(MachineId to) {
   });
 }
 
+// The holder may be cut off from this machine alone. If this one then fails, only the others can
+// tell it that its lock did not end with the target, and so that it must change no file.
+void Machine::announce_lost_lock(const LockEvent& event) {
+  if (event.far_shared == 0 || event.cause == Cause::kFailed) return;
+  tell_membership(&Membership::announce_rank_news, RankNews{RankNews::kLostSharedLock, event.origin,
+                                                            RankNews::of_epoch(event.far_shared)});
+}
+
 // Spares must not wait for a rank that has finalized. No other job needs to hear of each.
 void Machine::announce_finalized() {
   if (!job_has_spares_) return;
@@ -35,7 +43,7 @@ void Machine::announce_finalized() {
 void Machine::rank_news(const RankNews& news) {
   post([=, this] {
     tell_family(directory_.family_of(news.rank), news);
-    if (news.topic != RankNews::kPaused && !std::exchange(job_has_spares_, true))
+    if (news.topic > RankNews::kLostSharedLock && !std::exchange(job_has_spares_, true))
       announce_finalized();
   });
 }

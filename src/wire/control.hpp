@@ -83,7 +83,14 @@ struct RankNews {
   static constexpr Kind kKind = Kind::kRankNews;
   // Any other topic is the context of a pool in which the rank waits as a spare.
   static constexpr std::uint64_t kPaused = 0;
+  // A target on another machine has taken a shared lock from it. The version is of_epoch().
+  static constexpr std::uint64_t kLostSharedLock = 1;
   static constexpr std::uint64_t kFinalized = ~std::uint64_t{0};  // told only in a job with spares
+
+  // Never zero, and never less for a later epoch. An id counts above its low 22 bits.
+  static constexpr std::uint32_t of_epoch(std::uint64_t id) {
+    return id >> 53 != 0 ? ~std::uint32_t{0} : static_cast<std::uint32_t>(id >> 22) + 1;
+  }
 
   std::uint64_t topic = 0;
   Rank rank = 0;

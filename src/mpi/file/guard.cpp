@@ -10,7 +10,7 @@
 #include "mpi/file/byte_locks.hpp"
 #include "mpi/file/lock_check.hpp"
 #include "mpi/file/own_locks.hpp"
-#include "mpi/file/stand_in.hpp"
+#include "mpi/file/substitute_lock.hpp"
 #include "mpi/file/view.hpp"
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/port.hpp"
@@ -134,17 +134,17 @@ bool may_pass_programs(const Storage& storage) {
 
 // The program may since have let go of the lock that such a holder passed.
 bool is_written_unlocked(const Storage& storage) {
-  return may_pass_programs(storage) &&
-         (is_librarys(obstacle(storage.fd(), F_RDLCK, kLeftOut)) || StandIn(storage).is_taken());
+  return may_pass_programs(storage) && (is_librarys(obstacle(storage.fd(), F_RDLCK, kLeftOut)) ||
+                                        SubstituteLock(storage).is_taken());
 }
 
 // A reader has only to wait for it, so it does without one that cannot be made.
-bool take_stand_in(Storage& storage, int type) try {
-  const auto stand_in = std::make_shared<StandIn>(storage);
-  storage.stand_in = stand_in;
-  return stand_in->try_take(badge_of(port::my_rank()));
+bool take_substitute(Storage& storage, int type) try {
+  const auto substitute = std::make_shared<SubstituteLock>(storage);
+  storage.substitute = substitute;
+  return substitute->try_take(badge_of(port::my_rank()));
 } catch (const Error& error) {
-  storage.stand_in.reset();
+  storage.substitute.reset();
   if (type == F_RDLCK) return true;
   storage.throw_aloud(Error(MPI_ERR_FILE_IN_USE,
                             "a program has locked {} to its end, and nothing can be locked in its "
@@ -155,14 +155,14 @@ bool take_stand_in(Storage& storage, int type) try {
 // With `storage.locking`.
 void unlock_all(Storage& storage) {
   set_lock(storage.fd(), F_UNLCK, {0, kFirstClaim});  // a claim may be another thread's
-  storage.stand_in.reset();
+  storage.substitute.reset();
   storage.holder = nullptr;
 }
 
 std::optional<Rank> stopped_holder(const Storage& storage, Patience patience) {
-  StandIn stand_in(storage);
-  const bool is_taken = may_pass_programs(storage) && stand_in.is_taken();
-  const int fd = is_taken ? stand_in.storage()->fd() : storage.fd();
+  SubstituteLock substitute(storage);
+  const bool is_taken = may_pass_programs(storage) && substitute.is_taken();
+  const int fd = is_taken ? substitute.storage()->fd() : storage.fd();
   const port::Entry entry;
   port::poll();
   std::optional<Rank> found;
@@ -293,9 +293,9 @@ Guard::Attempt Guard::try_lock() {
   const bool has_waited = waited_ >= kClaimAfter;
   if (!set_lock_or_throw(storage_, type_, badge_of(port::my_rank())) ||
       (has_waited && is_badge_covered(fd))) {
-    // No writer has a badge then, and one that takes it later finds the stand-in taken.
+    // No writer has a badge then, and one that takes it later finds the substitute taken.
     const bool is_alone = is_badge_covered(fd) &&
-                          (!may_pass_programs(storage_) || take_stand_in(storage_, type_)) &&
+                          (!may_pass_programs(storage_) || take_substitute(storage_, type_)) &&
                           is_badge_covered(fd);
     return is_alone ? lock(Unnamed::kIsPrograms) : Attempt{};
   }

@@ -82,6 +82,11 @@ bool has_no_successor(const rma::Access& access) {
     return access.epoch.was_failure_told() || access.error() == MPIX_ERR_PROC_FAILED ||
            access.error() == MPIX_ERR_REVOKED;
   }
+  using wire::RankNews;
+  if (port::version_of(RankNews::kLostSharedLock, port::my_rank()) >=
+      RankNews::of_epoch(access.id())) {
+    return false;
+  }
   // The target may have passed it on meanwhile, and have had no time to say so.
   if (access.is_far() && port::may_have_been_silent_since(access.opened_at())) return false;
   if (port::failed(access.peer)) return access.error() != MPIX_ERR_LOCK_LOST;

@@ -9,7 +9,7 @@
 
 #include "mpi/file/guard.hpp"
 #include "mpi/file/lock_check.hpp"
-#include "mpi/file/stand_in.hpp"
+#include "mpi/file/substitute_lock.hpp"
 #include "mpi/file/view.hpp"
 
 namespace tidelock::mpi::file {

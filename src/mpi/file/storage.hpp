@@ -73,7 +73,7 @@ class Storage {
 
   std::mutex locking;            // the threads share one set of locks, and these two
   const void* holder = nullptr;  // the Guard that has them
-  std::shared_ptr<const void> stand_in;
+  std::shared_ptr<const void> substitute;
 
  private:
   // Repeats a system call that a signal has interrupted.

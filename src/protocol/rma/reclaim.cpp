@@ -196,6 +196,7 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
   LockEvent event = event_for(epoch, LockEvent::Kind::kReclaimed, cause);
   event.bytes = report.summary.bytes;
   if (epoch.state == Epoch::State::kUnlocked) event.unlocked = epoch.id;
+  if (epoch.in_queue() && epoch.far && !epoch.exclusive()) event.far_shared = epoch.id;
   announce(event);
   if (cause != Cause::kFailed && event.unlocked == 0) {
     epoch.from->fenced = std::make_unique<LockEvent>(event);

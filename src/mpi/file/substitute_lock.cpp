@@ -1,4 +1,4 @@
-#include "mpi/file/stand_in.hpp"
+#include "mpi/file/substitute_lock.hpp"
 
 #include <unistd.h>
 
@@ -22,11 +22,11 @@ void open_nearest(std::optional<Storage>& opened, std::string folder, Patience p
   }
 }
 
-StandIn::~StandIn() {
+SubstituteLock::~SubstituteLock() {
   if (is_held_ && !file_.is_local()) unlink(storage_->path().c_str());
 }
 
-void StandIn::open(int flags) {
+void SubstituteLock::open(int flags) {
   if (file_.is_local()) return open_nearest(storage_, file_.folder(), file_.patience());
   const std::string path = formatted("{}/.lock-{:x}", file_.folder(), file_.inode());
   if (flags == O_CREAT || access(path.c_str(), F_OK) == 0) {
@@ -34,13 +34,13 @@ void StandIn::open(int flags) {
   }
 }
 
-ByteSpan StandIn::byte() const {
+ByteSpan SubstituteLock::byte() const {
   const auto offset = static_cast<std::int64_t>(file_.inode() % Walk::kBeyond);
   return {offset, offset + 1};
 }
 
 // A folder can be locked only to read. Of two that do so at once, at least one sees the other.
-bool StandIn::try_take(ByteSpan badge) {
+bool SubstituteLock::try_take(ByteSpan badge) {
   open(O_CREAT);
   const int fd = storage_->fd();
   if (is_librarys(obstacle(fd, F_WRLCK, byte()))) return false;
@@ -50,7 +50,7 @@ bool StandIn::try_take(ByteSpan badge) {
   return is_held_;
 }
 
-bool StandIn::is_taken() try {
+bool SubstituteLock::is_taken() try {
   open(0);
   return storage_ && is_librarys(obstacle(storage_->fd(), F_WRLCK, byte()));
 } catch (const Error&) {

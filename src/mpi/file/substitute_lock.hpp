@@ -10,12 +10,12 @@ void open_nearest(std::optional<Storage>& opened, std::string folder, Patience p
 
 // Beside a program's lock to the end of a file, the library's holders take turns at this instead.
 // It is a byte of the folder, or of a hidden file if a folder's locks may keep to one machine.
-class StandIn {
+class SubstituteLock {
  public:
-  explicit StandIn(const Storage& file) : file_(file) {}
-  ~StandIn();
-  StandIn(const StandIn&) = delete;
-  StandIn& operator=(const StandIn&) = delete;
+  explicit SubstituteLock(const Storage& file) : file_(file) {}
+  ~SubstituteLock();
+  SubstituteLock(const SubstituteLock&) = delete;
+  SubstituteLock& operator=(const SubstituteLock&) = delete;
 
   // For the life of this object. Throws if there is nothing to lock.
   bool try_take(ByteSpan badge);
