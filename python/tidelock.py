@@ -58,6 +58,14 @@ class State(enum.IntEnum):
     FAILED = 3
 
 
+class Health(enum.IntEnum):
+    """Whether work should keep off a rank's machine."""
+
+    GOOD = 0
+    SLOW = 1
+    DRAINING = 2
+
+
 class Range(NamedTuple):
     """Bytes that were written without acknowledgment, counted from the window's base."""
 
@@ -149,6 +157,11 @@ def await_event(win: MPI.Win, events: int) -> int:
 def rank_state(comm: MPI.Comm, rank: int) -> State:
     """The state of one rank of the communicator, as far as this rank has heard."""
     return State(_integer("rank_state", comm, rank))
+
+
+def rank_health(comm: MPI.Comm, rank: int) -> Health:
+    """The health of that rank's machine, as far as this rank has heard."""
+    return Health(_integer("rank_health", comm, rank))
 
 
 def _new_comm(name: str, comm: MPI.Comm, *arguments: object) -> MPI.Intracomm:

@@ -69,6 +69,8 @@ class Loop final : public Engine, Machine::Host {
   bool rank_finalized(Rank rank) const override { return machine_.rank_finalized(rank); }
   void abort_job(const Verdict& verdict) override { machine_.abort_job(verdict); }
   protocol::Snapshot snapshot() override { return machine_.snapshot(); }
+  protocol::MachineHealth health(MachineId id) const override { return machine_.health(id); }
+  void set_draining(MachineId id, bool draining) override { machine_.set_draining(id, draining); }
   const wire::WaitNotice& wait_notice(Rank rank) override { return local(rank).wait_notice(); }
 
  private:
@@ -91,6 +93,7 @@ class Loop final : public Engine, Machine::Host {
     arena_.write_fate(rank, fate, number);
   }
   void machine_changed(MachineId machine, MachineState state) override;
+  void health_changed(MachineId machine, const protocol::MachineHealth& health) override;
   void rank_failed(const protocol::RankEnd& end) override { supervisor_.rank_failed(end); }
   void lock_event(const protocol::LockEvent& event) override { supervisor_.lock_event(event); }
   void checkpoint_event(const protocol::CheckpointEvent& event) override {
@@ -239,6 +242,13 @@ void Loop::machine_changed(MachineId machine, MachineState state) {
   supervisor_.machine_changed(machine, state);
   if (state != MachineState::kUnreachable) return;
   if (const auto seen = streams_.describe_stall(machine)) supervisor_.link_stuck(machine, *seen);
+}
+
+void Loop::health_changed(MachineId machine, const protocol::MachineHealth& health) {
+  if (arena_.page().health.at(machine).exchange(health.summary()) != health.summary()) {
+    for (RankPort& each : locals_) each.end_watches();
+  }
+  supervisor_.health_changed(machine, health);
 }
 
 }  // namespace

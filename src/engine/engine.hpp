@@ -48,6 +48,8 @@ class Engine {
 
   virtual void abort_job(const protocol::Verdict& verdict) = 0;
   virtual protocol::Snapshot snapshot() = 0;
+  virtual protocol::MachineHealth health(MachineId machine) const = 0;
+  virtual void set_draining(MachineId machine, bool draining) = 0;
   virtual const wire::WaitNotice& wait_notice(Rank rank) = 0;
 
  protected:
@@ -73,6 +75,7 @@ class Supervisor {
 
   // News of the whole job, which every machine hears.
   virtual void machine_changed(MachineId machine, protocol::MachineState state) = 0;
+  virtual void health_changed(MachineId /*machine*/, const protocol::MachineHealth& /*health*/) {}
   virtual void rank_failed(const protocol::RankEnd& end) = 0;
   // A link to that machine is stuck although the machine lives, and this is what was seen of it.
   virtual void link_stuck(MachineId machine, const std::string& seen) = 0;

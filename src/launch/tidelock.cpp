@@ -91,6 +91,13 @@ int run(int argc, char** argv) {
   add_job_command(app, choice, "stop", "End a job on every machine, with or without its mpiexec")
       ->callback([&] { fmt::print("{}\n", stop_job(contact_job(choice))); });
 
+  std::string drained;
+  bool undo = false;
+  CLI::App* drain = add_job_command(app, choice, "drain", "Ask a job to move off a machine");
+  drain->add_option("machine", drained, "A machine's name, or its number from 0")->required();
+  drain->add_flag("--undo", undo, "Take that back");
+  drain->callback([&] { fmt::print("{}\n", drain_machine(contact_job(choice), drained, undo)); });
+
   Fault fault;
   CLI::App* inject =
       add_job_command(app, choice, "fault", "Kill, pause or silence a rank or a machine");

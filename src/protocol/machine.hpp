@@ -35,6 +35,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
     virtual void write_fate(Rank /*rank*/, wire::Fate /*fate*/, std::uint32_t /*number*/) {}
     // In a final state, the peer's links are closed. If the machine is this one, every link is.
     virtual void machine_changed(MachineId machine, MachineState state) = 0;
+    virtual void health_changed(MachineId /*machine*/, const MachineHealth& /*health*/) {}
     virtual void rank_failed(const RankEnd& end) = 0;
     virtual void lock_event(const LockEvent& event) = 0;
     virtual void checkpoint_event(const CheckpointEvent& /*event*/) {}
@@ -81,6 +82,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   Turn& turn() { return turn_; }
   LeaseClock& lease_clock() { return lease_clock_; }
   MachineState state(MachineId machine) const { return peers_[machine].state; }
+  const MachineHealth& health(MachineId machine) const { return peers_[machine].health; }
+  void set_draining(MachineId machine, bool draining);
 
   void rank_stopped(Rank rank);
   void rank_continued(Rank rank);
@@ -113,6 +116,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
  private:
   struct Peer {
     MachineState state = MachineState::kLive;
+    MachineHealth health;
     std::uint32_t link_generation = 0;
     std::optional<Time> awaited_since;  // by anybody here, in its present silence
     bool reclaimed = false;             // its epochs here have been ended, in its present silence
@@ -206,6 +210,9 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   void repeat_pauses(MachineId to);
   void announce_finalized();
   void rank_news(const wire::RankNews& news) override;
+
+  // health.cpp
+  void health_changed(MachineId machine, const MachineHealth& health) override;
 
   // failures.cpp
   void end_passed_on(const wire::End& end) override;

@@ -10,6 +10,7 @@
 #include "base/futex.hpp"
 #include "wire/control.hpp"
 #include "wire/gate.hpp"
+#include "wire/health.hpp"
 #include "wire/intent.hpp"
 #include "wire/local_ring.hpp"
 #include "wire/wait_notice.hpp"
@@ -61,6 +62,7 @@ struct MachinePage {
 
   std::atomic<std::uint64_t> shared_heap_used;
   std::array<WorkerState, kMostWorkers> workers;
+  HealthTable health;
 
   // Takes whole pages of the shared heap, for good.
   std::optional<std::uint64_t> take_shared(std::uint64_t bytes) {
@@ -117,6 +119,10 @@ struct Mailbox {
     if ((watched.load() & watch_bit(window)) == 0) return;
     watched.fetch_and(~watch_bit(window));
     wake(kForInput);
+  }
+  // Ends MPIX_Win_await on every window, and disturbs no rank that does not use it.
+  void end_watches() {
+    if (watched.exchange(0) != 0) wake(kForInput);
   }
 
   // Call after making true what the sleepers wait for.

@@ -18,6 +18,7 @@ class RankPort final : public protocol::Outbox {
   // Any thread may call these.
   Rank rank() const { return rank_; }
   void written(ContextId window) { mailbox_->written(window); }
+  void end_watches() { mailbox_->end_watches(); }
   const wire::WaitNotice& wait_notice() const { return mailbox_->wait_notice; }
   // Has the rank killed. What it has written still counts.
   void denounce() { corrupted_ = true; }

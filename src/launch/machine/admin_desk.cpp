@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
+#include "launch/watch/health_words.hpp"
 #include "launch/watch/words.hpp"
 
 namespace tidelock::launch {
@@ -104,6 +105,7 @@ Json AdminDesk::answer(const std::string& type, const Json& request) {
   if (type == "job") return describe_job();
   if (type == "machine") return describe_machine();
   if (type == "fault") return fault(request);
+  if (type == "drain") return drain(request);
   if (type == "follow") {
     orders_.push_back(request);  // from the launcher of another share
     return Json::object();
@@ -118,9 +120,12 @@ Json AdminDesk::describe_job() const {
   const protocol::Snapshot snapshot = engine_.snapshot();
   Json machines = Json::array();
   for (MachineId id = 0; id < plan_.hosts.size(); ++id) {
+    const protocol::MachineHealth health = engine_.health(id);
     machines.push_back({{"name", plan_.hosts[id].name},
                         {"address", plan_.hosts[id].address},
-                        {"state", name_of(snapshot.machines.at(id))}});
+                        {"state", name_of(snapshot.machines.at(id))},
+                        {"health", name_of(health.summary())}});
+    if (health.slowness) machines.back()["slow"] = describe_slowness(health.slowness);
   }
   return {{"job", job_id_},
           {"program", plan_.programs[0].command[0]},
@@ -176,6 +181,16 @@ Json AdminDesk::describe_machine() const {
             {"epochs", counters.epochs},
             {"reclaims", counters.reclaims},
             {"refusals", counters.refusals}}}};
+}
+
+Json AdminDesk::drain(const Json& request) {
+  const MachineId machine = request.at("machine");
+  const std::vector<protocol::MachineState> states = engine_.snapshot().machines;
+  if (machine >= states.size() || is_parted(states[machine])) {
+    return {{"error", "that machine is no longer in the job"}};
+  }
+  engine_.set_draining(machine, request.at("draining"));
+  return Json::object();
 }
 
 Json AdminDesk::fault(const Json& request) {

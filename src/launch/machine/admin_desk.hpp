@@ -1,4 +1,4 @@
-// Serves the `tidelock` tool from the engine's loop: status, stop and faults.
+// Serves the `tidelock` tool from the engine's loop: status, stop, drains and faults.
 #pragma once
 
 #include <list>
@@ -27,6 +27,7 @@ class AdminDesk {
   Json describe_machine() const;
   Json describe_rank(const RankProcesses::View& view) const;
   Json fault(const Json& request);
+  Json drain(const Json& request);
 
   const Plan& plan_;
   std::string job_id_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "launch/system/process.hpp"
+#include "launch/watch/health_words.hpp"
 #include "launch/watch/words.hpp"
 
 namespace tidelock::launch {
@@ -46,11 +47,29 @@ void EventRecorder::machine_changed(MachineId machine, MachineState state, Time 
   } else {
     change["seconds"] = rounded_seconds(now - suspected_at_[machine]);
   }
+  tell_if_first_live({now, is_final(state), std::move(change)});
+}
+
+void EventRecorder::health_changed(MachineId machine, const protocol::MachineHealth& health,
+                                   Time now) {
+  const protocol::MachineHealth before = std::exchange(health_[machine], health);
+  if (health.slowness != before.slowness) {
+    Json change = record(health.slowness ? "machine_slow" : "machine_recovered", machine);
+    if (health.slowness) change.update(describe_slowness(health.slowness));
+    tell_if_first_live({now, false, std::move(change)});
+  }
+  if (health.draining != before.draining) {
+    tell_if_first_live(
+        {now, false, record(health.draining ? "machine_draining" : "machine_undrained", machine)});
+  }
+}
+
+void EventRecorder::tell_if_first_live(Heard heard) {
   std::erase_if(left_to_others_,
-                [&](const Heard& heard) { return !heard.final && now - heard.at > kHandover; });
-  left_to_others_.push_back({now, is_final(state), std::move(change)});
+                [&](const Heard& old) { return !old.final && heard.at - old.at > kHandover; });
+  left_to_others_.push_back(std::move(heard));
   if (!is_first_live()) return;
-  for (Heard& heard : std::exchange(left_to_others_, {})) fresh_.push_back(std::move(heard.record));
+  for (Heard& each : std::exchange(left_to_others_, {})) fresh_.push_back(std::move(each.record));
 }
 
 void EventRecorder::link_stuck(MachineId machine, const std::string& seen) {

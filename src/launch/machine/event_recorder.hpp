@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "launch/link/json.hpp"
 #include "launch/system/process_state.hpp"
@@ -18,6 +19,7 @@ class EventRecorder {
   EventRecorder(const Plan& plan, MachineId self);
 
   void machine_changed(MachineId machine, protocol::MachineState state, Time now);
+  void health_changed(MachineId machine, const protocol::MachineHealth& health, Time now);
   void link_stuck(MachineId machine, const std::string& seen);
   void rank_failed(const protocol::RankEnd& end);
   void rank_halted(Rank rank, Halt halt, Time lasted);
@@ -38,11 +40,13 @@ class EventRecorder {
 
   Json record(std::string_view event, MachineId subject) const;
   bool is_first_live() const;
+  void tell_if_first_live(Heard heard);
 
   const Plan& plan_;
   MachineId self_;
   std::vector<protocol::MachineState> states_;
   std::vector<Time> suspected_at_;
+  std::map<MachineId, protocol::MachineHealth> health_;
   std::vector<std::pair<Rank, int>> failed_ranks_;
   std::deque<Heard> left_to_others_;
   Json fresh_ = Json::array();

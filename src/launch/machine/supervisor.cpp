@@ -82,6 +82,10 @@ class MachineSupervisor final : public engine::Supervisor {
     if (is_final(state)) agent_.send("gone", {{"machine", machine}});
   }
 
+  void health_changed(MachineId machine, const protocol::MachineHealth& health) override {
+    events_.health_changed(machine, health, read_clock());
+  }
+
   void link_stuck(MachineId machine, const std::string& seen) override {
     events_.link_stuck(machine, seen);
   }

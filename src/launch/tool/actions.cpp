@@ -10,21 +10,38 @@ namespace {
 constexpr Time kStopWithin = 10s;
 constexpr double kDefaultPauseSeconds = 10;
 
-MachineId find_machine(const Json& job, const Fault& fault) {
-  if (fault.rank) {
-    const Json& machine_of = job.at("machine_of");
-    if (*fault.rank < machine_of.size()) return machine_of[*fault.rank];
-    throw UserError(formatted("the job's ranks are 0 to {}", machine_of.size() - 1));
-  }
+MachineId machine_of(const Json& job, Rank rank) {
+  const Json& machines = job.at("machine_of");
+  if (rank < machines.size()) return machines[rank];
+  throw UserError(formatted("the job's ranks are 0 to {}", machines.size() - 1));
+}
+
+// A host that has joined again goes by its latest machine.
+MachineId find_machine(const Json& job, const std::string& host) {
   Strings names;
-  for (const Json& machine : job.at("machines")) {
-    if (machine.at("name") == fault.machine || std::to_string(names.size()) == fault.machine) {
-      return names.size();
-    }
-    names.push_back(machine.at("name"));
+  for (const Json& machine : job.at("machines")) names.push_back(machine.at("name"));
+  for (MachineId id = names.size(); id-- > 0;) {
+    if (names[id] == host || std::to_string(id) == host) return id;
   }
-  throw UserError(formatted("the job has no machine {}; it has {}, numbered from 0", fault.machine,
-                            list_names(names)));
+  throw UserError(
+      formatted("the job has no machine {}; it has {}, numbered from 0", host, list_names(names)));
+}
+
+std::string name_in(const Json& job, MachineId machine) {
+  return job.at("machines").at(machine).at("name");
+}
+
+void give_order(const Contact& contact, MachineId machine, const char* type, const Json& request) {
+  engine::Poller poller;
+  Survey survey(poller, contact.key, contact.callees({machine}));
+  survey.ask(type, request);
+  survey.wait(kAnswerWithin);
+  const Survey::Respondent& respondent = survey.respondents().front();
+  if (respondent.answers.empty()) {
+    throw UserError(
+        formatted("cannot ask {}: {}", name_in(contact.job, machine), respondent.trouble()), 1);
+  }
+  if (respondent.answers[0].contains("error")) throw UserError(respondent.answers[0]["error"], 1);
 }
 
 }  // namespace
@@ -59,26 +76,26 @@ std::string inject_fault(const Contact& contact, const Fault& fault) {
   const bool kill = fault.kind == "kill";
   if (kill && fault.seconds) throw UserError("--for goes with pause and silence; a kill is final");
   const double seconds = fault.seconds.value_or(fault.kind == "pause" ? kDefaultPauseSeconds : 0);
-  const MachineId machine = find_machine(contact.job, fault);
-  const std::string name = contact.job.at("machines").at(machine).at("name");
+  const MachineId machine =
+      fault.rank ? machine_of(contact.job, *fault.rank) : find_machine(contact.job, fault.machine);
+  const std::string name = name_in(contact.job, machine);
 
   Json request{{"kill", kill}, {"seconds", seconds}};
   if (fault.rank) request["rank"] = *fault.rank;
-  engine::Poller poller;
-  Survey survey(poller, contact.key, contact.callees({machine}));
-  survey.ask("fault", request);
-  survey.wait(kAnswerWithin);
-  const Survey::Respondent& respondent = survey.respondents().front();
-  if (respondent.answers.empty()) {
-    throw UserError(formatted("cannot ask {}: {}", name, respondent.trouble()), 1);
-  }
-  if (respondent.answers[0].contains("error")) throw UserError(respondent.answers[0]["error"], 1);
+  give_order(contact, machine, "fault", request);
 
   const std::string who =
       fault.rank ? formatted("rank {} on {}", *fault.rank, name) : "machine " + name;
   if (kill) return "killed " + who;
   return formatted("{} {}{}", fault.kind == "pause" ? "paused" : "silenced", who,
                    seconds > 0 ? formatted(" for {} s", seconds) : "");
+}
+
+// The order goes to the machine that has just answered, since the one to drain may hardly do so.
+std::string drain_machine(const Contact& contact, const std::string& host, bool undo) {
+  const MachineId machine = find_machine(contact.job, host);
+  give_order(contact, contact.job.at("self"), "drain", {{"machine", machine}, {"draining", !undo}});
+  return formatted("machine {} is {}draining", name_in(contact.job, machine), undo ? "not " : "");
 }
 
 }  // namespace tidelock::launch

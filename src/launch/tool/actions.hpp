@@ -14,5 +14,7 @@ struct Fault {
 
 std::string stop_job(const Contact& contact);
 std::string inject_fault(const Contact& contact, const Fault& fault);
+// `host` is a machine's name or number.
+std::string drain_machine(const Contact& contact, const std::string& host, bool undo);
 
 }  // namespace tidelock::launch

@@ -40,6 +40,12 @@ void add_machine(Metrics& metrics, const Json& machine) {
   const std::string host = ",host=" + to_text(machine.at("name"));
   metrics.add("machine_state", "1 for the state that each machine is in.",
               host + ",state=" + to_text(machine.at("state")), 1);
+  metrics.add("machine_health", "1 for each machine's health: good, slow or draining.",
+              host + ",health=" + to_text(machine.at("health")), 1);
+  if (machine.contains("slow")) {
+    metrics.add("machine_slow", "1 for the cause of each slow machine.",
+                host + ",cause=" + to_text(machine["slow"].at("cause")), 1);
+  }
   if (!machine.at("answered")) return;
   for (const auto& [name, total] : machine.at("totals").items()) {
     metrics.add(name + "_total", formatted("The {} at this machine's windows.", name), host, total);

@@ -13,6 +13,19 @@ constexpr std::size_t kMostListed = 5;
 
 std::string text(const Json& value) { return value; }
 
+std::string health_lines(const Json& machines) {
+  std::string lines;
+  for (const Json& machine : machines) {
+    if (machine.at("state") != "live" && machine.at("state") != "unreachable") continue;
+    const std::string name = machine.at("name");
+    if (machine.at("health") == "draining") lines += formatted("  {} is draining\n", name);
+    if (machine.contains("slow")) {
+      lines += formatted("  {} is slow: {}\n", name, text(machine["slow"].at("reason")));
+    }
+  }
+  return lines;
+}
+
 std::string machine_lines(const Json& machines) {
   std::map<std::string, std::pair<Strings, std::vector<Rank>>> by_state;
   for (const Json& machine : machines) {
@@ -29,7 +42,7 @@ std::string machine_lines(const Json& machines) {
         state == "live" ? list_names(names) : formatted("{}", fmt::join(names, ", "));
     lines += formatted("  {} {}: {}, with {}\n", names.size(), state, listed, list_ranks(ranks));
   }
-  return lines;
+  return lines + health_lines(machines);
 }
 
 std::string list_users(const Json& users) {

@@ -23,6 +23,7 @@ struct Group {
   Strings hosts;
   Strings observers;
   Strings checkpoints;
+  std::string reason;  // the last one
   double longest_s = 0;
   std::uint64_t bytes = 0;
   std::size_t waiters = 0;
@@ -40,6 +41,7 @@ void add(Group& group, const Json& record) {
   if (record.contains("name")) add_once(group.checkpoints, to_text(record["name"]));
   add_once(group.hosts, record.at("host"));
   add_once(group.observers, record.at("seen_by"));
+  group.reason = record.value("reason", "");
   group.longest_s = std::max(group.longest_s, record.value("seconds", 0.0));
   group.bytes += record.value("bytes", std::uint64_t{0});
   group.waiters = std::max(group.waiters, record.value("waiters", std::size_t{0}));
@@ -56,6 +58,10 @@ std::string machine_line(const Group& group) {
     return formatted("{}, with {}, {} unreachable from {} and may return", who, ranks, is,
                      list_names(group.observers));
   }
+  if (group.event == "machine_slow") return formatted("{} {} slow: {}", who, is, group.reason);
+  if (group.event == "machine_recovered") return formatted("{} {} up to speed again", who, is);
+  if (group.event == "machine_draining") return formatted("{} {} draining", who, is);
+  if (group.event == "machine_undrained") return formatted("{} {} no longer draining", who, is);
   if (group.event == "link_stuck") {
     return formatted("the link from {} to {} is stuck: {}", list_names(group.observers),
                      list_names(group.hosts), group.cause);

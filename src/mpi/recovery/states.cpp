@@ -1,10 +1,11 @@
-// A rank's state, and the wait that a write or a change of state ends.
+// A rank's state and health, and the wait that a write or a change of either ends.
 #include <mpi-ext.h>
 
 #include "mpi/binding/api.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/transfer.hpp"
 #include "mpi/port/bulletin.hpp"
+#include "mpi/port/channel.hpp"
 #include "mpi/port/news.hpp"
 #include "mpi/port/watch.hpp"
 #include "mpi/rma/window.hpp"
@@ -13,13 +14,26 @@ namespace tidelock::api {
 
 using namespace mpi;
 
-void Comm_rank_state(MPI_Comm comm, int rank, int* state) {
+namespace {
+
+Rank peer_in(MPI_Comm comm, int rank) {
   const Group& peers = comm_of(comm).peers();
   if (rank < 0 || rank >= peers.size()) {
     throw Error(MPI_ERR_RANK, "rank {} is outside the communicator's {}", rank, peers.size());
   }
+  return peers.job_rank(rank);
+}
+
+}  // namespace
+
+void Comm_rank_health(MPI_Comm comm, int rank, int* health) {
+  const MachineId machine = port::machine_of(peer_in(comm, rank));
+  *health = static_cast<int>(port::channel.page->health.at(machine).load());
+}
+
+void Comm_rank_state(MPI_Comm comm, int rank, int* state) {
+  const Rank peer = peer_in(comm, rank);
   port::poll();
-  const Rank peer = peers.job_rank(rank);
   if (port::dead(peer) ||
       (port::expelled() && port::machine_of(peer) == port::machine_of(port::my_rank()))) {
     *state = MPIX_RANK_FAILED;

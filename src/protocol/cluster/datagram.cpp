@@ -213,6 +213,8 @@ bool is_valid(const NewsItem& item, const Directory& directory) {
   switch (item.kind) {
     case NewsItem::Kind::kCrashed:
     case NewsItem::Kind::kResigned:
+    case NewsItem::Kind::kSlow:
+    case NewsItem::Kind::kDraining:
       return item.subject < machines;
     case NewsItem::Kind::kRankFailed:
     case NewsItem::Kind::kRank:

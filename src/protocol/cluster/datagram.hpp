@@ -106,6 +106,8 @@ struct NewsItem {
     kCleared,     // as the kStall that it answers; version: twice a grade, + 1 unless the subject's
     kResigned,    // subject: a machine that has been without a majority for --expel-after
     kWorld,       // subject: a world other than the first
+    kSlow,        // subject: the machine; detail: a Slowness, which may be none
+    kDraining,    // subject: the machine; version: odd while it is
   };
   Kind kind{};
   std::uint32_t subject = 0;

@@ -114,6 +114,7 @@ WorldId Gossip::family_of(const NewsItem& item) const {
 }
 
 bool Gossip::is_obsolete(const NewsItem& item) const {
+  if (health::Account::takes(item)) return health_.is_superseded(item);
   if (item.kind == NewsItem::Kind::kWorld) return directory_.world(WorldId{item.subject}).has_ended;
   return directory_.is_forgotten(family_of(item));
 }
@@ -145,6 +146,9 @@ void Gossip::learn(const NewsItem& item, Time now) {
   } else if (item.kind == NewsItem::Kind::kStall || item.kind == NewsItem::Kind::kCleared) {
     stalls_.apply(item, now);
     roster_.review(now);
+  } else if (health::Account::takes(item)) {
+    if (health_.apply(item)) owner_.health_changed(item.subject);
+    forget_news();
   } else {
     owner_.heard(item);
   }

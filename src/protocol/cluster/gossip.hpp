@@ -6,6 +6,7 @@
 #include "protocol/cluster/news.hpp"
 #include "protocol/cluster/overlay.hpp"
 #include "protocol/cluster/roster.hpp"
+#include "protocol/health/account.hpp"
 
 namespace tidelock::protocol::cluster {
 
@@ -14,6 +15,7 @@ class Gossip {
   struct Owner {
     std::function<void(MachineId to, Bytes payload)> send;
     Roster::Report machine_changed;
+    std::function<void(MachineId machine)> health_changed;
     std::function<void(const NewsItem& item)> heard;  // of a rank, context or world; once for each
     std::function<void(const View& view)> entered;    // if this machine is a member of it
     std::function<void(const Admission&)> add_machine;  // to the directory
@@ -75,6 +77,7 @@ class Gossip {
   const Detector& detector() const { return detector_; }
   const Overlay& overlay() const { return overlay_; }
   bool is_expelled() const { return roster_.final()[self_]; }  // or has retired
+  const health::Account& health() const { return health_; }
 
  private:
   void receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now);
@@ -105,6 +108,7 @@ class Gossip {
   Detector detector_;
   Overlay overlay_;
   Stalls stalls_;
+  health::Account health_;
   Views views_;
   Roster roster_;
   News news_;

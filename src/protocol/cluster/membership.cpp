@@ -16,6 +16,7 @@ struct Membership::Parts {
         gossip(directory, self,
                {.send = [this](MachineId to, Bytes payload) { host.send_datagram(to, payload); },
                 .machine_changed = [this](MachineId m, MachineState s) { machine_changed(m, s); },
+                .health_changed = [this](MachineId machine) { health_changed(machine); },
                 .heard = [this](const NewsItem& item) { heard(item); },
                 .entered = [this](const View& view) { entered(view); },
                 .add_machine = [this](const Admission& admission) { add_machine(admission); },
@@ -66,6 +67,11 @@ struct Membership::Parts {
       calls.emplace_back([this, why, token = each.token] { host.admission_refused(token, why); });
     }
     termination.later_worlds_changed();
+  }
+
+  void health_changed(MachineId machine) {
+    calls.emplace_back(
+        [=, this, health = gossip.health().of(machine)] { host.health_changed(machine, health); });
   }
 
   bool is_first(Rank rank) const { return directory.world_of(rank) == kFirstWorld; }
@@ -190,6 +196,10 @@ MachineState Membership::state(MachineId machine) const {
   return parts_->gossip.roster().state(machine);
 }
 
+MachineHealth Membership::health(MachineId machine) const {
+  return parts_->gossip.health().of(machine);
+}
+
 bool Membership::is_patient() const {
   return !parts_->first.judge.progress().window_handler && !parts_->later.has_window_handler();
 }
@@ -241,6 +251,18 @@ void Membership::crash_confirmed(MachineId machine, Time now) {
 
 void Membership::trial_passed(std::uint64_t trials, Time now) {
   if (parts_->termination.is_running()) parts_->gossip.trial_passed(trials, now);
+  parts_->settle(now);
+}
+
+void Membership::announce_draining(MachineId machine, bool draining, Time now) {
+  const auto item = parts_->gossip.health().set_draining(machine, draining);
+  if (item && parts_->termination.is_running()) parts_->gossip.learn(*item, now);
+  parts_->settle(now);
+}
+
+void Membership::announce_slowness(const Slowness& slowness, Time now) {
+  const auto item = parts_->gossip.health().set_slowness(parts_->self, slowness);
+  if (item && parts_->termination.is_running()) parts_->gossip.learn(*item, now);
   parts_->settle(now);
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/directory.hpp"
+#include "protocol/health/machine_health.hpp"
 #include "wire/control.hpp"
 
 namespace tidelock::protocol {
@@ -81,6 +82,7 @@ class Membership {
     virtual void send_datagram(MachineId to, Bytes payload) = 0;
     // A final state means that all the machine's ranks have failed; rank_failed is not called.
     virtual void machine_changed(MachineId machine, MachineState state) = 0;
+    virtual void health_changed(MachineId /*machine*/, const MachineHealth& /*health*/) {}
     // Each of these is called at most once for a value, on the announcing machine too.
     virtual void rank_failed(const RankEnd& end) = 0;
     virtual void context_revoked(WorldId family, ContextId context) = 0;
@@ -131,6 +133,7 @@ class Membership {
   void excused(MachineId machine, Time now);
 
   MachineState state(MachineId machine) const;
+  MachineHealth health(MachineId machine) const;
   // No rank is known to have set an error handler on a window, so an error there ends the job.
   bool is_patient() const;
   bool is_free(Place place) const;
@@ -153,6 +156,9 @@ class Membership {
   void crash_confirmed(MachineId machine, Time now);
   // Full packets went to a witness and back in time, on so many new connections in a row.
   void trial_passed(std::uint64_t trials, Time now);
+
+  void announce_draining(MachineId machine, bool draining, Time now);
+  void announce_slowness(const Slowness& slowness, Time now);  // of this machine
 
   // News from this machine's ranks, for every machine.
   void announce_rank_failed(const RankEnd& end, Time now);

@@ -1,0 +1,39 @@
+// Whether work should keep off a machine, and why. It is advice: no lock or call depends on it.
+#pragma once
+
+#include "wire/health.hpp"
+
+namespace tidelock::protocol {
+
+using wire::Health;
+
+struct Slowness {
+  // Each comment gives the unit of the two figures.
+  enum class Cause : std::uint8_t {
+    kNone,
+    kStops,      // thousandths of its time, in which it did not run at all
+    kQuota,      // thousandths of its cores' time, which a control group withholds
+    kOtherWork,  // the same, which other processes take
+    kBandwidth,  // kbit/s that the job gets through its link. There is no typical figure
+    kDelay,      // microseconds for a round trip
+    kLoss,       // thousandths of its packets
+  };
+  Cause cause = Cause::kNone;
+  std::uint32_t figure = 0;
+  std::uint32_t typical = 0;  // of other machines
+
+  explicit operator bool() const { return cause != Cause::kNone; }
+  friend bool operator==(const Slowness&, const Slowness&) = default;
+};
+
+struct MachineHealth {
+  Slowness slowness;
+  bool draining = false;
+
+  Health summary() const {
+    return draining ? Health::kDraining : slowness ? Health::kSlow : Health::kGood;
+  }
+  friend bool operator==(const MachineHealth&, const MachineHealth&) = default;
+};
+
+}  // namespace tidelock::protocol
