@@ -133,6 +133,9 @@ static_assert(kPromiseInStall >= kHarmless && kPromiseInStall + kPromise < kSile
 static_assert(kSilenceLimit < kStallLimit && kLatestProbe + kProbeEvery + kStallLimit < kPairBound);
 static_assert(3 * retry_pace(UINT32_MAX) < kStallLimit, "a slow stream shows that it moves");
 static_assert(kTrialLimit < kTrialsTake && kStallLimit + kTrialsTake < kPairBound);
+// An intent's arbiter then moves off a stuck pair. One that had connected has been given up by
+// then.
+inline constexpr Time kDetourAfter = kStallLimit + 1s;
 // An epoch of this age asks for progress before it unlocks, since its machine may have been
 // expelled.
 inline constexpr Time kOldEpoch = 3s;

@@ -43,12 +43,15 @@ struct IntentRecord {
     // A member to the arbiter.
     kStatus,  // it holds `intent`, and waits for `wanted` in its request of this `number`
     kPing,    // or to another member, if the arbiter is on the sender's machine
+    // A member to the one that would succeed the arbiter.
+    kWatch,  // the sender's link to the arbiter is stuck, so the receiver should try its own
     // The arbiter to a member.
     kGrant,     // of the request with this `number`
     kRecall,    // of all but `intent`. A status follows at once, and again after a release
     kOvertake,  // the same, but the arbiter no longer waits
     kPassOn,    // a kOvertake, to the rank with this `number`
     kPong,      // answers the ping of this `number`
+    kDecline,   // the arbiter is outnumbered, and cannot serve a member that waits
     // Either way.
     kTerm,  // the sender knows of this later term
   };
@@ -59,7 +62,7 @@ struct IntentRecord {
   Step step{};
   Intent intent{};
   Intent wanted{};
-  std::uint8_t unused = 0;
+  std::uint8_t detours = 0;  // terms in a row that began for a stuck link
 };
 
 // The engine has news of the rank's intent.

@@ -46,6 +46,16 @@ void Leases::depend_on(Turn& turn, Rank origin, Rank target) {
   if (is_silent) context_.control.silent_machine_awaited(id.peer);
 }
 
+Time Leases::stuck_for(Turn& turn, MachineId peer) {
+  Time longest{};
+  if (peer == context_.self || !context_.is_live(peer)) return longest;
+  links_.each_link(turn, peer, [&](Link& link) {
+    if (const auto since = link.stuck_since())
+      longest = std::max(longest, turn.now.running - *since);
+  });
+  return longest;
+}
+
 bool Leases::start_link_generation(Turn& turn, MachineId peer, std::uint32_t link_generation) {
   const std::vector<SharedLink*> old = links_.to(peer);
   const auto each_old = [&](const std::function<void(Link&)>& action) {

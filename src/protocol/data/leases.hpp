@@ -26,6 +26,8 @@ class Leases {
   Time wanted_at(Turn& turn, Rank origin, Rank target, Time needed);
   // Makes sure that a broken path between the two is noticed.
   void depend_on(Turn& turn, Rank origin, Rank target);
+  // The longest for which any link to it has been stuck. Zero unless the machine is live.
+  Time stuck_for(Turn& turn, MachineId peer);
 
   // Stops promising. Once the last promise has run out, starts the link generation and returns
   // true. Only the control plane's thread may call it.

@@ -43,6 +43,10 @@ wire::Reach LocalRank::reach_of(Rank other) {
   return peer.given_up ? wire::Reach::kUnreachable : wire::Reach::kLive;
 }
 
+MachineId LocalRank::machine_of(Rank other) { return support.context.directory.machine_of(other); }
+
+Time LocalRank::stuck_for(Rank other) { return support.leases.stuck_for(*turn, machine_of(other)); }
+
 bool LocalRank::is_outnumbered() {
   std::ptrdiff_t lead = 0;  // of the live machines over the silent ones
   bool has_given_up = false;

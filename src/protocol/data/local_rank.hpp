@@ -34,6 +34,8 @@ struct LocalRank final : Server::Host {
   void lock_event(const LockEvent& event) override;
   wire::Reach reach_of(Rank other) override;
   bool is_local(Rank other) override { return support.context.is_local(other); }
+  MachineId machine_of(Rank other) override;
+  Time stuck_for(Rank other) override;
   bool is_outnumbered() override;
   Buffer take_mail() override;
   wire::IntentSlot* intent_slot(std::size_t slot) override;

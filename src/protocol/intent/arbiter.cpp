@@ -105,8 +105,26 @@ void Arbiter::pass_over_the_silent() {
       overtake(member);
     } else if (self_.now - since >= timing::kProbeEvery) {
       self_.host.depend_on(member);
+      if (!self_.is_live(member)) decline();
     }
   }
+}
+
+// A waiter that reaches one machine more need not be outnumbered, and would then wait for ever.
+void Arbiter::decline() {
+  if (self_.now < next_decline_) return;
+  next_decline_ = self_.now + timing::kProbeEvery;
+  for (const Waiters& each : waiters_) {
+    for (const auto& [member, number] : each) self_.send(member, {.step = Step::kDecline});
+  }
+}
+
+std::optional<Rank> Arbiter::stuck_member() const {
+  const Time limit = self_.detour_after();
+  for (const auto& [member, since] : recalled_) {
+    if (self_.now - since >= limit && self_.host.stuck_for(member) >= limit) return member;
+  }
+  return std::nullopt;
 }
 
 // The member must learn of it even if this machine is lost before the member is heard again.

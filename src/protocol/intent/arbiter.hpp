@@ -18,6 +18,8 @@ class Arbiter {
   void tick();
   // Whether it needs ticks.
   bool is_busy() const { return !recalled_.empty(); }
+  // A recalled member that another arbiter may reach sooner.
+  std::optional<Rank> stuck_member() const;
   // Sends those who wait to the arbiter of the present term, which is now a later one.
   void resign();
 
@@ -35,6 +37,7 @@ class Arbiter {
   void aim_at(wire::Intent goal);
   void grant(wire::Intent intent);
   void pass_over_the_silent();
+  void decline();
   void overtake(Rank member);
   bool may_join() const;
 
@@ -44,6 +47,7 @@ class Arbiter {
   wire::Intent goal_ = wire::Intent::kEither;  // what members may keep
   std::map<Rank, Time> recalled_;              // the holders that are in its way, and since when
   Time aimed_at_{};
+  Time next_decline_{};
   bool is_joinable_ = false;  // the recalled intent is granted all the same, until the next tick
 };
 

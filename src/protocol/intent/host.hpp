@@ -22,6 +22,9 @@ class Host {
   // rank's has failed.
   virtual wire::Reach reach_of(Rank /*rank*/) { return wire::Reach::kLive; }
   virtual bool is_local(Rank /*rank*/) { return true; }
+  virtual MachineId machine_of(Rank /*rank*/) { return 0; }
+  // For how long a link to its machine has been stuck, if that machine is heard all the same.
+  virtual Time stuck_for(Rank /*rank*/) { return {}; }
   // Whether most of the machines that have not failed are silent, and one has been given up.
   virtual bool is_outnumbered() { return false; }
   // Null if the rank has no such slot.

@@ -37,7 +37,7 @@ void Keeper::hear_peer(Rank source, const wire::IntentRecord& record) {
     self_.send(record.number, {.step = Step::kOvertake, .intent = record.intent});
   }
   if (record.term < self_.term) return self_.send(source, {.step = Step::kTerm});
-  if (record.term > self_.term) begin_term(record.term);
+  if (record.term > self_.term) begin_term(record.term, record.detours);
   switch (record.step) {
     case Step::kStatus:
       if (!arbiter_ && record.wanted != Intent::kNone) arbiter_.emplace(self_);
@@ -46,7 +46,15 @@ void Keeper::hear_peer(Rank source, const wire::IntentRecord& record) {
     case Step::kPing:
       self_.send(source, {.number = record.number, .step = Step::kPong});
       break;
+    case Step::kWatch:
+      if (self_.is_live(self_.arbiter())) self_.host.depend_on(self_.arbiter());
+      break;
+    case Step::kDecline:
+      if (wanted_ == Intent::kNone || self_.host.is_outnumbered()) break;
+      if (const auto term = self_.term_apart_from(source, source)) begin_term(*term);
+      break;
     case Step::kGrant:
+      self_.detours = 0;
       if (wanted_ != Intent::kNone && record.number == requests_) take(wanted_, false);
       break;
     case Step::kRecall:
@@ -68,8 +76,10 @@ void Keeper::hear_peer(Rank source, const wire::IntentRecord& record) {
 }
 
 // Terms only rise, so a former arbiter that returns gives way to its successor.
-void Keeper::begin_term(std::uint64_t term) {
+void Keeper::begin_term(std::uint64_t term, std::uint8_t detours) {
   self_.term = term;
+  self_.detours = detours;
+  has_warned_ = false;
   if (arbiter_) arbiter_->resign();
   arbiter_.reset();
   owes_status_ |= wanted_ != Intent::kNone;
@@ -80,7 +90,14 @@ void Keeper::tick() {
   if (wanted_ != Intent::kNone || question_) follow_arbiter();
   if (question_) follow_question();
   follow_rank();
-  if (arbiter_ && arbiter_->is_busy()) arbiter_->tick();
+  if (!arbiter_ || !arbiter_->is_busy()) return;
+  arbiter_->tick();
+  if (const auto member = arbiter_->stuck_member()) make_detour(*member);
+}
+
+void Keeper::make_detour(Rank stuck) {
+  const auto term = self_.term_apart_from(self_.rank, stuck);
+  if (term && !self_.host.is_outnumbered()) begin_term(*term, self_.detours + 1);
 }
 
 // While the rank waits. On a side that is outnumbered nobody can be asked, so it goes ahead.
@@ -95,6 +112,17 @@ void Keeper::follow_arbiter() {
   }
   if (term != self_.term) begin_term(term);
   depend_on(self_.arbiter());
+  if (self_.now - asked_at_ >= timing::kHarmless && self_.is_live(self_.arbiter())) judge_link();
+}
+
+// Each machine finds a stuck link for itself, from its first use. So the successor must begin now,
+// or its wait for the former arbiter would follow this one's.
+void Keeper::judge_link() {
+  const Time stuck = self_.host.stuck_for(self_.arbiter());
+  if (stuck >= self_.detour_after()) return make_detour(self_.arbiter());
+  const bool is_stuck = stuck >= timing::kHarmless;
+  if (std::exchange(has_warned_, is_stuck) || !is_stuck) return;
+  if (const auto successor = self_.successor()) self_.send(*successor, {.step = Step::kWatch});
 }
 
 void Keeper::follow_question() {
@@ -125,6 +153,7 @@ void Keeper::follow_rank() {
   } else if (wanted != wanted_) {
     wanted_ = wanted;
     ++requests_;
+    has_warned_ = false;
     owes_status_ = true;
   }
   if (std::exchange(owes_status_, false)) send_status();

@@ -29,8 +29,10 @@ class Keeper {
 
  private:
   void hear_peer(Rank source, const wire::IntentRecord& record);
-  void begin_term(std::uint64_t term);
+  void begin_term(std::uint64_t term, std::uint8_t detours = 0);
+  void make_detour(Rank stuck);
   void follow_arbiter();
+  void judge_link();
   void follow_question();
   void follow_rank();
   std::uint8_t read_use() const;
@@ -61,6 +63,7 @@ class Keeper {
   Rank pinged_ = 0;
   Time asked_at_{};
   bool owes_status_ = false;
+  bool has_warned_ = false;  // the arbiter's successor
 
   std::optional<Arbiter> arbiter_;
 };
