@@ -19,8 +19,8 @@ A program's lock to the end of a file covers every byte that could stand for the
 A folder can be locked only to read, so a rank locks the byte and then looks for another's lock. That makes the library's holders take turns on the whole file, and so any lock still in the way is a program's.
 This ended the hang behind an `F_OFD_SETLK` lock, and deleted the state in which a lock's owner was unknowable. A folder that cannot be read is replaced by the nearest above it.
 
-Reading found two more, and both were then staged. A writer that passed an `F_OFD_SETLK` lock let go of the byte that stood for the bytes that it left out (`within_ofd`).
-If the program let go during the pause, the next holder met no lock and looked no further (`within_let_go`, `within_endless_let_go`). Every holder now looks at that byte and at the substitute.
+From reading, we suspected one more: a writer that passed an `F_OFD_SETLK` lock let go of the byte that stood for the bytes that it left out. Staged (`within_ofd`), that held, since the next holder cannot take every badge while the writer has one.
+But if the program let go during the pause, the next holder met no lock and looked no further (the scenes that end in `let_go`). Every holder now looks at that byte and at the substitute.
 
 ## Every rank's lock guards every part
 
@@ -43,6 +43,8 @@ A holder's own part is still written before the call returns, as the release pro
 
 The byte says that the rank has a window, and later whether it closed under a lock. A program with no window still loses the file at its first close.
 
+After a death, the first survivor confirmed only its own locks. The survivors may wait for each other, so they now take a turn by agreements (`left_scratch-lost`).
+
 ## A shared holder that was cut off from its target alone
 
 It sees just what it would see of the target's loss, but the other machines know more. The target's engine now gossips that it took a shared lock from a live rank, with the epoch's number as the version, so one item for each rank is kept.
@@ -50,8 +52,22 @@ It sees just what it would see of the target's loss, but the other machines know
 What remains cannot be fixed. Let a target's machine be cut off from all, pass the lock to a rank of its own that writes, and lose power. Every survivor receives exactly what it would if the power had failed first.
 A runtime must therefore refuse in both runs or in neither. The manual promises that a survivor can save after that loss (`saved_after_loss`). The same holds until the gossip has arrived.
 
+## Cost
+
+Microseconds before and after, for 16 ranks on two stand-in machines that share three cores of a busy host. Each is the best of five runs in one job. The collective writes interleave blocks of 64 bytes.
+
+| Call | Under `MPI_Win_lock_all` | The same beside a `lockf` to the end | Under a shared lock each |
+|---|--:|--:|--:|
+| One rank writes 4 bytes | 25; 30 | 27; 32 | 4.4; 8.9 |
+| One rank reads 4 bytes | 1.0; 4.6 | 5.2; 12 | 1.1; 5.4 |
+| All write 4 bytes, each by itself | 118; 148 | 110; 1,094 | 5.3; 9.1 |
+| A collective write of 64 bytes each | 454; 830 | 419; 856 | 252; 670 |
+| A collective write of 256 KiB each | 2,248; 2,907 | 2,360; 4,213 | 98,929; 2,213 |
+
+The look at the substitute opens the folder each time. Keeping it open would save that, but costs a descriptor for each folder.
+
 ## Not done
 
-The deletion at a close after a death confirms only the first survivor's locks. Nothing was run on a real network file system.
+Nothing was run on a real network file system.
 
 **Tests.** In `files/`: `late_change`, `lustre_late_change`, `cut_sharer-pair`, `guarded_iwrite`, `revoked_scratch` and `program_locks-tail-ofd`.

@@ -8,6 +8,7 @@
 #include <map>
 #include <numeric>
 
+#include "base/clock.hpp"
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
 #include "mpi/file/file.hpp"
@@ -219,12 +220,16 @@ struct Settled {
 
 // A collective that fails may do so at only some ranks. This ends alike at every survivor, unless
 // the file is revoked.
-Settled settle(Comm& comm, FirstError& first_error, bool says = false) {
+Settled settle(Comm& comm, FirstError& first_error, bool says = false, Held* held = nullptr) {
   constexpr std::uint64_t kGood = 1;
   constexpr std::uint64_t kSilent = 2;
   Agreement agreement;
   agreement.start(comm, kCreationSeries, comm.everyone,
                   {.flags = (first_error.good() ? kGood : 0) | (says ? 0 : kSilent)});
+  if (const Time began = read_clock(); held != nullptr) {
+    port::wait_until([&] { return agreement.done() || must_let_go(*comm.group, began); });
+    if (!agreement.done()) held->reset();
+  }
   agreement.wait_until_done();
   const Ballot& outcome = agreement.decision;
   if (const Error* error = agreement.error()) {
@@ -280,7 +285,16 @@ void close_everywhere(File& file) {
   }
   if (revoked) {
     attempt([&] { delete_if_unguarded(file, deletion); });
-  } else if (last_out && (fenced || !any_fenced)) {  // it cannot ask another holder now
+  } else if (any_fenced) {  // a turn again, by agreements, which outlive a death
+    Held held;
+    if (last_out) attempt([&] { held = deletion.lock(); });
+    settle(comm, first_error, false, held ? &held : nullptr);
+    FirstError loss(comm);
+    loss.attempt(refuse_if_replaced);
+    const Settled lost = settle(comm, first_error, !loss.good(), held ? &held : nullptr);
+    if (held && lost.is_first && !lost.any_said && !lost.is_revoked)
+      attempt([&] { deletion.remove(); });
+  } else if (last_out) {
     attempt([&] { deletion.run_alone(); });
   }
   settle(comm, first_error);

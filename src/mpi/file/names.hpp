@@ -24,11 +24,11 @@ class Deletion {
   void run_alone() const;
   // Collective. Rank 0 deletes.
   void run_for(Comm& comm) const;
-
- private:
+  // Their steps, between which the windows' locks must be confirmed.
   Held lock() const;
   void remove() const;
 
+ private:
   std::string path_;
   Patience patience_;
   std::optional<Identity> meant_;

@@ -119,6 +119,7 @@ static void change_with_mate(MPI_File* file) {
   stop_in_change = rank == kMate && !is("group_close") && !is("stopped_resize");
   stop_holder_in_resize = rank == kMate && is("stopped_resize");
   if (is("group_write") || is("group_all") || is("group_holder_all")) {
+    if (is("group_holder_all")) stop_if_due();
     MPI_File_write_at_all(*file, 32L * rank, half, 32, MPI_BYTE, MPI_STATUS_IGNORE);
   } else if (is("group_iwrite")) {
     MPI_File_iwrite_at_all(*file, 32L * rank, half, 32, MPI_BYTE, &request);
