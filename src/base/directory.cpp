@@ -4,6 +4,19 @@
 
 namespace tidelock {
 
+void add_place(std::vector<SlotRun>& runs, Place place) {
+  if (runs.empty() || runs.back().machine != place.machine ||
+      number_of(runs.back().first) + runs.back().count != number_of(place.slot)) {
+    runs.push_back({place.machine, place.slot});
+  }
+  ++runs.back().count;
+}
+
+void WorldOrder::add_like(Rank rank) {
+  if (like.empty() || like.back().first + like.back().count != rank) like.push_back({rank});
+  ++like.back().count;
+}
+
 Directory::Directory(const Job& start)
     : start_(start),
       machines_(0, start.machines.size()),
@@ -35,6 +48,17 @@ WorldId Directory::world_of(Rank rank) const {
   return WorldId{low};
 }
 
+Rank Directory::original_of(Rank rank) const {
+  const WorldEntry& entry = world(world_of(rank));
+  if (!entry.order) return rank;
+  Rank index = rank - entry.first;
+  for (const RankRun& run : entry.order->like) {
+    if (index < run.count) return run.first + index;
+    index -= run.count;
+  }
+  return rank;
+}
+
 std::vector<Rank> Directory::ranks_of(WorldId id, MachineId machine) const {
   std::vector<Rank> found;
   for (Rank rank = world(id).first; rank < world(id).end; ++rank) {
@@ -62,6 +86,7 @@ WorldId Directory::add_world(const WorldStart& start) {
     for (const SlotRun& run : start.slots) entry.end += run.count;
     entry.family = start.parent ? world(*start.parent).family : id;
     entry.token = start.token;
+    entry.order = start.order;
     ++worlds_[number_of(entry.family)].running_in_family;
   });
   for_each_place(start, [this](Place place) { ranks_.push_back(place); });

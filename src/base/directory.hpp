@@ -18,6 +18,24 @@ struct SlotRun {
   std::uint32_t count = 0;
 };
 
+// Adds a slot, to the last run if it follows that.
+void add_place(std::vector<SlotRun>& runs, Place place);
+
+// Consecutive ranks.
+struct RankRun {
+  Rank first = 0;
+  std::uint32_t count = 0;
+};
+
+// Which rank asked for a world, and what the world's ranks run.
+struct WorldOrder {
+  Rank asker = 0;
+  std::vector<RankRun> like;        // its first ranks run the programs of these
+  std::vector<std::byte> commands;  // and the rest these: see wire::Command
+
+  void add_like(Rank rank);
+};
+
 // A world that is yet to be added.
 struct WorldStart {
   // Chosen by whoever asks for it. At most one world is started for each, and none for zero.
@@ -25,9 +43,12 @@ struct WorldStart {
   // A world with whose ranks it will communicate. Without one it begins a family of its own.
   std::optional<WorldId> parent;
   std::vector<SlotRun> slots;  // in the order of its ranks
+  // If not zero, it takes only the first so many of the slots that no rival has taken.
+  Rank size = 0;
+  std::optional<WorldOrder> order;
 };
 
-// Calls visit(Place) for each rank.
+// Calls visit(Place) for each slot.
 template <class Visit>
 void for_each_place(const WorldStart& start, Visit visit) {
   for (const SlotRun& run : start.slots) {
@@ -44,6 +65,7 @@ struct WorldEntry {
   // each other's failures and revocations, and of no others.
   WorldId family{};
   std::uint64_t token = 0;
+  std::optional<WorldOrder> order;
   std::atomic<bool> has_ended = false;
   std::atomic<std::uint32_t> running_in_family = 0;  // worlds; kept in the entry of the oldest
 };
@@ -70,6 +92,8 @@ class Directory {
   WorldId world_of(Rank rank) const;
   WorldId family_of(Rank rank) const { return world(world_of(rank)).family; }
   WorldRank world_rank_of(Rank rank) const { return WorldRank{rank - world(world_of(rank)).first}; }
+  // The first rank that ran its program: itself, unless it was started like another.
+  Rank original_of(Rank rank) const;
 
   std::size_t worlds() const { return worlds_.size(); }
   bool has(WorldId id) const { return number_of(id) < worlds(); }

@@ -16,9 +16,13 @@ inline constexpr const char* kJobVariable = "TIDELOCK_JOB_ID";
 using Key = std::array<unsigned char, 32>;
 
 struct MachineEntry {
-  std::string name;         // what MPI_Get_processor_name returns there
-  Address address;          // its engine's TCP and UDP port
-  std::uint32_t slots = 0;  // the Directory adds any that the first world needs
+  std::string name;               // what MPI_Get_processor_name returns there
+  Address address;                // its engine's TCP and UDP port
+  std::uint32_t slots = 0;        // the Directory adds any that the first world needs
+  std::uint32_t extra_slots = 0;  // the last of those, which are not expected to be used
+
+  // Workers and links are made for these. An extra slot shares those of another.
+  std::uint32_t planned_slots() const { return slots - extra_slots; }
 };
 
 struct Job {

@@ -5,9 +5,11 @@
 #include <malloc.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/wait.h>
 
 #include "base/affinity.hpp"
 #include "base/format.hpp"
+#include "base/memory_limits.hpp"
 #include "engine/liveness_thread.hpp"
 #include "engine/local/arena.hpp"
 #include "engine/local/copy_memory.hpp"
@@ -36,14 +38,19 @@ wire::Pacing pacing_for(const Directory& directory, std::size_t host_processes) 
   return {.crowded = crowded, .poll_for = crowded && cores == 1 ? 0us : 200us};
 }
 
-std::deque<RankPort> open_ports(const Directory& directory, MachineId self, const Arena& arena) {
-  std::deque<RankPort> ports;
-  for (Rank rank = 0; rank < directory.ranks(); ++rank) {
-    if (directory.machine_of(rank) == self)
-      ports.emplace_back(rank, arena.map_mailbox(directory.slot_of(rank)));
-  }
-  return ports;
-}
+// Of a rank that has no port.
+class EmptyOutbox final : public protocol::Outbox {
+  wire::Record refresh() override { return {}; }
+  wire::Record pop(const wire::Record& /*read*/) override { return {}; }
+  void release() override {}
+  void close() override {}
+  void condemn() override {}
+  void warn_of_revocation() override {}
+  std::uint64_t position() const override { return 0; }
+  wire::IntentSlot& intent_slot(std::size_t /*index*/) override { return slot_; }
+
+  wire::IntentSlot slot_{};
+};
 
 Fd make_bell() { return Fd(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")); }
 
@@ -56,6 +63,7 @@ class Loop final : public Engine, Machine::Host {
   Verdict run();
 
   Poller& poller() override { return poller_; }
+  const Directory& directory() const override { return directory_; }
   std::vector<int> rank_descriptors() const override { return {arena_.fd(), bell_.get()}; }
   std::vector<std::string> rank_environment(Rank rank) const override {
     return {formatted("{}={}", wire::kRankVariable, rank),
@@ -74,9 +82,14 @@ class Loop final : public Engine, Machine::Host {
   const wire::WaitNotice& wait_notice(Rank rank) override { return local(rank).wait_notice(); }
 
  private:
-  protocol::Outbox& outbox(Rank rank) override { return local(rank); }
-  std::byte* deliver(Rank rank, std::size_t bytes) override { return local(rank).deliver(bytes); }
-  void publish(Rank rank) override { local(rank).publish(); }
+  protocol::Outbox& outbox(Rank rank) override {
+    protocol::Outbox* port = ports_.find(rank);
+    return port != nullptr ? *port : no_outbox_;
+  }
+  std::byte* deliver(Rank rank, std::size_t bytes) override;
+  void publish(Rank rank) override {
+    if (RankPort* port = ports_.find(rank)) port->publish();
+  }
   void chores_waiting() override { crew_.rouse(); }
   std::unique_ptr<protocol::Memory> open_memory(Rank rank, const wire::Expose& window) override;
   protocol::checkpoint::Block allocate(std::size_t bytes) override {
@@ -87,7 +100,7 @@ class Loop final : public Engine, Machine::Host {
   void send_datagram(MachineId to, Bytes payload) override { datagrams_.send(to, payload); }
   void errands_waiting() override { eventfd_write(errand_bell_.get(), 1); }
   Time read_clock() const override { return tidelock::read_clock(); }
-  void prepare_world(WorldId /*world*/) override { arena_.add_ranks(directory_); }
+  void prepare_world(WorldId /*world*/) override { ports_.add_ranks(); }
 
   void write_fate(Rank rank, wire::Fate fate, std::uint32_t number) override {
     arena_.write_fate(rank, fate, number);
@@ -102,9 +115,19 @@ class Loop final : public Engine, Machine::Host {
   void job_failed(const Verdict& flaw) override { supervisor_.job_failed(flaw); }
   void dismiss_ranks() override { supervisor_.dismiss_ranks(); }
   void job_ended(const Verdict& verdict) override { verdict_ = verdict; }
+  void world_started(WorldId world) override;
+  void dismiss_world(WorldId world) override {
+    for (const Rank rank : directory_.ranks_of(world, self_)) kill_rank(rank);
+  }
+  void world_ended(WorldId world, const Verdict& /*verdict*/) override {
+    supervisor_.world_ended(world);
+  }
+  void kill_rank(Rank rank) override;
 
-  RankPort& local(Rank rank) { return locals_[number_of(directory_.slot_of(rank))]; }
+  RankPort& local(Rank rank) { return *ports_.find(rank); }  // which is running
   void start_ranks_if_watched();
+  void start_later_ranks();
+  void count_slots();
   void tick();
 
   const Job job_;
@@ -118,7 +141,9 @@ class Loop final : public Engine, Machine::Host {
   Arena arena_;
   Fd bell_ = make_bell();  // for the worker that listens
   Fd errand_bell_ = make_bell();
-  std::deque<RankPort> locals_;  // by slot
+  Ports ports_{directory_, self_, arena_};
+  EmptyOutbox no_outbox_;
+  std::map<Rank, bool> unstarted_;  // later ranks, and whether each is still wanted
   std::atomic<Time> turn_at_{};
   OomScores oom_scores_;
   ExecWatch exec_watch_;
@@ -142,20 +167,20 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
       pacing_(pacing_for(directory_, setup.host_processes)),
       placements_(place_workers(setup.rank_processors, pacing_.crowded)),
       arena_(directory_, setup.self, pacing_),
-      locals_(open_ports(directory_, setup.self, arena_)),
       datagrams_(std::move(setup.datagrams), directory_, setup.self, setup.session),
       transport_(
           directory_,
           {directory_, setup.self, setup.session.key(), datagrams_.bound_ip(), placements_.size()},
           [this](LinkId link) { machine_.post([=, this] { streams_.care_for(link); }); }),
-      gates_(arena_, locals_),
+      gates_(arena_, ports_),
       machine_(directory_, setup.self, placements_.size(), *this, transport_),
       streams_(poller_, std::move(setup.listener), directory_, setup.self, setup.session.key(),
                machine_, transport_,
                [this](Fd socket) { supervisor_.admin_connected(std::move(socket)); }),
-      crew_({machine_.data(), machine_.clock(), transport_, locals_, arena_.page(), bell_.get()},
+      crew_({machine_.data(), machine_.clock(), transport_, ports_, arena_.page(), bell_.get()},
             placements_) {
   poller_.watch(errand_bell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
+  count_slots();
 }
 
 Verdict Loop::run() {
@@ -174,6 +199,7 @@ Verdict Loop::run() {
       tick();
     }
     machine_.settle();
+    if (ranks_started_ && !unstarted_.empty()) start_later_ranks();
   }
   crew_.stop();
   return *verdict_;
@@ -186,18 +212,74 @@ void Loop::start_ranks_if_watched() {
   if (ranks_started_) supervisor_.start_ranks();
 }
 
+void Loop::world_started(WorldId world) {
+  supervisor_.world_started(world);
+  for (const Rank rank : directory_.ranks_of(world, self_)) unstarted_[rank] = true;
+}
+
+// A rank waits until the memory of the one before it in its slot is free.
+void Loop::start_later_ranks() {
+  std::vector<Rank> ready;
+  std::vector<Rank> unwanted;
+  std::vector<Rank> without_port;
+  std::erase_if(unstarted_, [&](const auto& entry) {
+    const auto [rank, is_wanted] = entry;
+    if (!arena_.is_scrapped(directory_.slot_of(rank))) return false;
+    (!is_wanted ? unwanted : ports_.find(rank) != nullptr ? ready : without_port).push_back(rank);
+    return true;
+  });
+  for (const Rank rank : ready) crew_.assign(local(rank));
+  supervisor_.start_later_ranks(ready);
+  for (const Rank rank : unwanted) rank_ended(rank, W_EXITCODE(0, SIGKILL));
+  for (const Rank rank : without_port) {
+    supervisor_.cannot_start(rank, "there is no memory for its mailbox" + memory_limits());
+    rank_ended(rank, W_EXITCODE(1, 0));
+  }
+  machine_.settle();
+}
+
+void Loop::kill_rank(Rank rank) {
+  if (const auto found = unstarted_.find(rank); found != unstarted_.end()) {
+    found->second = false;
+  } else {
+    supervisor_.kill_rank(rank);
+  }
+}
+
+void Loop::count_slots() {
+  std::uint32_t slots = 0;
+  for (MachineId id = 0; id < directory_.machines(); ++id) {
+    if (!is_final(machine_.state(id))) slots += directory_.machine(id).slots;
+  }
+  arena_.page().slots = slots;
+}
+
+std::byte* Loop::deliver(Rank rank, std::size_t bytes) {
+  if (RankPort* port = ports_.find(rank)) [[likely]] {
+    return port->deliver(bytes);
+  }
+  thread_local std::vector<std::byte> unread;
+  unread.resize(bytes);
+  return unread.data();
+}
+
 void Loop::tick() {
-  RankPort* const replaced = exec_watch_.tick(locals_);
+  RankPort* const replaced = exec_watch_.tick(ports_.slots());
   if (replaced != nullptr && !machine_.rank_finalized(replaced->rank())) replaced->denounce();
-  for (RankPort& each : locals_) {
-    if (each.corrupted() && !std::exchange(each.denounced, true)) {
-      supervisor_.rank_corrupted(each.rank());
+  for (const Ports::Slot& slot : ports_.slots()) {
+    RankPort* each = slot.port;
+    if (each != nullptr && each->corrupted() && !std::exchange(each->denounced, true)) {
+      supervisor_.kill_rank(each->rank());
     }
   }
   machine_.tick();
   streams_.tick();
   supervisor_.tick();
-  oom_scores_.tick(locals_);
+  oom_scores_.tick(ports_.slots());
+  if (crew_.is_round_over()) {
+    ports_.free_hidden();
+    if (ports_.hide_ended()) crew_.begin_round();
+  }
   // What was queued for the dead, or for a rank that was paused, has been freed, but the allocator
   // would keep it.
   if (read_clock() >= trim_at_) {
@@ -224,21 +306,25 @@ std::unique_ptr<protocol::Memory> Loop::open_memory(Rank rank, const wire::Expos
 }
 
 void Loop::rank_attached(Rank rank, std::int64_t pid) {
-  local(rank).pid =
-      pid != 0 ? static_cast<pid_t>(pid) : arena_.process_of(directory_.slot_of(rank));
+  local(rank).pid = pid != 0 ? static_cast<pid_t>(pid) : arena_.process_of(local(rank).offset());
   if (local(rank).pid == 0) return;
-  machine_.post([=, this] { supervisor_.rank_attached(rank, local(rank).pid); });
+  machine_.post(
+      [this, rank, known = local(rank).pid.load()] { supervisor_.rank_attached(rank, known); });
 }
 
 void Loop::rank_ended(Rank rank, int wait_status) {
+  const SlotId slot = directory_.slot_of(rank);
+  const std::uint64_t heap = arena_.heap_of(slot);  // before the slot can pass on
   machine_.rank_ended(rank, wait_status);
-  arena_.scrap(directory_.slot_of(rank));
+  arena_.scrap_heap(slot, heap);
+  ports_.rank_ended(rank);
   trim_at_ = read_clock() + timing::kTrimAfterDeath;
 }
 
 void Loop::machine_changed(MachineId machine, MachineState state) {
   if (is_parted(state)) streams_.drop(machine);
   if (is_parted(state)) trim_at_ = read_clock() + timing::kTrimAfterDeath;
+  count_slots();
   supervisor_.machine_changed(machine, state);
   if (state != MachineState::kUnreachable) return;
   if (const auto seen = streams_.describe_stall(machine)) supervisor_.link_stuck(machine, *seen);

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "base/directory.hpp"
 #include "base/fd.hpp"
-#include "base/job.hpp"
 #include "engine/net/session.hpp"
 #include "engine/poller.hpp"
 #include "protocol/checkpoint/host.hpp"
@@ -25,7 +25,7 @@ struct Setup {
   Fd datagrams;     // UDP, bound
   // Ranks and engines that share this host's cores, stand-in machines included.
   std::size_t host_processes = 0;
-  // For each of this machine's ranks in order, the processors that it is bound to, if any.
+  // For each of this machine's planned slots, the processors that its rank is bound to, if any.
   std::vector<std::vector<int>> rank_processors;
   protocol::checkpoint::Disk* disk = nullptr;  // if the job has a checkpoint folder
 };
@@ -34,6 +34,7 @@ struct Setup {
 class Engine {
  public:
   virtual Poller& poller() = 0;
+  virtual const Directory& directory() const = 0;
 
   // A rank must inherit these descriptors, and get these NAME=VALUE settings.
   virtual std::vector<int> rank_descriptors() const = 0;
@@ -66,8 +67,11 @@ class Supervisor {
 
   // The rank has called MPI_Init in process `pid`, which a wrapper script may have started.
   virtual void rank_attached(Rank rank, pid_t pid) = 0;
-  // The rank wrote nonsense to its queue, and must be ended.
-  virtual void rank_corrupted(Rank rank) = 0;
+  // Ranks of later worlds. The engine itself ends one that it cannot have started.
+  virtual void start_later_ranks(const std::vector<Rank>& /*ranks*/) {}
+  virtual void cannot_start(Rank /*rank*/, const std::string& /*why*/) {}
+  // The rank is evicted or called off, or wrote nonsense to its queue. It may have ended.
+  virtual void kill_rank(Rank rank) = 0;
   // The job has failed, whatever machines that do not hear of it conclude.
   virtual void job_failed(const protocol::Verdict& /*flaw*/) {}
   // The job was aborted, and the ranks must end although the engine stays a while.
@@ -77,6 +81,8 @@ class Supervisor {
   virtual void machine_changed(MachineId machine, protocol::MachineState state) = 0;
   virtual void health_changed(MachineId /*machine*/, const protocol::MachineHealth& /*health*/) {}
   virtual void rank_failed(const protocol::RankEnd& end) = 0;
+  virtual void world_started(WorldId /*world*/) {}
+  virtual void world_ended(WorldId /*world*/) {}
   // A link to that machine is stuck although the machine lives, and this is what was seen of it.
   virtual void link_stuck(MachineId machine, const std::string& seen) = 0;
   // News of this machine's own targets.

@@ -5,6 +5,7 @@
 
 #include "protocol/checkpoint/disk.hpp"
 #include "protocol/machine.hpp"
+#include "wire/new_ranks.hpp"
 
 namespace tidelock::protocol {
 namespace {
@@ -30,6 +31,7 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
       return with<wire::Attach>(record, [&](const auto& attach) {
         host_.rank_attached(rank, attach.pid);
         post([=, this] {
+          local(rank).attached = true;
           LocalWorld& world = world_of(rank);
           if (!std::exchange(world.progress.initialized, true)) announce_progress(world);
         });
@@ -79,6 +81,18 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
         news.rank = rank;
         post([=, this] { tell_membership(&Membership::announce_rank_news, news); });
       });
+    case Kind::kStartWorld:
+      return request_world(record);
+    case Kind::kCallOffWorld:
+      return with<wire::CallOffWorld>(record, [&](const auto& body) {
+        post([=, this] { tell_membership(&Membership::call_off_world, body.token); });
+      });
+    case Kind::kEvict:
+      return with<wire::Evict>(record, [&](const auto& evict) {
+        const bool exists = evict.rank < directory_.ranks();
+        if (exists) tell_membership(&Membership::announce_eviction, static_cast<Rank>(evict.rank));
+        data_.router().tell(turn, rank, wire::Done{exists ? 0 : EINVAL});
+      });
     case Kind::kAbort:
       return with<wire::Abort>(record, [&](const auto& abort) {
         const Bytes reason = record.body.subspan(sizeof abort);
@@ -124,7 +138,9 @@ void Machine::note(LocalRank& rank, wire::Milestone milestone) {
 }
 
 bool Machine::rank_finalized(Rank rank) const {
-  const std::vector<LocalRank>& ranks = worlds_.at(directory_.world_of(rank)).ranks;
+  const auto world = worlds_.find(directory_.world_of(rank));
+  if (world == worlds_.end()) return false;
+  const std::vector<LocalRank>& ranks = world->second.ranks;
   return std::ranges::lower_bound(ranks, rank, {}, &LocalRank::rank)->finalized;
 }
 
@@ -151,12 +167,16 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   ended.stopped_since.reset();
   ended.paused = false;
   LocalWorld& world = world_of(rank);
+  if (!ended.attached && directory_.world(world.progress.world).order)
+    call_off(world.progress.world);
   if (world.progress.exit_code == 0 && WIFEXITED(wait_status)) {
     world.progress.exit_code = WEXITSTATUS(wait_status);
   }
   data_.ranks().with_server(turn_, rank, [&](Server& server) { server.owner_ended(rank); });
   if (ended.finalized && WIFSIGNALED(wait_status)) host_.rank_failed({rank, wait_status});
-  if (!ended.finalized || !world.all_finalized) {
+  // Ranks of other worlds may still be waiting for it.
+  const bool is_missed = WIFSIGNALED(wait_status) && directory_.worlds() > 1;
+  if (!ended.finalized || !world.all_finalized || is_missed) {
     data_.origins().tell_targets(turn_, rank, Condition::kFailed);
     data_.flush(turn_);
     unannounced_.push_back({{rank, wait_status, ended.finalized}, running()});
@@ -164,6 +184,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
     // MPI_Finalize releases every lock, but that is only the rank's word.
     data_.ranks().each_server(turn_,
                               [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
+    ended.left_at = running();
     const std::lock_guard lock(membership_mutex_);
     membership_.announce_late_end({rank, wait_status});
   }
@@ -172,6 +193,10 @@ void Machine::rank_ended(Rank rank, int wait_status) {
 
 void Machine::tick_ranks() {
   each_local([this](LocalRank& rank) {
+    if (rank.left_at && running() - *rank.left_at >= timing::kTellLeftAfter) {
+      rank.left_at.reset();
+      tell_membership(&Membership::announce_left, rank.rank);
+    }
     if (rank.paused || !rank.stopped_since ||
         running() - *rank.stopped_since < timing::kPauseLimit) {
       return;
@@ -207,6 +232,7 @@ void Machine::announce_ends() {
 void Machine::follow_last_writes() {
   LocalWorld& first = worlds_.at(kFirstWorld);
   if (!first.all_finalized || !first.awaits_writes) return;
+  if (!is_final(state(self_)) && ask_membership(std::mem_fn(&Membership::has_later_work))) return;
   checkpoint::Disk& disk = *host_.disk();
   disk.closing = true;
   bool any_cut_off = false;

@@ -162,6 +162,7 @@ void Machine::checkpoint_event(const CheckpointEvent& event) {
 
 void Machine::tick() {
   run_errands();
+  call_off_orphans();
   data_.tick(turn_);
   stores_.tick();
   tick_peers();

@@ -49,6 +49,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
     virtual void world_refused(std::uint64_t /*token*/) {}
     virtual void dismiss_world(WorldId /*world*/) {}
     virtual void world_ended(WorldId /*world*/, const Verdict& /*verdict*/) {}
+    // The rank is evicted. It may have ended already, or have yet to start.
+    virtual void kill_rank(Rank /*rank*/) {}
 
     // For machines that join: see Membership::Host.
     virtual void machine_added(MachineId /*machine*/, std::uint64_t /*token*/) {}
@@ -131,10 +133,12 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
     std::optional<Time> stopped_since;
     bool paused = false;       // and its targets have been told so
     std::uint32_t pauses = 0;  // begun and ended, as the job has been told
+    bool attached = false;
     bool noticed = false;
     bool finalized = false;
     bool finalized_announced = false;
     bool ended = false;
+    std::optional<Time> left_at;  // it ended without failing, and the job has yet to be told
   };
 
   struct LocalWorld {
@@ -190,6 +194,12 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   void machine_added(MachineId machine, std::uint64_t token) override;
   void machine_joined(MachineId machine) override;
   void admission_refused(std::uint64_t token, const std::string& why) override;
+  // new_ranks.cpp
+  bool request_world(const wire::Record& record);
+  void answer_asker(std::uint64_t token, Rank first, Rank size);
+  void call_off_orphans();
+  void call_off(WorldId world);
+  void rank_evicted(Rank rank) override;
 
   // local_ranks.cpp
   LocalWorld& world_of(Rank rank) { return worlds_.at(directory_.world_of(rank)); }
@@ -271,6 +281,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
 
   std::map<WorldId, LocalWorld> worlds_;  // the first, and those that run here
   std::uint64_t pauses_ = 0;              // the sum of their ranks'
+  std::map<std::uint64_t, Rank> askers_;  // that await an answer, by token
   bool job_has_spares_ = false;
   std::vector<PendingEnd> unannounced_;
   Rank ranks_known_ = static_cast<Rank>(directory_.ranks());  // it may lag the directory

@@ -152,6 +152,10 @@ inline constexpr Time kPendingFailureLimit = 2500ms;  // for those that are late
 static_assert(kPendingFailureLimit > kHarmless &&
               kFinalRecordsLimit + kPendingFailureLimit < kBound);
 
+// New ranks.
+inline constexpr Time kSlotWait = 5s;          // for processes that are ending
+inline constexpr Time kTellLeftAfter = 300ms;  // by when the end of its world has freed most slots
+
 // The end of the job.
 inline constexpr Time kHandlerGrace = 1s;  // for programs that are just setting their error handler
 inline constexpr Time kVerdictWait = 1s;   // before a close counts as a crash

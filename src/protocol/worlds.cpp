@@ -29,6 +29,8 @@ void Machine::world_added(WorldId world, const EarlierNews& missed) {
     tell_failures_with_machines(std::exchange(ranks_known_, directory_.world(world).end));
     if (add_local_ranks(world)) catch_up(world, missed);
     host_.world_started(world);
+    const WorldEntry& entry = directory_.world(world);
+    answer_asker(entry.token, entry.first, entry.end - entry.first);
   });
 }
 
@@ -61,7 +63,10 @@ void Machine::catch_up(WorldId world, const EarlierNews& missed) {
 }
 
 void Machine::world_refused(std::uint64_t token) {
-  post([=, this] { host_.world_refused(token); });
+  post([=, this] {
+    host_.world_refused(token);
+    answer_asker(token, 0, 0);
+  });
 }
 
 void Machine::dismiss_world(WorldId world) {

@@ -1,6 +1,6 @@
 // The layout of a machine's shared memory: one sparse, unnamed file that its engine and ranks map.
-// In order, it holds the machine's page, each slot's mailbox, each slot's own heap, and
-// a heap for gates and what ranks allocate together, which must outlive any of them.
+// In order, it holds the machine's page, the first ranks' mailboxes, the ranks' own heaps, and a
+// shared heap. That has gates, later ranks' mailboxes, and what ranks allocate together.
 #pragma once
 
 #include <sched.h>
@@ -34,8 +34,6 @@ struct Heaps {
   std::uint64_t own_bytes;
   std::uint64_t shared_start;
   std::uint64_t end;
-
-  std::uint64_t own_start(SlotId slot) const { return start + number_of(slot) * own_bytes; }
 };
 
 struct RankEntry {
@@ -44,6 +42,7 @@ struct RankEntry {
   WorldId family;
   std::array<std::uint32_t, kKindsOfFate> fate_numbers;  // zero until it has met that fate
   Rank next_failed;  // entry n names the rank whose failure has the number n + 1
+  std::uint64_t mailbox;  // its offset, or 0 if it has none on this machine
 };
 
 struct MachinePage {
@@ -106,7 +105,8 @@ struct Mailbox {
   SendPool send_pool;
   WaitNotice wait_notice;
   alignas(kCacheLine) std::array<IntentSlot, IntentSlot::kCount> intents;
-  std::atomic<std::uint32_t> closed;  // the rank has ended, so no process may become it
+  std::atomic<std::uint32_t> is_open;  // once the rank has ended, no process may become it
+  std::uint64_t own_heap;              // its offset
   Birth birth;
 
   static std::uint64_t watch_bit(ContextId window) { return std::uint64_t{1} << window % 64; }
@@ -139,11 +139,5 @@ struct Mailbox {
     }
   }
 };
-
-constexpr std::uint64_t mailbox_start(SlotId slot) {
-  constexpr std::uint64_t kFirst = 16 << 20;
-  constexpr std::uint64_t kUnit = 64 * 1024;  // whole pages on every system
-  return kFirst + number_of(slot) * (sizeof(Mailbox) / kUnit + 1) * kUnit;
-}
 
 }  // namespace tidelock::wire

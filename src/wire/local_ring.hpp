@@ -1,4 +1,5 @@
-// How messages pass between two ranks of one machine. The engine never looks at any of this.
+// How messages pass between two ranks of one machine. The engine looks only to see when an
+// ended rank's send pool may go.
 #pragma once
 
 #include <array>
@@ -23,6 +24,7 @@ struct alignas(kCacheLine) Cell {
 // A ring of cells in a receiver's mailbox, which one sender has claimed.
 struct LocalRing {
   static constexpr std::uint32_t kCells = 128;
+  static constexpr Rank kVacated = ~Rank{0};  // its sender has ended, so another may claim it
 
   // Processors fetch lines in pairs.
   alignas(2 * kCacheLine) std::atomic<Rank> sender;  // plus 1

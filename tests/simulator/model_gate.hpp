@@ -1,6 +1,7 @@
 // A gate in plain memory, for the real Gatekeeper and GateUser to share.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "protocol/gate/gatekeeper.hpp"
@@ -16,7 +17,10 @@ class ModelGate final : public protocol::GateSite {
 
   wire::Gate& gate() override { return gate_; }
   wire::GateAddress address() const override { return {.token = 1, .seats = ranks_.size()}; }
-  std::span<const Rank> ranks() const override { return ranks_; }
+  Rank rank_at(std::size_t seat) const override { return ranks_.at(seat); }
+  std::size_t seat_of(Rank rank) const override {
+    return std::ranges::find(ranks_, rank) - ranks_.begin();
+  }
   const wire::Stage& stage(std::size_t seat) const override;
   void linger() override;
   void halt(std::size_t seat) override;

@@ -22,7 +22,10 @@ struct Site final : GateSite {
   explicit Site(Shared& its_shared) : shared(its_shared) {}
   wire::Gate& gate() override { return shared.gate; }
   wire::GateAddress address() const override { return {.token = 1, .seats = kRanks.size()}; }
-  std::span<const Rank> ranks() const override { return kRanks; }
+  Rank rank_at(std::size_t seat) const override { return kRanks.at(seat); }
+  std::size_t seat_of(Rank rank) const override {
+    return std::ranges::find(kRanks, rank) - kRanks.begin();
+  }
   const wire::Stage& stage(std::size_t) const override { return shared.stage; }
   void linger() override {}
   void halt(std::size_t) override {}

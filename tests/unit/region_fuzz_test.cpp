@@ -80,12 +80,13 @@ class Bench {
   std::bitset<kBytes> attached_;
   std::array<std::int64_t, kBytes> sizes_{};  // of the region that starts there
   const Job job_{.machines = {{"m0"}}, .machine_of = {0}};
-  Arena arena_{Directory(job_), 0, {}};
-  std::deque<RankPort> ports_;
+  const Directory directory_{job_};
+  Arena arena_{directory_, 0, {}};
+  Ports ports_{directory_, 0, arena_};
   Gates gates_{arena_, ports_};
   Exposures exposures_{arena_};
   RegionLog* log_ = nullptr;
-  RankPort owner_{0, arena_.map_mailbox(SlotId{0})};
+  RankPort& owner_ = *ports_.find(0);
   const pid_t pid_ = owner_.pid = getpid();
   std::byte mark_{};
   DynamicMemory memory_{gates_, exposures_, owner_, reinterpret_cast<std::uintptr_t>(&mark_),

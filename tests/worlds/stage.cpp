@@ -28,6 +28,7 @@ int main(int /*argc*/, char** argv) try {
   setenv(wire::kArenaVariable, std::to_string(arena.fd()).c_str(), 1);
   setenv(wire::kBellVariable, std::to_string(eventfd(0, EFD_NONBLOCK)).c_str(), 1);
   for (Rank rank = first; rank < directory.ranks(); ++rank) {
+    arena.open_mailbox(directory, rank);
     setenv(wire::kRankVariable, std::to_string(rank).c_str(), 1);
     if (fork() == 0) _exit(execv(argv[1], argv + 1));
   }

@@ -10,10 +10,16 @@
 namespace tidelock::engine {
 namespace {
 
+constexpr std::uint64_t kWholePages = 64 * 1024;  // on every system
+constexpr std::uint64_t kMailboxBytes = (sizeof(wire::Mailbox) / kWholePages + 1) * kWholePages;
+constexpr std::uint64_t kFirstMailbox = 16 << 20;
+// A slot's ranks take these in turn, as a process may still have an earlier one's memory mapped.
+constexpr std::uint64_t kHeapsPerSlot = 16;
+
 // The file is sparse, but `ulimit -f` applies to its size all the same.
-wire::Heaps plan_heaps(std::uint32_t ranks) {
+wire::Heaps plan_heaps(std::uint64_t ranks, std::uint64_t slots) {
   constexpr std::uint64_t kUnit = 4 << 20;
-  const std::uint64_t start = (wire::mailbox_start(SlotId{ranks}) + kUnit - 1) / kUnit * kUnit;
+  const std::uint64_t start = (kFirstMailbox + ranks * kMailboxBytes + kUnit - 1) / kUnit * kUnit;
   rlimit limit{};
   getrlimit(RLIMIT_FSIZE, &limit);
   if (limit.rlim_cur < start) {
@@ -22,17 +28,20 @@ wire::Heaps plan_heaps(std::uint32_t ranks) {
                   limit.rlim_cur / 1024, ranks, start / 1024));
   }
   const std::uint64_t spare = std::min<std::uint64_t>(limit.rlim_cur, INT64_MAX) - start;
-  const std::uint64_t each =
-      std::min(wire::Heaps::kAmple, spare / 2 / std::max<std::size_t>(ranks, 1));
+  const std::uint64_t share = spare / 2 / std::max<std::uint64_t>(slots, 1);
+  const std::uint64_t each = std::min(wire::Heaps::kAmple, share);
   const std::uint64_t own_bytes = each / kUnit * kUnit;
-  const std::uint64_t shared_start = start + ranks * own_bytes;
-  return {start, own_bytes, shared_start, shared_start + ranks * each};
+  const auto turns = std::clamp<std::uint64_t>(share / wire::Heaps::kAmple, 1, kHeapsPerSlot);
+  const std::uint64_t shared_start = start + turns * slots * own_bytes;
+  return {start, own_bytes, shared_start, shared_start + slots * each};
 }
 
 }  // namespace
 
 Arena::Arena(const Directory& directory, MachineId self, wire::Pacing pacing)
-    : heaps_(plan_heaps(directory.machine(self).slots)),
+    : self_(self),
+      slots_(directory.machine(self).slots),
+      heaps_(plan_heaps(directory.ranks_of(kFirstWorld, self).size(), slots_.size())),
       file_(checked(memfd_create("tidelock", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create")),
       scrapper_(fd()) {
   checked(ftruncate(fd(), static_cast<off_t>(heaps_.end)), "sizing the shared memory");
@@ -45,7 +54,9 @@ Arena::Arena(const Directory& directory, MachineId self, wire::Pacing pacing)
   page().pacing = pacing;
   page().heaps = heaps_;
   directory.machine(self).name.copy(page().name.data(), page().name.size() - 1);
-  place_rank_table(sizeof(wire::MachinePage), directory.ranks());
+  constexpr std::size_t kRoom =
+      (kFirstMailbox - sizeof(wire::MachinePage)) / sizeof(wire::RankEntry);
+  place_rank_table(sizeof(wire::MachinePage), std::min(directory.ranks(), kRoom));
   add_ranks(directory);
 }
 
@@ -71,6 +82,10 @@ void Arena::add_ranks(const Directory& directory) {
     const WorldId world = directory.world_of(ranks_);
     rank_table_.as<wire::RankEntry>()[ranks_] = {directory.place_of(ranks_), world,
                                                  directory.world(world).family};
+    if (directory.machine_of(ranks_) != self_) continue;
+    rank_table_.as<wire::RankEntry>()[ranks_].mailbox =
+        world == kFirstWorld ? kFirstMailbox + number_of(directory.slot_of(ranks_)) * kMailboxBytes
+                             : page().take_shared(kMailboxBytes).value_or(0);
   }
   page().ranks = total;
 }
@@ -92,9 +107,27 @@ Mapping Arena::map_fixture(std::uint64_t offset, std::uint64_t bytes) const {
   }
 }
 
-Mapping Arena::map_mailbox(SlotId slot) const {
-  return map_fixture(wire::mailbox_start(slot), sizeof(wire::Mailbox));
+Mapping Arena::open_mailbox(const Directory& directory, Rank rank) {
+  if (mailbox_of(rank) == 0) throw std::runtime_error("ulimit -f leaves no room for a mailbox");
+  Mapping mapping = map_fixture(mailbox_of(rank), sizeof(wire::Mailbox));
+  const std::size_t slot = number_of(directory.slot_of(rank));
+  std::atomic<std::uint64_t>& heap = slots_[slot].heap;
+  const std::uint64_t next = heap + slots_.size() * heaps_.own_bytes;
+  heap = heap != 0 && next < heaps_.shared_start ? next : heaps_.start + slot * heaps_.own_bytes;
+
+  wire::Mailbox& mailbox = *mapping.as<wire::Mailbox>();
+  mailbox.own_heap = heap;
+  const WorldEntry& world = directory.world(directory.world_of(rank));
+  if (world.order) mailbox.birth = {world.token, world.order->asker};
+  mailbox.is_open = 1;
+  return mapping;
 }
+
+void Arena::scrap_heap(SlotId slot, std::uint64_t heap) {
+  if (heap != 0) slots_[number_of(slot)].scrap = scrapper_.scrap(heap, heaps_.own_bytes);
+}
+
+void Arena::scrap_mailbox(std::uint64_t offset) { scrapper_.scrap(offset, kMailboxBytes); }
 
 void Arena::check_in_heaps(std::uint64_t offset, std::uint64_t bytes) const {
   if (bytes > 0 && (offset < heaps_.start || offset > heaps_.end || bytes > heaps_.end - offset)) {
@@ -107,10 +140,10 @@ Mapping Arena::map(std::uint64_t offset, std::uint64_t bytes, Mapping::Use use) 
   return {fd(), offset, bytes, use};
 }
 
-pid_t Arena::process_of(SlotId slot) const {
+pid_t Arena::process_of(std::uint64_t mailbox) const {
   struct flock lock {};
   lock.l_type = F_WRLCK;
-  lock.l_start = static_cast<off_t>(wire::mailbox_start(slot));
+  lock.l_start = static_cast<off_t>(mailbox);
   lock.l_len = 1;
   return fcntl(fd(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK ? lock.l_pid : 0;
 }

@@ -18,25 +18,40 @@ class Arena {
   int fd() const { return file_.get(); }
   wire::MachinePage& page() const { return *page_.as<wire::MachinePage>(); }
   void write_fate(Rank rank, wire::Fate fate, std::uint32_t number);
-  // Shows the ranks here all that the directory has. Throws as the constructor does.
+  // These three are for one thread at a time, and throw as the constructor does. The first shows
+  // the ranks here all that the directory has.
   void add_ranks(const Directory& directory);
-  Mapping map_mailbox(SlotId slot) const;
+  Mapping open_mailbox(const Directory& directory, Rank rank);
+  std::uint64_t mailbox_of(Rank rank) const {
+    return rank_table_.as<wire::RankEntry>()[rank].mailbox;
+  }
+
   // Throws std::system_error unless they are.
   void check_in_heaps(std::uint64_t offset, std::uint64_t bytes) const;
   // Maps a window. Throws std::system_error, also if its bytes are not all in the heaps.
   Mapping map(std::uint64_t offset, std::uint64_t bytes,
               Mapping::Use use = Mapping::Use::kOptional) const;
 
-  // The process that has locked the rank's mailbox, or 0 if it has ended.
-  pid_t process_of(SlotId slot) const;
+  // The process that has locked the mailbox at that offset, or 0 if it has ended.
+  pid_t process_of(std::uint64_t mailbox) const;
 
+  std::uint64_t heap_of(SlotId slot) const { return slots_[number_of(slot)].heap; }
   // Starts to free what an ended rank allocated for itself. Its windows must be closed first.
-  void scrap(SlotId slot) { scrapper_.scrap(heaps_.own_start(slot), heaps_.own_bytes); }
+  void scrap_heap(SlotId slot, std::uint64_t heap);
+  bool is_scrapped(SlotId slot) const { return scrapper_.is_done(slots_[number_of(slot)].scrap); }
+  void scrap_mailbox(std::uint64_t offset);
 
  private:
+  struct Slot {
+    std::atomic<std::uint64_t> heap = 0;  // of its latest rank
+    std::atomic<std::uint64_t> scrap = 0;
+  };
+
   Mapping map_fixture(std::uint64_t offset, std::uint64_t bytes) const;
   void place_rank_table(std::uint64_t offset, std::size_t room);
 
+  const MachineId self_;
+  std::vector<Slot> slots_;
   wire::Heaps heaps_;
   Fd file_;
   Mapping page_;

@@ -8,17 +8,16 @@
 namespace tidelock::engine {
 
 // Reading the mark may wait while the rank maps memory or forks, so its stack must move first.
-RankPort* ExecWatch::tick(std::deque<RankPort>& ranks) {
+RankPort* ExecWatch::tick(std::span<const Ports::Slot> slots) {
   constexpr std::size_t kLeastRound = 50;  // in ticks, so that an idle machine stays idle
-  const std::size_t index = ticks_++ % std::max(ranks.size(), kLeastRound);
-  if (index >= ranks.size()) return nullptr;
-  RankPort& rank = ranks[index];
+  const std::size_t index = ticks_++ % std::max(slots.size(), kLeastRound);
+  if (index >= slots.size() || slots[index].port == nullptr) return nullptr;
+  RankPort& rank = *slots[index].port;
   const pid_t pid = rank.pid;
   const std::uint64_t mark = rank.mark;
   if (pid == 0 || mark == 0 || rank.is_closed()) return nullptr;
-  stacks_.resize(ranks.size());
   const std::uint64_t stack = state_of(pid, pid).stack;
-  if (std::exchange(stacks_[index], stack) == stack) return nullptr;
+  if (std::exchange(rank.stack, stack) == stack) return nullptr;
   std::byte byte{};
   const iovec here{&byte, 1};
   const iovec there{byte_at(nullptr, static_cast<std::int64_t>(mark)), 1};

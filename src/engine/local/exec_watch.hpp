@@ -2,21 +2,17 @@
 // their locks.
 #pragma once
 
-#include <deque>
-#include <vector>
-
-#include "engine/local/rank_port.hpp"
+#include "engine/local/ports.hpp"
 
 namespace tidelock::engine {
 
 class ExecWatch {
  public:
   // Looks at one rank with windows, each in turn. Returns it if it has lost its mark.
-  RankPort* tick(std::deque<RankPort>& ranks);
+  RankPort* tick(std::span<const Ports::Slot> slots);
 
  private:
   std::size_t ticks_ = 0;
-  std::vector<std::uint64_t> stacks_;  // where each had its stack when it last had its mark
 };
 
 }  // namespace tidelock::engine

@@ -21,8 +21,13 @@ class Gates::Site final : public protocol::GateSite {
 
   Gate& gate() override { return *stored_.mapping.as<Gate>(); }
   wire::GateAddress address() const override { return address_; }
-  std::span<const Rank> ranks() const override { return gates_.ranks_; }
-  const wire::Stage& stage(std::size_t seat) const override { return gates_.ports_[seat].stage(); }
+  Rank rank_at(std::size_t seat) const override { return gates_.ports_.slots()[seat].rank; }
+  std::size_t seat_of(Rank rank) const override { return number_of(gates_.ports_.slot_of(rank)); }
+  const wire::Stage& stage(std::size_t seat) const override {
+    static const wire::Stage kEmpty{};
+    const RankPort* port = gates_.ports_.slots()[seat].port;
+    return port != nullptr ? port->stage() : kEmpty;
+  }
 
   void linger() override {
     const auto is_inside = [&] { return Gate::Occupant::in(gate().word.load()) != 0; };
@@ -34,12 +39,14 @@ class Gates::Site final : public protocol::GateSite {
   // Whichever comes first will do: the rank's own word, or a turn on its core. If that core
   // has been taken from the job, only the kernel can say that the rank has lost it too.
   void halt(std::size_t seat) override {
-    const std::uint32_t core = stage(seat).core.load();
+    const RankPort* port = gates_.ports_.slots()[seat].port;
+    if (port == nullptr) return;
+    const std::uint32_t core = port->stage().core.load();
     std::optional<CoreVisit> visit;
     while ((gate().word.load() & Gate::kYielded) == 0) {
       // A number that is no core was not left by a guarded store.
       if (core >= CPU_SETSIZE || static_cast<std::uint32_t>(sched_getcpu()) == core) return;
-      if (visit && visit->failed() && has_left_core(gates_.ports_[seat].pid, core)) return;
+      if (visit && visit->failed() && has_left_core(port->pid, core)) return;
       if (!visit || visit->failed()) visit.emplace(core);
       if (visit->arrived()) return;
       sched_yield();
@@ -52,10 +59,7 @@ class Gates::Site final : public protocol::GateSite {
   const wire::GateAddress address_;
 };
 
-Gates::Gates(const Arena& arena, const std::deque<RankPort>& ports) : arena_(arena), ports_(ports) {
-  for (const RankPort& port : ports) {
-    if (ranks_.size() < Gate::kSeats) ranks_.push_back(port.rank());
-  }
+Gates::Gates(const Arena& arena, const Ports& ports) : arena_(arena), ports_(ports) {
   arena.page().fenceable = CoreVisit::reachable();
 }
 
@@ -75,7 +79,8 @@ std::unique_ptr<protocol::GateSite> Gates::lend(std::uint64_t window) {
   std::optional<Stored> stored = returned_.empty() ? make() : std::move(returned_.back());
   if (!returned_.empty()) returned_.pop_back();
   if (!stored) return nullptr;
-  const wire::GateAddress address{++tokens_, stored->offset, window, ranks_.size()};
+  const wire::GateAddress address{++tokens_, stored->offset, window,
+                                  std::min(ports_.slots().size(), Gate::kSeats)};
   return std::make_unique<Site>(*this, *std::move(stored), address);
 }
 

@@ -2,15 +2,14 @@
 #pragma once
 
 #include "base/mutex.hpp"
-#include "engine/local/arena.hpp"
-#include "engine/local/rank_port.hpp"
+#include "engine/local/ports.hpp"
 #include "protocol/gate/gatekeeper.hpp"
 
 namespace tidelock::engine {
 
 class Gates {
  public:
-  Gates(const Arena& arena, const std::deque<RankPort>& ports);
+  Gates(const Arena& arena, const Ports& ports);
 
   // Null if memory is scarce. `window` is the window's offset in the arena, or 0.
   std::unique_ptr<protocol::GateSite> lend(std::uint64_t window);
@@ -26,8 +25,7 @@ class Gates {
   std::optional<Stored> make() const;
 
   const Arena& arena_;
-  const std::deque<RankPort>& ports_;
-  std::vector<Rank> ranks_;  // those that have a seat
+  const Ports& ports_;
   Mutex mutex_;
   std::vector<Stored> returned_;
   std::uint64_t tokens_ = 0;

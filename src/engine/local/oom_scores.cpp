@@ -46,10 +46,10 @@ std::uint64_t number_of(pid_t pid, std::string_view file) {
 
 }  // namespace
 
-void OomScores::tick(const std::deque<RankPort>& ranks) {
-  if (ranks.size() < 2) return;
+void OomScores::tick(std::span<const Ports::Slot> slots) {
+  if (slots.size() < 2) return;
   if (dropped_until_) drop_some_pages();
-  const std::size_t index = ticks_++ % std::max(ranks.size(), kLeastRound);
+  const std::size_t index = ticks_++ % std::max(slots.size(), kLeastRound);
   if (index == 0) {
     const pid_t self = getpid();
     const std::uint64_t points = shared_points(self, 0);
@@ -59,15 +59,14 @@ void OomScores::tick(const std::deque<RankPort>& ranks) {
     is_at_risk_ = points > 0 && points + number_of(self, "oom_score_adj") >= kAllPoints;
     best_score_ = 0;
   }
-  taken_.resize(ranks.size());
-  if (index < ranks.size()) adjust(ranks[index], taken_[index]);
+  if (index < slots.size() && slots[index].port != nullptr) adjust(*slots[index].port);
 }
 
-void OomScores::adjust(const RankPort& rank, std::uint64_t& taken) {
+void OomScores::adjust(RankPort& rank) {
   const pid_t pid = rank.pid;
   if (pid == 0 || rank.is_closed()) return;
   const std::uint64_t points = shared_points(pid, rank.own_bytes());
-  if (std::exchange(taken, points) != points) {
+  if (std::exchange(rank.oom_points, points) != points) {
     std::ofstream(formatted("/proc/{}/oom_score_adj", pid)) << kAllPoints - points;
   }
   if (is_at_risk_) best_score_ = std::max(best_score_, number_of(pid, "oom_score"));

@@ -6,13 +6,11 @@
 // So do the engine's, which matters where the whole job was started with as many points.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
-#include <vector>
 
 #include "base/mutex.hpp"
-#include "engine/local/rank_port.hpp"
+#include "engine/local/ports.hpp"
 
 namespace tidelock::engine {
 
@@ -20,18 +18,17 @@ class OomScores {
  public:
   // Takes from one rank, each in turn, the points that such pages are worth. If the engine would
   // still go first, it drops the windows' pages from its mappings, which changes no byte.
-  void tick(const std::deque<RankPort>& ranks);
+  void tick(std::span<const Ports::Slot> slots);
 
   // The engine's mappings of windows. Any thread may call these.
   void add_window(const Mapping& mapping);
   void remove_window(const Mapping& mapping);
 
  private:
-  void adjust(const RankPort& rank, std::uint64_t& taken);
+  void adjust(RankPort& rank);
   void drop_some_pages();
 
   std::size_t ticks_ = 0;
-  std::vector<std::uint64_t> taken_;
   bool is_at_risk_ = false;       // the engine has nearly the points of a rank
   std::uint64_t best_score_ = 0;  // of the ranks of this round
   std::optional<std::byte*> dropped_until_;

@@ -8,12 +8,22 @@ constexpr std::uint64_t kStride = 32 * 1024;  // a rank hears this often how far
 
 }  // namespace
 
-RankPort::RankPort(Rank rank, Mapping mailbox)
+RankPort::RankPort(Rank rank, Mapping mailbox, std::uint64_t offset)
     : rank_(rank),
+      offset_(offset),
       mapping_(std::move(mailbox)),
       mailbox_(mapping_.as<wire::Mailbox>()),
       outbox_(&mailbox_->outbox),
       inbox_(&mailbox_->inbox) {}
+
+void RankPort::add_unread_senders(std::set<Rank>& senders) const {
+  const std::size_t claimed = closed_ ? 0 : mailbox_->local_rings_claimed.load();
+  for (std::size_t i = 0; i < std::min(claimed, wire::Mailbox::kLocalRings); ++i) {
+    const wire::LocalRing& ring = mailbox_->local_rings[i];
+    const std::uint32_t taken = ring.taken.load();
+    if (ring.cells[taken % ring.cells.size()].number == taken + 1) senders.insert(ring.sender - 1);
+  }
+}
 
 bool RankPort::take_call() {
   const std::uint64_t calls = mailbox_->urgent.load();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "base/buffer.hpp"
 #include "base/mapping.hpp"
@@ -13,10 +14,11 @@ namespace tidelock::engine {
 
 class RankPort final : public protocol::Outbox {
  public:
-  RankPort(Rank rank, Mapping mailbox);
+  RankPort(Rank rank, Mapping mailbox, std::uint64_t offset = 0);
 
   // Any thread may call these.
   Rank rank() const { return rank_; }
+  std::uint64_t offset() const { return offset_; }  // of the mailbox, in the arena
   void written(ContextId window) { mailbox_->written(window); }
   void end_watches() { mailbox_->end_watches(); }
   const wire::WaitNotice& wait_notice() const { return mailbox_->wait_notice; }
@@ -28,6 +30,8 @@ class RankPort final : public protocol::Outbox {
   std::uint64_t own_bytes() const { return mailbox_->own_bytes.load(); }
   bool has_backlog() const { return mailbox_->backlog.load() != 0; }
   const wire::Stage& stage() const { return mailbox_->stage; }
+  // Adds the neighbours whose messages the rank has yet to take from its local rings.
+  void add_unread_senders(std::set<Rank>& senders) const;
 
   // These are for workers.
   void assign_worker(std::size_t number) { mailbox_->worker = static_cast<std::uint32_t>(number); }
@@ -43,7 +47,7 @@ class RankPort final : public protocol::Outbox {
   void release() override;
   void close() override {
     closed_ = true;
-    mailbox_->closed = 1;
+    mailbox_->is_open = 0;
   }
   void condemn() override;
   void warn_of_revocation() override;
@@ -58,6 +62,8 @@ class RankPort final : public protocol::Outbox {
   std::atomic<pid_t> pid = 0;
   std::atomic<std::uint64_t> mark = 0;  // as in wire::Expose, once it has had a window
   bool denounced = false;
+  std::uint64_t stack = 0;       // where it had that when it last had its mark
+  std::uint64_t oom_points = 0;  // that have been taken from it
 
  private:
   wire::Record front();
@@ -65,6 +71,7 @@ class RankPort final : public protocol::Outbox {
   void show_inbox();
 
   Rank rank_;
+  std::uint64_t offset_;
   Mapping mapping_;
   wire::Mailbox* mailbox_;
   std::atomic<bool> closed_ = false;

@@ -25,10 +25,11 @@ Scrapper::~Scrapper() {
   thread_.join();
 }
 
-void Scrapper::scrap(std::uint64_t offset, std::uint64_t bytes) {
+std::uint64_t Scrapper::scrap(std::uint64_t offset, std::uint64_t bytes) {
   const std::lock_guard lock(mutex_);
   parts_.emplace_back(offset, bytes);
   changed_.notify_one();
+  return ++asked_;
 }
 
 void Scrapper::run(int file) {
@@ -36,10 +37,11 @@ void Scrapper::run(int file) {
   for (;;) {
     changed_.wait(lock, [this] { return ending_ || !parts_.empty(); });
     if (ending_) return;
-    const auto [offset, bytes] = parts_.back();
-    parts_.pop_back();
+    const auto [offset, bytes] = parts_.front();
+    parts_.pop_front();
     lock.unlock();
     fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes);
+    ++done_;
     lock.lock();
   }
 }

@@ -27,11 +27,25 @@ Crew::Crew(const Parts& parts, const std::vector<Placement>& placements)
     Worker& worker = workers_.emplace_back(parts_.page.workers[number]);
     worker.set = number * parts_.transport.sets() / placements.size();
     worker.processors = placement.processors;
-    for (const std::size_t rank : placement.ranks) {
-      worker.ports.push_back(&parts_.ports[rank]);
-      parts_.ports[rank].assign_worker(number);
+    worker.is_shared = placement.ranks.size() > 1;
+    for (const std::size_t slot : placement.ranks) {
+      worker_of_.resize(std::max(worker_of_.size(), slot + 1));
+      worker_of_[slot] = number;
     }
   }
+  std::size_t number = 0;
+  for (const Ports::Slot& slot : parts_.ports.slots()) {
+    workers_[worker_of_[number++ % worker_of_.size()]].slots.push_back(&slot);
+    if (RankPort* port = slot.port) assign(*port);
+  }
+}
+
+void Crew::assign(RankPort& port) const {
+  port.assign_worker(worker_of_[number_of(parts_.ports.slot_of(port.rank())) % worker_of_.size()]);
+}
+
+bool Crew::is_round_over() const {
+  return std::ranges::all_of(workers_, [&](const Worker& each) { return each.round == round_; });
 }
 
 Crew::~Crew() { stop(); }
@@ -64,6 +78,7 @@ void Crew::run(Worker& worker) {
   pthread_setname_np(pthread_self(), "tidelock-worker");
   bind_thread(worker.processors);
   while (!stopping_.load(std::memory_order_relaxed)) {
+    worker.round.store(round_.load(std::memory_order_acquire), std::memory_order_release);
     const bool active = take_turn(worker);
     const protocol::Now now = parts_.clock.now();
     worker.now = now.real;
@@ -79,7 +94,7 @@ void Crew::run(Worker& worker) {
 bool Crew::take_turn(Worker& worker) {
   bool active = serve_ranks(worker, worker);
   // With nothing to merge it with, a request should not wait behind what the network brings.
-  if (active && worker.ports.size() == 1) parts_.data.flush(worker.turn);
+  if (active && !worker.is_shared) parts_.data.flush(worker.turn);
   active |= poll(worker, worker);
   if (parts_.data.chores().any_for(worker.turn, worker.now)) {
     parts_.data.chores().do_one(worker.turn);
@@ -92,8 +107,9 @@ bool Crew::take_turn(Worker& worker) {
 
 bool Crew::serve_ranks(Worker& worker, const Worker& owner) {
   bool active = false;
-  for (RankPort* port : owner.ports) {
-    if (!port->take_call()) continue;
+  for (const Ports::Slot* slot : owner.slots) {
+    RankPort* port = slot->port.load(std::memory_order_acquire);
+    if (port == nullptr || !port->take_call()) continue;
     active = true;
     worker.merging.called(port->rank());
     parts_.data.outboxes().drain(worker.turn, port->rank(), DataPath::Reach::kUntilCongested);
@@ -104,7 +120,7 @@ bool Crew::serve_ranks(Worker& worker, const Worker& owner) {
 
 bool Crew::poll(Worker& worker, const Worker& owner) {
   // An answer should not wait for other requests, unless it can share their packets.
-  const int most = worker.ports.size() == 1 ? 1 : TcpTransport::kMostEvents;
+  const int most = worker.is_shared ? TcpTransport::kMostEvents : 1;
   return parts_.transport.poll(parts_.data, worker.turn, owner.set, most);
 }
 
@@ -126,10 +142,11 @@ bool Crew::stand_in(Worker& worker) {
 bool Crew::show_mail(Worker& worker) {
   parts_.data.publish(worker.turn);
   bool answered = false;
-  for (RankPort* port : worker.ports) {
-    if (!port->take_news_of_mail()) continue;
+  for (const Ports::Slot* slot : worker.slots) {
+    RankPort* port = slot->port.load(std::memory_order_acquire);
+    if (port == nullptr || !port->take_news_of_mail()) continue;
     answered = true;
-    if (worker.ports.size() > 1) worker.merging.answered(port->rank(), worker.now);
+    if (worker.is_shared) worker.merging.answered(port->rank(), worker.now);
   }
   return answered;
 }
@@ -151,12 +168,10 @@ void Crew::rest(Worker& worker, bool active, bool answered) {
 // A rank that waits for a target's answer would only give the core back.
 bool Crew::is_worth_yielding(const Worker& worker) const {
   return parts_.page.pacing.crowded || worker.now - worker.yielded_at >= timing::kLongestCoreHold ||
-         !std::ranges::all_of(worker.ports, &RankPort::awaits_answer);
+         !worker.all_ports(&RankPort::awaits_answer);
 }
 
-bool Crew::has_free_core(const Worker& worker) {
-  return std::ranges::all_of(worker.ports, &RankPort::is_waiting);
-}
+bool Crew::has_free_core(const Worker& worker) { return worker.all_ports(&RankPort::is_waiting); }
 
 void Crew::yield(Worker& worker) {
   worker.busy_turns = 0;
@@ -170,7 +185,7 @@ void Crew::yield(Worker& worker) {
 
 bool Crew::is_needed(const Worker& worker) const {
   return stopping_ || parts_.data.chores().any() ||
-         std::ranges::any_of(worker.ports, &RankPort::is_calling);
+         !worker.all_ports(std::not_fn(&RankPort::is_calling));
 }
 
 void Crew::sleep(Worker& worker) {

@@ -9,7 +9,7 @@
 #include <deque>
 #include <thread>
 
-#include "engine/local/rank_port.hpp"
+#include "engine/local/ports.hpp"
 #include "engine/net/tcp_transport.hpp"
 #include "engine/workers/merging.hpp"
 #include "engine/workers/placement.hpp"
@@ -22,7 +22,7 @@ class Crew {
     protocol::DataPath& data;
     const protocol::EngineClock& clock;
     TcpTransport& transport;
-    std::deque<RankPort>& ports;
+    const Ports& ports;
     wire::MachinePage& page;
     int bell;
   };
@@ -36,13 +36,28 @@ class Crew {
   void rouse();
   // The running time at which the slowest worker last began a turn.
   Time last_turn() const;
+  // Tells a new rank which worker serves its slot.
+  void assign(RankPort& port) const;
+  // Once a round is over, no worker holds a port that was hidden before it began.
+  void begin_round() { ++round_; }
+  bool is_round_over() const;
 
  private:
   struct alignas(wire::kCacheLine) Worker {
     explicit Worker(wire::WorkerState& shared) : state(shared) {}
 
+    // Whether `test` holds for the port of each slot that has one.
+    template <class Test>
+    bool all_ports(Test test) const {
+      return std::ranges::all_of(slots, [&](const Ports::Slot* slot) {
+        const RankPort* port = slot->port.load(std::memory_order_acquire);
+        return port == nullptr || std::invoke(test, port);
+      });
+    }
+
     wire::WorkerState& state;
-    std::vector<RankPort*> ports;
+    std::vector<const Ports::Slot*> slots;
+    bool is_shared = false;  // by several ranks, as planned
     std::vector<int> processors;
     std::size_t set = 0;  // of connections
     std::thread thread;
@@ -51,6 +66,7 @@ class Crew {
     alignas(wire::kCacheLine) std::atomic<Time> left_at = Time::max();
 
     alignas(wire::kCacheLine) std::atomic<Time> turn_at{};
+    std::atomic<std::uint64_t> round = 0;
     protocol::Turn turn;
     Merging merging;
     Time now{};
@@ -78,6 +94,8 @@ class Crew {
 
   Parts parts_;
   std::deque<Worker> workers_;
+  std::vector<std::size_t> worker_of_;  // by planned slot
+  std::atomic<std::uint64_t> round_ = 0;
   std::atomic<bool> stopping_ = false;
   alignas(wire::kCacheLine) std::atomic<std::size_t> awake_;
   std::atomic<Worker*> listener_ = nullptr;

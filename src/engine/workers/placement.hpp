@@ -8,7 +8,7 @@
 
 namespace tidelock::engine {
 
-// One worker's ranks, by their numbers on the machine, and their processors.
+// One worker's ranks, by their slots, and their processors.
 struct Placement {
   std::vector<std::size_t> ranks;
   std::vector<int> processors;  // empty for any

@@ -79,7 +79,7 @@ class Agent {
     // An engine that ran out later could only fall silent. Beside its links it has a lifeline or a
     // dial to each machine, and each rank starts with both ends of two pipes.
     const std::size_t links = protocol::data::Links::most_per_peer(Directory(plan_.job()));
-    const std::size_t ranks = plan_.ranks_on(self_).size();
+    const std::size_t ranks = plan_.hosts[self_].planned_slots();
     require_descriptors((links + 1) * plan_.hosts.size() + 4 * ranks,
                         formatted("{} with {} here", counted(plan_.hosts.size(), "machine"),
                                   counted(ranks, "rank")));
@@ -89,7 +89,7 @@ class Agent {
       address.ip = interface_address(plan_.interface);
     }
     parts_.self = self_;
-    parts_.ranks = specify_ranks(plan_, self_);
+    parts_.ranks = specify_first_ranks(plan_, parts_.binding.emplace(plan_, self_), self_);
     parts_.port = bind_engine_port({plan_.on_loopback() ? address.ip : Ip{}, address.port},
                                    plan_.stand_ins ? 0 : kDefaultPort);
     address.port = local_address(parts_.port.listener.get()).port;
@@ -102,9 +102,10 @@ class Agent {
                                        [this](std::uint64_t piece) {
                                          uplink_.send("input_wanted", {{"piece", piece}});
                                        }});
+    parts_.pipes = streams_->listen_for_later_ranks();
     dup2(open_null().get(), STDIN_FILENO);
     if (self_ == 0 && !plan_.checkpoint_dir.empty()) begin_folder_claim(plan_);
-    uplink_.reserve_spool(parts_.ranks.size());
+    uplink_.reserve_spool(ranks);
     uplink_.send("ready", {{"can_spool", uplink_.can_spool()}, {"address", address}});
   }
 

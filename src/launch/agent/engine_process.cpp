@@ -32,7 +32,7 @@ EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Polle
       is_share_(plan.self.has_value()),
       has_folder_(!plan.checkpoint_dir.empty()),
       ranks_left_(parts.ranks.size()) {
-  command_ = parts.ranks.empty() ? Strings{} : parts.ranks[0].executable->arguments;
+  command_ = parts.ranks.empty() ? plan.programs[0].command : parts.ranks[0].executable->arguments;
   Pipe lifeline = make_pipe();
   parts.lifeline = std::move(lifeline.read);
   lifeline_ = std::move(lifeline.write);
@@ -60,6 +60,8 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
   } else if (type == "process") {
     minder_->rank_runs_in(message.at("rank"), message.at("pid"));
     if (message.at("pid") == 0) --ranks_left_;
+  } else if (type == "more_ranks") {
+    ranks_left_ += message.at("count").get<std::size_t>();
   } else if (type == "attached") {
     follow_command(message.at("pid"));
   } else if (type == "abort") {

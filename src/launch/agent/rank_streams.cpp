@@ -5,12 +5,8 @@
 #include <sys/epoll.h>
 
 #include <array>
-#include <boost/algorithm/string/replace.hpp>
-#include <cstring>
-#include <filesystem>
 
 #include "base/clock.hpp"
-#include "base/format.hpp"
 #include "launch/system/files.hpp"
 
 namespace tidelock::launch {
@@ -19,24 +15,14 @@ namespace {
 constexpr std::size_t kLongestWholeLine = 1 << 20;
 constexpr Time kPromptDelay = 100ms;
 
-Fd open_rank_file(std::string path, Rank rank, const std::string& host) {
-  boost::replace_all(path, "%r", std::to_string(rank));
-  boost::replace_all(path, "%h", host);
-  std::error_code ignored;  // open() gives the better message
-  std::filesystem::create_directories(std::filesystem::path(path).parent_path(), ignored);
-  Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
-  if (!file) throw UserError(formatted("cannot write {}: {}", path, std::strerror(errno)), 1);
-  return file;
-}
-
 }  // namespace
 
 RankStreams::RankStreams(const Plan& plan, std::vector<RankSpec>& ranks, engine::Poller& poller,
                          Sink sink)
     : plan_(plan), poller_(poller), sink_(std::move(sink)) {
   for (RankSpec& spec : ranks) {
-    spec.output = open_stream(spec.rank, STDOUT_FILENO);
-    spec.errors = open_stream(spec.rank, STDERR_FILENO);
+    open_output(spec, plan.output, plan.hosts[plan.machine_of[spec.rank]].name,
+                std::bind_front(&RankStreams::add_source, this));
     if (spec.rank != 0 || !plan.reads_stdin) continue;
     if (plan.inherits_stdin()) {
       spec.input = Fd(checked(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
@@ -49,16 +35,19 @@ RankStreams::RankStreams(const Plan& plan, std::vector<RankSpec>& ranks, engine:
   }
 }
 
-Fd RankStreams::open_stream(Rank rank, int stream) {
-  const std::string& pattern =
-      stream == STDOUT_FILENO ? plan_.output.stdout_pattern : plan_.output.stderr_pattern;
-  if (!pattern.empty()) {
-    return open_rank_file(pattern, rank, plan_.hosts[plan_.machine_of[rank]].name);
-  }
-  Pipe pipe = make_pipe();
-  set_nonblocking(pipe.read.get());
-  watch(sources_.emplace_back(Source{rank, stream, std::move(pipe.read)}));
-  return std::move(pipe.write);
+void RankStreams::add_source(RankPipe given) {
+  watch(sources_.emplace_back(Source{given.rank, given.stream, std::move(given.pipe)}));
+}
+
+Fd RankStreams::listen_for_later_ranks() {
+  auto [own_end, engine_end] = sockets_for_pipes();
+  later_pipes_ = std::move(own_end);
+  poller_.watch(later_pipes_.get(), EPOLLIN, [this](std::uint32_t) { take_later_pipes(); });
+  return std::move(engine_end);
+}
+
+void RankStreams::take_later_pipes() {
+  while (auto pipe = receive_pipe(later_pipes_)) add_source(*std::move(pipe));
 }
 
 void RankStreams::watch(Source& source) {
@@ -69,7 +58,7 @@ void RankStreams::watch(Source& source) {
     } else if (!read_some(source) && errno != EAGAIN) {
       pass_on(source, source.unfinished_line.size());
       poller_.forget(source.pipe.get());
-      source.pipe.reset();
+      sources_.remove_if([&](const Source& each) { return &each == &source; });
     }
   });
 }
@@ -107,6 +96,7 @@ void RankStreams::tick(Time now) {
 }
 
 void RankStreams::drain() {
+  take_later_pipes();
   for (Source& source : sources_) {
     while (source.pipe && read_some(source)) {
     }

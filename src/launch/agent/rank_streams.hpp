@@ -4,7 +4,7 @@
 #include <list>
 
 #include "engine/poller.hpp"
-#include "launch/machine/rank_spec.hpp"
+#include "launch/machine/rank_output.hpp"
 
 namespace tidelock::launch {
 
@@ -18,6 +18,9 @@ class RankStreams {
 
   // Gives each of `ranks` its descriptors. Throws UserError.
   RankStreams(const Plan& plan, std::vector<RankSpec>& ranks, engine::Poller& poller, Sink sink);
+
+  // Returns the socket for send_pipe().
+  Fd listen_for_later_ranks();
 
   // Asks for the next piece of rank 0's input, if it is due. Asking again does no harm.
   void ask_for_input() const;
@@ -42,7 +45,8 @@ class RankStreams {
     Time last_read{};
   };
 
-  Fd open_stream(Rank rank, int stream);
+  void add_source(RankPipe given);
+  void take_later_pipes();
   void watch(Source& source);
   bool read_some(Source& source);
   void pass_on(Source& source, std::size_t length);
@@ -53,6 +57,7 @@ class RankStreams {
   Sink sink_;
   std::list<Source> sources_;
   std::vector<Source*> parked_;  // unread until the sink has room, which holds up their ranks
+  Fd later_pipes_;
   Fd input_;
   std::string unwritten_input_;
   std::uint64_t pieces_ = 0;

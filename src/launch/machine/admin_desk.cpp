@@ -127,12 +127,16 @@ Json AdminDesk::describe_job() const {
                         {"health", name_of(health.summary())}});
     if (health.slowness) machines.back()["slow"] = describe_slowness(health.slowness);
   }
+  std::vector<MachineId> machine_of(engine_.directory().ranks());
+  for (Rank rank = 0; rank < machine_of.size(); ++rank) {
+    machine_of[rank] = engine_.directory().machine_of(rank);
+  }
   return {{"job", job_id_},
           {"program", plan_.programs[0].command[0]},
           {"seconds", to_seconds(read_clock() - started_)},
           {"self", self_},
           {"machines", machines},
-          {"machine_of", plan_.machine_of},
+          {"machine_of", machine_of},
           {"failed_ranks", snapshot.failed_ranks}};
 }
 
@@ -151,7 +155,7 @@ Json AdminDesk::describe_rank(const RankProcesses::View& view) const {
   } else if (activity != wire::Activity::kNone) {
     const std::size_t count = std::min<std::size_t>(notice.count, notice.ranks.size());
     std::set<Rank> awaited(notice.ranks.begin(), notice.ranks.begin() + count);
-    awaited.erase(awaited.lower_bound(plan_.machine_of.size()), awaited.end());
+    awaited.erase(awaited.lower_bound(engine_.directory().ranks()), awaited.end());
     rank.update({{"state", "waiting"},
                  {"activity", name_of(activity)},
                  {"seconds", to_seconds(notice.waited)},

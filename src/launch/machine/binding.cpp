@@ -5,28 +5,36 @@
 #include "base/format.hpp"
 
 namespace tidelock::launch {
-namespace {
 
-// Whole cores while there are enough, and otherwise their hardware threads, side by side.
-std::vector<Processors> units_to_share(std::size_t ranks) {
-  std::vector<Processors> cores = processors_by("core");
-  if (ranks <= cores.size()) return cores;
-  std::vector<Processors> threads;
-  for (const Processors& core : cores) {
-    for (const int processor : core) threads.push_back({processor});
-  }
-  return threads;
-}
-
-}  // namespace
-
+// The planned slots share the host. An extra one gets what it would have on a full host.
 Binding::Binding(const Plan& plan, MachineId machine)
     : automatic_(plan.bind_to == "auto"), units_per_rank_(plan.units_per_rank) {
-  for (Rank rank = 0; rank < plan.machine_of.size(); ++rank) {
-    if (plan.share_host(plan.machine_of[rank], machine)) ranks_on_host_.push_back(rank);
+  std::size_t planned = 0;
+  Share full;
+  for (MachineId id = 0; id < plan.hosts.size(); ++id) {
+    if (id == machine) full.place = full.among;
+    if (plan.share_host(id, machine)) full.among += plan.hosts[id].slots;
   }
+  std::vector<std::uint32_t> listed(plan.hosts.size());
+  const auto list_slot = [&](MachineId id) {
+    ++listed[id];
+    if (id == machine) shares_.push_back({planned});
+    if (plan.share_host(id, machine)) ++planned;
+  };
+  std::ranges::for_each(plan.machine_of, list_slot);
+  for (MachineId id = 0; id < plan.hosts.size(); ++id) {
+    while (listed[id] < plan.hosts[id].planned_slots()) list_slot(id);
+  }
+  for (Share& share : shares_) share.among = planned;
+  while (shares_.size() < plan.hosts[machine].slots) {
+    shares_.push_back({full.place + shares_.size(), full.among});
+  }
+
   if (plan.bind_to == "none") return;
-  units_ = automatic_ ? units_to_share(ranks_on_host_.size()) : processors_by(plan.bind_to);
+  units_ = processors_by(automatic_ ? "core" : plan.bind_to);
+  for (const Processors& unit : units_) {
+    for (const int processor : unit) threads_.push_back({processor});
+  }
   if (units_per_rank_ > units_.size()) {
     throw UserError(formatted("each rank is to be bound to {} {}s, but this host offers {}",
                               units_per_rank_, plan.bind_to, units_.size()));
@@ -35,26 +43,27 @@ Binding::Binding(const Plan& plan, MachineId machine)
 
 // The kernel cannot tell a rank that polls from one that computes, and stacks them badly. So each
 // rank gets an equal share, within which its threads, and other jobs' ranks, can still spread out.
-Processors Binding::processors_for(Rank rank, std::size_t threads) const {
+Processors Binding::processors_for(SlotId slot, std::size_t threads) const {
   if (units_.empty()) return {};
-  const std::size_t place = std::ranges::lower_bound(ranks_on_host_, rank) - ranks_on_host_.begin();
+  const auto [place, ranks] = shares_.at(number_of(slot));
+  // Whole cores while there are enough, and otherwise their hardware threads.
+  const std::vector<Processors>& units = automatic_ && ranks > units_.size() ? threads_ : units_;
   Processors share;
   if (!automatic_) {
     for (std::size_t i = 0; i < units_per_rank_; ++i) {
-      const Processors& unit = units_[(place * units_per_rank_ + i) % units_.size()];
+      const Processors& unit = units[(place * units_per_rank_ + i) % units.size()];
       share.insert(share.end(), unit.begin(), unit.end());
     }
     return share;
   }
-  const std::size_t ranks = ranks_on_host_.size();
-  if (ranks >= units_.size()) return units_[place * units_.size() / ranks];
+  if (ranks >= units.size()) return units[place * units.size() / ranks];
   // Unequal shares would collide with another job's. So a few units that are left over go to all,
   // and if there are many, the kernel does better by itself.
-  if (units_.size() % ranks > units_.size() / 8) return {};
-  const std::size_t each = units_.size() / ranks;
-  for (std::size_t unit = 0; unit < units_.size(); ++unit) {
+  if (units.size() % ranks > units.size() / 8) return {};
+  const std::size_t each = units.size() / ranks;
+  for (std::size_t unit = 0; unit < units.size(); ++unit) {
     if (unit / each != place && unit / each < ranks) continue;
-    share.insert(share.end(), units_[unit].begin(), units_[unit].end());
+    share.insert(share.end(), units[unit].begin(), units[unit].end());
   }
   return threads <= share.size() ? share : Processors{};
 }

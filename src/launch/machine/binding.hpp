@@ -11,13 +11,20 @@ class Binding {
   Binding(const Plan& plan, MachineId machine);
 
   // For a rank that is to run `threads` threads. Empty if it is not bound.
-  Processors processors_for(Rank rank, std::size_t threads) const;
+  Processors processors_for(SlotId slot, std::size_t threads) const;
 
  private:
+  // One of the machine's slots among those of its host, which other machines may share.
+  struct Share {
+    std::size_t place = 0;
+    std::size_t among = 0;
+  };
+
   bool automatic_;
   std::size_t units_per_rank_;
-  std::vector<Rank> ranks_on_host_;  // those of other machines too, if they share it
+  std::vector<Share> shares_;  // by slot
   std::vector<Processors> units_;
+  std::vector<Processors> threads_;  // of those, side by side
 };
 
 }  // namespace tidelock::launch

@@ -31,6 +31,27 @@ Json new_record(const Plan& plan, std::string_view event, MachineId subject, Mac
 EventRecorder::EventRecorder(const Plan& plan, MachineId self)
     : plan_(plan), self_(self), states_(plan.hosts.size()), suspected_at_(plan.hosts.size()) {}
 
+Rank& EventRecorder::latest_in(Place place) {
+  std::vector<Rank>& slots = latest_[place.machine];
+  slots.resize(directory_->machine(place.machine).slots, kMostRanks);
+  return slots[number_of(place.slot)];
+}
+
+void EventRecorder::start(const Directory& directory) {
+  directory_ = &directory;
+  for (Rank rank = 0; rank < directory.world(kFirstWorld).end; ++rank) {
+    latest_in(directory.place_of(rank)) = rank;
+  }
+}
+
+std::vector<Rank> EventRecorder::ranks_on(MachineId machine) const {
+  if (!latest_.contains(machine)) return {};
+  std::vector<Rank> ranks = latest_.at(machine);
+  std::erase(ranks, kMostRanks);
+  std::ranges::sort(ranks);
+  return ranks;
+}
+
 Json EventRecorder::record(std::string_view event, MachineId subject) const {
   return new_record(plan_, event, subject, self_);
 }
@@ -41,7 +62,7 @@ bool EventRecorder::is_first_live() const {
 
 void EventRecorder::machine_changed(MachineId machine, MachineState state, Time now) {
   Json change = record("machine_" + name_of(state), machine);
-  change["ranks"] = plan_.ranks_on(machine);
+  change["ranks"] = ranks_on(machine);
   if (std::exchange(states_[machine], state) == MachineState::kLive) {
     suspected_at_[machine] = now;
   } else {
@@ -78,12 +99,36 @@ void EventRecorder::link_stuck(MachineId machine, const std::string& seen) {
   fresh_.push_back(std::move(entry));
 }
 
+void EventRecorder::world_started(WorldId world) {
+  const Directory& directory = *directory_;
+  for (Rank rank = directory.world(world).first; rank < directory.world(world).end; ++rank) {
+    const Place place = directory.place_of(rank);
+    latest_in(place) = rank;
+    if (place.machine != self_) continue;
+    Json entry = record("rank_joined", self_);
+    entry["rank"] = rank;
+    if (directory.original_of(rank) != rank) entry["like"] = directory.original_of(rank);
+    fresh_.push_back(std::move(entry));
+  }
+}
+
+void EventRecorder::world_ended(WorldId world) {
+  const Directory& directory = *directory_;
+  for (Rank rank = directory.world(world).first; rank < directory.world(world).end; ++rank) {
+    const Place place = directory.place_of(rank);
+    if (latest_in(place) == rank && !is_final(states_[place.machine]))
+      latest_in(place) = kMostRanks;
+  }
+}
+
 void EventRecorder::rank_failed(const protocol::RankEnd& end) {
-  failed_ranks_.emplace_back(end.rank, end.wait_status);
-  if (plan_.machine_of[end.rank] != self_) return;
+  failed_ranks_.emplace_back(end.rank, end.wait_status, directory_->machine_of(end.rank));
+  if (directory_->machine_of(end.rank) != self_) return;
   Json failure = record("rank_failed", self_);
   failure["rank"] = end.rank;
-  failure["cause"] = describe_wait_status(end.wait_status);
+  const auto why = not_started_.extract(end.rank);
+  failure["cause"] =
+      why ? "could not be started: " + why.mapped() : describe_wait_status(end.wait_status);
   fresh_.push_back(std::move(failure));
 }
 
@@ -99,7 +144,7 @@ void EventRecorder::lock_event(const protocol::LockEvent& event) {
   constexpr std::array kNames{"lock_reclaimed", "waiter_dropped", "operation_refused",
                               "lock_held_long"};
   Json entry =
-      record(kNames.at(static_cast<std::size_t>(event.kind)), plan_.machine_of[event.origin]);
+      record(kNames.at(static_cast<std::size_t>(event.kind)), directory_->machine_of(event.origin));
   entry.update({{"rank", event.origin},
                 {"target", event.target},
                 {"window", name_of_window(event.window)},
@@ -131,7 +176,7 @@ Json EventRecorder::outcome(const protocol::Verdict& verdict) const {
   for (MachineId machine = 0; machine < states_.size(); ++machine) {
     const MachineState state = states_[machine];
     if (is_final(state) || (state != MachineState::kLive && !verdict.all_ended))
-      lost_machines.push_back({machine, state});
+      lost_machines.push_back({machine, state, ranks_on(machine)});
     if (!is_final(state)) ++voters;
   }
   const std::size_t live = std::ranges::count(states_, MachineState::kLive);

@@ -18,9 +18,15 @@ class EventRecorder {
  public:
   EventRecorder(const Plan& plan, MachineId self);
 
+  // Comes before any news of ranks or machines.
+  void start(const Directory& directory);
   void machine_changed(MachineId machine, protocol::MachineState state, Time now);
   void health_changed(MachineId machine, const protocol::MachineHealth& health, Time now);
   void link_stuck(MachineId machine, const std::string& seen);
+  void world_started(WorldId world);
+  void world_ended(WorldId world);
+  // Gives the cause of the failure that follows.
+  void rank_not_started(Rank rank, const std::string& why) { not_started_[rank] = why; }
   void rank_failed(const protocol::RankEnd& end);
   void rank_halted(Rank rank, Halt halt, Time lasted);
   void lock_event(const protocol::LockEvent& event);
@@ -39,6 +45,8 @@ class EventRecorder {
   };
 
   Json record(std::string_view event, MachineId subject) const;
+  Rank& latest_in(Place place);
+  std::vector<Rank> ranks_on(MachineId machine) const;
   bool is_first_live() const;
   void tell_if_first_live(Heard heard);
 
@@ -47,7 +55,11 @@ class EventRecorder {
   std::vector<protocol::MachineState> states_;
   std::vector<Time> suspected_at_;
   std::map<MachineId, protocol::MachineHealth> health_;
-  std::vector<std::pair<Rank, int>> failed_ranks_;
+  const Directory* directory_ = nullptr;
+  // The latest rank of each slot, unless its world ended before its machine did.
+  std::map<MachineId, std::vector<Rank>> latest_;
+  std::map<Rank, std::string> not_started_;
+  std::vector<std::tuple<Rank, int, MachineId>> failed_ranks_;
   std::deque<Heard> left_to_others_;
   Json fresh_ = Json::array();
 };

@@ -33,12 +33,16 @@ int unwrap(int wait_status) {
   return code > 128 && code < 128 + NSIG ? W_EXITCODE(0, code - 128) : wait_status;
 }
 
+std::string describe_error(int error) {
+  return formatted("{}{}", std::strerror(error), error == EAGAIN ? "; raise ulimit -u" : "");
+}
+
 }  // namespace
 
 RankProcesses::RankProcesses(std::vector<RankSpec> specs, Handlers handlers)
     : handlers_(std::move(handlers)), unstarted_(std::move(specs)) {
   for (const RankSpec& spec : unstarted_) {
-    processes_[spec.rank] = {.rank = spec.rank, .executable = spec.executable};
+    processes_[spec.rank] = {.rank = spec.rank};
   }
 }
 
@@ -53,31 +57,54 @@ void RankProcesses::prepare(const Plan& plan, engine::Engine& engine) {
 
 void RankProcesses::start(int lifeline) {
   std::vector<int> inherited = engine_->rank_descriptors();
-  Strings for_all{descriptor_server_->setting()};
-  for (const int fd : inherited) for_all.push_back(identity_variable(fd) + "=" + file_identity(fd));
+  settings_ = {descriptor_server_->setting()};
+  for (const int fd : inherited)
+    settings_.push_back(identity_variable(fd) + "=" + file_identity(fd));
   inherited.push_back(lifeline);
-  if (trap_) trap_->set_for(inherited, for_all);
-  for (RankSpec& spec : unstarted_) {
+  if (trap_) trap_->set_for(inherited, settings_);
+  Pipe pipe = make_pipe();
+  reports_ = std::move(pipe.read);
+  set_nonblocking(reports_.get());
+  starter_.emplace(inherited, std::move(pipe.write));
+  engine_->poller().watch(reports_.get(), EPOLLIN, [this](std::uint32_t) { read_reports(); });
+
+  std::vector<RankStart> starts;
+  for (RankSpec& spec : std::exchange(unstarted_, {})) {
     // Only now, since a start that is refused must leave an earlier one's output alone.
     for (const Fd* stream : {&spec.output, &spec.errors}) std::ignore = ftruncate(stream->get(), 0);
-    for (const Strings& more : {engine_->rank_environment(spec.rank), for_all}) {
-      spec.settings.insert(spec.settings.end(), more.begin(), more.end());
-    }
+    const auto kept = std::make_shared<RankSpec>(std::move(spec));
+    starts.push_back({kept->rank, [kept] { return std::move(*kept); }});
+  }
+  hand_to_starter(std::move(starts));
+}
+
+void RankProcesses::start_later(std::vector<RankStart> starts) {
+  for (const RankStart& each : starts)
+    processes_[each.rank] = {.rank = each.rank, .is_later = true};
+  hand_to_starter(std::move(starts));
+}
+
+void RankProcesses::hand_to_starter(std::vector<RankStart> starts) {
+  std::vector<Rank> ranks;
+  for (RankStart& each : starts) {
+    ranks.push_back(each.rank);
+    each.settings = engine_->rank_environment(each.rank);
+    each.settings.insert(each.settings.end(), settings_.begin(), settings_.end());
   }
   try {
-    Pipe pipe = make_pipe();
-    reports_ = std::move(pipe.read);
-    set_nonblocking(reports_.get());
-    starter_.emplace(std::move(unstarted_), inherited, std::move(pipe.write));
-    engine_->poller().watch(reports_.get(), EPOLLIN, [this](std::uint32_t) { read_reports(); });
+    starter_->start(std::move(starts));
   } catch (const std::system_error& error) {
-    give_up_starting(processes_.begin()->first, error.code().value());
+    for (const Rank rank : ranks) give_up_starting(rank, describe_error(error.code().value()));
   }
 }
 
-void RankProcesses::give_up_starting(Rank rank, int error) {
-  engine_->abort_job({1, formatted("cannot start rank {}: {}{}", rank, std::strerror(error),
-                                   error == EAGAIN ? "; raise ulimit -u" : "")});
+void RankProcesses::give_up_starting(Rank rank, const std::string& why) {
+  Process& process = processes_.at(rank);
+  if (!process.is_later) {
+    return engine_->abort_job({1, formatted("cannot start rank {}: {}", rank, why)});
+  }
+  handlers_.not_started(rank, why);
+  set_ended(process, W_EXITCODE(126, 0));
 }
 
 // A report is written before its child does anything else, so it must be read before any news of
@@ -86,16 +113,19 @@ void RankProcesses::read_reports() {
   for (StartReport report{}; read(reports_.get(), &report, sizeof report) == sizeof report;) {
     Process& process = processes_.at(report.rank);
     if (report.child < 0) {
-      give_up_starting(report.rank, report.error);
+      give_up_starting(report.rank,
+                       report.error != 0 ? describe_error(report.error) : report.text.data());
     } else if (report.error != 0) {
       const char* why = report.error == ENOENT ? "its interpreter or loader does not exist"
                                                : std::strerror(report.error);
-      engine_->abort_job(
-          {126, formatted("cannot run {}: {}", process.executable->arguments[0], why)});
+      const std::string reason = formatted("cannot run {}: {}", report.text.data(), why);
+      process.is_later ? handlers_.not_started(report.rank, reason)
+                       : engine_->abort_job({126, reason});
     } else {
       process.child = report.child;
       by_child_[process.child] = &process;
       follow(process, process.child);
+      if (process.doomed) strike(report.rank, SIGKILL);
     }
   }
 }
@@ -141,10 +171,14 @@ void RankProcesses::conclude(Process& process, int wait_status) {
 
 void RankProcesses::attached(Rank rank, pid_t pid) {
   read_reports();
-  Process& process = processes_.at(rank);
+  const auto found = processes_.find(rank);
+  if (found == processes_.end() || found->second.ended) {
+    kill(pid, SIGKILL);  // failure is final
+    return;
+  }
+  Process& process = found->second;
   process.attached = true;
-  if (process.ended) kill(pid, SIGKILL);  // failure is final
-  if (pid == process.child || process.inner != 0 || process.ended) return;
+  if (pid == process.child || process.inner != 0) return;
   process.inner = pid;
   process.inner_running = true;
   process.inner_tether = tether(pid);
@@ -206,17 +240,13 @@ std::vector<RankProcesses::View> RankProcesses::views() const {
   return all;
 }
 
-std::vector<Rank> RankProcesses::ended() const {
-  std::vector<Rank> ranks;
-  for (const auto& [rank, process] : processes_) {
-    if (process.ended) ranks.push_back(rank);
-  }
-  return ranks;
-}
-
 void RankProcesses::tick(Time now) {
   clock_.advance();
   if (warned_) dismiss();
+  std::erase_if(processes_, [](const auto& entry) {
+    const Process& process = entry.second;
+    return process.ended && process.child == 0 && !process.inner_running;
+  });
   for (auto& [rank, process] : processes_) {
     if (process.probe && now >= process.next_look) {
       look_at(process);
@@ -261,6 +291,7 @@ void RankProcesses::set_halt(Process& process, Halt halt) {
 
 void RankProcesses::set_ended(Process& process, int wait_status) {
   if (std::exchange(process.ended, true)) return;
+  ended_.push_back(process.rank);
   handlers_.moved(process.rank, 0);
   const auto has_ended = [](const auto& entry) { return entry.second.ended; };
   if (std::ranges::all_of(processes_, has_ended) && has_children()) {
@@ -292,6 +323,13 @@ bool RankProcesses::strike(Rank rank, int signal) {
   const bool struck = this->signal(rank, signal);
   for (const pid_t pid : family) kill(pid, signal);
   return struck;
+}
+
+void RankProcesses::kill_rank(Rank rank) {
+  if (const auto found = processes_.find(rank); found != processes_.end()) {
+    found->second.doomed = true;
+    strike(rank, SIGKILL);
+  }
 }
 
 void RankProcesses::signal_all(int signal) {

@@ -22,6 +22,8 @@ class RankProcesses {
     std::function<void(Rank, pid_t)> moved;
     // A halt has lasted long enough to be told of, or such a halt is over (kNone).
     std::function<void(Rank, Halt, Time lasted)> halted;
+    // For a later rank, before its end. One of the first world ends the job instead.
+    std::function<void(Rank, const std::string& why)> not_started;
   };
 
   struct View {
@@ -36,16 +38,19 @@ class RankProcesses {
 
   void prepare(const Plan& plan, engine::Engine& engine);
   void start(int lifeline);
+  void start_later(std::vector<RankStart> starts);
   void tick(Time now);
   void attached(Rank rank, pid_t pid);
   // Of the ranks that have started and not ended.
   std::vector<View> views() const;
-  std::vector<Rank> ended() const;
+  const std::vector<Rank>& ended() const { return ended_; }
 
   // Signals the process that called MPI_Init, if any has. False if the rank is not running here.
   bool signal(Rank rank, int signal);
   // The same for a fault. Until a rank has called MPI_Init, it takes in all that the rank started.
   bool strike(Rank rank, int signal);
+  // Now, or as soon as it has started.
+  void kill_rank(Rank rank);
   void signal_all(int signal);
   // Asks each running rank to end, unless it has been asked before.
   void dismiss();
@@ -62,7 +67,8 @@ class RankProcesses {
  private:
   struct Process {
     Rank rank = 0;
-    std::shared_ptr<const Executable> executable;
+    bool is_later = false;
+    bool doomed = false;
     pid_t child = 0;  // 0 before it starts and after it is reaped
     // The process that called MPI_Init, if the child is only a wrapper around it.
     pid_t inner = 0;
@@ -86,7 +92,8 @@ class RankProcesses {
   };
 
   bool can_save(const Process& process) const;
-  void give_up_starting(Rank rank, int error);
+  void hand_to_starter(std::vector<RankStart> starts);
+  void give_up_starting(Rank rank, const std::string& why);
   void read_reports();
   void reap();
   void on_child(pid_t pid, int wait_status);
@@ -101,7 +108,9 @@ class RankProcesses {
   engine::Engine* engine_ = nullptr;
   Handlers handlers_;
   RunningClock clock_{read_clock, 1s};
-  std::map<Rank, Process> processes_;
+  std::map<Rank, Process> processes_;  // until nothing is left of them
+  std::vector<Rank> ended_;
+  Strings settings_;  // for every rank
   std::vector<RankSpec> unstarted_;
   std::map<pid_t, Process*> by_child_;
   std::optional<Signals> child_signals_;

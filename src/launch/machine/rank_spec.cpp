@@ -4,7 +4,6 @@
 #include <filesystem>
 
 #include "base/format.hpp"
-#include "launch/machine/binding.hpp"
 #include "launch/plan/slurm.hpp"
 #include "launch/system/process.hpp"
 #include "launch/system/text.hpp"
@@ -42,7 +41,6 @@ Variables variables_for(const Plan& plan, const Program& program, bool local) {
   // mpi4py would reduce objects on a hidden communicator, which no revocation reaches.
   variables.try_emplace("MPI4PY_RC_FAST_REDUCE", "0");
   variables[kJobVariable] = plan.job_id();
-  variables[wire::kProgramVariable] = std::to_string(&program - plan.programs.data());
   std::error_code error;
   if (!fs::equivalent(variables["PWD"], program.directory, error)) {
     variables["PWD"] = program.directory;
@@ -76,6 +74,7 @@ Executable prepare(const Program& program, const Variables& variables) {
   const auto path = variables.find("PATH");
   Executable executable{.path = find_program(program, path == variables.end() ? "" : path->second),
                         .arguments = program.command,
+                        .variables = variables,
                         .directory = program.directory};
   for (const auto& [name, value] : variables) {
     if (name == "OMP_NUM_THREADS") executable.threads = std::strtoul(value.c_str(), nullptr, 10);
@@ -86,25 +85,35 @@ Executable prepare(const Program& program, const Variables& variables) {
 
 }  // namespace
 
-std::vector<RankSpec> specify_ranks(const Plan& plan, MachineId machine) {
-  const Binding binding(plan, machine);
+std::shared_ptr<const Executable> find_executable(const Plan& plan, MachineId machine,
+                                                  const Program& program, std::size_t number) {
+  Variables variables = variables_for(plan, program, plan.hosts[machine].local);
+  variables[wire::kProgramVariable] = std::to_string(number);
+  return std::make_shared<Executable>(prepare(program, variables));
+}
+
+RankSpec specify_rank(const Plan& plan, const Binding& binding, Rank rank, Place place,
+                      std::shared_ptr<const Executable> executable) {
+  RankSpec spec{.rank = rank, .executable = std::move(executable)};
+  spec.processors = binding.processors_for(place.slot, spec.executable->threads);
+  if (plan.remote.by_srun && !plan.hosts[place.machine].local) {
+    spec.settings = slurm::rank_settings(plan, spec.executable->variables, rank, place);
+  }
+  spec.settings.push_back(formatted("TIDELOCK_LOCAL_RANK={}", number_of(place.slot)));
+  return spec;
+}
+
+std::vector<RankSpec> specify_first_ranks(const Plan& plan, const Binding& binding,
+                                          MachineId machine) {
   std::vector<std::shared_ptr<const Executable>> executables(plan.programs.size());
-  Variables variables;  // of the latest program
   std::vector<RankSpec> specs;
   for (const Rank rank : plan.ranks_on(machine)) {
     const std::size_t program = plan.program_of(rank);
     if (!executables[program]) {
-      variables = variables_for(plan, plan.programs[program], plan.hosts[machine].local);
-      executables[program] =
-          std::make_shared<Executable>(prepare(plan.programs[program], variables));
+      executables[program] = find_executable(plan, machine, plan.programs[program], program);
     }
-    RankSpec spec{.rank = rank, .executable = executables[program]};
-    spec.processors = binding.processors_for(rank, spec.executable->threads);
-    if (plan.remote.by_srun && !plan.hosts[machine].local) {
-      spec.settings = slurm::rank_settings(plan, variables, rank, specs.size());
-    }
-    spec.settings.push_back(formatted("TIDELOCK_LOCAL_RANK={}", specs.size()));
-    specs.push_back(std::move(spec));
+    const Place place{machine, SlotId{static_cast<std::uint32_t>(specs.size())}};
+    specs.push_back(specify_rank(plan, binding, rank, place, executables[program]));
   }
   return specs;
 }

@@ -1,18 +1,18 @@
-// What it takes to start a rank, all worked out and checked before the job starts.
+// What it takes to start a rank. For the first world that is all checked before the job starts.
 #pragma once
 
 #include <memory>
 
 #include "base/fd.hpp"
-#include "launch/plan/plan.hpp"
-#include "launch/system/processors.hpp"
+#include "launch/machine/binding.hpp"
 
 namespace tidelock::launch {
 
 struct Executable {
   std::string path;
   Strings arguments;
-  Strings environment;
+  Variables variables;
+  Strings environment;  // the same, as NAME=VALUE
   std::string directory;
   std::size_t threads = 0;  // that its environment asks for
 };
@@ -27,7 +27,13 @@ struct RankSpec {
   Fd errors;
 };
 
-// Leaves the descriptors empty. Throws UserError if a program cannot be run on this host.
-std::vector<RankSpec> specify_ranks(const Plan& plan, MachineId machine);
+// These throw UserError if a program cannot be run on this host, and leave the descriptors empty.
+// `number` is the program's MPI_APPNUM.
+std::shared_ptr<const Executable> find_executable(const Plan& plan, MachineId machine,
+                                                  const Program& program, std::size_t number);
+RankSpec specify_rank(const Plan& plan, const Binding& binding, Rank rank, Place place,
+                      std::shared_ptr<const Executable> executable);
+std::vector<RankSpec> specify_first_ranks(const Plan& plan, const Binding& binding,
+                                          MachineId machine);
 
 }  // namespace tidelock::launch

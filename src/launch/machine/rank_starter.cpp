@@ -4,8 +4,9 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
-#include <atomic>
+#include <condition_variable>
 #include <csignal>
+#include <deque>
 #include <thread>
 
 #include "launch/system/files.hpp"
@@ -53,30 +54,58 @@ struct Child {
 
 }  // namespace
 
-class RankStarter::Batch {
+class RankStarter::Queue : public std::enable_shared_from_this<Queue> {
  public:
-  Batch(std::vector<RankSpec> specs, const std::vector<int>& inherited, Fd reports)
-      : specs_(std::move(specs)), reports_(std::move(reports)) {
+  Queue(const std::vector<int>& inherited, Fd reports) : reports_(std::move(reports)) {
     for (const int fd : inherited) {
       inherited_.emplace_back(fd, checked(fcntl(fd, F_DUPFD_CLOEXEC, 0), "dup"));
     }
   }
 
-  std::size_t size() const { return specs_.size(); }
-  void stop() { next_ = size(); }
-
-  void work() {
-    for (std::size_t index = next_++; index < size(); index = next_++) {
-      const RankSpec spec = std::move(specs_[index]);
-      const Child child{spec};
-      if (spawn(child) > 0) continue;
-      report({spec.rank, -1, errno});
-      stop();
+  void add(std::vector<RankStart> starts) {
+    const std::lock_guard lock(mutex_);
+    const std::size_t waiting = starts_.size() + starts.size();
+    for (; threads_ < kMostThreads && (threads_ - busy_) * kRanksForAThread < waiting; ++threads_) {
+      std::thread(&Queue::work, shared_from_this()).detach();
     }
+    std::ranges::move(starts, std::back_inserter(starts_));
+    added_.notify_all();
+  }
+
+  void clear() {
+    const std::lock_guard lock(mutex_);
+    starts_.clear();
   }
 
  private:
-  void report(const StartReport& what) const {
+  // The kernel kills a rank when the thread that started it ends.
+  [[noreturn]] void work() {
+    prctl(PR_SET_NAME, "tidelock-parent");
+    for (std::unique_lock lock(mutex_);; --busy_) {
+      added_.wait(lock, [this] { return !starts_.empty(); });
+      RankStart next = std::move(starts_.front());
+      starts_.pop_front();
+      ++busy_;
+      lock.unlock();
+      start(next);
+      lock.lock();
+    }
+  }
+
+  void start(const RankStart& order) const {
+    try {
+      RankSpec spec = order.specify();
+      spec.settings.insert(spec.settings.end(), order.settings.begin(), order.settings.end());
+      const Child child{spec};
+      if (spawn(child) < 0) report(spec.rank, -1, errno);
+    } catch (const std::exception& error) {
+      report(order.rank, -1, 0, error.what());
+    }
+  }
+
+  void report(Rank rank, pid_t child, int error, std::string_view text = {}) const {
+    StartReport what{rank, child, error};
+    text.copy(what.text.data(), what.text.size() - 1);
     write_all(reports_.get(), {reinterpret_cast<const char*>(&what), sizeof what});
   }
 
@@ -91,7 +120,7 @@ class RankStarter::Batch {
     const RankSpec& spec = child.spec;
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != child.parent) _exit(1);
-    report({spec.rank, getpid(), 0});
+    report(spec.rank, getpid(), 0);
     if (spec.input) dup2(spec.input.get(), STDIN_FILENO);
     dup2(spec.output.get(), STDOUT_FILENO);
     dup2(spec.errors.get(), STDERR_FILENO);
@@ -104,27 +133,24 @@ class RankStarter::Batch {
     if (chdir(spec.executable->directory.c_str()) == 0) {
       execvpe(spec.executable->path.c_str(), child.arguments.data(), child.environment.data());
     }
-    report({spec.rank, getpid(), errno});
+    report(spec.rank, getpid(), errno, child.arguments[0]);
     _exit(126);
   }
 
-  std::vector<RankSpec> specs_;
-  std::atomic<std::size_t> next_ = 0;
+  std::mutex mutex_;
+  std::condition_variable added_;
+  std::deque<RankStart> starts_;
+  std::size_t threads_ = 0;
+  std::size_t busy_ = 0;
   std::vector<std::pair<int, Fd>> inherited_;  // copies, since the engine may end meanwhile
   Fd reports_;
 };
 
-RankStarter::RankStarter(std::vector<RankSpec> specs, const std::vector<int>& inherited, Fd reports)
-    : batch_(std::make_shared<Batch>(std::move(specs), inherited, std::move(reports))) {
-  for (std::size_t i = 0; i < kMostThreads && i * kRanksForAThread < batch_->size(); ++i) {
-    std::thread([batch = batch_]() mutable {
-      prctl(PR_SET_NAME, "tidelock-parent");
-      std::exchange(batch, {})->work();
-      for (;;) pause();  // the kernel kills a rank when the thread that started it ends
-    }).detach();
-  }
-}
+RankStarter::RankStarter(const std::vector<int>& inherited, Fd reports)
+    : queue_(std::make_shared<Queue>(inherited, std::move(reports))) {}
 
-RankStarter::~RankStarter() { batch_->stop(); }
+RankStarter::~RankStarter() { queue_->clear(); }
+
+void RankStarter::start(std::vector<RankStart> starts) { queue_->add(std::move(starts)); }
 
 }  // namespace tidelock::launch

@@ -1,6 +1,8 @@
 // Turns ranks' specifications into running processes, which die with this one.
 #pragma once
 
+#include <array>
+#include <functional>
 #include <memory>
 
 #include "launch/machine/rank_spec.hpp"
@@ -12,6 +14,13 @@ struct StartReport {
   Rank rank;
   pid_t child;  // negative if there is none
   int error;
+  std::array<char, 500> text;  // why there is no child, or else the program's name
+};
+
+struct RankStart {
+  Rank rank = 0;
+  std::function<RankSpec()> specify;  // called on another thread; it may wait, and throw
+  Strings settings;                   // to be added to those of the result
 };
 
 // A child borrows this process's memory until its exec, since copying the engine's mappings would
@@ -19,16 +28,18 @@ struct StartReport {
 // the work is done by threads of its own.
 class RankStarter {
  public:
-  // Every rank inherits `inherited`. Throws std::system_error.
-  RankStarter(std::vector<RankSpec> specs, const std::vector<int>& inherited, Fd reports);
+  // Every rank inherits `inherited`. This and start() throw std::system_error.
+  RankStarter(const std::vector<int>& inherited, Fd reports);
   // Starts no more, and does not wait.
   ~RankStarter();
   RankStarter(const RankStarter&) = delete;
   RankStarter& operator=(const RankStarter&) = delete;
 
+  void start(std::vector<RankStart> starts);
+
  private:
-  class Batch;
-  std::shared_ptr<Batch> batch_;
+  class Queue;
+  std::shared_ptr<Queue> queue_;
 };
 
 }  // namespace tidelock::launch

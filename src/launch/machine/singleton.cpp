@@ -43,7 +43,7 @@ class SingletonSupervisor final : public engine::Supervisor {
     const Fd null = open_null();
     for (int fd = 0; fd <= STDERR_FILENO; ++fd) dup2(null.get(), fd);
   }
-  void rank_corrupted(Rank /*rank*/) override { kill(rank_.pid(), SIGKILL); }
+  void kill_rank(Rank /*rank*/) override { kill(rank_.pid(), SIGKILL); }
   void tick() override {
     if (const auto sight = rank_.look(); sight && sight->halt == Halt::kEnded) _exit(0);
   }

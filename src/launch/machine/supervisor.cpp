@@ -10,6 +10,7 @@
 #include "launch/folder/folder_claim.hpp"
 #include "launch/machine/admin_desk.hpp"
 #include "launch/machine/event_recorder.hpp"
+#include "launch/machine/later_ranks.hpp"
 #include "launch/machine/rank_processes.hpp"
 
 namespace tidelock::launch {
@@ -18,14 +19,26 @@ namespace {
 // An agent that does not keep up costs records, and never the engine's memory.
 constexpr std::size_t kMostUnsentBytes = 8 << 20;
 
-// Keeps the engines of stand-ins off each other's processors. Empty if a rank is not bound.
-Processors home_among(const std::vector<RankSpec>& ranks) {
-  Processors all;
-  for (const RankSpec& spec : ranks) {
-    if (spec.processors.empty()) return {};
-    all.insert(all.end(), spec.processors.begin(), spec.processors.end());
+// For each planned slot. An empty one is likely to get a rank like the machine's last.
+std::vector<Processors> slot_processors(const Plan& plan, const MachineParts& parts) {
+  std::vector<Processors> all;
+  all.reserve(plan.hosts[parts.self].planned_slots());
+  for (const RankSpec& spec : parts.ranks) all.push_back(spec.processors);
+  const std::size_t threads = parts.ranks.empty() ? 0 : parts.ranks.back().executable->threads;
+  for (std::uint32_t slot = all.size(); slot < plan.hosts[parts.self].planned_slots(); ++slot) {
+    all.push_back(parts.binding.value().processors_for(SlotId{slot}, threads));
   }
-  return all.size() > ranks.size() || ranks.empty() ? all : ranks.back().processors;
+  return all;
+}
+
+// Keeps the engines of stand-ins off each other's processors. Empty if a rank is not bound.
+Processors home_among(const std::vector<Processors>& slots) {
+  Processors all;
+  for (const Processors& each : slots) {
+    if (each.empty()) return {};
+    all.insert(all.end(), each.begin(), each.end());
+  }
+  return all.size() > slots.size() || slots.empty() ? all : slots.back();
 }
 
 class MachineSupervisor final : public engine::Supervisor {
@@ -33,21 +46,24 @@ class MachineSupervisor final : public engine::Supervisor {
   MachineSupervisor(const Plan& plan, MachineParts& parts)
       : plan_(plan),
         self_(parts.self),
-        first_rank_(parts.ranks.empty() ? 0 : parts.ranks[0].rank),
         lifeline_(parts.lifeline.get()),
         agent_(poller_, std::move(parts.agent),
                {[this](const auto& type, const auto& message) { on_order(type, message); }}),
-        home_(plan.stand_ins ? home_among(parts.ranks) : Processors{}),
-        ranks_(std::move(parts.ranks), {[this](Rank rank, pid_t pid) {
-                                          agent_.send("process", {{"rank", rank}, {"pid", pid}});
-                                        },
-                                        [this](Rank rank, Halt halt, Time lasted) {
-                                          events_.rank_halted(rank, halt, lasted);
-                                        }}),
+        home_(plan.stand_ins ? home_among(slot_processors(plan, parts)) : Processors{}),
+        ranks_(
+            std::move(parts.ranks),
+            {[this](Rank rank, pid_t pid) {
+               agent_.send("process", {{"rank", rank}, {"pid", pid}});
+             },
+             [this](Rank rank, Halt halt, Time lasted) { events_.rank_halted(rank, halt, lasted); },
+             [this](Rank rank, const std::string& why) { events_.rank_not_started(rank, why); }}),
+        later_(std::make_shared<LaterRanks>(
+            LaterRanks{plan, parts.binding.value(), std::move(parts.pipes)})),
         events_(plan, parts.self) {}
 
   void start(engine::Engine& engine) override {
     engine_ = &engine;
+    events_.start(engine.directory());
     desk_.emplace(plan_, self_, engine, poller_, ranks_, agent_);
     engine.poller().watch(poller_.fd(), EPOLLIN, [this](std::uint32_t) {
       if (poller_.wait(0s)) poller_.dispatch();
@@ -68,10 +84,26 @@ class MachineSupervisor final : public engine::Supervisor {
 
   void rank_attached(Rank rank, pid_t pid) override {
     ranks_.attached(rank, pid);
-    if (rank == first_rank_) agent_.send("attached", {{"pid", pid}});
+    if (engine_->directory().slot_of(rank) == SlotId{0}) agent_.send("attached", {{"pid", pid}});
   }
 
-  void rank_corrupted(Rank rank) override { ranks_.signal(rank, SIGKILL); }
+  void start_later_ranks(const std::vector<Rank>& ranks) override {
+    if (ranks.empty()) return;
+    std::vector<RankStart> starts;
+    starts.reserve(ranks.size());
+    for (const Rank rank : ranks) {
+      starts.push_back({rank, specify_later_rank(later_, engine_->directory(), rank)});
+    }
+    agent_.send("more_ranks", {{"count", ranks.size()}});
+    ranks_.start_later(std::move(starts));
+  }
+
+  void cannot_start(Rank rank, const std::string& why) override {
+    events_.rank_not_started(rank, why);
+  }
+  void kill_rank(Rank rank) override { ranks_.kill_rank(rank); }
+  void world_started(WorldId world) override { events_.world_started(world); }
+  void world_ended(WorldId world) override { events_.world_ended(world); }
   void job_failed(const protocol::Verdict& flaw) override {
     agent_.send("flaw", {{"status", flaw.status}, {"reason", flaw.reason}});
   }
@@ -152,13 +184,13 @@ class MachineSupervisor final : public engine::Supervisor {
 
   const Plan& plan_;
   MachineId self_;
-  Rank first_rank_;
   int lifeline_;
   engine::Poller poller_;  // for the channels, which outlive the engine
   engine::Engine* engine_ = nullptr;
   Channel agent_;
   Processors home_;
   RankProcesses ranks_;
+  std::shared_ptr<const LaterRanks> later_;
   EventRecorder events_;
   std::optional<AdminDesk> desk_;
   std::optional<FolderClaim> folder_;
@@ -166,17 +198,21 @@ class MachineSupervisor final : public engine::Supervisor {
 };
 
 std::size_t count_host_processes(const Plan& plan, MachineId self) {
-  const auto shares_host = [&](MachineId machine) { return plan.share_host(machine, self); };
-  std::size_t count = 0;
-  for (MachineId machine = 0; machine < plan.hosts.size(); ++machine) count += shares_host(machine);
-  for (const MachineId machine : plan.machine_of) count += shares_host(machine);
-  return count;
+  std::size_t engines = 0;
+  std::size_t slots = 0;
+  for (MachineId machine = 0; machine < plan.hosts.size(); ++machine) {
+    if (!plan.share_host(machine, self)) continue;
+    ++engines;
+    slots += plan.hosts[machine].planned_slots();
+  }
+  return engines + std::min(slots, plan.machine_of.size());
 }
 
 }  // namespace
 
 std::vector<int> MachineParts::descriptors() const {
-  std::vector<int> all{port.listener.get(), port.datagrams.get(), agent.get(), lifeline.get()};
+  std::vector<int> all{port.listener.get(), port.datagrams.get(), agent.get(), lifeline.get(),
+                       pipes.get()};
   for (const RankSpec& spec : ranks) {
     all.insert(all.end(), {spec.input.get(), spec.output.get(), spec.errors.get()});
   }
@@ -194,9 +230,7 @@ void run_machine(const Plan& plan, MachineParts parts) {
   occupy_descriptors_below(10);  // a script's redirections use those
   dup2(open_null().get(), STDIN_FILENO);
 
-  std::vector<Processors> rank_processors;
-  rank_processors.reserve(parts.ranks.size());
-  for (const RankSpec& spec : parts.ranks) rank_processors.push_back(spec.processors);
+  std::vector<Processors> rank_processors = slot_processors(plan, parts);
   MachineSupervisor supervisor(plan, parts);
   try {
     const Job job = plan.job();

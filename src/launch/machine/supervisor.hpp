@@ -11,7 +11,9 @@ struct MachineParts {
   EnginePort port;
   Fd agent;     // a socket to the parent
   Fd lifeline;  // the reading end of a pipe that only the parent can write
-  std::vector<RankSpec> ranks;
+  Fd pipes;     // see send_pipe()
+  std::optional<Binding> binding;
+  std::vector<RankSpec> ranks;  // of the first world
 
   std::vector<int> descriptors() const;
 };

@@ -11,6 +11,7 @@ struct CommandLine {
   Plan plan;  // those parts that options set directly
   RankOrder order;
   MachineId machines = 0;
+  MachineId spare_machines = 0;
   std::size_t cores_per_rank = 0;  // from PE=N
   std::vector<HostEntry> hosts;
   std::string self;

@@ -57,7 +57,9 @@ Rank count_ranks(CommandLine& request) {
   for (Program& program : request.plan.programs) {
     if (program.ranks == 0) {
       const bool alone = request.plan.programs.size() == 1;
-      program.ranks = alone ? count_slots(request.hosts, request.order) : 1;
+      program.ranks =
+          alone ? count_slots(without_spares(request.hosts, request.spare_machines), request.order)
+                : 1;
     }
     total += program.ranks;
   }
@@ -105,7 +107,8 @@ Host locate(const CommandLine& request, MachineId id, slurm::NodeFinder& nodes) 
   const HostEntry& entry = request.hosts[id];
   const Plan& plan = request.plan;
   Host host{.name = machine_name(entry),
-            .login = entry.user.empty() ? entry.name : entry.user + "@" + entry.name};
+            .login = entry.user.empty() ? entry.name : entry.user + "@" + entry.name,
+            .slots = slots_of(entry, request.order)};
   host.address.port = entry.port != 0 ? entry.port : request.port;
   if (plan.stand_ins) {
     if (request.port != 0) host.address.port += id;
@@ -144,10 +147,26 @@ void merge_aliases(Plan& plan) {
     const std::string where =
         host.slurm.node.empty() ? to_string(host.address.ip) : host.slurm.node;
     const auto [place, is_new] = seen.try_emplace({where, host.address.port}, plan.hosts.size());
-    if (is_new) plan.hosts.push_back(std::move(host));
+    if (is_new) {
+      plan.hosts.push_back(std::move(host));
+    } else {
+      plan.hosts[place->second].slots += host.slots;
+    }
     merged.push_back(place->second);
   }
   for (MachineId& machine : plan.machine_of) machine = merged[machine];
+}
+
+// Only a job with spare machines is expected to use more slots than its first ranks do.
+void settle_slots(Plan& plan, bool has_spares) {
+  std::vector<std::uint32_t> used(plan.hosts.size());
+  for (const MachineId machine : plan.machine_of) ++used[machine];
+  const std::uint32_t fullest = std::ranges::max(used);
+  for (MachineId id = 0; id < used.size(); ++id) {
+    Host& host = plan.hosts[id];
+    host.slots = plan.stand_ins ? fullest : std::max(host.slots, used[id]);
+    if (!has_spares && used[id] > 0) host.extra_slots = host.slots - used[id];
+  }
 }
 
 // Many systems map their own name to a loopback address, which means another host elsewhere.
@@ -251,15 +270,18 @@ Plan make_plan(CommandLine request) {
   const Rank ranks = count_ranks(request);
   if (takes_allocation && request.self.empty()) {
     const char* id = std::getenv(slurm::in_allocation() ? "SLURM_JOB_ID" : "PBS_NODEFILE");
-    request.hosts = claim_slots(id != nullptr ? id : "", request.hosts, request.order, ranks);
+    request.hosts = claim_slots(id != nullptr ? id : "", request.hosts, request.order, ranks,
+                                request.spare_machines > 0);
   }
-  plan.machine_of = place_ranks(request.hosts, request.order, ranks);
+  plan.machine_of =
+      place_ranks(without_spares(request.hosts, request.spare_machines), request.order, ranks);
   request.hosts = DistinctHosts(request.hosts).hosts;
   if (!request.self.empty()) plan.self = find_self(request);
   if (!request.key_file.empty()) require_private(request.key_file);
   plan.key = request.key_file.empty() ? random_key() : read_key_file(request.key_file);
 
-  const MachineId used = std::ranges::max(plan.machine_of) + 1;
+  const MachineId used =
+      request.spare_machines > 0 ? request.hosts.size() : std::ranges::max(plan.machine_of) + 1;
   if (plan.self >= used) {
     throw UserError(formatted("the ranks fit on the first {} hosts, so {} has nothing to run", used,
                               request.self),
@@ -268,6 +290,7 @@ Plan make_plan(CommandLine request) {
   slurm::NodeFinder nodes(allocated);
   for (MachineId id = 0; id < used; ++id) plan.hosts.push_back(locate(request, id, nodes));
   merge_aliases(plan);
+  settle_slots(plan, request.spare_machines > 0);
   make_addresses_meaningful(plan);
   describe_launch(request);
   describe_surroundings(request);

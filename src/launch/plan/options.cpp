@@ -127,6 +127,10 @@ const std::vector<Option> kOptions = {
      [](GivenOption& use) {
        use.request.machines = parse_integer(use.values[0], use.name, 1, 16384);
      }},
+    {"--spare-machines", "K", "leave the last K machines empty, for ranks that are started later",
+     [](GivenOption& use) {
+       use.request.spare_machines = parse_integer(use.values[0], use.name, 0, 16384);
+     }},
     {"-f --hostfile --machinefile", "FILE",
      "read the hosts from FILE (default: the Slurm or PBS allocation, or this host)",
      [](GivenOption& use) {

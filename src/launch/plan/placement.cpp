@@ -7,10 +7,6 @@
 namespace tidelock::launch {
 namespace {
 
-Rank slots_of(const HostEntry& host, const RankOrder& order) {
-  return order.per_host != 0 ? order.per_host : host.slots;
-}
-
 // The host of each slot, in the order in which ranks take them.
 std::vector<MachineId> list_slots(const std::vector<HostEntry>& entries, const RankOrder& order) {
   const DistinctHosts distinct(entries);
@@ -34,6 +30,24 @@ std::vector<MachineId> list_slots(const std::vector<HostEntry>& entries, const R
 }
 
 }  // namespace
+
+Rank slots_of(const HostEntry& host, const RankOrder& order) {
+  return order.per_host != 0 ? order.per_host : host.slots;
+}
+
+std::vector<HostEntry> without_spares(const std::vector<HostEntry>& entries, MachineId spare) {
+  const DistinctHosts distinct(entries);
+  if (spare > 0 && spare >= distinct.hosts.size()) {
+    throw UserError(
+        formatted("--spare-machines {} leaves no machine for the ranks, as the job has {}", spare,
+                  distinct.hosts.size()));
+  }
+  std::vector<HostEntry> kept;
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    if (distinct.host_of_entry[i] + spare < distinct.hosts.size()) kept.push_back(entries[i]);
+  }
+  return kept;
+}
 
 Rank count_slots(const std::vector<HostEntry>& entries, const RankOrder& order) {
   const DistinctHosts distinct(entries);

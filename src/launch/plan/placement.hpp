@@ -11,6 +11,12 @@ struct RankOrder {
   Rank per_host = 0;  // overrides the hosts' slots, if not 0
 };
 
+// A host's own, or as many as `order` gives each.
+Rank slots_of(const HostEntry& host, const RankOrder& order);
+
+// The entries of all but the last `spare` hosts. Throws UserError if that leaves none.
+std::vector<HostEntry> without_spares(const std::vector<HostEntry>& entries, MachineId spare);
+
 // How many ranks to start if the user does not say.
 Rank count_slots(const std::vector<HostEntry>& entries, const RankOrder& order);
 

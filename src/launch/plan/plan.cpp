@@ -47,7 +47,8 @@ Job Plan::job() const {
   Job job{.machine_of = machine_of,
           .expel_after = from_seconds(limits.expel_after_s),
           .hold_limit = from_seconds(limits.hold_limit_s)};
-  for (const Host& host : hosts) job.machines.push_back({host.name, host.address});
+  for (const Host& host : hosts)
+    job.machines.push_back({host.name, host.address, host.slots, host.extra_slots});
   return job;
 }
 

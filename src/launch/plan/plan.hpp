@@ -32,6 +32,10 @@ struct Host {
   Address address;     // port 0 until its agent has picked one
   bool local = false;  // the launcher forks its agent
   SlurmShare slurm;
+  std::uint32_t slots = 0;        // no fewer than its first ranks
+  std::uint32_t extra_slots = 0;  // as in MachineEntry
+
+  std::uint32_t planned_slots() const { return slots - extra_slots; }
 };
 
 struct Program {

@@ -39,7 +39,7 @@ Fd open_claims() {
 
 std::vector<HostEntry> claim_slots(const std::string& allocation_id,
                                    const std::vector<HostEntry>& allocated, const RankOrder& order,
-                                   Rank ranks) {
+                                   Rank ranks, bool keeps_rest) {
   static const Fd file = open_claims();
   if (!file || !set_lock(file, F_OFD_SETLKW, F_WRLCK, kTurnByte)) return allocated;
   std::map<std::string, Rank> seen;
@@ -74,7 +74,7 @@ std::vector<HostEntry> claim_slots(const std::string& allocation_id,
     needed[name] = whole ? seen[name] : needed[name] + 1;
   }
   for (const auto& [name, bytes] : taken) {
-    for (std::size_t i = needed[name]; i < bytes.size(); ++i) {
+    for (std::size_t i = needed[name]; i < bytes.size() && !keeps_rest; ++i) {
       set_lock(file, F_OFD_SETLK, F_UNLCK, bytes[i]);
     }
   }

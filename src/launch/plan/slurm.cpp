@@ -273,25 +273,26 @@ Strings srun_command(const Plan& plan, MachineId machine, const Strings& command
   return words;
 }
 
-Strings rank_settings(const Plan& plan, const Variables& variables, Rank rank, std::size_t place) {
+Strings rank_settings(const Plan& plan, const Variables& variables, Rank rank, Place place) {
+  const std::size_t slot = number_of(place.slot);
   Strings settings{formatted("SLURM_PROCID={}", rank),
-                   formatted("SLURM_LOCALID={}", place),
+                   formatted("SLURM_LOCALID={}", slot),
                    formatted("SLURM_NTASKS={}", plan.machine_of.size()),
                    formatted("SLURM_NPROCS={}", plan.machine_of.size()),
-                   formatted("SLURM_NODEID={}", plan.machine_of[rank]),
+                   formatted("SLURM_NODEID={}", place.machine),
                    formatted("SLURM_NNODES={}", plan.hosts.size())};
   const auto value = [&](const std::string& name) {
     const auto found = variables.find(name);
     return found != variables.end() ? found->second : "";
   };
-  const int component = plan.hosts[plan.machine_of[rank]].slurm.component;
+  const int component = plan.hosts[place.machine].slurm.component;
   const auto count = [&](const std::string& name) {
     return count_in(value(name_in(component, name)));
   };
   const std::size_t per_task = count("SLURM_GPUS_PER_TASK");
   const std::size_t per_gpu = count("SLURM_NTASKS_PER_GPU");
   if (per_task == 0 && per_gpu == 0) return settings;
-  const std::size_t first = per_task > 0 ? place * per_task : place / per_gpu;
+  const std::size_t first = per_task > 0 ? slot * per_task : slot / per_gpu;
   for (const char* name : kGpuVariables) {
     const Strings devices = split(value(name), ",");
     if (devices.empty()) continue;

@@ -40,8 +40,7 @@ Strings srun_command(const Plan& plan, MachineId machine, const Strings& command
 // Whether a NAME=VALUE setting is about the user's tasks, and so is hidden from that srun.
 bool describes_tasks(const std::string& setting);
 
-// What a rank is to see in place of the values that its machine's task has in `variables`. `place`
-// counts the machine's ranks from 0.
-Strings rank_settings(const Plan& plan, const Variables& variables, Rank rank, std::size_t place);
+// What a rank is to see in place of the values that its machine's task has in `variables`.
+Strings rank_settings(const Plan& plan, const Variables& variables, Rank rank, Place place);
 
 }  // namespace tidelock::launch::slurm

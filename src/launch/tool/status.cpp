@@ -58,9 +58,15 @@ void add_answers(Json& status, Json& machine, const std::vector<Json>& answers) 
     status["totals"][name] = status["totals"].value(name, std::uint64_t{0}) + total;
     status["per_second"][name] = status["per_second"].value(name, 0.0) + rate;
   }
-  for (const Json& rank : last.at("ranks"))
+  // Ranks may have been started since the job was described.
+  const auto is_new = [&](Rank rank) { return rank >= status["rank_states"].size(); };
+  for (Json rank : last.at("ranks")) {
+    if (is_new(rank.at("rank"))) continue;
+    if (rank.contains("awaited")) std::erase_if(rank["awaited"].get_ref<Json::array_t&>(), is_new);
     status["rank_states"].at(rank.at("rank").get<Rank>()).update(rank);
+  }
   for (const Rank rank : last.at("ended")) {
+    if (is_new(rank)) continue;
     Json& state = status["rank_states"].at(rank).at("state");
     if (state == "unknown") state = "ended";
   }

@@ -3,7 +3,6 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/replace.hpp>
 
 #include "base/format.hpp"
 #include "launch/system/process.hpp"
@@ -100,6 +99,7 @@ std::string rank_line(const Group& group) {
   if (group.event == "rank_failed") {
     return formatted("{} {}{}", who, group.count > 1 ? "each " : "", group.cause);
   }
+  if (group.event == "rank_joined") return formatted("started {}", who);
   if (group.event == "rank_stopped") {
     return formatted("{} {} been {} for {:.0f} s; see tidelock status", who,
                      group.count > 1 ? "have" : "has", describe_halt(group.cause), group.longest_s);
@@ -107,7 +107,8 @@ std::string rank_line(const Group& group) {
   if (group.event == "rank_resumed")
     return formatted("{} resumed after {:.0f} s", who, group.longest_s);
   const std::string where = "at " + list_ranks(group.targets);
-  const std::string why = boost::replace_all_copy(group.cause, "_", " ");
+  std::string why = group.cause;
+  std::ranges::replace(why, '_', ' ');
   const std::string time = (group.count > 1 ? "up to " : "") + duration(group.longest_s);
   if (group.event == "lock_reclaimed") {
     return formatted("reclaimed {} {} from {} ({}), {} after the last use; {} unacknowledged",
@@ -153,22 +154,23 @@ Strings narrate(const std::vector<Json>& records) {
 }
 
 Strings narrate_losses(const Plan& plan, const Json& outcome) {
-  std::map<Rank, std::string> causes;
+  std::map<Rank, std::pair<MachineId, std::string>> losses;
   for (const Json& entry : outcome.at("lost_machines")) {
     const protocol::MachineState state = entry.at(1);
     const char* cause = state == protocol::MachineState::kCrashed    ? "machine crashed"
                         : state == protocol::MachineState::kExpelled ? "machine was expelled"
                                                                      : "machine was unreachable";
-    for (const Rank rank : plan.ranks_on(entry.at(0))) causes[rank] = cause;
+    for (const Rank rank : entry.at(2)) losses[rank] = {entry.at(0), cause};
   }
   for (const Json& entry : outcome.at("failed_ranks")) {
-    causes[entry.at(0)] = describe_wait_status(entry.at(1));
+    losses[entry.at(0)] = {entry.at(2), describe_wait_status(entry.at(1))};
   }
   std::vector<Group> groups;
-  for (const auto& [rank, cause] : causes) {
+  for (const auto& [rank, loss] : losses) {
+    const auto& [machine, cause] = loss;
     Group& group = group_for(groups, "lost", cause);
     group.ranks.push_back(rank);
-    add_once(group.hosts, plan.hosts[plan.machine_of[rank]].name);
+    add_once(group.hosts, plan.hosts[machine].name);
   }
   Strings lines;
   for (const Group& group : groups) {

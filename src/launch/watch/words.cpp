@@ -38,6 +38,7 @@ std::string name_of_window(ContextId window) { return formatted("{:x}", window);
 std::string list_ranks(std::vector<Rank> ranks, std::size_t most_runs) {
   std::ranges::sort(ranks);
   ranks.erase(std::unique(ranks.begin(), ranks.end()), ranks.end());
+  if (ranks.empty()) return "no ranks";
   if (ranks.size() == 1) return formatted("rank {}", ranks[0]);
   Strings runs;
   std::size_t next = 0;

@@ -37,7 +37,7 @@ void check_plausible(std::int64_t bytes) {
 std::optional<std::uint64_t> take_own(std::uint64_t pages) {
   const wire::Heaps& heaps = channel.page->heaps;
   if (pages > heaps.own_bytes - own_heap_used) return std::nullopt;
-  return heaps.own_start(channel.slot) + std::exchange(own_heap_used, own_heap_used + pages);
+  return channel.mailbox->own_heap + std::exchange(own_heap_used, own_heap_used + pages);
 }
 
 std::optional<std::uint64_t> take_shared(std::uint64_t pages) {

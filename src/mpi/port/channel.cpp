@@ -75,7 +75,7 @@ wire::Attach identify() {
   if (channel.shares_pids) return {getpid()};
   struct flock lock {};
   lock.l_type = F_WRLCK;
-  lock.l_start = static_cast<off_t>(wire::mailbox_start(channel.slot));
+  lock.l_start = static_cast<off_t>(mailbox_start(channel.rank));
   lock.l_len = 1;
   checked(fcntl(channel.arena, F_SETLK, &lock), "locking the mailbox");
   return {};
@@ -100,12 +100,11 @@ void attach() {
   }
   find_own_world();
   channel.slot = slot_of(channel.rank);
-  auto* mailbox =
-      map_for_good<wire::Mailbox>(wire::mailbox_start(channel.slot), sizeof(wire::Mailbox));
+  auto* mailbox = map_for_good<wire::Mailbox>(mailbox_start(channel.rank), sizeof(wire::Mailbox));
   if (mailbox->outbox.published.load() != 0) {
     throw std::runtime_error(formatted("rank {} has already run an MPI program", channel.rank));
   }
-  if (mailbox->closed.load() != 0) {
+  if (mailbox->is_open.load() == 0) {
     throw std::runtime_error(formatted("rank {} has already ended", channel.rank));
   }
   channel.mailbox = mailbox;

@@ -34,6 +34,8 @@ bool is_in_family(Rank rank);
 void follow_rank_table();
 // Its number there, which may be ahead of what this rank has heard, or else zero.
 std::uint32_t written_fate(Rank rank, wire::Fate fate);
+// Its offset in the arena, or 0.
+std::uint64_t mailbox_start(Rank rank);
 
 void wait_for_space(std::size_t bytes);
 // Makes the engine read all that is published now, and not at its next tick.

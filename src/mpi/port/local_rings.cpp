@@ -1,5 +1,7 @@
 #include "mpi/port/local_rings.hpp"
 
+#include <map>
+
 #include "base/invariant.hpp"
 #include "base/prefetch.hpp"
 #include "mpi/port/by_rank.hpp"
@@ -19,7 +21,8 @@ constexpr std::uint32_t kInCell = ~std::uint32_t{0};
 
 // Another rank of this machine, or this one.
 struct Neighbour {
-  explicit Neighbour(Rank id) : rank(id), mailbox_start(wire::mailbox_start(slot_of(rank))) {
+  explicit Neighbour(Rank id) : rank(id), mailbox_start(port::mailbox_start(rank)) {
+    if (mailbox_start == 0) return;
     try {
       mapping = Mapping(channel.arena, mailbox_start, sizeof(Mailbox));
     } catch (const std::system_error&) {
@@ -31,6 +34,7 @@ struct Neighbour {
   Rank rank;
   std::uint64_t mailbox_start;
   Mapping mapping;
+  bool is_listed = false;
 
   // Of the messages to it.
   bool has_claimed = false;
@@ -50,34 +54,66 @@ struct Incoming {
 
 auto& neighbours = *new ByRank<Neighbour>;
 auto& receivers = *new std::vector<Neighbour*>;  // those with a local ring
+auto& latest = *new std::map<SlotId, Rank>;      // of the neighbours, in each slot
+auto& replaced = *new std::vector<Rank>;         // the others, which have therefore ended
 auto& send_pool = *new SendPoolSpace;
 std::array<Incoming, Mailbox::kLocalRings> incoming;
 Neighbour* writing = nullptr;
 std::size_t writing_bytes = 0;
 
-Neighbour& neighbour(Rank rank) { return neighbours.get(rank, rank); }
+[[gnu::noinline]] void list_by_slot(Neighbour& found) {
+  found.is_listed = true;
+  const auto [place, is_first] = latest.try_emplace(slot_of(found.rank), found.rank);
+  if (is_first) return;
+  replaced.push_back(std::min(place->second, found.rank));
+  place->second = std::max(place->second, found.rank);
+}
+
+Neighbour& neighbour(Rank rank) {
+  Neighbour& found = neighbours.get(rank, rank);
+  if (!found.is_listed) [[unlikely]] {
+    list_by_slot(found);
+  }
+  return found;
+}
 
 std::size_t local_rings_claimed() {
   return std::min<std::size_t>(channel.mailbox->local_rings_claimed.load(), Mailbox::kLocalRings);
 }
 
+LocalRing* claim_in(Mailbox& mailbox) {
+  const std::size_t claimed =
+      ranks_so_far() > world_size() ? mailbox.local_rings_claimed.load() : 0;
+  for (std::size_t i = 0; i < std::min(claimed, Mailbox::kLocalRings); ++i) {
+    LocalRing& ring = mailbox.local_rings[i];
+    Rank vacated = LocalRing::kVacated;
+    if (ring.sender.compare_exchange_strong(vacated, channel.rank + 1)) return &ring;
+  }
+  const std::size_t number = mailbox.local_rings_claimed.fetch_add(1);
+  if (number >= Mailbox::kLocalRings) return nullptr;
+  mailbox.local_rings[number].sender.store(channel.rank + 1);
+  return &mailbox.local_rings[number];
+}
+
 void claim(Neighbour& to) {
   to.has_claimed = true;
   if (to.mailbox() == nullptr) return;
-  const std::size_t number = to.mailbox()->local_rings_claimed.fetch_add(1);
-  if (number >= Mailbox::kLocalRings) return;
-  to.local_ring = &to.mailbox()->local_rings[number];
-  to.local_ring->sender.store(channel.rank + 1);
-  receivers.push_back(&to);
+  to.local_ring = claim_in(*to.mailbox());
+  if (to.local_ring != nullptr) receivers.push_back(&to);
 }
 
-void release_taken(Neighbour& to) {
-  if (to.taken == to.sent) return;
-  const std::uint32_t taken = failed(to.rank) ? to.sent : to.local_ring->taken.load();
+void release_up_to(Neighbour& to, std::uint32_t taken) {
   for (; to.taken != taken; ++to.taken) {
     const std::uint32_t place = to.places[to.taken % LocalRing::kCells];
     if (place != kInCell) send_pool.release(place);
   }
+}
+
+// The mailbox of a rank that has ended turns to zeros.
+void release_taken(Neighbour& to) {
+  if (to.taken == to.sent) return;
+  const std::uint32_t taken = failed(to.rank) ? to.sent : to.local_ring->taken.load();
+  release_up_to(to, taken - to.taken > to.sent - to.taken ? to.sent : taken);
 }
 
 void tidy_send_pool() {
@@ -129,6 +165,26 @@ Bytes body_of(const Cell& cell, const Neighbour& sender) {
   return {copy.data(), cell.bytes};
 }
 
+// Gives up what was kept for a neighbour that has ended, unless a message of its is unread.
+bool forget(Rank rank) {
+  for (std::size_t i = 0; i < local_rings_claimed(); ++i) {
+    LocalRing& ring = channel.mailbox->local_rings[i];
+    if (ring.sender.load() != rank + 1) continue;
+    Incoming& in = incoming[i];
+    if (arrived(i, in.taken) != nullptr) return false;
+    for (Cell& cell : ring.cells) cell.number.store(0, std::memory_order_relaxed);
+    ring.taken = in.taken = in.seen = 0;
+    ring.detours = 0;
+    in.sender = nullptr;
+    ring.sender = LocalRing::kVacated;
+  }
+  Neighbour& ended = neighbour(rank);
+  release_up_to(ended, ended.sent);
+  std::erase(receivers, &ended);
+  neighbours.erase(rank);
+  return true;
+}
+
 }  // namespace
 
 std::byte* begin(Rank receiver, std::size_t bytes) {
@@ -173,6 +229,9 @@ bool any_unread() {
 
 // Only what is there at the start, or a quick stream would keep the caller from its own message.
 void deliver(Listener& listener) {
+  if (!replaced.empty()) [[unlikely]] {
+    std::erase_if(replaced, forget);
+  }
   const std::size_t claimed = local_rings_claimed();
   for (std::size_t local_ring = 0; local_ring < claimed; ++local_ring) survey(local_ring);
   for (std::size_t local_ring = 0; local_ring < claimed; ++local_ring) {

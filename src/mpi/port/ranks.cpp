@@ -48,6 +48,7 @@ Rank world_size() { return ranks_in_world; }
 Rank ranks_so_far() { return channel.page->ranks.load(); }
 MachineId machine_of(Rank rank) { return entry_of(rank).place.machine; }
 SlotId slot_of(Rank rank) { return entry_of(rank).place.slot; }
+std::uint64_t mailbox_start(Rank rank) { return entry_of(rank).mailbox; }
 
 bool is_in_family(Rank rank) {
   const WorldId family = entry_of(rank).family;

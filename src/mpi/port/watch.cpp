@@ -39,7 +39,7 @@ wire::Mailbox& mailbox_of(Rank owner) {
   if (owner >= mailboxes.size()) mailboxes.resize(ranks_so_far());
   std::unique_ptr<Mapping>& mailbox = mailboxes[owner];
   if (!mailbox) {
-    mailbox = std::make_unique<Mapping>(channel.arena, wire::mailbox_start(slot_of(owner)),
+    mailbox = std::make_unique<Mapping>(channel.arena, mailbox_start(owner),
                                         offsetof(wire::Mailbox, watched) + wire::kCacheLine,
                                         Mapping::Use::kNeeded);
   }

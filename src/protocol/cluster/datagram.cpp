@@ -22,8 +22,6 @@ void fields(auto& io, Is<Heartbeat> auto& s) {
 void fields(auto& io, Is<WorldId> auto& s) { io(s); }
 void fields(auto& io, Is<MachineId> auto& s) { io(s); }
 void fields(auto& io, Is<SlotRun> auto& s) { io(s.machine, s.first, s.count); }
-void fields(auto& io, Is<WorldStart> auto& s) { io(s.token, s.parent, s.slots); }
-void fields(auto& io, Is<WorldEnd> auto& s) { io(s.world, s.status, s.reason); }
 void fields(auto& io, Is<Admission> auto& s) {
   io(s.token, s.entry.name, s.entry.slots, s.entry.address.port);
   for (auto& byte : s.entry.address.ip.bytes) io(byte);
@@ -31,6 +29,10 @@ void fields(auto& io, Is<Admission> auto& s) {
 void fields(auto& io, Is<WorldChanges> auto& s) {
   io(s.starts, s.ends, s.admissions, s.joins, s.retirements);
 }
+void fields(auto& io, Is<RankRun> auto& s) { io(s.first, s.count); }
+void fields(auto& io, Is<WorldOrder> auto& s) { io(s.asker, s.like, s.commands); }
+void fields(auto& io, Is<WorldStart> auto& s) { io(s.token, s.parent, s.slots, s.size, s.order); }
+void fields(auto& io, Is<WorldEnd> auto& s) { io(s.world, s.status, s.reason, s.is_loss); }
 void fields(auto& io, Is<ViewProposal> auto& s) {
   io(s.view, s.number, s.accepting, s.prior, s.crashed, s.voters, s.value);
   fields(io, s.changes);
@@ -218,6 +220,8 @@ bool is_valid(const NewsItem& item, const Directory& directory) {
       return item.subject < machines;
     case NewsItem::Kind::kRankFailed:
     case NewsItem::Kind::kRank:
+    case NewsItem::Kind::kEvicted:
+    case NewsItem::Kind::kLeft:
       return item.subject < directory.ranks();
     case NewsItem::Kind::kRevoked:
     case NewsItem::Kind::kWorld:
@@ -305,6 +309,8 @@ std::optional<Whole> read(Bytes bytes, const Directory& directory) {
 }
 
 }  // namespace
+
+bool WorldChanges::fits(const WorldStart& start) { return write(start).size() <= 56 * 1024; }
 
 bool WorldChanges::has_start(std::uint64_t token) const {
   return std::ranges::find(starts, token, &WorldStart::token) != starts.end();

@@ -46,6 +46,7 @@ struct WorldEnd {
   WorldId world{};
   std::int32_t status = 0;
   std::string reason;
+  bool is_loss = false;  // its only fault, which the survivors of other worlds may have made good
 };
 
 // A machine that is yet to be added.
@@ -56,7 +57,8 @@ struct Admission {
 
 // What one view changes in the Directory, or what a machine wishes that one would.
 struct WorldChanges {
-  static constexpr std::size_t kMostRuns = 4096;  // of one world, which must fit into a datagram
+  // Whether a datagram can hold it.
+  static bool fits(const WorldStart& start);
 
   std::vector<WorldStart> starts;
   std::vector<WorldEnd> ends;
@@ -108,6 +110,8 @@ struct NewsItem {
     kWorld,       // subject: a world other than the first
     kSlow,        // subject: the machine; detail: a Slowness, which may be none
     kDraining,    // subject: the machine; version: odd while it is
+    kEvicted,     // subject: a rank that its machine is to kill
+    kLeft,        // subject: a rank that has ended without failing, while its world has not
   };
   Kind kind{};
   std::uint32_t subject = 0;

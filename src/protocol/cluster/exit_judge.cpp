@@ -71,6 +71,18 @@ bool ExitJudge::merge(const WorldProgress& other) {
   return progress_ != before;
 }
 
+void ExitJudge::inherit(const WorldProgress& first) {
+  progress_.tolerant |= first.tolerant;
+  progress_.window_handler |= first.window_handler;
+}
+
+void ExitJudge::adopt(const WorldProgress& later) {
+  inherit(later);
+  progress_.noticed |= later.noticed;
+  progress_.any_survivor |= later.any_survivor;
+  progress_.leftovers |= later.leftovers;
+}
+
 void ExitJudge::set_local(const LocalProgress& progress) {
   local_ = progress;
   progress_.initialized |= progress.initialized;
@@ -119,7 +131,7 @@ void ExitJudge::note_ended(const MachineSet& final, const MachineSet& crashed) {
 }
 
 bool ExitJudge::is_failure(const RankEnd& end) const {
-  return progress_.initialized || WIFSIGNALED(end.wait_status);
+  return progress_.initialized || world_.order || WIFSIGNALED(end.wait_status);
 }
 
 std::optional<MachineId> ExitJudge::parent_if_done(const MachineSet& done,

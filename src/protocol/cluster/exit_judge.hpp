@@ -17,6 +17,10 @@ class ExitJudge {
   void grow(std::size_t machines);
   // Returns whether the progress changed.
   bool merge(const WorldProgress& other);
+  // Worlds that ranks asked for are one program with the first. So they start with its handlers,
+  // and their handlers and survivors count for it.
+  void inherit(const WorldProgress& first);
+  void adopt(const WorldProgress& later);
   void set_local(const LocalProgress& progress);
   void note_rank_end(const RankEnd& end);
   void note_late_end(const RankEnd& end);
@@ -25,7 +29,8 @@ class ExitJudge {
   void note_ended(const MachineSet& final, const MachineSet& crashed);
   void note_worlds_abandoned() { progress_.worlds_abandoned = true; }
 
-  // In a program that never calls MPI_Init, a rank that exits has not failed.
+  // In a program that never calls MPI_Init, a rank that exits has not failed, unless another
+  // asked for it.
   bool is_failure(const RankEnd& end) const;
 
   // This machine's parent in a tree of the machines that are not final, once it and all below it
@@ -39,6 +44,9 @@ class ExitJudge {
                       const MachineSet& crashed) const;
   // The verdict once every machine has ended or is final.
   Verdict verdict(const MachineSet& final, const MachineSet& crashed) const;
+  bool makes_losses_good() const {
+    return progress_.tolerant && progress_.any_survivor && progress_.noticed;
+  }
   Verdict exit_verdict() const;
   Verdict cut_off_verdict(const MachineSet& missing) const;
   Verdict expelled_verdict() const;

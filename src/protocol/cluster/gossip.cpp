@@ -116,6 +116,9 @@ WorldId Gossip::family_of(const NewsItem& item) const {
 bool Gossip::is_obsolete(const NewsItem& item) const {
   if (health::Account::takes(item)) return health_.is_superseded(item);
   if (item.kind == NewsItem::Kind::kWorld) return directory_.world(WorldId{item.subject}).has_ended;
+  if (item.kind == NewsItem::Kind::kEvicted || item.kind == NewsItem::Kind::kLeft) {
+    return directory_.world(directory_.world_of(item.subject)).has_ended;
+  }
   return directory_.is_forgotten(family_of(item));
 }
 
@@ -160,8 +163,19 @@ void Gossip::learn_crashes(const MachineSet& crashed, Time now) {
   });
 }
 
+// Votes merge as heartbeats carry them. That is too slow for ranks that wait for a world.
+void Gossip::spread_vote() {
+  const ViewProposal& ballot = *views_.ballot();
+  flood({.ballot = ballot});
+  const MachineId proposer = Views::proposer(ballot);
+  if (!ballot.changes.starts.empty() && proposer != self_ &&
+      std::ranges::count(overlay_.links(), proposer) == 0) {
+    send(proposer, {.ballot = ballot});
+  }
+}
+
 void Gossip::follow_views(Time now) {
-  if (views_.view() == followed_view_) return flood({.ballot = views_.ballot()});
+  if (views_.view() == followed_view_) return spread_vote();
   followed_view_ = views_.view();
   const View entered = view();
   flood({.view = entered});  // on the old links, which may lead to the machines that it removes

@@ -85,6 +85,7 @@ class Gossip {
   void receive_from_parted(MachineId from, const Datagram& datagram, Time now);
   void receive_news(MachineId from, const NewsBatch& batch, Time now);
   void learn_crashes(const MachineSet& crashed, Time now);
+  void spread_vote();
   void follow_views(Time now);
   void follow_machine_changes(const WorldChanges& changes, Time now);
   void follow_removals(Time now);

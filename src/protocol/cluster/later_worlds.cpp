@@ -4,9 +4,8 @@
 
 namespace tidelock::protocol::cluster {
 
-LaterWorlds::LaterWorlds(Directory& directory, MachineId self, Gossip& gossip,
-                         const WorldProgress& first, Membership::Host& host,
-                         std::deque<std::function<void()>>& calls)
+LaterWorlds::LaterWorlds(Directory& directory, MachineId self, Gossip& gossip, ExitJudge& first,
+                         Membership::Host& host, std::deque<std::function<void()>>& calls)
     : directory_(directory),
       self_(self),
       gossip_(gossip),
@@ -31,6 +30,17 @@ bool LaterWorlds::has_ranks_running_here() const {
   });
 }
 
+bool LaterWorlds::any_at_work() const {
+  return std::ranges::any_of(running_, [this](const auto& each) {
+    const ExitJudge& judge = each.second.watch.judge;
+    return !judge.has_ranks().is_subset_of(judge.progress().finalized | roster_.final());
+  });
+}
+
+Verdict LaterWorlds::verdict() const {
+  return first_flaw_.status != 0 || first_.makes_losses_good() ? first_flaw_ : first_loss_;
+}
+
 // A machine that has resigned will see no view end them.
 bool LaterWorlds::keep_job_going() const {
   if (roster_.has_resigned()) return has_ranks_running_here();
@@ -45,7 +55,7 @@ LaterWorlds::World* LaterWorlds::change(WorldId id) {
 }
 
 bool LaterWorlds::can_start(const WorldStart& start) const {
-  if (!directory_.can_add(start) || start.slots.size() > WorldChanges::kMostRuns) return false;
+  if (!directory_.can_add(start) || !WorldChanges::fits(start)) return false;
   std::set<Place> seen;
   bool are_free = !roster_.has_resigned() && !gossip_.is_expelled();
   for_each_place(start, [&](Place each) { are_free &= is_free(each) && seen.insert(each).second; });
@@ -55,19 +65,70 @@ bool LaterWorlds::can_start(const WorldStart& start) const {
 // The job ends once every machine has reported its end in every world. So a machine reports none
 // while it asks for a world, and asks for none once it has reported all.
 bool LaterWorlds::may_ask() const {
-  return !first_.ended[self_] || std::ranges::any_of(running_, [this](const auto& each) {
+  return !first_.progress().ended[self_] || std::ranges::any_of(running_, [this](const auto& each) {
     return each.second.is_here && !each.second.watch.judge.progress().ended[self_];
   });
 }
 
 void LaterWorlds::ask_for(const WorldStart& start) {
   if (gossip_.wishes().has_start(start.token)) return;
-  if (tokens_.contains(start.token) || !may_ask() || !can_start(start)) {
-    calls_.emplace_back([this, token = start.token] { host_.world_refused(token); });
-    return;
-  }
+  if (tokens_.contains(start.token) || !may_ask() || !can_start(start)) return refuse(start.token);
   gossip_.wishes().starts.push_back(start);
   wishes_changed_ = true;
+}
+
+void LaterWorlds::refuse(std::uint64_t token) {
+  calls_.emplace_back([this, token] { host_.world_refused(token); });
+}
+
+// One that would not fit even if every other rank ended need not wait.
+void LaterWorlds::request(const WorldRequest& request, Time now) {
+  std::uint64_t slots = 0;
+  for_each_machine(~roster_.final(), [&](MachineId id) { slots += directory_.machine(id).slots; });
+  const WorldStart& start = request.start;
+  if (start.size == 0 || start.size >= slots || tokens_.contains(start.token)) {
+    return refuse(start.token);
+  }
+  requests_.push_back({request, now + timing::kSlotWait});
+  requests_due_ = true;
+}
+
+// By machine.
+std::vector<Room> LaterWorlds::rooms() const {
+  std::vector<Room> rooms(directory_.machines());
+  for_each_machine(roster_.live(), [&](MachineId id) {
+    for (std::uint32_t slot = 0; slot < directory_.machine(id).slots; ++slot) {
+      if (is_free({id, SlotId{slot}})) add_place(rooms[id].runs, {id, SlotId{slot}});
+    }
+  });
+  return rooms;
+}
+
+// Each view ends a request's wish, and then it chooses among the slots that are left.
+void LaterWorlds::serve_requests(Time now) {
+  if (requests_.empty()) return;
+  std::vector<Room> free = rooms();
+  std::erase_if(requests_, [&](const Request& request) {
+    const std::uint64_t token = request.start.token;
+    if (tokens_.contains(token)) return true;
+    if (gossip_.wishes().has_start(token)) return false;
+    for (MachineId id = 0; id < free.size(); ++id) free[id].has_group = request.group.contains(id);
+    WorldStart start = request.start;
+    const bool is_wanted = called_off_.erase(token) == 0;
+    if (is_wanted) start.slots = choose_slots(free, start.size, token);
+    if (is_wanted && start.slots.empty() && now < request.until) return false;
+    ask_for(start);
+    return !gossip_.wishes().has_start(token);
+  });
+}
+
+void LaterWorlds::call_off(std::uint64_t token) {
+  const auto found = tokens_.find(token);
+  if (found == tokens_.end()) {
+    called_off_.insert(token);
+  } else if (World* world = change(found->second)) {
+    world->called_off = true;
+  }
 }
 
 void LaterWorlds::set_progress(const LocalProgress& progress) {
@@ -91,12 +152,20 @@ void LaterWorlds::abort(WorldId id, const Verdict& verdict, Time now) {
   World* world = change(id);
   if (world == nullptr || world->abort) return;
   const Verdict cause = world->watch.judge.first_cause(verdict, roster_.final(), roster_.crashed());
-  world->abort = {.clock_ns = gossip_.detector().shared_clock(now).count(),
-                  .origin = self_,
-                  .aborted = true,
-                  .status = cause.status,
-                  .reason = cause.reason.substr(0, VerdictNotice::kLongestReason)};
-  world->must_report = true;
+  if (directory_.world(id).order) {
+    job_abort_ = cause;
+  } else {
+    note_abort(*world, cause, now);
+  }
+}
+
+void LaterWorlds::note_abort(World& world, const Verdict& verdict, Time now) {
+  world.abort = {.clock_ns = gossip_.detector().shared_clock(now).count(),
+                 .origin = self_,
+                 .aborted = true,
+                 .status = verdict.status,
+                 .reason = verdict.reason.substr(0, VerdictNotice::kLongestReason)};
+  world.must_report = true;
 }
 
 // Every machine must come to the same directory. So nothing here may depend on what only some know,
@@ -111,16 +180,25 @@ void LaterWorlds::enter(const View& view) {
 
 void LaterWorlds::start(const WorldStart& start, std::set<Place>& taken) {
   if (tokens_.contains(start.token) || !directory_.can_add(start)) return;
-  bool is_first_there = true;
-  for_each_place(start, [&](Place place) { is_first_there &= !taken.contains(place); });
-  if (!is_first_there) return;
-  for_each_place(start, [&](Place place) { taken.insert(place); });
-  tokens_.insert(start.token);
-  const WorldId id = directory_.add_world(start);
+  WorldStart granted = start;
+  granted.slots.clear();
+  Rank size = 0;
+  bool has_rival = false;
+  for_each_place(start, [&](Place place) {
+    has_rival |= taken.contains(place);
+    if (taken.contains(place) || (size > 0 && size == start.size)) return;
+    add_place(granted.slots, place);
+    ++size;
+  });
+  if (start.size == 0 ? has_rival : size < start.size) return;
+  for_each_place(granted, [&](Place place) { taken.insert(place); });
+  const WorldId id = directory_.add_world(granted);
+  tokens_.emplace(start.token, id);
   const WorldEntry& entry = directory_.world(id);
   for (Rank rank = entry.first; rank < entry.end; ++rank) slots_.give_to(rank);
   const bool is_here = running_.try_emplace(id, directory_, id, self_).first->second.is_here;
   changed_.insert(id);
+  if (called_off_.erase(start.token) > 0) call_off(start.token);
   calls_.emplace_back([this, id, missed = is_here ? gossip_.news_of(entry.family) : EarlierNews{}] {
     host_.world_added(id, missed);
   });
@@ -131,6 +209,8 @@ void LaterWorlds::end(const WorldEnd& end) {
   directory_.end_world(end.world);
   const WorldEntry& entry = directory_.world(end.world);
   for (Rank rank = entry.first; rank < entry.end; ++rank) slots_.take_from(rank);
+  Verdict& kept = end.is_loss ? first_loss_ : first_flaw_;
+  if (entry.order && kept.status == 0) kept = {end.status, end.reason};
   calls_.emplace_back([this, end] { host_.world_ended(end.world, {end.status, end.reason}); });
 }
 
@@ -138,13 +218,15 @@ void LaterWorlds::end(const WorldEnd& end) {
 void LaterWorlds::review_wishes() {
   WorldChanges& wishes = gossip_.wishes();
   const std::size_t settled = std::erase_if(wishes.starts, [this](const WorldStart& start) {
-    if (tokens_.contains(start.token)) return true;
+    const auto is_its = [&](const Request& each) { return each.start.token == start.token; };
+    if (tokens_.contains(start.token) || std::ranges::any_of(requests_, is_its)) return true;
     if (can_start(start)) return false;
-    calls_.emplace_back([this, token = start.token] { host_.world_refused(token); });
+    refuse(start.token);
     return true;
   });
   std::erase_if(wishes.ends, [this](const WorldEnd& end) { return !running_.contains(end.world); });
   if (settled > 0) machine_changed();
+  requests_due_ = true;
   wishes_changed_ = !wishes.empty();
 }
 
@@ -158,8 +240,16 @@ void LaterWorlds::machine_changed() {
   for (const auto& [id, world] : running_) changed_.insert(id);
 }
 
+void LaterWorlds::rank_left(Rank rank) {
+  slots_.take_from(rank);
+  requests_due_ = true;
+  for (const Request& request : requests_) {
+    if (request.start.order && request.start.order->asker == rank) call_off(request.start.token);
+  }
+}
+
 void LaterWorlds::rank_failed(const RankEnd& end) {
-  slots_.take_from(end.rank);
+  rank_left(end.rank);
   if (World* world = change(directory_.world_of(end.rank))) world->watch.rank_failed(end);
 }
 
@@ -175,8 +265,10 @@ void LaterWorlds::hear(WorldId id, const WorldReport& report) {
 
 // News may come later than the heartbeats which show that it was sent, so the grace is given again.
 void LaterWorlds::tick(Time now) {
+  requests_due_ = true;
   for (auto& [id, world] : running_) {
     if (!world.is_here || world.abort || world.watch.all_finalized()) continue;
+    if (directory_.world(id).order) world.watch.judge.inherit(first_.progress());
     const std::optional<Verdict> loss = world.watch.overdue_loss(gossip_, now);
     world.overdue_since = loss ? std::optional(world.overdue_since.value_or(now)) : std::nullopt;
     if (loss && now - *world.overdue_since >= timing::kHandlerGrace) abort(id, *loss, now);
@@ -188,7 +280,8 @@ bool LaterWorlds::advance(Time now) {
   are_abandoned_ |= is_out && (!running_.empty() || !gossip_.wishes().starts.empty());
   if (is_out && !gossip_.wishes().starts.empty()) review_wishes();
   const bool moves = !changed_.empty();
-  while (!changed_.empty() || wishes_changed_) {
+  while (!changed_.empty() || wishes_changed_ || requests_due_) {
+    if (std::exchange(requests_due_, false)) serve_requests(now);
     for (const WorldId id : std::exchange(changed_, {})) {
       if (const auto found = running_.find(id); found != running_.end()) {
         follow(id, found->second, now);
@@ -200,17 +293,36 @@ bool LaterWorlds::advance(Time now) {
 }
 
 void LaterWorlds::follow(WorldId id, World& world, Time now) {
+  ExitJudge& judge = world.watch.judge;
+  const bool is_ordered = directory_.world(id).order.has_value();
+  if (is_ordered) {
+    judge.inherit(first_.progress());
+    first_.adopt(judge.progress());
+  }
+  if (world.called_off && !world.abort) note_abort(world, {}, now);
   if (world.is_here) follow_own_ranks(id, world, now);
+  report(id, world, now);
   if (world.watch.missing(roster_).any() || std::exchange(world.end_wished, true)) return;
-  const Verdict verdict = world.abort
-                              ? Verdict{world.abort->status, world.abort->reason}
-                              : world.watch.judge.verdict(roster_.final(), roster_.crashed());
-  gossip_.wish_end({id, verdict.status, verdict.reason.substr(0, VerdictNotice::kLongestReason)},
+  Verdict verdict;
+  if (world.abort) {
+    verdict = {world.abort->status, world.abort->reason};
+  } else if (!is_ordered || judge.progress().initialized) {
+    verdict = judge.verdict(roster_.final(), roster_.crashed());
+  }
+  gossip_.wish_end({id, verdict.status, verdict.reason.substr(0, VerdictNotice::kLongestReason),
+                    judge.progress().exit_code == 0},
                    now);
   wishes_changed_ = true;
 }
 
 // Each report holds all that its machine knows, so an end is never heard without its cause.
+void LaterWorlds::report(WorldId id, World& world, Time now) {
+  if (!std::exchange(world.must_report, false)) return;
+  const WorldReport report{world.watch.judge.progress(), world.abort};
+  gossip_.learn(
+      {.kind = NewsItem::Kind::kWorld, .subject = number_of(id), .report = encode(report)}, now);
+}
+
 void LaterWorlds::follow_own_ranks(WorldId id, World& world, Time now) {
   ExitJudge& judge = world.watch.judge;
   world.watch.follow(gossip_, now);
@@ -220,11 +332,7 @@ void LaterWorlds::follow_own_ranks(WorldId id, World& world, Time now) {
     judge.note_ended(roster_.final(), roster_.crashed());
     world.must_report = true;
   }
-  if (std::exchange(world.must_report, false)) {
-    const WorldReport report{judge.progress(), world.abort};
-    gossip_.learn(
-        {.kind = NewsItem::Kind::kWorld, .subject = number_of(id), .report = encode(report)}, now);
-  }
+  report(id, world, now);
   world.watch.announce_failures(gossip_, now);
   if (world.abort && !std::exchange(world.told_to_dismiss, true)) {
     calls_.emplace_back([this, id] { host_.dismiss_world(id); });

@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/cluster/slot_choice.hpp"
 #include "protocol/cluster/slots.hpp"
 #include "protocol/cluster/world_watch.hpp"
 
@@ -17,19 +18,26 @@ namespace tidelock::protocol::cluster {
 class LaterWorlds {
  public:
   // The host is not called at once. Each call is added to `calls`.
-  LaterWorlds(Directory& directory, MachineId self, Gossip& gossip, const WorldProgress& first,
+  LaterWorlds(Directory& directory, MachineId self, Gossip& gossip, ExitJudge& first,
               Membership::Host& host, std::deque<std::function<void()>>& calls);
 
   bool is_free(Place place) const;
   bool has_window_handler() const;
   bool has_ranks_running_here() const;
+  // Whether one has a rank that has neither finalized nor failed.
+  bool any_at_work() const;
   // Whether the job must go on for their sake.
   bool keep_job_going() const;
   // This machine resigned while one was running, or while it asked for one.
   bool are_abandoned() const { return are_abandoned_; }
+  // What the worlds that ranks asked for mean for the job: at its end, and at once.
+  Verdict verdict() const;
+  std::optional<Verdict> take_job_abort() { return std::exchange(job_abort_, std::nullopt); }
 
   // From this machine and its ranks.
   void ask_for(const WorldStart& start);
+  void request(const WorldRequest& request, Time now);
+  void call_off(std::uint64_t token);
   void set_progress(const LocalProgress& progress);
   void own_rank_failed(const RankEnd& end);
   void note_late_end(const RankEnd& end);
@@ -40,6 +48,7 @@ class LaterWorlds {
   void grow(std::size_t machines);
   void machine_changed();
   void rank_failed(const RankEnd& end);  // of any world
+  void rank_left(Rank rank);
   void hear(WorldId id, const WorldReport& report);
 
   void tick(Time now);
@@ -55,10 +64,15 @@ class LaterWorlds {
     const bool is_here;
     std::optional<VerdictNotice> abort;  // the earliest
     std::optional<Time> overdue_since;   // of a fatal loss
+    bool called_off = false;             // by this machine
     bool must_report = false;
     bool told_finalized = false;
     bool told_to_dismiss = false;
     bool end_wished = false;
+  };
+
+  struct Request : WorldRequest {
+    Time until;
   };
 
   // Null if it has ended, or is the first. Otherwise advance() will look at it.
@@ -68,19 +82,30 @@ class LaterWorlds {
   void start(const WorldStart& start, std::set<Place>& taken);
   void end(const WorldEnd& end);
   void review_wishes();
+  void refuse(std::uint64_t token);
+  std::vector<Room> rooms() const;
+  void serve_requests(Time now);
+  void note_abort(World& world, const Verdict& verdict, Time now);
   void follow(WorldId id, World& world, Time now);
+  void report(WorldId id, World& world, Time now);
   void follow_own_ranks(WorldId id, World& world, Time now);
 
   Directory& directory_;
   const MachineId self_;
   Gossip& gossip_;
   const Roster& roster_;
-  const WorldProgress& first_;
+  ExitJudge& first_;
   Membership::Host& host_;
   std::deque<std::function<void()>>& calls_;
 
   Slots slots_;
-  std::set<std::uint64_t> tokens_{0};  // that have had their world
+  std::map<std::uint64_t, WorldId> tokens_{{0, kFirstWorld}};  // that have had their world
+  std::set<std::uint64_t> called_off_;                         // and have not
+  std::vector<Request> requests_;
+  bool requests_due_ = false;
+  std::optional<Verdict> job_abort_;
+  Verdict first_flaw_;
+  Verdict first_loss_;
   std::map<WorldId, World> running_;
   std::set<WorldId> changed_;
   bool wishes_changed_ = false;

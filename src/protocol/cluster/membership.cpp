@@ -22,7 +22,7 @@ struct Membership::Parts {
                 .add_machine = [this](const Admission& admission) { add_machine(admission); },
                 .progress = first.judge.progress()},
                now),
-        later(directory, self, gossip, first.judge.progress(), host, calls),
+        later(directory, self, gossip, first.judge, host, calls),
         termination(self, first, later, gossip) {}
 
   void machine_changed(MachineId machine, MachineState state) {
@@ -82,6 +82,13 @@ struct Membership::Parts {
       if (report) later.hear(WorldId{item.subject}, *report);
       return;
     }
+    if (item.kind == NewsItem::Kind::kLeft) return later.rank_left(item.subject);
+    if (item.kind == NewsItem::Kind::kEvicted) {
+      if (directory.is_on(item.subject, self)) {
+        calls.emplace_back([=, this] { host.rank_evicted(item.subject); });
+      }
+      return;
+    }
     if (item.kind == NewsItem::Kind::kRevoked) {
       calls.emplace_back([=, this] { host.context_revoked(WorldId{item.subject}, item.detail); });
       return;
@@ -104,6 +111,7 @@ struct Membership::Parts {
     review_admissions();
     const bool is_ending = !termination.is_running() && !gossip.is_expelled();
     if (!is_ending && later.advance(now)) termination.later_worlds_changed();
+    if (const auto abort = later.take_job_abort()) termination.abort(*abort, now);
     termination.advance(now);
     if (termination.is_watching()) gossip.flush_news();
     if (termination.all_finalized() && !std::exchange(told_finalized, true)) {
@@ -206,6 +214,10 @@ bool Membership::is_patient() const {
 
 bool Membership::is_free(Place place) const { return parts_->later.is_free(place); }
 
+bool Membership::has_later_work() const {
+  return parts_->later.keep_job_going() && parts_->later.any_at_work();
+}
+
 std::size_t Membership::news_kept() const { return parts_->gossip.news_kept(); }
 
 bool Membership::lacks_gossip(MachineId machine, Time now) const {
@@ -277,6 +289,22 @@ void Membership::announce_late_end(const RankEnd& end) {
                              : parts_->later.note_late_end(end);
 }
 
+void Membership::announce_left(Rank rank, Time now) {
+  const bool any_at_work = !parts_->first.all_finalized() || parts_->later.any_at_work();
+  if (parts_->termination.is_running() && any_at_work) {
+    parts_->gossip.learn({NewsItem::Kind::kLeft, rank}, now);
+  }
+  parts_->settle(now);
+}
+
+void Membership::announce_eviction(Rank rank, Time now) {
+  if (parts_->termination.is_running()) {
+    parts_->gossip.learn({NewsItem::Kind::kEvicted, rank}, now);
+    parts_->gossip.send_all_news();
+  }
+  parts_->settle(now);
+}
+
 void Membership::announce_revoked(WorldId family, ContextId context, Time now) {
   if (parts_->termination.is_running())
     parts_->gossip.learn({NewsItem::Kind::kRevoked, number_of(family), context}, now);
@@ -340,6 +368,16 @@ void Membership::ask_to_join(Time now) {
 }
 
 void Membership::set_retiring(bool retiring, Time /*now*/) { parts_->is_retiring = retiring; }
+
+void Membership::request_world(const WorldRequest& request, Time now) {
+  parts_->later.request(request, now);
+  parts_->settle(now);
+}
+
+void Membership::call_off_world(std::uint64_t token, Time now) {
+  parts_->later.call_off(token);
+  parts_->settle(now);
+}
 
 void Membership::announce_progress(const LocalProgress& progress, Time now) {
   progress.world == kFirstWorld ? parts_->termination.set_progress(progress)

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -74,6 +75,12 @@ struct Welcome {
   std::vector<std::vector<std::byte>> parts;
 };
 
+// A world for which slots are yet to be chosen.
+struct WorldRequest {
+  WorldStart start;
+  std::set<MachineId> group;  // the machines of the living ranks that it will work with
+};
+
 class Membership {
  public:
   class Host {
@@ -104,10 +111,12 @@ class Membership {
     // Comes before those two, for their view. Links must carry it ahead of whatever names them.
     // `machines` is how many there were before it.
     virtual void amendment_made(Bytes /*amendment*/, std::size_t /*machines*/) {}
-    // Answers start_world().
+    // Answers start_world() and request_world().
     virtual void world_refused(std::uint64_t /*token*/) {}
     // A later world was aborted, so its ranks here must be ended. Called at most once for each.
     virtual void dismiss_world(WorldId /*world*/) {}
+    // One of this machine's ranks is to be killed. It may have ended already.
+    virtual void rank_evicted(Rank /*rank*/) {}
 
     // Comes before the directory has that many. It may not call back.
     virtual void make_room_for_machines(std::size_t /*total*/) {}
@@ -137,6 +146,8 @@ class Membership {
   // No rank is known to have set an error handler on a window, so an error there ends the job.
   bool is_patient() const;
   bool is_free(Place place) const;
+  // A later world may yet do something that the job would wait for.
+  bool has_later_work() const;
   std::size_t news_kept() const;
   // No heartbeat has lately brought word of that machine, so news may not reach it.
   bool lacks_gossip(MachineId machine, Time now) const;
@@ -164,6 +175,10 @@ class Membership {
   void announce_rank_failed(const RankEnd& end, Time now);
   // The rank had left MPI_Finalize, so no other needs to know; but a signal may still fail the job.
   void announce_late_end(const RankEnd& end);
+  // Frees the slot of such a rank, if anybody may want it before its world ends.
+  void announce_left(Rank rank, Time now);
+  // The news is sent before this returns.
+  void announce_eviction(Rank rank, Time now);
   void announce_revoked(WorldId family, ContextId context, Time now);
   // The same, but the news is sent before this returns, even within a burst.
   void announce_revoked_now(WorldId family, ContextId context, Time now);
@@ -177,6 +192,11 @@ class Membership {
   // a world with its token is added, or world_refused() is called. That is final, unless this
   // machine is out of the job or without a majority, or another asks with the same token.
   void start_world(const WorldStart& start, Time now);
+  // The same, but this chooses the slots, and chooses again for as long as rivals take them. It is
+  // refused once there have been too few for timing::kSlotWait.
+  void request_world(const WorldRequest& request, Time now);
+  // Ends the token's world, now or when it starts, with a status of 0.
+  void call_off_world(std::uint64_t token, Time now);
 
   // Asks for a machine to be added. Unless the job ends first, that happens or is refused. A
   // refusal for want of a majority is not final. If no welcome can be delivered, call

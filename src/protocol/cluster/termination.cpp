@@ -156,7 +156,8 @@ void Termination::follow_progress(Time now) {
     missing = ~(roster_.live() | final);
   }
   if (missing.none() && roster_.live().find_first() == self_) {
-    end_job(judge_.verdict(final, roster_.crashed()), false, now);
+    const Verdict first = judge_.verdict(final, roster_.crashed());
+    end_job(first.status != 0 ? first : later_.verdict(), false, now);
   } else if (missing.none() || !missing.is_subset_of(roster_.cut_off())) {
     exit_.reset();  // its side has heard more, and may yet bring a verdict
   } else if (!exit_) {

@@ -1,5 +1,5 @@
-// How a job ends on one machine: finalizing, a verdict, and then a farewell or a lone exit. The
-// verdict is the first world's, and unless that is aborted the job waits for the later ones.
+// How a job ends on one machine: finalizing, a verdict, and then a farewell or a lone exit. Unless
+// it is aborted it waits for all its worlds, and judges the first and those that ranks asked for.
 #pragma once
 
 #include <deque>

@@ -28,6 +28,9 @@ class Views {
   bool receive(const View& view);  // ignores one that follows an amendment which it has missed
   bool tick(const Opinion& opinion, Time now);
 
+  static MachineId proposer(const ViewProposal& ballot) {
+    return static_cast<MachineId>(ballot.number);
+  }
   bool is_quorum(const MachineSet& voters, const MachineSet& crashed) const;
   Time patience() const { return patience_; }
   std::uint32_t view() const { return view_; }
@@ -41,9 +44,6 @@ class Views {
   WorldChanges wishes;
 
  private:
-  static MachineId proposer(const ViewProposal& ballot) {
-    return static_cast<MachineId>(ballot.number);
-  }
   void vote(ViewProposal ballot, const MachineSet& suspects, Time now);
   void merge(std::uint64_t prior, const MachineSet& value, const WorldChanges& changes);
   bool advance(Time now);

@@ -18,19 +18,19 @@ std::uint32_t Links::most_per_peer(const Directory& directory) {
   const std::size_t machines = directory.start().machines.size();  // so it never changes
   std::size_t slots = 0;
   for (MachineId id = 0; id < machines; ++id)
-    slots = std::max<std::size_t>(slots, directory.machine(id).slots);
+    slots = std::max<std::size_t>(slots, directory.machine(id).planned_slots());
   const std::size_t most = std::min({slots, kMostLinksPerPeer, kMostLinks / machines});
   return static_cast<std::uint32_t>(std::max<std::size_t>(most, 1));
 }
 
 void Links::add_ranks(std::size_t total) {
   const Directory& directory = context_.directory;
-  const std::size_t slots = directory.machine(context_.self).slots;
+  const std::size_t slots = directory.machine(context_.self).planned_slots();
   index_of_.grow_to(total, [&](Rank rank, std::atomic<std::uint8_t>& link_index) {
     if (!context_.is_local(rank)) return;
     // In blocks, as slots are bound to cores.
-    link_index =
-        static_cast<std::uint8_t>(number_of(directory.slot_of(rank)) * own_per_peer_ / slots);
+    link_index = static_cast<std::uint8_t>(number_of(directory.slot_of(rank)) % slots *
+                                           own_per_peer_ / slots);
   });
 }
 

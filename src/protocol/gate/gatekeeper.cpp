@@ -10,7 +10,7 @@ using wire::Gate;
 using wire::Seat;
 
 Gatekeeper::Gatekeeper(std::unique_ptr<GateSite> site)
-    : site_(std::move(site)), gate_(site_->gate()), ranks_(site_->ranks()) {
+    : site_(std::move(site)), gate_(site_->gate()), seats_(site_->address().seats) {
   shut();
   finished();
   gate_.token.store(site_->address().token);
@@ -21,7 +21,7 @@ Gatekeeper::~Gatekeeper() {
   shut();
   gate_.token.store(0);
   meet_newcomers([](std::size_t, const wire::Lock&, Sight) {});
-  for (std::size_t first = 0; first < ranks_.size(); first += 64) {
+  for (std::size_t first = 0; first < seats_; first += 64) {
     for (std::uint64_t bits = gate_.present[first / 64].load(); bits != 0; bits &= bits - 1) {
       vacate(first + std::countr_zero(bits));
     }
@@ -31,8 +31,8 @@ Gatekeeper::~Gatekeeper() {
 }
 
 std::size_t Gatekeeper::seat_of(Rank rank) const {
-  const auto found = std::ranges::lower_bound(ranks_, rank);
-  return found != ranks_.end() && *found == rank ? found - ranks_.begin() : kNobody;
+  const std::size_t seat = site_->seat_of(rank);
+  return seat < seats_ && rank_at(seat) == rank ? seat : kNobody;
 }
 
 bool Gatekeeper::is_used_by(std::size_t seat) const {
@@ -42,7 +42,7 @@ bool Gatekeeper::is_used_by(std::size_t seat) const {
 
 std::size_t Gatekeeper::occupant() const {
   const std::size_t seat = Gate::Occupant::in(found_)-1;
-  return seat < ranks_.size() ? seat : kNobody;
+  return seat < seats_ ? seat : kNobody;
 }
 
 void Gatekeeper::shut(std::size_t dead) {
@@ -108,7 +108,8 @@ Gatekeeper::Sight Gatekeeper::sight_of(std::size_t seat, std::uint64_t state) co
 }
 
 std::optional<wire::Lock> Gatekeeper::get_to_know(std::size_t seat, Sight& sight) {
-  if (seat >= ranks_.size() || (seat == occupant() && (found_ & Gate::kAdmitting) != 0)) return {};
+  if (seat >= seats_ || (seat == occupant() && (found_ & Gate::kAdmitting) != 0)) return {};
+  if (rank_at(seat) == kMostRanks) return {};
   Seat& place = gate_.seats[seat];
   std::uint64_t state = place.state.load();
   do {

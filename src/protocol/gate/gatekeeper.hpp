@@ -17,8 +17,10 @@ class GateSite {
   // It may have served another target before.
   virtual wire::Gate& gate() = 0;
   virtual wire::GateAddress address() const = 0;
-  // By seat, in ascending order.
-  virtual std::span<const Rank> ranks() const = 0;
+  // A seat passes on with its slot. Until it has had a rank, this gives kMostRanks.
+  virtual Rank rank_at(std::size_t seat) const = 0;
+  // If the rank has none, this may give any number.
+  virtual std::size_t seat_of(Rank rank) const = 0;
   virtual const wire::Stage& stage(std::size_t seat) const = 0;
 
   // Gives a running occupant the time to end its step.
@@ -58,7 +60,7 @@ class Gatekeeper {
   ~Gatekeeper();
 
   wire::GateAddress address() const { return site_->address(); }
-  Rank rank_at(std::size_t seat) const { return ranks_[seat]; }
+  Rank rank_at(std::size_t seat) const { return site_->rank_at(seat); }
   std::size_t seat_of(Rank rank) const;
   bool is_used_by(std::size_t seat) const;
 
@@ -94,14 +96,14 @@ class Gatekeeper {
 
   const std::unique_ptr<GateSite> site_;
   wire::Gate& gate_;
-  const std::span<const Rank> ranks_;
+  const std::size_t seats_;
   std::uint64_t found_ = 0;  // the word, when the gate was shut
   std::size_t dead_ = kNobody;
 };
 
 template <class Take>
 void Gatekeeper::meet_newcomers(Take take) {
-  for (std::size_t first = 0; first < ranks_.size(); first += 64) {
+  for (std::size_t first = 0; first < seats_; first += 64) {
     for (std::uint64_t bits = gate_.present[first / 64].load(); bits != 0; bits &= bits - 1) {
       const std::size_t seat = first + std::countr_zero(bits);
       Sight sight;
@@ -116,7 +118,7 @@ void Gatekeeper::read_log(Take take) const {
   for (std::uint64_t i = 0; i < count; ++i) {
     const wire::Gate::Entry entry = gate_.entry(found_, i);
     const std::size_t seat = entry.writer % wire::Seat::kRound;
-    if (seat < ranks_.size()) take(seat, wire::Seat::round_of(entry.writer), entry.run);
+    if (seat < seats_) take(seat, wire::Seat::round_of(entry.writer), entry.run);
   }
 }
 

@@ -13,7 +13,7 @@ using Slot = wire::IntentSlot;
 using News = wire::IntentNews::Of;
 using Step = wire::IntentRecord::Step;
 
-Keeper::Keeper(Member self, Slot& slot) : self_(std::move(self)), slot_(slot) { publish(); }
+Keeper::Keeper(Member self, Slot& slot) : self_(std::move(self)), slot_(&slot) { publish(); }
 
 void Keeper::add_members(Bytes ranks) {
   while (const auto rank = wire::take<Rank>(ranks)) self_.ranks.push_back(*rank);
@@ -136,7 +136,7 @@ void Keeper::depend_on(Rank member) const {
 }
 
 std::uint8_t Keeper::read_use() const {
-  return condition_ == Condition::kFailed ? 0 : slot_.use.load();
+  return condition_ == Condition::kFailed ? 0 : slot_->use.load();
 }
 
 void Keeper::follow_rank() {
@@ -192,7 +192,7 @@ void Keeper::take(Intent intent, bool overtaken) {
 // The engine marks the use itself, or a recall could always come before the rank had woken.
 void Keeper::admit() {
   std::uint8_t waiting = bits_of(held_) | Slot::kWaiting;
-  if (slot_.use.compare_exchange_strong(waiting, bits_of(held_))) tell_rank(News::kGrant);
+  if (slot_->use.compare_exchange_strong(waiting, bits_of(held_))) tell_rank(News::kGrant);
 }
 
 void Keeper::recall() {
@@ -213,8 +213,8 @@ void Keeper::overtake(bool for_a_fault) {
 }
 
 void Keeper::publish() {
-  slot_.held.store(bits_of(held_) | (recalled_at_ ? Slot::kRecalled : 0) |
-                   (is_overtaken_ ? Slot::kOvertaken : 0));
+  slot_->held.store(bits_of(held_) | (recalled_at_ ? Slot::kRecalled : 0) |
+                    (is_overtaken_ ? Slot::kOvertaken : 0));
 }
 
 void Keeper::send_status() {

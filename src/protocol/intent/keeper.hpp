@@ -17,6 +17,7 @@ class Keeper {
   void hear(Rank source, const wire::IntentRecord& record);
   void set_condition(wire::Condition condition) {
     if (condition_ != wire::Condition::kFailed) condition_ = condition;
+    if (condition == wire::Condition::kFailed) slot_ = &spare_slot_;  // the mailbox will go
   }
   void tick();
   // Whether it needs ticks.
@@ -48,7 +49,8 @@ class Keeper {
   void tell_rank(wire::IntentNews::Of of, std::uint32_t number = 0);
 
   Member self_;
-  wire::IntentSlot& slot_;
+  wire::IntentSlot* slot_;
+  wire::IntentSlot spare_slot_{};
   wire::Condition condition_ = wire::Condition::kRunning;
 
   wire::Intent held_ = wire::Intent::kExclusive;

@@ -1,0 +1,64 @@
+#include "engine/local/ports.hpp"
+
+#include <set>
+
+namespace tidelock::engine {
+
+Ports::Ports(const Directory& directory, MachineId self, Arena& arena)
+    : directory_(directory),
+      self_(self),
+      arena_(arena),
+      by_rank_(directory.ranks()),
+      slots_(directory.machine(self).slots) {
+  for (const Rank rank : directory.ranks_of(kFirstWorld, self)) open(rank);
+}
+
+void Ports::open(Rank rank) {
+  Mapping mailbox = arena_.open_mailbox(directory_, rank);
+  const std::lock_guard lock(mutex_);
+  RankPort& port = ports_.emplace_back(rank, std::move(mailbox), arena_.mailbox_of(rank));
+  by_rank_[rank] = &port;
+  Slot& slot = slots_[number_of(slot_of(rank))];
+  slot.rank = rank;
+  slot.port = &port;
+}
+
+void Ports::add_ranks() {
+  const auto first = static_cast<Rank>(by_rank_.size());
+  arena_.add_ranks(directory_);
+  by_rank_.grow_to(directory_.ranks());
+  for (Rank rank = first; rank < by_rank_.size(); ++rank) {
+    try {
+      if (directory_.machine_of(rank) == self_) open(rank);
+    } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it is not started then
+    }
+  }
+}
+
+bool Ports::hide_ended() {
+  if (ended_.empty()) return false;
+  const std::lock_guard lock(mutex_);
+  std::set<Rank> unread;
+  for (const RankPort& port : ports_) port.add_unread_senders(unread);
+  std::erase_if(ended_, [&](Rank rank) {
+    if (unread.contains(rank)) return false;
+    if (RankPort* port = by_rank_[rank].exchange(nullptr)) {
+      slots_[number_of(slot_of(rank))].port.compare_exchange_strong(port, nullptr);
+      hidden_.splice(hidden_.end(), ports_, std::ranges::find(ports_, rank, &RankPort::rank));
+    }
+    return true;
+  });
+  return !hidden_.empty();
+}
+
+// Late writes have brought back a few pages of the slot's mailbox before, so that goes again.
+void Ports::free_hidden() {
+  for (; !hidden_.empty(); hidden_.pop_front()) {
+    const RankPort& port = hidden_.front();
+    std::uint64_t& last = slots_[number_of(slot_of(port.rank()))].last_mailbox;
+    if (last != 0) arena_.scrap_mailbox(last);
+    arena_.scrap_mailbox(last = port.offset());
+  }
+}
+
+}  // namespace tidelock::engine

@@ -1,0 +1,52 @@
+// The ports of this machine's ranks. Each rank has a mailbox of its own, which no later rank gets,
+// since a neighbour may write to it long after its end.
+#pragma once
+
+#include <list>
+
+#include "base/mutex.hpp"
+#include "engine/local/arena.hpp"
+#include "engine/local/rank_port.hpp"
+
+namespace tidelock::engine {
+
+class Ports {
+ public:
+  struct Slot {
+    std::atomic<RankPort*> port = nullptr;
+    std::atomic<Rank> rank = kMostRanks;  // the latest
+    std::uint64_t last_mailbox = 0;       // that was freed
+  };
+
+  // Throws as the arena does.
+  Ports(const Directory& directory, MachineId self, Arena& arena);
+
+  // Any thread may call these. A rank has no port a while after its end, or if memory was scarce.
+  RankPort* find(Rank rank) const { return by_rank_[rank].load(std::memory_order_acquire); }
+  std::span<const Slot> slots() const { return slots_; }
+  SlotId slot_of(Rank rank) const { return directory_.slot_of(rank); }
+  // Catches up with the directory. One thread at a time.
+  void add_ranks();
+
+  // The rest is for the control plane's thread.
+  void rank_ended(Rank rank) { ended_.push_back(rank); }
+  // Hides the ports of ended ranks whose messages have all been read. Returns whether it has any.
+  bool hide_ended();
+  // Frees those, once no other thread can be using one.
+  void free_hidden();
+
+ private:
+  void open(Rank rank);
+
+  const Directory& directory_;
+  const MachineId self_;
+  Arena& arena_;
+  Table<std::atomic<RankPort*>> by_rank_;
+  std::vector<Slot> slots_;
+  std::vector<Rank> ended_;
+  Mutex mutex_;  // for the next
+  std::list<RankPort> ports_;
+  std::list<RankPort> hidden_;
+};
+
+}  // namespace tidelock::engine
