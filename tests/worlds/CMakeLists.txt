@@ -1,4 +1,5 @@
 add_mpi_test_program(worlds member member.c)
+add_mpi_test_program(worlds puppet puppet.cpp)
 
 add_executable(worlds.stage stage.cpp)
 target_link_libraries(worlds.stage PRIVATE tidelock_engine Threads::Threads)

@@ -1,4 +1,4 @@
-"""The library in a world other than the first, which no engine starts yet."""
+"""The library in a world other than the first, with no engine."""
 
 
 def test_each_world_numbers_its_own_ranks_wherever_their_slots_are(mpi):
