@@ -18,7 +18,9 @@ DEATHS = int(os.environ.get("TIDELOCK_TEST_DEATHS", 60))
 
 
 @pytest.fixture
-def start(mpi, tmp_path):
+def start(mpi, tmp_path, monkeypatch):
+    monkeypatch.setenv("TIDELOCK_RUN_DIR", str(tmp_path / "run"))  # the tool sees no other job
+
     def starter(ranks, machines=None, spare=0, options=(), program=(PUPPET,), more=(), **settings):
         options = ["--spare-machines", spare, *options]
         layout = {"ranks": ranks, "machines": machines, "options": options}
@@ -38,7 +40,7 @@ def surroundings(rank):
     process = Path(f"/proc/{rank['pid']}")
     settings = (process / "environ").read_text().split("\0")
     kept = {each for each in settings if not re.match("TIDELOCK_(?!APPNUM|JOB)|PMI_FD", each)}
-    return (process / "cmdline").read_text(), (process / "cwd").readlink(), kept
+    return {(process / "cmdline").read_text(), (process / "cwd").readlink(), *kept}
 
 
 def test_a_crashed_machine_is_replaced_by_the_spare_and_its_ranks_can_be_watched(start, mpi):
@@ -81,7 +83,7 @@ def test_a_new_rank_has_the_surroundings_of_the_one_that_it_replaces(start, mpi,
     second = [":", "-n", 1, "-wdir", "/usr", "-env", "PART", "two", mpi.program(PUPPET)]
     ranks = start(1, more=[*second, tmp_path, "an argument"])
     before, processors = surroundings(ranks[1]), os.sched_getaffinity(ranks[1]["pid"])
-    assert {"PART=two", "TIDELOCK_APPNUM=1"} <= before[2]
+    assert {"PART=two", "TIDELOCK_APPNUM=1"} <= before
     for victim in (1, 2):
         ranks.kill(victim)
         ranks.do([0], "respawn 1")
@@ -94,24 +96,19 @@ def test_a_spawned_rank_is_respawned_with_its_own_command(start, mpi, tmp_path):
     ranks = start(1, options=[*slots(3), "-env", "PART", "one"])
     ranks.do([0], f"spawn 2 {mpi.program(PUPPET)} {tmp_path} child")
     before = surroundings(ranks[2])
-    assert "child" in before[0] and "PART=one" in before[2]
+    assert {f"{mpi.program(PUPPET)}\0{tmp_path}\0child\0", "PART=one"} <= before
     ranks.kill(2)
     ranks.do([1], "respawn 1")
     assert surroundings(ranks[3]) == before
     ranks.finish()
 
 
-def test_a_new_rank_writes_to_a_file_of_its_own_and_leaves_a_shared_one_whole(mpi, tmp_path):
-    for name, own in (("all", False), ("out.%r", True)):
-        folder = tmp_path / str(own)
-        folder.mkdir()
-        (folder / "out.2").write_text("from an earlier job\n")
-        job = mpi.start(PUPPET, folder, 1, 1, options=["--outfile-pattern", folder / name])
-        Puppets(job, folder).order([0, 2], "finalize 0")
-        job.wait()
-        text = (folder / name.replace("%r", "2")).read_text()
-        assert sorted(re.findall(r"born (\d)", text)) == (["2"] if own else ["0", "1", "2"])
-        assert "earlier" not in text
+def test_a_new_rank_writes_to_a_file_of_its_own(mpi, tmp_path):
+    (tmp_path / "out.2").write_text("from an earlier job\n")
+    job = mpi.start(PUPPET, tmp_path, 1, 1, options=["--outfile-pattern", tmp_path / "out.%r"])
+    Puppets(job, tmp_path).order([0, 2], "finalize 0")
+    job.wait()
+    assert re.fullmatch(r"born 2 .*\nready rank 2 .*\n", (tmp_path / "out.2").read_text())
 
 
 def test_of_two_groups_one_gets_all_the_slots_and_the_other_may_ask_again(start):

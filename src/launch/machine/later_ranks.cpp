@@ -60,11 +60,6 @@ std::function<RankSpec()> specify_later_rank(std::shared_ptr<const LaterRanks> m
     spec.rank = rank;
     open_output(spec, plan.output, plan.hosts[place.machine].name,
                 [&](RankPipe pipe) { send_pipe(machine->pipes, std::move(pipe)); });
-    // A file of its own may be left from an earlier job. One that it shares is in use.
-    for (const auto& [pattern, file] : {std::tie(plan.output.stdout_pattern, spec.output),
-                                        std::tie(plan.output.stderr_pattern, spec.errors)}) {
-      if (pattern.find("%r") != std::string::npos) std::ignore = ftruncate(file.get(), 0);
-    }
     return spec;
   };
 }

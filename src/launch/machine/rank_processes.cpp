@@ -33,6 +33,18 @@ int unwrap(int wait_status) {
   return code > 128 && code < 128 + NSIG ? W_EXITCODE(0, code - 128) : wait_status;
 }
 
+// A process and its descendants. Each is stopped first, or it could fork one that is missed.
+std::vector<pid_t> stop_family(pid_t root) {
+  std::vector<pid_t> family;
+  for (std::vector<pid_t> found{root}; !found.empty();) {
+    for (const pid_t pid : found) kill(pid, SIGSTOP);
+    family.insert(family.end(), found.begin(), found.end());
+    found = descendants_of(root);
+    std::erase_if(found, [&](pid_t pid) { return std::ranges::count(family, pid) > 0; });
+  }
+  return family;
+}
+
 std::string describe_error(int error) {
   return formatted("{}{}", std::strerror(error), error == EAGAIN ? "; raise ulimit -u" : "");
 }
@@ -50,6 +62,7 @@ void RankProcesses::prepare(const Plan& plan, engine::Engine& engine) {
   engine_ = &engine;
   if (plan.machine_of.size() > 1) trap_.emplace(plan, engine);
   descriptor_server_.emplace(engine);
+  settings_ = {formatted("{}={}", kJobVariable, plan.job_id()), descriptor_server_->setting()};
   engine::Poller& poller = engine.poller();
   adopt_orphans();
   child_signals_.emplace(poller, std::initializer_list<int>{SIGCHLD}, [this](int) { reap(); });
@@ -57,7 +70,6 @@ void RankProcesses::prepare(const Plan& plan, engine::Engine& engine) {
 
 void RankProcesses::start(int lifeline) {
   std::vector<int> inherited = engine_->rank_descriptors();
-  settings_ = {descriptor_server_->setting()};
   for (const int fd : inherited)
     settings_.push_back(identity_variable(fd) + "=" + file_identity(fd));
   inherited.push_back(lifeline);
@@ -70,8 +82,6 @@ void RankProcesses::start(int lifeline) {
 
   std::vector<RankStart> starts;
   for (RankSpec& spec : std::exchange(unstarted_, {})) {
-    // Only now, since a start that is refused must leave an earlier one's output alone.
-    for (const Fd* stream : {&spec.output, &spec.errors}) std::ignore = ftruncate(stream->get(), 0);
     const auto kept = std::make_shared<RankSpec>(std::move(spec));
     starts.push_back({kept->rank, [kept] { return std::move(*kept); }});
   }
@@ -316,8 +326,7 @@ bool RankProcesses::strike(Rank rank, int signal) {
   if (signal == SIGCONT) {
     family = std::exchange(process.paused, {});
   } else if (!process.attached && process.child != 0) {
-    family = descendants_of(process.child);
-    family.push_back(process.child);
+    family = stop_family(process.child);
     if (signal == SIGSTOP) process.paused = family;
   }
   const bool struck = this->signal(rank, signal);

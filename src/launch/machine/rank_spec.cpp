@@ -40,7 +40,6 @@ Variables variables_for(const Plan& plan, const Program& program, bool local) {
   for (const std::string& setting : program.environment) assign(variables, setting);
   // mpi4py would reduce objects on a hidden communicator, which no revocation reaches.
   variables.try_emplace("MPI4PY_RC_FAST_REDUCE", "0");
-  variables[kJobVariable] = plan.job_id();
   std::error_code error;
   if (!fs::equivalent(variables["PWD"], program.directory, error)) {
     variables["PWD"] = program.directory;

@@ -96,6 +96,8 @@ class RankStarter::Queue : public std::enable_shared_from_this<Queue> {
     try {
       RankSpec spec = order.specify();
       spec.settings.insert(spec.settings.end(), order.settings.begin(), order.settings.end());
+      // Only now, since a start that is refused must leave an earlier one's output alone.
+      for (const Fd* file : {&spec.output, &spec.errors}) std::ignore = ftruncate(file->get(), 0);
       const Child child{spec};
       if (spawn(child) < 0) report(spec.rank, -1, errno);
     } catch (const std::exception& error) {

@@ -1,7 +1,7 @@
 #include "mpi/port/watch.hpp"
 
 #include <bit>
-#include <memory>
+#include <map>
 
 #include "mpi/port/channel.hpp"
 
@@ -9,8 +9,13 @@ namespace tidelock::mpi::port {
 namespace {
 
 std::array<std::uint64_t, 64> renewals;  // by bit
-// By rank: the start of its mailbox.
-auto& mailboxes = *new std::vector<std::unique_ptr<Mapping>>;
+
+// The start of the mailbox of a slot's latest rank, as far as this one knows.
+struct Watcher {
+  Rank rank = 0;
+  Mapping mailbox;
+};
+auto& watchers = *new std::map<SlotId, Watcher>;
 
 }  // namespace
 
@@ -35,15 +40,20 @@ void wait_for_write(ContextId window) {
   wait(&written);
 }
 
+// A new rank's takes the place of the last one's. Whoever kept the address then wakes it in vain.
 wire::Mailbox& mailbox_of(Rank owner) {
-  if (owner >= mailboxes.size()) mailboxes.resize(ranks_so_far());
-  std::unique_ptr<Mapping>& mailbox = mailboxes[owner];
-  if (!mailbox) {
-    mailbox = std::make_unique<Mapping>(channel.arena, mailbox_start(owner),
-                                        offsetof(wire::Mailbox, watched) + wire::kCacheLine,
-                                        Mapping::Use::kNeeded);
+  constexpr std::size_t kBytes = offsetof(wire::Mailbox, watched) + wire::kCacheLine;
+  auto& [rank, mailbox] = watchers[slot_of(owner)];
+  if (mailbox.data() == nullptr) {
+    mailbox = Mapping(channel.arena, mailbox_start(owner), kBytes, Mapping::Use::kNeeded);
+  } else if (owner > rank) {
+    const void* mapped =
+        mmap(mailbox.data(), kBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, channel.arena,
+             static_cast<off_t>(mailbox_start(owner)));
+    checked(mapped == MAP_FAILED ? -1 : 0, "mmap");
   }
-  return *mailbox->as<wire::Mailbox>();
+  rank = std::max(rank, owner);
+  return *mailbox.as<wire::Mailbox>();
 }
 
 }  // namespace tidelock::mpi::port
