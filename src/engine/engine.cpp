@@ -332,7 +332,9 @@ void Loop::machine_changed(MachineId machine, MachineState state) {
 
 void Loop::health_changed(MachineId machine, const protocol::MachineHealth& health) {
   if (arena_.page().health.at(machine).exchange(health.summary()) != health.summary()) {
-    for (RankPort& each : locals_) each.end_watches();
+    for (const Ports::Slot& slot : ports_.slots()) {
+      if (RankPort* port = slot.port) port->end_watches();
+    }
   }
   supervisor_.health_changed(machine, health);
 }

@@ -41,7 +41,7 @@ struct RankEntry {
   WorldId world;
   WorldId family;
   std::array<std::uint32_t, kKindsOfFate> fate_numbers;  // zero until it has met that fate
-  Rank next_failed;  // entry n names the rank whose failure has the number n + 1
+  Rank next_failed;       // entry n names the rank whose failure has the number n + 1
   std::uint64_t mailbox;  // its offset, or 0 if it has none on this machine
 };
 

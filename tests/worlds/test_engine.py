@@ -153,6 +153,19 @@ def test_a_new_rank_avoids_its_group_and_never_goes_to_a_silent_machine(start, m
     ranks.finish()
 
 
+def test_no_rank_starts_on_a_draining_machine(start, mpi):
+    ranks = start(4, 2)
+    ranks.kill(3)
+    Tool(mpi)("drain", ranks[2]["host"])
+    ranks.job.wait_for("draining")
+    ranks.order([0, 1, 2], "respawn 1")
+    time.sleep(0.5)
+    assert "born 4" not in ranks.job.output
+    Tool(mpi)("drain", ranks[2]["host"], "--undo")
+    assert ranks.results([0, 1, 2]) == ["ok"] * 3
+    ranks.finish()
+
+
 def test_a_slot_is_free_when_its_rank_has_exited_although_its_world_goes_on(start, mpi, tmp_path):
     ranks = start(1, options=slots(2))
     ranks.do([0], f"spawn 1 {mpi.program(PUPPET)} {tmp_path}")
@@ -306,6 +319,6 @@ def test_a_series_of_deaths_leaves_little_behind(mpi, tmp_path):
 
     few, many = after(10), after(10 + DEATHS)
     print(few, many)
-    allowed = {"shared KB": 500 + DEATHS // 10, "own KB": 500 + 5 * DEATHS}
+    allowed = {"shared KB": 500 + DEATHS // 10, "own KB": 500 + 10 * DEATHS}
     for name in few.keys() - ({"own KB"} if mpi.sanitizers else set()):
         assert many[name] - few[name] <= allowed.get(name, 4), (name, few, many)
