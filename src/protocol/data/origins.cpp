@@ -66,7 +66,10 @@ void Origins::take_state(Turn& turn, const SharedLink& from, const wire::Record&
   const auto state = record.as<wire::OriginState>();
   if (!state || !context_.directory.is_on(origin, from.id.peer)) return;
   ranks_.each_server(turn, [&](Server& each) { each.origin_changed(origin, state->condition); });
-  if (state->condition == wire::Condition::kFailed) context_.control.final_records_came(origin);
+  if (state->condition != wire::Condition::kFailed) return;
+  context_.control.final_records_came(origin);
+  // The news waits for this acknowledgment, and the probe may have been answered without it.
+  links_.with_link(turn, from.id, [](Link& link) { link.answer(); });
 }
 
 // The rank publishes a Confirm and then looks for a warning; this does the opposite. So either the
