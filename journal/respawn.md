@@ -33,6 +33,13 @@ and a rank that has ended in good order never counts as failed, so whoever turne
 Its first round shows that all have finished, and its second that all know so. No number of rounds lets the last one survive a death, since the member to ask again may have ended.
 So a rank that has the first decision and then sees a new death revokes the agreement, which releases all.
 
+## What the tests found
+
+- **ULFM's programs did not compile.** Six of them define an `MPIX_Comm_replace` with two parameters, and `mpi-ext.h` declares one with three. A macro now renames the former, in C99 and later.
+- **One respawn in twenty took 0.55 s, where the others took 15 ms.** `tests/spawning/storm` showed it on three machines. We suspected a missed wake-up, since a rank sleeps for at most 0.5 s.
+  But it was the news of a death, which waits until the dead rank's last records are acknowledged. Nothing made a machine acknowledge them once it had acted on them, so the next probe had to, 0.5 s later.
+  It now does so at once. In 200 rounds there were 11 such delays before, and none after.
+
 ## What is left
 
 - A decision can die with the asker's machine after the asker has started its world. No survivor knows that token, so the new ranks end only because a caller answers their question.

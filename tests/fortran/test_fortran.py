@@ -156,3 +156,7 @@ def test_checkpoint_is_saved_restored_and_dropped(mpi, machines):
 
 def test_checkpoint_is_synced(mpi, tmp_path):
     mpi.run("fortran/checkpoint", "sync", ranks=3, options=["--checkpoint-dir", tmp_path])
+
+
+def test_spawned_ranks_get_their_arguments_from_each_binding(mpi, tmp_path):
+    mpi.run("fortran/spawn", ranks=1, machines=3, options=["--spare-machines", 2], cwd=tmp_path)

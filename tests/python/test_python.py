@@ -101,3 +101,14 @@ def test_a_spare_stands_in(mpi, start, tmp_path, monkeypatch):
     eventually(lambda: "Spares: 2 ranks (2-3)" in tool("status", check=False).stdout)
     (tmp_path / "spares_have_called").touch()
     assert job.wait().stdout == "rank 2 is number 1 of the pair\n"
+
+
+@pytest.mark.unsanitized
+def test_an_evicted_rank_is_respawned(start):
+    assert start("respawn.py", ranks=2, machines=2).wait().stdout == "rank 0 of 1 is number 1\n"
+
+
+@pytest.mark.unsanitized
+def test_a_pool_of_futures_runs_on_the_free_slots(start):
+    job = start("pool.py", ranks=1, machines=3, options=["--spare-machines", 2])
+    assert job.wait().stdout == "5050\n5050\n"
