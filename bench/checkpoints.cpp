@@ -99,6 +99,8 @@ int main(int argc, char** argv) {
     MPI_Put_c(words, size, MPI_UINT64_T, opposite, 0, size, MPI_UINT64_T, plain);
     MPI_Win_unlock(opposite, plain);
   };
+  std::vector<Word> own_copy(count);
+  MPI_Request request = MPI_REQUEST_NULL;
   std::vector<Row> rows{
       {"plain put", change_all, put},
       {"save, all changed", change_all, save},
@@ -108,26 +110,33 @@ int main(int argc, char** argv) {
       {"restore", [&] { sum = checksum(), change_all(); },
        [&] { MPIX_Win_restore(state, "bench", &step); }},
       // The engines have given their spare memory back by then.
-      {"save, all, after a rest", [&] { change_all(), usleep(rest); }, save}};
+      {"save, all, after a rest", [&] { change_all(), usleep(rest); }, save},
+      {"plain copy", change_all, [&] { std::copy_n(words, count, own_copy.data()); }},
+      {"pause of icheckpoint, all", [&] { usleep(rest), change_all(); },
+       [&] { MPIX_Win_icheckpoint(state, "bench", ++step, &request); }}};
 
   change_all();
   put();  // so that no row pays for the first touch of a window, or for the links' buffers
   const double before = engines_bytes();
   const double first = seconds_for(save);
-  // The first two rows take turns, and then the next do, so that each follows a save of its kind.
-  for (const auto& some :
-       {std::span(rows).first(2), std::span(rows).subspan(2, 4), std::span(rows).last(1)}) {
+  const auto take_turns = [&](std::span<Row> some) {
     for (int round = 0; round < rounds; ++round) {
       for (Row& row : some) {
         row.prepare();
         row.seconds.push_back(seconds_for(row.timed));
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
         if (&row == &rows[5] && checksum() != sum) MPI_Abort(MPI_COMM_WORLD, 1);
       }
     }
-  }
+  };
+  // So that each follows a save of its kind.
+  take_turns(std::span(rows).first(2));
+  take_turns(std::span(rows).subspan(2, 4));
+  take_turns(std::span(rows).subspan(6, 1));
   usleep(1'500'000);
   const double all = static_cast<double>(bytes) * savers;
   const double held = (engines_bytes() - before) / all;
+  take_turns(std::span(rows).last(2));
   for (Row& row : rows) {
     std::ranges::sort(row.seconds);
     const double median = row.seconds[rounds / 2];

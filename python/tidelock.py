@@ -207,6 +207,13 @@ def checkpoint(win: MPI.Win, name: str, step: int) -> None:
     _call("checkpoint", win, _name(name), ctypes.c_int64(step))
 
 
+def icheckpoint(win: MPI.Win, name: str, step: int) -> MPI.Request:
+    """As checkpoint(), but returns as soon as the window may be used again."""
+    request = ctypes.c_ssize_t()
+    _call("icheckpoint", win, _name(name), ctypes.c_int64(step), ctypes.byref(request))
+    return MPI.Request.f2py(request.value)
+
+
 def restore(win: MPI.Win, name: str) -> int:
     """Fills the window from the checkpoint of that name, and returns its step. Collective."""
     step = ctypes.c_int64()

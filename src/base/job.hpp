@@ -20,6 +20,7 @@ struct MachineEntry {
   Address address;                // its engine's TCP and UDP port
   std::uint32_t slots = 0;        // the Directory adds any that the first world needs
   std::uint32_t extra_slots = 0;  // the last of those, which are not expected to be used
+  std::string domain;             // its failure domain, if the hosts have named ones
 
   // Workers and links are made for these. An extra slot shares those of another.
   std::uint32_t planned_slots() const { return slots - extra_slots; }

@@ -10,6 +10,8 @@ void Machine::set_draining(MachineId machine, bool draining) {
 void Machine::health_changed(MachineId machine, const MachineHealth& health) {
   post([=, this] {
     peers_[machine].health = health;
+    stores_.set_slow(machine, static_cast<bool>(health.slowness));
+    stores_.set_draining(machine, health.draining);
     host_.health_changed(machine, health);
   });
 }

@@ -235,9 +235,12 @@ void Machine::follow_last_writes() {
   if (!is_final(state(self_)) && ask_membership(std::mem_fn(&Membership::has_later_work))) return;
   checkpoint::Disk& disk = *host_.disk();
   disk.closing = true;
+  if (!std::exchange(first.progress.writes_last_saves, true)) announce_progress(first);
   bool any_cut_off = false;
   for (const Peer& peer : peers_) any_cut_off |= peer.state == MachineState::kCutOff;
-  if (disk.unwritten > 0 && !is_final(state(self_)) && !any_cut_off) return;
+  if (!disk.is_done() && !is_final(state(self_)) && !any_cut_off) return;
+  std::int32_t& code = first.progress.exit_code;
+  if (disk.gave_up && code == 0) code = LocalProgress::kSaveUnwritten;
   // Behind the news of any save that was given up.
   post([this, &first] {
     first.awaits_writes = false;

@@ -53,7 +53,8 @@ static_assert(kTrimAfterDeath > std::max(kIdleAfter, 2 * kTrimEvery));
 
 // The checkpoint folder.
 inline constexpr Time kWriteEvery = 1s;        // unless somebody waits for it
-inline constexpr Time kGatherWrites = 2ms;     // for the rest of a machine's segments
+inline constexpr Time kGatherWrites = 60ms;    // for the rest of a machine's segments
+inline constexpr Time kGatherForSync = 2ms;    // the same, if somebody waits for one
 inline constexpr Time kWriteAgainAfter = 10s;  // after a failure, unless somebody waits for it
 
 // The roll call.

@@ -39,6 +39,7 @@ enum class CheckpointOutcome : std::uint32_t {
   kNoFolder,   // the job has no checkpoint folder
   kNoSpace,    // in that folder
   kFileError,
+  kCaptured,  // a save in the background is done with the window. Its result follows
 };
 
 // One rank's share of a call. The checkpoint store reads or writes its window until it gives a
@@ -52,7 +53,7 @@ struct CheckpointCall {
   std::uint32_t members = 1;
   std::int64_t step = 0;
   CheckpointOutcome veto{};  // ends the call for every member, before it has begun
-  std::uint32_t unused = 0;
+  std::uint32_t in_background = 0;
   CheckpointName name;
 
   bool has_window() const { return task <= CheckpointTask::kRestore; }
@@ -61,11 +62,12 @@ struct CheckpointCall {
   }
 };
 
-// Gives a call up, and is answered by a Done. A call that has a result is ended only when every
+// Gives a call up. A call that has a result is ended only when every
 // member has one, or has given up.
 struct CheckpointEnd {
   static constexpr Kind kKind = Kind::kCheckpointEnd;
   ContextId call = 0;
+  std::uint64_t wants_done = 0;
 };
 
 struct CheckpointResult {

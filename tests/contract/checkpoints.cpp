@@ -49,7 +49,12 @@ struct Model {
 
   int save(Cell step, const char* name = "model") const {
     fill(step);
-    return error_class_of(MPIX_Win_checkpoint(window.win, name, step));
+    if (number("background", 0) == 0)
+      return error_class_of(MPIX_Win_checkpoint(window.win, name, step));
+    MPI_Request request = MPI_REQUEST_NULL;
+    const int error = MPIX_Win_icheckpoint(window.win, name, step, &request);
+    fill(kUnsaved);
+    return error_class_of(error != MPI_SUCCESS ? error : MPI_Wait(&request, MPI_STATUS_IGNORE));
   }
   // Checks every byte, and returns the step.
   Cell restore(const char* name = "model") const {
@@ -124,6 +129,37 @@ CASE(checkpoint_outlives_its_window_until_it_is_dropped) {
   model.refuse_restore(MPIX_ERR_NO_CHECKPOINT);
   CHECK_MPI(MPIX_Checkpoint_drop("unknown"));
   CHECK_EQ(model.restore("other"), 77);
+}
+
+// The savers make no MPI call until the others have restored.
+CASE(checkpoint_in_the_background_needs_no_further_call) {
+  const MPI_Comm savers = comm_of({0, 1, 2});
+  const MPI_Comm heirs = comm_of({3, 4, 5});
+  const Model model(me < 3 ? savers : heirs);
+  MPI_Request request = MPI_REQUEST_NULL;
+  model.fill(4);
+  if (me < 3) CHECK_MPI(MPIX_Win_icheckpoint(model.window.win, "model", 4, &request));
+  model.fill(kUnsaved);
+  meet("captured");
+  if (me >= 3) CHECK_EQ(model.restore(), 4);
+  meet("restored");
+  CHECK_MPI(MPI_Wait(&request, MPI_STATUS_IGNORE));
+}
+
+CASE(later_calls_wait_for_a_checkpoint_in_the_background) {
+  std::array<MPI_Request, 3> requests{};
+  {
+    const Model model;
+    for (Cell step = 0; step < 3; ++step) {
+      model.fill(step);
+      CHECK_MPI(MPIX_Win_icheckpoint(model.window.win, "model", step, &requests.at(step)));
+      if (step == 1) CHECK_EQ(model.restore(), 1);
+    }
+  }
+  int done = 0;
+  CHECK_MPI(MPI_Testall(3, requests.data(), &done, MPI_STATUSES_IGNORE));
+  CHECK(done);
+  CHECK_EQ(Model().restore(), 2);
 }
 
 CASE(checkpoint_has_the_puts_of_a_closed_fence) {

@@ -23,6 +23,7 @@ def test_checkpoint_outlives_its_window_until_it_is_dropped(case, layout, window
         "checkpoint_has_the_puts_of_a_closed_fence",
         "misuse_of_a_checkpoint_fails_everywhere_and_changes_nothing",
         "open_report_stops_a_checkpoint_and_a_restore_retires_it",
+        "later_calls_wait_for_a_checkpoint_in_the_background",
         "revoking_the_window_ends_a_checkpoint",
     ],
 )
@@ -45,6 +46,26 @@ def test_fault_during_saves_leaves_one_whole_checkpoint(case, fault, victim):
     settings = {"fault": fault, "victim": victim, "delay": 0.013 * victim, "bytes": 4_000_000}
     name = "fault_during_saves_leaves_one_whole_checkpoint"
     case(name, **SIX, **settings, options=QUICK_EXPULSION)
+
+
+@each("fault, victim", [("crash", 0), ("crash", 3), ("crash", 4), ("kill", 2)])
+@pytest.mark.cores(6)
+def test_fault_during_saves_in_the_background(case, fault, victim):
+    settings = {"fault": fault, "victim": victim, "delay": 0.013 * victim, "bytes": 4_000_000}
+    case("fault_during_saves_leaves_one_whole_checkpoint", **SIX, **settings, background=1)
+
+
+@each("window", ["allocate", "malloc"])
+@each(
+    "name",
+    [
+        "checkpoint_in_the_background_needs_no_further_call",
+        "checkpoint_outlives_its_window_until_it_is_dropped",
+        "groups_that_share_a_name_are_served_in_turn",
+    ],
+)
+def test_saves_in_the_background(case, name, window):
+    case(name, ranks=6, machines=3, window=window, bytes=3_000_000, background=1)
 
 
 @pytest.mark.cores(8)

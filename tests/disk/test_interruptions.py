@@ -1,6 +1,7 @@
 """A job with a checkpoint folder that is stopped, limited or cut short."""
 
 import os
+import shutil
 import signal
 import time
 
@@ -107,11 +108,6 @@ def test_the_same_shares_get_the_folder_at_once_from_a_job_that_was_killed(folde
     assert later.finish().returncode == 0 and "tidelock:" not in later.output
 
 
-class Unnoticed(Exception):
-    pass
-
-
-@pytest.mark.xfail(reason="a known issue", raises=Unnoticed, strict=True)
 def test_a_job_fails_if_an_unwritten_save_is_lost_with_every_list_of_its_copies(
     folder, gate, stuck
 ):
@@ -123,5 +119,30 @@ def test_a_job_fails_if_an_unwritten_save_is_lost_with_every_list_of_its_copies(
     for number in (signal.SIGSTOP, signal.SIGKILL):
         job.signal(number, [-group for group in job.groups[1:]])
     gate.unlink()
-    if job.finish().returncode == 0 and folder.steps() != {"a": 2}:
-        raise Unnoticed
+    assert job.finish().returncode == 1
+    assert folder.steps() == {"a": 1}
+
+
+@pytest.mark.parametrize("pattern", [None, "pack-*"])
+def test_a_sync_fails_once_the_folder_or_its_packs_are_deleted(folder, pattern):
+    job = folder.session()
+    assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
+    if pattern is None:
+        shutil.rmtree(folder.path)
+    else:
+        for path in folder.path.glob(pattern):
+            path.unlink()
+    assert job.ask("sync:a", "restore:a") == ["io", "1"]
+    assert str(folder.path) in job.finish().stderr
+
+
+def test_sigterm_ends_the_wait_for_a_silent_job_as_it_ends_a_job(folder):
+    folder.run("save:1:a")
+    (folder.path / "job-1-0123456789abcdef").touch()
+    before = folder.files()
+    job = folder.start("restore:a", options=["--expel-after", "60"])
+    job.wait_for("does not answer")
+    os.kill(job.pid, signal.SIGTERM)
+    result = job.wait(check=False)
+    assert result.returncode == 128 + signal.SIGTERM and "signal 9" not in result.stderr
+    assert folder.files() == before

@@ -9,6 +9,7 @@ program checkpoint
   integer(MPI_COUNT_KIND) :: step
   integer :: me, i, ierr
   type(MPI_Win) :: win
+  type(MPI_Request) :: request
 
   call MPI_Init()
   call MPI_Comm_rank(MPI_COMM_WORLD, me)
@@ -26,6 +27,12 @@ program checkpoint
   call MPIX_Win_restore(win, 'tide', step, ierr)
   call check(ierr == MPI_SUCCESS .and. step == 2_MPI_COUNT_KIND**40, 'the step')
   call check(all(field == [(i + me, i = 1, n)]), 'the field')
+  call MPIX_Win_icheckpoint(win, name, 7_MPI_COUNT_KIND, request)
+  field = 0
+  call MPI_Wait(request, MPI_STATUS_IGNORE, ierr)
+  call check(ierr == MPI_SUCCESS, 'the save in the background')
+  call MPIX_Win_restore(win, name, step)
+  call check(step == 7 .and. all(field == [(i + me, i = 1, n)]), 'the captured field')
   call MPIX_Checkpoint_drop(name)
   call MPIX_Win_restore(win, name, step, ierr)
   call check(ierr == MPIX_ERR_NO_CHECKPOINT, 'a restore after the drop')

@@ -115,7 +115,7 @@ class SlurmSite(Site):
     def on(self, host):
         return ["env", f"SLURM_CONF={self.folder}/slurm.conf", *super().on(host)]
 
-    def start(self, cpus=2, name="node{}"):
+    def start(self, cpus=2, name="node{}", topology=None):
         """Every node has two GPUs. Slurm may know it by a name that nothing else does."""
         folder = self.folder
         nodes = [
@@ -124,6 +124,9 @@ class SlurmSite(Site):
             for host in self.net.hosts[1:]
         ]
         text = SLURM_CONF.format(folder=folder, nodes="\n".join(nodes))
+        if topology:
+            text += "TopologyPlugin=topology/tree\n"
+            (folder / "topology.conf").write_text(topology)
         (folder / "gres.conf").write_text("Name=gpu File=/dev/null\nName=gpu File=/dev/zero\n")
         (folder / "slurm.conf").write_text(text)
         # Naming a version stops slurmd from looking at this machine's control groups.

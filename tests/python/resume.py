@@ -32,6 +32,11 @@ if world.rank < 2:
 assert error_class_of(world.recv, None, 0) == tidelock.ERR_PROC_FAILED
 assert tidelock.restore(win, "tidé") == 1 << 40
 assert cells == saved
+request = tidelock.icheckpoint(win, "tidé", 7)
+cells[0] = -1
+request.Wait()
+assert tidelock.restore(win, "tidé") == 7
+assert cells == saved
 assert error_class_of(tidelock.sync_checkpoint, "tidé") == MPI.ERR_UNSUPPORTED_OPERATION
 tidelock.drop_checkpoint("tidé")
 assert error_class_of(tidelock.restore, win, "tidé") == tidelock.ERR_NO_CHECKPOINT

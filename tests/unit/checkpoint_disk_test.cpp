@@ -259,6 +259,37 @@ TEST(CheckpointFolders, GoBackToTheDiskWhenMemoryHasLostBothCopies) {
   }
 }
 
+TEST(CheckpointFolders, NeverForgetASaveWhoseListsAreAllLost) {
+  constexpr MachineId kMachines = 8;
+  for (int seed = 0; seed < 600; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Site site(seed, kMachines);
+    Story& job = site.job;
+    site.save_and_sync(1);
+    for (const ModelCall& save = job.save(2); save.outcome == Outcome::kNone;) job.step();
+    if (seed % 3 != 0) job.close();
+    job.run(seed / 6);
+    for (std::uint32_t term = 0; term < 3; ++term) job.crash(job.registrar(term));
+    if (seed % 3 == 0 && job.finish(job.sync(0)) == Outcome::kDone) {
+      ASSERT_EQ(site.step_after_power_cut(), 2);
+    }
+    while (!job.close()) ASSERT_TRUE(job.step());
+    ASSERT_NE(job.has_given_up(), site.step_after_power_cut() == 2);
+  }
+}
+
+TEST(CheckpointFolders, SyncNoOlderSaveInPlaceOfOneThatVanishedWithoutATrace) {
+  for (int seed = 0; seed < 50; ++seed) {
+    Site site(seed, 12, {100});
+    site.save_and_sync(1);
+    ASSERT_EQ(site.job.finish(site.job.save(2)), Outcome::kDone);
+    for (std::uint32_t term = 0; term < 3; ++term) site.job.crash(site.job.registrar(term));
+    site.job.crash(0);
+    site.job.crash(6);
+    ASSERT_EQ(site.job.finish(site.job.sync(0)), Outcome::kMissing);
+  }
+}
+
 TEST(CheckpointFolders, KeepTheLastSyncedOnAFullDiskAndGoOnOnceThereIsRoom) {
   for (std::size_t room = 0; room < 4000; room += 100) {
     Site site(room, 3);

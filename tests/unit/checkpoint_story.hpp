@@ -24,8 +24,9 @@ inline Contents contents_at(std::int64_t step, std::size_t segment, std::size_t 
 
 struct Story : CheckpointWorld {
   Story(std::uint64_t seed, MachineId its_machines, Rank its_ranks_each,
-        std::vector<std::size_t> its_sizes, disk::ModelFiles* folder = nullptr)
-      : CheckpointWorld(seed, its_machines, its_ranks_each, folder),
+        std::vector<std::size_t> its_sizes, disk::ModelFiles* folder = nullptr,
+        const std::vector<std::string>& domains = {})
+      : CheckpointWorld(seed, its_machines, its_ranks_each, folder, domains),
         machines(its_machines),
         ranks_each(its_ranks_each),
         sizes(std::move(its_sizes)) {}
@@ -50,7 +51,9 @@ struct Story : CheckpointWorld {
   }
 
   ModelCall& save(std::int64_t step, Rank first = 0) {
-    return call(Task::kSave, group(first), all_at(step), step);
+    ModelCall& started = call(Task::kSave, group(first), all_at(step), step);
+    started.in_background = saves_in_background;
+    return started;
   }
   ModelCall& restore(Rank first) { return call(Task::kRestore, group(first), all_at(kUnsaved)); }
   ModelCall& drop(Rank first) { return call(Task::kDrop, {group(first)[0]}, {Contents{}}); }
@@ -101,6 +104,7 @@ struct Story : CheckpointWorld {
 
   static constexpr std::int64_t kUnsaved = 1000;
   static constexpr std::int64_t kMissing = -1;
+  bool saves_in_background = false;
   const MachineId machines;
   const Rank ranks_each;
   const std::vector<std::size_t> sizes;

@@ -8,7 +8,7 @@
 namespace tidelock::protocol::checkpoint {
 namespace {
 
-enum class Work : std::uint8_t { kFirstSave, kSave, kRestore, kDrop, kCopyAgain };
+enum class Work : std::uint8_t { kFirstSave, kBackgroundSave, kSave, kRestore, kDrop, kCopyAgain };
 
 class EachStep : public testing::TestWithParam<std::tuple<Work, Fault>> {};
 
@@ -20,6 +20,7 @@ TEST_P(EachStep, LeavesOneWholeCheckpoint) {
     for (MachineId victim = 0; victim < kMachines; ++victim) {
       SCOPED_TRACE(testing::Message() << "step " << at << ", machine " << victim);
       Story story(at * kMachines + victim, kMachines, 2, {66'000, 0, 999});
+      story.saves_in_background = work == Work::kBackgroundSave;
       if (work != Work::kFirstSave) {
         ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
       }
@@ -65,15 +66,15 @@ TEST_P(EachStep, LeavesOneWholeCheckpoint) {
 
 INSTANTIATE_TEST_SUITE_P(
     CheckpointStores, EachStep,
-    testing::Combine(testing::Values(Work::kFirstSave, Work::kSave, Work::kRestore, Work::kDrop,
-                                     Work::kCopyAgain),
+    testing::Combine(testing::Values(Work::kFirstSave, Work::kBackgroundSave, Work::kSave,
+                                     Work::kRestore, Work::kDrop, Work::kCopyAgain),
                      testing::Values(Fault::kCrash, Fault::kSilence, Fault::kExpulsion,
                                      Fault::kRankDeath, Fault::kRevocation)));
 
 // Groups share a name, while machines go one at a time, or in bursts.
 TEST(CheckpointStores, ServeRivalsInSomeOrderThroughManyLosses) {
   const char* seeds = std::getenv("CHECKPOINT_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  for (int seed = 0; seed < (seeds == nullptr ? 150 : std::stoi(seeds)); ++seed) {
+  for (int seed = 0; seed < (seeds == nullptr ? 300 : std::stoi(seeds)); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     constexpr MachineId kMachines = 9;
     Story story(seed, kMachines, 2, {3000, seed % 5 == 0 ? 140'000U : 8U, 500});
@@ -82,6 +83,7 @@ TEST(CheckpointStores, ServeRivalsInSomeOrderThroughManyLosses) {
     int left = kMachines;
     for (std::int64_t round = 1; round < 6; ++round) {
       const auto anywhere = [&] { return static_cast<Rank>(story.below(2) * story.below(18)); };
+      story.saves_in_background = seed >= 150 && round != 3;
       const std::array saves{&story.save(2 * round, anywhere()),
                              &story.save(2 * round + 1, anywhere())};
       const ModelCall& restore = story.restore(anywhere());

@@ -11,8 +11,9 @@ namespace {
 
 using State = ModelCall::Member::State;
 
-Job job_of(MachineId machines, Rank ranks_each) {
+Job job_of(MachineId machines, Rank ranks_each, const std::vector<std::string>& domains) {
   Job job{std::vector<MachineEntry>(machines)};
+  for (std::size_t i = 0; i < domains.size(); ++i) job.machines.at(i).domain = domains[i];
   for (Rank rank = 0; rank < machines * ranks_each; ++rank) {
     job.machine_of.push_back(rank / ranks_each);
   }
@@ -38,15 +39,22 @@ CheckpointWorld::Node::Node(CheckpointWorld& its_world, Rank its_rank)
     : world(its_world),
       rank(its_rank),
       machine(world.job_.machine_of[rank]),
-      store(rank, world.layout_, *this, world.now_) {}
+      store(world.directory_.place_of(rank), world.directory_, *this, world.now_) {}
 
-std::byte* CheckpointWorld::Node::send(const wire::Header& header) {
+std::byte* CheckpointWorld::Node::send(Place to, std::size_t bytes) {
+  if (to.machine != machine) world.bytes_between_machines += static_cast<std::int64_t>(bytes);
+  return world.enqueue({static_cast<std::uint32_t>(bytes), wire::Kind::kCheckpointStore, rank,
+                        to.machine * world.ranks_each_ + number_of(to.slot)});
+}
+
+void CheckpointWorld::Node::tell(Rank own, const wire::CheckpointResult& result) {
+  wire::put(world.enqueue(wire::header_for<wire::CheckpointResult>(own, own)), result);
+}
+
+std::byte* CheckpointWorld::enqueue(const wire::Header& header) {
   EXPECT_LE(header.body_bytes, wire::kMaxBodyBytes);
-  ++world.records;
-  if (world.job_.machine_of[header.destination] != machine) {
-    world.bytes_between_machines += header.body_bytes;
-  }
-  Buffer& record = world.queues_[{rank, header.destination}].emplace_back();
+  ++records;
+  Buffer& record = queues_[{header.source, header.destination}].emplace_back();
   return wire::start_record(record.extend(wire::record_bytes(header.body_bytes)), header);
 }
 
@@ -64,17 +72,19 @@ Block CheckpointWorld::allocate(MachineId machine, std::size_t bytes) {
 }
 
 CheckpointWorld::CheckpointWorld(std::uint64_t seed, MachineId machines, Rank ranks_each,
-                                 disk::ModelFiles* folder)
+                                 disk::ModelFiles* folder, const std::vector<std::string>& domains)
     : name(Name::of("name " + std::to_string(seed))),
       random_(seed),
       lag_(random_()),
-      job_(job_of(machines, ranks_each)),
-      layout_(job_),
+      job_(job_of(machines, ranks_each, domains)),
+      directory_(job_),
+      ranks_each_(ranks_each),
       used_(machines),
       limits_(machines, std::numeric_limits<std::int64_t>::max()),
       crashed_(machines),
       lost_(machines),
       silent_(machines),
+      readiness_(machines),
       killed_(job_.machine_of.size()) {
   if (folder != nullptr) {
     const std::uint32_t number = next_job_number(*folder);
@@ -115,7 +125,8 @@ bool CheckpointWorld::step() {
     if (node.store.busy()) actions.emplace_back([&node] { node.store.work(1); });
     if (node.news.empty() || silent_[node.machine]) continue;
     (is_slow(node.rank, ~Rank{0}) ? slow : actions).emplace_back([&node] {
-      node.store.machine_changed(node.news.front().first, node.news.front().second);
+      const auto [machine, state, readiness] = node.news.front();
+      node.store.machine_changed(machine, state, readiness);
       node.news.pop_front();
     });
   }
@@ -148,7 +159,7 @@ bool CheckpointWorld::close() {
   for (ModelDisk& each : disks_) each.closing = true;
   pass_time(timing::kTick);
   return std::ranges::all_of(
-      disks_, [&](const ModelDisk& each) { return lost_[each.machine] || each.unwritten == 0; });
+      disks_, [&](const ModelDisk& each) { return lost_[each.machine] || each.is_done(); });
 }
 
 int CheckpointWorld::run(int most) {
@@ -171,11 +182,17 @@ void CheckpointWorld::deliver(Rank from, Rank to) {
   if (queue.empty()) queues_.erase({from, to});
   Bytes bytes = buffer.view();
   const wire::Record record = wire::take_record(bytes);
-  if (record.header.kind == wire::Kind::kCheckpointStore) return nodes_[to].store.receive(record);
+  if (record.header.kind == wire::Kind::kCheckpointStore)
+    return nodes_[to].store.receive(directory_.place_of(from), record.body);
   const auto result = record.as<wire::CheckpointResult>().value();
   ModelCall& answered = *std::ranges::find(calls_, result.call, &ModelCall::id);
   ModelCall::Member& member = *std::ranges::find(answered.members, to, &ModelCall::Member::rank);
   if (member.state != State::kWaiting) return;
+  if (result.outcome == Outcome::kCaptured) {
+    member.window->lent = false;
+    std::ranges::fill(member.window->bytes, std::byte{0xCC});
+    return;
+  }
   member.result = result;
   member.state = State::kAnswered;
   member.window->lent = false;
@@ -199,11 +216,13 @@ void CheckpointWorld::offer_moves(ModelCall& call, std::vector<Action>& actions)
       member.state = State::kWaiting;
       member.window->lent = true;
       nodes_[member.rank].store.begin_call(
+          member.rank,
           {.call = call.id,
            .task = call.task,
            .member = static_cast<std::uint32_t>(&member - call.members.data()),
            .members = static_cast<std::uint32_t>(call.members.size()),
            .step = call.step,
+           .in_background = call.in_background,
            .name = name},
           {member.window, std::ssize(member.window->bytes)});
     });
@@ -234,8 +253,26 @@ void CheckpointWorld::agree(ModelCall& call) {
 
 void CheckpointWorld::announce(MachineId machine, MachineState state) {
   for (Node& node : nodes_) {
-    if (node.machine != machine || is_final(state)) node.news.emplace_back(machine, state);
+    if (node.machine != machine || is_final(state))
+      node.news.emplace_back(machine, state, readiness_[machine]);
   }
+}
+
+void CheckpointWorld::set_readiness(MachineId machine, Readiness readiness) {
+  readiness_[machine] = readiness;
+  for (Node& node : nodes_) node.news.emplace_back(machine, MachineState::kLive, readiness);
+}
+
+bool CheckpointWorld::leave_if_drained(MachineId machine) {
+  const bool is_drained = std::ranges::all_of(
+      nodes_, [&](const Node& node) { return node.machine != machine || node.store.is_drained(); });
+  if (is_drained) crash(machine);
+  return is_drained;
+}
+
+bool CheckpointWorld::has_given_up() const {
+  return std::ranges::any_of(
+      disks_, [&](const ModelDisk& each) { return !lost_[each.machine] && each.gave_up; });
 }
 
 void CheckpointWorld::crash(MachineId machine) {

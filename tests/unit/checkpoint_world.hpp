@@ -40,6 +40,7 @@ struct ModelCall {
   Task task{};
   std::int64_t step = 0;
   std::vector<Member> members;
+  bool in_background = false;
   bool revoked = false;
   Outcome outcome = Outcome::kNone;  // once the survivors have agreed
 };
@@ -47,7 +48,7 @@ struct ModelCall {
 class CheckpointWorld {
  public:
   CheckpointWorld(std::uint64_t seed, MachineId machines, Rank ranks_each,
-                  disk::ModelFiles* folder = nullptr);
+                  disk::ModelFiles* folder = nullptr, const std::vector<std::string>& domains = {});
 
   // A drop or a sync has one rank, and no contents that matter.
   ModelCall& call(Task task, const std::vector<Rank>& ranks, std::vector<Contents> contents,
@@ -63,17 +64,22 @@ class CheckpointWorld {
   // It runs on, and reaches those that have not yet heard.
   void expel(MachineId machine);
   void kill(Rank rank);
+  void set_readiness(MachineId machine, Readiness readiness);
+  // Returns whether it has left.
+  bool leave_if_drained(MachineId machine);
   // Changes one field of a record that is under way between two stores.
   void damage_a_record();
   bool is_alive(Rank rank) const { return !killed_[rank] && !lost_[job_.machine_of[rank]]; }
   MachineId registrar(std::uint32_t term) const {
-    return layout_.machine_of(layout_.registrar(name, term));
+    return Layout(directory_).registrar(name, term).machine;
   }
   MachineId cataloguer(std::uint32_t term) const {
-    return layout_.machine_of(layout_.registrar({}, term));
+    return Layout(directory_).registrar({}, term).machine;
   }
   // As when every rank has finalized. Returns whether the job could end now.
   bool close();
+  // Whether a machine that is left would fail the job for an unwritten save.
+  bool has_given_up() const;
   void limit_memory(MachineId machine, std::int64_t bytes) { limits_[machine] = bytes; }
 
   std::int64_t memory(MachineId machine) const { return lost_[machine] ? 0 : used_[machine]; }
@@ -104,7 +110,9 @@ class CheckpointWorld {
 
   struct Node final : Host {
     Node(CheckpointWorld& its_world, Rank its_rank);
-    std::byte* send(const wire::Header& header) override;
+    std::byte* send(Place to, std::size_t bytes) override;
+    void tell(Rank own, const wire::CheckpointResult& result) override;
+    Time shared_time() override { return world.now_; }
     Block allocate(std::size_t bytes) override { return world.allocate(machine, bytes); }
     Disk* disk() override { return world.disks_.empty() ? nullptr : &world.disks_[machine]; }
     void run_in_store(Action action) override { handed_over.push_back(std::move(action)); }
@@ -116,11 +124,12 @@ class CheckpointWorld {
     CheckpointWorld& world;
     Rank rank;
     MachineId machine;
-    std::deque<std::pair<MachineId, MachineState>> news;
+    std::deque<std::tuple<MachineId, MachineState, Readiness>> news;
     std::list<Action> handed_over;
     CheckpointStore store;
   };
 
+  std::byte* enqueue(const wire::Header& header);
   Block allocate(MachineId machine, std::size_t bytes);
   void offer_disk_work(std::vector<Action>& actions, std::vector<Action>& slow);
   bool is_slow(Rank from, Rank to) const;
@@ -133,13 +142,15 @@ class CheckpointWorld {
   std::mt19937_64 random_;
   std::uint64_t lag_;
   Job job_;
-  Layout layout_;
+  Directory directory_;
+  Rank ranks_each_;
   Time now_{};
   std::vector<std::int64_t> used_;
   std::vector<std::int64_t> limits_;
   std::vector<bool> crashed_;
   std::vector<bool> lost_;
   std::vector<bool> silent_;
+  std::vector<Readiness> readiness_;
   std::vector<bool> killed_;
   std::deque<ModelDisk> disks_;  // none without a folder
   std::deque<Node> nodes_;

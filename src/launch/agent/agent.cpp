@@ -137,6 +137,7 @@ class Agent {
     Json outcome = engine_->outcome();
     if (outcome.contains("status")) await_leftovers(outcome);
     kill_descendants();
+    if (self_ == 0 && !outcome.value("started", true)) abandon_folder_claim(plan_);
     streams_->drain();
     registration_.reset();
     while (uplink_.has_backlog()) turn();

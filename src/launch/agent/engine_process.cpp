@@ -122,7 +122,8 @@ void EngineProcess::on_exit(int wait_status) {
   kill_group(pid_);
   if (!outcome_.is_null()) return;
   // SIGKILL is how machines crash, which the other machines report. Anything else is news.
-  const bool plain = running_ && WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL;
+  const bool plain = (running_ || !ordered_.is_null()) && WIFSIGNALED(wait_status) &&
+                     WTERMSIG(wait_status) == SIGKILL;
   const std::string why = plain ? "" : "its engine " + describe_wait_status(wait_status);
   outcome_ = {{"lost", why}, {"started", running_}};
   if (!ordered_.is_null()) outcome_["ordered"] = ordered_;
@@ -143,6 +144,8 @@ void EngineProcess::keep_deadlines() {
     run_by_.reset();
     if (stopped_) finish();
   }
+  // It may be waiting for another job's checkpoint folder, and has no rank that could save.
+  if (warned_at_ && has_folder_ && !running_) abort_job(warning_);
   if (warned_at_ && !is_share_) {
     if (now - *warned_at_ >= kTimeToSave) abort_job(warning_);
   } else if (const auto since = warned_at_ ? warned_at_ : evicted_at_) {

@@ -67,6 +67,12 @@ void begin_folder_claim(const Plan& plan) try {
                             failure != nullptr ? failure->code().message() : error.what()));
 }
 
+void abandon_folder_claim(const Plan& plan) {
+  if (plan.checkpoint_dir.empty()) return;
+  std::error_code ignored;  // the file is empty, and harms no later job
+  std::filesystem::remove(plan.checkpoint_dir + "/" + starting_file(token_of(plan)), ignored);
+}
+
 FolderClaim::FolderClaim(const Plan& plan, MachineId self, const Say& say)
     : plan_(plan), self_(self), token_(token_of(plan)) {
   if (self != 0) {

@@ -11,6 +11,8 @@ namespace tidelock::launch {
 
 // For the first machine's agent. Throws UserError.
 void begin_folder_claim(const Plan& plan);
+// Undoes that, if the job has a folder and the engine was killed before it had taken it.
+void abandon_folder_claim(const Plan& plan);
 
 class FolderClaim {
  public:

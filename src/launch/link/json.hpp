@@ -17,7 +17,8 @@ namespace tidelock::launch {
 using Json = nlohmann::json;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlurmShare, node, component, gpus)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, login, address, local, slurm, slots, extra_slots)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, login, address, local, slurm, slots, extra_slots,
+                                   failure_domain)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, command, ranks, environment, directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputOptions, label, shows_prompts, stdout_pattern,
                                    stderr_pattern, events_file)

@@ -87,6 +87,11 @@ constexpr std::array kSettings{
               entry.port = parse_integer(value, "port", 1, 65535);
             }},
     Setting{"user username", [](Written& entry, const std::string& value) { entry.user = value; }},
+    Setting{"domain",
+            [](Written& entry, const std::string& value) {
+              if (value.empty()) throw UserError("domain= needs a name, such as domain=rack1");
+              entry.failure_domain = boost::to_lower_copy(value);
+            }},
     Setting{"binding ifhn", [](Written&, const std::string&) {}},
 };
 
@@ -98,7 +103,7 @@ void apply_setting(Written& entry, const std::string& word) {
       return setting.apply(entry, word.substr(equals + 1));
     }
   }
-  throw UserError(formatted("unknown setting '{}'; use slots=, port= or user=", word));
+  throw UserError(formatted("unknown setting '{}'; use slots=, port=, user= or domain=", word));
 }
 
 void add_entry(HostEntry& host, const HostEntry& entry) {
@@ -109,6 +114,7 @@ void add_entry(HostEntry& host, const HostEntry& entry) {
                               host.*field, entry.*field));
   };
   agree(&HostEntry::user, "user");
+  agree(&HostEntry::failure_domain, "domain");
   host.slots = std::min<Rank>(host.slots + entry.slots, kMaxRanks + 1);
 }
 

@@ -15,6 +15,7 @@ struct HostEntry {
   Rank slots = 1;
   std::string address;  // to resolve in place of the name, if not empty
   SlurmShare slurm;
+  std::string failure_domain;  // empty if not given
 
   // With or without a domain, and in any case.
   bool is_called(const std::string& text) const;

@@ -108,7 +108,8 @@ Host locate(const CommandLine& request, MachineId id, slurm::NodeFinder& nodes) 
   const Plan& plan = request.plan;
   Host host{.name = machine_name(entry),
             .login = entry.user.empty() ? entry.name : entry.user + "@" + entry.name,
-            .slots = slots_of(entry, request.order)};
+            .slots = slots_of(entry, request.order),
+            .failure_domain = entry.failure_domain};
   host.address.port = entry.port != 0 ? entry.port : request.port;
   if (plan.stand_ins) {
     if (request.port != 0) host.address.port += id;
@@ -118,6 +119,7 @@ Host locate(const CommandLine& request, MachineId id, slurm::NodeFinder& nodes) 
   }
   const HostEntry* node = nodes.find(entry);
   if (node != nullptr) host.slurm = node->slurm;
+  if (node != nullptr && host.failure_domain.empty()) host.failure_domain = node->failure_domain;
   // Another name of a node may stand for another of its networks.
   const bool by_slurm = node != nullptr && node->name == entry.name && !node->address.empty();
   host.address.ip = resolve(by_slurm ? node->address : entry.name);

@@ -48,7 +48,8 @@ Job Plan::job() const {
           .expel_after = from_seconds(limits.expel_after_s),
           .hold_limit = from_seconds(limits.hold_limit_s)};
   for (const Host& host : hosts)
-    job.machines.push_back({host.name, host.address, host.slots, host.extra_slots});
+    job.machines.push_back(
+        {host.name, host.address, host.slots, host.extra_slots, host.failure_domain});
   return job;
 }
 

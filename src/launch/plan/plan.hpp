@@ -34,6 +34,7 @@ struct Host {
   SlurmShare slurm;
   std::uint32_t slots = 0;        // no fewer than its first ranks
   std::uint32_t extra_slots = 0;  // as in MachineEntry
+  std::string failure_domain;
 
   std::uint32_t planned_slots() const { return slots - extra_slots; }
 };

@@ -104,6 +104,33 @@ std::set<std::string> present_nodes(const Strings& job_record) {
   return {names.begin(), names.end()};
 }
 
+// Each node's leaf switch or block, from lines such as "SwitchName=s1 Level=0 Nodes=n[1-4]".
+std::map<std::string, std::string> node_domains() {
+  const std::string end_mark = "end.of.domain";  // so that one command expands all the lists
+  Strings domains;
+  Strings ranges;
+  for (const std::string& line : lines_from({"scontrol", "show", "topology"})) {
+    std::map<std::string, std::string> fields;
+    for (const std::string& word : split(line, " ")) {
+      if (const Strings parts = split(word, "="); parts.size() == 2) fields[parts[0]] = parts[1];
+    }
+    const std::string& name = fields[fields["Level"] == "0" ? "SwitchName" : "BlockName"];
+    if (name.empty() || fields["Nodes"].empty()) continue;
+    domains.push_back(name);
+    ranges.insert(ranges.end(), {fields["Nodes"], end_mark});
+  }
+  std::map<std::string, std::string> by_node;
+  auto domain = domains.begin();
+  for (const std::string& node : expand_names(ranges)) {
+    if (node == end_mark) {
+      ++domain;
+    } else if (domain != domains.end()) {
+      by_node.emplace(node, *domain);
+    }
+  }
+  return by_node;
+}
+
 std::vector<HostEntry> hosts_of(int component) {
   const std::string nodes = variable(name_in(component, "SLURM_JOB_NODELIST"));
   const Strings names = expand_names({nodes});
@@ -113,6 +140,8 @@ std::vector<HostEntry> hosts_of(int component) {
   const std::set<std::string> present = present_nodes(job_record);
   auto addresses = node_addresses(nodes);
   auto gpus = node_gpus(job_record);
+  std::map<std::string, std::string> domains;
+  if (!job_record.empty()) domains = node_domains();  // an absent controller is not awaited again
   std::vector<HostEntry> hosts;
   Strings lost;
   for (std::size_t i = 0; i < names.size(); ++i) {
@@ -126,7 +155,8 @@ std::vector<HostEntry> hosts_of(int component) {
                      .other_names = others,
                      .slots = i < counts.size() ? std::max<Rank>(counts[i], 1) : 1,
                      .address = others.empty() ? "" : others[0],
-                     .slurm = {name, component, gpus[name]}});
+                     .slurm = {name, component, gpus[name]},
+                     .failure_domain = domains[name]});
   }
   if (hosts.empty()) throw UserError(formatted("the allocation no longer has {}", nodes), 1);
   if (!lost.empty()) {

@@ -41,9 +41,20 @@ CheckpointCall::CheckpointCall(const wire::CheckpointCall& call) : id_(call.call
 CheckpointCall::~CheckpointCall() { end(); }
 
 void CheckpointCall::end() {
-  if (results.erase(id_) == 0) return;
-  port::tell_engine(wire::CheckpointEnd{id_});
-  port::await_done();
+  const auto ended = results.extract(id_);
+  if (!ended) return;
+  const bool has_window = ended.mapped().outcome == wire::CheckpointOutcome::kNone;
+  port::tell_engine(wire::CheckpointEnd{id_, has_window});
+  if (has_window) port::await_done();
+}
+
+std::optional<wire::CheckpointOutcome> CheckpointCall::test(const Comm& members) {
+  const wire::CheckpointOutcome outcome = results.at(id_).outcome;
+  if (outcome != wire::CheckpointOutcome::kCaptured) return outcome;
+  auto error = obstacle(&members);
+  if (!error) return std::nullopt;
+  end();
+  throw *std::move(error);
 }
 
 wire::CheckpointResult CheckpointCall::await(const Comm* members) {

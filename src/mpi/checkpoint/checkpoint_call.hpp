@@ -13,9 +13,12 @@ class CheckpointCall {
   CheckpointCall(const CheckpointCall&) = delete;
   CheckpointCall& operator=(const CheckpointCall&) = delete;
 
-  // Waits for the result. Throws if this side has no majority, or if `members`, which may be null,
-  // is revoked or loses a rank. Either way the checkpoint store is then done with the window.
+  // Waits for the result, or for kCaptured. Throws if this side has no majority, or if `members`,
+  // which may be null, is revoked or loses a rank. Either way the checkpoint store is then done
+  // with the window.
   wire::CheckpointResult await(const Comm* members);
+  // The same without waiting, once the window has been captured. None until there is a result.
+  std::optional<wire::CheckpointOutcome> test(const Comm& members);
 
  private:
   void end();

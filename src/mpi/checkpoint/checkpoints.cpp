@@ -12,6 +12,7 @@
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/rma/own_epoch.hpp"
+#include "mpi/rma/pending_saves.hpp"
 
 namespace tidelock::mpi::checkpoint {
 namespace {
@@ -87,7 +88,8 @@ Wish combine(const Wish& lower, const Wish& higher) {
   Wish both = lower;
   both.sound &= higher.sound;
   both.unanimous &= higher.unanimous && lower.call.name == higher.call.name &&
-                    lower.call.step == higher.call.step && lower.call.task == higher.call.task;
+                    lower.call.step == higher.call.step && lower.call.task == higher.call.task &&
+                    lower.call.in_background == higher.call.in_background;
   return both;
 }
 
@@ -98,14 +100,16 @@ void check_window(const Window& window) {
   if (rma::has_epoch(window)) throw Error(MPI_ERR_RMA_SYNC, "the window has an open epoch");
 }
 
-// Throws the same class at every survivor, or at none.
-void agree_on(Comm& comm, const std::optional<Error>& error) {
+void start_agreeing(Agreement& agreement, Comm& comm, const std::optional<Error>& error) {
   const int mine = error ? error->error_class() : MPI_SUCCESS;
   const auto place = std::ranges::find(kErrors.begin(), kErrors.end() - 1, mine) - kErrors.begin();
-  Agreement agreement;
   agreement.start(comm, kCreationSeries, comm.everyone,
                   Ballot{.flags = ~(std::uint64_t{error.has_value()} << place)});
-  agreement.wait();
+}
+
+// Throws the same class at every survivor, or at none.
+void check_agreed(const Agreement& agreement, const Comm& comm, const std::optional<Error>& error) {
+  if (agreement.error() != nullptr) throw Error(*agreement.error());
   const Ballot& decision = agreement.decision;
   if (!decision.failed.empty()) {
     const Rank rank = comm.everyone->job_rank(static_cast<int>(decision.failed.front()));
@@ -114,16 +118,65 @@ void agree_on(Comm& comm, const std::optional<Error>& error) {
   }
   if (~decision.flags == 0) return;
   const int first = kErrors.at(std::countr_one(decision.flags));
-  if (first == mine) throw Error(*error);
+  if (error && first == error->error_class()) throw Error(*error);
   throw Error(first, "the call failed at another rank");
 }
 
-// Returns the step.
-std::int64_t run(Window& window, Task task, const char* name, std::int64_t step) {
+// The rest of a save whose segments have been captured. The stores finish it by themselves, and
+// only the agreement on its result needs the ranks.
+class BackgroundSave final : public Request, message::Task {
+ public:
+  BackgroundSave(const Window& window, const Name& name, std::unique_ptr<CheckpointCall> call)
+      : members_(window.comm), name_(name), call_(std::move(call)) {
+    win = window.handle;
+    schedule();
+    advance();
+  }
+
+  port::Awaited awaited() const override { return agreement_.awaited(); }
+  void do_without(Rank finalized_peer) override { agreement_.do_without(finalized_peer); }
+
+ private:
+  void advance() override {
+    if (!is_agreeing_) {
+      std::optional<Outcome> outcome;
+      attempt(own_error_, [&] {
+        outcome = call_->test(*members_);
+        if (outcome) checkpoint::check(*outcome, name_);
+      });
+      if (!outcome && !own_error_) return;
+      is_agreeing_ = true;
+      start_agreeing(agreement_, *members_, own_error_);
+    }
+    if (!agreement_.done()) return;
+    unschedule();
+    std::optional<Error> agreed;
+    attempt(agreed, [&] { check_agreed(agreement_, *members_, own_error_); });
+    call_.reset();
+    members_.reset();
+    agreed ? fail(*std::move(agreed)) : complete();
+  }
+
+  CommPtr members_;
+  const Name name_;
+  std::unique_ptr<CheckpointCall> call_;
+  std::optional<Error> own_error_;
+  bool is_agreeing_ = false;
+  Agreement agreement_;
+};
+
+// Returns the step. With a `request`, it returns once the segments have been captured.
+std::int64_t run(Window& window, Task task, const char* name, std::int64_t step,
+                 MPI_Request* request = nullptr) {
   message::begin_call();
   Comm& comm = *window.comm;
+  rma::await_save(comm.context);
   std::optional<Error> error;
-  Wish wish{{.call = fresh_contexts(1), .task = task, .window = comm.context, .step = step}};
+  Wish wish{{.call = fresh_contexts(1),
+             .task = task,
+             .window = comm.context,
+             .step = step,
+             .in_background = request != nullptr}};
   attempt(error, [&] {
     wish.call.name = checked_name(name);
     if (step < 0) throw Error(MPI_ERR_ARG, "step {} is negative", step);
@@ -135,12 +188,13 @@ std::int64_t run(Window& window, Task task, const char* name, std::int64_t step)
     if (!wish.unanimous) throw Error(MPI_ERR_ARG, "the ranks gave different names or steps");
   });
 
-  std::optional<CheckpointCall> call;  // it ends only once every rank has its result
+  std::unique_ptr<CheckpointCall> call;  // it ends only once every rank has its result
   const auto take_part = [&] {
     rma::OwnEpoch epoch(window);
     if (task == Task::kSave && epoch.has_reports()) wish.call.veto = Outcome::kReported;
-    const wire::CheckpointResult result = call.emplace(wish.call).await(&comm);
-    check(result.outcome, wish.call.name);
+    call = std::make_unique<CheckpointCall>(wish.call);
+    const wire::CheckpointResult result = call->await(&comm);
+    if (result.outcome != Outcome::kCaptured) check(result.outcome, wish.call.name);
     if (task == Task::kRestore) epoch.retire_reports();
     step = result.step;
   };
@@ -150,9 +204,16 @@ std::int64_t run(Window& window, Task task, const char* name, std::int64_t step)
     attempt(error, take_part);
     // Without its lock it has not joined, and the others wait for it.
     wish.call.veto = Outcome::kRefused;
-    if (!call) call.emplace(wish.call);
+    if (!call) call = std::make_unique<CheckpointCall>(wish.call);
   }
-  agree_on(comm, error);
+  Agreement agreement;
+  start_agreeing(agreement, comm, error);
+  agreement.wait_until_done();
+  check_agreed(agreement, comm, error);
+  if (request != nullptr) {
+    const auto rest = std::make_shared<BackgroundSave>(window, wish.call.name, std::move(call));
+    *request = new_handle(rma::pending_saves[comm.context] = rest);
+  }
   return step;
 }
 
@@ -173,6 +234,11 @@ using namespace mpi::checkpoint;  // NOLINT(google-build-using-namespace)
 
 void Win_checkpoint(MPI_Win win, const char* name, MPI_Count step) {
   run(mpi::rma::windows.get(win), Task::kSave, name, step);
+}
+
+void Win_icheckpoint(MPI_Win win, const char* name, MPI_Count step, MPI_Request* request) {
+  *request = MPI_REQUEST_NULL;
+  run(mpi::rma::windows.get(win), Task::kSave, name, step, request);
 }
 
 void Win_restore(MPI_Win win, const char* name, MPI_Count* step) {

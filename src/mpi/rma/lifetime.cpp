@@ -9,6 +9,7 @@
 #include "mpi/creation/newborn.hpp"
 #include "mpi/rma/creation_hook.hpp"
 #include "mpi/rma/grants.hpp"
+#include "mpi/rma/pending_saves.hpp"
 #include "mpi/rma/queries.hpp"
 #include "mpi/rma/segments.hpp"
 
@@ -186,6 +187,7 @@ void Win_free(MPI_Win* win) {
   const auto window = windows.share(*win);
   await_grants();
   check_idle(*window);
+  await_save(window->comm->context);
   window->attributes.clear(*win);
   window->close_all();
   std::optional<Error>

@@ -1,5 +1,6 @@
 // A store's memory for copies. Fresh pages cost more than the copying does, so the blocks that one
 // save has left over wait a moment for the next. Then they are freed, a few in each slice.
+// A rank that saves in the background waits for nothing but the copying, so its blocks stay.
 #pragma once
 
 #include "protocol/checkpoint/post.hpp"
@@ -26,11 +27,12 @@ class Blocks {
 
   void give_back(Block block, std::int64_t bytes) {
     if (!is_sole(block) || bytes != kExtentBytes) return;
-    if (spare_.empty()) free_at_ = post_.now + timing::kBlocksKeptFor;
+    if (!has_spares()) free_at_ = post_.now + timing::kBlocksKeptFor;
     spare_.push_back(std::move(block));
   }
 
-  bool has_spares() const { return !spare_.empty(); }
+  void keep(std::size_t blocks) { kept_ = blocks; }
+  bool has_spares() const { return spare_.size() > kept_; }
   bool is_freeing() const { return has_spares() && post_.now >= free_at_; }
   void stop_waiting() { free_at_ = post_.now; }
   void free_one(Effort& allowance) {
@@ -50,6 +52,7 @@ class Blocks {
 
   const Post& post_;
   std::vector<Block> spare_;
+  std::size_t kept_ = 0;
   Time free_at_{};
 };
 

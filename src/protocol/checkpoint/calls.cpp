@@ -2,10 +2,11 @@
 
 namespace tidelock::protocol::checkpoint {
 
-void Calls::begin(const wire::CheckpointCall& call, Window window) {
-  const Join note{call.call, call.task, call.member, call.members, window.size, call.step};
-  const auto [place, added] =
-      calls_.try_emplace(call.call, Call{call.name, note, std::move(window.memory)});
+void Calls::begin(Rank rank, const wire::CheckpointCall& call, Window window) {
+  const Join note{call.call,   call.task, call.member, call.members,
+                  window.size, call.step, {},          rank};
+  const auto [place, added] = calls_.try_emplace(
+      call.call, Call{call.name, note, std::move(window.memory), call.in_background != 0});
   if (!added) return;
   if (call.veto != Outcome::kNone) receive({{call.call, call.step, call.veto}});
   if (call.task == Task::kSync && post_.disk == nullptr)
@@ -39,12 +40,17 @@ void Calls::receive(const Result& note) {
   call.join.outcome = result.outcome;
   call.join.step = result.step;
   call.memory.reset();
-  wire::put(post_.host.send(wire::header_for<wire::CheckpointResult>(post_.self, post_.self)),
-            result);
+  post_.host.tell(call.join.rank, result);
+}
+
+void Calls::note_captured(CallId id, std::shared_ptr<Memory> copy) {
+  Call& call = calls_.at(id);
+  call.memory = std::move(copy);
+  post_.host.tell(call.join.rank, {id, call.join.step, Outcome::kCaptured});
 }
 
 // A call that has its result joins too, since the registrar may not have told every member.
-void Calls::machines_failed() {
+void Calls::machines_changed() {
   for (auto& [id, call] : calls_) {
     if (post_.failed(call.registrar)) join(call);
   }

@@ -1,4 +1,4 @@
-// The calls that a store's own rank is making. It speaks for them to each name's registrar.
+// The calls that the rank in a store's slot is making. It speaks for them to each name's registrar.
 #pragma once
 
 #include "protocol/checkpoint/post.hpp"
@@ -9,15 +9,18 @@ class Calls {
  public:
   explicit Calls(Post& post) : post_(post) {}
 
-  void begin(const wire::CheckpointCall& call, Window window);
+  void begin(Rank rank, const wire::CheckpointCall& call, Window window);
   void end(CallId id);
   void end_all();
   void receive(const Result& note);
-  void machines_failed();
+  void machines_changed();
 
   // Null once the call has a result or has ended, because the program may then use the memory.
   // Null too unless the window has that size.
   Memory* memory(CallId id, std::int64_t size) const;
+  bool is_in_background(CallId id) const { return calls_.at(id).in_background; }
+  // Gives the window back to the program. A successor that starts the call again reads `copy`.
+  void note_captured(CallId id, std::shared_ptr<Memory> copy);
   // A restore has begun to fill that memory.
   void note_written(CallId id) { calls_.at(id).written = true; }
 
@@ -26,7 +29,8 @@ class Calls {
     Name name;
     Join join;
     std::shared_ptr<Memory> memory;
-    Rank registrar = 0;
+    bool in_background = false;
+    StoreId registrar;
     bool written = false;
   };
 

@@ -43,10 +43,20 @@ struct Cataloguer::Books {
       item.entry.reset();
       if (catalog && catalog->entries.contains(item.name))
         item.entry = catalog->entries.at(item.name);
+      if (item.entry && item.outcome == Outcome::kDone &&
+          item.request.verb == Request::Verb::kCheck)
+        check_present(item, batch);
     }
     batch.right = writer.right();
     batch.has_catalog = catalog != nullptr;
     batch.warnings = writer.take_warnings();
+  }
+
+  void check_present(Item& item, Batch& batch) const try {
+    writer.check_present(*item.entry);
+  } catch (const disk::FileError& error) {
+    item.outcome = outcome_of(error);
+    batch.trouble = error.what();
   }
 
   std::vector<CatalogWriter::Change> changes_of(const Batch& batch) const {
@@ -104,7 +114,7 @@ void Cataloguer::receive(const Name& name, const Request& request) {
 
 void Cataloguer::receive(const Name& name, const Part& part) {
   --unheard_parts_.try_emplace(part.location.pack, part.parts_in_pack).first->second;
-  if (part.segments <= post_.layout.stores() && supersedes(name, part.serial)) {
+  if (part.segments <= post_.layout.ranks() && supersedes(name, part.serial)) {
     const disk::Entry entry{part.save, part.step, 0, std::vector<disk::Location>(part.segments)};
     assembling_[name] = {{name, {.serial = part.serial}, entry}, part.segments};
   }
@@ -125,7 +135,7 @@ void Cataloguer::receive(const Name& name, const Part& part) {
 void Cataloguer::start_batch() {
   if (post_.failed(post_.self) || std::exchange(busy_, true)) return;
   const auto batch = std::make_shared<Batch>(
-      Batch{.items = std::exchange(waiting_, {}), .failed = post_.failed_machines()});
+      Batch{.items = std::exchange(waiting_, {}), .failed = post_.layout.failed_machines()});
   for (const auto& [name, assembly] : assembling_) {
     for (const auto& segment : assembly.item.entry->segments)
       batch->assembling.insert(segment.pack);

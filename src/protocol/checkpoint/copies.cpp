@@ -15,35 +15,39 @@ constexpr std::size_t kMostCredit = 2 << 20;
 Copies::Copies(Post& post, Calls& calls)
     : post_(post),
       calls_(calls),
-      credit_(std::clamp(kMachineCredit / post.layout.checkpoint_stores_beside(post.self),
-                         kLeastCredit, kMostCredit)) {}
+      credit_(std::clamp(kMachineCredit / post.layout.planned_on(post.self.machine), kLeastCredit,
+                         kMostCredit)) {}
 
 Copies::Slot* Copies::find(const Name& name, std::uint32_t segment) {
   const auto found = slots_.find({name, segment});
   return found == slots_.end() ? nullptr : &found->second;
 }
 
-void Copies::receive(Rank from, const Name& name, const Order& order, Bytes tail) {
+void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes tail) {
   const Duty duty{name, from, order};
   if (order.serial == 0 || order.verb > Verb::kLoad || !is_size(order.size) ||
-      order.source >= post_.layout.stores()) {
+      !post_.layout.has(order.source)) {
     return answer(duty, Outcome::kFault);
   }
   if (order.verb == Verb::kFetch) return start_inflow(duty);
-  if (order.verb == Verb::kWrite) return start_write(duty, tail);
-  if (order.verb == Verb::kComplete) {
-    outflows_.push_back(
-        {.name = name,
-         .to = from,
-         .pull = {order.serial, order.segment, Pull::Shape::kAll, order.source_copy},
-         .credit = 1,
-         .duty = duty});
-    return;
-  }
+  if (order.verb == Verb::kWrite || order.verb == Verb::kWriteNow) return start_write(duty, tail);
+  const auto complete = [&](Serial copy) {
+    outflows_.push_back({.name = name,
+                         .to = from,
+                         .pull = {order.serial, order.segment, Pull::Shape::kAll, copy},
+                         .credit = 1,
+                         .duty = duty});
+  };
+  if (order.verb == Verb::kComplete) return complete(order.source_copy);
   Slot& slot = slots_[{name, order.segment}];
   slot.registrar = from;
+  slot.reach = order.reach;
+  await_on_disk(slot, order.unwritten);
   keep_only(slot, order.keep);
-  if (order.verb == Verb::kSettle && order.keep == 0) blocks_.stop_waiting();
+  if (order.verb == Verb::kSettle && order.keep == 0) {
+    if (std::exchange(slot.captured, false)) blocks_.keep(0);
+    blocks_.stop_waiting();
+  }
   if (order.verb == Verb::kSettle) return settling_.push_back(duty);
   if (order.changes_only != 0 &&
       (slot.settled == 0 || slot.merging || slot.image.size != order.size)) {
@@ -53,8 +57,22 @@ void Copies::receive(Rank from, const Name& name, const Order& order, Bytes tail
   if (order.verb == Verb::kCopy) return start_inflow(duty);
   if (order.verb == Verb::kLoad) return start_load(duty, tail);
   slot.call = order.call;
-  answer(duty,
-         calls_.memory(order.call, order.size) == nullptr ? Outcome::kAbandoned : Outcome::kDone);
+  if (calls_.memory(order.call, order.size) == nullptr) return answer(duty, Outcome::kAbandoned);
+  if (!calls_.is_in_background(order.call)) return answer(duty, Outcome::kDone);
+  slot.draft->write_afresh();
+  complete(order.serial);
+}
+
+void Copies::erase_if_empty(const Key& key) {
+  const auto found = slots_.find(key);
+  if (found == slots_.end()) return;
+  const Slot& slot = found->second;
+  if (slot.settled == 0 && !slot.draft && !slot.unwritten) slots_.erase(found);
+}
+
+bool Copies::holds_any() const {
+  return std::ranges::any_of(
+      slots_, [](const auto& each) { return each.second.settled != 0 || each.second.draft; });
 }
 
 // A transfer that needed another copy finds it gone at its next piece.
@@ -87,7 +105,7 @@ void Copies::answer(const Duty& duty, Outcome outcome, bool source_failed) {
              Answer{duty.order.serial, duty.order.segment, outcome, source_failed});
 }
 
-void Copies::machines_failed() {
+void Copies::machines_changed() {
   outflows_.remove_if([&](const Outflow& outflow) { return post_.failed(outflow.to); });
   for (auto inflow = inflows_.begin(); inflow != inflows_.end();) {
     const auto each = inflow++;
@@ -98,7 +116,8 @@ void Copies::machines_failed() {
   for (auto& [key, slot] : slots_) {
     if (!post_.failed(slot.registrar)) continue;
     slot.registrar = post_.registrar(key.first);
-    post_.send(slot.registrar, key.first, Holding{key.second, slot.settled != 0});
+    post_.send(slot.registrar, key.first,
+               Holding{key.second, slot.settled != 0, slot.reach, slot.unwritten});
   }
 }
 
@@ -121,7 +140,7 @@ void Copies::work(Effort& allowance) {
     }
     const Serial held = slot == nullptr ? 0 : slot->settled;
     answer(duty, held == duty.order.keep ? Outcome::kDone : Outcome::kMissing);
-    if (held == 0 && slot != nullptr && !slot->draft) slots_.erase({duty.name, duty.order.segment});
+    erase_if_empty({duty.name, duty.order.segment});
     settling_.pop_front();
   }
   send_pieces(allowance);

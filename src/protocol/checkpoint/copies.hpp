@@ -15,12 +15,15 @@ class Copies {
  public:
   Copies(Post& post, Calls& calls);
 
-  void receive(Rank from, const Name& name, const Order& order, Bytes tail);
-  void receive(Rank from, const Name& name, const Pull& pull);
-  void receive(Rank from, const Name& name, const Credit& credit);
-  void receive(Rank from, const Name& name, const Piece& piece, Bytes packed);
-  void receive(Rank from, const Name& name, const Last& last);
-  void machines_failed();
+  void receive(StoreId from, const Name& name, const Order& order, Bytes tail);
+  void receive(StoreId from, const Name& name, const Pull& pull);
+  void receive(StoreId from, const Name& name, const Credit& credit);
+  void receive(StoreId from, const Name& name, const Piece& piece, Bytes packed);
+  void receive(StoreId from, const Name& name, const Last& last);
+  void receive(StoreId from, const Name& name, const Written& written);
+  void machines_changed();
+  void rank_ended() { blocks_.keep(0); }
+  bool holds_any() const;
 
   bool wants_tick() const { return blocks_.has_spares(); }
   bool busy() const;
@@ -31,27 +34,30 @@ class Copies {
 
   // What the store has of one segment.
   struct Slot {
-    Rank registrar = 0;
+    StoreId registrar;
     Serial settled = 0;  // the copy in `image`, once `merging` is over
     Image image;
     std::optional<Draft> merging;
     Serial drafted = 0;
     std::optional<Draft> draft;
     bool complete = false;
-    CallId call = 0;  // whose window fills the draft, if it is this store's own
+    CallId call = 0;        // whose window fills the draft, if it is this store's own
+    bool captured = false;  // from a window, so blocks are kept for the next time
+    std::uint32_t reach = 0;
+    SaveId unwritten;  // counted in Disk::awaited
   };
 
   // An order that is still to be answered.
   struct Duty {
     Name name;
-    Rank registrar = 0;
+    StoreId registrar;
     Order order;
     std::uint32_t uncredited = 0;
   };
 
   struct Outflow {
     Name name;
-    Rank to = 0;
+    StoreId to;
     Pull pull;
     std::int64_t next = 0;
     std::int64_t credit = 0;
@@ -60,6 +66,7 @@ class Copies {
 
   // copies.cpp
   Slot* find(const Name& name, std::uint32_t segment);
+  void erase_if_empty(const Key& key);
   void keep_only(Slot& slot, Serial copy);
   void start_draft(Slot& slot, const Order& order);
   void answer(const Duty& duty, Outcome outcome, bool source_failed = false);
@@ -67,14 +74,16 @@ class Copies {
   // transfers.cpp
   using Inflow = std::list<Duty>::iterator;
   void start_inflow(const Duty& duty);
-  Inflow find_inflow(Rank from, const Name& name, Serial serial, std::uint64_t segment);
+  Inflow find_inflow(StoreId from, const Name& name, Serial serial, std::uint64_t segment);
   Draft* draft_for(const Duty& inflow);
   Outcome take(const Duty& inflow, const Changes& changes);
   void end_inflow(Inflow inflow, Outcome outcome, bool source_failed = false);
+  void finish_own(Slot& slot);
   Outcome send_piece(Outflow& outflow, Effort& allowance);
   void send_pieces(Effort& allowance);
 
   // disk_copies.cpp
+  void await_on_disk(Slot& slot, SaveId save);
   void start_write(const Duty& duty, Bytes tail);
   void start_load(const Duty& duty, Bytes tail);
 

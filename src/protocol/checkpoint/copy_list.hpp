@@ -7,8 +7,7 @@ namespace tidelock::protocol::checkpoint {
 
 struct Copy {
   Serial serial = 0;  // 0 for none
-  Rank store = 0;
-  std::uint32_t unused = 0;
+  StoreId store;
 
   bool survives(const Post& post) const { return serial != 0 && !post.failed(store); }
 };
@@ -17,7 +16,7 @@ struct Segment {
   std::int64_t size = 0;
   std::array<Copy, 2> copies;  // on two machines
 
-  Copy* copy_at(Rank store) {
+  Copy* copy_at(StoreId store) {
     const auto found = std::ranges::find_if(
         copies, [&](const Copy& copy) { return copy.serial != 0 && copy.store == store; });
     return found == copies.end() ? nullptr : &*found;

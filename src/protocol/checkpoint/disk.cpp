@@ -27,17 +27,23 @@ Outcome outcome_of(const disk::FileError& error) {
 
 void Disk::write(Write write) {
   const std::lock_guard lock(mutex_);
+  is_urgent_ |= write.is_awaited;
   // So a stuck file system holds on to no more than two saves of a segment.
   std::shared_ptr<Write>& place = waiting_[{write.name, write.part.segment}];
   if (!place || place->part.serial < write.part.serial) {
     place = std::make_shared<Write>(std::move(write));
   }
-  if (!std::exchange(writing_, true)) start([this] { write_waiting(); }, timing::kGatherWrites);
+  if (!std::exchange(writing_, true)) gather();
+}
+
+void Disk::gather() {
+  start([this] { write_waiting(); }, is_urgent_ ? timing::kGatherForSync : timing::kGatherWrites);
 }
 
 void Disk::write_waiting() {
   std::unique_lock lock(mutex_);
   auto waiting = std::exchange(waiting_, {});
+  is_urgent_ = false;
   lock.unlock();
 
   std::map<std::pair<std::uint32_t, Name>, Writes> shares;  // by term
@@ -64,7 +70,7 @@ void Disk::write_waiting() {
 
   lock.lock();
   writing_ = !waiting_.empty();
-  if (writing_) start([this] { write_waiting(); }, timing::kGatherWrites);
+  if (writing_) gather();
 }
 
 // The cataloguer hears of a pack that has failed too, and deletes it.

@@ -20,6 +20,7 @@ class Disk {
     Name name;
     Part part;    // its location and outcome are filled in
     Image image;  // shares its blocks with the store's copy, which leaves them as they are
+    bool is_awaited = false;  // by a sync
     std::string trouble;
     std::function<void(Write&)> done;  // in the store
   };
@@ -34,6 +35,8 @@ class Disk {
   virtual Block allocate(std::size_t bytes) = 0;
   // No store is called afterwards. Tasks may yet be stuck in a file system, and use this object.
   void leave_stores();
+  // Whether the job may end, as far as this machine knows.
+  bool is_done() const { return unwritten == 0 && awaited == 0; }
 
   disk::Files& files;
   const std::uint32_t job;  // its number in the folder
@@ -43,6 +46,10 @@ class Disk {
   std::atomic<bool> closing = false;
   // Names whose last save is not written, among those whose lists this machine's stores hold.
   std::atomic<std::int64_t> unwritten = 0;
+  // Segments of such saves that they hold or held. These outlast the loss of every list.
+  std::atomic<std::int64_t> awaited = 0;
+  // A save was given up. This is set before that lowers a count, on every machine that counted it.
+  std::atomic<bool> gave_up = false;
 
  protected:
   ~Disk() = default;
@@ -52,6 +59,7 @@ class Disk {
  private:
   using Writes = std::vector<std::shared_ptr<Write>>;
 
+  void gather();
   void write_waiting();
   void write_pack(const Writes& writes);
   void hand_over(Host& host, std::function<void()> action);
@@ -60,6 +68,7 @@ class Disk {
   std::mutex mutex_;
   std::map<std::pair<Name, std::uint32_t>, std::shared_ptr<Write>> waiting_;  // by segment
   bool writing_ = false;
+  bool is_urgent_ = false;  // one of those is awaited
   bool stores_left_ = false;
   // These two belong to the one task that is writing.
   std::uint32_t packs_ = 0;

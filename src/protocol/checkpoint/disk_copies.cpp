@@ -30,6 +30,20 @@ void load(Disk& disk, const disk::Location& location, Loaded& loaded) try {
 
 }  // namespace
 
+void Copies::await_on_disk(Slot& slot, SaveId save) {
+  if (post_.disk == nullptr) return;
+  post_.disk->awaited += (save ? 1 : 0) - (slot.unwritten ? 1 : 0);
+  slot.unwritten = save;
+}
+
+void Copies::receive(StoreId /*from*/, const Name& name, const Written& written) {
+  Slot* slot = find(name, written.segment);
+  if (post_.disk == nullptr || slot == nullptr || slot->unwritten != written.save) return;
+  if (written.gave_up != 0) post_.disk->gave_up = true;
+  await_on_disk(*slot, {});
+  erase_if_empty({name, written.segment});
+}
+
 // The answer says only that the copy is safe from later saves. The cataloguer hears the rest.
 void Copies::start_write(const Duty& duty, Bytes tail) {
   const auto part = wire::take<Part>(tail);
@@ -42,10 +56,16 @@ void Copies::start_write(const Duty& duty, Bytes tail) {
   const auto done = [this](Disk::Write& write) {
     write.image.discard(blocks_);
     if (!write.trouble.empty()) post_.host.checkpoint_event({.trouble = write.trouble});
-    const Rank cataloguer = post_.cataloguer(write.part.term);
+    const StoreId cataloguer = post_.cataloguer(write.part.term);
     if (!post_.failed(cataloguer)) post_.send(cataloguer, write.name, write.part);
   };
-  post_.disk->write({&post_.host, duty.name, *part, slot->image, {}, done});
+  post_.disk->write({&post_.host,
+                     duty.name,
+                     *part,
+                     slot->image,
+                     duty.order.verb == Order::Verb::kWriteNow,
+                     {},
+                     done});
   answer(duty, Outcome::kDone);
 }
 

@@ -14,10 +14,26 @@ void Registrar::count_unwritten() {
   post_.disk->unwritten += counted_ ? 1 : -1;
 }
 
+// Whoever holds a part of a save keeps the job from ending until that is written or replaced.
+SaveId Registrar::awaited_by(StoreId store, const Order& order) {
+  if (phase_ == Phase::kSaving) return next_.save;
+  if (!is_unwritten()) return {};
+  if (list_.lost) former_holders_.emplace(store, order.segment);
+  return list_.lost || order.keep != 0 || order.verb != Verb::kSettle ? list_.save : SaveId{};
+}
+
 void Registrar::set_written(SaveId save) {
   const bool was_unwritten = is_unwritten();
   written_ = save;
-  if (is_unwritten() != was_unwritten) replicate();
+  if (is_unwritten() == was_unwritten) return;
+  replicate();
+  if (!was_unwritten) return;
+  std::set<Holder> told = std::exchange(former_holders_, {});
+  told.merge(holders());
+  for (const auto& [store, segment] : told) {
+    if (!post_.failed(store))
+      post_.send(store, name_, Written{list_.save, segment, post_.disk->gave_up});
+  }
 }
 
 // Returns whether it has started a round.
@@ -26,7 +42,9 @@ bool Registrar::follow_up_on_disk() {
   const bool closing = post_.disk->closing;
   if (is_unwritten() && is_in_memory()) {
     // On the second, so that a machine writes the saves of many names together.
-    if (!write_at_) write_at_ = (post_.now / timing::kWriteEvery + 1) * timing::kWriteEvery;
+    if (!write_at_) {
+      write_at_ = post_.now + timing::kWriteEvery - post_.host.shared_time() % timing::kWriteEvery;
+    }
     const bool is_due = post_.now >= retry_at_ && (post_.now >= *write_at_ || post_.disk->hurried);
     if (!is_due && !closing && syncs_.empty()) return false;
     start_write();
@@ -54,16 +72,18 @@ void Registrar::start_write() {
             .term = asked_->request.term};
   for (; part.segment < part.segments; ++part.segment) {
     const auto& [first, second] = list_.segments[part.segment].copies;
-    const Rank writer = (first.survives(post_) ? first : second).store;
+    const StoreId writer = (first.survives(post_) ? first : second).store;
     asked_->writers.insert(writer);
-    order(writer, {.verb = Verb::kWrite, .segment = part.segment}, wire::bytes_of(part));
+    order(writer,
+          {.verb = syncs_.empty() ? Verb::kWrite : Verb::kWriteNow, .segment = part.segment},
+          wire::bytes_of(part));
   }
 }
 
 void Registrar::forget_request_to_the_failed() {
   if (!asked_ ||
       (!post_.failed(post_.cataloguer(asked_->request.term)) &&
-       std::ranges::none_of(asked_->writers, [&](Rank each) { return post_.failed(each); }))) {
+       std::ranges::none_of(asked_->writers, [&](StoreId each) { return post_.failed(each); }))) {
     return;
   }
   asked_.reset();
@@ -72,7 +92,7 @@ void Registrar::forget_request_to_the_failed() {
   phase_ = Phase::kIdle;
 }
 
-void Registrar::receive(Rank /*from*/, const Reply& reply, Bytes locations) {
+void Registrar::receive(StoreId /*from*/, const Reply& reply, Bytes locations) {
   if (!asked_ || reply.serial != asked_->request.serial) return;
   while (const auto location = wire::take<disk::Location>(locations)) {
     asked_->locations.push_back(*location);
@@ -86,6 +106,7 @@ void Registrar::receive(Rank /*from*/, const Reply& reply, Bytes locations) {
   if (asked.closing && is_unwritten() && (!is_in_memory() || (failed && !asked.writers.empty()))) {
     post_.host.checkpoint_event(
         {.name = std::string(name_.text()), .step = list_.step, .left_unwritten = true});
+    post_.disk->gave_up = true;
     set_written(list_.save);
   }
   if (phase_ != Phase::kAsking) return;
@@ -102,8 +123,10 @@ void Registrar::answer_syncs(const Asked& asked, const Reply& reply) {
     } else if (began_later && reply.outcome != Outcome::kDone) {
       conclude(id, reply.outcome);
     } else if (began_later && !is_in_memory()) {
-      // An earlier job's is as synced as can be. One that this job has lost unwritten is not.
-      conclude(id, is_durable && list_.blank() ? Outcome::kDone : Outcome::kMissing);
+      // An earlier job's is as synced as can be. One that this job has lost unwritten is not. A
+      // registrar far down the line may never have heard of such a one.
+      const bool is_unsaved = list_.blank() && post_.term(name_) <= Layout::kSuccessors;
+      conclude(id, is_durable && is_unsaved ? Outcome::kDone : Outcome::kMissing);
     }
   }
 }

@@ -6,6 +6,7 @@
 
 #include "protocol/observation.hpp"
 #include "protocol/rma/memory.hpp"
+#include "wire/checkpoint.hpp"
 
 namespace tidelock::protocol::checkpoint {
 
@@ -22,10 +23,10 @@ class Disk;
 
 class Host {
  public:
-  // Space for the body of a record to a rank or to a store, which may be this one. It is valid
-  // until the next call. Records from one store to another arrive once and in order, until either's
-  // machine fails.
-  virtual std::byte* send(const wire::Header& header) = 0;
+  // Space for the body of a record to a store, which may be this one. It is valid until the next
+  // call. Records from one store to another arrive once and in order, until either's machine fails.
+  virtual std::byte* send(Place store, std::size_t bytes) = 0;
+  virtual void tell(Rank rank, const wire::CheckpointResult& result) = 0;
   // Null if memory is short.
   virtual Block allocate(std::size_t bytes) = 0;
   // The question is settled once this machine is known not to have been expelled when it was asked.
@@ -35,6 +36,8 @@ class Host {
   // True of any failure that the sender of a record had heard of, before that record is received.
   virtual bool has_failed(Rank rank) = 0;
   virtual void checkpoint_event(const CheckpointEvent& event) = 0;
+  // About the same on every machine.
+  virtual Time shared_time() = 0;
   // Null if the job has no checkpoint folder.
   virtual Disk* disk() = 0;
   // Any thread may call this. `action` is run soon, as one more call of the store.

@@ -77,7 +77,7 @@ bool Draft::keep(const Changes& changes, Blocks& blocks, Effort& allowance) {
     const std::int64_t start = index * kExtentBytes;
     const bool dense = offset == start && std::cmp_greater(2 * changes.bytes(),
                                                            std::min(kPieceBytes, size() - offset));
-    if (!dense && base_ != nullptr && is_sole(base_->extents[index])) {
+    if (may_log_ && !dense && base_ != nullptr && is_sole(base_->extents[index])) {
       return log(changes, blocks, allowance);
     }
     fill_to(start);
@@ -115,6 +115,19 @@ bool Draft::log(const Changes& changes, Blocks& blocks, Effort& allowance) {
 void Draft::finish() {
   fill_to(size());
   reached_ = size();
+}
+
+Image Draft::share() const {
+  invariant(logged_.empty() && reached_ == size(), "a shared draft is finished, and has no log");
+  Image whole = fresh_;
+  for (std::size_t i = 0; base_ != nullptr && i < whole.extents.size(); ++i) {
+    if (!whole.extents[i]) whole.extents[i] = base_->extents[i];
+  }
+  return whole;
+}
+
+std::size_t Draft::fresh_extents() const {
+  return fresh_.extents.size() - std::ranges::count(fresh_.extents, Block{});
 }
 
 bool Draft::merge(Image& image, Blocks& blocks, Effort& allowance) {

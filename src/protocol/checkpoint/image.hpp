@@ -43,6 +43,11 @@ class Draft {
   // The piece at `offset`, which is before reached(), as the finished copy will have it.
   const std::byte* piece(std::int64_t offset, Buffer& spare);
   void finish();
+  // Before any change is added: none will be logged, so that share() can be used.
+  void write_afresh() { may_log_ = false; }
+  // The finished copy, in blocks that then stay as they are.
+  Image share() const;
+  std::size_t fresh_extents() const;
 
   // Makes `image`, which is the base if there is one, the finished copy. Returns whether it has.
   bool merge(Image& image, Blocks& blocks, Effort& allowance);
@@ -64,6 +69,7 @@ class Draft {
   Image fresh_;
   std::int64_t reached_ = 0;
   std::optional<std::int64_t> filled_;  // how far the last fresh extent is written, unless wholly
+  bool may_log_ = true;
   std::vector<Page> log_;
   std::vector<Changes> logged_;  // in those pages, in ascending order
 };

@@ -1,38 +1,102 @@
-// Where the stores of a job are: one beside each rank. It never changes, so all of a machine share
-// it.
+// One store's view of the job's machines, and where lists and copies belong among them. A machine
+// has a store for each of its slots, whether or not a rank is in it.
 #pragma once
 
-#include "base/job.hpp"
+#include <set>
+
+#include "base/directory.hpp"
 #include "protocol/checkpoint/notes.hpp"
+#include "protocol/cluster/membership.hpp"
 
 namespace tidelock::protocol::checkpoint {
 
+inline std::uint32_t stores_on(const MachineEntry& machine) { return std::max(machine.slots, 1U); }
+
+// How ready a machine is to take copies.
+enum class Readiness : std::uint8_t { kReady, kSlow, kDraining, kJoining };
+
 class Layout {
  public:
-  explicit Layout(const Job& job);
+  // With two, a list is no likelier to be lost than the copies that it lists.
+  static constexpr std::uint32_t kSuccessors = 2;
 
-  MachineId machine_of(Rank store) const { return job_.machine_of[store]; }
-  std::size_t stores() const { return by_machine_.size(); }
-  std::size_t checkpoint_stores_beside(Rank store) const;
-  // Those with stores.
-  std::uint32_t machines() const { return static_cast<std::uint32_t>(starts_.size() - 1); }
+  explicit Layout(const Directory& directory);
 
-  // A name's line of registrars has one on each machine. Neighbours in it are far apart in the job.
-  Rank registrar(const Name& name, std::uint32_t term) const;
-  // Half the job away, so each store is the opposite of one, and racks do not share copies.
-  Rank opposite(Rank store) const;
-  // Whether one fault may take both. A failure domain is any run of a quarter of the machines, in
-  // the order of the hosts.
-  bool share_domain(Rank one, Rank other) const;
-  // Consecutive `draws` are spread evenly over the stores of the machine that has `store`.
-  Rank draw_beside(Rank store, std::uint64_t draw) const;
+  // A machine that has joined is known from the first of these calls that names it.
+  void set_state(MachineId machine, MachineState state);
+  void set_readiness(MachineId machine, Readiness readiness);
+  // Whether one of them has changed anything since news was last taken.
+  bool has_news() const { return news_; }
+  bool take_news() { return std::exchange(news_, false); }
+
+  std::uint32_t machines() const { return static_cast<std::uint32_t>(machines_.size()); }
+  std::size_t ranks() const { return directory_.ranks(); }
+  // Those that take lists and second copies. The store of an extra slot serves only its own rank.
+  std::uint32_t planned_on(MachineId id) const {
+    return std::max(directory_.machine(id).planned_slots(), 1U);
+  }
+  bool has(StoreId store) const {
+    return store.machine < machines() &&
+           number_of(store.slot) < stores_on(directory_.machine(store.machine));
+  }
+  bool failed(StoreId store) const { return is_final(machines_[store.machine].state); }
+  // Neither silent nor slow.
+  bool is_prompt(StoreId store) const {
+    return machines_[store.machine].state == MachineState::kLive &&
+           !is(store.machine, Readiness::kSlow);
+  }
+  bool is_draining(StoreId store) const { return is(store.machine, Readiness::kDraining); }
+  std::set<MachineId> failed_machines() const;
+
+  // A name's line of registrars has one on each machine. Those that the job started with come
+  // first, and neighbours among them are far apart in the job. A machine that joins goes last.
+  StoreId registrar(const Name& name, std::uint32_t term) const;
+  // How many at the head of the line have failed.
+  std::uint32_t term(const Name& name) const;
+  // How far along the line the name's list must be held, so that no failure domain has all of its
+  // holders, even once the draining ones have left.
+  std::uint32_t reach(const Name& name) const;
+
+  // How well `second` suits as the holder of a segment's other copy. Zero if it cannot be.
+  int fitness(StoreId first, StoreId second) const;
+  bool is_fittest(StoreId first, StoreId second) const;
+  // It is draining, and two other machines can take its copies.
+  bool must_empty(StoreId store) const { return is_draining(store) && ring().staying >= 2; }
+  // One of the fittest, if there is another machine: the store half the job away, or a drawn one.
+  std::optional<StoreId> partner(const Name& name, StoreId first, std::uint64_t draw) const;
+  // Consecutive draws are spread evenly.
+  std::optional<StoreId> draw_partner(const Name& name, StoreId first, std::uint64_t draw) const;
 
  private:
-  const Job& job_;
-  std::vector<Rank> by_machine_;
-  std::vector<std::uint32_t> place_;   // of each store, in by_machine_
-  std::vector<std::uint32_t> starts_;  // of each machine there, and then the end
-  std::uint64_t stride_ = 1;
+  struct Machine {
+    std::uint32_t host = 0;  // in the order of the hosts. One that joins again keeps its number
+    MachineState state = MachineState::kLive;
+    Readiness readiness = Readiness::kReady;
+  };
+
+  // The machines that have not failed, in the order of their hosts.
+  struct Ring {
+    std::vector<MachineId> machines;
+    std::vector<std::uint32_t> stores_before;  // each of them, and then their end
+    std::vector<std::uint32_t> index;          // by machine
+    std::uint32_t staying = 0;                 // those that are neither draining nor joining
+    int widest = 0;                            // the best separation that two of those may have
+  };
+
+  bool is(MachineId id, Readiness readiness) const { return machines_[id].readiness == readiness; }
+  bool stays(MachineId id) const { return machines_[id].readiness < Readiness::kDraining; }
+  void learn_of(MachineId machine);
+  MachineId in_line(std::uint64_t hash, std::uint32_t term) const;
+  const Ring& ring() const;
+  int separation(MachineId one, MachineId other) const;
+
+  const Directory& directory_;
+  const std::uint32_t at_start_;  // machines
+  std::uint64_t stride_;
+  std::vector<Machine> machines_;
+  std::uint32_t hosts_ = 0;
+  bool news_ = false;
+  mutable std::optional<Ring> ring_;  // made when it is needed
 };
 
 }  // namespace tidelock::protocol::checkpoint

@@ -11,6 +11,7 @@ using Outcome = wire::CheckpointOutcome;
 using Task = wire::CheckpointTask;
 using disk::SaveId;
 using CallId = ContextId;
+using StoreId = Place;
 // Names one round of a registrar's orders, and the copies that it makes. Never 0, and never reused.
 using Serial = std::uint64_t;
 
@@ -34,6 +35,7 @@ enum class Topic : std::uint32_t {
   kRequest,
   kPart,
   kReply,
+  kWritten,
 };
 
 struct Envelope {
@@ -55,7 +57,7 @@ struct Join {
   std::int64_t size = 0;
   std::int64_t step = 0;
   Outcome outcome{};  // a veto, or what an earlier registrar said
-  std::uint32_t unused = 0;
+  Rank rank = 0;
 };
 
 struct Leave {
@@ -72,12 +74,13 @@ struct Result {
 struct Order {
   static constexpr Topic kTopic = Topic::kOrder;
   enum class Verb : std::uint32_t {
-    kBegin,     // a copy of the member's own window, which is filled as its partner pulls
+    kBegin,     // a copy of the member's own window, filled at once or as its partner pulls
     kComplete,  // that copy, for want of a partner
     kCopy,      // from `source`
     kSettle,    // on the copy `keep`, and free any other
     kFetch,     // into the member's window, from `source`
     kWrite,     // the copy `keep` into a pack. The Part to be filled in follows
+    kWriteNow,  // the same, for a sync
     kLoad,      // a copy from a pack. Its Location follows
   };
   Verb verb{};
@@ -87,8 +90,10 @@ struct Order {
   CallId call = 0;  // none when copying again
   std::int64_t size = 0;
   Serial source_copy = 0;
-  Rank source = 0;
+  StoreId source;
   std::uint32_t changes_only = 0;  // since `keep`
+  std::uint32_t reach = 0;         // of the list: see Layout
+  SaveId unwritten;                // the save that the store is to await on disk, if any
 };
 
 struct Answer {
@@ -105,13 +110,22 @@ struct Holding {
   static constexpr Topic kTopic = Topic::kHolding;
   std::uint32_t segment = 0;
   std::uint32_t settled = 0;
+  std::uint64_t reach = 0;  // these two are from the last Order
+  SaveId unwritten;
+};
+
+// From the registrar: that save need no longer be awaited.
+struct Written {
+  static constexpr Topic kTopic = Topic::kWritten;
+  SaveId save;
+  std::uint32_t segment = 0;
+  std::uint32_t gave_up = 0;  // see Disk
 };
 
 // A drop that has taken effect, and whose member may yet join it again at a successor.
 struct Drop {
   CallId call = 0;
-  Rank store = 0;
-  std::uint32_t unused = 0;
+  StoreId store;
 };
 
 // A list for a successor. It is followed by part of a list of Drops and then Segments.
@@ -126,6 +140,8 @@ struct Replica {
   std::uint32_t segments = 0;
   SaveId save;
   SaveId written;
+  std::uint32_t reach = 0;
+  std::uint32_t gave_up = 0;  // see Disk
 };
 
 struct Replicated {

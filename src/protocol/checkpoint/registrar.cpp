@@ -1,5 +1,7 @@
 #include "protocol/checkpoint/registrar.hpp"
 
+#include "protocol/checkpoint/disk.hpp"
+
 namespace tidelock::protocol::checkpoint {
 namespace {
 
@@ -17,19 +19,32 @@ Registrar::Registrar(Post& post, const Name& name) : post_(post), name_(name) {
 void Registrar::take_over() {
   leading_ = true;
   incoming_.clear();
-  successors_ = post_.successors(name_);
+  update_successors();
   forget_lost_drops();
   if (post_.term(name_) > 0) replicate();
   unsettle_all();
   review_at_ = post_.now;
 }
 
-void Registrar::receive(Rank from, const Join& join) {
-  if (!leading_ || join.call == 0 || join.member >= join.members) return;
+// Returns whether they have changed.
+bool Registrar::update_successors() {
+  const std::uint32_t before = std::exchange(reach_, std::max(reach_, post_.layout.reach(name_)));
+  std::vector<StoreId> line;
+  for (std::uint32_t next = post_.term(name_) + 1; next < reach_; ++next) {
+    const StoreId store = post_.layout.registrar(name_, next);
+    if (!post_.failed(store)) line.push_back(store);
+  }
+  return std::exchange(successors_, line) != line || reach_ != before;
+}
+
+void Registrar::receive(StoreId from, const Join& join) {
+  if (!leading_ || join.call == 0 || join.member >= join.members ||
+      join.rank >= post_.layout.ranks())
+    return;
   Call& call =
       calls_.try_emplace(join.call, Call{join.task, join.members, join.step}).first->second;
   if (join.members != call.size ||
-      !call.members.try_emplace(join.member, Member{from, join.size}).second) {
+      !call.members.try_emplace(join.member, Member{from, join.size, join.rank}).second) {
     return;
   }
   call.present.insert(from);
@@ -43,13 +58,13 @@ void Registrar::receive(Rank from, const Join& join) {
   }
 }
 
-void Registrar::receive(Rank from, const Leave& leave) {
+void Registrar::receive(StoreId from, const Leave& leave) {
   depart(leave.call, from);
   if (leading_ && drops_.erase(leave.call) != 0) replicate();
 }
 
 // A member that goes ends the call, unless the list has been replaced by then.
-void Registrar::depart(CallId id, Rank store) {
+void Registrar::depart(CallId id, StoreId store) {
   const auto found = calls_.find(id);
   if (found == calls_.end() || found->second.present.erase(store) == 0) return;
   const bool committed =
@@ -74,43 +89,47 @@ void Registrar::conclude(CallId id, Outcome outcome) {
   if (found == calls_.end() || found->second.outcome != Outcome::kNone) return;
   Call& call = found->second;
   call.outcome = outcome;
-  for (const Rank store : call.present) post_.send(store, name_, Result{{id, call.step, outcome}});
+  for (const StoreId store : call.present)
+    post_.send(store, name_, Result{{id, call.step, outcome}});
 }
 
-void Registrar::receive(Rank from, const Answer& answer) {
+void Registrar::receive(StoreId from, const Answer& answer) {
   if (answer.serial != round_) return;
   const auto given = awaited_.extract({from, answer.segment});
   if (given && answer.outcome != Outcome::kDone) note_failure(from, given.mapped(), answer);
 }
 
-void Registrar::receive(Rank from, const Holding& holding) {
+void Registrar::receive(StoreId from, const Holding& holding) {
   if (!leading_) return;
   unsettled_.emplace(from, holding.segment);
-  if (holding.settled == 0 || !list_.blank() || phase_ != Phase::kIdle) return;
+  if (!list_.segments.empty() || !drops_.empty() || phase_ == Phase::kDropping) return;
+  // Beyond the list's reach, this store cannot tell whether even a draft had been committed.
+  const SaveId missed = post_.term(name_) >= holding.reach ? holding.unwritten : SaveId{};
+  if (missed <= list_.save && (holding.settled == 0 || list_.lost)) return;
   // Every store that had the list has failed.
-  commit({.step = -1, .saved_at = post_.now, .lost = true});
+  commit({.step = -1, .saved_at = post_.now, .lost = true, .save = missed});
   announce(0);
 }
 
-void Registrar::machines_failed() {
+void Registrar::machines_changed() {
   if (!leading_) {
     if (post_.registrar(name_) == post_.self) take_over();
     return;
   }
-  std::vector<std::pair<CallId, Rank>> gone;
+  std::vector<std::pair<CallId, StoreId>> gone;
   for (const auto& [id, call] : calls_) {
-    for (const Rank store : call.present) {
+    for (const StoreId store : call.present) {
       if (post_.failed(store)) gone.emplace_back(id, store);
     }
   }
   for (const auto& [id, store] : gone) depart(id, store);
   std::erase_if(awaited_, [&](const auto& each) { return post_.failed(each.first.first); });
+  pass_over_silent_holders();
   forget_request_to_the_failed();
   const bool fewer_drops = forget_lost_drops();
-  if (std::exchange(successors_, post_.successors(name_)) != successors_ || fewer_drops)
-    replicate();
+  if (update_successors() || fewer_drops) replicate();
   review_at_ = post_.now;
-  announce(list_.surviving(post_));
+  if (!is_fresh_from_disk_) announce(list_.surviving(post_));
 }
 
 // Returns whether there were any.
@@ -120,6 +139,7 @@ bool Registrar::forget_lost_drops() {
 
 void Registrar::commit(CopyList list) {
   unsettle_all();
+  unsettled_.merge(std::exchange(former_holders_, {}));
   list_ = std::move(list);
   replicate();
 }
@@ -133,7 +153,7 @@ void Registrar::replicate() {
   std::byte* place = all.data();
   for (const auto& [call, store] : drops_) place = wire::put(place, Drop{call, store});
   for (const Segment& segment : list_.segments) place = wire::put(place, segment);
-  for (const Rank store : successors_) {
+  for (const StoreId store : successors_) {
     std::size_t first = 0;
     do {
       const Bytes part = Bytes(all).subspan(first, std::min(all.size() - first, kPartBytes));
@@ -145,24 +165,24 @@ void Registrar::replicate() {
                          static_cast<std::uint32_t>(drops_.size()),
                          static_cast<std::uint32_t>(list_.segments.size()),
                          list_.save,
-                         written_};
+                         written_,
+                         reach_,
+                         post_.disk != nullptr && post_.disk->gave_up};
       std::ranges::copy(part, post_.send(store, name_, note, part.size()));
       first += part.size();
     } while (first < all.size());
   }
 }
 
-void Registrar::receive(Rank from, const Replica& replica, Bytes part) {
+void Registrar::receive(StoreId from, const Replica& replica, Bytes part) {
   if (leading_) return;
   if (replica.first == 0) incoming_.clear();
   incoming_.insert(incoming_.end(), part.begin(), part.end());
   if (incoming_.size() != replica.drops * sizeof(Drop) + replica.segments * sizeof(Segment)) return;
   const std::vector<std::byte> all = std::exchange(incoming_, {});
   Bytes rest = all;
-  const auto is_checkpoint_store = [&](const auto& each) {
-    return each.store < post_.layout.stores();
-  };
-  std::map<CallId, Rank> drops;
+  const auto is_checkpoint_store = [&](const auto& each) { return post_.layout.has(each.store); };
+  std::map<CallId, StoreId> drops;
   for (std::uint32_t i = 0; i < replica.drops; ++i) {
     const Drop drop = wire::take<Drop>(rest).value();
     if (!is_checkpoint_store(drop)) return;
@@ -178,12 +198,14 @@ void Registrar::receive(Rank from, const Replica& replica, Bytes part) {
            post_.now - std::clamp<Time>(Time(replica.age), 0s, Time::max() / 2), replica.lost != 0,
            replica.save};
   written_ = replica.written;
+  reach_ = std::min(replica.reach, post_.layout.machines());
+  if (replica.gave_up != 0 && post_.disk != nullptr) post_.disk->gave_up = true;
   count_unwritten();
   announced_ = list_.lost ? 0 : 2;
   post_.send(from, name_, Replicated{replica.serial});
 }
 
-void Registrar::receive(Rank from, const Replicated& replicated) {
+void Registrar::receive(StoreId from, const Replicated& replicated) {
   if (replicated.serial == replica_) behind_.erase(from);
 }
 
@@ -191,6 +213,10 @@ bool Registrar::unneeded() const {
   return list_.blank() && drops_.empty() && incoming_.empty() && calls_.empty() &&
          phase_ == Phase::kIdle && behind_.empty() && awaited_.empty() && unsettled_.empty() &&
          !asked_;
+}
+
+bool Registrar::may_leave() const {
+  return list_.blank() || (behind_.empty() && reach_ >= post_.layout.reach(name_));
 }
 
 void Registrar::announce(int copies) {

@@ -19,14 +19,14 @@ class Registrar {
   // Until it is first in line, it only keeps the replica that it is sent.
   Registrar(Post& post, const Name& name);
 
-  void receive(Rank from, const Join& join);
-  void receive(Rank from, const Leave& leave);
-  void receive(Rank from, const Answer& answer);
-  void receive(Rank from, const Holding& holding);
-  void receive(Rank from, const Replica& replica, Bytes part);
-  void receive(Rank from, const Replicated& replicated);
-  void receive(Rank from, const Reply& reply, Bytes locations);
-  void machines_failed();
+  void receive(StoreId from, const Join& join);
+  void receive(StoreId from, const Leave& leave);
+  void receive(StoreId from, const Answer& answer);
+  void receive(StoreId from, const Holding& holding);
+  void receive(StoreId from, const Replica& replica, Bytes part);
+  void receive(StoreId from, const Replicated& replicated);
+  void receive(StoreId from, const Reply& reply, Bytes locations);
+  void machines_changed();
   // Does whatever the last input, or the time, has made possible.
   void advance();
 
@@ -36,12 +36,15 @@ class Registrar {
   }
   // Whether it has nothing to keep and nothing to do.
   bool unneeded() const;
+  // Whether the list is safe without this store.
+  bool may_leave() const;
   void describe(Snapshot& snapshot) const;
 
  private:
   struct Member {
-    Rank store = 0;
+    StoreId store;
     std::int64_t size = 0;
+    Rank rank = 0;
   };
 
   struct Call {
@@ -49,7 +52,7 @@ class Registrar {
     std::uint32_t size = 0;
     std::int64_t step = 0;
     std::map<std::uint32_t, Member> members;
-    std::set<Rank> present;  // those that have neither left nor failed
+    std::set<StoreId> present;  // those that have neither left nor failed
     Outcome outcome = Outcome::kNone;
   };
 
@@ -71,7 +74,7 @@ class Registrar {
     Request request;
     SaveId save;  // that the list then had
     bool closing = false;
-    std::set<Rank> writers;  // whose Parts are the request, if it is to write that save
+    std::set<StoreId> writers;  // whose Parts are the request, if it is to write that save
     std::vector<disk::Location> locations;
   };
 
@@ -80,12 +83,13 @@ class Registrar {
     Serial since = 0;
   };
 
-  using Holder = std::pair<Rank, std::uint32_t>;  // a store, and a segment
+  using Holder = std::pair<StoreId, std::uint32_t>;  // a store, and a segment
 
   // registrar.cpp
   void take_over();
+  bool update_successors();
   void conclude(CallId id, Outcome outcome);
-  void depart(CallId id, Rank store);
+  void depart(CallId id, StoreId store);
   bool forget_lost_drops();
   void commit(CopyList list);
   void replicate();
@@ -97,22 +101,27 @@ class Registrar {
   void drop_from_memory();
   bool review();
   void start_round(Phase phase);
-  void order(Rank store, Order order, Bytes tail = {});
-  Serial listed(Rank store, std::uint32_t segment);
-  void unsettle_all();
+  void order(StoreId store, Order order, Bytes tail = {});
+  Serial listed(StoreId store, std::uint32_t segment);
+  std::set<Holder> holders() const;
+  void unsettle_all() { unsettled_.merge(holders()); }
   void settle(Phase phase);
   void start_save(const Call& call);
   void continue_save();
-  void order_copy(std::uint32_t segment, Rank partner, bool changes_only);
+  void order_copy(std::uint32_t segment, StoreId partner, bool changes_only);
+  void pass_over_silent_holders();
+  bool has_better_partner(std::uint32_t segment, StoreId first, StoreId second) const;
   bool start_repair();
+  void finish_repair();
   void start_restore(const Call& call);
   void continue_restore();
-  void note_failure(Rank store, const Order& order, const Answer& answer);
+  void note_failure(StoreId store, const Order& order, const Answer& answer);
 
   // disk_rounds.cpp
   bool is_unwritten() const { return list_.save && list_.save != written_; }
   bool is_in_memory() const { return !list_.segments.empty() && list_.surviving(post_) > 0; }
   void count_unwritten();
+  SaveId awaited_by(StoreId store, const Order& order);
   void set_written(SaveId save);
   bool follow_up_on_disk();
   void ask(Request::Verb verb);
@@ -128,10 +137,11 @@ class Registrar {
   bool leading_ = false;
 
   CopyList list_;
-  std::map<CallId, Rank> drops_;     // replicated with it: see Drop
+  std::map<CallId, StoreId> drops_;  // replicated with it: see Drop
   std::vector<std::byte> incoming_;  // of a replica
-  std::vector<Rank> successors_;
-  std::set<Rank> behind_;  // those that have yet to confirm `replica_`
+  std::uint32_t reach_ = 0;          // it never falls, so no living store is left with a stale list
+  std::vector<StoreId> successors_;
+  std::set<StoreId> behind_;  // those that have yet to confirm `replica_`
   Serial replica_ = 0;
 
   std::map<CallId, Call> calls_;
@@ -147,11 +157,13 @@ class Registrar {
   std::vector<bool> done_;  // segments that are fetched, or that are complete without a partner
 
   std::optional<Time> review_at_;  // of how many copies are left
+  std::uint64_t repairs_ = 0;
   int announced_ = 2;
   bool is_fresh_from_disk_ = false;  // so its having one copy is no news
 
-  SaveId written_;        // replicated with the list
-  bool counted_ = false;  // in Disk::unwritten
+  SaveId written_;                   // replicated with the list
+  bool counted_ = false;             // in Disk::unwritten
+  std::set<Holder> former_holders_;  // that await a save which is lost
   std::optional<Asked> asked_;
   std::map<CallId, Sync> syncs_;  // that have had their turn, and wait for the disk
   std::optional<Time> write_at_;

@@ -38,8 +38,7 @@ void Registrar::advance() {
         continue_restore();
         break;
       case Phase::kRepairing:
-        commit(std::exchange(next_, {}));
-        phase_ = Phase::kIdle;
+        finish_repair();
         break;
       case Phase::kCommitting:
         conclude(serving_, Outcome::kDone);
@@ -68,8 +67,8 @@ bool Registrar::start_something() {
 }
 
 void Registrar::serve(const Call& call) {
-  const auto has_failed = [&](Rank store) { return post_.host.has_failed(store); };
-  if (std::ranges::any_of(call.present, has_failed)) {
+  const auto has_failed = [&](const auto& each) { return post_.host.has_failed(each.second.rank); };
+  if (std::ranges::any_of(call.members, has_failed)) {
     // Its Leave may be far behind, and calls that began after its failure may have been served.
     conclude(serving_, Outcome::kAbandoned);
   } else if (call.task == Task::kSave) {
@@ -90,7 +89,7 @@ void Registrar::serve(const Call& call) {
 }
 
 void Registrar::drop_from_memory() {
-  const Rank dropper = calls_.at(serving_).members.at(0).store;
+  const StoreId dropper = calls_.at(serving_).members.at(0).store;
   if ((!list_.blank() || post_.disk != nullptr) && drops_.try_emplace(serving_, dropper).second)
     commit({});
   phase_ = Phase::kDropping;
@@ -101,10 +100,12 @@ bool Registrar::review() {
   review_at_.reset();
   if (list_.segments.empty()) return false;
   const int copies = list_.surviving(post_);
-  if (!std::exchange(is_fresh_from_disk_, false) || copies == 0) announce(copies);
+  if (!is_fresh_from_disk_ || copies == 0) announce(copies);
   if (copies == 0)
     commit({.step = list_.step, .saved_at = list_.saved_at, .lost = true, .save = list_.save});
-  return copies == 0 || (copies == 1 && start_repair());
+  const bool repairs = copies > 0 && start_repair();
+  is_fresh_from_disk_ &= repairs;
+  return copies == 0 || repairs;
 }
 
 void Registrar::start_round(Phase phase) {
@@ -112,11 +113,13 @@ void Registrar::start_round(Phase phase) {
   round_ = post_.next_serial(name_);
 }
 
-void Registrar::order(Rank store, Order order, Bytes tail) {
+void Registrar::order(StoreId store, Order order, Bytes tail) {
   if (post_.failed(store)) return;
   order.serial = round_;
   order.call = serving_;
   order.keep = listed(store, order.segment);
+  order.reach = reach_;
+  order.unwritten = awaited_by(store, order);
   if (order.verb == Verb::kBegin || order.verb == Verb::kCopy || order.verb == Verb::kLoad) {
     unsettled_.emplace(store, order.segment);
   }
@@ -124,18 +127,20 @@ void Registrar::order(Rank store, Order order, Bytes tail) {
   std::ranges::copy(tail, post_.send(store, name_, order, tail.size()));
 }
 
-Serial Registrar::listed(Rank store, std::uint32_t segment) {
+Serial Registrar::listed(StoreId store, std::uint32_t segment) {
   const Copy* copy =
       segment < list_.segments.size() ? list_.segments[segment].copy_at(store) : nullptr;
   return copy == nullptr ? 0 : copy->serial;
 }
 
-void Registrar::unsettle_all() {
+std::set<Registrar::Holder> Registrar::holders() const {
+  std::set<Holder> all;
   for (std::uint32_t i = 0; i < list_.segments.size(); ++i) {
     for (const Copy& copy : list_.segments[i].copies) {
-      if (copy.survives(post_)) unsettled_.emplace(copy.store, i);
+      if (copy.survives(post_)) all.emplace(copy.store, i);
     }
   }
+  return all;
 }
 
 void Registrar::settle(Phase phase) {
@@ -143,6 +148,32 @@ void Registrar::settle(Phase phase) {
   for (const auto& [store, segment] : std::exchange(unsettled_, {})) {
     order(store, {.verb = Verb::kSettle, .segment = segment});
   }
+  pass_over_silent_holders();
+}
+
+bool Registrar::has_better_partner(std::uint32_t segment, StoreId first, StoreId second) const {
+  const Layout& layout = post_.layout;
+  if (layout.is_fittest(first, second)) return false;
+  const auto other = layout.partner(name_, first, segment);
+  return other && layout.is_prompt(*other) &&
+         layout.fitness(first, *other) > layout.fitness(first, second);
+}
+
+// A silent or slow machine is not waited for to free a copy, nor to take one that another can.
+// Should it return, it gets its orders in turn, of which the last frees whatever it has made.
+void Registrar::pass_over_silent_holders() {
+  std::erase_if(awaited_, [&](const auto& each) {
+    const auto& [store, segment] = each.first;
+    const Order& order = each.second;
+    if (post_.layout.is_prompt(store)) return false;
+    if (order.verb == Verb::kSettle) return order.keep == 0 && phase_ != Phase::kDropping;
+    if (order.verb != Verb::kCopy || phase_ != Phase::kSaving ||
+        !has_better_partner(segment, order.source, store)) {
+      return false;
+    }
+    next_.segments[segment].copies[1] = {};
+    return true;
+  });
 }
 
 void Registrar::start_save(const Call& call) {
@@ -163,17 +194,17 @@ void Registrar::continue_save() {
   for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
     auto& [size, copies] = next_.segments[i];
     if (copies[1].survives(post_) || done_[i]) continue;
-    const Rank member = copies[0].store;
+    const StoreId member = copies[0].store;
     // If the last checkpoint has a copy here, the holder of its other copy needs only the changes.
     if (listed(member, i) != 0 && list_.segments[i].size == size) {
       const auto& last = list_.segments[i].copies;
       const Copy& other = last[last[0].serial != 0 && last[0].store == member ? 1 : 0];
-      if (other.survives(post_)) {
+      if (other.survives(post_) && !has_better_partner(i, member, other.store)) {
         order_copy(i, other.store, true);
         continue;
       }
     }
-    if (const auto partner = post_.partner(name_, member, i)) {
+    if (const auto partner = post_.layout.partner(name_, member, i)) {
       order_copy(i, *partner, false);
     } else {
       done_[i] = true;
@@ -185,10 +216,11 @@ void Registrar::continue_save() {
   next_.saved_at = post_.now;
   commit(std::exchange(next_, {}));
   announced_ = list_.surviving(post_);
+  review_at_ = post_.now;
   phase_ = Phase::kCommitting;
 }
 
-void Registrar::order_copy(std::uint32_t segment, Rank partner, bool changes_only) {
+void Registrar::order_copy(std::uint32_t segment, StoreId partner, bool changes_only) {
   auto& [size, copies] = next_.segments[segment];
   copies[1] = {round_, partner};
   order(partner, {.verb = Verb::kCopy,
@@ -199,15 +231,24 @@ void Registrar::order_copy(std::uint32_t segment, Rank partner, bool changes_onl
                   .changes_only = changes_only});
 }
 
+// Makes lost copies again, and moves those that are draining or could be further apart.
 bool Registrar::start_repair() {
+  const Layout& layout = post_.layout;
   start_round(Phase::kRepairing);
   next_ = list_;
   for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
-    Segment& segment = next_.segments[i];
-    if (segment.surviving(post_) == 2) continue;
-    if (!segment.copies[0].survives(post_)) segment.copies = {segment.copies[1], Copy{}};
-    // With the round in the draw, one that had no memory is passed over in the end.
-    const auto partner = post_.draw_partner(name_, segment.copies[0].store, i + round_);
+    auto& [first, second] = next_.segments[i].copies;
+    if (!first.survives(post_) || (second.survives(post_) && layout.must_empty(first.store))) {
+      std::swap(first, second);
+    }
+    if (!second.survives(post_)) {
+      second = {};
+    } else if (!layout.is_prompt(first.store) || !layout.is_prompt(second.store) ||
+               !has_better_partner(i, first.store, second.store)) {
+      continue;
+    }
+    // Each attempt draws the next, so one that had no memory is passed over.
+    const auto partner = layout.draw_partner(name_, first.store, i + repairs_);
     if (partner) order_copy(i, *partner, false);
   }
   if (awaited_.empty()) {
@@ -215,8 +256,27 @@ bool Registrar::start_repair() {
     next_ = {};
     return false;
   }
+  ++repairs_;
   review_at_ = post_.now;
   return true;
+}
+
+// A copy that was to be moved stays, if the segment would otherwise be left with fewer.
+void Registrar::finish_repair() {
+  for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
+    Segment& segment = next_.segments[i];
+    for (const Copy& old : list_.segments[i].copies) {
+      const std::size_t gap = segment.copies[0].survives(post_) ? 1 : 0;
+      const Copy& kept = segment.copies[1 - gap];
+      if (segment.surviving(post_) < 2 && old.survives(post_) &&
+          (!kept.survives(post_) || kept.store.machine != old.store.machine)) {
+        segment.copies[gap] = old;
+      }
+    }
+  }
+  commit(std::exchange(next_, {}));
+  is_fresh_from_disk_ = false;
+  phase_ = Phase::kIdle;
 }
 
 // No byte moves until every holder has shown that it is still there, or is known to have failed.
@@ -246,10 +306,11 @@ void Registrar::continue_restore() {
     if (done_[i]) continue;
     done_[i] = true;
     const auto& [first, second] = list_.segments[i].copies;
-    const bool nearer =
-        post_.layout.machine_of(second.store) == post_.layout.machine_of(member.store);
-    const Copy& copy =
-        !first.survives(post_) || (nearer && second.survives(post_)) ? second : first;
+    const auto merit = [&, here = member.store.machine](const Copy& each) {
+      return std::tuple(each.survives(post_), each.store.machine == here,
+                        post_.layout.is_prompt(each.store));
+    };
+    const Copy& copy = merit(second) > merit(first) ? second : first;
     order(member.store, {.verb = Verb::kFetch,
                          .segment = i,
                          .size = member.size,
@@ -258,9 +319,9 @@ void Registrar::continue_restore() {
   }
 }
 
-void Registrar::note_failure(Rank store, const Order& order, const Answer& answer) {
+void Registrar::note_failure(StoreId store, const Order& order, const Answer& answer) {
   if (answer.source_failed != 0) post_.hear_failed(order.source);
-  const auto strike = [&](Rank holder, CopyList& list) {
+  const auto strike = [&](StoreId holder, CopyList& list) {
     if (order.segment >= list.segments.size()) return;
     if (Copy* copy = list.segments[order.segment].copy_at(holder)) *copy = {};
     review_at_ = std::max(review_at_.value_or(post_.now), post_.now);
@@ -268,7 +329,7 @@ void Registrar::note_failure(Rank store, const Order& order, const Answer& answe
   const bool source_lacks_it = answer.outcome == Outcome::kMissing;
   if (order.verb == Verb::kSettle) {
     strike(store, list_);
-  } else if (order.verb == Verb::kWrite) {
+  } else if (order.verb == Verb::kWrite || order.verb == Verb::kWriteNow) {
     strike(store, list_);
     asked_.reset();
   } else if (order.verb == Verb::kLoad && answer.outcome == Outcome::kFileError) {
@@ -276,6 +337,7 @@ void Registrar::note_failure(Rank store, const Order& order, const Answer& answe
   } else if (phase_ == Phase::kRepairing) {
     strike(store, next_);
     if (source_lacks_it) strike(order.source, next_);
+    if (source_lacks_it) strike(order.source, list_);
     if (!source_lacks_it) review_at_ = post_.now + timing::kCopyAgainAfter;
   } else if (phase_ == Phase::kFetching && source_lacks_it) {
     strike(order.source, list_);

@@ -12,31 +12,33 @@ void on(const Envelope& envelope, Bytes body, Action action) {
 
 }  // namespace
 
-void CheckpointStore::begin_call(const wire::CheckpointCall& call, Window window) {
-  if (!expelled()) calls_.begin(call, std::move(window));
+void CheckpointStore::begin_call(Rank rank, const wire::CheckpointCall& call, Window window) {
+  if (!expelled()) calls_.begin(rank, call, std::move(window));
 }
 
 void CheckpointStore::end_call(CallId id) { calls_.end(id); }
 
-void CheckpointStore::rank_ended() { calls_.end_all(); }
+void CheckpointStore::rank_ended() {
+  calls_.end_all();
+  copies_.rank_ended();
+}
 
-void CheckpointStore::receive(const wire::Record& record) {
-  const Rank from = record.header.source;
-  Bytes body = record.body;
+void CheckpointStore::receive(StoreId from, Bytes body) {
   const auto envelope = wire::take<Envelope>(body);
-  if (!envelope || post_.failed(from)) return;
+  if (!envelope || !post_.layout.has(from) || post_.failed(from)) return;
   post_.hear_term(envelope->name, envelope->term);
   spread_news();
   if (!expelled()) dispatch(from, *envelope, body);
 }
 
-void CheckpointStore::dispatch(Rank from, const Envelope& envelope, Bytes body) {
+void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes body) {
   const Name& name = envelope.name;
   const auto to_copies = [&](const auto& note, Bytes) { copies_.receive(from, name, note); };
   on<Order>(envelope, body,
             [&](const Order& order, Bytes tail) { copies_.receive(from, name, order, tail); });
   on<Pull>(envelope, body, to_copies);
   on<Credit>(envelope, body, to_copies);
+  on<Written>(envelope, body, to_copies);
   on<Last>(envelope, body, to_copies);
   on<Piece>(envelope, body,
             [&](const Piece& piece, Bytes packed) { copies_.receive(from, name, piece, packed); });
@@ -53,7 +55,7 @@ void CheckpointStore::dispatch(Rank from, const Envelope& envelope, Bytes body) 
   const auto to_registrar = [&](const auto&... arguments) {
     const auto registrar = registrars_.try_emplace(name, post_, name).first;
     registrar->second.receive(from, arguments...);
-    post_.has_news() ? spread_news() : advance(registrar);
+    post_.layout.has_news() ? spread_news() : advance(registrar);
   };
   const auto without_tail = [&](const auto& note, Bytes) { to_registrar(note); };
   on<Join>(envelope, body, without_tail);
@@ -71,19 +73,26 @@ Cataloguer& CheckpointStore::cataloguer(std::uint32_t term) {
   return cataloguer_ ? *cataloguer_ : cataloguer_.emplace(post_, term);
 }
 
-void CheckpointStore::machine_changed(MachineId machine, MachineState state) {
-  post_.machine_changed(machine, state);
+void CheckpointStore::machine_changed(MachineId machine, MachineState state, Readiness readiness) {
+  post_.layout.set_state(machine, state);
+  post_.layout.set_readiness(machine, readiness);
   spread_news();
 }
 
+bool CheckpointStore::is_drained() const {
+  const auto may_leave = [](const auto& each) { return each.second.may_leave(); };
+  return post_.layout.is_draining(post_.self) && !copies_.holds_any() &&
+         std::ranges::all_of(registrars_, may_leave);
+}
+
 void CheckpointStore::spread_news() {
-  if (!post_.take_news() || expelled()) return;
-  calls_.machines_failed();
-  copies_.machines_failed();
+  if (!post_.layout.take_news() || expelled()) return;
+  calls_.machines_changed();
+  copies_.machines_changed();
   // The last one may have been expelled, and still be writing.
   const std::uint32_t term = post_.cataloguer_term();
   if (post_.disk != nullptr && post_.cataloguer(term) == post_.self) cataloguer(term);
-  for (auto& [name, registrar] : registrars_) registrar.machines_failed();
+  for (auto& [name, registrar] : registrars_) registrar.machines_changed();
   review_due_ = true;
   tick();
 }

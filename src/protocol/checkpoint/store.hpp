@@ -1,7 +1,7 @@
-// The part of an engine that keeps checkpoints, with no I/O. There is one beside each rank, which
+// The part of an engine that keeps checkpoints, with no I/O. There is one for each slot, which
 // lasts as long as the machine does. Stores share nothing, so a machine's can all run at once.
 //
-// A store has three roles. Calls speaks for its own rank, Copies holds copies of anybody's
+// A store has three roles. Calls speaks for the rank in that slot, Copies holds copies of anybody's
 // segments, and a Registrar keeps the list of a name. One store of a job that has a checkpoint
 // folder is also its Cataloguer.
 #pragma once
@@ -15,18 +15,20 @@ namespace tidelock::protocol::checkpoint {
 class CheckpointStore {
  public:
   // `now` is the running time, which the host keeps current.
-  CheckpointStore(Rank rank, const Layout& layout, Host& host, const Time& now)
-      : post_(rank, layout, host, now) {}
+  CheckpointStore(StoreId self, const Directory& directory, Host& host, const Time& now)
+      : post_(self, directory, host, now) {}
 
   // For its own rank. A drop or a sync has no window. After either end, no window of the call is
   // touched.
-  void begin_call(const wire::CheckpointCall& call, Window window);
+  void begin_call(Rank rank, const wire::CheckpointCall& call, Window window);
   void end_call(CallId id);
   void rank_ended();
 
   // From another store, or from itself.
-  void receive(const wire::Record& record);
-  void machine_changed(MachineId machine, MachineState state);
+  void receive(StoreId from, Bytes body);
+  void machine_changed(MachineId machine, MachineState state, Readiness readiness);
+  // Its machine is draining, and no checkpoint would be less safe without this store.
+  bool is_drained() const;
   bool wants_tick() const { return review_due_ || copies_.wants_tick(); }
   void tick();
 
@@ -40,7 +42,7 @@ class CheckpointStore {
   using Registrars = std::map<Name, Registrar>;
 
   bool expelled() const { return post_.failed(post_.self); }
-  void dispatch(Rank from, const Envelope& envelope, Bytes body);
+  void dispatch(StoreId from, const Envelope& envelope, Bytes body);
   Cataloguer& cataloguer(std::uint32_t term);
   void spread_news();
   void advance(Registrars::iterator registrar);

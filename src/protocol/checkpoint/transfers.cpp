@@ -30,6 +30,21 @@ const std::byte* read(Memory& memory, const Run& run, Buffer& spare) {
   return memory.read({&run, 1}, spare.data()) == Memory::Result::kDone ? spare.data() : nullptr;
 }
 
+// A window as it was when it was captured.
+class Captured final : public Memory {
+ public:
+  explicit Captured(Image image) : Memory(nullptr), image_(std::move(image)) {}
+
+  // One piece.
+  Result read(std::span<const Run> runs, std::byte* packed) override {
+    std::memcpy(packed, image_.at(runs[0].offset), runs[0].length);
+    return Result::kDone;
+  }
+
+ private:
+  Image image_;
+};
+
 }  // namespace
 
 void Copies::start_inflow(const Duty& duty) {
@@ -42,7 +57,7 @@ void Copies::start_inflow(const Duty& duty) {
   inflows_.push_back(duty);
 }
 
-Copies::Inflow Copies::find_inflow(Rank from, const Name& name, Serial serial,
+Copies::Inflow Copies::find_inflow(StoreId from, const Name& name, Serial serial,
                                    std::uint64_t segment) {
   return std::ranges::find_if(inflows_, [&](const Duty& each) {
     return each.order.serial == serial && each.order.segment == segment &&
@@ -55,7 +70,7 @@ Draft* Copies::draft_for(const Duty& inflow) {
   return slot != nullptr && slot->drafted == inflow.order.serial ? &*slot->draft : nullptr;
 }
 
-void Copies::receive(Rank from, const Name& name, const Piece& piece, Bytes packed) {
+void Copies::receive(StoreId from, const Name& name, const Piece& piece, Bytes packed) {
   const auto inflow = find_inflow(from, name, piece.serial, piece.segment);
   if (inflow == inflows_.end()) return;
   inflow->uncredited += packed.size();
@@ -83,7 +98,7 @@ Outcome Copies::take(const Duty& inflow, const Changes& changes) {
   return written ? Outcome::kNone : Outcome::kFault;
 }
 
-void Copies::receive(Rank from, const Name& name, const Last& last) {
+void Copies::receive(StoreId from, const Name& name, const Last& last) {
   const auto inflow = find_inflow(from, name, last.serial, last.segment);
   if (inflow == inflows_.end()) return;
   Outcome outcome = last.outcome;
@@ -106,11 +121,11 @@ void Copies::end_inflow(Inflow inflow, Outcome outcome, bool source_failed) {
   inflows_.erase(inflow);
 }
 
-void Copies::receive(Rank from, const Name& name, const Pull& pull) {
+void Copies::receive(StoreId from, const Name& name, const Pull& pull) {
   outflows_.push_back({.name = name, .to = from, .pull = pull, .credit = credit_});
 }
 
-void Copies::receive(Rank from, const Name& name, const Credit& credit) {
+void Copies::receive(StoreId from, const Name& name, const Credit& credit) {
   const auto outflow = std::ranges::find_if(outflows_, [&](const Outflow& each) {
     return each.pull.serial == credit.serial && each.pull.segment == credit.segment &&
            each.to == from && each.name == name;
@@ -142,6 +157,15 @@ void Copies::send_pieces(Effort& allowance) {
   }
 }
 
+void Copies::finish_own(Slot& slot) {
+  slot.draft->finish();
+  slot.complete = true;
+  if (!calls_.is_in_background(slot.call)) return;
+  slot.captured = true;
+  blocks_.keep(slot.draft->fresh_extents());
+  calls_.note_captured(slot.call, std::make_shared<Captured>(slot.draft->share()));
+}
+
 // Returns kNone unless the transfer is over. The window is read only into its store's own copy.
 Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
   const Pull& pull = outflow.pull;
@@ -158,8 +182,7 @@ Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
   const std::int64_t length =
       std::min(kPieceBytes, (own ? own->size() : slot->image.size) - offset);
   if (length == 0) {
-    if (own != nullptr) own->finish();
-    slot->complete |= own != nullptr;
+    if (own != nullptr && !slot->complete) finish_own(*slot);
     return Outcome::kDone;
   }
   outflow.next += length;

@@ -51,7 +51,8 @@ struct LocalProgress {
   std::int32_t exit_code = 0;   // the first non-zero code with which a rank exited by itself
   bool communicates = false;    // some rank has begun a call that does
   WorldId world = kFirstWorld;
-  bool leftovers = false;  // the ranks have ended, and left processes running
+  bool leftovers = false;          // the ranks have ended, and left processes running
+  bool writes_last_saves = false;  // to the checkpoint folder, since the job is about to end
 };
 
 struct Verdict {

@@ -145,6 +145,7 @@ void Termination::follow_progress(Time now) {
   const bool goes_on = later_.keep_job_going();
   if (all_finalized() && judge_.local().all_ended && !goes_on)
     judge_.note_ended(final, roster_.crashed());
+  follow_last_saves();
   share_progress();
   if (goes_on) return exit_.reset();
 
@@ -164,6 +165,17 @@ void Termination::follow_progress(Time now) {
     gossip_.flood({.progress = progress});
     exit_ = {now + 2 * timing::kVerdictSpread, judge_.cut_off_verdict(missing)};
   }
+}
+
+// A machine reports its end only once the saves that it knows of are written, and three or more
+// know of each. If so many go without that report, a save may have gone with them.
+void Termination::follow_last_saves() {
+  const std::size_t lost = (roster_.final() - judge_.progress().ended).count();
+  LocalProgress local = judge_.local();
+  if (!local.writes_last_saves) lost_before_last_saves_ = lost;
+  if (lost < lost_before_last_saves_ + 3) return;
+  local.exit_code = LocalProgress::kSaveUnwritten;
+  judge_.set_local(local);
 }
 
 // Heartbeats carry the progress too. This only makes the steps that ranks wait for quick.

@@ -56,6 +56,7 @@ class Termination {
   };
 
   void follow_progress(Time now);
+  void follow_last_saves();
   void share_progress();
   MachineSet unaware(Time now) const;
   bool stays_for_the_unaware(Time now) const;
@@ -82,6 +83,7 @@ class Termination {
   Time reminded_at_{};
   std::optional<Exit> exit_;
 
+  std::size_t lost_before_last_saves_ = 0;  // machines
   bool progressed_ = false;
   std::deque<std::pair<MachineId, Time>> closes_;  // of connections, since all finalized
   std::array<bool, 4> flooded_{};

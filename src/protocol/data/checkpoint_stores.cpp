@@ -5,15 +5,27 @@
 namespace tidelock::protocol {
 
 using checkpoint::CheckpointStore;
+using checkpoint::Readiness;
 
 // About four slices long, so that saves take a small share of threads that are all busy.
 constexpr Time kSlicePatience = 2ms;
 
 struct CheckpointStores::Local final : checkpoint::Host {
-  Local(CheckpointStores& stores, Rank rank)
-      : all(stores), owner(rank), store(rank, *stores.layout_, *this, now) {}
+  Local(CheckpointStores& stores, SlotId its_slot)
+      : all(stores),
+        slot(its_slot),
+        store({stores.context_.self, slot}, stores.context_.directory, *this, now) {}
 
-  std::byte* send(const wire::Header& header) override { return all.router_.send(*turn, header); }
+  // The header of a record between stores names their slots.
+  std::byte* send(Place to, std::size_t bytes) override {
+    const wire::Header header{static_cast<std::uint32_t>(bytes), wire::Kind::kCheckpointStore,
+                              number_of(slot), number_of(to.slot)};
+    if (to.machine == all.context_.self) return all.mail(*turn, header);
+    return all.links_.append(*turn, {to.machine, all.links_.index_of(slot)}, header);
+  }
+  void tell(Rank rank, const wire::CheckpointResult& result) override {
+    all.router_.tell(*turn, rank, result);
+  }
   checkpoint::Block allocate(std::size_t bytes) override { return all.host_.allocate(bytes); }
   std::uint64_t question_membership() override {
     const std::uint64_t question = ++all.last_question_;
@@ -23,27 +35,33 @@ struct CheckpointStores::Local final : checkpoint::Host {
   bool is_settled(std::uint64_t question) override {
     return question <= all.settled_question_.load();
   }
-  bool has_failed(Rank rank) override { return all.ends_.is_fenced(rank); }
+  bool has_failed(Rank rank) override {
+    return all.ends_.is_rank(rank) && all.ends_.is_fenced(rank);
+  }
+  Time shared_time() override { return all.context_.lease_clock.read(turn->now); }
   void checkpoint_event(const CheckpointEvent& event) override {
     all.control_.checkpoint_event(event);
   }
   checkpoint::Disk* disk() override { return all.host_.disk(); }
   void run_in_store(std::function<void()> action) override {
     all.chores_.add([this, action = std::move(action)](Turn& later) {
-      all.with_store(later, owner, [&](CheckpointStore&) { action(); });
+      all.with_store(later, slot, [&](CheckpointStore&) { action(); });
     });
   }
 
   CheckpointStores& all;
-  const Rank owner;
+  const SlotId slot;
 
   Mutex mutex;
   Turn* turn = nullptr;
   Time now{};
   CheckpointStore store;
-  bool introduced = false;  // to the machines that were not live when it was made
+  std::optional<Rank> caller;  // the last
+  std::size_t machines = 0;    // that the store has been told of
+  std::size_t changes = 0;     // likewise
   bool slice_queued = false;
   std::atomic<bool> wants_tick = false;
+  std::atomic<bool> is_drained = false;
 
   // From the checkpoint stores of this machine. A turn's own queue would lose their order between
   // threads.
@@ -55,55 +73,71 @@ CheckpointStores::CheckpointStores(DataPath& data, Host& host, Control& control)
     : context_(data.context()),
       ends_(data.ends()),
       chores_(data.chores()),
+      links_(data.links()),
       ranks_(data.ranks()),
       router_(data.router()),
       host_(host),
-      control_(control) {
-  constexpr wire::Kind kKind = wire::Kind::kCheckpointStore;
-  data.handlers().for_rank.add(kKind, [this](Turn& turn, const wire::Record& record) {
-    with_store(turn, record.header.destination,
-               [&](CheckpointStore& store) { store.receive(record); });
-  });
-  data.handlers().mail.add(kKind, std::bind_front(&CheckpointStores::mail, this));
+      control_(control),
+      machines_(context_.directory.machines()),
+      by_slot_(checkpoint::stores_on(context_.directory.machine(context_.self))) {
+  const auto take = [this](Turn& turn, const data::SharedLink& link, const wire::Record& record) {
+    if (record.header.destination >= by_slot_.size()) return;
+    with_store(turn, SlotId{record.header.destination}, [&](CheckpointStore& store) {
+      store.receive({link.id.peer, SlotId{record.header.source}}, record.body);
+    });
+  };
+  data.handlers().for_engine.add(wire::Kind::kCheckpointStore, take);
 }
 
 CheckpointStores::~CheckpointStores() = default;
 
-CheckpointStores::Local* CheckpointStores::find(const data::LocalRank& owner) {
-  return owner.index < by_index_.size() ? by_index_[owner.index].load() : nullptr;
-}
-
-CheckpointStores::Local& CheckpointStores::store_of(Rank rank) {
-  const data::LocalRank& owner = ranks_.at(rank);
-  if (Local* known = find(owner)) return *known;
+CheckpointStores::Local& CheckpointStores::store_of(SlotId slot) {
+  if (Local* known = find(slot)) return *known;
   const std::lock_guard lock(mutex_);
-  if (!layout_) layout_ = std::make_unique<checkpoint::Layout>(context_.directory.start());
-  by_index_.grow_to(owner.index + 1);
-  std::atomic<Local*>& place = by_index_[owner.index];
+  std::atomic<Local*>& place = by_slot_[number_of(slot)];
   if (place.load() == nullptr)
-    place = stores_.emplace_back(std::make_unique<Local>(*this, rank)).get();
+    place = stores_.emplace_back(std::make_unique<Local>(*this, slot)).get();
   return *place.load();
 }
 
-void CheckpointStores::with_store(Turn& turn, Rank rank,
-                                  const std::function<void(CheckpointStore&)>& action) {
+void CheckpointStores::bring_up_to_date(Local& held) {
+  const std::size_t machines = context_.directory.machines();
+  if (held.machines == machines && held.changes == changes_.load()) return;
+  held.turn->stop_writing();
+  std::vector<std::pair<MachineId, Readiness>> changed;
+  const auto note = [&](MachineId machine) {
+    changed.emplace_back(machine, !context_.directory.has_joined(machine) ? Readiness::kJoining
+                                  : draining_.contains(machine)           ? Readiness::kDraining
+                                  : slow_.contains(machine)               ? Readiness::kSlow
+                                                                          : Readiness::kReady);
+  };
+  std::unique_lock lock(mutex_);
+  for (const auto& [machine, change] : last_change_) {
+    if (change > held.changes && machine < held.machines) note(machine);
+  }
+  while (held.machines < machines) note(static_cast<MachineId>(held.machines++));
+  held.changes = changes_;
+  lock.unlock();
+  for (const auto& [machine, readiness] : changed) {
+    held.store.machine_changed(machine, context_.state(machine), readiness);
+  }
+}
+
+void CheckpointStores::with_store(Turn& turn, SlotId slot, const Action& action) {
   ranks_.leave(turn);
-  Local& held = store_of(rank);
+  Local& held = store_of(slot);
   const std::lock_guard lock(held.mutex);
   turn.now = context_.clock.now();
   held.turn = &turn;
   held.now = std::max(held.now, turn.now.running);
-  if (!std::exchange(held.introduced, true)) {
-    for (MachineId machine = 0; machine < context_.directory.machines(); ++machine) {
-      held.store.machine_changed(machine, context_.state(machine));
-    }
-  }
+  bring_up_to_date(held);
   action(held.store);
+  held.is_drained.store(held.store.is_drained(), std::memory_order_relaxed);
   turn.stop_writing();
   held.wants_tick.store(held.store.wants_tick(), std::memory_order_relaxed);
   if (!held.store.busy() || std::exchange(held.slice_queued, true)) return;
-  const auto slice = [this, rank, &held](Turn& later) {
-    with_store(later, rank, [&](CheckpointStore& store) {
+  const auto slice = [this, &held](Turn& later) {
+    with_store(later, held.slot, [&](CheckpointStore& store) {
       held.slice_queued = false;
       store.work();
     });
@@ -112,18 +146,18 @@ void CheckpointStores::with_store(Turn& turn, Rank rank,
 }
 
 std::byte* CheckpointStores::mail(Turn& turn, const wire::Header& header) {
-  const Rank rank = header.destination;
   turn.stop_writing();
-  Local& held = store_of(rank);
+  Local& held = store_of(SlotId{header.destination});
   turn.start_writing(held.mail_mutex);
   if (held.mail.empty()) {
-    chores_.add([this, rank, &held](Turn& later) {
-      with_store(later, rank, [&](CheckpointStore& store) {
+    chores_.add([this, &held](Turn& later) {
+      with_store(later, held.slot, [&](CheckpointStore& store) {
         later.start_writing(held.mail_mutex);
         const Buffer records = std::exchange(held.mail, {});
         later.stop_writing();
+        bring_up_to_date(held);  // with any machine that they name
         for (Bytes rest = records.view(); const auto record = wire::take_record(rest);) {
-          store.receive(record);
+          store.receive({context_.self, SlotId{record.header.source}}, record.body);
         }
       });
     });
@@ -133,11 +167,12 @@ std::byte* CheckpointStores::mail(Turn& turn, const wire::Header& header) {
 
 bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
   const Rank rank = record.header.source;
+  const SlotId slot = context_.directory.slot_of(rank);
   if (record.header.kind == wire::Kind::kCheckpointEnd) {
     const auto end = record.as<wire::CheckpointEnd>();
     if (!end) return false;
-    with_store(turn, rank, [&](CheckpointStore& store) { store.end_call(end->call); });
-    router_.tell(turn, rank, wire::Done{});
+    with_store(turn, slot, [&](CheckpointStore& store) { store.end_call(end->call); });
+    if (end->wants_done != 0) router_.tell(turn, rank, wire::Done{});
     return true;
   }
   const auto asked = record.as<wire::CheckpointCall>();
@@ -149,33 +184,55 @@ bool CheckpointStores::call(Turn& turn, const wire::Record& record) {
     });
     if (!window.memory) return false;
   }
-  with_store(turn, rank,
-             [&](CheckpointStore& store) { store.begin_call(*asked, std::move(window)); });
+  with_store(turn, slot, [&](CheckpointStore& store) {
+    find(slot)->caller = rank;
+    store.begin_call(rank, *asked, std::move(window));
+  });
   return true;
 }
 
 void CheckpointStores::end_calls(Turn& turn, Rank rank) {
-  if (find(ranks_.at(rank)) != nullptr) with_store(turn, rank, &CheckpointStore::rank_ended);
+  Local* held = find(context_.directory.slot_of(rank));
+  if (held == nullptr) return;
+  with_store(turn, held->slot, [&](CheckpointStore& store) {
+    if (held->caller == rank) store.rank_ended();
+  });
 }
 
 void CheckpointStores::machine_changed(MachineId machine) {
-  for (const auto& each : ranks_.all()) {
+  {
+    const std::lock_guard lock(mutex_);
+    last_change_[machine] = ++changes_;
+  }
+  for (std::uint32_t i = 0; i < by_slot_.size(); ++i) {
     // One that has never been needed may now be the cataloguer.
-    if (find(*each) == nullptr && host_.disk() == nullptr) continue;
-    chores_.add([this, machine, rank = each->rank](Turn& turn) {
-      with_store(turn, rank, [&](CheckpointStore& store) {
-        store.machine_changed(machine, context_.state(machine));
-      });
-    });
+    if (find(SlotId{i}) == nullptr && host_.disk() == nullptr) continue;
+    chores_.add([this, i](Turn& turn) { with_store(turn, SlotId{i}, [](CheckpointStore&) {}); });
   }
 }
 
+void CheckpointStores::mark(std::set<MachineId>& marked, MachineId machine, bool is_marked) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_marked ? !marked.insert(machine).second : marked.erase(machine) == 0) return;
+  }
+  machine_changed(machine);
+}
+
+bool CheckpointStores::is_drained() {
+  const std::lock_guard lock(mutex_);
+  return draining_.contains(context_.self) &&
+         std::ranges::all_of(stores_, [](const auto& held) { return held->is_drained.load(); });
+}
+
 void CheckpointStores::tick() {
-  for (const auto& each : ranks_.all()) {
-    Local* held = find(*each);
+  if (const std::size_t known = context_.directory.machines();
+      std::exchange(machines_, known) != known) {
+    machine_changed(static_cast<MachineId>(known - 1));
+  }
+  for (Local* held : by_slot_) {
     if (held == nullptr || !held->wants_tick.exchange(false)) continue;
-    chores_.add(
-        [this, rank = each->rank](Turn& turn) { with_store(turn, rank, &CheckpointStore::tick); });
+    chores_.add([this, held](Turn& turn) { with_store(turn, held->slot, &CheckpointStore::tick); });
   }
 }
 
@@ -186,9 +243,9 @@ void CheckpointStores::settle_questions(std::uint64_t through) {
 }
 
 void CheckpointStores::describe(Turn& turn, Snapshot& snapshot) {
-  for (const auto& each : ranks_.all()) {
-    if (find(*each) == nullptr) continue;
-    with_store(turn, each->rank, [&](const CheckpointStore& store) { store.describe(snapshot); });
+  for (const Local* held : by_slot_) {
+    if (held == nullptr) continue;
+    with_store(turn, held->slot, [&](const CheckpointStore& store) { store.describe(snapshot); });
   }
 }
 

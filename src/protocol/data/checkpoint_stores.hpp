@@ -1,7 +1,9 @@
-// Runs the checkpoint store of each local rank, under a mutex of its own, so that a checkpoint
+// Runs the checkpoint store of each local slot, under a mutex of its own, so that a checkpoint
 // holds up no epoch. A store is made when it is first needed. The data path knows the stores only
 // as a handler of their records.
 #pragma once
+
+#include <set>
 
 #include "protocol/checkpoint/host.hpp"
 #include "protocol/data/data_path.hpp"
@@ -9,7 +11,6 @@
 namespace tidelock::protocol {
 
 namespace checkpoint {
-class Layout;
 class CheckpointStore;
 }  // namespace checkpoint
 
@@ -45,9 +46,13 @@ class CheckpointStores {
   void end_calls(Turn& turn, Rank rank);
   void describe(Turn& turn, Snapshot& snapshot);
 
-  // These two leave the work to the workers, so that the control plane waits for no store's slice.
+  // These leave the work to the workers, so that the control plane waits for no store's slice.
   void machine_changed(MachineId machine);  // after the data path has been told
+  void set_draining(MachineId machine, bool draining) { mark(draining_, machine, draining); }
+  void set_slow(MachineId machine, bool slow) { mark(slow_, machine, slow); }
   void tick();
+  // This machine is draining, and no copy or list depends on it any more.
+  bool is_drained();
 
   // The stores' questions about this machine's membership: see Standing.
   std::uint64_t last_question() const { return last_question_.load(); }
@@ -56,15 +61,19 @@ class CheckpointStores {
  private:
   struct Local;
 
-  Local* find(const data::LocalRank& owner);
-  Local& store_of(Rank rank);
-  void with_store(Turn& turn, Rank rank,
-                  const std::function<void(checkpoint::CheckpointStore&)>& action);
+  using Action = std::function<void(checkpoint::CheckpointStore&)>;
+
+  Local* find(SlotId slot) { return by_slot_[number_of(slot)].load(); }
+  Local& store_of(SlotId slot);
+  void with_store(Turn& turn, SlotId slot, const Action& action);
+  void bring_up_to_date(Local& held);
+  void mark(std::set<MachineId>& marked, MachineId machine, bool is_marked);
   std::byte* mail(Turn& turn, const wire::Header& header);
 
   const data::Context& context_;
   const data::EndLog& ends_;
   data::Chores& chores_;
+  data::Links& links_;
   data::LocalRanks& ranks_;
   data::Router& router_;
   Host& host_;
@@ -72,10 +81,15 @@ class CheckpointStores {
 
   std::atomic<std::uint64_t> last_question_ = 0;
   std::atomic<std::uint64_t> settled_question_ = 0;
-  Mutex mutex_;  // for making one
-  std::unique_ptr<const checkpoint::Layout> layout_;
+  std::size_t machines_;  // at the last tick
+  std::vector<std::atomic<Local*>> by_slot_;
+  std::atomic<std::size_t> changes_ = 0;
+
+  Mutex mutex_;
   std::vector<std::unique_ptr<Local>> stores_;
-  Table<std::atomic<Local*>> by_index_;  // of the local ranks, as far as it has been needed
+  std::map<MachineId, std::size_t> last_change_;  // as a value of changes_
+  std::set<MachineId> draining_;
+  std::set<MachineId> slow_;
 };
 
 }  // namespace tidelock::protocol

@@ -23,14 +23,17 @@ std::uint32_t Links::most_per_peer(const Directory& directory) {
   return static_cast<std::uint32_t>(std::max<std::size_t>(most, 1));
 }
 
+// In blocks, as slots are bound to cores.
+std::uint32_t Links::index_of(SlotId local) const {
+  const std::uint32_t slots =
+      std::max(context_.directory.machine(context_.self).planned_slots(), 1U);
+  return static_cast<std::uint32_t>(number_of(local) % slots * own_per_peer_ / slots);
+}
+
 void Links::add_ranks(std::size_t total) {
-  const Directory& directory = context_.directory;
-  const std::size_t slots = directory.machine(context_.self).planned_slots();
   index_of_.grow_to(total, [&](Rank rank, std::atomic<std::uint8_t>& link_index) {
     if (!context_.is_local(rank)) return;
-    // In blocks, as slots are bound to cores.
-    link_index = static_cast<std::uint8_t>(number_of(directory.slot_of(rank)) % slots *
-                                           own_per_peer_ / slots);
+    link_index = static_cast<std::uint8_t>(index_of(context_.directory.slot_of(rank)));
   });
 }
 

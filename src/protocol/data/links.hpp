@@ -24,6 +24,7 @@ class Links {
   std::uint32_t index_of(Rank origin) const {
     return index_of_[origin].load(std::memory_order_relaxed);
   }
+  std::uint32_t index_of(SlotId local) const;
   // That of another machine's rank is learned from its records.
   void note_index(Rank origin, std::uint32_t link_index) {
     if (index_of(origin) != link_index) index_of_[origin] = static_cast<std::uint8_t>(link_index);

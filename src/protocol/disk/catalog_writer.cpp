@@ -34,7 +34,9 @@ std::uint32_t next_job_number(Files& files) {
 // Throws if there is a later one. The last tenure's subfolder is never removed.
 std::vector<Tenure> CatalogWriter::earlier_tenures() {
   std::vector<Tenure> earlier;
-  for (const std::string& name : files_.list()) {
+  const std::vector<std::string> names = files_.list();
+  names_ = {names.begin(), names.end()};
+  for (const std::string& name : names) {
     const Tenure other = tenure_named(name).value_or(tenure_);
     if (other < tenure_) earlier.push_back(other);
     if (other <= tenure_) continue;
@@ -89,6 +91,7 @@ void CatalogWriter::open() {
 void CatalogWriter::commit(const std::vector<Change>& changes) {
   open();
   earlier_tenures();
+  for (const char* copy : kCatalogNames) in_both_ &= names_.contains(copy);
   if (changes.empty() && in_both_) return;
   Catalog next = *catalog_;
   for (const auto& [name, entry] : changes) {
@@ -106,6 +109,13 @@ void CatalogWriter::commit(const std::vector<Change>& changes) {
   } catch (const FileError&) {
     earlier_tenures();  // which has the better reason, if the subfolder is gone
     throw;
+  }
+}
+
+void CatalogWriter::check_present(const Entry& entry) const {
+  for (const Location& segment : entry.segments) {
+    // The pack may be newer than the look, and a list of names may come from a cache.
+    if (const std::string name = name_of(segment.pack); !names_.contains(name)) files_.open(name);
   }
 }
 

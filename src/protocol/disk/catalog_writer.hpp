@@ -32,6 +32,8 @@ class CatalogWriter {
   // Once this returns, the catalog with these changes survives a power cut and the loss of any one
   // file. After a FileError the folder has all of them or none, and catalog() has none.
   void commit(const std::vector<Change>& changes);
+  // Throws FileError if one of its packs has been deleted. It follows a commit.
+  void check_present(const Entry& entry) const;
   // Deletes the packs that no catalog lists or will. Of those that this tenure's machines wrote, it
   // deletes only what `is_spent`.
   void sweep(const std::function<bool(const PackId&)>& is_spent);
@@ -57,6 +59,7 @@ class CatalogWriter {
   std::set<PackId> listed_;             // by any catalog that a power cut might leave
   bool has_unread_copy_ = false;        // which may be whole, and list other packs
   std::optional<std::string> damaged_;  // a copy that is to be kept aside before it is replaced
+  std::set<std::string> names_;         // in the folder, at the last look
   std::vector<std::string> warnings_;
   std::uint32_t repacked_ = 0;
   std::set<PackId> unreadable_;

@@ -1,0 +1,103 @@
+// Where copies and lists go as machines fall silent, turn slow, drain and share failure domains.
+#include <gtest/gtest.h>
+
+#include "unit/checkpoint_story.hpp"
+
+namespace tidelock::protocol::checkpoint {
+namespace {
+
+// The domains are uneven, and have nothing to do with the order of the hosts.
+TEST(CheckpointPlacement, OutlivesOneNamedDomainAfterAnother) {
+  for (int seed = 0; seed < 300; ++seed) {
+    std::vector<std::string> domains{"a", "a", "a", "a", "a", "a", "b", "b", "b", "c", "d", "d"};
+    std::ranges::shuffle(domains, std::mt19937(seed));
+    Story story(seed, 12, 2, {100, 100, 100}, nullptr, domains);
+    ASSERT_EQ(story.finish(story.save(1, static_cast<Rank>(story.below(24)))), Outcome::kDone);
+    for (int i = 0; i < 3; ++i) {
+      for (MachineId machine = 0; machine < 12; ++machine) {
+        if (domains[machine][0] == 'a' + (seed + i) % 3) story.crash(machine);
+      }
+      ASSERT_EQ(story.settled_step(), 1) << "seed " << seed;
+    }
+  }
+}
+
+// Each leaves at the first moment at which its stores allow it, however little it has heard.
+TEST(CheckpointPlacement, LetsAllButTwoMachinesDrainTogether) {
+  constexpr MachineId kMachines = 9;
+  for (int seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, kMachines, 2, {900, 900, 900});
+    ASSERT_EQ(story.finish(story.save(1, static_cast<Rank>(story.below(18)))), Outcome::kDone);
+    std::vector<MachineId> draining(kMachines);
+    std::iota(draining.begin(), draining.end(), 0);
+    std::ranges::shuffle(draining, std::mt19937(seed));
+    draining.resize(1 + seed % (kMachines - 2));
+    for (const MachineId machine : draining) story.set_readiness(machine, Readiness::kDraining);
+    while (story.step()) {
+      std::erase_if(draining, [&](MachineId machine) { return story.leave_if_drained(machine); });
+    }
+    ASSERT_TRUE(draining.empty());
+    ASSERT_EQ(story.settled_step(), 1);
+  }
+}
+
+TEST(CheckpointPlacement, KeepsCopiesOnADrainingMachineWithoutTwoOthers) {
+  Story story(1, 3, 1, {900});
+  ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+  story.set_readiness(2, Readiness::kDraining);
+  story.run();
+  story.set_readiness(0, Readiness::kDraining);
+  story.run();
+  EXPECT_FALSE(story.leave_if_drained(0));
+  story.set_readiness(2, Readiness::kReady);
+  story.run();
+  EXPECT_TRUE(story.leave_if_drained(0));
+  EXPECT_EQ(story.settled_step(), 1);
+  EXPECT_TRUE(story.events.empty());
+}
+
+TEST(CheckpointPlacement, LosesNothingToACrashDuringAMove) {
+  for (int seed = 0; seed < 1000; ++seed) {
+    Story story(seed, 5, 1, {70'000});
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    story.set_readiness(0, Readiness::kDraining);
+    story.run(seed / 5 % 40);
+    story.crash(seed % 5);
+    ASSERT_EQ(story.settled_step(), 1) << "seed " << seed;
+    ASSERT_EQ(story.memory(0), 0);
+  }
+}
+
+// Machine 4 has the second copy. The names whose lists it holds do have to wait for it.
+TEST(CheckpointPlacement, SavesWithoutASilentPartner) {
+  int passed = 0;
+  for (int seed = 0; seed < 300; ++seed) {
+    Story story(seed, 8, 1, {200'000});
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    if (story.registrar(0) == 4 || story.registrar(1) == 4 || story.registrar(2) == 4) continue;
+    const ModelCall& save = story.save(2);
+    story.run(seed % 8);
+    story.silence(4, true);
+    ASSERT_EQ(story.finish(save), Outcome::kDone) << "seed " << seed;
+    ASSERT_EQ(story.finish(story.save(3)), Outcome::kDone);
+    seed % 3 == 0 ? story.expel(4) : story.silence(4, false);
+    ASSERT_EQ(story.settled_step(), 3);
+    ++passed;
+  }
+  EXPECT_GT(passed, 100);
+}
+
+TEST(CheckpointPlacement, GivesNoCopyToASlowOrJoiningMachine) {
+  for (const Readiness readiness : {Readiness::kSlow, Readiness::kJoining}) {
+    Story story(1, 8, 1, {900});
+    story.set_readiness(4, readiness);
+    story.run();
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    EXPECT_EQ(story.settled_step(), 1);
+    EXPECT_EQ(story.memory(4), 0);
+  }
+}
+
+}  // namespace
+}  // namespace tidelock::protocol::checkpoint
