@@ -20,7 +20,7 @@ deaths=(--fault "silence:$middle:step:5s" --fault silence:0:step:10s
 ensemble=("$build/examples/ensemble/ensemble" --window 256 --output "${RESULTS:-results}/$run")
 short=(--steps 100 --members $((ranks * 8)))
 # A member for each group, of about five minutes on machines of one core and four ranks.
-long=(--steps 18000 --members $(((ranks - 16) / 4)) --checkpoint-every 1300 --spares 16 --check 0)
+long=(--steps 18000 --members $((ranks / 4)) --checkpoint-every 20s --check 0)
 
 case $run in
   ensemble) program=("${ensemble[@]}" "${short[@]}") ;;
@@ -28,6 +28,7 @@ case $run in
   one-queue) program=("${ensemble[@]}" "${short[@]}" "${deaths[@]}" --one-queue) ;;
   checkpoints) program=("${ensemble[@]}" "${long[@]}") ;;
   checkpoint-deaths)
+    set -- --spare-machines 3 "$@"
     program=("${ensemble[@]}" "${long[@]}" --fault "silence:$middle:step:70s"
       --fault silence:0:save:130s --fault "silence:$((ranks / 4)):step:190s")
     ;;

@@ -7,10 +7,9 @@ build=$1
 out=$build/demo
 rm -rf "$out"
 
-ensemble() {
-  "$build/bin/mpiexec" -n 16 --machines 8 --expel-after 6 \
-    "$build/examples/ensemble/ensemble" --group 4 --layers 1,1,2,4,8 --window 16 "$@"
-}
+mpiexec=("$build/bin/mpiexec" -n 16 --expel-after 6)
+model=("$build/examples/ensemble/ensemble" --group 4 --layers "1,1,2,4,8" --window 16)
+ensemble() { "${mpiexec[@]}" --machines 8 "${model[@]}" "$@"; }
 
 # Prints one value from a run's summary.json.
 figure() {
@@ -34,13 +33,22 @@ ensemble --members "$members" --output "$out/calm"
 
 cat <<'TEXT'
 
-Now 6 long members, with checkpoints and spares. Rank 2 is killed at step 1,900 of its first.
+Now 12 long members, with checkpoints on disk and a spare machine.
+  At step 1,900, the machine of rank 2 crashes, and new ranks take over.
+  When a member is done, the job gets SIGTERM, as at a time limit.
 
 TEXT
-long=(--members 6 --steps 2000)
-ensemble "${long[@]}" --checkpoint-every 250 --spares 4 --fault kill:2:step:1900 \
-  --output "$out/resumed"
-printf '\nThe same, without the fault or checkpoints.\n\n'
+long=(--members 12 --steps 4000)
+saving=(--checkpoint-dir "$out/saves" "${model[@]}" "${long[@]}" --checkpoint-every 250)
+"${mpiexec[@]}" --machines 9 --spare-machines 1 "${saving[@]}" --fault crash:2:step:1900 \
+  2> >(tee "$out/stopped.log" >&2) &
+job=$!
+until grep -qs "is done" "$out/stopped.log" || ! kill -0 $job; do sleep 0.1; done
+kill -TERM $job
+wait $job || (($? == 143))
+printf '\nA second job goes on from there, on half as many machines.\n\n'
+"${mpiexec[@]}" --machines 4 "${saving[@]}" --output "$out/resumed"
+printf '\nThe same members, without the crash, the stop or checkpoints.\n\n'
 ensemble "${long[@]}" --output "$out/long"
 
 compare() {

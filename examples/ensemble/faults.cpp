@@ -82,7 +82,7 @@ void strike(const Script& script) {
 
 }  // namespace
 
-std::string complaint(const std::string& script) {
+std::string complaint(const std::string& script, int ranks) {
   const std::optional<Script> parsed = parse(script);
   if (!parsed) {
     return fmt::format(
@@ -90,8 +90,7 @@ std::string complaint(const std::string& script) {
         "silence. PLACE is one of {}. WHEN is a count of visits, or a time such as 2.5s",
         script, fmt::join(kPlaceNames, ", "));
   }
-  if (parsed->last_rank >= world_size())
-    return fmt::format("there is no rank {}", parsed->last_rank);
+  if (parsed->last_rank >= ranks) return fmt::format("there is no rank {}", parsed->last_rank);
   if (parsed->action == "pause" && parsed->duration == 0) return "a pause needs its SECONDS";
 #ifndef TIDELOCK
   return "faults need Tidelock";

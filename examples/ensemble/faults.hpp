@@ -22,7 +22,7 @@ enum Place {
 };
 
 // What is wrong with a --fault argument; empty if nothing.
-std::string complaint(const std::string& script);
+std::string complaint(const std::string& script, int ranks);
 void arm(const std::vector<std::string>& scripts);
 
 // Strikes if a script names this rank and place, and its time has come.

@@ -1,101 +1,182 @@
 // A storm-surge ensemble. Groups of ranks draw members from shared queues until all are done.
-#include <algorithm>
+#include <chrono>
 #include <numeric>
-#include <string_view>
 #include <utility>
 
 #include "faults.hpp"
 #include "member.hpp"
+#include "recovery/folder.hpp"
 #include "recovery/queue.hpp"
+#include "recovery/recruits.hpp"
 #include "report/report.hpp"
 
 namespace ensemble {
 namespace {
 
-// The captain's turn between two members.
-[[noreturn]] void lead(Crew& crew, Queue& queue) {
-  crew.await_majority();
-  if (const std::optional<int> member = queue.draw()) crew.assign(*member);
-  crew.finish();
-}
+constexpr int kUnfinished = 75;  // EX_TEMPFAIL: the same command goes on
 
-// Until this rank's group finds no member left.
-void work(const Options& options, const Coast& coast, Crew& crew, Team& team, Queue& queue,
-          Logbook& logbook) {
-  for (bool had_work = false;;) {
-    try {
-      if (!crew.take_order()) {
-        logbook.count_end_of_round();
-        had_work = false;
-        crew.await_delivery();
-        if (team.settle(true)) continue;
-        return;
+class Ensemble {
+ public:
+  explicit Ensemble(Options options) : options_(std::move(options)) {}
+
+  // Returns this process's exit status.
+  int run() {
+    const Birth how = birth();
+    if (how == Birth::kSubstitute) {
+      if (team_.start_as_substitute()) work();
+      return 0;
+    }
+    if (how == Birth::kLaunched) {
+      faults::arm(options_.faults);
+      plan_first_round();
+    } else if (report_for_duty()) {
+      enrol(true);
+      plan_round(false);  // in case that no older rank is left
+    } else {
+      return 0;
+    }
+    assemble();
+    for (bool starts_clock = how == Birth::kLaunched;; starts_clock = false) {
+      play_round(starts_clock);
+      if (round_.members.empty()) return report_.passed() ? 0 : 1;
+      if (round_.terms.is_stopped) return kUnfinished;
+      if (has_work_for_recruits() && start_recruits(round_.terms.full_size, team_.substitutes())) {
+        enrol(false);
+        assemble();
       }
-      const bool is_captain = crew.seat() == crew.captain();
-      const bool has_work = crew.aboard() && crew.member() != Order::kIdle;
-      if (std::exchange(had_work, has_work) != has_work) logbook.mark(has_work);
-      if (has_work) {
-        const Result result = compute_member(options, coast, crew, team, logbook);
-        if (is_captain) {
-          queue.hand_in(crew.member(), result);
-          logbook.count_member(crew.member());
-        }
-      }
-      if (is_captain) lead(crew, queue);
-      crew.await_order();
-    } catch (const NewOrder&) {
-      continue;
-    } catch (const Broken&) {
-      team.settle(false);
     }
   }
-}
 
-bool run(const Options& options) {
-  faults::arm(options.faults);
-  const Coast coast(options);
-  Placement placement(options);
-  Logbook logbook(options, placement);
-  Crew crew(options, placement, letter_capacities(coast));
-  Team team(options, coast, placement, crew);
-  Queue queue(options, placement);
-  Report report(options, coast, placement, logbook, crew.window_bytes());
-  crew.open_links();
+ private:
+  void plan_round(bool is_first) {
+    const std::chrono::duration<double> date = std::chrono::system_clock::now().time_since_epoch();
+    round_.terms = {.start_date = date.count(),
+                    .deadline = options_.seconds,
+                    .full_size = world_size(),
+                    .is_first = is_first,
+                    .keeps_whole = !is_first};
+    round_.members.resize(options_.members);
+    std::iota(round_.members.begin(), round_.members.end(), 0);
+  }
 
-  // A round after the first has the members whose tickets or results were lost.
-  std::vector<int> missing(options.members);
-  std::iota(missing.begin(), missing.end(), 0);
-  for (int round = 0; !missing.empty(); ++round) {
+  void plan_first_round() {
+    const Folder folder = open_folder(options_);
+    plan_round(folder != Folder::kContinued);
+    round_.terms.has_folder = folder != Folder::kNone;
+    round_.terms.keeps_whole = round_.terms.has_folder || options_.keeps_groups_whole();
+  }
+
+  // Collective over the regulars, whenever there are new ones.
+  void assemble() {
+    together([&] { return round_.share(); });
+    if (round_.terms.has_folder) catch_sigterm();
+    placement_.find_machines();
+    logbook_.open_window();
+    if (!round_.terms.keeps_whole) crew_.open_window();
+    queue_.open_window();
+    if (!round_.terms.keeps_whole) crew_.open_links();
+  }
+
+  // A round after the first has the members that were halted, or whose tickets or results were
+  // lost.
+  void play_round(bool starts_clock) {
     together([&] {
-      placement.seat_only(members_of(survivors()));
-      crew.start(placement.mates());
-      queue.start(missing, round == 0 ? options.seconds : 0);
-      return team.form(survivors(), round);
+      placement_.seat_only(members_of(survivors()));
+      if (!round_.terms.keeps_whole) crew_.start(placement_.mates());
+      queue_.start();
+      return team_.form();
     });
-    if (round == 0) start_clock();
-    if (team.start()) work(options, coast, crew, team, queue, logbook);
-    while (team.stand_by()) work(options, coast, crew, team, queue, logbook);
+    if (starts_clock) set_clock(0);
+    if (team_.start()) work();
+    while (team_.stand_by()) work();
     together([&] {
       const bool any_lost = std::ssize(members_of(survivors())) < world_size();
-      return report.publish(survivors(), queue.results(any_lost), missing);
+      return report_.publish(queue_.outcomes(any_lost), round_);
     });
   }
-  return report.passed();
-}
+
+  bool has_work_for_recruits() const {
+    return round_.terms.keeps_whole && options_.spares == 0 &&
+           round_.members.size() * options_.group > members_of(survivors()).size();
+  }
+
+  // Until this rank's group finds no member left, or halts.
+  void work() {
+    for (bool has_seat = true; has_seat;) {
+      bool is_finished = true;
+      try {
+        follow_orders();
+      } catch (const Halted&) {
+        logbook_.mark(false);
+      } catch (const Broken&) {
+        is_finished = false;
+      }
+      if (is_finished && team_.has_substitutes())
+        is_finished = logbook_.collect(team_.comm(), crew_.captain(), team_.is_substitute());
+      has_seat = team_.settle(is_finished);
+      if (has_seat && crew_.is_captain()) queue_.remind_hosts(crew_.latest_member());
+    }
+    logbook_.mark(false);
+  }
+
+  void follow_orders() {
+    for (;;) {
+      try {
+        const bool has_order = crew_.take_order();
+        const bool has_work = has_order && crew_.aboard() && crew_.member() != Order::kIdle;
+        if (logbook_.has_work() != has_work) logbook_.mark(has_work);
+        if (!has_order) return crew_.await_delivery();
+        if (has_work) {
+          const Outcome outcome =
+              compute_member(options_, round_.terms.start_date, coast_, crew_, team_, logbook_);
+          if (crew_.is_captain()) hand_in(outcome);
+        }
+        if (crew_.is_captain()) lead();
+        crew_.await_order();
+      } catch (const NewOrder&) {
+        continue;
+      }
+    }
+  }
+
+  void hand_in(const Outcome& outcome) {
+    team_.save(outcome);
+    queue_.hand_in(outcome);
+    logbook_.count_member(crew_.member());
+  }
+
+  // The captain's turn between two members.
+  [[noreturn]] void lead() {
+    crew_.await_majority();
+    if (team_.must_halt()) crew_.finish();
+    while (const std::optional<int> member = queue_.draw()) {
+      const std::optional<Outcome> outcome = team_.saved_outcome(*member);
+      if (!outcome) crew_.assign(*member);
+      queue_.hand_in(*outcome);
+    }
+    logbook_.count_empty_queues();
+    crew_.finish();
+  }
+
+  const Options options_;
+  const Coast coast_{options_};
+  Round round_;
+  Placement placement_{options_, round_.terms};
+  Logbook logbook_{options_, placement_};
+  Crew crew_{options_, placement_, letter_capacities(coast_)};
+  Team team_{options_, round_.terms, coast_, placement_, crew_};
+  Queue queue_{options_, placement_, round_};
+  Report report_{options_, coast_, placement_, logbook_, crew_.window_bytes()};
+};
 
 }  // namespace
 }  // namespace ensemble
 
 int main(int argc, char** argv) {
-  const bool saves_in_a_thread = std::any_of(argv, argv + argc, [](std::string_view word) {
-    return word.starts_with("--checkpoint-every");
-  });
-  int provided = 0;
-  MPI_Init_thread(&argc, &argv, saves_in_a_thread ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE,
-                  &provided);
+  MPI_Init(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
-  const bool passed = ensemble::run(ensemble::parse_options(argc, argv));
+  const int status = ensemble::Ensemble(ensemble::parse_options(argc, argv)).run();
   MPI_Finalize();
-  return passed ? 0 : 1;
+  return status;
 }

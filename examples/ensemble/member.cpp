@@ -29,14 +29,16 @@ Neighbours neighbours_of(const Crew& crew, const Tiling& tiling, int index) {
 }
 
 Result combine_at_captain(Crew& crew, int step, Result result) {
-  if (crew.seat() != crew.captain()) {
+  const int captain = crew.captain();
+  if (!crew.is_captain()) {
     std::vector<Letter> letters(1);
     letters[0].resize(kResultDoubles);
     std::memcpy(letters[0].payload(), &result, sizeof result);
-    crew.send(std::span(crew.seats()).first(1), step, {&letters, 1}, 0, 1);
+    crew.send({&captain, 1}, step, {&letters, 1}, 0, 1);
     return result;
   }
-  const auto others = std::span(crew.seats()).subspan(1);
+  std::vector<int> others = crew.seats();
+  std::erase(others, captain);
   std::vector<Result> parts(others.size());
   crew.receive(others, step, 1, [&](std::size_t n, int, const double* payload) {
     std::memcpy(static_cast<void*>(&parts[n]), payload, sizeof(Result));
@@ -55,8 +57,8 @@ std::vector<std::size_t> letter_capacities(const Coast& coast) {
   return capacities;
 }
 
-Result compute_member(const Options& options, const Coast& coast, Crew& crew, Team& team,
-                      Logbook& logbook) {
+Outcome compute_member(const Options& options, double start_date, const Coast& coast, Crew& crew,
+                       Team& team, Logbook& logbook) {
   const Tiling tiling(static_cast<int>(crew.seats().size()));
   const int index = index_in(crew.seats(), crew.seat());
   const Neighbours neighbours = neighbours_of(crew, tiling, index);
@@ -64,7 +66,9 @@ Result compute_member(const Options& options, const Coast& coast, Crew& crew, Te
   Tile tile(coast, Storm(coast, options.seed, crew.member()), tiling, index);
   std::vector strips(neighbours.seats.size(), std::vector<Letter>(fields));
 
-  for (int step = team.resume(tile); step < coast.steps; ++step) {
+  Progress progress;
+  progress.note(0, coast.steps, start_date + now());
+  for (int step = team.resume(tile, progress); step < coast.steps; ++step) {
     faults::at(faults::kStep);
     for (std::size_t n = 0; n < neighbours.seats.size(); ++n) {
       for (int field = 0; field < fields; ++field) {
@@ -87,9 +91,10 @@ Result compute_member(const Options& options, const Coast& coast, Crew& crew, Te
                  });
     tile.advance(step);
     logbook.mark(true);
-    team.save(step + 1, tile);
+    progress.note(step + 1, coast.steps, start_date + now());
+    team.after(step + 1, tile, progress);
   }
-  return combine_at_captain(crew, coast.steps, tile.result());
+  return {crew.member(), combine_at_captain(crew, coast.steps, tile.result()), progress};
 }
 
 }  // namespace ensemble

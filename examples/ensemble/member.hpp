@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <vector>
 
-#include "model/tile.hpp"
+#include "outcome.hpp"
 #include "recovery/team.hpp"
 #include "report/logbook.hpp"
 
@@ -14,7 +14,7 @@ namespace ensemble {
 std::vector<std::size_t> letter_capacities(const Coast& coast);
 
 // Runs this rank's tile of the crew's member. Only the captain gets the whole result.
-Result compute_member(const Options& options, const Coast& coast, Crew& crew, Team& team,
-                      Logbook& logbook);
+Outcome compute_member(const Options& options, double start_date, const Coast& coast, Crew& crew,
+                       Team& team, Logbook& logbook);
 
 }  // namespace ensemble

@@ -2,6 +2,7 @@
 #include "options.hpp"
 
 #include <CLI/CLI.hpp>
+#include <limits>
 
 #include "faults.hpp"
 #include "world.hpp"
@@ -11,7 +12,19 @@ namespace {
 
 constexpr int kTimedMembers = 65536;
 
+[[maybe_unused]] void set_interval(const std::string& text, Options& o) {
+  const bool is_valid = text.ends_with('s') ? CLI::detail::lexical_cast(
+                                                  text.substr(0, text.size() - 1), o.save_seconds)
+                                            : CLI::detail::lexical_cast(text, o.save_steps);
+  if (!is_valid || !(o.save_seconds >= 0) || o.save_steps < 0) {
+    throw CLI::ValidationError("--checkpoint-every",
+                               "'" + text + "' is neither a count of steps nor a time like 20s");
+  }
+}
+
 void describe(CLI::App& app, Options& o) {
+  // The ranks that were launched have checked the command line for the later ones.
+  const int launched = birth() == Birth::kLaunched ? world_size() : std::numeric_limits<int>::max();
   app.option_defaults()->always_capture_default();
   app.add_option("--members", o.members, "Storms to compute; with --seconds, the most to compute")
       ->check(CLI::Range(1, 1000000));
@@ -38,13 +51,14 @@ void describe(CLI::App& app, Options& o) {
   app.add_option("--nap", o.nap_us, "On another MPI, microseconds between two looks for a strip")
       ->check(CLI::Range(0, 100000));
 #ifdef TIDELOCK
-  app.add_option("--checkpoint-every", o.checkpoint_every, "Steps between a member's checkpoints")
-      ->check(CLI::NonNegativeNumber);
+  app.add_option_function<std::string>(
+      "--checkpoint-every", [&o](const std::string& text) { set_interval(text, o); },
+      "Steps between a member's checkpoints, or seconds, as in 20s");
   app.add_option("--spares", o.spares, "Ranks that wait to replace those that die")
-      ->check(CLI::Range(0, world_size() - 1));
+      ->check(CLI::Range(0, launched - 1));
 #endif
   app.add_option("--fault", o.faults, "ACTION:RANK:PLACE:WHEN[:SECONDS], such as kill:0:drawn:2")
-      ->check(faults::complaint);
+      ->check([=](const std::string& script) { return faults::complaint(script, launched); });
   app.add_option("--check", o.check, "Members to compute again serially and compare")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--output", o.output, "Folder for the summary, timeline and surge map");

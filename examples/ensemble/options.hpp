@@ -11,7 +11,7 @@ namespace ensemble {
 inline constexpr int kMaxGroup = 32;
 
 struct Options {
-  bool keeps_groups_whole() const { return checkpoint_every > 0 || spares > 0; }
+  bool keeps_groups_whole() const { return save_steps > 0 || save_seconds > 0 || spares > 0; }
 
   int members = 16;
   double seconds = 0;  // when positive, no new member is drawn after this long
@@ -29,7 +29,8 @@ struct Options {
   bool one_queue = false;
   int nap_us = 100;
 
-  int checkpoint_every = 0;  // steps
+  int save_steps = 0;  // between two checkpoints
+  double save_seconds = 0;
   int spares = 0;
 
   std::vector<std::string> faults;

@@ -29,9 +29,11 @@ bool find_first_neighbours(int ranks_per_machine, std::vector<int>& all) {
 
 }  // namespace
 
-Placement::Placement(const Options& options) : options_(options), machine_of_(world_size()) {
+void Placement::find_machines() {
+  machine_of_.assign(world_size(), 0);
+  ranks_on_.clear();
   std::vector<int> firsts(world_size());
-  together([&] { return find_first_neighbours(options.ranks_per_machine, firsts); });
+  together([&] { return find_first_neighbours(options_.ranks_per_machine, firsts); });
   const std::vector<int> ranks = members_of(survivors());
   std::map<int, int> machine_of_first;
   for (std::size_t i = 0; i < ranks.size(); ++i) {
@@ -41,6 +43,10 @@ Placement::Placement(const Options& options) : options_(options), machine_of_(wo
     ranks_on_[machine].push_back(ranks[i]);
   }
   seat_only(ranks);
+}
+
+bool Placement::is_near(int rank) const {
+  return machines() > 0 && machine_of(rank) == machine_of(world_rank());
 }
 
 // A spread group takes one rank from each of `group` consecutive machines. All ranks of a machine
@@ -55,7 +61,7 @@ void Placement::seat_only(const std::vector<int>& ranks) {
 
   // A checkpoint fits only a group of the size that made it, so those left over are spares too.
   int seated = static_cast<int>(order.size());
-  if (options_.keeps_groups_whole() && seated > options_.group)
+  if (terms_.keeps_whole && seated > options_.group)
     seated = std::max((seated - options_.spares) / options_.group, 1) * options_.group;
 
   pods_.clear();

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "options.hpp"
+#include "recovery/round.hpp"
 
 namespace ensemble {
 
@@ -17,8 +18,9 @@ struct Pod {
 // A rank's index in its group is its seat.
 class Placement {
  public:
-  explicit Placement(const Options& options);  // collective; seats all ranks
+  Placement(const Options& options, const Round::Terms& terms) : options_(options), terms_(terms) {}
 
+  void find_machines();                           // collective; seats all ranks
   void seat_only(const std::vector<int>& ranks);  // which are sorted
 
   int groups() const { return groups_; }
@@ -31,10 +33,12 @@ class Placement {
 
   int machines() const { return static_cast<int>(ranks_on_.size()); }
   int machine_of(int rank) const { return machine_of_[rank]; }
+  bool is_near(int rank) const;  // known to be on this rank's machine
   const std::vector<int>& ranks_on(int machine) const { return ranks_on_[machine]; }
 
  private:
   const Options& options_;
+  const Round::Terms& terms_;
   std::vector<int> machine_of_;
   std::vector<std::vector<int>> ranks_on_;
   int groups_ = 0;

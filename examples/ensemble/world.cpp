@@ -8,45 +8,76 @@
 namespace ensemble {
 namespace {
 
-std::chrono::steady_clock::time_point clock_start = std::chrono::steady_clock::now();
+double steady_seconds() {
+  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
 
-int ask_world(int (*query)(MPI_Comm, int*)) {
-  int answer = 0;
-  query(MPI_COMM_WORLD, &answer);
-  return answer;
+double clock_start = steady_seconds();
+
+struct Regulars {
+  Regulars() {
+    int size = 0;
+    MPI_Comm_size(comm, &size);
+    MPI_Comm_rank(comm, &own);
+    ranks.resize(size);
+    std::iota(ranks.begin(), ranks.end(), 0);
+  }
+
+  MPI_Comm comm = MPI_COMM_WORLD;
+  std::vector<int> ranks;
+  int own = 0;
+};
+
+Regulars& regulars() {
+  static Regulars all;
+  return all;
 }
 
 }  // namespace
 
-int world_rank() {
-  static const int rank = ask_world(MPI_Comm_rank);
-  return rank;
+Birth birth() {
+#ifdef TIDELOCK
+  MPI_Comm comm = MPI_COMM_NULL;
+  MPIX_Comm_get_respawned(&comm);
+  if (comm != MPI_COMM_NULL) return Birth::kSubstitute;
+  MPI_Comm_get_parent(&comm);
+  if (comm != MPI_COMM_NULL) return Birth::kRecruit;
+#endif
+  return Birth::kLaunched;
 }
 
-int world_size() {
-  static const int size = ask_world(MPI_Comm_size);
-  return size;
+int world_rank() { return regulars().own; }
+
+int world_size() { return regulars().ranks.back() + 1; }
+
+void take_number(int rank) { regulars().own = rank; }
+
+void set_regulars(MPI_Comm comm, std::vector<int> ranks) {
+  int index = 0;
+  MPI_Comm_rank(comm, &index);
+  take_number(ranks[index]);
+  regulars().comm = comm;
+  regulars().ranks = std::move(ranks);
 }
 
-void start_clock() { clock_start = std::chrono::steady_clock::now(); }
+MPI_Comm all_regulars() { return regulars().comm; }
 
-double now() {
-  return std::chrono::duration<double>(std::chrono::steady_clock::now() - clock_start).count();
-}
+int index_of_regular(int rank) { return index_in_sorted(regulars().ranks, rank); }
 
 std::vector<int> members_of(MPI_Comm comm) {
-  MPI_Group world;
+  MPI_Group all;
   MPI_Group group;
-  MPI_Comm_group(MPI_COMM_WORLD, &world);
+  MPI_Comm_group(regulars().comm, &all);
   MPI_Comm_group(comm, &group);
   int size = 0;
   MPI_Group_size(group, &size);
-  std::vector<int> numbers(size);
-  std::iota(numbers.begin(), numbers.end(), 0);
+  std::vector<int> indices(size);
+  std::iota(indices.begin(), indices.end(), 0);
   std::vector<int> ranks(size);
-  MPI_Group_translate_ranks(group, size, numbers.data(), world, ranks.data());
-  MPI_Group_free(&world);
+  MPI_Group_translate_ranks(group, size, indices.data(), all, ranks.data());
+  MPI_Group_free(&all);
   MPI_Group_free(&group);
+  for (int& rank : ranks) rank = regulars().ranks[rank];
   return ranks;
 }
 
@@ -54,5 +85,14 @@ int index_in(const std::vector<int>& ranks, int rank) {
   const auto found = std::ranges::find(ranks, rank);
   return found == ranks.end() ? -1 : static_cast<int>(found - ranks.begin());
 }
+
+int index_in_sorted(const std::vector<int>& ranks, int rank) {
+  const auto found = std::ranges::equal_range(ranks, rank);
+  return found.empty() ? -1 : static_cast<int>(found.begin() - ranks.begin());
+}
+
+double now() { return steady_seconds() - clock_start; }
+
+void set_clock(double seconds) { clock_start = steady_seconds() - seconds; }
 
 }  // namespace ensemble

@@ -25,11 +25,6 @@ struct Result {
   std::array<float, kGauges> peak{};  // the highest water in each stretch of the coast, metres
 };
 
-struct MemberResult {
-  std::int64_t member;
-  Result result;
-};
-
 class Tile {
  public:
   Tile(const Coast& coast, const Storm& storm, const Tiling& tiling, int index);

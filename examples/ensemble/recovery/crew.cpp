@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include <array>
+#include <bit>
 #include <cstring>
 
 #include "faults.hpp"
@@ -32,11 +34,18 @@ Crew::Crew(const Options& options, const Placement& placement,
     : options_(options),
       placement_(placement),
       letter_offsets_(offsets_of(capacities)),
-      window_("halo", std::max(slot(options.group, 0, 0), options.window_mib << 20), kInbox),
       order_(0, options.members) {}
 
+std::size_t Crew::window_bytes() const {
+  return std::max(slot(options_.group, 0, 0), options_.window_mib << 20);
+}
+
+void Crew::open_window() {
+  window_.open(window_bytes(), kInbox);
+  window_.clear(0, window_bytes());
+}
+
 void Crew::open_links() {
-  if (placement_.is_spare()) return;
   for (const int rank : placement_.mates()) window_.epoch(rank, [] {});
 }
 
@@ -44,10 +53,22 @@ void Crew::start(const std::vector<int>& ranks) {
   ranks_ = ranks;
   seat_ = index_in(ranks, world_rank());
   told_.assign(ranks.size(), 0);
-  window_.clear(slot(options_.group, 0, 0));
+  window_.clear(0, is_kept_whole() ? window_bytes() : slot(options_.group, 0, 0));
 }
 
-void Crew::begin(int member) { tell(seat_, Order(0, options_.members).then(member)); }
+bool Crew::start_whole(MPI_Comm group, const std::vector<int>& ranks, int captain, int member) {
+  if (!window_.open(group, ranks, window_bytes(), kInbox)) return false;
+  lasting_captain_ = captain;
+  start(ranks);
+  tell(seat_, Order(0, options_.members).then(member));
+  return all_agree(group, true);  // so that nobody writes to a window before it is cleared
+}
+
+bool Crew::take_meeting(int step) {
+  if (step != meeting_) return false;
+  meeting_ = kNoMeeting;
+  return true;
+}
 
 int Crew::latest_member() {
   const Order order(window_.peek(kOrder), options_.members);
@@ -59,8 +80,9 @@ bool Crew::take_order() {
     order_ = {window_.at<std::int64_t>(kOrder), options_.members};
   });
   seats_ = order_.seats(static_cast<int>(ranks_.size()));
+  meeting_ = kNoMeeting;
   if (order_.word() == Order::kFinished) return false;
-  if (options_.keeps_groups_whole() && seat_ == captain()) await_delivery();
+  if (is_kept_whole() && is_captain()) await_delivery();
   return true;
 }
 
@@ -87,15 +109,16 @@ void Crew::await_order() {
 // Throws if there is news. While all are aboard, the captain alone delivers an order, and is
 // dropped if it cannot. After that everybody passes it on, also to those who return.
 void Crew::listen() {
-  if (order_.has_absentees() || seat_ == captain()) pass_on(order_);
+  if (order_.has_absentees() || is_captain()) pass_on(order_);
   if (window_.peek(kOrder) != order_.word()) throw NewOrder{};
   for (const int seat : seats_) {
     if (!is_live(seat)) drop(seat);
   }
+  if (is_kept_whole()) look_();
 }
 
 void Crew::drop(int seat) {
-  if (options_.keeps_groups_whole()) {
+  if (is_kept_whole()) {
     if (!has_failed(seat)) return;
     events::dropped(ranks_[seat]);
     throw Broken{};
@@ -144,7 +167,7 @@ bool Crew::has_majority() const {
   int lead = 0;
   for (int machine = 0; machine < placement_.machines(); ++machine) {
     for (const int rank : placement_.ranks_on(machine)) {
-      const State state = state_of(rank);
+      const State state = state_of_regular(rank);
       if (state == State::kFailed) continue;
       lead += state == State::kUnreachable ? -1 : 1;
       break;
@@ -155,7 +178,7 @@ bool Crew::has_majority() const {
 
 void Crew::send(std::span<const int> seats, int step, std::span<std::vector<Letter>> letters,
                 int first, int end) {
-  const Letter::Stamp stamp{order_.word(), step};
+  const Letter::Stamp stamp{order_.word(), step, meeting_};
   const auto put_letters = [&](int n) {
     for (int index = first; index < end; ++index) {
       Letter& letter = letters[n][index];
@@ -175,8 +198,9 @@ void Crew::send(std::span<const int> seats, int step, std::span<std::vector<Lett
 bool Crew::arrived(int seat, int step, int count) const {
   for (int letter = 0; letter < count; ++letter) {
     const std::size_t offset = slot(seat, step, letter);
-    const Letter::Stamp stamp{window_.peek(offset), window_.peek(offset + sizeof(std::int64_t))};
-    if (stamp != Letter::Stamp{order_.word(), step}) return false;
+    const auto stamp = std::bit_cast<Letter::Stamp>(
+        std::array{window_.peek(offset), window_.peek(offset + sizeof(std::int64_t))});
+    if (stamp.order != order_.word() || stamp.step != step) return false;
   }
   return true;
 }

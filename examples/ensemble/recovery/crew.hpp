@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -19,9 +20,9 @@ struct Broken {};
 // One put: a stamp that says which order and step it belongs to, and then the payload.
 struct Letter {
   struct Stamp {
-    bool operator==(const Stamp&) const = default;
     std::int64_t order;
-    std::int64_t step;
+    std::int32_t step;
+    std::int32_t meeting;  // the earliest step for which the sender knows one to be called
   };
   static constexpr std::size_t kStampWords = sizeof(Stamp) / sizeof(double);
 
@@ -34,13 +35,24 @@ struct Letter {
 
 class Crew {
  public:
-  // Collective. Letter i of a step may hold up to capacities[i] doubles.
+  // Letter i of a step may hold up to capacities[i] doubles.
   Crew(const Options& options, const Placement& placement, std::span<const std::size_t> capacities);
 
-  void open_links();  // so that dialling counts as start-up
+  // For a crew that goes on without those that it loses. All such crews share one window.
+  void open_window();  // collective over the survivors
+  void open_links();   // so that dialling counts as start-up
   // Seats this rank among `ranks`. Nobody may be writing to it meanwhile.
   void start(const std::vector<int>& ranks);
-  void begin(int member);  // for every rank by itself, in place of a first order
+
+  // For one that is kept whole, with a window of its own. Both calls are collective over `group`.
+  // The first gives it `member` as its order, and returns false on all after a failure.
+  bool start_whole(MPI_Comm group, const std::vector<int>& ranks, int captain, int member);
+  void close_window() { window_.close(); }
+  void while_waiting(std::function<void()> look) { look_ = std::move(look); }
+  // A call moves on by one tile in each step. The earliest stands for all.
+  void call_meeting(int step) { meeting_ = std::min(meeting_, step); }
+  bool take_meeting(int step);
+
   int latest_member();
   bool take_order();  // false once the round is over for this group
   // Must precede a collective call, in which this rank could tell nobody who returns.
@@ -49,7 +61,8 @@ class Crew {
   const std::vector<int>& seats() const { return seats_; }
   int seat() const { return seat_; }
   bool aboard() const { return order_.includes(seat_); }
-  int captain() const { return seats_.front(); }
+  int captain() const { return lasting_captain_ ? *lasting_captain_ : seats_.front(); }
+  bool is_captain() const { return seat_ == captain(); }
 
   // For the captain.
   [[noreturn]] void assign(int member);
@@ -66,16 +79,19 @@ class Crew {
   template <class Read>
   void receive(std::span<const int> senders, int step, int count, Read read);
 
-  std::size_t window_bytes() const { return window_.bytes(); }
+  std::size_t window_bytes() const;
   int rank_at(int seat) const { return ranks_[seat]; }
 
  private:
+  static constexpr int kNoMeeting = std::numeric_limits<int>::max();
+
   template <class Ready>
   void await(Ready ready) {
     for (listen(); !ready(); listen()) window_.await(options_.nap_us);
   }
-  bool is_live(int seat) const { return state_of(ranks_[seat]) == State::kLive; }
-  bool has_failed(int seat) const { return state_of(ranks_[seat]) == State::kFailed; }
+  bool is_live(int seat) const { return window_.state_of(ranks_[seat]) == State::kLive; }
+  bool has_failed(int seat) const { return window_.state_of(ranks_[seat]) == State::kFailed; }
+  bool is_kept_whole() const { return lasting_captain_.has_value(); }
   bool has_majority() const;
   void listen();
   void pass_on(Order order);
@@ -88,12 +104,15 @@ class Crew {
   const Options& options_;
   const Placement& placement_;
   std::vector<std::size_t> letter_offsets_;
-  Window window_;
+  Window window_{"halo"};
   std::vector<int> ranks_;  // by seat
   int seat_ = 0;
   Order order_;
   std::vector<int> seats_;          // those aboard
   std::vector<std::int64_t> told_;  // by seat, the largest order that it is known to have
+  std::optional<int> lasting_captain_;
+  std::function<void()> look_;
+  int meeting_ = kNoMeeting;
 };
 
 template <class Read>
@@ -105,6 +124,7 @@ void Crew::receive(std::span<const int> senders, int step, int count, Read read)
     window_.epoch(world_rank(), [&] {
       complete = std::ranges::all_of(senders, has_arrived);
       for (std::size_t i = 0; complete && i < senders.size(); ++i) {
+        call_meeting(window_.at<Letter::Stamp>(slot(senders[i], step, 0)).meeting);
         for (int letter = 0; letter < count; ++letter) {
           const std::size_t offset = slot(senders[i], step, letter) + sizeof(Letter::Stamp);
           read(i, letter, &window_.at<const double>(offset));

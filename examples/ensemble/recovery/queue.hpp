@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "model/tile.hpp"
+#include "outcome.hpp"
 #include "placement.hpp"
 #include "recovery/window.hpp"
 
@@ -13,29 +13,33 @@ namespace ensemble {
 
 class Queue {
  public:
-  Queue(const Options& options, const Placement& placement);  // collective
+  Queue(const Options& options, const Placement& placement, const Round& round)
+      : options_(options), placement_(placement), round_(round) {}
 
-  // Deals the members of a round to the pods, which draw until `deadline` unless that is 0.
-  // No rank of the job may be at work meanwhile.
-  void start(const std::vector<int>& members, double deadline);
+  void open_window();  // collective over the survivors
+  // Deals the round's members to the pods. No rank of the job may be at work meanwhile.
+  void start();
   std::optional<int> draw();  // from this pod's queue, or else from another's
-  void hand_in(int member, const Result& result);
-  // Those computed here, and if `with_copies`, those that other ranks handed in here.
-  std::vector<MemberResult> results(bool with_copies);
+  // After a loss, so that a queue's new hosts do not deal out this group's member again.
+  void remind_hosts(int member);
+  void hand_in(const Outcome& outcome);
+  // Those handed in from here, and if `with_copies`, those that other ranks handed in here.
+  std::vector<Outcome> outcomes(bool with_copies);
 
  private:
   std::optional<int> member_for(int pod, std::int64_t ticket) const;
+  void catch_up(int pod);
   int visit(int pod, int first, const Window::Body& body);
 
   const Options& options_;
   const Placement& placement_;
-  const std::size_t results_offset_;
-  const std::size_t done_offset_;
-  Window window_;
-  std::vector<int> members_;
-  double deadline_ = 0;
+  const Round& round_;
+  std::size_t results_offset_ = 0;
+  std::size_t done_offset_ = 0;
+  Window window_{"queue"};
   std::vector<std::int64_t> drawn_;  // by pod: at least this many tickets have been
-  std::vector<MemberResult> results_;
+  std::int64_t unused_ = 0;
+  std::vector<Outcome> outcomes_;
 };
 
 }  // namespace ensemble

@@ -12,11 +12,36 @@ MPI_Comm remaining = MPI_COMM_WORLD;
 
 MPI_Comm survivors() { return remaining; }
 
+void set_survivors(MPI_Comm comm) { remaining = comm; }
+
+bool is_first_survivor() {
+  int index = 0;
+  MPI_Comm_rank(remaining, &index);
+  return index == 0;
+}
+
+State state_of_regular(int rank) {
+  if (rank == world_rank()) return State::kLive;
+  const int index = index_of_regular(rank);
+  return index < 0 ? State::kFailed : state_of(all_regulars(), index);
+}
+
+bool has_healthy_survivor() {
+  int size = 0;
+  MPI_Comm_size(remaining, &size);
+  for (int index = 0; index < size; ++index) {
+    if (state_of(remaining, index) == State::kLive && health_of(remaining, index) == Health::kGood)
+      return true;
+  }
+  return false;
+}
+
 int checked(int error) {
 #ifdef TIDELOCK
   for (const int fault :
-       {MPIX_ERR_PROC_FAILED, MPIX_ERR_PROC_FAILED_PENDING, MPIX_ERR_REVOKED, MPIX_ERR_UNREACHABLE,
-        MPIX_ERR_LOCK_LOST, MPIX_ERR_LOCK_RECLAIMED, MPIX_ERR_NO_SPARE}) {
+       std::initializer_list<int>{MPIX_ERR_PROC_FAILED, MPIX_ERR_PROC_FAILED_PENDING,
+                                  MPIX_ERR_REVOKED, MPIX_ERR_UNREACHABLE, MPIX_ERR_LOCK_LOST,
+                                  MPIX_ERR_LOCK_RECLAIMED, MPIX_ERR_NO_SPARE, MPI_ERR_SPAWN}) {
     if (error == fault) return error;
   }
 #endif
@@ -35,27 +60,48 @@ void leave_job() {
 
 #ifdef TIDELOCK
 
-State state_of(int rank) {
+bool succeeded(int error) {
+  if (checked(error) == MPIX_ERR_UNREACHABLE) leave_job();
+  return error == MPI_SUCCESS;
+}
+
+Health health_of(MPI_Comm comm, int index) {
+  int health = MPIX_HEALTH_GOOD;
+  checked(MPIX_Comm_rank_health(comm, index, &health));
+  return health == MPIX_HEALTH_GOOD   ? Health::kGood
+         : health == MPIX_HEALTH_SLOW ? Health::kSlow
+                                      : Health::kDraining;
+}
+
+State state_of(MPI_Comm comm, int index) {
   int state = MPIX_RANK_LIVE;
-  if (rank != world_rank()) checked(MPIX_Comm_rank_state(MPI_COMM_WORLD, rank, &state));
+  checked(MPIX_Comm_rank_state(comm, index, &state));
   return state == MPIX_RANK_LIVE          ? State::kLive
          : state == MPIX_RANK_PAUSED      ? State::kPaused
          : state == MPIX_RANK_UNREACHABLE ? State::kUnreachable
                                           : State::kFailed;
 }
 
+bool all_agree(MPI_Comm comm, bool agrees) {
+  int flag = agrees;
+  return !checked(MPIX_Comm_agree(comm, &flag)) && flag;
+}
+
 void together(const std::function<bool()>& attempt) {
   for (;;) {
-    int succeeded = attempt();
-    if (!succeeded) checked(MPIX_Comm_revoke(remaining));  // frees those who wait for this rank
-    if (!checked(MPIX_Comm_agree(remaining, &succeeded)) && succeeded) return;
+    const bool is_done = attempt();
+    if (!is_done) checked(MPIX_Comm_revoke(remaining));  // frees those who wait for this rank
+    if (all_agree(remaining, is_done)) return;
     if (checked(MPIX_Comm_shrink(remaining, &remaining))) leave_job();
   }
 }
 
 #else
 
-State state_of(int) { return State::kLive; }
+bool succeeded(int error) { return !checked(error); }
+bool all_agree(MPI_Comm, bool agrees) { return agrees; }
+Health health_of(MPI_Comm, int) { return Health::kGood; }
+State state_of(MPI_Comm, int) { return State::kLive; }
 
 void together(const std::function<bool()>& attempt) {
   attempt();

@@ -12,10 +12,21 @@ int checked(int error);
 // For a rank whose machine was expelled or cut off. The others finish without it.
 [[noreturn]] void leave_job();
 
-enum class State { kLive, kPaused, kUnreachable, kFailed };
-State state_of(int rank);
+// Whether a collective call succeeded. A side that has no majority leaves the job.
+bool succeeded(int error);
 
-MPI_Comm survivors();  // as of the last call below
+enum class State { kLive, kPaused, kUnreachable, kFailed };
+State state_of(MPI_Comm comm, int index);
+State state_of_regular(int rank);
+enum class Health { kGood, kSlow, kDraining };
+Health health_of(MPI_Comm comm, int index);
+bool has_healthy_survivor();
+
+MPI_Comm survivors();  // the regulars that were left at the last call of `together`
+void set_survivors(MPI_Comm comm);
+bool is_first_survivor();
+// Collective, and the same on all survivors. False if a member has failed.
+bool all_agree(MPI_Comm comm, bool agrees);
 // Collective, and waits out a silent machine. Repeats `attempt`, without those who died, until it
 // has succeeded on every rank.
 void together(const std::function<bool()>& attempt);

@@ -1,15 +1,13 @@
-// Unlike the crew's, these calls are collective, so they wait for a rank that is paused or silent.
-// For a long member that is cheaper than starting again.
+// Forms and mends a group. Unlike the crew's, these calls are collective, so they wait for a rank
+// that is paused or silent. For a long member that is cheaper than starting again.
 #include "recovery/team.hpp"
 
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <chrono>
-#include <utility>
 
 #include "faults.hpp"
-#include "report/events.hpp"
+#include "recovery/folder.hpp"
 
 namespace ensemble {
 
@@ -17,146 +15,164 @@ namespace ensemble {
 
 namespace {
 
-using namespace std::chrono_literals;
-
-// Whether a call succeeded, on a side that has a majority.
-bool succeeded(int error) {
-  if (checked(error) == MPIX_ERR_UNREACHABLE) leave_job();
-  return error == MPI_SUCCESS;
-}
+// What each rank tells its group when they take their seats.
+struct Introduction {
+  int rank;  // -1 for a substitute that is new
+  bool is_regular;
+  bool is_new_on_slow_machine;
+  bool knows_group;  // and so the rest
+  int member;
+  int pod;
+  double time;
+  Round::Terms terms;
+  std::array<int, kMaxGroup> ranks_before;
+};
 
 }  // namespace
 
-bool Team::form(MPI_Comm pool, int round) {
-  pool_ = pool;
-  round_ = round;
-  if (!options_.keeps_groups_whole()) return true;
+Team::Team(const Options& options, Round::Terms& terms, const Coast& coast, Placement& placement,
+           Crew& crew)
+    : options_(options),
+      terms_(terms),
+      coast_(coast),
+      placement_(placement),
+      crew_(crew),
+      saves_(coast) {
+  crew.while_waiting([this] { evict_if_slow(); });
+}
+
+bool Team::form() {
+  substitutes_ = 0;
+  if (!terms_.keeps_whole) return true;
   if (comm_ != MPI_COMM_NULL) MPI_Comm_free(&comm_);
   const int group = placement_.is_spare() ? MPI_UNDEFINED : placement_.mates().front();
-  return succeeded(MPI_Comm_split(pool, group, placement_.seat(), &comm_));
+  return succeeded(MPI_Comm_split(survivors(), group, placement_.seat(), &comm_));
 }
 
 bool Team::start() {
+  if (comm_ == MPI_COMM_NULL) return !placement_.is_spare();
+  ranks_ = placement_.mates();
   int member = Order::kIdle;
-  if (comm_ != MPI_COMM_NULL && !take_seats(member)) mend(member);
-  return !placement_.is_spare();
+  return take_seats(member) ? has_captain() : mend(member);
+}
+
+bool Team::start_as_substitute() {
+  is_substitute_ = true;
+  MPIX_Comm_get_respawned(&comm_);
+  int member = Order::kIdle;
+  return take_seats(member) ? has_captain() : mend(member);
 }
 
 bool Team::stand_by() {
-  if (!options_.keeps_groups_whole()) return false;
-  if (!succeeded(MPIX_Comm_spare(pool_, &comm_)) || comm_ == MPI_COMM_NULL) return false;
-  placement_.join(-1);
+  if (options_.spares == 0) return false;
+  if (!succeeded(MPIX_Comm_spare(survivors(), &comm_)) || comm_ == MPI_COMM_NULL) return false;
+  ranks_.clear();
   int member = Order::kIdle;
-  if (!take_seats(member)) mend(member);
-  return true;
+  return take_seats(member) || mend(member);
 }
 
 bool Team::settle(bool finished) {
   if (comm_ == MPI_COMM_NULL) return false;
-  if (!finished) {  // frees those who are saving or restoring
-    succeeded(MPIX_Win_revoke(state_));
+  if (!finished) {
+    saves_.revoke();
     succeeded(MPIX_Comm_revoke(comm_));
   }
-  finish_saving();
   int all_finished = finished;
   succeeded(MPIX_Comm_agree(comm_, &all_finished));
-  MPI_Win_free(&state_);
-  if (all_finished) {
-    MPI_Comm_free(&comm_);
-  } else {
-    mend(crew_.latest_member());
-  }
-  return !all_finished;
+  if (!all_finished) return mend(crew_.latest_member());
+  if (crew_.is_captain()) substitutes_ = static_cast<int>(ranks_.size()) - regulars_;
+  part();
+  return false;
 }
 
-// With too few spares, the member starts again on a new tiling.
-void Team::mend(int member) {
+void Team::part() {
+  crew_.close_window();
+  saves_.close();
+  MPI_Comm_free(&comm_);
+}
+
+// With no room for substitutes, or too few spares, the member starts again on a new tiling.
+bool Team::mend(int member) {
+  constexpr int kTries = 3;  // a substitute can be lost as it starts
   do {
-    MPI_Comm whole = MPI_COMM_NULL;
+    crew_.close_window();
+    saves_.close();
     faults::at(faults::kRegroup);
-    if (!succeeded(MPIX_Comm_replace(comm_, pool_, &whole)))
-      succeeded(MPIX_Comm_shrink(comm_, &whole));
+    MPI_Comm whole = MPI_COMM_NULL;
+    int error = MPI_ERR_SPAWN;
+    for (int tries = 0; error == MPI_ERR_SPAWN && tries < kTries; ++tries) {
+      error = options_.spares > 0 ? MPIX_Comm_replace(comm_, survivors(), &whole)
+                                  : MPIX_Comm_respawn(comm_, &whole);
+    }
+    if (!succeeded(error)) succeeded(MPIX_Comm_shrink(comm_, &whole));
     MPI_Comm_free(&comm_);
     comm_ = whole;
   } while (!take_seats(member));
+  return has_captain();
 }
 
-// Spares learn the member and the pod here. If the allreduce fails anywhere, so does the window's
-// creation, and that fails everywhere.
+// Only a regular can reach the queues. Without one, the member is left to the next round.
+bool Team::has_captain() {
+  if (regulars_ > 0) return true;
+  if (crew_.seat() == 0)
+    fmt::print(stderr, "{:7.2f} s  a group has only substitutes left, and stops\n", now());
+  part();
+  return false;
+}
+
+// If the introductions fail anywhere, so does a window's creation, and that fails everywhere.
 bool Team::take_seats(int& member) {
-  const std::vector<int> ranks = members_of(comm_);
-  crew_.start(ranks);
-  const std::array mine{member, placement_.pod()};
-  std::array most = mine;
-  if (succeeded(MPI_Allreduce(mine.data(), most.data(), 2, MPI_INT, MPI_MAX, comm_))) {
-    member = most[0];
-    placement_.join(std::max(most[1], 0));
+  int seat = 0;
+  int seats = 0;
+  MPI_Comm_rank(comm_, &seat);
+  MPI_Comm_size(comm_, &seats);
+  const bool is_new = ranks_.empty();
+  Introduction own{.rank = is_new && is_substitute_ ? -1 : world_rank(),
+                   .is_regular = !is_substitute_,
+                   .is_new_on_slow_machine = is_new && health_of(comm_, seat) == Health::kSlow,
+                   .knows_group = !is_new,
+                   .member = member,
+                   .pod = std::max(placement_.pod(), 0),
+                   .time = now(),
+                   .terms = terms_};
+  std::ranges::copy(ranks_, own.ranks_before.begin());
+  std::vector<Introduction> all(seats);
+  const bool are_introduced =
+      succeeded(MPI_Allgather(&own, sizeof own, MPI_BYTE, all.data(), sizeof own, MPI_BYTE, comm_));
+  if (!are_introduced) succeeded(MPIX_Comm_revoke(comm_));
+  if (!saves_.open(comm_)) return false;
+
+  const auto informed = std::ranges::find(all, true, &Introduction::knows_group);
+  const Introduction& elder = informed == all.end() ? all[0] : *informed;
+  if (own.rank < 0) {
+    take_number(elder.ranks_before[seat]);
+    set_clock(elder.time);
+    terms_ = elder.terms;
+    if (terms_.has_folder) catch_sigterm();
   }
-  crew_.begin(member);
+  placement_.join(elder.pod);
+  ranks_.clear();
+  evicted_ = tolerated_ = 0;
+  for (int each = 0; each < seats; ++each) {
+    ranks_.push_back(all[each].rank < 0 ? elder.ranks_before[each] : all[each].rank);
+    member = std::max(member, all[each].member);
+    tolerated_ |= std::uint32_t{all[each].is_new_on_slow_machine} << each;
+  }
+  regulars_ = static_cast<int>(std::ranges::count(all, true, &Introduction::is_regular));
   interrupted_ = member;
-
-  Tile tile(coast_, Storm(coast_, 0, 0), Tiling(static_cast<int>(ranks.size())), crew_.seat());
-  std::size_t bytes = 0;
-  for (const std::span<double> part : tile.state()) bytes += part.size_bytes();
-  if (!succeeded(MPI_Win_allocate(MPI_Aint(bytes), 1, MPI_INFO_NULL, comm_, &saved_, &state_)))
-    return false;
-  MPI_Win_set_errhandler(state_, MPI_ERRORS_RETURN);
-  return true;
-}
-
-std::string Team::checkpoint_name() const {
-  return fmt::format("member-{}-on-{}", crew_.member(), crew_.seats().size());
-}
-
-bool Team::finish_saving() { return !saving_.valid() || succeeded(saving_.get()); }
-
-int Team::resume(Tile& tile) {
-  if (options_.checkpoint_every == 0 || (round_ == 0 && crew_.member() != interrupted_)) return 0;
-  if (!finish_saving()) throw Broken{};
-  MPI_Count step = 0;
-  const int error = MPIX_Win_restore(state_, checkpoint_name().c_str(), &step);
-  if (error == MPIX_ERR_NO_CHECKPOINT) return 0;
-  if (!succeeded(error)) throw Broken{};
-  for (const double* from = saved_; const std::span<double> part : tile.state())
-    from = std::ranges::copy_n(from, std::ssize(part), part.begin()).in;
-  if (crew_.seat() == crew_.captain()) events::resumed(crew_.member(), static_cast<int>(step));
-  return static_cast<int>(step);
-}
-
-void Team::save(int step, Tile& tile) {
-  if (options_.checkpoint_every == 0 || step % options_.checkpoint_every != 0 ||
-      step == coast_.steps)
-    return;
-  int busy = saving_.valid() && saving_.wait_for(0s) != std::future_status::ready;
-  if (!succeeded(MPI_Allreduce(MPI_IN_PLACE, &busy, 1, MPI_INT, MPI_LOR, comm_))) throw Broken{};
-  if (busy) return;
-  if (!finish_saving()) throw Broken{};
-
-  for (double* to = saved_; const std::span<double> part : tile.state())
-    to = std::ranges::copy(part, to).out;
-  faults::at(faults::kSave);
-  const std::string last = std::exchange(name_, checkpoint_name());
-  const bool drops = crew_.seat() == crew_.captain() && !last.empty() && last != name_;
-  saving_ = std::async(std::launch::async, [=, state = state_, name = name_] {
-    if (drops) checked(MPIX_Checkpoint_drop(last.c_str()));
-    return MPIX_Win_checkpoint(state, name.c_str(), step);
-  });
-  // Half a second, of which a pause of this rank takes little.
-  for (int nap = 0; nap < 50; ++nap) {
-    if (saving_.wait_for(10ms) != std::future_status::ready) continue;
-    if (!finish_saving()) throw Broken{};
-    return;
-  }
+  saved_at_ = now();
+  const auto captain = std::ranges::find(all, true, &Introduction::is_regular) - all.begin();
+  return crew_.start_whole(comm_, ranks_, static_cast<int>(captain), member);
 }
 
 #else
 
-bool Team::form(MPI_Comm, int) { return true; }
+Team::Team(const Options&, Round::Terms&, const Coast&, Placement&, Crew&) {}
+bool Team::form() { return true; }
 bool Team::start() { return true; }
+bool Team::start_as_substitute() { return false; }
 bool Team::stand_by() { return false; }
 bool Team::settle(bool) { return false; }
-int Team::resume(Tile&) { return 0; }
-void Team::save(int, Tile&) {}
 
 #endif
 

@@ -7,26 +7,53 @@
 #include <thread>
 
 #include "faults.hpp"
+#include "options.hpp"
 #include "report/events.hpp"
 
 namespace ensemble {
 
-Window::Window(const char* name, std::size_t bytes, std::size_t erasable)
-    : name_(name), bytes_(bytes), erasable_(erasable) {
-  const auto size = static_cast<MPI_Aint>((bytes + 63) / 64 * 64);
+void Window::open(std::size_t bytes, std::size_t erasable) {
   together([&] {
-    if (win_ != MPI_WIN_NULL) MPI_Win_free(&win_);
+    close();
     faults::at(faults::kStart);
-    return !checked(MPI_Win_allocate(size, 1, MPI_INFO_NULL, survivors(), &base_, &win_));
+    return open(survivors(), members_of(survivors()), bytes, erasable);
   });
+}
+
+bool Window::open(MPI_Comm comm, std::vector<int> ranks, std::size_t bytes, std::size_t erasable) {
+  const auto size = static_cast<MPI_Aint>((bytes + 63) / 64 * 64);
+  if (checked(MPI_Win_allocate(size, 1, MPI_INFO_NULL, comm, &base_, &win_))) return false;
   MPI_Win_set_errhandler(win_, MPI_ERRORS_RETURN);
-  ranks_ = members_of(survivors());
-  clear(bytes);
+  comm_ = comm;
+  ranks_ = std::move(ranks);
+  erasable_ = erasable;
+  events_seen_ = 0;
+  return true;
+}
+
+void Window::close() {
+  if (is_open()) MPI_Win_free(&win_);
+}
+
+// Only a group's numbers can be out of order.
+int Window::index_of(int rank) const {
+  return std::ssize(ranks_) <= kMaxGroup ? index_in(ranks_, rank) : index_in_sorted(ranks_, rank);
+}
+
+State Window::state_of(int rank) const {
+  if (rank == world_rank()) return State::kLive;
+  const int index = index_of(rank);
+  return index < 0 ? State::kFailed : ensemble::state_of(comm_, index);
+}
+
+bool Window::is_healthy(int rank) const {
+  const int index = index_of(rank);
+  return index >= 0 && health_of(comm_, index) == Health::kGood;
 }
 
 int Window::attempt(int target, const Body& body, int (*unlock)(int, MPI_Win)) {
-  target_ = index_in(ranks_, target);
-  if (target_ < 0) return MPI_ERR_RANK;  // it died before there was a window
+  target_ = index_of(target);
+  if (target_ < 0) return MPI_ERR_RANK;
   if (const int error = checked(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target_, 0, win_))) return error;
   body();
   return checked(unlock(target_, win_));
@@ -42,8 +69,8 @@ void Window::fetch_and_op(const std::int64_t* operand, std::int64_t* old, std::s
   checked(MPI_Fetch_and_op(operand, old, MPI_INT64_T, target_, MPI_Aint(offset), op, win_));
 }
 
-void Window::clear(std::size_t bytes) {
-  epoch(world_rank(), [&] { std::memset(base_, 0, bytes); });
+void Window::clear(std::size_t offset, std::size_t bytes) {
+  epoch(world_rank(), [&] { std::memset(base_ + offset, 0, bytes); });
 }
 
 #ifdef TIDELOCK
@@ -58,7 +85,7 @@ std::vector<int> Window::epochs(std::span<const int> targets,
   for (int i = 0; i < std::ssize(targets); ++i)
     errors.push_back(attempt(targets[i], std::bind_front(body, i), begin_unlock));
   for (int i = 0; i < std::ssize(targets); ++i) {
-    if (!errors[i]) errors[i] = checked(MPI_Win_unlock(index_in(ranks_, targets[i]), win_));
+    if (!errors[i]) errors[i] = checked(MPI_Win_unlock(index_of(targets[i]), win_));
   }
   std::vector<int> failed;
   for (int i = 0; i < std::ssize(targets); ++i) {

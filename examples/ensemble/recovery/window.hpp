@@ -14,12 +14,21 @@ class Window {
  public:
   using Body = std::function<void()>;
 
-  // Collective. Every byte starts as zero. From `erasable` on, that must mean "not written yet":
-  // there, whatever a lost holder wrote without acknowledgment is zeroed again.
-  Window(const char* name, std::size_t bytes, std::size_t erasable);
-  ~Window() { MPI_Win_free(&win_); }  // collective
+  explicit Window(const char* name) : name_(name) {}
+  ~Window() { close(); }
   Window(const Window&) = delete;
   Window& operator=(const Window&) = delete;
+
+  // Collective over the survivors. From `erasable` on, zero must mean "not written yet": there,
+  // whatever a lost holder wrote without acknowledgment is zeroed again.
+  void open(std::size_t bytes, std::size_t erasable);
+  // The same over `comm`, whose members have the numbers `ranks`. False on all after a failure.
+  bool open(MPI_Comm comm, std::vector<int> ranks, std::size_t bytes, std::size_t erasable);
+  void close();  // collective
+  bool is_open() const { return win_ != MPI_WIN_NULL; }
+
+  State state_of(int rank) const;
+  bool is_healthy(int rank) const;
 
   // Runs `body` under the target's exclusive lock, again if a reclaim interrupts it.
   // True: its writes are saved and its reads are valid. False: the target is dead or silent.
@@ -31,11 +40,10 @@ class Window {
   void put(const void* data, std::size_t bytes, std::size_t offset);
   void fetch_and_op(const std::int64_t* operand, std::int64_t* old, std::size_t offset, MPI_Op op);
 
-  void clear(std::size_t bytes);  // the first of this rank's own memory
+  void clear(std::size_t offset, std::size_t bytes);  // of this rank's own memory
   // Sleeps, unless this rank's memory was written or some rank's state changed since the last call.
   void await(int nap_us);
 
-  std::size_t bytes() const { return bytes_; }
   // This rank's own memory, valid in an epoch on itself.
   template <class T>
   T& at(std::size_t offset) const {
@@ -48,10 +56,11 @@ class Window {
   int attempt(int target, const Body& body, int (*unlock)(int, MPI_Win) = MPI_Win_unlock);
   bool mend(int target, int error, const Body& body);
   void repair();
+  int index_of(int rank) const;  // -1 if it died before there was a window
 
   const char* name_;
-  std::size_t bytes_;
-  std::size_t erasable_;
+  std::size_t erasable_ = 0;
+  MPI_Comm comm_ = MPI_COMM_NULL;
   char* base_ = nullptr;
   MPI_Win win_ = MPI_WIN_NULL;
   std::vector<int> ranks_;  // the window's, as the world numbers them

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "faults.hpp"
 
@@ -40,21 +41,28 @@ double Row::quantile(double fraction) const {
   return 0;
 }
 
-Logbook::Logbook(const Options& options, const Placement& placement)
-    : options_(options),
-      placement_(placement),
-      keeper_(neighbour_in_group(placement, 1)),
-      ward_(neighbour_in_group(placement, -1)),
-      window_("logbook", kWindowBytes, kWindowBytes),
-      own_{world_rank()} {}
+void add_rows(std::vector<Row>& sum, const std::vector<Row>& rows) {
+  sum.resize(std::max(sum.size(), rows.size()));
+  for (std::size_t tick = 0; tick < rows.size(); ++tick) sum[tick].add(rows[tick]);
+}
+
+void Logbook::open_window() {
+  of_lost_wards();
+  keeper_ = neighbour_in_group(placement_, 1);
+  ward_ = neighbour_in_group(placement_, -1);
+  own_.rank = world_rank();
+  rows_copied_ = 0;
+  window_.open(kWindowBytes, kWindowBytes);
+  window_.clear(0, kWindowBytes);
+}
 
 void Logbook::count_epoch(int target, std::span<const Letter> strips, double started) {
   const double time = now();
   const auto tick = static_cast<std::size_t>(std::min(time / options_.tick, kMaxRows - 1.0));
-  own_.rows.resize(tick + 1);
+  own_.rows.resize(std::max(own_.rows.size(), tick + 1));
   Row& row = own_.rows[tick];
   Totals& totals = own_.totals;
-  const bool crosses = placement_.machine_of(target) != placement_.machine_of(world_rank());
+  const bool crosses = !placement_.is_near(target);
   for (const Letter& strip : strips) {
     const auto bytes = static_cast<std::int64_t>(strip.bytes());
     ++row.operations;
@@ -74,9 +82,8 @@ void Logbook::count_member(int member) {
   if (member % every == 0) fmt::print(stderr, "{:7.2f} s  member {} is done\n", now(), member);
 }
 
-void Logbook::count_end_of_round() {
+void Logbook::count_empty_queues() {
   if (own_.totals.first_idle == 0) own_.totals.first_idle = now();
-  mark(false);
 }
 
 void Logbook::mark(bool has_work) {
@@ -88,7 +95,21 @@ void Logbook::mark(bool has_work) {
   awakenings_ = faults::awakenings();
   had_work_ = has_work;
   last_mark_ = time;
-  if (time > last_copy_ + 1) copy_to_keeper();
+  if (window_.is_open() && time > last_copy_ + 1) copy_to_keeper();
+}
+
+bool Logbook::collect(MPI_Comm group, int captain, bool is_substitute) {
+  std::vector<Row> rows = is_substitute ? std::exchange(own_.rows, {}) : std::vector<Row>();
+  auto count = static_cast<int>(rows.size());
+  if (!succeeded(MPI_Allreduce(MPI_IN_PLACE, &count, 1, MPI_INT, MPI_MAX, group))) return false;
+  rows.resize(count);
+  std::vector<Row> sum(count);
+  const auto words = static_cast<int>(count * (sizeof(Row) / sizeof(std::int64_t)));
+  if (!succeeded(MPI_Reduce(rows.data(), sum.data(), words, MPI_INT64_T, MPI_SUM, captain, group)))
+    return false;
+  add_rows(own_.rows, sum);
+  rows_copied_ = 0;
+  return true;
 }
 
 void Logbook::copy_to_keeper() {
@@ -109,8 +130,9 @@ const Logbook::Record& Logbook::own() {
   return own_;
 }
 
-Logbook::Record Logbook::ward_record() {
-  Record record{ward_};
+const std::vector<Logbook::Record>& Logbook::of_lost_wards() {
+  if (ward_ < 0 || index_in_sorted(members_of(survivors()), ward_) >= 0) return lost_wards_;
+  Record& record = lost_wards_.emplace_back(Record{std::exchange(ward_, -1)});
   window_.epoch(world_rank(), [&] {
     record.totals = window_.at<Totals>(0);
     record.events = window_.at<events::List>(kEvents);
@@ -118,7 +140,7 @@ Logbook::Record Logbook::ward_record() {
     record.rows.assign(first, first + kMaxRows);
   });
   while (!record.rows.empty() && record.rows.back().epochs == 0) record.rows.pop_back();
-  return record;
+  return lost_wards_;
 }
 
 }  // namespace ensemble

@@ -27,6 +27,8 @@ struct Row {
   std::array<std::int64_t, kBuckets> latency{};
 };
 
+void add_rows(std::vector<Row>& sum, const std::vector<Row>& rows);
+
 struct Totals {
   std::int64_t operations = 0;
   std::int64_t smallest_strip = 0;
@@ -41,14 +43,20 @@ class Logbook {
  public:
   static constexpr int kMaxRows = 512;  // whatever comes later goes into the last row
 
-  Logbook(const Options& options, const Placement& placement);  // collective
+  Logbook(const Options& options, const Placement& placement)
+      : options_(options), placement_(placement) {}
 
+  void open_window();  // collective over the survivors
   void count_epoch(int target, std::span<const Letter> strips, double started);
   void count_member(int member);
-  void count_end_of_round();
+  void count_empty_queues();
   // Marks a finished time step, or the start or end of a spell without work. A stall is the time
   // between two marks of a rank that had work and was not itself stopped.
   void mark(bool has_work);
+  bool has_work() const { return had_work_; }
+  // Collective over a group that parts. Its substitutes' figures go to the captain, since no
+  // regular keeps a copy of them. False if a failure interrupted it.
+  bool collect(MPI_Comm group, int captain, bool is_substitute);
 
   struct Record {
     int rank;
@@ -57,18 +65,19 @@ class Logbook {
     std::vector<Row> rows;
   };
   const Record& own();
-  int ward() const { return ward_; }
-  Record ward_record();  // as last copied here
+  // As last copied here, of those wards that are not among the survivors.
+  const std::vector<Record>& of_lost_wards();
 
  private:
   void copy_to_keeper();
 
   const Options& options_;
   const Placement& placement_;
-  int keeper_;
-  int ward_;
-  Window window_;
-  Record own_;
+  int keeper_ = -1;
+  int ward_ = -1;
+  Window window_{"logbook"};
+  Record own_{};
+  std::vector<Record> lost_wards_;
   std::size_t rows_copied_ = 0;
   double last_copy_ = 0;
   double last_mark_ = 0;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "recovery/folder.hpp"
+
 namespace ensemble {
 namespace {
 
@@ -26,15 +28,10 @@ bool append(std::vector<T>& items, int child, MPI_Comm comm) {
   return !checked(MPI_Recv(items.data() + had, bytes, MPI_BYTE, child, 0, comm, &status));
 }
 
-void add_rows(std::vector<Row>& sum, const std::vector<Row>& rows) {
-  sum.resize(std::max(sum.size(), rows.size()));
-  for (std::size_t tick = 0; tick < rows.size(); ++tick) sum[tick].add(rows[tick]);
-}
-
 }  // namespace
 
 void Measurements::add(const Logbook::Record& record, bool is_survivor) {
-  ranks.push_back({record.rank, is_survivor, record.totals});
+  ranks.push_back({record.rank, is_survivor, is_survivor && is_asked_to_stop(), record.totals});
   std::ranges::copy_if(record.events, std::back_inserter(events),
                        [](const events::Event& event) { return event.kind != event.kNone; });
   add_rows(rows, record.rows);

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "model/tile.hpp"
+#include "outcome.hpp"
 #include "report/logbook.hpp"
 
 namespace ensemble {
@@ -11,7 +11,8 @@ namespace ensemble {
 struct Measurements {
   struct Rank {
     std::int64_t rank;
-    std::int64_t is_survivor;
+    std::int32_t is_survivor;
+    std::int32_t is_asked_to_stop;
     Totals totals;
   };
 
@@ -19,7 +20,7 @@ struct Measurements {
   // Collective: adds those of all other ranks to the first's. False if a failure interrupted it.
   bool gather(MPI_Comm survivors);
 
-  std::vector<MemberResult> results;  // a member may have several
+  std::vector<Outcome> results;  // a member may have several
   std::vector<Rank> ranks;
   std::vector<events::Event> events;
   std::vector<Row> rows;

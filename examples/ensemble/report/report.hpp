@@ -19,12 +19,12 @@ class Report {
         window_bytes_(window_bytes) {}
 
   // Collective, and false if a failure interrupted it. Each rank brings the results that it has.
-  // If some member has none, all ranks get the list of those in `missing`, and nothing is printed.
-  bool publish(MPI_Comm survivors, std::vector<MemberResult> results, std::vector<int>& missing);
+  // If some member has none, `round` becomes the next one on all ranks, with those members.
+  bool publish(std::vector<Outcome> results, Round& round);
   bool passed() const { return passed_; }
 
  private:
-  void print_if_complete(const Measurements& measured, std::vector<int>& missing);
+  void conclude(const Measurements& measured, Round& round);
 
   const Options& options_;
   const Coast& coast_;

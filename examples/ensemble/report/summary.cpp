@@ -33,15 +33,22 @@ std::vector<Event> without_repeats(std::vector<Event> all) {
 
 }  // namespace
 
-Summary::Summary(const Options& options, const Placement& placement, std::size_t window_bytes,
-                 const Measurements& measured, const Answer& answer)
+Summary::Summary(const Options& options, const Round::Terms& terms, const Placement& placement,
+                 std::size_t window_bytes, const Measurements& measured, const Answer& answer,
+                 const std::vector<Progress>& progress)
     : options_(options),
       placement_(placement),
       window_bytes_(window_bytes),
+      full_size_(terms.full_size),
       measured_(measured),
       answer_(answer) {
   for (const Row& row : measured.rows) total_.add(row);
   add_ranks();
+  for (const Progress& member : progress) {
+    const double share = member.share_done_at(terms.start_date + busy_seconds_) -
+                         member.share_done_at(terms.start_date);
+    goodput_ += share * options.steps / busy_seconds_;
+  }
   for (int tick = 1; const Row& row : measured.rows) {
     if (tick < Logbook::kMaxRows && tick * options.tick <= busy_seconds_) {
       tick_rates_.push_back(static_cast<double>(row.operations) / options.tick);
@@ -56,7 +63,7 @@ void Summary::add_ranks() {
   std::int64_t fewest = total_.operations;
   std::vector<bool> survived(world_size());
   busy_seconds_ = measured_.gathered_at;
-  for (const auto& [rank, is_survivor, totals] : measured_.ranks) {
+  for (const auto& [rank, is_survivor, is_asked_to_stop, totals] : measured_.ranks) {
     survived[rank] = is_survivor != 0;
     if (is_survivor != 0) fewest = std::min(fewest, totals.operations);
     if (totals.operations > 0 &&
@@ -73,7 +80,7 @@ void Summary::add_ranks() {
     if (!survived[rank]) lost_.push_back(rank);
   }
   logbooks_lost_ = world_size() - static_cast<int>(measured_.ranks.size());
-  worst_rank_share_ = ratio(fewest * world_size(), total_.operations);
+  worst_rank_share_ = ratio(fewest * full_size_, total_.operations);
   events_ = without_repeats(measured_.events);
   for (const Event& event : events_) {
     if (event.kind == Event::kDropped && survived[event.rank])
@@ -92,7 +99,7 @@ std::string Summary::answer_lines() const {
       "Answer        {:016x}, from {} members, each counted once\n"
       "Surge         {:.2f} m at worst (member {}), {:.2f} m in the ensemble mean\n"
       "Checks        {}: {} of {} serial runs give the same bits; volume drifts by {:.0e}\n",
-      world_size(), placement_.machines(), placement_.groups(),
+      full_size_, placement_.machines(), placement_.groups(),
       static_cast<double>(window_bytes_) / (1 << 20), answer_.digest, answer_.members,
       std::ranges::max(answer_.highest_peak), answer_.worst_member,
       std::ranges::max(answer_.mean_peak), answer_.is_right() ? "passed" : "FAILED",
@@ -101,6 +108,7 @@ std::string Summary::answer_lines() const {
 
 std::string Summary::speed_lines() const {
   return fmt::format(
+      "Goodput       {:.1f} steps a second counted towards the answer, in the first {:.1f} s\n"
       "Operations    {:.0f} a second over {:.1f} s; {:.0f} in the median tick, {:.0f} in the "
       "worst\n"
       "Strips        {:.1f} per epoch, {} to {} bytes (mean {:.0f}), {:.0f}% across machines\n"
@@ -108,8 +116,8 @@ std::string Summary::speed_lines() const {
       "Longest wait  {:.2f} s between two steps of a running rank\n"
       "End           {:.2f} s from the first idle group to the last step, {:.2f} s more to "
       "gather\n",
-      static_cast<double>(total_.operations) / work_seconds_, work_seconds_,
-      tick_rates_[tick_rates_.size() / 2], tick_rates_.front(),
+      goodput_, busy_seconds_, static_cast<double>(total_.operations) / work_seconds_,
+      work_seconds_, tick_rates_[tick_rates_.size() / 2], tick_rates_.front(),
       ratio(total_.operations, total_.epochs), extremes_.smallest_strip, extremes_.largest_strip,
       ratio(total_.bytes, total_.operations), 100 * ratio(total_.crossing, total_.operations),
       1e3 * total_.quantile(0.5), 1e3 * total_.quantile(0.99), extremes_.longest_stall,
@@ -156,6 +164,8 @@ std::string Summary::json() const {
       {"highest_surge_m", std::ranges::max(answer_.highest_peak)},
       {"volume_drift", answer_.volume_drift},
       {"seconds", work_seconds_},
+      {"busy_seconds", busy_seconds_},
+      {"goodput_steps_per_second", goodput_},
       {"operations_per_second", static_cast<double>(total_.operations) / work_seconds_},
       {"median_tick_operations_per_second", tick_rates_[tick_rates_.size() / 2]},
       {"worst_tick_operations_per_second", tick_rates_.front()},

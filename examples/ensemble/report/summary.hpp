@@ -11,8 +11,9 @@ namespace ensemble {
 
 class Summary {
  public:
-  Summary(const Options& options, const Placement& placement, std::size_t window_bytes,
-          const Measurements& measured, const Answer& answer);
+  Summary(const Options& options, const Round::Terms& terms, const Placement& placement,
+          std::size_t window_bytes, const Measurements& measured, const Answer& answer,
+          const std::vector<Progress>& progress);
 
   void print() const;
   bool write_files() const;  // false, with a message, if it cannot
@@ -28,11 +29,13 @@ class Summary {
   const Options& options_;
   const Placement& placement_;
   std::size_t window_bytes_;
+  int full_size_;
   const Measurements& measured_;
   const Answer& answer_;
 
   double work_seconds_ = 0;  // until the last step
   double busy_seconds_ = 0;  // until the first group found no member left
+  double goodput_ = 0;       // members' steps a second that count towards the answer, until then
   Row total_;
   Totals extremes_;
   std::vector<double> tick_rates_;  // sorted; the whole ticks of busy_seconds_

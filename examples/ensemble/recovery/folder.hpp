@@ -1,0 +1,16 @@
+// A run that a later job can continue: the checkpoint folder's settings, and the request to stop.
+#pragma once
+
+#include "options.hpp"
+
+namespace ensemble {
+
+enum class Folder { kNone, kNew, kContinued };
+
+// Collective. Finalizes and exits if the folder is from a run with another answer.
+Folder open_folder(const Options& options);
+
+void catch_sigterm();
+bool is_asked_to_stop();
+
+}  // namespace ensemble

@@ -1,0 +1,115 @@
+// An outcome replaces its member's tiles under the same name. That is one step, so a power cut
+// leaves one or the other, and nothing has to be dropped.
+#include "recovery/saves.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+#include "faults.hpp"
+
+#ifdef TIDELOCK
+
+namespace ensemble {
+namespace {
+
+std::string name_of(std::int64_t member) { return fmt::format("member-{}", member); }
+
+std::vector<std::span<double>> parts_of(Tile& tile, Progress& progress) {
+  std::vector<std::span<double>> parts = tile.state();
+  parts.emplace_back(progress.times);
+  return parts;
+}
+
+}  // namespace
+
+bool Saves::open(MPI_Comm group) {
+  int seat = 0;
+  int seats = 0;
+  MPI_Comm_rank(group, &seat);
+  MPI_Comm_size(group, &seats);
+  Tile tile(coast_, Storm(coast_, 0, 0), Tiling(seats), seat);
+  Progress progress;
+  std::size_t bytes = 0;
+  for (const std::span<double> part : parts_of(tile, progress)) bytes += part.size_bytes();
+  if (!succeeded(MPI_Win_allocate(MPI_Aint(bytes), 1, MPI_INFO_NULL, group, &base_, &win_)))
+    return false;
+  MPI_Win_set_errhandler(win_, MPI_ERRORS_RETURN);
+  return true;
+}
+
+std::optional<int> Saves::restore(int member, Tile& tile, Progress& progress) {
+  if (!finish()) return {};
+  MPI_Count step = 0;
+  const int error = MPIX_Win_restore(win_, name_of(member).c_str(), &step);
+  // Tiles fit only a group of the size that saved them.
+  if (error == MPIX_ERR_NO_CHECKPOINT || error == MPI_ERR_SIZE) return 0;
+  if (!succeeded(error)) return {};
+  for (const double* from = base_; const std::span<double> part : parts_of(tile, progress))
+    from = std::ranges::copy_n(from, std::ssize(part), part.begin()).in;
+  return static_cast<int>(step);
+}
+
+bool Saves::begin(int member, int step, Tile& tile, const Progress& progress) {
+  if (!finish()) return false;
+  Progress copy = progress;
+  for (double* to = base_; const std::span<double> part : parts_of(tile, copy))
+    to = std::ranges::copy(part, to).out;
+  faults::at(faults::kSave);
+  return succeeded(MPIX_Win_icheckpoint(win_, name_of(member).c_str(), step, &saving_));
+}
+
+void Saves::close() {
+  finish();
+  if (win_ != MPI_WIN_NULL) MPI_Win_free(&win_);
+  while (!unsaved_.empty()) save_next_outcome();
+  if (writer_) writer_->await_save();
+}
+
+// It counts its naps, so that a pause of this rank takes little of the time.
+bool Saves::await(double seconds) {
+  constexpr std::chrono::duration<double> kNap(0.001);
+  for (auto naps = static_cast<int>(seconds / kNap.count());; --naps) {
+    int is_over = 0;
+    if (!succeeded(MPI_Test(&saving_, &is_over, MPI_STATUS_IGNORE))) return false;
+    if (is_over || naps == 0) return true;
+    std::this_thread::sleep_for(kNap);
+  }
+}
+
+bool Saves::finish() { return succeeded(MPI_Wait(&saving_, MPI_STATUS_IGNORE)); }
+
+void Saves::revoke() { succeeded(MPIX_Win_revoke(win_)); }
+
+void Saves::write_to_disk(int member) {
+  const int error = MPIX_Checkpoint_sync(name_of(member).c_str());
+  if (error != MPIX_ERR_NO_CHECKPOINT) succeeded(error);  // then a later job has an older one
+}
+
+std::optional<Outcome> Saves::find(int member) {
+  if (!reader_) reader_.emplace();
+  return reader_->restore(name_of(member)) ? std::nullopt : std::optional(reader_->value());
+}
+
+void Saves::keep(const Outcome& outcome) {
+  unsaved_.push_back(outcome);
+  pass_on_outcomes();
+}
+
+// An outcome must not overtake its member's last save. If that failed, the crew finds out why.
+void Saves::pass_on_outcomes() {
+  while (!unsaved_.empty() && await(0) && !is_saving() && !(writer_ && writer_->is_saving()))
+    save_next_outcome();
+}
+
+void Saves::save_next_outcome() {
+  if (!writer_) writer_.emplace();
+  writer_->begin_save(name_of(unsaved_.front().member), unsaved_.front(), coast_.steps);
+  unsaved_.pop_front();
+}
+
+}  // namespace ensemble
+
+#endif

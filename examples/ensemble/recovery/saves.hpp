@@ -1,0 +1,48 @@
+// Each member has one checkpoint: its group's tiles while it runs, and then its outcome.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "outcome.hpp"
+#include "recovery/note.hpp"
+
+#ifdef TIDELOCK
+
+namespace ensemble {
+
+class Saves {
+ public:
+  explicit Saves(const Coast& coast) : coast_(coast) {}
+
+  // Collective over the group. These return false, or no step, if a failure interrupted them.
+  bool open(MPI_Comm group);
+  std::optional<int> restore(int member, Tile& tile, Progress& progress);  // 0 if there is none
+  bool begin(int member, int step, Tile& tile, const Progress& progress);
+  void close();
+
+  bool await(double seconds);  // the last save, for no longer than this
+  bool is_saving() const { return saving_ != MPI_REQUEST_NULL; }
+  bool finish();
+  void revoke();  // frees those who are saving or restoring
+
+  // For the captain.
+  static void write_to_disk(int member);
+  std::optional<Outcome> find(int member);
+  void keep(const Outcome& outcome);
+  void pass_on_outcomes();  // as far as that needs no wait
+
+ private:
+  void save_next_outcome();
+
+  const Coast& coast_;
+  MPI_Win win_ = MPI_WIN_NULL;
+  double* base_ = nullptr;
+  MPI_Request saving_ = MPI_REQUEST_NULL;
+  std::deque<Outcome> unsaved_;
+  std::optional<Note<Outcome>> reader_, writer_;
+};
+
+}  // namespace ensemble
+
+#endif

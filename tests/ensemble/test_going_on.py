@@ -1,0 +1,95 @@
+"""With a checkpoint folder, a later job finishes what an earlier one began."""
+
+import json
+import os
+import random
+import re
+import signal
+import time
+
+import pytest
+
+from ensemble.runs import Runs
+from harness.process import send_signal
+
+pytestmark = pytest.mark.cores(8)
+
+STEPS = 3000
+MODEL = ["--tile", 8, "--layers", "1,3", "--steps", STEPS]
+
+
+@pytest.fixture
+def runs(mpi, tmp_path):
+    return Runs(mpi, tmp_path, MODEL)
+
+
+def start(runs, *arguments, members=4, ranks=8, machines=4, **more):
+    options = ["--checkpoint-dir", runs.folder / "saves"]
+    layout = {"ranks": ranks, "machines": machines, "options": options}
+    return runs.start("--members", members, *arguments, **layout, **more)
+
+
+def steps_on_disk(runs):
+    listing = json.loads(runs.tool("checkpoints", "--json", runs.folder / "saves").stdout)
+    return {c["name"]: c["step"] for c in listing["checkpoints"] if c["name"] != "ensemble"}
+
+
+def contents(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("ranks, machines", [(8, 4), (4, 1)])
+def test_a_stopped_run_goes_on_from_its_last_step(runs, ranks, machines):
+    """SIGTERM ends the long pauses, and the short ones leave time for it to reach every rank."""
+    job = start(runs, faults=["pause:0-1:step:100:600", "pause:0-1:step:101:1"])
+    job.wait_for("pause at rank 0")
+    job.wait_for("pause at rank 1")
+    send_signal([job.pid], signal.SIGTERM)
+    stopped = job.wait(check=False)
+    assert stopped.returncode == 128 + signal.SIGTERM, str(stopped)
+    assert "0 of 4 members are done" in stopped.stdout and "same command" in stopped.stdout
+    saved = steps_on_disk(runs)
+    assert saved.keys() == {"member-0", "member-1"} and min(saved.values()) > 100
+
+    summary = runs.finish(start(runs, ranks=ranks, machines=machines))
+    assert summary["members"] == 4
+    for member in 0, 1:
+        step = saved[f"member-{member}"]
+        assert f"member {member} resumes from its checkpoint at step {step}" in summary["events"]
+
+
+def test_finished_members_are_kept_and_more_may_be_added(runs):
+    assert runs.finish(start(runs, members=2))["members_computed"] == 2
+    assert steps_on_disk(runs) == {"member-0": STEPS, "member-1": STEPS}
+    summary = runs.finish(start(runs, members=3, ranks=2, machines=1))
+    assert (summary["members"], summary["members_computed"]) == (3, 1)
+
+
+def test_a_folder_from_other_settings_is_refused_and_left_alone(runs):
+    start(runs, members=1, ranks=1, machines=1).wait()
+    before = contents(runs.folder / "saves")
+    refused = start(runs, "--seed", 2).wait(check=False)
+    assert refused.returncode == 2
+    assert re.search("holds a run with --seed 1 .* this one has --seed 2", refused.stderr)
+    assert contents(runs.folder / "saves") == before
+
+
+def test_a_run_that_is_killed_again_and_again_never_goes_back(runs):
+    """TIDELOCK_KILLS asks for a longer series."""
+    kills = int(os.environ.get("TIDELOCK_KILLS", 3))
+    arguments, members = ["--checkpoint-every", 200], 3 * kills
+    saved = {}
+    for _ in range(kills):
+        # Pauses give the disk its time, and keep this job from finishing.
+        faults = [f"pause:0-1:step:{random.randrange(200, STEPS + 500)}:0.6" for _ in range(2)]
+        faults.append(f"pause:0-1:step:{STEPS + 500}:600")
+        job = start(runs, *arguments, members=members, faults=faults)
+        job.wait_for("fault: pause")
+        time.sleep(random.uniform(0, 2.5))
+        job.signal_all(signal.SIGSTOP)
+        job.kill()
+        before, saved = saved, steps_on_disk(runs)
+        assert all(saved[name] >= step for name, step in before.items()), (before, saved, faults)
+    summary = runs.finish(start(runs, *arguments, members=members))
+    assert summary["members"] == members
+    assert summary["members_computed"] == members - list(saved.values()).count(STEPS)

@@ -1,0 +1,89 @@
+"""Groups start substitutes for lost ranks and leave sick machines, and the job recruits anew."""
+
+import json
+import re
+import signal
+
+import pytest
+
+from ensemble.runs import Runs
+from harness.process import eventually
+
+pytestmark = pytest.mark.cores(8)
+
+MODEL = ["--tile", 8, "--layers", "1,3", "--steps", 1000]
+
+
+@pytest.fixture
+def runs(mpi, tmp_path):
+    return Runs(mpi, tmp_path, MODEL)
+
+
+def start(runs, *faults, spare_machines=1, every=30, members=3):
+    """One group, with a rank on each of four machines."""
+    options = ["--spare-machines", spare_machines, "--expel-after", 5]
+    layout = {"ranks": 4, "machines": 4 + spare_machines, "options": options}
+    return runs.start("--members", members, "--checkpoint-every", every, faults=faults, **layout)
+
+
+def resumed_steps(output):
+    return [int(step) for step in re.findall(r"s  rank \d+: member \d+ resumes .* (\d+)", output)]
+
+
+def host_of(runs, rank):
+    return json.loads(runs.tool("status", "--json").stdout)["rank_states"][rank]["host"]
+
+
+@pytest.mark.parametrize(
+    "fault, lost, step",
+    [
+        ("kill:3:step:75", 3, 60),
+        ("kill:0:save:2", 0, 30),
+        ("crash:0:step:75", 0, 60),
+        ("crash:3:halo-lock:150", 3, 60),
+        ("silence:1:step:75", 1, 60),
+    ],
+)
+def test_a_substitute_takes_a_lost_rank_s_seat(runs, fault, lost, step):
+    summary = runs.finish(start(runs, fault))
+    assert (summary["members"], summary["lost_ranks"]) == (3, [lost])
+    assert resumed_steps(summary["output"]) == [step]
+
+
+def test_without_room_the_member_starts_again_on_fewer_ranks(runs):
+    summary = runs.finish(start(runs, "crash:2:step:75", spare_machines=0))
+    assert (summary["members"], summary["lost_ranks"]) == (3, [2])
+    assert resumed_steps(summary["output"]) == []
+
+
+def test_the_job_outlives_every_rank_that_it_was_launched_with(runs):
+    """The first two losses call for recruits, at the latest when the first member is done."""
+    faults = [f"kill:{rank}:step:{step}" for rank, step in enumerate([75, 200, 1500, 1800])]
+    summary = runs.finish(start(runs, *faults, members=5))
+    assert (summary["members"], summary["lost_ranks"]) == (5, [0, 1, 2, 3])
+    assert len(resumed_steps(summary["output"])) >= 4
+
+
+def test_a_drain_repeats_no_step(runs):
+    """Rank 0 would be killed if it began more steps than the member has."""
+    job = start(
+        runs,
+        "pause:0:step:100:600",
+        "pause:0:step:101:1",
+        "kill:0:step:1001",
+        every="600s",
+        members=1,
+    )
+    job.wait_for("fault: pause")
+    runs.tool("drain", host_of(runs, 2))
+    eventually(lambda: job.signal_all(signal.SIGCONT) or job.output.count("fault: pause") == 2)
+    summary = runs.finish(job)
+    assert summary["lost_ranks"] == [2]
+    assert [step >= 100 for step in resumed_steps(summary["output"])] == [True]
+
+
+def test_goodput_leaves_out_the_steps_that_a_fault_undid(runs):
+    """The one group's work ends with the run, so all of the answer's steps count, and no others."""
+    summary = runs.finish(start(runs, "kill:3:step:990", every=500))
+    assert resumed_steps(summary["output"]) == [500]
+    assert summary["goodput_steps_per_second"] * summary["busy_seconds"] == pytest.approx(3000)
