@@ -82,7 +82,7 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
         post([=, this] { tell_membership(&Membership::announce_rank_news, news); });
       });
     case Kind::kStartWorld:
-      return request_world(record);
+      return take_request(record);
     case Kind::kCallOffWorld:
       return with<wire::CallOffWorld>(record, [&](const auto& body) {
         post([=, this] { tell_membership(&Membership::call_off_world, body.token); });

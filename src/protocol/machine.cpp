@@ -180,7 +180,9 @@ Snapshot Machine::snapshot() {
       snapshot.failed_ranks.push_back(rank);
     }
   }
-  data_.ranks().each_server(turn_, [&](Server& server) { server.describe(snapshot); });
+  for (const auto& each : data_.ranks().all()) {
+    data_.ranks().with_server(turn_, each->rank, [&](Server& its) { its.describe(snapshot); });
+  }
   stores_.describe(turn_, snapshot);
   return snapshot;
 }

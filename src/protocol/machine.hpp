@@ -94,6 +94,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   bool rank_finalized(Rank rank) const;
   void abort_job(const Verdict& verdict);
   void start_world(const WorldStart& start);
+  void request_world(const WorldRequest& request);
   void abort_world(WorldId world, const Verdict& verdict);
   // See Membership for these five.
   void admit(std::uint64_t token, const MachineEntry& entry);
@@ -195,7 +196,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   void machine_joined(MachineId machine) override;
   void admission_refused(std::uint64_t token, const std::string& why) override;
   // new_ranks.cpp
-  bool request_world(const wire::Record& record);
+  bool take_request(const wire::Record& record);
   void answer_asker(std::uint64_t token, Rank first, Rank size);
   void call_off_orphans();
   void call_off(WorldId world);

@@ -35,13 +35,17 @@ std::optional<WorldRequest> read_request(const wire::Record& record, const Direc
 
 }  // namespace
 
+void Machine::request_world(const WorldRequest& request) {
+  tell_membership(&Membership::request_world, request);
+}
+
 // On a thread of the data path.
-bool Machine::request_world(const wire::Record& record) {
+bool Machine::take_request(const wire::Record& record) {
   const std::optional<WorldRequest> request = read_request(record, directory_);
   if (!request) return false;
   post([this, request, asker = record.header.source] {
     askers_[request->start.token] = asker;
-    tell_membership(&Membership::request_world, *request);
+    request_world(*request);
   });
   return true;
 }

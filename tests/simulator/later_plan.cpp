@@ -40,6 +40,7 @@ Plan worlds_plan(Random& random, std::size_t machines) {
       script.parent = random.pick({Parent::kNone, Parent::kNone, Parent::kFirst, Parent::kNewest});
       script.lasts = random.between(0s, random.pick<Time>({10ms, 1s, 6s}));
       script.meets_errors = random.chance(0.6);
+      script.names_slots = plan.worlds.size() % 3 != 2;
       plan.worlds.push_back(script);
     }
   }
@@ -55,6 +56,22 @@ Plan series_plan(Random& random, std::size_t machines, int count) {
     plan.finish += machines <= 32 ? 200ms : 5s;
   }
   plan.finish += 2s;
+  return plan;
+}
+
+Plan rush_plan(Random& random, std::size_t machines, int count) {
+  Plan plan = quiet_plan(machines);
+  const bool is_scattered = random.chance(0.5);
+  for (MachineEntry& machine : plan.job.machines) machine.slots = 1;
+  for (int made = 0; made < count; ++made) {
+    ++plan.job.machines[is_scattered ? random.below(machines) : machines - 1].slots;
+    plan.worlds.push_back({.at = 2s + random.between(0s, 10ms),
+                           .asker = static_cast<MachineId>(random.below(machines)),
+                           .lasts = 8s,
+                           .tolerant = true,
+                           .names_slots = false});
+  }
+  plan.finish = 12s;
   return plan;
 }
 

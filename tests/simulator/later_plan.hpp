@@ -21,11 +21,15 @@ struct WorldScript {
   Ending ending = Ending::kFinalize;
   bool tolerant = false;
   bool meets_errors = true;  // at once after a loss, or else its ranks compute for a while
+  bool names_slots = true;   // or else the engine chooses them, and waits for enough
 };
 
 // A random plan, with spare slots, and worlds that start and end around its faults and its finish.
 Plan worlds_plan(Random& random, std::size_t machines);
 // No faults, and `count` short worlds, one after another on the same few slots.
 Plan series_plan(Random& random, std::size_t machines, int count);
+// No faults. `count` worlds of one rank are asked for at once, all over the job, and there are just
+// as many free slots: on one machine, or anywhere.
+Plan rush_plan(Random& random, std::size_t machines, int count);
 
 }  // namespace tidelock::simulator

@@ -61,13 +61,20 @@ WorldStart LaterWorlds::draw_start(const Node& node, std::size_t index) {
 void LaterWorlds::ask(std::size_t index) {
   Node& node = simulation_.nodes[simulation_.plan.worlds[index].asker];
   const WorldStart start = draw_start(node, index);
-  if (start.slots.empty()) return;
+  const bool names_slots = simulation_.plan.worlds[index].names_slots;
+  const Rank size = names_slots ? start.slots.size() : simulation_.plan.worlds[index].ranks;
+  if (size == 0) return;
   const Time now = simulation_.scheduler.now();
-  simulation_.scheduler.trace("m{} asks for world #{} of {}", node.id, start.token,
-                              start.slots.size());
-  wishes_[index] = {.asked_at = now, .size = start.slots.size()};
-  node.machine().start_world(start);
-  simulation_.scheduler.after(simulation_.nodes.size() <= 32 ? 5s : 20s, [=, this] {
+  simulation_.scheduler.trace("m{} asks for world #{} of {}", node.id, start.token, size);
+  wishes_[index] = {.asked_at = now, .size = size};
+  if (names_slots) {
+    node.machine().start_world(start);
+  } else {
+    node.machine().request_world(
+        {{.token = start.token, .parent = start.parent, .size = size}, {node.id}});
+  }
+  const Time wait = names_slots ? 0s : timing::kSlotWait;
+  simulation_.scheduler.after(wait + (simulation_.nodes.size() <= 32 ? 5s : 20s), [=, this] {
     require(wishes_[index].answered || !is_calm(now) || simulation_.outcome.may_be_ending(),
             "the wish for world #{} has had no answer", index + 1);
   });

@@ -47,6 +47,7 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   if (options.scenario == "random") return draw_any_plan(seed, random, options.machines);
   if (options.scenario == "worlds") return worlds_plan(random, options.machines);
   if (options.scenario == "series") return series_plan(random, options.machines, options.trials);
+  if (options.scenario == "rush") return rush_plan(random, options.machines, options.trials);
   const auto length_or = [&](double usual) {
     return duration_cast<Time>(std::chrono::duration<double>(options.pause.value_or(usual)));
   };
@@ -122,6 +123,7 @@ int main(int argc, char** argv) try {
   for (const auto& [name, kind] : tidelock::simulator::kSicknesses) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"worlds", "series"});
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
+  scenarios.emplace_back("rush");
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");
   app.add_option("scenario", options.scenario)->check(CLI::IsMember(scenarios));

@@ -34,5 +34,11 @@ def test_a_series_of_worlds_starts_quickly_and_leaves_nothing_behind(mpi, machin
     assert figure(output, "statuses of worlds checked") == 100 * machines
     assert figure(output, "world started after, s", "most") < 0.1
     assert figure(output, "news kept at the end", "most") == 0
-    assert figure(output, "servers at work at the end", "most") == 1  # of the first world
+    assert figure(output, "servers at work at the end", "most") == 0
     assert figure(output, "ends kept at the end", "most") == 0
+
+
+def test_worlds_that_are_asked_for_at_once_all_find_their_slots_quickly(mpi):
+    output = simulate(mpi, "rush", "--machines", 32, "--trials", 128, "--seeds", 4)
+    assert figure(output, "worlds started") == 4 * 128
+    assert figure(output, "world started after, s", "most") < 0.3

@@ -63,6 +63,7 @@ struct LocalRank final : Server::Host {
   Time now{};
   Server server;
   bool slice_queued = false;
+  bool is_idle = false;  // and therefore out of service
 
   Mutex mail_mutex;
   Buffer mail;  // see intent::Host::take_mail()

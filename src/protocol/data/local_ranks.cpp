@@ -14,15 +14,29 @@ LocalRanks::LocalRanks(const ServerSupport& support, Handlers& handlers, Chores&
 
 void LocalRanks::add_ranks(std::size_t total) {
   const std::lock_guard lock(service_mutex_);
-  std::size_t gap = 0;
   index_of_.grow_to(total, [&](Rank rank, std::uint32_t& index) {
     if (!context_.is_local(rank)) return;
     index = static_cast<std::uint32_t>(ranks_.size());
     ranks_.push_back(std::make_unique<LocalRank>(support_, rank, index));
-    while (gap < in_service_.size() && in_service_[gap].load() != nullptr) ++gap;
-    in_service_.grow_to(gap + 1);
-    in_service_[gap] = ranks_[index].get();
+    put_in_service(*ranks_[index]);
   });
+}
+
+void LocalRanks::put_in_service(LocalRank& rank) {
+  std::size_t gap = 0;
+  while (gap < in_service_.size() && in_service_[gap].load() != nullptr) ++gap;
+  in_service_.grow_to(gap + 1);
+  in_service_[gap] = &rank;
+}
+
+void LocalRanks::follow_idleness(LocalRank& target) {
+  target.is_idle = !target.is_idle;
+  const std::lock_guard lock(service_mutex_);
+  if (!target.is_idle) return put_in_service(target);
+  target.server.free_tables();
+  for (std::atomic<LocalRank*>& place : in_service_) {
+    if (place == &target) place = nullptr;
+  }
 }
 
 void LocalRanks::retire() {
@@ -57,6 +71,7 @@ void LocalRanks::leave(Turn& turn) {
       leave(later);
     });
   }
+  if (target.server.is_idle() != target.is_idle) follow_idleness(target);
   target.server_mutex.unlock();
 }
 

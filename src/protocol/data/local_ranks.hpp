@@ -16,8 +16,8 @@ class LocalRanks {
   void add_ranks(std::size_t total);
   LocalRank& at(Rank rank) { return *ranks_[index_of_[rank]]; }
   const Table<std::unique_ptr<LocalRank>>& all() const { return ranks_; }
-  // Passes over the retired, whose families the directory has forgotten. Their entries stay, since
-  // another thread may still hold one.
+  // Passes over ended ranks whose servers are idle, or whose families the directory has forgotten.
+  // Their entries stay, since a record may still come for one.
   template <class Action>
   void each(Action action) {
     for (const std::atomic<LocalRank*>& place : in_service_) {
@@ -47,6 +47,8 @@ class LocalRanks {
   void publish(Turn& turn);
 
  private:
+  void put_in_service(LocalRank& rank);
+  void follow_idleness(LocalRank& target);
   std::byte* mail_server(Turn& turn, const wire::Header& header);
 
   const Context& context_;

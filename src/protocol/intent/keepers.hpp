@@ -19,6 +19,7 @@ class Keepers {
   void rank_changed(Rank rank, wire::Condition condition);
   void withdraw(ContextId window);
   void tick();
+  bool is_busy() const { return !busy_.empty(); }
 
  private:
   Member member_for(Rank rank, const wire::IntentRecord& record) const {

@@ -44,10 +44,18 @@ void Server::evict(Target& target, std::optional<Ending> ending) {
 void Server::owner_ended(Rank rank) {
   intents_.rank_changed(rank, wire::Condition::kFailed);
   ended_owners_.insert(rank);
+  has_owner_ended_ = true;
   for (auto& [key, target] : targets_) {
     if (target.rank == rank) lose(target);
   }
   spend_allowance();
+}
+
+void Server::free_tables() {
+  recent_ = nullptr;
+  paused_ = 0;
+  const auto free = [](auto&... tables) { (std::decay_t<decltype(tables)>().swap(tables), ...); };
+  free(spare_, epochs_, origins_, targets_, footprints_, before_);
 }
 
 void Server::lose(Target& target) {
@@ -75,13 +83,18 @@ bool Server::end_all(Target& target, std::optional<Ending> ending, Effort& allow
 
 void Server::origin_changed(Rank rank, wire::Condition condition) {
   intents_.rank_changed(rank, condition);
-  Origin& origin = origins_[rank];
+  const auto [place, is_stranger] = origins_.try_emplace(rank);
+  Origin& origin = place->second;
   paused_ -= origin.paused ? 1 : 0;
   origin.paused = condition == wire::Condition::kPaused;
   paused_ += origin.paused ? 1 : 0;
   if (condition == wire::Condition::kFailed) {
     origin.ended = true;
     take_gates_of_dead(rank);
+    if (is_stranger && origin.epochs.empty()) {  // and no more records of its will come
+      origins_.erase(rank);
+      return spend_allowance();
+    }
     // Its engine has passed on every Confirm, so nothing is in doubt.
     doom_epochs(origin, Cause::kFailed, false);
   }

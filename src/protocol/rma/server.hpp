@@ -57,6 +57,9 @@ class Server {
   // Returns whether there is such a window.
   bool revoke_window(Rank rank, ContextId window);
   void owner_ended(Rank rank);
+  // Its owner has ended, and it needs neither ticks nor news until a record comes for it.
+  bool is_idle() const { return has_owner_ended_ && targets_.empty() && !intents_.is_busy(); }
+  void free_tables();  // while it is idle
 
   void handle(const wire::Record& request, Arrival arrival);
   void revoke_done(Rank origin, wire::EpochId id);
@@ -238,6 +241,7 @@ class Server {
   std::vector<Footprint> footprints_;
   std::vector<std::byte> before_;  // as prepare_write() found them
   std::set<Rank> ended_owners_;
+  bool has_owner_ended_ = false;
   std::unordered_map<Rank, Origin> origins_;
   std::size_t paused_ = 0;  // origins
   Table<Epoch> epochs_;
