@@ -48,17 +48,9 @@ A decision can still vanish with every machine that knew of it, and its ranks' n
 
 ## What starting a world still needs
 
-The protocol is done. The simulator's `later_worlds.cpp` shows all that a host must do. In a real engine:
+Engines now [start worlds](new-ranks-in-engines.md) for respawn and spawn.
 
-1. **Slots.** `Plan::job()` must fill in `MachineEntry::slots`. `open_ports`, `place_workers` and `Gates` then need a port for each slot, whose rank is set in `prepare_world`. A gate's seats name ranks, and are fixed when it is made.
-2. **Using a slot again.** The protocol frees a slot when its rank's failure is heard. The mailbox is not free yet: a neighbour may still read the dead rank's send pool, or write to its rings, and the scrapper
-   may still be punching its heap. A new mailbox and heap for each rank, with only the core reused, looks simplest. `Loop::local` must drop records for a slot's earlier rank.
-3. **Processes.** `Supervisor` needs `world_started`, `dismiss_world` and `world_ended`, and `RankStarter` a batch for each world. `launch` still uses `Plan::machine_of`, which has only the first world.
-   An amendment has no command line. Add one, or a reference to a program, to `WorldStart`.
-4. **A record from the rank** that asks, and one that answers. Only one survivor should choose the slots: if two ask with one token, one can be refused and the other granted later.
-5. **Checkpoints.** `checkpoint::Layout` has a store beside each rank of the first world only, and must not be asked about another.
-6. **For respawn and spawn,** call `abort_job` from `dismiss_world`, since any abort ends the job, and merge a child's verdict into the job's. A child should inherit its parent's tolerance.
-7. **For ensembles,** the first world is empty and must be held open: `LaterWorlds::keep_job_going` is the place. A world without handlers is ended 2 s after a loss, which is twice the first world's grace,
+**For ensembles,** the first world is empty and must be held open: `LaterWorlds::keep_job_going` is the place. A world without handlers is ended 2 s after a loss, which is twice the first world's grace,
    because news can lag the heartbeats. Patience with a silent machine is still shared by all worlds, as link generations are.
 
 ## What adding a machine still needs

@@ -160,7 +160,7 @@ int main(int argc, char** argv) {
   std::fstream orders(folder + "/" + rank, std::ios::in | std::ios::app);
   for (int done = 1;; ++done) {
     std::string line;
-    for (; !std::getline(orders, line); usleep(1000)) orders.clear();
+    for (; !std::getline(orders, line); usleep(20000)) orders.clear();
     std::printf("%s did %d: %s\n", rank.c_str(), done, obey(line).c_str());
   }
 }
