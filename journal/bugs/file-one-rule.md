@@ -22,6 +22,9 @@ This ended the hang behind an `F_OFD_SETLK` lock, and deleted the state in which
 From reading, we suspected one more: a writer that passed an `F_OFD_SETLK` lock let go of the byte that stood for the bytes that it left out. Staged (`within_ofd`), that held, since the next holder cannot take every badge while the writer has one.
 But if the program let go during the pause, the next holder met no lock and looked no further (the scenes that end in `let_go`). Every holder now looks at that byte and at the substitute.
 
+Two more next holders missed the substitute. One had opened a second link in another folder (`elsewhere`), so a local file's substitute now includes a byte of `/`. The folder's byte stays, since ranks in containers of their own share no root.
+The other had no spare descriptor, and took its failure to look for an answer (`no_descriptor`). Its call now fails.
+
 ## Every rank's lock guards every part
 
 Ranks with equally strong locks wrote each under its own, because turns had one writer each. Now all who can lock their bytes without waiting share a turn, so disjoint parts need one.
@@ -67,6 +70,11 @@ Microseconds before and after, for 16 ranks on two stand-in machines that share 
 The look at the substitute opens the folder each time. Keeping it open would save that, but costs a descriptor for each folder.
 
 ## Not done
+
+Two orders are still missed, and their cases are expected to fail.
+
+- A hidden file cannot be found from another folder (`lustre_late_change` with `elsewhere`). Refusing files that have two links would still miss one that is moved during the pause.
+- A holder's own part of a nonblocking write is not ordered by another rank's lock (`group_own_lock_iwrite`). If that part took its turn too, a holder that unlocks before it waits would write under no lock. The way on is to defer the part, and have such an unlock write it. That leaves the gap only to those programs.
 
 Nothing was run on a real network file system.
 

@@ -14,11 +14,18 @@ void open_nearest(std::optional<Storage>& opened, std::string folder, Patience p
     try {
       opened.emplace(folder, O_RDONLY | O_DIRECTORY, 0, patience);
       return;
-    } catch (const Error&) {
+    } catch (const Error& error) {
       std::string above = std::filesystem::path(folder).parent_path();
-      if (above == folder) throw;
+      if (above == folder || error.error_class() == MPI_ERR_IO) throw;
       folder = std::move(above);
     }
+  }
+}
+
+SubstituteLock::SubstituteLock(const Storage& file, std::string folder)
+    : file_(file), folder_(std::move(folder)) {
+  if (file.is_local() && folder_ != "/" && access("/", R_OK) == 0) {
+    at_root_ = std::make_unique<SubstituteLock>(file, "/");
   }
 }
 
@@ -27,8 +34,8 @@ SubstituteLock::~SubstituteLock() {
 }
 
 void SubstituteLock::open(int flags) {
-  if (file_.is_local()) return open_nearest(storage_, file_.folder(), file_.patience());
-  const std::string path = formatted("{}/.lock-{:x}", file_.folder(), file_.inode());
+  if (file_.is_local()) return open_nearest(storage_, folder_, file_.patience());
+  const std::string path = formatted("{}/.lock-{:x}", folder_, file_.inode());
   if (flags == O_CREAT || access(path.c_str(), F_OK) == 0) {
     storage_.emplace(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | flags, 0444, file_.patience());
   }
@@ -47,13 +54,16 @@ bool SubstituteLock::try_take(ByteSpan badge) {
   if (!set_lock(fd, F_RDLCK, byte())) throw_errno("lock", storage_->path());
   set_lock(fd, F_RDLCK, badge);
   is_held_ = !is_librarys(obstacle(fd, F_WRLCK, byte())) && storage_->has_its_name();
-  return is_held_;
+  return is_held_ && (!at_root_ || at_root_->try_take(badge));
 }
 
 bool SubstituteLock::is_taken() try {
   open(0);
-  return storage_ && is_librarys(obstacle(storage_->fd(), F_WRLCK, byte()));
-} catch (const Error&) {
+  if (storage_ && is_librarys(obstacle(storage_->fd(), F_WRLCK, byte()))) return true;
+  storage_.reset();  // so that one spare descriptor is enough
+  return at_root_ && at_root_->is_taken();
+} catch (const Error& error) {
+  if (error.error_class() == MPI_ERR_IO) throw;
   return false;
 }
 

@@ -10,6 +10,8 @@
 #include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -121,9 +123,12 @@ static void change_with_mate(MPI_File* file) {
   if (is("group_write") || is("group_all") || is("group_holder_all")) {
     if (is("group_holder_all")) stop_if_due();
     MPI_File_write_at_all(*file, 32L * rank, half, 32, MPI_BYTE, MPI_STATUS_IGNORE);
-  } else if (is("group_iwrite")) {
+  } else if (is("group_iwrite") || is("group_own_lock_iwrite")) {
+    const int locks = rank == kMate && !is("group_iwrite");
+    if (locks) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kNext, 0, win), stop_if_due();
     MPI_File_iwrite_at_all(*file, 32L * rank, half, 32, MPI_BYTE, &request);
     MPI_Wait(&request, MPI_STATUS_IGNORE);
+    if (locks) MPI_Win_unlock(kNext, win);
   } else if (is("group_close")) {
     if (rank == kHolder) raise(SIGSTOP);
     MPI_File_close(file);
@@ -158,15 +163,37 @@ static void change_alone(MPI_File* file) {
   }
 }
 
+// By a second link, in another folder.
+static MPI_File open_elsewhere(void) {
+  char path[64];
+  MPI_File file = MPI_FILE_NULL;
+  snprintf(path, sizeof path, "other/%s", scene);
+  mkdir("other", 0700);
+  if (link(scene, path) != 0) MPI_Abort(MPI_COMM_WORLD, 2);
+  MPI_File_open(MPI_COMM_SELF, path, kNew, MPI_INFO_NULL, &file);
+  return file;
+}
+
+// The write may be refused, and is then made again with descriptors to spare.
+static int write_with_no_descriptor(MPI_File file) {
+  struct rlimit usual;
+  getrlimit(RLIMIT_NOFILE, &usual);
+  setrlimit(RLIMIT_NOFILE, &(struct rlimit){3, usual.rlim_max});
+  const int error = write_record(file);
+  setrlimit(RLIMIT_NOFILE, &usual);
+  return error == MPI_SUCCESS ? error : write_record(file);
+}
+
 // Returns whether the file is as it should be, as far as this rank can tell.
-static int follow(void) {
+static int follow(MPI_File file) {
   const double began = MPI_Wtime();
   int error = MPI_SUCCESS;
   alarm(is("stopped_resize") ? 6 : 1);  // a call that is ordered waits for the sleeper
   if (creates() || is("new_file")) MPI_File_delete(scene, MPI_INFO_NULL);
   if (!creates()) {
-    MPI_File file = open_on(MPI_COMM_SELF, kNew);
-    error = write_record(file);
+    if (strstr(scene, "elsewhere")) file = open_elsewhere();
+    if (file == MPI_FILE_NULL) file = open_on(MPI_COMM_SELF, kNew);
+    error = strstr(scene, "no_descriptor") ? write_with_no_descriptor(file) : write_record(file);
     MPI_File_close(&file);
   }
   alarm(0);
@@ -191,6 +218,7 @@ static int play(void) {
   int ok = 1, own = -1, done = 0;
   MPI_File file = MPI_FILE_NULL;
   if (changes && !creates()) file = open_on(is_joint() ? pair : MPI_COMM_SELF, kNew | deletes);
+  if (rank == kNext && strstr(scene, "no_descriptor")) file = open_on(MPI_COMM_SELF, kNew);
   if (rank == kHolder && is("beside_lockf")) {
     own = open(scene, O_RDWR);
     ok = lseek(own, 8, SEEK_SET) == 8 && lockf(own, F_LOCK, 8) == 0;
@@ -224,7 +252,7 @@ static int play(void) {
     }
     lock(MPI_LOCK_EXCLUSIVE);
     if (lets_go()) close(own), own = -1;
-    ok &= follow();
+    ok &= follow(file);
     wake(0);
     unlock();
     if (has_second_holder()) MPI_Recv(0, 0, MPI_INT, kMate, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);

@@ -5,7 +5,7 @@
 "$BIN/mpicc" "$HERE/late_change.c" -o model && "$BIN/mpicc" "$HERE/program_locks.c" -o writer &&
   cc -shared -fPIC "$HERE/lustre_locks.c" -o lustre.so || exit 2
 lustre=(env LD_PRELOAD="$PWD/lustre.so" MOUNTED_WITH=flock)
-LIMIT=30 job -n 4 --machines 4 --hold-limit 1 "${lustre[@]}" ./model within_endless_ofd within_endless_let_go < /dev/null > out
+LIMIT=30 job -n 4 --machines 4 --hold-limit 1 "${lustre[@]}" ./model "${2:-within_endless_ofd}" within_endless_let_go{,_no_descriptor} < /dev/null > out
 ordered="$? $(find . -name '.lock-*' | wc -l)"
 touch field && mkdir "$(printf .lock-%x "$(stat -c %i field)")"
 LIMIT=20 job -n 2 "${lustre[@]}" ./writer tail < /dev/null > out 2> err
