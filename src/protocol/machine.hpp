@@ -249,7 +249,6 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   bool waits_out(const Peer& peer);
   void give_up_when_allowed(MachineId machine);
   void reclaim_machine(MachineId machine, Cause cause);
-  bool has_ranks_that_seem_alive(MachineId machine) const;
   void tell_reach(MachineId machine);
 
   template <wire::Plain Body>

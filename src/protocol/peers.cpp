@@ -14,7 +14,7 @@ void Machine::follow_machine(MachineId machine, MachineState state) {
     if (is_final(state)) tell_reach(machine);
   } else if (is_final(state)) {
     tell_failures_with_machines(0);
-    if (state != MachineState::kRetired || has_ranks_that_seem_alive(machine)) tell_reach(machine);
+    if (state != MachineState::kRetired) tell_reach(machine);
   } else if (state == MachineState::kLive) {
     peer.reclaimed = false;
     peer.awaited_since.reset();
@@ -69,15 +69,6 @@ void Machine::reclaim_machine(MachineId machine, Cause cause) {
   if (is_final(peers_[self_].state)) return;
   const auto lost = [&](Rank rank) { return directory_.machine_of(rank) == machine; };
   data_.ranks().each_server(turn_, [&](Server& server) { server.origins_lost(lost, cause); });
-}
-
-// The news of their ends may have gone with it.
-bool Machine::has_ranks_that_seem_alive(MachineId machine) const {
-  for (Rank rank = 0; rank < directory_.ranks(); ++rank) {
-    if (directory_.machine_of(rank) != machine || failed_.contains(rank)) continue;
-    if (!directory_.world(directory_.world_of(rank)).has_ended) return true;
-  }
-  return false;
 }
 
 void Machine::tell_reach(MachineId machine) {

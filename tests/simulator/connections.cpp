@@ -9,7 +9,6 @@ using protocol::Dialer;
 
 constexpr std::uint32_t kLifeline = UINT32_MAX;  // in place of a link index
 constexpr std::uint32_t kTrial = kLifeline - 1;
-constexpr std::array<std::byte, 48> kGreeting{};
 
 std::size_t Connections::send(LinkId id, std::span<const Bytes> frames) {
   const SocketPtr& socket = streams_[id].socket;
@@ -147,14 +146,14 @@ void Connections::greet(const DialPtr& dial) {
       if (const DialPtr answered = weak.lock()) take_answer(answered);
     });
   };
-  dial->socket->send(kGreeting);
+  dial->socket->greet(node_.directory().machines());
 }
 
 void Connections::answer(const SocketPtr& socket, const Hello& hello) {
   if (std::exchange(socket->is_established, true)) return;
-  if (!socket->is_open()) return socket->reset();
+  if (!socket->is_open() || hello.dialler >= node_.directory().machines()) return socket->reset();
   socket->received.pop_front();
-  socket->send(kGreeting);
+  socket->greet(node_.directory().machines());
   established(socket, hello.dialler, hello);
 }
 
@@ -215,8 +214,9 @@ void Connections::read(LinkId id, SocketPtr& socket) {
     const Socket::Segment segment = std::move(socket->received.front());
     socket->received.pop_front();
     if (segment.kind != Kind::kData) {
+      const bool knows_less = node_.directory().machines() < socket->peer_knows;
       disconnect(socket);
-      if (segment.kind == Kind::kReset) return;
+      if (segment.kind == Kind::kReset || knows_less) return;
       for (auto& [link, stream] : streams_) {
         if (link.peer == id.peer) read(link, stream.socket);  // its final records
       }
@@ -244,6 +244,15 @@ void Connections::drop(MachineId machine) {
     for (SocketPtr& lifeline : pair) disconnect(lifeline);
   }
   lifelines_checked_at_ = protocol::kLongAgo;
+}
+
+void Connections::renew_lifelines() {
+  for (const SocketPtr& socket : sockets_) socket->resets_on_close = true;
+  for (auto& [id, pair] : lifelines_) {
+    for (SocketPtr& lifeline : pair) disconnect(lifeline);
+  }
+  lifelines_checked_at_ = protocol::kLongAgo;
+  tick();
 }
 
 void Connections::abandon_handshakes() {

@@ -26,6 +26,7 @@ class Connections final : public protocol::Transport {
   void tick();
   void drop(MachineId machine);  // all of them, if it is this one
   void abandon_handshakes();
+  void renew_lifelines();
   bool has_had_stream_with(MachineId machine) const { return partners_.contains(machine); }
   // Applies `action` to each socket that this machine has open.
   void each_socket(void (Socket::*action)());

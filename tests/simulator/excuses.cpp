@@ -62,6 +62,7 @@ bool Excuses::for_losing_contact(MachineId observer, MachineId subject, Time sin
   const MachineSet& expelled = simulation_.membership.expelled();
   if (simulation_.nodes[subject].is_gone() || expelled[subject] || expelled[observer]) return true;
   if (simulation_.membership.have_parted(observer, subject)) return true;
+  if (simulation_.arrivals.were_strangers(observer, subject, since - kBound)) return true;
   const std::vector<const Fault*> faults = recent(since, observer, subject);
   std::vector<const Fault*> lesser;
   for (const Fault* fault : faults) {
@@ -140,6 +141,7 @@ bool Excuses::was_stopped(MachineId machine, Time since) const {
 }
 
 bool Excuses::is_calm(Time since, const Fault* fault) const {
+  if (simulation_.arrivals.any_missing(since - simulation_.plan.job.expel_after)) return false;
   return std::ranges::none_of(simulation_.plan.faults, [&](const Fault& other) {
     const Time end = other.end() == kForever ? other.at : other.end();
     return &other != fault && other.at <= simulation_.scheduler.now() && end >= since;

@@ -14,8 +14,8 @@ void LaterWorlds::start() {
   wishes_.resize(simulation_.plan.worlds.size());
   for (std::size_t index = 0; index < wishes_.size(); ++index) {
     const WorldScript& script = simulation_.plan.worlds[index];
-    simulation_.scheduler.at(script.at, [this, index, &node = simulation_.nodes[script.asker]] {
-      node.run([this, index] { ask(index); });
+    simulation_.scheduler.at(script.at, [this, index, &script] {
+      simulation_.nodes[script.asker].run([this, index] { ask(index); });
     });
   }
 }
@@ -29,6 +29,11 @@ std::size_t LaterWorlds::index_of(const Node& node, WorldId id) {
 bool LaterWorlds::is_calm(Time since) const {
   return simulation_.excuses.is_calm(since - 6s) && !simulation_.membership.any_cut_off() &&
          std::ranges::none_of(simulation_.nodes, [this](const Node& each) { return is_out(each); });
+}
+
+bool LaterWorlds::runs_on(MachineId machine) const {
+  return std::any_of(ranks_.lower_bound({machine, 0}), ranks_.lower_bound({machine + 1, 0}),
+                     [](const auto& each) { return each.second.is_alive(); });
 }
 
 bool LaterWorlds::is_out(const Node& node) const {
@@ -45,6 +50,7 @@ WorldStart LaterWorlds::draw_start(const Node& node, std::size_t index) {
     start.parent = WorldId{static_cast<std::uint32_t>(directory.worlds() - 1)};
   }
   for (MachineId machine = 0; machine < directory.machines(); ++machine) {
+    if (simulation_.arrivals.is_draining(machine) && script.ranks > 2) continue;
     for (std::uint32_t slot = 0; slot < directory.machine(machine).slots; ++slot) {
       if (node.membership().is_free({machine, SlotId{slot}})) {
         start.slots.push_back({machine, SlotId{slot}, 1});

@@ -25,6 +25,9 @@ class LaterWorlds {
   void check_concerns(const Node& node, Rank hearer, const wire::Record& record) const;
   void finalize_returned(const Node& node, Rank rank);
 
+  // The node has been told of the next decision of the agreement.
+  void check_agreed(const Node& node, const std::string& text);
+  bool runs_on(MachineId machine) const;  // any rank
   // No fault has had any effect from then on, and every machine is in the job.
   bool is_calm(Time since) const;
 
@@ -44,7 +47,6 @@ class LaterWorlds {
 
   void ask(std::size_t index);
   WorldStart draw_start(const Node& node, std::size_t index);
-  void check_agreed(const Node& node, const std::string& text);
   void check_slot_is_free(const Node& node, Rank rank) const;
   void check_status(const WorldScript& script, const Wish& wish, int status) const;
   bool is_out(const Node& node) const;

@@ -46,6 +46,9 @@ Plan draw_any_plan(std::uint64_t seed, Random& random, std::size_t machines) {
 Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Statistics& statistics) {
   if (options.scenario == "random") return draw_any_plan(seed, random, options.machines);
   if (options.scenario == "worlds") return worlds_plan(random, options.machines);
+  if (options.scenario == "joins") return joins_plan(random, options.machines);
+  if (options.scenario == "storm") return storm_plan(random, options.machines, options.trials);
+  if (options.scenario == "sponsors-crash") return sponsors_crash_plan(random);
   if (options.scenario == "series") return series_plan(random, options.machines, options.trials);
   if (options.scenario == "rush") return rush_plan(random, options.machines, options.trials);
   const auto length_or = [&](double usual) {
@@ -121,7 +124,7 @@ int main(int argc, char** argv) try {
                                      "cut-pair", "clock-jump", "clock-rate", "clock-still",
                                      "crowd",    "relays",     "flapping",   "clocks-still"};
   for (const auto& [name, kind] : tidelock::simulator::kSicknesses) scenarios.push_back(name);
-  scenarios.insert(scenarios.end(), {"worlds", "series"});
+  scenarios.insert(scenarios.end(), {"worlds", "series", "joins", "storm", "sponsors-crash"});
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
   scenarios.emplace_back("rush");
 
@@ -129,7 +132,7 @@ int main(int argc, char** argv) try {
   app.add_option("scenario", options.scenario)->check(CLI::IsMember(scenarios));
   app.add_option("--seed", options.first, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds to run");
-  app.add_option("--machines", options.machines, "Optional only for random and worlds")
+  app.add_option("--machines", options.machines, "Optional only for random, worlds and joins")
       ->check(CLI::Range(2, 5000));
   app.add_option("--victims", options.victims, "How many machines an outage hits");
   app.add_option("--trials", options.trials, "Pauses and cuts, or a series' worlds, for each seed");
@@ -151,7 +154,8 @@ int main(int argc, char** argv) try {
       ->transform(CLI::CheckedTransformer(nestings));
   app.add_flag("--verbose", options.verbose, "Print every step that matters");
   CLI11_PARSE(app, argc, argv);
-  const bool draws_size = options.scenario == "random" || options.scenario == "worlds";
+  const bool draws_size = options.scenario == "random" || options.scenario == "worlds" ||
+                          options.scenario == "joins" || options.scenario == "sponsors-crash";
   if (!draws_size && options.victims >= options.machines) {
     throw std::invalid_argument("this scenario needs --machines, and fewer --victims than that");
   }

@@ -53,7 +53,8 @@ void MembershipChecker::start() {
 }
 
 bool MembershipChecker::is_member(MachineId machine) const {
-  return simulation_.nodes[machine].is_running() && !expelled_[machine];
+  return simulation_.nodes[machine].is_running() && !expelled_[machine] &&
+         !final_at_[machine][machine];
 }
 
 void MembershipChecker::machine_changed(MachineId observer, MachineId subject, MachineState state) {
@@ -78,7 +79,8 @@ void MembershipChecker::machine_changed(MachineId observer, MachineId subject, M
     // It could outlive a crash without a majority, and succeed.
     require(!simulation_.outcome.has_failed_the_job(subject),
             "m{} took the failure of m{} for a crash", observer, subject);
-  } else if (state != MachineState::kLive && !simulation_.outcome.may_be_ending()) {
+  } else if (state != MachineState::kLive && state != MachineState::kRetired &&
+             !simulation_.outcome.may_be_ending()) {
     require(simulation_.excuses.for_losing_contact(observer, subject, now),
             "m{} suspects m{} for no reason", observer, subject);
     follow_pair(observer, subject);
@@ -147,6 +149,11 @@ void MembershipChecker::check_noticed(const Fault& fault) {
   for (MachineId observer = 0; observer < expelled_.size(); ++observer) {
     if (!is_member(observer) || simulation_.excuses.was_stopped(observer, fault.at - 2s)) continue;
     for (MachineId subject = 0; subject < expelled_.size(); ++subject) {
+      const auto is_new = [&](MachineId id) {
+        return id >= simulation_.plan.job.machines.size() &&
+               (!simulation_.nodes.has(id) || simulation_.nodes[id].started_at > fault.at - 1s);
+      };
+      if (is_new(observer) || is_new(subject)) continue;
       require(subject == observer || !fault.hides(subject, observer) ||
                   simulation_.nodes[observer].state_of(subject) != MachineState::kLive,
               "m{} has not noticed the silence of m{}", observer, subject);
@@ -156,6 +163,7 @@ void MembershipChecker::check_noticed(const Fault& fault) {
 
 // Every hidden machine is final by now, or else reported as cut off for want of a majority.
 void MembershipChecker::check_settled(const Fault& fault) {
+  if (!simulation_.plan.arrivals.empty()) return;  // who has a vote then depends on the run
   if (!simulation_.excuses.is_calm(fault.at - 5s, &fault)) return;
   for (MachineId observer = 0; observer < expelled_.size(); ++observer) {
     if (!is_member(observer)) continue;
@@ -199,7 +207,8 @@ void MembershipChecker::check_sick_one_is_out(const Fault& fault) {
 void MembershipChecker::follow_pair(MachineId a, MachineId b) {
   const Plan& plan = simulation_.plan;
   if (plan.faults.size() != 1 || !plan.faults[0].hits_links() || expelled_.size() < 3 ||
-      plan.faults[0].others.count() != 1) {
+      plan.faults[0].others.count() != 1 || !plan.drains.empty() ||
+      simulation_.arrivals.any_missing(0s)) {
     return;
   }
   const auto later = [&](Time delay, const Scheduler::Task& check) {
@@ -226,6 +235,7 @@ void MembershipChecker::check_told(const Fault& fault, const MachineSet& out) {
     return;
   }
   for_each_machine(out, [&](MachineId machine) {
+    if (!simulation_.nodes.has(machine)) return;
     require(simulation_.nodes[machine].state_of(machine) == MachineState::kExpelled,
             "m{} has not learned that it was expelled", machine);
     simulation_.statistics.count("expelled machines told");
@@ -239,6 +249,7 @@ void MembershipChecker::check_recovered() {
   for (MachineId observer = 0; observer < expelled_.size(); ++observer) {
     if (!is_member(observer)) continue;
     for (MachineId subject = 0; subject < expelled_.size(); ++subject) {
+      if (simulation_.nodes[observer].state_of(subject) == MachineState::kRetired) continue;
       require(simulation_.nodes[observer].state_of(subject) == MachineState::kLive ||
                   simulation_.excuses.for_losing_contact(observer, subject, now),
               "m{} has not seen m{} return", observer, subject);

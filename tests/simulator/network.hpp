@@ -83,7 +83,7 @@ class Network {
   const Scheduler& scheduler_;
   Random& random_;
   std::vector<const Fault*> faults_;
-  std::vector<Time> busy_until_ = std::vector<Time>(plan_.job.machines.size());
+  std::vector<Time> busy_until_ = std::vector<Time>(plan_.most_machines());
   std::unordered_map<MachineId, Time> thin_until_;
   std::unordered_map<std::uint64_t, Link> links_;
 };

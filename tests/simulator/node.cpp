@@ -18,12 +18,13 @@ std::int64_t draw_drift(Simulation& simulation, MachineId id) {
 
 }  // namespace
 
-Node::Node(Simulation& simulation, MachineId machine_id)
+Node::Node(Simulation& simulation, MachineId machine_id, const Job& job)
     : id(machine_id),
+      started_at(simulation.scheduler.now()),
       simulation_(simulation),
       clock_offset_(simulation.random.between(1s, 1000h)),
       clock_drift_(draw_drift(simulation, id)),
-      directory_(simulation.plan.job),
+      directory_(job),
       connections_(simulation, *this),
       machine_(directory_, id, simulation.plan.one_core ? 1 : 1 + id % 3, *this, connections_),
       membership_(machine_.ask_membership([](const protocol::Membership& all) { return &all; })) {}
@@ -116,7 +117,7 @@ void Node::dismiss_ranks() {
 void Node::exit() {
   simulation_.later.job_ended(*this, *verdict_);
   simulation_.outcome.job_ended(id, *verdict_);
-  for (MachineId other = 0; other < simulation_.nodes.size(); ++other) {
+  for (MachineId other = 0; other < directory_.machines(); ++other) {
     if (membership().must_reset_on_leaving(other)) connections_.drop(other);
   }
   connections_.abandon_handshakes();
@@ -143,7 +144,7 @@ void Node::take_datagram(Datagram datagram) {
     for (; !datagrams_.empty(); datagrams_.pop_front()) {
       const Datagram& next = datagrams_.front();
       unknown_ = std::min(unknown_, simulation_.scheduler.now() - next.sent);
-      machine_.datagram(next.from, next.payload);
+      if (next.from < directory_.machines()) machine_.datagram(next.from, next.payload);
     }
   });
 }
@@ -179,6 +180,7 @@ void Node::read_fates(Rank rank, const wire::Record& record, std::uint32_t& hear
 
 void Node::machine_changed(MachineId machine, protocol::MachineState state) {
   if (is_parted(state)) connections_.drop(machine);
+  if (state == protocol::MachineState::kRetired) simulation_.arrivals.retired(*this, machine);
   simulation_.membership.machine_changed(id, machine, state);
 }
 
@@ -193,6 +195,16 @@ void Node::dismiss_world(WorldId world) { simulation_.later.dismiss(*this, world
 
 void Node::world_ended(WorldId world, const protocol::Verdict& verdict) {
   simulation_.later.ended(*this, world, verdict);
+}
+
+void Node::machine_added(MachineId machine, std::uint64_t token) {
+  simulation_.arrivals.added(*this, machine, token);
+}
+
+void Node::machine_joined(MachineId machine) { simulation_.arrivals.joined(*this, machine); }
+
+void Node::admission_refused(std::uint64_t token, const std::string& why) {
+  simulation_.arrivals.refused(*this, token, why);
 }
 
 void Node::lock_event(const protocol::LockEvent& event) { simulation_.locks.lock_event(event); }

@@ -9,7 +9,7 @@ class ModelRank;
 
 class Node final : protocol::Machine::Host {
  public:
-  Node(Simulation& simulation, MachineId machine_id);
+  Node(Simulation& simulation, MachineId machine_id, const Job& job);
 
   void start();
   // Runs `task` in the engine: now, or when it wakes, or never.
@@ -30,7 +30,11 @@ class Node final : protocol::Machine::Host {
   const Directory& directory() const { return directory_; }
   protocol::Machine& machine() { return machine_; }
   std::vector<MachineId> lifelines() const { return membership().lifelines(); }
-  protocol::MachineState state_of(MachineId other) const { return membership().state(other); }
+  // One that it has not heard of is as little a member as one that has retired.
+  protocol::MachineState state_of(MachineId other) const {
+    return other < directory_.machines() ? membership().state(other)
+                                         : protocol::MachineState::kRetired;
+  }
   // There is one thread, so it needs no lock.
   const protocol::Membership& membership() const { return *membership_; }
   // Calls `hear` for each failure in the rank's family that the record tells it of. `heard` counts
@@ -40,6 +44,7 @@ class Node final : protocol::Machine::Host {
   Connections& connections() { return connections_; }
 
   const MachineId id;
+  const Time started_at;
   std::vector<ModelRank*> ranks;  // of the first world
 
  private:
@@ -63,6 +68,9 @@ class Node final : protocol::Machine::Host {
   void world_refused(std::uint64_t token) override;
   void dismiss_world(WorldId world) override;
   void world_ended(WorldId world, const protocol::Verdict& verdict) override;
+  void machine_added(MachineId machine, std::uint64_t token) override;
+  void machine_joined(MachineId machine) override;
+  void admission_refused(std::uint64_t token, const std::string& why) override;
 
   struct Datagram {
     MachineId from;

@@ -75,6 +75,9 @@ void OutcomeChecker::job_ended(MachineId machine, const Verdict& verdict) {
     simulation_.statistics.note("job ended after, s",
                                 seconds(simulation_.scheduler.now() - last_finalize_));
   }
+  if (node.state_of(machine) == protocol::MachineState::kRetired) {
+    return require(verdict.status == 0, "m{} has retired, but fails", machine);
+  }
   if (node.state_of(machine) == protocol::MachineState::kExpelled) {
     return require(verdict.status != 0, "m{} was expelled, but exits with 0", machine);
   }

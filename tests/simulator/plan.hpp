@@ -5,6 +5,7 @@
 
 #include "base/job.hpp"
 #include "protocol/cluster/datagram.hpp"
+#include "simulator/arrival_plan.hpp"
 #include "simulator/later_plan.hpp"
 
 namespace tidelock::simulator {
@@ -71,7 +72,8 @@ struct Plan {
   Program program = Program::kTolerant;
   // If set, nobody has an error handler on a window until the first origin sets one, at that time.
   std::optional<Time> window_handler_at;
-  MachineSet nobody() const { return MachineSet(job.machines.size()); }
+  std::size_t most_machines() const { return job.machines.size() + arrivals.size(); }
+  MachineSet nobody() const { return MachineSet(most_machines()); }
   std::vector<Rank> origins;  // the ranks that take locks; the rest only serve and finalize
   std::vector<Rank> targets;
   Time longest_rest = 3s;  // between epochs, except around the start and end of each fault
@@ -115,7 +117,9 @@ struct Plan {
 
   std::vector<Fault> faults;
   std::vector<WorldScript> worlds;  // after the first
-  Time finish{};                    // when the ranks finalize
+  std::vector<ArrivalScript> arrivals;
+  std::vector<DrainScript> drains;
+  Time finish{};  // when the ranks finalize
 };
 
 // A job of that many machines, with one rank on each, no locks and no faults.

@@ -15,7 +15,7 @@ Simulation::Simulation(const Plan& run_plan, Random& chance, Statistics& totals,
       locks(*this),
       membership(*this),
       outcome(*this) {
-  for (MachineId id = 0; id < plan.job.machines.size(); ++id) nodes.emplace_back(*this, id);
+  for (MachineId id = 0; id < plan.job.machines.size(); ++id) nodes.add(*this, id, plan.job);
   for (Rank rank = 0; rank < plan.job.machine_of.size(); ++rank) ranks.emplace_back(*this, rank);
 }
 
@@ -40,6 +40,7 @@ void Simulation::run() {
   }
   membership.start();
   later.start();
+  arrivals.start();
   patrol();
   // The slowest way out: to be cut off from one machine, and then from those that left because of
   // it.
@@ -71,11 +72,21 @@ void Simulation::begin(const Fault& fault) {
   statistics.count("faults");
   network.begin(fault);
   for (const Rank rank : fault.ranks) strike_rank(fault, ranks[rank]);
-  for_each_machine(fault.machines, [&](MachineId id) { strike_machine(fault, nodes[id]); });
+  for_each_machine(fault.machines, [&](MachineId id) {
+    if (nodes.has(id)) strike_machine(fault, nodes[id]);
+  });
   scheduler.at(fault.end(), [&] {
     scheduler.trace("END of {}", fault.describe());
     network.end(fault);
   });
+}
+
+void Simulation::strike_new_machine(Node& node) {
+  for (const Fault& fault : plan.faults) {
+    const bool lasts =
+        fault.at <= scheduler.now() && scheduler.now() + kSuspensionSkew < fault.end();
+    if (lasts && fault.machines[node.id]) strike_machine(fault, node);
+  }
 }
 
 void Simulation::strike_machine(const Fault& fault, Node& node) {

@@ -1,11 +1,12 @@
 // One run: a plan, carried out on simulated machines under the eyes of the checkers.
 #pragma once
 
+#include "simulator/arrivals.hpp"
 #include "simulator/excuses.hpp"
 #include "simulator/later_worlds.hpp"
 #include "simulator/membership_checker.hpp"
 #include "simulator/model_rank.hpp"
-#include "simulator/node.hpp"
+#include "simulator/nodes.hpp"
 #include "simulator/outcome_checker.hpp"
 #include "simulator/statistics.hpp"
 #include "simulator/update_checker.hpp"
@@ -25,6 +26,8 @@ class Simulation {
 
   // Returns when every machine has exited or died. Throws a Violation.
   void run();
+  // With the faults that had begun before it started.
+  void strike_new_machine(Node& node);
   bool has_window_handler() const { return has_window_handler_; }
 
   const Plan& plan;
@@ -38,7 +41,8 @@ class Simulation {
   MembershipChecker membership;
   OutcomeChecker outcome;
   LaterWorlds later{*this};
-  std::deque<Node> nodes;
+  Arrivals arrivals{*this};
+  Nodes nodes;
   std::deque<ModelRank> ranks;
 
  private:

@@ -18,8 +18,15 @@ void Socket::send(Bytes bytes) {
   if (is_open()) push({Segment::Kind::kData, {bytes.begin(), bytes.end()}});
 }
 
+void Socket::greet(std::size_t machines) {
+  constexpr std::array<std::byte, 48> kGreeting{};
+  peer_.lock()->peer_knows = machines;
+  send(kGreeting);
+}
+
 void Socket::close() {
   if (!is_open()) return;
+  if (resets_on_close) return reset();
   if (!received.empty()) return reset();  // as Linux does with unread bytes
   state_ = State::kClosed;
   push({Segment::Kind::kClose});

@@ -23,6 +23,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   static void join(const std::shared_ptr<Socket>& a, const std::shared_ptr<Socket>& b);
 
   void send(Bytes bytes);
+  void greet(std::size_t machines);
   void close();
   void reset();
   // As a firewall would: both ends see a reset, and whatever was in flight is lost.
@@ -35,6 +36,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::deque<Segment> received;
   std::function<void()> on_readable;
   bool is_established = false;  // its engine has finished the handshake
+  bool resets_on_close = false;
+  std::size_t peer_knows = 0;  // machines, by its greeting
 
  private:
   enum class State : std::uint8_t { kOpen, kClosed, kDead };

@@ -51,13 +51,14 @@ Heartbeat Detector::summary() const {
   return summary;
 }
 
-// If it took the silent for live, it would spare them in every ballot.
+// It would spare the silent in every ballot if it took them for live, and a stuck pair if it took
+// them for just back.
 void Detector::start_from(const Heartbeat& summary, Time now) {
   for (MachineId machine = 0; machine < stamps_.size(); ++machine) {
     const bool is_silent = summary.ages[machine] == Heartbeat::kTooOld && !forgotten_[machine];
     stamps_[machine] = kLongPast;
     heard_[machine] = is_silent ? kLongPast : own_beat(now);
-    set_silent(machine, is_silent, now);
+    set_silent(machine, is_silent, is_silent ? now : now - timing::kPairBound);
   }
 }
 

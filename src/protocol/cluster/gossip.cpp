@@ -237,7 +237,7 @@ void Gossip::propose(Time now) {
                        stalls_.involved(roster_.final(), now).none() && roster_.resigned().none();
   if ((is_calm && wishes().empty()) || roster_.has_resigned() || is_expelled()) return;
   Views::Opinion opinion = roster_.opinion(now);
-  opinion.wants_view = !wishes().starts.empty() ||
+  opinion.wants_view = wishes().are_urgent() ||
                        (!wishes().ends.empty() && now - ends_wished_at_ >= opinion.deference);
   if (views_.tick(opinion, now)) follow_views(now);
 }

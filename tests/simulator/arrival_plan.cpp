@@ -1,0 +1,109 @@
+#include <numeric>
+
+#include "simulator/plan.hpp"
+
+namespace tidelock::simulator {
+namespace {
+
+using Fate = ArrivalScript::Fate;
+using Kind = Fault::Kind;
+
+Fault& add_fault(Plan& plan, Kind kind, Time at, const std::vector<MachineId>& machines = {}) {
+  Fault fault{.kind = kind, .at = at, .machines = plan.nobody(), .others = plan.nobody()};
+  for (const MachineId machine : machines) fault.machines.set(machine);
+  return *plan.faults.insert(std::ranges::upper_bound(plan.faults, at, {}, &Fault::at), fault);
+}
+
+void add_drain(Plan& plan, Time at, MachineId machine) {
+  plan.drains.push_back({at, machine});
+  std::vector<Rank> ranks = Directory(plan.job).ranks_of(kFirstWorld, machine);
+  if (!ranks.empty()) add_fault(plan, Kind::kRankKill, at).ranks = std::move(ranks);
+}
+
+// A new machine shares the fate of an older one, as if they stood in one rack.
+void extend_faults(Random& random, Plan& plan) {
+  for (Fault& fault : plan.faults) {
+    while (fault.machines.size() < plan.most_machines()) {
+      const bool shares =
+          !fault.hits_links() && fault.machines[random.below(fault.machines.size())];
+      fault.machines.push_back(shares);
+      fault.others.push_back(false);
+    }
+  }
+}
+
+}  // namespace
+
+Plan joins_plan(Random& random, std::size_t machines) {
+  if (machines == 0) machines = random.chance(0.1) ? 9 + random.below(24) : 2 + random.below(5);
+  Plan plan = worlds_plan(random, machines);
+  std::vector<Time> moments{0s, plan.finish};
+  for (const Fault& fault : plan.faults) {
+    moments.insert(moments.end(), {fault.at, fault.at + 4s, fault.at + plan.job.expel_after});
+  }
+  for (const WorldScript& world : plan.worlds) moments.push_back(world.at);
+  const auto draw_moment = [&] {
+    const Time lead = random.between(0s, random.pick<Time>({1ms, 30ms, 30ms, 3s}));
+    const Time moment = std::min(moments[random.below(moments.size())], plan.finish + 20ms);
+    return std::max<Time>(moment - lead + random.pick<Time>({0s, 0s, 10ms}), 0s);
+  };
+  for (std::size_t left = 1 + random.below(6); left > 0; --left) {
+    const bool is_rival = !plan.arrivals.empty() && random.chance(0.3);
+    plan.arrivals.push_back({.at = is_rival ? plan.arrivals.back().at : draw_moment(),
+                             .start_up = random.between(0s, random.pick<Time>({1ms, 50ms, 500ms})),
+                             .fate = random.chance(0.85)
+                                         ? Fate::kStarts
+                                         : random.pick({Fate::kHangsUp, Fate::kVanishes})});
+  }
+  extend_faults(random, plan);
+  for (WorldScript& world : plan.worlds) world.asker = random.below(plan.most_machines());
+  for (std::size_t left = random.below(3); left > 0; --left) {
+    add_drain(plan, draw_moment(), random.below(plan.most_machines()));
+  }
+  return plan;
+}
+
+// Worlds overlap, so that the job goes on once the first has no rank left.
+Plan storm_plan(Random& random, std::size_t machines, int count) {
+  constexpr Time kEvery = 8s;
+  Plan plan = quiet_plan(machines);
+  plan.job.expel_after = 5s;
+  plan.arrivals.resize(count);
+  std::vector<MachineId> living(machines);
+  std::iota(living.begin(), living.end(), 0);
+  plan.finish = 6s;
+  for (std::size_t turn = 0; turn < plan.arrivals.size(); ++turn, plan.finish += kEvery) {
+    const auto newest = static_cast<MachineId>(machines + turn);
+    plan.arrivals[turn] = {.at = plan.finish, .start_up = 50ms};
+    plan.worlds.push_back({.at = plan.finish + 4s,
+                           .asker = newest,
+                           .ranks = 8,
+                           .lasts = kEvery + 2s,
+                           .tolerant = true});
+    MachineId& victim = living[turn < machines ? turn : random.below(machines)];
+    const Time at = plan.finish + 6s;
+    if (turn % 3 == 2) {
+      add_drain(plan, at, victim);
+    } else {
+      add_fault(plan, turn % 3 == 0 ? Kind::kKill : Kind::kPowerLoss, at, {victim});
+    }
+    victim = newest;
+  }
+  plan.finish += 2 * kEvery;
+  return plan;
+}
+
+Plan sponsors_crash_plan(Random& random) {
+  Plan plan = quiet_plan(3);
+  plan.job.expel_after = 5s;
+  plan.arrivals.assign(3, {.at = 1100ms, .sponsor = 1});
+  plan.arrivals.push_back({.at = 6s, .sponsor = 0});
+  add_fault(plan, Kind::kCut, 1s, {0}).duration = 1s;
+  Fault& later_cut = add_fault(plan, Kind::kLinkCut, 1s, {0});
+  later_cut.others.set(3, 3, true);
+  later_cut.duration = 60s;
+  add_fault(plan, Kind::kKill, random.between(1500ms, 2s), {1, 2});
+  return plan;
+}
+
+}  // namespace tidelock::simulator

@@ -1,0 +1,33 @@
+// The machines that join a simulated job, and those that retire from it.
+#pragma once
+
+#include "simulator/scheduler.hpp"
+
+namespace tidelock::simulator {
+
+struct Plan;
+
+struct ArrivalScript {
+  // What becomes of the host between its request and its start.
+  enum class Fate : std::uint8_t { kStarts, kHangsUp, kVanishes };
+
+  Time at{};
+  std::optional<MachineId> sponsor;  // the member that it asks, or else any that runs
+  Time start_up{};
+  Fate fate = Fate::kStarts;
+};
+
+struct DrainScript {
+  Time at{};
+  MachineId machine = 0;
+};
+
+// A plan with worlds, in which machines join and retire around its faults and its finish. Faults
+// strike the new machines too.
+Plan joins_plan(Random& random, std::size_t machines);
+// `count` times, a machine is lost or drained and another joins. The first ones go first.
+Plan storm_plan(Random& random, std::size_t machines, int count);
+// A machine is cut off while the other two admit three more. Those two crash, and the cut heals.
+Plan sponsors_crash_plan(Random& random);
+
+}  // namespace tidelock::simulator

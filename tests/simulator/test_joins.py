@@ -1,0 +1,35 @@
+"""Machines that join a simulated job, and retire from it."""
+
+import pytest
+
+from simulator.test_simulator import figure, short_stacks, simulate  # noqa: F401
+
+pytestmark = [pytest.mark.computing, pytest.mark.cores(1)]
+
+NO_MAJORITY = "refused, as it cannot reach a majority of the job's machines"
+
+
+def test_machines_come_and_go_amid_faults_and_break_no_promise(mpi):
+    output = simulate(mpi, "joins", "--seeds", 200)
+    for branch in [
+        "machines that joined amid faults",
+        "machines that joined in peace",
+        "machines that were added and never came up",
+        "machines that retired",
+        "refused, as the job is ending",
+        NO_MAJORITY,
+    ]:
+        assert figure(output, branch) > 0
+
+
+def test_a_machine_that_missed_the_joins_does_not_go_on_as_the_last_survivor(mpi):
+    output = simulate(mpi, "sponsors-crash", "--seeds", 10)
+    assert figure(output, "machines that joined amid faults") == 30
+    assert figure(output, NO_MAJORITY) == 10
+
+
+def test_a_job_outlives_its_machines_many_times_over(mpi):
+    output = simulate(mpi, "storm", "--machines", 12, "--trials", 48)
+    assert figure(output, "machines that retired") == 16
+    assert figure(output, "worlds started") + figure(output, "worlds started amid faults") == 48
+    assert figure(output, "machine joined after, s", "most") < 1
