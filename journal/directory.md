@@ -53,13 +53,9 @@ Engines now [start worlds](new-ranks-in-engines.md) for respawn and spawn.
 **For ensembles,** the first world is empty and must be held open: `LaterWorlds::keep_job_going` is the place. A world without handlers is ended 2 s after a loss, which is twice the first world's grace,
    because news can lag the heartbeats. Patience with a silent machine is still shared by all worlds, as link generations are.
 
-## What adding a machine still needs
+## Adding a machine
 
-1. A list of machines in `WorldChanges`, and `Directory::add_machine`. A joiner replays the amendments, which hold the whole directory, and then the news.
-2. The new proof of the quorum of exactly half. Until then a view should not both add and remove.
-3. Sizes. `MachineSet` is decoded at the receiver's size, so a datagram must say which amendment it follows. `Detector`, `Overlay`, `Roster`, `News`, `Slots`, `Standing`, `Envelopes`, `Streams`,
-   `Machine::peers_` and `LocalRank::touched` are still vectors of the starting size. The data path's and the transport's are `Table`s, and only need `grow_to`. The links to each peer are fixed by the starting machines.
-4. The session key, which only the roll call hands out.
+That came later: see [joining](joining.md).
 
 ## What still grows
 

@@ -76,6 +76,15 @@ class Loop final : public Engine, Machine::Host {
   void rank_ended(Rank rank, int wait_status) override;
   bool rank_finalized(Rank rank) const override { return machine_.rank_finalized(rank); }
   void abort_job(const Verdict& verdict) override { machine_.abort_job(verdict); }
+  void admit(std::uint64_t token, const MachineEntry& entry) override {
+    machine_.admit(token, entry);
+  }
+  protocol::Welcome welcome(MachineId machine) override {
+    streams_.renew_lifelines();
+    return machine_.welcome(machine);
+  }
+  void disown(MachineId machine) override { machine_.crash_confirmed(machine); }
+  const Key& run_name() const override { return run_name_; }
   protocol::Snapshot snapshot() override { return machine_.snapshot(); }
   protocol::MachineHealth health(MachineId id) const override { return machine_.health(id); }
   void set_draining(MachineId id, bool draining) override { machine_.set_draining(id, draining); }
@@ -107,6 +116,16 @@ class Loop final : public Engine, Machine::Host {
   }
   void machine_changed(MachineId machine, MachineState state) override;
   void health_changed(MachineId machine, const protocol::MachineHealth& health) override;
+  void machine_added(MachineId machine, std::uint64_t token) override {
+    supervisor_.machine_added(machine, token);
+  }
+  void machine_joined(MachineId machine) override {
+    count_slots();
+    supervisor_.machine_joined(machine);
+  }
+  void admission_refused(std::uint64_t token, const std::string& why) override {
+    supervisor_.admission_refused(token, why);
+  }
   void rank_failed(const protocol::RankEnd& end) override { supervisor_.rank_failed(end); }
   void lock_event(const protocol::LockEvent& event) override { supervisor_.lock_event(event); }
   void checkpoint_event(const protocol::CheckpointEvent& event) override {
@@ -133,6 +152,7 @@ class Loop final : public Engine, Machine::Host {
   const Job job_;
   Directory directory_{job_};
   MachineId self_;
+  const Key run_name_;
   Supervisor& supervisor_;
   protocol::checkpoint::Disk* disk_;
   wire::Pacing pacing_;
@@ -162,6 +182,7 @@ class Loop final : public Engine, Machine::Host {
 Loop::Loop(Setup setup, Supervisor& supervisor)
     : job_(std::move(setup.job)),
       self_(setup.self),
+      run_name_(setup.session.run),
       supervisor_(supervisor),
       disk_(setup.disk),
       pacing_(pacing_for(directory_, setup.host_processes)),
@@ -180,6 +201,7 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
       crew_({machine_.data(), machine_.clock(), transport_, ports_, arena_.page(), bell_.get()},
             placements_) {
   poller_.watch(errand_bell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
+  if (setup.welcome) machine_.take_welcome(*setup.welcome);
   count_slots();
 }
 
@@ -189,6 +211,7 @@ Verdict Loop::run() {
                                 [this] { return std::min(turn_at_.load(), crew_.last_turn()); });
   streams_.tick();
   supervisor_.start(*this);
+  machine_.settle();  // a new machine acts on its welcome before it accepts any link
   Time next_tick = read_clock();
   while (!verdict_) {
     turn_at_ = machine_.clock().now().running;
@@ -210,6 +233,7 @@ void Loop::start_ranks_if_watched() {
   ranks_started_ = directory_.machines() == 1 || streams_.has_had_lifeline() ||
                    machine_.clock().now().running >= timing::kLongestLifelineWait;
   if (ranks_started_) supervisor_.start_ranks();
+  if (ranks_started_ && !directory_.has_joined(self_)) machine_.ask_to_join();
 }
 
 void Loop::world_started(WorldId world) {
@@ -249,7 +273,8 @@ void Loop::kill_rank(Rank rank) {
 void Loop::count_slots() {
   std::uint32_t slots = 0;
   for (MachineId id = 0; id < directory_.machines(); ++id) {
-    if (!is_final(machine_.state(id))) slots += directory_.machine(id).slots;
+    if (directory_.has_joined(id) && !is_final(machine_.state(id)))
+      slots += directory_.machine(id).slots;
   }
   arena_.page().slots = slots;
 }

@@ -28,6 +28,7 @@ struct Setup {
   // For each of this machine's planned slots, the processors that its rank is bound to, if any.
   std::vector<std::vector<int>> rank_processors;
   protocol::checkpoint::Disk* disk = nullptr;  // if the job has a checkpoint folder
+  std::optional<protocol::Welcome> welcome;    // if this machine joins the running job
 };
 
 // The running engine, as its supervisor sees it.
@@ -48,6 +49,13 @@ class Engine {
   virtual bool rank_finalized(Rank rank) const = 0;
 
   virtual void abort_job(const protocol::Verdict& verdict) = 0;
+  // For a host that wants to join: see protocol::Membership::admit(). Once it has been added, one
+  // of the other two must follow.
+  virtual void admit(std::uint64_t token, const MachineEntry& entry) = 0;
+  virtual protocol::Welcome welcome(MachineId machine) = 0;
+  virtual void disown(MachineId machine) = 0;
+  virtual const Key& run_name() const = 0;  // see Session
+
   virtual protocol::Snapshot snapshot() = 0;
   virtual protocol::MachineHealth health(MachineId machine) const = 0;
   virtual void set_draining(MachineId machine, bool draining) = 0;
@@ -80,6 +88,9 @@ class Supervisor {
   // News of the whole job, which every machine hears.
   virtual void machine_changed(MachineId machine, protocol::MachineState state) = 0;
   virtual void health_changed(MachineId /*machine*/, const protocol::MachineHealth& /*health*/) {}
+  virtual void machine_added(MachineId machine, std::uint64_t token) = 0;
+  virtual void machine_joined(MachineId machine) = 0;
+  virtual void admission_refused(std::uint64_t token, const std::string& why) = 0;
   virtual void rank_failed(const protocol::RankEnd& end) = 0;
   virtual void world_started(WorldId /*world*/) {}
   virtual void world_ended(WorldId /*world*/) {}

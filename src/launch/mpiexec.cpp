@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "launch/agent/agent.hpp"
+#include "launch/front/join_plan.hpp"
 #include "launch/front/launcher.hpp"
 #include "launch/link/remote_start.hpp"
 #include "launch/machine/singleton.hpp"
@@ -14,9 +15,10 @@ namespace tidelock::launch {
 namespace {
 
 int run(const Strings& arguments) {
-  if (arguments.size() == 2 && arguments[0] == kAgentOption) {
+  if ((arguments.size() == 2 || arguments.size() == 3) && arguments[0] == kAgentOption) {
     auto [plan, self] = read_invitation(arguments[1]);
-    Fd launcher = start_connecting(plan.remote.launcher);
+    Fd launcher = arguments.size() == 3 ? inherited_socket(arguments[2])
+                                        : start_connecting(plan.remote.launcher);
     return run_agent(std::move(plan), self, std::move(launcher));
   }
   if (arguments.size() == 3 && arguments[0] == mpi::port::kOwnEngineOption) {
@@ -24,7 +26,8 @@ int run(const Strings& arguments) {
   }
   CommandLine request = parse_command_line(arguments);
   if (request.action == CommandLine::Action::kRun)
-    return run_launcher(make_plan(std::move(request)));
+    return run_launcher(request.join.empty() ? make_plan(std::move(request))
+                                             : fetch_join_plan(request));
   const bool help = request.action == CommandLine::Action::kHelp;
   fmt::print("{}", help ? usage() : "mpiexec (Tidelock) " TIDELOCK_VERSION "\n");
   return 0;

@@ -5,6 +5,7 @@
 #include "base/format.hpp"
 #include "launch/system/command.hpp"
 #include "launch/tool/actions.hpp"
+#include "launch/tool/add.hpp"
 #include "launch/tool/checkpoints.hpp"
 #include "launch/tool/status.hpp"
 #include "launch/watch/words.hpp"
@@ -97,6 +98,11 @@ int run(int argc, char** argv) {
   drain->add_option("machine", drained, "A machine's name, or its number from 0")->required();
   drain->add_flag("--undo", undo, "Take that back");
   drain->callback([&] { fmt::print("{}\n", drain_machine(contact_job(choice), drained, undo)); });
+
+  std::string added;
+  CLI::App* add = add_job_command(app, choice, "add", "Start a machine that joins a running job");
+  add->add_option("machine", added, "HOST[:SLOTS] (default: a stand-in beside mpiexec)");
+  add->callback([&] { fmt::print("{}\n", add_machine(choice, added)); });
 
   Fault fault;
   CLI::App* inject =

@@ -169,6 +169,7 @@ void Machine::tick() {
   tick_pending_failures();
   tick_ranks();
   follow_last_writes();
+  follow_drain();
 }
 
 Snapshot Machine::snapshot() {

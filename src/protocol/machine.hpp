@@ -96,12 +96,11 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   void start_world(const WorldStart& start);
   void request_world(const WorldRequest& request);
   void abort_world(WorldId world, const Verdict& verdict);
-  // See Membership for these five.
+  // See Membership for these four.
   void admit(std::uint64_t token, const MachineEntry& entry);
   Welcome welcome(MachineId machine);
   void take_welcome(const Welcome& welcome);
   void ask_to_join();
-  void set_retiring(bool retiring);
   // A new connection carries the link.
   void connected(LinkId link);
   void crash_confirmed(MachineId peer);
@@ -191,6 +190,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   void forget_ranks();
 
   // new_machines.cpp
+  void follow_drain();
   void make_room_for_machines(std::size_t total) override;
   void machine_added(MachineId machine, std::uint64_t token) override;
   void machine_joined(MachineId machine) override;

@@ -18,10 +18,11 @@ void Machine::take_welcome(const Welcome& welcome) {
 
 void Machine::ask_to_join() { tell_membership(&Membership::ask_to_join); }
 
-void Machine::set_retiring(bool retiring) {
-  const bool is_idle = retiring && unannounced_.empty() &&
+void Machine::follow_drain() {
+  const bool is_idle = health(self_).draining && stores_.is_drained() && unannounced_.empty() &&
                        std::ranges::all_of(worlds_.at(kFirstWorld).ranks, &LocalRank::ended);
-  tell_membership(&Membership::set_retiring, is_idle);
+  const std::lock_guard lock(membership_mutex_);
+  membership_.set_retiring(is_idle);
 }
 
 void Machine::make_room_for_machines(std::size_t total) {

@@ -27,6 +27,7 @@ bool Arrivals::any_missing(Time since) const {
 bool Arrivals::were_strangers(MachineId a, MachineId b, Time since) const {
   const auto [older, newer] = std::minmax(a, b);
   if (newer < simulation_.plan.job.machines.size()) return false;
+  if (!simulation_.nodes.has(a) || !simulation_.nodes.has(b)) return true;
   const auto learned = learned_at_.find({older, newer});
   return std::max(simulation_.nodes[a].started_at, simulation_.nodes[b].started_at) >= since ||
          (a != b && (learned == learned_at_.end() || learned->second >= since));
@@ -121,10 +122,7 @@ void Arrivals::refused(const Node& node, std::uint64_t token, const std::string&
 void Arrivals::drain(MachineId id) {
   draining_.insert(id);
   Node& node = simulation_.nodes[id];
-  node.run([this, &node] {
-    node.machine().set_retiring(true);
-    simulation_.scheduler.after(timing::kTick, [this, &node] { drain(node.id); });
-  });
+  node.run([&node] { node.machine().set_draining(node.id, true); });
 }
 
 void Arrivals::retired(const Node& node, MachineId id) {

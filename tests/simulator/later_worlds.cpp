@@ -50,6 +50,7 @@ WorldStart LaterWorlds::draw_start(const Node& node, std::size_t index) {
     start.parent = WorldId{static_cast<std::uint32_t>(directory.worlds() - 1)};
   }
   for (MachineId machine = 0; machine < directory.machines(); ++machine) {
+    // A small world takes a draining machine all the same, as one that had not heard of it would.
     if (simulation_.arrivals.is_draining(machine) && script.ranks > 2) continue;
     for (std::uint32_t slot = 0; slot < directory.machine(machine).slots; ++slot) {
       if (node.membership().is_free({machine, SlotId{slot}})) {

@@ -149,11 +149,7 @@ void MembershipChecker::check_noticed(const Fault& fault) {
   for (MachineId observer = 0; observer < expelled_.size(); ++observer) {
     if (!is_member(observer) || simulation_.excuses.was_stopped(observer, fault.at - 2s)) continue;
     for (MachineId subject = 0; subject < expelled_.size(); ++subject) {
-      const auto is_new = [&](MachineId id) {
-        return id >= simulation_.plan.job.machines.size() &&
-               (!simulation_.nodes.has(id) || simulation_.nodes[id].started_at > fault.at - 1s);
-      };
-      if (is_new(observer) || is_new(subject)) continue;
+      if (simulation_.arrivals.were_strangers(observer, subject, fault.at - 1s)) continue;
       require(subject == observer || !fault.hides(subject, observer) ||
                   simulation_.nodes[observer].state_of(subject) != MachineState::kLive,
               "m{} has not noticed the silence of m{}", observer, subject);
@@ -223,6 +219,9 @@ void MembershipChecker::follow_pair(MachineId a, MachineId b) {
   });
   later(std::max<Time>(plan.job.expel_after - 10s, 0s) + agreement_bound(expelled_.size()),
         [=, this] {
+          // A new machine gives the trials their time again, and spares both meanwhile.
+          const Time newest = std::prev(simulation_.nodes.end())->started_at;
+          if (newest > 0s && simulation_.scheduler.now() - newest < 4s) return;
           require(expelled_.count() == 1 && (expelled_[a] || expelled_[b]),
                   "not exactly one of m{} and m{} was expelled", a, b);
           simulation_.statistics.count("stuck pairs resolved");

@@ -46,7 +46,7 @@ std::optional<RollCallMessage> answer_latecomer(const RollCallMessage& call, Mac
   const auto relative = session.relatives.find(call.from);
   if (relative == session.relatives.end() || relative->second != call.nonce) {
     answer.kind = Kind::kFailure;
-    set_text(answer.text, "the job is already running, and a machine cannot join or rejoin it");
+    set_text(answer.text, "the job is already running, and a machine can join it only with --join");
     return answer;
   }
   if (self != 0 && call.from == tree_parent(self)) return std::nullopt;

@@ -7,6 +7,7 @@
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
+#include "launch/agent/admission.hpp"
 #include "launch/agent/engine_process.hpp"
 #include "launch/agent/leftovers.hpp"
 #include "launch/agent/other_shares.hpp"
@@ -29,6 +30,7 @@ constexpr Time kTurn = 100ms;
 constexpr Time kShortLinger = 2s;
 // A slow reader is not a leftover's fault, but one that prints for ever must not hold the job.
 constexpr int kSlowReaderFactor = 10;
+constexpr Time kJoinWithin = 8s;  // from the start of a new machine's engine
 
 void take_on(const Inheritance& inheritance) {
   umask(inheritance.umask);
@@ -50,9 +52,7 @@ class Agent {
                  [this] { repeat_state(); },
                  [this](const std::string& why) { on_launcher_gone(why); }}),
         job_end_(plan_, poller_),
-        others_(plan_, poller_) {
-    job_end_.machine_gone(self);
-  }
+        others_(plan_, poller_) {}
 
   int run() {
     try {
@@ -80,18 +80,21 @@ class Agent {
     // dial to each machine, and each rank starts with both ends of two pipes.
     const std::size_t links = protocol::data::Links::most_per_peer(Directory(plan_.job()));
     const std::size_t ranks = plan_.hosts[self_].planned_slots();
-    require_descriptors((links + 1) * plan_.hosts.size() + 4 * ranks,
-                        formatted("{} with {} here", counted(plan_.hosts.size(), "machine"),
+    require_descriptors((links + 1) * plan_.first_hosts() + 4 * ranks,
+                        formatted("{} with {} here", counted(plan_.first_hosts(), "machine"),
                                   counted(ranks, "rank")));
-    if (!plan_.hosts[self_].local && !plan_.remote.by_srun) take_on(plan_.inheritance);
+    if (!plan_.inherits_surroundings(self_) && !plan_.remote.by_srun) take_on(plan_.inheritance);
     Address address = plan_.hosts[self_].address;
     if (!plan_.interface.empty() && !plan_.on_loopback()) {
       address.ip = interface_address(plan_.interface);
     }
     parts_.self = self_;
     parts_.ranks = specify_first_ranks(plan_, parts_.binding.emplace(plan_, self_), self_);
-    parts_.port = bind_engine_port({plan_.on_loopback() ? address.ip : Ip{}, address.port},
-                                   plan_.stand_ins ? 0 : kDefaultPort);
+    // The machine that a host was before may still hold its port.
+    const std::uint16_t usual_port = plan_.stand_ins ? 0 : kDefaultPort;
+    const std::uint16_t search_from = joining_ ? std::exchange(address.port, 0) : usual_port;
+    parts_.port =
+        bind_engine_port({plan_.on_loopback() ? address.ip : Ip{}, address.port}, search_from);
     address.port = local_address(parts_.port.listener.get()).port;
     const auto output = [this](Rank rank, int stream, std::string text) {
       printed_ = true;
@@ -105,8 +108,15 @@ class Agent {
     parts_.pipes = streams_->listen_for_later_ranks();
     dup2(open_null().get(), STDIN_FILENO);
     if (self_ == 0 && !plan_.checkpoint_dir.empty()) begin_folder_claim(plan_);
+    if (joining_) prepare_to_join(address);
     uplink_.reserve_spool(ranks);
     uplink_.send("ready", {{"can_spool", uplink_.can_spool()}, {"address", address}});
+  }
+
+  void prepare_to_join(const Address& address) {
+    plan_.hosts[self_].address = address;
+    for (const Program& program : plan_.programs) find_executable(plan_, self_, program, 0);
+    if (!plan_.checkpoint_dir.empty()) join_folder_claim(plan_);
   }
 
   void give_up(const std::string& reason, int status) {
@@ -115,6 +125,10 @@ class Agent {
   }
 
   void start() {
+    if (joining_) seek_admission(plan_, parts_, poller_);
+    self_ = parts_.self;
+    job_end_.machine_gone(self_);
+    job_time_ = from_seconds(plan_.age_s);
     engine_.emplace(plan_, std::move(parts_), poller_, clock_,
                     [this](const auto& type, const auto& message) { on_report(type, message); });
     registration_.emplace(plan_, true, !plan_.hosts[self_].local);
@@ -133,6 +147,7 @@ class Agent {
       tell_of_following();
       watch_stopped_engine();
       stand_in_for_launcher();
+      watch_joining();
     }
     Json outcome = engine_->outcome();
     if (outcome.contains("status")) await_leftovers(outcome);
@@ -203,7 +218,16 @@ class Agent {
     uplink_.publish("events", {{"records", Json::array({record})}});
   }
 
+  // Its connections then close, so the job need not wait to expel it.
+  void watch_joining() {
+    if (!joining_ || job_time_ - from_seconds(plan_.age_s) < kJoinWithin) return;
+    engine_->put_down(formatted(
+        "it got no vote within {} s; the job must reach its UDP port {}, and have a majority",
+        kJoinWithin / 1s, plan_.hosts[self_].address.port));
+  }
+
   void repeat_state() {
+    if (plan_.hosts[self_].is_added() && !joining_) uplink_.send("joined", {{"machine", self_}});
     if (!flaw_.is_null()) uplink_.send("flaw", flaw_);
     if (!outcome_.is_null()) return uplink_.send("done", {{"outcome", outcome_}});
     uplink_.send("stopped", {{"stopped", told_stopped_}});
@@ -280,7 +304,7 @@ class Agent {
   void on_order(const std::string& type, const Json& message) {
     heard_launcher_ = true;
     if (type == "start") {
-      for (MachineId id = 0; id < plan_.hosts.size(); ++id) {
+      for (MachineId id = 0; id < message.at("addresses").size(); ++id) {
         plan_.hosts[id].address = message.at("addresses").at(id);
       }
       told_to_start_ = true;
@@ -290,6 +314,10 @@ class Agent {
       pass_on_signal(message.at("signal"), message.at("serial"));
     } else if (!engine_) {
       called_off_ = called_off_ || type == "abort" || type == "finish" || type == "warn";
+    } else if (joining_ && (type == "abort" || type == "finish" || type == "warn")) {
+      engine_->put_down("it was ended before it had joined");
+    } else if (type == "added") {
+      engine_->answer_addition(message);
     } else if (type == "input") {
       streams_->give_input(message.at("piece"), message.at("text"));
     } else if (type == "abort") {
@@ -314,11 +342,22 @@ class Agent {
   void on_report(const std::string& type, const Json& message) {
     if (type == "events") uplink_.publish(type, message);
     if (type == "flaw") uplink_.send(type, flaw_ = message);
+    if (type == "machine_added") plan_.hosts.push_back(message.at("host"));
+    if (type == "joined" && std::exchange(joining_, false)) uplink_.send(type, message);
+    if (type == "add") pass_on_addition(message);
     if (type == "gone") job_end_.machine_gone(message.at("machine"));
     if (type == "follow" &&
         others_.follow(message.at("leader"), Time(message.at("greeted_at").get<Time::rep>()))) {
       engine_->suspend(true);
     }
+  }
+
+  void pass_on_addition(const Json& request) {
+    if (uplink_.attended()) return uplink_.send("add", request);
+    const Json result{{"error",
+                       "only the job's mpiexec can start a machine, and it is gone or does not "
+                       "answer; a host can still join with mpiexec --join"}};
+    engine_->answer_addition({{"token", request.at("token")}, {"result", result}});
   }
 
   void on_launcher_gone(const std::string& why) {
@@ -351,6 +390,7 @@ class Agent {
 
   Plan plan_;
   MachineId self_;
+  bool joining_ = plan_.hosts[self_].is_added();  // until it is a member of the running job
   engine::Poller poller_;
   RunningClock clock_{read_clock, kBeatInterval};
   Signals signals_;

@@ -171,6 +171,11 @@ void EngineProcess::tick() {
   }
 }
 
+void EngineProcess::put_down(const std::string& why) {
+  if (outcome_.is_null()) outcome_ = {{"lost", why}, {"started", false}};
+  signal_machine(SIGKILL);
+}
+
 void EngineProcess::abort_job(const Json& verdict) {
   if (!ordered_.is_null() || ended_) return;
   ordered_ = {{"status", verdict.at("status")}, {"reason", verdict.at("reason")}};

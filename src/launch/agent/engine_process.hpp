@@ -31,6 +31,9 @@ class EngineProcess {
   // ends with its ranks, or when their time is up.
   void evict();
   void signal_ranks(int signal);
+  void answer_addition(const Json& answer) { channel_->send("added", answer); }
+  // Kills the machine at once, and gives `why` as its outcome.
+  void put_down(const std::string& why);
   // The ranks run on, but can no longer succeed.
   void fail_ranks();
   // Stops or resumes the machine along with the rest of the job. It runs while its ranks save.

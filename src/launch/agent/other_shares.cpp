@@ -7,7 +7,7 @@ namespace tidelock::launch {
 
 void OtherShares::suspend() {
   resumed_at_ = Time::max();
-  if (plan_.self) followers_ = std::vector<std::optional<Survey>>(plan_.hosts.size());
+  if (plan_.self) followers_ = std::deque<std::optional<Survey>>(plan_.hosts.size());
   next_orders_ = {};
   tick();
 }
@@ -22,6 +22,7 @@ void OtherShares::resume() {
 void OtherShares::tick() {
   if (followers_.empty() || read_clock() < next_orders_) return;
   next_orders_ = read_clock() + kBeatInterval;
+  followers_.resize(plan_.hosts.size());
   for (const Callee& callee : callees_of(plan_.job_id(), plan_.hosts)) {
     std::optional<Survey>& follower = followers_[*callee.machine];
     if (callee.machine == plan_.self || (follower && !follower->complete())) continue;

@@ -2,6 +2,8 @@
 // hosts too. In any other job it does nothing.
 #pragma once
 
+#include <deque>
+
 #include "launch/link/survey.hpp"
 
 namespace tidelock::launch {
@@ -22,7 +24,7 @@ class OtherShares {
  private:
   const Plan& plan_;
   engine::Poller& poller_;
-  std::vector<std::optional<Survey>> followers_;  // by machine, while this share leads
+  std::deque<std::optional<Survey>> followers_;  // by machine, while this share leads
   Time next_orders_{};
   Time resumed_at_{};
   std::optional<Survey> leader_;

@@ -21,7 +21,7 @@ constexpr std::size_t kBytesPerRank = 256 << 10;
 
 // The launcher holds every agent's window while its reader is slow.
 std::size_t window_bytes(const Plan& plan) {
-  return std::clamp<std::size_t>((32 << 20) / plan.hosts.size(), 64 << 10, 4 << 20);
+  return std::clamp<std::size_t>((32 << 20) / plan.first_hosts(), 64 << 10, 4 << 20);
 }
 
 // How much may be on its way to the spool.
@@ -35,6 +35,7 @@ Uplink::Uplink(const Plan& plan, MachineId self, engine::Poller& poller, const R
                Fd socket, Handlers handlers)
     : plan_(plan),
       self_(self),
+      host_(plan.hosts[self]),
       poller_(poller),
       clock_(clock),
       handlers_(std::move(handlers)),
@@ -229,7 +230,7 @@ Transcript& Uplink::own_transcript() {
     const Fd unwritable(open("/dev/null", O_RDONLY | O_CLOEXEC));
     for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) dup2(unwritable.get(), stream);
   }
-  spool_.set_name(plan_.spool_name(plan_.hosts[self_].name));
+  spool_.set_name(plan_.spool_name(host_.name));
   Fd events_file;
   try {
     events_file = open_events_file(plan_.output.events_file, O_NONBLOCK);

@@ -70,7 +70,7 @@ class Uplink {
   void on_beat(const Json& beat);
   void on_break(const std::string& why, int error);
   std::uint64_t next_number();
-  bool is_local() const { return plan_.hosts[self_].local; }
+  bool is_local() const { return host_.local; }
   bool launcher_stopped() const { return spooling_ && is_local() && !gone_; }
   bool can_deliver();
   void deliver(const std::string& type, Json message);
@@ -79,7 +79,8 @@ class Uplink {
   Transcript& own_transcript();
 
   const Plan& plan_;
-  MachineId self_;
+  MachineId self_;  // as the launcher counts
+  const Host host_;
   engine::Poller& poller_;
   const RunningClock& clock_;
   Handlers handlers_;

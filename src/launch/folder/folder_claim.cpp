@@ -73,6 +73,19 @@ void abandon_folder_claim(const Plan& plan) {
   std::filesystem::remove(plan.checkpoint_dir + "/" + starting_file(token_of(plan)), ignored);
 }
 
+// The job may outlive all the machines that its owner's file has named so far.
+void join_folder_claim(const Plan& plan) {
+  if (std::error_code absent; std::filesystem::is_directory(plan.checkpoint_dir, absent)) {
+    engine::Folder folder(plan.checkpoint_dir);
+    for (const std::string& name : folder.list()) {
+      if (number_in(name) == 0 || !name.ends_with(token_of(plan))) continue;
+      write_all(folder.open_descriptor(name, O_WRONLY | O_APPEND).get(), describe_new_owner(plan));
+      return;
+    }
+  }
+  throw UserError(formatted("it does not share the checkpoint folder {}", plan.checkpoint_dir), 1);
+}
+
 FolderClaim::FolderClaim(const Plan& plan, MachineId self, const Say& say)
     : plan_(plan), self_(self), token_(token_of(plan)) {
   if (self != 0) {

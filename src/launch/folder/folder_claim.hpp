@@ -13,6 +13,8 @@ namespace tidelock::launch {
 void begin_folder_claim(const Plan& plan);
 // Undoes that, if the job has a folder and the engine was killed before it had taken it.
 void abandon_folder_claim(const Plan& plan);
+// For the agent of a host that joins the running job, and is the plan's last. Throws UserError.
+void join_folder_claim(const Plan& plan);
 
 class FolderClaim {
  public:

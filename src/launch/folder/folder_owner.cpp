@@ -43,10 +43,21 @@ std::string boot_id() {
   return id;
 }
 
+// A host may have died while it added its line.
+Owner parse_owner(Bytes text) {
+  Strings lines = split({reinterpret_cast<const char*>(text.data()), text.size()}, "\n");
+  Owner owner = Json::parse(lines.empty() ? "" : lines[0]);
+  for (const std::string& line : std::set(lines.begin() + 1, lines.end())) {
+    const Json added = Json::parse(line, nullptr, false);
+    if (added.is_object()) owner.addresses.push_back(added);
+  }
+  return owner;
+}
+
 // None if the file is gone. One that says nothing, as on a full disk, is that of a silent job.
 std::optional<Owner> read_owner(const Plan& plan, engine::Folder& folder, const std::string& name) {
   try {
-    return Json::parse(read_whole(folder, name)).get<Owner>();
+    return parse_owner(read_whole(folder, name));
   } catch (const FileError& error) {
     if (error.code() == ENOENT) return std::nullopt;
     throw;
@@ -148,6 +159,10 @@ std::string describe_owner(const Plan& plan) {
     if (!plan.on_loopback()) owner.addresses.push_back(host.address);
   }
   return to_text(owner) + "\n";
+}
+
+std::string describe_new_owner(const Plan& plan) {
+  return plan.on_loopback() ? "" : "\n" + to_text(plan.hosts.back().address);
 }
 
 Fd hold_owner_file(const engine::Folder& folder, const std::string& name) {

@@ -13,6 +13,8 @@ using Say = std::function<void(const std::string&)>;
 
 // What that file holds.
 std::string describe_owner(const Plan& plan);
+// The line that the plan's last host adds to it, as it joins.
+std::string describe_new_owner(const Plan& plan);
 // Shows that the job lives, for as long as the descriptor is open.
 Fd hold_owner_file(const engine::Folder& folder, const std::string& name);
 // Returns once the job of that file is dead, or has been silent for its --expel-after. Throws

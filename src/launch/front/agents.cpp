@@ -25,11 +25,28 @@ Agents::Agents(Plan& plan, engine::Poller& poller, const RunningClock& clock, Ha
     agent.machine = id;
     if (plan.hosts[id].local) fork_agent(agent);
   }
-  if (local_agents_.size() == entries_.size()) return;
-  listener_ = listen_on(plan.remote.launcher);
-  plan.remote.launcher = local_address(listener_.get());
-  poller.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_caller(); });
-  starter_.emplace(plan, poller, [this](MachineId machine, const std::string& reason) {
+  if (local_agents_.size() < entries_.size()) start_remote_agents();
+}
+
+Agents::Entry& Agents::add(const Host& host) {
+  const auto id = static_cast<MachineId>(plan_.hosts.size());
+  plan_.hosts.push_back(host);
+  Entry& agent = entries_[id] = {.machine = id, .joining = true};
+  if (host.local) {
+    auto [own_end, agent_end] = socket_pair();
+    local_agents_.insert(start_local_agent(plan_, id, agent_end));
+    attach(agent, std::move(own_end));
+  } else {
+    starter_ ? starter_->add(id) : start_remote_agents();
+  }
+  return agent;
+}
+
+void Agents::start_remote_agents() {
+  listener_ = listen_on(plan_.remote.launcher);
+  plan_.remote.launcher = local_address(listener_.get());
+  poller_.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_caller(); });
+  starter_.emplace(plan_, poller_, [this](MachineId machine, const std::string& reason) {
     handlers_.command_failed(entries_.at(machine), reason);
   });
 }
@@ -39,8 +56,12 @@ void Agents::fork_agent(Entry& agent) {
   local_agents_.insert(fork_group({ends.second.get()}, [&] {
     return run_agent(plan_, agent.machine, std::move(ends.second));
   }));
+  attach(agent, std::move(ends.first));
+}
+
+void Agents::attach(Entry& agent, Fd socket) {
   agent.channel = std::make_unique<Channel>(
-      poller_, std::move(ends.first),
+      poller_, std::move(socket),
       Channel::Handlers{[this, &agent](const auto& type, const auto& message) {
                           on_message(agent, type, message);
                         },

@@ -14,7 +14,7 @@ namespace tidelock::launch {
 class Agents {
  public:
   struct Entry {
-    MachineId machine = 0;
+    MachineId machine = 0;             // its place in the plan
     std::unique_ptr<Channel> channel;  // empty until it has called
     Time last_heard{};
     std::uint64_t received = 0;  // the number of its latest message of output or events
@@ -27,6 +27,7 @@ class Agents {
     bool loss_told = false;
     bool can_spool = true;  // it has reserved room for its last output
     bool ready = false;
+    bool joining = false;  // it was added to the running job, and is no member yet
     bool stopped = false;
     bool suspended = false;  // it has confirmed the latest Ctrl-Z
     bool ended = false;
@@ -43,6 +44,8 @@ class Agents {
   Agents(Plan& plan, engine::Poller& poller, const RunningClock& clock, Handlers handlers);
 
   std::map<MachineId, Entry>& entries() { return entries_; }
+  // Adds the host to the plan, and starts its agent. Throws UserError or std::system_error.
+  Entry& add(const Host& host);
   static void send(Entry& agent, std::string_view type, Json message = Json::object());
   void broadcast(std::string_view type, const Json& message = Json::object());
   bool silent(const Entry& agent) const;
@@ -69,6 +72,8 @@ class Agents {
 
   static void beat(Entry& agent);
   void fork_agent(Entry& agent);
+  void attach(Entry& agent, Fd socket);
+  void start_remote_agents();
   void accept_caller();
   void on_caller_message(Caller& caller, const std::string& type, const Json& message);
   void on_message(Entry& agent, const std::string& type, const Json& message);

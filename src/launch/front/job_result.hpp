@@ -12,6 +12,7 @@ class JobResult {
   // `machines` is how many of the job's machines this launcher started.
   explicit JobResult(std::size_t machines) : machines_(machines) {}
 
+  void expect_another() { ++machines_; }
   // A machine has ended, with its engine's outcome or with "lost".
   void add(const std::string& host, const Json& outcome);
   // One machine knows enough to fail the job, whatever the others conclude.

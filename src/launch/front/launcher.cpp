@@ -6,7 +6,7 @@
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
-#include "launch/front/agents.hpp"
+#include "launch/front/additions.hpp"
 #include "launch/front/job_result.hpp"
 #include "launch/front/stdin_feed.hpp"
 #include "launch/link/job_end_probe.hpp"
@@ -24,6 +24,12 @@ using Entry = Agents::Entry;
 constexpr Time kFarewell = 6s;
 // How long Ctrl-Z waits for a host whose connection was reset to call again.
 constexpr Time kTimeToSuspend = 3 * kBeatInterval;
+
+std::string why_it_did_not_join(const Json& outcome) {
+  if (!outcome.contains("lost"))
+    return outcome.at("status") == 0 ? "the job has ended" : outcome.value("reason", "");
+  return outcome.value("lost", "").empty() ? "its engine was killed" : outcome.value("lost", "");
+}
 
 class Launcher {
  public:
@@ -74,8 +80,9 @@ class Launcher {
 
   template <class Predicate>
   std::size_t count(Predicate predicate) {
-    return std::ranges::count_if(agents_.entries(),
-                                 [&](const auto& entry) { return predicate(entry.second); });
+    return std::ranges::count_if(agents_.entries(), [&](const auto& entry) {
+      return !entry.second.joining && predicate(entry.second);
+    });
   }
 
   void turn() {
@@ -88,10 +95,11 @@ class Launcher {
     agents_.tick(transcript_.console().error() == EPIPE ? 0 : written);
     transcript_.tick(read_clock());
     stdin_.tick();
+    additions_.tick();
     if (!started_ && clock_.running() > from_seconds(plan_.limits.start_timeout_s))
       give_up_starting();
     if (const double limit = plan_.limits.run_timeout_s;
-        limit > 0 && clock_.running() - followed_for_ > from_seconds(limit)) {
+        limit > 0 && clock_.running() - followed_for_ > from_seconds(limit - plan_.age_s)) {
       end_job(kTimeLimitStatus, time_limit_reason(limit));
     }
     if (warned_at_ && clock_.running() - *warned_at_ > kTimeToSave) end_warning();
@@ -146,7 +154,8 @@ class Launcher {
     }
     Strings unheard;
     for (const auto& [id, agent] : agents_.entries()) {
-      if (agent.ended || lost.contains(id) || plan_.hosts[id].local) continue;
+      if (agent.ended || agent.joining || lost.contains(id_of(agent)) || plan_.hosts[id].local)
+        continue;
       unheard.push_back(name(agent));
       if (agent.can_spool) continue;
       result_.note_flaw({{"status", 1},
@@ -193,7 +202,12 @@ class Launcher {
     } else if (type == "ready") {
       agent.can_spool = message.at("can_spool");
       on_ready(agent, message.at("address"));
+    } else if (type == "add") {
+      additions_.request(agent, message, result_.settled() || result_.foretold());
+    } else if (type == "joined") {
+      on_joined(agent, message.at("machine"));
     } else if (type == "failed") {
+      if (agent.joining) return additions_.fail(agent, message.at("reason"));
       const bool own = message.contains("machine") && !plan_.stand_ins;
       end_job(message.at("status"),
               (own ? "on " + name(agent) + ": " : "") + message.at("reason").get<std::string>());
@@ -216,7 +230,7 @@ class Launcher {
   void note_losses(const Json& records) {
     for (const Json& record : records) {
       if (record.at("event") == "machine_expelled" || record.at("event") == "machine_crashed") {
-        result_.outlived(record.at("host"));
+        result_.outlived(to_text(record.at("machine")));
       }
     }
   }
@@ -224,10 +238,10 @@ class Launcher {
   // Hosts that this launcher does not hear may have expelled the machine too.
   void warn(Entry& agent) {
     const auto unheard = [&](const Entry& one) {
-      return !one.ended && agents_.silent(one) && !result_.is_outlived(name(one));
+      return !one.ended && agents_.silent(one) && !result_.is_outlived(key_of(one));
     };
     Json order = *result_.foretold();
-    order["member"] = !plan_.self && !result_.is_outlived(name(agent)) && count(unheard) == 0;
+    order["member"] = !plan_.self && !result_.is_outlived(key_of(agent)) && count(unheard) == 0;
     Agents::send(agent, "warn", std::move(order));
   }
 
@@ -237,16 +251,16 @@ class Launcher {
     for (const auto& [signal, order] : signal_orders_) Agents::send(agent, "signal_ranks", order);
     if (result_.foretold()) warn(agent);
     if (result_.imposed()) Agents::send(agent, "abort", *result_.imposed());
-    if (result_.settled()) Agents::send(agent, "finish");
+    if (result_.settled() || (agent.joining && agent.ended)) Agents::send(agent, "finish");
   }
 
   void on_ready(Entry& agent, Address address) {
     plan_.hosts[agent.machine].address = address;
     agent.ready = true;
+    if (agent.joining) return Agents::send(agent, "start", {{"addresses", Json::array()}});
     if (result_.settled() || count([](const Entry& one) { return !one.ready; }) > 0) return;
     started_ = true;
-    registration_.emplace(plan_, std::ranges::all_of(plan_.hosts, &Host::local) || plan_.self,
-                          true);
+    write_note();
     if (!registration_->problem().empty()) {
       transcript_.console().say("tidelock jobs will not list this job: " +
                                 registration_->problem());
@@ -256,10 +270,27 @@ class Launcher {
     agents_.broadcast("start", {{"addresses", addresses}});
   }
 
+  void write_note() {
+    const bool runs_here = std::ranges::all_of(plan_.hosts, &Host::local) || plan_.self;
+    registration_ = std::make_unique<Registration>(plan_, runs_here, true);
+  }
+
+  void on_joined(Entry& agent, MachineId id) {
+    if (agent.ended) return;
+    if (agent.joining) result_.expect_another();
+    additions_.succeed(agent, id);
+    write_note();
+    repeat_orders(agent);
+  }
+
   void on_ended(Entry& agent, const Json& outcome) {
+    if (agent.joining) return additions_.fail(agent, why_it_did_not_join(outcome));
     if (std::exchange(agent.ended, true)) return;
-    result_.add(name(agent), outcome);
-    job_end_.machine_gone(agent.machine);
+    // One that has retired says nothing of how the rest will end.
+    const bool is_moot = outcome.value("retired", false) && !plan_.self;
+    if (is_moot && outcome.contains("flaw")) result_.note_flaw(outcome.at("flaw"));
+    result_.add(key_of(agent), is_moot ? Json{{"lost", ""}} : outcome);
+    job_end_.machine_gone(id_of(agent));
     if (outcome.contains("ordered")) end_job(outcome.at("ordered"));
     const std::string why = outcome.value("lost", "");
     if (why.empty() || result_.settled()) return;
@@ -278,7 +309,8 @@ class Launcher {
   }
 
   // An agent outlives its ssh, but not its srun.
-  void on_command_failed(const Entry& agent, const std::string& reason) {
+  void on_command_failed(Entry& agent, const std::string& reason) {
+    if (agent.joining) return additions_.fail(agent, reason);
     if (!started_) return end_job(1, formatted("cannot start {}: {}", name(agent), reason));
     if (!plan_.remote.by_srun || agent.ended || result_.settled()) return;
     transcript_.console().say(formatted("Slurm ended the step on {}: {}", name(agent), reason));
@@ -333,7 +365,7 @@ class Launcher {
     for (auto& [id, agent] : agents_.entries()) {
       agent.suspended = false;
       // The resumption would wake an expelled machine too, perhaps to save its old work.
-      if (agent.stopped && result_.is_outlived(name(agent))) Agents::send(agent, "finish");
+      if (agent.stopped && result_.is_outlived(key_of(agent))) Agents::send(agent, "finish");
     }
     if (started_) agents_.broadcast("suspend", {{"suspended", true}});
     stop_when_confirmed();
@@ -401,6 +433,12 @@ class Launcher {
   }
 
   const std::string& name(const Entry& agent) const { return plan_.hosts[agent.machine].name; }
+  MachineId id_of(const Entry& agent) const {
+    const Host& host = plan_.hosts[agent.machine];
+    return host.is_added() ? host.added_as : agent.machine;
+  }
+  // A host that joins again keeps its name.
+  std::string key_of(const Entry& agent) const { return std::to_string(id_of(agent)); }
 
   Plan plan_;
   Fd events_file_;
@@ -408,11 +446,12 @@ class Launcher {
   RunningClock clock_{read_clock, kBeatInterval};
   Signals signals_;
   Agents agents_;
+  Additions additions_{plan_, agents_, clock_};
   Transcript transcript_;
   JobResult result_;
   StdinFeed stdin_;
   JobEndProbe job_end_;
-  std::optional<Registration> registration_;
+  std::unique_ptr<Registration> registration_;
   std::map<int, Json> signal_orders_;  // the latest for each signal
   std::uint64_t signals_forwarded_ = 0;
   Time followed_for_{};

@@ -18,7 +18,7 @@ using Json = nlohmann::json;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlurmShare, node, component, gpus)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, login, address, local, slurm, slots, extra_slots,
-                                   failure_domain)
+                                   failure_domain, added_as)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, command, ranks, environment, directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputOptions, label, shows_prompts, stdout_pattern,
                                    stderr_pattern, events_file)
@@ -29,7 +29,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteStart, by_srun, shell, fanout, mpiexec,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, key, hosts, machine_of, programs, environment, inheritance,
                                    commands, scheduler_job, output, limits, remote, bind_to,
                                    units_per_rank, interface, stand_ins, reads_stdin, interactive,
-                                   checkpoint_dir)
+                                   checkpoint_dir, members, age_s)
 
 // MessagePack, whose strings may hold any bytes.
 std::string pack(const Json& value);

@@ -1,5 +1,6 @@
 #include "launch/link/remote_start.hpp"
 
+#include <fcntl.h>
 #include <sys/auxv.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
@@ -120,6 +121,12 @@ RemoteStarter::RemoteStarter(const Plan& plan, engine::Poller& poller, Failure o
   log_in();
 }
 
+void RemoteStarter::add(MachineId machine) {
+  invitation_ = invitation_to(plan_);
+  if (plan_.remote.by_srun) allow_sruns(1);
+  start(machine);
+}
+
 void RemoteStarter::has_called(MachineId machine) {
   logging_in_.erase(machine);
   log_in();
@@ -175,6 +182,19 @@ void RemoteStarter::signal_all(int signal) {
   for (const Command& command : commands_) {
     if (command.pid != 0) kill(-command.pid, signal);
   }
+}
+
+pid_t start_local_agent(const Plan& plan, MachineId machine, const Fd& socket) {
+  checked(fcntl(socket.get(), F_SETFD, 0), "fcntl");
+  return spawn({plan.remote.mpiexec, std::string(kAgentOption), std::to_string(machine),
+                std::to_string(socket.get())},
+               file_holding(invitation_to(plan)).get(), -1, -1);
+}
+
+Fd inherited_socket(const std::string& number) {
+  Fd socket(static_cast<int>(parse_integer(number, kAgentOption, 0, INT_MAX)));
+  checked(fcntl(socket.get(), F_SETFD, FD_CLOEXEC), "fcntl");
+  return socket;
 }
 
 std::pair<Plan, MachineId> read_invitation(const std::string& which) {

@@ -21,6 +21,8 @@ class RemoteStarter {
   // `on_exit` hears of each ssh or srun that fails.
   RemoteStarter(const Plan& plan, engine::Poller& poller, Failure on_exit);
 
+  // One that the plan has gained.
+  void add(MachineId machine);
   // Only so many logins are under way at once.
   void has_called(MachineId machine);
   void start_no_more() { waiting_.clear(); }
@@ -49,6 +51,11 @@ class RemoteStarter {
   std::set<MachineId> logging_in_;
   std::list<Command> commands_;
 };
+
+// Starts an agent on this host, for a launcher that has threads by now and so cannot just fork it.
+pid_t start_local_agent(const Plan& plan, MachineId machine, const Fd& socket);
+// That agent's side: `number` is the last word of its command.
+Fd inherited_socket(const std::string& number);
 
 // The agent's side. `which` follows kAgentOption. Throws UserError.
 std::pair<Plan, MachineId> read_invitation(const std::string& which);

@@ -11,7 +11,9 @@ namespace tidelock::launch {
 std::vector<Callee> callees_of(const std::string& job, const std::vector<Host>& hosts) {
   std::vector<Callee> callees;
   callees.reserve(hosts.size());
-  for (MachineId id = 0; id < hosts.size(); ++id) callees.push_back({hosts[id].address, job, id});
+  for (MachineId id = 0; id < hosts.size(); ++id) {
+    callees.push_back({hosts[id].address, job, hosts[id].is_added() ? hosts[id].added_as : id});
+  }
   return callees;
 }
 

@@ -58,7 +58,7 @@ AdminDesk::AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine,
       poller_(poller),
       ranks_(ranks),
       agent_(agent),
-      started_(read_clock()) {}
+      started_(read_clock() - from_seconds(plan.age_s)) {}
 
 void AdminDesk::admit(Fd connection) {
   if (visitors_.size() >= kMostVisitors) {
@@ -79,6 +79,7 @@ void AdminDesk::admit(Fd connection) {
           same_job ? "its address leads to " + plan_.hosts[self_].name : "another job has its port";
       return visitor.channel->send("misdirected", {{"why", why}, {"same_job", same_job}});
     }
+    if (type == "admit") return ask_to_admit(visitor, request.at("host"));
     request["greeted_at"] = visitor.arrived.count();
     visitor.channel->send(type, answer(type, request));
   };
@@ -106,6 +107,9 @@ Json AdminDesk::answer(const std::string& type, const Json& request) {
   if (type == "machine") return describe_machine();
   if (type == "fault") return fault(request);
   if (type == "drain") return drain(request);
+  if (type == "add") return add(request);
+  if (type == "plan")
+    return {{"plan", plan_}, {"self", self_}, {"seconds", to_seconds(read_clock() - started_)}};
   if (type == "follow") {
     orders_.push_back(request);  // from the launcher of another share
     return Json::object();
@@ -121,9 +125,11 @@ Json AdminDesk::describe_job() const {
   Json machines = Json::array();
   for (MachineId id = 0; id < plan_.hosts.size(); ++id) {
     const protocol::MachineHealth health = engine_.health(id);
+    const bool is_joining =
+        !engine_.directory().has_joined(id) && !is_final(snapshot.machines.at(id));
     machines.push_back({{"name", plan_.hosts[id].name},
                         {"address", plan_.hosts[id].address},
-                        {"state", name_of(snapshot.machines.at(id))},
+                        {"state", is_joining ? "joining" : name_of(snapshot.machines.at(id))},
                         {"health", name_of(health.summary())}});
     if (health.slowness) machines.back()["slow"] = describe_slowness(health.slowness);
   }

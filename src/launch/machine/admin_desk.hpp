@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "launch/link/channel.hpp"
 #include "launch/machine/rank_processes.hpp"
@@ -15,14 +16,23 @@ class AdminDesk {
 
   void admit(Fd connection);
   void tick(Time now);
+  // admissions.cpp has these, and the rest of what it takes to add a machine.
+  void machine_added(MachineId machine, std::uint64_t token);
+  void admission_refused(std::uint64_t token, const std::string& why);
+  void take_result(const Json& addition) {
+    additions_[addition.at("token")] = addition.at("result");
+  }
 
  private:
   struct Visitor {
     Time arrived{};
     std::optional<Channel> channel;
+    std::uint64_t admission = 0;  // the token of one that it awaits
   };
 
   Json answer(const std::string& type, const Json& request);
+  void ask_to_admit(Visitor& visitor, const Host& host);
+  Json add(const Json& request);
   Json describe_job() const;
   Json describe_machine() const;
   Json describe_rank(const RankProcesses::View& view) const;
@@ -39,7 +49,9 @@ class AdminDesk {
   Time started_;
   std::list<Visitor> visitors_;
   std::map<Rank, Time> resume_at_;
-  std::vector<Json> orders_;  // for the agent
+  std::set<std::uint64_t> admissions_;  // that this machine has asked for, and not seen granted
+  std::map<std::uint64_t, Json> additions_;  // the launcher's results, until the tool asks again
+  std::vector<Json> orders_;                 // for the agent
 };
 
 }  // namespace tidelock::launch

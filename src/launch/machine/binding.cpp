@@ -30,7 +30,9 @@ Binding::Binding(const Plan& plan, MachineId machine)
     shares_.push_back({full.place + shares_.size(), full.among});
   }
 
-  if (plan.bind_to == "none") return;
+  // The stand-ins that the job started with have shared out the cores.
+  const bool comes_late = automatic_ && plan.hosts[machine].is_added() && plan.on_loopback();
+  if (plan.bind_to == "none" || comes_late) return;
   units_ = processors_by(automatic_ ? "core" : plan.bind_to);
   for (const Processors& unit : units_) {
     for (const int processor : unit) threads_.push_back({processor});

@@ -53,7 +53,9 @@ std::vector<Rank> EventRecorder::ranks_on(MachineId machine) const {
 }
 
 Json EventRecorder::record(std::string_view event, MachineId subject) const {
-  return new_record(plan_, event, subject, self_);
+  Json entry = new_record(plan_, event, subject, self_);
+  if (event.starts_with("machine_")) entry["machine"] = subject;
+  return entry;
 }
 
 bool EventRecorder::is_first_live() const {
@@ -61,6 +63,10 @@ bool EventRecorder::is_first_live() const {
 }
 
 void EventRecorder::machine_changed(MachineId machine, MachineState state, Time now) {
+  if (!directory_->has_joined(machine)) {
+    states_[machine] = state;
+    return;
+  }
   Json change = record("machine_" + name_of(state), machine);
   change["ranks"] = ranks_on(machine);
   if (std::exchange(states_[machine], state) == MachineState::kLive) {
@@ -91,6 +97,17 @@ void EventRecorder::tell_if_first_live(Heard heard) {
   left_to_others_.push_back(std::move(heard));
   if (!is_first_live()) return;
   for (Heard& each : std::exchange(left_to_others_, {})) fresh_.push_back(std::move(each.record));
+}
+
+void EventRecorder::machine_added() {
+  states_.emplace_back();
+  suspected_at_.emplace_back();
+}
+
+void EventRecorder::joined() {
+  left_to_others_.clear();
+  fresh_.push_back(record("machine_joined", self_));
+  fresh_.back()["slots"] = plan_.hosts[self_].slots;
 }
 
 void EventRecorder::link_stuck(MachineId machine, const std::string& seen) {
@@ -173,19 +190,30 @@ Json EventRecorder::take() { return std::exchange(fresh_, Json::array()); }
 Json EventRecorder::outcome(const protocol::Verdict& verdict) const {
   Json lost_machines = Json::array();
   std::size_t voters = 0;
+  std::size_t live = 0;
   for (MachineId machine = 0; machine < states_.size(); ++machine) {
     const MachineState state = states_[machine];
+    if (state == MachineState::kRetired || !directory_->has_joined(machine)) continue;
+    if (state == MachineState::kLive) ++live;
     if (is_final(state) || (state != MachineState::kLive && !verdict.all_ended))
       lost_machines.push_back({machine, state, ranks_on(machine)});
     if (!is_final(state)) ++voters;
   }
-  const std::size_t live = std::ranges::count(states_, MachineState::kLive);
+  Strings added;
+  for (const Host& host : std::span(plan_.hosts).subspan(plan_.first_hosts()))
+    added.push_back(host.name);
   const bool expelled = is_final(states_[self_]);
-  return {{"status", verdict.status},       {"reason", verdict.reason},
-          {"expelled", expelled},           {"majority", !expelled && 2 * live > voters},
-          {"first_live", is_first_live()},  {"failed_ranks", failed_ranks_},
-          {"lost_machines", lost_machines}, {"overtook_abort", verdict.overtook_abort},
-          {"leftovers", verdict.leftovers}};
+  return {{"status", verdict.status},
+          {"reason", verdict.reason},
+          {"expelled", expelled},
+          {"majority", !expelled && 2 * live > voters},
+          {"first_live", is_first_live()},
+          {"failed_ranks", failed_ranks_},
+          {"lost_machines", lost_machines},
+          {"overtook_abort", verdict.overtook_abort},
+          {"leftovers", verdict.leftovers},
+          {"added", added},
+          {"retired", states_[self_] == MachineState::kRetired}};
 }
 
 }  // namespace tidelock::launch

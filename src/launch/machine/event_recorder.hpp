@@ -22,6 +22,9 @@ class EventRecorder {
   void start(const Directory& directory);
   void machine_changed(MachineId machine, protocol::MachineState state, Time now);
   void health_changed(MachineId machine, const protocol::MachineHealth& health, Time now);
+  void machine_added();
+  // This machine has. What it had heard until then, others have told.
+  void joined();
   void link_stuck(MachineId machine, const std::string& seen);
   void world_started(WorldId world);
   void world_ended(WorldId world);

@@ -86,7 +86,7 @@ Executable prepare(const Program& program, const Variables& variables) {
 
 std::shared_ptr<const Executable> find_executable(const Plan& plan, MachineId machine,
                                                   const Program& program, std::size_t number) {
-  Variables variables = variables_for(plan, program, plan.hosts[machine].local);
+  Variables variables = variables_for(plan, program, plan.inherits_surroundings(machine));
   variables[wire::kProgramVariable] = std::to_string(number);
   return std::make_shared<Executable>(prepare(program, variables));
 }

@@ -52,6 +52,9 @@ class SingletonSupervisor final : public engine::Supervisor {
   void dismiss_ranks() override {}
   void rank_attached(Rank /*rank*/, pid_t /*pid*/) override {}
   void machine_changed(MachineId /*machine*/, protocol::MachineState /*state*/) override {}
+  void machine_added(MachineId /*machine*/, std::uint64_t /*token*/) override {}
+  void machine_joined(MachineId /*machine*/) override {}
+  void admission_refused(std::uint64_t /*token*/, const std::string& /*why*/) override {}
   void link_stuck(MachineId /*machine*/, const std::string& /*seen*/) override {}
   void rank_failed(const protocol::RankEnd& /*end*/) override {}
   void lock_event(const protocol::LockEvent& /*event*/) override {}

@@ -43,7 +43,7 @@ Processors home_among(const std::vector<Processors>& slots) {
 
 class MachineSupervisor final : public engine::Supervisor {
  public:
-  MachineSupervisor(const Plan& plan, MachineParts& parts)
+  MachineSupervisor(Plan& plan, MachineParts& parts)
       : plan_(plan),
         self_(parts.self),
         lifeline_(parts.lifeline.get()),
@@ -118,6 +118,29 @@ class MachineSupervisor final : public engine::Supervisor {
     events_.health_changed(machine, health, read_clock());
   }
 
+  void machine_added(MachineId machine, std::uint64_t token) override {
+    const MachineEntry& entry = engine_->directory().machine(machine);
+    plan_.hosts.push_back({.name = entry.name,
+                           .address = entry.address,
+                           .slots = entry.slots,
+                           .failure_domain = entry.domain,
+                           .added_as = machine});
+    agent_.send("machine_added", {{"host", plan_.hosts.back()}});
+    events_.machine_added();
+    desk_->machine_added(machine, token);
+  }
+
+  void machine_joined(MachineId machine) override {
+    if (machine != self_) return;
+    agent_.send("joined", {{"machine", self_}});
+    events_.joined();
+    send_events();
+  }
+
+  void admission_refused(std::uint64_t token, const std::string& why) override {
+    desk_->admission_refused(token, why);
+  }
+
   void link_stuck(MachineId machine, const std::string& seen) override {
     events_.link_stuck(machine, seen);
   }
@@ -172,6 +195,7 @@ class MachineSupervisor final : public engine::Supervisor {
     if (type == "abort") engine_->abort_job({message.at("status"), message.at("reason")});
     if (type == "warn") ranks_.warn(message.at("signalled"));
     if (type == "warn" && disk_ != nullptr) disk_->hurried = true;
+    if (type == "added") desk_->take_result(message);
     if (type == "fail") ranks_.fail();
     if (type == "signal") ranks_.signal_all(message.at("signal"));
   }
@@ -182,7 +206,7 @@ class MachineSupervisor final : public engine::Supervisor {
     agent_.send("events", {{"records", std::move(records)}});
   }
 
-  const Plan& plan_;
+  Plan& plan_;
   MachineId self_;
   int lifeline_;
   engine::Poller poller_;  // for the channels, which outlive the engine
@@ -219,7 +243,7 @@ std::vector<int> MachineParts::descriptors() const {
   return all;
 }
 
-void run_machine(const Plan& plan, MachineParts parts) {
+void run_machine(Plan plan, MachineParts parts) {
   prctl(PR_SET_NAME, "tidelock-engine");
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   unblock_all_signals();
@@ -238,14 +262,17 @@ void run_machine(const Plan& plan, MachineParts parts) {
     engine::Setup setup{
         .job = job,
         .self = parts.self,
-        .session = engine::roll_call(parts.port.datagrams.get(), job, parts.self, plan.key,
-                                     from_seconds(plan.limits.start_timeout_s),
-                                     {plan.commands + plan.checkpoint_dir, plan.scheduler_job}),
+        .session = parts.welcome ? engine::Session{parts.run, plan.key}
+                                 : engine::roll_call(
+                                       parts.port.datagrams.get(), job, parts.self, plan.key,
+                                       from_seconds(plan.limits.start_timeout_s),
+                                       {plan.commands + plan.checkpoint_dir, plan.scheduler_job}),
         .listener = std::move(parts.port.listener),
         .datagrams = std::move(parts.port.datagrams),
         .host_processes = count_host_processes(plan, parts.self),
         .rank_processors = std::move(rank_processors),
-        .disk = supervisor.start_disk()};
+        .disk = supervisor.start_disk(),
+        .welcome = std::move(parts.welcome)};
     supervisor.finish(engine::run(std::move(setup), supervisor));
   } catch (const std::exception& error) {
     supervisor.tell_last("error", {{"reason", error.what()}});

@@ -3,6 +3,7 @@
 
 #include "launch/machine/rank_spec.hpp"
 #include "launch/system/network.hpp"
+#include "protocol/cluster/membership.hpp"
 
 namespace tidelock::launch {
 
@@ -14,11 +15,14 @@ struct MachineParts {
   Fd pipes;     // see send_pipe()
   std::optional<Binding> binding;
   std::vector<RankSpec> ranks;  // of the first world
+  // For a machine that joins the running job, in place of the roll call.
+  std::optional<protocol::Welcome> welcome;
+  Key run{};
 
   std::vector<int> descriptors() const;
 };
 
 // Returns when the job has ended here, and the agent has been told how.
-void run_machine(const Plan& plan, MachineParts parts);
+void run_machine(Plan plan, MachineParts parts);
 
 }  // namespace tidelock::launch

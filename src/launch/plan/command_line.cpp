@@ -98,6 +98,7 @@ CommandLine parse_command_line(const Strings& arguments) {
     }
     if (!words.empty() && words.front() == "--") words.pop_front();
     while (!words.empty() && words.front() != ":") program.command.push_back(take(words));
+    if (!request.join.empty()) return request;
     if (program.command.empty()) throw UserError("no program to run; see mpiexec --help");
     program.directory = request.directory;
     request.plan.programs.push_back(std::move(program));

@@ -15,6 +15,7 @@ struct CommandLine {
   std::size_t cores_per_rank = 0;  // from PE=N
   std::vector<HostEntry> hosts;
   std::string self;
+  std::string join;  // a member of the running job
   std::string key_file;
   std::string launcher;
   std::uint16_t port = 0;

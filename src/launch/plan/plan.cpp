@@ -19,6 +19,8 @@ std::string short_hash(const std::string& text, const Key& key, std::size_t byte
 
 }  // namespace
 
+MachineEntry Host::entry() const { return {name, address, slots, extra_slots, failure_domain}; }
+
 std::vector<Rank> Plan::ranks_on(MachineId machine) const {
   std::vector<Rank> ranks;
   for (Rank rank = 0; rank < machine_of.size(); ++rank) {
@@ -33,11 +35,18 @@ std::size_t Plan::program_of(Rank rank) const {
   return index;
 }
 
+std::size_t Plan::first_hosts() const {
+  return std::ranges::find_if(hosts, &Host::is_added) - hosts.begin();
+}
+
 bool Plan::on_loopback() const {
   return std::ranges::all_of(hosts, [](const Host& host) { return host.address.ip.is_loopback(); });
 }
 
+// A host that joins again does not share its cores with the machine that it was.
 bool Plan::share_host(MachineId one, MachineId other) const {
+  if (hosts[std::max(one, other)].is_added() && !hosts[one].address.ip.is_loopback())
+    return one == other;
   const Ip first = hosts[one].address.ip;
   const Ip second = hosts[other].address.ip;
   return first == second || (first.is_loopback() && second.is_loopback());
@@ -48,15 +57,15 @@ Job Plan::job() const {
           .expel_after = from_seconds(limits.expel_after_s),
           .hold_limit = from_seconds(limits.hold_limit_s)};
   for (const Host& host : hosts)
-    job.machines.push_back(
-        {host.name, host.address, host.slots, host.extra_slots, host.failure_domain});
+    (host.is_added() ? job.added : job.machines).push_back(host.entry());
   return job;
 }
 
 // Launchers that a scheduler started never meet, so each must work out the same name by itself.
 std::string Plan::job_id() const {
   std::string text = formatted("job id {}", commands);
-  for (const Host& host : hosts) text += formatted(" {}:{}", host.name, host.address.port);
+  for (const Host& host : std::span(hosts).first(first_hosts()))
+    text += formatted(" {}:{}", host.name, host.address.port);
   const std::string id = short_hash(text, key, 4);
   return scheduler_job.empty() ? id : id + short_hash(scheduler_job, key, 2);
 }

@@ -35,7 +35,12 @@ struct Host {
   std::uint32_t slots = 0;        // no fewer than its first ranks
   std::uint32_t extra_slots = 0;  // as in MachineEntry
   std::string failure_domain;
+  // Of a host that was added to the running job: its MachineId, or kMostMachines until it has one.
+  // A launcher lists only the additions that it has made, so the place in its plan may differ.
+  MachineId added_as = 0;
 
+  bool is_added() const { return added_as != 0; }
+  MachineEntry entry() const;
   std::uint32_t planned_slots() const { return slots - extra_slots; }
 };
 
@@ -97,16 +102,24 @@ struct Plan {
   bool stand_ins = false;
   bool reads_stdin = true;
   bool interactive = false;  // the launcher's input is a terminal
+  // For a host that joins the running job: whom to ask, and for how long the job has run.
+  std::vector<Address> members;
+  double age_s = 0;
 
   // Set if a scheduler starts every host, so that this launcher has only that one. Never sent.
   std::optional<MachineId> self;
 
   std::vector<Rank> ranks_on(MachineId machine) const;
   std::size_t program_of(Rank rank) const;
+  std::size_t first_hosts() const;  // with which the job started
   bool on_loopback() const;
   bool share_host(MachineId one, MachineId other) const;
   // Rank 0 reads the launcher's own descriptor where it can. A terminal would stop its machine.
   bool inherits_stdin() const { return reads_stdin && !interactive && hosts[machine_of[0]].local; }
+  // Its agent has the job's environment and limits from its parent.
+  bool inherits_surroundings(MachineId id) const {
+    return hosts[id].local && !(self && hosts[id].is_added());
+  }
   // These need every port.
   Job job() const;
   std::string job_id() const;

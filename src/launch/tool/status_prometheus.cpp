@@ -97,7 +97,11 @@ std::string status_for_prometheus(const Json& status) {
     longest_stall = std::max<double>(longest_stall, stall.at("seconds"));
   metrics.add("stall_seconds", "The longest present wait of one rank for another.", "",
               longest_stall);
-  for (const Json& machine : status.at("machines")) add_machine(metrics, machine);
+  std::map<std::string, const Json*> latest;  // a host that has joined again keeps its name
+  for (const Json& machine : status.at("machines")) latest[machine.at("name")] = &machine;
+  for (const Json& machine : status.at("machines")) {
+    if (latest[machine.at("name")] == &machine) add_machine(metrics, machine);
+  }
   for (const Json& lock : status.at("locks")) add_lock(metrics, lock);
   for (const Json& checkpoint : status.at("checkpoints")) add_checkpoint(metrics, checkpoint);
   return metrics.text();

@@ -52,6 +52,9 @@ std::string machine_line(const Group& group) {
       formatted("{} {}", many ? "machines" : "machine", list_names(group.hosts));
   const std::string ranks = list_ranks(group.ranks);
   const char* is = many ? "are" : "is";
+  if (group.event == "machine_joined") return formatted("{} joined the job", who);
+  if (group.event == "machine_retired")
+    return formatted("{} {} drained, and left the job", who, many ? "were" : "was");
   if (group.event == "machine_crashed") return formatted("{} crashed, with {}", who, ranks);
   if (group.event == "machine_unreachable") {
     return formatted("{}, with {}, {} unreachable from {} and may return", who, ranks, is,
@@ -170,7 +173,10 @@ Strings narrate_losses(const Plan& plan, const Json& outcome) {
     const auto& [machine, cause] = loss;
     Group& group = group_for(groups, "lost", cause);
     group.ranks.push_back(rank);
-    add_once(group.hosts, plan.hosts[machine].name);
+    const std::size_t first = plan.first_hosts();
+    add_once(group.hosts, machine < first
+                              ? plan.hosts[machine].name
+                              : outcome.at("added").at(machine - first).get<std::string>());
   }
   Strings lines;
   for (const Group& group : groups) {

@@ -29,8 +29,10 @@ void Transcript::add_record(const Json& record) {
   const std::string event = record.at("event");
   if (event.starts_with("machine_")) {
     // A machine that takes over the telling repeats what its predecessor may not have told.
-    std::string& latest = machine_events_[record.at("host")];
-    if (latest == event || latest == "machine_crashed" || latest == "machine_expelled") return;
+    std::string& latest = machine_events_[record.at("machine")];
+    if (latest == event || latest == "machine_crashed" || latest == "machine_expelled" ||
+        latest == "machine_retired")
+      return;
     latest = event;
   }
   if (events_) events_->append(to_text(record) + "\n");

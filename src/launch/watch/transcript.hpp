@@ -31,7 +31,7 @@ class Transcript {
   std::optional<EventLog> events_;
   std::vector<Json> untold_;
   Time tell_at_{};
-  std::map<std::string, std::string> machine_events_;  // the latest for each host
+  std::map<MachineId, std::string> machine_events_;  // the latest for each host
 };
 
 }  // namespace tidelock::launch

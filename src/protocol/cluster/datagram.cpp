@@ -23,7 +23,7 @@ void fields(auto& io, Is<WorldId> auto& s) { io(s); }
 void fields(auto& io, Is<MachineId> auto& s) { io(s); }
 void fields(auto& io, Is<SlotRun> auto& s) { io(s.machine, s.first, s.count); }
 void fields(auto& io, Is<Admission> auto& s) {
-  io(s.token, s.entry.name, s.entry.slots, s.entry.address.port);
+  io(s.token, s.entry.name, s.entry.domain, s.entry.slots, s.entry.address.port);
   for (auto& byte : s.entry.address.ip.bytes) io(byte);
 }
 void fields(auto& io, Is<WorldChanges> auto& s) {

@@ -367,7 +367,7 @@ void Membership::ask_to_join(Time now) {
   parts_->settle(now);
 }
 
-void Membership::set_retiring(bool retiring, Time /*now*/) { parts_->is_retiring = retiring; }
+void Membership::set_retiring(bool retiring) { parts_->is_retiring = retiring; }
 
 void Membership::request_world(const WorldRequest& request, Time now) {
   parts_->later.request(request, now);

@@ -210,7 +210,7 @@ class Membership {
   void catch_up(const Welcome& welcome, Time now);
   void ask_to_join(Time now);
   // Whether this machine is draining, and has no checkpoint and no rank of the first world.
-  void set_retiring(bool retiring, Time now);
+  void set_retiring(bool retiring);
 
  private:
   struct Parts;

@@ -49,7 +49,7 @@ SharedLink* Links::make(LinkId id) {
     links_.push_back(
         std::make_unique<SharedLink>(id, peer.link_generation, context_.lease_clock, peers_.size(),
                                      context_.transport.datagram_terms(id.link_index)));
-    slot(id) = links_.back().get();
+    slot(id) = open_.emplace_back(links_.back().get());
     if (peer.opened++ == 0) linked_.push_back(id.peer);
   }
   return find(id);
@@ -57,9 +57,7 @@ SharedLink* Links::make(LinkId id) {
 
 std::vector<SharedLink*> Links::all() {
   const std::lock_guard lock(mutex_);
-  std::vector<SharedLink*> all(links_.size());
-  std::ranges::transform(links_, all.begin(), [](const auto& shared) { return shared.get(); });
-  return all;
+  return open_;
 }
 
 std::vector<SharedLink*> Links::to(MachineId peer) {
@@ -83,12 +81,16 @@ bool Links::set_generation(MachineId peer, std::uint32_t link_generation, std::s
 }
 
 void Links::close(MachineId machine) {
+  const auto is_meant = [&](MachineId peer) { return peer == machine || machine == context_.self; };
   for (SharedLink* shared : all()) {
-    if (shared->id.peer != machine && machine != context_.self) continue;
+    if (!is_meant(shared->id.peer)) continue;
     const std::lock_guard input(shared->input_mutex);
     const std::lock_guard lock(shared->mutex);
     shared->link.reset();
   }
+  const std::lock_guard lock(mutex_);
+  std::erase_if(open_, [&](const SharedLink* shared) { return is_meant(shared->id.peer); });
+  std::erase_if(linked_, is_meant);
 }
 
 void Links::with_link(Turn& turn, LinkId id, const std::function<void(Link&)>& action) {

@@ -42,7 +42,7 @@ class Links {
     SharedLink* shared = find(id);
     return shared != nullptr ? shared : make(id);
   }
-  std::vector<SharedLink*> all();
+  std::vector<SharedLink*> all();  // that are not closed
   std::vector<SharedLink*> to(MachineId peer);
   std::vector<MachineId> linked_machines();
   // Later links begin with this link generation. Fails if more than `known` have been opened.
@@ -92,6 +92,7 @@ class Links {
   Mutex mutex_;
   Table<Peer> peers_;
   std::vector<std::unique_ptr<SharedLink>> links_;
+  std::vector<SharedLink*> open_;  // a turn may still point to the others
   std::vector<MachineId> linked_;
 };
 

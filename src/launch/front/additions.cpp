@@ -1,0 +1,73 @@
+#include "launch/front/additions.hpp"
+
+#include <random>
+
+#include "base/format.hpp"
+#include "launch/plan/new_host.hpp"
+
+namespace tidelock::launch {
+
+constexpr std::size_t kMembersToAsk = 8;
+
+void Additions::request(Agents::Entry& through, const Json& message, bool job_is_ending) {
+  const std::uint64_t token = message.at("token");
+  const auto [result, is_new] = results_.try_emplace(token);
+  try {
+    if (is_new && job_is_ending) throw UserError("the job is ending", 1);
+    if (is_new) start(token, message.at("host"));
+  } catch (const UserError& error) {
+    result->second = {{"error", error.what()}, {"status", error.status}};
+  } catch (const std::system_error& error) {
+    result->second = {{"error", error.what()}};
+  }
+  if (!result->second.is_null())
+    Agents::send(through, "added", {{"token", token}, {"result", result->second}});
+}
+
+void Additions::start(std::uint64_t token, const std::string& text) {
+  if (plan_.self) {
+    throw UserError(
+        formatted("this job has an mpiexec on each host, so run this on the new one: "
+                  "mpiexec --join {} --self HOST --key-file FILE",
+                  plan_.hosts[*plan_.self].name));
+  }
+  const Host host = locate_new_host(plan_, text);
+  std::vector<Address> members;
+  for (const auto& [id, agent] : agents_.entries()) {
+    if (!agent.joining && !agent.ended && !agent.stopped && !agents_.silent(agent))
+      members.push_back(plan_.hosts[id].address);
+  }
+  if (members.empty()) throw UserError("mpiexec hears no machine of the job", 1);
+  plan_.members.clear();
+  std::ranges::sample(members, std::back_inserter(plan_.members), kMembersToAsk,
+                      std::mt19937_64(token));
+  pending_[agents_.add(host).machine] = {
+      token, clock_.running() + from_seconds(plan_.limits.start_timeout_s)};
+}
+
+void Additions::succeed(Agents::Entry& agent, MachineId id) {
+  Host& host = plan_.hosts[agent.machine];
+  host.added_as = id;
+  agent.joining = false;
+  conclude(agent, {{"name", host.name}, {"machine", id}, {"slots", host.slots}});
+}
+
+void Additions::fail(Agents::Entry& agent, const std::string& reason) {
+  agent.ended = true;
+  Agents::send(agent, "finish");
+  conclude(agent,
+           {{"error", formatted("cannot add {}: {}", plan_.hosts[agent.machine].name, reason)}});
+}
+
+void Additions::conclude(const Agents::Entry& agent, Json result) {
+  if (const auto done = pending_.extract(agent.machine))
+    results_[done.mapped().token] = std::move(result);
+}
+
+void Additions::tick() {
+  if (pending_.empty() || clock_.running() < pending_.begin()->second.deadline) return;
+  fail(agents_.entries().at(pending_.begin()->first),
+       formatted("it did not come up within {} s (--start-timeout)", plan_.limits.start_timeout_s));
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,36 @@
+// The launcher's side of `tidelock add`. The tool repeats its request, through any machine, until
+// it has the result.
+#pragma once
+
+#include "launch/front/agents.hpp"
+
+namespace tidelock::launch {
+
+class Additions {
+ public:
+  Additions(Plan& plan, Agents& agents, const RunningClock& clock)
+      : plan_(plan), agents_(agents), clock_(clock) {}
+
+  void request(Agents::Entry& through, const Json& message, bool job_is_ending);
+  // These two are for an agent that is joining.
+  void succeed(Agents::Entry& agent, MachineId id);
+  void fail(Agents::Entry& agent, const std::string& reason);
+  void tick();
+
+ private:
+  struct Pending {
+    std::uint64_t token = 0;
+    Time deadline{};
+  };
+
+  void start(std::uint64_t token, const std::string& text);
+  void conclude(const Agents::Entry& agent, Json result);
+
+  Plan& plan_;
+  Agents& agents_;
+  const RunningClock& clock_;
+  std::map<MachineId, Pending> pending_;
+  std::map<std::uint64_t, Json> results_;  // by token; null until there is one
+};
+
+}  // namespace tidelock::launch

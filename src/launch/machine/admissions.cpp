@@ -1,0 +1,52 @@
+// The desk's part in adding a machine. It passes the tool's request on to the launcher, and has the
+// job admit a new host's agent.
+#include <sodium.h>
+
+#include "base/clock.hpp"
+#include "base/format.hpp"
+#include "launch/machine/admin_desk.hpp"
+
+namespace tidelock::launch {
+
+Json AdminDesk::add(const Json& request) {
+  if (const auto result = additions_.extract(request.at("token").get<std::uint64_t>()))
+    return result.mapped();
+  agent_.send("add", request);
+  return {{"pending", true}};
+}
+
+void AdminDesk::ask_to_admit(Visitor& visitor, const Host& host) {
+  randombytes_buf(&visitor.admission, sizeof visitor.admission);
+  if (host.slots > kMostSlots) {
+    return admission_refused(visitor.admission,
+                             formatted("a machine has at most {} slots", kMostSlots));
+  }
+  admissions_.insert(visitor.admission);
+  engine_.admit(visitor.admission, host.entry());
+}
+
+void AdminDesk::admission_refused(std::uint64_t token, const std::string& why) {
+  const auto visitor = std::ranges::find(visitors_, token, &Visitor::admission);
+  if (visitor == visitors_.end()) return;
+  visitor->admission = 0;
+  visitor->channel.value().send("admit", {{"error", why}});
+}
+
+void AdminDesk::machine_added(MachineId machine, std::uint64_t token) {
+  if (admissions_.erase(token) == 0) return;
+  const auto visitor = std::ranges::find(visitors_, token, &Visitor::admission);
+  if (visitor == visitors_.end() || !visitor->channel.value().is_open())
+    return engine_.disown(machine);
+  const protocol::Welcome welcome = engine_.welcome(machine);
+  Strings parts;
+  for (const auto& part : welcome.parts)
+    parts.emplace_back(reinterpret_cast<const char*>(part.data()), part.size());
+  const std::span added = std::span(plan_.hosts).subspan(plan_.first_hosts());
+  visitor->channel.value().send("admit", {{"added", std::vector(added.begin(), added.end())},
+                                          {"seconds", to_seconds(read_clock() - started_)},
+                                          {"run", engine_.run_name()},
+                                          {"from", welcome.from},
+                                          {"parts", parts}});
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,80 @@
+#include "launch/plan/new_host.hpp"
+
+#include <algorithm>
+
+#include "base/format.hpp"
+#include "launch/plan/slurm.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+void locate_in_allocation(const HostEntry& entry, Host& host) {
+  slurm::NodeFinder nodes(slurm::allocated_hosts());
+  const HostEntry* node = nodes.find(entry);
+  if (node == nullptr) {
+    throw UserError(formatted("{} is not in the job's Slurm allocation, whose nodes are {}",
+                              entry.name, nodes.names()));
+  }
+  host.slurm = node->slurm;
+  host.slots = node->slots;
+  host.failure_domain = node->failure_domain;
+  host.address.ip =
+      resolve(node->name != entry.name || node->address.empty() ? entry.name : node->address);
+}
+
+void locate(const Plan& plan, const HostEntry& entry, Host& host) {
+  if (plan.remote.by_srun && !plan.hosts[0].slurm.node.empty()) {
+    locate_in_allocation(entry, host);
+  } else {
+    // With --launcher, even this host is reached by a login.
+    const auto is_own_login = [](const Host& its) {
+      return !its.local && is_own_address(its.address.ip);
+    };
+    host.address.ip = resolve(entry.name);
+    host.local = is_own_address(host.address.ip) && std::ranges::none_of(plan.hosts, is_own_login);
+  }
+  if (plan.on_loopback() && !is_own_address(host.address.ip)) {
+    throw UserError("the job was started on one host, and so listens on its loopback only");
+  }
+  if (plan.on_loopback() != host.address.ip.is_loopback())
+    host.address.ip = plan.remote.launcher.ip;
+}
+
+}  // namespace
+
+Host new_host_called(const Plan& plan, const std::string& name) {
+  Host host{.name = name, .login = name, .address = {.port = plan.hosts[0].address.port}};
+  host.slots =
+      std::ranges::max(std::span(plan.hosts).first(plan.first_hosts()), {}, &Host::slots).slots;
+  for (const Host& earlier : plan.hosts) {
+    if (earlier.name == name && earlier.added_as != kMostMachines) host = earlier;
+  }
+  host.extra_slots = 0;
+  host.added_as = kMostMachines;
+  if (plan.stand_ins) host.address.port = 0;
+  return host;
+}
+
+Host locate_new_host(const Plan& plan, const std::string& text) {
+  if (text.empty()) {
+    Host host = new_host_called(plan, formatted("{}-m{}", host_name(), plan.hosts.size()));
+    host.address.ip = plan.remote.launcher.ip;
+    host.local = true;
+    return host;
+  }
+  const std::vector<HostEntry> entries = parse_hostfile(text, "tidelock add");
+  if (entries.size() != 1) throw UserError("tidelock add takes one host");
+  const HostEntry& entry = entries[0];
+  Host host = new_host_called(
+      plan, entry.port == 0 ? entry.name : formatted("{}:{}", entry.name, entry.port));
+  if (host.address.ip == Ip{}) locate(plan, entry, host);
+  if (!entry.user.empty() || host.login == host.name)
+    host.login = entry.user.empty() ? entry.name : entry.user + "@" + entry.name;
+  if (!entry.failure_domain.empty()) host.failure_domain = entry.failure_domain;
+  if (entry.port != 0) host.address.port = entry.port;
+  if (entry.slots > 1 || text.ends_with(":1") || text.find("slots=") != std::string::npos)
+    host.slots = entry.slots;
+  return host;
+}
+
+}  // namespace tidelock::launch
