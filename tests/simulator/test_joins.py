@@ -29,7 +29,7 @@ def test_a_machine_that_missed_the_joins_does_not_go_on_as_the_last_survivor(mpi
 
 
 def test_a_job_outlives_its_machines_many_times_over(mpi):
-    output = simulate(mpi, "storm", "--machines", 12, "--trials", 48)
+    output = simulate(mpi, "storm", "--machines", 12, "--trials", 50)
     assert figure(output, "machines that retired") == 16
-    assert figure(output, "worlds started") + figure(output, "worlds started amid faults") == 48
+    assert figure(output, "worlds started") + figure(output, "worlds started amid faults") == 50
     assert figure(output, "machine joined after, s", "most") < 1
