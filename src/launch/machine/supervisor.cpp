@@ -120,12 +120,13 @@ class MachineSupervisor final : public engine::Supervisor {
 
   void machine_added(MachineId machine, std::uint64_t token) override {
     const MachineEntry& entry = engine_->directory().machine(machine);
-    plan_.hosts.push_back({.name = entry.name,
-                           .address = entry.address,
-                           .slots = entry.slots,
-                           .failure_domain = entry.domain,
-                           .added_as = machine});
-    agent_.send("machine_added", {{"host", plan_.hosts.back()}});
+    Host& host = plan_.hosts.emplace_back();
+    host.name = entry.name;
+    host.address = entry.address;
+    host.slots = entry.slots;
+    host.failure_domain = entry.domain;
+    host.added_as = machine;
+    agent_.send("machine_added", {{"host", host}});
     events_.machine_added();
     desk_->machine_added(machine, token);
   }
