@@ -55,8 +55,8 @@ def test_a_death_just_before_the_last_output_is_made_good(mpi, shell, tmp_path):
     assert "rank 0" in result.stderr and "highest water" in result.stdout, result
 
 
-@pytest.mark.parametrize("before", ["MPIX_Comm_shrink", "MPI_Comm_split", "MPI_Win_create"])
-def test_a_death_during_the_start_is_made_good(mpi, shell, tmp_path, before):
+@pytest.mark.parametrize("before", ["MPI_Win_create", "MPIX_Win_restore", "MPIX_Comm_agree"])
+def test_a_death_at_the_start_or_the_end_is_made_good(mpi, shell, tmp_path, before):
     build, launch, output = SESSIONS[3]
     if not list((mpi.build / "lib").glob("*fortran*")):
         pytest.skip("needs the Fortran bindings")

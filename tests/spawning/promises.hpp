@@ -74,6 +74,20 @@ inline void exercise_file(MPI_Comm comm) {
   CHECK_MPI(MPI_File_close(&file));
 }
 
+// It restores what any earlier members have saved.
+inline void exercise_checkpoint(MPI_Comm comm) {
+  const std::string name = "of " + std::to_string(size_of(comm));
+  const Window window(4096, "allocate", comm);
+  MPI_Count step = 0;
+  const bool exists = std::ifstream(name).good();
+  CHECK_CLASS(MPIX_Win_restore(window.win, name.c_str(), &step),
+              exists ? MPI_SUCCESS : MPIX_ERR_NO_CHECKPOINT);
+  CHECK_EQ(window.peek(0), step * (rank_in(comm) + 1));
+  *reinterpret_cast<Cell*>(window.base) += rank_in(comm) + 1;
+  CHECK_MPI(MPIX_Win_checkpoint(window.win, name.c_str(), step + 1));
+  std::ofstream{name};
+}
+
 inline void exercise(MPI_Comm comm) {
   for (const int count : {1, 3000, 200'000}) exercise_messages(comm, count);
   for (const char* flavour : {"allocate", "malloc", "alloc_mem", "dynamic"}) {
@@ -84,6 +98,7 @@ inline void exercise(MPI_Comm comm) {
   exercise_window(neighbours, "shared");
   CHECK_MPI(MPI_Comm_free(&neighbours));
   exercise_file(comm);
+  exercise_checkpoint(comm);
 }
 
 // The holder dies with one write acknowledged and another not.
