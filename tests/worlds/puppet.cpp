@@ -112,8 +112,9 @@ std::string obey(const std::string& line) {
     MPI_Comm group = MPI_COMM_NULL;
     code = MPI_Comm_split(comm, me % number, me, &group);
     adopt(group);
-  } else if (verb == "work") {
+  } else if (verb == "work" || verb == "save") {
     MPI_Win window = work(number);
+    if (verb == "save") CHECK_MPI(MPIX_Win_checkpoint(window, "state", number));
     code = MPI_Win_free(&window);
   } else if (verb == "send") {
     code = MPI_Send(parcel.data(), parcel.size(), MPI_INT, number, 1, MPI_COMM_WORLD);

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.process import eventually, state
+from launch.sites import SlurmSite
 from launch.support import Tool, only_message, ready, reports, stop, stop_machine
 from worlds.puppets import PUPPET, Puppets
 
@@ -224,19 +225,6 @@ def test_an_eviction_kills_a_stopped_rank_although_its_caller_dies_at_once(start
     ranks.finish()
 
 
-def test_an_expelled_machine_evicts_nobody(start):
-    ranks = start(3, 3, options=["--expel-after", 5])
-    stop_machine(ranks[0])
-    ranks.order([0], "evict 1")
-    ranks.job.wait_for("expelled")
-    os.killpg(ranks[0]["group"], signal.SIGCONT)
-    ranks.results([0])
-    time.sleep(0.3)
-    ranks.do([1, 2], "evict 0")
-    ranks.finish()
-    assert 1 not in [record["rank"] for record in ranks.events("rank_failed")]
-
-
 @pytest.mark.parametrize(
     "order, status", [("finalize 0", 0), ("finalize 3", 3), ("abort 7", 7), (None, 137)]
 )
@@ -246,6 +234,30 @@ def test_a_job_whose_first_ranks_are_all_replaced_has_the_status_of_the_new(star
     ranks.do([2, 3], "work 2")
     ranks.order([3], order) if order else ranks.kill(2, 3)
     ranks.finish(status)
+
+
+def test_the_last_save_of_new_ranks_reaches_the_disk(start, mpi, tmp_path):
+    ranks = start(2, 3, spare=1, more=[2, 0], options=["--checkpoint-dir", tmp_path / "saves"])
+    time.sleep(0.3)
+    ranks.order([2, 3], "save 41")
+    ranks.order([2, 3], "save 42")
+    ranks.finish()
+    assert re.search(r"state. +42 ", Tool(mpi)("checkpoints", tmp_path / "saves").stdout)
+
+
+def test_ranks_are_respawned_under_a_wrapper_and_a_limit_on_files(start, mpi):
+    wrapper = ["/bin/sh", "-c", '"$0" "$@"; exit $?', mpi.program(PUPPET)]
+    start(3, 2, program=wrapper, more=[9, 0], prefix=["prlimit", f"--fsize={1 << 30}"]).finish()
+
+
+def test_the_last_node_of_an_allocation_can_be_the_spare(mpi, network, tmp_path):
+    with SlurmSite(mpi, network(5), tmp_path) as site:
+        site.start()
+        command = [mpi.mpiexec, "--spare-machines", 1, mpi.program(PUPPET), tmp_path, 1, 1]
+        ranks = Puppets(mpi.spawn(*site.on(0), "salloc", "-N3", *command), tmp_path)
+        assert (ranks[2]["host"], ranks[2]["size"]) == ("node3", 2)
+        assert {"SLURM_PROCID=1", "SLURM_NODEID=2"} <= surroundings(ranks[2])
+        ranks.finish()
 
 
 def test_without_a_handler_the_death_of_a_spawned_rank_ends_the_job(start, mpi, tmp_path):

@@ -102,7 +102,10 @@ class MachineSupervisor final : public engine::Supervisor {
     events_.rank_not_started(rank, why);
   }
   void kill_rank(Rank rank) override { ranks_.kill_rank(rank); }
-  void world_started(WorldId world) override { events_.world_started(world); }
+  void world_started(WorldId world) override {
+    events_.world_started(world);
+    send_events();  // before its ranks can do anything
+  }
   void world_ended(WorldId world) override { events_.world_ended(world); }
   void job_failed(const protocol::Verdict& flaw) override {
     agent_.send("flaw", {{"status", flaw.status}, {"reason", flaw.reason}});
