@@ -13,6 +13,7 @@
 #include "engine/liveness_thread.hpp"
 #include "engine/local/arena.hpp"
 #include "engine/local/copy_memory.hpp"
+#include "engine/local/core_meter.hpp"
 #include "engine/local/dynamic_memory.hpp"
 #include "engine/local/exec_watch.hpp"
 #include "engine/local/oom_scores.hpp"
@@ -126,6 +127,7 @@ class Loop final : public Engine, Machine::Host {
   void admission_refused(std::uint64_t token, const std::string& why) override {
     supervisor_.admission_refused(token, why);
   }
+  protocol::health::CoreReading read_cores() override;
   void rank_failed(const protocol::RankEnd& end) override { supervisor_.rank_failed(end); }
   void lock_event(const protocol::LockEvent& event) override { supervisor_.lock_event(event); }
   void checkpoint_event(const protocol::CheckpointEvent& event) override {
@@ -167,6 +169,7 @@ class Loop final : public Engine, Machine::Host {
   std::atomic<Time> turn_at_{};
   OomScores oom_scores_;
   ExecWatch exec_watch_;
+  CoreMeter core_meter_;
   Time trim_at_ = read_clock() + timing::kTrimHeapEvery;
   std::optional<Verdict> verdict_;
   bool ranks_started_ = false;
@@ -216,7 +219,10 @@ Verdict Loop::run() {
   while (!verdict_) {
     turn_at_ = machine_.clock().now().running;
     if (!ranks_started_) start_ranks_if_watched();
-    if (poller_.wait(std::max<Time>(next_tick - read_clock(), 0s))) poller_.dispatch();
+    const Time asleep_at = read_clock();
+    const bool is_called = poller_.wait(std::max<Time>(next_tick - asleep_at, 0s));
+    core_meter_.overslept(read_clock() - std::max(next_tick, asleep_at));
+    if (is_called) poller_.dispatch();
     if (const Time now = read_clock(); now >= next_tick) {
       next_tick = now + timing::kTick;
       tick();
@@ -353,6 +359,15 @@ void Loop::machine_changed(MachineId machine, MachineState state) {
   supervisor_.machine_changed(machine, state);
   if (state != MachineState::kUnreachable) return;
   if (const auto seen = streams_.describe_stall(machine)) supervisor_.link_stuck(machine, *seen);
+}
+
+protocol::health::CoreReading Loop::read_cores() {
+  std::vector<pid_t> ranks;
+  for (const Ports::Slot& slot : ports_.slots()) {
+    const RankPort* port = slot.port;
+    if (port != nullptr && port->pid != 0 && !port->is_closed()) ranks.push_back(port->pid);
+  }
+  return core_meter_.read(ranks);
 }
 
 void Loop::health_changed(MachineId machine, const protocol::MachineHealth& health) {

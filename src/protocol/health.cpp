@@ -1,10 +1,31 @@
-// What a machine does when it or another becomes slow, draining or good again.
+// How a machine watches its own health, and what it does when any machine's changes.
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
 
 void Machine::set_draining(MachineId machine, bool draining) {
   tell_membership(&Membership::announce_draining, machine, draining);
+}
+
+void Machine::tick_health() {
+  if (is_final(state(self_)) || !monitor_.tick()) return;
+  health::Monitor::Surroundings around{
+      .neighbours = ask_membership(std::mem_fn(&Membership::lifelines)),
+      .cores = host_.read_cores()};
+  std::ranges::copy_if(around.neighbours, std::back_inserter(around.trusted), [&](MachineId id) {
+    return state(id) == MachineState::kLive && !health(id).slowness;
+  });
+  std::size_t members = 0;
+  for (MachineId id = 0; id < directory_.machines(); ++id) members += is_parted(state(id)) ? 0 : 1;
+  around.knows_all = members <= around.neighbours.size() + 1;
+  for (const MachineId id : data_.links().linked_machines()) {
+    data_.links().each_link(turn_, id, [&](const Link& link) {
+      around.bytes_sent += link.out.acknowledged_bytes();
+      around.bytes_received += link.in.taken_bytes();
+      around.is_crowded |= link.announces_crowd();
+    });
+  }
+  tell_membership(&Membership::announce_slowness, monitor_.end_period(around));
 }
 
 void Machine::health_changed(MachineId machine, const MachineHealth& health) {

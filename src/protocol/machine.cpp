@@ -1,5 +1,7 @@
 #include "protocol/machine.hpp"
 
+#include "protocol/cluster/datagram.hpp"
+
 namespace tidelock::protocol {
 
 Machine::Machine(Directory& directory, MachineId self, std::size_t links_per_peer, Host& host,
@@ -58,10 +60,16 @@ bool Machine::is_patient() {
 
 void Machine::beat() { tell_membership(&Membership::tick); }
 
-// A datagram begins with the lease clock, because its news too may follow from an abandoned call.
+// A datagram carries the lease clock, because its news too may follow from an abandoned call.
 void Machine::send_datagram(MachineId to, Bytes payload) {
-  std::vector<std::byte> stamped(sizeof(std::int64_t) + payload.size());
-  std::ranges::copy(payload, wire::put(stamped.data(), lease_clock_.read(clock_.now()).count()));
+  const bool has_room =
+      payload.size() + sizeof(health::Preface) <= cluster::kLargestPayload ||
+      payload.size() > cluster::kLargestPayload;  // then it has two packets anyway
+  const std::optional<health::Preface> preface = has_room ? monitor_.preface(to) : std::nullopt;
+  std::vector<std::byte> stamped((preface ? sizeof *preface : 0) + sizeof(std::int64_t) +
+                                 payload.size());
+  std::byte* next = preface ? wire::put(stamped.data(), *preface) : stamped.data();
+  std::ranges::copy(payload, wire::put(next, lease_clock_.read(clock_.now()).count()));
   host_.send_datagram(to, stamped);
 }
 
@@ -74,9 +82,10 @@ void Machine::excuse_silence(Time so_far) {
   }
 }
 
-void Machine::datagram(MachineId from, Bytes payload) {
+void Machine::datagram(MachineId from, Bytes payload, std::optional<Time> arrived) {
   if (from == self_) return;
   if (payload.empty()) return tell_membership(&Membership::excused, from);
+  payload = monitor_.receive(from, payload, arrived ? *arrived : host_.read_clock());
   Bytes whole = payload;
   const auto stamp = wire::take<std::int64_t>(payload);
   if (!stamp) return;
@@ -166,6 +175,7 @@ void Machine::tick() {
   data_.tick(turn_);
   stores_.tick();
   tick_peers();
+  tick_health();
   tick_pending_failures();
   tick_ranks();
   follow_last_writes();

@@ -11,6 +11,7 @@
 #include "base/id_set.hpp"
 #include "protocol/cluster/membership.hpp"
 #include "protocol/data/checkpoint_stores.hpp"
+#include "protocol/health/monitor.hpp"
 #include "protocol/standing.hpp"
 #include "protocol/timing.hpp"
 
@@ -36,6 +37,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
     // In a final state, the peer's links are closed. If the machine is this one, every link is.
     virtual void machine_changed(MachineId machine, MachineState state) = 0;
     virtual void health_changed(MachineId /*machine*/, const MachineHealth& /*health*/) {}
+    virtual health::CoreReading read_cores() { return {}; }  // since the last call
     virtual void rank_failed(const RankEnd& end) = 0;
     virtual void lock_event(const LockEvent& event) = 0;
     virtual void checkpoint_event(const CheckpointEvent& /*event*/) {}
@@ -70,7 +72,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   const EngineClock& clock() const { return clock_; }
   void post(std::function<void()> errand);
   bool from_rank(Turn& turn, const wire::Record& record) override;
-  void datagram(MachineId from, Bytes payload);
+  // `arrived` is when it reached the host, if it may have waited there.
+  void datagram(MachineId from, Bytes payload, std::optional<Time> arrived = {});
   // In place of beat(), while the engine waits for a disk. It asks not to be expelled yet.
   void excuse_silence(Time so_far);
   void beat();  // every tick
@@ -224,6 +227,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
 
   // health.cpp
   void health_changed(MachineId machine, const MachineHealth& health) override;
+  void tick_health();
 
   // failures.cpp
   void end_passed_on(const wire::End& end) override;
@@ -271,6 +275,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   Host& host_;
   EngineClock clock_;
   LeaseClock lease_clock_;
+  health::Monitor monitor_{[this] { return host_.read_clock(); },
+                           std::bind_front(&Host::send_datagram, &host_)};
 
   std::mutex errands_mutex_;
   std::deque<std::function<void()>> errands_;

@@ -51,6 +51,7 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   if (options.scenario == "sponsors-crash") return sponsors_crash_plan(random);
   if (options.scenario == "series") return series_plan(random, options.machines, options.trials);
   if (options.scenario == "rush") return rush_plan(random, options.machines, options.trials);
+  if (options.scenario == "slow") return slow_plan(random, options.machines, options.victims);
   const auto length_or = [&](double usual) {
     return duration_cast<Time>(std::chrono::duration<double>(options.pause.value_or(usual)));
   };
@@ -125,6 +126,7 @@ int main(int argc, char** argv) try {
                                      "crowd",    "relays",     "flapping",   "clocks-still"};
   for (const auto& [name, kind] : tidelock::simulator::kSicknesses) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"worlds", "series", "joins", "storm", "sponsors-crash"});
+  scenarios.emplace_back("slow");
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
   scenarios.emplace_back("rush");
 

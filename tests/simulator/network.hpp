@@ -1,6 +1,7 @@
 // How long a packet takes, and whether it arrives.
 #pragma once
 
+#include <bit>
 #include <unordered_map>
 
 #include "simulator/plan.hpp"
@@ -27,6 +28,11 @@ class Network {
       if (fault->kind == Fault::Kind::kDelay) delay += random_.between(0s, 400ms);
       if (!fault->is_sickness() || fault->machines[from] == fault->machines[to]) continue;
       const std::optional<Time> more = pass_sick_path(*fault, from, bytes);
+      if (!more) return std::nullopt;
+      delay += *more;
+    }
+    for (const auto& [machine, way] : {std::pair(from, Slowdown::kOut), {to, Slowdown::kIn}}) {
+      const std::optional<Time> more = pass_slow_link(machine, way, bytes);
       if (!more) return std::nullopt;
       delay += *more;
     }
@@ -63,12 +69,31 @@ class Network {
       return random_.chance(fault.loss) ? std::nullopt : std::optional(fault.delay);
     }
     if (!fault.machines[from]) return 0s;
+    return pass_queue(thin_until_[{from, Slowdown::kOut}], bytes, fault.bytes_a_second,
+                      fault.delay);
+  }
+
+  std::optional<Time> pass_slow_link(MachineId machine, int way, std::size_t bytes) {
+    using enum protocol::Slowness::Cause;
+    const std::optional<Slowdown>& slowdown = plan_.slowdown;
+    const Time now = scheduler_.now();
+    if (!slowdown || !slowdown->strikes(machine, now) || (slowdown->ways & way) == 0) return 0s;
+    if (slowdown->cause == kLoss && random_.chance(0.2)) return std::nullopt;
+    if (slowdown->cause == kDelay) return slowdown->delay / std::popcount<unsigned>(slowdown->ways);
+    if (slowdown->cause != kBandwidth) return 0s;
+    Time& busy_until = thin_until_[{machine, way}];
+    // The model's frames are tiny, so this stands for the queue that real work keeps.
+    if (now < slowdown->work_leaves) busy_until = std::max(busy_until, now + slowdown->delay / 8);
+    return pass_queue(busy_until, bytes, 5'000'000 / 8, 200ms);
+  }
+
+  std::optional<Time> pass_queue(Time& busy_until, std::size_t bytes, std::int64_t bytes_a_second,
+                                 Time longest) {
     constexpr std::int64_t kHeaders = 66;
     const Time now = scheduler_.now();
-    Time& busy_until = thin_until_[from];
-    if (busy_until - now > fault.delay) return std::nullopt;
+    if (busy_until - now > longest) return std::nullopt;
     busy_until = std::max(busy_until, now) +
-                 (static_cast<std::int64_t>(bytes) + kHeaders) * Time(1s) / fault.bytes_a_second;
+                 (static_cast<std::int64_t>(bytes) + kHeaders) * Time(1s) / bytes_a_second;
     return busy_until - now;
   }
 
@@ -84,7 +109,7 @@ class Network {
   Random& random_;
   std::vector<const Fault*> faults_;
   std::vector<Time> busy_until_ = std::vector<Time>(plan_.most_machines());
-  std::unordered_map<MachineId, Time> thin_until_;
+  std::map<std::pair<MachineId, int>, Time> thin_until_;  // for each way
   std::unordered_map<std::uint64_t, Link> links_;
 };
 

@@ -184,6 +184,12 @@ void Node::machine_changed(MachineId machine, protocol::MachineState state) {
   simulation_.membership.machine_changed(id, machine, state);
 }
 
+void Node::health_changed(MachineId machine, const protocol::MachineHealth& health) {
+  simulation_.health.health_changed(id, machine, health);
+}
+
+protocol::health::CoreReading Node::read_cores() { return simulation_.health.read_cores(id); }
+
 void Node::rank_failed(const protocol::RankEnd& end) {
   if (end.rank < simulation_.ranks.size()) simulation_.outcome.rank_failed(id, end.rank);
 }

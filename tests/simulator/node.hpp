@@ -59,6 +59,8 @@ class Node final : protocol::Machine::Host {
   void rank_attached(Rank /*rank*/, std::int64_t /*pid*/) override {}
   void write_fate(Rank rank, wire::Fate fate, std::uint32_t number) override;
   void machine_changed(MachineId machine, protocol::MachineState state) override;
+  void health_changed(MachineId machine, const protocol::MachineHealth& health) override;
+  protocol::health::CoreReading read_cores() override;
   void rank_failed(const protocol::RankEnd& end) override;
   void lock_event(const protocol::LockEvent& event) override;
   void dismiss_ranks() override;

@@ -7,6 +7,7 @@
 #include "protocol/cluster/datagram.hpp"
 #include "simulator/arrival_plan.hpp"
 #include "simulator/later_plan.hpp"
+#include "simulator/slowdown.hpp"
 
 namespace tidelock::simulator {
 
@@ -116,6 +117,7 @@ struct Plan {
   bool late_gets = false;  // are excused, for clocks that differ by more than a lease allows
 
   std::vector<Fault> faults;
+  std::optional<Slowdown> slowdown;
   std::vector<WorldScript> worlds;  // after the first
   std::vector<ArrivalScript> arrivals;
   std::vector<DrainScript> drains;

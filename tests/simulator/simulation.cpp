@@ -39,6 +39,7 @@ void Simulation::run() {
     last = std::max(last, fault.end() == kForever ? fault.at : fault.end());
   }
   membership.start();
+  health.start();
   later.start();
   arrivals.start();
   patrol();

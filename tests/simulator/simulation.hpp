@@ -3,6 +3,7 @@
 
 #include "simulator/arrivals.hpp"
 #include "simulator/excuses.hpp"
+#include "simulator/health_checker.hpp"
 #include "simulator/later_worlds.hpp"
 #include "simulator/membership_checker.hpp"
 #include "simulator/model_rank.hpp"
@@ -40,6 +41,7 @@ class Simulation {
   UpdateChecker updates{*this};
   MembershipChecker membership;
   OutcomeChecker outcome;
+  HealthChecker health{*this};
   LaterWorlds later{*this};
   Arrivals arrivals{*this};
   Nodes nodes;

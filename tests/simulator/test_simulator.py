@@ -233,6 +233,14 @@ def test_a_target_that_a_crowd_dials_at_once_is_slow_and_not_dead(mpi):
     assert "suspicions" not in output
 
 
+@pytest.mark.parametrize("machines, victims", [(3, 1), (9, 2), (20, 1)])
+def test_slow_machines_alone_are_named_within_10_seconds_until_they_recover(mpi, machines, victims):
+    output = simulate(mpi, "slow", "--machines", machines, "--victims", victims, "--seeds", 60)
+    for cause in "bandwidth", "delay", "loss", "other work", "quota", "stops":
+        assert figure(output, f"{cause} named after, s", "least") > 4
+    assert "suspicions" not in output
+
+
 def test_relays_take_up_a_crowds_frames(mpi):
     """Ranks use only one machine, so every further connection is one to a relay."""
     assert figure(simulate(mpi, "crowd", "--machines", 64, "--seconds", 2), "dials") > 110

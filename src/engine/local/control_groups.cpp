@@ -2,9 +2,38 @@
 
 #include <sys/sysinfo.h>
 
+#include <algorithm>
 #include <fstream>
 
+#include "base/format.hpp"
+
 namespace tidelock::engine {
+namespace {
+
+struct Folder {
+  std::filesystem::path path;
+  bool unified;
+};
+
+std::vector<Folder> folders_above(const std::string& process, const std::string& controller) {
+  std::vector<Folder> folders;
+  std::ifstream list(formatted("/proc/{}/cgroup", process));
+  for (std::string line; std::getline(list, line);) {
+    const bool unified = line.starts_with("0::");
+    std::string controllers = line.substr(0, line.find('/'));
+    std::ranges::replace(controllers, ',', ':');
+    if (!unified && controllers.find(formatted(":{}:", controller)) == std::string::npos) continue;
+    const auto root = std::filesystem::path("/sys/fs/cgroup") / (unified ? "" : controller);
+    for (std::filesystem::path group = line.substr(line.find('/') + 1);;
+         group = group.parent_path()) {
+      folders.push_back({root / group, unified});
+      if (group.empty()) break;
+    }
+  }
+  return folders;
+}
+
+}  // namespace
 
 std::int64_t machine_memory() {
   struct sysinfo host {};
@@ -14,23 +43,30 @@ std::int64_t machine_memory() {
 
 std::vector<ControlGroup> limiting_groups() {
   std::vector<ControlGroup> groups;
-  std::ifstream list("/proc/self/cgroup");
-  for (std::string line; std::getline(list, line);) {
-    const bool unified = line.starts_with("0::");
-    if (!unified && line.find(":memory:") == std::string::npos) continue;
-    const std::filesystem::path root = unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
-    for (std::filesystem::path group = line.substr(line.find('/') + 1);;
-         group = group.parent_path()) {
-      std::ifstream file(root / group / (unified ? "memory.max" : "memory.limit_in_bytes"));
-      if (std::int64_t limit = 0; file >> limit && limit < machine_memory()) {
-        groups.push_back({limit,
-                          root / group / (unified ? "memory.current" : "memory.usage_in_bytes"),
-                          unified ? "inactive_file" : "total_inactive_file"});
-      }
-      if (group.empty()) break;
+  for (const auto& [folder, unified] : folders_above("self", "memory")) {
+    std::ifstream file(folder / (unified ? "memory.max" : "memory.limit_in_bytes"));
+    if (std::int64_t limit = 0; file >> limit && limit < machine_memory()) {
+      groups.push_back({limit, folder / (unified ? "memory.current" : "memory.usage_in_bytes"),
+                        unified ? "inactive_file" : "total_inactive_file"});
     }
   }
   return groups;
+}
+
+std::optional<double> processor_quota(pid_t process) {
+  std::optional<double> least;
+  for (const auto& [folder, unified] : folders_above(std::to_string(process), "cpu")) {
+    double quota = 0;
+    double period = 0;
+    if (unified) {
+      std::ifstream(folder / "cpu.max") >> quota >> period;
+    } else {
+      std::ifstream(folder / "cpu.cfs_quota_us") >> quota;
+      std::ifstream(folder / "cpu.cfs_period_us") >> period;
+    }
+    if (quota > 0 && period > 0) least = std::min(least.value_or(quota / period), quota / period);
+  }
+  return least;
 }
 
 }  // namespace tidelock::engine

@@ -1,8 +1,11 @@
-// The control groups that bound this process's memory, in either of their versions.
+// The control groups that bound a process's memory and processor time, in either of their versions.
 #pragma once
+
+#include <sys/types.h>
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -19,5 +22,8 @@ std::int64_t machine_memory();
 
 // Those of this process and above it that are smaller than the machine.
 std::vector<ControlGroup> limiting_groups();
+
+// The least of the quotas above the process, in cores.
+std::optional<double> processor_quota(pid_t process);
 
 }  // namespace tidelock::engine

@@ -7,6 +7,7 @@ namespace tidelock::protocol {
 bool Inbound::take(const FrameHeader& header, Bytes payload) {
   if (header.sequence != sequence_ + 1) return false;
   ++sequence_;
+  taken_bytes_ += sizeof header + payload.size();
   if (!payload.empty()) held_.push_back({payload, sequence_});
   return true;
 }

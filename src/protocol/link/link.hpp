@@ -89,6 +89,7 @@ class Link {
   }
 
   void announce_crowd(bool crowded) { crowded_ = crowded; }
+  bool announces_crowd() const { return crowded_; }
   bool peer_is_crowded(Now now) const {
     return peer_crowded_ && now.real - peer_stamp_at_.real < timing::kCrowdMemory;
   }

@@ -1,0 +1,118 @@
+#include "engine/local/core_meter.hpp"
+
+#include <unistd.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/affinity.hpp"
+#include "base/clock.hpp"
+#include "base/format.hpp"
+#include "base/threads.hpp"
+#include "engine/local/control_groups.hpp"
+
+namespace tidelock::engine {
+namespace {
+
+using protocol::health::CoreReading;
+
+std::uint32_t kernel_id() {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return static_cast<std::uint32_t>(std::hash<std::string>{}(boot));
+}
+
+std::set<int> cores_of(const std::vector<pid_t>& processes) {
+  ProcessorMask all{};
+  for (const pid_t process : processes) {
+    ProcessorMask mask{};
+    sched_getaffinity(process, sizeof mask, mask.data());  // it may just have ended
+    CPU_OR_S(sizeof all, all.data(), all.data(), mask.data());
+  }
+  std::set<int> cores;
+  for (int core = 0; core < kMostProcessors; ++core) {
+    if (CPU_ISSET_S(core, sizeof all, all.data())) cores.insert(core);
+  }
+  return cores;
+}
+
+double share(Time part, Time whole) {
+  return static_cast<double>(part.count()) / static_cast<double>(whole.count());
+}
+
+}  // namespace
+
+CoreMeter::CoreMeter() : kernel_(kernel_id()), cores_(cores_of({getpid()})) {}
+
+std::optional<double> CoreMeter::rate(Counter counter, int subject, Time total) {
+  totals_[{counter, subject}] = total;
+  const auto found = before_.find({counter, subject});
+  if (found == before_.end()) return std::nullopt;
+  return share(total - found->second, length_);
+}
+
+void CoreMeter::read_process(pid_t process, CoreReading& reading) {
+  clockid_t clock{};
+  timespec used{};
+  if (clock_getcpuclockid(process, &clock) != 0 || clock_gettime(clock, &used) != 0) return;
+  reading.used += rate(Counter::kUsed, process, used.tv_sec * 1s + Time(used.tv_nsec)).value_or(0);
+}
+
+void CoreMeter::read_thread(pid_t thread, CoreReading& reading) {
+  std::int64_t running_ns = 0;
+  std::int64_t waiting_ns = 0;
+  if (!(std::ifstream(formatted("/proc/{}/schedstat", thread)) >> running_ns >> waiting_ns)) return;
+  const double waiting = rate(Counter::kWaiting, thread, Time(waiting_ns)).value_or(0);
+  reading.running += rate(Counter::kRunning, thread, Time(running_ns)).value_or(0);
+  reading.waiting += waiting;
+  if (thread == getpid()) reading.stopped = share(overslept_, length_) - waiting;
+}
+
+// Time that a hypervisor takes from a core is a wait which no thread counts.
+void CoreMeter::read_cores(CoreReading& reading) {
+  enum Field : std::uint8_t { kIdle = 3, kWaitsForDisk = 4, kStolen = 7 };
+  const Time tick = Time(1s) / sysconf(_SC_CLK_TCK);
+  for (const int core : cores_) reading.cores |= std::uint64_t{1} << core % CoreReading::kBits;
+  std::ifstream table("/proc/stat");
+  std::string line;
+  std::getline(table, line);  // the sum
+  while (std::getline(table, line) && line.starts_with("cpu")) {
+    std::istringstream fields(line.substr(3));
+    int core = 0;
+    std::array<std::int64_t, kStolen + 1> ticks{};
+    fields >> core;
+    for (std::int64_t& each : ticks) fields >> each;
+    const std::size_t bit = core % CoreReading::kBits;
+    const bool is_own = cores_.contains(core);
+    if (!is_own && (reading.cores >> bit & 1) != 0) continue;
+    const Time idle = (ticks[kIdle] + ticks[kWaitsForDisk]) * tick;
+    reading.busy[bit] += 1 - rate(Counter::kIdle, core, idle).value_or(1);
+    if (!is_own) continue;
+    const double stolen = rate(Counter::kStolen, core, ticks[kStolen] * tick).value_or(0);
+    reading.waiting += stolen;
+  }
+}
+
+CoreReading CoreMeter::read(const std::vector<pid_t>& ranks) {
+  const Time now = read_clock();
+  length_ = now - std::exchange(read_at_, now);
+  before_ = std::exchange(totals_, {});
+  if (std::set<int> cores = cores_of(ranks); !cores.empty()) cores_ = std::move(cores);
+  most_ranks_ = std::max(most_ranks_, ranks.size());
+
+  CoreReading reading{.kernel = kernel_,
+                      .core_count = cores_.size(),
+                      .ranks = most_ranks_,
+                      .quota = processor_quota(ranks.empty() ? getpid() : ranks[0])};
+  for (const pid_t rank : ranks) {
+    read_process(rank, reading);
+    read_thread(rank, reading);
+  }
+  read_process(getpid(), reading);
+  for (const pid_t thread : threads_of(getpid())) read_thread(thread, reading);
+  read_cores(reading);
+  overslept_ = 0s;
+  return reading;
+}
+
+}  // namespace tidelock::engine

@@ -1,0 +1,135 @@
+#include "protocol/health/judge.hpp"
+
+#include "protocol/health/load_test.hpp"
+
+namespace tidelock::protocol::health {
+namespace {
+
+using enum Slowness::Cause;
+
+constexpr std::size_t kPeriodsToName = 6;  // of the last nine
+constexpr std::size_t kPeriodsToTest = 2;
+constexpr int kPeriodsToWithdraw = 4;  // in a row
+constexpr int kMostDoublings = 7;
+
+constexpr std::uint64_t kTimesWorse = 10;
+constexpr std::uint64_t kTimesWorseToTest = 4;
+// Below these, no rank is held up enough to be worth moving.
+constexpr std::uint32_t kLeastDelayUs = 20'000;
+constexpr std::uint32_t kLeastQueueUs = 200;
+constexpr Thousandths kLeastLoss = 50;
+constexpr Thousandths kHeavyLoss = 120;  // which chance does not make of a few percent
+constexpr Thousandths kHalf = 500;
+constexpr std::uint32_t kLeastCrowdKbit = 2000;  // a crowd that only waits sends less
+
+struct Symptom {
+  Slowness slowness;
+  bool shows = false;      // in this period
+  bool is_proved = false;  // so that the machine is named if it has shown for long enough
+  bool lingers = false;    // so that a machine that was named for it stays so
+};
+
+bool exceeds(const Slowness& found, std::uint32_t least, std::uint64_t times) {
+  return found.figure >= least && found.figure >= times * found.typical;
+}
+
+// A machine's own work fills its queues too, but then it carries about as much as any can.
+bool is_hot(const Evidence& evidence) {
+  const std::uint64_t kbit = evidence.kbit;
+  if (evidence.is_crowded && kbit >= kLeastCrowdKbit) return true;
+  return kbit >= LoadTest::kAmpleKbit && 2 * kbit >= evidence.own.peak_kbit &&
+         kTimesWorse * kbit >= typical(evidence.others, &Vitals::peak_kbit);
+}
+
+// One path does not say which end is at fault.
+bool can_blame_paths(const Evidence& evidence) {
+  return evidence.others.size() > 1 && !is_hot(evidence);
+}
+
+template <class Figure>
+Slowness compare(Slowness::Cause cause, const Evidence& evidence, Figure Vitals::*figure) {
+  return {cause, evidence.own.*figure, typical(evidence.others, figure)};
+}
+
+// It lingers after the ranks have left, or they would be invited back.
+Symptom lost_time(const Slowness& found, bool matters) {
+  return {found, matters && exceeds(found, kHalf + 1, 2), true, exceeds(found, kHalf * 4 / 5, 1)};
+}
+
+// Short epochs fill a thin link with a queue of only a few packets.
+Symptom bandwidth(const Evidence& evidence) {
+  const Slowness delay = compare(kDelay, evidence, &Vitals::round_trip_us);
+  const bool carries_little = evidence.kbit < LoadTest::kAmpleKbit;
+  const bool is_thin = carries_little && evidence.failed_load_test;
+  return {{kBandwidth, evidence.kbit},
+          can_blame_paths(evidence) && carries_little &&
+              exceeds(delay, kLeastQueueUs, kTimesWorseToTest),
+          is_thin,
+          is_thin};
+}
+
+Symptom delay(const Evidence& evidence) {
+  const Slowness found = compare(kDelay, evidence, &Vitals::round_trip_us);
+  return {found, can_blame_paths(evidence) && exceeds(found, kLeastDelayUs, kTimesWorse), true,
+          evidence.paths.quickest.empty() || exceeds(found, kLeastDelayUs / 2, kTimesWorse / 2)};
+}
+
+// A period has too few packets to give a rate. A short cut gives a high one, in a single period.
+Symptom loss(const Evidence& evidence) {
+  const Slowness found = compare(kLoss, evidence, &Vitals::loss);
+  // Several lossy machines raise everybody's first figure, but not this one.
+  const Slowness best = compare(kLoss, evidence, &Vitals::loss_on_better_half);
+  const bool stands_out = exceeds(found, kLeastLoss, kTimesWorse) ||
+                          exceeds({kLoss, found.figure, best.typical}, kHeavyLoss, kTimesWorse);
+  return {found, can_blame_paths(evidence) && evidence.paths.missed > 1,
+          stands_out && best.figure >= kLeastLoss / 2,
+          evidence.paths.missed > 0 && exceeds(found, kLeastLoss / 5, 2)};
+}
+
+// Those that could explain later ones come first.
+std::array<Symptom, 6> symptoms(const Evidence& evidence) {
+  return {lost_time(compare(kQuota, evidence, &Vitals::quota), evidence.is_held_up),
+          lost_time(compare(kStops, evidence, &Vitals::stops), true),
+          lost_time(compare(kOtherWork, evidence, &Vitals::other_work), evidence.is_held_up),
+          bandwidth(evidence),
+          delay(evidence),
+          loss(evidence)};
+}
+
+}  // namespace
+
+void Judge::end_period(const Evidence& evidence) {
+  if (evidence.others.empty()) {  // there is nobody to be slower than
+    histories_ = {};
+    if (++calm_periods_ >= calm_periods_wanted_) slowness_ = {};
+    return;
+  }
+  // A stop makes its period long, but one stop alone must not name a machine.
+  const int weight = evidence.length >= kPeriod * 3 / 2 ? 2 : 1;
+  Slowness found;
+  ++calm_periods_;
+  for (const Symptom& symptom : symptoms(evidence)) {
+    History& history = histories_[number_of(symptom.slowness.cause)];
+    for (int i = 0; i < weight; ++i) history = (history << 1).set(0, symptom.shows);
+    if (symptom.slowness.cause == slowness_.cause && symptom.lingers) calm_periods_ = 0;
+    if (!found && symptom.shows && symptom.is_proved && history.count() >= kPeriodsToName) {
+      found = symptom.slowness;
+    }
+  }
+  if (slowness_ && calm_periods_ < calm_periods_wanted_) return;
+  slowness_ = found;
+  calm_periods_ = 0;
+  // A link that would pass the load test may still be bad under load. It then looks good whenever
+  // the work has left, so each time the machine must wait twice as long.
+  const bool is_at_work = found.cause >= kDelay && evidence.kbit >= LoadTest::kAmpleKbit;
+  if (is_at_work) times_named_at_work_ = std::min(times_named_at_work_ + 1, kMostDoublings);
+  calm_periods_wanted_ = kPeriodsToWithdraw << (is_at_work ? times_named_at_work_ : 0);
+}
+
+bool Judge::wants_load_test() const {
+  if (slowness_) return slowness_.cause == kBandwidth;
+  const History& history = histories_[number_of(kBandwidth)];
+  return history[0] && history.count() >= kPeriodsToTest;
+}
+
+}  // namespace tidelock::protocol::health

@@ -1,0 +1,40 @@
+// Decides whether this machine is slow, by comparing its figures with its neighbours'.
+#pragma once
+
+#include <bitset>
+
+#include "protocol/health/machine_health.hpp"
+#include "protocol/health/paths.hpp"
+
+namespace tidelock::protocol::health {
+
+// All that is known of one period.
+struct Evidence {
+  Time length = kPeriod;
+  Vitals own;
+  std::vector<Vitals> others;  // of the neighbours that are live and not slow
+  PathReading paths;
+  std::uint32_t kbit = 0;   // what its links carried, in the busier direction
+  bool is_crowded = false;  // by short bursts from many machines
+  bool is_held_up = false;  // for lack of cores
+  bool failed_load_test = false;
+};
+
+class Judge {
+ public:
+  void end_period(const Evidence& evidence);
+
+  const Slowness& slowness() const { return slowness_; }
+  bool wants_load_test() const;
+
+ private:
+  using History = std::bitset<9>;  // of one symptom, by period, with the latest in bit 0
+
+  std::array<History, number_of(Slowness::Cause::kLoss) + 1> histories_;  // by cause
+  Slowness slowness_;
+  int calm_periods_ = 0;  // in a row
+  int calm_periods_wanted_ = 0;
+  int times_named_at_work_ = 0;
+};
+
+}  // namespace tidelock::protocol::health

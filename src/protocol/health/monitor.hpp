@@ -1,0 +1,55 @@
+// Watches this machine's own health: it joins the paths, the load test and the judge. No I/O, and
+// any thread may call it. Its times are real ones, since a stop is among the things to notice.
+#pragma once
+
+#include <functional>
+#include <mutex>
+
+#include "protocol/health/cores.hpp"
+#include "protocol/health/judge.hpp"
+#include "protocol/health/load_test.hpp"
+
+namespace tidelock::protocol::health {
+
+class Monitor {
+ public:
+  // What the rest of the engine knows at the end of a period.
+  struct Surroundings {
+    std::vector<MachineId> neighbours;
+    std::vector<MachineId> trusted;  // those that are live and not slow
+    bool knows_all = false;          // the job has no other machines
+    std::uint64_t bytes_sent = 0;    // so far, on the links that are open
+    std::uint64_t bytes_received = 0;
+    bool is_crowded = false;
+    CoreReading cores;
+  };
+  using Send = std::function<void(MachineId to, Bytes datagram)>;
+
+  Monitor(std::function<Time()> clock, Send send)
+      : clock_(std::move(clock)), send_(std::move(send)) {}
+
+  // To go before a datagram that leaves now.
+  std::optional<Preface> preface(MachineId to);
+  // Takes from the datagram what is meant for the monitor, and returns the rest.
+  Bytes receive(MachineId from, Bytes datagram, Time arrived);
+
+  // Returns whether end_period() is due.
+  bool tick();
+  Slowness end_period(const Surroundings& surroundings);
+
+ private:
+  const std::function<Time()> clock_;
+  const Send send_;
+
+  std::mutex mutex_;
+  Paths paths_;
+  LoadTest load_test_;
+  std::vector<MachineId> load_test_peers_;
+  Judge judge_;
+  Vitals vitals_;
+  std::optional<Time> period_began_;
+  std::uint64_t bytes_sent_ = 0;  // by then
+  std::uint64_t bytes_received_ = 0;
+};
+
+}  // namespace tidelock::protocol::health
