@@ -22,3 +22,24 @@ An epoch older than 3 s may have missed its overtaking, and asks the arbiter. A 
 While the arbiter is silent, such an epoch's first flush of a new target waits for the next term.
 
 **Tests.** `an_overtaken_reader_saves_nothing_at_a_new_target` and `a_reader_that_loses_a_lock_before_its_next_grant_saves_nothing`, in `contract/intent_waits.cpp`.
+
+## A writer that overtakes nobody
+
+A writer on an outnumbered side goes ahead without its turn. If B's machine then returned to the reader before A's did, the reader took A for a target that was merely lost.
+This was found by reading. `epochs/outnumbered_writer` stages it on six hosts: the reader got 1 from A and 2 from B, and its unlock succeeded.
+
+| Option | Judgement |
+|---|---|
+| Fail every new lock after a loss | One dead target would end a program's lifelong epoch |
+| A writer marks the locks that it takes out of turn | One that was overtaken behind a cut does not know it |
+| B says whether it was outnumbered | B may reach everybody while A and the writer do not |
+| Stamp each unlock in a gate | It would slow the fastest path |
+| **B says until when it may have had a writer** | Chosen |
+
+The first answer to a shared lock has two readings of the lease clock: when the lock arrived, and when an exclusive holder was last answered. That clock never falls behind a message.
+A writer that had its turn gave up its intent before the reader began, so its reading is the earlier. One that took the reader's lock at A saves at B afterwards, so its reading is the later.
+The engine sees no epoch in a gate, so it counts those as lasting until the last rank of its machine gave up the exclusive intent. A gate's grant has no readings, so in an epoch that is older than a lease the rank asks the engine once.
+
+This errs on the safe side. If B's machine was silent when the reader's turn began, and A is lost too, B fails although nobody wrote there.
+
+The test's first form held by chance. B still passed on A's heartbeats, so A looked live for a moment, and its loss became a lost lock.

@@ -145,6 +145,9 @@ struct Ack {
   Ticket ticket = 0;
   std::uint64_t rejected = 0;  // operations since the last Ack that fell outside the window
   std::uint64_t kept = 0;      // the unlocked epoch's ranges, until a release or an abandonment
+  // These two are on the lease clock, and count only in a shared lock's first Ack.
+  Time arrived_by{};       // of the Lock
+  Time exclusive_until{};  // nothing was saved there under an exclusive lock after this
 };
 
 enum class Ending : std::uint64_t { kWindowFreed = 1, kUnreachable, kLockLost, kUnseenReport };

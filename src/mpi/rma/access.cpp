@@ -146,6 +146,7 @@ void Access::give_up() {
 void Access::close() {
   if (!is_open()) return;
   has_new_lock = false;
+  locked_since = Time::max();
   if (gate) epoch.leave(gate->user());
   tell_owner();
   completions_.clear_and_dispose([&](Completion* other) {
@@ -275,7 +276,13 @@ void Access::Completion::finish() {
 void Access::on_reply(const wire::Record& record) {
   const wire::Kind kind = record.header.kind;
   if (kind == wire::Kind::kAck) {
-    epoch.hear(record.as<wire::Ack>().value());
+    const auto ack = record.as<wire::Ack>().value();
+    if (has_new_lock && !exclusive_until) {
+      locked_since = ack.arrived_by;
+      exclusive_until = ack.exclusive_until;
+      *first_grant = std::min(*first_grant, locked_since);
+    }
+    epoch.hear(ack);
   } else if (kind == wire::Kind::kRevoked) {
     epoch.hear(record.as<wire::Revoked>().value());
   } else if (kind == wire::Kind::kOver) {

@@ -194,7 +194,11 @@ class Access {
 
   protocol::OriginEpoch epoch;
   std::optional<LocalGate> gate;
-  bool has_new_lock = false;  // which check_new_locks() has yet to judge
+  bool has_new_lock = false;    // which check_new_locks() has yet to judge
+  Time* first_grant = nullptr;  // of MPI_Win_lock_all's locks, which a new lock's grant lowers
+  // What the target's engine said in its first answer under a new lock.
+  Time locked_since = Time::max();
+  std::optional<Time> exclusive_until;
   bool gate_sought = false;
   bool loss_told = false;  // of its segment of a shared window, by MPI_Win_lock_all
   std::vector<CountedReport> reports;

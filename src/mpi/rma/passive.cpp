@@ -282,6 +282,7 @@ void Win_lock_all(int assert, MPI_Win win) {
   for (auto& [target, access] : window.accesses) access.epoch.forget_failure();
   window.phase = Phase::kLockAll;
   window.losses_at_lock_all = Access::losses_heard();
+  window.first_grant = Time::max();
   // Other targets are taken at first use, but loads and stores give no sign of theirs.
   const bool shared = window.flavor == MPI_WIN_FLAVOR_SHARED;
   const int first = shared ? 0 : window.comm->rank();

@@ -23,7 +23,8 @@ struct ServerSupport {
 };
 
 struct LocalRank final : Server::Host {
-  LocalRank(const ServerSupport& its_support, Rank id, std::uint32_t its_index);
+  LocalRank(const ServerSupport& its_support, intent::LocalWriters& its_writers, Rank id,
+            std::uint32_t its_index);
 
   std::byte* send(const wire::Header& header) override;
   bool has_room(Rank origin, std::uint64_t& place) override;
@@ -39,6 +40,7 @@ struct LocalRank final : Server::Host {
   bool is_outnumbered() override;
   Buffer take_mail() override;
   wire::IntentSlot* intent_slot(std::size_t slot) override;
+  intent::LocalWriters* local_writers() override { return &writers; }
 
   // These two need the outbox locked.
   bool has_touched(MachineId machine) const { return machine < touched.size() && touched[machine]; }
@@ -50,6 +52,7 @@ struct LocalRank final : Server::Host {
   }
 
   const ServerSupport support;
+  intent::LocalWriters& writers;
   const Rank rank;
   const std::uint32_t index;  // among the local ranks
 

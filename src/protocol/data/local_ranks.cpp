@@ -17,7 +17,7 @@ void LocalRanks::add_ranks(std::size_t total) {
   index_of_.grow_to(total, [&](Rank rank, std::uint32_t& index) {
     if (!context_.is_local(rank)) return;
     index = static_cast<std::uint32_t>(ranks_.size());
-    ranks_.push_back(std::make_unique<LocalRank>(support_, rank, index));
+    ranks_.push_back(std::make_unique<LocalRank>(support_, writers_, rank, index));
     put_in_service(*ranks_[index]);
   });
 }

@@ -54,6 +54,7 @@ class LocalRanks {
   const Context& context_;
   const ServerSupport support_;
   Chores& chores_;
+  intent::LocalWriters writers_;
   Table<std::unique_ptr<LocalRank>> ranks_;
   Table<std::uint32_t> index_of_;              // by rank
   Mutex service_mutex_;                        // for changing the next

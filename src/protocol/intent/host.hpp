@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/buffer.hpp"
+#include "protocol/intent/local_writers.hpp"
 #include "protocol/observation.hpp"
 #include "wire/control.hpp"
 #include "wire/intent.hpp"
@@ -29,6 +30,9 @@ class Host {
   virtual bool is_outnumbered() { return false; }
   // Null if the rank has no such slot.
   virtual wire::IntentSlot* intent_slot(std::size_t /*index*/) { return nullptr; }
+  virtual Time lease_time() { return {}; }
+  // Null if no rank uses a gate.
+  virtual LocalWriters* local_writers() { return nullptr; }
 
  protected:
   ~Host() = default;

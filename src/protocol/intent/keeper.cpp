@@ -13,7 +13,19 @@ using Slot = wire::IntentSlot;
 using News = wire::IntentNews::Of;
 using Step = wire::IntentRecord::Step;
 
-Keeper::Keeper(Member self, Slot& slot) : self_(std::move(self)), slot_(&slot) { publish(); }
+Keeper::Keeper(Member self, Slot& slot) : self_(std::move(self)), slot_(&slot) {
+  if (LocalWriters* writers = self_.host.local_writers()) writers->add_member(self_.window);
+  count_as_writer(held_);
+  publish();
+}
+
+void Keeper::count_as_writer(Intent held) {
+  LocalWriters* writers = self_.host.local_writers();
+  const bool is_writer = held == Intent::kExclusive && condition_ != Condition::kFailed;
+  if (writers == nullptr || std::exchange(is_writer_, is_writer) == is_writer) return;
+  is_writer ? writers->add_writer(self_.window)
+            : writers->remove_writer(self_.window, self_.host.lease_time());
+}
 
 void Keeper::add_members(Bytes ranks) {
   while (const auto rank = wire::take<Rank>(ranks)) self_.ranks.push_back(*rank);
@@ -180,6 +192,7 @@ void Keeper::judge_use() {
 // Only the arbiter's own grant needs no status.
 void Keeper::take(Intent intent, bool overtaken) {
   held_ = intent;
+  count_as_writer(intent);
   wanted_ = Intent::kNone;
   owes_status_ |= intent == Intent::kNone;
   recalled_at_.reset();
@@ -245,6 +258,8 @@ void Keeper::tell_rank(News of, std::uint32_t number) {
 }
 
 void Keeper::leave() {
+  count_as_writer(Intent::kNone);
+  if (LocalWriters* writers = self_.host.local_writers()) writers->remove_member(self_.window);
   if (self_.ranks.empty()) return;
   if (arbiter_ && arbiter_->is_busy()) {
     ++self_.term;

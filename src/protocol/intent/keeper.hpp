@@ -18,6 +18,7 @@ class Keeper {
   void set_condition(wire::Condition condition) {
     if (condition_ != wire::Condition::kFailed) condition_ = condition;
     if (condition == wire::Condition::kFailed) slot_ = &spare_slot_;  // the mailbox will go
+    count_as_writer(held_);
   }
   void tick();
   // Whether it needs ticks.
@@ -39,6 +40,7 @@ class Keeper {
   std::uint8_t read_use() const;
   void judge_use();
   void take(wire::Intent intent, bool overtaken);
+  void count_as_writer(wire::Intent held);
   void admit();
   void recall();
   void overtake(bool for_a_fault);
@@ -57,6 +59,7 @@ class Keeper {
   std::optional<Time> recalled_at_;
   bool is_named_ = false;  // as holding it for long since then
   bool is_overtaken_ = false;
+  bool is_writer_ = false;          // among the LocalWriters
   std::optional<Time> noticed_at_;  // if a fault was the cause: when the rank was last told
 
   wire::Intent wanted_ = wire::Intent::kNone;

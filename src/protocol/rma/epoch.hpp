@@ -81,6 +81,7 @@ struct Epoch {
   std::uint32_t ever_rejected = 0;  // before that. It wraps, as Sync::excused does.
   bool rejecting = false;  // the rest of a call, once one of its fragments is outside the window
 
+  bool answered = false;       // any sync of a shared lock
   bool applied = false;        // any operation
   bool arrived_whole = true;   // no record has come since then
   std::uint64_t delivery = 0;  // of its last record

@@ -347,7 +347,12 @@ bool Server::synchronize(Epoch& epoch, const wire::Sync& sync) {
   epoch.ever_rejected += static_cast<std::uint32_t>(rejected);
   // A call that fails for a rejection leaves nothing in doubt.
   const bool may_succeed = sync.excused == epoch.ever_rejected;
-  reply(epoch.target->rank, epoch.origin, wire::Ack{epoch.id, sync.ticket, rejected, kept});
+  wire::Ack ack{epoch.id, sync.ticket, rejected, kept, epoch.arrived_by, kLongAgo};
+  if (epoch.mode == wire::Mode::kShared && !std::exchange(epoch.answered, true)) {
+    ack.exclusive_until = exclusive_until(*epoch.target);
+  }
+  if (epoch.exclusive()) epoch.target->exclusive_until = host_.lease_time();
+  reply(epoch.target->rank, epoch.origin, ack);
   if (kept) {
     unlock(epoch);
     if (may_succeed) epoch.writer.acknowledge(sync.ticket);
@@ -360,6 +365,12 @@ bool Server::synchronize(Epoch& epoch, const wire::Sync& sync) {
   if (sync.purpose == Purpose::kFlush && may_succeed) epoch.writer.acknowledge(sync.ticket);
   epoch.target->tell_owner();
   return true;
+}
+
+Time Server::exclusive_until(const Target& target) {
+  intent::LocalWriters* writers = target.gate ? host_.local_writers() : nullptr;
+  return std::max(target.exclusive_until,
+                  writers != nullptr ? writers->until(target.window) : kLongAgo);
 }
 
 // Tells the origin of a report instead of letting it act. Returns whether the epoch still exists.

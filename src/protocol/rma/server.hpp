@@ -25,7 +25,6 @@ class Server {
     // Whether the link to `origin` is not backed up, or has delivered all before `place`. If so,
     // `place` becomes its end. If not, the host calls retry() when it has moved.
     virtual bool has_room(Rank origin, std::uint64_t& place) = 0;
-    virtual Time lease_time() = 0;
     // The latest lease time by which `origin` is known not to have given up on its requests. If
     // that is before `needed`, the host asks, and then calls retry().
     virtual Time wanted_at(Rank origin, Time needed) = 0;
@@ -116,6 +115,7 @@ class Server {
   bool step(Epoch& epoch, const wire::Record& request);
   bool operate(Epoch& epoch, Bytes body);
   bool synchronize(Epoch& epoch, const wire::Sync& sync);
+  Time exclusive_until(const Target& target);
   bool refuse(Epoch& epoch);
   static void leave_queue(Epoch& epoch);
   void unlock(Epoch& epoch);

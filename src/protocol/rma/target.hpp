@@ -62,6 +62,7 @@ struct Target {
   Beginnings arrived;  // of all epochs
   Beginnings granted;  // of those that have had their turn
   Beginnings locked;   // of those among them that have had a lock
+  Time exclusive_until = kLongAgo;  // the last answer to an exclusive holder, on the lease clock
   Ledger ledger;
   Digests digests;
   std::uint64_t comparison_after_stores = 0;  // the first since a holder could store directly
