@@ -40,8 +40,22 @@ So a rank that has the first decision and then sees a new death revokes the agre
   But it was the news of a death, which waits until the dead rank's last records are acknowledged. Nothing made a machine acknowledge them once it had acted on them, so the next probe had to, 0.5 s later.
   It now does so at once. In 200 rounds there were 11 such delays before, and none after.
 
+## Measurements
+
+All ran on three cores of one busy host, with stand-in machines.
+
+| Run | Result |
+|---|---|
+| `storm storm keep=1 rounds=2000`, 6 ranks on 3 machines | 3,675 deaths. The median respawn of each 400 rounds took 16 to 24 ms, with the news of the death, and the longest 93 ms |
+| The same with 32 ranks on 32 machines, `rounds=30 within=0.2` | Medians of 24 to 40 ms, and at most 145 ms |
+| 512 ranks spawn 1,024 on 48 machines, merge, and respawn every seventh; one run | 1.4 s, 0.11 s and 0.85 s |
+| 321 jobs of 12 ranks with random kills, crashes and revocations, also in `MPI_Init`, `MPI_Comm_disconnect` and `MPI_Finalize` | None hung, and the survivors never differed in a result |
+| The guide's model for 3,000 steps, with 242 random kills and crashes in 53 jobs | Each gave the fault-free answer |
+
 ## What is left
 
+- A rank that outlives all others grows by about 70 bytes of its own for each death, and 130 with the machine's table of ranks. Probably most of the 70 is the context of each freed communicator
+  that had a failed member, which it keeps in order to drop late messages.
 - A decision can die with the asker's machine after the asker has started its world. No survivor knows that token, so the new ranks end only because a caller answers their question.
   If they are paused until every caller has ended, they wait for ever.
 - An asker whose machine crashes just after it has admitted the new ranks can leave the others without its result. Those ranks are then killed after `MPI_Init` has returned in them.
