@@ -73,13 +73,17 @@ static void abort_with_code(MPI_Win*, int* code, ...) { MPI_Abort(MPI_COMM_WORLD
 Window::Window(const Settings& settings, std::size_t words) : rank_(settings.rank) {
   constexpr int kWord = sizeof(std::uint64_t);
   const auto bytes = static_cast<MPI_Aint>(words * kWord);
+  MPI_Info info = MPI_INFO_NULL;
+  MPI_Info_create(&info);
+  if (settings.no_outside_news) MPI_Info_set(info, "mpix_assert_no_outside_news", "true");
   if (settings.create) {
     ordinary_.resize(words);
     base_ = ordinary_.data();
-    MPI_Win_create(base_, bytes, kWord, MPI_INFO_NULL, MPI_COMM_WORLD, &win_);
+    MPI_Win_create(base_, bytes, kWord, info, MPI_COMM_WORLD, &win_);
   } else {
-    MPI_Win_allocate(bytes, kWord, MPI_INFO_NULL, MPI_COMM_WORLD, &base_, &win_);
+    MPI_Win_allocate(bytes, kWord, info, MPI_COMM_WORLD, &base_, &win_);
   }
+  MPI_Info_free(&info);
   if (settings.handler) {
     MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
     MPI_Win_create_errhandler(abort_with_code, &handler);

@@ -31,6 +31,7 @@ struct Settings {
   std::uint64_t seed = 0;
   bool create = false;  // MPI_Win_create on ordinary memory, not MPI_Win_allocate
   bool handler = false;
+  bool no_outside_news = false;
   double work_us = 0;
   bool target_computes = false;
   int bytes = 8;

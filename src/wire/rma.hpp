@@ -51,8 +51,9 @@ struct Lock {
   ReportId seen = 0;                  // the newest report there that the origin has been told of
   std::uint32_t link_generation = 0;  // the last that the origin heard of, for the target's machine
   Mode mode{};
-  std::uint8_t direct = 0;  // the origin can store to the window without asking
-  std::uint8_t far = 0;     // the origin is on another machine, so it may miss an answer
+  std::uint8_t direct = 0;   // the origin can store to the window without asking
+  std::uint8_t far : 4 = 0;  // the origin is on another machine, so it may miss an answer
+  std::uint8_t waives_question : 4 = 0;  // whether its writes are still wanted
   Seating seating{};
 };
 

@@ -4,8 +4,23 @@
 #include "mpi/rma/window.hpp"
 
 namespace tidelock::mpi::rma {
+namespace {
+
+// Saves a round trip in most exclusive epochs between machines. It is off by default because news
+// that comes through a file could then overtake a write. See journal/round-trips.md.
+constexpr std::string_view kNoOutsideNews = "mpix_assert_no_outside_news";
+
+void check_boolean(const Info& hints, std::string_view key) {
+  const std::string_view value = hints.get(key).value_or("false");
+  if (value != "true" && value != "false") {
+    throw Error(MPI_ERR_INFO_VALUE, "{} must be true or false, not '{}'", key, value);
+  }
+}
+
+}  // namespace
 
 void adopt_hints(Window& window, const Info& hints) {
+  check_boolean(hints, kNoOutsideNews);
   static constexpr std::pair<std::string_view, std::string_view> kDefaults[] = {
       {"no_locks", "false"},
       {"accumulate_ordering", "rar,raw,war,waw"},
@@ -13,11 +28,15 @@ void adopt_hints(Window& window, const Info& hints) {
       {"mpi_accumulate_granularity", "0"},
       {"same_size", "false"},
       {"same_disp_unit", "false"},
-      {"alloc_shared_noncontig", "false"}};
+      {"alloc_shared_noncontig", "false"},
+      {kNoOutsideNews, "false"}};
   for (const auto& [key, initial] : kDefaults) {
     const std::string value(hints.get(key).value_or(window.hints.get(key).value_or(initial)));
     window.hints.set(key, value);
   }
+  window.has_no_outside_news = window.hints.is_true(kNoOutsideNews);
+  for (auto& [target, access] : window.accesses)
+    access.epoch.waive_question(window.has_no_outside_news);
 }
 
 }  // namespace tidelock::mpi::rma

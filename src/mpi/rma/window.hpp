@@ -97,11 +97,12 @@ struct Window {
   Attributes attributes;
   std::string name;
   Info hints;
+  bool has_no_outside_news = false;  // as the hints assert
 };
 
 inline auto& windows = *new HandleTable<MPI_Win, Window>(MPI_WIN_NULL, MPI_ERR_WIN, "window");
 
-// Keeps those of the hints that the standard defines for windows.
+// Keeps those of the hints that windows know. Throws MPI_ERR_INFO_VALUE, and then keeps none.
 void adopt_hints(Window& window, const Info& hints);
 
 // Throws MPI_ERR_ASSERT unless `given` has only bits of `allowed`.

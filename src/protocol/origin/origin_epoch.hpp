@@ -57,6 +57,9 @@ class OriginEpoch {
 
   OriginEpoch(ContextId window, bool far) { lock_.window = window, lock_.far = far; }
 
+  // Holds for the epochs that are announced from now on.
+  void waive_question(bool waives) { lock_.waives_question = waives; }
+
   // The epoch is over at once if the target cannot be used.
   void open(wire::EpochId id, wire::Mode mode, bool direct, const Outlook& outlook);
   // Must precede every other record. An epoch that stays in a gate need never be announced.

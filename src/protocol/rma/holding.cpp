@@ -6,6 +6,8 @@
 // later epoch is granted, or the write could be overtaken for ever. A write with no lock
 // is never given up, but its rank may have died, which the echo would follow. It asks only after
 // epochs with locks, since no other can begin before the owner has heard of that death.
+// An origin may waive the question if its program takes news of failures only from MPI. Such news
+// comes behind the lease clock or the End that stops the write.
 //
 // Fetched bytes must not pile up ahead of the records that reclaim locks. So on a link that is
 // backed up, each reader waits until its earlier share has been acknowledged.

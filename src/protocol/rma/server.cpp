@@ -146,6 +146,7 @@ void Server::open(const wire::Record& request, Arrival arrival) {
   epoch.far = epoch.remote && epoch.locks();
   epoch.source = arrival.source;
   epoch.arrived_by = host_.lease_time();
+  if (lock->waives_question != 0) epoch.asked = true, epoch.wanted_at = Time::max();
   target->arrived.note(epoch.source, epoch.arrived_by);
   if (!epoch.locks()) {
     target->granted.note(epoch.source, epoch.arrived_by);
