@@ -76,6 +76,7 @@ Window::Window(const Settings& settings, std::size_t words) : rank_(settings.ran
   MPI_Info info = MPI_INFO_NULL;
   MPI_Info_create(&info);
   if (settings.no_outside_news) MPI_Info_set(info, "mpix_assert_no_outside_news", "true");
+  if (settings.overlap) MPI_Info_set(info, "mpix_assert_independent_epochs", "true");
   if (settings.create) {
     ordinary_.resize(words);
     base_ = ordinary_.data();

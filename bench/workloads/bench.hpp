@@ -32,6 +32,7 @@ struct Settings {
   bool create = false;  // MPI_Win_create on ordinary memory, not MPI_Win_allocate
   bool handler = false;
   bool no_outside_news = false;
+  bool overlap = false;
   double work_us = 0;
   bool target_computes = false;
   int bytes = 8;

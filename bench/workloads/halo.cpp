@@ -4,6 +4,10 @@
 
 #include "bench.hpp"
 
+#if __has_include(<mpi-ext.h>)
+#include <mpi-ext.h>
+#endif
+
 namespace bench {
 namespace {
 
@@ -75,12 +79,13 @@ class Tile {
   Tile(const Tile&) = delete;
   Tile& operator=(const Tile&) = delete;
 
-  // One epoch.
+  // One epoch. If epochs overlap, it ends before the next on its target, or with finish().
   void send(int side, std::mt19937_64& random) {
     const int target = neighbour(s_, side);
     const int first = static_cast<int>(random() % kFields);
     const int strips = 1 + static_cast<int>(random() % kFields);
     ++epoch_;
+    if (std::erase(begun_, target) != 0) MPI_Win_unlock(target, *window_);
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, *window_);
     for (int strip = 0; strip < strips; ++strip) {
       const int field = (first + strip) % kFields;
@@ -89,11 +94,24 @@ class Tile {
               cell(field, side ^ 1, true), 1, types_[side][field], *window_);
       meter_.count(target, std::int64_t{8} * kTile * kLayers[field]);
     }
+#ifdef TIDELOCK
+    if (s_.overlap) {
+      MPIX_Win_unlock_begin(target, *window_);
+      return begun_.push_back(target);
+    }
+#endif
     MPI_Win_unlock(target, *window_);
+  }
+
+  bool is_sending() const { return !begun_.empty(); }
+  void finish() {
+    for (const int target : begun_) MPI_Win_unlock(target, *window_);
+    begun_.clear();
   }
 
   // Collective.
   void check() {
+    finish();
     const std::vector<std::uint64_t> expected = expected_window(s_, sent_);
     window_.visit([&](std::uint64_t* own) {
       meter_.check(std::equal(expected.begin(), expected.end(), own));
@@ -109,6 +127,7 @@ class Tile {
   std::array<std::array<MPI_Datatype, kFields>, kSides> types_{};
   std::array<Stamps, kSides> sent_{};
   std::uint64_t epoch_ = 0;
+  std::vector<int> begun_;  // the targets whose unlocks are under way
 };
 
 }  // namespace
@@ -132,10 +151,13 @@ void halo_steps(const Settings& s, Meter& meter) {
   std::uint64_t step = 0;
   meter.run_in_step(true, [&] {
     ++step;
-    for (int side = 0; side < kSides; ++side) {
+    for (int side = 0, told = 0; side < kSides; ++side) {
       meter.work();
       tile.send(side, random);
-      MPI_Send(&step, 1, MPI_UINT64_T, neighbour(s, side), side, MPI_COMM_WORLD);
+      if (side == kSides - 1) tile.finish();
+      for (; told <= side && !tile.is_sending(); ++told) {
+        MPI_Send(&step, 1, MPI_UINT64_T, neighbour(s, told), told, MPI_COMM_WORLD);
+      }
     }
     for (int side = 0; side < kSides; ++side) {
       std::uint64_t told = 0;

@@ -88,6 +88,8 @@ int run_command_line(int argc, char** argv) {
   app.add_flag("--create", s.create, "Use MPI_Win_create on ordinary memory");
   app.add_flag("--handler", s.handler, "Set an error handler, so that no silence is waited out");
   app.add_flag("--no-outside-news", s.no_outside_news, "Set mpix_assert_no_outside_news");
+  app.add_flag("--overlap", s.overlap,
+               "On Tidelock, let the halo epochs of different neighbours overlap");
   app.add_option("--work-us", s.work_us, "Mean computing time between epochs")
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--target-computes", s.target_computes,

@@ -145,7 +145,7 @@ void Access::give_up() {
 
 void Access::close() {
   if (!is_open()) return;
-  has_new_lock = false;
+  has_new_lock = overlaps = false;
   locked_since = Time::max();
   if (gate) epoch.leave(gate->user());
   tell_owner();

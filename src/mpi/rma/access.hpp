@@ -145,6 +145,7 @@ class Access {
   // Completes the request once all that was issued so far has been applied. It fails if there are
   // more rejections by then than the `rejected` from before its operation.
   void watch(RequestPtr request, std::uint64_t rejected);
+  bool has_requests() const { return !watchers_.empty(); }
 
   // Whether the next operation may be tried in the gate.
   bool may_use_gate() { return gate && epoch.may_use_gate() && gate->reaches_window(); }
@@ -199,6 +200,7 @@ class Access {
   // What the target's engine said in its first answer under a new lock.
   Time locked_since = Time::max();
   std::optional<Time> exclusive_until;
+  bool overlaps = false;  // see overlap.hpp
   bool gate_sought = false;
   bool loss_told = false;  // of its segment of a shared window, by MPI_Win_lock_all
   std::vector<CountedReport> reports;

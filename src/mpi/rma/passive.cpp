@@ -9,6 +9,7 @@
 #include "mpi/rma/gate_polling.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/new_locks.hpp"
+#include "mpi/rma/overlap.hpp"
 #include "mpi/rma/window.hpp"
 
 namespace tidelock::mpi::rma {
@@ -49,6 +50,7 @@ void check_locked(const Access& access) {
   if (rank == MPI_PROC_NULL) return;
   Access& access = window.access(rank);
   check_passive(window);
+  check_may_await(access);
   await_grants(access.id());
   if (access.gate) poll_for_gate();
   if (window.phase == Phase::kLockAll && !access.is_open()) window.prepare(access);
@@ -119,15 +121,17 @@ void flush_all(MPI_Win win, Purpose purpose) {
   Window& window = windows.get(win);
   if (window.null_locks != 0 && !is_passive(window)) return;
   check_passive(window);
+  if (window.has_independent_epochs && window.phase == Phase::kLocks) check_may_await_all(window);
   if (auto error = complete_used(window, purpose)) throw *std::move(error);
 }
 
-[[gnu::always_inline]] inline Access& prepare_unlock(Window& window, int rank) {
+[[gnu::always_inline]] inline Access& prepare_unlock(Window& window, int rank, bool waits) {
   Access& access = window.access(rank);
   check_locked(access);
   if (window.phase != Phase::kLocks) {
     throw Error(MPI_ERR_RMA_SYNC, "the epoch on rank {} is not from MPI_Win_lock", rank);
   }
+  if (waits && access.overlaps) check_may_await(access);
   await_grants(access.id());
   if (access.gate) hear_engine();
   return access;
@@ -237,7 +241,7 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
     } else {
       put_off_grant(access.id());
       // Another thread's MPI_Win_flush_all would have to wait for the grant, which can deadlock.
-      if (mpi::port::Entry::threaded) await_grants();
+      if (mpi::port::Entry::threaded && !window.has_independent_epochs) await_grants();
     }
   } catch (const std::bad_alloc&) {
     window.close(access);
@@ -250,7 +254,8 @@ void Win_lock(int lock_type, int rank, int assert, MPI_Win win) {
 void Win_unlock_begin(int rank, MPI_Win win) {
   Window& window = windows.get(win);
   if (rank == MPI_PROC_NULL) return;
-  Access& access = prepare_unlock(window, rank);
+  Access& access = prepare_unlock(window, rank, false);
+  if (window.has_independent_epochs) let_overlap(access);
   if (access.complete_in_gate(Purpose::kUnlock)) return;
   if (access.is_old()) access.reach(Purpose::kProgress);
   access.sync(Purpose::kUnlock);
@@ -260,7 +265,7 @@ void Win_unlock_begin(int rank, MPI_Win win) {
 void Win_unlock(int rank, MPI_Win win) try {
   Window& window = windows.get(win);
   if (rank == MPI_PROC_NULL) return void(window.null_locks -= window.null_locks != 0 ? 1 : 0);
-  Access& access = prepare_unlock(window, rank);
+  Access& access = prepare_unlock(window, rank, true);
   ungranted_epoch = 0;  // unlike a begun unlock, this waits
   if (access.complete_in_gate(Purpose::kUnlock)) return window.close(access);
   if (access.is_old()) access.reach(Purpose::kProgress);

@@ -9,6 +9,9 @@ namespace {
 // Saves a round trip in most exclusive epochs between machines. It is off by default because news
 // that comes through a file could then overtake a write. See journal/round-trips.md.
 constexpr std::string_view kNoOutsideNews = "mpix_assert_no_outside_news";
+// Lets the epochs on several targets share their round trips. It is off by default because a
+// program may rely on the order of its locks. See the same entry.
+constexpr std::string_view kIndependentEpochs = "mpix_assert_independent_epochs";
 
 void check_boolean(const Info& hints, std::string_view key) {
   const std::string_view value = hints.get(key).value_or("false");
@@ -21,6 +24,7 @@ void check_boolean(const Info& hints, std::string_view key) {
 
 void adopt_hints(Window& window, const Info& hints) {
   check_boolean(hints, kNoOutsideNews);
+  check_boolean(hints, kIndependentEpochs);
   static constexpr std::pair<std::string_view, std::string_view> kDefaults[] = {
       {"no_locks", "false"},
       {"accumulate_ordering", "rar,raw,war,waw"},
@@ -29,11 +33,13 @@ void adopt_hints(Window& window, const Info& hints) {
       {"same_size", "false"},
       {"same_disp_unit", "false"},
       {"alloc_shared_noncontig", "false"},
-      {kNoOutsideNews, "false"}};
+      {kNoOutsideNews, "false"},
+      {kIndependentEpochs, "false"}};
   for (const auto& [key, initial] : kDefaults) {
     const std::string value(hints.get(key).value_or(window.hints.get(key).value_or(initial)));
     window.hints.set(key, value);
   }
+  window.has_independent_epochs = window.hints.is_true(kIndependentEpochs);
   window.has_no_outside_news = window.hints.is_true(kNoOutsideNews);
   for (auto& [target, access] : window.accesses)
     access.epoch.waive_question(window.has_no_outside_news);

@@ -97,7 +97,9 @@ struct Window {
   Attributes attributes;
   std::string name;
   Info hints;
-  bool has_no_outside_news = false;  // as the hints assert
+  // What the hints assert.
+  bool has_no_outside_news = false;
+  bool has_independent_epochs = false;
 };
 
 inline auto& windows = *new HandleTable<MPI_Win, Window>(MPI_WIN_NULL, MPI_ERR_WIN, "window");
