@@ -40,6 +40,10 @@ def test_one_rank_creates_and_frees_a_window(mpi):
     mpi.run("fortran/sections", ranks=1)
 
 
+def test_assertions_of_a_window(mpi):
+    mpi.run("fortran/assertions", ranks=3, machines=3)
+
+
 @pytest.mark.parametrize("ranks", [1, 2])
 def test_window_of_8_gib(mpi, ranks):
     mpi.run("fortran/large_window", ranks=ranks, machines=ranks)

@@ -63,6 +63,18 @@ inline MPI_Group group_of(int rank) {
   return one;
 }
 
+inline constexpr const char* kAssertions[] = {"mpix_assert_no_outside_news",
+                                              "mpix_assert_independent_epochs"};
+
+inline int set_hint(MPI_Win win, const char* key, const char* value) {
+  MPI_Info info = MPI_INFO_NULL;
+  MPI_Info_create(&info);
+  MPI_Info_set(info, key, value);
+  const int error = MPI_Win_set_info(win, info);
+  MPI_Info_free(&info);
+  return error;
+}
+
 // Starts zeroed, and returns errors. Methods that return int return an MPI error class.
 class Window {
  public:
@@ -72,6 +84,9 @@ class Window {
                   MPI_Comm comm = MPI_COMM_WORLD)
       : bytes(size), flavour_(std::move(flavour)) {
     create(comm);
+    if (number("asserts", 0) != 0) {
+      for (const char* key : kAssertions) CHECK_MPI(set_hint(win, key, "true"));
+    }
     if (option("errors", "return") == "return") MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
     if (flavour_ == "allocate" || flavour_ == "shared" || flavour_ == "alloc_mem") {
       std::fill_n(base, bytes, 0);

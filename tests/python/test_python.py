@@ -104,6 +104,11 @@ def test_a_spare_stands_in(mpi, start, tmp_path, monkeypatch):
 
 
 @pytest.mark.unsanitized
+def test_independent_epochs_overlap(start):
+    assert start("independent.py", ranks=3, machines=3).wait().stdout == "[7, 0, 7]\n"
+
+
+@pytest.mark.unsanitized
 def test_an_evicted_rank_is_respawned(start):
     assert start("respawn.py", ranks=2, machines=2).wait().stdout == "rank 0 of 1 is number 1\n"
 
