@@ -76,6 +76,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [respawn](respawn.md) | Respawning and spawning in the library, and when a rank of a later world may end |
 | [agreement](agreement.md) | Agreement, and creating communicators with it |
 | [ensemble-recovery](ensemble-recovery.md) | The ensemble's first design for recovery |
+| [ensemble-that-heals](ensemble-that-heals.md) | How it outlives its ranks and its job, and measures goodput |
 | [ensemble-at-scale](ensemble-at-scale.md) | Its waits, queues and greatest possible speed |
 
 ## The MPI library
