@@ -87,8 +87,8 @@ int index_in(const std::vector<int>& ranks, int rank) {
 }
 
 int index_in_sorted(const std::vector<int>& ranks, int rank) {
-  const auto found = std::ranges::equal_range(ranks, rank);
-  return found.empty() ? -1 : static_cast<int>(found.begin() - ranks.begin());
+  const auto found = std::ranges::lower_bound(ranks, rank);
+  return found == ranks.end() || *found != rank ? -1 : static_cast<int>(found - ranks.begin());
 }
 
 double now() { return steady_seconds() - clock_start; }
