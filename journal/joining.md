@@ -32,7 +32,7 @@ Word of a crash has three ways, and each keeps the rule:
 | The close of a connection that was opened after the admission | Its greeting has the same number |
 | The close of an older connection | Before the welcome, the sponsor replaces its lifelines, and sets its other sockets to close with a reset |
 
-The simulator's `sponsors-crash` stages the story above.
+The simulator's `sponsors-crash` stages the story above. With the two rules for closes taken out, 10 seeds of 10 welcome two hosts under one number.
 
 The other repair was to hold the welcome until every member knew of the admission. It needs no change to connections, but a join would then wait for any silent machine to be expelled, such as the joiner's own old self.
 Dropping the third quorum would have ended a job of two at its first crash.
@@ -48,6 +48,7 @@ The second view also shows that the new machine's datagrams get through, before 
 
 **`tidelock add` asks an engine, which passes it on to the launcher.** A machine that the launcher starts has the job's cgroup, allocation and streams, and gets its signals. A port for the tool on the launcher would have been one more to open in a firewall.
 The tool repeats its request with a token, since the machine that it asks may be the next to crash or retire.
+Without a launcher, the tool plays one until the machine has joined. The new agent then loses its launcher, which agents already knew how to bear.
 
 **Rings.** Shuffling the overlay anew at each join would move every link, and open a thousand cold paths. A new machine takes a place in each ring by a hash of its number.
 
@@ -58,6 +59,7 @@ The tool repeats its request with a token, since the machine that it asks may be
 ## What still grows, and what is open
 
 - Each machine that ever was keeps a few hundred bytes in every engine's tables, its amendments, and the shells of its closed links. A heartbeat's ages are still merged over all of them.
+- On four stand-ins, a machine was killed and replaced 301 times, with its two ranks. The newest engine began with 0.5 MB of private memory at first, and 5.8 MB at last. `tidelock add` took 49 ms at first, and 181 ms at last, on a busy host.
 - The welcome holds every amendment since the start. A channel's message has at most 64 MiB.
 - A machine ignores datagrams from one that it has not heard of. If all those that it knows are lost while it is out of reach, it is cut off, although newer ones could have told it.
-- `tidelock add` needs the job's launcher. A launcher does not know of hosts that joined with `--join`, and so ends when its own have all gone.
+- A launcher does not know of hosts that joined with `--join`, and so ends when its own have all gone.

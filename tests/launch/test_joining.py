@@ -134,6 +134,41 @@ def test_a_host_joins_again_by_ssh_while_its_old_self_is_frozen(mpi, tool, netwo
         eventually(lambda: not site.tidelock_pids(site.net.hosts))
 
 
+def test_hosts_are_added_after_the_launchers_host_was_lost(mpi, tool, network, tmp_path, go):
+    with SshSite(mpi, network(4), tmp_path) as site:
+        site.start()
+        command = [mpi.mpiexec, *site.options, "--host", "node0,node1,node2"]
+        job = mpi.spawn(*site.on(0), *command, mpi.program(HEALER), go)
+        ranks = ready(job, 3)
+        mpi.spawn("sh", "-c", 'kill -KILL "$@"', "sh", *site.tidelock_pids([0])).wait(check=False)
+
+        def kept_output():
+            return "".join(path.read_text() for path in tmp_path.glob("tidelock-*.out"))
+
+        eventually(lambda: "node0 crashed" in kept_output())
+        tool("add", "node0", prefix=site.on(1))
+        eventually(lambda: "ready rank 0 of 3 on node0" in kept_output())
+        tool("add", prefix=site.on(0))
+        await_two_copies(tool, prefix=site.on(0))
+        os.killpg(ranks[1]["group"], signal.SIGKILL)
+        eventually(lambda: "ready rank 1 of 3 on node0-m4" in kept_output())
+        go.touch()
+        eventually(lambda: not site.tidelock_pids(site.net.hosts))
+        assert hosts_by_rank(kept_output()) == ["node0", "node0-m4", "node2"]
+
+
+def test_a_host_whose_datagrams_are_blocked_costs_the_job_nothing(mpi, tool, network, tmp_path, go):
+    with SshSite(mpi, network(3), tmp_path) as site:
+        site.start()
+        command = [mpi.mpiexec, *site.options, "--expel-after", 5, "--host", "node1"]
+        job = mpi.spawn(*site.on(0), *command, mpi.program(SUBJECT), "wait", go)
+        ready(job, 1)
+        site.net.nft(2, "add rule ip faults loss meta l4proto udp drop")
+        assert "UDP port" in only_message(tool("add", "node2", prefix=site.on(0), check=False))
+        go.touch()
+        assert job.wait().stderr == ""
+
+
 def test_a_node_of_the_allocation_joins_under_slurm(mpi, tool, network, tmp_path, go):
     with SlurmSite(mpi, network(5), tmp_path) as site:
         site.start()

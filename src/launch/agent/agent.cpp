@@ -354,9 +354,7 @@ class Agent {
 
   void pass_on_addition(const Json& request) {
     if (uplink_.attended()) return uplink_.send("add", request);
-    const Json result{{"error",
-                       "only the job's mpiexec can start a machine, and it is gone or does not "
-                       "answer; a host can still join with mpiexec --join"}};
+    const Json result{{"no_launcher", true}};
     engine_->answer_addition({{"token", request.at("token")}, {"result", result}});
   }
 

@@ -162,7 +162,7 @@ std::string describe_owner(const Plan& plan) {
 }
 
 std::string describe_new_owner(const Plan& plan) {
-  return plan.on_loopback() ? "" : "\n" + to_text(plan.hosts.back().address);
+  return plan.on_loopback() ? "" : formatted("\n{}", to_text(plan.hosts.back().address));
 }
 
 Fd hold_owner_file(const engine::Folder& folder, const std::string& name) {

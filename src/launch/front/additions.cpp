@@ -9,6 +9,18 @@ namespace tidelock::launch {
 
 constexpr std::size_t kMembersToAsk = 8;
 
+std::string why_it_did_not_join(const Json& outcome) {
+  if (outcome.value("reason", "").starts_with("lost contact") || outcome.value("expelled", false))
+    return "it was admitted, but then heard nothing; the job must reach its UDP port";
+  if (!outcome.contains("lost"))
+    return outcome.at("status") == 0 ? "the job has ended" : outcome.value("reason", "");
+  return outcome.value("lost", "").empty() ? "its engine was killed" : outcome.value("lost", "");
+}
+
+std::string late_start(const Plan& plan) {
+  return formatted("it did not come up within {} s (--start-timeout)", plan.limits.start_timeout_s);
+}
+
 void Additions::request(Agents::Entry& through, const Json& message, bool job_is_ending) {
   const std::uint64_t token = message.at("token");
   const auto [result, is_new] = results_.try_emplace(token);
@@ -49,7 +61,7 @@ void Additions::succeed(Agents::Entry& agent, MachineId id) {
   Host& host = plan_.hosts[agent.machine];
   host.added_as = id;
   agent.joining = false;
-  conclude(agent, {{"name", host.name}, {"machine", id}, {"slots", host.slots}});
+  conclude(agent, {{"host", host}});
 }
 
 void Additions::fail(Agents::Entry& agent, const std::string& reason) {
@@ -66,8 +78,7 @@ void Additions::conclude(const Agents::Entry& agent, Json result) {
 
 void Additions::tick() {
   if (pending_.empty() || clock_.running() < pending_.begin()->second.deadline) return;
-  fail(agents_.entries().at(pending_.begin()->first),
-       formatted("it did not come up within {} s (--start-timeout)", plan_.limits.start_timeout_s));
+  fail(agents_.entries().at(pending_.begin()->first), late_start(plan_));
 }
 
 }  // namespace tidelock::launch

@@ -6,6 +6,10 @@
 
 namespace tidelock::launch {
 
+// Reasons for which a host could not be added.
+std::string why_it_did_not_join(const Json& outcome);
+std::string late_start(const Plan& plan);
+
 class Additions {
  public:
   Additions(Plan& plan, Agents& agents, const RunningClock& clock)

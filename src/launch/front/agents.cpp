@@ -15,17 +15,23 @@
 
 namespace tidelock::launch {
 
-Agents::Agents(Plan& plan, engine::Poller& poller, const RunningClock& clock, Handlers handlers)
+Agents::Agents(Plan& plan, engine::Poller& poller, const RunningClock& clock, Handlers handlers,
+               Start start)
     : plan_(plan), poller_(poller), clock_(clock), handlers_(std::move(handlers)) {
-  const std::size_t count = plan.self ? 1 : plan.hosts.size();
-  require_descriptors(plan.stand_ins ? count : 2 * count, "the job's machines");
-  for (MachineId id = 0; id < plan.hosts.size(); ++id) {
-    if (plan.self && id != *plan.self) continue;
+  if (start == Start::kAll) start_all();
+}
+
+void Agents::start_all() {
+  const std::size_t count = plan_.self ? 1 : plan_.hosts.size();
+  require_descriptors(plan_.stand_ins ? count : 2 * count, "the job's machines");
+  std::vector<MachineId> remote;
+  for (MachineId id = 0; id < plan_.hosts.size(); ++id) {
+    if (plan_.self && id != *plan_.self) continue;
     Entry& agent = entries_[id];
     agent.machine = id;
-    if (plan.hosts[id].local) fork_agent(agent);
+    plan_.hosts[id].local ? fork_agent(agent) : remote.push_back(id);
   }
-  if (local_agents_.size() < entries_.size()) start_remote_agents();
+  if (!remote.empty()) starter().add(remote);
 }
 
 Agents::Entry& Agents::add(const Host& host) {
@@ -37,16 +43,17 @@ Agents::Entry& Agents::add(const Host& host) {
     local_agents_.insert(start_local_agent(plan_, id, agent_end));
     attach(agent, std::move(own_end));
   } else {
-    starter_ ? starter_->add(id) : start_remote_agents();
+    starter().add({id});
   }
   return agent;
 }
 
-void Agents::start_remote_agents() {
+RemoteStarter& Agents::starter() {
+  if (starter_) return *starter_;
   listener_ = listen_on(plan_.remote.launcher);
   plan_.remote.launcher = local_address(listener_.get());
   poller_.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_caller(); });
-  starter_.emplace(plan_, poller_, [this](MachineId machine, const std::string& reason) {
+  return starter_.emplace(plan_, poller_, [this](MachineId machine, const std::string& reason) {
     handlers_.command_failed(entries_.at(machine), reason);
   });
 }

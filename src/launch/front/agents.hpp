@@ -40,8 +40,11 @@ class Agents {
     std::function<void(Entry&, const std::string& reason)> command_failed;
   };
 
+  enum class Start : std::uint8_t { kAll, kNone };  // of the plan's hosts
+
   // Forks until every agent has called, so no thread may be started before that.
-  Agents(Plan& plan, engine::Poller& poller, const RunningClock& clock, Handlers handlers);
+  Agents(Plan& plan, engine::Poller& poller, const RunningClock& clock, Handlers handlers,
+         Start start = Start::kAll);
 
   std::map<MachineId, Entry>& entries() { return entries_; }
   // Adds the host to the plan, and starts its agent. Throws UserError or std::system_error.
@@ -71,9 +74,10 @@ class Agents {
   };
 
   static void beat(Entry& agent);
+  void start_all();
   void fork_agent(Entry& agent);
   void attach(Entry& agent, Fd socket);
-  void start_remote_agents();
+  RemoteStarter& starter();
   void accept_caller();
   void on_caller_message(Caller& caller, const std::string& type, const Json& message);
   void on_message(Entry& agent, const std::string& type, const Json& message);

@@ -19,6 +19,21 @@ Address address_of_machine(const std::string& name, std::uint16_t usual_port) {
   return address;
 }
 
+// What the plan says of the member's own launcher does not hold for this one.
+void fit_to_this_launcher(Plan& plan, const CommandLine& request) {
+  for (Host& host : plan.hosts) host.local = false;
+  plan.stand_ins = plan.interactive = plan.remote.by_srun = false;
+  plan.output.shows_prompts = {};
+  plan.interface.clear();
+  if (const std::string& own = request.plan.output.events_file; !own.empty())
+    plan.output.events_file = own;
+  std::erase_if(plan.environment, [](const std::string& setting) {
+    return setting.starts_with("SLURM_") || setting.starts_with("PBS_");
+  });
+}
+
+}  // namespace
+
 Plan ask_for_plan(const std::string& name, const Address& member, const Key& key) {
   engine::Poller poller;
   Survey survey(poller, key, {{.address = member}});
@@ -38,21 +53,6 @@ Plan ask_for_plan(const std::string& name, const Address& member, const Key& key
   if (its.is_loopback() && !member.ip.is_loopback()) its = member.ip;
   return plan;
 }
-
-// What the plan says of the member's own launcher does not hold for this one.
-void fit_to_this_launcher(Plan& plan, const CommandLine& request) {
-  for (Host& host : plan.hosts) host.local = false;
-  plan.stand_ins = plan.interactive = plan.remote.by_srun = false;
-  plan.output.shows_prompts = {};
-  plan.interface.clear();
-  if (const std::string& own = request.plan.output.events_file; !own.empty())
-    plan.output.events_file = own;
-  std::erase_if(plan.environment, [](const std::string& setting) {
-    return setting.starts_with("SLURM_") || setting.starts_with("PBS_");
-  });
-}
-
-}  // namespace
 
 Plan fetch_join_plan(const CommandLine& request) {
   if (request.self.empty() || request.key_file.empty()) {

@@ -5,7 +5,8 @@
 
 namespace tidelock::launch {
 
-// Asks the member for it. Throws UserError.
+// Both throw UserError. The first gives the plan as that member has it.
+Plan ask_for_plan(const std::string& name, const Address& member, const Key& key);
 Plan fetch_join_plan(const CommandLine& request);
 
 }  // namespace tidelock::launch

@@ -25,12 +25,6 @@ constexpr Time kFarewell = 6s;
 // How long Ctrl-Z waits for a host whose connection was reset to call again.
 constexpr Time kTimeToSuspend = 3 * kBeatInterval;
 
-std::string why_it_did_not_join(const Json& outcome) {
-  if (!outcome.contains("lost"))
-    return outcome.at("status") == 0 ? "the job has ended" : outcome.value("reason", "");
-  return outcome.value("lost", "").empty() ? "its engine was killed" : outcome.value("lost", "");
-}
-
 class Launcher {
  public:
   explicit Launcher(Plan plan)

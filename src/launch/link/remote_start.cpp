@@ -26,14 +26,6 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kMostSaidBytes = 1000;
 
-std::vector<MachineId> remote_machines(const Plan& plan) {
-  std::vector<MachineId> machines;
-  for (MachineId id = 0; id < plan.hosts.size(); ++id) {
-    if (!plan.hosts[id].local && !plan.self) machines.push_back(id);
-  }
-  return machines;
-}
-
 // A host that serves a folder to the others often has a link where they mount it. The kernel's
 // path to the folder then exists on that host alone, and the one that the user typed on all.
 fs::path typed_directory() {
@@ -113,18 +105,12 @@ Strings start_command(const Plan& plan, MachineId machine) {
 
 }  // namespace
 
-RemoteStarter::RemoteStarter(const Plan& plan, engine::Poller& poller, Failure on_exit)
-    : plan_(plan), poller_(poller), on_exit_(std::move(on_exit)), invitation_(invitation_to(plan)) {
-  const std::vector<MachineId> machines = remote_machines(plan);
-  if (plan.remote.by_srun) allow_sruns(machines.size());
-  waiting_.assign(machines.begin(), machines.end());
-  log_in();
-}
-
-void RemoteStarter::add(MachineId machine) {
+void RemoteStarter::add(const std::vector<MachineId>& machines) {
   invitation_ = invitation_to(plan_);
-  if (plan_.remote.by_srun) allow_sruns(1);
-  start(machine);
+  if (plan_.remote.by_srun) allow_sruns(machines.size());
+  waiting_.insert(waiting_.end(), machines.begin(), machines.end());
+  logging_in_.clear();  // earlier ones that never called
+  log_in();
 }
 
 void RemoteStarter::has_called(MachineId machine) {

@@ -19,10 +19,10 @@ class RemoteStarter {
   using Failure = std::function<void(MachineId, const std::string& reason)>;
 
   // `on_exit` hears of each ssh or srun that fails.
-  RemoteStarter(const Plan& plan, engine::Poller& poller, Failure on_exit);
+  RemoteStarter(const Plan& plan, engine::Poller& poller, Failure on_exit)
+      : plan_(plan), poller_(poller), on_exit_(std::move(on_exit)) {}
 
-  // One that the plan has gained.
-  void add(MachineId machine);
+  void add(const std::vector<MachineId>& machines);
   // Only so many logins are under way at once.
   void has_called(MachineId machine);
   void start_no_more() { waiting_.clear(); }

@@ -67,8 +67,10 @@ Host locate_new_host(const Plan& plan, const std::string& text) {
   const HostEntry& entry = entries[0];
   Host host = new_host_called(
       plan, entry.port == 0 ? entry.name : formatted("{}:{}", entry.name, entry.port));
-  if (host.address.ip == Ip{}) locate(plan, entry, host);
-  if (!entry.user.empty() || host.login == host.name)
+  // A host may return with another address. The name of a stand-in has none.
+  if (!host.local || (!plan.stand_ins && !entry.name.starts_with(host_name() + "-m")))
+    locate(plan, entry, host);
+  if (!entry.user.empty() || host.login.empty() || host.login == host.name)
     host.login = entry.user.empty() ? entry.name : entry.user + "@" + entry.name;
   if (!entry.failure_domain.empty()) host.failure_domain = entry.failure_domain;
   if (entry.port != 0) host.address.port = entry.port;

@@ -5,6 +5,8 @@
 #include <thread>
 
 #include "base/format.hpp"
+#include "launch/front/join_plan.hpp"
+#include "launch/front/lone_addition.hpp"
 #include "launch/watch/words.hpp"
 
 namespace tidelock::launch {
@@ -25,6 +27,11 @@ std::optional<Json> await_result(const Contact& contact, const Json& request) {
   }
 }
 
+Plan plan_of(const Contact& contact) {
+  const Json& member = contact.job.at("machines").at(contact.job.at("self").get<MachineId>());
+  return ask_for_plan(member.at("name"), member.at("address"), contact.key);
+}
+
 }  // namespace
 
 // By its token, the launcher knows a request that comes again through another machine.
@@ -34,8 +41,11 @@ std::string add_machine(const Choice& choice, const std::string& host) {
   std::optional<Json> result;
   while (!result) result = await_result(contact_job(choice), {{"token", token}, {"host", host}});
   if (result->contains("error")) throw UserError(result->at("error"), result->value("status", 1));
-  return formatted("added {} as machine {}, with {}", result->at("name").get<std::string>(),
-                   result->at("machine").get<MachineId>(), counted(result->at("slots"), "slot"));
+  const Host added = result->contains("no_launcher")
+                         ? add_without_launcher(plan_of(contact_job(choice)), host)
+                         : result->at("host").get<Host>();
+  return formatted("added {} as machine {}, with {}", added.name, added.added_as,
+                   counted(added.slots, "slot"));
 }
 
 }  // namespace tidelock::launch
