@@ -39,6 +39,8 @@ Rank& EventRecorder::latest_in(Place place) {
 
 void EventRecorder::start(const Directory& directory) {
   directory_ = &directory;
+  for (MachineId added = plan_.first_hosts(); added < states_.size(); ++added)
+    not_joined_.insert(added);
   for (Rank rank = 0; rank < directory.world(kFirstWorld).end; ++rank) {
     latest_in(directory.place_of(rank)) = rank;
   }
@@ -59,11 +61,16 @@ Json EventRecorder::record(std::string_view event, MachineId subject) const {
 }
 
 bool EventRecorder::is_first_live() const {
-  return std::ranges::find(states_, MachineState::kLive) == states_.begin() + self_;
+  const auto may_tell = [this](MachineId id) {
+    return states_[id] == MachineState::kLive && !not_joined_.contains(id);
+  };
+  MachineId first = 0;
+  while (first < self_ && !may_tell(first)) ++first;
+  return first == self_ && may_tell(self_);
 }
 
 void EventRecorder::machine_changed(MachineId machine, MachineState state, Time now) {
-  if (!directory_->has_joined(machine)) {
+  if (not_joined_.contains(machine)) {
     states_[machine] = state;
     return;
   }
@@ -100,11 +107,14 @@ void EventRecorder::tell_if_first_live(Heard heard) {
 }
 
 void EventRecorder::machine_added() {
+  not_joined_.insert(static_cast<MachineId>(states_.size()));
   states_.emplace_back();
   suspected_at_.emplace_back();
 }
 
-void EventRecorder::joined() {
+void EventRecorder::machine_joined(MachineId machine) {
+  not_joined_.erase(machine);
+  if (machine != self_) return;
   left_to_others_.clear();
   fresh_.push_back(record("machine_joined", self_));
   fresh_.back()["slots"] = plan_.hosts[self_].slots;
@@ -193,7 +203,7 @@ Json EventRecorder::outcome(const protocol::Verdict& verdict) const {
   std::size_t live = 0;
   for (MachineId machine = 0; machine < states_.size(); ++machine) {
     const MachineState state = states_[machine];
-    if (state == MachineState::kRetired || !directory_->has_joined(machine)) continue;
+    if (state == MachineState::kRetired || not_joined_.contains(machine)) continue;
     if (state == MachineState::kLive) ++live;
     if (is_final(state) || (state != MachineState::kLive && !verdict.all_ended))
       lost_machines.push_back({machine, state, ranks_on(machine)});

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "launch/link/json.hpp"
 #include "launch/system/process_state.hpp"
@@ -23,8 +24,7 @@ class EventRecorder {
   void machine_changed(MachineId machine, protocol::MachineState state, Time now);
   void health_changed(MachineId machine, const protocol::MachineHealth& health, Time now);
   void machine_added();
-  // This machine has. What it had heard until then, others have told.
-  void joined();
+  void machine_joined(MachineId machine);
   void link_stuck(MachineId machine, const std::string& seen);
   void world_started(WorldId world);
   void world_ended(WorldId world);
@@ -37,7 +37,7 @@ class EventRecorder {
 
   // The records since the last call.
   Json take();
-  // This machine's account of the job's end.
+  // This machine's account of the job's end. The directory has gone by then.
   Json outcome(const protocol::Verdict& verdict) const;
 
  private:
@@ -57,6 +57,7 @@ class EventRecorder {
   MachineId self_;
   std::vector<protocol::MachineState> states_;
   std::vector<Time> suspected_at_;
+  std::set<MachineId> not_joined_;  // these tell of no machine, and none tells of them
   std::map<MachineId, protocol::MachineHealth> health_;
   const Directory* directory_ = nullptr;
   // The latest rank of each slot, unless its world ended before its machine did.

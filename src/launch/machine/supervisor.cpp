@@ -135,9 +135,9 @@ class MachineSupervisor final : public engine::Supervisor {
   }
 
   void machine_joined(MachineId machine) override {
+    events_.machine_joined(machine);
     if (machine != self_) return;
     agent_.send("joined", {{"machine", self_}});
-    events_.joined();
     send_events();
   }
 
