@@ -13,12 +13,19 @@ void Machine::follow_failure(const RankEnd& end) {
   if (!end.finalizing) host_.rank_failed(end);
 }
 
-void Machine::end_passed_on(const wire::End& end) {
-  post([=, this] {
-    if (end.of == wire::End::Of::kRank) await_gossip(static_cast<Rank>(end.subject));
-    if (end.of == wire::End::Of::kWindow)
-      tell_membership(&Membership::announce_revoked, data_.ends().family_of(end), end.subject);
+void Machine::round_due() {
+  post([this] {
+    data_.ends().count_round([this](const wire::End& end) {
+      const auto subject = static_cast<std::uint32_t>(end.subject);
+      return end.of == wire::End::Of::kRank ? failed_.contains(subject) : is_final(state(subject));
+    });
+    tell_membership(&Membership::join_round);
   });
+}
+
+void Machine::end_passed_on(const wire::End& end) {
+  if (end.of == wire::End::Of::kRank)
+    post([=, this] { await_gossip(static_cast<Rank>(end.subject)); });
 }
 
 // An End leaves before the gossip does, and only the gossip says how the rank died. A rank that was
@@ -55,6 +62,7 @@ bool Machine::note_failure(Rank rank) {
 
 void Machine::tell_failure(Rank rank) {
   pending_failures_.erase(rank);
+  revocations_.rank_failed(rank);
   if (is_forgotten(rank) || !note_failure(rank)) return;
   tell_family(directory_.family_of(rank), wire::Fates{wire::Fate::kFailed, failed_.size()});
 }

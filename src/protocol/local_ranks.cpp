@@ -53,12 +53,8 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
         data_.router().tell(turn, rank, wire::Done{});
       });
     case Kind::kAnnounceRevocation:
-      return with<wire::AnnounceRevocation>(record, [&](const auto& revoke) {
-        data_.fences().fence_off_window(turn, revoke.context);
-        tell_membership(&Membership::announce_revoked_now, directory_.family_of(rank),
-                        revoke.context);
-        data_.router().tell(turn, rank, wire::Done{});
-      });
+    case Kind::kRevokeContext:
+      return take_revocation(turn, record);
     case Kind::kCheckpointCall:
     case Kind::kCheckpointEnd:
       return stores_.call(turn, record);
@@ -68,13 +64,6 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
     case Kind::kNote:
       return with<wire::Note>(record, [&](const auto& body) {
         post([=, this] { note(local(rank), body.milestone); });
-      });
-    case Kind::kRevokeContext:
-      return with<wire::RevokeContext>(record, [&](const auto& revoke) {
-        post([=, this] {
-          tell_membership(&Membership::announce_revoked, directory_.family_of(rank),
-                          revoke.context);
-        });
       });
     case Kind::kRankNews:
       return with<wire::RankNews>(record, [&](wire::RankNews news) {
@@ -93,6 +82,9 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
         if (exists) tell_membership(&Membership::announce_eviction, static_cast<Rank>(evict.rank));
         data_.router().tell(turn, rank, wire::Done{exists ? 0 : EINVAL});
       });
+    case Kind::kFollow:
+      return with<wire::Follow>(
+          record, [&](const auto& follow) { post([=, this] { follow_topic(rank, follow); }); });
     case Kind::kAbort:
       return with<wire::Abort>(record, [&](const auto& abort) {
         const Bytes reason = record.body.subspan(sizeof abort);
@@ -164,6 +156,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   stores_.end_calls(turn_, rank);
   run_errands();  // its last notes, which must not announce an end without its cause
   ended.ended = true;
+  std::erase_if(followers_, [&](const auto& each) { return each.second == rank; });
   ended.stopped_since.reset();
   ended.paused = false;
   LocalWorld& world = world_of(rank);

@@ -128,13 +128,6 @@ void Machine::rank_failed(const RankEnd& end) {
   post([=, this] { follow_failure(end); });
 }
 
-void Machine::context_revoked(WorldId family, ContextId context) {
-  post([=, this] {
-    data_.fences().fence_off_window(turn_, context);
-    tell_family(family, wire::RevokeContext{context});
-  });
-}
-
 void Machine::all_finalized(WorldId world) {
   post([=, this] {
     worlds_.at(world).all_finalized = true;
@@ -176,8 +169,10 @@ void Machine::tick() {
   stores_.tick();
   tick_peers();
   tick_health();
+  revocations_.tick(running());
   tick_pending_failures();
   tick_ranks();
+  tell_finalized();
   follow_last_writes();
   follow_drain();
 }

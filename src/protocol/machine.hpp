@@ -12,12 +12,13 @@
 #include "protocol/cluster/membership.hpp"
 #include "protocol/data/checkpoint_stores.hpp"
 #include "protocol/health/monitor.hpp"
+#include "protocol/revocations.hpp"
 #include "protocol/standing.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::protocol {
 
-class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
+class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, Revocations::Host {
  public:
   class Host : public DataPath::Host, public CheckpointStores::Host {
    public:
@@ -86,7 +87,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   // The rest is for the control plane's thread, which uses the data path with this turn.
   Turn& turn() { return turn_; }
   LeaseClock& lease_clock() { return lease_clock_; }
-  MachineState state(MachineId machine) const { return peers_[machine].state; }
+  MachineState state(MachineId machine) const override { return peers_[machine].state; }
   const MachineHealth& health(MachineId machine) const { return peers_[machine].health; }
   void set_draining(MachineId machine, bool draining);
 
@@ -172,7 +173,6 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   void send_datagram(MachineId to, Bytes payload) override;
   void machine_changed(MachineId machine, MachineState state) override;
   void rank_failed(const RankEnd& end) override;
-  void context_revoked(WorldId family, ContextId context) override;
   void all_finalized(WorldId world) override;
   void job_failed(const Verdict& flaw) override;
   void dismiss_ranks() override;
@@ -224,12 +224,26 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   void repeat_pauses(MachineId to);
   void announce_finalized();
   void rank_news(const wire::RankNews& news) override;
+  void follow_topic(Rank rank, const wire::Follow& follow);
+  void tell_finalized();
+
+  // revocation_host.cpp
+  bool take_revocation(Turn& turn, const wire::Record& record);
+  void context_revoked(WorldId family, const wire::Revocation& revocation) override;
+  void revocation_passed_on(const wire::Revocation& revocation) override;
+  Rank ranks_known() const override { return ranks_known_; }
+  void send_step(MachineId to, const wire::RevocationStep& step, Bytes tail) override;
+  bool fence_members(const wire::Revocation& revocation) override;
+  void tell_members(WorldId family, const wire::Revocation& revocation) override;
+  void gossip(WorldId family, const wire::Revocation& revocation, bool is_urgent) override;
+  void answer(Rank caller, const wire::RevokeContext& head) override;
 
   // health.cpp
   void health_changed(MachineId machine, const MachineHealth& health) override;
   void tick_health();
 
   // failures.cpp
+  void round_due() override;
   void end_passed_on(const wire::End& end) override;
   void final_records_came(Rank rank) override;
   void follow_failure(const RankEnd& end);
@@ -266,6 +280,12 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
     }
   }
   template <wire::Plain Body>
+  void tell_followers(std::uint64_t topic, const Body& body) {
+    for (auto each = followers_.lower_bound({topic, 0});
+         each != followers_.end() && each->first == topic; ++each)
+      data_.router().tell(turn_, each->second, body);
+  }
+  template <wire::Plain Body>
   void tell_all(const Body& body) {
     for (const auto& [id, world] : worlds_) tell(world, body);
   }
@@ -284,11 +304,15 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control {
   Table<Peer> peers_;
   std::vector<MachineId> giving_up_;
   Standing standing_{directory_, self_};
+  Revocations revocations_{directory_, self_, *this};
 
   std::map<WorldId, LocalWorld> worlds_;  // the first, and those that run here
   std::uint64_t pauses_ = 0;              // the sum of their ranks'
   std::map<std::uint64_t, Rank> askers_;  // that await an answer, by token
   bool job_has_spares_ = false;
+  std::set<std::pair<std::uint64_t, Rank>> followers_;  // each with its topic
+  IdSet finalized_;
+  std::uint32_t finalized_told_ = 0;
   std::vector<PendingEnd> unannounced_;
   Rank ranks_known_ = static_cast<Rank>(directory_.ranks());  // it may lag the directory
   IdSet failed_;                                              // as local ranks have been told

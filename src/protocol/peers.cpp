@@ -10,6 +10,7 @@ void Machine::follow_machine(MachineId machine, MachineState state) {
   data_.set_state(machine, state);
   stores_.machine_changed(machine);
   standing_.machine_changed(machine, state);
+  revocations_.machine_changed(machine);
   if (machine == self_) {
     if (is_final(state)) tell_reach(machine);
   } else if (is_final(state)) {
@@ -140,6 +141,10 @@ void Machine::from_engine(MachineId from, const wire::Record& record) {
   if (record.header.kind == wire::Kind::kVouch) {
     const auto vouch = record.as<wire::Vouch>();
     if (vouch) post([=, this] { follow_vouch(from, *vouch, Standing::Way::kStream); });
+  } else if (record.header.kind == wire::Kind::kRevocationStep) {
+    post([=, this, step = std::vector(record.body.begin(), record.body.end())] {
+      revocations_.receive(from, step, running());
+    });
   } else if (const auto news = record.as<wire::RankNews>();
              news && directory_.is_on(news->rank, from)) {
     post([=, this] { tell_membership(&Membership::announce_rank_news, *news); });

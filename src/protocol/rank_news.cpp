@@ -42,10 +42,40 @@ void Machine::announce_finalized() {
 
 void Machine::rank_news(const RankNews& news) {
   post([=, this] {
-    tell_family(directory_.family_of(news.rank), news);
-    if (news.topic > RankNews::kLostSharedLock && !std::exchange(job_has_spares_, true))
-      announce_finalized();
+    if (news.topic == RankNews::kPaused) return tell_family(directory_.family_of(news.rank), news);
+    if (news.topic == RankNews::kLostSharedLock) {
+      if (news.rank < ranks_known_ && directory_.is_on(news.rank, self_))
+        data_.router().tell(turn_, news.rank, news);
+      return;
+    }
+    if (news.topic != RankNews::kFinalized) {
+      tell_followers(news.topic, news);
+    } else if (finalized_.insert(news.rank)) {
+      host_.write_fate(news.rank, wire::Fate::kFinalized, finalized_.size());
+    }
+    if (!std::exchange(job_has_spares_, true)) announce_finalized();
   });
+}
+
+void Machine::follow_topic(Rank rank, const wire::Follow& follow) {
+  if (follow.begins == 0) {
+    followers_.erase({follow.topic, rank});
+    return;
+  }
+  followers_.emplace(follow.topic, rank);
+  if (follow.topic == RankNews::kFinalized) {
+    data_.router().tell(turn_, rank, wire::Fates{wire::Fate::kFinalized, finalized_told_});
+  } else {
+    const auto so_far = [&](const Membership& all) { return all.news_on(follow.topic); };
+    for (const RankNews& news : ask_membership(so_far)) data_.router().tell(turn_, rank, news);
+  }
+  data_.router().tell(turn_, rank, follow);
+}
+
+// Once a tick, since all the ranks of a job may finalize together.
+void Machine::tell_finalized() {
+  if (std::exchange(finalized_told_, finalized_.size()) == finalized_.size()) return;
+  tell_followers(RankNews::kFinalized, wire::Fates{wire::Fate::kFinalized, finalized_told_});
 }
 
 }  // namespace tidelock::protocol

@@ -24,6 +24,9 @@ inline constexpr Time kExcuseEvery = 400ms;       // if a disk is the cause
 inline constexpr Time kLongestLifelineWait = 1s;  // before it starts its ranks
 inline constexpr Time kHeldLong = 30s;  // a lock that others wait for is then named in an event
 
+// For the machines of a revocation's members to fence, before the gossip is given it instead.
+inline constexpr Time kRevocationWait = 250ms;
+
 // Intents.
 inline constexpr Time kFirstSpell = 32ms;  // after a recall, in which nobody joins the holders
 inline constexpr Time kThreadSpell = 1s;   // the same among one rank's threads
@@ -43,8 +46,9 @@ inline constexpr Time kLongestSleep = 200ms;
 static_assert(kLongestInput < kTick && 2 * kLongestSleep < kStuckAfter);
 
 // Memory.
-inline constexpr Time kIdleAfter = 2s;  // a link then gives back its buffers
-inline constexpr Time kTrimEvery = 1s;  // a connection's
+inline constexpr Time kShortestRound = 500ms;  // of those after which old news is dropped
+inline constexpr Time kIdleAfter = 2s;         // a link then gives back its buffers
+inline constexpr Time kTrimEvery = 1s;         // a connection's
 inline constexpr Time kTrimAfterDeath = 3s;
 inline constexpr Time kTrimHeapEvery = 10s;
 inline constexpr Time kBlocksKeptFor = 1s;   // of a checkpoint, for the next

@@ -58,7 +58,11 @@ void Machine::catch_up(WorldId world, const EarlierNews& missed) {
   for (const auto& [rank, pending] : pending_failures_) {
     if (pending.lost && directory_.family_of(rank) == family) tell(added, wire::RankLost{rank});
   }
-  for (const ContextId context : missed.revoked) tell(added, wire::RevokeContext{context});
+  for (const wire::Revocation& revocation : missed.revoked) {
+    for (const LocalRank& each : added.ranks) {
+      if (revocation.names(each.rank)) data_.router().tell(turn_, each.rank, revocation.head);
+    }
+  }
   for (const wire::RankNews& news : missed.ranks) tell(added, news);
 }
 

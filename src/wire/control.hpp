@@ -2,6 +2,7 @@
 #pragma once
 
 #include "wire/record.hpp"
+#include "wire/unique_ids.hpp"
 
 namespace tidelock::wire {
 
@@ -18,7 +19,7 @@ enum class Backing : std::uint64_t {
   kDynamic,  // `place` is the offset of a RegionLog, and the size is 0
 };
 
-// Expose, ReadRegions, Withdraw and AnnounceRevocation are each answered by one Done.
+// Expose, ReadRegions and Withdraw are each answered by one Done.
 struct Expose {
   static constexpr Kind kKind = Kind::kExpose;
   ContextId window = 0;
@@ -39,13 +40,6 @@ struct ReadRegions {
 struct Withdraw {
   static constexpr Kind kKind = Kind::kWithdraw;
   ContextId window = 0;
-};
-
-// Once it is answered the news has left this machine, and nothing more lands here in a window of
-// that context.
-struct AnnounceRevocation {
-  static constexpr Kind kKind = Kind::kAnnounceRevocation;
-  ContextId context = 0;
 };
 
 struct Done {
@@ -72,12 +66,7 @@ struct Note {
   Milestone milestone{};
 };
 
-struct RevokeContext {
-  static constexpr Kind kKind = Kind::kRevokeContext;
-  ContextId context = 0;
-};
-
-// Something about one rank that comes and goes, and that the whole job hears of. It holds while the
+// Something about one rank that comes and goes, and that every machine hears of. It holds while the
 // highest version is odd, so news may arrive in any order.
 struct RankNews {
   static constexpr Kind kKind = Kind::kRankNews;
@@ -86,15 +75,28 @@ struct RankNews {
   // A target on another machine has taken a shared lock from it. The version is of_epoch().
   static constexpr std::uint64_t kLostSharedLock = 1;
   static constexpr std::uint64_t kFinalized = ~std::uint64_t{0};  // told only in a job with spares
+  // The rank has freed the pool.
+  static constexpr std::uint32_t kLastVersion = UINT32_MAX - 1;
 
   // Never zero, and never less for a later epoch. An id counts above its low 22 bits.
   static constexpr std::uint32_t of_epoch(std::uint64_t id) {
     return id >> 53 != 0 ? ~std::uint32_t{0} : static_cast<std::uint32_t>(id >> 22) + 1;
   }
 
+  // Pauses are told to the whole family, and a lost lock to its rank. See Follow for the rest.
+  bool must_be_followed() const { return topic > kLostSharedLock; }
+
   std::uint64_t topic = 0;
   Rank rank = 0;
   std::uint32_t version = 0;
+};
+
+// Begins or ends a rank's interest in a topic of RankNews. At the beginning the engine tells it all
+// that it knows, and then sends this back. Ranks that have finalized are told of by Fates.
+struct Follow {
+  static constexpr Kind kKind = Kind::kFollow;
+  std::uint64_t topic = 0;
+  std::uint64_t begins = 0;
 };
 
 // Followed by the reason, as text.

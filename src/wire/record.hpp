@@ -36,17 +36,19 @@ enum class Kind : std::uint32_t {
   kRelayed,
   kCheckpointStore,
   kVouch,
+  kRevocationStep,
   kAmendment,  // a view that starts or ends worlds, encoded as a datagram
   // Rank to its own engine.
   kAttach,
   kExpose,
   kReadRegions,
   kWithdraw,
-  kAnnounceRevocation,
+  kAnnounceRevocation,  // also the other way
   kNudge,
   kNote,
   kRevokeContext,  // also the other way
   kRankNews,       // also the other way, and between engines
+  kFollow,         // also the other way
   kAbort,
   kStartWorld,
   kCallOffWorld,

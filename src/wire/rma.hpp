@@ -237,6 +237,7 @@ struct OriginState {
 };
 
 // A failure or a revocation that the sender's ranks may know of when they send what follows.
+// A window's is followed by its Revocation.
 struct End {
   static constexpr Kind kKind = Kind::kEnd;
   enum class Of : std::uint64_t { kRank, kMachine, kWindow };

@@ -299,7 +299,10 @@ void MembershipChecker::check_news() {
       const auto knows = [&](Rank lost) {
         return rank.has_heard_out(lost) || awaits_last_messages(rank, lost);
       };
-      require(std::ranges::includes(rank.revoked(), revoked) && std::ranges::all_of(failed, knows),
+      const auto needs_no_word = [&](ContextId context) {
+        return rank.revoked().contains(context) || !rank.revocation_of(context).names(rank.rank);
+      };
+      require(std::ranges::all_of(revoked, needs_no_word) && std::ranges::all_of(failed, knows),
               "rank {} has missed some news", rank.rank);
       require(!has_handler ||
                   !simulation_.nodes[simulation_.plan.job.machine_of[rank.rank]].is_patient(),

@@ -47,6 +47,25 @@ void ModelRank::begin_epoch() {
   nest_.epochs.size() == 1 ? enter_intent() : open_epoch();
 }
 
+wire::Revocation ModelRank::revocation_of(ContextId context) const {
+  if (context < kFirstOfHalves || context >= wire::kFirstUniqueId) return {{context}};
+  const auto last = static_cast<Rank>(simulation_.ranks.size() - 1);
+  return {{context, context}, {{static_cast<Rank>(context % 2), last, 2}}};
+}
+
+// One of the whole job, or else one of the ranks that are odd or even like this one. That opens
+// links, so it is left out where ranks are to use only one machine.
+void ModelRank::revoke(ContextId choice) {
+  const Plan& plan = simulation_.plan;
+  const auto is_with_first = [&](Rank target) {
+    return plan.job.machine_of[target] == plan.job.machine_of[plan.targets[0]];
+  };
+  const bool is_for_all = choice % 4 == 0 || std::ranges::all_of(plan.targets, is_with_first);
+  const ContextId context = is_for_all ? choice : kFirstOfHalves + 2 * choice + rank % 2;
+  const wire::Revocation revocation = revocation_of(context);
+  post(rank, revocation.head, std::as_bytes(std::span(revocation.members)));
+}
+
 void ModelRank::open_epoch() {
   Random& random = simulation_.random;
   const Rank target = record_->target;
@@ -61,7 +80,7 @@ void ModelRank::open_epoch() {
   outbox.post(
       {static_cast<std::uint32_t>(sizeof number + tail.size()), wire::Kind::kMessage, rank, target},
       wire::bytes_of(number), tail);
-  if (random.chance(0.02)) post(rank, wire::RevokeContext{kWindow + 1 + random.below(20)});
+  if (random.chance(0.02)) revoke(kWindow + 1 + random.below(20));
   if (epoch().lock().far == 0 && !access_->gate && random.chance(0.7)) {
     post(target, wire::Query{.window = kWindow, .topic = wire::Topic::kGate});
   }

@@ -193,8 +193,9 @@ void ModelRank::hear(const wire::Record& record) {
         require(heard_out_.contains(other->rank), "rank {} has outlived its machine", other->rank);
     }
   } else if (kind == Kind::kRevokeContext) {
-    require(revoked_.insert(record.as<wire::RevokeContext>().value().context).second,
-            "rank {} heard of a revocation twice", rank);
+    const ContextId context = record.as<wire::RevokeContext>().value().context;
+    require(revocation_of(context).names(rank), "rank {} heard of others' revocation", rank);
+    require(revoked_.insert(context).second, "rank {} heard of a revocation twice", rank);
   } else if (kind == Kind::kAllFinalized) {
     all_finalized_ = true;
   }

@@ -10,6 +10,7 @@
 #include "protocol/origin/intent_user.hpp"
 #include "protocol/origin/origin_epoch.hpp"
 #include "simulator/lock_checker.hpp"
+#include "wire/revocation.hpp"
 
 namespace tidelock::simulator {
 
@@ -47,6 +48,7 @@ class ModelRank {
   // Whether it keeps an intent while it waits for something that may take longer than the bound.
   bool holds_up_other_kind() const;
   const std::set<ContextId>& revoked() const { return revoked_; }
+  wire::Revocation revocation_of(ContextId context) const;
   bool knows_failed(Rank other) const;
   // And that no more messages will come, which alone ends a receive.
   bool has_heard_out(Rank other) const;
@@ -85,6 +87,7 @@ class ModelRank {
   void lock();
   void begin_epoch();
   void open_epoch();
+  void revoke(ContextId choice);
   void begin_work();
   void announce();
   void work();
@@ -160,6 +163,7 @@ class ModelRank {
   std::set<Rank> failed_;
   std::set<Rank> heard_out_;     // those of them that can send no more
   std::set<Rank> heard_failed_;  // from its engine, or from other ranks
+  static constexpr ContextId kFirstOfHalves = 100;
   std::set<ContextId> revoked_;
   bool all_finalized_ = false;
   std::map<Rank, std::uint64_t> messages_sent_;

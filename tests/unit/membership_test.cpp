@@ -35,8 +35,8 @@ class MembershipTest : public testing::Test {
     void machine_changed(MachineId /*machine*/, MachineState /*state*/) override { ++changes; }
     void rank_news(const wire::RankNews&) override {}
     void rank_failed(const RankEnd& end) override { failed.push_back(end.rank); }
-    void context_revoked(WorldId /*family*/, ContextId context) override {
-      revoked.push_back(context);
+    void context_revoked(WorldId /*family*/, const wire::Revocation& revocation) override {
+      revoked.push_back(revocation.head.context);
     }
     void all_finalized(WorldId /*world*/) override { finalized = true; }
     void job_failed(const Verdict& /*flaw*/) override { has_flaw = true; }
@@ -454,7 +454,7 @@ TEST_F(MembershipTest, NewsIsBatchedAndOutlivesItsAnnouncer) {
   isolated_ = {7};
   const int before = machines_[0].sent;
   for (Rank rank = 1; rank < 128; ++rank) at(0).announce_rank_failed({rank, SIGKILL}, now_);
-  at(0).announce_revoked(kFirstWorld, 99, now_);
+  at(0).announce_revoked(kFirstWorld, {{99}}, now_);
   run(100ms);
   EXPECT_LE(machines_[0].sent - before, 50);
   isolated_ = {0};

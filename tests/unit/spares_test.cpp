@@ -103,6 +103,13 @@ class Job {
 
   std::size_t size() const { return nodes_.size(); }
   std::size_t replaced() const { return joined_.size(); }
+  std::size_t most_replacements_kept() const {
+    std::size_t most = 0;
+    for (const Node& node : nodes_) most = std::max(most, node.spares.replacements_kept());
+    return most;
+  }
+
+  std::map<Letter::Kind, std::size_t> sent;
 
  private:
   struct Node;
@@ -116,25 +123,37 @@ class Job {
   };
 
   struct Node final : Host {
-    Node(Job& in, Rank id) : job(in), rank(id), seen(in.everybody_.size()), versions(seen.size()) {}
+    Node(Job& in, Rank id) : job(in), rank(id), seen(in.everybody_.size()) {
+      pool().set_members({static_cast<Member>(seen.size()), std::identity(), std::identity()});
+    }
 
     Rank self() const override { return rank; }
     Presence presence(Rank other) const override { return seen[other]; }
-    std::uint32_t version(ContextId, Rank other) const override { return versions[other]; }
-    void note_version(ContextId, Rank other, std::uint32_t version) override {
-      versions[other] = std::max(versions[other], version);
+    void follow(ContextId) override {
+      EXPECT_FALSE(std::exchange(follows, true));
+      job.events_.push_back({rank, [](Node& node) {
+                               node.caught_up = true;
+                               node.spares.on_news();
+                             }});
+    }
+    void stop_following(ContextId) override { follows = caught_up = false; }
+    const std::map<Rank, std::uint32_t>* versions(ContextId) const override {
+      EXPECT_TRUE(follows);
+      return caught_up ? &heard : nullptr;
     }
     void announce_version(ContextId, std::uint32_t version) override {
-      note_version(kPool, rank, version);
-      job.tell_all([from = rank, version](Node& node) { node.note_version(kPool, from, version); });
+      job.tell_all([from = rank, version](Node& node) {
+        node.heard[from] = std::max(node.heard[from], version);
+      });
     }
     void send(Rank to, const Letter& letter, const Ballot& ballot) override {
+      ++job.sent[letter.kind];
       ballot.append_to(job.links_[{rank, to}].emplace_back(Mail{letter}).ballot);
       job.events_.push_back({to, [from = rank](Node& node) { node.receive_from(from); }});
     }
     ContextId fresh_context() override { return ++job.contexts_; }
     bool revoked(ContextId) const override { return false; }
-    void revoke(ContextId) override { ADD_FAILURE() << "a plan named a rank that had left"; }
+    void revoke(const Plan&) override { ADD_FAILURE() << "a plan named a rank that had left"; }
 
     void receive_from(Rank from) {
       std::deque<Mail>& link = job.links_[{from, rank}];
@@ -143,7 +162,7 @@ class Job {
       if (!failed(from)) spares.receive(from, mail.letter, Ballot::parse(mail.ballot));
     }
 
-    Pool& pool() { return spares.pool(kPool, job.everybody_); }
+    Pool& pool() { return spares.pool(kPool); }
     void wait() {
       waiting = true;
       pool().wait();
@@ -197,17 +216,26 @@ class Job {
     void join(const Plan& plan) {
       group.clear();
       for (const Ballot::Entry& entry : plan.entries) group.push_back(entry.first);
-      comm = plan.context;
+      spares.note_freed(std::exchange(comm, plan.context));
       calls_left = std::stoi(plan.name);
       EXPECT_EQ(job.members_.try_emplace(comm, group).first->second, group);
       EXPECT_EQ(std::ranges::count(group, rank), 1);
-      job.joined_[comm].insert(rank);
+      std::set<Rank>& joined = job.joined_[comm];
+      joined.insert(rank);
+      const auto is_there = [&](Rank each) {
+        return job.nodes_[each].dead || joined.contains(each);
+      };
+      if (!std::ranges::all_of(group, is_there)) return;
+      for (const Rank each : group)
+        job.events_.push_back(
+            {each, [made = comm](Node& node) { node.spares.note_all_joined(made); }});
     }
 
     Job& job;
     const Rank rank;
     std::vector<Presence> seen;
-    std::vector<std::uint32_t> versions;
+    std::map<Rank, std::uint32_t> heard;  // by its machine
+    bool follows = false, caught_up = false;
     Spares spares{*this};
     bool dead = false, silent = false, finalized = false, waiting = false, replacing = false;
     ContextId comm = 0;
@@ -312,6 +340,24 @@ TEST(Spares, EveryGroupIsServedIfThereAreEnough) {
     job.expect_good_end();
     EXPECT_EQ(job.replaced(), 4U) << seed;
   }
+}
+
+TEST(Spares, RivalsDoNotQueueAtTheSameSpares) {
+  for (const int groups : {16, 64}) {
+    Job job({.groups = groups, .group_size = 2, .spares = groups, .calls = 1}, 0);
+    job.run();
+    job.expect_good_end();
+    EXPECT_EQ(job.replaced(), groups);
+    EXPECT_LE(job.sent[Letter::Kind::kReserve], 6 * groups);
+  }
+}
+
+TEST(Spares, AReplacementIsForgottenOnceAllHaveJoined) {
+  Job job({.calls = 50}, 0);
+  job.run();
+  job.expect_good_end();
+  EXPECT_EQ(job.replaced(), 100U);
+  EXPECT_EQ(job.most_replacements_kept(), 0U);
 }
 
 }  // namespace

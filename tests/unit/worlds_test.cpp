@@ -22,7 +22,7 @@ class WorldsTest : public testing::Test {
     }
     void machine_changed(MachineId /*machine*/, MachineState /*state*/) override {}
     void rank_failed(const RankEnd& /*end*/) override {}
-    void context_revoked(WorldId /*family*/, ContextId /*context*/) override {}
+    void context_revoked(WorldId /*family*/, const wire::Revocation& /*revocation*/) override {}
     void rank_news(const wire::RankNews& /*news*/) override {}
     void all_finalized(WorldId /*world*/) override {}
     void job_failed(const Verdict& /*flaw*/) override {}

@@ -33,7 +33,9 @@ std::uint64_t word_for(std::uint64_t sequence, std::uint64_t run) {
 bool heard(const Comm& comm, std::uint64_t word) {
   return message::Word(comm.context, word).heard();
 }
-void say(const Comm& comm, std::uint64_t word) { message::Word(comm.context, word).say(); }
+void say(const Comm& comm, std::uint64_t word) {
+  message::Word(comm.context, word).say_within(comm);
+}
 
 }  // namespace
 

@@ -2,6 +2,7 @@
 
 #include "mpi/creation/creation.hpp"
 #include "mpi/message/finalize_probe.hpp"
+#include "mpi/message/revocation.hpp"
 #include "mpi/message/transfer.hpp"
 
 namespace tidelock::mpi {
@@ -12,7 +13,7 @@ Newborn::Newborn(Comm& parent) : comm(duplicate(parent)), parent_(parent.context
 }
 
 void Newborn::advance() {
-  if (port::revoked(parent_)) port::revoke(comm->context);
+  if (port::revoked(parent_)) revoke_among(*comm->everyone, comm->context);
 }
 
 // A rank that is ready knows that all will vote. One that is not knows the outcome, so it need not
@@ -28,7 +29,7 @@ Ballot Newborn::agree(bool ready) {
   message::wait_for(agreement, [&] { return agreement.done() || hopeless(); });
   if (agreement.error() != nullptr) throw Error(*agreement.error());
   if (!agreement.done() || (agreement.decision.flags & kUnrevoked) == 0) {
-    port::revoke(parent_);  // the vote may have overtaken the news
+    revoke_among(*comm->everyone, parent_);  // the vote may have overtaken the news
     throw message::obstacle(parent_, message::kAnyPeer).value();
   }
   agreement.decision.flags &= kReady;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "mpi/message/progress.hpp"
+#include "mpi/port/revoked.hpp"
 
 namespace tidelock::mpi::file {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 class Links final : message::Task {
  public:
   void add(ContextId parent, ContextId child) {
-    if (port::revoked(parent)) return port::revoke(child);
+    if (port::revoked(parent)) return port::revoke_here(child);
     parents_[child] = parent;
     schedule();
   }
@@ -25,7 +26,7 @@ class Links final : message::Task {
   void advance() override {
     if (std::exchange(news_seen_, message::news_count) == message::news_count) return;
     for (const auto& [child, parent] : parents_) {
-      if (port::revoked(parent)) port::revoke(child);
+      if (port::revoked(parent)) port::revoke_here(child);
     }
   }
 

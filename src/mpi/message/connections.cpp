@@ -4,6 +4,7 @@
 
 #include "mpi/message/agreement.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/message/revocation.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -29,7 +30,7 @@ class Parting {
     };
     port::wait_until([&] { return is_over() || is_in_doubt(); },
                      [this] { return all_know_.awaited(); });
-    if (!is_over()) port::revoke(members_.context);
+    if (!is_over()) revoke_among(*members_.everyone, members_.context);
   }
 
  private:

@@ -9,6 +9,7 @@
 #include "mpi/message/freed_receives.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
+#include "mpi/port/revoked.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -146,6 +147,8 @@ void start() {
   on_comm_end = [](const Comm& comm) {
     receiver.close(comm.context, !comm.failed().empty());
     agreements::retire(comm.context);
+    if (on_context_end != nullptr) on_context_end(comm.context);
+    port::note_context_ended(comm.context);
   };
   create_predefined_comms();
   port::set_listener(dispatcher);

@@ -21,6 +21,7 @@ void finish();
 // Counts the port's news, so that a wait on many requests can tell when to look at them all again.
 inline std::uint64_t news_count = 0;
 
+inline void (*on_context_end)(ContextId context) = nullptr;  // for the spares
 inline void (*on_spares_frame)(Rank source, Bytes frame) = nullptr;
 inline void (*on_new_ranks_frame)(Rank source, Bytes frame) = nullptr;
 

@@ -1,9 +1,10 @@
-// One bit that a rank tells the whole job, such as "I have left this call". It is the revocation of
+// One bit that a rank tells other ranks, such as "I have left this call". It is the revocation of
 // a context that stands for the word, because the engines spread that past dead and busy ranks.
 #pragma once
 
 #include <cstdint>
 
+#include "mpi/message/revocation.hpp"
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi::message {
@@ -21,7 +22,10 @@ class Word {
       : context_(mixed(mixed(topic) + word) | ContextId{1} << 63) {}
 
   bool heard() const { return port::revoked(context_); }
+  // Wakes every rank, and is kept for good.
   void say() const { port::revoke(context_); }
+  // Reaches only the members, and is forgotten with their communicator.
+  void say_within(const Comm& comm) const { revoke_among(*comm.everyone, context_, comm.context); }
 
  private:
   ContextId context_;

@@ -13,11 +13,29 @@ namespace {
 
 using Subject = std::pair<std::uint64_t, Rank>;
 
+struct Followed {
+  int uses = 0;
+  int answers_due = 0;
+  std::map<Rank, std::uint32_t> versions;
+};
+
 // Never destroyed: programs call MPI_Finalize from exit handlers.
 auto& versions = *new std::unordered_map<Subject, std::uint32_t, boost::hash<Subject>>;
 auto& silent_machines = *new std::unordered_set<MachineId>;
 auto& silence_heard_at = *new std::unordered_map<MachineId, Time>;
+auto& followed = *new std::map<std::uint64_t, Followed>;  // by topic
 std::uint64_t noted = 0;
+
+void raise_to(std::uint32_t& version, std::uint32_t heard) {
+  noted += heard > version ? 1 : 0;
+  version = std::max(version, heard);
+}
+
+void drop_unfollowed() {
+  std::erase_if(followed, [](const auto& each) {
+    return each.second.uses == 0 && each.second.answers_due == 0;
+  });
+}
 
 }  // namespace
 
@@ -28,9 +46,15 @@ std::uint32_t version_of(std::uint64_t topic, Rank rank) {
 }
 
 void note_version(const wire::RankNews& news) {
-  std::uint32_t& version = versions[{news.topic, news.rank}];
-  noted += news.version > version ? 1 : 0;
-  version = std::max(version, news.version);
+  if (news.must_be_followed()) {
+    const auto found = followed.find(news.topic);
+    if (found != followed.end()) raise_to(found->second.versions[news.rank], news.version);
+    return;
+  }
+  raise_to(versions[{news.topic, news.rank}], news.version);
+  // The engine tells of no lower version afterwards.
+  if (news.topic == wire::RankNews::kPaused && !paused(news.rank))
+    versions.erase({news.topic, news.rank});
 }
 
 void announce_version(std::uint64_t topic, std::uint32_t version) {
@@ -40,6 +64,29 @@ void announce_version(std::uint64_t topic, std::uint32_t version) {
 }
 
 std::uint64_t versions_noted() { return noted; }
+
+void follow(std::uint64_t topic) {
+  Followed& entry = followed[topic];
+  if (entry.uses++ > 0) return;
+  ++entry.answers_due;
+  tell_engine(wire::Follow{topic, 1});
+}
+
+void stop_following(std::uint64_t topic) {
+  if (--followed.at(topic).uses == 0) tell_engine(wire::Follow{topic, 0});
+  drop_unfollowed();
+}
+
+const std::map<Rank, std::uint32_t>* versions_on(std::uint64_t topic) {
+  const Followed& entry = followed.at(topic);
+  return entry.answers_due == 0 ? &entry.versions : nullptr;
+}
+
+void note_caught_up(std::uint64_t topic) {
+  --followed.at(topic).answers_due;
+  ++noted;
+  drop_unfollowed();
+}
 
 bool paused(Rank rank) { return version_of(wire::RankNews::kPaused, rank) % 2 == 1; }
 
@@ -65,6 +112,12 @@ void note_silence(const wire::Silence& silence) {
   } else {
     silent_machines.erase(silence.machine);
   }
+}
+
+void forget_failed_ranks() {
+  std::erase_if(versions, [](const auto& each) {
+    return each.first.first == wire::RankNews::kPaused && failed(each.first.second);
+  });
 }
 
 void forget_machine(MachineId machine) {

@@ -2,11 +2,11 @@
 
 #include <map>
 #include <unordered_map>
-#include <unordered_set>
 
 #include "base/id_set.hpp"
 #include "mpi/port/bulletin.hpp"
 #include "mpi/port/listeners.hpp"
+#include "mpi/port/revoked.hpp"
 #include "wire/rma.hpp"
 
 namespace tidelock::mpi::port {
@@ -18,7 +18,6 @@ struct Heard {
   std::map<Rank, bool> dying;
   std::unordered_map<MachineId, PeerState> machines;  // that have been given up, and not failed
   IdSet failed_machines;
-  std::unordered_set<ContextId> revoked;
   bool lost_majority = false;
   bool expelled = false;
   bool fresh = false;
@@ -36,6 +35,7 @@ std::uint32_t number_among(wire::Fate fate, Rank rank) {
 void hear_fates(const wire::Fates& fates) {
   follow_rank_table();
   heard.fates.at(number_of(fates.fate)) = fates.count;
+  forget_failed_ranks();
   std::erase_if(heard.dying, [](const auto& each) { return failed(each.first); });
 }
 
@@ -59,6 +59,10 @@ void hear(const wire::Record& record) {
     const auto news = record.as<wire::RankNews>().value();
     note_version(news);
     if (news.topic != wire::RankNews::kPaused) return;  // no business of ranks that are at work
+  } else if (record.header.kind == wire::Kind::kAnnounceRevocation) {
+    return note_announced(record.as<wire::AnnounceRevocation>().value().head.context);
+  } else if (record.header.kind == wire::Kind::kFollow) {
+    return note_caught_up(record.as<wire::Follow>().value().topic);
   } else if (record.header.kind == wire::Kind::kSilence) {
     note_silence(record.as<wire::Silence>().value());
   }
@@ -70,7 +74,7 @@ void hear(const wire::Record& record) {
   } else if (record.header.kind == wire::Kind::kMachineChanged) {
     hear_machine(record.as<wire::MachineChanged>().value());
   } else if (record.header.kind == wire::Kind::kRevokeContext) {
-    heard.revoked.insert(record.as<wire::RevokeContext>().value().context);
+    note_revoked(record.as<wire::RevokeContext>().value());
   }
 }
 
@@ -85,7 +89,7 @@ bool spread_news() {
 
 bool has_news() {
   return heard.expelled || failures() != 0 || !heard.dying.empty() || !heard.machines.empty() ||
-         !heard.revoked.empty();
+         any_revoked();
 }
 
 PeerState peer_state_of(Rank rank) {
@@ -119,6 +123,8 @@ std::uint32_t failures() { return heard.fates[number_of(wire::Fate::kFailed)]; }
 std::uint32_t failure_number(Rank rank) { return number_among(wire::Fate::kFailed, rank); }
 bool failed(Rank rank) { return failure_number(rank) != 0; }
 
+bool has_finalized(Rank rank) { return number_among(wire::Fate::kFinalized, rank) != 0; }
+
 bool any_failed() {
   static std::uint32_t strangers = 0;  // the first so many to fail are of other families
   while (strangers < failures() && !is_in_family(failed_rank(strangers + 1))) ++strangers;
@@ -128,13 +134,8 @@ bool any_failed() {
 bool cut_off(Rank rank) { return peer_state_of(rank).reach == wire::Reach::kCutOff; }
 bool lost_majority() { return heard.lost_majority; }
 bool expelled() { return heard.expelled; }
-bool revoked(ContextId context) {
-  return !heard.revoked.empty() && heard.revoked.contains(context);
-}
 
-void revoke(ContextId context) {
-  if (!heard.revoked.insert(context).second) return;
-  tell_engine(wire::RevokeContext{context});
+void spread_own_news() {
   heard.fresh = true;
   news_made_here();
 }

@@ -23,10 +23,14 @@ bool lost(Rank rank);
 bool dead(Rank rank);
 std::vector<Rank> dying_ranks();  // dead, and not yet failed
 void note_dead(Rank rank);
+// Up to date only while this rank follows RankNews::kFinalized.
+bool has_finalized(Rank rank);
 
 // Takes in a record of news from the engine.
 void hear(const wire::Record& record);
 // Calls the listeners if anything has been heard since the last time. Returns whether it had.
 bool spread_news();
+// For news that this rank has made: now, or at the end of the batch that is being handled.
+void spread_own_news();
 
 }  // namespace tidelock::mpi::port

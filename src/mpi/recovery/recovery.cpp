@@ -8,7 +8,7 @@
 #include "mpi/message/progress.hpp"
 #include "mpi/message/revocation.hpp"
 #include "mpi/message/transfer.hpp"
-#include "mpi/port/channel.hpp"
+#include "mpi/port/revoked.hpp"
 #include "mpi/port/worlds.hpp"
 
 namespace tidelock::mpi {
@@ -100,13 +100,14 @@ namespace tidelock::api {
 using namespace mpi;
 
 void Comm_revoke(MPI_Comm comm) {
-  const ContextId context = informed(comm).context;
+  const Comm& ending = informed(comm);
+  const ContextId context = ending.context;
   // At once, since the engine's answer may lie behind a message for which there is no memory.
-  if (!port::expelled()) port::revoke(context);
+  if (!port::expelled()) port::revoke_here(context);
   try {
-    revoke_context(context);
+    revoke_and_wait(ending);
   } catch (const std::bad_alloc&) {
-    port::wait_until_read();  // it lies behind another communicator's
+    port::announce_to_all(context);  // it lies behind another communicator's
   }
 }
 

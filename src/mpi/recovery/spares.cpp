@@ -3,6 +3,8 @@
 
 #include <mpi-ext.h>
 
+#include <map>
+
 #include "mpi/binding/api.hpp"
 #include "mpi/creation/creation.hpp"
 #include "mpi/message/ballot_frames.hpp"
@@ -12,6 +14,7 @@
 #include "mpi/message/transfer.hpp"
 #include "mpi/message/word.hpp"
 #include "mpi/port/bulletin.hpp"
+#include "mpi/port/news.hpp"
 #include "mpi/port/waiting.hpp"
 
 namespace tidelock::mpi {
@@ -24,9 +27,28 @@ struct SparesFrame {
   Letter letter;
 };
 
+GroupPtr members_of(const Plan& plan) {
+  std::vector<Rank> members;
+  for (const Ballot::Entry& entry : plan.entries) members.push_back(entry.first);
+  return Group::of(std::move(members));
+}
+
+// While one lasts, this rank hears which ranks have finalized.
+struct FollowFinalized {
+  FollowFinalized() { port::follow(wire::RankNews::kFinalized); }
+  ~FollowFinalized() { port::stop_following(wire::RankNews::kFinalized); }
+  FollowFinalized(const FollowFinalized&) = delete;
+  FollowFinalized& operator=(const FollowFinalized&) = delete;
+};
+
 class Runner final : public Host, message::Task {
  public:
   Runner() { schedule(); }
+
+  // Its first agreement, which nobody waits for, shows that all its survivors have joined.
+  void await_joining(Comm& made) {
+    joinings_[made.context].start(made, kRecoverySeries, made.everyone, {});
+  }
 
   Spares spares{*this};
 
@@ -34,37 +56,54 @@ class Runner final : public Host, message::Task {
   Rank self() const override { return port::my_rank(); }
   Presence presence(Rank rank) const override {
     if (port::failed(rank)) return Presence::kFailed;
-    if (port::version_of(wire::RankNews::kFinalized, rank) != 0) return Presence::kFinalized;
+    if (port::has_finalized(rank)) return Presence::kFinalized;
     return port::paused(rank) || port::silent(rank) ? Presence::kAway : Presence::kLive;
   }
   void send(Rank to, const Letter& letter, const Ballot& ballot) override {
     if (!port::failed(to)) message::send_ballot(to, SparesFrame{.letter = letter}, ballot);
   }
-  std::uint32_t version(ContextId pool, Rank rank) const override {
-    return port::version_of(pool, rank);
-  }
-  void note_version(ContextId pool, Rank rank, std::uint32_t version) override {
-    port::note_version({pool, rank, version});
+  void follow(ContextId pool) override { port::follow(pool); }
+  void stop_following(ContextId pool) override { port::stop_following(pool); }
+  const std::map<Rank, std::uint32_t>* versions(ContextId pool) const override {
+    return port::versions_on(pool);
   }
   void announce_version(ContextId pool, std::uint32_t version) override {
     port::announce_version(pool, version);
   }
   ContextId fresh_context() override { return fresh_contexts(1); }
   bool revoked(ContextId context) const override { return port::revoked(context); }
-  void revoke(ContextId context) override { port::revoke(context); }
+  void revoke(const Plan& plan) override { revoke_among(*members_of(plan), plan.context); }
 
   void advance() override {
     const auto news = [] { return message::news_count + port::versions_noted(); };
     while (std::exchange(news_seen_, news()) != news()) spares.on_news();
+    std::erase_if(joinings_, [this](const auto& each) {
+      const auto& [made, agreement] = each;
+      if (agreement.done() && agreement.error() == nullptr) spares.note_all_joined(made);
+      return agreement.done();
+    });
   }
 
+  std::map<ContextId, Agreement> joinings_;
   std::uint64_t news_seen_ = 0;
 };
 
 // Never destroyed, because others may ask until this rank ends.
-Spares& spares() {
-  static Runner& runner = *new Runner;
-  return runner.spares;
+Runner& runner() {
+  static Runner& only = *new Runner;
+  message::on_context_end = [](ContextId context) { only.spares.note_freed(context); };
+  return only;
+}
+
+Spares& spares() { return runner().spares; }
+
+Pool& pool_of(const Comm& comm) {
+  Pool& pool = spares().pool(comm.context);
+  const GroupPtr group = comm.group;
+  pool.set_members({static_cast<Member>(group->size()),
+                    [group](Member member) { return group->job_rank(static_cast<int>(member)); },
+                    [group](Rank rank) { return static_cast<Member>(group->rank_of(rank)); }});
+  return pool;
 }
 
 // A letter may come before this rank's first call.
@@ -78,9 +117,8 @@ std::optional<Error> lost_majority(const Group& group) {
 }
 
 MPI_Comm join(const Comm& pool, const Plan& plan) {
-  std::vector<Rank> members;
-  for (const Ballot::Entry& entry : plan.entries) members.push_back(entry.first);
-  const CommPtr comm = child_of(pool, plan.context, Group::of(std::move(members)));
+  const CommPtr comm = child_of(pool, plan.context, members_of(plan));
+  runner().await_joining(*comm);
   comm->name = plan.name;
   return new_handle(comm);
 }
@@ -98,7 +136,8 @@ void Comm_spare(MPI_Comm pool, MPI_Comm* newcomm) {
   message::begin_call();
   port::poll();
   if (auto error = message::obstacle(all->context, message::kAnyPeer)) throw *std::move(error);
-  Pool& waits = spares().pool(all->context, all->group->members());
+  const FollowFinalized following;
+  Pool& waits = pool_of(*all);
   waits.wait();
   const message::EndOfSends end_of_sends;
   const auto is_over = [&] { return waits.state() != Pool::State::kWaiting; };
@@ -126,8 +165,9 @@ void Comm_replace(MPI_Comm comm, MPI_Comm pool, MPI_Comm* newcomm) {
   message::begin_call();
   port::poll();
   if (auto error = lost_majority(*old->group)) throw *std::move(error);
+  const FollowFinalized following;
   Replacement& replacement = spares().replacement(old->context);
-  replacement.start(spares().pool(all->context, all->group->members()), members, old->name);
+  replacement.start(pool_of(*all), members, old->name);
 
   // The program must find every rank that was replaced in its own list of failures.
   const auto is_over = [&] {
@@ -144,7 +184,7 @@ void Comm_replace(MPI_Comm comm, MPI_Comm pool, MPI_Comm* newcomm) {
     if (finalize_probe.is_due()) {
       port::Awaited voters;
       for (const Member member : replacement.awaited()) voters.ranks.push_back(members[member]);
-      if (finalize_probe.finalized_peer(voters)) finalized.say();
+      if (finalize_probe.finalized_peer(voters)) finalized.say_within(*old);
     }
     return replacement.running() && finalized.heard();
   };

@@ -79,6 +79,6 @@ void Win_get_failed(MPI_Win win, MPI_Group* failedgrp) {
   *failedgrp = mpi::new_handle(mpi::Group::of(window.failed()));
 }
 
-void Win_revoke(MPI_Win win) { mpi::revoke_context(windows.get(win).comm->context); }
+void Win_revoke(MPI_Win win) { mpi::revoke_and_wait(*windows.get(win).comm); }
 
 }  // namespace tidelock::api

@@ -43,7 +43,7 @@ void fields(auto& io, Is<View> auto& s) {
 }
 void fields(auto& io, Is<NewsItem> auto& s) {
   io(s.kind, s.subject, s.detail, s.version);
-  if (s.kind == NewsItem::Kind::kWorld) io(s.report);
+  if (s.kind == NewsItem::Kind::kRevoked || s.kind == NewsItem::Kind::kWorld) io(s.report);
 }
 void fields(auto& io, Is<NewsBatch> auto& s) { io(s.first, s.items, s.end, s.machines); }
 void fields(auto& io, Is<LostMachine> auto& s) { io(s.machine, s.expelled); }
@@ -59,8 +59,9 @@ void fields(auto& io, Is<VerdictNotice> auto& s) {
 void fields(auto& io, Is<WorldReport> auto& s) { io(s.progress, s.abort); }
 void fields(auto& io, Is<Parting> auto& s) { io(s.resigned); }
 void fields(auto& io, Is<Hail> auto& s) { io(s.is_answer); }
+void fields(auto& io, Is<Round> auto& s) { io(s.number, s.joined, s.view, s.news_logged); }
 void fields(auto& io, Is<Datagram> auto& s) {
-  io(s.heartbeat, s.ballot, s.view, s.news, s.progress, s.notice, s.parting, s.hail);
+  io(s.heartbeat, s.ballot, s.view, s.news, s.progress, s.notice, s.parting, s.hail, s.round);
 }
 
 using Count = std::uint16_t;
@@ -252,7 +253,7 @@ bool is_valid(const WorldReport& report, const Directory& directory) {
 
 bool is_valid(const Datagram& datagram, const Directory& directory) {
   const std::size_t machines = directory.machines();
-  const auto& [heartbeat, ballot, view, news, progress, notice, parting, hail] = datagram;
+  const auto& [heartbeat, ballot, view, news, progress, notice, parting, hail, round] = datagram;
   const auto valid_item = [&](const NewsItem& item) { return is_valid(item, directory); };
   const auto is_modest = [](const Admission& each) { return each.entry.slots <= kMostSlots; };
   const auto valid_changes = [&](const auto& section) {

@@ -117,7 +117,7 @@ struct NewsItem {
   std::uint32_t subject = 0;
   std::uint64_t detail = 0;
   std::uint32_t version = 0;
-  std::vector<std::byte> report;  // for kWorld: an encoded WorldReport
+  std::vector<std::byte> report;  // an encoded WorldReport, or wire::Revocation
 
   bool operator<(const NewsItem& other) const {
     return std::tie(kind, subject, detail, version, report) <
@@ -193,6 +193,14 @@ struct Hail {
   bool is_answer = false;
 };
 
+// See Rounds.
+struct Round {
+  std::uint32_t number = 0;
+  MachineSet joined;
+  std::uint32_t view = 0;         // the sender's
+  std::uint32_t news_logged = 0;  // the length of its log
+};
+
 struct Datagram {
   std::optional<Heartbeat> heartbeat;
   std::optional<ViewProposal> ballot;
@@ -202,6 +210,7 @@ struct Datagram {
   std::optional<VerdictNotice> notice;
   std::optional<Parting> parting;
   std::optional<Hail> hail;
+  std::optional<Round> round;
 };
 
 // What an MTU of 1,500 leaves after the headers of IP, UDP and DatagramSocket, and the lease clock.

@@ -34,6 +34,7 @@ void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
   }
   if (datagram.news) receive_news(from, *datagram.news, now);
   if (datagram.heartbeat) receive_heartbeat(from, *datagram.heartbeat, now);
+  if (datagram.round) receive_round(from, *datagram.round);
   if (datagram.view) receive_view(*datagram.view, now);
   if (datagram.ballot) {
     learn_crashes(datagram.ballot->crashed, now);
@@ -104,37 +105,6 @@ void Gossip::receive_failures(const NewsBatch& batch, Time now) {
   for (const NewsItem& item : batch.items) {
     if (item.kind == NewsItem::Kind::kRankFailed) learn(item, now);
   }
-}
-
-// News of machines counts as the first world's, which lasts as long as the job.
-WorldId Gossip::family_of(const NewsItem& item) const {
-  using enum NewsItem::Kind;
-  if (item.kind == kRankFailed || item.kind == kRank) return directory_.family_of(item.subject);
-  return item.kind == kRevoked ? WorldId{item.subject} : kFirstWorld;
-}
-
-bool Gossip::is_obsolete(const NewsItem& item) const {
-  if (health::Account::takes(item)) return health_.is_superseded(item);
-  if (item.kind == NewsItem::Kind::kWorld) return directory_.world(WorldId{item.subject}).has_ended;
-  if (item.kind == NewsItem::Kind::kEvicted || item.kind == NewsItem::Kind::kLeft) {
-    return directory_.world(directory_.world_of(item.subject)).has_ended;
-  }
-  return directory_.is_forgotten(family_of(item));
-}
-
-void Gossip::forget_news() {
-  news_.forget_if([this](const NewsItem& item) { return is_obsolete(item); });
-}
-
-EarlierNews Gossip::news_of(WorldId family) const {
-  EarlierNews found;
-  for (const NewsItem& item : news_.items()) {
-    if (family_of(item) != family) continue;
-    if (item.kind == NewsItem::Kind::kRevoked) found.revoked.push_back(item.detail);
-    if (item.kind == NewsItem::Kind::kRank)
-      found.ranks.push_back({item.detail, item.subject, item.version});
-  }
-  return found;
 }
 
 void Gossip::learn(const NewsItem& item, Time now) {
@@ -284,6 +254,7 @@ void Gossip::send_heartbeat(Time now) {
   }
   send_news_ahead_of(datagram, turn->to);
   transmit(turn->to, payload);
+  spread_round(turn->to);
   for (const MachineId stranger : overlay_.sweep(now)) send(stranger, {.hail = Hail{}});
 }
 

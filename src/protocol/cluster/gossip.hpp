@@ -1,11 +1,12 @@
 // Everything that keeps a running job's machines informed of each other: heartbeats, news and
 // ballots. The end of the job is left to its owner. joining.cpp has the part for machines that
-// join, and retiring.cpp that for one which retires.
+// join, and retiring.cpp that for one which retires. kept_news.cpp says which news stays.
 #pragma once
 
 #include "protocol/cluster/news.hpp"
 #include "protocol/cluster/overlay.hpp"
 #include "protocol/cluster/roster.hpp"
+#include "protocol/cluster/rounds.hpp"
 #include "protocol/health/account.hpp"
 
 namespace tidelock::protocol::cluster {
@@ -50,9 +51,15 @@ class Gossip {
   std::size_t amendments() const { return amendments_.size(); }
   // What a new rank of the family has not been told.
   EarlierNews news_of(WorldId family) const;
+  std::vector<wire::RankNews> news_on(std::uint64_t topic) const;
   // Drops the news of worlds that have ended.
   void forget_news();
-  std::size_t news_kept() const { return news_.items().size(); }
+  std::size_t news_kept() const { return news_.kept(); }
+  // As in Rounds.
+  bool take_turn_in_round(Time now) {
+    return !is_expelled() && rounds_.take_turn(news_.logged(), now);
+  }
+  void join_round();
 
   // What a machine that has just been added must know, and how it takes in each part of that.
   std::vector<Datagram> welcome(MachineId machine);
@@ -102,6 +109,10 @@ class Gossip {
   View view() const;
   WorldId family_of(const NewsItem& item) const;
   bool is_obsolete(const NewsItem& item) const;
+  bool is_passing(const NewsItem& item) const;
+  void receive_round(MachineId from, const Round& round);
+  void spread_round(MachineId to);
+  void send_round(MachineId to);
 
   Directory& directory_;
   const MachineId self_;
@@ -113,6 +124,7 @@ class Gossip {
   Views views_;
   Roster roster_;
   News news_;
+  Rounds rounds_{self_};
   std::uint32_t followed_view_ = 0;
   std::vector<View> amendments_;
   Time ends_wished_at_{};  // or the last was granted

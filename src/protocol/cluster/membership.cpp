@@ -90,7 +90,8 @@ struct Membership::Parts {
       return;
     }
     if (item.kind == NewsItem::Kind::kRevoked) {
-      calls.emplace_back([=, this] { host.context_revoked(WorldId{item.subject}, item.detail); });
+      if (const auto whole = wire::Revocation::decode(item.report))
+        calls.emplace_back([=, this] { host.context_revoked(WorldId{item.subject}, *whole); });
       return;
     }
     if (item.kind == NewsItem::Kind::kRank) {
@@ -187,6 +188,8 @@ void Membership::tick(Time now) {
                                   !parts_->gossip.wishes().extend_job());
     parts_->gossip.tick(now);
     parts_->later.tick(now);
+    if (parts_->gossip.take_turn_in_round(now))
+      parts_->calls.emplace_back([this] { parts_->host.round_due(); });
   } else if (parts_->termination.is_watching()) {
     parts_->gossip.watch(now);
   } else if (parts_->gossip.has_retired()) {
@@ -199,6 +202,8 @@ void Membership::tick(Time now) {
 void Membership::woke(Time slept, Time now) { parts_->gossip.woke(slept, now); }
 
 void Membership::excused(MachineId machine, Time now) { parts_->gossip.excuse(machine, now); }
+
+void Membership::join_round(Time /*now*/) { parts_->gossip.join_round(); }
 
 MachineState Membership::state(MachineId machine) const {
   return parts_->gossip.roster().state(machine);
@@ -219,6 +224,10 @@ bool Membership::has_later_work() const {
 }
 
 std::size_t Membership::news_kept() const { return parts_->gossip.news_kept(); }
+
+std::vector<wire::RankNews> Membership::news_on(std::uint64_t topic) const {
+  return parts_->gossip.news_on(topic);
+}
 
 bool Membership::lacks_gossip(MachineId machine, Time now) const {
   const Detector& detector = parts_->gossip.detector();
@@ -305,14 +314,16 @@ void Membership::announce_eviction(Rank rank, Time now) {
   parts_->settle(now);
 }
 
-void Membership::announce_revoked(WorldId family, ContextId context, Time now) {
-  if (parts_->termination.is_running())
-    parts_->gossip.learn({NewsItem::Kind::kRevoked, number_of(family), context}, now);
+void Membership::announce_revoked(WorldId family, const wire::Revocation& revocation, Time now) {
+  const NewsItem item{NewsItem::Kind::kRevoked, number_of(family), revocation.head.context, 0,
+                      revocation.encode()};
+  if (parts_->termination.is_running()) parts_->gossip.learn(item, now);
   parts_->settle(now);
 }
 
-void Membership::announce_revoked_now(WorldId family, ContextId context, Time now) {
-  announce_revoked(family, context, now);
+void Membership::announce_revoked_now(WorldId family, const wire::Revocation& revocation,
+                                      Time now) {
+  announce_revoked(family, revocation, now);
   if (parts_->termination.is_running()) parts_->gossip.send_all_news();
 }
 

@@ -10,6 +10,7 @@
 #include "base/directory.hpp"
 #include "protocol/health/machine_health.hpp"
 #include "wire/control.hpp"
+#include "wire/revocation.hpp"
 
 namespace tidelock::protocol {
 
@@ -66,7 +67,7 @@ struct Verdict {
 
 // What a family's ranks were told before a world joined it, other than failures.
 struct EarlierNews {
-  std::vector<ContextId> revoked;
+  std::vector<wire::Revocation> revoked;
   std::vector<wire::RankNews> ranks;
 };
 
@@ -93,7 +94,7 @@ class Membership {
     virtual void health_changed(MachineId /*machine*/, const MachineHealth& /*health*/) {}
     // Each of these is called at most once for a value, on the announcing machine too.
     virtual void rank_failed(const RankEnd& end) = 0;
-    virtual void context_revoked(WorldId family, ContextId context) = 0;
+    virtual void context_revoked(WorldId family, const wire::Revocation& revocation) = 0;
     virtual void rank_news(const wire::RankNews& news) = 0;
     // Every rank of the world has finalized or failed, or no majority is left to say so.
     virtual void all_finalized(WorldId world) = 0;
@@ -104,6 +105,9 @@ class Membership {
     virtual void dismiss_ranks() = 0;
     // The engine must now end its ranks and exit. Others no longer depend on it.
     virtual void job_ended(const Verdict& verdict) = 0;
+
+    // Asks for join_round(), once the host has acted on every earlier call: see cluster::Rounds.
+    virtual void round_due() {}
 
     // Every machine is told of the same worlds and verdicts, in the same order. The world is in the
     // directory already. `missed` is empty unless it has ranks here.
@@ -141,6 +145,7 @@ class Membership {
   void woke(Time slept, Time now);  // `slept` has just been left out
   // The machine is silent only because its engine waits, so its time to expulsion begins anew.
   void excused(MachineId machine, Time now);
+  void join_round(Time now);
 
   MachineState state(MachineId machine) const;
   MachineHealth health(MachineId machine) const;
@@ -150,6 +155,7 @@ class Membership {
   // A later world may yet do something that the job would wait for.
   bool has_later_work() const;
   std::size_t news_kept() const;
+  std::vector<wire::RankNews> news_on(std::uint64_t topic) const;
   // No heartbeat has lately brought word of that machine, so news may not reach it.
   bool lacks_gossip(MachineId machine, Time now) const;
   // A few machines to keep an idle connection to, so that their kernels can confirm a crash.
@@ -180,9 +186,9 @@ class Membership {
   void announce_left(Rank rank, Time now);
   // The news is sent before this returns.
   void announce_eviction(Rank rank, Time now);
-  void announce_revoked(WorldId family, ContextId context, Time now);
+  void announce_revoked(WorldId family, const wire::Revocation& revocation, Time now);
   // The same, but the news is sent before this returns, even within a burst.
-  void announce_revoked_now(WorldId family, ContextId context, Time now);
+  void announce_revoked_now(WorldId family, const wire::Revocation& revocation, Time now);
   void announce_rank_news(const wire::RankNews& news, Time now);
   void announce_abort(const Verdict& verdict, Time now);  // of the whole job
   // The same for the first world. Any other is aborted alone.

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/scramble.hpp"
+#include "protocol/cluster/rounds.hpp"
 
 namespace tidelock::protocol::cluster {
 namespace {
@@ -22,20 +23,50 @@ std::uint64_t digest_of(const NewsItem& item) {
 }  // namespace
 
 bool News::add(const NewsItem& item) {
-  const auto [place, is_new] = known_.insert(item);
-  if (!is_new) return false;
-  log_.emplace_hint(log_.end(), logged_++, place);
+  if (known_.contains(item) || dropped_.contains(item)) return false;
+  if (item.kind == NewsItem::Kind::kRank) {
+    const auto other = known_.find(Order::Start(item.kind, item.subject, item.detail));
+    if (other != known_.end()) {
+      if (other->first.version > item.version) return false;
+      remove(other);
+    }
+  }
+  const auto place = known_.emplace(item, Entry{logged_}).first;
+  log_.emplace_hint(log_.end(), logged_++, &place->first);
   digest_ += digest_of(item);
   return true;
 }
 
+News::Items::node_type News::remove(Items::iterator item) {
+  digest_ -= digest_of(item->first);
+  log_.erase(item->second.position);
+  return known_.extract(item);
+}
+
 void News::forget_if(const std::function<bool(const NewsItem&)>& is_obsolete) {
-  std::erase_if(log_, [&](const auto& entry) {
-    if (!is_obsolete(*entry.second)) return false;
-    digest_ -= digest_of(*entry.second);
-    known_.erase(entry.second);
-    return true;
-  });
+  for (auto next = known_.begin(); next != known_.end();) {
+    if (const auto item = next++; is_obsolete(item->first)) remove(item);
+  }
+}
+
+void News::count_round(const std::function<bool(const NewsItem&)>& is_passing) {
+  for (auto& [item, entry] : dropped_) ++entry.rounds;
+  std::erase_if(dropped_, [](const auto& each) { return each.second.rounds >= kRoundsToForget; });
+  for (auto next = known_.begin(); next != known_.end();) {
+    const auto item = next++;
+    if (is_passing(item->first) && ++item->second.rounds == kRoundsToSpread)
+      dropped_.insert(remove(item));
+  }
+}
+
+boost::iterator_range<News::Items::const_iterator> News::items_of(NewsItem::Kind kind) const {
+  return {known_.lower_bound(Order::Start(kind, 0, 0)),
+          known_.upper_bound(Order::Start(kind, UINT32_MAX, UINT64_MAX))};
+}
+
+bool News::has(NewsItem::Kind kind, std::uint32_t subject) const {
+  return known_.lower_bound(Order::Start(kind, subject, 0)) !=
+         known_.lower_bound(Order::Start(kind, subject + 1, 0));
 }
 
 void News::note_received(MachineId from, const NewsBatch& batch) {

@@ -39,6 +39,7 @@ class Control {
   virtual void silent_machine_awaited(MachineId machine) = 0;
   // A link has brought it before the gossip has. The servers are fenced already.
   virtual void end_passed_on(const wire::End& /*end*/) {}
+  virtual void revocation_passed_on(const wire::Revocation& /*revocation*/) {}
   // All that a dead rank had sent here has been acted on.
   virtual void final_records_came(Rank /*rank*/) {}
   // Another machine's EndLog::pass_on(). Returns false if it and all that follows must be ignored.

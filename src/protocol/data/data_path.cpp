@@ -11,7 +11,8 @@ DataPath::DataPath(const Directory& directory, MachineId self, std::size_t links
                    const data::Surroundings& surroundings)
     : context_{surroundings, directory, self}, links_(context_, ends_, links_per_peer) {
   add_ranks(directory.ranks());
-  for (const wire::Kind kind : {wire::Kind::kVouch, wire::Kind::kRankNews}) {
+  for (const wire::Kind kind :
+       {wire::Kind::kVouch, wire::Kind::kRevocationStep, wire::Kind::kRankNews}) {
     handlers_.for_engine.add(kind, [this](Turn&, SharedLink& from, const wire::Record& record) {
       context_.control.from_engine(from.id.peer, record);
     });

@@ -1,27 +1,52 @@
 #include "protocol/data/end_log.hpp"
 
+#include <algorithm>
+
+#include "protocol/cluster/rounds.hpp"
 #include "wire/unique_ids.hpp"
 
 namespace tidelock::protocol::data {
 
+using cluster::kRoundsToForget;
+using cluster::kRoundsToSpread;
 using wire::End;
+
+bool EndLog::is_known(const End& end) const {
+  if (context_.directory.is_forgotten(family_of(end))) return true;
+  const auto id = static_cast<std::uint32_t>(end.subject);
+  if (end.of == End::Of::kRank) return ended_ranks_.contains(id);
+  if (end.of == End::Of::kMachine) return ended_machines_.contains(id);
+  const auto found = windows_.find(end.subject);
+  return found != windows_.end() &&
+         (found->second.is_logged || found->second.rounds >= kRoundsToSpread);
+}
 
 bool EndLog::knows(const End& end) {
   const std::lock_guard lock(mutex_);
-  return known_.contains(end) || context_.directory.is_forgotten(family_of(end));
+  return is_known(end);
 }
 
-void EndLog::add(const End& end) {
+void EndLog::add(const End& end, Bytes tail) {
   const std::lock_guard lock(mutex_);
-  if (context_.directory.is_forgotten(family_of(end)) || !known_.insert(end).second) return;
-  log_[logged_].end = end;
+  if (is_known(end)) return;
+  const auto id = static_cast<std::uint32_t>(end.subject);
+  if (end.of == End::Of::kRank) ended_ranks_.insert(id);
+  if (end.of == End::Of::kMachine) ended_machines_.insert(id);
+  if (end.of == End::Of::kWindow) windows_[end.subject].is_logged = true;
+  const int rounds = end.of == End::Of::kWindow ? windows_[end.subject].rounds : 0;
+  log_[logged_] = {end, {tail.begin(), tail.end()}, rounds};
   ++logged_;
+}
+
+void EndLog::note_gossip(ContextId context) {
+  const std::lock_guard lock(mutex_);
+  windows_.try_emplace(context);
 }
 
 void EndLog::pass_on(Bytes amendment, std::size_t machines) {
   if (context_.self >= machines) return;
   const std::lock_guard lock(mutex_);
-  log_[logged_].amendment.assign(amendment.begin(), amendment.end());
+  log_[logged_].bytes.assign(amendment.begin(), amendment.end());
   log_[logged_].machines = machines;
   ++logged_;
 }
@@ -29,16 +54,30 @@ void EndLog::pass_on(Bytes amendment, std::size_t machines) {
 void EndLog::append_rest(SharedLink& shared, Now now) {
   const std::lock_guard lock(mutex_);
   for (auto next = log_.lower_bound(shared.log_sent); next != log_.end(); ++next) {
-    const auto& [end, amendment, machines] = next->second;
-    if (amendment.empty()) {
-      wire::put(shared.start_record(wire::header_for<End>(0, 0), now), end);
+    const auto& [end, bytes, rounds, machines] = next->second;
+    if (end) {
+      std::byte* place = shared.start_record(wire::header_for<End>(0, 0, bytes.size()), now);
+      std::ranges::copy(bytes, wire::put(place, *end));
       shared.link->note_end();
     } else if (shared.id.peer < machines) {
-      const auto bytes = static_cast<std::uint32_t>(amendment.size());
-      std::ranges::copy(amendment, shared.start_record({bytes, wire::Kind::kAmendment}, now));
+      const auto size = static_cast<std::uint32_t>(bytes.size());
+      std::ranges::copy(bytes, shared.start_record({size, wire::Kind::kAmendment}, now));
     }
   }
   shared.log_sent = logged_;
+}
+
+void EndLog::count_round(const std::function<bool(const End&)>& is_gossiped) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [position, logged] : log_) {
+    if (!logged.end || logged.end->of == End::Of::kWindow || is_gossiped(*logged.end))
+      ++logged.rounds;
+  }
+  std::erase_if(log_, [](const auto& each) {
+    return each.second.end && each.second.rounds >= kRoundsToSpread;
+  });
+  for (auto& [context, window] : windows_) ++window.rounds;
+  std::erase_if(windows_, [](const auto& each) { return each.second.rounds >= kRoundsToForget; });
 }
 
 WorldId EndLog::family_of(const End& end) const {
@@ -51,19 +90,15 @@ WorldId EndLog::family_of(const End& end) const {
 
 // Only the family's own windows needed these fences, and all have gone with their ranks.
 void EndLog::forget() {
-  const auto is_obsolete = [this](const End& end) {
-    return context_.directory.is_forgotten(family_of(end));
-  };
   const std::lock_guard lock(mutex_);
-  std::erase_if(known_, is_obsolete);
-  std::erase_if(log_, [&](const auto& entry) {
-    return entry.second.amendment.empty() && is_obsolete(entry.second.end);
+  std::erase_if(log_, [this](const auto& each) {
+    return each.second.end && context_.directory.is_forgotten(family_of(*each.second.end));
   });
 }
 
 std::size_t EndLog::kept() {
   const std::lock_guard lock(mutex_);
-  return known_.size();
+  return std::ranges::count_if(log_, [](const auto& each) { return each.second.end.has_value(); });
 }
 
 void EndLog::add_ranks(std::size_t total) {

@@ -3,9 +3,11 @@
 // amendments ahead of the records that name their ranks.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
+#include "base/id_set.hpp"
 #include "protocol/data/context.hpp"
 #include "protocol/data/shared_link.hpp"
 
@@ -18,7 +20,9 @@ class EndLog {
 
   bool knows(const wire::End& end);
   // Only once its fence is complete, because another thread that finds it here goes straight on.
-  void add(const wire::End& end);
+  void add(const wire::End& end, Bytes tail = {});
+  // The gossip has brought that revocation.
+  void note_gossip(ContextId context);
   // Only links among the `machines` that there were before it need it.
   void pass_on(Bytes amendment, std::size_t machines);
   // Appends what the link has yet to carry. Its state must be locked.
@@ -30,6 +34,9 @@ class EndLog {
 
   WorldId family_of(const wire::End& end) const;
   void forget();  // the Ends of the families that the directory has forgotten
+  // For each round of cluster::Rounds. Links need not carry what every machine has acted on.
+  // `is_gossiped` says whether this machine has had the news of a rank's or machine's End.
+  void count_round(const std::function<bool(const wire::End&)>& is_gossiped);
   std::size_t kept();
 
   // Takes in the directory's first `total` ranks.
@@ -44,11 +51,18 @@ class EndLog {
 
  private:
   struct Logged {
-    wire::End end;
-    std::vector<std::byte> amendment;  // in its place, unless this is empty
+    std::optional<wire::End> end;
+    std::vector<std::byte> bytes;  // what follows it, or else an amendment
+    int rounds = 0;
     std::size_t machines = 0;
   };
 
+  struct Window {
+    bool is_logged = false;
+    int rounds = 0;
+  };
+
+  bool is_known(const wire::End& end) const;
   void append_rest(SharedLink& shared, Now now);
 
   const Context& context_;
@@ -57,7 +71,9 @@ class EndLog {
 
   Mutex mutex_;
   std::map<std::size_t, Logged> log_;  // by position
-  std::set<wire::End> known_;
+  IdSet ended_ranks_;
+  IdSet ended_machines_;
+  std::map<ContextId, Window> windows_;
   std::set<MachineId> fenced_machines_;
 };
 

@@ -7,7 +7,7 @@ using wire::End;
 Fences::Fences(const Context& context, Handlers& handlers, EndLog& ends, LocalRanks& ranks)
     : context_(context), ends_(ends), ranks_(ranks) {
   handlers.for_engine.add(End::kKind, [this](Turn& turn, SharedLink&, const wire::Record& record) {
-    if (const auto end = record.as<End>()) take_end(turn, *end);
+    if (const auto end = record.as<End>()) take_end(turn, *end, record.body.subspan(sizeof *end));
   });
 }
 
@@ -29,27 +29,33 @@ void Fences::fence_off_machine(Turn& turn, MachineId machine) {
   ranks_.each_server(turn, [&](Server& server) { server.origins_lost(is_there, Cause::kFailed); });
 }
 
-void Fences::fence_off_window(Turn& turn, ContextId context) {
-  const End end{End::Of::kWindow, context};
-  if (ends_.knows(end)) return;
+bool Fences::fence_here(Turn& turn, const wire::Revocation& revocation) {
   bool is_window = false;
   ranks_.each([&](const LocalRank& each) {
+    if (!revocation.names(each.rank)) return;
     ranks_.with_server(turn, each.rank, [&](Server& server) {
-      is_window |= server.revoke_window(each.rank, context);
+      is_window |= server.revoke_window(each.rank, revocation.head.context);
     });
   });
-  if (is_window) ends_.add(end);
+  return is_window;
 }
 
-void Fences::take_end(Turn& turn, const End& end) {
+void Fences::fence_off_window(Turn& turn, const wire::Revocation& revocation) {
+  const End end{End::Of::kWindow, revocation.head.context};
+  if (!ends_.knows(end) && fence_here(turn, revocation)) ends_.add(end, revocation.encode());
+}
+
+void Fences::take_end(Turn& turn, const End& end, Bytes tail) {
   if (ends_.knows(end)) return;
   if (end.of == End::Of::kRank && ends_.is_rank(end.subject)) {
     fence_off_rank(turn, static_cast<Rank>(end.subject));
   } else if (end.of == End::Of::kMachine && end.subject < context_.directory.machines()) {
     fence_off_machine(turn, static_cast<MachineId>(end.subject));
-  } else if (end.of == End::Of::kWindow) {
-    fence_off_window(turn, end.subject);
-    ends_.add(end);  // even with no such window here: a rank may pass the word on
+  } else if (const auto revocation = wire::Revocation::decode(tail);
+             end.of == End::Of::kWindow && revocation) {
+    fence_here(turn, *revocation);
+    ends_.add(end, tail);  // even with no such window here: a rank may pass the word on
+    return context_.control.revocation_passed_on(*revocation);
   } else {
     return;
   }

@@ -18,10 +18,15 @@ class Fences {
   // window, lands here, or on any machine that has had a later record from here.
   void fence_off_rank(Turn& turn, Rank rank);
   void fence_off_machine(Turn& turn, MachineId machine);
-  void fence_off_window(Turn& turn, ContextId context);  // ignores a context that is no window's
+  // Ignores a context that is no window's here.
+  void fence_off_window(Turn& turn, const wire::Revocation& revocation);
+
+  // Logs no End, so no rank may be told until every member's machine has done the same. Returns
+  // whether it is a window's.
+  bool fence_here(Turn& turn, const wire::Revocation& revocation);
 
  private:
-  void take_end(Turn& turn, const wire::End& end);
+  void take_end(Turn& turn, const wire::End& end, Bytes tail);
 
   const Context& context_;
   EndLog& ends_;

@@ -65,9 +65,10 @@ class Links {
   }
   // For another machine's control plane.
   template <wire::Plain Body>
-  void tell_engine(Turn& turn, MachineId machine, const Body& body) {
+  void tell_engine(Turn& turn, MachineId machine, const Body& body, Bytes tail = {}) {
     turn.now = context_.clock.now();
-    wire::put(append(turn, {machine, 0}, wire::header_for<Body>(0, 0)), body);
+    std::byte* place = append(turn, {machine, 0}, wire::header_for<Body>(0, 0, tail.size()));
+    std::ranges::copy(tail, wire::put(place, body));
     turn.stop_writing();
   }
 

@@ -37,11 +37,15 @@ struct Letter {
   Attempt attempt;
 };
 
-// A rank's version in a pool counts the times that it has begun and ceased to wait there.
+// A rank's version in a pool rises each time that it begins or ceases to wait there.
 inline bool is_waiting(std::uint32_t version) { return version % 2 == 1; }
 
 // A rank is away while it is paused or its machine is silent.
 enum class Presence : std::uint8_t { kLive, kAway, kFinalized, kFailed };
+
+// A decided ballot as a plan: its `context` and `name` are the new communicator's, and it has an
+// entry for each member, whose `first` is the rank. For a spare, `second` is its version.
+using Plan = Ballot;
 
 class Host {
  public:
@@ -51,33 +55,23 @@ class Host {
   // Letters arrive in order, and none from a rank that its receiver knows to have failed.
   virtual void send(Rank to, const Letter& letter, const Ballot& ballot) = 0;
 
-  // The highest version that has been heard of or noted.
-  virtual std::uint32_t version(ContextId pool, Rank rank) const = 0;
-  virtual void note_version(ContextId pool, Rank rank, std::uint32_t version) = 0;
-  // Notes this rank's own, and lets every rank hear of it in the end, in no set order.
+  // While a pool is followed, this rank hears its members' versions. The calls nest.
+  virtual void follow(ContextId pool) = 0;
+  virtual void stop_following(ContextId pool) = 0;
+  // The highest of each member that has waited. Null until what was known before has been heard.
+  virtual const std::map<Rank, std::uint32_t>* versions(ContextId pool) const = 0;
+  // Lets every rank that follows the pool hear of this rank's own in the end, in no set order.
   virtual void announce_version(ContextId pool, std::uint32_t version) = 0;
 
   virtual ContextId fresh_context() = 0;
   virtual bool revoked(ContextId context) const = 0;
-  virtual void revoke(ContextId context) = 0;
+  virtual void revoke(const Plan& plan) = 0;
 
   bool failed(Rank rank) const { return presence(rank) == Presence::kFailed; }
 
  protected:
   ~Host() = default;
 };
-
-// A decided ballot as a plan: its `context` and `name` are the new communicator's, and it has an
-// entry for each member, whose `first` is the rank. For a spare, `second` is its version.
-using Plan = Ballot;
-
-// For a member or spare that has learned that a plan stands. Its spares no longer wait, though the
-// news of that is yet to come.
-inline void note_taken(Host& host, ContextId pool, const Plan& plan) {
-  for (const auto& [member, rank, version] : plan.entries) {
-    if (version != 0) host.note_version(pool, rank, version + 1);
-  }
-}
 
 // Tells the plan's first spare from this place on.
 inline void commit_next(Host& host, Letter letter, const Plan& plan, std::size_t from) {
@@ -95,6 +89,11 @@ inline void tell_outcome(Host& host, Rank spare, Letter question,
                                                                    &Ballot::Entry::first) != 0;
   question.kind = is_taken ? Letter::Kind::kCommit : Letter::Kind::kRelease;
   host.send(spare, question, is_taken ? found->second : Ballot{});
+}
+
+// Drops the plan that made a communicator.
+inline void forget_plan(std::map<Attempt, Plan>& plans, ContextId made) {
+  std::erase_if(plans, [&](const auto& each) { return each.second.context == made; });
 }
 
 }  // namespace tidelock::protocol::spares

@@ -1,22 +1,21 @@
 #include "protocol/spares/pool.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <boost/container_hash/hash.hpp>
+
+#include "wire/control.hpp"
 
 namespace tidelock::protocol::spares {
 
 using Kind = Letter::Kind;
 
-Pool::Pool(spares::Host& host, ContextId id, std::vector<Rank> members)
-    : host_(host),
-      id_(id),
-      members_(std::move(members)),
-      me_(std::ranges::find(members_, host.self()) - members_.begin()) {}
-
 void Pool::wait() {
   wanted_ = true;
-  if (std::exchange(state_, State::kWaiting) != State::kWaiting)
-    host_.announce_version(id_, ++version_);
+  if (std::exchange(state_, State::kWaiting) != State::kWaiting) {
+    version_ = std::max(version_, closed_up_to_) + 1;
+    host_.announce_version(id_, version_);
+  }
   on_news();
 }
 
@@ -30,14 +29,18 @@ void Pool::leave(State state) {
   state_ = state;
   claims_.clear();
   awaited_.reset();
-  ++version_;
-  if (state != State::kClosed) host_.announce_version(id_, version_);
+  if (++version_ > closed_up_to_) host_.announce_version(id_, version_);
+}
+
+void Pool::note_freed() {
+  if (version_ != 0 && state_ != State::kWaiting)
+    host_.announce_version(id_, wire::RankNews::kLastVersion);
 }
 
 void Pool::receive(Rank from, const Letter& letter, const Ballot& ballot) {
   if (letter.kind == Kind::kClosing) {
     const auto step = static_cast<ConsensusMessage::Kind>(letter.step);
-    if (!failed(letter.number))
+    if (host_.presence(from) < Presence::kFinalized)
       closing_.receive(letter.number, {step, letter.attempt.round, ballot});
   } else if (letter.kind == Kind::kReserve) {
     if (letter.version == version_) queue_claim({letter, ballot.entries});
@@ -73,12 +76,11 @@ void Pool::follow_outcome(Rank from, const Letter& letter, const Plan& plan) {
     if (claim == claims_.begin()) awaited_.reset();
     claims_.erase(claim);
   } else if (letter.kind == Kind::kCommit && claim == claims_.begin() && from == awaited_) {
-    plan_ = &(plans_[letter.attempt] = plan);
+    plan_ = plans_[letter.attempt] = plan;
     leave(State::kTaken);
-    note_taken(host_, id_, plan);
     const auto own = std::ranges::find(plan.entries, host_.self(), &Ballot::Entry::first);
     commit_next(host_, letter, plan, own->member + 1);
-    if (!wanted_) host_.revoke(plan.context);
+    if (!wanted_) host_.revoke(plan);
   }
 }
 
@@ -114,47 +116,34 @@ void Pool::answer_questions() {
 }
 
 void Pool::follow_closing() {
-  for (vote_if_all_wait(); !voted_on_.empty() && !closing_.voting(); vote_if_all_wait()) {
-    const std::vector<std::uint32_t> versions = std::exchange(voted_on_, {});
+  for (vote_if_waiting(); has_voted_ && !closing_.voting(); vote_if_waiting()) {
+    has_voted_ = false;
     const Ballot& decision = closing_.decision();
-    const bool digests_agree =
-        static_cast<std::uint32_t>(decision.flags >> 32 | decision.flags) == ~0U;
-    if (!digests_agree || decision.failed != decision.acknowledged) continue;
-    // Every member works this out for itself, so nothing needs announcing.
-    for (Member member = 0; member < members_.size(); ++member) {
-      if (is_waiting(versions[member]))
-        host_.note_version(id_, members_[member], versions[member] + 1);
-    }
-    if (state_ == State::kWaiting && versions[me_] == version_) leave(State::kClosed);
+    const bool more_failed = std::exchange(failed_before_, decision.failed) != decision.failed;
+    if (decision.flags == 0 || more_failed) continue;
+    closed_up_to_ = static_cast<std::uint32_t>(std::stoul(decision.name)) + 1;
+    if (state_ == State::kWaiting) leave(State::kClosed);
   }
 }
 
-void Pool::vote_if_all_wait() {
-  if (state_ != State::kWaiting || awaited_ || !voted_on_.empty()) return;
-  std::vector<std::uint32_t> versions;
-  Ballot ballot;
-  for (Member member = 0; member < members_.size(); ++member) {
-    if (failed(member)) ballot.failed.push_back(member);
-    versions.push_back(failed(member) ? 0 : host_.version(id_, members_[member]));
-    if (!failed(member) && !is_waiting(versions.back())) return;
-  }
-  // The AND of two of these has a bit of the digest clear in both halves, unless they are equal.
-  const auto digest = static_cast<std::uint32_t>(boost::hash_value(versions));
-  ballot.flags = std::uint64_t{digest} << 32 | ~digest;
-  ballot.acknowledged = ballot.failed;
-  voted_on_ = std::move(versions);
-  closing_.vote(me_, members_.size(), ballot);
+// The decision's name is the highest of the versions.
+void Pool::vote_if_waiting() {
+  if (state_ != State::kWaiting || awaited_ || std::exchange(has_voted_, true)) return;
+  const bool has_stayed = std::exchange(version_voted_, version_) == version_;
+  closing_.vote(member_of(host_.self()), members_.size,
+                {.flags = has_stayed ? 1U : 0U, .name = fmt::format("{:010}", version_)});
 }
 
 bool Pool::failed(Member member) const {
-  return member != me_ && host_.presence(members_[member]) >= Presence::kFinalized;
+  return members_.rank_of(member) != host_.self() &&
+         host_.presence(members_.rank_of(member)) >= Presence::kFinalized;
 }
 
 void Pool::send(Member to, const ConsensusMessage& message) {
-  host_.send(members_[to],
+  host_.send(members_.rank_of(to),
              {.kind = Kind::kClosing,
               .step = static_cast<std::uint16_t>(message.kind),
-              .number = me_,
+              .number = member_of(host_.self()),
               .pool = id_,
               .attempt = {.round = message.round}},
              message.ballot);

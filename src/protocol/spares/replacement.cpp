@@ -1,6 +1,7 @@
 #include "protocol/spares/replacement.hpp"
 
 #include <algorithm>
+#include <random>
 
 namespace tidelock::protocol::spares {
 
@@ -14,8 +15,14 @@ void Replacement::start(const Pool& pool, std::vector<Rank> members, std::string
   me_ = std::ranges::find(members_, host_.self()) - members_.begin();
   name_ = std::move(name);
   plan_.reset();
+  all_joined_ = false;
   vote(Stage::kPlanning);
   advance();
+}
+
+void Replacement::note_all_joined(ContextId made) {
+  forget_plan(plans_, made);
+  all_joined_ |= plan_ && plan_->context == made;
 }
 
 void Replacement::receive(Rank from, const Letter& letter, const Ballot& ballot) {
@@ -67,6 +74,8 @@ void Replacement::follow_decision() {
     if (planner_ != me_) return vote(Stage::kPlanning);
     vacancies_ = decision.failed;
     held_.clear();
+    choose_from_ = 0;
+    host_.follow(pool_->id());
     stage_ = Stage::kReserving;
   }
 }
@@ -78,12 +87,13 @@ void Replacement::finish() {
   if (std::ranges::any_of(plan_->entries, &Ballot::Entry::second)) plans_[commit.attempt] = *plan_;
   if (planner_ == me_) commit_next(host_, commit, *plan_, 0);
   asked_.clear();
-  note_taken(host_, pool_->id(), *plan_);
-  if (!wanted_) host_.revoke(plan_->context);
+  if (!wanted_) host_.revoke(*plan_);
 }
 
 // Whenever the choice changes, gives back what lies past the change, to keep to the pool's order.
 void Replacement::reserve() {
+  if (host_.versions(pool_->id()) == nullptr) return;
+  scatter_if_beaten();
   const std::vector<Spare> chosen = choose();
   const auto kept = std::ranges::mismatch(asked_, chosen).in1;
   last_granted_ |= kept != asked_.end() || asked_.empty();
@@ -95,7 +105,7 @@ void Replacement::reserve() {
   asked_.erase(kept, asked_.end());
   if (!last_granted_) return;
 
-  if (chosen.size() < vacancies_.size()) return vote(Stage::kPlanning, {.flags = kTooFew});
+  if (chosen.size() < vacancies_.size()) return propose({.flags = kTooFew});
   if (asked_.size() < chosen.size()) {
     Ballot informants = listing();
     informants.entries.erase(informants.entries.begin(), informants.entries.begin() + me_);
@@ -116,7 +126,36 @@ void Replacement::reserve() {
     plan.entries[vacancies_[i]].first = static_cast<std::int32_t>(asked_[i].rank);
     plan.entries[vacancies_[i]].second = static_cast<std::int32_t>(asked_[i].version);
   }
-  vote(Stage::kPlanning, std::move(plan));
+  propose(std::move(plan));
+}
+
+void Replacement::propose(Ballot ballot) {
+  host_.stop_following(pool_->id());
+  vote(Stage::kPlanning, std::move(ballot));
+}
+
+// In the pool's order.
+std::vector<Replacement::Spare> Replacement::waiting(Presence worst, bool held_too) const {
+  std::vector<Spare> found;
+  for (const auto& [rank, version] : *host_.versions(pool_->id())) {
+    // A member's own wait has ended, though the news of that may not have come.
+    if (pool_->is_current_wait(version) && host_.presence(rank) <= worst &&
+        (held_too || !held_.contains(rank)) && std::ranges::count(members_, rank) == 0) {
+      found.push_back({rank, version, 0});
+    }
+  }
+  std::ranges::sort(found, {}, [this](const Spare& spare) { return pool_->member_of(spare.rank); });
+  return found;
+}
+
+void Replacement::scatter_if_beaten() {
+  if (asked_.size() != 1 || last_granted_) return;
+  const Spare& first = asked_.front();
+  if (!held_.contains(first.rank) && host_.versions(pool_->id())->at(first.rank) == first.version)
+    return;
+  const std::vector<Spare> free = waiting(Presence::kLive, false);
+  std::mt19937_64 random(std::uint64_t{host_.self()} << 32 | reservations_);
+  if (!free.empty()) choose_from_ = pool_->member_of(free[random() % free.size()].rank);
 }
 
 // One spare for each vacancy, or none. One that is held, or else away, is waited for only if it is
@@ -125,18 +164,12 @@ std::vector<Replacement::Spare> Replacement::choose() const {
   if (vacancies_.empty() || host_.revoked(pool_->id())) return {};
   using enum Presence;
   for (const auto& [worst, held_too] : {std::pair{kLive, false}, {kLive, true}, {kAway, true}}) {
-    std::vector<Spare> chosen;
-    for (const Rank rank : pool_->members()) {
-      const std::uint32_t version = host_.version(pool_->id(), rank);
-      // A member's own wait has ended, though the news of that may not have come.
-      if (!is_waiting(version) || host_.presence(rank) > worst ||
-          (!held_too && held_.contains(rank)) ||
-          std::ranges::find(members_, rank) != members_.end()) {
-        continue;
-      }
-      chosen.push_back({rank, version, 0});
-      if (chosen.size() == vacancies_.size()) return chosen;
-    }
+    const std::vector<Spare> found = waiting(worst, held_too);
+    if (found.size() < vacancies_.size()) continue;
+    const auto first = std::find_if(
+        found.begin(), found.end() - std::ssize(vacancies_),
+        [this](const Spare& spare) { return pool_->member_of(spare.rank) >= choose_from_; });
+    return {first, first + std::ssize(vacancies_)};
   }
   return {};
 }

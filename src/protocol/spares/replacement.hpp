@@ -6,7 +6,8 @@
 //
 // Leaders reserve in the pool's order, and wait their turn at each spare. So they never deadlock,
 // and two never both fail for want of what the other holds. A spare that another leader holds is
-// passed over if enough others wait, since that leader's group may be stopped.
+// passed over if enough others wait, since that leader's group may be stopped. A leader that loses
+// its first choice to a rival goes on from a random place, so that many do not move in step.
 #pragma once
 
 #include <set>
@@ -27,6 +28,11 @@ class Replacement final : Consensus::Host {
   bool running() const { return stage_ != Stage::kIdle; }
   std::vector<Member> awaited() const { return consensus_.awaited(); }
   const std::optional<Plan>& plan() const { return plan_; }  // afterwards; none if too few waited
+
+  void note_freed() { is_freed_ = true; }
+  // Every survivor of a plan has its new communicator, so none will ask about that plan again.
+  void note_all_joined(ContextId made);
+  bool is_spent() const { return is_freed_ && all_joined_ && plans_.empty(); }
 
   void receive(Rank from, const Letter& letter, const Ballot& ballot);
   void on_news();
@@ -55,7 +61,10 @@ class Replacement final : Consensus::Host {
   void follow_decision();
   void finish();
   void reserve();
+  void propose(Ballot ballot);
+  std::vector<Spare> waiting(Presence worst, bool held_too) const;
   std::vector<Spare> choose() const;
+  void scatter_if_beaten();
   Ballot listing() const;
   void answer_questions();
   Letter letter(Letter::Kind kind) const;
@@ -67,6 +76,8 @@ class Replacement final : Consensus::Host {
   Member me_ = 0;
   std::string name_;
   bool wanted_ = false;
+  bool is_freed_ = false;    // the communicator
+  bool all_joined_ = false;  // the plan of the latest call
 
   Stage stage_ = Stage::kIdle;
   Consensus consensus_{*this};
@@ -81,6 +92,7 @@ class Replacement final : Consensus::Host {
   bool last_granted_ = false;
   std::set<Rank> held_;  // by other leaders, when they were asked
   std::uint32_t reservations_ = 0;
+  Member choose_from_ = 0;  // in the pool
 };
 
 }  // namespace tidelock::protocol::spares
