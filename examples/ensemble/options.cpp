@@ -48,6 +48,7 @@ void describe(CLI::App& app, Options& o) {
   app.add_option("--ranks-per-machine", o.ranks_per_machine, "The layout, where MPI cannot tell")
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--one-queue", o.one_queue, "All groups draw from a single hot queue");
+  app.add_flag("--outside-news", o.outside_news, "Leave out mpix_assert_no_outside_news");
   app.add_option("--nap", o.nap_us, "On another MPI, microseconds between two looks for a strip")
       ->check(CLI::Range(0, 100000));
 #ifdef TIDELOCK

@@ -27,6 +27,7 @@ struct Options {
   bool spread = true;
   int ranks_per_machine = 0;  // 0: ask MPI
   bool one_queue = false;
+  bool outside_news = false;
   int nap_us = 100;
 
   int save_steps = 0;  // between two checkpoints

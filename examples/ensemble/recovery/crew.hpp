@@ -104,7 +104,7 @@ class Crew {
   const Options& options_;
   const Placement& placement_;
   std::vector<std::size_t> letter_offsets_;
-  Window window_{"halo"};
+  Window window_{"halo", options_};
   std::vector<int> ranks_;  // by seat
   int seat_ = 0;
   Order order_;

@@ -36,7 +36,7 @@ class Queue {
   const Round& round_;
   std::size_t results_offset_ = 0;
   std::size_t done_offset_ = 0;
-  Window window_{"queue"};
+  Window window_{"queue", options_};
   std::vector<std::int64_t> drawn_;  // by pod: at least this many tickets have been
   std::int64_t unused_ = 0;
   std::vector<Outcome> outcomes_;

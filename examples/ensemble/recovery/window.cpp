@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "faults.hpp"
-#include "options.hpp"
 #include "report/events.hpp"
 
 namespace ensemble {
@@ -22,7 +21,14 @@ void Window::open(std::size_t bytes, std::size_t erasable) {
 
 bool Window::open(MPI_Comm comm, std::vector<int> ranks, std::size_t bytes, std::size_t erasable) {
   const auto size = static_cast<MPI_Aint>((bytes + 63) / 64 * 64);
-  if (checked(MPI_Win_allocate(size, 1, MPI_INFO_NULL, comm, &base_, &win_))) return false;
+  // This program hears of failures only from MPI, and never nests locks.
+  MPI_Info info = MPI_INFO_NULL;
+  MPI_Info_create(&info);
+  if (!options_.outside_news) MPI_Info_set(info, "mpix_assert_no_outside_news", "true");
+  MPI_Info_set(info, "mpix_assert_independent_epochs", "true");
+  const int error = MPI_Win_allocate(size, 1, info, comm, &base_, &win_);
+  MPI_Info_free(&info);
+  if (checked(error)) return false;
   MPI_Win_set_errhandler(win_, MPI_ERRORS_RETURN);
   comm_ = comm;
   ranks_ = std::move(ranks);

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "options.hpp"
 #include "recovery/survivors.hpp"
 
 namespace ensemble {
@@ -14,7 +15,7 @@ class Window {
  public:
   using Body = std::function<void()>;
 
-  explicit Window(const char* name) : name_(name) {}
+  Window(const char* name, const Options& options) : name_(name), options_(options) {}
   ~Window() { close(); }
   Window(const Window&) = delete;
   Window& operator=(const Window&) = delete;
@@ -59,6 +60,7 @@ class Window {
   int index_of(int rank) const;  // -1 if it died before there was a window
 
   const char* name_;
+  const Options& options_;
   std::size_t erasable_ = 0;
   MPI_Comm comm_ = MPI_COMM_NULL;
   char* base_ = nullptr;

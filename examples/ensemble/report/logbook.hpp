@@ -75,7 +75,7 @@ class Logbook {
   const Placement& placement_;
   int keeper_ = -1;
   int ward_ = -1;
-  Window window_{"logbook"};
+  Window window_{"logbook", options_};
   Record own_{};
   std::vector<Record> lost_wards_;
   std::size_t rows_copied_ = 0;
