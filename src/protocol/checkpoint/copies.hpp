@@ -80,6 +80,7 @@ class Copies {
   void end_inflow(Inflow inflow, Outcome outcome, bool source_failed = false);
   void finish_own(Slot& slot);
   Outcome send_piece(Outflow& outflow, Effort& allowance);
+  Outcome take_own_piece(const Outflow& outflow, const Changes& changes);
   void send_pieces(Effort& allowance);
 
   // disk_copies.cpp

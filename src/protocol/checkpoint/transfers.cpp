@@ -210,11 +210,19 @@ Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
   }
   if (patches_.empty()) return Outcome::kNone;
   const Changes changes(offset, patches_, now);
+  allowance -= effort_of(changes);
+  if (outflow.to == post_.self) return take_own_piece(outflow, changes);
   const std::size_t bytes = changes.packed_bytes();
   changes.pack(post_.send(outflow.to, outflow.name, Piece{pull.serial, pull.segment}, bytes));
   outflow.credit -= static_cast<std::int64_t>(bytes);
-  allowance -= effort_of(changes);
   return Outcome::kNone;
+}
+
+// A record would cost a second copy. A failure reaches the inflow as the transfer's Last.
+Outcome Copies::take_own_piece(const Outflow& outflow, const Changes& changes) {
+  const auto inflow =
+      find_inflow(post_.self, outflow.name, outflow.pull.serial, outflow.pull.segment);
+  return inflow == inflows_.end() ? Outcome::kAbandoned : take(*inflow, changes);
 }
 
 }  // namespace tidelock::protocol::checkpoint
