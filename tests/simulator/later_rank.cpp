@@ -24,6 +24,7 @@ void LaterRank::start() {
   if (script_.tolerant) post(wire::Note{wire::Milestone::kTolerant});
   if (script_.tolerant) post(wire::Note{wire::Milestone::kNoticed});
   post(wire::Note{wire::Milestone::kCommunicates});
+  if (simulation_.plan.saves != Plan::Saves::kNone) saver.emplace(simulation_, node_, rank, outbox);
   step();
 }
 
@@ -70,6 +71,8 @@ void LaterRank::hear(const wire::Record& record) {
     const auto change = record.as<wire::MachineChanged>().value();
     if (change.reach >= wire::Reach::kCutOff) parted_.insert(change.machine);
     cut_off_ |= change.reach == wire::Reach::kCutOff;
+  } else if (record.header.kind == Kind::kCheckpointResult) {
+    saver->hear(record.as<wire::CheckpointResult>().value());
   } else if (record.header.kind == Kind::kAllFinalized) {
     simulation_.later.finalize_returned(node_, rank);
     released_ = true;
@@ -86,6 +89,7 @@ void LaterRank::act() {
   const bool is_odd_one = rank == own_.end - 1;
   if (released_) return end_process(is_odd_one && script_.ending == Ending::kExitCode ? 3 << 8 : 0);
   if (finalizing_) return;
+  if (saver) saver->act();
   const ContextId revoked = wire::ids_of(own_.first).first;
   if (sent_ == 0 && rank == own_.first) post(wire::RevokeContext{revoked});
   const Time age = simulation_.scheduler.now() - started_at_;

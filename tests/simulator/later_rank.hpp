@@ -8,6 +8,7 @@
 #include "harness/memory_outbox.hpp"
 #include "protocol/machine.hpp"
 #include "simulator/later_plan.hpp"
+#include "simulator/model_saver.hpp"
 
 namespace tidelock::simulator {
 
@@ -24,6 +25,7 @@ class LaterRank {
   // The engine's side of the queues.
   std::byte* deliver(std::size_t bytes) { return inbox_.extend(bytes); }
   harness::MemoryOutbox outbox;
+  std::optional<ModelSaver> saver;
 
   bool is_alive() const;
   // Its engine has been told of its end.

@@ -30,6 +30,7 @@ class LaterWorlds {
   bool runs_on(MachineId machine) const;  // any rank
   // No fault has had any effect from then on, and every machine is in the job.
   bool is_calm(Time since) const;
+  bool is_out(const Node& node) const;
 
  private:
   struct Wish {
@@ -49,7 +50,6 @@ class LaterWorlds {
   WorldStart draw_start(const Node& node, std::size_t index);
   void check_slot_is_free(const Node& node, Rank rank) const;
   void check_status(const WorldScript& script, const Wish& wish, int status) const;
-  bool is_out(const Node& node) const;
   // A token is one more than the place of its script in the plan.
   static std::size_t index_of(const Node& node, WorldId id);
 

@@ -20,6 +20,7 @@ struct Options {
   bool patient = false;
   bool bypass = false;
   bool late_gets = false;
+  bool saves = false;
   bool verbose = false;
   Plan::Nesting nesting = Plan::Nesting::kNone;
 };
@@ -95,6 +96,10 @@ int simulate(const Options& options) {
     if (options.fatal_errors) plan.program = Plan::Program::kFatalErrors;
     plan.bypasses = options.bypass || seed % 3 == 2;
     plan.late_gets = options.late_gets;
+    if (options.saves) {
+      plan.saves = options.scenario == "storm" ? Plan::Saves::kAmidSingleLosses
+                                               : Plan::Saves::kAmidAnyFaults;
+    }
     plan.nesting = options.nesting;
     if (options.patient) plan.window_handler_at = kForever;
     if (options.lag && plan.clock_gains.empty()) vary_clocks(random, plan, *options.lag / 100);
@@ -148,6 +153,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--patient", options.patient, "No rank sets an error handler on a window");
   app.add_flag("--bypass", options.bypass, "Short frames travel as datagrams in every seed");
   app.add_flag("--late-gets", options.late_gets, "Excuse a get that is served after it failed");
+  app.add_flag("--saves", options.saves, "The ranks of later worlds save and restore checkpoints");
   using Nesting = tidelock::simulator::Plan::Nesting;
   const std::map<std::string, Nesting> nestings{{"sound", Nesting::kSound},
                                                 {"without-intents", Nesting::kWithoutIntents},

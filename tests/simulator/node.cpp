@@ -160,7 +160,8 @@ protocol::Outbox& Node::outbox(Rank rank) {
 }
 
 std::unique_ptr<protocol::Memory> Node::open_memory(Rank rank, const wire::Expose& /*window*/) {
-  return simulation_.locks.open_memory(rank);
+  return rank < simulation_.ranks.size() ? simulation_.locks.open_memory(rank)
+                                         : simulation_.later.rank(*this, rank).saver->open_memory();
 }
 
 void Node::write_fate(Rank rank, wire::Fate fate, std::uint32_t number) {

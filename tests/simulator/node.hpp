@@ -55,6 +55,9 @@ class Node final : protocol::Machine::Host {
   void errands_waiting() override { has_errands_ = true; }
   Time read_clock() const override;
   std::unique_ptr<protocol::Memory> open_memory(Rank rank, const wire::Expose& window) override;
+  protocol::checkpoint::Block allocate(std::size_t bytes) override {
+    return {new std::byte[bytes], std::default_delete<std::byte[]>()};
+  }
   void send_datagram(MachineId to, Bytes payload) override;
   void rank_attached(Rank /*rank*/, std::int64_t /*pid*/) override {}
   void write_fate(Rank rank, wire::Fate fate, std::uint32_t number) override;

@@ -114,6 +114,9 @@ struct Plan {
     }
   };
   Gag gag;
+  // By the ranks of later worlds. Losses that are far apart must lose no checkpoint.
+  enum class Saves : std::uint8_t { kNone, kAmidAnyFaults, kAmidSingleLosses };
+  Saves saves = Saves::kNone;
   bool late_gets = false;  // are excused, for clocks that differ by more than a lease allows
 
   std::vector<Fault> faults;

@@ -46,6 +46,7 @@ class Simulation {
   Arrivals arrivals{*this};
   Nodes nodes;
   std::deque<ModelRank> ranks;
+  std::vector<Save> saves;
 
  private:
   void begin(const Fault& fault);

@@ -9,11 +9,11 @@
 namespace tidelock::engine {
 
 DiskThreads::DiskThreads(protocol::disk::Files& folder, std::uint32_t job_number, MachineId self,
-                         std::size_t ranks)
+                         std::size_t slots)
     : Disk(folder, job_number, self) {
   constexpr std::size_t kMostReaders = 8;
   // One more writes packs, and one the catalog.
-  for (std::size_t i = 0; i < std::min(ranks, kMostReaders) + 2; ++i) {
+  for (std::size_t i = 0; i < std::min(slots, kMostReaders) + 2; ++i) {
     std::thread([this] { serve(); }).detach();
   }
 }

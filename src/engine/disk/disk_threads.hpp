@@ -13,7 +13,7 @@ class DiskThreads final : public protocol::checkpoint::Disk {
  public:
   // Throws std::system_error if there are no threads to be had.
   DiskThreads(protocol::disk::Files& folder, std::uint32_t job_number, MachineId self,
-              std::size_t ranks);
+              std::size_t slots);
   ~DiskThreads() = delete;
 
   protocol::checkpoint::Block allocate(std::size_t bytes) override;

@@ -187,7 +187,7 @@ protocol::checkpoint::Disk& FolderClaim::start_disk() {
   const std::uint32_t job = find_number();
   if (job == 0) throw FileError(plan_.checkpoint_dir, FileError::kTakenOver);
   if (!held_) held_ = hold_owner_file(*folder_, owner_file(job, token_));
-  disk_ = new engine::DiskThreads(*folder_, job, self_, plan_.ranks_on(self_).size());
+  disk_ = new engine::DiskThreads(*folder_, job, self_, plan_.hosts[self_].planned_slots());
   return *disk_;
 }
 

@@ -27,6 +27,7 @@
 #include "mpi/port/worlds.hpp"
 #include "mpi/rma/finish.hpp"
 #include "mpi/rma/grants.hpp"
+#include "mpi/rma/pending_saves.hpp"
 #include "wire/arena.hpp"
 #include "wire/other_mpis.hpp"
 
@@ -171,6 +172,7 @@ void Finalize() {
   if (defer_for_python()) return;
   // Delete callbacks come first, because they may still use windows.
   message::finish();
+  rma::await_saves();
   rma::finish();
   message::Departure departure;
   const message::EndOfSends end_of_sends;

@@ -1,0 +1,19 @@
+"""Checkpoints of new ranks, while simulated machines fail, join and retire."""
+
+import pytest
+
+from simulator.test_simulator import figure, short_stacks, simulate  # noqa: F401
+
+pytestmark = [pytest.mark.computing, pytest.mark.cores(1)]
+
+
+def test_no_restore_is_stale_amid_faults_and_joins(mpi):
+    output = simulate(mpi, "joins", "--saves", "--seeds", 100)
+    assert figure(output, "restores") > 0
+    assert figure(output, "restores on machines that joined") > 0
+
+
+@pytest.mark.parametrize("machines", [3, 8])
+def test_checkpoints_outlive_every_machine_that_the_job_started_with(mpi, machines):
+    output = simulate(mpi, "storm", "--saves", "--machines", machines, "--trials", 16)
+    assert figure(output, "restores on machines that joined") > 100
