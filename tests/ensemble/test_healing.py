@@ -8,6 +8,7 @@ import pytest
 
 from ensemble.runs import Runs
 from harness.process import eventually
+from health.faults import thin_link
 
 pytestmark = pytest.mark.cores(8)
 
@@ -87,3 +88,15 @@ def test_goodput_leaves_out_the_steps_that_a_fault_undid(runs):
     summary = runs.finish(start(runs, "kill:3:step:990", every=500))
     assert resumed_steps(summary["output"]) == [500]
     assert summary["goodput_steps_per_second"] * summary["busy_seconds"] == pytest.approx(3000)
+
+
+@pytest.mark.whole_cores
+def test_groups_and_their_queue_leave_a_machine_with_a_thin_link(mpi, network, runs):
+    """The fourth host has ranks 6 and 7, and the queue."""
+    net = network(5)
+    model = [*MODEL, "--seconds", 14, "--checkpoint-every", "1s", "--output", runs.folder / "out"]
+    jobs = net.start(mpi, runs.program, *model, ranks=8, options=["--spare-machines", 1])
+    jobs[0].wait_for("is done")
+    with thin_link(net, 3, rate="1mbit"):
+        assert runs.finish(jobs[0])["lost_ranks"] == [6, 7]
+    assert "expelled" not in jobs[0].output
