@@ -9,7 +9,15 @@
 
 namespace tidelock::wire {
 
-enum class Activity : std::uint32_t { kNone, kReceive, kSend, kCollective, kRequest, kSpare };
+enum class Activity : std::uint32_t {
+  kNone,
+  kReceive,
+  kSend,
+  kCollective,
+  kRequest,
+  kSpare,
+  kLock
+};
 
 struct WaitNotice {
   static constexpr std::size_t kMostRanks = 28;

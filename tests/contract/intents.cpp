@@ -84,6 +84,7 @@ CASE(the_two_kinds_take_turns) {
     cue("held");
     await_blocked("asking");
     sleep_for(kQuiet);
+    await_waiting(next);
     cue("leaving");
     CHECK_MPI(let_go(window, all, kBystander));
     await("granted");

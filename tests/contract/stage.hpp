@@ -32,7 +32,8 @@ void meet(const std::string& name);
 // These two ask `tidelock status`, which is slow while a machine is silent.
 // The target has the rank's request, and somebody is waiting for its lock.
 void await_queued(int rank);
-// The rank has long been in a send, a receive, a collective, a fence or MPIX_Comm_spare.
+// The rank has long been in a send, a receive, a collective, a fence, MPIX_Comm_spare or a wait
+// for an intent.
 void await_waiting(int rank);
 // For the calls that the status does not show. A thread gives this cue just before its call...
 void cue_call(const std::string& name);

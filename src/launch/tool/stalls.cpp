@@ -36,6 +36,7 @@ std::map<Rank, Wait> long_waits(const Json& rank_states, const Json& locks) {
   for (const Json& lock : locks) {
     std::vector<Rank> holders;
     for (const Json& holder : lock.at("holders")) holders.push_back(holder.at("rank"));
+    if (holders.empty()) continue;
     for (const Json& waiter : lock.at("waiters")) {
       waits[waiter.at("rank")] = {"lock", waiter.at("seconds"), holders};
     }
@@ -47,10 +48,7 @@ std::map<Rank, Wait> long_waits(const Json& rank_states, const Json& locks) {
       waits.erase(rank.at("rank"));
     }
   }
-  std::erase_if(waits, [](const auto& entry) {
-    return entry.second.seconds < kLeastSeconds ||
-           (entry.second.awaited.empty() && entry.second.activity == "lock");
-  });
+  std::erase_if(waits, [](const auto& entry) { return entry.second.seconds < kLeastSeconds; });
   direct_open_waits(waits, rank_states);
   return waits;
 }

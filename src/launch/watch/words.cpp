@@ -24,7 +24,7 @@ std::string name_of(Halt halt) {
 }
 
 std::string name_of(wire::Activity activity) {
-  constexpr std::array kNames{"none", "receive", "send", "collective", "request", "spare"};
+  constexpr std::array kNames{"none", "receive", "send", "collective", "request", "spare", "lock"};
   return kNames.at(std::min(static_cast<std::size_t>(activity), kNames.size() - 1));
 }
 

@@ -4,6 +4,7 @@
 
 #include "mpi/core/error.hpp"
 #include "mpi/port/channel.hpp"
+#include "mpi/port/waiting.hpp"
 #include "mpi/rma/access.hpp"
 
 namespace tidelock::mpi::rma {
@@ -69,7 +70,8 @@ void Intent::tell_engine() const {
 
 void Intent::await_grant(const std::function<bool()>& is_in_vain) const {
   tell_engine();
-  port::wait_until([&] { return user_.is_granted() || is_in_vain(); });
+  port::wait_until([&] { return user_.is_granted() || is_in_vain(); },
+                   [] { return port::Awaited{port::Activity::kLock}; });
 }
 
 std::uint32_t Intent::ask() {
