@@ -56,6 +56,19 @@ Without a launcher, the tool plays one until the machine has joined. The new age
 
 **A retiring machine stays a moment.** Of two, it may be the only one that has seen the deciding vote. If it left at once, the other would be one of two, with no crash to show.
 
+## Measured
+
+In `simulator storm`, a machine is killed, loses power or is drained every 8 s, and another joins. These are simulated times from the request to the vote, with 50 ms for the engine's start, and one seed each.
+
+| Living machines | Replacements | Mean | Longest |
+|--:|--:|--:|--:|
+| 12 | 1,080 | 85 ms | 239 ms |
+| 138 | 150 | 347 ms | 477 ms |
+
+No datagram in either run was over 1,390 bytes.
+
+The simulator found no fault in the rules above. Real processes found one that it could not: the account of a job's end read the directory after its engine had gone. Only a test with a host whose UDP port was blocked made that crash.
+
 ## What still grows, and what is open
 
 - Each machine that ever was keeps a few hundred bytes in every engine's tables, its amendments, and the shells of its closed links. A heartbeat's ages are still merged over all of them.

@@ -37,7 +37,8 @@ bool LaterWorlds::runs_on(MachineId machine) const {
 }
 
 bool LaterWorlds::is_out(const Node& node) const {
-  return node.is_gone() || simulation_.membership.expelled()[node.id] ||
+  return node.is_gone() || is_final(node.state_of(node.id)) ||
+         simulation_.membership.expelled()[node.id] ||
          simulation_.membership.has_seen_cut_off(node.id);
 }
 

@@ -202,7 +202,7 @@ void MembershipChecker::check_sick_one_is_out(const Fault& fault) {
 // Once one of a pair that cannot talk has said so, the other agrees, and then exactly one goes.
 void MembershipChecker::follow_pair(MachineId a, MachineId b) {
   const Plan& plan = simulation_.plan;
-  if (plan.faults.size() != 1 || !plan.faults[0].hits_links() || expelled_.size() < 3 ||
+  if (plan.faults.size() != 1 || !plan.faults[0].hits_links() || plan.job.machines.size() < 3 ||
       plan.faults[0].others.count() != 1 || !plan.drains.empty() ||
       simulation_.arrivals.any_missing(0s)) {
     return;

@@ -44,7 +44,7 @@ Overlay::Overlay(std::size_t machines, MachineId self, const Detector& detector,
     for (std::uint32_t place = 0; place < machines; ++place) places[ring[place]] = place;
     std::erase(ring, self);
     const auto from_here = [&](MachineId each) { return distance(i, each); };
-    std::ranges::rotate(ring, std::ranges::min_element(ring, {}, from_here));
+    std::rotate(ring.begin(), std::ranges::min_element(ring, {}, from_here), ring.end());
   }
   const MachineSet nobody(detector.silent().size());
   for (auto later = static_cast<MachineId>(machines); later < nobody.size(); ++later)
