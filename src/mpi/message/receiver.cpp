@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "mpi/message/sender.hpp"
+#include "mpi/port/latest_contexts.hpp"
 
 namespace tidelock::mpi::message {
 
@@ -71,7 +72,11 @@ void Receiver::close_collective_channel(ContextId context) {
 
 void Receiver::close(ContextId context, bool stragglers) {
   const bool had_broken = closed_to_collectives_.erase(context) > 0;
-  if ((stragglers || had_broken) && !port::revoked(context)) closed_.insert(context);
+  if ((stragglers || had_broken) && !port::revoked(context)) {
+    static port::LatestContexts latest;
+    closed_.erase(latest.push(context));
+    closed_.insert(context);
+  }
   drop_arrivals([&](const Arrival& arrival) { return arrival.route.envelope.context == context; });
 }
 

@@ -4,22 +4,11 @@
 #include <unordered_set>
 
 #include "mpi/port/channel.hpp"
+#include "mpi/port/latest_contexts.hpp"
 #include "mpi/port/news.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
-
-class LatestContexts {
- public:
-  // Returns the one that it pushes out, or zero.
-  ContextId push(ContextId context) {
-    return std::exchange(ring_[pushed_++ % ring_.size()], context);
-  }
-
- private:
-  std::array<ContextId, 128> ring_{};
-  std::size_t pushed_ = 0;
-};
 
 // Never destroyed: programs call MPI_Finalize from exit handlers.
 auto& contexts = *new std::unordered_set<ContextId>;
