@@ -35,12 +35,27 @@ Handlers, survivors and "noticed" flow to the first world, which excuses such lo
 - **1,000 deaths cost an engine 42 MB, and 60 only 0.4 MB.** Every server made an entry for every death, and dead ranks' servers stayed in service, so the cost was quadratic.
   We first meant to delete those servers, but one may still be the arbiter of a window's intents. It now leaves service while it is idle, and a record brings it back.
 - **A killed wrapper script left a child behind,** which failed the job 30 s after its end. It had forked between the listing of its children and its death. The family is now stopped first.
+- **A host that a scheduler was ending got the successors of its own ranks,** since it had become the emptiest. Marking it as draining would also have moved checkpoints
+  at every `scancel`, so it has news of its own.
 - **First ranks had the wrong `$TIDELOCK_JOB_ID`.** It was worked out before the ports were known. Comparing a new rank's environment with the old one's showed it.
 - **A lasting rank kept a mapping for each dead neighbour** whose window it had written. It now keeps one for each slot.
+
+## Trials
+
+All ran once, on three cores of a busy host. Times run from the order to respawn, a second after a machine's crash, until every new rank had left `MPI_Init`.
+
+| Job | Time |
+|---|--:|
+| 3 machines of 4 ranks, one group | 0.02 s |
+| 32 machines of 4, 16 groups | 0.06 s |
+| 3 machines of 128, 128 groups | 0.48 s |
+| 2 machines of 128, one group | 0.64 s |
+
+The ensemble, on 16 ranks, gave its fault-free answer through 232 kills at random in 33 s, and while about 30 machines in turn were added and crashed.
 
 ## What is left
 
 - An engine still grows by a few kilobytes for each world: its two amendments, held by the gossip and by the links' log, and the idle server.
 - A world whose slots and commands do not fit one datagram (56 KB, or about 4,000 scattered slots) is refused.
-- A host that has had `SIGTERM` can still be given new ranks. They are ended like the others.
+- A host that has had `SIGTERM` can still be given new ranks until the news of that has spread.
 - A program that was started without `mpiexec` has one slot, and cannot spawn.

@@ -68,6 +68,13 @@ std::vector<Rank> Directory::ranks_of(WorldId id, MachineId machine) const {
 }
 
 bool Directory::can_add(const WorldStart& start) const {
+  const auto is_known = [this](RankRun run) {
+    return std::uint64_t{run.first} + run.count <= ranks();
+  };
+  if (start.order &&
+      (start.order->asker >= ranks() || !std::ranges::all_of(start.order->like, is_known))) {
+    return false;
+  }
   std::uint64_t size = 0;
   for (const SlotRun& run : start.slots) {
     const std::uint64_t end = std::uint64_t{number_of(run.first)} + run.count;

@@ -76,6 +76,7 @@ class Loop final : public Engine, Machine::Host {
   void note_leftovers(Rank rank) override { machine_.note_leftovers(rank); }
   void rank_ended(Rank rank, int wait_status) override;
   bool rank_finalized(Rank rank) const override { return machine_.rank_finalized(rank); }
+  void close_slots() override { machine_.close_slots(); }
   void abort_job(const Verdict& verdict) override { machine_.abort_job(verdict); }
   void admit(std::uint64_t token, const MachineEntry& entry) override {
     machine_.admit(token, entry);

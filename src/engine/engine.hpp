@@ -48,6 +48,8 @@ class Engine {
   virtual void rank_ended(Rank rank, int wait_status) = 0;
   virtual bool rank_finalized(Rank rank) const = 0;
 
+  // The machine is about to be ended, so no new rank should start here.
+  virtual void close_slots() = 0;
   virtual void abort_job(const protocol::Verdict& verdict) = 0;
   // For a host that wants to join: see protocol::Membership::admit(). Once it has been added, one
   // of the other two must follow.

@@ -99,6 +99,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void abort_job(const Verdict& verdict);
   void start_world(const WorldStart& start);
   void request_world(const WorldRequest& request);
+  void close_slots();
   void abort_world(WorldId world, const Verdict& verdict);
   // See Membership for these four.
   void admit(std::uint64_t token, const MachineEntry& entry);

@@ -39,6 +39,8 @@ void Machine::request_world(const WorldRequest& request) {
   tell_membership(&Membership::request_world, request);
 }
 
+void Machine::close_slots() { tell_membership(&Membership::close_slots); }
+
 // On a thread of the data path.
 bool Machine::take_request(const wire::Record& record) {
   const std::optional<WorldRequest> request = read_request(record, directory_);

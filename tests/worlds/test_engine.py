@@ -36,6 +36,10 @@ def slots(count):
     return ["--host", f"localhost:{count}"]
 
 
+def status_of(pid):
+    return dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
+
+
 def surroundings(rank):
     """A rank's arguments, working directory and environment, less what names it and its slot."""
     process = Path(f"/proc/{rank['pid']}")
@@ -164,6 +168,19 @@ def test_no_rank_starts_on_a_draining_machine(start, mpi):
     assert "born 4" not in ranks.job.output
     Tool(mpi)("drain", ranks[2]["host"], "--undo")
     assert ranks.results([0, 1, 2]) == ["ok"] * 3
+    ranks.finish()
+
+
+def test_no_rank_starts_on_a_host_that_has_had_sigterm(start):
+    ranks = start(4, 3, spare=1)
+    ranks.kill(3)
+    ranks.do([0, 1, 2], "respawn 1")
+    assert ranks.machine(4) == 2
+    os.kill(int(status_of(ranks[4]["group"])["PPid"]), signal.SIGTERM)
+    time.sleep(0.3)
+    ranks.kill(4)
+    ranks.do([0, 1, 2], "respawn 1")
+    assert ranks.machine(5) == 1
     ranks.finish()
 
 
@@ -305,7 +322,7 @@ def test_new_ranks_lock_each_other_without_the_engine(start, mpi):
 def holdings(rank):
     """Of its engine, the agent above that, and the rank itself."""
     engine = Path(f"/proc/{rank['group']}")
-    status = dict(line.split(":", 1) for line in (engine / "status").read_text().splitlines())
+    status = status_of(rank["group"])
     files = list((engine / "fd").iterdir())
     arena = next(file for file in files if "memfd:tidelock" in str(file.readlink()))
     return {

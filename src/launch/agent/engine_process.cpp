@@ -199,6 +199,7 @@ void EngineProcess::warn(const Json& verdict, bool is_member) {
 void EngineProcess::evict() {
   if (!evicted_at_) {
     evicted_at_ = clock_.running();
+    channel_->send("close_slots");
     resume_to_save(false, kSameSignal);  // the launcher may have had the signal too
   }
   if (clock_.running() - *evicted_at_ > kSameSignal) finish();

@@ -200,6 +200,7 @@ class MachineSupervisor final : public engine::Supervisor {
     if (type == "warn") ranks_.warn(message.at("signalled"));
     if (type == "warn" && disk_ != nullptr) disk_->hurried = true;
     if (type == "added") desk_->take_result(message);
+    if (type == "close_slots") engine_->close_slots();
     if (type == "fail") ranks_.fail();
     if (type == "signal") ranks_.signal_all(message.at("signal"));
   }

@@ -112,6 +112,7 @@ struct NewsItem {
     kDraining,    // subject: the machine; version: odd while it is
     kEvicted,     // subject: a rank that its machine is to kill
     kLeft,        // subject: a rank that has ended without failing, while its world has not
+    kClosed,      // subject: a machine that is about to be ended, and takes no more ranks
   };
   Kind kind{};
   std::uint32_t subject = 0;

@@ -97,7 +97,7 @@ void LaterWorlds::request(const WorldRequest& request, Time now) {
 std::vector<Room> LaterWorlds::rooms() const {
   std::vector<Room> rooms(directory_.machines());
   for_each_machine(roster_.live(), [&](MachineId id) {
-    if (gossip_.health().of(id).draining) return;
+    if (gossip_.health().of(id).draining || closed_.contains(id)) return;
     rooms[id].is_slow = static_cast<bool>(gossip_.health().of(id).slowness);
     for (std::uint32_t slot = 0; slot < directory_.machine(id).slots; ++slot) {
       if (is_free({id, SlotId{slot}})) add_place(rooms[id].runs, {id, SlotId{slot}});

@@ -49,6 +49,7 @@ class LaterWorlds {
   void machine_changed();
   void rank_failed(const RankEnd& end);  // of any world
   void rank_left(Rank rank);
+  void close_slots(MachineId machine) { closed_.insert(machine); }
   void hear(WorldId id, const WorldReport& report);
 
   void tick(Time now);
@@ -99,6 +100,7 @@ class LaterWorlds {
   std::deque<std::function<void()>>& calls_;
 
   Slots slots_;
+  std::set<MachineId> closed_;
   std::map<std::uint64_t, WorldId> tokens_{{0, kFirstWorld}};  // that have had their world
   std::set<std::uint64_t> called_off_;                         // and have not
   std::vector<Request> requests_;

@@ -82,6 +82,7 @@ struct Membership::Parts {
       if (report) later.hear(WorldId{item.subject}, *report);
       return;
     }
+    if (item.kind == NewsItem::Kind::kClosed) return later.close_slots(item.subject);
     if (item.kind == NewsItem::Kind::kLeft) return later.rank_left(item.subject);
     if (item.kind == NewsItem::Kind::kEvicted) {
       if (directory.is_on(item.subject, self)) {
@@ -382,6 +383,13 @@ void Membership::set_retiring(bool retiring) { parts_->is_retiring = retiring; }
 
 void Membership::request_world(const WorldRequest& request, Time now) {
   parts_->later.request(request, now);
+  parts_->settle(now);
+}
+
+void Membership::close_slots(Time now) {
+  if (parts_->termination.is_running()) {
+    parts_->gossip.learn({NewsItem::Kind::kClosed, parts_->self}, now);
+  }
   parts_->settle(now);
 }
 

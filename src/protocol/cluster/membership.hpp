@@ -204,6 +204,8 @@ class Membership {
   void request_world(const WorldRequest& request, Time now);
   // Ends the token's world, now or when it starts, with a status of 0.
   void call_off_world(std::uint64_t token, Time now);
+  // No request will choose this machine any more.
+  void close_slots(Time now);
 
   // Asks for a machine to be added. Unless the job ends first, that happens or is refused. A
   // refusal for want of a majority is not final. If no welcome can be delivered, call
