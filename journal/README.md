@@ -166,7 +166,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
   [flush-within-a-put](bugs/flush-within-a-put.md), [freed-is-failed](bugs/freed-is-failed.md), [held-by-third](bugs/held-by-third.md), [idle-flush-all](bugs/idle-flush-all.md),
   [lazy-lock](bugs/lazy-lock.md), [lock-all-order](bugs/lock-all-order.md), [mixed-rejection](bugs/mixed-rejection.md), [mpix_call_bound](bugs/mpix_call_bound.md),
   [no_mem_epoch](bugs/no_mem_epoch.md), [overtaken-reader](bugs/overtaken-reader.md), [paused-sharer](bugs/paused-sharer.md), [polling-by-request](bugs/polling-by-request.md), [post_after_fence](bugs/post_after_fence.md),
-  [revoked_creation](bugs/revoked_creation.md), [starved_lock](bugs/starved_lock.md), [stuck-arbiter](bugs/stuck-arbiter.md), [traced-thread](bugs/traced-thread.md)
+  [revoked_creation](bugs/revoked_creation.md), [slept-through-cut-off](bugs/slept-through-cut-off.md), [starved_lock](bugs/starved_lock.md), [stuck-arbiter](bugs/stuck-arbiter.md), [traced-thread](bugs/traced-thread.md)
 - **Late or repeated writes:**
   [applied_twice](bugs/applied_twice.md), [dead-write](bugs/dead-write.md), [reported-dead](bugs/reported-dead.md), [revoked-put](bugs/revoked-put.md),
   [split_put](bugs/split_put.md), [still-clock-post](bugs/still-clock-post.md), [still-clock-write](bugs/still-clock-write.md), [told-by-file](bugs/told-by-file.md)

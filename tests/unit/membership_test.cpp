@@ -47,6 +47,7 @@ class MembershipTest : public testing::Test {
     MachineId id;
     Directory directory;
     Membership membership;
+    Time slept{};
     int sent = 0;
     int changes = 0;
     int dismissals = 0;
@@ -57,8 +58,9 @@ class MembershipTest : public testing::Test {
     std::optional<Verdict> verdict;
   };
 
-  void start(MachineId machines, Rank ranks_each, const LocalProgress& progress) {
-    job_.expel_after = 5s;
+  void start(MachineId machines, Rank ranks_each, const LocalProgress& progress,
+             Time expel_after = 5s) {
+    job_.expel_after = expel_after;
     for (MachineId id = 0; id < machines; ++id) {
       job_.machines.push_back({fmt::format("m{}", id)});
       job_.machine_of.insert(job_.machine_of.end(), ranks_each, id);
@@ -85,14 +87,17 @@ class MembershipTest : public testing::Test {
       if (without_news_.contains(to) &&
           cluster::decode(bytes, machines_[to].directory).value().news)
         continue;
-      at(to).receive(from, bytes, now_);
+      at(to).receive(from, bytes, now_ - machines_[to].slept);
     }
   }
 
   void run(Time duration) {
     for (const Time end = now_ + duration; now_ < end; deliver()) {
       now_ += 20ms;
-      for (Machine& machine : machines_) machine.membership.tick(now_);
+      for (const MachineId id : asleep_) machines_[id].slept += 20ms;
+      for (Machine& machine : machines_) {
+        if (!asleep_.contains(machine.id)) machine.membership.tick(now_ - machine.slept);
+      }
     }
   }
 
@@ -127,6 +132,7 @@ class MembershipTest : public testing::Test {
 
   Job job_;
   Time now_{};
+  std::set<MachineId> asleep_;
   std::deque<Machine> machines_;
   std::deque<std::tuple<MachineId, MachineId, std::vector<std::byte>>> packets_;
   std::set<MachineId> isolated_;
@@ -289,6 +295,36 @@ TEST_F(MembershipTest, ACutOffOutlastsTheCut) {
   at(0).announce_progress(finished(kTolerant), now_);
   run(1s);
   for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.value().status, 1);
+}
+
+// Half of the job falls silent, and m0 sleeps until m1 has cut that half off.
+class SleeperTest : public MembershipTest {
+ protected:
+  SleeperTest() {
+    start(4, 1, kTolerant, 20s);
+    isolated_ = asleep_ = {2, 3};
+    run(5s);
+    isolated_ = asleep_ = {0, 2, 3};
+    run(17s);
+    isolated_ = asleep_ = {2, 3};
+    at(0).woke(17s, now_ - 17s);
+    EXPECT_EQ(at(1).state(2), MachineState::kCutOff);
+  }
+};
+
+TEST_F(SleeperTest, TakesTheWordOfAMachineThatSawTheWholeSilence) {
+  run(5s);
+  EXPECT_EQ(at(0).state(1), MachineState::kLive);
+  EXPECT_EQ(at(0).state(2), MachineState::kCutOff);
+}
+
+TEST_F(SleeperTest, FormsAMajorityWithThoseThatHaveReturned) {
+  run(1s);
+  isolated_ = asleep_ = {};
+  for (const MachineId id : {2, 3}) at(id).woke(23s, now_ - 23s);
+  run(10s);
+  EXPECT_EQ(at(0).state(1), MachineState::kExpelled);
+  EXPECT_EQ(at(0).state(2), MachineState::kLive);
 }
 
 TEST_F(MembershipTest, ABriefLossOfTheMajorityCutsNobodyOff) {

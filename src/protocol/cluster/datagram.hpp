@@ -189,6 +189,11 @@ struct Parting {
   MachineSet resigned;  // the sender among them
 };
 
+// A resigned machine's answer to a heartbeat, for a sender that slept through the reason.
+struct CutOff {
+  MachineSet machines;
+};
+
 // Asks a stranger whether it is there, or says so.
 struct Hail {
   bool is_answer = false;
@@ -210,6 +215,7 @@ struct Datagram {
   std::optional<WorldProgress> progress;  // of the first world
   std::optional<VerdictNotice> notice;
   std::optional<Parting> parting;
+  std::optional<CutOff> cut_off;
   std::optional<Hail> hail;
   std::optional<Round> round;
 };

@@ -29,6 +29,9 @@ Gossip::Gossip(Directory& directory, MachineId self, Owner owner, Time now)
 void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
   if (is_parted(roster_.state(from))) return receive_from_parted(from, datagram, now);
   if (datagram.parting) receive_parting(*datagram.parting, now);
+  if (datagram.cut_off) roster_.note_cut_off_elsewhere(datagram.cut_off->machines, now);
+  if (datagram.heartbeat && roster_.has_resigned())
+    send(from, {.cut_off = CutOff{roster_.cut_off()}});
   if (datagram.hail) {
     datagram.hail->is_answer ? overlay_.hail_answered(from) : send(from, {.hail = Hail{true}});
   }

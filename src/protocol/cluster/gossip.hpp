@@ -78,7 +78,10 @@ class Gossip {
   void flood(const Datagram& datagram);
 
   const Roster& roster() const { return roster_; }
-  void woke(Time slept, Time now) { detector_.woke(slept, now); }
+  void woke(Time slept, Time now) {
+    detector_.woke(slept, now);
+    roster_.woke(slept, now);
+  }
   void excuse(MachineId machine, Time now) { detector_.excuse(machine, now); }
   void stop_watching(MachineId machine) { detector_.forget(machine); }
   const Detector& detector() const { return detector_; }

@@ -45,6 +45,25 @@ MachineSet Roster::silent_for(Time age, Time now) const {
   return found;
 }
 
+void Roster::woke(Time slept, Time now) {
+  sleeps_.erase(sleeps_.begin(), sleeps_.lower_bound(now - expel_after_));
+  sleeps_[now] += slept;
+}
+
+// Only a sleep can explain that this machine has seen less of a silence. Those that have returned
+// meanwhile first get time to be heard.
+void Roster::note_cut_off_elsewhere(const MachineSet& machines, Time now) {
+  if (sleeps_.empty() || now - sleeps_.rbegin()->first < timing::kSilenceLimit) return;
+  for_each_machine(machines & detector_.silent(), [&](MachineId machine) {
+    const Time since = detector_.since(machine);
+    Time age = now - since;
+    for (const auto& [end, length] : sleeps_) {
+      if (end + timing::kSilenceLimit >= since) age += length;
+    }
+    if (age >= expel_after_) witnessed_[machine] = since;
+  });
+}
+
 // Calls that fail at a cut-off leave votes and puts behind that cannot be recalled. So it is final,
 // and comes only once those that have been silent for --expel-after leave no majority. A machine
 // that was paused has seen less of the silence, and takes the others' word for it.
@@ -53,8 +72,11 @@ void Roster::review(Time now) {
   if (out_of_reach.none() && unreachable_.none() && has_majority()) return;
   if (has_resigned() || !views_.is_quorum(live(), crashed_)) {
     majority_since_.reset();
-    const MachineSet long_silent =
-        silent_for(expel_after_, now) | (detector_.silent() & forsaken_by_);
+    MachineSet attested = forsaken_by_;
+    for (const auto& [machine, since] : witnessed_) {
+      if (since == detector_.since(machine)) attested.set(machine);
+    }
+    const MachineSet long_silent = silent_for(expel_after_, now) | (detector_.silent() & attested);
     if (long_silent.any() && !views_.is_quorum(~(final_ | long_silent), crashed_)) {
       note_resigned(self_);
     }

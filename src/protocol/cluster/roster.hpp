@@ -37,6 +37,9 @@ class Roster {
   void note_resigned(MachineId machine) { resigned_.set(machine); }
   // One of these has cut this machine off, and all have resigned.
   void note_forsaken_by(const MachineSet& machines) { forsaken_by_ |= machines; }
+  // A machine that still talks to this one has cut these off.
+  void note_cut_off_elsewhere(const MachineSet& machines, Time now);
+  void woke(Time slept, Time now);
   // Brings the states that are not final up to date.
   void review(Time now);
 
@@ -60,6 +63,8 @@ class Roster {
   MachineSet cut_off_;
   MachineSet resigned_;
   MachineSet forsaken_by_;
+  std::map<Time, Time> sleeps_;          // the length of each recent one, by its end
+  std::map<MachineId, Time> witnessed_;  // when each silence began that another saw in full
   std::optional<Time> majority_since_ = Time::min();
 };
 
