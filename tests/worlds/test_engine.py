@@ -177,7 +177,7 @@ def test_no_rank_starts_on_a_host_that_has_had_sigterm(start):
     ranks.do([0, 1, 2], "respawn 1")
     assert ranks.machine(4) == 2
     os.kill(int(status_of(ranks[4]["group"])["PPid"]), signal.SIGTERM)
-    time.sleep(0.3)
+    time.sleep(1)  # its ranks get the signal only after 5 s
     ranks.kill(4)
     ranks.do([0, 1, 2], "respawn 1")
     assert ranks.machine(5) == 1
