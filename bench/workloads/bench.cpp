@@ -62,7 +62,8 @@ std::vector<double> popularity(const Settings& settings) {
 }
 
 int neighbour(const Settings& settings, int side) {
-  const int distance = (settings.one_machine() ? 1 : settings.ranks_per_machine) + side / 2;
+  const bool is_near = settings.one_machine() || (settings.has_near_neighbours && side < 2);
+  const int distance = (is_near ? 1 : settings.ranks_per_machine) + side / 2;
   return ((settings.rank + (side % 2 == 0 ? -distance : distance)) % settings.size +
           settings.size) %
          settings.size;

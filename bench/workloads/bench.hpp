@@ -33,6 +33,7 @@ struct Settings {
   bool handler = false;
   bool no_outside_news = false;
   bool overlap = false;
+  bool has_near_neighbours = false;
   double work_us = 0;
   bool target_computes = false;
   int bytes = 8;
@@ -56,6 +57,7 @@ inline std::uint64_t pattern(std::uint64_t seed, std::uint64_t a, std::uint64_t 
 std::vector<double> popularity(const Settings& settings);
 
 // A twisted torus on which, given three machines or more, every neighbour is on another machine.
+// With `has_near_neighbours`, those to the west and east are the next ranks instead.
 inline constexpr int kSides = 4;  // west, east, south, north; side ^ 1 is the opposite one
 int neighbour(const Settings& settings, int side);
 
@@ -183,8 +185,29 @@ class Meter {
   double elapsed_ = 0;
 };
 
+// The hot queue on rank 0. Construction and destruction are collective.
+class Queue {
+ public:
+  static constexpr int kHost = 0;
+
+  Queue(const Settings& settings, Meter& meter) : settings_(settings), meter_(meter) {}
+  MPI_Win operator*() const { return *window_; }
+  // A fetch-and-add under the exclusive lock.
+  static std::uint64_t draw(MPI_Win win);
+  void count(std::uint64_t ticket);
+  // Collective. The tickets counted must be 0, 1, 2, ... once each.
+  void check();
+
+ private:
+  const Settings& settings_;
+  Meter& meter_;
+  Window window_{settings_, 8};
+  std::array<std::uint64_t, 2> count_and_sum_{};  // of their hashes
+};
+
 using Workload = void(const Settings&, Meter&);
 Workload halo, halo_steps, reads, queue_atomic, queue_get_put, queue_counter;
+Workload halo_queue;
 Workload lock_put, small_puts, small_accumulates, bulk_puts, bulk_gets;
 Workload ring_put, ring_get;
 Workload messages, exchange, time_step, barrier, allreduce, broadcast;

@@ -130,17 +130,37 @@ class Tile {
   std::vector<int> begun_;  // the targets whose unlocks are under way
 };
 
+std::discrete_distribution<int> sides_by_popularity(const Settings& s) {
+  std::array<double, kSides> weights{};
+  for (int side = 0; side < kSides; ++side) weights[side] = popularity(s)[neighbour(s, side)];
+  return {weights.begin(), weights.end()};
+}
+
 }  // namespace
 
 // No rank waits for another, and some neighbours are more popular than others.
 void halo(const Settings& s, Meter& meter) {
   Tile tile(s, meter);
-  std::array<double, kSides> weights{};
-  for (int side = 0; side < kSides; ++side) weights[side] = popularity(s)[neighbour(s, side)];
   std::mt19937_64 random(s.seed + s.rank);
-  std::discrete_distribution<int> pick_side(weights.begin(), weights.end());
+  auto pick_side = sides_by_popularity(s);
   meter.run(true, [&] { tile.send(pick_side(random), random); });
   tile.check();
+}
+
+// The same with neighbours both near and far, and a ticket from the hot queue in one turn of eight.
+void halo_queue(const Settings& given, Meter& meter) {
+  Settings s = given;
+  s.has_near_neighbours = true;
+  Tile tile(s, meter);
+  Queue queue(s, meter);
+  std::mt19937_64 random(s.seed + s.rank);
+  auto pick_side = sides_by_popularity(s);
+  meter.run(true, [&] {
+    tile.send(pick_side(random), random);
+    if (random() % 8 == 0) queue.count(Queue::draw(*queue));
+  });
+  tile.check();
+  queue.check();
 }
 
 // In each step a rank computes, writes to a neighbour and tells it so, four times over. It then

@@ -14,6 +14,7 @@ const std::map<std::string, Workload*>& workloads() {
   static const std::map<std::string, Workload*> by_name = {{"halo", halo},
                                                            {"halo-steps", halo_steps},
                                                            {"reads", reads},
+                                                           {"halo-queue", halo_queue},
                                                            {"queue-atomic", queue_atomic},
                                                            {"queue-get-put", queue_get_put},
                                                            {"queue-counter", queue_counter},
