@@ -104,6 +104,8 @@ CASE(a_wait_that_could_deadlock_is_refused) {
     CHECK_CLASS(window.unlock(kTarget), MPI_ERR_RMA_SYNC);
     CHECK_CLASS(window.flush(kTarget), MPI_ERR_RMA_SYNC);
     CHECK_CLASS(MPI_Win_flush_all(window.win), MPI_ERR_RMA_SYNC);
+    int reports = 0;
+    CHECK_CLASS(MPIX_Win_reclaim_count(window.win, kTarget, &reports), MPI_ERR_RMA_SYNC);
     CHECK_MPI(later->unlock(kBystander));
     std::thread([&] { CHECK_CLASS(MPI_Win_flush_all(window.win), MPI_ERR_RMA_SYNC); }).join();
     CHECK_MPI(window.unlock(kTarget));

@@ -131,7 +131,8 @@ void LockChecker::check_may_act(const OperationRecord& operation, Target& target
   const EpochRecord& epoch = *operation.epoch;
   // Only the lease stops a late get, whose bytes go nowhere.
   const bool is_get = operation.action == Action::kGet;
-  const auto newest = is_get ? target.newest_start : target.newest_true_start;
+  const bool only_by_messages = is_get || simulation_.plan.outside_news == Plan::OutsideNews::kNone;
+  const auto newest = only_by_messages ? target.newest_start : target.newest_true_start;
   require(!target.lost, "{} acted on a dead rank's window", name(epoch));
   require(!epoch.reclaimed && !epoch.superseded, "{} acted after losing its lock", name(epoch));
   require(epoch.outcome != Failure::kUnseenReport, "{} acted although it was refused", name(epoch));

@@ -22,6 +22,7 @@ struct Options {
   bool late_gets = false;
   bool saves = false;
   bool verbose = false;
+  Plan::OutsideNews outside_news = Plan::OutsideNews::kAllowed;
   Plan::Nesting nesting = Plan::Nesting::kNone;
 };
 
@@ -100,6 +101,7 @@ int simulate(const Options& options) {
       plan.saves = options.scenario == "storm" ? Plan::Saves::kAmidSingleLosses
                                                : Plan::Saves::kAmidAnyFaults;
     }
+    plan.outside_news = options.outside_news;
     plan.nesting = options.nesting;
     if (options.patient) plan.window_handler_at = kForever;
     if (options.lag && plan.clock_gains.empty()) vary_clocks(random, plan, *options.lag / 100);
@@ -154,6 +156,12 @@ int main(int argc, char** argv) try {
   app.add_flag("--bypass", options.bypass, "Short frames travel as datagrams in every seed");
   app.add_flag("--late-gets", options.late_gets, "Excuse a get that is served after it failed");
   app.add_flag("--saves", options.saves, "The ranks of later worlds save and restore checkpoints");
+  using OutsideNews = tidelock::simulator::Plan::OutsideNews;
+  const std::map<std::string, OutsideNews> news{{"none", OutsideNews::kNone},
+                                                {"denied", OutsideNews::kDenied}};
+  app.add_option("--outside-news", options.outside_news,
+                 "Ranks assert that there is none, truly or not")
+      ->transform(CLI::CheckedTransformer(news));
   using Nesting = tidelock::simulator::Plan::Nesting;
   const std::map<std::string, Nesting> nestings{{"sound", Nesting::kSound},
                                                 {"without-intents", Nesting::kWithoutIntents},

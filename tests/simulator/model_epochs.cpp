@@ -70,6 +70,7 @@ void ModelRank::open_epoch() {
   Random& random = simulation_.random;
   const Rank target = record_->target;
   const auto mode = record_->exclusive ? wire::Mode::kExclusive : wire::Mode::kShared;
+  epoch().waive_question(simulation_.plan.outside_news != Plan::OutsideNews::kAllowed);
   epoch().open(record_->id, mode, false, outlook(target));
   if (epoch().failed()) return next(&ModelRank::fail, 30ms);
 

@@ -117,6 +117,9 @@ struct Plan {
   // By the ranks of later worlds. Losses that are far apart must lose no checkpoint.
   enum class Saves : std::uint8_t { kNone, kAmidAnyFaults, kAmidSingleLosses };
   Saves saves = Saves::kNone;
+  // What ranks assert, and whether they keep to it. A false assertion shows that the checker works.
+  enum class OutsideNews { kAllowed, kNone, kDenied };
+  OutsideNews outside_news = OutsideNews::kAllowed;
   bool late_gets = false;  // are excused, for clocks that differ by more than a lease allows
 
   std::vector<Fault> faults;

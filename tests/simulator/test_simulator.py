@@ -183,6 +183,20 @@ def test_no_abandoned_write_lands_on_two_woken_machines_that_hear_only_each_othe
     assert figure(simulate(mpi, *arguments), "UNREACHABLE") > 0
 
 
+@pytest.mark.parametrize(
+    "story", [["random"], ["clocks-still", "--machines", 3]], ids=lambda s: s[0]
+)
+def test_news_through_mpi_overtakes_no_write_that_waives_the_question(mpi, story):
+    output = simulate(mpi, *story, "--outside-news", "none", "--seeds", 100)
+    assert figure(output, "UNREACHABLE") > 0
+
+
+def test_news_from_outside_overtakes_a_write_that_waives_the_question(mpi):
+    arguments = ["clocks-still", "--machines", 3, "--outside-news", "denied", "--seeds", 100]
+    run = mpi.spawn(mpi.program("simulator/simulator"), *arguments)
+    assert "began after it had failed" in run.wait(timeout=900, check=False).stdout
+
+
 def test_no_abandoned_request_lands_after_a_pause_that_stops_the_targets_clock(mpi):
     output = simulate(mpi, "clock-still", "--machines", 4, "--seeds", 150)
     assert figure(output, "UNREACHABLE") > 0

@@ -2,6 +2,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/message/revocation.hpp"
 #include "mpi/rma/grants.hpp"
+#include "mpi/rma/overlap.hpp"
 #include "mpi/rma/queries.hpp"
 #include "mpi/rma/window.hpp"
 
@@ -24,6 +25,7 @@ const CountedReport& counted_report(MPI_Win win, int target, int index) {
 
 void Win_reclaim_count(MPI_Win win, int target, int* count) {
   Access& access = windows.get(win).access(target);
+  check_may_await(access);
   await_grants(access.id());
   mpi::port::poll();
   access.reports = ask_reports(access);
