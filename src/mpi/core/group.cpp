@@ -1,4 +1,4 @@
-// The two representations of a group, and its handles.
+// The representations of a group, and its handles.
 #include "mpi/core/group.hpp"
 
 #include <algorithm>
@@ -10,6 +10,11 @@
 
 namespace tidelock::mpi {
 namespace {
+
+// A plain list is the quickest to read, so runs are for large groups where they save much.
+constexpr std::size_t kMostAlwaysListed = 256;
+constexpr std::size_t kLeastMeanRun = 8;
+constexpr int kIndexEvery = 128;
 
 HandleTable<MPI_Group, const Group> groups{MPI_GROUP_NULL, MPI_ERR_GROUP, "group"};
 
@@ -44,12 +49,38 @@ GroupPtr Group::of(std::vector<Rank> members) {
   }
   Group group;
   group.size_ = size;
-  group.sorted_.resize(members.size());
-  std::iota(group.sorted_.begin(), group.sorted_.end(), 0);
-  std::ranges::sort(group.sorted_, {}, [&](int rank) { return members[rank]; });
-  group.members_ = std::move(members);
+  group.store(std::move(members));
   group.my_rank_ = group.rank_of(port::my_rank());
   return std::make_shared<Group>(std::move(group));
+}
+
+void Group::store(std::vector<Rank> members) {
+  std::vector<int> starts;
+  for (int rank = 0; members.size() > kMostAlwaysListed && rank < size_; ++rank) {
+    if (rank == 0 || members[rank] != members[rank - 1] + 1) starts.push_back(rank);
+  }
+  if (starts.empty() || starts.size() * kLeastMeanRun > members.size()) {
+    members_ = std::move(members);
+    members_.shrink_to_fit();
+  } else {
+    members_.reserve(starts.size());
+    for (const int start : starts) members_.push_back(members[start]);
+    starts.push_back(size_);
+    starts_.assign(starts.begin(), starts.end());
+    for (int rank = 0; rank < size_; rank += kIndexEvery) {
+      run_at_.push_back(static_cast<int>(std::ranges::upper_bound(starts, rank) - starts.begin()) -
+                        1);
+    }
+  }
+  sorted_.resize(members_.size());
+  std::iota(sorted_.begin(), sorted_.end(), 0);
+  std::ranges::sort(sorted_, {}, [&](int run) { return members_[run]; });
+}
+
+Rank Group::job_rank_in_runs(int rank) const {
+  int run = run_at_[rank / kIndexEvery];
+  while (starts_[run + 1] <= rank) ++run;
+  return members_[run] + static_cast<Rank>(rank - starts_[run]);
 }
 
 int Group::search(Rank job_rank) const {
@@ -58,9 +89,14 @@ int Group::search(Rank job_rank) const {
     const int rank = distance / stride_;
     return distance % stride_ == 0 && rank >= 0 && rank < size_ ? rank : MPI_UNDEFINED;
   }
-  const auto found =
-      std::ranges::lower_bound(sorted_, job_rank, {}, [&](int rank) { return members_[rank]; });
-  return found != sorted_.end() && members_[*found] == job_rank ? *found : MPI_UNDEFINED;
+  const auto after =
+      std::ranges::upper_bound(sorted_, job_rank, {}, [&](int run) { return members_[run]; });
+  if (after == sorted_.begin()) return MPI_UNDEFINED;
+  const int run = *std::prev(after);
+  const Rank distance = job_rank - members_[run];
+  if (starts_.empty()) return distance == 0 ? run : MPI_UNDEFINED;
+  const auto length = static_cast<Rank>(starts_[run + 1] - starts_[run]);
+  return distance < length ? starts_[run] + static_cast<int>(distance) : MPI_UNDEFINED;
 }
 
 std::vector<Rank> Group::members() const {

@@ -21,7 +21,8 @@ class Group {
   static GroupPtr empty();
   // Job ranks first, first + stride, ... Takes constant memory. `stride` is not zero.
   static GroupPtr strided(Rank first, int size, int stride = 1);
-  // Distinct job ranks. Takes constant memory if they are evenly spaced.
+  // Distinct job ranks. Takes constant memory if they are evenly spaced, and little if
+  // they form few runs of consecutive ranks.
   static GroupPtr of(std::vector<Rank> members);
 
   int size() const { return size_; }
@@ -30,7 +31,8 @@ class Group {
 
   // `rank` must be in [0, size).
   Rank job_rank(int rank) const {
-    return members_.empty() ? static_cast<Rank>(first_ + rank * stride_) : members_[rank];
+    if (stride_ != 0) return static_cast<Rank>(first_ + rank * stride_);
+    return starts_.empty() ? members_[rank] : job_rank_in_runs(rank);
   }
   // MPI_UNDEFINED if it is no member.
   int rank_of(Rank job_rank) const {
@@ -46,14 +48,19 @@ class Group {
 
  private:
   Group() = default;
+  void store(std::vector<Rank> members);
   int search(Rank job_rank) const;
+  Rank job_rank_in_runs(int rank) const;
 
   int size_ = 0;
   int my_rank_ = MPI_UNDEFINED;
   int first_ = 0;
-  int stride_ = 0;             // zero if the members are listed
-  std::vector<Rank> members_;  // by rank in the group
-  std::vector<int> sorted_;    // ranks in the group, in order of job rank
+  int stride_ = 0;             // zero if the members are listed, as runs of consecutive job ranks
+  std::vector<Rank> members_;  // the first of each run
+  std::vector<int> sorted_;    // the runs, in order of job rank
+  // The rank at which each run starts, and then the size. Empty if each member is its own run.
+  std::vector<int> starts_;
+  std::vector<int> run_at_;  // the run of every 128th rank
 };
 
 // Throws for a bad handle.
