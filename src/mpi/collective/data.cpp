@@ -75,18 +75,23 @@ Slots::Slots(int slots, const void* buffer, MPI_Count count, MPI_Datatype type) 
 
 Slots::Slots(int slots, const void* buffer, api::IntArray counts, api::IntArray displacements,
              MPI_Datatype type)
-    : offsets_{0} {
+    : count_(slots), offsets_{0} {
   require_array(slots, bool{counts}, "counts");
   require_array(slots, bool{displacements}, "displacements");
   const Datatype& datatype = datatype_of(type);
-  listed_.reserve(slots);
-  offsets_.reserve(slots + 1);
+  std::size_t used = 0;
+  for (int slot = 0; slot < slots; ++slot) used += counts[slot] != 0 ? 1 : 0;
+  listed_.reserve(used);
+  numbers_.reserve(used);
+  offsets_.reserve(used + 1);
   std::int64_t items = 0;
   bool consecutive = true;
   for (int slot = 0; slot < slots; ++slot) {
+    if (counts[slot] == 0) continue;
     datatype.checked_bytes(buffer, counts[slot]);
-    append(Data(buffer, product(displacements[slot], datatype.extent), counts[slot], datatype));
-    consecutive = consecutive && (counts[slot] == 0 || displacements[slot] == items);
+    append(slot,
+           Data(buffer, product(displacements[slot], datatype.extent), counts[slot], datatype));
+    consecutive = consecutive && displacements[slot] == items;
     items += counts[slot];
   }
   if (consecutive) whole_ = Data(buffer, 0, items, datatype);
@@ -106,26 +111,33 @@ Slots::Slots(int slots, const void* buffer, api::IntArray counts, MPI_Datatype t
 
 Slots::Slots(int slots, const void* buffer, api::IntArray counts, api::IntArray displacements,
              const MPI_Datatype* types)
-    : offsets_{0} {
+    : count_(slots), offsets_{0} {
   require_array(slots, bool{counts}, "counts");
   require_array(slots, bool{displacements}, "displacements");
   require_array(slots, types != nullptr, "datatypes");
   for (int slot = 0; slot < slots; ++slot) {
     // Programs commonly give MPI_DATATYPE_NULL to the slots that they do not use.
-    append(counts[slot] == 0
-               ? Data()
-               : Data(buffer, displacements[slot], counts[slot], datatype_of(types[slot])));
+    if (counts[slot] == 0) continue;
+    append(slot, Data(buffer, displacements[slot], counts[slot], datatype_of(types[slot])));
   }
 }
 
-void Slots::append(Data slot) {
-  offsets_.push_back(offsets_.back() + slot.size);
-  listed_.push_back(std::move(slot));
-  ++count_;
+void Slots::append(int slot, Data data) {
+  numbers_.push_back(slot);
+  offsets_.push_back(offsets_.back() + data.size);
+  listed_.push_back(std::move(data));
+}
+
+std::size_t Slots::listed_before(int slot) const {
+  if (std::ssize(numbers_) == count_) return slot;
+  return std::ranges::lower_bound(numbers_, slot) - numbers_.begin();
 }
 
 Data Slots::operator[](int slot) const {
-  if (!listed_.empty()) return listed_[slot];
+  if (!offsets_.empty()) {
+    const std::size_t place = listed_before(slot);
+    return place < numbers_.size() && numbers_[place] == slot ? listed_[place] : Data();
+  }
   Data data = whole_;
   data.count /= count_;
   data.size = each_;
@@ -135,14 +147,14 @@ Data Slots::operator[](int slot) const {
 
 void Slots::move_to(ShelteredBuffers& shelter, Use use) {
   whole_.move_to(shelter, use);
-  for (int slot = 0; Data & data : listed_) {
+  for (std::size_t place = 0; Data & data : listed_) {
     if (!whole_.type) {
       data.move_to(shelter, use);
     } else if (data.size > 0) {
-      data = Data(displaced(whole_.base, static_cast<std::int64_t>(offset(slot))),
+      data = Data(displaced(whole_.base, static_cast<std::int64_t>(offsets_[place])),
                   static_cast<MPI_Count>(data.size), MPI_BYTE);
     }
-    ++slot;
+    ++place;
   }
 }
 

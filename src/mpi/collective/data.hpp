@@ -60,7 +60,9 @@ class Slots {
   int count() const { return count_; }
   Data operator[](int slot) const;
   // Where a slot starts in the packed form. offset(count()) is the total.
-  std::size_t offset(int slot) const { return offsets_.empty() ? slot * each_ : offsets_[slot]; }
+  std::size_t offset(int slot) const {
+    return offsets_.empty() ? slot * each_ : offsets_[listed_before(slot)];
+  }
   std::size_t size(int slot) const { return offset(slot + 1) - offset(slot); }
   Offsets offsets() const {
     return [this](int slot) { return offset(slot); };
@@ -70,13 +72,16 @@ class Slots {
   void move_to(ShelteredBuffers& shelter, Use use);
 
  private:
-  void append(Data slot);
+  void append(int slot, Data data);
+  std::size_t listed_before(int slot) const;
 
   int count_ = 0;
   Data whole_;
-  std::size_t each_ = 0;      // packed size of an equal slot
-  std::vector<Data> listed_;  // empty if the slots are equal
-  std::vector<std::size_t> offsets_;
+  std::size_t each_ = 0;  // packed size of an equal slot
+  // Of uneven slots, only those with data are listed.
+  std::vector<Data> listed_;
+  std::vector<int> numbers_;          // of the listed slots
+  std::vector<std::size_t> offsets_;  // theirs, and then the total; empty if the slots are equal
 };
 
 // Moves Data or Slots to the call's sheltered buffers, if it has any.

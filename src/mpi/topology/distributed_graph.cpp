@@ -88,9 +88,8 @@ void Dist_graph_create(MPI_Comm comm_old, int n, const int* sources, const int* 
   // The routing can fail at some ranks only, so the agreement comes after it.
   std::optional<Error> error;
   attempt(error, [&] {
-    collective::run(parent, [&](collective::Exchange& exchange) {
-      return deliver(exchange, parcels, collective::Way::kThroughEveryone);
-    });
+    collective::run(parent,
+                    [&](collective::Exchange& exchange) { return deliver(exchange, parcels); });
     add_edges(graph, parcels);
   });
   *comm_dist_graph = new_handle(duplicate_unless(parent, error), std::move(graph));

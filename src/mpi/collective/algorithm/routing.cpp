@@ -48,9 +48,10 @@ void sort_out(Parcels& held, LoadFor load_for) {
   held = std::move(kept);
 }
 
-// Brings each parcel to the member `member_for(rank)` of the team, one split at a time.
-template <class MemberFor>
-Routine pass_around(Exchange& exchange, Team team, MemberFor member_for, Parcels& held) {
+}  // namespace
+
+Routine deliver(Exchange& exchange, Parcels& parcels) {
+  const Team team = exchange.machine_groups().everyone();
   const Splits splits = splits_of(team, kWideRadix.between);
   for (const Split& split : splits) {
     std::vector<Load> outgoing;
@@ -60,42 +61,12 @@ Routine pass_around(Exchange& exchange, Team team, MemberFor member_for, Parcels
       outgoing.push_back({team.rank(split.chosen_in(part))});
       for (const int member : split.choosers_in(part)) senders.push_back({team.rank(member)});
     }
-    sort_out(held, [&](int rank) {
-      const int part = split.part_of(member_for(rank));
+    sort_out(parcels, [&](int rank) {
+      const int part = split.part_of(rank);
       return part == split.my_part ? nullptr : &outgoing[part < split.my_part ? part : part - 1];
     });
-    co_await trade(exchange, outgoing, senders, held);
+    co_await trade(exchange, outgoing, senders, parcels);
   }
-}
-
-}  // namespace
-
-Routine deliver(Exchange& exchange, Parcels& parcels, Way way) {
-  const MachineGroups& machine_groups = exchange.machine_groups();
-  if (way == Way::kThroughEveryone) {
-    co_await pass_around(exchange, machine_groups.everyone(), std::identity(), parcels);
-    co_return;
-  }
-  const Team neighbours = machine_groups.neighbours();
-  std::vector<Load> none;
-  std::vector<Load> others;
-  if (neighbours.me != 0) {
-    others.push_back({neighbours.rank(0), std::exchange(parcels, {})});
-    co_await trade(exchange, others, none, parcels);
-    co_await trade(exchange, none, others, parcels);
-    co_return;
-  }
-  for (int member = 1; member < neighbours.size; ++member)
-    others.push_back({neighbours.rank(member)});
-  co_await trade(exchange, none, others, parcels);
-  const auto machine_group_of = [&machine_groups](int rank) {
-    return machine_groups.machine_group_of(rank);
-  };
-  co_await pass_around(exchange, machine_groups.local_ring(0), machine_group_of, parcels);
-  sort_out(parcels, [&](int rank) {
-    return rank == neighbours.offset ? nullptr : &others[rank - neighbours.offset - 1];
-  });
-  co_await trade(exchange, others, none, parcels);
 }
 
 }  // namespace tidelock::mpi::collective

@@ -46,11 +46,7 @@ class Parcels {
   std::vector<std::byte> bytes_;
 };
 
-enum class Way { kThroughLeaders, kThroughEveryone };
-
-// Replaces my outgoing parcels with those for me, in an order that is the same on every run. All
-// ranks choose the same way: through one leader on each machine takes the fewest packets, but that
-// leader must hold the whole machine's parcels.
-Routine deliver(Exchange& exchange, Parcels& parcels, Way way);
+// Replaces my outgoing parcels with those for me, in an order that is the same on every run.
+Routine deliver(Exchange& exchange, Parcels& parcels);
 
 }  // namespace tidelock::mpi::collective

@@ -1,6 +1,6 @@
 // MPI_Alltoall and its uneven forms.
 #include "mpi/binding/api.hpp"
-#include "mpi/collective/algorithm/routing.hpp"
+#include "mpi/collective/algorithm/transposition.hpp"
 #include "mpi/collective/algorithm/tuning.hpp"
 #include "mpi/collective/forms.hpp"
 
@@ -47,26 +47,6 @@ Routine trade_directly(Exchange& exchange, const Trade& trade) {
   co_await exchange.round();
 }
 
-Routine trade_by_routing(Exchange& exchange, const Trade& trade) {
-  const MachineGroups& machine_groups = exchange.machine_groups();
-  const std::size_t block = trade.source().size(0);
-  Parcels parcels;
-  for (int peer = 0; peer < machine_groups.ranks(); ++peer) {
-    trade.source()[peer].pack(
-        parcels.add({exchange.rank(), peer, static_cast<std::uint32_t>(block)}));
-  }
-  const bool leaders_can_hold_it =
-      parcels.bytes().size() * machine_groups.ranks() / machine_groups.count() <= kMostRoutedBytes;
-  const bool through_leaders = machine_groups.count() > 1 && leaders_can_hold_it;
-  co_await deliver(exchange, parcels,
-                   through_leaders ? Way::kThroughLeaders : Way::kThroughEveryone);
-  parcels.for_each([&](Parcels::Label label, Bytes contents) {
-    if (exchange.check_size(contents.size(), trade.incoming.size(label.from))) {
-      trade.incoming[label.from].unpack(contents);
-    }
-  });
-}
-
 // The arguments of one side, after the number of slots, are those of a constructor of Slots.
 template <class... Shape>
 Slots slots_of(const Comm& comm, const void* buffer, Shape... shape) {
@@ -84,7 +64,8 @@ auto plan_all_to_all(ShelteredBuffers* shelter, Trade trade) {
     const std::size_t block = trade.incoming.size(0);
     const bool routed = trade.equal && !exchange.comm().inter() && block > 0 &&
                         block <= kLargestRoutedBlock && is_worth_routing(exchange.machine_groups());
-    return routed ? trade_by_routing(exchange, trade) : trade_directly(exchange, trade);
+    return routed ? transpose(exchange, trade.source(), trade.incoming)
+                  : trade_directly(exchange, trade);
   };
 }
 
