@@ -52,7 +52,9 @@ def test_deaths(mpi, case, dead, machines):
     assert passed(result) == everyone(4, but=dead)
 
 
-@pytest.mark.parametrize("seed, ranks, machines", [(1, 12, 1), (2, 12, 6), (3, 24, 4), (4, 84, 7)])
+@pytest.mark.parametrize(
+    "seed, ranks, machines", [(1, 12, 1), (2, 12, 6), (3, 24, 4), (4, 84, 7), (5, 201, 3)]
+)
 def test_survivors_are_told_the_same(mpi, seed, ranks, machines):
     case = "recovery_survives_deaths_midway"
     result = mpi.run("messaging/deaths", case, f"seed={seed}", ranks=ranks, machines=machines)

@@ -8,6 +8,8 @@
 #include <map>
 #include <random>
 
+#include "protocol/agreement/parts.hpp"
+
 namespace tidelock::protocol {
 namespace {
 
@@ -49,6 +51,28 @@ class Simulation {
     for (const Ballot& decision : first->decisions) expect_valid(decision);
   }
 
+  // A split relies on this: whoever lacks its part, the next round names a failed member.
+  void expect_parts() {
+    for (const Node& node : nodes_) {
+      if (node.dead) continue;
+      ASSERT_EQ(node.decisions.size(), kRounds);
+      std::vector<Member> expected;
+      for (Member member = size_; member-- > 0;) {
+        if (color_of(member) == color_of(node.me)) expected.push_back(member);
+      }
+      const std::vector<Member> part = part_with(node.decisions[0].parts, node.me);
+      if (!node.decisions[0].failed.empty() || part.empty()) {
+        ASSERT_FALSE(node.decisions[1].failed.empty());
+        unserved += node.decisions[0].failed.empty() ? 1 : 0;
+      } else {
+        ASSERT_EQ(part, expected);
+      }
+    }
+  }
+
+  bool divides = false;
+  std::size_t unserved = 0;
+  std::size_t bytes = 0;
   std::size_t messages = 0;
   std::size_t asks = 0;
 
@@ -73,6 +97,7 @@ class Simulation {
       world.asks += message.kind == ConsensusMessage::Kind::kAsk ? 1 : 0;
       Letter& letter = world.links_[{me, to}].emplace_back(Letter{message.kind, message.round});
       message.ballot.append_to(letter.ballot);
+      world.bytes += letter.ballot.size();
       world.events_.push_back({Event::kDeliver, me, to});
     }
 
@@ -83,6 +108,10 @@ class Simulation {
     Consensus consensus{*this};
     std::vector<Ballot> decisions;
   };
+
+  static std::int32_t color_of(Member member) {
+    return static_cast<std::int32_t>(member / 48 * 3 + member % 3);
+  }
 
   void kill(Member victim) {
     if (std::exchange(nodes_[victim].dead, true)) return;
@@ -95,7 +124,8 @@ class Simulation {
     Node& node = nodes_[event.to];
     if (node.dead) return;
     if (event.kind == Event::kVote) {
-      node.consensus.vote(node.me, size_, {.entries = {{node.me, 0, 0}}});
+      const Ballot::Entry entry{node.me, color_of(node.me), -static_cast<std::int32_t>(node.me)};
+      node.consensus.vote(node.me, size_, {.entries = {entry}, .divides = divides});
     } else if (event.kind == Event::kReport) {
       node.heard_failed[event.from] = true;
       node.consensus.on_failures();
@@ -147,6 +177,28 @@ TEST(Consensus, SurvivorsDecideAlikeWhoeverDies) {
     asks += simulation.asks;
   }
   EXPECT_GT(asks, 1000U) << "the schedules no longer reach the search for an earlier decision";
+}
+
+TEST(Consensus, ASplitSendsEachMemberLittleAtAnySize) {
+  for (const Member size : {4096, 16384}) {
+    Simulation simulation(size, 1);
+    simulation.divides = true;
+    simulation.run(0);
+    EXPECT_LT(simulation.bytes / kRounds / size, 200U);
+  }
+}
+
+TEST(Consensus, AMemberLacksItsPartOnlyAfterADeath) {
+  std::size_t unserved = 0;
+  for (unsigned seed = 0; seed < 1000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Simulation simulation(60 + seed % 90, seed);
+    simulation.divides = true;
+    simulation.run(seed % 4);
+    simulation.expect_parts();
+    unserved += simulation.unserved;
+  }
+  EXPECT_GT(unserved, 0U) << "the schedules no longer lose a part";
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 // Duplicating and dividing communicators.
 #include "mpi/creation/creation.hpp"
 
+#include <mpi-ext.h>
+
 #include <algorithm>
 
 #include "mpi/binding/api.hpp"
@@ -10,12 +12,15 @@
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/port/port.hpp"
+#include "protocol/agreement/parts.hpp"
 
 namespace tidelock::mpi {
 namespace {
 
 constexpr const char* kResourceKey = "mpi_hw_resource_type";
 constexpr const char* kMachineResource = "mpi_shared_memory";
+// Up to this many members, sending every colour and key to all costs less than a second round.
+constexpr int kMostSplitInOneRound = 128;
 
 class PendingDuplicate final : public PendingCreation {
  public:
@@ -46,12 +51,44 @@ void check_subgroup(const Comm& parent, const Group& group) {
   }
 }
 
+// The members of a split that gave this rank's colour, in their new order.
+struct Part {
+  ContextId first_context;
+  std::vector<Member> members;
+};
+
+Part split_in_one_round(Comm& parent, Ballot ballot, int color) {
+  Ballot decision = agree_to_create(parent, std::move(ballot));
+  std::erase_if(decision.entries, [&](const Ballot::Entry& entry) { return entry.first != color; });
+  std::ranges::stable_sort(decision.entries, {}, &Ballot::Entry::second);
+  Part part{decision.context, std::vector<Member>(decision.entries.size())};
+  std::ranges::transform(decision.entries, part.members.begin(), &Ballot::Entry::member);
+  return part;
+}
+
+// The first round hands out the parts, and the second decides whether everybody has got theirs.
+// A rank joins the second whatever became of the first, so that the series stays in step.
+Part split_in_two_rounds(Comm& parent, Ballot ballot, int color) {
+  message::begin_call();
+  ballot.divides = true;
+  Agreement first;
+  first.start(parent, kCreationSeries, parent.everyone, std::move(ballot));
+  first.wait_until_done();
+  std::vector<Member> members =
+      protocol::part_with(first.decision.parts, parent.everyone->my_rank());
+  const bool served = color == MPI_UNDEFINED || !members.empty();
+  const Ballot decision = agree_to_create(parent, {.flags = served ? 1U : 0U});
+  if (decision.flags == 0) {
+    throw Error(MPIX_ERR_UNREACHABLE, "a rank lost contact with the others during the split");
+  }
+  return {decision.context, std::move(members)};
+}
+
 // Those of `chosen` that belong to `side`, in their order.
-GroupPtr members_on(const Group& side, const Group& everyone,
-                    const std::vector<Ballot::Entry>& chosen) {
+GroupPtr members_on(const Group& side, const Group& everyone, const std::vector<Member>& chosen) {
   std::vector<Rank> members;
-  for (const Ballot::Entry& entry : chosen) {
-    const Rank rank = everyone.job_rank(static_cast<int>(entry.member));
+  for (const Member member : chosen) {
+    const Rank rank = everyone.job_rank(static_cast<int>(member));
     if (side.contains(rank)) members.push_back(rank);
   }
   return Group::of(std::move(members));
@@ -157,13 +194,12 @@ CommPtr split(Comm& parent, int color, int key) {
   Ballot ballot;
   if (color != MPI_UNDEFINED)
     ballot.entries = {{static_cast<Member>(everyone.my_rank()), color, key}};
-  Ballot decision = agree_to_create(parent, std::move(ballot));
+  const auto [first_context, chosen] = everyone.size() <= kMostSplitInOneRound
+                                           ? split_in_one_round(parent, std::move(ballot), color)
+                                           : split_in_two_rounds(parent, std::move(ballot), color);
   if (color == MPI_UNDEFINED) return nullptr;
 
-  std::vector<Ballot::Entry>& chosen = decision.entries;
-  std::erase_if(chosen, [&](const Ballot::Entry& entry) { return entry.first != color; });
-  const ContextId context = decision.context + chosen.front().member;
-  std::ranges::stable_sort(chosen, {}, &Ballot::Entry::second);
+  const ContextId context = first_context + chosen.front();
   GroupPtr remote = parent.inter() ? members_on(*parent.remote_group, everyone, chosen) : nullptr;
   if (remote && remote->size() == 0) return nullptr;
   return child_of(parent, context, members_on(*parent.group, everyone, chosen), std::move(remote));

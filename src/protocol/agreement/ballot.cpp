@@ -15,10 +15,12 @@ struct Head {
   std::uint32_t failed;
   std::uint32_t acknowledged;
   std::uint32_t entries;
+  std::uint32_t parts;
+  std::uint32_t name;
   std::uint16_t has_acknowledged;
-  std::uint16_t name;
+  std::uint16_t divides;
 };
-static_assert(sizeof(Head) == 32 && sizeof(Ballot::Entry) == 12);
+static_assert(sizeof(Head) == 40 && sizeof(Ballot::Entry) == 12);
 
 template <class T, class Key = std::identity>
 void unite(std::vector<T>& into, const std::vector<T>& other, Key key = {}) {
@@ -47,6 +49,7 @@ std::vector<T> take(Bytes& bytes, std::size_t count) {
 
 void Ballot::merge(const Ballot& other) {
   flags &= other.flags;
+  divides = divides || other.divides;
   add_failed(other.failed);
   unite(entries, other.entries, &Entry::member);
   name = std::max(name, other.name);
@@ -67,12 +70,15 @@ void Ballot::append_to(std::vector<std::byte>& out) const {
                   static_cast<std::uint32_t>(failed.size()),
                   static_cast<std::uint32_t>(acknowledged ? acknowledged->size() : 0),
                   static_cast<std::uint32_t>(entries.size()),
+                  static_cast<std::uint32_t>(parts.size()),
+                  static_cast<std::uint32_t>(name.size()),
                   acknowledged.has_value(),
-                  static_cast<std::uint16_t>(name.size())};
+                  divides};
   append(out, &head, 1);
   append(out, failed.data(), failed.size());
   if (acknowledged) append(out, acknowledged->data(), acknowledged->size());
   append(out, entries.data(), entries.size());
+  append(out, parts.data(), parts.size());
   append(out, name.data(), name.size());
 }
 
@@ -80,10 +86,11 @@ Ballot Ballot::parse(Bytes bytes) {
   Head head;
   std::memcpy(&head, bytes.data(), sizeof head);
   bytes = bytes.subspan(sizeof head);
-  Ballot ballot{.flags = head.flags, .context = head.context};
+  Ballot ballot{.flags = head.flags, .context = head.context, .divides = head.divides != 0};
   ballot.failed = take<Member>(bytes, head.failed);
   if (head.has_acknowledged) ballot.acknowledged = take<Member>(bytes, head.acknowledged);
   ballot.entries = take<Entry>(bytes, head.entries);
+  ballot.parts = take<std::uint32_t>(bytes, head.parts);
   ballot.name.assign(reinterpret_cast<const char*>(bytes.data()), head.name);
   return ballot;
 }

@@ -19,6 +19,7 @@ struct Ballot {
     std::int32_t first;
     std::int32_t second;
   };
+  using Parts = std::vector<std::uint32_t>;  // see parts.hpp
 
   std::uint64_t flags = ~std::uint64_t{0};  // merged by AND
   std::vector<Member> failed;               // sorted; merged by union
@@ -28,6 +29,10 @@ struct Ballot {
   std::string name;            // merged by taking the last in order
   // In a decision: the first of as many unused contexts as there are members.
   ContextId context = 0;
+  // Merged by OR. The decision then has parts in place of entries. They alone differ between
+  // members: each is sent those of its subtree, and may lack even its own if a member has failed.
+  bool divides = false;
+  Parts parts;
 
   void merge(const Ballot& other);
   void add_failed(const std::vector<Member>& sorted);

@@ -2,11 +2,25 @@
 #include "protocol/agreement/consensus.hpp"
 
 #include <algorithm>
+#include <utility>
+
+#include "protocol/agreement/parts.hpp"
 
 namespace tidelock::protocol {
 namespace {
 
 using Kind = ConsensusMessage::Kind;
+
+// A member's parent is its number with the lowest digit that is not zero cleared, in this base.
+// So a subtree is a run of consecutive members, and few edges lead from one machine to another.
+constexpr Member kRadix = 8;
+
+// The size of a member's subtree, if the members did not end at `size`.
+Member span_of(Member member, Member size) {
+  Member span = 1;
+  while (span < size && member / span % kRadix == 0) span *= kRadix;
+  return span;
+}
 
 bool contains(const std::vector<Member>& members, Member member) {
   return std::ranges::find(members, member) != members.end();
@@ -26,7 +40,7 @@ void Consensus::vote(Member me, Member size, const Ballot& ballot) {
 void Consensus::receive(Member from, const ConsensusMessage& message) {
   if (message.round < round_) {
     if (message.round + 1 == round_ && message.kind != Kind::kDecision) {
-      host_.send(from, {Kind::kDecision, message.round, decision_});
+      send_decision(from, message.round);
     }
     return;
   }
@@ -78,6 +92,7 @@ void Consensus::advance() {
     voted_to_ = parent_;
     host_.send(*parent_, {Kind::kVote, round_, votes.merged});
   } else {
+    if (votes.merged.divides) votes.merged.parts = divide(std::exchange(votes.merged.entries, {}));
     host_.seal(votes.merged);
     decide(std::move(votes.merged));
   }
@@ -87,7 +102,7 @@ void Consensus::decide(Ballot decision) {
   decision_ = std::move(decision);
   const Votes votes = std::move(votes_.extract(round_).mapped());
   for (const auto* waiting : {&votes.voters, &votes.askers}) {
-    for (const Member member : *waiting) host_.send(member, {Kind::kDecision, round_, decision_});
+    for (const Member member : *waiting) send_decision(member, round_);
   }
   ++round_;
   voting_ = false;
@@ -95,12 +110,19 @@ void Consensus::decide(Ballot decision) {
   asked_.clear();
 }
 
+void Consensus::send_decision(Member to, std::uint64_t round) {
+  if (decision_.parts.empty()) return host_.send(to, {Kind::kDecision, round, decision_});
+  Ballot share = decision_;
+  share.parts = parts_touching(decision_.parts, to, to + span_of(to, size_));
+  host_.send(to, {Kind::kDecision, round, share});
+}
+
 void Consensus::place_in_tree() {
   parent_.reset();
   children_.clear();
   skipped_.clear();
   for (Member ancestor = me_; ancestor != 0 && !parent_;) {
-    ancestor = (ancestor - 1) / kFanOut;
+    ancestor -= ancestor % (span_of(ancestor, size_) * kRadix);
     if (!host_.failed(ancestor)) parent_ = ancestor;
   }
   for (Member lower = 0; lower < me_ && !parent_; ++lower) {
@@ -116,8 +138,8 @@ void Consensus::place_in_tree() {
 }
 
 void Consensus::adopt_below(Member member) {
-  const Member first = member * kFanOut + 1;
-  for (Member child = first; child < std::min(first + kFanOut, size_); ++child) {
+  const Member end = std::min(member + span_of(member, size_), size_);
+  for (Member child = member + 1; child < end; child += span_of(child, size_)) {
     if (child == me_) {
       adopt_below(child);
     } else if (host_.failed(child)) {

@@ -51,8 +51,6 @@ class Consensus {
   const Ballot& decision() const { return decision_; }  // of the latest decided round
 
  private:
-  static constexpr Member kFanOut = 8;
-
   struct Votes {
     Ballot merged;
     std::vector<Member> voters;
@@ -61,6 +59,7 @@ class Consensus {
 
   void advance();
   void decide(Ballot decision);
+  void send_decision(Member to, std::uint64_t round);
   void place_in_tree();
   void adopt_below(Member member);
 
