@@ -65,6 +65,9 @@ def across_machines(layout: Layout) -> Iterator[Row]:
     yield Row("queue-get-put", f"queue-get-put {QUEUE_WORK}", layout, 2.5)
     yield Row("queue-counter", f"queue-counter {QUEUE_WORK}", layout, 2)
     yield Row("reads", "reads --create", layout, 6)
+    yield Row("create-halo", "halo --create --handler", layout, 2)
+    yield Row("create-halo-steps", f"{HALO_STEPS} --create --handler", layout)
+    yield Row("create-halo-subarrays", "halo-subarrays --create --handler", layout, 2)
     yield Row("busy-target", "lock-put --target-computes", layout, limit=("mean_us", 100))
     yield Row("barrier", "barrier", layout, 1)
     yield Row("allreduce", "allreduce", layout, 1)
@@ -73,6 +76,7 @@ def across_machines(layout: Layout) -> Iterator[Row]:
 
 def within_a_machine(layout: Layout) -> Iterator[Row]:
     yield Row("local-halo", "halo", layout, 3)
+    yield Row("create-local-halo", "halo --create --handler", layout)
     yield from time_steps(layout, 1.5, "-local")
     sweep = Sweep("messages and collectives", 1.5, 1)
     yield Row("local-barrier", "barrier", layout, sweep.least, sweep=sweep)

@@ -18,6 +18,7 @@ const std::map<std::string, Workload*>& workloads() {
                                                            {"queue-atomic", queue_atomic},
                                                            {"queue-get-put", queue_get_put},
                                                            {"queue-counter", queue_counter},
+                                                           {"halo-subarrays", halo_subarrays},
                                                            {"lock-put", lock_put},
                                                            {"small-puts", small_puts},
                                                            {"small-accumulates", small_accumulates},
