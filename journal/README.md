@@ -33,6 +33,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [single-stores](single-stores.md) | One store at a time, which replaced those steps |
 | [08-lanes](08-lanes.md) | Local messages that go round the engine |
 | [boards-and-shelves](boards-and-shelves.md) | Shared buffers for collectives, and send pools for messages |
+| [delegation](delegation.md) | An owner that is inside MPI makes the copies to and from its own arrays |
 | [win-create](win-create.md) | Moving a program's pages to speed up `MPI_Win_create`, since removed |
 | [isolation](isolation.md) | Keeping one rank's overrun from other ranks' memory |
 | [halted-processes](halted-processes.md) | Finding a rank that a debugger or a freezer has stopped |

@@ -16,12 +16,31 @@ inline void relax_core() {
 #endif
 }
 
+// A thread that polls may wait, through others, for a process that needs this very core.
+class CoreLender {
+ public:
+  // Lets a moment pass, and gives the core to such a process if the calling thread knows of one.
+  static void lend_own() {
+    relax_core();
+    if (own != nullptr) own->lend();
+  }
+
+  [[gnu::tls_model("initial-exec")]] static inline thread_local CoreLender* own = nullptr;
+
+ protected:
+  ~CoreLender() = default;
+
+ private:
+  virtual void lend() = 0;
+};
+
 class Mutex {
  public:
   void lock() {
     for (int tries = 0; tries < kTries; ++tries) {
       if (!overdue_.load(std::memory_order_relaxed) && mutex_.try_lock()) return;
       for (int i = 0; i < kPausesPerTry; ++i) relax_core();
+      CoreLender::lend_own();
     }
     const std::lock_guard first_in_line(line_);
     if (mutex_.try_lock_until(std::chrono::system_clock::now() + kOverdueAfter)) return;
@@ -33,7 +52,7 @@ class Mutex {
 
  private:
   static constexpr int kTries = 400;
-  static constexpr int kPausesPerTry = 4;
+  static constexpr int kPausesPerTry = 3;
   static constexpr std::chrono::milliseconds kOverdueAfter{1};
 
   std::timed_mutex mutex_;

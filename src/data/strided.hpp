@@ -68,6 +68,18 @@ inline std::int64_t packed_bytes(std::span<const Run> runs) {
   return bytes;
 }
 
+inline std::int64_t block_count(std::span<const Run> runs) {
+  std::int64_t blocks = 0;
+  for (const Run& run : runs) blocks += run.count;
+  return blocks;
+}
+
+inline Stretch stretch_of(std::span<const Run> runs) {
+  Stretch all;
+  for (const Run& run : runs) all.cover(run.stretch());
+  return all;
+}
+
 // Calls `visit` with the Stretch of each block, in the order of the packed bytes.
 template <class Visit>
 void for_each_block(std::span<const Run> runs, Visit visit) {

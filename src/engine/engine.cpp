@@ -327,11 +327,11 @@ std::unique_ptr<protocol::Memory> Loop::open_memory(Rank rank, const wire::Expos
     memory = std::make_unique<ArenaMemory>(gates_, exposures_, arena_, oom_scores_, rank, window);
   } else if (window.backing == wire::Backing::kDynamic) {
     memory = std::make_unique<DynamicMemory>(
-        gates_, exposures_, local(rank), window.mark,
+        gates_, exposures_, local(rank), window,
         arena_.map(window.place, sizeof(wire::RegionLog), Mapping::Use::kNeeded));
   } else {
-    memory = std::make_unique<ProcessMemory>(gates_, exposures_, local(rank), window.mark,
-                                             window.place, window.size);
+    memory = std::make_unique<ProcessMemory>(gates_, exposures_, local(rank), window, window.place,
+                                             window.size);
   }
   memory->on_written = [&port = local(rank), id = window.window] { port.written(id); };
   return memory;

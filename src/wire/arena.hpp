@@ -9,6 +9,7 @@
 
 #include "base/futex.hpp"
 #include "wire/control.hpp"
+#include "wire/delegation.hpp"
 #include "wire/gate.hpp"
 #include "wire/health.hpp"
 #include "wire/intent.hpp"
@@ -24,7 +25,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 14;
+inline constexpr std::uint32_t kArenaVersion = 15;
 
 // Offsets in the arena.
 struct Heaps {
@@ -96,6 +97,7 @@ struct Mailbox {
   std::atomic<std::uint32_t> backlog;  // the engine has records that the inbox had no room for
   // A bit for each window whose next write the rank wants to know of. The writer clears it.
   alignas(kCacheLine) std::atomic<std::uint64_t> watched;
+  Delegations delegations;
 
   Stage stage;
   Queue outbox;
@@ -125,6 +127,8 @@ struct Mailbox {
     if (watched.exchange(0) != 0) wake(kForInput);
   }
 
+  // Posting it was a fence.
+  void wake_for_delegation() { wake_unfenced(kForInput | kForSpace); }
   // Call after making true what the sleepers wait for.
   void wake(std::uint32_t reasons) {
     std::atomic_thread_fence(std::memory_order_seq_cst);

@@ -92,6 +92,9 @@ struct Gate {
   alignas(kCacheLine) std::atomic<bool> has_exclusive;
   std::atomic<bool> was_locked;                                 // since the engine last asked
   std::array<std::atomic<std::uint64_t>, kSeats / 64> present;  // a bit for each seat that is held
+  // If its owner takes delegations: the offsets between which the window may be on a disk.
+  alignas(kCacheLine) std::atomic<std::int64_t> disk_begin;
+  std::atomic<std::int64_t> disk_end;
   Line for_lock;
   Line for_entry;
   std::array<Seat, kSeats> seats;  // by the rank's number on its machine
@@ -124,6 +127,7 @@ struct Stage {
   std::atomic<Progress> progress;
   std::array<Run, kFragmentRuns> runs;
   alignas(kCacheLine) std::array<std::byte, 2 * kPlaceBytes> values;  // used in turn
+  std::atomic<std::uint64_t> after_store;  // of a delegation: the instruction that follows the next
 };
 
 }  // namespace tidelock::wire

@@ -20,6 +20,10 @@ struct RegionLog {
   // Odd from before the engine reads the log until it has finished with the memory. The rank writes
   // a detach and then reads this, so either the engine sees that, or the rank waits for it.
   std::atomic<std::uint64_t> visits;
+  // After so many changes, the attached bytes that may be on a disk lay between these addresses.
+  alignas(kCacheLine) std::atomic<std::uint64_t> surveyed;
+  std::atomic<std::int64_t> disk_begin;
+  std::atomic<std::int64_t> disk_end;
   alignas(kCacheLine) std::array<Change, kChanges> changes;  // a ring
 };
 

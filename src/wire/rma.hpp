@@ -119,8 +119,9 @@ struct Repair {
 enum class Topic : std::uint64_t {
   kGeometry,
   kReports,
-  kGate,    // the geometry, with a GateAddress
-  kDetach,  // an empty geometry, once the region at `address` has been checked for plain stores
+  kGate,      // the geometry, with a GateAddress
+  kDetach,    // an empty geometry, once the region at `address` has been checked for plain stores
+  kShutGate,  // no answer: the sender is inside the gate, and its delegation does not end
 };
 
 // Waits for the grant of `epoch`, if the target has that epoch.

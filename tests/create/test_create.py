@@ -19,3 +19,15 @@ def test_case(mpi, program, case, machines):
     threads = "threads=serialized" if case.startswith("declared") else "threads=0"
     result = mpi.run(f"create/{program}", case, threads, machines=machines, options=options)
     assert passed(result) == [0, 1]
+
+
+@pytest.mark.whole_cores
+@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize("window", ["create", "dynamic"])
+@pytest.mark.parametrize(
+    "case", [*cases_of("create/delegations"), "a_protected_page_is_an_error call=get"]
+)
+def test_delegation(mpi, case, window, machines):
+    words = [*case.split(), f"window={window}", "threads=serialized"]
+    result = mpi.run("create/delegations", *words, machines=machines, options=["--bind-to", "none"])
+    assert passed(result) == ([0] if case.startswith("report") else [0, 1])

@@ -89,8 +89,8 @@ class Bench {
   RankPort& owner_ = *ports_.find(0);
   const pid_t pid_ = owner_.pid = getpid();
   std::byte mark_{};
-  DynamicMemory memory_{gates_, exposures_, owner_, reinterpret_cast<std::uintptr_t>(&mark_),
-                        make_log()};
+  DynamicMemory memory_{gates_, exposures_, owner_,
+                        wire::Expose{.mark = reinterpret_cast<std::uintptr_t>(&mark_)}, make_log()};
 };
 
 TEST(Fuzz, Regions) {

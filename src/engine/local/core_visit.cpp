@@ -4,6 +4,8 @@
 #include <system_error>
 #include <thread>
 
+#include "engine/local/thread_state.hpp"
+
 namespace tidelock::engine {
 
 cpu_set_t CoreVisit::reachable() {
@@ -35,6 +37,20 @@ CoreVisit::State CoreVisit::go_to(std::uint32_t core) {
   const bool there = sched_setaffinity(0, sizeof only, &only) == 0 &&
                      static_cast<std::uint32_t>(sched_getcpu()) == core;
   return there ? State::kArrived : State::kFailed;
+}
+
+// Whichever comes first will do: the rank's own word, or a turn on its core. If that core
+// has been taken from the job, only the kernel can say that the rank has lost it too.
+void halt_stores(pid_t process, std::uint32_t core, const std::function<bool()>& has_noticed) {
+  std::optional<CoreVisit> visit;
+  while (!has_noticed()) {
+    // A number that is no core was not left by a guarded store.
+    if (core >= CPU_SETSIZE || static_cast<std::uint32_t>(sched_getcpu()) == core) return;
+    if (visit && visit->failed() && has_left_core(process, core)) return;
+    if (!visit || visit->failed()) visit.emplace(core);
+    if (visit->arrived()) return;
+    sched_yield();
+  }
 }
 
 }  // namespace tidelock::engine

@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 
 namespace tidelock::engine {
@@ -32,5 +33,8 @@ class CoreVisit {
 
   std::shared_ptr<std::atomic<State>> state_;
 };
+
+// Returns once a fenced process, whose last guarded store was on `core`, can make no more.
+void halt_stores(pid_t process, std::uint32_t core, const std::function<bool()>& has_noticed);
 
 }  // namespace tidelock::engine

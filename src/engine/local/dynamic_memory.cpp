@@ -36,6 +36,18 @@ void DynamicMemory::expose_shared_regions() {
   }
 }
 
+// It leaps from regions to files and back, since there may be very many of either.
+void DynamicMemory::publish_survey() {
+  Stretch on_disk;
+  for (Stretch region = region_from(0); !region.empty();) {
+    on_disk.cover(files().among(region));
+    region = regions_.region_from(files().among({region.end, INT64_MAX}).begin);
+  }
+  log().disk_begin = on_disk.begin;
+  log().disk_end = on_disk.end;
+  log().surveyed = surveyed_;
+}
+
 // Surveys take at most a tenth of the time, however often regions change.
 bool DynamicMemory::may_stall() {
   const std::uint64_t written = log().written.load();
@@ -44,6 +56,7 @@ bool DynamicMemory::may_stall() {
     survey();
     expose_shared_regions();
     surveyed_ = written;
+    publish_survey();
     next_survey_ = began + std::min(10 * (read_clock() - began), Time(100ms));
   }
   return files().meet(0, UINT64_MAX);
@@ -57,12 +70,13 @@ DynamicMemory::Moved DynamicMemory::visit(std::span<const Run> runs, Transfer tr
   return moved;
 }
 
-DynamicMemory::Result DynamicMemory::read(std::span<const Run> runs, std::byte* packed) {
-  return visit(runs, [&] { return Moved{ProcessMemory::read(runs, packed)}; }).result;
+DynamicMemory::Result DynamicMemory::load_unmapped(std::span<const Run> runs, std::byte* packed) {
+  return visit(runs, [&] { return Moved{ProcessMemory::load_unmapped(runs, packed)}; }).result;
 }
 
-DynamicMemory::Moved DynamicMemory::write(std::span<const Run> runs, const std::byte* packed) {
-  return visit(runs, [&] { return ProcessMemory::write(runs, packed); });
+DynamicMemory::Moved DynamicMemory::store_unmapped(std::span<const Run> runs,
+                                                   const std::byte* packed) {
+  return visit(runs, [&] { return ProcessMemory::store_unmapped(runs, packed); });
 }
 
 }  // namespace tidelock::engine

@@ -9,17 +9,18 @@ namespace tidelock::engine {
 
 class DynamicMemory final : public ProcessMemory {
  public:
-  DynamicMemory(Gates& gates, Exposures& exposures, RankPort& owner, std::uint64_t mark,
+  DynamicMemory(Gates& gates, Exposures& exposures, RankPort& owner, const wire::Expose& window,
                 Mapping log)
-      : ProcessMemory(gates, exposures, owner, mark, 0, 0), log_(std::move(log)) {}
+      : ProcessMemory(gates, exposures, owner, window, 0, 0), log_(std::move(log)) {}
 
   bool has_attached(std::span<const Run> runs) override;
   Stretch region_from(std::int64_t offset) override;
   bool may_stall() override;
-  Result read(std::span<const Run> runs, std::byte* packed) override;
-  Moved write(std::span<const Run> runs, const std::byte* packed) override;
 
  private:
+  Result load_unmapped(std::span<const Run> runs, std::byte* packed) override;
+  Moved store_unmapped(std::span<const Run> runs, const std::byte* packed) override;
+  void publish_survey();
   wire::RegionLog& log() const { return *log_.as<wire::RegionLog>(); }
   void expose_shared_regions();
   template <class Transfer>

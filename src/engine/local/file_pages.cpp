@@ -62,6 +62,17 @@ std::vector<FilePages::Shared> FilePages::shared_among(const Stretch& addresses)
   return found;
 }
 
+Stretch FilePages::among(const Stretch& addresses) const {
+  Stretch found;
+  for (auto each = parts_.upper_bound(addresses.begin); each != parts_.end(); ++each) {
+    const Stretch part{static_cast<std::int64_t>(each->second.start),
+                       static_cast<std::int64_t>(each->first)};
+    if (!part.meets(addresses)) break;
+    found.cover(part.within(addresses));
+  }
+  return found;
+}
+
 // A file system may hold up a write to a shared page even if that is in memory.
 bool FilePages::are_ready(pid_t thread, std::span<const Span> spans, bool writes) {
   const Fd pagemap(open(formatted("/proc/{}/pagemap", thread).c_str(), O_RDONLY | O_CLOEXEC));

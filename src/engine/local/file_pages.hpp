@@ -27,11 +27,13 @@ class FilePages {
   // The shared mappings that meet these addresses, each cut down to them.
   std::vector<Shared> shared_among(const Stretch& addresses) const;
 
-  // For these two, files in memory do not count.
+  // For these three, files in memory do not count.
   bool meet(std::uint64_t start, std::uint64_t end) const {
     const auto next = parts_.upper_bound(start);
     return next != parts_.end() && next->second.start < end;
   }
+  // The least stretch that holds all those of the addresses that lie in files.
+  Stretch among(const Stretch& addresses) const;
   // Whether these whole pages can be used now with no disk. It forgets those of which the process
   // has its own copy, as a program soon has of its initialized data.
   bool are_ready(pid_t thread, std::span<const Span> spans, bool writes);

@@ -3,7 +3,6 @@
 #include "base/clock.hpp"
 #include "base/memory_limits.hpp"
 #include "engine/local/core_visit.hpp"
-#include "engine/local/thread_state.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::engine {
@@ -36,21 +35,11 @@ class Gates::Site final : public protocol::GateSite {
     }
   }
 
-  // Whichever comes first will do: the rank's own word, or a turn on its core. If that core
-  // has been taken from the job, only the kernel can say that the rank has lost it too.
   void halt(std::size_t seat) override {
     const RankPort* port = gates_.ports_.slots()[seat].port;
     if (port == nullptr) return;
-    const std::uint32_t core = port->stage().core.load();
-    std::optional<CoreVisit> visit;
-    while ((gate().word.load() & Gate::kYielded) == 0) {
-      // A number that is no core was not left by a guarded store.
-      if (core >= CPU_SETSIZE || static_cast<std::uint32_t>(sched_getcpu()) == core) return;
-      if (visit && visit->failed() && has_left_core(port->pid, core)) return;
-      if (!visit || visit->failed()) visit.emplace(core);
-      if (visit->arrived()) return;
-      sched_yield();
-    }
+    halt_stores(port->pid, port->stage().core.load(),
+                [&] { return (gate().word.load() & Gate::kYielded) != 0; });
   }
 
  private:

@@ -30,6 +30,12 @@ class RankPort final : public protocol::Outbox {
   std::uint64_t own_bytes() const { return mailbox_->own_bytes.load(); }
   bool has_backlog() const { return mailbox_->backlog.load() != 0; }
   const wire::Stage& stage() const { return mailbox_->stage; }
+  wire::Delegations& delegations() const { return mailbox_->delegations; }
+  void wake_for_delegation() { mailbox_->wake_for_delegation(); }
+  // Whether somebody waits for the rank to make a copy.
+  bool is_awaited() const {
+    return delegations().have(wire::Delegation::kPosted | wire::Delegation::kTaken);
+  }
   // Adds the neighbours whose messages the rank has yet to take from its local rings.
   void add_unread_senders(std::set<Rank>& senders) const;
 
@@ -37,7 +43,9 @@ class RankPort final : public protocol::Outbox {
   void assign_worker(std::size_t number) { mailbox_->worker = static_cast<std::uint32_t>(number); }
   bool is_calling() const { return mailbox_->urgent.load() != urgent_seen_; }
   bool take_call();
-  bool awaits_answer() const { return asked_.load(std::memory_order_relaxed) && is_waiting(); }
+  bool awaits_answer() const {
+    return asked_.load(std::memory_order_relaxed) && is_waiting() && !delegations().need_owner();
+  }
   // Whether the rank has been shown records since the last call.
   bool take_news_of_mail() { return mailed_.load() && mailed_.exchange(false); }
 

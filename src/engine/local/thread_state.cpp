@@ -56,6 +56,16 @@ bool has_left_core(pid_t process, std::uint32_t core) {
   });
 }
 
+std::optional<bool> has_thread_at(pid_t process, std::uint64_t instruction) {
+  std::optional<bool> found = false;
+  for (const pid_t thread : threads_of(process)) {
+    const std::string place = text_of(process, thread, "syscall");
+    if (place.ends_with(formatted(" {:#x}\n", instruction))) return true;
+    if (place.starts_with("running")) found.reset();
+  }
+  return found;
+}
+
 // Some file systems sleep in a way that a signal could end, as a thread with nothing to do does.
 bool waits_for_disk() {
   const pid_t self = getpid();

@@ -7,6 +7,7 @@
 #include <climits>
 #include <utility>
 
+#include "base/clock.hpp"
 #include "base/memory_limits.hpp"
 #include "base/threads.hpp"
 #include "data/strided.hpp"
@@ -17,6 +18,15 @@ namespace {
 // The kernel pins pages anew for each remote piece, which costs more than reading this much. It is
 // less than a page, so a gap never has a page of its own, which might not be mapped.
 constexpr std::size_t kWidestGap = 2048;
+
+// Costs, in units of what a system call takes for one more block.
+constexpr std::int64_t kPerCall = 3;
+constexpr std::int64_t kToReachOwner = 24;
+constexpr std::int64_t kBytesPerUnit = 4096;  // of the second copy that a delegation needs
+// The owner is still there for a copy that follows another so soon.
+constexpr Time kInARow = 2us;
+// After so many by system calls, the owner may have come into MPI.
+constexpr std::int64_t kBlocksPerLook = 128;
 
 // One side of a system call. Pieces that touch are joined.
 struct Pieces {
@@ -94,13 +104,17 @@ ArenaMemory::Moved ArenaMemory::write(std::span<const Run> runs, const std::byte
 }
 
 ProcessMemory::ProcessMemory(Gates& gates, Exposures& exposures, RankPort& owner,
-                             std::uint64_t mark, std::uint64_t address, std::int64_t size)
+                             const wire::Expose& window, std::uint64_t address, std::int64_t size)
     : Memory(nullptr),
       gates_(gates),
       owner_(owner),
-      mark_(mark),
+      mark_(window.mark),
       address_(address),
       end_(address + size),
+      delegator_(owner, window.window,
+                 [this](std::span<const Run> runs, std::byte* packed) {
+                   return copy_by_calls(runs, packed, false).result == Result::kDone;
+                 }),
       exposed_(exposures, owner.rank()) {
   const auto check = [&](std::span<const Run> runs) {
     std::byte byte{};
@@ -136,12 +150,61 @@ bool ProcessMemory::is_at_hand(std::span<const Run> runs, bool writes) {
 }
 
 ProcessMemory::Result ProcessMemory::read(std::span<const Run> runs, std::byte* packed) {
-  return transfer(process_vm_readv, kWidestGap, runs, packed).result;
+  return copy_by_calls(runs, packed, false).result;
 }
 
-// The program may be writing the gaps, so only blocks that touch are joined.
 ProcessMemory::Moved ProcessMemory::write(std::span<const Run> runs, const std::byte* packed) {
-  return transfer(process_vm_writev, 0, runs, const_cast<std::byte*>(packed));
+  return copy_by_calls(runs, const_cast<std::byte*>(packed), true);
+}
+
+ProcessMemory::Result ProcessMemory::load_unmapped(std::span<const Run> runs, std::byte* packed) {
+  return copy(runs, packed, false).result;
+}
+
+ProcessMemory::Moved ProcessMemory::store_unmapped(std::span<const Run> runs,
+                                                   const std::byte* packed) {
+  return copy(runs, const_cast<std::byte*>(packed), true);
+}
+
+std::unique_ptr<protocol::GateSite> ProcessMemory::make_gate() { return gates_.lend(0); }
+
+ProcessMemory::Moved ProcessMemory::copy(std::span<const Run> runs, std::byte* packed,
+                                         bool writes) {
+  const std::int64_t saving = kPerCall + block_count(runs) - packed_bytes(runs) / kBytesPerUnit;
+  saving_ = (read_clock() - copied_at_ < kInARow ? saving_ : 0) + std::max<std::int64_t>(saving, 0);
+  const Stretch all = stretch_of(runs);
+  const bool gains = saving > 0 && saving_ >= kToReachOwner &&
+                     !files_.meet(address_ + all.begin, address_ + all.end);
+  const Moved moved =
+      gains ? copy_with_owner(runs, packed, writes) : copy_by_calls(runs, packed, writes);
+  copied_at_ = read_clock();
+  return moved;
+}
+
+ProcessMemory::Moved ProcessMemory::copy_with_owner(std::span<const Run> runs, std::byte* packed,
+                                                    bool writes) {
+  const std::int64_t bytes = packed_bytes(runs);
+  const std::int64_t step = bytes / block_count(runs) * kBlocksPerLook;
+  std::int64_t done = delegator_.copy(runs, packed, writes);
+  if (done == 0 && step >= bytes) return copy_by_calls(runs, packed, writes);
+  while (done < bytes) {
+    const std::int64_t end = std::min(done + step, bytes);
+    const auto [result, part] = copy_by_calls(slice(runs, done, end), packed + done, writes);
+    if (result != Result::kDone) return {result, done + part};
+    done = end;
+    CoreLender::lend_own();
+    if (done < bytes && delegator_.is_worth_asking()) {
+      done += delegator_.copy(slice(runs, done, bytes), packed + done, writes);
+    }
+  }
+  return {};
+}
+
+// The program may be writing the gaps, so a write joins only blocks that touch.
+ProcessMemory::Moved ProcessMemory::copy_by_calls(std::span<const Run> runs, std::byte* packed,
+                                                  bool writes) {
+  return writes ? transfer(process_vm_writev, 0, runs, packed)
+                : transfer(process_vm_readv, kWidestGap, runs, packed);
 }
 
 // Threads may hand over to new ones while the list is read, so it is read until it stays the same.

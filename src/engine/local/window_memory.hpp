@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include "base/mapping.hpp"
+#include "engine/local/delegator.hpp"
 #include "engine/local/file_pages.hpp"
 #include "engine/local/gates.hpp"
 #include "engine/local/oom_scores.hpp"
@@ -43,12 +44,13 @@ class ArenaMemory : public protocol::Memory {
   Exposures::Window exposed_;
 };
 
-// A program's own memory, reached by system calls. Each first touches the program's mark, so none
-// reaches another program that the process has become by exec.
+// A program's own memory, which its rank copies if it is inside MPI. Otherwise it is reached by
+// system calls. Each first touches the program's mark, so none reaches another program that the
+// process has become by exec.
 class ProcessMemory : public protocol::Memory {
  public:
   // Throws std::system_error if the first or last of `size` bytes cannot be read.
-  ProcessMemory(Gates& gates, Exposures& exposures, RankPort& owner, std::uint64_t mark,
+  ProcessMemory(Gates& gates, Exposures& exposures, RankPort& owner, const wire::Expose& window,
                 std::uint64_t address, std::int64_t size);
 
   bool is_exposed_elsewhere() const override { return exposed_.has_met_another(); }
@@ -56,9 +58,11 @@ class ProcessMemory : public protocol::Memory {
   bool is_at_hand(std::span<const Run> runs, bool writes) override;
   Result read(std::span<const Run> runs, std::byte* packed) override;
   Moved write(std::span<const Run> runs, const std::byte* packed) override;
-  std::unique_ptr<protocol::GateSite> make_gate() override { return gates_.lend(0); }
+  std::unique_ptr<protocol::GateSite> make_gate() override;
 
  protected:
+  Result load_unmapped(std::span<const Run> runs, std::byte* packed) override;
+  Moved store_unmapped(std::span<const Run> runs, const std::byte* packed) override;
   // Looks again for mapped files.
   void survey() { files_.survey(thread_); }
   // Makes known what the last survey found to be shared among these addresses.
@@ -67,6 +71,9 @@ class ProcessMemory : public protocol::Memory {
   const FilePages& files() const { return files_; }
 
  private:
+  Moved copy(std::span<const Run> runs, std::byte* packed, bool writes);
+  Moved copy_with_owner(std::span<const Run> runs, std::byte* packed, bool writes);
+  Moved copy_by_calls(std::span<const Run> runs, std::byte* packed, bool writes);
   template <class Call>
   Moved transfer(Call call, std::size_t widest_gap, std::span<const Run> runs, std::byte* packed);
   template <class Test>
@@ -81,6 +88,9 @@ class ProcessMemory : public protocol::Memory {
   std::uint64_t end_;
   FilePages files_;
   Pager pager_;
+  Delegator delegator_;
+  std::int64_t saving_ = 0;  // in blocks, if the owner had made the copies that came in a row
+  Time copied_at_{};
   Exposures::Window exposed_;
 };
 

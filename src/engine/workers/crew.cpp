@@ -77,6 +77,7 @@ Time Crew::last_turn() const {
 void Crew::run(Worker& worker) {
   pthread_setname_np(pthread_self(), "tidelock-worker");
   bind_thread(worker.processors);
+  CoreLender::own = &worker;
   while (!stopping_.load(std::memory_order_relaxed)) {
     worker.round.store(round_.load(std::memory_order_acquire), std::memory_order_release);
     const bool active = take_turn(worker);
@@ -95,7 +96,9 @@ bool Crew::take_turn(Worker& worker) {
   bool active = serve_ranks(worker, worker);
   // With nothing to merge it with, a request should not wait behind what the network brings.
   if (active && !worker.is_shared) parts_.data.flush(worker.turn);
+  worker.lend();
   active |= poll(worker, worker);
+  worker.lend();
   if (parts_.data.chores().any_for(worker.turn, worker.now)) {
     parts_.data.chores().do_one(worker.turn);
     active = true;
@@ -181,6 +184,16 @@ void Crew::yield(Worker& worker) {
   worker.left_at.store(Time::max(), std::memory_order_relaxed);
   worker.yielded_at = read_clock();
   worker.displaced = worker.yielded_at - before > timing::kLongYield;
+}
+
+// It is in the middle of a turn, so nobody is to stand in for it.
+void Crew::Worker::lend() {
+  if (all_ports(std::not_fn(&RankPort::is_awaited)) || (displaced && !has_free_core(*this))) {
+    return;
+  }
+  const Time before = read_clock();
+  sched_yield();
+  displaced = read_clock() - before > timing::kLongYield;
 }
 
 bool Crew::is_needed(const Worker& worker) const {

@@ -9,6 +9,7 @@
 #include <deque>
 #include <thread>
 
+#include "base/mutex.hpp"
 #include "engine/local/ports.hpp"
 #include "engine/net/tcp_transport.hpp"
 #include "engine/workers/merging.hpp"
@@ -43,8 +44,10 @@ class Crew {
   bool is_round_over() const;
 
  private:
-  struct alignas(wire::kCacheLine) Worker {
+  struct alignas(wire::kCacheLine) Worker final : CoreLender {
     explicit Worker(wire::WorkerState& shared) : state(shared) {}
+
+    void lend() override;
 
     // Whether `test` holds for the port of each slot that has one.
     template <class Test>

@@ -112,6 +112,7 @@ void deliver_all() {
 }
 
 bool handle_input() try {
+  serve_delegations();
   if (handling) return false;
   const bool from_engine = channel.inbox.refresh();
   if (!local_rings::any_unread() && !from_engine) return false;
@@ -144,7 +145,8 @@ void rest(Condition* condition) {
   const auto ready = [&] {
     return (condition != nullptr && condition->holds()) || local_rings::any_unread() ||
            channel.mailbox->inbox.published.load(std::memory_order_relaxed) != read ||
-           events.load(std::memory_order_relaxed) != seen;
+           events.load(std::memory_order_relaxed) != seen ||
+           channel.mailbox->delegations.need_owner();
   };
   const Absence absence;
   // A condition is the neighbours' doing, for which the worker is not needed.
@@ -202,7 +204,10 @@ void wake_threads() {
 void wait_for_space(std::size_t bytes) {
   hurry();
   const auto has_room = [&] { return channel.outbox.has_room(bytes); };
-  while (!has_room()) rest_until(Mailbox::kForSpace, has_room);
+  for (; !has_room(); serve_delegations()) {
+    rest_until(Mailbox::kForSpace,
+               [&] { return has_room() || channel.mailbox->delegations.need_owner(); });
+  }
 }
 
 void wait_until_read() { wait_for_space(wire::Queue::kBytes); }

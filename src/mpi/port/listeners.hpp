@@ -9,9 +9,17 @@ struct Listeners {
   Listener* messages = nullptr;
   WindowListener* windows = nullptr;
   void (*checkpoints)(const wire::Record& result) = nullptr;
+  void (*delegations)() = nullptr;
 };
 
 inline Listeners listeners;
+
+// Makes the copies that others have asked of this rank. It handles no input, and barely waits.
+[[gnu::always_inline]] inline void serve_delegations() {
+  if (channel.mailbox->delegations.need_owner() && listeners.delegations != nullptr) [[unlikely]] {
+    listeners.delegations();
+  }
+}
 
 // Spreads news that this rank made itself: now, or at the end of the batch that is being handled.
 void news_made_here();

@@ -42,7 +42,7 @@ void wait_for_write(ContextId window) {
 
 // A new rank's takes the place of the last one's. Whoever kept the address then wakes it in vain.
 wire::Mailbox& mailbox_of(Rank owner) {
-  constexpr std::size_t kBytes = offsetof(wire::Mailbox, watched) + wire::kCacheLine;
+  constexpr std::size_t kBytes = offsetof(wire::Mailbox, stage);
   auto& [rank, mailbox] = watchers[slot_of(owner)];
   if (mailbox.data() == nullptr) {
     mailbox = Mapping(channel.arena, mailbox_start(owner), kBytes, Mapping::Use::kNeeded);

@@ -11,7 +11,8 @@ std::uint64_t watch(ContextId window);
 // Like wait(), but a write since watch() ends it too.
 void wait_for_write(ContextId window);
 
-// As far as a writer needs it, to tell `owner`, which is on this machine, of its writes.
+// As far as a writer needs it, to delegate to `owner`, which is on this machine, and to tell it of
+// writes.
 wire::Mailbox& mailbox_of(Rank owner);
 
 }  // namespace tidelock::mpi::port

@@ -1,11 +1,13 @@
 // Progress for calls that complete without waiting.
 #pragma once
 
+#include "mpi/port/listeners.hpp"
 #include "mpi/rma/transfer.hpp"
 
 namespace tidelock::mpi::rma {
 
 [[gnu::always_inline]] inline void hear_engine() {
+  port::serve_delegations();
   if (port::channel.inbox.refresh()) port::poll();
 }
 

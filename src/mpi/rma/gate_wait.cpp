@@ -1,6 +1,7 @@
 #include "mpi/rma/gate_wait.hpp"
 
 #include "base/mutex.hpp"
+#include "mpi/port/listeners.hpp"
 #include "mpi/port/patience.hpp"
 
 namespace tidelock::mpi::rma {
@@ -53,6 +54,7 @@ void GateWait::pass(Time span) {
   for (const Time end = now_ + span; now_ < end; now_ = read_clock()) {
     // The holder may be the core's other hardware thread, which reading the clock would slow.
     for (int i = 0; i < kRestsPerLook; ++i) relax_core();
+    port::serve_delegations();  // the holder may be waiting for that
     if (now_ - yielded_ < (port::shares_core() ? 1us : kYieldEvery)) continue;
     sched_yield();
     yielded_ = read_clock();

@@ -69,17 +69,31 @@ static_assert(offsetof(wire::Stage, core) == 0);
 
 // The value goes from its source to the Stage and, if the gate permits, to the window. A thread
 // that is interrupted keeps its registers, so the source is read once.
-#define TIDELOCK_STORE(move, value)                                                               \
-  asm goto(move                                                                                   \
-           " (%[from]), %%" value "\n" move " %%" value ", (%[staged])\n" TIDELOCK_BEGIN_SEQUENCE \
-           "movq %[progress], %c[at_progress](%[stage])\n" move " %%" value ", (%[to])\n 2:\n"    \
-           :                                                                                      \
-           : [area] "r"(area_), [stage] "r"(&stage_), [word] "m"(gate_.word),                     \
-             [permit] "rm"(permit_), [progress] "r"(progress), [from] "r"(from), [to] "r"(to),    \
-             [staged] "r"(&stage_.values[progress_ >> kPlaceShift]),                              \
-             [at_progress] "i"(offsetof(wire::Stage, progress))                                   \
-           : "rax", "rcx", "xmm0", "cc", "memory"                                                 \
-           : refused)
+#define TIDELOCK_STORE_BETWEEN(before, move, value, after)                                         \
+  asm goto(                                                                                        \
+      before move                                                                                  \
+      " (%[from]), %%" value "\n" move " %%" value ", (%[staged])\n" TIDELOCK_BEGIN_SEQUENCE       \
+      "movq %[progress], %c[at_progress](%[stage])\n" move " %%" value ", (%[to])\n 2:\n" after    \
+      :                                                                                            \
+      : [area] "r"(area_), [stage] "r"(&stage_), [word] "m"(word_), [permit] "rm"(permit_),        \
+        [progress] "r"(progress), [from] "r"(from), [to] "r"(to),                                  \
+        [staged] "r"(&stage_.values[progress_ >> kPlaceShift]),                                    \
+        [confirmed] "re"(Confirms ? made : 0), [at_progress] "i"(offsetof(wire::Stage, progress)), \
+        [at_after] "i"(offsetof(wire::Stage, after_store))                                         \
+      : "rax", "rcx", "xmm0", "cc", "memory"                                                       \
+      : refused)
+
+// Somebody else finishes a delegated write, and must know whether the last store was made. So the
+// very next instruction confirms it, and the Stage has that one's address.
+#define TIDELOCK_STORE(move, value)                                                                \
+  do {                                                                                             \
+    if constexpr (Confirms) {                                                                      \
+      TIDELOCK_STORE_BETWEEN("leaq 2f(%%rip), %%rax\n movq %%rax, %c[at_after](%[stage])\n", move, \
+                             value, "movq %[confirmed], %c[at_progress](%[stage])\n");             \
+    } else {                                                                                       \
+      TIDELOCK_STORE_BETWEEN("", move, value, "");                                                 \
+    }                                                                                              \
+  } while (false)
 
 namespace {
 
@@ -92,13 +106,17 @@ using Progress = wire::Stage::Progress;
 }
 
 // The stores of one piece.
+template <bool Confirms>
 class Writer {
  public:
-  Writer(const wire::Gate& gate, std::uint64_t permit) : gate_(gate), permit_(permit) {}
+  Writer(const std::atomic<std::uint64_t>& word, std::uint64_t permit,
+         wire::Stage& stage = port::channel.mailbox->stage)
+      : word_(word), permit_(permit), stage_(stage) {}
 
   template <int Bytes>
   [[gnu::always_inline]] bool store(std::byte* to, const std::byte* from) {
     const std::uint64_t progress = progress_ + std::bit_cast<std::uint64_t>(Progress{0, Bytes});
+    const std::uint64_t made = (progress_ + Bytes) ^ kOtherPlace;
     if constexpr (Bytes == 1) TIDELOCK_STORE("movb", "cl");
     if constexpr (Bytes == 2) TIDELOCK_STORE("movw", "cx");
     if constexpr (Bytes == 4) TIDELOCK_STORE("movl", "ecx");
@@ -106,7 +124,7 @@ class Writer {
     if constexpr (Bytes == 16) TIDELOCK_STORE("movups", "xmm0");
     if constexpr (Bytes == 32) TIDELOCK_STORE("vmovups", "ymm0");
     if constexpr (Bytes == 64) TIDELOCK_STORE("vmovups", "zmm0");
-    progress_ = (progress_ + Bytes) ^ kOtherPlace;
+    progress_ = made;
     return true;
   refused:
     stage_.progress = std::bit_cast<Progress>(progress_);
@@ -130,17 +148,17 @@ class Writer {
   static constexpr std::uint64_t kOtherPlace = std::uint64_t{wire::Stage::kPlaceBytes}
                                                << kPlaceShift;
 
-  const wire::Gate& gate_;
+  const std::atomic<std::uint64_t>& word_;
   const std::uint64_t permit_;
   SequenceArea* const area_ = sequence_area;
-  wire::Stage& stage_ = port::channel.mailbox->stage;
+  wire::Stage& stage_;
   std::uint64_t progress_ = 0;  // as a Progress, before the next store
 };
 
 // Each step is stored while the cache lines of the next are on their way. Columns of words are
 // common, and take turns at the two, so that neither waits.
-template <int Widest>
-[[gnu::always_inline]] inline bool scatter_by(Writer writer, std::byte* base,
+template <int Widest, bool Confirms>
+[[gnu::always_inline]] inline bool scatter_by(Writer<Confirms> writer, std::byte* base,
                                               std::span<const Run> runs, Source source,
                                               std::int64_t element) {
   Steps steps(runs);
@@ -149,19 +167,19 @@ template <int Widest>
   for (const std::byte* packed = source.start; step.count > 0;) {
     const Run next = steps.next();
     const auto [offset, length, count, stride] = step;
-    std::byte* to = base + offset;
+    std::byte* to = byte_at(base, offset);
     const std::byte* from = source.is_packed ? packed : byte_at(source.start, offset);
     const std::int64_t from_stride = source.is_packed ? length : stride;
     const bool by_turns = length == 8 && next.length == 8 && next.count == count;
     if (!by_turns) claim_lines(base, next);
-    const std::byte* ahead = by_turns ? base + next.offset : to;
+    const std::byte* ahead = by_turns ? byte_at(base, next.offset) : to;
     const std::int64_t stride_ahead = by_turns ? next.stride : 0;
     for (std::int64_t i = 0; i < count && length == 8; ++i, to += stride, from += from_stride) {
       claim_line(ahead + i * stride_ahead);
-      if (!writer.store<8>(to, from)) return false;
+      if (!writer.template store<8>(to, from)) return false;
     }
     for (std::int64_t i = 0; i < count && length != 8; ++i, to += stride, from += from_stride) {
-      if (!writer.block<Widest>(to, from, length, element)) return false;
+      if (!writer.template block<Widest>(to, from, length, element)) return false;
     }
     packed = byte_at(packed, step.bytes());
     step = next;
@@ -182,7 +200,7 @@ template <class Write>
 
 bool guarded_block(const wire::Gate& gate, std::uint64_t permit, std::byte* to,
                    const std::byte* from, std::int64_t length, std::int64_t element) {
-  Writer writer(gate, permit);
+  Writer<false> writer(gate.word, permit);
   if (length == 8) return writer.store<8>(to, from);
   return with_widest([&](auto widest) __attribute__((always_inline)) {
     return writer.block<widest>(to, from, length, element);
@@ -192,7 +210,15 @@ bool guarded_block(const wire::Gate& gate, std::uint64_t permit, std::byte* to,
 bool guarded_scatter(const wire::Gate& gate, std::uint64_t permit, std::byte* base,
                      std::span<const Run> runs, Source source, std::int64_t element) {
   return with_widest([&](auto widest) __attribute__((always_inline)) {
-    return scatter_by<widest>({gate, permit}, base, runs, source, element);
+    return scatter_by<widest>(Writer<false>(gate.word, permit), base, runs, source, element);
+  });
+}
+
+bool guarded_unpack(wire::Delegation& asked, std::uint64_t permit, std::byte* base,
+                    std::span<const Run> runs, const std::byte* packed) {
+  return with_widest([&](auto widest) __attribute__((always_inline)) {
+    return scatter_by<widest>(Writer<true>(asked.state, permit, asked.stage), base, runs, {packed},
+                              asked.write.element);
   });
 }
 
@@ -205,6 +231,10 @@ bool guarded_block(const wire::Gate&, std::uint64_t, std::byte*, const std::byte
 }
 bool guarded_scatter(const wire::Gate&, std::uint64_t, std::byte*, std::span<const Run>, Source,
                      std::int64_t) {
+  return false;
+}
+bool guarded_unpack(wire::Delegation&, std::uint64_t, std::byte*, std::span<const Run>,
+                    const std::byte*) {
   return false;
 }
 

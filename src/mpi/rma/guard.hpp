@@ -6,7 +6,7 @@
 #pragma once
 
 #include "data/wide_copy.hpp"
-#include "wire/gate.hpp"
+#include "wire/delegation.hpp"
 
 namespace tidelock::mpi::rma {
 
@@ -35,5 +35,8 @@ bool guarded_block(const wire::Gate& gate, std::uint64_t permit, std::byte* to,
                    const std::byte* from, std::int64_t length, std::int64_t element);
 bool guarded_scatter(const wire::Gate& gate, std::uint64_t permit, std::byte* base,
                      std::span<const Run> runs, Source source, std::int64_t element);
+// The same for a delegation, by its state and its Stage, in which each store is also confirmed.
+bool guarded_unpack(wire::Delegation& asked, std::uint64_t permit, std::byte* base,
+                    std::span<const Run> runs, const std::byte* packed);
 
 }  // namespace tidelock::mpi::rma

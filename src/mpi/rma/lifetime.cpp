@@ -50,6 +50,8 @@ int offer_memory(const Window& window) {
 
 void expose(Window& window) {
   window.intent.emplace(window.comm->context, *window.comm->group);
+  window.own_part.emplace(window.comm->context, window.base, window.size,
+                          window.regions ? &*window.regions : nullptr);
   const int error = window.regions
                         ? offer(window, wire::Backing::kDynamic, window.regions->log_offset())
                         : offer_memory(window);
@@ -67,9 +69,10 @@ void expose(Window& window) {
 }
 
 // Once this returns, the engine never touches the memory again.
-void withdraw(const Window& window) {
+void withdraw(Window& window) {
   port::tell_engine(wire::Withdraw{window.comm->context});
   port::await_done();
+  window.own_part.reset();
 }
 
 // Every survivor gets a window, or every survivor gets an error, whoever's fault it was.

@@ -8,16 +8,19 @@ namespace tidelock::mpi::rma {
 using port::channel;
 using Answer = LocalGate::Answer;
 
-LocalGate::LocalGate(const wire::Geometry& window, void* own)
+LocalGate::LocalGate(const wire::Geometry& window, void* own, ContextId context, Rank owner)
     : mapping_(channel.arena, window.gate.gate, sizeof(wire::Gate)),
       gate_(*mapping_.as<wire::Gate>()),
       user_(gate_, window.gate, number_of(channel.slot)),
-      window_offset_(window.gate.window),
+      window_offset_(window.gate.window != wire::kAtOwner ? window.gate.window : 0),
       window_bytes_(window.size),
       unit_(window.unit),
-      base_(window.gate.window != 0 ? static_cast<std::byte*>(own) : nullptr) {}
+      base_(window_offset_ != 0 ? static_cast<std::byte*>(own) : nullptr) {
+  if (window.gate.window == wire::kAtOwner) delegator_.emplace(gate_, context, owner);
+}
 
-bool LocalGate::map_window() {
+bool LocalGate::find_way() {
+  if (delegator_) return delegator_->is_worth_asking();
   if (window_offset_ == 0) return false;
   try {
     window_ = Mapping(channel.arena, std::exchange(window_offset_, 0), window_bytes_);
@@ -61,6 +64,9 @@ bool LocalGate::lock(const wire::Lock& lock, std::uint64_t earlier) {
 
 Answer LocalGate::put_block(wire::EpochId epoch, std::int64_t offset, std::int64_t length,
                             const std::byte* from, std::int64_t element) {
+  if (base_ == nullptr) [[unlikely]] {
+    return put(epoch, std::array{Run{offset, length}}, {from}, element);
+  }
   const Run block{offset, length};
   if (const Answer answer = begin_write(epoch, {&block, 1}); answer != Answer::kYes) return answer;
   channel.mailbox->stage.describe({&block, 1});
@@ -75,15 +81,38 @@ Answer LocalGate::put(wire::EpochId epoch, std::span<const Run> runs, Source sou
   claim_lines(byte_at(&user_.next_entry(), 0),
               {0, std::ssize(runs) * std::int64_t{sizeof(wire::Gate::Entry)}});
   channel.mailbox->stage.describe(runs);
+  if (base_ == nullptr)
+    return end_write(runs, delegator_->write(user_.permit(), runs, source, {element}));
   return end_write(runs, guarded_scatter(gate_, user_.permit(), base_, runs, source, element));
 }
 
 Answer LocalGate::get_inside(wire::EpochId epoch, std::span<const Run> runs, std::byte* fetched) {
   return patiently(user_, entry_turn_, [&] {
     if (const Answer answer = user_.enter(epoch); answer != Answer::kYes) return answer;
-    load(runs, fetched);
+    if (base_ != nullptr) {
+      load(runs, fetched);
+    } else if (!delegator_->read(user_.permit(), runs, fetched)) {
+      return user_.leave(), Answer::kNo;
+    }
     return user_.leave() ? Answer::kYes : Answer::kSoon;
   });
+}
+
+// A compare-and-swap that fails is no write, so it takes two delegations.
+Answer LocalGate::delegate_update(std::span<const Run> runs, const Update& update) {
+  const bool fetches = update.fetched != nullptr && !update.compares;
+  if (update.compares) {
+    const std::int64_t bytes = packed_bytes(runs);
+    if (!delegator_->read(user_.permit(), runs, update.fetched)) return end_write(runs, false);
+    if (std::memcmp(update.fetched, update.operand + bytes, bytes) != 0) {
+      return leave_armed() ? Answer::kYes : Answer::kSoon;
+    }
+  }
+  channel.mailbox->stage.describe(runs);
+  return end_write(
+      runs, delegator_->write(user_.permit(), runs, {update.operand},
+                              {update.element, !update.compares, fetches, update.op, update.type},
+                              update.fetched));
 }
 
 Answer LocalGate::update(wire::EpochId epoch, std::span<const Run> runs, const Update& update) {
@@ -92,6 +121,7 @@ Answer LocalGate::update(wire::EpochId epoch, std::span<const Run> runs, const U
   const std::int64_t bytes = packed_bytes(runs);
   const std::int64_t element = update.element;
   if (const Answer answer = begin_write(epoch, runs); answer != Answer::kYes) return answer;
+  if (base_ == nullptr) return delegate_update(runs, update);
   load(runs, values);
   if (update.fetched != nullptr) copy_cached(update.fetched, values, bytes);
   if (!update.compares) {

@@ -6,6 +6,7 @@
 #include "data/checked_copy.hpp"
 #include "data/reduce.hpp"
 #include "mpi/port/channel.hpp"
+#include "mpi/rma/delegator.hpp"
 #include "mpi/rma/gate_wait.hpp"
 #include "mpi/rma/guard.hpp"
 
@@ -20,7 +21,9 @@ class LocalGate {
   // An accumulate, or a compare-and-swap, whose operand is the new value and then
   // the expected one.
   struct Update {
-    Reducer reducer = nullptr;
+    Operator op{};
+    Element type{};
+    Reducer reducer = find_reducer(op, type);
     std::int64_t element = 1;  // its size
     const std::byte* operand = nullptr;
     std::byte* fetched = nullptr;  // if wanted. Only what has been written counts.
@@ -28,11 +31,11 @@ class LocalGate {
   };
 
   // `own` is the base of this rank's own window, or null. Throws std::system_error.
-  LocalGate(const wire::Geometry& window, void* own);
+  LocalGate(const wire::Geometry& window, void* own, ContextId context, Rank owner);
 
   protocol::GateUser& user() { return user_; }
   // Whether operations can be tried here. The first call maps the window.
-  bool reaches_window() { return base_ != nullptr || map_window(); }
+  bool reaches_window() { return base_ != nullptr || find_way(); }
   // The offset of a block, if it is within the window.
   std::optional<std::int64_t> locate(std::int64_t displacement, std::int64_t bytes) const {
     std::int64_t offset = 0;
@@ -52,6 +55,7 @@ class LocalGate {
   static std::int64_t written() { return port::channel.mailbox->stage.progress.load().written; }
   [[gnu::always_inline]] Answer get(wire::EpochId epoch, std::span<const Run> runs,
                                     std::byte* fetched) {
+    if (base_ == nullptr) return get_inside(epoch, runs, fetched);
     if (const auto counts = user_.begin_read(epoch)) {
       load(runs, fetched);
       if ((*counts)()) return Answer::kYes;
@@ -61,6 +65,7 @@ class LocalGate {
   // A get of one block that does not wait. If it fails, the bytes that it has delivered are true.
   [[gnu::always_inline]] bool get_block(wire::EpochId epoch, std::int64_t offset,
                                         std::int64_t length, std::byte* to) {
+    if (base_ == nullptr) return false;
     const auto counts = user_.begin_read(epoch);
     if (!counts) return false;
     if (length >= kCheckedCopyStep) return copy_while(to, base_ + offset, length, *counts);
@@ -73,11 +78,12 @@ class LocalGate {
   Answer update(wire::EpochId epoch, std::span<const Run> runs, const Update& update);
 
  private:
-  bool map_window();
+  bool find_way();
   [[gnu::always_inline]] void load(std::span<const Run> runs, std::byte* packed) {
     if (runs.size() != 1 || runs[0].count != 1) return gather(packed, base_, runs);
     copy_cached(packed, base_ + runs[0].offset, runs[0].length);
   }
+  Answer delegate_update(std::span<const Run> runs, const Update& update);
   // Writers could spoil every try from outside, so this keeps them out.
   Answer get_inside(wire::EpochId epoch, std::span<const Run> runs, std::byte* fetched);
   Answer begin_write(wire::EpochId epoch, std::span<const Run> runs);
@@ -94,6 +100,7 @@ class LocalGate {
   std::int64_t unit_;
   Mapping window_;
   std::byte* base_;
+  std::optional<Delegator> delegator_;  // if only its owner can reach the window
 };
 
 }  // namespace tidelock::mpi::rma

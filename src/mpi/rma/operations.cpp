@@ -108,7 +108,7 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
       throw Error(MPI_ERR_DISP, "displacement {} is negative", displacement);
     }
     await_grants(access.id());
-    if (watcher && access.gate) poll_for_gate();
+    watcher&& access.gate ? poll_for_gate() : port::serve_delegations();
     access.give_way_to_flushes();
     if (!access.is_open()) open_implicitly(window, access);
     // The target drops the rest of a call that it has rejected, so calls must not be interleaved.
@@ -202,9 +202,11 @@ struct PlainCall {
 [[gnu::always_inline]] inline bool accumulate_plainly(const PlainCall& call, const void* operand,
                                                       MPI_Op op, std::byte* fetched) {
   if (op == MPI_NO_OP || !fits_a_store(call.block.length) || !can_guard()) return false;
-  const LocalGate::Update update{
-      find_reducer(accumulate_operator(op, call.type), call.type.element), call.type.size,
-      byte_at(operand, 0), fetched};
+  const LocalGate::Update update{.op = accumulate_operator(op, call.type),
+                                 .type = call.type.element,
+                                 .element = call.type.size,
+                                 .operand = byte_at(operand, 0),
+                                 .fetched = fetched};
   if (update.reducer == nullptr) return false;
   Access& access = call.access;
   if (access.gate->update(access.epoch.id_in_gate(), {&call.block, 1}, update) !=

@@ -103,8 +103,10 @@ void seek_gate(Access& access, bool direct, void* own_base) {
     const wire::GateAddress& address = answer.gate;
     if (address.token == 0 || number_of(port::channel.slot) >= address.seats) return;
     // Where the engine must make the operations, a lock that travels with them costs nothing.
-    if (direct || address.window != 0) {
-      access.gate.emplace(answer, own_base);
+    // An owner that shares its core with other ranks would seldom be running.
+    const bool is_slow = address.window == wire::kAtOwner && port::channel.page->pacing.crowded;
+    if (direct || (address.window != 0 && !is_slow)) {
+      access.gate.emplace(answer, own_base, access.window, access.peer);
     }
   } catch (const std::exception&) {
     // The engine serves the epoch then, or says what is wrong with the target.

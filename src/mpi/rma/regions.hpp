@@ -17,6 +17,10 @@ class Regions {
   std::uint64_t log_offset() const { return offset_; }
 
   const protocol::Bounds& attached() const { return attached_; }
+  // Whether the engine has seen every region, and found none of these addresses in a mapped file.
+  bool are_in_memory(const Stretch& addresses) const {
+    return log().surveyed == log().written && !addresses.meets({log().disk_begin, log().disk_end});
+  }
   void attach(const void* base, std::int64_t size);
   // Once this returns, the engine never touches the memory again.
   void detach(const void* base);

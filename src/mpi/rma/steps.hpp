@@ -42,7 +42,7 @@ class Steps {
 [[gnu::always_inline]] inline void claim_lines(const std::byte* base, const Run& step) {
   // The processor fetches the rest of a long block by itself.
   const std::int64_t last = std::min(step.length, kStepLines * kLineBytes) - 1;
-  const std::byte* block = base + step.offset;
+  const std::byte* block = byte_at(base, step.offset);
   for (std::int64_t i = 0; i < step.count; ++i, block += step.stride) {
     for (std::int64_t at = 0; at < last - 7; at += kLineBytes) claim_line(block + at);
     claim_line(block + last);

@@ -1,5 +1,6 @@
 #include "mpi/rma/transfer.hpp"
 
+#include "mpi/port/listeners.hpp"
 #include "mpi/rma/guard.hpp"
 
 namespace tidelock::mpi::rma {
@@ -153,7 +154,8 @@ template <class Pack, class Expect>
     const bool dense = transfer.operand.type->dense;
     if (!dense) pack(MutableBytes(aside).first(operand));
     packed = dense ? place_in(transfer.operand, transfer, fragment) : aside.data();
-    LocalGate::Update update{.reducer = find_reducer(transfer.op, transfer.target.type->element),
+    LocalGate::Update update{.op = transfer.op,
+                             .type = transfer.target.type->element,
                              .element = element_bytes(transfer),
                              .operand = packed,
                              .compares = transfer.action == wire::Action::kCompareSwap};
@@ -228,6 +230,7 @@ bool can_pass(Access& access, const Transfer& transfer, bool starts) {
   };
   const auto expect = [&] { return result; };
   for (std::int64_t left = transfer.bytes; left > 0; continued = true) {
+    port::serve_delegations();
     done = transfer.bytes - left;
     if (transfer.action == wire::Action::kGetAccumulate && done == given) {
       transfer.op = Operator::kNoOp;
@@ -295,8 +298,9 @@ void send_rest(Access& access, std::span<const Run> runs, Source source, LocalGa
                source.is_packed ? source.start + written : aside.data(), {}, answer);
 }
 
-void issue(Access& access, Transfer& transfer) {
-  const bool passes = suits_gate(access, transfer) && access.may_use_gate();
+void issue(Access& access, Transfer& transfer, bool is_checked) {
+  const bool passes = suits_gate(access, transfer) && access.may_use_gate() &&
+                      (is_checked || transfer.bytes <= piece_bytes(transfer));
   Run run = only_run(transfer, passes ? piece_bytes(transfer) : wire::kFragmentBytes);
   if (run.length == 0) return send_fragments(access, transfer, false);
   run.offset += transfer.offset;
@@ -316,7 +320,7 @@ void issue(Access& access, Transfer& transfer) {
 }
 
 void issue_unchecked(Access& access, Transfer& transfer) {
-  if (only_run(transfer, wire::kFragmentBytes).length != 0) return issue(access, transfer);
+  if (only_run(transfer, wire::kFragmentBytes).length != 0) return issue(access, transfer, false);
   // The target drops the rest of a call once it rejects a fragment, so all are tried out first.
   Transfer trial = transfer;
   trial.action = wire::Action::kCheck;

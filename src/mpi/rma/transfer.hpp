@@ -29,8 +29,9 @@ struct Transfer {
 // Set whenever something is fetched through a gate.
 inline bool read_in_gate = false;
 
-// May wait for credit, and throws if the epoch ends meanwhile.
-void issue(Access& access, Transfer& transfer);
+// May wait for credit, and throws if the epoch ends meanwhile. A call whose bounds are not checked
+// must fit one record.
+void issue(Access& access, Transfer& transfer, bool is_checked = true);
 // The same for a window whose bounds only the target knows. If a part is outside, nothing changes.
 void issue_unchecked(Access& access, Transfer& transfer);
 

@@ -8,6 +8,7 @@
 #include "mpi/message/transfer.hpp"
 #include "mpi/rma/access.hpp"
 #include "mpi/rma/intent.hpp"
+#include "mpi/rma/own_copies.hpp"
 #include "mpi/rma/regions.hpp"
 
 namespace tidelock::mpi::rma {
@@ -78,6 +79,7 @@ struct Window {
   std::vector<Segment> segments;
   std::optional<Regions> regions;  // of a dynamic window
   int lender = 0;                  // the rank that found a shared window's room
+  std::optional<OwnPart> own_part;
 
   Phase phase = Phase::kIdle;
   std::optional<Intent> intent;   // from its creation on

@@ -54,15 +54,21 @@ void Gatekeeper::shut(std::size_t dead) {
   while (occupant() != kNobody &&
          !gate_.word.compare_exchange_weak(found_, found_ | Gate::kFenced)) {
   }
-  if (occupant() != kNobody && occupant() != dead && (found_ & Gate::kArmed) != 0) {
-    site_->halt(occupant());
-  }
+  if (occupant() == kNobody || (found_ & Gate::kArmed) == 0) return;
+  recalled_ = site_->recall(occupant());
+  if (!recalled_ && occupant() != dead) site_->halt(occupant());
 }
 
 std::optional<Gatekeeper::Interrupted> Gatekeeper::interrupted_write() const {
   if (occupant() == kNobody || (found_ & Gate::kArmed) == 0) return {};
   const wire::Stage& stage = site_->stage(occupant());
-  const auto [written, next, place] = stage.progress.load();
+  if (recalled_) return Interrupted::on(stage, {static_cast<std::uint32_t>(*recalled_)});
+  return Interrupted::on(stage, stage.progress.load());
+}
+
+std::optional<Gatekeeper::Interrupted> Gatekeeper::Interrupted::on(const wire::Stage& stage,
+                                                                   wire::Stage::Progress progress) {
+  const auto [written, next, place] = progress;
   const std::size_t count = std::min<std::size_t>(stage.run_count.load(), stage.runs.size());
   const std::vector runs(stage.runs.begin(), stage.runs.begin() + count);
   const std::int64_t end = std::int64_t{written} + next;
@@ -77,6 +83,7 @@ std::optional<Gatekeeper::Interrupted> Gatekeeper::interrupted_write() const {
 // A fenced rank stays inside until it has noticed, so that its unguarded stores hit nothing in use.
 void Gatekeeper::finished() {
   const bool gone = occupant() == dead_;
+  if (gone && dead_ != kNobody) site_->forget(dead_);
   if (gone && dead_ != kNobody && (found_ & Gate::kAdmitting) != 0) {
     std::atomic<std::uint64_t>& state = gate_.seats[dead_].state;
     if ((state.load() & Seat::kKnown) == 0) state.store(Seat::vacated(state.load()));

@@ -27,6 +27,11 @@ class GateSite {
   virtual void linger() = 0;
   // Returns once the occupant, which has been fenced, can make no more guarded stores.
   virtual void halt(std::size_t seat) = 0;
+  // Null unless the window's owner stores for the occupants. Otherwise it comes in place of halt(),
+  // even for a dead one, and returns how many bytes of its piece will ever be written.
+  virtual std::optional<std::int64_t> recall(std::size_t /*seat*/) { return std::nullopt; }
+  // The occupant has ended, and its write has been recorded.
+  virtual void forget(std::size_t /*seat*/) {}
 };
 
 class Gatekeeper {
@@ -48,6 +53,9 @@ class Gatekeeper {
 
   // How far a fenced or dead rank has come with its piece.
   struct Interrupted {
+    // Null if they make no sense.
+    static std::optional<Interrupted> on(const wire::Stage& stage, wire::Stage::Progress progress);
+
     std::vector<Run> written;
     std::vector<Run> next;  // one store, which counts only if the window holds its value
     Bytes value;
@@ -99,6 +107,7 @@ class Gatekeeper {
   const std::size_t seats_;
   std::uint64_t found_ = 0;  // the word, when the gate was shut
   std::size_t dead_ = kNobody;
+  std::optional<std::int64_t> recalled_;  // bytes of the occupant's piece
 };
 
 template <class Take>

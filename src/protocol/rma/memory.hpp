@@ -60,14 +60,14 @@ class Memory {
     return {Result::kFault};
   }
 
-  // As read() and write(), but for any window.
+  // As read() and write(), but for any window, and only for the thread that runs its server.
   Result load(std::span<const Run> runs, std::byte* packed) {
-    if (base() == nullptr) return read(runs, packed);
+    if (base() == nullptr) return load_unmapped(runs, packed);
     gather(packed, base_, runs);
     return Result::kDone;
   }
   Moved store(std::span<const Run> runs, const std::byte* packed) {
-    if (base() == nullptr) return write(runs, packed);
+    if (base() == nullptr) return store_unmapped(runs, packed);
     for (const Run& run : runs) {
       scatter_once(base_, run, packed);
       packed += run.bytes();
@@ -91,6 +91,12 @@ class Memory {
 
  private:
   virtual std::byte* map() { return nullptr; }
+  virtual Result load_unmapped(std::span<const Run> runs, std::byte* packed) {
+    return read(runs, packed);
+  }
+  virtual Moved store_unmapped(std::span<const Run> runs, const std::byte* packed) {
+    return write(runs, packed);
+  }
 
   std::byte* base_;
   bool sought_;

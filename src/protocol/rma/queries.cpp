@@ -31,6 +31,8 @@ void Server::answer(const wire::Record& request) {
   if (is_mute(rank, target)) return;
   if (target == nullptr) {
     reply(rank, origin, wire::Geometry{query->query, -1});
+  } else if (query->topic == wire::Topic::kShutGate) {
+    shut_gate(*target);
   } else if (query->topic != wire::Topic::kReports && query->topic != wire::Topic::kDetach) {
     if (query->topic == wire::Topic::kGate && !target->gate) add_gate(*target);
     reply(rank, origin,

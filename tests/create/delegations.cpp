@@ -1,0 +1,306 @@
+// Rank 0 waits inside MPI, and so makes the copies for rank 1's operations on its own memory.
+#include <fcntl.h>
+#include <mpi-ext.h>
+#include <sys/prctl.h>
+#include <sys/ptrace.h>
+#include <sys/user.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+
+#include "create/pages.hpp"
+
+using namespace test;
+
+namespace {
+
+constexpr int kOwner = 0;
+constexpr int kOrigin = 1;
+constexpr int kRows = 1024;
+
+long from_owner(long value, int root = kOwner) {
+  CHECK_MPI(MPI_Bcast(&value, 1, MPI_LONG, root, world));
+  return value;
+}
+
+// One word in each page of the owner's window. The origin maps those pages too, to watch them.
+class Column {
+ public:
+  Column() {
+    int file = memfd_create("column", 0);
+    CHECK_EQ(ftruncate(file, kRows * kPage), 0);
+    const std::string path =
+        "/proc/" + std::to_string(owner) + "/fd/" + std::to_string(from_owner(file));
+    if (me == kOrigin) file = open(path.c_str(), O_RDWR);
+    words = map_pages(kRows, MAP_SHARED, file);
+    const MPI_Aint bytes = me == kOwner ? kRows * kPage : 0;
+    if (option("window", "create") == "create") {
+      CHECK_MPI(MPI_Win_create(words.data(), bytes, 1, MPI_INFO_NULL, world, &win));
+    } else {
+      CHECK_MPI(MPI_Win_create_dynamic(MPI_INFO_NULL, world, &win));
+      CHECK_MPI(MPI_Win_attach(win, words.data(), bytes));
+      start = from_owner(reinterpret_cast<MPI_Aint>(words.data()));
+    }
+    MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
+    MPI_Type_vector(kRows, 1, kPageWords, MPI_UINT64_T, &type);
+    MPI_Type_commit(&type);
+    if (me == kOrigin) {
+      CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kOwner, 0, win));
+      for (int i = 0; i < 3; ++i) CHECK_MPI(put(0));
+    }
+    barrier();
+  }
+  ~Column() {
+    if (me == kOrigin) MPI_Win_unlock(kOwner, win);
+    MPI_Type_free(&type);
+    CHECK_MPI(MPI_Win_free(&win));
+  }
+  Column(const Column&) = delete;
+  Column& operator=(const Column&) = delete;
+
+  std::atomic_ref<std::uint64_t> operator[](int row) const {
+    return std::atomic_ref(words[row * kPageWords]);
+  }
+  int count(std::uint64_t value, int first = 0) const {
+    while (first < kRows && (*this)[first] == value) ++first;
+    return first;
+  }
+  void begin_put(std::uint64_t value) {
+    std::ranges::fill(values, value);
+    CHECK_MPI(MPI_Put(values.data(), kRows, MPI_UINT64_T, kOwner, start, 1, type, win));
+  }
+  int put(std::uint64_t value) {
+    begin_put(value);
+    return MPI_Win_flush(kOwner, win);
+  }
+  // Each of the owner's next stores then takes a page fault.
+  void slow_down() const {
+    if (me == kOwner) CHECK_EQ(madvise(words.data(), words.size_bytes(), MADV_DONTNEED), 0);
+  }
+
+  const pid_t owner = static_cast<pid_t>(from_owner(getpid()));
+  Words words;
+  MPI_Win win = MPI_WIN_NULL;
+  MPI_Aint start = 0;
+  MPI_Datatype type = MPI_DATATYPE_NULL;
+  std::vector<std::uint64_t> values = std::vector<std::uint64_t>(kRows);
+};
+
+#if defined(__x86_64__)
+
+// Holds a process by the processor's breakpoints. Single steps would restart its sequence for ever.
+class Debugger {
+ public:
+  explicit Debugger(pid_t process) : process_(process) {
+    CHECK_EQ(ptrace(PTRACE_SEIZE, process, 0, 0), 0);
+    interrupt();
+  }
+  ~Debugger() {
+    if (!is_held()) interrupt();
+    set(kControl, 0);
+    CHECK_EQ(ptrace(PTRACE_DETACH, process_, 0, 0), 0);
+  }
+  Debugger(const Debugger&) = delete;
+  Debugger& operator=(const Debugger&) = delete;
+
+  void run_past_store_to(long address) {
+    set(0, address);
+    run(0x90001);  // the first, at a write of 8 bytes
+  }
+  // The store has three to five bytes.
+  void run_to_store_before(long instruction) {
+    for (int i = 0; i < 3; ++i) set(i, instruction - 3 - i);
+    run(0x15);  // the first three, at execution
+  }
+  bool is_held() { return is_held_ = is_held_ || waitpid(process_, nullptr, __WALL | WNOHANG) > 0; }
+  long instruction() const {
+    return ptrace(PTRACE_PEEKUSER, process_, offsetof(user, regs.rip), 0);
+  }
+
+ private:
+  static constexpr int kControl = 7;
+
+  void set(int number, long value) const {
+    CHECK_EQ(ptrace(PTRACE_POKEUSER, process_, offsetof(user, u_debugreg) + number * sizeof value,
+                    value),
+             0);
+  }
+  void run(long breakpoints) {
+    set(kControl, breakpoints);
+    is_held_ = false;
+    CHECK_EQ(ptrace(PTRACE_CONT, process_, 0, 0), 0);
+  }
+  void interrupt() {
+    CHECK_EQ(ptrace(PTRACE_INTERRUPT, process_, 0, 0), 0);
+    CHECK_EQ(waitpid(process_, nullptr, __WALL), process_);
+    is_held_ = true;
+  }
+
+  pid_t process_;
+  bool is_held_ = false;
+};
+
+// The owner is held just after a store, whose word is then overwritten as another thread might, or
+// just before one. The put must end meanwhile, and each word be stored once, and none late.
+CASE(owner_is_held_midway) {
+  constexpr int kRow = 300;
+  prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
+  Column column;
+  const long address = from_owner(reinterpret_cast<long>(&column.words[kRow * kPageWords]));
+  const double began = now();
+  long after_store = 0;
+  for (long holds = 0; holds < number("holds", 20); holds = from_owner(holds, kOrigin)) {
+    CHECK_MSG(now() - began < 30, "the owner made only %ld of the copies", holds);
+    if (me == kOrigin) {
+      const bool is_after = holds % 2 == 0;
+      std::atomic<int> phase = 0;
+      std::thread thread([&] {
+        Debugger debugger(column.owner);
+        is_after ? debugger.run_past_store_to(address) : debugger.run_to_store_before(after_store);
+        for (phase = 1; column[kRow] == 0;) sleep_for(20e-6);
+        for (column[kRow] = 2; phase != 2;) sleep_for(200e-6);
+        for (int row = 0; row < kRows; ++row)
+          CHECK_EQ(column[row].exchange(0), row == kRow ? 2 : 1);
+        if (!debugger.is_held()) return;  // the owner came too late, and the engine did it all
+        if (is_after) after_store = debugger.instruction();
+        ++holds;
+      });
+      while (phase != 1) sleep_for(100e-6);
+      CHECK_MPI(column.put(1));
+      phase = 2;
+      thread.join();
+    }
+    barrier();
+    barrier();
+    if (me == kOrigin) CHECK_EQ(column.count(0), kRows);
+  }
+}
+
+#endif
+
+// Each stop lasts until two more sums are complete.
+CASE(sums_are_exact_through_stops) {
+  Column column;
+  if (me == kOrigin) {
+    std::atomic<std::uint64_t> sums = 0;
+    std::atomic<bool> is_over = false;
+    std::thread stopper([&] {
+      for (int stop = 0; stop < number("stops", 100); ++stop) {
+        sleep_for(500e-6);
+        kill(column.owner, SIGSTOP);
+        for (const std::uint64_t before = sums; sums < before + 2;) sleep_for(100e-6);
+        kill(column.owner, SIGCONT);
+      }
+      is_over = true;
+    });
+    const std::vector<std::uint64_t> ones(kRows, 1);
+    for (; !is_over; ++sums) {
+      CHECK_MPI(MPI_Get_accumulate(ones.data(), kRows, MPI_UINT64_T, column.values.data(), kRows,
+                                   MPI_UINT64_T, kOwner, column.start, 1, column.type, MPI_SUM,
+                                   column.win));
+      CHECK_MPI(MPI_Win_flush(kOwner, column.win));
+      CHECK_EQ(std::ranges::count(column.values, sums.load()), kRows);
+      CHECK_EQ(column[kRows - 1].load(), sums + 1);
+    }
+    stopper.join();
+  }
+  barrier();
+}
+
+// The origin dies while the owner is storing for it.
+CASE(report_has_what_was_stored) {
+  Column column;
+  const auto origin = static_cast<pid_t>(from_owner(getpid(), kOrigin));
+  column.slow_down();
+  barrier();
+  if (me == kOrigin) {
+    column.begin_put(1);
+    MPI_Win_flush_local(kOwner, column.win);
+    pause();
+  }
+  std::thread killer([&] {
+    while (column[0] == 0) sleep_for(20e-6);
+    kill(origin, SIGKILL);
+  });
+  CHECK(MPI_Barrier(world) != MPI_SUCCESS);
+  killer.join();
+  CHECK_CLASS(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kOwner, 0, column.win), MPIX_ERR_LOCK_RECLAIMED);
+  CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kOwner, 0, column.win));
+  int reports = 0;
+  CHECK_MPI(MPIX_Win_reclaim_count(column.win, kOwner, &reports));
+  CHECK_EQ(reports, 1);
+  std::array<MPI_Aint, kRows> offsets{};
+  std::array<MPI_Aint, kRows> lengths{};
+  std::array<int, kRows> flags{};
+  CHECK_MPI(MPIX_Win_reclaim_ranges(column.win, kOwner, 0, kRows, offsets.data(), lengths.data(),
+                                    flags.data()));
+  for (int row = 0; row < kRows; ++row) {
+    CHECK_EQ(lengths[row], 8 * column[row]);
+    CHECK_EQ(offsets[row], column[row] * (column.start + row * kPage));
+    CHECK_EQ(flags[row], 0);
+  }
+  CHECK_MPI(MPI_Win_unlock(kOwner, column.win));
+}
+
+std::atomic<int> own_faults = 0;
+
+template <int Weight>
+void handle_faults() {
+  struct sigaction action {};
+  action.sa_flags = SA_SIGINFO;
+  action.sa_sigaction = [](int, siginfo_t* info, void*) {
+    own_faults += Weight;
+    mprotect(info->si_addr, kPage, PROT_READ | PROT_WRITE);
+  };
+  CHECK_EQ(sigaction(SIGSEGV, &action, nullptr), 0);
+}
+
+// The program's handler gets its own faults and no others, be it set before the library's or after.
+CASE(a_protected_page_is_an_error) {
+  constexpr int kProtected = 700;
+  handle_faults<1>();
+  for (const int expected : {1, 11}) {
+    Column column;
+    if (me == kOwner)
+      CHECK_EQ(mprotect(&column.words[kProtected * kPageWords], kPage, PROT_NONE), 0);
+    barrier();
+    if (me == kOrigin) {
+      if (option("call", "put") == "put") {
+        CHECK_CLASS(column.put(1), MPI_ERR_RMA_RANGE);
+        CHECK_EQ(column.count(1), kProtected);
+      } else {
+        CHECK_MPI(MPI_Get(column.values.data(), kRows, MPI_UINT64_T, kOwner, column.start, 1,
+                          column.type, column.win));
+        CHECK_CLASS(MPI_Win_flush(kOwner, column.win), MPI_ERR_RMA_RANGE);
+      }
+      CHECK_EQ(column.count(0, kProtected), kRows);
+    }
+    barrier();
+    if (me == kOwner) column[kProtected] = 1;
+    CHECK_EQ(own_faults.load(), me == kOwner ? expected : 0);
+    handle_faults<10>();
+  }
+}
+
+// It fits one record, but is several pieces for a gate.
+CASE(a_sum_that_ends_outside_changes_nothing) {
+  constexpr int kPages = 8;
+  const Column column;
+  if (me == kOrigin) {
+    const std::vector<std::uint64_t> ones(kPages * kPageWords + 1, 1);
+    const int count = static_cast<int>(ones.size());
+    const int error = MPI_Accumulate(ones.data(), count, MPI_UINT64_T, kOwner,
+                                     column.start + (kRows - kPages) * MPI_Aint{kPage}, count,
+                                     MPI_UINT64_T, MPI_SUM, column.win);
+    CHECK_CLASS(error != MPI_SUCCESS ? error : MPI_Win_flush(kOwner, column.win),
+                MPI_ERR_RMA_RANGE);
+    CHECK_EQ(column.count(0), kRows);
+  }
+  barrier();
+}
+
+}  // namespace
+
+int main(int argc, char** argv) { return run_program(argc, argv); }
