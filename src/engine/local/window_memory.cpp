@@ -166,7 +166,13 @@ ProcessMemory::Moved ProcessMemory::store_unmapped(std::span<const Run> runs,
   return copy(runs, const_cast<std::byte*>(packed), true);
 }
 
-std::unique_ptr<protocol::GateSite> ProcessMemory::make_gate() { return gates_.lend(0); }
+std::unique_ptr<protocol::GateSite> ProcessMemory::make_gate() {
+  const Stretch all = addresses_of(address_, static_cast<std::int64_t>(end_ - address_));
+  const Stretch on_disk = files_.among(all);
+  return delegator_.adapt(
+      gates_.lend(0),
+      on_disk.empty() ? Stretch() : Stretch{on_disk.begin - all.begin, on_disk.end - all.begin});
+}
 
 ProcessMemory::Moved ProcessMemory::copy(std::span<const Run> runs, std::byte* packed,
                                          bool writes) {

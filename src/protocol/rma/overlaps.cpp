@@ -18,10 +18,10 @@ void Server::add_footprint(Target& target, const wire::Expose& window) {
   const Stretch mine{target.address, target.address + window.size};
   for (const auto& [bytes, other] : footprints_) {
     if (!bytes.meets(mine) || other->rank != target.rank) continue;
+    shut_gate(*other);
     if (other->is_dynamic) {
       target.is_under_dynamic |= other->ledger.unsaved().meets(mine);
     } else {
-      shut_gate(*other);
       ++other->overlaps, ++target.overlaps;
     }
   }

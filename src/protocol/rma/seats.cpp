@@ -7,11 +7,13 @@ namespace {
 
 constexpr Effort kPerWrite = 30;
 
+// A dynamic window's owner has checked the run, and may have detached its bytes since.
 bool is_within(const Target& target, const Run& run) {
   constexpr std::int64_t kFar = std::int64_t{1} << 46;  // so that no sum overflows
   return run.length > 0 && run.length < kFar && run.count > 0 &&
-         run.count <= wire::kFragmentBytes && run.offset >= 0 && run.offset < kFar &&
-         run.stride > -kFar && run.stride < kFar && target.bounds.contain(run);
+         run.count <= wire::kFragmentBytes && run.offset >= 0 && run.offset < kFar << 14 &&
+         run.stride > -kFar && run.stride < kFar &&
+         (target.is_dynamic ? run.lowest() >= 0 : target.bounds.contain(run));
 }
 
 bool holds(Memory& memory, std::span<const Run> runs, Bytes value) {

@@ -3,7 +3,8 @@
 //
 // Logs in two gates have no common order. So of the windows that overlap, only the one through
 // which the engine last wrote takes writes in its gate, and only while no other has unsaved bytes.
-// Its log is read before the engine writes through another.
+// Its log is read before the engine writes through another. A dynamic window's owner leaves to the
+// engine every write into the bytes of a window that is not dynamic.
 #include "data/strided.hpp"
 #include "protocol/rma/server.hpp"
 
@@ -36,12 +37,11 @@ void Server::take_turn(Target& target, const Stretch& written) {
   };
   target.is_dynamic ? for_each_over(target, written, take_over)
                     : for_each_overlapping(target, take_over);
-  target.wrote_last = !target.is_dynamic;
+  target.wrote_last = true;
 }
 
 const std::byte* Server::prepare_write(Target& target, std::span<const Run> runs) {
-  Stretch written;
-  for (const Run& run : runs) written.cover(run.stretch());
+  const Stretch written = stretch_of(runs);
   bool is_watched = target.digests.watched().meets(written);
   if (target.may_overlap()) {
     take_turn(target, written);
@@ -80,6 +80,7 @@ Stretch Server::only_for_engine(Target& target) {
   const Stretch mine = shifted({0, target.bounds.size()}, target.address);
   for_each_overlapping(target, [&](Target& other) {
     is_all |= other.ledger.unsaved().meets(shifted(mine, -other.address));
+    is_all |= target.is_dynamic && other.is_dynamic && other.ledger.has_unsaved();
   });
   return is_all ? Stretch::everything() : target.digests.watched();
 }
