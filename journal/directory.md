@@ -59,6 +59,8 @@ That came later: see [joining](joining.md).
 
 ## What still grows
 
+[A later entry](news.md#what-still-grows) has the present list.
+
 - The first world's family is never forgotten, so its news and Ends grow with each death and revocation, as before.
 - Each new link replays every amendment, of about 100 bytes each. It could skip those that the peer's heartbeats show it to have.
 - A retired `LocalRank` keeps 1,216 bytes, since a turn or a chore may still point to it. `Crew::last_turn` could show when none does.
