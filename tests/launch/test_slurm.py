@@ -50,6 +50,17 @@ def test_the_job_outlives_a_killed_task_and_a_node_that_slurm_marks_down(mpi, si
     eventually(lambda: not site.tidelock_pids(site.net.hosts))
 
 
+def test_a_node_that_slurm_drains_is_draining_until_it_is_resumed(mpi, site, go):
+    job = mpi.spawn(*site.on(0), "salloc", "-N3", mpi.mpiexec, mpi.program(SUBJECT), "wait", go)
+    ready(job, 3)
+    site.run("scontrol", "update", "NodeName=node2", "State=DRAIN", "Reason=test")
+    job.wait_for("machine node2 is draining")
+    site.run("scontrol", "update", "NodeName=node2", "State=RESUME")
+    job.wait_for("machine node2 is no longer draining")
+    go.touch()
+    assert job.wait().stderr.count("draining") == 2
+
+
 def test_a_step_that_slurm_ends_costs_one_node_and_is_explained(mpi, site, go):
     command = [mpi.mpiexec, "--expel-after", 5, mpi.program(SUBJECT), "wait", go]
     job = mpi.spawn(*site.on(0), "salloc", "--no-kill", "-N3", *command)

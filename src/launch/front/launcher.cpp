@@ -8,6 +8,7 @@
 #include "base/format.hpp"
 #include "launch/front/additions.hpp"
 #include "launch/front/job_result.hpp"
+#include "launch/front/slurm_drains.hpp"
 #include "launch/front/stdin_feed.hpp"
 #include "launch/link/job_end_probe.hpp"
 #include "launch/system/process.hpp"
@@ -96,6 +97,7 @@ class Launcher {
         limit > 0 && clock_.running() - followed_for_ > from_seconds(limit - plan_.age_s)) {
       end_job(kTimeLimitStatus, time_limit_reason(limit));
     }
+    if (started_ && !result_.settled()) slurm_drains_.tick(clock_.running());
     if (warned_at_ && clock_.running() - *warned_at_ > kTimeToSave) end_warning();
     if (transcript_.console().error() == EPIPE) on_reader_gone();
     if (stop_by_) stop_when_confirmed();
@@ -445,6 +447,7 @@ class Launcher {
   JobResult result_;
   StdinFeed stdin_;
   JobEndProbe job_end_;
+  SlurmDrains slurm_drains_{plan_, poller_};
   std::unique_ptr<Registration> registration_;
   std::map<int, Json> signal_orders_;  // the latest for each signal
   std::uint64_t signals_forwarded_ = 0;
