@@ -19,7 +19,9 @@ void Machine::tick_health() {
   for (MachineId id = 0; id < directory_.machines(); ++id) members += is_parted(state(id)) ? 0 : 1;
   around.knows_all = members <= around.neighbours.size() + 1;
   for (const MachineId id : data_.links().linked_machines()) {
-    data_.links().each_link(turn_, id, [&](const Link& link) {
+    data_.links().each_link(turn_, id, [&](Link& link) {
+      link.repeater.set_loss(std::max(health(self_).slowness.loss_to_make_up(),
+                                      health(id).slowness.loss_to_make_up()));
       around.bytes_sent += link.out.acknowledged_bytes();
       around.bytes_received += link.in.taken_bytes();
       around.is_crowded |= link.announces_crowd();

@@ -80,6 +80,20 @@ def test_thin_late_and_lossy_links(mpi, network, tmp_path):
         job.wait()
 
 
+def test_epochs_at_a_lossy_machine_stop_waiting_for_tcp(mpi, network, tmp_path):
+    """TCP alone gives about 50 epochs a second here, however fast the host."""
+    net, stop = network(4), tmp_path / "stop"
+    jobs = net.start(mpi, WORK, stop, 8, 0, "hot", 12, ranks=4)
+    group_of(jobs[0], 0)
+    with faults.lossy_link(net, 0):
+        time.sleep(13)  # the last second counts
+        stop.touch()
+        counts = [int(job.wait_for(r"did (\d+) epochs")[1]) for job in jobs]
+    assert sum(counts) > 300, jobs[0].output
+    for job in jobs:
+        job.wait()
+
+
 def test_other_work_a_quota_and_stops(mpi, tmp_path):
     stop = tmp_path / "stop"
     job = mpi.start(WORK, stop, 8, 5000, "ring", ranks=6, machines=6)

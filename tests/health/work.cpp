@@ -1,7 +1,7 @@
 // Ranks compute and write to each other under locks, until a file appears.
-// usage: work STOP_FILE BYTES COMPUTE_MICROSECONDS ring|hot
+// usage: work STOP_FILE BYTES COMPUTE_MICROSECONDS ring|hot [SECONDS_BEFORE_EPOCHS_COUNT]
 //   ring  each rank writes to the next, and rests while either of the two is on a slow machine
-//   hot   all write to rank 0, whatever its health
+//   hot   all others write to rank 0, whatever its health
 #include <mpi-ext.h>
 #include <unistd.h>
 
@@ -40,13 +40,14 @@ int main(int argc, char** argv) {
   MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &win);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   std::printf("rank %d works in process group %d\n", rank, getpgrp());
+  const double counts_from = MPI_Wtime() + (argc > 5 ? std::stod(argv[5]) : 0);
   long epochs = 0;
   for (bool rests = false; !std::filesystem::exists(stop_file);) {
     if (rests != (is_ring && (is_slow(rank) || is_slow(target)))) {
       rests = !rests;
       std::printf("rank %d %s\n", rank, rests ? "rests" : "works again");
     }
-    if (rests) {
+    if (rests || rank == target) {
       std::this_thread::sleep_for(std::chrono::milliseconds(50));
       continue;
     }
@@ -55,7 +56,7 @@ int main(int argc, char** argv) {
     MPI_Win_lock(MPI_LOCK_SHARED, target, 0, win);
     MPI_Put(data.data(), bytes, MPI_BYTE, target, 0, bytes, MPI_BYTE, win);
     MPI_Win_unlock(target, win);
-    ++epochs;
+    if (MPI_Wtime() >= counts_from) ++epochs;
   }
   std::printf("rank %d did %ld epochs\n", rank, epochs);
   MPI_Win_free(&win);

@@ -26,6 +26,10 @@ Plan slow_plan(Random& random, std::size_t machines, std::size_t victims) {
   slowdown.from = random.between(0s, 8s);
   slowdown.work_leaves = slowdown.from + kNamedWithin;
   slowdown.until = slowdown.from + 25s;
+  if (slowdown.cause == kLoss && victims == 1) {  // its links repeat their frames once it is named
+    for (int i = 0; i < 5; ++i) plan.origins.push_back(random.below(machines));
+    plan.targets = {*slowdown.machines.begin(), static_cast<Rank>(random.below(machines))};
+  }
   plan.finish = slowdown.until + kWithdrawnWithin + 1s;
   return plan;
 }

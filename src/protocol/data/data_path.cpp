@@ -74,7 +74,8 @@ void DataPath::tick_link(Turn& turn, SharedLink& shared) {
   link.tick(turn.now);
   shared.route.batch_under_way = false;  // in case no answer comes
   backlogs_.measure(shared);
-  const bool overdue = link.out.release_overdue(turn.now.running - timing::kDatagramOverdue);
+  const bool overdue = link.out.release_overdue(turn.now.running - timing::kDatagramOverdue) ||
+                       link.repeater.tick(link.out, turn.now.running);
   if (relays_.reroute(shared, turn.now) || overdue || link.frame_due() || shared.route.batch_kept) {
     shared.mark(turn);
   }

@@ -42,11 +42,24 @@ void LinkInput::receive(Turn& turn, LinkId id, Bytes frames, std::optional<Machi
 }
 
 void LinkInput::receive_datagram(Turn& turn, LinkId id, Bytes frame) {
+  if (links_.is_possible(id) && Repeater::is_piece(frame)) return receive_piece(turn, id, frame);
   if (!links_.is_possible(id) || !are_whole_frames(frame)) return;
   links_.with_link(turn, id, [&](Link& link) {
     if (link.bypass.note_arrival(context_.clock.now().running)) link.answer();
   });
   receive(turn, id, frame);
+}
+
+void LinkInput::receive_piece(Turn& turn, LinkId id, Bytes piece) {
+  while (true) {
+    Buffer frame;
+    links_.with_link(turn, id, [&](Link& link) {
+      link.repeater.receive(std::exchange(piece, {}), link.in.taken());
+      frame = link.repeater.take_frame(link.in.taken());
+    });
+    if (frame.empty() || !are_whole_frames(frame.view())) return;
+    receive(turn, id, frame.view());
+  }
 }
 
 void LinkInput::apply_held(Turn& turn, SharedLink& shared) {

@@ -27,6 +27,7 @@ class LinkInput {
   void receive_datagram(Turn& turn, LinkId id, Bytes frame);
 
  private:
+  void receive_piece(Turn& turn, LinkId id, Bytes piece);
   void apply_held(Turn& turn, SharedLink& shared);
   Bytes apply(Turn& turn, SharedLink& shared, Bytes records, Server::Arrival arrival);
 

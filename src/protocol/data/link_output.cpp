@@ -12,6 +12,14 @@ void try_bypass(SharedLink& shared, Transport& transport) {
   if (left && use == Bypass::Use::kAlone) link.out.withhold();
 }
 
+void repeat(SharedLink& shared, Now now, Transport& transport) {
+  Link& link = *shared.link;
+  if (link.bypass.peer_port() == 0) return;
+  link.repeater.send(link.out, now.running, [&](Bytes piece) {
+    transport.send_datagram(shared.id, link.bypass.peer_port(), piece);
+  });
+}
+
 }  // namespace
 
 void transmit(SharedLink& shared, Now now, Relays& relays, Transport& transport) {
@@ -21,7 +29,9 @@ void transmit(SharedLink& shared, Now now, Relays& relays, Transport& transport)
   if (Relays::keeps_batch_back(shared, now)) return;
   shared.link->flush(now);
   relays.reroute(shared, now);
-  if (!shared.route.relay) try_bypass(shared, transport);
+  if (!shared.route.relay) {
+    shared.link->repeater.is_on() ? repeat(shared, now, transport) : try_bypass(shared, transport);
+  }
   Outbound& out = shared.link->out;
   std::array<Bytes, 16> frames;
   while (const std::size_t count = out.unsent(frames)) {

@@ -31,7 +31,7 @@ MachineHealth Account::of(MachineId machine) const { return entry(machine).healt
 
 std::optional<NewsItem> Account::set_slowness(MachineId self, const Slowness& slowness) const {
   const Entry known = entry(self);
-  if (known.health.slowness.cause == slowness.cause) return std::nullopt;
+  if (known.health.slowness == slowness) return std::nullopt;
   return NewsItem{NewsItem::Kind::kSlow, self, pack(slowness), known.slow_version + 1};
 }
 

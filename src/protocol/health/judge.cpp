@@ -17,7 +17,7 @@ constexpr std::uint64_t kTimesWorseToTest = 4;
 // Below these, no rank is held up enough to be worth moving.
 constexpr std::uint32_t kLeastDelayUs = 20'000;
 constexpr std::uint32_t kLeastQueueUs = 200;
-constexpr Thousandths kLeastLoss = 50;
+constexpr Thousandths kLeastLoss = 30;
 constexpr Thousandths kHeavyLoss = 120;  // which chance does not make of a few percent
 constexpr Thousandths kHalf = 500;
 constexpr std::uint32_t kLeastCrowdKbit = 2000;  // a crowd that only waits sends less
@@ -81,9 +81,10 @@ Symptom loss(const Evidence& evidence) {
   const Slowness best = compare(kLoss, evidence, &Vitals::loss_on_better_half);
   const bool stands_out = exceeds(found, kLeastLoss, kTimesWorse) ||
                           exceeds({kLoss, found.figure, best.typical}, kHeavyLoss, kTimesWorse);
-  return {found, can_blame_paths(evidence) && evidence.paths.missed > 1,
+  const std::uint32_t by_chance = found.typical == 0 ? 1 : 2;
+  return {found, can_blame_paths(evidence) && evidence.paths.missed > by_chance,
           stands_out && best.figure >= kLeastLoss / 2,
-          evidence.paths.missed > 0 && exceeds(found, kLeastLoss / 5, 2)};
+          evidence.paths.missed > 0 && exceeds(found, kLeastLoss / 3, 2)};
 }
 
 // Those that could explain later ones come first.
@@ -112,6 +113,9 @@ void Judge::end_period(const Evidence& evidence) {
     History& history = histories_[number_of(symptom.slowness.cause)];
     for (int i = 0; i < weight; ++i) history = (history << 1).set(0, symptom.shows);
     if (symptom.slowness.cause == slowness_.cause && symptom.lingers) calm_periods_ = 0;
+    if (slowness_.loss_to_make_up() > 0 && symptom.slowness.loses_too_much()) {
+      slowness_ = symptom.slowness;
+    }
     if (!found && symptom.shows && symptom.is_proved && history.count() >= kPeriodsToName) {
       found = symptom.slowness;
     }

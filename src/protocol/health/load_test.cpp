@@ -6,7 +6,7 @@ namespace {
 // Half a megabyte in all, since a shaper lets its first bytes through at full speed.
 constexpr std::array<std::size_t, 12> kBursts{4, 8, 16, 32, 48, 48, 48, 48, 48, 48, 48, 48};
 constexpr Time kWidestSpread = 25ms;  // of three quarters of a burst
-constexpr Time kLongestWait = 1500ms;
+constexpr Time kLongestWait = 2s;
 constexpr Time kRest = 2s;
 constexpr Time kResultLasts = 20s;
 

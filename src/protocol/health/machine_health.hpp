@@ -22,6 +22,11 @@ struct Slowness {
   std::uint32_t figure = 0;
   std::uint32_t typical = 0;  // of other machines
 
+  // TCP then carries nothing large, so the machine is not helped, and soon expelled.
+  bool loses_too_much() const { return cause == Cause::kLoss && figure >= 380; }
+  std::uint32_t loss_to_make_up() const {
+    return cause == Cause::kLoss && !loses_too_much() ? figure : 0;
+  }
   explicit operator bool() const { return cause != Cause::kNone; }
   friend bool operator==(const Slowness&, const Slowness&) = default;
 };

@@ -28,6 +28,7 @@ class Inbound {
 
   // The last frame that has been acted on, with all before it.
   std::uint64_t delivered() const { return holding() ? held_.front().sequence - 1 : sequence_; }
+  std::uint64_t taken() const { return sequence_; }
   std::uint64_t taken_bytes() const { return taken_bytes_; }
 
  private:

@@ -11,6 +11,7 @@
 #include "protocol/link/inbound.hpp"
 #include "protocol/link/lease_clock.hpp"
 #include "protocol/link/outbound.hpp"
+#include "protocol/link/repeater.hpp"
 #include "protocol/link/stuck_clock.hpp"
 #include "protocol/timing.hpp"
 
@@ -108,6 +109,7 @@ class Link {
   Inbound in;
   Outbound out;
   Bypass bypass;
+  Repeater repeater;
 
  private:
   bool must_ask() const { return echo_wanted_ > std::max(asked_at_, echo_); }

@@ -37,6 +37,12 @@ class Outbound {
   // Returns whether any was sealed by then.
   bool release_overdue(Time sealed_by);
 
+  // The frames that are not acknowledged, by sequence number. One past the last is empty.
+  std::uint64_t first_kept() const { return first_; }
+  Bytes kept(std::uint64_t sequence) const {
+    return sequence - first_ < frames_.size() ? frames_[sequence - first_].bytes.view() : Bytes{};
+  }
+
   // The bytes of the frames that are kept, and of those that no longer are.
   std::size_t backlog() const { return backlog_; }
   std::uint64_t acknowledged_bytes() const { return acknowledged_bytes_; }
