@@ -31,17 +31,20 @@ std::string name_in(const Json& job, MachineId machine) {
   return job.at("machines").at(machine).at("name");
 }
 
-void give_order(const Contact& contact, MachineId machine, const char* type, const Json& request) {
+// It is enough that one of the machines takes it.
+void give_order(const Contact& contact, const std::vector<MachineId>& machines, const char* type,
+                const Json& request) {
   engine::Poller poller;
-  Survey survey(poller, contact.key, contact.callees({machine}));
+  Survey survey(poller, contact.key, contact.callees(machines));
   survey.ask(type, request);
   survey.wait(kAnswerWithin);
-  const Survey::Respondent& respondent = survey.respondents().front();
-  if (respondent.answers.empty()) {
-    throw UserError(
-        formatted("cannot ask {}: {}", name_in(contact.job, machine), respondent.trouble()), 1);
+  for (const Survey::Respondent& each : survey.respondents()) {
+    if (!each.answers.empty() && !each.answers[0].contains("error")) return;
   }
-  if (respondent.answers[0].contains("error")) throw UserError(respondent.answers[0]["error"], 1);
+  const Survey::Respondent& first = survey.respondents().front();
+  if (!first.answers.empty()) throw UserError(first.answers[0]["error"], 1);
+  throw UserError(
+      formatted("cannot ask {}: {}", name_in(contact.job, machines[0]), first.trouble()), 1);
 }
 
 }  // namespace
@@ -82,7 +85,7 @@ std::string inject_fault(const Contact& contact, const Fault& fault) {
 
   Json request{{"kill", kill}, {"seconds", seconds}};
   if (fault.rank) request["rank"] = *fault.rank;
-  give_order(contact, machine, "fault", request);
+  give_order(contact, {machine}, "fault", request);
 
   const std::string who =
       fault.rank ? formatted("rank {} on {}", *fault.rank, name) : "machine " + name;
@@ -91,10 +94,11 @@ std::string inject_fault(const Contact& contact, const Fault& fault) {
                    seconds > 0 ? formatted(" for {} s", seconds) : "");
 }
 
-// The order goes to the machine that has just answered, since the one to drain may hardly do so.
+// The machine to drain may hardly answer, and the one that has just answered may be retiring.
 std::string drain_machine(const Contact& contact, const std::string& host, bool undo) {
   const MachineId machine = find_machine(contact.job, host);
-  give_order(contact, contact.job.at("self"), "drain", {{"machine", machine}, {"draining", !undo}});
+  give_order(contact, {contact.job.at("self").get<MachineId>(), machine}, "drain",
+             {{"machine", machine}, {"draining", !undo}});
   return formatted("machine {} is {}draining", name_in(contact.job, machine), undo ? "not " : "");
 }
 
