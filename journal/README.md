@@ -48,6 +48,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [bounded-turns](bounded-turns.md) | Why heavy work does not pass for a fault |
 | [data-path-parts](data-path-parts.md) | Splitting `DataPath` into parts |
 | [09-packet-loss](09-packet-loss.md) | The hot queue under packet loss |
+| [lossy-paths](lossy-paths.md) | What one host's packet loss costs, and repeating frames |
 | [14-short-cuts](14-short-cuts.md) | Resuming a stream between two cuts |
 | [11-large-copies](11-large-copies.md) | Copies of large puts, on two kinds of host |
 | [12-packets](12-packets.md) | Transports compared, and merging requests |
@@ -61,6 +62,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 |---|---|
 | [failure-detector](failure-detector.md) | Gossiping evidence of life |
 | [expulsion](expulsion.md) | Agreeing on who has failed |
+| [slow-machines](slow-machines.md) | Naming a machine that is slow, and no other |
 | [final-cut-off](final-cut-off.md) | Why being cut off is final |
 | [start-and-end](start-and-end.md) | The last message of the roll call, and the first close at the end |
 | [directory](directory.md) | A directory of machines, ranks and worlds that can grow |

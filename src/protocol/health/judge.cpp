@@ -51,6 +51,12 @@ Slowness compare(Slowness::Cause cause, const Evidence& evidence, Figure Vitals:
   return {cause, evidence.own.*figure, typical(evidence.others, figure)};
 }
 
+// A figure of zero says that no round trip has been measured yet.
+bool is_late(const Evidence& evidence, std::uint32_t least_us, std::uint64_t times) {
+  const Slowness found = compare(kDelay, evidence, &Vitals::round_trip_us);
+  return can_blame_paths(evidence) && found.typical > 0 && exceeds(found, least_us, times);
+}
+
 // It lingers after the ranks have left, or they would be invited back.
 Symptom lost_time(const Slowness& found, bool matters) {
   return {found, matters && exceeds(found, kHalf + 1, 2), true, exceeds(found, kHalf * 4 / 5, 1)};
@@ -58,19 +64,17 @@ Symptom lost_time(const Slowness& found, bool matters) {
 
 // Short epochs fill a thin link with a queue of only a few packets.
 Symptom bandwidth(const Evidence& evidence) {
-  const Slowness delay = compare(kDelay, evidence, &Vitals::round_trip_us);
   const bool carries_little = evidence.kbit < LoadTest::kAmpleKbit;
   const bool is_thin = carries_little && evidence.failed_load_test;
   return {{kBandwidth, evidence.kbit},
-          can_blame_paths(evidence) && carries_little &&
-              exceeds(delay, kLeastQueueUs, kTimesWorseToTest),
+          carries_little && is_late(evidence, kLeastQueueUs, kTimesWorseToTest),
           is_thin,
           is_thin};
 }
 
 Symptom delay(const Evidence& evidence) {
   const Slowness found = compare(kDelay, evidence, &Vitals::round_trip_us);
-  return {found, can_blame_paths(evidence) && exceeds(found, kLeastDelayUs, kTimesWorse), true,
+  return {found, is_late(evidence, kLeastDelayUs, kTimesWorse), true,
           evidence.paths.quickest.empty() || exceeds(found, kLeastDelayUs / 2, kTimesWorse / 2)};
 }
 
