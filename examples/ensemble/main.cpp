@@ -1,5 +1,6 @@
 // A storm-surge ensemble. Groups of ranks draw members from shared queues until all are done.
 #include <chrono>
+#include <cstdlib>
 #include <numeric>
 #include <utility>
 
@@ -15,6 +16,10 @@ namespace {
 
 constexpr int kUnfinished = 75;  // EX_TEMPFAIL: the same command goes on
 
+// For a rank that cannot tell whether any regular is left. If it finalized, the job would succeed
+// even without one. This way its status rests on the others.
+[[noreturn]] void end_as_lost() { std::exit(0); }
+
 class Ensemble {
  public:
   explicit Ensemble(Options options) : options_(std::move(options)) {}
@@ -24,6 +29,7 @@ class Ensemble {
     const Birth how = birth();
     if (how == Birth::kSubstitute) {
       if (team_.start_as_substitute()) work();
+      if (!team_.has_parted_whole()) end_as_lost();
       return 0;
     }
     if (how == Birth::kLaunched) {
@@ -33,7 +39,7 @@ class Ensemble {
       enrol(true);
       plan_round(false);  // in case that no older rank is left
     } else {
-      return 0;
+      end_as_lost();
     }
     assemble();
     for (bool starts_clock = how == Birth::kLaunched;; starts_clock = false) {

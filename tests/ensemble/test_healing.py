@@ -65,6 +65,12 @@ def test_the_job_outlives_every_rank_that_it_was_launched_with(runs):
     assert len(resumed_steps(summary["output"])) >= 4
 
 
+def test_the_job_fails_if_only_substitutes_are_left(runs):
+    result = start(runs, "kill:0:step:75", "kill:1-3:step:200").wait(check=False)
+    assert "only substitutes left" in result.stderr and "Answer" not in result.stdout, str(result)
+    assert result.returncode == 128 + signal.SIGKILL, str(result)
+
+
 def test_a_drain_repeats_no_step(runs):
     """Rank 0 would be killed if it began more steps than the member has."""
     job = start(

@@ -48,6 +48,23 @@ def test_new_ranks_take_the_numbers_and_programs_of_the_dead(mpi, start):
     job.finish(outsiders + whole)
 
 
+@pytest.mark.parametrize("order", ["respawn", "spawn 0 1"])
+def test_a_new_rank_that_has_ended_excuses_no_later_loss(start, order):
+    job = start(ranks=2, machines=3, spare=1)
+    if order == "respawn":
+        job.first[1].strike("kill")
+        job.first[1].await_end()
+    callers = living(job.first)
+    assert together(callers, order) == 0
+    (new,) = job.joined(1)
+    assert new.do("failed") == together([*callers, new], "disconnect") == new.do("finalize") == 0
+    new.await_end()
+    for caller in callers:
+        caller.strike("kill")
+    ended = job.process.wait(check=False)
+    assert ended.returncode == 137, str(ended)
+
+
 def test_with_no_failure_it_starts_nothing(start):
     job = start(ranks=3, machines=3)
     job.first[0].do("revoke")

@@ -78,8 +78,9 @@ bool Team::settle(bool finished) {
     succeeded(MPIX_Comm_revoke(comm_));
   }
   int all_finished = finished;
-  succeeded(MPIX_Comm_agree(comm_, &all_finished));
+  const bool is_whole = succeeded(MPIX_Comm_agree(comm_, &all_finished));
   if (!all_finished) return mend(crew_.latest_member());
+  has_parted_whole_ = is_whole;
   if (crew_.is_captain()) substitutes_ = static_cast<int>(ranks_.size()) - regulars_;
   part();
   return false;

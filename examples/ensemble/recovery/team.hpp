@@ -39,11 +39,13 @@ class Team {
 
   MPI_Comm comm() const { return comm_; }
   bool is_substitute() const { return is_substitute_; }
+  bool has_parted_whole() const { return has_parted_whole_; }
   bool has_substitutes() const { return regulars_ < std::ssize(ranks_); }
 
  private:
   MPI_Comm comm_ = MPI_COMM_NULL;
   bool is_substitute_ = false;
+  bool has_parted_whole_ = false;
   std::vector<int> ranks_;  // by seat
   int regulars_ = 0;
   int substitutes_ = 0;

@@ -2,6 +2,7 @@
 
 #include <mpi-ext.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 #include "mpi/creation/creation.hpp"
@@ -12,6 +13,7 @@ namespace tidelock::mpi {
 namespace {
 
 auto& shared_with_callers = *new std::weak_ptr<Comm>;
+auto& respawners = *new std::vector<Rank>;
 
 MPI_Comm handle_if(bool inter) {
   const CommPtr comm = shared_with_callers.lock();
@@ -91,6 +93,7 @@ WorldAttempt::Outcome WorldAttempt::run(Ballot ballot) const {
 void join_callers() {
   const std::optional<Welcome> welcome = welcome::await_admission();
   if (!welcome) return;
+  port::hold_back_noticed();
   const Comm& world = comm_of(MPI_COMM_WORLD);
   const bool respawned = welcome->members->my_rank() != MPI_UNDEFINED;
   const CommPtr comm = respawned ? child_of(world, welcome->context, welcome->members)
@@ -102,6 +105,13 @@ void join_callers() {
   if (!respawned) return;
   comm->errhandler.set(comm->handle, MPI_ERRORS_RETURN);
   port::note_failure_noticed();
+  respawners = welcome->members->members();
+  std::erase_if(respawners, [](Rank rank) { return rank >= port::world_start(); });
+}
+
+// Whoever respawned it has noticed too, and says so itself if it survives.
+void leave_callers() {
+  if (port::any_failed() && std::ranges::all_of(respawners, port::failed)) port::pass_on_noticed();
 }
 
 MPI_Comm parent_comm() { return handle_if(true); }

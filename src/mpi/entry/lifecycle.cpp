@@ -180,6 +180,7 @@ void Finalize() {
   message::connections::begin_partings();
   port::finalize();
   message::connections::await_partings();
+  leave_callers();
   phase = Phase::kFinalized;
 }
 

@@ -11,6 +11,7 @@
 #include "base/format.hpp"
 #include "base/pid_namespace.hpp"
 #include "mpi/port/local_rings.hpp"
+#include "mpi/port/new_ranks.hpp"
 #include "mpi/port/singleton.hpp"
 
 namespace tidelock::mpi::port {
@@ -80,6 +81,9 @@ wire::Attach identify() {
   checked(fcntl(channel.arena, F_SETLK, &lock), "locking the mailbox");
   return {};
 }
+
+bool has_noticed = false;
+bool holds_back_noticed = false;
 
 void note_once(bool& noted, wire::Milestone milestone) {
   if (channel.mailbox != nullptr && !std::exchange(noted, true)) tell_engine(wire::Note{milestone});
@@ -156,7 +160,15 @@ void note_communication() { tell_engine(wire::Note{wire::Milestone::kCommunicate
 
 void note_failure_noticed() {
   static bool noted = false;
-  note_once(noted, wire::Milestone::kNoticed);
+  has_noticed = true;
+  if (!holds_back_noticed) note_once(noted, wire::Milestone::kNoticed);
+}
+
+void hold_back_noticed() { holds_back_noticed = true; }
+
+void pass_on_noticed() {
+  holds_back_noticed = false;
+  if (has_noticed) note_failure_noticed();
 }
 
 }  // namespace tidelock::mpi::port

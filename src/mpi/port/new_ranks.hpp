@@ -28,4 +28,8 @@ void evict(Rank rank);
 
 wire::Birth birth();
 
+// Between these two, the engine does not hear of note_failure_noticed().
+void hold_back_noticed();
+void pass_on_noticed();
+
 }  // namespace tidelock::mpi::port
