@@ -57,6 +57,16 @@ def test_without_room_the_member_starts_again_on_fewer_ranks(runs):
     assert resumed_steps(summary["output"]) == []
 
 
+def test_a_group_shrinks_before_its_substitute_has_taken_a_seat(runs):
+    """The second death frees the slot that the first respawn waits for, and leaves none."""
+    job = start(runs, "crash:3:step:975", spare_machines=0, members=1)
+    job.wait_for("fault: crash")
+    eventually(lambda: runs.tool("ranks").stdout.count("waiting") >= 2)
+    runs.tool("fail", 1)
+    summary = runs.finish(job)
+    assert summary["lost_ranks"] == [1, 3] and "started rank 4" in summary["output"]
+
+
 def test_the_job_outlives_every_rank_that_it_was_launched_with(runs):
     """The first two losses call for recruits, at the latest when the first member is done."""
     faults = [f"kill:{rank}:step:{step}" for rank, step in enumerate([75, 200, 1500, 1800])]

@@ -28,6 +28,19 @@ struct Introduction {
   std::array<int, kMaxGroup> ranks_before;
 };
 
+// By seat. New substitutes take numbers that have become free, and not those of their seats, since
+// the group may have shrunk after they came.
+std::vector<int> numbers_of(const std::vector<Introduction>& all, const Introduction& elder) {
+  std::vector<int> numbers(all.size());
+  std::ranges::transform(all, numbers.begin(), &Introduction::rank);
+  for (int seat = 0; seat < kMaxGroup; ++seat) {
+    const int number = elder.knows_group ? elder.ranks_before[seat] : seat;
+    const auto next = std::ranges::find(numbers, -1);
+    if (next != numbers.end() && index_in(numbers, number) < 0) *next = number;
+  }
+  return numbers;
+}
+
 }  // namespace
 
 Team::Team(const Options& options, Round::Terms& terms, const Coast& coast, Placement& placement,
@@ -145,17 +158,16 @@ bool Team::take_seats(int& member) {
 
   const auto informed = std::ranges::find(all, true, &Introduction::knows_group);
   const Introduction& elder = informed == all.end() ? all[0] : *informed;
+  ranks_ = numbers_of(all, elder);
   if (own.rank < 0) {
-    take_number(elder.ranks_before[seat]);
+    take_number(ranks_[seat]);
     set_clock(elder.time);
     terms_ = elder.terms;
     if (terms_.has_folder) catch_sigterm();
   }
   placement_.join(elder.pod);
-  ranks_.clear();
   evicted_ = tolerated_ = 0;
   for (int each = 0; each < seats; ++each) {
-    ranks_.push_back(all[each].rank < 0 ? elder.ranks_before[each] : all[each].rank);
     member = std::max(member, all[each].member);
     tolerated_ |= std::uint32_t{all[each].is_new_on_slow_machine} << each;
   }
