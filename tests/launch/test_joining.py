@@ -82,6 +82,18 @@ def test_drained_machines_leave_without_a_loss(mpi, tool, go):
     assert events == {"machine_joined", "machine_draining", "machine_retired"}
 
 
+def test_no_order_to_drain_leaves_with_a_machine_that_retires(mpi, tool, go):
+    job = mpi.start(SUBJECT, "wait", go, ranks=1, machines=24, options=["--spare-machines", 23])
+    ready(job, 1)
+    tool("drain", 1)
+    for number in range(2, 24):
+        if tool("drain", number, "--host", stand_in(number - 1), check=False).returncode != 0:
+            tool("drain", number)  # that one had gone already
+    eventually(lambda: [each for _, each in states(tool)].count("retired") == 23, timeout=15)
+    go.touch()
+    job.wait()
+
+
 def test_several_machines_join_one_at_once_and_end_with_it(mpi, tool, go):
     job = mpi.start(SUBJECT, "wait", go, ranks=2)
     ready(job, 2)
