@@ -88,13 +88,11 @@ A machine that was held up for a second while the folder was claimed refused the
 
 ## What is left
 
-- A machine gathers its writes for only 2 ms. One job of 256 ranks on 8 machines and two cores saved 1,024 small names and left 165 files, where a dozen would do. A later job on 5 machines restored them all.
-  Writes that nobody waits for could gather for longer, and commits could be paced likewise.
-- `MPIX_Win_icheckpoint`, named failure domains, copies on empty machines, and the ensemble's use of a folder.
+[Later work](checkpoints-in-a-changing-job.md) has closed the rest of this list.
+
 - Lost unsynced writes on real processes. Only the model drops them; killing every process leaves the page cache.
 - The rate of the ensemble while it saves to disk, and the time from `SIGTERM` to a saved exit, are not measured.
 - An abort does not wait for writes. That includes the abort of a job without an error handler in which `SIGTERM` kills only some ranks.
-- `Machine::follow_last_writes` starts when the first world has finalized. Once programs can start later worlds, it must wait for those too. `Layout` must likewise learn of machines that join.
 - Each save is written in full. A table entry could name an extent of an older pack, in a version 2.
 - A job takes no notice if its folder is emptied under it and a second job is then started there: both have the number 1.
 - A job that is killed while it starts leaves an empty `starting-` file.

@@ -15,13 +15,10 @@ Taking the folder only after the roll call would settle the first without a lock
 
 ## Still open
 
-- If a name's registrar and all its successors crash together, nobody knows of an unwritten save. Seven of eight machines crashing after `MPI_Finalize` gave status 0 with the older save on disk. A test expects this failure.
-  By reading, a sync may likewise succeed if every copy of the segments has gone too.
-- A sync of a name that is already written succeeds although the folder has been deleted since.
-- `SIGTERM` during the wait for a silent job gives status 1 and "killed by signal 9", and leaves a `starting-` file.
+Four more were [fixed later](../checkpoints-in-a-changing-job.md): a save was forgotten with its lists, a sync succeeded in a deleted folder, `SIGTERM` in the wait for a silent job gave status 1, and 1,024 names left 850 files.
+
 - By reading: a catalog of over 2 GiB, or 38 million segments, is written but then counts as damaged.
 - By reading: where locks stay on one host, a suspended job can still lose its folder to a share in the first way above. Two copies of one folder that have grown apart have the same number.
-- Files do not quite follow machines. One job on 8 machines saved 1,024 names of 16 ranks in 15 s, and left 850 files where about 120 would do.
 
 ## What held
 

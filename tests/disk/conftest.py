@@ -10,6 +10,7 @@ import pytest
 
 from harness.faults import Job
 from harness.process import eventually
+from launch.conftest import run_dir  # noqa: F401
 
 
 def results(output):

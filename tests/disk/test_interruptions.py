@@ -8,7 +8,8 @@ import time
 import pytest
 
 from harness.faults import Job
-from harness.process import eventually
+from harness.process import eventually, state
+from launch.support import Tool
 
 
 @pytest.fixture
@@ -146,3 +147,15 @@ def test_sigterm_ends_the_wait_for_a_silent_job_as_it_ends_a_job(folder):
     result = job.wait(check=False)
     assert result.returncode == 128 + signal.SIGTERM and "signal 9" not in result.stderr
     assert folder.files() == before
+
+
+def test_machines_that_retire_during_the_last_writes_fail_no_job(mpi, folder, gate, stuck):
+    job = folder.session(env=stuck, ranks=6, machines=6)
+    for machine in (1, 2, 3):
+        Tool(mpi)("drain", machine)
+    hold_up_a_write(job, gate)
+    job.tell("")
+    eventually(lambda: all(state(engine) == "Z" for engine in job.groups[1:4]))
+    gate.unlink()
+    assert job.finish().returncode == 0
+    assert folder.steps() == {"a": 2}

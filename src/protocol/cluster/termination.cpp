@@ -170,7 +170,10 @@ void Termination::follow_progress(Time now) {
 // A machine reports its end only once the saves that it knows of are written, and three or more
 // know of each. If so many go without that report, a save may have gone with them.
 void Termination::follow_last_saves() {
-  const std::size_t lost = (roster_.final() - judge_.progress().ended).count();
+  std::size_t lost = 0;
+  for_each_machine(roster_.final() - judge_.progress().ended, [&](MachineId machine) {
+    if (roster_.state(machine) != MachineState::kRetired) ++lost;
+  });
   LocalProgress local = judge_.local();
   if (!local.writes_last_saves) lost_before_last_saves_ = lost;
   if (lost < lost_before_last_saves_ + 3) return;
