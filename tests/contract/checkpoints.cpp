@@ -253,7 +253,7 @@ CASE(fault_during_saves_leaves_one_whole_checkpoint) {
     Cell step = 0;
     int error = model.save(step, name.c_str());
     CHECK_MPI(error);
-    cue("saving");
+    if (me != victim) cue("saving");  // only a survivor's result is sure to be that of all
     for (int last = 0; error == MPI_SUCCESS && last == 0;) {
       last = cued("fault") ? 1 : 0;
       if (MPIX_Comm_agree(savers, &last) != MPI_SUCCESS) last = 1;
