@@ -159,9 +159,10 @@ TEST_F(DataPathTest, AThreadThatServesRanksLeavesACheckpointToOthersForAWhile) {
   here.send_messages(0, 1, 8);
   there.receive(here, 0, SIZE_MAX);
   ASSERT_EQ(there.delivered[0], 1);
-  there.data.router().tell(there.turn, kEach, Settle{{.topic = checkpoint::Order::kTopic}});
-  ASSERT_TRUE(there.data.chores().any_for(there.turn, time));  // the mail, which queues a slice
-  there.data.chores().do_one(there.turn);
+  here.data.links().tell_engine(here.turn, 1, Settle{{.topic = checkpoint::Order::kTopic}});
+  here.data.flush(here.turn);
+  there.receive(here, 0, SIZE_MAX);
+  ASSERT_TRUE(there.data.chores().any());  // the store's slice
   EXPECT_FALSE(there.data.chores().any_for(there.turn, time));
   EXPECT_TRUE(there.data.chores().any_for(Turn{}, time));
   EXPECT_TRUE(there.data.chores().any_for(there.turn, time + 1ms));  // it has been idle since
