@@ -15,6 +15,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [unanswered-unlocks](unanswered-unlocks.md) | An unlock that was applied, and whose answer was lost |
 | [completing-calls](completing-calls.md) | No success for a write that was not saved, also with threads |
 | [intents](intents.md) | The turns of `MPI_Win_lock_all` and exclusive locks |
+| [round-trips](round-trips.md) | The two assertions that take a step from four round trips to one |
 | [patient-jobs](patient-jobs.md) | Why an unchanged program waits out a silence |
 | [04-ranges](04-ranges.md) | Exact ranges, paid for only at a reclaim |
 | [range-tiles](range-tiles.md) | Ranges in batches, and long jobs in slices |

@@ -12,6 +12,7 @@ SIZES = {"8": 8, "512": 512, "8k": 8 << 10, "32k": 32 << 10, "128k": 128 << 10, 
 HALO_STEPS = "halo-steps --work-us 20"
 ENSEMBLE = "ensemble --group 4 --steps 50 --members 4096"
 QUEUE_WORK = "--work-us 10"
+ASSERTED = "--handler --no-outside-news"
 
 
 @dataclass(frozen=True)
@@ -58,10 +59,13 @@ def time_steps(layout: Layout, target: float | None, suffix: str = "") -> Iterat
 def across_machines(layout: Layout) -> Iterator[Row]:
     yield Row("halo-steps", HALO_STEPS, layout, 2)
     yield Row("halo", "halo", layout, 5)
+    yield Row("halo-queue", "halo-queue --handler", layout, 2)
+    yield Row("halo-queue-asserted", f"halo-queue {ASSERTED}", layout, 2)
     yield Row("halo-noisy", "halo", layout, 1, noisy=True)
     yield Row("ensemble", ENSEMBLE, layout, 1.5)
     yield Row("ensemble-blocks", f"{ENSEMBLE} --block", layout, 1.1)
     yield Row("queue-atomic", f"queue-atomic {QUEUE_WORK}", layout, 6)
+    yield Row("queue-atomic-asserted", f"queue-atomic {QUEUE_WORK} {ASSERTED}", layout, 7)
     yield Row("queue-get-put", f"queue-get-put {QUEUE_WORK}", layout, 2.5)
     yield Row("queue-counter", f"queue-counter {QUEUE_WORK}", layout, 2)
     yield Row("reads", "reads --create", layout, 6)
