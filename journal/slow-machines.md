@@ -38,6 +38,18 @@ A machine sees only 25 heartbeats a second each way.
 
 With three machines and loss in one direction, the 10 s are still missed now and then: in 1 of 600 seeds of `slow --machines 3`. A machine with several slow neighbours can be late too.
 
+## Real processes
+
+Five network namespaces, with all ranks writing to the host that was struck. One run each, three at a time on shared cores. No other host was named, and each was good again about 4 s after its fault.
+
+| Fault | Named after |
+|---|--:|
+| 5 Mbit/s, with epochs of 8 bytes; of 1 MiB | 6.0 s; 6.8 s |
+| A round trip of 800 ms; of 100 ms, with epochs of 1 MiB | 6.1 s; 6.0 s |
+| Stopped for 95% of every 0.1 s; of every 2 s | 7.5 s; 6.0 s |
+
+The test of other work passed on cores of its own, and failed whenever other jobs filled all of its cores. Other work is then typical, so the test needs quiet cores.
+
 ## The expulsion of stuck machines stays apart
 
 `Stalls` and `StuckClock` were not folded in. They answer for a single pair, and for faults that spare UDP, which a machine's own heartbeats cannot show.
