@@ -4,6 +4,12 @@ import json
 import re
 
 
+def hold(ranks):
+    """Stops them at step 100. Once resumed they crawl, so that news arrives before the end."""
+    crawl = [f"pause:{ranks}:step:{step}:0.01" for step in range(101, 140)]
+    return [f"pause:{ranks}:step:100:600", *crawl]
+
+
 class Runs:
     def __init__(self, mpi, folder, model):
         self.mpi, self.folder, self.model = mpi, folder, model

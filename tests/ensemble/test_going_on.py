@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from ensemble.runs import Runs
+from ensemble.runs import Runs, hold
 from harness.process import send_signal
 
 pytestmark = pytest.mark.cores(8)
@@ -40,8 +40,8 @@ def contents(folder):
 
 @pytest.mark.parametrize("ranks, machines", [(8, 4), (4, 1)])
 def test_a_stopped_run_goes_on_from_its_last_step(runs, ranks, machines):
-    """SIGTERM ends the long pauses, and the short ones leave time for it to reach every rank."""
-    job = start(runs, faults=["pause:0-1:step:100:600", "pause:0-1:step:101:1"])
+    """SIGTERM resumes the ranks that are held."""
+    job = start(runs, faults=hold("0-1"))
     job.wait_for("pause at rank 0")
     job.wait_for("pause at rank 1")
     send_signal([job.pid], signal.SIGTERM)

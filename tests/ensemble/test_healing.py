@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from ensemble.runs import Runs
+from ensemble.runs import Runs, hold
 from harness.process import eventually
 from health.faults import thin_link
 
@@ -83,17 +83,10 @@ def test_the_job_fails_if_only_substitutes_are_left(runs):
 
 def test_a_drain_repeats_no_step(runs):
     """Rank 0 would be killed if it began more steps than the member has."""
-    job = start(
-        runs,
-        "pause:0:step:100:600",
-        "pause:0:step:101:1",
-        "kill:0:step:1001",
-        every="600s",
-        members=1,
-    )
+    job = start(runs, *hold("0"), "kill:0:step:1001", every="600s", members=1)
     job.wait_for("fault: pause")
     runs.tool("drain", host_of(runs, 2))
-    eventually(lambda: job.signal_all(signal.SIGCONT) or job.output.count("fault: pause") == 2)
+    eventually(lambda: job.signal_all(signal.SIGCONT) or job.output.count("fault: pause") > 1)
     summary = runs.finish(job)
     assert summary["lost_ranks"] == [2]
     assert [step >= 100 for step in resumed_steps(summary["output"])] == [True]
