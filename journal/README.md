@@ -94,6 +94,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [datatypes](datatypes.md) | How a datatype is stored and walked |
 | [messages](messages.md) | The message protocol |
 | [collective-algorithms](collective-algorithms.md) | How the collectives are built |
+| [costs-of-large-communicators](costs-of-large-communicators.md) | Splits, groups, all-to-all calls and idle links at thousands of ranks |
 | [collectives-under-failure](collectives-under-failure.md) | When a collective gives up |
 | [files](files.md) | MPI-IO |
 | [file-lock-around-the-check](file-lock-around-the-check.md) | Ordering a paused holder's file write |
