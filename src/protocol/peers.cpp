@@ -153,7 +153,7 @@ void Machine::from_engine(MachineId from, const wire::Record& record) {
 
 void Machine::tick_peers() {
   seek_vouchers();
-  for (const MachineId machine : data_.links().linked_machines()) watch_links(machine);
+  for (const MachineId machine : data_.links().machines_in_tick()) watch_links(machine);
   std::erase_if(giving_up_, [&](MachineId machine) {
     give_up_when_allowed(machine);
     const Peer& peer = peers_[machine];

@@ -100,6 +100,18 @@ class DataPathTest : public testing::Test {
     here.do_chores();
   }
 
+  // In how many of the ticks this side looks at its link, while the wire carries nothing.
+  std::size_t looks_in(int ticks) {
+    std::size_t looks = 0;
+    for (; ticks > 0; --ticks) {
+      time += timing::kTick;
+      here.data.tick(here.turn);
+      here.do_chores();
+      looks += here.data.links().machines_in_tick().size();
+    }
+    return looks;
+  }
+
   static Job make_job() {
     Job made{.machines = {{"here"}, {"there"}}, .machine_of = std::vector<MachineId>(kEach)};
     made.machine_of.resize(2 * std::size_t{kEach}, 1);
@@ -149,6 +161,26 @@ TEST_F(DataPathTest, SlowInputIsAppliedInSlices) {
     ASSERT_GT(time, before);
   }
   EXPECT_LE(longest, 6ms);  // two frames
+}
+
+TEST_F(DataPathTest, AnIdleLinkIsSeldomLookedAtUntilItWaitsAgain) {
+  looks_in(150);
+  EXPECT_EQ(looks_in(500), 10U);
+  here.send_messages(0, 1, 8);
+  EXPECT_EQ(looks_in(500), 500U);
+}
+
+TEST_F(DataPathTest, AProbeEndsIdleness) {
+  looks_in(150);
+  here.data.links().each_link(here.turn, 1, [&](Link& link) { link.probe_at_once(here.turn.now); });
+  EXPECT_EQ(looks_in(500), 500U);
+}
+
+TEST_F(DataPathTest, InputEndsIdleness) {
+  looks_in(150);
+  there.send_messages(kEach, 1, 8);
+  here.receive(there, 1, SIZE_MAX);
+  EXPECT_EQ(looks_in(100), 100U);
 }
 
 struct Settle : checkpoint::Envelope {

@@ -190,7 +190,12 @@ void Streams::tick() {
   const Time now = machine_.clock().now().running;
   connector_.tick(now);
   transport_.tick(now);
-  for (auto& [link, dialer] : dialers_) dial_if_due(link, dialer);
+  for (const MachineId peer : machine_.data().links().machines_in_tick()) {
+    const auto end = dialers_.lower_bound({peer + 1});
+    for (auto each = dialers_.lower_bound({peer}); each != end; ++each) {
+      dial_if_due(each->first, each->second);
+    }
+  }
   if (now - tried_at_ >= timing::kProbeEvery) {
     tried_at_ = now;
     for (const MachineId id : machine_.witnesses()) {

@@ -61,7 +61,7 @@ void DataPath::tick(Turn& turn) {
   ranks_.each([&](const auto& each) { outboxes_.drain(turn, each.rank, Reach::kUntilCongested); });
   turn.now = context_.clock.now();
   relays_.tick(turn.now.running);
-  for (SharedLink* shared : links_.all()) tick_link(turn, *shared);
+  for (SharedLink* shared : links_.begin_tick()) tick_link(turn, *shared);
   backlogs_.end_tick();
   if (!context_.expelled) ranks_.each_server(turn, [](Server& server) { server.tick(); });
 }

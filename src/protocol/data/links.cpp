@@ -1,9 +1,27 @@
 #include "protocol/data/links.hpp"
 
 namespace tidelock::protocol::data {
+namespace {
 
 constexpr std::size_t kMostLinksPerPeer = 16;
 constexpr std::size_t kMostLinks = 4096;  // each takes a descriptor, and its own packets
+// Late enough for the link to have given back its buffers, and forgotten its peer's crowd.
+constexpr std::uint32_t kTicksUntilIdle =
+    (std::max(timing::kIdleAfter, timing::kCrowdMemory) + timing::kProbeEvery) / timing::kTick;
+// An idle link still has to follow what its machine announces, such as a crowd.
+constexpr std::uint32_t kIdleInOneTickOf = 50;
+
+bool needs_ticks(SharedLink* shared) {
+  const std::lock_guard lock(shared->mutex);
+  if (!shared->line.empty()) return true;
+  if (!shared->link) return false;
+  const Link& link = *shared->link;
+  return link.stalled_since() || link.stuck_since() || link.frame_due() || link.in.holding() ||
+         link.out.waiting_since() || link.out.has_unsent() || link.announces_crowd() ||
+         shared->route.batch_kept || shared->route.relay;
+}
+
+}  // namespace
 
 Links::Links(const Context& context, EndLog& ends, std::size_t links_per_peer)
     : context_(context),
@@ -12,6 +30,7 @@ Links::Links(const Context& context, EndLog& ends, std::size_t links_per_peer)
       own_per_peer_(std::clamp<std::size_t>(links_per_peer, 1, most_per_peer_)),
       index_of_(0, context.directory.ranks()),
       table_(context.directory.machines() * most_per_peer_),
+      ticks_since_use_(context.directory.machines()),
       peers_(context.directory.machines()) {}
 
 std::uint32_t Links::most_per_peer(const Directory& directory) {
@@ -38,6 +57,7 @@ void Links::add_ranks(std::size_t total) {
 }
 
 void Links::add_machines(std::size_t total) {
+  ticks_since_use_.grow_to(total);
   table_.grow_to(total * most_per_peer_);
   peers_.grow_to(total);
 }
@@ -58,6 +78,20 @@ SharedLink* Links::make(LinkId id) {
 std::vector<SharedLink*> Links::all() {
   const std::lock_guard lock(mutex_);
   return open_;
+}
+
+std::vector<SharedLink*> Links::begin_tick() {
+  in_tick_.clear();
+  std::vector<SharedLink*> due;
+  for (const MachineId peer : linked_machines()) {
+    const std::uint32_t ticks = ticks_since_use_[peer].fetch_add(1, std::memory_order_relaxed);
+    if (ticks > kTicksUntilIdle && (ticks + peer) % kIdleInOneTickOf != 0) continue;
+    const std::vector<SharedLink*> links = to(peer);
+    if (ticks >= kTicksUntilIdle && std::ranges::any_of(links, needs_ticks)) note_use(peer);
+    in_tick_.push_back(peer);
+    due.insert(due.end(), links.begin(), links.end());
+  }
+  return due;
 }
 
 std::vector<SharedLink*> Links::to(MachineId peer) {
@@ -97,7 +131,10 @@ void Links::with_link(Turn& turn, LinkId id, const std::function<void(Link&)>& a
   if (SharedLink* shared = find(id)) {
     turn.start_writing(shared->mutex);
     if (shared->link) action(*shared->link);
-    if (shared->link && shared->link->frame_due()) shared->mark(turn);
+    if (shared->link && shared->link->frame_due()) {
+      note_use(id.peer);
+      shared->mark(turn);
+    }
   }
   turn.stop_writing();
 }

@@ -40,9 +40,14 @@ class Links {
   // Null if it was never used, and the two machines have parted.
   SharedLink* open(LinkId id) {
     SharedLink* shared = find(id);
+    note_use(id.peer);
     return shared != nullptr ? shared : make(id);
   }
-  std::vector<SharedLink*> all();  // that are not closed
+  // The links that this tick must look at. Those to a machine are idle once none has been used for
+  // a while or waits for anything, and idle links are in only a few ticks.
+  std::vector<SharedLink*> begin_tick();
+  // Their machines. For the thread that ticks.
+  const std::vector<MachineId>& machines_in_tick() const { return in_tick_; }
   std::vector<SharedLink*> to(MachineId peer);
   std::vector<MachineId> linked_machines();
   // Later links begin with this link generation. Fails if more than `known` have been opened.
@@ -82,6 +87,11 @@ class Links {
     return table_[id.peer * most_per_peer_ + id.link_index];
   }
   SharedLink* make(LinkId id);
+  std::vector<SharedLink*> all();  // that are not closed
+  void note_use(MachineId peer) {
+    std::atomic<std::uint32_t>& ticks = ticks_since_use_[peer];
+    if (ticks.load(std::memory_order_relaxed) != 0) ticks.store(0, std::memory_order_relaxed);
+  }
 
   const Context& context_;
   EndLog& ends_;
@@ -89,6 +99,8 @@ class Links {
   const std::size_t own_per_peer_;
   Table<std::atomic<std::uint8_t>> index_of_;  // by rank
   Table<std::atomic<SharedLink*>> table_;
+  Table<std::atomic<std::uint32_t>> ticks_since_use_;  // by machine
+  std::vector<MachineId> in_tick_;
 
   Mutex mutex_;
   Table<Peer> peers_;
