@@ -31,6 +31,8 @@ bool LocalGate::find_way() {
 }
 
 bool LocalGate::lock(const wire::Lock& lock, std::uint64_t earlier) {
+  // If the engine will make the operations, a lock that travels with them is held for less time.
+  if (delegator_ && lock.direct == 0 && !delegator_->is_worth_asking()) return false;
   lock_turn_.excludes = lock.mode == wire::Mode::kExclusive;
   return Answer::kYes == patiently(user_, lock_turn_, [&] {
            if (!channel.outbox.is_read_up_to(earlier)) {

@@ -84,7 +84,11 @@ void serve_all() {
     const bool served = serve(of_engine, shield);
     if (needs_this_core && !served) return;
     now = read_clock();
-    if (served || of_engine.has(Delegation::kClaimed)) last = now;
+    // One that has its answer may belong to a thread that waits, through another rank, for this
+    // core.
+    const bool is_coming =
+        of_engine.has(Delegation::kClaimed) && !of_engine.has(Delegation::kAnswered);
+    if (served || is_coming) last = now;
   }
 }
 

@@ -190,8 +190,13 @@ std::int64_t piece_bytes(const Transfer& transfer) {
 }
 
 // A death between two stores must split no element. So the engine writes pairs such as
-// MPI_SHORT_INT, and types that mix several.
+// MPI_SHORT_INT, and types that mix several. It also moves a long block of another program's own
+// memory, by one copy where a delegation takes two.
 bool suits_gate(const Access& access, const Transfer& transfer) {
+  if (transfer.bytes > kPieceBytes && transfer.target.type->dense && access.gate &&
+      access.gate->delegates() && access.peer != port::channel.rank) {
+    return false;
+  }
   const Datatype* basic = transfer.target.type->basic;
   return access.gate && (transfer.operand.type == nullptr ||
                          (basic != nullptr && fits_a_store(basic->size) && can_guard()));
