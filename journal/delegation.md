@@ -48,8 +48,48 @@ So the owner confirms each store by its very next instruction, and publishes tha
 **What remains.** The kernel shows no place for a thread that could run. If the owner loses its core at exactly that instruction for over 0.1 s, and another of its threads overwrites that word before the put is complete, the word is stored again. MPI calls that overwriting a race.
 If a window is revoked while an origin is stopped in a delegation, and the origin then dies, its claim stays. That owner's neighbours then go through the engine.
 
+## What it gains
+
+Thousands of operations a second on created windows with an error handler, on a 32-core EPYC virtual machine with stand-in machines. Each is the median of three runs, old and new in turn. Runs differ by up to 30%.
+The ratios are from a series of their own in the same sitting.
+
+| Workload, ranks/machines | Before | After | Against MPICH |
+|---|--:|--:|--:|
+| `halo`, 16/4 | 23 | 285 | 1.48; 2.55 on an allocated window |
+| `halo`, 32/2 | | 840 | 2.21 |
+| `halo`, 4/1 | | 263 | 0.68 |
+| `halo`, 16/4 on four cores | 12 | 127 | |
+| `halo-subarrays`, 16/4 | 13 | 106 | 0.91 |
+| `halo-subarrays`, 32/2 | | 364 | 1.65 |
+| `halo-steps` with 500 µs of work, 16/4 | 19 | 51 | |
+| `queue-atomic`, 16/1 | 96 | 419 | |
+| The same with an owner that computes | 88 | 87 | |
+| `small-puts`, 2/2 | 349 | 337 | |
+| `reads`, 16/4 | 357 | 329 | |
+
+So the target of 2 at 16/4 is missed. At 4/1, a word's put and flush fell from 9.9 to 2.1 µs, a column of 256 words from 121 to 3.4, and 1,024 indexed words from 478 to 41 (each the best of three).
+Two kinds of row at 4/1 are slower: post/start epochs of one word's get or accumulate, from 18–20 to 27–34 µs, and most epochs of one 64 KiB put, by 17 to 33%. We did not profile them.
+
+## What went wrong
+
+| First version | Effect | Now |
+|---|---|---|
+| Every short copy in a row was delegated | Where the owner shared the worker's core, `small-puts` fell from 370 to 214 | After one that took longer than a system call, the next 128 or so are not |
+| Long blocks went through the gate | Two copies across cores: a get of 64 KiB rose from 19 to 37 µs | The engine makes them |
+| A lock was taken in the gate even if the owner computed | It was held during the trip to the engine, and a hot queue fell from 81 to 45 | It travels with the operations |
+| An owner waited for the engine's next copy while the last was still claimed | 1,024 indexed words to a dynamic window took 621 µs. By our reading, two owners kept each other's workers off their cores | It waits only for one that is being filled in: 122 µs |
+
+Having workers lend their cores twice in each turn, and owners yield at once to a worker on their core, did not move `halo` at 16/4 (about 1.45 before, 1.44 after).
+
+## How to go on
+
+- Each fragment costs a round trip, of 0.5 to 1 µs between two cores and 2.7 µs on one, in a bare program. An epoch's puts could share one, if the server knew that more of them follow. That is also what `small-puts` needs.
+- Each service makes four system calls for its signals, about 0.9 µs in all. That is most of the 1.3 µs of a put to one's own window.
+- Beside other busy processes, one run had indexed and face operations on a dynamic window 1.3 to 5.5 times slower than before. Our guess is that each yield gave away a time slice. The engine could stop delegating for a while after such a wait.
+
 ## Tests
 
 `tests/create/delegations.cpp`, on created and dynamic windows, within a machine and between two.
 Our first test stepped the owner by single instructions. That can never pass a store, since each step restarts the sequence. It now uses the processor's breakpoints.
+It fails if the engine goes by the window's value alone. `report_has_what_was_stored` still passed when the engine did not end a dead origin's delegation, so it does not reach that case.
 The simulator does not model delegations.
