@@ -75,6 +75,16 @@ TEST(Stall, IsRestartedByBytesThatMoveButNotByProbes) {
   EXPECT_GT(stalled_since(10'000), 8s);
 }
 
+TEST(Stall, IsNotRestartedWhenAClosedConnectionCountsNoBytes) {
+  Lone link;
+  Dialer dialer;
+  PathLoad path;
+  link.probe_at_once({1s, 1s});
+  dialer.watch_traffic(link, path, 1s, [] { return 1000; });
+  dialer.watch_traffic(link, path, 2s, [] { return 0; });
+  EXPECT_EQ(link.stalled_since(), 1s);
+}
+
 struct Trouble {
   std::size_t machines = 2;
   bool connected = true;

@@ -48,7 +48,7 @@ void Dialer::watch_traffic(Link& link, PathLoad& path, Time now,
   if (!stalled_since || now - looked_at_ < timing::kProbeEvery / 4) return;
   const bool is_first = std::exchange(looked_at_, now) < std::max(*stalled_since, adopted_at_);
   const std::uint64_t bytes = carried();
-  if (!is_first && bytes - carried_ < kMoreThanProbes) return;
+  if (!is_first && bytes < carried_ + kMoreThanProbes) return;  // a closed connection counts 0
   if (!is_first) link.moved(bytes - carried_, now, path);
   carried_ = bytes;
 }
