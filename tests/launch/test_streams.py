@@ -98,6 +98,7 @@ def test_a_filter_outlasts_the_linger_if_its_reader_is_slow(mpi):
     assert result.stderr == "" and Path("out").read_text().count("\n") == 2300000
 
 
+@pytest.mark.whole_cores  # passing the output on counts towards the 2 s
 def test_a_reader_that_pauses_costs_a_leftover_no_time(mpi):
     script = f"{mpi.mpiexec} --linger 2 sh -c 'seq 3000000 &' | (sleep 5; wc -l)"
     result = mpi.spawn("sh", "-c", script).wait()
