@@ -4,6 +4,8 @@ import shutil
 
 import pytest
 
+from launch.support import Tool
+
 LAYOUTS = pytest.mark.parametrize("machines", [1, 3])
 
 
@@ -164,3 +166,11 @@ def test_checkpoint_is_synced(mpi, tmp_path):
 
 def test_spawned_ranks_get_their_arguments_from_each_binding(mpi, tmp_path):
     mpi.run("fortran/spawn", ranks=1, machines=3, options=["--spare-machines", 2], cwd=tmp_path)
+
+
+def test_every_binding_sees_a_machine_drain(mpi, tmp_path, monkeypatch):
+    monkeypatch.setenv("TIDELOCK_RUN_DIR", str(tmp_path / "run"))
+    job = mpi.start("fortran/health", ranks=3, machines=3)
+    job.wait_for("good\n" * 3)
+    Tool(mpi)("drain", 2)
+    assert job.wait().returncode == 0

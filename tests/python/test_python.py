@@ -117,3 +117,12 @@ def test_an_evicted_rank_is_respawned(start):
 def test_a_pool_of_futures_runs_on_the_free_slots(start):
     job = start("pool.py", ranks=1, machines=3, options=["--spare-machines", 2])
     assert job.wait().stdout == "5050\n5050\n"
+
+
+@pytest.mark.unsanitized
+def test_a_script_sees_a_machine_drain(mpi, start, tmp_path, monkeypatch):
+    monkeypatch.setenv("TIDELOCK_RUN_DIR", str(tmp_path / "run"))
+    job = start("draining.py", ranks=3, machines=3)
+    job.wait_for("GOOD GOOD GOOD\n")
+    Tool(mpi)("drain", 2)
+    assert job.wait().stdout == "GOOD GOOD GOOD\nGOOD GOOD DRAINING\n"
