@@ -128,9 +128,14 @@ std::string rank_line(const Group& group) {
                    where, time, group.waiters);
 }
 
-Group& group_for(std::vector<Group>& groups, const std::string& event, const std::string& cause) {
-  for (Group& group : groups) {
+// News of a `machine` joins no line that comes before other news of it.
+Group& group_for(std::vector<Group>& groups, const std::string& event, const std::string& cause,
+                 const std::string& machine = "") {
+  for (std::size_t i = groups.size(); i-- > 0;) {
+    Group& group = groups[i];
     if (group.event == event && group.cause == cause) return group;
+    const bool of_machines = event.starts_with("machine_") && group.event.starts_with("machine_");
+    if (of_machines && std::ranges::find(group.hosts, machine) != group.hosts.end()) break;
   }
   return groups.emplace_back(Group{event, cause});
 }
@@ -140,7 +145,8 @@ Group& group_for(std::vector<Group>& groups, const std::string& event, const std
 Strings narrate(const std::vector<Json>& records) {
   std::vector<Group> groups;
   for (const Json& record : records) {
-    Group& group = group_for(groups, record.at("event"), record.value("cause", ""));
+    Group& group =
+        group_for(groups, record.at("event"), record.value("cause", ""), record.at("host"));
     if (group.count == 0) group.time = record.at("time");
     add(group, record);
   }
