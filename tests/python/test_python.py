@@ -83,7 +83,7 @@ def test_buffered_files_survive_the_end_of_the_job(start, how, tmp_path):
 
 def test_constants_are_those_of_the_headers(mpi):
     headers = "".join((mpi.build / "include" / name).read_text() for name in ("mpi.h", "mpi-ext.h"))
-    expected = re.findall(r"#define MPIX_(?:ERR|RECLAIM|RANGE|RANK)_(\w+) (\d+)", headers)
+    expected = re.findall(r"#define MPIX_(?:ERR|RECLAIM|RANGE|RANK|HEALTH)_(\w+) (\d+)", headers)
     module = (ROOT / "python/tidelock.py").read_text()
     assert re.findall(r"^(?:ERR_| +)([A-Z_]+) = (\d+)$", module, re.MULTILINE) == expected
 
