@@ -182,7 +182,7 @@ CASE(groups) {
   for (int round = 0; round < rounds(); ++round) {
     const List a = draw_runs(ranks);
     List b = draw(4) == 0 ? a : draw_runs(1 + draw(ranks));
-    if (draw(2) == 0) std::ranges::rotate(b, b.begin() + draw(b.size()));
+    if (draw(2) == 0) std::rotate(b.begin(), b.begin() + draw(b.size()), b.end());
     MPI_Group first = group_with(a);
     MPI_Group second = group_with(b);
     MPI_Group result = MPI_GROUP_NULL;
@@ -279,7 +279,7 @@ void faults() {
       expect_comm(part, choices.my_part(members));
       CHECK_MPI(MPI_Comm_free(&part));
     }
-    while (doomed != 0) pause();
+    if (doomed != 0) sleep_for(3600);
   }
   CHECK_MPI(MPIX_Comm_shrink(comm, &comm));
   printf("outcomes %lx with %d failed splits\n", digest, failed_splits);
