@@ -8,6 +8,10 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
+#include <cfenv>
+#include <cfloat>
+#include <cmath>
 #include <csignal>
 
 #include "create/pages.hpp"
@@ -282,6 +286,94 @@ CASE(a_protected_page_is_an_error) {
     CHECK_EQ(own_faults.load(), me == kOwner ? expected : 0);
     handle_faults<10>();
   }
+}
+
+// Enough of them that the owner makes some.
+void put_often(Column& column) {
+  barrier();
+  for (int i = 0; i < 20 && me == kOrigin; ++i) CHECK_MPI(column.put(0));
+  barrier();
+}
+
+void put_onto_protected_page(Column& column) {
+  if (me == kOwner) CHECK_EQ(mprotect(&column.words[700 * kPageWords], kPage, PROT_NONE), 0);
+  barrier();
+  for (int i = 0; i < 20 && me == kOrigin; ++i) {
+    CHECK_CLASS(column.put(1), MPI_ERR_RMA_RANGE);
+    MPI_Win_unlock(kOwner, column.win);
+    CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kOwner, 0, column.win));
+  }
+  barrier();
+}
+
+CASE(a_handler_is_put_back_by_signal) {
+  Column column;
+  put_often(column);
+  std::signal(SIGSEGV, std::signal(SIGSEGV, SIG_IGN));
+  put_onto_protected_page(column);
+}
+
+// It keeps the library's as the one to pass faults on to, and the two must not call each other.
+CASE(a_handler_that_is_set_again_runs_once) {
+  handle_faults<1>();
+  struct sigaction own {};
+  struct sigaction kept {};
+  struct sigaction last {};
+  sigaction(SIGSEGV, nullptr, &own);
+  Column column;
+  put_often(column);
+  sigaction(SIGSEGV, &own, &kept);
+  put_often(column);
+  sigaction(SIGSEGV, nullptr, &last);
+  CHECK(last.sa_sigaction == own.sa_sigaction);
+  siginfo_t fault{};
+  fault.si_code = SEGV_MAPERR;
+  if (kept.sa_sigaction != own.sa_sigaction) kept.sa_sigaction(SIGSEGV, &fault, nullptr);
+  CHECK_EQ(own_faults.load(), 0);
+}
+
+CASE(a_blocked_signal_stays_pending) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGBUS);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  std::raise(SIGBUS);
+  Column column;
+  put_often(column);
+  put_onto_protected_page(column);
+  sigpending(&signals);
+  CHECK_EQ(sigismember(&signals, SIGBUS), 1);
+}
+
+CASE(the_owners_rounding_and_traps_are_its_own) {
+  Column column;
+  if (me == kOwner) {
+    std::fesetround(FE_UPWARD);
+    feenableexcept(FE_OVERFLOW);
+  }
+  const int traps = fegetexcept();
+  MPI_Datatype doubles = MPI_DATATYPE_NULL;
+  MPI_Type_vector(kRows, 1, kPageWords, MPI_DOUBLE, &doubles);
+  MPI_Type_commit(&doubles);
+  barrier();
+  for (int i = 0; i < 50 && me == kOrigin; ++i) {
+    std::vector<double> terms(kRows, i == 0 ? 1 : DBL_MIN);
+    terms[1] = DBL_MAX / 30;
+    CHECK_MPI(MPI_Accumulate(terms.data(), kRows, MPI_DOUBLE, kOwner, column.start, 1, doubles,
+                             MPI_SUM, column.win));
+    CHECK_MPI(MPI_Win_flush(kOwner, column.win));
+  }
+  MPI_Type_free(&doubles);
+  barrier();
+  if (me == kOwner) {
+    CHECK_EQ(column[0].load(), std::bit_cast<std::uint64_t>(1.0));
+    CHECK(std::isinf(std::bit_cast<double>(column[1].load())));
+  }
+  put_onto_protected_page(column);
+  if (me != kOwner) return;
+  CHECK_EQ(std::fetestexcept(FE_OVERFLOW), 0);
+  CHECK_EQ(std::fegetround(), FE_UPWARD);
+  CHECK_EQ(fegetexcept(), traps);
 }
 
 // It fits one record, but is several pieces for a gate.

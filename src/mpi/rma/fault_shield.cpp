@@ -16,11 +16,20 @@ std::optional<struct sigaction>& programs_action(int signal) {
   return signal == SIGSEGV ? for_segv : for_bus;
 }
 
+// A handler that the program has set again has had its turn, and has passed the fault on.
+struct sigaction next_action(int signal) {
+  struct sigaction next = *programs_action(signal);
+  struct sigaction first {};
+  sigaction(signal, nullptr, &first);
+  if (first.sa_handler == next.sa_handler) next.sa_handler = SIG_DFL;
+  return next;
+}
+
 // Any fault but the library's goes where it would have gone.
 void on_fault(int signal, siginfo_t* info, void* context) {
   const bool was_sent = info == nullptr || info->si_code <= 0;
   if (!was_sent && landing != nullptr) siglongjmp(*landing.exchange(nullptr), 1);
-  const struct sigaction& action = *programs_action(signal);
+  const struct sigaction action = next_action(signal);
   if (action.sa_handler == SIG_IGN && was_sent) return;
   if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) {
     sigaction(signal, &action, nullptr);
@@ -32,35 +41,49 @@ void on_fault(int signal, siginfo_t* info, void* context) {
   }
 }
 
-// A handler that came after this one may pass faults on to it, so it is never replaced in turn.
-bool catches(int signal) {
-  struct sigaction action {};
-  if (sigaction(signal, nullptr, &action) != 0) return false;
-  if (action.sa_sigaction == on_fault) return true;
-  std::optional<struct sigaction>& programs = programs_action(signal);
-  if (programs && programs->sa_handler != action.sa_handler) return false;
-  programs = action;
+bool set_handler(int signal) {
+  struct sigaction action = *programs_action(signal);
   action.sa_sigaction = on_fault;
   action.sa_flags |= SA_SIGINFO;
   return sigaction(signal, &action, nullptr) == 0 && sigaction(signal, nullptr, &action) == 0 &&
          action.sa_sigaction == on_fault;
 }
 
+// A handler that came after this one may pass faults on to it, so it is never replaced in turn.
+// A program that puts this one back by signal() drops its flags.
+bool catches(int signal) {
+  struct sigaction action {};
+  if (sigaction(signal, nullptr, &action) != 0) return false;
+  if (action.sa_sigaction == on_fault) {
+    return (action.sa_flags & SA_SIGINFO) != 0 || set_handler(signal);
+  }
+  if (programs_action(signal)) return false;
+  programs_action(signal) = action;
+  return set_handler(signal);
+}
+
 void block_all_but_faults(sigset_t* before) {
   sigset_t blocked;
   sigfillset(&blocked);
   for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGSYS, SIGTRAP}) sigdelset(&blocked, signal);
-  pthread_sigmask(SIG_SETMASK, &blocked, before);
+  pthread_sigmask(SIG_BLOCK, &blocked, before);
 }
 
 }  // namespace
 
 FaultShield::FaultShield() {
   block_all_but_faults(&programs_mask_);
-  holds_ = catches(SIGSEGV) && catches(SIGBUS);
+  for (const int signal : {SIGSEGV, SIGBUS}) {
+    holds_ = holds_ && sigismember(&programs_mask_, signal) == 0 && catches(signal);
+  }
+  std::fegetenv(&programs_arithmetic_);
+  std::fesetenv(FE_DFL_ENV);
 }
 
-FaultShield::~FaultShield() { pthread_sigmask(SIG_SETMASK, &programs_mask_, nullptr); }
+FaultShield::~FaultShield() {
+  std::fesetenv(&programs_arithmetic_);
+  pthread_sigmask(SIG_SETMASK, &programs_mask_, nullptr);
+}
 
 void FaultShield::set_landing(sigjmp_buf* place) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -70,11 +93,13 @@ void FaultShield::set_landing(sigjmp_buf* place) {
 
 // The fault has left its signal blocked, and has used up a handler that was to run only once.
 void FaultShield::recover() {
-  block_all_but_faults(nullptr);
+  sigset_t faults;
+  sigemptyset(&faults);
   for (const int signal : {SIGSEGV, SIGBUS}) {
-    sigaction(signal, &*programs_action(signal), nullptr);
-    holds_ &= catches(signal);
+    holds_ &= set_handler(signal);
+    sigaddset(&faults, signal);
   }
+  pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);
 }
 
 }  // namespace tidelock::mpi::rma

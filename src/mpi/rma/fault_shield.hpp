@@ -1,12 +1,14 @@
 // Lets the library touch memory that the program may have unmapped or protected.
 #pragma once
 
+#include <cfenv>
 #include <csetjmp>
 #include <csignal>
 
 namespace tidelock::mpi::rma {
 
-// While one lives, the thread runs none of the program's signal handlers.
+// While one lives, the thread runs none of the program's signal handlers. It also computes as the
+// engine does, whatever traps and rounding the program has chosen, and leaves no flag raised.
 class FaultShield {
  public:
   FaultShield();
@@ -14,7 +16,7 @@ class FaultShield {
   FaultShield(const FaultShield&) = delete;
   FaultShield& operator=(const FaultShield&) = delete;
 
-  // False if the program has replaced the library's handler of SIGSEGV or SIGBUS.
+  // False if the program has replaced the library's handler of SIGSEGV or SIGBUS, or blocks one.
   bool holds() const { return holds_; }
 
   // Returns false if `touch` faulted. It is then left midway, so it must own nothing.
@@ -33,7 +35,8 @@ class FaultShield {
   void recover();
 
   sigset_t programs_mask_;
-  bool holds_;
+  std::fenv_t programs_arithmetic_;
+  bool holds_ = true;
 };
 
 }  // namespace tidelock::mpi::rma
