@@ -54,17 +54,20 @@ std::optional<Script> parse(const std::string& text) {
                 .duration = part[7].matched ? std::stod(part[7]) : 0};
 }
 
-// The kernel's timer resumes this process, so no helper process is left behind.
-void wake_after(double seconds) {
+// The kernel's timer resumes this process, so no helper process is left behind. It repeats, since
+// a short one can expire before the process has stopped.
+timer_t wake_after(double seconds) {
   sigevent event{};
   event.sigev_notify = SIGEV_SIGNAL;
   event.sigev_signo = SIGCONT;
   itimerspec when{};
   when.it_value.tv_sec = static_cast<time_t>(seconds);
   when.it_value.tv_nsec = static_cast<long>((seconds - when.it_value.tv_sec) * 1e9);
+  when.it_interval = when.it_value;
   timer_t timer{};
   timer_create(CLOCK_MONOTONIC, &event, &timer);
   timer_settime(timer, 0, &when, nullptr);
+  return timer;
 }
 
 void strike(const Script& script) {
@@ -75,8 +78,9 @@ void strike(const Script& script) {
   const bool machine = script.action == "crash" || script.action == "silence";
   const pid_t victim = machine ? 0 : getpid();  // a machine is one process group
   if (script.action == "kill" || script.action == "crash") kill(victim, SIGKILL);
-  if (script.duration > 0) wake_after(script.duration);
+  timer_t timer = wake_after(script.duration);  // never, if that is 0
   kill(victim, SIGSTOP);
+  timer_delete(timer);
   kill(victim, SIGCONT);
 }
 
