@@ -1,4 +1,4 @@
-// In each round one rank dies, and a second one at some moment of the respawn that follows.
+// Series of deaths at random moments, each followed by a respawn.
 #include <csignal>
 #include <ctime>
 #include <random>
@@ -31,7 +31,8 @@ bool is_whole(MPI_Comm comm) {
 
 }  // namespace
 
-// With `keep=1` the last rank never dies, and shows how its memory grows.
+// In each round one rank dies, and a second one at some moment of the respawn that follows.
+// With `keep=1` the last rank never dies, and shows its times and how its memory grows.
 CASE(storm) {
   MPI_Comm comm = MPI_COMM_NULL;
   CHECK_MPI(MPIX_Comm_get_respawned(&comm));
@@ -62,9 +63,39 @@ CASE(storm) {
     MPI_Comm old = comm;
     CHECK_MPI(MPIX_Comm_respawn(old, &comm));
     times.push_back(now() - began);
+    if (rank == mortals) printf("respawned in %.3f s\n", times.back());
     CHECK_MPI(MPI_Comm_free(&old));
     CHECK_EQ(rank_in(comm), rank);
     if (is_doomed) raise(SIGKILL);
+  }
+}
+
+// The last rank's segment is captured long before the others', and it often dies in between.
+CASE(deaths_in_background_saves) {
+  MPI_Comm comm = MPI_COMM_NULL;
+  CHECK_MPI(MPIX_Comm_get_respawned(&comm));
+  if (comm == MPI_COMM_NULL) CHECK_MPI(MPI_Comm_dup(MPI_COMM_WORLD, &comm));
+  const bool is_doomed = rank_in(comm) == size_of(comm) - 1;
+  for (int round = 0;; ++round) {
+    CHECK_MPI(MPI_Bcast(&round, 1, MPI_INT, 0, comm));
+    if (round == static_cast<int>(number("rounds", 30))) break;
+    void* base = nullptr;
+    MPI_Win win = MPI_WIN_NULL;
+    CHECK_MPI(MPI_Win_allocate(is_doomed ? 8 : 16 << 20, 1, MPI_INFO_NULL, comm, &base, &win));
+    CHECK_MPI(MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN));
+    is_whole(comm);  // so that no death falls in the creation
+    if (is_doomed) die_within(number("within", 0.01), 7919 * (round + 1));
+    int error = MPI_SUCCESS;
+    while (error == MPI_SUCCESS) {
+      MPI_Request request = MPI_REQUEST_NULL;
+      error = MPIX_Win_icheckpoint(win, "state", round, &request);
+      if (error == MPI_SUCCESS) error = MPI_Wait(&request, MPI_STATUS_IGNORE);
+    }
+    CHECK_EQ(error, MPIX_ERR_PROC_FAILED);
+    CHECK_MPI(MPI_Win_free(&win));
+    MPI_Comm old = comm;
+    CHECK_MPI(MPIX_Comm_respawn(old, &comm));
+    CHECK_MPI(MPI_Comm_free(&old));
   }
 }
 

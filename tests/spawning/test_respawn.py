@@ -1,5 +1,7 @@
 """MPIX_Comm_respawn, with a death at each of its stages."""
 
+import re
+
 import pytest
 
 from harness.cases import passed
@@ -246,3 +248,16 @@ def test_nobody_waits_for_a_new_rank_that_has_given_up(start):
 @pytest.mark.parametrize("machines", [1, 3])
 def test_every_respawn_succeeds_whenever_a_caller_dies(mpi, machines):
     assert len(passed(mpi.run("spawning/storm", "storm", ranks=6, machines=machines))) == 6
+
+
+def test_a_death_in_a_background_save_is_never_taken_for_a_cut(mpi):
+    result = mpi.run("spawning/storm", "deaths_in_background_saves", ranks=3, machines=3)
+    assert len(passed(result)) == 3
+
+
+@pytest.mark.whole_cores
+def test_the_news_of_a_death_waits_for_no_probe(mpi):
+    """A probe comes after 0.5 s, and would hold up one round in twenty."""
+    output = mpi.run("spawning/storm", "storm", "keep=1", "rounds=200", ranks=6, machines=3).stdout
+    times = sorted(map(float, re.findall(r"respawned in (\S+) s", output)))
+    assert len(times) >= 200 and times[-3] < times[len(times) // 2] + 0.4, times[-10:]

@@ -194,7 +194,11 @@ std::int64_t run(Window& window, Task task, const char* name, std::int64_t step,
     if (task == Task::kSave && epoch.has_reports()) wish.call.veto = Outcome::kReported;
     call = std::make_unique<CheckpointCall>(wish.call);
     const wire::CheckpointResult result = call->await(&comm);
-    if (result.outcome != Outcome::kCaptured) check(result.outcome, wish.call.name);
+    // A rank that was captured sooner may have voted and then died. Only the request's agreement
+    // can show that.
+    const bool is_left_to_request = result.outcome == Outcome::kCaptured ||
+                                    (request != nullptr && result.outcome == Outcome::kAbandoned);
+    if (!is_left_to_request) check(result.outcome, wish.call.name);
     if (task == Task::kRestore) epoch.retire_reports();
     step = result.step;
   };
