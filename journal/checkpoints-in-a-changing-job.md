@@ -37,7 +37,7 @@ A holder tells a new registrar of the save and of the list's reach. A registrar 
 Holders and lists can also all go together. No survivor can then know, unless every save involves every machine. Two rules err on the safe side:
 
 - A registrar that is past the first three in line does not take a blank list to mean that the disk is up to date. Its sync says that the name is unknown.
-- A job fails if three machines are lost during its last writes. I first counted retired machines too, which failed a healthy job that had been drained.
+- A job fails if three machines that [could hold a whole list](checks/saves.md) are lost during its last writes. I first counted retired machines too, which failed a healthy job that had been drained.
 
 What remains: if a group's ranks, their second copies and their lists are all lost before the job's end, and the program never asks for that name again, the status tells only of the lost ranks.
 

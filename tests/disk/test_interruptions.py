@@ -159,3 +159,19 @@ def test_machines_that_retire_during_the_last_writes_fail_no_job(mpi, folder, ga
     gate.unlink()
     assert job.finish().returncode == 0
     assert folder.steps() == {"a": 2}
+
+
+@pytest.mark.parametrize("first", [0, 5, 10])
+def test_losing_a_quarter_of_the_machines_during_the_last_writes_fails_no_job(
+    folder, gate, stuck, first
+):
+    job = folder.session(env=stuck, ranks=12, machines=12)
+    hold_up_a_write(job, gate)
+    job.tell("")
+    job.await_lines("passed", job.ranks)
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        job.signal(number, [-job.groups[(first + i) % 12] for i in range(3)])
+    gate.unlink()
+    result = job.finish()
+    assert folder.steps() == {"a": 2}
+    assert result.returncode == 0, result

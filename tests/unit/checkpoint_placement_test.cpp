@@ -22,6 +22,34 @@ TEST(CheckpointPlacement, OutlivesOneNamedDomainAfterAnother) {
   }
 }
 
+TEST(CheckpointPlacement, KnowsWhichLossesCanTakeAWholeList) {
+  for (int seed = 0; seed < 400; ++seed) {
+    std::mt19937 random(seed);
+    const MachineId machines = 4 + seed % 29;
+    std::vector<std::string> domains(machines);
+    for (std::string& domain : domains) domain = std::string(random() % (1 + seed % 3), 'd');
+    const Story story(seed, machines, 1, {100}, nullptr, domains);
+    const auto is_in_doubt = [&](const std::vector<MachineId>& lost) {
+      Layout layout(story.directory());
+      for (const MachineId machine : lost) layout.set_state(machine, MachineState::kCrashed);
+      return layout.may_have_listed_alone(lost);
+    };
+    const Layout before(story.directory());
+    const Name name = Name::of(std::to_string(seed));
+    std::vector<MachineId> holders;
+    std::vector<MachineId> quarter;
+    std::vector<MachineId> domain;
+    for (MachineId i = 0; i < machines; ++i) {
+      if (i < before.reach(name)) holders.push_back(before.registrar(name, i).machine);
+      if (i < machines / 4) quarter.push_back((seed + i) % machines);
+      if (domains[i] == domains[0]) domain.push_back(i);
+    }
+    EXPECT_TRUE(is_in_doubt(holders)) << "seed " << seed;
+    EXPECT_FALSE(is_in_doubt(quarter)) << "seed " << seed;
+    EXPECT_EQ(is_in_doubt(domain), domain.size() == machines) << "seed " << seed;
+  }
+}
+
 // Each leaves at the first moment at which its stores allow it, however little it has heard.
 TEST(CheckpointPlacement, LetsAllButTwoMachinesDrainTogether) {
   constexpr MachineId kMachines = 9;

@@ -70,6 +70,7 @@ class CheckpointWorld {
   // Changes one field of a record that is under way between two stores.
   void damage_a_record();
   bool is_alive(Rank rank) const { return !killed_[rank] && !lost_[job_.machine_of[rank]]; }
+  const Directory& directory() const { return directory_; }
   MachineId registrar(std::uint32_t term) const {
     return Layout(directory_).registrar(name, term).machine;
   }

@@ -149,6 +149,24 @@ std::uint32_t Layout::reach(const Name& name) const {
   return end;
 }
 
+// Hosts only get further apart as others join, and a quarter is never less than at the start.
+bool Layout::may_have_listed_alone(const std::vector<MachineId>& lost) const {
+  if (lost.size() <= kSuccessors) return false;
+  const auto is_elsewhere = [&](MachineId id) {
+    return directory_.machine(id).domain != directory_.machine(lost[0]).domain;
+  };
+  const auto stays_elsewhere = [&](MachineId id) { return stays(id) && is_elsewhere(id); };
+  if (std::ranges::none_of(lost, is_elsewhere) &&
+      std::ranges::any_of(ring().machines, stays_elsewhere)) {
+    return false;
+  }
+  return std::ranges::any_of(lost, [&](MachineId one) {
+    return std::ranges::any_of(lost, [&](MachineId other) {
+      return are_apart(machines_[one].host, machines_[other].host, hosts_, at_start_ / 4);
+    });
+  });
+}
+
 int Layout::fitness(StoreId first, StoreId second) const {
   if (failed(second) || second.machine == first.machine || is(second.machine, Readiness::kJoining))
     return 0;

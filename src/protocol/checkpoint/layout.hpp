@@ -56,6 +56,8 @@ class Layout {
   // How far along the line the name's list must be held, so that no failure domain has all of its
   // holders, even once the draining ones have left.
   std::uint32_t reach(const Name& name) const;
+  // Whether these machines may have been the only holders of some name's list.
+  bool may_have_listed_alone(const std::vector<MachineId>& lost) const;
 
   // How well `second` suits as the holder of a segment's other copy. Zero if it cannot be.
   int fitness(StoreId first, StoreId second) const;

@@ -217,6 +217,11 @@ Verdict ExitJudge::exit_verdict() const {
   if (progress_.exit_code == LocalProgress::kSaveUnwritten) {
     return {1, "the last save of a checkpoint could not be written to the checkpoint folder"};
   }
+  if (progress_.exit_code == kSaveInDoubt) {
+    return {1,
+            "so many machines were lost during the last writes that the checkpoint folder may lack "
+            "a last save; tidelock checkpoints lists its steps"};
+  }
   return {progress_.exit_code, formatted("a rank on {} exited with status {}",
                                          name(progress_.exit_machine), progress_.exit_code)};
 }

@@ -8,8 +8,11 @@ namespace tidelock::protocol::cluster {
 
 class ExitJudge {
  public:
+  static constexpr std::int32_t kSaveInDoubt = -2;  // in place of an exit code
+
   ExitJudge(const Directory& directory, WorldId world, MachineId self);
 
+  const Directory& directory() const { return directory_; }
   const WorldProgress& progress() const { return progress_; }
   const MachineSet& has_ranks() const { return has_ranks_; }
   const LocalProgress& local() const { return local_; }

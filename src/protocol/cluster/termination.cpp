@@ -2,7 +2,23 @@
 
 #include <sys/wait.h>
 
+#include "protocol/checkpoint/layout.hpp"
+
 namespace tidelock::protocol::cluster {
+namespace {
+
+checkpoint::Layout layout_of(const Directory& directory, Gossip& gossip) {
+  using checkpoint::Readiness;
+  checkpoint::Layout layout(directory);
+  for (MachineId machine = 0; machine < gossip.roster().final().size(); ++machine) {
+    layout.set_state(machine, gossip.roster().state(machine));
+    if (gossip.health().of(machine).draining) layout.set_readiness(machine, Readiness::kDraining);
+    if (!directory.has_joined(machine)) layout.set_readiness(machine, Readiness::kJoining);
+  }
+  return layout;
+}
+
+}  // namespace
 
 bool Termination::must_reset_on_leaving(MachineId machine) const {
   if (machine == self_) return false;
@@ -167,17 +183,19 @@ void Termination::follow_progress(Time now) {
   }
 }
 
-// A machine reports its end only once the saves that it knows of are written, and three or more
-// know of each. If so many go without that report, a save may have gone with them.
+// A machine reports its end only once the saves that it knows of are written. If all that list a
+// save go without that report, it may have gone with them.
 void Termination::follow_last_saves() {
-  std::size_t lost = 0;
-  for_each_machine(roster_.final() - judge_.progress().ended, [&](MachineId machine) {
-    if (roster_.state(machine) != MachineState::kRetired) ++lost;
-  });
   LocalProgress local = judge_.local();
-  if (!local.writes_last_saves) lost_before_last_saves_ = lost;
-  if (lost < lost_before_last_saves_ + 3) return;
-  local.exit_code = LocalProgress::kSaveUnwritten;
+  if (!local.writes_last_saves) gone_before_last_saves_ = roster_.final();
+  gone_before_last_saves_.resize(roster_.final().size());
+  std::vector<MachineId> lost;
+  for_each_machine(roster_.final() - gone_before_last_saves_ - judge_.progress().ended,
+                   [&](MachineId machine) {
+                     if (roster_.state(machine) != MachineState::kRetired) lost.push_back(machine);
+                   });
+  if (lost.empty() || !layout_of(judge_.directory(), gossip_).may_have_listed_alone(lost)) return;
+  local.exit_code = ExitJudge::kSaveInDoubt;
   judge_.set_local(local);
 }
 

@@ -83,7 +83,7 @@ class Termination {
   Time reminded_at_{};
   std::optional<Exit> exit_;
 
-  std::size_t lost_before_last_saves_ = 0;  // machines
+  MachineSet gone_before_last_saves_;
   bool progressed_ = false;
   std::deque<std::pair<MachineId, Time>> closes_;  // of connections, since all finalized
   std::array<bool, 4> flooded_{};
