@@ -65,9 +65,10 @@ void attend(Request& request, const Group& everyone, std::initializer_list<std::
   });
 }
 
+// A rank that has succeeded may revoke `both` at once, and the rest must still succeed.
 void meet(Comm& both, std::uint64_t local_name, std::uint64_t remote_name) {
   Agreement agreement;
-  agreement.start(both, kCreationSeries, both.everyone, {});
+  agreement.start(both, kRecoverySeries, both.everyone, {});
   attend(agreement, *both.everyone, {local_name, remote_name});
   unanimous(agreement, *both.everyone);
 }
