@@ -63,6 +63,19 @@ int write_blocks(MPI_File file) {
   return MPI_File_write_all(file, kOld.data(), kBytes / 4, MPI_BYTE, MPI_STATUS_IGNORE);
 }
 
+void stop_merging(MPI_File file) {
+  MPI_Info unmerged = MPI_INFO_NULL;
+  CHECK_MPI(MPI_Info_create(&unmerged));
+  CHECK_MPI(MPI_Info_set(unmerged, "collective_buffering", "false"));
+  CHECK_MPI(MPI_File_set_info(file, unmerged));
+  CHECK_MPI(MPI_Info_free(&unmerged));
+}
+
+int write_own_blocks(MPI_File file) {
+  stop_merging(file);
+  return write_blocks(file);
+}
+
 int write_in_order(MPI_File file) {
   return MPI_File_write_ordered(file, kOld.data(), kBytes / 2, MPI_BYTE, MPI_STATUS_IGNORE);
 }
@@ -103,6 +116,7 @@ void overtake(int late, const std::function<int(MPI_File)>& call) {
 CASE(a_late_change_comes_before_the_next_holders) {
   overtake(1, [](MPI_File file) { return me == 1 ? write_alone(file, kOld) : MPI_SUCCESS; });
   overtake(0, write_blocks);
+  overtake(1, write_own_blocks);
   overtake(1, write_nonblocking);
   overtake(0, cut_short);
   overtake(1, [](MPI_File) { return me == 1 ? MPI_File_delete("record", MPI_INFO_NULL) : 0; });
@@ -285,11 +299,7 @@ void write_side_by_side(int writers, const std::function<void()>& call) {
 CASE(ranks_with_a_lock_each_write_at_once) {
   MPI_Win win = new_window();
   MPI_File file = open_file("saved");
-  MPI_Info unmerged = MPI_INFO_NULL;
-  CHECK_MPI(MPI_Info_create(&unmerged));
-  CHECK_MPI(MPI_Info_set(unmerged, "collective_buffering", "false"));
-  CHECK_MPI(MPI_File_set_info(file, unmerged));
-  CHECK_MPI(MPI_Info_free(&unmerged));
+  stop_merging(file);
   for (const auto& [holders, step] : {std::pair{ranks, 0}, {ranks, 1}, {1, 0}}) {
     const int target = (me + step) % ranks;
     if (me < holders) CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target, 0, win));
