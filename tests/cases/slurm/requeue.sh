@@ -8,7 +8,7 @@ export LAB_LIMIT=150
 ensemble=${ENSEMBLE:-$BIN/../examples/ensemble/ensemble} model=(--tile 8 --layers 1 --steps 3000 --members 3 --group 2)
 cat > model <<END
 #!/bin/sh
-[ -n "\$SLURM_RESTART_COUNT" ] || set -- "\$@" --fault pause:0-1:step:100:600 --fault pause:0-1:step:101:1
+[ -n "\$SLURM_RESTART_COUNT" ] || set -- "\$@" --fault pause:0-1:step:100:600 $(seq -s ' ' -f '--fault pause:0-1:step:%g:0.01' 101 139)
 exec $ensemble "\$@"
 END
 chmod +x model
@@ -16,8 +16,8 @@ slurm 2
 PATH=$BIN:$PATH at 1 sbatch --time=1 --ntasks=4 --output=log "$here/../../../examples/ensemble/requeue.sh" saves ./model "${model[@]}" || exit 2
 for _ in $(seq 240); do
   grep -qs ^Answer log && break
-  # Slurm would hold a requeued job back for two minutes.
-  [ "$(at 1 squeue -h -o %r)" = BeginTime ] && at 1 scontrol update JobId=1 StartTime=now
+  # Slurm would hold a requeued job back for two minutes. It refuses one that starts in the second in which the last one ended.
+  [ -z "$hastened" ] && [ "$(at 1 squeue -h -o %t)" = PD ] && [ -s log ] && at 1 scontrol update JobId=1 StartTime=now+3 && hastened=1
   sleep 0.5
 done
 want=$("$BIN/mpiexec" -n 1 "$ensemble" "${model[@]}" 2> /dev/null | grep ^Answer) || exit 2
