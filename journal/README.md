@@ -159,6 +159,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checks/languages](checks/languages.md) | Trials of logs at an abort, Python's endings, freed receives and `mpifort`'s check |
 | [checks/launcher](checks/launcher.md) | Trials of host lists, Slurm's steps, exit statuses and leftovers |
 | [checks/locks](checks/locks.md) | Trials of the promises under load, of intents, and of busy machines |
+| [checks/protocol](checks/protocol.md) | Fresh seeds after joins and retirements, the strictness of the checkers, and the proof of the quorums |
 | [checks/reports-and-files](checks/reports-and-files.md) | Trials of report digests, programs' file locks and late file changes |
 | [checks/saves](checks/saves.md) | Trials of saves in the background, and of checkpoints while every machine is replaced |
 | [checks/second-look](checks/second-look.md) | Trials of the fixes that those checks made |

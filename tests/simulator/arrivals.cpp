@@ -74,7 +74,7 @@ void Arrivals::added(Node& node, MachineId id, std::uint64_t token) {
 }
 
 void Arrivals::welcome(Node& sponsor, MachineId id, Time start_up) {
-  require(welcomed_.insert(id).second, "two hosts were welcomed as m{}", id);
+  require(sponsors_.emplace(id, sponsor.id).second, "two hosts were welcomed as m{}", id);
   Job& job = jobs_.emplace_back(simulation_.plan.job);
   for (auto each = static_cast<MachineId>(job.machines.size()); each <= id; ++each) {
     job.added.push_back(sponsor.directory().machine(each));

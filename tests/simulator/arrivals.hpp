@@ -24,6 +24,7 @@ class Arrivals {
   // One has learned of the other only since then. A new machine begins with its sponsor's
   // suspicions.
   bool were_strangers(MachineId a, MachineId b, Time since) const;
+  MachineId sponsor_of(MachineId machine) const { return sponsors_.at(machine); }
 
   // From engines. A token is one more than the place of its script in the plan.
   void added(Node& node, MachineId id, std::uint64_t token);
@@ -48,7 +49,7 @@ class Arrivals {
   std::vector<Request> requests_;
   std::deque<Job> jobs_;                                        // as each new machine was told it
   std::map<std::pair<MachineId, MachineId>, Time> learned_at_;  // by the first, of the second
-  std::set<MachineId> welcomed_;
+  std::map<MachineId, MachineId> sponsors_;                     // of those that were welcomed
   std::set<MachineId> draining_;
 };
 

@@ -62,7 +62,12 @@ bool Excuses::for_losing_contact(MachineId observer, MachineId subject, Time sin
   const MachineSet& expelled = simulation_.membership.expelled();
   if (simulation_.nodes[subject].is_gone() || expelled[subject] || expelled[observer]) return true;
   if (simulation_.membership.have_parted(observer, subject)) return true;
-  if (simulation_.arrivals.were_strangers(observer, subject, since - kBound)) return true;
+  if (simulation_.arrivals.were_strangers(observer, subject, since - kBound)) {
+    // They know of each other only through the newer one's sponsor.
+    const auto [older, newer] = std::minmax(observer, subject);
+    const MachineId sponsor = simulation_.arrivals.sponsor_of(newer);
+    if (for_losing_contact(sponsor, older == newer ? sponsor : older, since - kBound)) return true;
+  }
   const std::vector<const Fault*> faults = recent(since, observer, subject);
   std::vector<const Fault*> lesser;
   for (const Fault* fault : faults) {

@@ -10,6 +10,22 @@ namespace tidelock::simulator {
 using protocol::Verdict;
 using Ending = WorldScript::Ending;
 
+namespace {
+
+std::vector<SlotRun> free_slots(const Node& node) {
+  std::vector<SlotRun> found;
+  for (MachineId machine = 0; machine < node.directory().machines(); ++machine) {
+    for (std::uint32_t slot = 0; slot < node.directory().machine(machine).slots; ++slot) {
+      if (node.membership().is_free({machine, SlotId{slot}})) {
+        found.push_back({machine, SlotId{slot}, 1});
+      }
+    }
+  }
+  return found;
+}
+
+}  // namespace
+
 void LaterWorlds::start() {
   wishes_.resize(simulation_.plan.worlds.size());
   for (std::size_t index = 0; index < wishes_.size(); ++index) {
@@ -50,15 +66,11 @@ WorldStart LaterWorlds::draw_start(const Node& node, std::size_t index) {
   if (script.parent == WorldScript::Parent::kNewest) {
     start.parent = WorldId{static_cast<std::uint32_t>(directory.worlds() - 1)};
   }
-  for (MachineId machine = 0; machine < directory.machines(); ++machine) {
-    // A small world takes a draining machine all the same, as one that had not heard of it would.
-    if (simulation_.arrivals.is_draining(machine) && script.ranks > 2) continue;
-    for (std::uint32_t slot = 0; slot < directory.machine(machine).slots; ++slot) {
-      if (node.membership().is_free({machine, SlotId{slot}})) {
-        start.slots.push_back({machine, SlotId{slot}, 1});
-      }
-    }
-  }
+  start.slots = free_slots(node);
+  // A small world takes a draining machine all the same, as one that had not heard of it would.
+  std::erase_if(start.slots, [&](const SlotRun& slot) {
+    return simulation_.arrivals.is_draining(slot.machine) && script.ranks > 2;
+  });
   while (start.slots.size() > script.ranks) {
     start.slots.erase(start.slots.begin() +
                       static_cast<int>(simulation_.random.below(start.slots.size())));
@@ -80,6 +92,22 @@ void LaterWorlds::ask(std::size_t index) {
   } else {
     node.machine().request_world(
         {{.token = start.token, .parent = start.parent, .size = size}, {node.id}});
+  }
+  // Only a lack of slots lets it take longer.
+  const auto has_room = [=, this, &node] {
+    return std::ranges::count_if(free_slots(node), [this](const SlotRun& slot) {
+             return !simulation_.arrivals.is_draining(slot.machine);
+           }) >= size;
+  };
+  if (!names_slots && simulation_.nodes.size() <= 32) {
+    simulation_.scheduler.after(2s, [=, this] {
+      if (wishes_[index].answered || !is_calm(now) || !has_room()) return;
+      simulation_.scheduler.after(2s, [=, this] {
+        require(wishes_[index].answered || !is_calm(now) || simulation_.outcome.may_be_ending() ||
+                    !has_room(),
+                "the wish for world #{} waits although slots are free", index + 1);
+      });
+    });
   }
   const Time wait = names_slots ? 0s : timing::kSlotWait;
   simulation_.scheduler.after(wait + (simulation_.nodes.size() <= 32 ? 5s : 20s), [=, this] {
@@ -145,7 +173,8 @@ void LaterWorlds::refused(const Node& node, std::uint64_t token) {
   simulation_.scheduler.trace("m{} is refused world #{}", node.id, token);
   Wish& wish = wishes_[token - 1];
   require(!std::exchange(wish.answered, true), "the wish for world #{} was answered twice", token);
-  wish.refused_for_good = !is_out(node);
+  wish.refused_for_good =
+      !is_out(node) || node.state_of(node.id) == protocol::MachineState::kRetired;
   simulation_.statistics.count("worlds refused");
 }
 

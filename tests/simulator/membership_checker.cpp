@@ -149,7 +149,7 @@ void MembershipChecker::check_noticed(const Fault& fault) {
   for (MachineId observer = 0; observer < expelled_.size(); ++observer) {
     if (!is_member(observer) || simulation_.excuses.was_stopped(observer, fault.at - 2s)) continue;
     for (MachineId subject = 0; subject < expelled_.size(); ++subject) {
-      if (simulation_.arrivals.were_strangers(observer, subject, fault.at - 1s)) continue;
+      if (simulation_.arrivals.were_strangers(observer, subject, fault.at)) continue;
       require(subject == observer || !fault.hides(subject, observer) ||
                   simulation_.nodes[observer].state_of(subject) != MachineState::kLive,
               "m{} has not noticed the silence of m{}", observer, subject);
@@ -159,24 +159,33 @@ void MembershipChecker::check_noticed(const Fault& fault) {
 
 // Every hidden machine is final by now, or else reported as cut off for want of a majority.
 void MembershipChecker::check_settled(const Fault& fault) {
-  if (!simulation_.plan.arrivals.empty()) return;  // who has a vote then depends on the run
   if (!simulation_.excuses.is_calm(fault.at - 5s, &fault)) return;
   for (MachineId observer = 0; observer < expelled_.size(); ++observer) {
     if (!is_member(observer)) continue;
     const Node& node = simulation_.nodes[observer];
     std::size_t reachable = 0;
     std::size_t current = 0;
-    for (MachineId other = 0; other < expelled_.size(); ++other) {
+    std::size_t voters = 0;
+    std::size_t retired = 0;
+    for (MachineId other = 0; other < node.directory().machines(); ++other) {
+      if (!node.directory().has_joined(other)) continue;
+      if (node.directory().has_retired(other)) {
+        ++retired;
+        continue;
+      }
+      ++voters;
       const bool is_hidden = fault.hides(other, observer) || cut_off_by_[observer][other];
       reachable += is_member(other) && !is_hidden ? 1 : 0;
       current += node.state_of(other) != MachineState::kCrashed ? 1 : 0;
     }
-    const bool has_majority = 2 * reachable > expelled_.size();
+    const bool has_majority = 2 * reachable > voters;
     // Exactly half may vote confirmed crashes out, and are then a majority of what is left.
+    // Those that have retired may have voted first.
     const bool may_expel =
-        has_majority || (2 * reachable == expelled_.size() && 2 * reachable > current);
+        2 * reachable + retired > voters || (2 * reachable == voters && 2 * reachable > current);
     for (MachineId subject = 0; subject < expelled_.size(); ++subject) {
       if (subject == observer || !fault.hides(subject, observer)) continue;
+      if (simulation_.arrivals.were_strangers(observer, subject, fault.at)) continue;
       const MachineState state = node.state_of(subject);
       require(is_final(state) || (state == MachineState::kCutOff && !has_majority),
               "m{} is still undecided about m{}", observer, subject);
@@ -203,29 +212,33 @@ void MembershipChecker::check_sick_one_is_out(const Fault& fault) {
 void MembershipChecker::follow_pair(MachineId a, MachineId b) {
   const Plan& plan = simulation_.plan;
   if (plan.faults.size() != 1 || !plan.faults[0].hits_links() || plan.job.machines.size() < 3 ||
-      plan.faults[0].others.count() != 1 || !plan.drains.empty() ||
-      simulation_.arrivals.any_missing(0s)) {
+      plan.faults[0].others.count() != 1 || simulation_.arrivals.any_missing(0s)) {
     return;
   }
-  const auto later = [&](Time delay, const Scheduler::Task& check) {
-    if (simulation_.scheduler.now() + delay >= plan.faults[0].end()) return;
-    simulation_.scheduler.after(delay, [=, this] {
-      if (!simulation_.outcome.may_be_ending()) check();
-    });
-  };
-  later(1s, [=, this] {
+  while_pair_is_cut(1s, [=, this] {
     require(expelled_.any() || simulation_.nodes[b].state_of(a) != MachineState::kLive,
             "m{} still takes m{} for reachable", b, a);
   });
-  later(std::max<Time>(plan.job.expel_after - 10s, 0s) + agreement_bound(expelled_.size()),
-        [=, this] {
-          // A new machine gives the trials their time again, and spares both meanwhile.
-          const Time newest = std::prev(simulation_.nodes.end())->started_at;
-          if (newest > 0s && simulation_.scheduler.now() - newest < 4s) return;
-          require(expelled_.count() == 1 && (expelled_[a] || expelled_[b]),
-                  "not exactly one of m{} and m{} was expelled", a, b);
-          simulation_.statistics.count("stuck pairs resolved");
-        });
+  const Time trials_end = std::max<Time>(plan.job.expel_after - 10s, 0s);
+  while_pair_is_cut(trials_end + agreement_bound(expelled_.size()),
+                    [=, this] { check_pair_is_resolved(a, b); });
+}
+
+void MembershipChecker::while_pair_is_cut(Time delay, const std::function<void()>& check) {
+  if (simulation_.scheduler.now() + delay >= simulation_.plan.faults[0].end()) return;
+  simulation_.scheduler.after(delay, [=, this] {
+    if (!simulation_.outcome.may_be_ending()) check();
+  });
+}
+
+// A new machine gives the trials their time again, and spares both meanwhile.
+void MembershipChecker::check_pair_is_resolved(MachineId a, MachineId b) {
+  const Time newest = std::prev(simulation_.nodes.end())->started_at;
+  const Time wait = newest + 4s - simulation_.scheduler.now();
+  if (wait > 0s) return while_pair_is_cut(wait, [=, this] { check_pair_is_resolved(a, b); });
+  require(expelled_.count() == 1 && (expelled_[a] || expelled_[b]),
+          "not exactly one of m{} and m{} was expelled", a, b);
+  simulation_.statistics.count("stuck pairs resolved");
 }
 
 void MembershipChecker::check_told(const Fault& fault, const MachineSet& out) {

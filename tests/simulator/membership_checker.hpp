@@ -37,6 +37,8 @@ class MembershipChecker {
   void check_noticed(const Fault& fault);
   void check_settled(const Fault& fault);
   void follow_pair(MachineId a, MachineId b);
+  void while_pair_is_cut(Time delay, const std::function<void()>& check);
+  void check_pair_is_resolved(MachineId a, MachineId b);
   void check_told(const Fault& fault, const MachineSet& out);
   void check_recovered();
   void check_news();

@@ -173,10 +173,15 @@ void Node::write_fate(Rank rank, wire::Fate fate, std::uint32_t number) {
 void Node::read_fates(Rank rank, const wire::Record& record, std::uint32_t& heard,
                       const std::function<void(Rank)>& hear) const {
   const auto [fate, count] = record.as<wire::Fates>().value();
-  while (fate == wire::Fate::kFailed && heard < count) {
+  if (fate != wire::Fate::kFailed) return;
+  bool concerns_it = heard == 0;  // a new rank is told how long its machine's list is
+  while (heard < count) {
     const Rank failed = failures_.at(heard++);
-    if (directory_.family_of(failed) == directory_.family_of(rank)) hear(failed);
+    if (directory_.family_of(failed) != directory_.family_of(rank)) continue;
+    concerns_it = true;
+    hear(failed);
   }
+  require(concerns_it, "rank {} was told of failures, and none is of its family", rank);
 }
 
 void Node::machine_changed(MachineId machine, protocol::MachineState state) {

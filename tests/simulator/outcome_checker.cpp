@@ -38,6 +38,9 @@ void OutcomeChecker::rank_ended(Rank rank, int wait_status, bool finalized) {
   lost_ranks_.insert(rank);
   if (is_tolerant || simulation_.plan.faults.size() != 1) return;
   simulation_.scheduler.after(4s, [this] {
+    // A host that was admitted and never came up is a second fault, until it is expelled.
+    const Time since = simulation_.scheduler.now() - simulation_.plan.job.expel_after - 4s;
+    if (simulation_.arrivals.any_missing(since)) return;
     require(std::ranges::all_of(simulation_.nodes, &Node::is_gone),
             "the job outlived a fatal loss");
   });
@@ -84,6 +87,9 @@ void OutcomeChecker::job_ended(MachineId machine, const Verdict& verdict) {
   if (verdict.reason.starts_with("lost contact")) {
     check_cut_off(node);
     ended_cut_off_.insert(machine);
+  } else if (verdict.reason.starts_with("every rank has ended")) {
+    check_unheard(node);
+    ended_cut_off_.insert(machine);
   } else {
     require(may_be_ending(), "m{} ended the job for no reason", machine);
   }
@@ -104,6 +110,23 @@ void OutcomeChecker::check_cut_off(const Node& node) const {
             "m{} left while ranks ran on m{}", node.id, other.id);
   }
   simulation_.statistics.count("cut-off machines that left");
+}
+
+// It may give up a success only if most of its neighbours were out of its reach.
+void OutcomeChecker::check_unheard(const Node& node) const {
+  require(std::ranges::all_of(simulation_.ranks, &ModelRank::has_ended),
+          "m{} says that every rank has ended", node.id);
+  const std::vector<MachineId> neighbours = node.lifelines();
+  const Time since = simulation_.scheduler.now() - simulation_.plan.job.expel_after;
+  const auto is_out_of_reach = [&](MachineId other) {
+    return simulation_.excuses.for_losing_contact(node.id, other, since);
+  };
+  require(!simulation_.excuses.is_calm(simulation_.plan.finish) &&
+              2 * std::ranges::count_if(neighbours, is_out_of_reach) > std::ssize(neighbours),
+          "m{} doubts for no reason that its end was heard", node.id);
+  simulation_.statistics.count(!simulation_.membership.expelled()[node.id]
+                                   ? "unheard ends of members"
+                                   : "unheard ends of expelled machines");
 }
 
 void OutcomeChecker::check_status(MachineId machine, const Verdict& verdict) const {

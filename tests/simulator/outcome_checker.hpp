@@ -36,6 +36,7 @@ class OutcomeChecker {
   bool is_out(Rank rank) const;            // it has ended, or its machine was expelled
   bool is_sound(MachineId machine) const;  // it has neither died nor been expelled
   void check_cut_off(const Node& node) const;
+  void check_unheard(const Node& node) const;
   void check_status(MachineId machine, const protocol::Verdict& verdict) const;
   void check_agreement(MachineId machine, const protocol::Verdict& verdict) const;
 

@@ -129,6 +129,11 @@ def test_machines_that_stay_after_an_abort_do_not_cut_each_other_off(mpi):
     assert figure(simulate(mpi, "--fatal-errors", "--seed", 943000067), "failures") == 0
 
 
+def test_a_machine_whose_end_nobody_heard_does_not_succeed_alone(mpi):
+    output = simulate(mpi, "--nesting", "sound", "--seed", 88100704)
+    assert figure(output, "unheard ends of expelled machines") == 1
+
+
 def test_a_machine_that_wakes_after_its_cut_off_is_told_so(mpi):
     assert figure(simulate(mpi, "--seed", 710704284), "failures") == 0
 

@@ -236,6 +236,28 @@ TEST_F(MembershipTest, TheEndOfAJobWaitsForAMachineBehindACut) {
   expect_verdict(0, "");
 }
 
+TEST_F(MembershipTest, AMachineWhoseEndStaysBehindACutFailsAsTheRestDo) {
+  start(3, 1, kRunning);
+  at(0).announce_progress({.initialized = true, .all_finalized = true}, now_);
+  for (const MachineId id : {1, 2}) at(id).announce_progress(finished(kRunning), now_);
+  run(500ms);
+  isolated_ = {0};
+  at(0).announce_progress(finished(kRunning), now_);
+  run(10s);
+  for (const Machine& machine : machines_) EXPECT_EQ(machine.verdict.value().status, 1);
+}
+
+TEST_F(MembershipTest, OneWhoseEndWasHeardBeforeTheCutSucceedsAsTheRestDo) {
+  start(3, 1, kRunning);
+  announce_everywhere({.initialized = true, .all_finalized = true});
+  at(0).announce_progress(finished(kRunning), now_);
+  run(500ms);
+  unheard_ = {0};
+  announce_everywhere(finished(kRunning));
+  run(15s);
+  expect_verdict(0, "");
+}
+
 TEST_F(MembershipTest, RanksThatAreKilledJustAfterAnAbortAreKnownEverywhere) {
   start(3, 2, kTolerant);
   at(0).announce_abort({3, "three"}, now_);

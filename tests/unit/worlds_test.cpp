@@ -70,13 +70,17 @@ class WorldsTest : public testing::Test {
                              now_);
   }
 
+  void deliver() {
+    for (; !packets_.empty(); packets_.pop_front()) {
+      const auto& [from, to, bytes] = packets_.front();
+      if (from != isolated_ && to != isolated_) at(to).receive(from, bytes, now_);
+    }
+  }
+
   void run(Time duration) {
     for (const Time end = now_ + duration; now_ < end; now_ += 20ms) {
       for (Machine& machine : machines_) machine.membership.tick(now_);
-      for (; !packets_.empty(); packets_.pop_front()) {
-        const auto& [from, to, bytes] = packets_.front();
-        if (from != isolated_ && to != isolated_) at(to).receive(from, bytes, now_);
-      }
+      deliver();
     }
   }
 
@@ -99,6 +103,31 @@ TEST_F(WorldsTest, OfRivalsForASlotOneWinsAndTheOtherTakesNone) {
   EXPECT_EQ(machines_[first_won ? 2 : 0].refused, Tokens{first_won ? 20U : 10U});
   EXPECT_TRUE(at(1).is_free({first_won ? 2U : 0U, SlotId{1}}));
   EXPECT_EQ(machines_[1].directory.world_rank_of(4), WorldRank{1});
+}
+
+// The rival's ballot would collect both wishes, and their machine would not enter the view.
+TEST_F(WorldsTest, NoWorldStartsThatARetiringMachineHasRefused) {
+  isolated_ = 0;
+  at(1).set_retiring(true);
+  at(1).tick(now_);
+  ask(1, 10, {0});
+  ask(2, 20, {2});
+  deliver();
+  ASSERT_EQ(at(2).state(1), MachineState::kRetired);
+  EXPECT_EQ(machines_[1].refused, Tokens{10});
+  EXPECT_EQ(machines_[2].added, Tokens{20});
+}
+
+TEST_F(WorldsTest, ARetiredMachineDoesNotStayForOneThatHasAVerdict) {
+  isolated_ = 2;
+  at(1).set_retiring(true);
+  run(100ms);
+  ASSERT_EQ(at(1).state(1), MachineState::kRetired);
+  ASSERT_FALSE(machines_[1].verdict);
+  at(2).announce_abort({3, "three"}, now_);
+  isolated_.reset();
+  run(500ms);
+  EXPECT_TRUE(machines_[1].verdict);
 }
 
 TEST_F(WorldsTest, ALinkBringsAWorldThatTheGossipHasNot) {

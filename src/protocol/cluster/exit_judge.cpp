@@ -153,9 +153,7 @@ std::optional<MachineId> ExitJudge::parent_if_done(const MachineSet& done,
 
 std::optional<LostMachine> ExitJudge::lost_machine(const MachineSet& final,
                                                    const MachineSet& crashed) const {
-  // As for a rank's late end: results are often written after MPI_Finalize.
-  const bool must_end = progress_.initialized && !progress_.tolerant;
-  const MachineSet& done = must_end ? progress_.ended : progress_.finalized;
+  const MachineSet& done = needs_every_end() ? progress_.ended : progress_.finalized;
   const MachineSet gone = (final & has_ranks_) - done;
   auto machine = gone.find_first();
   while (machine != MachineSet::npos && directory_.has_retired(machine))
@@ -230,6 +228,12 @@ Verdict ExitJudge::cut_off_verdict(const MachineSet& missing) const {
   return {1, formatted("lost contact with {} of {} machines, {} among them, and no majority is "
                        "left to expel them",
                        missing.count(), missing.size(), name(missing.find_first()))};
+}
+
+Verdict ExitJudge::unheard_verdict() const {
+  return {1, formatted("every rank has ended, but {} could not tell the other machines, which may "
+                       "have counted its ranks as lost",
+                       name(self_))};
 }
 
 Verdict ExitJudge::expelled_verdict() const {

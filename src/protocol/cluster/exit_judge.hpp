@@ -15,6 +15,8 @@ class ExitJudge {
   const Directory& directory() const { return directory_; }
   const WorldProgress& progress() const { return progress_; }
   const MachineSet& has_ranks() const { return has_ranks_; }
+  // Whether a machine can be lost after MPI_Finalize, when results are often written.
+  bool needs_every_end() const { return progress_.initialized && !progress_.tolerant; }
   const LocalProgress& local() const { return local_; }
 
   void grow(std::size_t machines);
@@ -53,6 +55,7 @@ class ExitJudge {
   Verdict exit_verdict() const;
   Verdict cut_off_verdict(const MachineSet& missing) const;
   Verdict expelled_verdict() const;
+  Verdict unheard_verdict() const;
 
  private:
   std::optional<LostMachine> lost_machine(const MachineSet& final, const MachineSet& crashed) const;

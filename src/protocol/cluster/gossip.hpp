@@ -68,6 +68,7 @@ class Gossip {
 
   // Holds until the next call or view.
   void wish_to_retire(bool wanted);
+  bool may_retire_in_next_view() const { return retirement_.was_wished; }
   bool has_retired() const { return roster_.state(self_) == MachineState::kRetired; }
   // These take the place of receive() and tick() once it has.
   void receive_in_retirement(MachineId from, const Datagram& datagram);

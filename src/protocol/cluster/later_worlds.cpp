@@ -64,7 +64,9 @@ bool LaterWorlds::can_start(const WorldStart& start) const {
 
 // The job ends once every machine has reported its end in every world. So a machine reports none
 // while it asks for a world, and asks for none once it has reported all.
+// Nor does one that may retire, for it would not enter the view that has the answer.
 bool LaterWorlds::may_ask() const {
+  if (gossip_.may_retire_in_next_view()) return false;
   return !first_.progress().ended[self_] || std::ranges::any_of(running_, [this](const auto& each) {
     return each.second.is_here && !each.second.watch.judge.progress().ended[self_];
   });

@@ -17,6 +17,7 @@ void Gossip::wish_to_retire(bool wanted) {
 
 void Gossip::receive_in_retirement(MachineId from, const Datagram& datagram) {
   if (datagram.view && datagram.view->removed[self_]) retirement_.aware.insert(from);
+  if (datagram.notice) retirement_.aware.insert(from);  // its job is over, and it takes no view
   if (datagram.heartbeat) send_views_after(datagram.heartbeat->view, from);
   if (datagram.parting) send(from, {.view = view()});
   if (!datagram.view) return;

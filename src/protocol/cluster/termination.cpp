@@ -29,6 +29,11 @@ bool Termination::must_reset_on_leaving(MachineId machine) const {
 void Termination::receive(MachineId from, const Datagram& datagram, Time now) {
   const std::optional<VerdictNotice>& notice = datagram.notice;
   if (notice && notice->aborted && notice->resigned && !roster_.has_resigned()) return;
+  if (datagram.progress && datagram.progress->ended.any()) {
+    MachineSet& known = ends_known_to_[from];
+    known.resize(datagram.progress->ended.size());
+    known |= datagram.progress->ended;
+  }
   if (is_running()) {
     if (datagram.progress) progressed_ |= judge_.merge(*datagram.progress);
     if (notice) begin_farewell(*notice, now);
@@ -39,6 +44,7 @@ void Termination::receive(MachineId from, const Datagram& datagram, Time now) {
 void Termination::grow(std::size_t machines) {
   first_.grow(machines);
   witnesses_.resize(machines);
+  for (auto& [machine, ends] : ends_known_to_) ends.resize(machines);
   if (farewell_) farewell_->grow(machines);
 }
 
@@ -124,6 +130,7 @@ void Termination::advance(Time now) {
   if (farewell_ && farewell_->is_over(now) && !stays_for_the_unaware(now)) {
     const VerdictNotice& notice = farewell_->notice();
     verdict_ = {notice.status, notice.reason, !notice.aborted, overtook_abort_ && !notice.aborted};
+    if (may_count_as_lost()) verdict_ = judge_.unheard_verdict();
     verdict_->leftovers = notice.leftovers;
   } else if (exit_ && now >= exit_->at) {
     verdict_ = exit_->verdict;
@@ -136,8 +143,26 @@ void Termination::advance(Time now) {
 // abort fails anyway, unless it is in a majority, which would expel this machine and could succeed.
 // Neighbours are a sample of the job, and all of a small one.
 bool Termination::stays_for_the_unaware(Time now) const {
-  const std::size_t harmless = farewell_->notice().aborted ? (witnesses_.count() + 1) / 2 : 0;
-  return unaware(now).count() > harmless && now < latest_leave_;
+  const MachineSet others = unaware(now);
+  return (farewell_->notice().aborted ? are_most(others) : others.any()) && now < latest_leave_;
+}
+
+bool Termination::are_most(const MachineSet& witnesses) const {
+  return witnesses.count() > (witnesses_.count() + 1) / 2;
+}
+
+// A silent majority that has not heard the ranks of this side end will expel it, and fail the job.
+bool Termination::may_count_as_lost() const {
+  const VerdictNotice& notice = farewell_->notice();
+  if (notice.aborted || notice.status != 0 || overtook_abort_ || !judge_.needs_every_end()) {
+    return false;
+  }
+  const MachineSet side = MachineSet(farewell_->informed()).set(self_);
+  const MachineSet doubters = witnesses_ - roster_.final() - side;
+  for (const auto& [machine, ends] : ends_known_to_) {
+    if (doubters[machine] && (side & judge_.has_ranks()).is_subset_of(ends)) return false;
+  }
+  return are_most(doubters);
 }
 
 MachineSet Termination::unaware(Time now) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "protocol/cluster/farewell.hpp"
 #include "protocol/cluster/later_worlds.hpp"
@@ -59,6 +60,8 @@ class Termination {
   void follow_last_saves();
   void share_progress();
   MachineSet unaware(Time now) const;
+  bool are_most(const MachineSet& witnesses) const;
+  bool may_count_as_lost() const;
   bool stays_for_the_unaware(Time now) const;
   void follow_expulsion(Time now);
   void follow_retirement(Time now);
@@ -77,6 +80,7 @@ class Termination {
   std::optional<Verdict> flaw_;
   std::optional<Verdict> verdict_;
   std::optional<Farewell> farewell_;
+  std::map<MachineId, MachineSet> ends_known_to_;  // by their own word
   MachineSet witnesses_;  // of the farewell: the neighbours, less those that crashed unaware of it
   Time latest_leave_{};
   bool overtook_abort_ = false;
