@@ -8,6 +8,7 @@
 | `joins --saves --seed 526` | One view retired a machine and started the world that it had asked for. It never enters that view, so it reported a refusal. The checker had since been changed to excuse this | Fixed: a machine that has asked to retire asks for no world. Only an engine can ask there, since no rank is left |
 | `joins --fatal-errors --seed 7140594` | A retired machine stayed for `--expel-after` to tell a neighbour that had aborted, and so took no more views | Fixed: a verdict counts as an answer |
 | `joins --machines 3 --seed 7210659` | A rank died as the job finalized, and the end waited for the expulsion of a host that had been admitted and never came up | Not changed. The bound of 4 s is for a lone fault, so the checker now counts that host as a second one |
+| `worlds --seed 7509956` | A world never ended. One of its two ranks had finished behind a cut, with its messages undelivered. The other was told of the loss, and its model computed for ever, waiting to be killed | The model was wrong: it now meets the error, as a real receive would, if all lost ranks had finished |
 | `worlds --seed 1358026699`, `joins --seed 100028` | A healthy machine was named as slow | Both pass now. They were not traced |
 
 The two faults of retirement have unit tests, which fail without the fixes.
@@ -53,4 +54,6 @@ It says nothing about progress. Each new machine spares a stuck pair until it ha
 
 ## Fresh seeds
 
-SEEDS
+With the stricter checks, 36,600 seeds from 7500000 on were run, in about equal shares: with no argument, `--patient`, `--fatal-errors`, `--nesting sound`, `--bypass`, `worlds`, `worlds --fatal-errors`,
+`joins`, `joins --fatal-errors`, `joins --machines 4` and `joins --saves --machines 4`. Two failed, 7509956 and 7525865. None of 16,000 more with `--fatal-errors` on three and four machines did.
+In all of these, three machines failed because their end was unheard, and each had been expelled.

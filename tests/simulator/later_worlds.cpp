@@ -52,6 +52,11 @@ bool LaterWorlds::runs_on(MachineId machine) const {
                      [](const auto& each) { return each.second.is_alive(); });
 }
 
+bool LaterWorlds::has_finished(const Node& asker, Rank rank) const {
+  const auto found = ranks_.find({asker.directory().machine_of(rank), rank});
+  return found != ranks_.end() && found->second.has_left_finalize() && found->second.is_reaped();
+}
+
 bool LaterWorlds::is_out(const Node& node) const {
   return node.is_gone() || is_final(node.state_of(node.id)) ||
          simulation_.membership.expelled()[node.id] ||

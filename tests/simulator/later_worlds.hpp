@@ -28,6 +28,7 @@ class LaterWorlds {
   // The node has been told of the next decision of the agreement.
   void check_agreed(const Node& node, const std::string& text);
   bool runs_on(MachineId machine) const;  // any rank
+  bool has_finished(const Node& asker, Rank rank) const;
   // No fault has had any effect from then on, and every machine is in the job.
   bool is_calm(Time since) const;
   bool is_out(const Node& node) const;
