@@ -163,6 +163,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checks/reports-and-files](checks/reports-and-files.md) | Trials of report digests, programs' file locks and late file changes |
 | [checks/saves](checks/saves.md) | Trials of saves in the background, and of checkpoints while every machine is replaced |
 | [checks/second-look](checks/second-look.md) | Trials of the fixes that those checks made |
+| [checks/splits](checks/splits.md) | Trials of large splits, groups, all-to-alls and drains, and how long a lossy host stays |
 | [layout-review](layout-review.md) | The source, read as a stranger would |
 | [layers](layers.md) | Making the library's folders depend one way |
 | [names](names.md) | Old names and their replacements |
