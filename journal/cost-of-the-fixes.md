@@ -179,3 +179,32 @@ No median lies outside the other's range. The hot queue's 8% is the one to watch
 
 The split of `DataPath` by itself (`d38dcec` to `372d25e`) first seemed to cost the ensemble 12%: 9.56 s (8.95 to 11.60) against 10.75 s (10.30 to 13.45), in five pairs of 512 members, and the split lost every pair.
 With the order reversed, in ten pairs of 256 members, the split won eight: 7.05 s (6.01 to 7.92) against 7.51 s (6.23 to 8.20) before it. Whichever ran second was slower both times, so this method cannot see a difference under about 10%.
+
+## After new ranks, joins, health and delegation
+
+The release, `368f791`, and `a2d31f8` took turns for three rounds on an otherwise idle 32-core EPYC virtual machine. Workloads ran for 0.6 s with an error handler, and every answer was checked.
+Cells are thousands of operations a second, in the order of the rounds. The host grew faster from round to round, so compare within a round.
+
+| Row, ranks/machines | `368f791` | `a2d31f8` |
+|---|--:|--:|
+| `halo`, 16/4 | 511, 544, 627 | 544, 557, 669 |
+| The same with `--no-outside-news` | | 877, 976, 939 |
+| `halo-steps`, 16/4 | 393, 472, 476 | 422, 434, 530 |
+| `queue-atomic`, 16/4 | 112, 136, 153 | 130, 123, 151 |
+| The same with `--no-outside-news` | | 361, 361, 427 |
+| `queue-get-put`, 16/4 | 65, 83, 88 | 71, 69, 81 |
+| `reads`, 16/4 | 413, 494, 522 | 450, 449, 515 |
+| `halo --create`, 16/4 | 24, 28, 32 | 366, 355, 367 |
+| `halo-steps --create`, 16/4 | 21, 22, 25 | 304, 303, 330 |
+| `reads --create`, 16/4 | 350, 377, 398 | 356, 364, 365 |
+| `halo`, 4/1 | 842, 885, 865 | 1,005, 877, 852 |
+| `lock-put`, 4/1 | 8,842, 9,226, 9,363 | 7,773, 8,508, 8,252 |
+| `allreduce`, 8/4 | 24, 34, 34 | 28, 31, 35 |
+| `time-step`, 8/4 | 10.5, 13.1, 14.2 | 12.2, 14.2, 13.7 |
+| `messages`, 2/2 | 36, 37, 41 | 38, 37, 40 |
+| `messages`, 2/1 | 1,187, 1,250, 2,635 | 1,132, 1,156, 1,315 |
+| `bulk-puts`, 2/2 | 2.05, 2.18, 3.12 | 2.05, 2.24, 2.43 |
+| The ensemble, 16/4, now with both keys | 271, 299, 382 | 340, 343, 447 |
+| The same in groups of 16, 512/16 on 16 cores | 178, 221, 243 | 228, 222, 247 |
+
+A local `lock-put` is 8 to 12% slower in every round, which is a miss. `queue-get-put` may be one too. With 32 ranks to a core, the keys gain nothing that can be told from noise.

@@ -39,3 +39,15 @@ Only the history that led to the answer survives, and the first to finish counts
 
 A queue's new host learnt its count from the next captain to draw, who has the oldest ticket. If a host and its deputy went together, up to 128 members of a pod would be dealt twice, 2.5% of a storm's work.
 Captains now remind the hosts of their member after each mend. This was found by reading.
+
+## Trials
+
+These are single runs on four crowded cores, so they show that it works, and not how fast.
+
+| Trial | Result |
+|---|---|
+| 128 ranks on 22 stand-ins lose a machine every 12 s, and none joins | The fault-free answer, on the last two machines |
+| Ten private hosts, 24 s of drawing. After 5 s the queue's host crashes | The job ends at 28.6 s |
+| It gets 5 Mbit/s; 100 ms; 800 ms; 20% loss | 32.8; 28.9; 33.9; 36.2 s. Only its own two ranks were evicted. The work was not fixed, so these do not measure the delay |
+
+**Two wrong guesses, both in tests.** A pause of 1 s was to leave time for `SIGTERM` to arrive, but the launcher resumes stopped ranks, so the member finished first. And Slurm refuses a requeued job that starts in the second in which it ended.
