@@ -156,6 +156,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checks/delegation](checks/delegation.md) | Trials of owners' copies under stops and kills, and of the library's fault handler |
 | [checks/assertions-and-news](checks/assertions-and-news.md) | Trials of the two window keys, lossy hosts, revocations and spares |
 | [checks/disk](checks/disk.md) | Trials of checkpoint folders under kills, power cuts, damage and rival jobs |
+| [checks/healing](checks/healing.md) | Trials of new ranks and the ensemble under deaths, drains, joins and cuts |
 | [checks/languages](checks/languages.md) | Trials of logs at an abort, Python's endings, freed receives and `mpifort`'s check |
 | [checks/launcher](checks/launcher.md) | Trials of host lists, Slurm's steps, exit statuses and leftovers |
 | [checks/locks](checks/locks.md) | Trials of the promises under load, of intents, and of busy machines |

@@ -81,6 +81,20 @@ def test_the_job_fails_if_only_substitutes_are_left(runs):
     assert result.returncode == 128 + signal.SIGKILL, str(result)
 
 
+def test_a_job_that_is_cut_in_half_for_good_ends(mpi, network, runs):
+    """With so many groups, some save their result on their own side, and wait for a majority."""
+    net = network(2)
+    model = [*MODEL, "--group", 1, "--checkpoint-every", "600s", "--fault", "pause:0-7:step:9:600"]
+    jobs = net.start(mpi, runs.program, *model, ranks=8, options=["--expel-after", 7])
+    eventually(lambda: all(job.output.count("fault: pause") == 4 for job in jobs), timeout=30)
+    net.isolate(0)
+    for job in jobs:
+        job.wait_for("unreachable")
+        job.signal_all(signal.SIGCONT)
+    for result in (job.wait(check=False) for job in jobs):
+        assert result.returncode == 1 and "no majority" in result.stderr, str(result)
+
+
 def test_a_drain_repeats_no_step(runs):
     """Rank 0 would be killed if it began more steps than the member has."""
     job = start(runs, *hold("0"), "kill:0:step:1001", every="600s", members=1)

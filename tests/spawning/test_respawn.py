@@ -67,6 +67,19 @@ def test_a_new_rank_that_has_ended_excuses_no_later_loss(start, order):
     assert ended.returncode == 137, str(ended)
 
 
+def test_a_new_rank_that_has_parted_excuses_no_loss_while_it_finalizes(start):
+    job = start(ranks=2, machines=2)
+    job.first[1].strike("kill")
+    job.first[1].await_end()
+    caller, new = heal(job, job.first)
+    assert new.do("free") == 0
+    new.begin("finalize")
+    job.await_status(2, lambda found: found["state"] == "finalized")
+    caller.strike("kill")
+    ended = job.process.wait(check=False)
+    assert ended.returncode == 137, str(ended)
+
+
 def test_with_no_failure_it_starts_nothing(start):
     job = start(ranks=3, machines=3)
     job.first[0].do("revoke")

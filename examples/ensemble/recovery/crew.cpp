@@ -160,7 +160,14 @@ void Crew::tell(int seat, Order order) {
 void Crew::await_majority() {
   if (has_majority()) return;
   fmt::print(stderr, "{:7.2f} s  rank {}: cut off, and waits for contact\n", now(), world_rank());
-  while (!has_majority()) window_.await(options_.nap_us);
+  int regulars = 0;
+  MPI_Comm_size(all_regulars(), &regulars);
+  while (!has_majority()) {
+    // Ranks that save or mend cannot wait out a long cut, so their groups do not either.
+    for (int index = 0; index < regulars && is_kept_whole(); ++index)
+      leave_if_cut_off_from(all_regulars(), index);
+    window_.await(options_.nap_us);
+  }
 }
 
 bool Crew::has_majority() const {

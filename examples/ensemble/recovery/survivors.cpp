@@ -82,6 +82,13 @@ State state_of(MPI_Comm comm, int index) {
                                           : State::kFailed;
 }
 
+// A probe fails once the silence has outlasted --expel-after on a side without a majority.
+void leave_if_cut_off_from(MPI_Comm comm, int index) {
+  int found = 0;
+  if (state_of(comm, index) == State::kUnreachable)
+    succeeded(MPI_Iprobe(index, 0, comm, &found, MPI_STATUS_IGNORE));
+}
+
 bool all_agree(MPI_Comm comm, bool agrees) {
   int flag = agrees;
   return !checked(MPIX_Comm_agree(comm, &flag)) && flag;
@@ -100,6 +107,7 @@ void together(const std::function<bool()>& attempt) {
 
 bool succeeded(int error) { return !checked(error); }
 bool all_agree(MPI_Comm, bool agrees) { return agrees; }
+void leave_if_cut_off_from(MPI_Comm, int) {}
 Health health_of(MPI_Comm, int) { return Health::kGood; }
 State state_of(MPI_Comm, int) { return State::kLive; }
 

@@ -31,4 +31,6 @@ bool all_agree(MPI_Comm comm, bool agrees);
 // has succeeded on every rank.
 void together(const std::function<bool()>& attempt);
 
+void leave_if_cut_off_from(MPI_Comm comm, int index);
+
 }  // namespace ensemble

@@ -19,8 +19,9 @@ namespace {
 struct Introduction {
   int rank;  // -1 for a substitute that is new
   bool is_regular;
-  bool is_new_on_slow_machine;
-  bool knows_group;  // and so the rest
+  bool is_tolerated;
+  std::uint32_t slow_seats;  // a bit for each, as far as this rank has heard
+  bool knows_group;          // and so the rest
   int member;
   int pod;
   double time;
@@ -91,9 +92,8 @@ bool Team::settle(bool finished) {
     succeeded(MPIX_Comm_revoke(comm_));
   }
   int all_finished = finished;
-  const bool is_whole = succeeded(MPIX_Comm_agree(comm_, &all_finished));
+  succeeded(MPIX_Comm_agree(comm_, &all_finished));
   if (!all_finished) return mend(crew_.latest_member());
-  has_parted_whole_ = is_whole;
   if (crew_.is_captain()) substitutes_ = static_cast<int>(ranks_.size()) - regulars_;
   part();
   return false;
@@ -102,6 +102,9 @@ bool Team::settle(bool finished) {
 void Team::part() {
   crew_.close_window();
   saves_.close();
+  has_parted_whole_ = regulars_ > 0;
+  for (int seat = 0; seat < std::ssize(ranks_); ++seat)
+    has_parted_whole_ &= state_of(comm_, seat) != State::kFailed;
   MPI_Comm_free(&comm_);
 }
 
@@ -143,12 +146,14 @@ bool Team::take_seats(int& member) {
   const bool is_new = ranks_.empty();
   Introduction own{.rank = is_new && is_substitute_ ? -1 : world_rank(),
                    .is_regular = !is_substitute_,
-                   .is_new_on_slow_machine = is_new && health_of(comm_, seat) == Health::kSlow,
+                   .is_tolerated = is_tolerated_,
                    .knows_group = !is_new,
                    .member = member,
                    .pod = std::max(placement_.pod(), 0),
                    .time = now(),
                    .terms = terms_};
+  for (int each = 0; each < seats; ++each)
+    own.slow_seats |= std::uint32_t{health_of(comm_, each) == Health::kSlow} << each;
   std::ranges::copy(ranks_, own.ranks_before.begin());
   std::vector<Introduction> all(seats);
   const bool are_introduced =
@@ -166,11 +171,18 @@ bool Team::take_seats(int& member) {
     if (terms_.has_folder) catch_sigterm();
   }
   placement_.join(elder.pod);
-  evicted_ = tolerated_ = 0;
+  std::uint32_t new_seats = 0;
+  std::uint32_t slow_seats = 0;
+  std::uint32_t kept_seats = 0;
   for (int each = 0; each < seats; ++each) {
     member = std::max(member, all[each].member);
-    tolerated_ |= std::uint32_t{all[each].is_new_on_slow_machine} << each;
+    new_seats |= std::uint32_t{!all[each].knows_group} << each;
+    slow_seats |= all[each].slow_seats;
+    kept_seats |= std::uint32_t{all[each].is_tolerated} << each;
   }
+  evicted_ = 0;
+  tolerated_ = (new_seats & slow_seats) | kept_seats;
+  is_tolerated_ = tolerated_ >> seat & 1;
   regulars_ = static_cast<int>(std::ranges::count(all, true, &Introduction::is_regular));
   interrupted_ = member;
   saved_at_ = now();

@@ -74,6 +74,7 @@ class Team {
   double saved_at_ = 0;
   double looked_at_ = 0;
   bool has_saved_for_sigterm_ = false;
+  bool is_tolerated_ = false;
   std::uint32_t evicted_ = 0;    // a bit for each seat
   std::uint32_t tolerated_ = 0;  // seats that were filled on a slow machine, for lack of room
 #endif

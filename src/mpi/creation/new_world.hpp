@@ -41,7 +41,7 @@ void join_callers();
 // That communicator, or MPI_COMM_NULL if there is none of this kind, or no longer.
 MPI_Comm parent_comm();
 MPI_Comm respawned_comm();
-// For the end of MPI_Finalize. A new rank may end long before the job, and must not excuse losses
+// For MPI_Finalize. A new rank may end long before the job, and must not excuse losses
 // that come later. So only here does it decide whether it counts as having noticed a failure.
 void leave_callers();
 

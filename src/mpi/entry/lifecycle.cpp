@@ -177,10 +177,11 @@ void Finalize() {
   message::Departure departure;
   const message::EndOfSends end_of_sends;
   message::freed_receives::complete();
-  message::connections::begin_partings();
+  const bool is_connected = message::connections::begin_partings();
+  if (!is_connected) leave_callers();
   port::finalize();
   message::connections::await_partings();
-  leave_callers();
+  if (is_connected) leave_callers();
   phase = Phase::kFinalized;
 }
 

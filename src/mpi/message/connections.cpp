@@ -20,6 +20,7 @@ class Parting {
     agreements::close(members_.context, kCreationSeries, all_know_);
   }
 
+  bool has_begun() const { return has_begun_; }
   bool is_over() const { return all_know_.done(); }
 
   // After a death in the second round, this rank might turn to a member that has already ended.
@@ -86,8 +87,10 @@ void disconnect(Comm& comm) {
   if (is_last.error() == nullptr && is_last.decision.flags != 0) parting->wait();
 }
 
-void begin_partings() {
+bool begin_partings() {
+  const bool all_had_begun = std::ranges::all_of(partings, &Parting::has_begun);
   for (const auto& parting : partings) parting->begin();
+  return !all_had_begun;
 }
 
 void await_partings() {

@@ -18,7 +18,7 @@ void inherit(const Comm& parent, Comm& child);
 void disconnect(Comm& comm);
 
 // For MPI_Finalize.
-void begin_partings();
+bool begin_partings();  // returns whether any was still to begin
 void await_partings();
 
 }  // namespace tidelock::mpi::message::connections
