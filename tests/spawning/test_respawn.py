@@ -80,6 +80,20 @@ def test_a_new_rank_that_has_parted_excuses_no_loss_while_it_finalizes(start):
     assert ended.returncode == 137, str(ended)
 
 
+@pytest.mark.xfail(reason="a known issue", strict=True)
+def test_a_spawned_rank_that_noticed_one_loss_excuses_no_later_one(start):
+    job = start(ranks=2, machines=3, spare=1)
+    assert together(job.first, "spawn 0 1") == 0
+    (new,) = job.joined(1)
+    assert new.do("failed") == 0
+    job.first[1].strike("kill")
+    together([job.first[0], new], "disconnect")
+    assert new.do("finalize") == 0
+    new.await_end()
+    job.first[0].strike("kill")
+    assert job.process.wait(check=False).returncode == 137
+
+
 def test_with_no_failure_it_starts_nothing(start):
     job = start(ranks=3, machines=3)
     job.first[0].do("revoke")
