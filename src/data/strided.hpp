@@ -25,6 +25,7 @@ inline std::byte* byte_at(const void* base, std::int64_t offset) {
     if (length > width) std::memcpy(to + length - width, from + length - width, width);
   };
   if (length < 2 || length > 32) {
+    if (length == 0) return;  // an empty buffer may be null, which memcpy does not allow
     // For a length with a known bound, GCC would use a string instruction, which starts slowly.
     if (__builtin_constant_p(length) == 0) asm("" : "+r"(length));
     std::memcpy(to, from, static_cast<std::size_t>(length));
