@@ -73,7 +73,7 @@ The look at the substitute opens the folder each time. Keeping it open would sav
 
 Two orders are still missed, and their cases are expected to fail.
 
-- A hidden file cannot be found from another folder (`lustre_late_change` with `elsewhere`). Refusing files that have two links would still miss one that is moved during the pause.
+- A hidden file cannot be found from another folder (`lustre_late_change` with `elsewhere`). It has [since been fixed](file-lock-elsewhere.md).
 - A holder's own part of a nonblocking write is not ordered by another rank's lock (`group_own_lock_iwrite`). If that part took its turn too, a holder that unlocks before it waits would write under no lock. The way on is to defer the part, and have such an unlock write it. That leaves the gap only to those programs.
 
 Nothing was run on a real network file system.

@@ -1,13 +1,24 @@
 #include "mpi/file/substitute_lock.hpp"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "mpi/file/byte_locks.hpp"
+#include "mpi/file/lock_marks.hpp"
 #include "mpi/file/view.hpp"
 
 namespace tidelock::mpi::file {
+namespace {
+
+bool has_only_its_name(const Storage& file) {
+  struct stat about {};
+  return fstat(file.fd(), &about) == 0 && about.st_nlink == 1 && file.has_its_name();
+}
+
+}  // namespace
 
 void open_nearest(std::optional<Storage>& opened, std::string folder, Patience patience) {
   while (true) {
@@ -25,12 +36,14 @@ void open_nearest(std::optional<Storage>& opened, std::string folder, Patience p
 SubstituteLock::SubstituteLock(const Storage& file, std::string folder)
     : file_(file), folder_(std::move(folder)) {
   if (file.is_local() && folder_ != "/" && access("/", R_OK) == 0) {
-    at_root_ = std::make_unique<SubstituteLock>(file, "/");
+    second_ = std::make_unique<SubstituteLock>(file, "/");
   }
 }
 
 SubstituteLock::~SubstituteLock() {
-  if (is_held_ && !file_.is_local()) unlink(storage_->path().c_str());
+  if (!is_held_ || file_.is_local()) return;
+  remove_lock_mark(file_.fd(), folder_);
+  unlink(storage_->path().c_str());
 }
 
 void SubstituteLock::open(int flags) {
@@ -54,14 +67,45 @@ bool SubstituteLock::try_take(ByteSpan badge) {
   if (!set_lock(fd, F_RDLCK, byte())) throw_errno("lock", storage_->path());
   set_lock(fd, F_RDLCK, badge);
   is_held_ = !is_librarys(obstacle(fd, F_WRLCK, byte())) && storage_->has_its_name();
-  return is_held_ && (!at_root_ || at_root_->try_take(badge));
+  if (!is_held_) return false;
+  if (file_.is_local()) return !second_ || second_->try_take(badge);
+  if (!set_lock_mark(file_.fd(), folder_) && !has_only_its_name(file_)) {
+    throw Error(MPI_ERR_IO, "it has another name, and takes no extended attribute");
+  }
+  return !is_taken_where_marked();
 }
 
-bool SubstituteLock::is_taken() try {
+bool SubstituteLock::is_taken() {
+  if (is_taken_here()) return true;
+  return file_.is_local() ? second_ && second_->is_taken_here() : is_taken_where_marked();
+}
+
+// A hidden file is there for as long as its mark is, so one that cannot be opened all that time is
+// out of this rank's reach, and may be locked.
+bool SubstituteLock::is_taken_where_marked() {
+  for (const LockMark& mark : lock_marks(file_.fd(), file_.path())) {
+    if (is_held_ && mark.folder == folder_) continue;
+    second_ = std::make_unique<SubstituteLock>(file_, mark.folder);
+    if (second_->is_taken_here()) {
+      // The folder may have two paths, and a rank that died may have left the other's mark.
+      if (!is_held_ || second_->storage_->identity() != storage_->identity()) return true;
+      remove_lock_mark(file_.fd(), mark.folder);
+    } else if (!second_->was_found_ &&
+               std::ranges::count(lock_marks(file_.fd(), file_.path()), mark) != 0) {
+      throw Error(MPI_ERR_FILE_IN_USE,
+                  "a rank may be changing {}, and its lock in {} cannot be opened from here",
+                  file_.path(), mark.folder);
+    }
+  }
+  return false;
+}
+
+bool SubstituteLock::is_taken_here() try {
   open(0);
+  was_found_ = storage_.has_value();
   if (storage_ && is_librarys(obstacle(storage_->fd(), F_WRLCK, byte()))) return true;
   storage_.reset();  // so that one spare descriptor is enough
-  return at_root_ && at_root_->is_taken();
+  return false;
 } catch (const Error& error) {
   if (error.error_class() == MPI_ERR_IO) throw;
   return false;

@@ -13,6 +13,7 @@ void open_nearest(std::optional<Storage>& opened, std::string folder, Patience p
 // Beside a program's lock to the end of a file, the library's holders take turns at this instead.
 // It is a byte of the folder, or of a hidden file if a folder's locks may keep to one machine.
 // A local file also has a byte of the root folder, for those who found it in another folder.
+// Any other file is marked with the folder instead.
 class SubstituteLock {
  public:
   explicit SubstituteLock(const Storage& file) : SubstituteLock(file, file.folder()) {}
@@ -27,18 +28,21 @@ class SubstituteLock {
   bool is_taken();
   // What is locked, once either of those has found it.
   const std::optional<Storage>& storage() const {
-    return storage_ || !at_root_ ? storage_ : at_root_->storage_;
+    return storage_ || !second_ ? storage_ : second_->storage_;
   }
 
  private:
   void open(int flags);
+  bool is_taken_here();
+  bool is_taken_where_marked();
   ByteSpan byte() const;
 
   const Storage& file_;
   std::string folder_;
   std::optional<Storage> storage_;
-  std::unique_ptr<SubstituteLock> at_root_;
+  std::unique_ptr<SubstituteLock> second_;  // the root's, or that of a marked folder
   bool is_held_ = false;
+  bool was_found_ = false;
 };
 
 }  // namespace tidelock::mpi::file

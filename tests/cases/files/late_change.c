@@ -163,13 +163,13 @@ static void change_alone(MPI_File* file) {
   }
 }
 
-// By a second link, in another folder.
+// By a second link or after a move, in another folder.
 static MPI_File open_elsewhere(void) {
   char path[64];
   MPI_File file = MPI_FILE_NULL;
   snprintf(path, sizeof path, "other/%s", scene);
   mkdir("other", 0700);
-  if (link(scene, path) != 0) MPI_Abort(MPI_COMM_WORLD, 2);
+  if ((strstr(scene, "moved") ? rename : link)(scene, path) != 0) MPI_Abort(MPI_COMM_WORLD, 2);
   MPI_File_open(MPI_COMM_SELF, path, kNew, MPI_INFO_NULL, &file);
   return file;
 }
@@ -201,8 +201,9 @@ static int follow(MPI_File file) {
 }
 
 static int is_next_holders(void) {
-  char found[kBytes + 1] = {0};
-  FILE* file = fopen(scene, "r");
+  char found[kBytes + 1] = {0}, path[64];
+  snprintf(path, sizeof path, "%s%s", strstr(scene, "moved") ? "other/" : "", scene);
+  FILE* file = fopen(path, "r");
   if (!file) return creates();
   const size_t got = fread(found, 1, kBytes, file);
   fclose(file);
