@@ -26,10 +26,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Limits, expel_after_s, hold_limit_s, start_ti
                                    run_timeout_s, linger_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inheritance, umask, stack_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteStart, by_srun, shell, fanout, mpiexec, launcher)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EnsemblePlan, state_dir, prepare, check, stdin_file,
+                                   stall_after_s, attempt_timeout_s, leave_slow)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, key, hosts, machine_of, programs, environment, inheritance,
                                    commands, scheduler_job, output, limits, remote, bind_to,
                                    units_per_rank, interface, stand_ins, reads_stdin, interactive,
-                                   checkpoint_dir, members, age_s)
+                                   checkpoint_dir, members, age_s, ensemble)
 
 // MessagePack, whose strings may hold any bytes.
 std::string pack(const Json& value);

@@ -83,6 +83,17 @@ struct Inheritance {
   std::uint64_t stack_bytes = 0;
 };
 
+// For `tidelock ensemble`. Its job starts with no rank, and each attempt runs its one program.
+struct EnsemblePlan {
+  std::string state_dir;  // an absolute path; empty in any other job
+  std::string prepare;    // these three may be empty
+  std::string check;
+  std::string stdin_file;
+  double stall_after_s = 0;  // 0 for never, as is the next
+  double attempt_timeout_s = 0;
+  bool leave_slow = false;
+};
+
 struct Plan {
   Key key{};
   std::vector<Host> hosts;
@@ -95,6 +106,7 @@ struct Plan {
   OutputOptions output;
   Limits limits;
   RemoteStart remote;
+  EnsemblePlan ensemble;
   std::string bind_to = "auto";
   std::size_t units_per_rank = 1;  // of those that bind_to names
   std::string interface;
@@ -109,6 +121,7 @@ struct Plan {
   // Set if a scheduler starts every host, so that this launcher has only that one. Never sent.
   std::optional<MachineId> self;
 
+  bool is_ensemble() const { return !ensemble.state_dir.empty(); }
   std::vector<Rank> ranks_on(MachineId machine) const;
   std::size_t program_of(Rank rank) const;
   std::size_t first_hosts() const;  // with which the job started

@@ -1,0 +1,91 @@
+// An attempt at a member of an ensemble is a world that begins a family of its own. This is what
+// the machines agree on about it, and what they ask of the ensemble's scheduling. See
+// docs/worlds.md.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/directory.hpp"
+
+namespace tidelock::protocol {
+
+struct AttemptId {
+  std::uint32_t member = 0;  // its place in the list
+  std::uint32_t number = 0;  // from 1
+
+  // A token gets at most one world, so no attempt starts twice, whoever asks for it.
+  std::uint64_t token() const { return std::uint64_t{member} << 32 | number; }
+  static AttemptId of(const WorldEntry& world) {
+    return {static_cast<std::uint32_t>(world.token >> 32), static_cast<std::uint32_t>(world.token)};
+  }
+
+  friend auto operator<=>(const AttemptId&, const AttemptId&) = default;
+};
+
+// Why an attempt did not finish its member. Of several, the last in this list counts.
+enum class AttemptCause : std::uint8_t {
+  kNone,
+  kCheck,
+  kProgram,
+  kPrepare,
+  kKilled,
+  kStalled,  // or out of time
+  kSlow,
+  kMachine,
+  kDrained,
+  kStopped,
+};
+
+struct AttemptStart {
+  AttemptId id;
+  std::vector<SlotRun> slots;  // in the order of its ranks
+};
+
+struct AttemptResult {
+  AttemptCause cause = AttemptCause::kNone;  // none if the member is done
+  bool prepared = false;                     // its prepare command succeeded, or there is none
+  int status = 0;                            // of the program, or of the command that failed
+  std::string reason;                        // for people; may be empty
+};
+
+// What a machine can do for new attempts, as far as the one that asks knows.
+struct MachineOffer {
+  enum class State : std::uint8_t {
+    kOpen,
+    kSlow,
+    kAway,  // silent, draining or still joining: it takes no attempt now, but may later
+    kGone,  // lost, retired, or its host has had SIGTERM
+  };
+  State state = State::kOpen;
+  std::uint32_t slots = 0;
+  std::vector<SlotRun> free;  // empty unless it is open or slow
+};
+
+// Every machine has one. All calls come from the control plane's thread, and none may block.
+class AttemptScheduler {
+ public:
+  struct Ending {
+    int status = 0;
+    std::string reason;
+  };
+
+  // Every machine is told the same, in the same order. One that joins is first told all so far.
+  virtual void started(const AttemptStart& start) = 0;
+  virtual void ended(AttemptId id, const AttemptResult& result) = 0;
+
+  // The lowest live machine of a majority leads: it is asked the questions below, and records the
+  // results. Its predecessor may have left any of them unrecorded. Two may lead for a moment.
+  virtual void set_leading(bool leading) = 0;
+  // `offers` is by machine. An attempt that is not granted is simply never `started`. This is not
+  // asked again until that is settled for each, so it need not remember its answer.
+  virtual std::vector<AttemptStart> next(const std::vector<MachineOffer>& offers) = 0;
+  // Asked each tick while no attempt runs and next() gives none. An answer ends the job, so it must
+  // wait until every result is recorded.
+  virtual std::optional<Ending> ending(const std::vector<MachineOffer>& offers) = 0;
+
+ protected:
+  ~AttemptScheduler() = default;
+};
+
+}  // namespace tidelock::protocol
