@@ -1,4 +1,4 @@
-sources_in(launch_sources agent folder front link machine plan system watch)
+sources_in(launch_sources agent ensemble folder front link machine plan system watch)
 add_library(tidelock_launch STATIC ${launch_sources})
 target_link_libraries(tidelock_launch PUBLIC tidelock_engine nlohmann_json::nlohmann_json CLI11::CLI11)
 precompile_headers(tidelock_launch <nlohmann/json.hpp>)

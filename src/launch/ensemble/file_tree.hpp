@@ -1,0 +1,61 @@
+// The files under an ensemble's folder, by relative name. Tests put a model in their place.
+#pragma once
+
+#include <optional>
+
+#include "launch/system/text.hpp"
+
+namespace tidelock::launch {
+
+// Every call may block for long, and any thread may make one. All throw protocol::disk::FileError.
+class FileTree {
+ public:
+  // These three give nothing if it is not there.
+  virtual std::optional<std::string> read(const std::string& name) = 0;
+  virtual std::optional<std::string> read_link(const std::string& name) = 0;
+  virtual Strings list(const std::string& folder) = 0;
+
+  // Makes the file if need be.
+  virtual void append(const std::string& name, std::string_view text) = 0;
+  // Unless it is there.
+  virtual void make_folder(const std::string& name) = 0;
+  virtual void make_link(const std::string& name, const std::string& target) = 0;
+  // In one step. Returns false, and does nothing, if `to` is a folder that holds something.
+  virtual bool rename(const std::string& from, const std::string& to) = 0;
+  // With all that it holds, if it is there.
+  virtual void remove(const std::string& name) = 0;
+
+  // Makes a file's contents, or a folder's own names, survive a power cut.
+  virtual void sync(const std::string& name) = 0;
+  // The same for a folder and all that is under it, without following links.
+  virtual void sync_all(const std::string& folder) = 0;
+
+  virtual std::string path_of(const std::string& name) const = 0;
+
+ protected:
+  ~FileTree() = default;
+};
+
+class RealFileTree final : public FileTree {
+ public:
+  explicit RealFileTree(std::string root) : root_(std::move(root)) {}
+
+  std::optional<std::string> read(const std::string& name) override;
+  std::optional<std::string> read_link(const std::string& name) override;
+  Strings list(const std::string& folder) override;
+  void append(const std::string& name, std::string_view text) override;
+  void make_folder(const std::string& name) override;
+  void make_link(const std::string& name, const std::string& target) override;
+  bool rename(const std::string& from, const std::string& to) override;
+  void remove(const std::string& name) override;
+  void sync(const std::string& name) override;
+  void sync_all(const std::string& folder) override;
+  std::string path_of(const std::string& name) const override;
+
+ private:
+  void insist(const std::string& name, int error) const;
+
+  const std::string root_;
+};
+
+}  // namespace tidelock::launch

@@ -1,0 +1,111 @@
+#include "protocol/ensemble/history.hpp"
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <utility>
+
+namespace tidelock::protocol::ensemble {
+namespace {
+
+constexpr std::array<std::string_view, 11> kEndings{"running", "done",    "machine", "killed",
+                                                    "stalled", "drained", "slow",    "stopped",
+                                                    "prepare", "program", "check"};
+
+using Budget = std::uint32_t Budgets::*;
+
+// Null if it uses neither.
+Budget budget_for(Ending ending) {
+  switch (ending) {
+    case Ending::kMachine:
+    case Ending::kKilled:
+    case Ending::kStalled:
+    case Ending::kSlow:
+      return &Budgets::restarts;
+    case Ending::kPrepare:
+    case Ending::kProgram:
+    case Ending::kCheck:
+      return &Budgets::retries;
+    default:
+      return nullptr;
+  }
+}
+
+}  // namespace
+
+std::string_view name_of(Ending ending) { return kEndings.at(static_cast<std::size_t>(ending)); }
+
+std::optional<Ending> ending_named(std::string_view name) {
+  const auto* found = std::ranges::find(kEndings, name);
+  if (found == kEndings.end()) return std::nullopt;
+  return static_cast<Ending>(found - kEndings.begin());
+}
+
+std::string_view name_of(MemberState state) {
+  constexpr std::array kNames{"waiting", "running", "done", "failed"};
+  return kNames.at(static_cast<std::size_t>(state));
+}
+
+MemberState Member::state() const {
+  if (std::ranges::count(attempts, Ending::kDone, &Attempt::ending) > 0) return MemberState::kDone;
+  if (failed) return MemberState::kFailed;
+  const bool runs = !attempts.empty() && attempts.back().ending == Ending::kRunning;
+  return runs ? MemberState::kRunning : MemberState::kWaiting;
+}
+
+bool Member::note(const Attempt& attempt, const Budgets& budgets) {
+  const auto known = std::ranges::lower_bound(attempts, attempt.number, {}, &Attempt::number);
+  if (known == attempts.end() || known->number != attempt.number) {
+    attempts.insert(known, attempt);
+  } else if (known->ending == Ending::kRunning && attempt.ending != Ending::kRunning) {
+    known->end = std::max(attempt.end, known->start);
+    known->ending = attempt.ending;
+    known->reason = attempt.reason;
+  } else {
+    return false;
+  }
+  if (const Budget budget = budget_for(attempt.ending)) {
+    const auto used = std::ranges::count_if(attempts, [&](const Attempt& each) {
+      return each.number > forgiven && budget_for(each.ending) == budget;
+    });
+    failed = failed || std::cmp_greater(used, budgets.*budget);
+  }
+  return true;
+}
+
+Tally History::tally() const {
+  std::array<std::uint32_t, 4> counts{};
+  for (const Member& member : members) {
+    if (member.listed) ++counts.at(static_cast<std::size_t>(member.state()));
+  }
+  return {counts[0], counts[1], counts[2], counts[3]};
+}
+
+void History::close_attempts() {
+  for (Member& member : members) {
+    for (Attempt& attempt : member.attempts) {
+      if (attempt.ending != Ending::kRunning) continue;
+      attempt.ending = Ending::kStopped;
+      attempt.reason = "its run ended";
+      if (attempt.start != 0) attempt.end = std::max(attempt.start, runs.back().end);
+    }
+  }
+}
+
+void History::begin_run(const Run& run, const std::vector<std::string>& names, bool retry_failed) {
+  std::map<std::string, Member> earlier;
+  for (const Member& member : std::exchange(members, {})) earlier.emplace(member.name, member);
+  for (const std::string& name : names) {
+    auto known = earlier.extract(name);
+    Member& member = members.emplace_back(known ? std::move(known.mapped()) : Member{name});
+    member.listed = true;
+    if (retry_failed && std::exchange(member.failed, false)) member.forgiven = member.last_number();
+  }
+  for (auto& [name, member] : earlier) {
+    member.listed = false;
+    if (!member.attempts.empty()) members.push_back(std::move(member));
+  }
+  runs.push_back(run);
+}
+
+}  // namespace tidelock::protocol::ensemble

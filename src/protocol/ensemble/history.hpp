@@ -1,0 +1,118 @@
+// What has become of an ensemble's members, over all the runs that have used its folder.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tidelock::protocol::ensemble {
+
+using Date = std::int64_t;  // in milliseconds since 1970, or 0 if it is not known
+
+// How an attempt ended. All but the first two are values of $TIDELOCK_CAUSE.
+enum class Ending : std::uint8_t {
+  kRunning,
+  kDone,
+  kMachine,
+  kKilled,
+  kStalled,
+  kDrained,
+  kSlow,
+  kStopped,
+  kPrepare,
+  kProgram,
+  kCheck,
+};
+
+std::string_view name_of(Ending ending);
+std::optional<Ending> ending_named(std::string_view name);
+
+struct Attempt {
+  std::uint32_t number = 0;
+  std::uint32_t run = 0;
+  std::vector<std::string> hosts;  // none if only its folder is known
+  Date start = 0;
+  Date end = 0;
+  Ending ending = Ending::kRunning;
+  std::string reason;  // for people
+
+  bool operator==(const Attempt&) const = default;
+};
+
+struct Budgets {
+  std::uint32_t restarts = 5;
+  std::uint32_t retries = 0;
+
+  bool operator==(const Budgets&) const = default;
+};
+
+enum class MemberState : std::uint8_t { kWaiting, kRunning, kDone, kFailed };
+
+std::string_view name_of(MemberState state);
+
+struct Member {
+  std::string name;
+  bool listed = true;  // by the last run's command
+  bool failed = false;
+  std::uint32_t forgiven = 0;     // attempts up to this number count against no budget
+  std::vector<Attempt> attempts;  // by number
+
+  MemberState state() const;
+  std::uint32_t last_number() const { return attempts.empty() ? 0 : attempts.back().number; }
+  // Returns whether it was news. Accounts may come twice, and in any order.
+  bool note(const Attempt& attempt, const Budgets& budgets);
+
+  bool operator==(const Member&) const = default;
+};
+
+// One `tidelock ensemble` command that got the folder.
+struct Run {
+  std::uint32_t number = 0;
+  std::string job;
+  Budgets budgets;
+  Date start = 0;
+  Date end = 0;               // without a status, when it was last known to live
+  std::optional<int> status;  // none if it still runs, or was killed
+
+  bool operator==(const Run&) const = default;
+};
+
+// What a folder is made for.
+struct Model {
+  std::vector<std::string> command;  // the program's absolute path, and its arguments
+  std::uint32_t ranks = 0;
+
+  bool operator==(const Model&) const = default;
+};
+
+// Of the listed members.
+struct Tally {
+  static constexpr int kUnfinished = 75;  // EX_TEMPFAIL
+
+  std::uint32_t waiting = 0;
+  std::uint32_t running = 0;
+  std::uint32_t done = 0;
+  std::uint32_t failed = 0;
+
+  std::uint32_t left() const { return waiting + running; }
+  std::uint32_t all() const { return left() + done + failed; }
+  // Of a run that ends now.
+  int status() const { return left() > 0 ? kUnfinished : failed > 0 ? 1 : 0; }
+};
+
+struct History {
+  Model model;
+  std::vector<Run> runs;
+  std::vector<Member> members;      // the listed ones first, in their order
+  std::vector<std::string> events;  // about machines, as lines of `--events`
+
+  Tally tally() const;
+  // The last run is dead, so its attempts count as stopped.
+  void close_attempts();
+  void begin_run(const Run& run, const std::vector<std::string>& names, bool retry_failed);
+
+  bool operator==(const History&) const = default;
+};
+
+}  // namespace tidelock::protocol::ensemble
