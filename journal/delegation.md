@@ -43,10 +43,10 @@ Each mailbox has one delegation for the engine, and one for ranks that are insid
 | A new rank gets the seat | Claims name the rank, and mailboxes are not reused |
 
 **The last store.** A gate's writer sends the rest of its own put, so it knows. Here the engine must know. "The window holds the value" is not enough, because another thread of the owner may have seen the word and cleared it, which would bring back [applied_twice](bugs/applied_twice.md).
-So the owner confirms each store by its very next instruction, and publishes that instruction's address. A store that is announced and not confirmed has been made just if a thread stands there, which `/proc/PID/task/TID/syscall` shows for a stopped thread.
+So the owner confirms each store by its very next instruction, and publishes that instruction's address and its stack pointer. A store that is announced and not confirmed has been made just if the thread stands there, which `/proc/PID/task/TID/syscall` shows for a stopped thread.
+The kernel shows no place for a thread that could run, so the engine waits until it has run or stopped. It once [guessed after 0.1 s](bugs/applied_twice.md#a-guess-in-delegation).
 
-**What remains.** The kernel shows no place for a thread that could run. If the owner loses its core at exactly that instruction for over 0.1 s, and another of its threads overwrites that word before the put is complete, the word is stored again. MPI calls that overwriting a race.
-If a window is revoked while an origin is stopped in a delegation, and the origin then dies, its claim stays. That owner's neighbours then go through the engine.
+**What remains.** If a window is revoked while an origin is stopped in a delegation, and the origin then dies, its claim stays. That owner's neighbours then go through the engine.
 
 ## What it gains
 

@@ -16,3 +16,15 @@ The first fix did this only for a write of one word, and called the rest the pro
 **What remains.** If the owner overwrites part of a store in the instant before its rank dies, the report leaves out that store.
 
 **Tests.** `cases/local/applied_twice` and `remains/long_put_twice`. `test_interrupted_put` finds nothing stored in the page that faulted, and each element of a fetching sum applied once.
+
+## A guess in delegation
+
+An owner that makes a [delegated](../delegation.md) store confirms it by its next instruction. If it lost its core between the two, the engine could not see its place. After 2,000 naps the engine took the store as not made, and repeated it over what another thread had written since.
+It guessed the same at once if the thread was in a signal handler, or if `/proc` could not be read.
+
+The limit was there because the engine did not know which thread was storing, so any running thread of a process kept it in doubt. The owner now publishes its stack pointer, which names the thread and also shows that it is in no handler.
+The engine decides only on evidence: the window holds the value, the owner has gone on, the owner is gone, or that thread shows its place. Otherwise it waits, which keeps one worker for as long as the owner is starved.
+
+We considered leaving the doubtful store to the owner, which knows. But a flush would then return before the word was there.
+
+`owner_starves_after_a_store` in `create/delegations.cpp` holds the owner after a store and makes it spin elsewhere for 0.7 s.

@@ -127,7 +127,9 @@ struct Stage {
   std::atomic<Progress> progress;
   std::array<Run, kFragmentRuns> runs;
   alignas(kCacheLine) std::array<std::byte, 2 * kPlaceBytes> values;  // used in turn
-  std::atomic<std::uint64_t> after_store;  // of a delegation: the instruction that follows the next
+  // Of a delegation: the thread's stack pointer at the next store, and the instruction after that.
+  std::atomic<std::uint64_t> stack;
+  std::atomic<std::uint64_t> after_store;
 };
 
 }  // namespace tidelock::wire

@@ -118,6 +118,20 @@ class Debugger {
     for (int i = 0; i < 3; ++i) set(i, instruction - 3 - i);
     run(0x15);  // the first three, at execution
   }
+  // Until `meanwhile` returns, the held thread looks like one that waits for a core: it could run,
+  // shows no place, and gets no further.
+  void divert_to(long function, const auto& meanwhile) {
+    user_regs_struct own{};
+    CHECK_EQ(ptrace(PTRACE_GETREGS, process_, 0, &own), 0);
+    user_regs_struct other = own;
+    other.rip = function;
+    other.rsp = ((own.rsp - kPage) & -16) - 8;
+    CHECK_EQ(ptrace(PTRACE_SETREGS, process_, 0, &other), 0);
+    run(0);
+    meanwhile();
+    interrupt();
+    CHECK_EQ(ptrace(PTRACE_SETREGS, process_, 0, &own), 0);
+  }
   bool is_held() { return is_held_ = is_held_ || waitpid(process_, nullptr, __WALL | WNOHANG) > 0; }
   long instruction() const {
     return ptrace(PTRACE_PEEKUSER, process_, offsetof(user, regs.rip), 0);
@@ -179,6 +193,43 @@ CASE(owner_is_held_midway) {
     barrier();
     barrier();
     if (me == kOrigin) CHECK_EQ(column.count(0), kRows);
+  }
+}
+
+[[noreturn]] void spin() {
+  for (;;) asm volatile("pause");
+}
+
+// The owner makes a store and then gets no further for a long time, while the word is overwritten.
+CASE(owner_starves_after_a_store) {
+  constexpr int kRow = 300;
+  prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
+  Column column;
+  const long address = from_owner(reinterpret_cast<long>(&column.words[kRow * kPageWords]));
+  const long function = from_owner(reinterpret_cast<long>(&spin));
+  const double began = now();
+  for (long waits = 0; waits == 0; waits = from_owner(waits, kOrigin)) {
+    CHECK_MSG(now() - began < 30, "no put waited for the owner in %d s", 30);
+    if (me != kOrigin) continue;
+    std::atomic<int> phase = 0;
+    std::thread thread([&] {
+      Debugger debugger(column.owner);
+      debugger.run_past_store_to(address);
+      for (phase = 1; column[kRow] == 0;) sleep_for(20e-6);
+      for (column[kRow] = 2; phase != 2 && !debugger.is_held();) sleep_for(20e-6);
+      if (phase == 2) return;
+      debugger.divert_to(function, [&] {
+        sleep_for(0.03);
+        if (phase == 2) return;  // the engine had already looked
+        sleep_for(0.7);
+        ++waits;
+      });
+    });
+    while (phase != 1) sleep_for(100e-6);
+    CHECK_MPI(column.put(1));
+    phase = 2;
+    thread.join();
+    for (int row = 0; row < kRows; ++row) CHECK_EQ(column[row].exchange(0), row == kRow ? 2 : 1);
   }
 }
 

@@ -14,12 +14,12 @@ namespace {
 
 using wire::Delegation;
 using wire::Gate;
+using Result = protocol::Memory::Result;
 
 constexpr Rank kEngine = 0;  // as the only asker of its delegation
 // Long waits are counted in naps, so that a pause of the whole machine is no part of them.
 constexpr Time kNap = 50us;
 constexpr int kNapsBeforeRecall = 20;
-constexpr int kNapsForLastStore = 2000;
 
 }  // namespace
 
@@ -119,22 +119,22 @@ void Delegator::end(Delegation& asked, Rank asker) {
 
 // The owner announces each store, makes it, and confirms it by its very next instruction. If it has
 // not confirmed one, and another of its threads may have overwritten that, only its place tells.
+// A thread that hides its place is about to run, and no time limit may stand in for its word.
 std::int64_t Delegator::count_stores(const wire::Stage& stage) {
-  for (int naps = 0;; ++naps, std::this_thread::sleep_for(kNap)) {
+  for (;; std::this_thread::sleep_for(kNap)) {
     const auto write = protocol::Gatekeeper::Interrupted::on(stage, stage.progress.load());
     if (!write) return 0;
     const std::int64_t written = packed_bytes(write->written);
     if (write->next.empty()) return written;
     std::vector<std::byte> found(write->value.size());
-    const bool is_there =
-        read_(write->next, found.data()) && std::ranges::equal(found, write->value);
-    const std::optional<bool> is_made =
-        is_there ? true : has_thread_at(owner_.pid, stage.after_store.load());
+    const std::int64_t with_next = written + std::ssize(found);
+    const Result read = read_(write->next, found.data());
+    if (read == Result::kOwnerGone) return written;
+    if (read == Result::kDone && std::ranges::equal(found, write->value)) return with_next;
+    const std::optional<std::uint64_t> place = instruction_of(owner_.pid, stage.stack.load());
+    const bool is_made = place == stage.after_store.load();
     const wire::Stage::Progress now = stage.progress.load();
-    const bool has_stood = now.written == written && now.next != 0;
-    if ((is_made && has_stood) || naps == kNapsForLastStore) {
-      return written + (is_made.value_or(false) ? std::ssize(found) : 0);
-    }
+    if (place && now.written == written && now.next != 0) return is_made ? with_next : written;
   }
 }
 

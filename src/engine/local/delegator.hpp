@@ -6,13 +6,14 @@
 
 #include "engine/local/rank_port.hpp"
 #include "protocol/gate/gatekeeper.hpp"
+#include "protocol/rma/memory.hpp"
 
 namespace tidelock::engine {
 
 class Delegator {
  public:
-  // Reads the window without its owner. Returns whether it could.
-  using Read = std::function<bool(std::span<const Run>, std::byte*)>;
+  // Reads the window without its owner.
+  using Read = std::function<protocol::Memory::Result(std::span<const Run>, std::byte*)>;
 
   Delegator(RankPort& owner, ContextId window, Read read)
       : owner_(owner), window_(window), read_(std::move(read)) {}

@@ -56,14 +56,15 @@ bool has_left_core(pid_t process, std::uint32_t core) {
   });
 }
 
-std::optional<bool> has_thread_at(pid_t process, std::uint64_t instruction) {
-  std::optional<bool> found = false;
+std::optional<std::uint64_t> instruction_of(pid_t process, std::uint64_t stack) {
   for (const pid_t thread : threads_of(process)) {
     const std::string place = text_of(process, thread, "syscall");
-    if (place.ends_with(formatted(" {:#x}\n", instruction))) return true;
-    if (place.starts_with("running")) found.reset();
+    const std::size_t last = place.rfind(' ');
+    if (place.substr(0, last).ends_with(formatted(" {:#x}", stack))) {
+      return std::strtoull(place.c_str() + last, nullptr, 16);
+    }
   }
-  return found;
+  return std::nullopt;
 }
 
 // Some file systems sleep in a way that a signal could end, as a thread with nothing to do does.

@@ -19,9 +19,9 @@ ThreadState state_of(pid_t process, pid_t thread);
 // Whether each thread of the process has been off that core, at some instant of this call.
 bool has_left_core(pid_t process, std::uint32_t core);
 
-// Whether a thread of the process stands at that instruction. Null if none is known to, but one may
-// run, and so does not show its place.
-std::optional<bool> has_thread_at(pid_t process, std::uint64_t instruction);
+// The next instruction of the thread that has this stack pointer. Null if none shows it: one that
+// could run shows nothing, and one in a signal handler shows another.
+std::optional<std::uint64_t> instruction_of(pid_t process, std::uint64_t stack);
 
 // Whether a thread of this process sleeps in a page fault, or otherwise waits for a disk.
 bool waits_for_disk();

@@ -79,20 +79,23 @@ static_assert(offsetof(wire::Stage, core) == 0);
         [progress] "r"(progress), [from] "r"(from), [to] "r"(to),                                  \
         [staged] "r"(&stage_.values[progress_ >> kPlaceShift]),                                    \
         [confirmed] "re"(Confirms ? made : 0), [at_progress] "i"(offsetof(wire::Stage, progress)), \
-        [at_after] "i"(offsetof(wire::Stage, after_store))                                         \
+        [at_after] "i"(offsetof(wire::Stage, after_store)),                                        \
+        [at_stack] "i"(offsetof(wire::Stage, stack))                                               \
       : "rax", "rcx", "xmm0", "cc", "memory"                                                       \
       : refused)
 
 // Somebody else finishes a delegated write, and must know whether the last store was made. So the
-// very next instruction confirms it, and the Stage has that one's address.
-#define TIDELOCK_STORE(move, value)                                                                \
-  do {                                                                                             \
-    if constexpr (Confirms) {                                                                      \
-      TIDELOCK_STORE_BETWEEN("leaq 2f(%%rip), %%rax\n movq %%rax, %c[at_after](%[stage])\n", move, \
-                             value, "movq %[confirmed], %c[at_progress](%[stage])\n");             \
-    } else {                                                                                       \
-      TIDELOCK_STORE_BETWEEN("", move, value, "");                                                 \
-    }                                                                                              \
+// very next instruction confirms it, and the Stage has the thread's place at that one.
+#define TIDELOCK_STORE(move, value)                                       \
+  do {                                                                    \
+    if constexpr (Confirms) {                                             \
+      TIDELOCK_STORE_BETWEEN(                                             \
+          "leaq 2f(%%rip), %%rax\n movq %%rax, %c[at_after](%[stage])\n"  \
+          "movq %%rsp, %c[at_stack](%[stage])\n",                         \
+          move, value, "movq %[confirmed], %c[at_progress](%[stage])\n"); \
+    } else {                                                              \
+      TIDELOCK_STORE_BETWEEN("", move, value, "");                        \
+    }                                                                     \
   } while (false)
 
 namespace {
