@@ -1,5 +1,4 @@
 // A storm-surge ensemble. Groups of ranks draw members from shared queues until all are done.
-#include <chrono>
 #include <cstdlib>
 #include <numeric>
 #include <utility>
@@ -55,8 +54,7 @@ class Ensemble {
 
  private:
   void plan_round(bool is_first) {
-    const std::chrono::duration<double> date = std::chrono::system_clock::now().time_since_epoch();
-    round_.terms = {.start_date = date.count(),
+    round_.terms = {.start_date = date(),
                     .deadline = options_.seconds,
                     .full_size = world_size(),
                     .is_first = is_first,

@@ -95,4 +95,8 @@ double now() { return steady_seconds() - clock_start; }
 
 void set_clock(double seconds) { clock_start = steady_seconds() - seconds; }
 
+double date() {
+  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
 }  // namespace ensemble

@@ -33,5 +33,6 @@ int index_in_sorted(const std::vector<int>& ranks, int rank);
 // The seconds since the ranks, coming from a collective call, first set the clock.
 double now();
 void set_clock(double seconds);
+double date();  // in seconds since 1970, by this host's clock
 
 }  // namespace ensemble

@@ -10,6 +10,28 @@
 #include "report/events.hpp"
 
 namespace ensemble {
+namespace {
+
+LongestCalls longest;
+
+class Stopwatch {
+ public:
+  explicit Stopwatch(double& record) : record_(record) {}
+  ~Stopwatch() { record_ = std::max(record_, now() - started_); }
+
+ private:
+  double& record_;
+  const double started_ = now();
+};
+
+}  // namespace
+
+void LongestCalls::add(const LongestCalls& other) {
+  epoch = std::max(epoch, other.epoch);
+  creation = std::max(creation, other.creation);
+}
+
+const LongestCalls& longest_calls() { return longest; }
 
 void Window::open(std::size_t bytes, std::size_t erasable) {
   together([&] {
@@ -20,6 +42,7 @@ void Window::open(std::size_t bytes, std::size_t erasable) {
 }
 
 bool Window::open(MPI_Comm comm, std::vector<int> ranks, std::size_t bytes, std::size_t erasable) {
+  const Stopwatch watch(longest.creation);
   const auto size = static_cast<MPI_Aint>((bytes + 63) / 64 * 64);
   // This program hears of failures only from MPI, and never nests locks.
   MPI_Info info = MPI_INFO_NULL;
@@ -58,6 +81,7 @@ bool Window::is_healthy(int rank) const {
 }
 
 int Window::attempt(int target, const Body& body, int (*unlock)(int, MPI_Win)) {
+  const Stopwatch watch(longest.epoch);
   target_ = index_of(target);
   if (target_ < 0) return MPI_ERR_RANK;
   if (const int error = checked(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, target_, 0, win_))) return error;
@@ -87,6 +111,7 @@ std::vector<int> Window::epochs(std::span<const int> targets,
     checked(MPIX_Win_unlock_begin(target, win));
     return int{MPI_SUCCESS};  // the unlock has the result
   };
+  const Stopwatch watch(longest.epoch);
   std::vector<int> errors;
   for (int i = 0; i < std::ssize(targets); ++i)
     errors.push_back(attempt(targets[i], std::bind_front(body, i), begin_unlock));

@@ -11,6 +11,15 @@
 
 namespace ensemble {
 
+// The most seconds that each has taken in this rank, in any window.
+struct LongestCalls {
+  void add(const LongestCalls& other);
+
+  double epoch = 0;  // from its lock to its unlock
+  double creation = 0;
+};
+const LongestCalls& longest_calls();
+
 class Window {
  public:
   using Body = std::function<void()>;

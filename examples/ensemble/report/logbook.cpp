@@ -109,7 +109,9 @@ bool Logbook::collect(MPI_Comm group, int captain, bool is_substitute) {
     return false;
   add_rows(own_.rows, sum);
   rows_copied_ = 0;
-  return true;
+  const LongestCalls longest = own().totals.longest;
+  return succeeded(MPI_Allreduce(&longest, &own_.totals.longest, sizeof longest / sizeof(double),
+                                 MPI_DOUBLE, MPI_MAX, group));
 }
 
 void Logbook::copy_to_keeper() {
@@ -127,6 +129,7 @@ void Logbook::copy_to_keeper() {
 
 const Logbook::Record& Logbook::own() {
   own_.events = events::seen();
+  own_.totals.longest.add(longest_calls());
   return own_;
 }
 

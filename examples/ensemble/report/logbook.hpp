@@ -35,6 +35,7 @@ struct Totals {
   std::int64_t largest_strip = 0;
   std::int64_t members_computed = 0;  // as captain
   double longest_stall = 0;
+  LongestCalls longest;
   double first_idle = 0;  // when its group first found no member left, if it has
   double last_step = 0;
 };

@@ -72,6 +72,7 @@ void Summary::add_ranks() {
     }
     extremes_.largest_strip = std::max(extremes_.largest_strip, totals.largest_strip);
     extremes_.longest_stall = std::max(extremes_.longest_stall, totals.longest_stall);
+    extremes_.longest.add(totals.longest);
     extremes_.members_computed += totals.members_computed;
     work_seconds_ = std::max(work_seconds_, totals.last_step);
     if (totals.first_idle > 0) busy_seconds_ = std::min(busy_seconds_, totals.first_idle);
@@ -113,7 +114,8 @@ std::string Summary::speed_lines() const {
       "worst\n"
       "Strips        {:.1f} per epoch, {} to {} bytes (mean {:.0f}), {:.0f}% across machines\n"
       "Epochs        median {:.3f} ms, slowest 1% {:.3f} ms\n"
-      "Longest wait  {:.2f} s between two steps of a running rank\n"
+      "Longest wait  {:.2f} s between two steps of a running rank, {:.2f} s in an epoch, {:.2f} s "
+      "for a new window\n"
       "End           {:.2f} s from the first idle group to the last step, {:.2f} s more to "
       "gather\n",
       goodput_, busy_seconds_, static_cast<double>(total_.operations) / work_seconds_,
@@ -121,6 +123,7 @@ std::string Summary::speed_lines() const {
       ratio(total_.operations, total_.epochs), extremes_.smallest_strip, extremes_.largest_strip,
       ratio(total_.bytes, total_.operations), 100 * ratio(total_.crossing, total_.operations),
       1e3 * total_.quantile(0.5), 1e3 * total_.quantile(0.99), extremes_.longest_stall,
+      extremes_.longest.epoch, extremes_.longest.creation,
       std::max(work_seconds_ - busy_seconds_, 0.0), measured_.gathered_at - work_seconds_);
 }
 
@@ -163,6 +166,7 @@ std::string Summary::json() const {
       {"members_computed", extremes_.members_computed},
       {"highest_surge_m", std::ranges::max(answer_.highest_peak)},
       {"volume_drift", answer_.volume_drift},
+      {"start_time", date() - now()},
       {"seconds", work_seconds_},
       {"busy_seconds", busy_seconds_},
       {"goodput_steps_per_second", goodput_},
@@ -177,6 +181,8 @@ std::string Summary::json() const {
       {"p99_us", 1e6 * total_.quantile(0.99)},
       {"worst_rank_share", worst_rank_share_},
       {"longest_stall_seconds", extremes_.longest_stall},
+      {"longest_epoch_seconds", extremes_.longest.epoch},
+      {"longest_window_creation_seconds", extremes_.longest.creation},
       {"tail_seconds", std::max(work_seconds_ - busy_seconds_, 0.0)},
       {"gathering_seconds", measured_.gathered_at - work_seconds_},
       {"lost_ranks", lost_},
