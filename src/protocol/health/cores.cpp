@@ -9,8 +9,9 @@ double other_work(const CoreReading& reading, const std::vector<Vitals>& neighbo
   std::uint64_t cores = reading.cores;
   double other = -reading.used;
   for (const Vitals& neighbour : neighbours) {
-    if (neighbour.kernel != reading.kernel || (neighbour.cores & reading.cores) == 0) continue;
-    if (!knows_all) return 0;  // machines of which this one hears nothing may be using them too
+    if (neighbour.kernel != reading.kernel) continue;
+    if (!knows_all) return 0;  // machines of which this one hears nothing may share its cores
+    if ((neighbour.cores & reading.cores) == 0) continue;
     cores |= neighbour.cores;
     other -= neighbour.core_percent / 100.0;
   }
