@@ -91,6 +91,7 @@ class Loop final : public Engine, Machine::Host {
   protocol::MachineHealth health(MachineId id) const override { return machine_.health(id); }
   void set_draining(MachineId id, bool draining) override { machine_.set_draining(id, draining); }
   const wire::WaitNotice& wait_notice(Rank rank) override { return local(rank).wait_notice(); }
+  wire::Traffic<std::uint64_t> traffic() override { return ports_.traffic(); }
 
  private:
   protocol::Outbox& outbox(Rank rank) override {
@@ -130,6 +131,7 @@ class Loop final : public Engine, Machine::Host {
   }
   protocol::health::CoreReading read_cores() override;
   void rank_failed(const protocol::RankEnd& end) override { supervisor_.rank_failed(end); }
+  void rank_aborted(Rank rank, const Verdict& why) override { supervisor_.rank_aborted(rank, why); }
   void lock_event(const protocol::LockEvent& event) override { supervisor_.lock_event(event); }
   void checkpoint_event(const protocol::CheckpointEvent& event) override {
     supervisor_.checkpoint_event(event);

@@ -13,6 +13,7 @@
 #include "engine/poller.hpp"
 #include "protocol/checkpoint/host.hpp"
 #include "protocol/observation.hpp"
+#include "wire/traffic.hpp"
 #include "wire/wait_notice.hpp"
 
 namespace tidelock::engine {
@@ -62,6 +63,7 @@ class Engine {
   virtual protocol::MachineHealth health(MachineId machine) const = 0;
   virtual void set_draining(MachineId machine, bool draining) = 0;
   virtual const wire::WaitNotice& wait_notice(Rank rank) = 0;
+  virtual wire::Traffic<std::uint64_t> traffic() = 0;
 
  protected:
   ~Engine() = default;
@@ -98,7 +100,8 @@ class Supervisor {
   virtual void world_ended(WorldId /*world*/) {}
   // A link to that machine is stuck although the machine lives, and this is what was seen of it.
   virtual void link_stuck(MachineId machine, const std::string& seen) = 0;
-  // News of this machine's own targets.
+  // News of this machine's own ranks and targets.
+  virtual void rank_aborted(Rank /*rank*/, const protocol::Verdict& /*verdict*/) {}
   virtual void lock_event(const protocol::LockEvent& event) = 0;
   // News of the checkpoints whose directories this machine keeps.
   virtual void checkpoint_event(const protocol::CheckpointEvent& event) = 0;

@@ -92,7 +92,10 @@ bool Machine::from_rank(Turn& turn, const wire::Record& record) {
             .status = abort.status,
             .reason = {reinterpret_cast<const char*>(reason.data()), reason.size()},
             .follows_death = abort.follows_death != 0};
-        post([=, this] { abort_world(directory_.world_of(rank), verdict); });
+        post([=, this] {
+          host_.rank_aborted(rank, verdict);
+          abort_world(directory_.world_of(rank), verdict);
+        });
       });
     default:
       return false;

@@ -14,6 +14,7 @@
 #include "wire/health.hpp"
 #include "wire/intent.hpp"
 #include "wire/local_ring.hpp"
+#include "wire/traffic.hpp"
 #include "wire/wait_notice.hpp"
 #include "wire/worker.hpp"
 
@@ -25,7 +26,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 15;
+inline constexpr std::uint32_t kArenaVersion = 16;
 
 // Offsets in the arena.
 struct Heaps {
@@ -98,6 +99,7 @@ struct Mailbox {
   // A bit for each window whose next write the rank wants to know of. The writer clears it.
   alignas(kCacheLine) std::atomic<std::uint64_t> watched;
   Delegations delegations;
+  alignas(kCacheLine) Traffic<Counter> traffic;
 
   Stage stage;
   Queue outbox;

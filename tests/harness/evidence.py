@@ -48,7 +48,9 @@ def _of_the_living(build, pids):
 def _of_command(build, process):
     found = {"command": process.command, "output": process.output}
     if process.events and process.events.is_file():
-        found["events"] = process.events.read_text()
+        found["events"] = "".join(
+            line for line in process.events.read_text().splitlines(True) if '"job_' not in line
+        )
     if pids := process.pids():
         found |= _of_the_living(build, pids)
     return {name: text for name, text in found.items() if text}

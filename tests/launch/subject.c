@@ -7,6 +7,7 @@
 //   cycle FILE                each rank waits for a message from the next
 //   save FILE                 saves a checkpoint; then rank 0 waits for FILE, the rest as spares
 //   ask FILE                  the same; then the last rank locks rank 0, and says how that went
+//   talk FILE                 passes 1,000 bytes round a ring, and meets, until FILE exists
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <pthread.h>
@@ -109,6 +110,17 @@ static void cycle(void) {
   MPI_Recv(NULL, 0, MPI_INT, (rank + 1) % size, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
 }
 
+static void talk(const char* file) {
+  char data[1000] = {0};
+  say("ready");
+  for (int over = 0; !over; usleep(1000)) {
+    MPI_Sendrecv_replace(data, sizeof data, MPI_CHAR, (rank + 1) % size, 0, MPI_ANY_SOURCE, 0,
+                         MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    over = access(file, F_OK) == 0;
+    MPI_Allreduce(MPI_IN_PLACE, &over, 1, MPI_INT, MPI_LOR, MPI_COMM_WORLD);
+  }
+}
+
 static void* idle(void* unused) {
   for (;;) pause();
   return unused;
@@ -153,6 +165,7 @@ int main(int argc, char** argv) {
     if (strcmp(argv[1], "contend") == 0) contend(argv[2]);
     if (strcmp(argv[1], "ask") == 0) ask(argv[2]);
     if (strcmp(argv[1], "stall") == 0) stall(argv[2]);
+    if (strcmp(argv[1], "talk") == 0) talk(argv[2]);
     if (strcmp(argv[1], "cycle") == 0) cycle();
     if (strcmp(argv[1], "save") == 0) save(argv[2]);
     MPIX_Comm_get_failed(MPI_COMM_WORLD, &failed);

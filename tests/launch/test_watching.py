@@ -50,6 +50,32 @@ def test_status_shows_holders_waiters_and_rates_from_any_machine(job, tool):
         assert re.fullmatch(r'# (HELP|TYPE) \w+ .+|\w+\{(\w+="[^"]*",?)+\} [-+.e\d]+', line)
 
 
+def test_status_shows_the_rates_of_a_model_that_only_passes_messages(mpi, tool, go):
+    job = mpi.start(SUBJECT, "talk", go, ranks=4, machines=2)
+    ready(job, 4)
+    eventually(lambda: tool.json("status", "--interval", 0)["totals"]["messages"] > 400)
+    status = tool.json("status")
+    totals = status["totals"]
+    assert totals["operations"] == 0 and status["per_second"]["messages"] > 0
+    assert totals["message_bytes"] == pytest.approx(1000 * totals["messages"], rel=0.1)
+    assert totals["collectives"] == pytest.approx(totals["messages"], rel=0.1)
+    assert re.search(r"Messages per second: [1-9].* [1-9]\d* collective", tool("status").stdout)
+    assert "tidelock_messages_total{" in tool("status", "--prometheus", "--interval", 0).stdout
+    go.touch()
+    job.wait()
+
+
+def test_the_start_the_end_and_an_abort_are_recorded(mpi):
+    settings = {"machines": 2, "options": ["--events", "events"], "check": False}
+    message = only_message(mpi.run(SUBJECT, "abort", 1, 7, **settings))
+    (start,), (abort,), (end,) = map(records, ("job_started", "rank_aborted", "job_ended"))
+    assert start["command"] == [str(mpi.program(SUBJECT)), "abort", "1", "7"]
+    assert (start["size"], abort["rank"], abort["host"]) == (2, 1, start["machines"][1])
+    assert abort["status"] == end["status"] == 7 and message.endswith(end["cause"])
+    assert start["job"] == abort["job"] == end["job"]
+    assert start["time"] <= abort["time"] <= end["time"]
+
+
 def test_a_killed_holder_shows_in_status_lines_and_records(job, tool, go):
     tool("fault", "kill", "--rank", 1)
     job.wait_for("served rank 2")

@@ -3,6 +3,15 @@
 #include <set>
 
 namespace tidelock::engine {
+namespace {
+
+void add_traffic(wire::Traffic<std::uint64_t>& sum, const RankPort& port) {
+  sum.messages += port.traffic().messages.get();
+  sum.message_bytes += port.traffic().message_bytes.get();
+  sum.collectives += port.traffic().collectives.get();
+}
+
+}  // namespace
 
 Ports::Ports(const Directory& directory, MachineId self, Arena& arena)
     : directory_(directory),
@@ -43,6 +52,7 @@ bool Ports::hide_ended() {
   std::erase_if(ended_, [&](Rank rank) {
     if (unread.contains(rank)) return false;
     if (RankPort* port = by_rank_[rank].exchange(nullptr)) {
+      add_traffic(hidden_traffic_, *port);
       slots_[number_of(slot_of(rank))].port.compare_exchange_strong(port, nullptr);
       hidden_.splice(hidden_.end(), ports_, std::ranges::find(ports_, rank, &RankPort::rank));
     }
@@ -59,6 +69,13 @@ void Ports::free_hidden() {
     if (last != 0) arena_.scrap_mailbox(last);
     arena_.scrap_mailbox(last = port.offset());
   }
+}
+
+wire::Traffic<std::uint64_t> Ports::traffic() {
+  const std::lock_guard lock(mutex_);
+  wire::Traffic<std::uint64_t> sum = hidden_traffic_;
+  for (const RankPort& port : ports_) add_traffic(sum, port);
+  return sum;
 }
 
 }  // namespace tidelock::engine

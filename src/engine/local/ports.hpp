@@ -34,6 +34,8 @@ class Ports {
   bool hide_ended();
   // Frees those, once no other thread can be using one.
   void free_hidden();
+  // Of all ranks that have ever run here.
+  wire::Traffic<std::uint64_t> traffic();
 
  private:
   void open(Rank rank);
@@ -44,6 +46,7 @@ class Ports {
   Table<std::atomic<RankPort*>> by_rank_;
   std::vector<Slot> slots_;
   std::vector<Rank> ended_;
+  wire::Traffic<std::uint64_t> hidden_traffic_{};
   Mutex mutex_;  // for the next
   std::list<RankPort> ports_;
   std::list<RankPort> hidden_;

@@ -256,6 +256,7 @@ class Launcher {
     if (agent.joining) return Agents::send(agent, "start", {{"addresses", Json::array()}});
     if (result_.settled() || count([](const Entry& one) { return !one.ready; }) > 0) return;
     started_ = true;
+    if (plan_.members.empty()) transcript_.record_start();
     write_note();
     if (!registration_->problem().empty()) {
       transcript_.console().say("tidelock jobs will not list this job: " +

@@ -180,6 +180,7 @@ Json AdminDesk::describe_machine() const {
   for (const protocol::CheckpointSnapshot& each : snapshot.checkpoints)
     checkpoints.push_back(describe(each));
   const protocol::Counters& counters = snapshot.counters;
+  const auto traffic = engine_.traffic();
   return {{"seconds", to_seconds(read_clock() - started_)},
           {"ranks", ranks},
           {"ended", ranks_.ended()},
@@ -190,7 +191,10 @@ Json AdminDesk::describe_machine() const {
             {"bytes", counters.bytes},
             {"epochs", counters.epochs},
             {"reclaims", counters.reclaims},
-            {"refusals", counters.refusals}}}};
+            {"refusals", counters.refusals},
+            {"messages", traffic.messages},
+            {"message_bytes", traffic.message_bytes},
+            {"collectives", traffic.collectives}}}};
 }
 
 Json AdminDesk::drain(const Json& request) {

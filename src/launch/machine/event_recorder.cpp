@@ -15,18 +15,7 @@ using protocol::MachineState;
 // several handovers it can be longer, so a loss is kept for good.
 constexpr Time kHandover = 5s;
 
-double rounded_seconds(Time time) {
-  return static_cast<double>(std::chrono::round<std::chrono::milliseconds>(time).count()) / 1000;
-}
-
 }  // namespace
-
-Json new_record(const Plan& plan, std::string_view event, MachineId subject, MachineId observer) {
-  return {{"time", rounded_seconds(std::chrono::system_clock::now().time_since_epoch())},
-          {"event", event},
-          {"host", plan.hosts[subject].name},
-          {"seen_by", plan.hosts[observer].name}};
-}
 
 EventRecorder::EventRecorder(const Plan& plan, MachineId self)
     : plan_(plan), self_(self), states_(plan.hosts.size()), suspected_at_(plan.hosts.size()) {}
@@ -157,6 +146,11 @@ void EventRecorder::rank_failed(const protocol::RankEnd& end) {
   failure["cause"] =
       why ? "could not be started: " + why.mapped() : describe_wait_status(end.wait_status);
   fresh_.push_back(std::move(failure));
+}
+
+void EventRecorder::rank_aborted(Rank rank, const protocol::Verdict& verdict) {
+  fresh_.push_back(record("rank_aborted", self_));
+  fresh_.back().update({{"rank", rank}, {"status", verdict.status}, {"cause", verdict.reason}});
 }
 
 void EventRecorder::rank_halted(Rank rank, Halt halt, Time lasted) {

@@ -6,14 +6,11 @@
 #include <map>
 #include <set>
 
-#include "launch/link/json.hpp"
 #include "launch/system/process_state.hpp"
+#include "launch/watch/records.hpp"
 #include "protocol/observation.hpp"
 
 namespace tidelock::launch {
-
-// With the fields that every record has.
-Json new_record(const Plan& plan, std::string_view event, MachineId subject, MachineId observer);
 
 class EventRecorder {
  public:
@@ -31,6 +28,7 @@ class EventRecorder {
   // Gives the cause of the failure that follows.
   void rank_not_started(Rank rank, const std::string& why) { not_started_[rank] = why; }
   void rank_failed(const protocol::RankEnd& end);
+  void rank_aborted(Rank rank, const protocol::Verdict& verdict);
   void rank_halted(Rank rank, Halt halt, Time lasted);
   void lock_event(const protocol::LockEvent& event);
   void checkpoint_event(const protocol::CheckpointEvent& event);

@@ -150,6 +150,9 @@ class MachineSupervisor final : public engine::Supervisor {
   }
 
   void rank_failed(const protocol::RankEnd& end) override { events_.rank_failed(end); }
+  void rank_aborted(Rank rank, const protocol::Verdict& verdict) override {
+    events_.rank_aborted(rank, verdict);
+  }
 
   void lock_event(const protocol::LockEvent& event) override { events_.lock_event(event); }
   void checkpoint_event(const protocol::CheckpointEvent& event) override {

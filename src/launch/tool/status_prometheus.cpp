@@ -48,7 +48,9 @@ void add_machine(Metrics& metrics, const Json& machine) {
   }
   if (!machine.at("answered")) return;
   for (const auto& [name, total] : machine.at("totals").items()) {
-    metrics.add(name + "_total", formatted("The {} at this machine's windows.", name), host, total);
+    const bool of_ranks = name.starts_with("message") || name == "collectives";
+    const char* whose = of_ranks ? "of this machine's ranks" : "at this machine's windows";
+    metrics.add(name + "_total", formatted("The {} {}.", name, whose), host, total);
   }
 }
 
@@ -86,6 +88,8 @@ std::string status_for_prometheus(const Json& status) {
   metrics.add("running_seconds", "Time since the job started.", "", status.at("seconds"));
   metrics.add("operations_per_second", "Over the whole job.", "",
               status.at("per_second").value("operations", 0.0));
+  metrics.add("messages_per_second", "Over the whole job.", "",
+              status.at("per_second").value("messages", 0.0));
   for (const char* state : {"stopped", "waiting", "spare"}) {
     const auto count = std::ranges::count_if(
         status.at("rank_states"), [&](const Json& rank) { return rank.at("state") == state; });

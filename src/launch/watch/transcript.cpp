@@ -2,6 +2,7 @@
 
 #include "base/clock.hpp"
 #include "launch/watch/narrator.hpp"
+#include "launch/watch/records.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -35,10 +36,20 @@ void Transcript::add_record(const Json& record) {
       return;
     latest = event;
   }
-  if (events_) events_->append(to_text(record) + "\n");
+  write(record);
+  if (event == "rank_aborted") return;  // the abort that counts is told with the outcome
   if (untold_.empty()) tell_at_ = read_clock() + kGatherFor;
   untold_.push_back(record);
 }
+
+void Transcript::write(Json record) {
+  if (!events_) return;
+  if (job_id_.empty()) job_id_ = plan_.job_id();
+  record["job"] = job_id_;
+  events_->append(to_text(record) + "\n");
+}
+
+void Transcript::record_start() { write(record_of_start(plan_)); }
 
 void Transcript::tick(Time now) {
   if (now >= tell_at_) flush();
@@ -51,6 +62,7 @@ void Transcript::flush() {
 
 void Transcript::show_outcome(const Json& outcome) {
   flush();
+  write(record_of_end(plan_, outcome));
   if (outcome.contains("lost_machines")) {
     for (const std::string& line : narrate_losses(plan_, outcome)) console_.say(line);
   }

@@ -16,6 +16,8 @@ class Transcript {
 
   // Takes an agent's "output" or "events" message.
   void show(const std::string& type, const Json& message);
+  // Once every host has its port.
+  void record_start();
   void show_outcome(const Json& outcome);
   void tick(Time now);
   void flush();
@@ -25,8 +27,10 @@ class Transcript {
 
  private:
   void add_record(const Json& record);
+  void write(Json record);
 
   const Plan& plan_;
+  std::string job_id_;
   Console console_;
   std::optional<EventLog> events_;
   std::vector<Json> untold_;

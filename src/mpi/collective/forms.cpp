@@ -6,6 +6,7 @@
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/port/channel.hpp"
 
 namespace tidelock::mpi::collective {
 namespace {
@@ -22,6 +23,7 @@ class CollectiveRequest final : public Request, message::Task {
   }
 
   void restart() override {
+    port::channel.mailbox->traffic.collectives.add(1);
     if (shelter_) shelter_->load();
     try {
       exchange_.begin(plan_(exchange_));
@@ -73,6 +75,7 @@ class CollectiveRequest final : public Request, message::Task {
 
 void begin_blocking_call(Comm& comm) {
   message::begin_call();
+  port::channel.mailbox->traffic.collectives.add(1);
   if (!comm.collectives || ++comm.collectives->blocking_calls != kCallsBeforeSharedBuffer) return;
   Exchange exchange(comm, Exchange::Form::kBlocking);
   run_to_end(exchange, machine_group::set_up(exchange));

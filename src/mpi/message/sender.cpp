@@ -7,10 +7,22 @@
 #include <vector>
 
 #include "mpi/message/receiver.hpp"
+#include "mpi/port/channel.hpp"
 #include "mpi/port/worlds.hpp"
 #include "wire/unique_ids.hpp"
 
 namespace tidelock::mpi::message {
+namespace {
+
+void count_message(const Route& route, std::int64_t bytes) {
+  const Channel channel = route.envelope.channel;
+  if (channel != Channel::kProgram && channel != Channel::kPartitioned) return;
+  auto& traffic = port::channel.mailbox->traffic;
+  traffic.messages.add(1);
+  traffic.message_bytes.add(bytes);
+}
+
+}  // namespace
 
 bool Sender::send_whole(const Route& route, const void* buffer, Cursor& cursor) {
   const std::int64_t bytes = cursor.remaining();
@@ -21,6 +33,7 @@ bool Sender::send_whole(const Route& route, const void* buffer, Cursor& cursor) 
     new (out.data()) Envelope(route.envelope);
     cursor.pack(buffer, out.subspan(sizeof(Envelope)));
   });
+  count_message(route, bytes);
   return true;
 }
 
@@ -78,6 +91,7 @@ void Sender::start(Send& send, Send::Mode mode) {
       FrameKind::kOffer, route.envelope, send.id_, bytes, static_cast<std::int32_t>(early), !eager};
   if (lent) offer.loan = send.lender_.lend(byte_at(send.buffer_, send.type_->true_lb));
   send_frame(route.peer, offer);
+  count_message(route, bytes);
   for (send.wanted_ = early; send.wanted_ > 0;) send_piece(send, FrameKind::kEarly);
   if (eager) finish(send);
 }
