@@ -218,7 +218,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
   [type_blowup](bugs/type_blowup.md)
 - **Files under a window's lock:**
   [file-check-before-wait](bugs/file-check-before-wait.md), [file-fence-too-wide](bugs/file-fence-too-wide.md), [file-last-late-changes](bugs/file-last-late-changes.md),
-  [file-lock-elsewhere](bugs/file-lock-elsewhere.md), [file-lock-left-out-shared-holders](bugs/file-lock-left-out-shared-holders.md), [file-one-rule](bugs/file-one-rule.md), [file-other-late-changes](bugs/file-other-late-changes.md),
+  [file-lock-elsewhere](bugs/file-lock-elsewhere.md), [file-lock-left-out-shared-holders](bugs/file-lock-left-out-shared-holders.md), [file-holders-own-part](bugs/file-holders-own-part.md), [file-one-rule](bugs/file-one-rule.md), [file-other-late-changes](bugs/file-other-late-changes.md),
   [file-shared-holder](bugs/file-shared-holder.md), [holder_scratch](bugs/holder_scratch.md), [seek-before-grant](bugs/seek-before-grant.md), [unfenced-file](bugs/unfenced-file.md)
 - **File locks:**
   [file-claim-behind-stopped-holder](bugs/file-claim-behind-stopped-holder.md), [file-lock-corners](bugs/file-lock-corners.md),

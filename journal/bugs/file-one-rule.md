@@ -33,7 +33,7 @@ Interleaved parts would still need a turn each, so merging is allowed under ever
 No step of a turn waits, so a nonblocking write runs the same routine. It waits for a target's answer by meeting again. Its file lock can outlast an MPI call, which needed two things:
 another access through the same handle takes that lock away, and a rank that waits for a file lock takes its input. Without the second, `guarded_iwrite-threads` hung.
 We did not let the holder write for all, since that confirms only one holder, and cannot serve atomic mode.
-A holder's own part is still written before the call returns, as the release promised. It cannot wait for another rank then, so only its own locks order it.
+A holder's own part was still written before the call returned, until [it took its turn too](file-holders-own-part.md).
 
 ## A revoked close
 
@@ -71,10 +71,10 @@ The look at the substitute opens the folder each time. Keeping it open would sav
 
 ## Not done
 
-Two orders are still missed, and their cases are expected to fail.
+Two orders were still missed.
 
 - A hidden file cannot be found from another folder (`lustre_late_change` with `elsewhere`). It has [since been fixed](file-lock-elsewhere.md).
-- A holder's own part of a nonblocking write is not ordered by another rank's lock (`group_own_lock_iwrite`). If that part took its turn too, a holder that unlocks before it waits would write under no lock. The way on is to defer the part, and have such an unlock write it. That leaves the gap only to those programs.
+- A holder's own part of a nonblocking write was not ordered by another rank's lock. That has [since been fixed](file-holders-own-part.md).
 
 Nothing was run on a real network file system.
 

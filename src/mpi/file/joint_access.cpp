@@ -51,17 +51,19 @@ struct CommonFacts {
 // A failed exchange destroys its routine, even while the program is in some other call.
 struct EarlyExit {
   ~EarlyExit() {
+    is_due = false;
     if (early) file.end_merges();
   }
 
   File& file;
+  bool& is_due;
   bool early = true;
 };
 
 }  // namespace
 
 JointAccess::JointAccess(File& file, const Operands& operands)
-    : file_(file.shared_from_this()), first_error_(*file.comm) {
+    : file_(file.shared_from_this()), first_error_(*file.comm), unlock_error_(*file.comm) {
   first_error_.attempt([&] {
     // If one rank has been replaced, none is to write.
     if (operands.direction == Direction::kWrite) refuse_if_replaced();
@@ -94,18 +96,34 @@ void JointAccess::await_earlier_holders() {
   if (uncut_) end_with_file();
 }
 
-// A holder may unlock before the call completes. A rank that has a window but no lock may rely on
-// another's, and so waits to hear.
+// Any writer may rely on another rank's lock on a window, and so waits to hear.
 void JointAccess::forbid_waiting() {
   may_wait_ = false;
   if (!access_ || !access_->takes_locks()) return;
-  locks_late_ = access_->direction == Direction::kWrite && !is_confirmed(hold_) && has_window();
+  locks_late_ = access_->direction == Direction::kWrite;
   at_once_ = !locks_late_;
   unmerged_ = true;
 }
 
+void JointAccess::finish_before_unlock() {
+  if (!is_due_ || !first_error_.good()) return;
+  unlock_error_.attempt([&] {
+    const Guard guard(access_->storage, Survey::of(access_->walk).span, Guard::Use::kWrite,
+                      access_->need);
+    refuse_if_replaced();
+    // The turns have gone on during those waits.
+    if (is_due_ && first_error_.good()) write_part();
+  });
+  is_due_ = false;
+}
+
+void JointAccess::write_part() {
+  if (std::exchange(is_due_, false)) access_->write_unguarded();
+}
+
 Routine JointAccess::run(Exchange& exchange) {
-  EarlyExit departure{*file_};
+  is_due_ = true;
+  EarlyExit departure{*file_, is_due_};
   Routine routine = transfer(exchange);
   co_await routine;
   departure.early = false;
@@ -137,7 +155,7 @@ Routine JointAccess::transfer(Exchange& exchange) {
     all.refused = !first_error_.good();
     co_await share(exchange, all);
   }
-  WriteTurns turns(exchange, *access_, first_error_, is_confirmed(hold_), may_wait_);
+  WriteTurns turns(exchange, *access_, first_error_, hold_, all.most, may_wait_);
   if (!all.refused && all.writers % ranks != 0) {
     first_error_.note(Error(MPI_ERR_NOT_SAME, "some ranks read while others write"));
   } else if (!all.refused && all.favours_merging(ranks)) {
@@ -145,12 +163,14 @@ Routine JointAccess::transfer(Exchange& exchange) {
     entrusted_ = all.writers > 0;
     co_await merge.run(all.needs_turns() ? &turns : nullptr);
   } else if (!all.refused && all.needs_turns()) {
-    Routine part = turns.run(Survey::of(access_->walk).span, [&] { access_->write_unguarded(); });
+    Routine part = turns.run(Survey::of(access_->walk).span, [&] { write_part(); });
     co_await part;
   } else if (!all.refused) {
     if (!at_once_) run_alone();
     if (all.writers == 0) co_return;  // nobody's result depends on another's
   }
+  is_due_ = false;
+  first_error_.add(unlock_error_);
   co_await share(exchange, first_error_);
   // A rank that failed before this point waits for everybody's end_merges(), so none may succeed.
   if (std::exchange(entrusted_, false)) co_await share(exchange, first_error_);

@@ -8,7 +8,7 @@
 
 namespace tidelock::mpi::file {
 
-class JointAccess {
+class JointAccess final : public rma::LockedWork {
  public:
   // A rank whose arguments are bad still takes part, so that all get its error.
   JointAccess(File& file, const Operands& operands);
@@ -18,6 +18,9 @@ class JointAccess {
   void place(const std::function<MPI_Offset()>& find);
   // For a nonblocking call, whose later steps may run while input is handled.
   void forbid_waiting();
+  // An unlock may not wait for the other ranks, which may need that lock to reach the call. So it
+  // writes this rank's part, if that has not had its turn, under this rank's locks alone.
+  void finish_before_unlock() override;
 
   collective::Routine run(collective::Exchange& exchange);
   // If that has failed: whether no live rank can still write this one's bytes.
@@ -27,17 +30,20 @@ class JointAccess {
 
  private:
   void end_with_file();
+  void write_part();
   void await_earlier_holders();
   collective::Routine transfer(collective::Exchange& exchange);
 
   std::shared_ptr<File> file_;
   FirstError first_error_;
+  FirstError unlock_error_;  // kept apart, since all ranks must leave the turns together
   std::optional<Access> access_;
   Hold hold_ = window_hold();
   std::optional<Walk> uncut_;  // before it was ended with the file
   bool may_wait_ = true;
   bool locks_late_ = false;  // its part needs a file lock, for which it cannot wait
-  bool at_once_ = false;     // this rank does its own part before it hears from any other
+  bool at_once_ = false;     // this rank reads its own part before it hears from any other
+  bool is_due_ = false;      // its part is yet to be written, and still may be
   bool unmerged_ = false;    // no other rank can do its part
   bool entrusted_ = false;   // mergers may have bytes of this rank's to write
 };

@@ -133,6 +133,16 @@ bool has_window() {
   return found;
 }
 
+void tie_to_locks(const std::shared_ptr<rma::LockedWork>& work) {
+  rma::forget_ended_work();
+  rma::windows.for_each([&](MPI_Win /*handle*/, const rma::Window& window) {
+    if (window.keeps_writers_out()) return rma::locked_work.push_back({&window, work});
+    each_lock(window, [&](const rma::Access& access, Hold hold) {
+      if (is_confirmed(hold)) rma::locked_work.push_back({&access, work});
+    });
+  });
+}
+
 struct Confirmation::Asked {
   std::vector<Question> questions;
   std::list<Answer> answers;

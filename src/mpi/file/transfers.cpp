@@ -123,6 +123,7 @@ class JointRequest final : public Request {
         *owner.comm, [shelter = shelter_, access = access_](collective::Exchange& exchange) {
           return access->run(exchange);
         });
+    if (operands.direction == Direction::kWrite) tie_to_locks(access_);
   }
 
   port::Awaited awaited() const override {

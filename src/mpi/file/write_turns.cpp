@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "base/clock.hpp"
-#include "mpi/file/lock_check.hpp"
 #include "mpi/file/share.hpp"
 #include "mpi/file/turns.hpp"
 
@@ -64,9 +63,19 @@ Routine WriteTurns::run(ByteSpan bytes, std::function<void()> write) {
   guard_.emplace(access_.storage, bytes, Guard::Use::kWrite,
                  std::max(access_.need, Guard::Need::kIfPossible), std::defer_lock);
   bool is_due = bytes.begin < bytes.end;
+  const auto use_lock = [&] {
+    if (!guard_->resume()) return;
+    first_error_.attempt(write);
+    is_due = false;
+  };
   for (int in_vain = 0;; nap(in_vain++)) {
     bool has_lock = false;
     first_error_.attempt([&] { has_lock = is_due && guard_->try_and_park(); });
+    // With nothing to confirm, no lock is kept while the program is outside the library.
+    if (!anyone_confirms_ && std::exchange(has_lock, false)) {
+      first_error_.attempt(refuse_if_known_replaced);
+      use_lock();
+    }
     if (!has_lock) guard_->release();
     Meeting meeting{first_error_, is_due, has_lock};
     co_await meet(meeting);
@@ -74,10 +83,7 @@ Routine WriteTurns::run(ByteSpan bytes, std::function<void()> write) {
     if (!meeting.has_lock) continue;
     in_vain = 0;
     co_await confirm();
-    if (has_lock && guard_->resume()) {
-      first_error_.attempt(write);
-      is_due = false;
-    }
+    if (has_lock) use_lock();
     guard_->release();
   }
   guard_.reset();

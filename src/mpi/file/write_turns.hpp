@@ -8,19 +8,21 @@
 #include "mpi/collective/exchange.hpp"
 #include "mpi/file/access.hpp"
 #include "mpi/file/first_error.hpp"
+#include "mpi/file/lock_check.hpp"
 #include "mpi/message/progress.hpp"
 
 namespace tidelock::mpi::file {
 
 class WriteTurns final : message::Task {
  public:
-  // `confirms` says whether this rank had a lock to confirm when it made the call.
+  // The holds are this rank's when it made the call, and the highest of all ranks'.
   WriteTurns(collective::Exchange& exchange, const Access& access, FirstError& first_error,
-             bool confirms, bool may_wait)
+             Hold own, Hold highest, bool may_wait)
       : exchange_(exchange),
         access_(access),
         first_error_(first_error),
-        confirms_(confirms),
+        confirms_(is_confirmed(own)),
+        anyone_confirms_(is_confirmed(highest)),
         may_wait_(may_wait) {}
 
   // Collective. `write` changes no more than `bytes`, which may be none. An error at any rank ends
@@ -38,6 +40,7 @@ class WriteTurns final : message::Task {
   const Access& access_;
   FirstError& first_error_;
   const bool confirms_;
+  const bool anyone_confirms_;
   const bool may_wait_;
   std::optional<Guard> guard_;
   Time met_since_{};
