@@ -41,8 +41,8 @@ def build_twin(setup: Setup, compiler: list[str]) -> None:
     subprocess.run([compiler[0], str(source), *flags, *compiler[1:]], check=True)
 
 
-def run(setup: Setup, options: argparse.Namespace, program: list[str], times: Times) -> None:
-    """A run that fails or hangs keeps the figures that it printed."""
+def run(setup: Setup, options: argparse.Namespace, program: list[str], times: Times) -> bool:
+    """Whether it succeeded. A run that fails or hangs keeps the figures that it printed."""
     cores = ",".join(map(str, options.cores))
     command = ["taskset", "-c", cores, "timeout", "-s", "KILL", str(RUN_SECONDS)]
     command += [*setup.launcher, str(setup.programs / "bench/calls" / program[0]), *program[1:]]
@@ -56,6 +56,7 @@ def run(setup: Setup, options: argparse.Namespace, program: list[str], times: Ti
         print(f"{setup.runtime} ({setup.label}) failed: {done.stderr[-300:]}", file=sys.stderr)
     for name, figure in re.findall(r"^(\S+/\d+) +([\d.]+)$", done.stdout, re.MULTILINE):
         times[name][setup.runtime].append(float(figure))
+    return done.returncode == 0
 
 
 def time_layout(layout: str, options: argparse.Namespace, peer: Peer | None) -> Times:

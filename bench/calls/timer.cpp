@@ -1,6 +1,6 @@
 // Times standard MPI calls, family by family. It runs on any MPI.
 //
-//   calls [PATTERN [SECONDS]]
+//   calls [PATTERN [SECONDS [FAMILY]]]
 #include "timer.hpp"
 
 #include <algorithm>
@@ -18,6 +18,8 @@ double time_batch(int steps, const std::function<void(int)>& step) {
   MPI_Allreduce(MPI_IN_PLACE, &seconds, 1, MPI_DOUBLE, MPI_MAX, MPI_COMM_WORLD);
   return seconds;
 }
+
+void on_error(MPI_Win* /*win*/, int* /*code*/, ...) { require(false, "a call on a window"); }
 
 }  // namespace
 
@@ -46,16 +48,35 @@ void Timer::time(const std::string& name, int bytes, const std::function<void(in
   std::fflush(stdout);
 }
 
+void require(bool is_right, const char* what) {
+  if (is_right) return;
+  std::fprintf(stderr, "calls: wrong: %s\n", what);
+  MPI_Abort(MPI_COMM_WORLD, 1);
+}
+
+void abort_on_error(MPI_Win win) {
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  MPI_Win_create_errhandler(on_error, &handler);
+  MPI_Win_set_errhandler(win, handler);
+  MPI_Errhandler_free(&handler);
+}
+
 int main(int argc, char** argv) {
-  MPI_Init(&argc, &argv);
+  const std::string family = argc > 3 ? argv[3] : "";
+  int level = 0;
+  MPI_Init_thread(&argc, &argv, family == "threads" ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE,
+                  &level);
   const Timer timer(argc > 1 ? argv[1] : ".*", argc > 2 ? std::stod(argv[2]) : 0.1);
   if (timer.size < 2) {
     std::fputs("calls: needs at least 2 ranks\n", stderr);
     MPI_Abort(MPI_COMM_WORLD, 2);
   }
-  time_collectives(timer);
-  time_messages(timer);
-  time_windows(timer);
-  time_files(timer);
+  if (family.empty() || family == "collectives") time_collectives(timer);
+  if (family.empty() || family == "messages") time_messages(timer);
+  if (family.empty()) time_windows(timer), time_files(timer);
+  if (family == "threads") time_threads(timer);
+  for (const char* kind : {"allocated", "shared", "created", "dynamic"}) {
+    if (family == kind) time_operations(timer, kind);
+  }
   MPI_Finalize();
 }

@@ -18,6 +18,7 @@ class Timer {
   void time(const std::string& name, int bytes, const std::function<void(int)>& step,
             int turn = 0) const;
   bool wants(const std::string& name, int bytes) const;
+  int opposite() const { return (rank + size / 2) % size; }
 
   int rank = 0;
   int size = 0;
@@ -29,7 +30,14 @@ class Timer {
   double seconds_;
 };
 
+// Ends the job if a result is wrong.
+void require(bool is_right, const char* what);
+// Sets a handler of the program's own, as a program that survives faults has.
+void abort_on_error(MPI_Win win);
+
 void time_collectives(const Timer& timer);
 void time_files(const Timer& timer);
 void time_messages(const Timer& timer);
+void time_operations(const Timer& timer, const std::string& kind);
+void time_threads(const Timer& timer);
 void time_windows(const Timer& timer);

@@ -72,6 +72,7 @@ def across_machines(layout: Layout) -> Iterator[Row]:
     yield Row("create-halo", "halo --create --handler", layout, 2)
     yield Row("create-halo-steps", f"{HALO_STEPS} --create --handler", layout)
     yield Row("create-halo-subarrays", "halo-subarrays --create --handler", layout, 2)
+    yield Row("indexed-accumulates", "indexed --handler", layout, 2.5)
     yield Row("busy-target", "lock-put --target-computes", layout, limit=("mean_us", 100))
     yield Row("barrier", "barrier", layout, 1)
     yield Row("allreduce", "allreduce", layout, 1)

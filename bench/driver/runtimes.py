@@ -144,8 +144,9 @@ class Peer:
                 "Install micromamba, or name the peers' folders with --mpich and --openmpi."
             ) from error
 
-    def setups(self, row: Row, cores: list[int]) -> list[Setup]:
+    def setups(self, row: Row, cores: list[int], pins: bool = True) -> list[Setup]:
         describe = mpich if self.name == MPICH else open_mpi
         crowded = row.layout.ranks > len(cores)
         setups = describe(self.prefix, self.programs, row, crowded)
-        return [pinned(one, cores) if one.must_poll and not crowded else one for one in setups]
+        pins &= not crowded
+        return [pinned(one, cores) if one.must_poll and pins else one for one in setups]

@@ -209,7 +209,7 @@ using Workload = void(const Settings&, Meter&);
 Workload halo, halo_steps, reads, queue_atomic, queue_get_put, queue_counter;
 Workload halo_queue;
 Workload lock_put, small_puts, small_accumulates, bulk_puts, bulk_gets;
-Workload halo_subarrays;
+Workload halo_subarrays, indexed_accumulates;
 Workload ring_put, ring_get;
 Workload messages, exchange, time_step, barrier, allreduce, broadcast;
 

@@ -19,6 +19,7 @@ const std::map<std::string, Workload*>& workloads() {
                                                            {"queue-get-put", queue_get_put},
                                                            {"queue-counter", queue_counter},
                                                            {"halo-subarrays", halo_subarrays},
+                                                           {"indexed", indexed_accumulates},
                                                            {"lock-put", lock_put},
                                                            {"small-puts", small_puts},
                                                            {"small-accumulates", small_accumulates},
