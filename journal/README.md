@@ -112,6 +112,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [reserved-spool](reserved-spool.md) | Room for the output of a host that has lost `mpiexec` |
 | [slurm-and-other-mpis](slurm-and-other-mpis.md) | Fitting in with Slurm and other MPIs |
 | [step-for-each-node](step-for-each-node.md) | A Slurm step for each node |
+| [ipv6](ipv6.md) | Which version of IP a job uses |
 | [old-systems](old-systems.md) | Building on the systems that clusters run |
 
 ## Measurements

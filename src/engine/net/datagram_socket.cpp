@@ -26,6 +26,7 @@ DatagramSocket::DatagramSocket(Fd socket, const Directory& directory, MachineId 
       incoming_(kLargestDatagram) {
   const int on = 1;  // or else a send that the queue refuses seems to succeed
   setsockopt(fd(), IPPROTO_IP, IP_RECVERR, &on, sizeof on);
+  setsockopt(fd(), IPPROTO_IPV6, IPV6_RECVERR, &on, sizeof on);
 }
 
 // Returns false if the host's queue is full. Any other failure is one more way to lose a datagram,

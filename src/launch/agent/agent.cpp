@@ -16,6 +16,7 @@
 #include "launch/folder/folder_claim.hpp"
 #include "launch/link/job_end_probe.hpp"
 #include "launch/machine/event_recorder.hpp"
+#include "launch/plan/ip_version.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
 #include "launch/watch/registry.hpp"
@@ -86,15 +87,14 @@ class Agent {
     if (!plan_.inherits_surroundings(self_) && !plan_.remote.by_srun) take_on(plan_.inheritance);
     Address address = plan_.hosts[self_].address;
     if (!plan_.interface.empty() && !plan_.on_loopback()) {
-      address.ip = interface_address(plan_.interface);
+      address.ip = interface_address(plan_.interface, family_of(plan_));
     }
     parts_.self = self_;
     parts_.ranks = specify_first_ranks(plan_, parts_.binding.emplace(plan_, self_), self_);
     // The machine that a host was before may still hold its port.
     const std::uint16_t usual_port = plan_.stand_ins ? 0 : kDefaultPort;
     const std::uint16_t search_from = joining_ ? std::exchange(address.port, 0) : usual_port;
-    parts_.port =
-        bind_engine_port({plan_.on_loopback() ? address.ip : Ip{}, address.port}, search_from);
+    parts_.port = bind_engine_port({listening_ip(plan_, address.ip), address.port}, search_from);
     address.port = local_address(parts_.port.listener.get()).port;
     const auto output = [this](Rank rank, int stream, std::string text) {
       printed_ = true;
@@ -115,6 +115,7 @@ class Agent {
 
   void prepare_to_join(const Address& address) {
     plan_.hosts[self_].address = address;
+    require_same_version(plan_, plan_.hosts[self_]);
     for (const Program& program : plan_.programs) find_executable(plan_, self_, program, 0);
     if (!plan_.checkpoint_dir.empty()) join_folder_claim(plan_);
   }

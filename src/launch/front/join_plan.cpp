@@ -2,6 +2,7 @@
 
 #include "base/format.hpp"
 #include "launch/link/survey.hpp"
+#include "launch/plan/ip_version.hpp"
 #include "launch/plan/key.hpp"
 #include "launch/plan/new_host.hpp"
 
@@ -11,11 +12,10 @@ namespace {
 constexpr Time kAnswerWithin = 5s;
 
 // HOST or HOST:PORT, which is how machines are named.
-Address address_of_machine(const std::string& name, std::uint16_t usual_port) {
-  const std::size_t colon = name.find(':');
-  Address address{resolve(name.substr(0, colon)), usual_port};
-  if (colon != std::string::npos)
-    address.port = parse_integer(name.substr(colon + 1), "a port", 1, UINT16_MAX);
+Address address_of_machine(const std::string& name, std::uint16_t usual_port, int family) {
+  const auto [host, port] = split_host(name);
+  Address address{resolve(host, family), usual_port};
+  if (port) address.port = parse_integer(*port, "a port", 1, UINT16_MAX);
   return address;
 }
 
@@ -60,16 +60,18 @@ Plan fetch_join_plan(const CommandLine& request) {
   }
   require_private(request.key_file);
   const std::uint16_t port = request.port != 0 ? request.port : kDefaultPort;
-  const Address member = address_of_machine(request.join, port);
-  Address own = address_of_machine(request.self, port);
-  if (own.ip.is_loopback() != member.ip.is_loopback())
-    own.ip = source_address_for(request.join, member.ip);
-
+  const Address member = address_of_machine(request.join, port, AF_INET);
   Plan plan = ask_for_plan(request.join, member, read_key_file(request.key_file));
   fit_to_this_launcher(plan, request);
+  Address own = address_of_machine(request.self, port, family_of(plan));
+  if (own.ip.is_loopback() != member.ip.is_loopback()) {
+    own.ip = source_address_for(request.join,
+                                address_of_machine(request.join, port, family_of(plan)).ip);
+  }
   Host host = new_host_called(plan, request.self);
   host.address = own;
   host.local = true;
+  require_same_version(plan, host);
   for (const HostEntry& entry : DistinctHosts(request.hosts).hosts) {
     if (!entry.is_called(request.self)) continue;
     host.slots = entry.slots;

@@ -29,10 +29,7 @@ void set_slots(Written& entry, std::string_view text) {
   entry.slots = slots;
 }
 
-bool is_address(const std::string& name) {
-  in_addr address{};
-  return inet_pton(AF_INET, name.c_str(), &address) == 1;
-}
+bool is_address(const std::string& name) { return Ip::parse(plain_host(name)).has_value(); }
 
 std::string without_domain(const std::string& name) {
   return is_address(name) ? name : name.substr(0, name.find('.'));
@@ -56,16 +53,16 @@ Written parse_name(std::string word) {
     entry.user = word.substr(0, at);
     word.erase(0, at + 1);
   }
-  const auto colon = word.find(':');
-  entry.name = word.substr(0, colon);
+  const auto [name, slots] = split_host(word);
+  entry.name = name;
   const auto allowed = [](unsigned char c) {
     return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_';
   };
-  if (entry.name.empty() || entry.name[0] == '-' || !boost::all(entry.name, allowed) ||
-      is_stray_number(entry.name)) {
-    throw UserError(formatted("'{}' is not a host name or an IPv4 address", word));
+  if (name.empty() || name[0] == '-' || !(boost::all(name, allowed) || is_address(name)) ||
+      is_stray_number(name)) {
+    throw UserError(formatted("'{}' is not a host name or an IP address", word));
   }
-  if (colon != std::string::npos) set_slots(entry, word.substr(colon + 1));
+  if (slots) set_slots(entry, *slots);
   return entry;
 }
 
@@ -122,9 +119,18 @@ void add_entry(HostEntry& host, const HostEntry& entry) {
 Strings words_of(std::string line) {
   line.erase(std::min(line.find('#'), line.size()));
   std::erase(line, '"');  // as a spreadsheet saves it
+  boost::trim(line);
   for (const char* sign : {"=", ":"}) {
     Strings parts = split_keeping_empty(line, sign);
-    for (std::string& part : parts) boost::trim(part);
+    // An IPv6 address may start or end with two colons, and a space beside those parts words.
+    const auto is_doubled = [&](std::size_t i) {
+      return i > 0 && i + 1 < parts.size() && parts[i].empty();
+    };
+    for (std::size_t i = 0; i + 1 < parts.size(); ++i) {
+      if (is_doubled(i) || is_doubled(i + 1)) continue;
+      boost::trim_right(parts[i]);
+      boost::trim_left(parts[i + 1]);
+    }
     line = boost::join(parts, sign);
   }
   Strings words;
@@ -166,7 +172,7 @@ bool is_grid_engine_line(const Strings& words) {
 // out of `words`.
 Strings take_other_names(Strings& words) {
   const auto end = std::ranges::find_if(words, [](const std::string& word) {
-    return is_count(word) || word.find_first_of("=:@") != std::string::npos;
+    return is_count(word) || (word.find_first_of("=:@") != std::string::npos && !is_address(word));
   });
   Strings names(words.begin(), end);
   if (std::erase_if(names, is_address) != 1) return {};
@@ -202,7 +208,7 @@ std::vector<HostEntry> those_with_slots(const std::vector<Written>& written,
 }  // namespace
 
 bool HostEntry::is_called(const std::string& text) const {
-  const auto agrees = [&](const std::string& own) { return names_agree(own, text); };
+  const auto agrees = [&](const std::string& own) { return names_agree(own, plain_host(text)); };
   return agrees(name) || std::ranges::any_of(other_names, agrees);
 }
 

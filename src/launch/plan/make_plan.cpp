@@ -10,6 +10,7 @@
 
 #include "base/format.hpp"
 #include "launch/link/json.hpp"
+#include "launch/plan/ip_version.hpp"
 #include "launch/plan/key.hpp"
 #include "launch/plan/slot_claims.hpp"
 #include "launch/plan/slurm.hpp"
@@ -67,9 +68,7 @@ Rank count_ranks(CommandLine& request) {
   return total;
 }
 
-std::string machine_name(const HostEntry& entry) {
-  return entry.port == 0 ? entry.name : formatted("{}:{}", entry.name, entry.port);
-}
+std::string machine_name(const HostEntry& entry) { return with_port(entry.name, entry.port); }
 
 MachineId find_self(const CommandLine& request) {
   std::vector<MachineId> near;
@@ -103,7 +102,7 @@ std::vector<HostEntry> allocation_for(const CommandLine& request) {
   return parse_hostfile(read_file(path, "PBS node file"), path);
 }
 
-Host locate(const CommandLine& request, MachineId id, slurm::NodeFinder& nodes) {
+Host locate(const CommandLine& request, MachineId id, slurm::NodeFinder& nodes, int family) {
   const HostEntry& entry = request.hosts[id];
   const Plan& plan = request.plan;
   Host host{.name = machine_name(entry),
@@ -122,7 +121,7 @@ Host locate(const CommandLine& request, MachineId id, slurm::NodeFinder& nodes) 
   if (node != nullptr && host.failure_domain.empty()) host.failure_domain = node->failure_domain;
   // Another name of a node may stand for another of its networks.
   const bool by_slurm = node != nullptr && node->name == entry.name && !node->address.empty();
-  host.address.ip = resolve(by_slurm ? node->address : entry.name);
+  host.address.ip = resolve(by_slurm ? node->address : entry.name, family);
   if (plan.self) {
     if (host.address.port == 0) host.address.port = kDefaultPort;
     host.local = id == *plan.self;
@@ -182,7 +181,7 @@ void make_addresses_meaningful(Plan& plan) {
   plan.remote.launcher.ip = Ip::loopback();
   if (far == plan.hosts.end() || plan.self) return;
   // A login node may lack the interface. A host of the job that does says so itself.
-  const std::optional<Ip> own = find_interface(plan.interface);
+  const std::optional<Ip> own = find_interface(plan.interface, family_of(plan));
   plan.remote.launcher.ip = own ? *own : source_address_for(far->name, far->address.ip);
   for (Host& host : plan.hosts) {
     if (host.address.ip.is_loopback()) host.address.ip = plan.remote.launcher.ip;
@@ -290,7 +289,11 @@ Plan make_plan(CommandLine request) {
                     0);
   }
   slurm::NodeFinder nodes(allocated);
-  for (MachineId id = 0; id < used; ++id) plan.hosts.push_back(locate(request, id, nodes));
+  for (MachineId id = 0; id < used; ++id) plan.hosts.push_back(locate(request, id, nodes, AF_INET));
+  // A host that has only IPv6 must reach those that have both.
+  if (family_of(plan) == AF_INET6) {
+    for (MachineId id = 0; id < used; ++id) plan.hosts[id] = locate(request, id, nodes, AF_INET6);
+  }
   merge_aliases(plan);
   settle_slots(plan, request.spare_machines > 0);
   make_addresses_meaningful(plan);

@@ -3,12 +3,13 @@
 #include <algorithm>
 
 #include "base/format.hpp"
+#include "launch/plan/ip_version.hpp"
 #include "launch/plan/slurm.hpp"
 
 namespace tidelock::launch {
 namespace {
 
-void locate_in_allocation(const HostEntry& entry, Host& host) {
+void locate_in_allocation(const HostEntry& entry, int family, Host& host) {
   slurm::NodeFinder nodes(slurm::allocated_hosts());
   const HostEntry* node = nodes.find(entry);
   if (node == nullptr) {
@@ -18,19 +19,19 @@ void locate_in_allocation(const HostEntry& entry, Host& host) {
   host.slurm = node->slurm;
   host.slots = node->slots;
   host.failure_domain = node->failure_domain;
-  host.address.ip =
-      resolve(node->name != entry.name || node->address.empty() ? entry.name : node->address);
+  host.address.ip = resolve(
+      node->name != entry.name || node->address.empty() ? entry.name : node->address, family);
 }
 
 void locate(const Plan& plan, const HostEntry& entry, Host& host) {
   if (plan.remote.by_srun && !plan.hosts[0].slurm.node.empty()) {
-    locate_in_allocation(entry, host);
+    locate_in_allocation(entry, family_of(plan), host);
   } else {
     // With --launcher, even this host is reached by a login.
     const auto is_own_login = [](const Host& its) {
       return !its.local && is_own_address(its.address.ip);
     };
-    host.address.ip = resolve(entry.name);
+    host.address.ip = resolve(entry.name, family_of(plan));
     host.local = is_own_address(host.address.ip) && std::ranges::none_of(plan.hosts, is_own_login);
   }
   if (plan.on_loopback() && !is_own_address(host.address.ip)) {
@@ -38,6 +39,7 @@ void locate(const Plan& plan, const HostEntry& entry, Host& host) {
   }
   if (plan.on_loopback() != host.address.ip.is_loopback())
     host.address.ip = plan.remote.launcher.ip;
+  if (plan.interface.empty()) require_same_version(plan, host);
 }
 
 }  // namespace
@@ -65,8 +67,7 @@ Host locate_new_host(const Plan& plan, const std::string& text) {
   const std::vector<HostEntry> entries = parse_hostfile(text, "tidelock add");
   if (entries.size() != 1) throw UserError("tidelock add takes one host");
   const HostEntry& entry = entries[0];
-  Host host = new_host_called(
-      plan, entry.port == 0 ? entry.name : formatted("{}:{}", entry.name, entry.port));
+  Host host = new_host_called(plan, with_port(entry.name, entry.port));
   // A host may return with another address. The name of a stand-in has none.
   if (!host.local || (!plan.stand_ins && !entry.name.starts_with(host_name() + "-m")))
     locate(plan, entry, host);
@@ -74,7 +75,8 @@ Host locate_new_host(const Plan& plan, const std::string& text) {
     host.login = entry.user.empty() ? entry.name : entry.user + "@" + entry.name;
   if (!entry.failure_domain.empty()) host.failure_domain = entry.failure_domain;
   if (entry.port != 0) host.address.port = entry.port;
-  if (entry.slots > 1 || text.ends_with(":1") || text.find("slots=") != std::string::npos)
+  if (entry.slots > 1 || split_host(text.substr(text.find('@') + 1)).second == "1" ||
+      text.find("slots=") != std::string::npos)
     host.slots = entry.slots;
   return host;
 }

@@ -20,7 +20,50 @@ namespace {
 constexpr int kFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
 Fd make_socket(const Ip& ip, int type) {
-  return Fd(checked(socket(ip.family(), type | kFlags, 0), "socket"));
+  Fd made(checked(socket(ip.family(), type | kFlags, 0), "socket"));
+  const int no = 0;
+  if (ip.family() == AF_INET6) setsockopt(made.get(), IPPROTO_IPV6, IPV6_V6ONLY, &no, sizeof no);
+  return made;
+}
+
+// Such an address means nothing without an interface, which differs from host to host.
+bool is_link_local(const Ip& ip) { return ip.bytes[0] == 0xfe && (ip.bytes[1] & 0xc0) == 0x80; }
+
+// Sets errno if there is no route. Connecting the socket sends nothing.
+std::optional<Ip> route_to(const Ip& ip) {
+  const Fd probe(socket(ip.family(), SOCK_DGRAM | kFlags, 0));
+  if (!probe || call_with(connect, probe.get(), {ip, kDefaultPort}) < 0) return std::nullopt;
+  return local_address(probe.get()).ip;
+}
+
+// Keeps the first failure in `error`.
+std::optional<Ip> look_up(const std::string& name, int family, int& error) {
+  const addrinfo hints{.ai_family = family, .ai_socktype = SOCK_STREAM};
+  addrinfo* first = nullptr;
+  if (const int failure = getaddrinfo(name.c_str(), nullptr, &hints, &first)) {
+    if (error == 0) error = failure;
+    return std::nullopt;
+  }
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(first, freeaddrinfo);
+  for (const addrinfo* each = first; each != nullptr; each = each->ai_next) {
+    if (const Ip ip = address_of(each->ai_addr).ip; !is_link_local(ip)) return ip;
+  }
+  return std::nullopt;
+}
+
+Ip find_address(const std::string& name, int family) {
+  if (const std::optional<Ip> ip = Ip::parse(name)) {
+    if (!is_link_local(*ip)) return *ip;
+    throw UserError(formatted("{} is a link-local address; use another of that host's", name));
+  }
+  int error = 0;
+  const std::optional<Ip> preferred = look_up(name, family, error);
+  if (preferred && route_to(*preferred)) return *preferred;
+  const std::optional<Ip> other = look_up(name, family == AF_INET ? AF_INET6 : AF_INET, error);
+  if (other && (!preferred || route_to(*other))) return *other;
+  if (preferred) return *preferred;
+  if (name == host_name()) return Ip::loopback();
+  throw UserError(formatted("cannot find the address of {}: {}", name, gai_strerror(error)), 1);
 }
 
 std::vector<std::pair<std::string, Ip>> list_interfaces() {
@@ -29,9 +72,8 @@ std::vector<std::pair<std::string, Ip>> list_interfaces() {
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
   std::vector<std::pair<std::string, Ip>> found;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == AF_INET) {
-      found.emplace_back(entry->ifa_name, address_of(entry->ifa_addr).ip);
-    }
+    const Ip ip = entry->ifa_addr != nullptr ? address_of(entry->ifa_addr).ip : Ip{};
+    if (ip != Ip{} && !is_link_local(ip)) found.emplace_back(entry->ifa_name, ip);
   }
   return found;
 }
@@ -46,7 +88,7 @@ bool is_in_subnet(const Ip& ip, const std::string& subnet) {
   for (long bit = 0; bit < 128 - width + bits; ++bit) {
     if (((ip.bytes[bit / 8] ^ base->bytes[bit / 8]) & (0x80 >> bit % 8)) != 0) return false;
   }
-  return true;
+  return ip.family() == base->family();
 }
 
 }  // namespace
@@ -65,41 +107,55 @@ bool is_own_address(Ip ip) {
   return ip.is_loopback();
 }
 
-Ip resolve(const std::string& name) {
-  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int error = getaddrinfo(name.c_str(), nullptr, &hints, &found)) {
-    if (name == host_name()) return Ip::loopback();
-    throw UserError(formatted("cannot find the address of {}: {}", name, gai_strerror(error)), 1);
-  }
-  const Ip ip = address_of(found->ai_addr).ip;
-  freeaddrinfo(found);
-  return ip;
+Ip any_ip(int family) { return family == AF_INET ? Ip{} : Ip{.bytes = {}}; }
+
+std::string plain_host(const std::string& name) {
+  const bool has_brackets = name.starts_with('[') && name.ends_with(']');
+  const std::optional<Ip> ip = Ip::parse(has_brackets ? name.substr(1, name.size() - 2) : name);
+  return ip ? to_string(*ip) : name;
 }
 
-std::optional<Ip> find_interface(const std::string& name) {
+std::pair<std::string, std::optional<std::string>> split_host(const std::string& word) {
+  const auto colon = word.find(':', word.starts_with('[') ? word.find(']') : 0);
+  if (colon == std::string::npos || word.rfind(':') != colon) return {plain_host(word), {}};
+  return {plain_host(word.substr(0, colon)), word.substr(colon + 1)};
+}
+
+std::string with_port(const std::string& name, std::uint16_t port) {
+  if (port == 0) return name;
+  const std::optional<Ip> ip = Ip::parse(name);
+  return ip ? to_string(Address{*ip, port}) : formatted("{}:{}", name, port);
+}
+
+// Engines on loopback bind their own addresses, so they must all have one version.
+Ip resolve(const std::string& name, int family) {
+  const Ip ip = find_address(plain_host(name), family);
+  return ip.family() == AF_INET6 && ip.is_loopback() ? Ip::loopback() : ip;
+}
+
+std::optional<Ip> find_interface(const std::string& name, int family) {
+  std::optional<Ip> other;
   for (const auto& [interface, address] : list_interfaces()) {
-    if (interface == name || is_in_subnet(address, name)) return address;
+    if (interface != name && !is_in_subnet(address, name)) continue;
+    if (address.family() == family) return address;
+    if (!other) other = address;
   }
-  return std::nullopt;
+  return other;
 }
 
-Ip interface_address(const std::string& name) {
-  if (const std::optional<Ip> ip = find_interface(name)) return *ip;
+Ip interface_address(const std::string& name, int family) {
+  if (const std::optional<Ip> ip = find_interface(name, family)) return *ip;
   Strings names;
   for (const auto& [interface, address] : list_interfaces()) {
     names.push_back(formatted("{} ({})", interface, to_string(address)));
   }
   throw UserError(
-      formatted("no interface {} has an IPv4 address; these do: {}", name, fmt::join(names, ", ")));
+      formatted("no interface {} has an address; these do: {}", name, fmt::join(names, ", ")));
 }
 
 Ip source_address_for(const std::string& name, Ip ip) {
-  const Fd probe = make_socket(ip, SOCK_DGRAM);  // connecting it sends nothing
-  if (call_with(connect, probe.get(), {ip, kDefaultPort}) < 0) {
-    throw UserError(formatted("cannot reach {}: {}", name, std::strerror(errno)), 1);
-  }
-  return local_address(probe.get()).ip;
+  if (const std::optional<Ip> source = route_to(ip)) return *source;
+  throw UserError(formatted("cannot reach {}: {}", name, std::strerror(errno)), 1);
 }
 
 Fd listen_on(Address address) {

@@ -21,7 +21,7 @@ MachineId find_machine(const Json& job, const std::string& host) {
   Strings names;
   for (const Json& machine : job.at("machines")) names.push_back(machine.at("name"));
   for (MachineId id = names.size(); id-- > 0;) {
-    if (names[id] == host || std::to_string(id) == host) return id;
+    if (names[id] == host || names[id] == plain_host(host) || std::to_string(id) == host) return id;
   }
   throw UserError(
       formatted("the job has no machine {}; it has {}, numbered from 0", host, list_names(names)));

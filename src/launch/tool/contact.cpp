@@ -116,7 +116,7 @@ Contact contact_job(const Choice& choice) {
   const JobNote note = choose_job(choice.job);
   const std::vector<Callee> callees = callees_of(note.id, note.hosts);
   if (choice.host.empty()) return ask(note.key, callees, note.hosts[0].name);
-  const auto host = std::ranges::find(note.hosts, choice.host, &Host::name);
+  const auto host = std::ranges::find(note.hosts, plain_host(choice.host), &Host::name);
   if (host == note.hosts.end()) {
     throw UserError(formatted("job {} has no machine {}", note.id, choice.host));
   }
