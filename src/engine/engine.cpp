@@ -28,10 +28,17 @@ using protocol::Machine;
 using protocol::MachineState;
 using protocol::Verdict;
 
+// An ensemble starts with none, and fills its slots.
+std::size_t expected_ranks(const Directory& directory) {
+  std::size_t slots = 0;
+  for (MachineId id = 0; id < directory.machines(); ++id) slots += directory.machine(id).slots;
+  return directory.ranks() > 0 ? directory.ranks() : slots;
+}
+
 wire::Pacing pacing_for(const Directory& directory, std::size_t host_processes) {
   const std::size_t cores = allowed_processors().size();
   // On one host a wake-up is the slowest step of a lock's hand-over. Across hosts the network is.
-  const bool one_host = host_processes >= directory.machines() + directory.ranks();
+  const bool one_host = host_processes >= directory.machines() + expected_ranks(directory);
   const std::size_t host_ranks = host_processes - (one_host ? directory.machines() : 1);
   const bool crowded = host_ranks > cores;
   if (one_host) return {.crowded = crowded, .poll_for = 3ms};
@@ -78,6 +85,14 @@ class Loop final : public Engine, Machine::Host {
   bool rank_finalized(Rank rank) const override { return machine_.rank_finalized(rank); }
   void close_slots() override { machine_.close_slots(); }
   void abort_job(const Verdict& verdict) override { machine_.abort_job(verdict); }
+  void abort_world(WorldId id, const Verdict& verdict) override {
+    machine_.abort_world(id, verdict);
+  }
+  void stop_attempt(WorldId id, protocol::AttemptCause cause, const std::string& why) override {
+    machine_.stop_attempt(id, cause, why);
+  }
+  void doom_attempt(WorldId id) override { machine_.doom_attempt(id); }
+  void step_ended(WorldId id, const Verdict& verdict) override { machine_.step_ended(id, verdict); }
   void admit(std::uint64_t token, const MachineEntry& entry) override {
     machine_.admit(token, entry);
   }
@@ -108,6 +123,7 @@ class Loop final : public Engine, Machine::Host {
     return allocate_for_copies(bytes);
   }
   protocol::checkpoint::Disk* disk() override { return disk_; }
+  protocol::AttemptHost* attempts() override { return attempts_; }
   void rank_attached(Rank rank, std::int64_t pid) override;
   void send_datagram(MachineId to, Bytes payload) override { datagrams_.send(to, payload); }
   void errands_waiting() override { eventfd_write(errand_bell_.get(), 1); }
@@ -160,6 +176,7 @@ class Loop final : public Engine, Machine::Host {
   const Key run_name_;
   Supervisor& supervisor_;
   protocol::checkpoint::Disk* disk_;
+  protocol::AttemptHost* attempts_;
   wire::Pacing pacing_;
   std::vector<Placement> placements_;
   Poller poller_;
@@ -191,6 +208,7 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
       run_name_(setup.session.run),
       supervisor_(supervisor),
       disk_(setup.disk),
+      attempts_(setup.attempts),
       pacing_(pacing_for(directory_, setup.host_processes)),
       placements_(place_workers(setup.rank_processors, pacing_.crowded)),
       arena_(directory_, setup.self, pacing_),

@@ -11,6 +11,7 @@
 #include "base/fd.hpp"
 #include "engine/net/session.hpp"
 #include "engine/poller.hpp"
+#include "protocol/attempt_host.hpp"
 #include "protocol/checkpoint/host.hpp"
 #include "protocol/observation.hpp"
 #include "wire/traffic.hpp"
@@ -30,6 +31,7 @@ struct Setup {
   std::vector<std::vector<int>> rank_processors;
   protocol::checkpoint::Disk* disk = nullptr;  // if the job has a checkpoint folder
   std::optional<protocol::Welcome> welcome;    // if this machine joins the running job
+  protocol::AttemptHost* attempts = nullptr;   // if the job is an ensemble
 };
 
 // The running engine, as its supervisor sees it.
@@ -52,6 +54,12 @@ class Engine {
   // The machine is about to be ended, so no new rank should start here.
   virtual void close_slots() = 0;
   virtual void abort_job(const protocol::Verdict& verdict) = 0;
+  virtual void abort_world(WorldId world, const protocol::Verdict& verdict) = 0;
+  // See protocol::Machine for these three.
+  virtual void stop_attempt(WorldId world, protocol::AttemptCause cause,
+                            const std::string& why) = 0;
+  virtual void doom_attempt(WorldId world) = 0;
+  virtual void step_ended(WorldId world, const protocol::Verdict& verdict) = 0;
   // For a host that wants to join: see protocol::Membership::admit(). Once it has been added, one
   // of the other two must follow.
   virtual void admit(std::uint64_t token, const MachineEntry& entry) = 0;

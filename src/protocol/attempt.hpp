@@ -3,6 +3,7 @@
 // docs/worlds.md.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,33 @@ struct AttemptResult {
   bool prepared = false;                     // its prepare command succeeded, or there is none
   int status = 0;                            // of the program, or of the command that failed
   std::string reason;                        // for people; may be empty
+
+  friend auto operator<=>(const AttemptResult&, const AttemptResult&) = default;
+};
+
+// What an attempt's machines tell each other. Two of these merge to the same in either order.
+struct AttemptProgress {
+  static constexpr std::size_t kLongestReason = 600;
+  enum Flag : std::uint8_t {
+    kWarned = 1,  // its ranks get SIGTERM
+    kDoomed = 2,  // all of it is killed at once
+    kPassed = 4,  // its first machine has found the member done, which overrules any cause
+  };
+
+  AttemptResult result;
+  std::uint8_t flags = 0;
+
+  bool has(Flag flag) const { return (flags & flag) != 0; }
+  AttemptResult outcome() const { return has(kPassed) ? AttemptResult{.prepared = true} : result; }
+  void merge(const AttemptProgress& other) {
+    AttemptResult its = other.result;
+    its.reason = its.reason.substr(0, kLongestReason);
+    its.prepared = result.prepared = its.prepared || result.prepared;
+    result = std::max(result, its);
+    flags |= other.flags;
+  }
+
+  friend bool operator==(const AttemptProgress&, const AttemptProgress&) = default;
 };
 
 // What a machine can do for new attempts, as far as the one that asks knows.

@@ -10,7 +10,10 @@ void Machine::follow_failure(const RankEnd& end) {
   const bool is_owed = (end.owed & RankEnd::bit_of(self_)) != 0;
   is_owed&& directory_.machine_of(end.rank) != self_ ? await_final_records(end.rank)
                                                      : tell_failure(end.rank);
-  if (!end.finalizing) host_.rank_failed(end);
+  const bool is_news = !is_ensemble() || (directory_.is_on(end.rank, self_) &&
+                                          worlds_.contains(directory_.world_of(end.rank)) &&
+                                          !local(end.rank).dismissed);
+  if (!end.finalizing && is_news) host_.rank_failed(end);
 }
 
 void Machine::round_due() {

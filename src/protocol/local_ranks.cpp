@@ -1,6 +1,7 @@
 // What a machine does for its own ranks, and what it tells others about them.
 #include <sys/wait.h>
 
+#include <csignal>
 #include <system_error>
 
 #include "protocol/checkpoint/disk.hpp"
@@ -165,11 +166,13 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   LocalWorld& world = world_of(rank);
   if (!ended.attached && directory_.world(world.progress.world).order)
     call_off(world.progress.world);
+  if (is_ensemble() && wait_status == W_EXITCODE(0, SIGKILL)) note_killed_rank(world, rank);
   if (world.progress.exit_code == 0 && WIFEXITED(wait_status)) {
     world.progress.exit_code = WEXITSTATUS(wait_status);
   }
   data_.ranks().with_server(turn_, rank, [&](Server& server) { server.owner_ended(rank); });
-  if (ended.finalized && WIFSIGNALED(wait_status)) host_.rank_failed({rank, wait_status});
+  if (ended.finalized && WIFSIGNALED(wait_status) && !ended.dismissed)
+    host_.rank_failed({rank, wait_status});
   // Ranks of other worlds may still be waiting for it.
   const bool is_missed = WIFSIGNALED(wait_status) && directory_.worlds() > 1;
   if (!ended.finalized || !world.all_finalized || is_missed) {
@@ -244,18 +247,21 @@ void Machine::follow_last_writes() {
   });
 }
 
+bool Machine::has_unannounced_ends(const LocalWorld& world) const {
+  return std::ranges::any_of(unannounced_, [&](const PendingEnd& pending) {
+    return directory_.world_of(pending.end.rank) == world.progress.world;
+  });
+}
+
 // A rank counts as ended only once its failure is announced, or the job could end without it.
 void Machine::announce_progress(LocalWorld& world) {
   LocalProgress& progress = world.progress;
   progress.any_survivor = std::ranges::any_of(world.ranks, &LocalRank::finalized);
   progress.noticed = std::ranges::any_of(
       world.ranks, [](const LocalRank& rank) { return rank.noticed && rank.finalized; });
-  const auto is_its = [&](const PendingEnd& pending) {
-    return &world_of(pending.end.rank) == &world;
-  };
-  if (std::ranges::none_of(unannounced_, is_its)) {
-    progress.all_ended =
-        std::ranges::all_of(world.ranks, &LocalRank::ended) && !world.awaits_writes;
+  if (!has_unannounced_ends(world)) {
+    progress.all_ended = std::ranges::all_of(world.ranks, &LocalRank::ended) &&
+                         !world.awaits_writes && world.attempt.stage == LocalAttempt::Stage::kOver;
     progress.all_finalized = std::ranges::all_of(
         world.ranks, [](const LocalRank& rank) { return rank.finalized || rank.ended; });
   }

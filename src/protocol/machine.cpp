@@ -42,9 +42,11 @@ void Machine::run_errands() {
 void Machine::settle() {
   run_errands();
   data_.flush(turn_);
-  if (unannounced_.empty()) return;
-  announce_ends();
-  data_.flush(turn_);
+  if (!unannounced_.empty()) {
+    announce_ends();
+    data_.flush(turn_);
+  }
+  if (is_ensemble()) follow_attempts();
 }
 
 void Machine::advance_clock() {
@@ -175,6 +177,7 @@ void Machine::tick() {
   tell_finalized();
   follow_last_writes();
   follow_drain();
+  lead_.is_due = true;
 }
 
 Snapshot Machine::snapshot() {

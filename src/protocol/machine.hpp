@@ -4,11 +4,12 @@
 // One thread runs it, and may wait for the data path's locks. Membership has a lock of its own and
 // never waits, so that another thread can keep the heartbeats going. What other threads have for
 // the control plane, they post. machine.cpp joins the parts, local_ranks.cpp follows this machine's
-// ranks, peers.cpp the other machines, new_machines.cpp those that join, worlds.cpp the worlds, and
-// failures.cpp tells of the failures of single ranks.
+// ranks, peers.cpp the other machines, new_machines.cpp those that join, worlds.cpp the worlds,
+// attempts.cpp those of an ensemble, and failures.cpp tells of the failures of single ranks.
 #pragma once
 
 #include "base/id_set.hpp"
+#include "protocol/attempt_host.hpp"
 #include "protocol/cluster/membership.hpp"
 #include "protocol/data/checkpoint_stores.hpp"
 #include "protocol/health/monitor.hpp"
@@ -55,6 +56,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
     virtual void world_ended(WorldId /*world*/, const Verdict& /*verdict*/) {}
     // The rank is evicted. It may have ended already, or have yet to start.
     virtual void kill_rank(Rank /*rank*/) {}
+    // In an ensemble. A machine is then told of a world only once its ranks there may start.
+    virtual AttemptHost* attempts() { return nullptr; }
 
     // For machines that join: see Membership::Host.
     virtual void machine_added(MachineId /*machine*/, std::uint64_t /*token*/) {}
@@ -102,6 +105,11 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void request_world(const WorldRequest& request);
   void close_slots();
   void abort_world(WorldId world, const Verdict& verdict);
+  // For an attempt that has begun here and not ended: see AttemptHost. The first of these has its
+  // ranks warned on all its machines, and the second has it killed there.
+  void stop_attempt(WorldId id, AttemptCause cause, const std::string& why);
+  void doom_attempt(WorldId id);
+  void step_ended(WorldId id, const Verdict& verdict);
   // See Membership for these four.
   void admit(std::uint64_t token, const MachineEntry& entry);
   Welcome welcome(MachineId machine);
@@ -144,7 +152,25 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
     bool finalized = false;
     bool finalized_announced = false;
     bool ended = false;
+    bool dismissed = false;       // with its attempt, so its end is no news
     std::optional<Time> left_at;  // it ended without failing, and the job has yet to be told
+  };
+
+  struct LocalAttempt {
+    enum class Stage : std::uint8_t { kBeforeRanks, kWithRanks, kAfterRanks, kJudged, kOver };
+    Stage stage = Stage::kOver;       // as for any other world
+    std::optional<AttemptStep> step;  // that the host is running
+    std::optional<Time> aborted_at;
+    bool is_warned = false;
+    bool is_killed = false;
+  };
+
+  struct Lead {
+    std::set<std::uint64_t> asked;  // the tokens of attempts that are not yet granted or refused
+    std::size_t running = 0;        // attempts, on any machine
+    bool is_due = false;
+    bool is_leading = false;
+    bool has_left = false;
   };
 
   struct LocalWorld {
@@ -152,6 +178,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
     LocalProgress progress;
     bool all_finalized = false;  // so they may leave MPI_Finalize
     bool awaits_writes = false;  // of checkpoints, before it has ended here
+    LocalAttempt attempt;
   };
 
   struct PendingEnd {
@@ -194,6 +221,24 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void world_ended(WorldId world, const Verdict& verdict) override;
   void forget_ranks();
 
+  // attempts.cpp
+  bool is_ensemble() const override { return attempts_ != nullptr; }
+  void attempt_added(WorldId id);
+  void attempt_changed() override;
+  void attempt_ended(WorldId world, const AttemptResult& result) override;
+  bool is_first_machine_of(WorldId world) const;
+  std::optional<AttemptState> state_of_attempt(const LocalWorld& world);
+  void note_in_attempt(LocalWorld& world, const AttemptProgress& more);
+  void note_killed_rank(LocalWorld& world, Rank rank);
+  void run_step(LocalWorld& world, AttemptStep step);
+  void follow_attempts();
+  void interrupt_attempt(LocalWorld& world, const AttemptState& state);
+  void kill_attempt(LocalWorld& world);
+  bool advance_attempt(LocalWorld& world, const AttemptState& state);
+  void judge_attempt(LocalWorld& world, const Verdict& verdict, const AttemptProgress& progress);
+  void leave_ensemble();
+  void lead();
+
   // new_machines.cpp
   void follow_drain();
   void make_room_for_machines(std::size_t total) override;
@@ -217,6 +262,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void note(LocalRank& rank, wire::Milestone milestone);
   void tick_ranks();
   void announce_ends();
+  bool has_unannounced_ends(const LocalWorld& world) const;
   void announce_progress(LocalWorld& world);
   void follow_last_writes();
 
@@ -295,6 +341,8 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   const Directory& directory_;
   MachineId self_;
   Host& host_;
+  AttemptHost* const attempts_ = host_.attempts();
+  Lead lead_;
   EngineClock clock_;
   LeaseClock lease_clock_;
   health::Monitor monitor_{[this] { return host_.read_clock(); },

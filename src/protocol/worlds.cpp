@@ -28,6 +28,7 @@ void Machine::world_added(WorldId world, const EarlierNews& missed) {
   post([=, this] {
     tell_failures_with_machines(std::exchange(ranks_known_, directory_.world(world).end));
     if (add_local_ranks(world)) catch_up(world, missed);
+    if (is_ensemble()) return attempt_added(world);
     host_.world_started(world);
     const WorldEntry& entry = directory_.world(world);
     answer_asker(entry.token, entry.first, entry.end - entry.first);
@@ -74,7 +75,7 @@ void Machine::world_refused(std::uint64_t token) {
 }
 
 void Machine::dismiss_world(WorldId world) {
-  post([=, this] { host_.dismiss_world(world); });
+  if (!is_ensemble()) post([=, this] { host_.dismiss_world(world); });
 }
 
 void Machine::world_ended(WorldId world, const Verdict& verdict) {

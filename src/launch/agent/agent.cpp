@@ -151,7 +151,7 @@ class Agent {
       watch_joining();
     }
     Json outcome = engine_->outcome();
-    if (outcome.contains("status")) await_leftovers(outcome);
+    if (outcome.contains("status") && !plan_.is_ensemble()) await_leftovers(outcome);
     kill_descendants();
     if (self_ == 0 && !outcome.value("started", true)) abandon_folder_claim(plan_);
     streams_->drain();

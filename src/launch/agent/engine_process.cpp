@@ -31,7 +31,7 @@ EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Polle
       on_message_(std::move(on_message)),
       is_share_(plan.self.has_value()),
       has_folder_(!plan.checkpoint_dir.empty()),
-      ranks_left_(parts.ranks.size()) {
+      ranks_left_(std::ssize(parts.ranks)) {
   command_ = parts.ranks.empty() ? plan.programs[0].command : parts.ranks[0].executable->arguments;
   Pipe lifeline = make_pipe();
   parts.lifeline = std::move(lifeline.read);
@@ -61,7 +61,9 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
     minder_->rank_runs_in(message.at("rank"), message.at("pid"));
     if (message.at("pid") == 0) --ranks_left_;
   } else if (type == "more_ranks") {
-    ranks_left_ += message.at("count").get<std::size_t>();
+    ranks_left_ += message.at("count").get<std::int64_t>();
+  } else if (type == "terminated") {
+    if (!evicted_at_ && !warned_at_) evict();
   } else if (type == "attached") {
     follow_command(message.at("pid"));
   } else if (type == "abort") {

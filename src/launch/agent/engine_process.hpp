@@ -60,7 +60,7 @@ class EngineProcess {
   std::function<void(const std::string&, const Json&)> on_message_;
   bool is_share_;  // no launcher hears the whole job
   bool has_folder_;
-  std::size_t ranks_left_;
+  std::int64_t ranks_left_;  // an attempt counts as one more, for the sake of its commands
   Fd lifeline_;
   pid_t pid_ = 0;
   std::optional<Channel> channel_;

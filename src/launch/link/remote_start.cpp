@@ -43,20 +43,16 @@ void move_paths(Plan& plan, const std::string& from, const std::string& to) {
   move(plan.output.stderr_pattern);
 }
 
-std::string quote(const std::string& word) {
-  return formatted("'{}'", boost::replace_all_copy(word, "'", "'\\''"));
-}
-
 // In words that C shells understand too.
 std::string agent_command(const Plan& plan, MachineId machine) {
   const auto run = [&](const std::string& mpiexec) {
-    return formatted("exec {} {} {}", quote(mpiexec), kAgentOption, machine);
+    return formatted("exec {} {} {}", quote_for_shell(mpiexec), kAgentOption, machine);
   };
   const std::string& real = plan.remote.mpiexec;
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
   const fs::path typed = typed_directory() / reinterpret_cast<const char*>(getauxval(AT_EXECFN));
   if (typed == real) return run(real);
-  return formatted("test -x {} && {}; {}", quote(real), run(real), run(typed));
+  return formatted("test -x {} && {}; {}", quote_for_shell(real), run(real), run(typed));
 }
 
 std::string invitation_to(const Plan& plan) {

@@ -60,7 +60,8 @@ RankProcesses::RankProcesses(std::vector<RankSpec> specs, Handlers handlers)
 
 void RankProcesses::prepare(const Plan& plan, engine::Engine& engine) {
   engine_ = &engine;
-  if (plan.machine_of.size() > 1) trap_.emplace(plan, engine);
+  is_ensemble_ = plan.is_ensemble();
+  if (plan.world_size() > 1) trap_.emplace(plan, engine);
   descriptor_server_.emplace(engine);
   settings_ = {formatted("{}={}", kJobVariable, plan.job_id()), descriptor_server_->setting()};
   engine::Poller& poller = engine.poller();
@@ -135,7 +136,7 @@ void RankProcesses::read_reports() {
       process.child = report.child;
       by_child_[process.child] = &process;
       follow(process, process.child);
-      if (process.doomed) strike(report.rank, SIGKILL);
+      if (process.doomed) kill_rank(report.rank);
     }
   }
 }
@@ -147,7 +148,11 @@ void RankProcesses::reap() {
 void RankProcesses::on_child(pid_t pid, int wait_status) {
   read_reports();
   const auto found = by_child_.find(pid);
-  if (found == by_child_.end()) return;  // an adopted orphan
+  if (found == by_child_.end()) {  // an adopted orphan, or an attempt's command
+    if (WIFEXITED(wait_status) || WIFSIGNALED(wait_status))
+      handlers_.other_child_ended(pid, wait_status);
+    return;
+  }
   Process& process = *found->second;
   if (WIFSTOPPED(wait_status) || WIFCONTINUED(wait_status)) {
     if (process.inner == 0)
@@ -334,11 +339,13 @@ bool RankProcesses::strike(Rank rank, int signal) {
   return struck;
 }
 
+// An attempt's own thread ends the descendants of its ranks.
 void RankProcesses::kill_rank(Rank rank) {
-  if (const auto found = processes_.find(rank); found != processes_.end()) {
-    found->second.doomed = true;
-    strike(rank, SIGKILL);
-  }
+  const auto found = processes_.find(rank);
+  if (found == processes_.end()) return;
+  found->second.doomed = true;
+  if (is_ensemble_ && found->second.child != 0) kill(found->second.child, SIGKILL);
+  is_ensemble_ ? signal(rank, SIGKILL) : strike(rank, SIGKILL);
 }
 
 void RankProcesses::signal_all(int signal) {
@@ -349,9 +356,10 @@ bool RankProcesses::can_save(const Process& process) const {
   return process.halt == Halt::kNone || (warned_ && process.halt == Halt::kSignal);
 }
 
-void RankProcesses::dismiss() {
+void RankProcesses::dismiss(Rank first, Rank end) {
   for (auto& [rank, process] : processes_) {
-    if (!process.dismissed) process.dismissed = signal(rank, can_save(process) ? SIGTERM : SIGKILL);
+    if (rank >= first && rank < end && !process.dismissed)
+      process.dismissed = signal(rank, can_save(process) ? SIGTERM : SIGKILL);
   }
 }
 

@@ -24,6 +24,7 @@ class RankProcesses {
     std::function<void(Rank, Halt, Time lasted)> halted;
     // For a later rank, before its end. One of the first world ends the job instead.
     std::function<void(Rank, const std::string& why)> not_started;
+    std::function<void(pid_t, int wait_status)> other_child_ended;
   };
 
   struct View {
@@ -53,7 +54,7 @@ class RankProcesses {
   void kill_rank(Rank rank);
   void signal_all(int signal);
   // Asks each running rank to end, unless it has been asked before.
-  void dismiss();
+  void dismiss(Rank first = 0, Rank end = kMostRanks);
   // Dismisses every rank, also those that have yet to start. If `signalled`, those that run have
   // had their SIGTERM from elsewhere. Those that a signal has stopped are resumed, to save.
   void warn(bool signalled);
@@ -117,6 +118,7 @@ class RankProcesses {
   std::optional<OtherMpiTrap> trap_;
   std::optional<DescriptorServer> descriptor_server_;
   bool warned_ = false;
+  bool is_ensemble_ = false;
   bool failed_ = false;
   std::optional<protocol::Verdict> late_exit_;
   Fd reports_;

@@ -9,6 +9,7 @@
 #include "engine/net/roll_call.hpp"
 #include "launch/folder/folder_claim.hpp"
 #include "launch/machine/admin_desk.hpp"
+#include "launch/machine/attempts.hpp"
 #include "launch/machine/event_recorder.hpp"
 #include "launch/machine/later_ranks.hpp"
 #include "launch/machine/rank_processes.hpp"
@@ -53,10 +54,14 @@ class MachineSupervisor final : public engine::Supervisor {
         ranks_(
             std::move(parts.ranks),
             {[this](Rank rank, pid_t pid) {
+               if (attempts_ && pid == 0) attempts_->rank_is_ending();
                agent_.send("process", {{"rank", rank}, {"pid", pid}});
              },
              [this](Rank rank, Halt halt, Time lasted) { events_.rank_halted(rank, halt, lasted); },
-             [this](Rank rank, const std::string& why) { events_.rank_not_started(rank, why); }}),
+             [this](Rank rank, const std::string& why) { cannot_start(rank, why); },
+             [this](pid_t pid, int wait_status) {
+               if (attempts_) attempts_->child_ended(pid, wait_status);
+             }}),
         later_(std::make_shared<LaterRanks>(
             LaterRanks{plan, parts.binding.value(), std::move(parts.pipes)})),
         events_(plan, parts.self) {}
@@ -71,6 +76,7 @@ class MachineSupervisor final : public engine::Supervisor {
     agent_.send("running");
     bind_thread(home_);
     ranks_.prepare(plan_, engine);
+    if (attempts_) attempts_->start(engine, lifeline_);
   }
 
   void start_ranks() override { ranks_.start(lifeline_); }
@@ -78,6 +84,7 @@ class MachineSupervisor final : public engine::Supervisor {
   void tick() override {
     const Time now = read_clock();
     ranks_.tick(now);
+    if (attempts_) attempts_->tick();
     desk_->tick(now);
     send_events();
   }
@@ -92,7 +99,8 @@ class MachineSupervisor final : public engine::Supervisor {
     std::vector<RankStart> starts;
     starts.reserve(ranks.size());
     for (const Rank rank : ranks) {
-      starts.push_back({rank, specify_later_rank(later_, engine_->directory(), rank)});
+      starts.push_back({rank, attempts_ ? attempts_->specify_rank(rank)
+                                        : specify_later_rank(later_, engine_->directory(), rank)});
     }
     agent_.send("more_ranks", {{"count", ranks.size()}});
     ranks_.start_later(std::move(starts));
@@ -100,6 +108,7 @@ class MachineSupervisor final : public engine::Supervisor {
 
   void cannot_start(Rank rank, const std::string& why) override {
     events_.rank_not_started(rank, why);
+    if (attempts_) attempts_->rank_not_started(rank, why);
   }
   void kill_rank(Rank rank) override { ranks_.kill_rank(rank); }
   void world_started(WorldId world) override {
@@ -167,19 +176,30 @@ class MachineSupervisor final : public engine::Supervisor {
       send_events();
     });
   }
+  void join_ensemble(std::unique_ptr<EnsembleShare> share) {
+    attempts_.emplace(later_, self_, ranks_, std::move(share),
+                      Attempts::Handlers{[this](int change) {
+                                           agent_.send("more_ranks", {{"count", change}});
+                                         },
+                                         [this] { agent_.send("terminated"); }});
+  }
+  protocol::AttemptHost* attempts() { return attempts_ ? &*attempts_ : nullptr; }
   protocol::checkpoint::Disk* start_disk() {
     return disk_ = folder_ ? &folder_->start_disk() : nullptr;
   }
 
   void finish(const protocol::Verdict& verdict) {
     Json outcome = events_.outcome(verdict);
+    if (attempts_) outcome["failed_ranks"] = Json::array();  // each attempt has had its own end
+    if (attempts_ && outcome.at("expelled") && !outcome.at("retired"))
+      outcome["status"] = protocol::kUnfinishedStatus;
     if (disk_ != nullptr && disk_->unwritten > 0 && outcome.at("majority")) {
       events_.checkpoint_event(
           {.trouble = "the job ended before the last save of a checkpoint was known to be in " +
                       plan_.checkpoint_dir});
     }
     send_events();
-    if (const auto& late = ranks_.late_exit()) {
+    if (const auto& late = ranks_.late_exit(); late && !attempts_) {
       outcome["flaw"] = {{"status", late->status}, {"reason", late->reason}};
     }
     if (folder_ && outcome.at("majority") && outcome.at("first_live")) folder_->release();
@@ -200,6 +220,7 @@ class MachineSupervisor final : public engine::Supervisor {
   void on_order(const std::string& type, const Json& message) {
     if (engine_ == nullptr) return;
     if (type == "abort") engine_->abort_job({message.at("status"), message.at("reason")});
+    if (attempts_ && (type == "warn" || type == "close_slots")) attempts_->close();
     if (type == "warn") ranks_.warn(message.at("signalled"));
     if (type == "warn" && disk_ != nullptr) disk_->hurried = true;
     if (type == "added") desk_->take_result(message);
@@ -225,6 +246,7 @@ class MachineSupervisor final : public engine::Supervisor {
   std::shared_ptr<const LaterRanks> later_;
   EventRecorder events_;
   std::optional<AdminDesk> desk_;
+  std::optional<Attempts> attempts_;
   std::optional<FolderClaim> folder_;
   protocol::checkpoint::Disk* disk_ = nullptr;
 };
@@ -237,7 +259,7 @@ std::size_t count_host_processes(const Plan& plan, MachineId self) {
     ++engines;
     slots += plan.hosts[machine].planned_slots();
   }
-  return engines + std::min(slots, plan.machine_of.size());
+  return engines + (plan.is_ensemble() ? slots : std::min(slots, plan.machine_of.size()));
 }
 
 }  // namespace
@@ -280,7 +302,8 @@ void run_machine(Plan plan, MachineParts parts) {
         .host_processes = count_host_processes(plan, parts.self),
         .rank_processors = std::move(rank_processors),
         .disk = supervisor.start_disk(),
-        .welcome = std::move(parts.welcome)};
+        .welcome = std::move(parts.welcome),
+        .attempts = supervisor.attempts()};
     supervisor.finish(engine::run(std::move(setup), supervisor));
   } catch (const std::exception& error) {
     supervisor.tell_last("error", {{"reason", error.what()}});

@@ -122,6 +122,8 @@ struct Plan {
   std::optional<MachineId> self;
 
   bool is_ensemble() const { return !ensemble.state_dir.empty(); }
+  // Of the first world, or of each attempt.
+  std::size_t world_size() const { return is_ensemble() ? programs[0].ranks : machine_of.size(); }
   std::vector<Rank> ranks_on(MachineId machine) const;
   std::size_t program_of(Rank rank) const;
   std::size_t first_hosts() const;  // with which the job started

@@ -307,8 +307,8 @@ Strings rank_settings(const Plan& plan, const Variables& variables, Rank rank, P
   const std::size_t slot = number_of(place.slot);
   Strings settings{formatted("SLURM_PROCID={}", rank),
                    formatted("SLURM_LOCALID={}", slot),
-                   formatted("SLURM_NTASKS={}", plan.machine_of.size()),
-                   formatted("SLURM_NPROCS={}", plan.machine_of.size()),
+                   formatted("SLURM_NTASKS={}", plan.world_size()),
+                   formatted("SLURM_NPROCS={}", plan.world_size()),
                    formatted("SLURM_NODEID={}", place.machine),
                    formatted("SLURM_NNODES={}", plan.hosts.size())};
   const auto value = [&](const std::string& name) {

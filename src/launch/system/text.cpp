@@ -1,6 +1,7 @@
 #include "launch/system/text.hpp"
 
 #include <boost/algorithm/string.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 
 #include "base/format.hpp"
@@ -15,6 +16,10 @@ bool parse_whole(std::string_view text, Number& value) {
 }
 
 }  // namespace
+
+std::string quote_for_shell(const std::string& word) {
+  return formatted("'{}'", boost::replace_all_copy(word, "'", "'\\''"));
+}
 
 long parse_integer(std::string_view text, std::string_view what, long least, long most) {
   long value = 0;

@@ -15,6 +15,7 @@ using Variables = std::map<std::string, std::string>;
 
 Strings split_keeping_empty(std::string_view text, std::string_view separators);
 Strings split(std::string_view text, std::string_view separators);
+std::string quote_for_shell(const std::string& word);
 
 // These throw UserError, with a message that names `what`.
 long parse_integer(std::string_view text, std::string_view what, long least, long most);

@@ -32,7 +32,10 @@ void fields(auto& io, Is<WorldChanges> auto& s) {
 void fields(auto& io, Is<RankRun> auto& s) { io(s.first, s.count); }
 void fields(auto& io, Is<WorldOrder> auto& s) { io(s.asker, s.like, s.commands); }
 void fields(auto& io, Is<WorldStart> auto& s) { io(s.token, s.parent, s.slots, s.size, s.order); }
-void fields(auto& io, Is<WorldEnd> auto& s) { io(s.world, s.status, s.reason, s.is_loss); }
+void fields(auto& io, Is<AttemptResult> auto& s) { io(s.cause, s.prepared, s.status, s.reason); }
+void fields(auto& io, Is<WorldEnd> auto& s) {
+  io(s.world, s.status, s.reason, s.is_loss, s.attempt);
+}
 void fields(auto& io, Is<ViewProposal> auto& s) {
   io(s.view, s.number, s.accepting, s.prior, s.crashed, s.voters, s.value);
   fields(io, s.changes);
@@ -56,7 +59,10 @@ void fields(auto& io, Is<VerdictNotice> auto& s) {
   io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason, s.settled, s.resigned,
      s.leftovers);
 }
-void fields(auto& io, Is<WorldReport> auto& s) { io(s.progress, s.abort); }
+void fields(auto& io, Is<WorldReport> auto& s) {
+  io(s.progress, s.abort, s.attempt.flags);
+  fields(io, s.attempt.result);
+}
 void fields(auto& io, Is<Parting> auto& s) { io(s.resigned); }
 void fields(auto& io, Is<CutOff> auto& s) { io(s.machines); }
 void fields(auto& io, Is<Hail> auto& s) { io(s.is_answer); }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/directory.hpp"
+#include "protocol/attempt.hpp"
 #include "protocol/timing.hpp"
 
 namespace tidelock::protocol::cluster {
@@ -47,6 +48,7 @@ struct WorldEnd {
   std::int32_t status = 0;
   std::string reason;
   bool is_loss = false;  // its only fault, which the survivors of other worlds may have made good
+  std::optional<AttemptResult> attempt;  // in an ensemble, where it takes the reason's place
 };
 
 // A machine that is yet to be added.
@@ -182,6 +184,7 @@ struct VerdictNotice {
 struct WorldReport {
   WorldProgress progress;
   std::optional<VerdictNotice> abort;
+  AttemptProgress attempt;
 };
 
 // All that a machine says to one that it has cut off. It also asks whether it has been expelled.

@@ -141,7 +141,8 @@ void Gossip::spread_vote() {
   const ViewProposal& ballot = *views_.ballot();
   flood({.ballot = ballot});
   const MachineId proposer = Views::proposer(ballot);
-  if (!ballot.changes.starts.empty() && proposer != self_ &&
+  const bool frees_slots = !ballot.changes.ends.empty() && ballot.changes.ends[0].attempt;
+  if ((!ballot.changes.starts.empty() || frees_slots) && proposer != self_ &&
       std::ranges::count(overlay_.links(), proposer) == 0) {
     send(proposer, {.ballot = ballot});
   }

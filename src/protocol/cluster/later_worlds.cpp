@@ -43,6 +43,7 @@ Verdict LaterWorlds::verdict() const {
 
 // A machine that has resigned will see no view end them.
 bool LaterWorlds::keep_job_going() const {
+  if (host_.is_ensemble()) return true;
   if (roster_.has_resigned()) return has_ranks_running_here();
   return !running_.empty() || gossip_.wishes().extend_job();
 }
@@ -83,12 +84,14 @@ void LaterWorlds::refuse(std::uint64_t token) {
   calls_.emplace_back([this, token] { host_.world_refused(token); });
 }
 
-// One that would not fit even if every other rank ended need not wait.
+// One that would not fit even if every other rank ended need not wait. In an ensemble, every slot
+// is for its members.
 void LaterWorlds::request(const WorldRequest& request, Time now) {
   std::uint64_t slots = 0;
   for_each_machine(~roster_.final(), [&](MachineId id) { slots += directory_.machine(id).slots; });
   const WorldStart& start = request.start;
-  if (start.size == 0 || start.size >= slots || tokens_.contains(start.token)) {
+  if (start.size == 0 || start.size >= slots || tokens_.contains(start.token) ||
+      host_.is_ensemble()) {
     return refuse(start.token);
   }
   requests_.push_back({request, now + timing::kSlotWait});
@@ -140,7 +143,9 @@ void LaterWorlds::set_progress(const LocalProgress& progress) {
   if (world == nullptr) return;
   const WorldProgress before = world->watch.judge.progress();
   world->watch.judge.set_local(progress);
-  world->must_report |= world->watch.judge.progress() != before;
+  const AttemptProgress attempt_before = world->attempt;
+  world->attempt.merge(progress.attempt);
+  world->must_report |= world->watch.judge.progress() != before || world->attempt != attempt_before;
 }
 
 void LaterWorlds::own_rank_failed(const RankEnd& end) {
@@ -215,6 +220,8 @@ void LaterWorlds::end(const WorldEnd& end) {
   for (Rank rank = entry.first; rank < entry.end; ++rank) slots_.take_from(rank);
   Verdict& kept = end.is_loss ? first_loss_ : first_flaw_;
   if (entry.order && kept.status == 0) kept = {end.status, end.reason};
+  if (end.attempt)
+    calls_.emplace_back([this, end] { host_.attempt_ended(end.world, *end.attempt); });
   calls_.emplace_back([this, end] { host_.world_ended(end.world, {end.status, end.reason}); });
 }
 
@@ -245,6 +252,7 @@ void LaterWorlds::machine_changed() {
 }
 
 void LaterWorlds::rank_left(Rank rank) {
+  if (host_.is_ensemble()) return;  // an attempt holds its slots to its end
   slots_.take_from(rank);
   requests_due_ = true;
   for (const Request& request : requests_) {
@@ -261,6 +269,7 @@ void LaterWorlds::hear(WorldId id, const WorldReport& report) {
   World* world = change(id);
   if (world == nullptr) return;
   world->watch.judge.merge(report.progress);
+  world->attempt.merge(report.attempt);
   const auto order = [](const VerdictNotice& its) { return std::pair(its.clock_ns, its.origin); };
   if (report.abort && (!world->abort || order(*report.abort) < order(*world->abort))) {
     world->abort = report.abort;
@@ -272,6 +281,7 @@ void LaterWorlds::tick(Time now) {
   requests_due_ = true;
   for (auto& [id, world] : running_) {
     if (!world.is_here || world.abort || world.watch.all_finalized()) continue;
+    if (world.attempt.has(AttemptProgress::kWarned)) continue;  // the survivors may be saving
     if (directory_.world(id).order) world.watch.judge.inherit(first_.progress());
     const std::optional<Verdict> loss = world.watch.overdue_loss(gossip_, now);
     world.overdue_since = loss ? std::optional(world.overdue_since.value_or(now)) : std::nullopt;
@@ -296,6 +306,11 @@ bool LaterWorlds::advance(Time now) {
   return moves;
 }
 
+Verdict LaterWorlds::verdict_on(const World& world) const {
+  if (world.abort) return {world.abort->status, world.abort->reason};
+  return world.watch.judge.verdict(roster_.final(), roster_.crashed());
+}
+
 void LaterWorlds::follow(WorldId id, World& world, Time now) {
   ExitJudge& judge = world.watch.judge;
   const bool is_ordered = directory_.world(id).order.has_value();
@@ -304,25 +319,26 @@ void LaterWorlds::follow(WorldId id, World& world, Time now) {
     first_.adopt(judge.progress());
   }
   if (world.called_off && !world.abort) note_abort(world, {}, now);
+  if (host_.is_ensemble()) follow_attempt(world, now);
   if (world.is_here) follow_own_ranks(id, world, now);
   report(id, world, now);
   if (world.watch.missing(roster_).any() || std::exchange(world.end_wished, true)) return;
-  Verdict verdict;
-  if (world.abort) {
-    verdict = {world.abort->status, world.abort->reason};
-  } else if (!is_ordered || judge.progress().initialized) {
-    verdict = judge.verdict(roster_.final(), roster_.crashed());
+  const Verdict verdict =
+      world.abort || !is_ordered || judge.progress().initialized ? verdict_on(world) : Verdict{};
+  WorldEnd end{.world = id, .status = verdict.status, .is_loss = judge.progress().exit_code == 0};
+  if (host_.is_ensemble()) {
+    end.attempt = world.attempt.outcome();
+  } else {
+    end.reason = verdict.reason.substr(0, VerdictNotice::kLongestReason);
   }
-  gossip_.wish_end({id, verdict.status, verdict.reason.substr(0, VerdictNotice::kLongestReason),
-                    judge.progress().exit_code == 0},
-                   now);
+  gossip_.wish_end(end, now);
   wishes_changed_ = true;
 }
 
 // Each report holds all that its machine knows, so an end is never heard without its cause.
 void LaterWorlds::report(WorldId id, World& world, Time now) {
   if (!std::exchange(world.must_report, false)) return;
-  const WorldReport report{world.watch.judge.progress(), world.abort};
+  const WorldReport report{world.watch.judge.progress(), world.abort, world.attempt};
   gossip_.learn(
       {.kind = NewsItem::Kind::kWorld, .subject = number_of(id), .report = encode(report)}, now);
 }

@@ -34,6 +34,11 @@ class LaterWorlds {
   Verdict verdict() const;
   std::optional<Verdict> take_job_abort() { return std::exchange(job_abort_, std::nullopt); }
 
+  // For an ensemble: see Membership. These are in attempts.cpp.
+  std::optional<AttemptState> attempt_state(WorldId id) const;
+  bool leads() const;
+  std::vector<MachineOffer> offers() const;
+
   // From this machine and its ranks.
   void ask_for(const WorldStart& start);
   void request(const WorldRequest& request, Time now);
@@ -63,6 +68,7 @@ class LaterWorlds {
 
     WorldWatch watch;
     const bool is_here;
+    AttemptProgress attempt;
     std::optional<VerdictNotice> abort;  // the earliest
     std::optional<Time> overdue_since;   // of a fatal loss
     bool called_off = false;             // by this machine
@@ -90,6 +96,8 @@ class LaterWorlds {
   void follow(WorldId id, World& world, Time now);
   void report(WorldId id, World& world, Time now);
   void follow_own_ranks(WorldId id, World& world, Time now);
+  void follow_attempt(World& world, Time now);
+  Verdict verdict_on(const World& world) const;
 
   Directory& directory_;
   const MachineId self_;

@@ -224,6 +224,21 @@ bool Membership::has_later_work() const {
   return parts_->later.keep_job_going() && parts_->later.any_at_work();
 }
 
+bool Membership::is_out() const {
+  return state(parts_->self) == MachineState::kExpelled || parts_->gossip.roster().has_resigned();
+}
+
+std::optional<AttemptState> Membership::attempt_state(WorldId world) const {
+  return parts_->later.attempt_state(world);
+}
+
+std::optional<std::vector<MachineOffer>> Membership::offers_if_leading() const {
+  if (!is_running() || !parts_->later.leads()) return std::nullopt;
+  return parts_->later.offers();
+}
+
+bool Membership::is_running() const { return parts_->termination.is_running(); }
+
 std::size_t Membership::news_kept() const { return parts_->gossip.news_kept(); }
 
 std::vector<wire::RankNews> Membership::news_on(std::uint64_t topic) const {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/directory.hpp"
+#include "protocol/attempt.hpp"
 #include "protocol/health/machine_health.hpp"
 #include "wire/control.hpp"
 #include "wire/revocation.hpp"
@@ -54,6 +55,7 @@ struct LocalProgress {
   WorldId world = kFirstWorld;
   bool leftovers = false;          // the ranks have ended, and left processes running
   bool writes_last_saves = false;  // to the checkpoint folder, since the job is about to end
+  AttemptProgress attempt;
 };
 
 struct Verdict {
@@ -63,6 +65,13 @@ struct Verdict {
   bool overtook_abort = false;  // an order to abort came when the job was already complete
   bool follows_death = false;   // a survivor's fatal error, so the death decides the status
   bool leftovers = false;       // some machine's ranks left processes running
+};
+
+// All that one machine knows of a running attempt.
+struct AttemptState {
+  AttemptProgress progress;
+  bool is_aborted = false;
+  std::optional<Verdict> verdict;  // on its ranks so far, once no other machine is awaited
 };
 
 // What a family's ranks were told before a world joined it, other than failures.
@@ -123,6 +132,11 @@ class Membership {
     // One of this machine's ranks is to be killed. It may have ended already.
     virtual void rank_evicted(Rank /*rank*/) {}
 
+    // In an ensemble every later world is an attempt, and only an abort ends the job.
+    virtual bool is_ensemble() const { return false; }
+    virtual void attempt_changed() {}  // one that has ranks here may have
+    virtual void attempt_ended(WorldId /*world*/, const AttemptResult& /*result*/) {}
+
     // Comes before the directory has that many. It may not call back.
     virtual void make_room_for_machines(std::size_t /*total*/) {}
     // Every machine is told of each. `token` is the one that admit() was given somewhere.
@@ -154,6 +168,12 @@ class Membership {
   bool is_free(Place place) const;
   // A later world may yet do something that the job would wait for.
   bool has_later_work() const;
+  bool is_running() const;  // the job has not begun to end here
+  // This machine has been expelled, or has resigned.
+  bool is_out() const;
+  std::optional<AttemptState> attempt_state(WorldId world) const;
+  // By machine, if this is the lowest live one of a majority.
+  std::optional<std::vector<MachineOffer>> offers_if_leading() const;
   std::size_t news_kept() const;
   std::vector<wire::RankNews> news_on(std::uint64_t topic) const;
   // No heartbeat has lately brought word of that machine, so news may not reach it.

@@ -1,0 +1,127 @@
+#include "launch/machine/attempt_thread.hpp"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/format.hpp"
+#include "launch/system/files.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+constexpr std::size_t kLongestWholeLine = 1 << 20;
+constexpr std::size_t kPipeful = 65536;
+
+// NFS appends at the end that a client last saw, unless it holds a lock. A file system that has no
+// locks must append atomically.
+void set_lock(const Fd& file, short type) {
+  struct flock whole {};
+  whole.l_type = type;
+  fcntl(file.get(), F_OFD_SETLKW, &whole);
+}
+
+}  // namespace
+
+std::shared_ptr<AttemptThread> AttemptThread::start(std::string folder, bool is_shared) {
+  auto thread = std::make_shared<AttemptThread>(std::move(folder), is_shared);
+  std::thread([thread] {
+    prctl(PR_SET_NAME, "tidelock-output");
+    while (!thread->has_ended_) {
+      if (!thread->tasks_.run()) thread->turn(1h);
+    }
+  }).detach();
+  return thread;
+}
+
+AttemptThread::AttemptThread(std::string folder, bool is_shared)
+    : is_shared_(is_shared), files_{File{folder + "/stdout"}, File{std::move(folder) + "/stderr"}} {
+  tasks_.watch(poller_, [] {});
+  new_pipes_.watch(poller_, [this] { new_pipes_.run(); });
+}
+
+Fd AttemptThread::open_pipe(int stream, Writer writer) {
+  Pipe pipe = make_pipe();
+  set_nonblocking(pipe.read.get());
+  const auto source = std::make_shared<Source>(Source{std::move(pipe.read), stream, writer});
+  new_pipes_.post([this, source] { watch(std::move(*source)); });
+  return std::move(pipe.write);
+}
+
+void AttemptThread::watch(Source source) {
+  const auto place = sources_.insert(sources_.end(), std::move(source));
+  poller_.watch(place->pipe.get(), EPOLLIN, [this, place](std::uint32_t) {
+    if (read_some(*place) != 0) return;
+    pass_on(*place, place->text.size());
+    poller_.forget(place->pipe.get());
+    sources_.erase(place);
+  });
+}
+
+ssize_t AttemptThread::read_some(Source& source) {
+  std::array<char, kPipeful> buffer;
+  const ssize_t count = read(source.pipe.get(), buffer.data(), buffer.size());
+  if (count <= 0) return count;
+  source.text.append(buffer.data(), count);
+  if (source.writer == Writer::kCheck) {
+    source.text.erase(0, source.text.size() - std::min(source.text.size(), kLongestWholeLine));
+    return count;
+  }
+  const std::size_t whole = source.text.rfind('\n') + 1;
+  pass_on(source, source.text.size() - whole > kLongestWholeLine ? source.text.size() : whole);
+  return count;
+}
+
+void AttemptThread::pass_on(Source& source, std::size_t length) {
+  file_of(source.stream).unwritten.append(source.text, 0, length);
+  source.text.erase(0, length);
+}
+
+void AttemptThread::turn(Time longest_wait) {
+  if (poller_.wait(longest_wait)) poller_.dispatch();
+  for (File& file : files_) write(file);
+}
+
+bool AttemptThread::has_rank_pipes() const {
+  return std::ranges::count(sources_, Writer::kRank, &Source::writer) > 0;
+}
+
+void AttemptThread::note_error(const File& file, int error) {
+  if (error == 0 || !trouble_.empty()) return;
+  trouble_ = formatted("cannot write {}: {}", file.path, std::generic_category().message(error));
+}
+
+void AttemptThread::open(File& file, int flags) {
+  file.fd = Fd(::open(file.path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | flags, 0666));
+  if (!file.fd) note_error(file, errno);
+}
+
+void AttemptThread::empty_stdout() {
+  open(file_of(STDOUT_FILENO), O_TRUNC);
+  open(file_of(STDERR_FILENO));
+}
+
+void AttemptThread::write(File& file) {
+  if (file.unwritten.empty()) return;
+  if (!file.fd) open(file);
+  if (is_shared_) set_lock(file.fd, F_WRLCK);
+  note_error(file, write_all(file.fd.get(), std::exchange(file.unwritten, {})));
+  if (is_shared_) set_lock(file.fd, F_UNLCK);
+}
+
+void AttemptThread::flush() {
+  new_pipes_.run();
+  for (Source& source : sources_) {
+    read_some(source);
+    pass_on(source, source.text.size());
+  }
+  for (File& file : files_) {
+    write(file);
+    if (file.fd && close(file.fd.release()) < 0) note_error(file, errno);
+  }
+  if (!trouble_.empty()) throw std::runtime_error(trouble_);
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,274 @@
+#include "launch/machine/attempts.hpp"
+
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "base/format.hpp"
+#include "launch/link/pulse.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+using protocol::AttemptCause;
+using protocol::AttemptStep;
+using protocol::Verdict;
+
+constexpr Time kWatchEvery = 100ms;
+constexpr Time kLookForLeftoversEvery = 50ms;
+constexpr Time kStepAfterKill = 400ms;
+// A second SIGTERM may spoil the ranks' saving, and the one that another host has had may be on its
+// way here too.
+constexpr Time kPassOnStopAfter = 1s;
+
+// Filters and the like get as long as they do after a job.
+void collect(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
+  const Plan& plan = spec.machine->plan;
+  RunningClock clock(read_clock, 1s);
+  spec.thread->turn(0s);
+  bool any_left = true;
+  while (any_left && !is_killed && clock.running() < from_seconds(plan.limits.linger_s)) {
+    any_left = spec.thread->has_rank_pipes() || !spec.leftovers(true).empty();
+    if (any_left) spec.thread->turn(kLookForLeftoversEvery);
+    clock.advance();
+  }
+  const auto killed = any_left ? spec.kill_leftovers(!is_killed) : std::nullopt;
+  spec.thread->flush();
+  if (!killed || is_killed || plan.limits.linger_s == 0) return;
+  throw std::runtime_error(formatted(
+      "output may be lost: a rank left {} running on {}, which had to be killed; see --linger",
+      *killed, plan.hosts[spec.self].name));
+}
+
+}  // namespace
+
+Attempts::Attempts(std::shared_ptr<const LaterRanks> machine, MachineId self, RankProcesses& ranks,
+                   std::unique_ptr<EnsembleShare> share, Handlers handlers)
+    : machine_(std::move(machine)),
+      options_(machine_->plan.ensemble),
+      self_(self),
+      ranks_(ranks),
+      share_(std::move(share)),
+      handlers_(std::move(handlers)) {}
+
+void Attempts::start(engine::Engine& engine, int lifeline) {
+  engine_ = &engine;
+  errands_->watch(engine.poller(), [this] { errands_->run(); });
+  termination_.emplace(engine.poller(), std::initializer_list<int>{SIGTERM}, [this](int) {
+    close();
+    handlers_.terminated();
+  });
+  Pipe pipe = make_pipe();
+  reports_ = std::move(pipe.read);
+  set_nonblocking(reports_.get());
+  starter_.emplace(std::vector{lifeline}, std::move(pipe.write));
+  engine.poller().watch(reports_.get(), EPOLLIN, [this](std::uint32_t) { read_reports(); });
+}
+
+void Attempts::begin_attempt(WorldId world) {
+  const Directory& directory = engine_->directory();
+  const WorldEntry& entry = directory.world(world);
+  AttemptSpec spec{machine_, self_, share_->setup(protocol::AttemptId::of(entry))};
+  spec.thread = AttemptThread::start(
+      spec.setup.folder, directory.ranks_of(world, self_).size() < entry.end - entry.first);
+  attempts_[world] = {std::make_shared<AttemptSpec>(std::move(spec)), clock_.running()};
+  handlers_.counted(1);
+}
+
+void Attempts::end_attempt(WorldId world) {
+  const auto spec = attempts_.extract(world).mapped().spec;
+  spec->thread->post([spec, had_commands = has_check() || !options_.prepare.empty()] {
+    if (had_commands) spec->kill_leftovers(false);
+    spec->thread->end();
+  });
+  handlers_.counted(-1);
+}
+
+std::function<RankSpec()> Attempts::specify_rank(Rank rank) const {
+  const Directory& directory = engine_->directory();
+  return std::bind_front(&AttemptSpec::specify_rank, attempts_.at(directory.world_of(rank)).spec,
+                         rank, directory.world_rank_of(rank), directory.slot_of(rank));
+}
+
+void Attempts::rank_not_started(Rank rank, const std::string& why) {
+  engine_->abort_world(engine_->directory().world_of(rank), {126, why});
+}
+
+void Attempts::in_thread(WorldId world, std::function<void(const AttemptSpec&)> task,
+                         std::function<void()> then) {
+  const Attempt& attempt = attempts_.at(world);
+  const auto finish = [=, this, step = attempt.step,
+                       then = std::move(then)](const Verdict& verdict) {
+    const auto found = attempts_.find(world);
+    if (found == attempts_.end() || found->second.step != step) return;  // it was given up
+    verdict.status == 0 ? then() : end_step(world, verdict);
+  };
+  attempt.spec->thread->post(
+      [finish, task = std::move(task), spec = attempt.spec, errands = errands_] {
+        Verdict verdict;
+        try {
+          task(*spec);
+        } catch (const std::exception& error) {
+          verdict = {1, error.what()};
+        }
+        errands->post([=] { finish(verdict); });
+      });
+}
+
+void Attempts::run_step(WorldId world, AttemptStep step) {
+  Attempt& attempt = attempts_.at(world);
+  attempt.step = step;
+  attempt.give_up_step_at.reset();
+  const auto run_command = [=, this] { start_command(world); };
+  if (step == AttemptStep::kPrepare) {
+    in_thread(
+        world, [](const AttemptSpec& spec) { spec.setup.make_folder(); }, run_command);
+  } else if (step == AttemptStep::kCheck) {
+    *attempt.is_killed = false;
+    in_thread(
+        world, [](const AttemptSpec&) {}, run_command);
+  } else {
+    if (*attempt.is_killed) attempt.give_up_step_at = clock_.running() + kStepAfterKill;
+    in_thread(
+        world, [killed = attempt.is_killed](const AttemptSpec& spec) { collect(spec, *killed); },
+        [=, this] { end_step(world, {}); });
+  }
+}
+
+void Attempts::end_step(WorldId world, const Verdict& verdict) {
+  Attempt& attempt = attempts_.at(world);
+  attempt.step.reset();
+  attempt.command = 0;
+  watch(world, attempt);  // so that no rank starts on a machine that is going
+  engine_->step_ended(world, verdict);
+}
+
+void Attempts::start_command(WorldId world) {
+  const Attempt& attempt = attempts_.at(world);
+  const bool is_check = attempt.step == AttemptStep::kCheck;
+  const std::string text = is_check ? options_.check : options_.prepare;
+  if (text.empty()) return command_ended(world, 0);
+  const Rank first = engine_->directory().world(world).first;
+  const auto specify = [=, spec = attempt.spec] {
+    using enum AttemptThread::Writer;
+    RankSpec command = spec->specify_command(text, is_check ? kCheck : kPrepare);
+    command.rank = first;
+    return command;
+  };
+  starter_->start({{first, specify, {formatted("{}={}", kJobVariable, machine_->plan.job_id())}}});
+}
+
+void Attempts::read_reports() {
+  for (StartReport report{}; read(reports_.get(), &report, sizeof report) == sizeof report;) {
+    const WorldId world = engine_->directory().world_of(report.rank);
+    const auto found = attempts_.find(world);
+    if (found == attempts_.end() || *found->second.is_killed) {
+      if (report.child > 0) kill(report.child, SIGKILL);
+    } else if (report.child < 0 || report.error != 0) {
+      const std::string why =
+          report.error != 0 ? std::generic_category().message(report.error) : report.text.data();
+      end_step(world, {126, "its command could not be started: " + why});
+    } else {
+      found->second.command = report.child;
+    }
+  }
+}
+
+void Attempts::child_ended(pid_t pid, int wait_status) {
+  read_reports();
+  termination_->take_one();
+  for (auto& [world, attempt] : attempts_) {
+    if (attempt.command == pid) command_ended(world, wait_status);
+  }
+}
+
+void Attempts::command_ended(WorldId world, int wait_status) {
+  Attempt& attempt = attempts_.at(world);
+  attempt.command = 0;
+  const bool is_check = attempt.step == AttemptStep::kCheck;
+  const Verdict verdict{
+      WIFSIGNALED(wait_status) ? 128 + WTERMSIG(wait_status) : WEXITSTATUS(wait_status),
+      formatted("its {} command {}", is_check ? "check" : "prepare",
+                describe_wait_status(wait_status))};
+  const auto conclude = [=](const AttemptSpec& spec) {
+    if (!is_check) spec.thread->empty_stdout();
+    spec.thread->flush();
+    if (!is_check && wait_status == 0) spec.setup.note_prepared();
+  };
+  in_thread(world, conclude, [=, this] { end_step(world, verdict); });
+}
+
+// A check that is under way may still finish the member, unless it is what has taken too long.
+void Attempts::warn_attempt(WorldId world, AttemptCause cause) {
+  Attempt& attempt = attempts_.at(world);
+  attempt.dismiss_at = clock_.running() + (cause == AttemptCause::kStopped ? kPassOnStopAfter : 0s);
+  attempt.doom_at = *attempt.dismiss_at + kTimeToSave;
+  if (attempt.step == AttemptStep::kPrepare ||
+      (attempt.step == AttemptStep::kCheck && cause == AttemptCause::kStalled))
+    attempt.doom_at = clock_.running();
+}
+
+void Attempts::kill_attempt(WorldId world) {
+  Attempt& attempt = attempts_.at(world);
+  *attempt.is_killed = true;
+  attempt.give_up_step_at = clock_.running() + kStepAfterKill;
+  if (attempt.command != 0) kill(attempt.command, SIGKILL);
+}
+
+void Attempts::close() {
+  is_closed_ = true;
+  engine_->close_slots();
+  for (const auto& [world, attempt] : attempts_) watch(world, attempt);
+}
+
+void Attempts::tick() {
+  if (clock_.advance() > 0s) woke_at_ = clock_.running();
+  const Time now = clock_.running();
+  const auto is_due = [now](const std::optional<Time>& time) { return time && now >= *time; };
+  for (auto& [world, attempt] : attempts_) {
+    const WorldEntry& entry = engine_->directory().world(world);
+    if (!attempt.dismiss_at) watch(world, attempt);
+    if (is_due(attempt.dismiss_at) && !is_closed_) ranks_.dismiss(entry.first, entry.end);
+    if (is_due(attempt.doom_at) && !*attempt.is_killed) engine_->doom_attempt(world);
+    if (is_due(attempt.give_up_step_at) && attempt.step) end_step(world, {.status = 1});
+  }
+  if (now < next_watch_ || options_.stall_after_s == 0) return;
+  next_watch_ = now + kWatchEvery;
+  watch_stalls();
+}
+
+void Attempts::watch(WorldId world, const Attempt& attempt) {
+  const std::string& host = machine_->plan.hosts[self_].name;
+  const protocol::MachineHealth health = engine_->health(self_);
+  const double limit = options_.attempt_timeout_s;
+  if (is_closed_) {
+    engine_->stop_attempt(world, AttemptCause::kStopped, host + " had SIGTERM");
+  } else if (health.draining) {
+    engine_->stop_attempt(world, AttemptCause::kDrained, host + " is draining");
+  } else if (health.slowness && options_.leave_slow) {
+    engine_->stop_attempt(world, AttemptCause::kSlow, host + " is slow");
+  } else if (limit > 0 && clock_.running() - attempt.began >= from_seconds(limit)) {
+    engine_->stop_attempt(world, AttemptCause::kStalled,
+                          formatted("it ran for over {} s (--attempt-timeout)", limit));
+  }
+}
+
+// A rank's own clock also counts the time for which the run was suspended.
+void Attempts::watch_stalls() {
+  const Directory& directory = engine_->directory();
+  const Time limit = from_seconds(options_.stall_after_s);
+  if (clock_.running() - woke_at_ < limit) return;
+  for (const RankProcesses::View& view : ranks_.views()) {
+    const wire::WaitNotice& notice = engine_->wait_notice(view.rank);
+    const wire::Activity activity = notice.activity;
+    if (activity == wire::Activity::kNone || activity == wire::Activity::kSpare ||
+        notice.waited.load() < limit)
+      continue;
+    engine_->stop_attempt(
+        directory.world_of(view.rank), AttemptCause::kStalled,
+        formatted("rank {} spent over {} s in one call (--stall-after)",
+                  number_of(directory.world_rank_of(view.rank)), options_.stall_after_s));
+  }
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,79 @@
+// Runs the steps of an ensemble's attempts on one machine, and decides when one must be stopped.
+#pragma once
+
+#include "launch/machine/attempt_spec.hpp"
+#include "launch/machine/rank_processes.hpp"
+
+namespace tidelock::launch {
+
+class Attempts final : public protocol::AttemptHost {
+ public:
+  struct Handlers {
+    std::function<void(int change)> counted;  // the attempts that run here
+    std::function<void()> terminated;         // the engine's process has had SIGTERM
+  };
+
+  Attempts(std::shared_ptr<const LaterRanks> machine, MachineId self, RankProcesses& ranks,
+           std::unique_ptr<EnsembleShare> share, Handlers handlers);
+
+  void start(engine::Engine& engine, int lifeline);
+  void tick();
+  // The host is being ended. Its agent has the ranks sent SIGTERM, unless they have had it.
+  void close();
+
+  std::function<RankSpec()> specify_rank(Rank rank) const;
+  void rank_not_started(Rank rank, const std::string& why);
+  // Before the engine is told, since a rank that exits with 0 on SIGTERM has not finished.
+  void rank_is_ending() { termination_->take_one(); }
+  // For a child that is no rank.
+  void child_ended(pid_t pid, int wait_status);
+
+ private:
+  struct Attempt {
+    std::shared_ptr<const AttemptSpec> spec;
+    Time began{};
+    std::shared_ptr<std::atomic<bool>> is_killed = std::make_shared<std::atomic<bool>>();
+    std::optional<protocol::AttemptStep> step;
+    pid_t command = 0;
+    std::optional<Time> dismiss_at;
+    std::optional<Time> doom_at;
+    std::optional<Time> give_up_step_at;  // once it is killed, in case the file system hangs
+  };
+
+  protocol::AttemptScheduler& scheduler() override { return *share_; }
+  bool has_check() const override { return !options_.check.empty(); }
+  void begin_attempt(WorldId world) override;
+  void end_attempt(WorldId world) override;
+  void run_step(WorldId world, protocol::AttemptStep step) override;
+  void warn_attempt(WorldId world, protocol::AttemptCause cause) override;
+  void kill_attempt(WorldId world) override;
+
+  // Runs `task` on the attempt's thread, and `then` on this one. An exception fails the step.
+  void in_thread(WorldId world, std::function<void(const AttemptSpec&)> task,
+                 std::function<void()> then);
+  void end_step(WorldId world, const protocol::Verdict& verdict);
+  void start_command(WorldId world);
+  void read_reports();
+  void command_ended(WorldId world, int wait_status);
+  void watch(WorldId world, const Attempt& attempt);
+  void watch_stalls();
+
+  const std::shared_ptr<const LaterRanks> machine_;
+  const EnsemblePlan& options_;
+  const MachineId self_;
+  RankProcesses& ranks_;
+  const std::unique_ptr<EnsembleShare> share_;
+  const Handlers handlers_;
+  engine::Engine* engine_ = nullptr;
+  RunningClock clock_{read_clock, 1s};
+  const std::shared_ptr<Errands> errands_ = std::make_shared<Errands>();
+  std::map<WorldId, Attempt> attempts_;
+  std::optional<Signals> termination_;
+  Fd reports_;
+  std::optional<RankStarter> starter_;  // of commands, each under its attempt's first rank
+  Time woke_at_{};
+  Time next_watch_{};
+  bool is_closed_ = false;
+};
+
+}  // namespace tidelock::launch

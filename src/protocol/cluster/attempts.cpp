@@ -1,0 +1,55 @@
+// The part of a later world's life that only an ensemble's attempts have.
+#include "base/format.hpp"
+#include "protocol/cluster/later_worlds.hpp"
+
+namespace tidelock::protocol::cluster {
+
+// A machine is needed until it has written its ranks' output, whatever handlers they have.
+void LaterWorlds::follow_attempt(World& world, Time now) {
+  const ExitJudge& judge = world.watch.judge;
+  const auto lost = ((roster_.final() & judge.has_ranks()) - judge.progress().ended).find_first();
+  if (lost != MachineSet::npos) {
+    const char* how = roster_.crashed()[lost] ? "crashed" : "fell silent and was expelled";
+    world.attempt.merge({{.cause = AttemptCause::kMachine,
+                          .status = 1,
+                          .reason = formatted("{} {}", directory_.machine(lost).name, how)},
+                         AttemptProgress::kDoomed});
+  }
+  if (world.is_here && !world.abort && world.attempt.has(AttemptProgress::kDoomed))
+    note_abort(world, {.status = 1}, now);
+  if (world.is_here) calls_.emplace_back([this] { host_.attempt_changed(); });
+}
+
+std::optional<AttemptState> LaterWorlds::attempt_state(WorldId id) const {
+  const auto found = running_.find(id);
+  if (found == running_.end()) return std::nullopt;
+  const World& world = found->second;
+  AttemptState state{world.attempt, world.abort.has_value()};
+  if (world.watch.missing(roster_).reset(self_).none()) state.verdict = verdict_on(world);
+  return state;
+}
+
+bool LaterWorlds::leads() const {
+  const MachineSet able = roster_.live() - roster_.resigned();
+  auto first = able.find_first();
+  while (first < self_ && !directory_.has_joined(first)) first = able.find_next(first);
+  return first == self_ && directory_.has_joined(self_) && roster_.has_majority();
+}
+
+std::vector<MachineOffer> LaterWorlds::offers() const {
+  using enum MachineOffer::State;
+  std::vector<MachineOffer> all;
+  for (Room& room : rooms()) {
+    const auto id = static_cast<MachineId>(all.size());
+    const bool is_away = roster_.state(id) != MachineState::kLive || !directory_.has_joined(id) ||
+                         gossip_.health().of(id).draining;
+    const MachineOffer::State state = is_parted(roster_.state(id)) || closed_.contains(id) ? kGone
+                                      : is_away                                            ? kAway
+                                      : room.is_slow                                       ? kSlow
+                                                                                           : kOpen;
+    all.push_back({state, directory_.machine(id).slots, std::move(room.runs)});
+  }
+  return all;
+}
+
+}  // namespace tidelock::protocol::cluster
