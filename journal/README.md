@@ -244,7 +244,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
   [unlike_hosts](bugs/unlike_hosts.md), [wrapped_ranks](bugs/wrapped_ranks.md), [wrapper_descriptor](bugs/wrapper_descriptor.md)
 - **Ending a job:**
   [abort_log](bugs/abort_log.md), [aborts_behind_a_cut](bugs/aborts_behind_a_cut.md), [after_finalize](bugs/after_finalize.md), [agent_orphans](bugs/agent_orphans.md),
-  [closing_lists](bugs/closing_lists.md), [exit_code](bugs/exit_code.md), [killed-in-finalize](bugs/killed-in-finalize.md), [late_handler](bugs/late_handler.md),
+  [closing_lists](bugs/closing_lists.md), [early-survivor](bugs/early-survivor.md), [exit_code](bugs/exit_code.md), [killed-in-finalize](bugs/killed-in-finalize.md), [late_handler](bugs/late_handler.md),
   [lost_group](bugs/lost_group.md), [session_end](bugs/session_end.md), [stay_after_end](bugs/stay_after_end.md)
 - **Signals and suspension:**
   [follower_timeout](bugs/follower_timeout.md), [long_save](bugs/long_save.md), [lost_signal](bugs/lost_signal.md), [lost_suspend](bugs/lost_suspend.md),

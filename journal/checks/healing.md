@@ -22,7 +22,6 @@ All ran on six shared cores of a busy host.
 ## Open
 
 - **Memory did not level off** in the series. The oldest engines grew from 0.7 to 2 MB of their own to 14 or 15 MB, and one that joined reached 19 MB.
-- A spawned rank that has called an `MPIX_` function, and ends after some failure, still excuses later ones.
 - If both copies of a save are lost before it is written, the job exits 1 although the ensemble's answer is right.
 - Once, during start-up, `tidelock fault silence` left a rank stopped and its machine live.
 

@@ -129,8 +129,17 @@ void Machine::note(LocalRank& rank, wire::Milestone milestone) {
                : milestone == wire::Milestone::kCommunicates  ? progress.communicates
                : milestone == wire::Milestone::kNoticed       ? rank.noticed
                                                               : rank.finalized;
-  if (!std::exchange(flag, true)) announce_progress(world);
+  if (!std::exchange(flag, true)) {
+    announce_if_survivor(rank);
+    announce_progress(world);
+  }
   announce_finalized();
+}
+
+void Machine::announce_if_survivor(const LocalRank& rank) {
+  if (!rank.noticed || !rank.finalized || directory_.family_of(rank.rank) != kFirstWorld) return;
+  const std::lock_guard lock(membership_mutex_);
+  membership_.announce_survivor(directory_.world_of(rank.rank));
 }
 
 bool Machine::rank_finalized(Rank rank) const {
@@ -184,6 +193,7 @@ void Machine::rank_ended(Rank rank, int wait_status) {
     data_.ranks().each_server(turn_,
                               [&](Server& server) { server.origin_lost(rank, Cause::kFailed); });
     ended.left_at = running();
+    if (world.progress.world == kFirstWorld) announce_if_survivor(ended);
     const std::lock_guard lock(membership_mutex_);
     membership_.announce_late_end({rank, wait_status});
   }

@@ -264,6 +264,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void announce_ends();
   bool has_unannounced_ends(const LocalWorld& world) const;
   void announce_progress(LocalWorld& world);
+  void announce_if_survivor(const LocalRank& rank);
   void follow_last_writes();
 
   // rank_news.cpp

@@ -80,8 +80,8 @@ def test_a_new_rank_that_has_parted_excuses_no_loss_while_it_finalizes(start):
     assert ended.returncode == 137, str(ended)
 
 
-@pytest.mark.xfail(reason="a known issue", strict=True)
-def test_a_spawned_rank_that_noticed_one_loss_excuses_no_later_one(start):
+@pytest.mark.parametrize("fault", ["kill", "crash"])
+def test_a_spawned_rank_that_noticed_one_loss_excuses_no_later_one(start, fault):
     job = start(ranks=2, machines=3, spare=1)
     assert together(job.first, "spawn 0 1") == 0
     (new,) = job.joined(1)
@@ -90,8 +90,21 @@ def test_a_spawned_rank_that_noticed_one_loss_excuses_no_later_one(start):
     together([job.first[0], new], "disconnect")
     assert new.do("finalize") == 0
     new.await_end()
-    job.first[0].strike("kill")
+    job.first[0].strike(fault)
     assert job.process.wait(check=False).returncode == 137
+
+
+@pytest.mark.parametrize("fault, status", [("kill", 137), ("crash", 1)])
+def test_a_first_rank_that_has_ended_excuses_no_later_loss(start, fault, status):
+    job = start(ranks=1, machines=3, spare=2)
+    assert together(job.first, "spawn 0 1") == 0
+    (new,) = job.joined(1)
+    assert job.first[0].do("failed") == together([*job.first, new], "disconnect") == 0
+    assert job.first[0].do("finalize") == 0
+    job.first[0].await_end()
+    job.await_status(0, lambda found: found["state"] == "ended")
+    new.strike(fault)
+    assert job.process.wait(check=False).returncode == status
 
 
 def test_with_no_failure_it_starts_nothing(start):

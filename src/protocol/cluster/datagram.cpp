@@ -50,10 +50,13 @@ void fields(auto& io, Is<NewsItem> auto& s) {
 }
 void fields(auto& io, Is<NewsBatch> auto& s) { io(s.first, s.items, s.end, s.machines); }
 void fields(auto& io, Is<LostMachine> auto& s) { io(s.machine, s.expelled); }
+void fields(auto& io, Is<OutlivedLosses> auto& s) {
+  io(s.final_count, s.failed_ranks, s.absent_count, s.final, s.absent, s.lacks_one);
+}
 void fields(auto& io, Is<WorldProgress> auto& s) {
   io(s.initialized, s.tolerant, s.noticed, s.any_survivor, s.exit_machine, s.exit_code, s.any_lost,
      s.lost_rank, s.lost_status, s.finalized, s.ended, s.lost_machine, s.window_handler,
-     s.communicates, s.worlds_abandoned, s.leftovers);
+     s.communicates, s.worlds_abandoned, s.leftovers, s.outlived);
 }
 void fields(auto& io, Is<VerdictNotice> auto& s) {
   io(s.clock_ns, s.origin, s.aborted, s.wants_reply, s.status, s.reason, s.settled, s.resigned,
@@ -281,9 +284,12 @@ void fit_crashed(MachineSet& crashed, std::size_t machines) {
   crashed.resize(machines);
 }
 
-void fit(WorldReport& report, std::size_t machines) {
-  resize_all(machines, report.progress.finalized, report.progress.ended);
+void fit(WorldProgress& progress, std::size_t machines) {
+  resize_all(machines, progress.finalized, progress.ended);
+  if (auto& outlived = progress.outlived) resize_all(machines, outlived->final, outlived->absent);
 }
+
+void fit(WorldReport& report, std::size_t machines) { fit(report.progress, machines); }
 
 void fit(Datagram& datagram, std::size_t machines) {
   if (datagram.heartbeat) datagram.heartbeat->ages.resize(machines, Heartbeat::kTooOld);
@@ -298,7 +304,7 @@ void fit(Datagram& datagram, std::size_t machines) {
   if (datagram.news && datagram.news->machines > machines) datagram.news.reset();
   auto& progress = datagram.progress;
   if (progress && progress->ended.size() > machines) progress.reset();
-  if (progress) resize_all(machines, progress->finalized, progress->ended);
+  if (progress) fit(*progress, machines);
   if (datagram.parting) datagram.parting->resigned.resize(machines);
   if (datagram.cut_off) datagram.cut_off->machines.resize(machines);
 }

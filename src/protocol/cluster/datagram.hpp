@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/dynamic_bitset.hpp>
+#include <compare>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -144,6 +145,19 @@ struct LostMachine {
   friend auto operator<=>(const LostMachine&, const LostMachine&) = default;
 };
 
+// What a machine knew to be lost when a survivor there left the job. The order ranks more knowledge
+// higher.
+struct OutlivedLosses {
+  std::uint32_t final_count = 0;
+  std::uint32_t failed_ranks = 0;  // of the first world's family, on machines that were not final
+  std::uint32_t absent_count = 0;
+  MachineSet final;
+  MachineSet absent;       // final or silent
+  bool lacks_one = false;  // as some machine found at its end
+
+  friend std::weak_ordering operator<=>(const OutlivedLosses&, const OutlivedLosses&) = default;
+};
+
 // The progress of one world. Two of these merge to the same result in either order.
 struct WorldProgress {
   bool initialized = false;
@@ -162,6 +176,7 @@ struct WorldProgress {
   bool communicates = false;
   bool worlds_abandoned = false;  // by a machine that has ended without a majority to end them
   bool leftovers = false;
+  std::optional<OutlivedLosses> outlived;  // by the last survivor that has noticed a failure
 
   friend bool operator==(const WorldProgress&, const WorldProgress&) = default;
 };

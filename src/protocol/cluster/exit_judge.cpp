@@ -41,14 +41,15 @@ ExitJudge::ExitJudge(const Directory& directory, WorldId world, MachineId self)
       world_(directory.world(world)),
       self_(self),
       has_ranks_(directory.machines()) {
-  progress_.finalized = progress_.ended = has_ranks_;
+  progress_.finalized = progress_.ended = lost_by_later_worlds_ = has_ranks_;
   for (Rank rank = world_.first; rank < world_.end; ++rank)
     has_ranks_.set(directory.machine_of(rank));
 }
 
 // MPI_Finalize need not wait for a machine that came after the world.
 void ExitJudge::grow(std::size_t machines) {
-  resize_all(machines, has_ranks_, progress_.ended);
+  resize_all(machines, has_ranks_, progress_.ended, lost_by_later_worlds_);
+  if (auto& outlived = progress_.outlived) resize_all(machines, outlived->final, outlived->absent);
   progress_.finalized.resize(machines, true);
 }
 
@@ -66,6 +67,7 @@ bool ExitJudge::merge(const WorldProgress& other) {
   progress_.finalized |= other.finalized;
   progress_.ended |= other.ended;
   progress_.lost_machine = lowest(progress_.lost_machine, other.lost_machine);
+  note_outlived(other.outlived);
   note_exit(other.exit_machine, other.exit_code);
   if (other.any_lost) note_rank_end({other.lost_rank, other.lost_status});
   return progress_ != before;
@@ -78,7 +80,7 @@ void ExitJudge::inherit(const WorldProgress& first) {
 
 void ExitJudge::adopt(const WorldProgress& later) {
   inherit(later);
-  progress_.noticed |= later.noticed;
+  note_outlived(later.outlived);
   progress_.any_survivor |= later.any_survivor;
   progress_.leftovers |= later.leftovers;
 }
@@ -124,10 +126,48 @@ void ExitJudge::note_late_end(const RankEnd& end) {
   }
 }
 
+void ExitJudge::note_outlived(const std::optional<OutlivedLosses>& losses) {
+  if (progress_.outlived < losses) progress_.outlived = losses;
+}
+
+void ExitJudge::count_failure(Rank rank) { ++failures_[directory_.machine_of(rank)]; }
+
+void ExitJudge::count_lost_machines(const ExitJudge& later, const MachineSet& final) {
+  lost_by_later_worlds_ |= later.lost_machines(final);
+}
+
+std::uint32_t ExitJudge::failures_outside(const MachineSet& machines) const {
+  std::uint32_t sum = 0;
+  for (const auto& [machine, count] : failures_) sum += machines[machine] ? 0 : count;
+  return sum;
+}
+
+// Failures on final machines are left out, since a machine that joins may never hear of those.
+OutlivedLosses ExitJudge::losses_so_far(const MachineSet& final, const MachineSet& absent) const {
+  return {.final_count = static_cast<std::uint32_t>(final.count()),
+          .failed_ranks = failures_outside(final),
+          .absent_count = static_cast<std::uint32_t>(absent.count()),
+          .final = final,
+          .absent = absent};
+}
+
+bool ExitJudge::has_outlived_all(const MachineSet& final) const {
+  const std::optional<OutlivedLosses>& outlived = progress_.outlived;
+  return outlived && !outlived->lacks_one &&
+         failures_outside(outlived->final) <= outlived->failed_ranks &&
+         (lost_machines(final) | lost_by_later_worlds_).is_subset_of(outlived->absent);
+}
+
+bool ExitJudge::makes_losses_good(const MachineSet& final) const {
+  return progress_.tolerant && has_outlived_all(final);
+}
+
 // The loss travels with the end that rests on it. Whoever hears of the one must count the other,
 // even if it has also heard the lost machine finalize.
 void ExitJudge::note_ended(const MachineSet& final, const MachineSet& crashed) {
-  if (!progress_.ended.test_set(self_)) progress_.lost_machine = lost_machine(final, crashed);
+  if (progress_.ended.test_set(self_)) return;
+  progress_.lost_machine = lost_machine(final, crashed);
+  if (progress_.outlived) progress_.outlived->lacks_one = !has_outlived_all(final);
 }
 
 bool ExitJudge::is_failure(const RankEnd& end) const {
@@ -151,13 +191,17 @@ std::optional<MachineId> ExitJudge::parent_if_done(const MachineSet& done,
   return tree[tree_parent(place)];
 }
 
+MachineSet ExitJudge::lost_machines(const MachineSet& final) const {
+  const MachineSet& done = needs_every_end() ? progress_.ended : progress_.finalized;
+  MachineSet lost(final.size());
+  for_each_machine((final & has_ranks_) - done,
+                   [&](MachineId machine) { lost[machine] = !directory_.has_retired(machine); });
+  return lost;
+}
+
 std::optional<LostMachine> ExitJudge::lost_machine(const MachineSet& final,
                                                    const MachineSet& crashed) const {
-  const MachineSet& done = needs_every_end() ? progress_.ended : progress_.finalized;
-  const MachineSet gone = (final & has_ranks_) - done;
-  auto machine = gone.find_first();
-  while (machine != MachineSet::npos && directory_.has_retired(machine))
-    machine = gone.find_next(machine);
+  const auto machine = lost_machines(final).find_first();
   if (machine == MachineSet::npos) return progress_.lost_machine;
   return lowest(progress_.lost_machine,
                 LostMachine{static_cast<MachineId>(machine), !crashed[machine]});
@@ -204,7 +248,7 @@ Verdict ExitJudge::verdict(const MachineSet& final, const MachineSet& crashed) c
   if (auto fatal = fatal_loss(final, crashed)) return *fatal;
   if (progress_.exit_code != 0) return exit_verdict();
   std::optional<Verdict> lost = loss(final, crashed);
-  if (!lost || (progress_.any_survivor && progress_.noticed)) return {};
+  if (!lost || (progress_.any_survivor && progress_.noticed) || has_outlived_all(final)) return {};
   lost->reason += progress_.any_survivor
                       ? ", and no survivor noticed: the results may be incomplete"
                       : ", and no rank survived to finalize";

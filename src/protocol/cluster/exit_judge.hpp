@@ -1,6 +1,8 @@
 // How far a world's ranks have come, and what its exit status should be.
 #pragma once
 
+#include <map>
+
 #include "protocol/cluster/datagram.hpp"
 #include "protocol/cluster/membership.hpp"
 
@@ -23,12 +25,18 @@ class ExitJudge {
   // Returns whether the progress changed.
   bool merge(const WorldProgress& other);
   // Worlds that ranks asked for are one program with the first. So they start with its handlers,
-  // and their handlers and survivors count for it.
+  // and their handlers count for it. A survivor makes good the losses of its own world, for which
+  // MPI_Finalize waits. It makes good those of other worlds only if it has outlived every loss.
   void inherit(const WorldProgress& first);
   void adopt(const WorldProgress& later);
   void set_local(const LocalProgress& progress);
   void note_rank_end(const RankEnd& end);
   void note_late_end(const RankEnd& end);
+  void note_outlived(const std::optional<OutlivedLosses>& losses);
+  // These three are for the first world's judge, which keeps count for its whole family.
+  void count_failure(Rank rank);
+  void count_lost_machines(const ExitJudge& later, const MachineSet& final);
+  OutlivedLosses losses_so_far(const MachineSet& final, const MachineSet& absent) const;
   // Only once this machine knows that all have finalized. So whoever can see a connection close
   // because the job is over already knows that this may happen.
   void note_ended(const MachineSet& final, const MachineSet& crashed);
@@ -49,15 +57,16 @@ class ExitJudge {
                       const MachineSet& crashed) const;
   // The verdict once every machine has ended or is final.
   Verdict verdict(const MachineSet& final, const MachineSet& crashed) const;
-  bool makes_losses_good() const {
-    return progress_.tolerant && progress_.any_survivor && progress_.noticed;
-  }
+  bool makes_losses_good(const MachineSet& final) const;
   Verdict exit_verdict() const;
   Verdict cut_off_verdict(const MachineSet& missing) const;
   Verdict expelled_verdict() const;
   Verdict unheard_verdict() const;
 
  private:
+  bool has_outlived_all(const MachineSet& final) const;
+  std::uint32_t failures_outside(const MachineSet& machines) const;
+  MachineSet lost_machines(const MachineSet& final) const;
   std::optional<LostMachine> lost_machine(const MachineSet& final, const MachineSet& crashed) const;
   std::optional<Verdict> loss(const MachineSet& final, const MachineSet& crashed) const;
   void note_exit(MachineId machine, std::int32_t code);
@@ -69,6 +78,8 @@ class ExitJudge {
   MachineSet has_ranks_;
   LocalProgress local_;
   WorldProgress progress_;
+  std::map<MachineId, std::uint32_t> failures_;
+  MachineSet lost_by_later_worlds_;
 };
 
 }  // namespace tidelock::protocol::cluster

@@ -38,7 +38,8 @@ bool LaterWorlds::any_at_work() const {
 }
 
 Verdict LaterWorlds::verdict() const {
-  return first_flaw_.status != 0 || first_.makes_losses_good() ? first_flaw_ : first_loss_;
+  return first_flaw_.status != 0 || first_.makes_losses_good(roster_.final()) ? first_flaw_
+                                                                              : first_loss_;
 }
 
 // A machine that has resigned will see no view end them.
@@ -157,6 +158,10 @@ void LaterWorlds::note_late_end(const RankEnd& end) {
   if (World* world = change(directory_.world_of(end.rank))) world->watch.judge.note_late_end(end);
 }
 
+void LaterWorlds::note_outlived(WorldId id, const OutlivedLosses& losses) {
+  if (World* world = change(id)) world->watch.judge.note_outlived(losses);
+}
+
 void LaterWorlds::abort(WorldId id, const Verdict& verdict, Time now) {
   World* world = change(id);
   if (world == nullptr || world->abort) return;
@@ -214,10 +219,14 @@ void LaterWorlds::start(const WorldStart& start, std::set<Place>& taken) {
 }
 
 void LaterWorlds::end(const WorldEnd& end) {
-  if (running_.erase(end.world) == 0) return;
+  const auto ended = running_.extract(end.world);
+  if (!ended) return;
   directory_.end_world(end.world);
   const WorldEntry& entry = directory_.world(end.world);
   for (Rank rank = entry.first; rank < entry.end; ++rank) slots_.take_from(rank);
+  if (entry.order && end.status != 0) {
+    first_.count_lost_machines(ended.mapped().watch.judge, roster_.final());
+  }
   Verdict& kept = end.is_loss ? first_loss_ : first_flaw_;
   if (entry.order && kept.status == 0) kept = {end.status, end.reason};
   if (end.attempt)

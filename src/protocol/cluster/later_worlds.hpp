@@ -46,6 +46,7 @@ class LaterWorlds {
   void set_progress(const LocalProgress& progress);
   void own_rank_failed(const RankEnd& end);
   void note_late_end(const RankEnd& end);
+  void note_outlived(WorldId id, const OutlivedLosses& losses);
   void abort(WorldId id, const Verdict& verdict, Time now);
 
   // From the gossip.

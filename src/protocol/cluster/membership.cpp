@@ -101,6 +101,9 @@ struct Membership::Parts {
     }
     const RankEnd end{item.subject, static_cast<std::int32_t>(item.detail), item.detail >> 32 != 0,
                       item.version};
+    if (!end.finalizing && directory.family_of(end.rank) == kFirstWorld) {
+      first.judge.count_failure(end.rank);
+    }
     later.rank_failed(end);
     if (is_first(end.rank)) termination.rank_failed(end);
     if (!gossip.roster().final()[directory.machine_of(end.rank)]) {
@@ -307,6 +310,18 @@ void Membership::announce_rank_failed(const RankEnd& end, Time now) {
   parts_->is_first(end.rank) ? parts_->termination.own_rank_failed(end)
                              : parts_->later.own_rank_failed(end);
   parts_->settle(now);
+}
+
+// The first world's ranks need not wait for a silent machine that has only new ranks. A new rank
+// may leave long before the job ends, and a machine that is silent then may return.
+void Membership::announce_survivor(WorldId world) {
+  const cluster::Roster& roster = parts_->gossip.roster();
+  cluster::ExitJudge& judge = parts_->first.judge;
+  if (world == kFirstWorld) {
+    judge.note_outlived(judge.losses_so_far(roster.final(), ~roster.live()));
+  } else {
+    parts_->later.note_outlived(world, judge.losses_so_far(roster.final(), roster.final()));
+  }
 }
 
 void Membership::announce_late_end(const RankEnd& end) {

@@ -202,6 +202,8 @@ class Membership {
   void announce_rank_failed(const RankEnd& end, Time now);
   // The rank had left MPI_Finalize, so no other needs to know; but a signal may still fail the job.
   void announce_late_end(const RankEnd& end);
+  // A rank that has noticed a failure has outlived the losses so far. Its progress must follow.
+  void announce_survivor(WorldId world);
   // Frees the slot of such a rank, if anybody may want it before its world ends.
   void announce_left(Rank rank, Time now);
   // The news is sent before this returns.
