@@ -129,7 +129,6 @@ def test_machines_that_stay_after_an_abort_do_not_cut_each_other_off(mpi):
     assert figure(simulate(mpi, "--fatal-errors", "--seed", 943000067), "failures") == 0
 
 
-@pytest.mark.xfail(reason="a known issue, in journal/checks/protocol.md", strict=True)
 def test_nor_do_those_that_stay_and_have_not_told_each_other(mpi):
     assert figure(simulate(mpi, "worlds", "--fatal-errors", "--seed", 7525865), "failures") == 0
 

@@ -107,7 +107,11 @@ void Termination::tick(Time now) {
     if (farewell_->is_over(now) && now - reminded_at_ >= timing::kVerdictSpread &&
         stays_for_the_unaware(now)) {
       reminded_at_ = now;  // those that have an abort of their own send no heartbeats to answer
-      for_each_machine(unaware(now), [&](MachineId machine) { farewell_->remind(machine); });
+      // Others may be staying too, and pass for silent until they say that they have the verdict.
+      MachineSet asked = unaware(now);
+      if (dismisses_ranks_)
+        asked |= ~(roster_.final() | roster_.cut_off() | farewell_->informed()).set(self_);
+      for_each_machine(asked, [&](MachineId machine) { farewell_->remind(machine); });
     }
   }
   if (!is_running()) return;
