@@ -4,7 +4,7 @@ target_link_libraries(tidelock_launch PUBLIC tidelock_engine nlohmann_json::nloh
 precompile_headers(tidelock_launch <nlohmann/json.hpp>)
 
 add_executable(tidelock tidelock.cpp)
-sources_in(tool_sources tool)
+sources_in(tool_sources report tool)
 target_sources(tidelock PRIVATE ${tool_sources})
 target_link_libraries(tidelock PRIVATE tidelock_launch)
 

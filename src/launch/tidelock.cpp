@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/format.hpp"
+#include "launch/report/report.hpp"
 #include "launch/system/command.hpp"
 #include "launch/tool/actions.hpp"
 #include "launch/tool/add.hpp"
@@ -125,6 +126,17 @@ int run(int argc, char** argv) {
   checkpoints->add_option("folder", folder, "As given to mpiexec --checkpoint-dir")->required();
   checkpoints->add_flag("--json", as_json, "Print JSON");
   checkpoints->callback([&] { whole = show_checkpoints(folder, as_json); });
+
+  std::string record;
+  bool as_html = false;
+  CLI::App* report = app.add_subcommand("report", "Say what a run has lost, when and why");
+  report->add_option("path", record, "A file of --events, or an ensemble's folder")->required();
+  report->add_flag("--html", as_html, "Print one self-contained page, with a timeline")
+      ->excludes(report->add_flag("--json", as_json, "Print JSON"));
+  report->callback([&] {
+    const auto form = as_json ? report_as_json : as_html ? report_as_html : report_as_text;
+    fmt::print("{}", form(read_report(record)));
+  });
 
   try {
     app.parse(argc, argv);
