@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/format.hpp"
+#include "launch/ensemble/ensemble_command.hpp"
 #include "launch/report/report.hpp"
 #include "launch/system/command.hpp"
 #include "launch/tool/actions.hpp"
@@ -51,12 +52,17 @@ void list_jobs(bool as_json) {
 }
 
 int run(int argc, char** argv) {
+  // It shares most of its options with mpiexec, and so their parser.
+  if (argc > 1 && argv[1] == std::string_view("ensemble"))
+    return run_ensemble({argv + 2, argv + argc});
   CLI::App app(
       "Finds, watches and stops your running Tidelock jobs, and rehearses faults in them.");
   app.set_version_flag("-V,--version", "tidelock " TIDELOCK_VERSION);
   app.require_subcommand(1);
   Choice choice;
   bool as_json = false;
+
+  app.add_subcommand("ensemble", "Run an unchanged MPI program once for each member");
 
   CLI::App* jobs =
       app.add_subcommand("jobs", "List your jobs that run on, or started from, this host");

@@ -107,7 +107,7 @@ class Agent {
                                        }});
     parts_.pipes = streams_->listen_for_later_ranks();
     dup2(open_null().get(), STDIN_FILENO);
-    if (self_ == 0 && !plan_.checkpoint_dir.empty()) begin_folder_claim(plan_);
+    if (self_ == 0) begin_folder_claim(plan_);
     if (joining_) prepare_to_join(address);
     uplink_.reserve_spool(ranks);
     uplink_.send("ready", {{"can_spool", uplink_.can_spool()}, {"address", address}});
@@ -117,7 +117,7 @@ class Agent {
     plan_.hosts[self_].address = address;
     require_same_version(plan_, plan_.hosts[self_]);
     for (const Program& program : plan_.programs) find_executable(plan_, self_, program, 0);
-    if (!plan_.checkpoint_dir.empty()) join_folder_claim(plan_);
+    join_folder_claim(plan_);
   }
 
   void give_up(const std::string& reason, int status) {

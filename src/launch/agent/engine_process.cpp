@@ -31,6 +31,7 @@ EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Polle
       on_message_(std::move(on_message)),
       is_share_(plan.self.has_value()),
       has_folder_(!plan.checkpoint_dir.empty()),
+      is_ensemble_(plan.is_ensemble()),
       ranks_left_(std::ssize(parts.ranks)) {
   command_ = parts.ranks.empty() ? plan.programs[0].command : parts.ranks[0].executable->arguments;
   Pipe lifeline = make_pipe();
@@ -146,8 +147,8 @@ void EngineProcess::keep_deadlines() {
     run_by_.reset();
     if (stopped_) finish();
   }
-  // It may be waiting for another job's checkpoint folder, and has no rank that could save.
-  if (warned_at_ && has_folder_ && !running_) abort_job(warning_);
+  // It may be waiting for another job's folder, and has no rank that could save.
+  if (warned_at_ && (has_folder_ || is_ensemble_) && !running_) abort_job(warning_);
   if (warned_at_ && !is_share_) {
     if (now - *warned_at_ >= kTimeToSave) abort_job(warning_);
   } else if (const auto since = warned_at_ ? warned_at_ : evicted_at_) {

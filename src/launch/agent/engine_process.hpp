@@ -58,8 +58,9 @@ class EngineProcess {
 
   const RunningClock& clock_;
   std::function<void(const std::string&, const Json&)> on_message_;
-  bool is_share_;  // no launcher hears the whole job
-  bool has_folder_;
+  bool is_share_;    // no launcher hears the whole job
+  bool has_folder_;  // for checkpoints
+  bool is_ensemble_;
   std::int64_t ranks_left_;  // an attempt counts as one more, for the sake of its commands
   Fd lifeline_;
   pid_t pid_ = 0;

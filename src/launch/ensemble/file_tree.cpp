@@ -63,12 +63,10 @@ void RealFileTree::make_link(const std::string& name, const std::string& target)
   if (symlink(target.c_str(), path_of(name).c_str()) != 0) insist(name, errno);
 }
 
-bool RealFileTree::rename(const std::string& from, const std::string& to) {
+void RealFileTree::rename(const std::string& from, const std::string& to) {
   std::error_code error;
   fs::rename(path_of(from), path_of(to), error);
-  if (error.value() == ENOTEMPTY || error.value() == EEXIST) return false;
   insist(to, error.value());
-  return true;
 }
 
 void RealFileTree::remove(const std::string& name) {

@@ -20,8 +20,8 @@ class FileTree {
   // Unless it is there.
   virtual void make_folder(const std::string& name) = 0;
   virtual void make_link(const std::string& name, const std::string& target) = 0;
-  // In one step. Returns false, and does nothing, if `to` is a folder that holds something.
-  virtual bool rename(const std::string& from, const std::string& to) = 0;
+  // In one step. It replaces anything but a folder that holds something.
+  virtual void rename(const std::string& from, const std::string& to) = 0;
   // With all that it holds, if it is there.
   virtual void remove(const std::string& name) = 0;
 
@@ -46,7 +46,7 @@ class RealFileTree final : public FileTree {
   void append(const std::string& name, std::string_view text) override;
   void make_folder(const std::string& name) override;
   void make_link(const std::string& name, const std::string& target) override;
-  bool rename(const std::string& from, const std::string& to) override;
+  void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   void sync(const std::string& name) override;
   void sync_all(const std::string& folder) override;

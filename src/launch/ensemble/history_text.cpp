@@ -68,7 +68,8 @@ class Reader {
       history_.runs.push_back(run_in(record));
     } else if (kind == "member") {
       history_.members.push_back({from_exact(record.at("name")), record.at("listed"),
-                                  record.at("failed"), record.at("forgiven")});
+                                  record.at("failed"), record.at("forgiven"),
+                                  record.at("prepared")});
       if (!index_.emplace(history_.members.back().name, index_.size()).second)
         throw std::invalid_argument("a name repeats");
     } else {
@@ -140,7 +141,8 @@ std::string encode_history(const History& history) {
                      {"name", exact(member.name)},
                      {"listed", member.listed},
                      {"failed", member.failed},
-                     {"forgiven", member.forgiven}});
+                     {"forgiven", member.forgiven},
+                     {"prepared", member.prepared}});
     for (const ensemble::Attempt& each : member.attempts) rest += encode_attempt(member.name, each);
   }
   for (const std::string& event : history.events) rest += encode_event(event);

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/format.hpp"
-#include "protocol/disk/files.hpp"
 #include "protocol/disk/names.hpp"
 
 namespace tidelock::launch {
@@ -62,6 +61,7 @@ std::optional<History> read_history(FileTree& files) {
     for (const std::string& log : logs_of(files, history.runs.back().number)) {
       apply_log(files.read(log).value_or(""), history);
     }
+    if (history.runs.back().status) history.close_attempts();
     // A run that began meanwhile has removed those logs.
     if (const auto before = std::exchange(text, files.read(name)); before == text) return history;
   }
@@ -88,20 +88,17 @@ std::string attempt_folder(const std::string& member, std::uint32_t number) {
   return formatted("{}/{}", member, number);
 }
 
-std::string prepared_file(const std::string& member, std::uint32_t number) {
-  return formatted("{}/{}{}", member, kPrepared, number);
-}
-
 StateFolder::StateFolder(FileTree& files, std::uint32_t run, MachineId self)
     : files_(files), run_(run), self_(self), drafts_(run_file(name_of(Tenure{run, 0}))) {}
 
 template <class Make>
-void StateFolder::publish(const char* kind, const std::string& name, Make make) {
-  const std::string draft = formatted("{}/{}-{}", drafts_, kind, self_);
+void StateFolder::publish(const std::string& name, Make make) {
+  const std::string draft = formatted("{}/{}-{}", drafts_, self_, ++drafts_made_);
   try {
     make(draft);
-    if (!files_.rename(draft, name)) files_.remove(draft);
+    files_.rename(draft, name);
   } catch (const FileError&) {
+    files_.remove(draft);
     const auto is_later = [&](const std::string& each) { return run_of_drafts(each) > run_; };
     if (std::ranges::none_of(files_.list(kRunFiles), is_later)) throw;
     throw FileError(files_.path_of(""), FileError::kTakenOver);
@@ -130,6 +127,7 @@ void StateFolder::find_unrecorded(ensemble::Member& member, std::uint32_t last_r
   const Strings names = files_.list(member.name);
   for (const std::string& name : names) {
     if (const std::uint32_t number = number_after("", name)) note(number);
+    member.prepared = std::max(member.prepared, number_after(kPrepared, name));
   }
   if (std::ranges::count(names, "done") == 0) return;
   files_.sync(member.name);
@@ -156,7 +154,7 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
     if (member.state() != ensemble::MemberState::kDone && present.contains(member.name))
       find_unrecorded(member, last);
   }
-  publish("history", run_file("history"), [&](const std::string& draft) {
+  publish(run_file("history"), [&](const std::string& draft) {
     files_.append(draft, encode_history(history));
     files_.sync(draft);
   });
@@ -166,55 +164,90 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
   }
 }
 
-// Only a change is sure to reach an NFS server.
-void StateFolder::confirm() {
-  publish("probe", formatted("{}/probed-{}", drafts_, self_),
-          [&](const std::string& draft) { files_.append(draft, ""); });
-}
-
-History StateFolder::read() {
-  std::optional<History> history = read_history(files_);
+History StateFolder::require_own(std::optional<History> history) const {
   if (!history) throw FileError(files_.path_of(run_file("history")), ENOENT);
   if (history->runs.back().number != run_)
     throw FileError(files_.path_of(""), FileError::kTakenOver);
-  for (const std::string& log : logs_of(files_, run_)) files_.sync(log);
-  files_.sync(kRunFiles);
   return std::move(*history);
 }
 
-std::uint32_t StateFolder::make_attempt(const std::string& member, std::uint32_t number) {
-  // Its two files keep another machine's rename from replacing the folder.
-  publish("attempt", attempt_folder(member, number), [&](const std::string& draft) {
+History StateFolder::read_start() {
+  const std::string name = run_file("history");
+  const std::optional<std::string> text = files_.read(name);
+  return require_own(text ? std::optional(decode_history(*text, files_.path_of(name)))
+                          : std::nullopt);
+}
+
+void StateFolder::make_attempt(const std::string& member, std::uint32_t number) {
+  publish(attempt_folder(member, number), [&](const std::string& draft) {
     files_.make_folder(draft);
-    files_.append(draft + "/stdout", "");
-    files_.append(draft + "/stderr", "");
     files_.make_folder(member);
   });
-  std::uint32_t previous = 0;
-  for (const std::string& name : number > 1 ? files_.list(member) : Strings{}) {
-    const std::uint32_t prepared = number_after(kPrepared, name);
-    if (prepared < number) previous = std::max(previous, prepared);
-  }
-  return previous;
 }
 
-void StateFolder::mark_done(const std::string& member, std::uint32_t number) {
-  const std::string link = member + "/done";
-  files_.sync_all(attempt_folder(member, number));
+// Later attempts will take their restart files from this one, and no longer from an earlier one.
+void StateFolder::mark_prepared(const std::string& member, std::uint32_t number) {
+  if (number > 1) files_.sync_all(attempt_folder(member, number));
+  publish(formatted("{}/{}{}", member, kPrepared, number),
+          [&](const std::string& draft) { files_.append(draft, ""); });
+}
+
+void StateFolder::sync_member(const std::string& member) {
   files_.sync(member);
   files_.sync("");
-  if (!files_.read_link(link)) {
-    publish("done", link,
-            [&](const std::string& draft) { files_.make_link(draft, std::to_string(number)); });
-  }
-  files_.sync(member);
 }
 
-void StateFolder::log(std::string_view lines) {
+// Only a change is sure to reach an NFS server.
+void StateFolder::confirm() {
+  publish(formatted("{}/{}", drafts_, self_),
+          [&](const std::string& draft) { files_.append(draft, ""); });
+}
+
+std::vector<MemberAttempt> StateFolder::lacking(const History& known) {
+  History logged = require_own(read_history(files_));
+  // Their machines may have died before they did this.
+  for (const std::string& log : logs_of(files_, run_)) files_.sync(log);
+  files_.sync(kRunFiles);
+  std::vector<MemberAttempt> news;
+  for (std::size_t i = 0; i < std::min(known.members.size(), logged.members.size()); ++i) {
+    for (const ensemble::Attempt& attempt : known.members[i].attempts) {
+      if (logged.members[i].note(attempt, {})) news.push_back({known.members[i].name, attempt});
+    }
+  }
+  return news;
+}
+
+// Each step is taken for all before the next, so that one commit of a journal can serve them all.
+void StateFolder::record(const std::vector<MemberAttempt>& attempts) {
+  std::vector<std::pair<std::string, std::uint32_t>> done;
+  std::string lines;
+  for (const auto& [member, attempt] : attempts) {
+    lines += encode_attempt(member, attempt);
+    if (attempt.ending == Ending::kDone) done.emplace_back(member, attempt.number);
+  }
+  // The user may have moved a member's folder away.
+  std::erase_if(done, [&](const auto& each) { return files_.list(each.first).empty(); });
+  for (const auto& [member, number] : done) {
+    files_.sync_all(attempt_folder(member, number));
+    sync_member(member);
+  }
+  for (const auto& [member, number] : done) {
+    const std::string target = std::to_string(number);
+    if (files_.read_link(member + "/done")) continue;
+    publish(member + "/done", [&](const std::string& draft) { files_.make_link(draft, target); });
+  }
+  for (const auto& [member, number] : done) files_.sync(member);
+  log(lines);
+}
+
+void StateFolder::log(const std::string& lines) {
+  if (lines.empty()) return;
   const std::string name = run_file(formatted("{}{}-{}", kLog, run_, self_));
-  files_.append(name, lines);
+  files_.append(name, std::exchange(log_may_be_torn_, true) ? "\n" + lines : lines);
   files_.sync(name);
-  if (!std::exchange(has_log_, true)) files_.sync(kRunFiles);
+  if (!has_log_) files_.sync(kRunFiles);
+  has_log_ = true;
+  log_may_be_torn_ = false;
 }
 
 }  // namespace tidelock::launch

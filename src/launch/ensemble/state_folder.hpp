@@ -5,9 +5,12 @@
 // runs, whatever counts is renamed into place from a subfolder that the next run removes first.
 #pragma once
 
+#include <atomic>
+
 #include "base/ids.hpp"
 #include "launch/ensemble/file_tree.hpp"
 #include "launch/ensemble/history_text.hpp"
+#include "protocol/disk/files.hpp"
 
 namespace tidelock::launch {
 
@@ -23,9 +26,13 @@ std::uint32_t next_run_number(FileTree& files);
 
 // Relative to the folder.
 std::string attempt_folder(const std::string& member, std::uint32_t number);
-std::string prepared_file(const std::string& member, std::uint32_t number);
 
-// One machine's access to the folder. Threads may use different methods at once.
+struct MemberAttempt {
+  std::string member;
+  ensemble::Attempt attempt;
+};
+
+// One machine's access to the folder.
 class StateFolder {
  public:
   StateFolder(FileTree& files, std::uint32_t run, MachineId self);
@@ -33,30 +40,38 @@ class StateFolder {
   // For one machine, before the rest. From here on no earlier run starts or marks anything.
   void begin_run(const ensemble::Model& model, const ensemble::Run& run, const Strings& members,
                  bool retry_failed);
+  // The history as this run began. This and the rest may throw FileError::kTakenOver.
+  ensemble::History read_start();
 
-  // These four throw FileError::kTakenOver once a later run has begun.
+  // For an attempt's first machine, on any thread.
+  void make_attempt(const std::string& member, std::uint32_t number);
+  void mark_prepared(const std::string& member, std::uint32_t number);
+  // Makes those two survive a power cut.
+  void sync_member(const std::string& member);
+
+  // The rest are for one thread.
   void confirm();
-  // What it returns survives a power cut.
-  ensemble::History read();
-  // Unless it is there. Returns the latest earlier attempt that was prepared, or 0.
-  std::uint32_t make_attempt(const std::string& member, std::uint32_t number);
-  // Syncs the attempt's files, and then makes the link, unless it is there.
-  void mark_done(const std::string& member, std::uint32_t number);
-
-  void log(std::string_view lines);
+  // What the logs do not yet say of this run's attempts.
+  std::vector<MemberAttempt> lacking(const ensemble::History& known);
+  // One that succeeded first has its files synced, and then gets the link.
+  void record(const std::vector<MemberAttempt>& attempts);
+  void log(const std::string& lines);
 
  private:
   void shut_out_earlier_runs();
   void find_unrecorded(ensemble::Member& member, std::uint32_t last_run);
+  ensemble::History require_own(std::optional<ensemble::History> history) const;
   // Calls make(draft), and gives what it made the name `name`.
   template <class Make>
-  void publish(const char* kind, const std::string& name, Make make);
+  void publish(const std::string& name, Make make);
 
   FileTree& files_;
   const std::uint32_t run_;
   const MachineId self_;
   const std::string drafts_;
+  std::atomic<std::uint64_t> drafts_made_ = 0;
   bool has_log_ = false;
+  bool log_may_be_torn_ = false;
 };
 
 }  // namespace tidelock::launch

@@ -9,9 +9,10 @@
 #include "base/clock.hpp"
 #include "base/format.hpp"
 #include "engine/net/proof.hpp"
+#include "launch/ensemble/state_folder.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/user_error.hpp"
-#include "protocol/disk/catalog_writer.hpp"
+#include "protocol/disk/names.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -22,6 +23,11 @@ using disk::FileError;
 constexpr std::size_t kTokenBytes = 8;
 constexpr std::string_view kOwner = "job-";
 constexpr Time kLookEvery = 10ms;
+
+// An ensemble keeps its own files apart from its members.
+std::string claimed_path(const Plan& plan) {
+  return plan.is_ensemble() ? formatted("{}/{}", given_path(plan), kRunFiles) : given_path(plan);
+}
 
 // The same on every host, before any port is known.
 std::string token_of(const Plan& plan) {
@@ -58,43 +64,48 @@ void make_folders(const std::filesystem::path& path) {
 }  // namespace
 
 void begin_folder_claim(const Plan& plan) try {
-  make_folders(plan.checkpoint_dir);
-  engine::Folder(plan.checkpoint_dir)
+  if (given_path(plan).empty()) return;
+  make_folders(claimed_path(plan));
+  engine::Folder(claimed_path(plan))
       .open_descriptor(starting_file(token_of(plan)), O_WRONLY | O_CREAT);
 } catch (const std::runtime_error& error) {
   const auto* failure = dynamic_cast<const std::system_error*>(&error);
-  throw UserError(formatted("cannot keep checkpoints in {}: {}", plan.checkpoint_dir,
+  throw UserError(formatted("cannot keep {} in {}: {}",
+                            plan.is_ensemble() ? "an ensemble" : "checkpoints", given_path(plan),
                             failure != nullptr ? failure->code().message() : error.what()));
 }
 
 void abandon_folder_claim(const Plan& plan) {
-  if (plan.checkpoint_dir.empty()) return;
+  if (given_path(plan).empty()) return;
   std::error_code ignored;  // the file is empty, and harms no later job
-  std::filesystem::remove(plan.checkpoint_dir + "/" + starting_file(token_of(plan)), ignored);
+  std::filesystem::remove(claimed_path(plan) + "/" + starting_file(token_of(plan)), ignored);
 }
 
 // The job may outlive all the machines that its owner's file has named so far.
 void join_folder_claim(const Plan& plan) {
-  if (std::error_code absent; std::filesystem::is_directory(plan.checkpoint_dir, absent)) {
-    engine::Folder folder(plan.checkpoint_dir);
+  if (given_path(plan).empty()) return;
+  if (std::error_code absent; std::filesystem::is_directory(claimed_path(plan), absent)) {
+    engine::Folder folder(claimed_path(plan));
     for (const std::string& name : folder.list()) {
       if (number_in(name) == 0 || !name.ends_with(token_of(plan))) continue;
       write_all(folder.open_descriptor(name, O_WRONLY | O_APPEND).get(), describe_new_owner(plan));
       return;
     }
   }
-  throw UserError(formatted("it does not share the checkpoint folder {}", plan.checkpoint_dir), 1);
+  throw UserError(formatted("it does not share the {} folder {}",
+                            plan.is_ensemble() ? "ensemble's" : "checkpoint", given_path(plan)),
+                  1);
 }
 
-FolderClaim::FolderClaim(const Plan& plan, MachineId self, const Say& say)
-    : plan_(plan), self_(self), token_(token_of(plan)) {
+FolderClaim::FolderClaim(const Plan& plan, MachineId self, const Say& say, const Use& use)
+    : plan_(plan), token_(token_of(plan)) {
   if (self != 0) {
     await_first_machine();
     return;
   }
-  folder_ = new engine::Folder(plan.checkpoint_dir);
+  folder_ = new engine::Folder(claimed_path(plan));
   try {
-    take(say);
+    take(say, use);
   } catch (const std::runtime_error&) {
     folder_->remove(starting_file(token_));
     throw;
@@ -104,8 +115,8 @@ FolderClaim::FolderClaim(const Plan& plan, MachineId self, const Say& say)
 // The number is drawn first, so that of two jobs that have both found the folder free, one fails to
 // make its subfolder. The owner's file comes before that subfolder, so a job that draws the next
 // number finds the owner too.
-void FolderClaim::take(const Say& say) {
-  const std::uint32_t job = disk::next_job_number(*folder_);
+void FolderClaim::take(const Say& say, const Use& use) {
+  const std::uint32_t job = use.draw_number(*folder_);
   const Strings names = folder_->list();
   for (const std::string& name : names) {
     if (number_in(name) != 0) await_end_of_owner(plan_, *folder_, name, say);
@@ -121,27 +132,11 @@ void FolderClaim::take(const Say& say) {
   } catch (const FileError& error) {
     folder_->remove(own);
     if (error.code() != EEXIST) throw;
-    throw std::runtime_error(plan_.checkpoint_dir + " is in use by a job that has just started");
+    throw std::runtime_error(given_path(plan_) + " is in use by a job that has just started");
   }
-  open_catalog(job, say);
+  use.open(*folder_, job);
   for (const std::string& name : names) {
     if (number_in(name) != 0 && name != own) folder_->remove(name);
-  }
-}
-
-void FolderClaim::open_catalog(std::uint32_t job, const Say& say) {
-  disk::CatalogWriter writer(*folder_, {job, 0});
-  try {
-    writer.open();
-  } catch (const FileError& error) {
-    const disk::Contents contents = read_contents(*folder_);
-    if (contents.catalog || contents.is_new()) throw;
-    return say(formatted(
-        "{}{}; no checkpoint can be read from that folder or written to it", error.what(),
-        error.code() == FileError::kUnmatched ? "" : ", and the other copy is no better"));
-  }
-  if (writer.catalog()->entries.empty()) {
-    say(plan_.checkpoint_dir + " is new or empty, so there is no checkpoint to restore");
   }
 }
 
@@ -164,8 +159,8 @@ void FolderClaim::await_first_machine() {
   for (Time looked_at = read_clock(), deadline = looked_at + patience; looked_at < deadline;
        std::this_thread::sleep_for(kLookEvery)) {
     looked_at = read_clock();
-    if (folder_ == nullptr && !std::filesystem::exists(plan_.checkpoint_dir)) continue;
-    if (folder_ == nullptr) folder_ = new engine::Folder(plan_.checkpoint_dir);
+    if (folder_ == nullptr && !std::filesystem::exists(claimed_path(plan_))) continue;
+    if (folder_ == nullptr) folder_ = new engine::Folder(claimed_path(plan_));
     const Strings names = folder_->list();
     if (std::ranges::count(names, starting_file(token_)) != 0) {
       seen = true;
@@ -177,25 +172,29 @@ void FolderClaim::await_first_machine() {
   const std::string& first = plan_.hosts[0].name;
   if (seen)
     throw std::runtime_error(
-        formatted("{} is in use, or {} has failed to take it", plan_.checkpoint_dir, first));
-  throw std::runtime_error(formatted(
-      "{} is not shared with {}{}; --checkpoint-dir needs a file system that every machine sees",
-      plan_.checkpoint_dir, first, plan_.self ? ", or that host has not started" : ""));
+        formatted("{} is in use, or {} has failed to take it", given_path(plan_), first));
+  throw std::runtime_error(
+      formatted("{} is not shared with {}{}; {} needs a file system that every machine sees",
+                given_path(plan_), first, plan_.self ? ", or that host has not started" : "",
+                plan_.is_ensemble() ? "--state" : "--checkpoint-dir"));
 }
 
-protocol::checkpoint::Disk& FolderClaim::start_disk() {
-  const std::uint32_t job = find_number();
-  if (job == 0) throw FileError(plan_.checkpoint_dir, FileError::kTakenOver);
-  if (!held_) held_ = hold_owner_file(*folder_, owner_file(job, token_));
-  disk_ = new engine::DiskThreads(*folder_, job, self_, plan_.hosts[self_].planned_slots());
-  return *disk_;
+std::uint32_t FolderClaim::hold() {
+  number_ = find_number();
+  if (number_ == 0) throw FileError(given_path(plan_), FileError::kTakenOver);
+  if (!held_) held_ = hold_owner_file(*folder_, owner_file(number_, token_));
+  return number_;
 }
 
 void FolderClaim::release() {
-  const auto remove = std::make_shared<std::packaged_task<void()>>(
-      [folder = folder_, name = owner_file(disk_->job, token_)] { folder->remove(name); });
-  const std::future<void> removed = remove->get_future();
-  disk_->start([remove] { (*remove)(); }, 0s);
+  std::packaged_task<void()> remove(
+      [folder = folder_, name = owner_file(number_, token_)] { folder->remove(name); });
+  const std::future<void> removed = remove.get_future();
+  try {
+    std::thread(std::move(remove)).detach();
+  } catch (const std::system_error&) {
+    return;  // the next job then finds out for itself that this one has ended
+  }
   removed.wait_for(1s);
 }
 

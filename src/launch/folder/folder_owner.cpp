@@ -186,14 +186,14 @@ void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::str
     if (sign == Sign::kDead) return;
     if (sign == Sign::kAlive && now - began >= kTimeToDie) {
       throw std::runtime_error(
-          formatted("{} is in use by job {}, which is still running{}{}", folder.path_of(""),
+          formatted("{} is in use by job {}, which is still running{}{}", given_path(plan),
                     owner->id, owner->hosts.empty() ? "" : " on ", list_names(owner->hosts)));
     }
     if (sign != Sign::kSilent) continue;
     if (to_seconds(now - alive_at) >= owner->expel_after_s) return;
     if (std::exchange(told, true)) continue;
     say(formatted("job {}, which had {}, does not answer; it loses the folder after {} s of that",
-                  owner->id, folder.path_of(""), owner->expel_after_s));
+                  owner->id, given_path(plan), owner->expel_after_s));
   }
 }
 

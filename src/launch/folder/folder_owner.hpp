@@ -1,5 +1,5 @@
-// The file by which a job shows that it has a checkpoint folder, and how another finds out whether
-// it still lives. That only spares a living job: a wrong answer could spoil no checkpoint.
+// The file by which a job shows that it has a folder, and how another finds out whether
+// it still lives. That only spares a living job: a wrong answer could spoil nothing there.
 #pragma once
 
 #include <functional>
@@ -10,6 +10,11 @@
 namespace tidelock::launch {
 
 using Say = std::function<void(const std::string&)>;
+
+// The folder, as the user knows it. Empty if the job has none.
+inline const std::string& given_path(const Plan& plan) {
+  return plan.is_ensemble() ? plan.ensemble.state_dir : plan.checkpoint_dir;
+}
 
 // What that file holds.
 std::string describe_owner(const Plan& plan);

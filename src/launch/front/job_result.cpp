@@ -49,6 +49,7 @@ Json JobResult::get() const {
   const bool was_in_time = result.value("overtook_abort", false);
   if (imposed_ && !(was_in_time && imposed_->at("status") == kTimeLimitStatus))
     result.update(*imposed_);
+  if (result.contains("ensemble_status")) result["status"] = result.at("ensemble_status");
   return result;
 }
 

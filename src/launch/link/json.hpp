@@ -27,7 +27,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Limits, expel_after_s, hold_limit_s, start_ti
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inheritance, umask, stack_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteStart, by_srun, shell, fanout, mpiexec, launcher)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EnsemblePlan, state_dir, prepare, check, stdin_file,
-                                   stall_after_s, attempt_timeout_s, leave_slow)
+                                   stall_after_s, attempt_timeout_s, leave_slow, program_path,
+                                   member_count, member_names, max_restarts, max_retries,
+                                   retry_failed, shows_progress)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, key, hosts, machine_of, programs, environment, inheritance,
                                    commands, scheduler_job, output, limits, remote, bind_to,
                                    units_per_rank, interface, stand_ins, reads_stdin, interactive,

@@ -7,7 +7,8 @@
 
 #include "base/clock.hpp"
 #include "engine/net/roll_call.hpp"
-#include "launch/folder/folder_claim.hpp"
+#include "launch/ensemble/ensemble.hpp"
+#include "launch/folder/checkpoint_folder.hpp"
 #include "launch/machine/admin_desk.hpp"
 #include "launch/machine/attempts.hpp"
 #include "launch/machine/event_recorder.hpp"
@@ -86,6 +87,8 @@ class MachineSupervisor final : public engine::Supervisor {
     ranks_.tick(now);
     if (attempts_) attempts_->tick();
     desk_->tick(now);
+    if (const auto ending = ensemble_ != nullptr ? ensemble_->tick(now) : std::nullopt)
+      engine_->abort_job({ending->status, ending->reason});
     send_events();
   }
 
@@ -170,20 +173,25 @@ class MachineSupervisor final : public engine::Supervisor {
   void admin_connected(Fd connection) override { desk_->admit(std::move(connection)); }
 
   void claim_folder() {
-    if (plan_.checkpoint_dir.empty()) return;
-    folder_.emplace(plan_, self_, [this](const std::string& text) {
+    const Say say = [this](const std::string& text) {
       events_.checkpoint_event({.trouble = text});
       send_events();
-    });
+    };
+    if (!plan_.checkpoint_dir.empty()) folder_.emplace(plan_, self_, say);
+    if (plan_.is_ensemble()) join_ensemble(std::make_unique<Ensemble>(plan_, self_, say));
   }
-  void join_ensemble(std::unique_ptr<EnsembleShare> share) {
+  void join_ensemble(std::unique_ptr<Ensemble> share) {
+    ensemble_ = share.get();
     attempts_.emplace(later_, self_, ranks_, std::move(share),
                       Attempts::Handlers{[this](int change) {
                                            agent_.send("more_ranks", {{"count", change}});
                                          },
                                          [this] { agent_.send("terminated"); }});
   }
-  protocol::AttemptHost* attempts() { return attempts_ ? &*attempts_ : nullptr; }
+  protocol::AttemptHost* begin_attempts() {
+    if (ensemble_ != nullptr) ensemble_->begin();
+    return attempts_ ? &*attempts_ : nullptr;
+  }
   protocol::checkpoint::Disk* start_disk() {
     return disk_ = folder_ ? &folder_->start_disk() : nullptr;
   }
@@ -203,6 +211,7 @@ class MachineSupervisor final : public engine::Supervisor {
       outcome["flaw"] = {{"status", late->status}, {"reason", late->reason}};
     }
     if (folder_ && outcome.at("majority") && outcome.at("first_live")) folder_->release();
+    if (ensemble_ != nullptr) ensemble_->finish(outcome);
     tell_last("outcome", std::move(outcome));
     ranks_.terminate();
   }
@@ -231,6 +240,7 @@ class MachineSupervisor final : public engine::Supervisor {
 
   void send_events() {
     Json records = events_.take();
+    if (ensemble_ != nullptr) ensemble_->exchange_events(records);
     if (records.empty() || agent_.unsent_bytes() > kMostUnsentBytes) return;
     agent_.send("events", {{"records", std::move(records)}});
   }
@@ -247,7 +257,8 @@ class MachineSupervisor final : public engine::Supervisor {
   EventRecorder events_;
   std::optional<AdminDesk> desk_;
   std::optional<Attempts> attempts_;
-  std::optional<FolderClaim> folder_;
+  std::optional<CheckpointFolder> folder_;
+  Ensemble* ensemble_ = nullptr;  // attempts_ owns it
   protocol::checkpoint::Disk* disk_ = nullptr;
 };
 
@@ -303,7 +314,7 @@ void run_machine(Plan plan, MachineParts parts) {
         .rank_processors = std::move(rank_processors),
         .disk = supervisor.start_disk(),
         .welcome = std::move(parts.welcome),
-        .attempts = supervisor.attempts()};
+        .attempts = supervisor.begin_attempts()};
     supervisor.finish(engine::run(std::move(setup), supervisor));
   } catch (const std::exception& error) {
     supervisor.tell_last("error", {{"reason", error.what()}});

@@ -22,13 +22,14 @@ std::string_view without_dashes(std::string_view name) {
   return name.substr(name.starts_with("--") ? 2 : 1);
 }
 
-const Option& find_option(const std::string& typed) {
-  for (const Option& option : options()) {
+const Option& find_option(const std::string& typed, const std::vector<Option>& table,
+                          std::string_view command) {
+  for (const Option& option : table) {
     for (const std::string& name : split(option.names, " ")) {
       if (without_dashes(name) == without_dashes(typed)) return option;
     }
   }
-  throw UserError(formatted("unknown option {}; mpiexec --help lists them", typed));
+  throw UserError(formatted("unknown option {}; {} --help lists them", typed, command));
 }
 
 // Moves what follows the first '=' in `word` back to the front of `words`.
@@ -68,10 +69,11 @@ class JobWideValues {
   std::map<std::pair<const Option*, std::string>, Given> given_;
 };
 
-void parse_option(Words& words, CommandLine& request, Program& program, JobWideValues& job_wide) {
+void parse_option(Words& words, CommandLine& request, Program& program, JobWideValues& job_wide,
+                  const std::vector<Option>& table, std::string_view command) {
   GivenOption use{request, program, take(words)};
   const bool attached = detach_value(use.name, words);
-  const Option& option = find_option(use.name);
+  const Option& option = find_option(use.name, table, command);
   const std::size_t wanted = split(option.values, " ").size();
   if (attached && wanted == 0) throw UserError(use.name + " takes no value");
   while (use.values.size() < wanted) {
@@ -84,6 +86,16 @@ void parse_option(Words& words, CommandLine& request, Program& program, JobWideV
   job_wide.note(option, use);
 }
 
+// Up to the program, or to an option such as --help.
+void parse_options(Words& words, CommandLine& request, Program& program, JobWideValues& job_wide,
+                   const std::vector<Option>& table, std::string_view command) {
+  while (!words.empty() && words.front().starts_with('-') && words.front() != "--") {
+    parse_option(words, request, program, job_wide, table, command);
+    if (request.action != CommandLine::Action::kRun) return;
+  }
+  if (!words.empty() && words.front() == "--") words.pop_front();
+}
+
 }  // namespace
 
 CommandLine parse_command_line(const Strings& arguments) {
@@ -92,11 +104,8 @@ CommandLine parse_command_line(const Strings& arguments) {
   JobWideValues job_wide;
   while (true) {
     Program program;
-    while (!words.empty() && words.front().starts_with('-') && words.front() != "--") {
-      parse_option(words, request, program, job_wide);
-      if (request.action != CommandLine::Action::kRun) return request;
-    }
-    if (!words.empty() && words.front() == "--") words.pop_front();
+    parse_options(words, request, program, job_wide, options(), "mpiexec");
+    if (request.action != CommandLine::Action::kRun) return request;
     while (!words.empty() && words.front() != ":") program.command.push_back(take(words));
     if (!request.join.empty()) return request;
     if (program.command.empty()) throw UserError("no program to run; see mpiexec --help");
@@ -107,13 +116,29 @@ CommandLine parse_command_line(const Strings& arguments) {
   }
 }
 
+CommandLine parse_one_program(const Strings& arguments, const std::vector<Option>& table,
+                              std::string_view command) {
+  CommandLine request;
+  Words words(arguments.begin(), arguments.end());
+  JobWideValues job_wide;
+  Program program;
+  parse_options(words, request, program, job_wide, table, command);
+  program.command.assign(words.begin(), words.end());
+  request.plan.programs.push_back(std::move(program));
+  return request;
+}
+
 std::string usage() {
-  std::string text =
-      "Usage: mpiexec [OPTIONS] PROGRAM [ARGUMENTS] [: [OPTIONS] PROGRAM [ARGUMENTS]]...\n"
-      "Runs an MPI job. If its program sets an error handler, it goes on when ranks and machines\n"
-      "die. mpirun is the same command.\n\n"
-      "Options may start with one dash or two.\n";
-  for (const Option& option : options()) {
+  return "Usage: mpiexec [OPTIONS] PROGRAM [ARGUMENTS] [: [OPTIONS] PROGRAM [ARGUMENTS]]...\n"
+         "Runs an MPI job. If its program sets an error handler, it goes on when ranks and "
+         "machines\n"
+         "die. mpirun is the same command.\n\n" +
+         describe_options(options());
+}
+
+std::string describe_options(const std::vector<Option>& table) {
+  std::string text = "Options may start with one dash or two.\n";
+  for (const Option& option : table) {
     text += formatted("  {}{}{}\n      {}\n", fmt::join(split(option.names, " "), ", "),
                       option.values.empty() ? "" : " ", option.values, option.help);
   }

@@ -31,4 +31,9 @@ struct Option {
 
 const std::vector<Option>& options();
 
+// For another `command`, which has its own table, and one program whose arguments may hold a colon.
+CommandLine parse_one_program(const Strings& arguments, const std::vector<Option>& table,
+                              std::string_view command);
+std::string describe_options(const std::vector<Option>& table);
+
 }  // namespace tidelock::launch

@@ -92,6 +92,13 @@ struct EnsemblePlan {
   double stall_after_s = 0;  // 0 for never, as is the next
   double attempt_timeout_s = 0;
   bool leave_slow = false;
+  std::string program_path;  // absolute
+  std::uint32_t member_count = 0;
+  Strings member_names;  // none if they are numbered
+  std::uint32_t max_restarts = 5;
+  std::uint32_t max_retries = 0;
+  bool retry_failed = false;
+  bool shows_progress = false;
 };
 
 struct Plan {

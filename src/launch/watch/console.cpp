@@ -1,5 +1,6 @@
 #include "launch/watch/console.hpp"
 
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -39,7 +40,19 @@ void Console::rank_output(Rank rank, int stream, std::string_view text) {
 }
 
 void Console::say(std::string_view line) {
+  const std::string progress = progress_;
+  show_progress("");
   put(STDERR_FILENO, std::nullopt, "tidelock: ", formatted("{}\n", line));
+  show_progress(progress);
+}
+
+// A line that wrapped could not be erased. In the background, it would erase what the user types.
+void Console::show_progress(const std::string& text) {
+  winsize size{};
+  if (text == progress_ || ioctl(STDERR_FILENO, TIOCGWINSZ, &size) != 0) return;
+  if (const pid_t front = tcgetpgrp(STDERR_FILENO); front > 0 && front != getpgrp()) return;
+  progress_ = text;
+  writer_.put(STDERR_FILENO, formatted("\r\x1b[K{}", text.substr(0, size.ws_col - 1U)));
 }
 
 void Console::put(int stream, std::optional<Rank> author, std::string_view label,

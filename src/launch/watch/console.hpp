@@ -17,6 +17,8 @@ class Console {
   // `stream` is STDOUT_FILENO or STDERR_FILENO.
   void rank_output(Rank rank, int stream, std::string_view text);
   void say(std::string_view line);
+  // If standard error is a terminal, this stays as its last line until it is replaced.
+  void show_progress(const std::string& text);
 
   bool idle() const { return writer_.idle(); }
   const Writer& writer() const { return writer_; }
@@ -33,6 +35,7 @@ class Console {
   Spool* spool_;
   std::array<std::optional<Rank>, 3> unfinished_line_;  // by stream
   bool streams_merged_;
+  std::string progress_;
   std::atomic<int> error_ = 0;
   std::atomic<int> spool_error_ = 0;
   Writer writer_;

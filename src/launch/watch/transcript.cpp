@@ -28,6 +28,7 @@ void Transcript::show(const std::string& type, const Json& message) {
 
 void Transcript::add_record(const Json& record) {
   const std::string event = record.at("event");
+  if (event == "progress") return console_.show_progress(record.at("text"));
   if (event.starts_with("machine_")) {
     // A machine that takes over the telling repeats what its predecessor may not have told.
     std::string& latest = machine_events_[record.at("machine")];
@@ -38,6 +39,10 @@ void Transcript::add_record(const Json& record) {
   }
   write(record);
   if (event == "rank_aborted") return;  // the abort that counts is told with the outcome
+  if (record.contains("text")) {
+    flush();
+    return console_.say(record.at("text").get<std::string>());
+  }
   if (untold_.empty()) tell_at_ = read_clock() + kGatherFor;
   untold_.push_back(record);
 }
@@ -61,12 +66,14 @@ void Transcript::flush() {
 }
 
 void Transcript::show_outcome(const Json& outcome) {
+  console_.show_progress("");
   flush();
   write(record_of_end(plan_, outcome));
   if (outcome.contains("lost_machines")) {
     for (const std::string& line : narrate_losses(plan_, outcome)) console_.say(line);
   }
   if (const std::string reason = outcome.at("reason"); !reason.empty()) console_.say(reason);
+  if (outcome.contains("summary")) console_.say(outcome.at("summary").get<std::string>());
 }
 
 }  // namespace tidelock::launch

@@ -56,6 +56,7 @@ struct Member {
   bool listed = true;  // by the last run's command
   bool failed = false;
   std::uint32_t forgiven = 0;     // attempts up to this number count against no budget
+  std::uint32_t prepared = 0;     // the latest attempt whose prepare command succeeded, or 0
   std::vector<Attempt> attempts;  // by number
 
   MemberState state() const;

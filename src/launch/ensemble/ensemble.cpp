@@ -1,0 +1,144 @@
+#include "launch/ensemble/ensemble.hpp"
+
+#include "base/format.hpp"
+#include "launch/ensemble/member_words.hpp"
+#include "launch/watch/records.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+using ensemble::MemberState;
+using ensemble::Tally;
+
+constexpr Time kProgressEvery = 250ms;
+constexpr Time kConfirmEvery = 1s;
+constexpr Time kLogRunEvery = 60s;
+constexpr Time kTimeForLastRecords = 2s;
+
+bool is_due(Time& at, Time now, Time interval) {
+  if (now < at) return false;
+  at = now + interval;
+  return true;
+}
+
+}  // namespace
+
+ensemble::Model model_of(const Plan& plan) {
+  ensemble::Model model{plan.programs[0].command, plan.programs[0].ranks};
+  model.command[0] = plan.ensemble.program_path;
+  return model;
+}
+
+Ensemble::Ensemble(const Plan& plan, MachineId self, const Say& say)
+    : plan_(plan),
+      self_(self),
+      files_(new RealFileTree(plan.ensemble.state_dir)),
+      claim_(plan, self, say,
+             {[this](engine::Folder&) { return next_run_number(*files_); },
+              [this](engine::Folder&, std::uint32_t number) { begin_run(number); }}) {}
+
+void Ensemble::begin_run(std::uint32_t number) {
+  const EnsemblePlan& wishes = plan_.ensemble;
+  Strings names = wishes.member_names;
+  while (names.size() < wishes.member_count) names.push_back(std::to_string(names.size()));
+  const ensemble::Run run{
+      number, plan_.job_id(), {wishes.max_restarts, wishes.max_retries}, date(), date()};
+  StateFolder(*files_, number, self_).begin_run(model_of(plan_), run, names, wishes.retry_failed);
+}
+
+void Ensemble::begin() {
+  folder_ = new StateFolder(*files_, claim_.hold(), self_);
+  scheduler_.emplace(folder_->read_start(), plan_.ensemble.leave_slow,
+                     static_cast<ensemble::Scheduler::Host&>(*this));
+  recorder_ = new Recorder(*folder_);
+}
+
+AttemptSetup Ensemble::setup(protocol::AttemptId id) {
+  const ensemble::Member& member = scheduler_->history().members[id.member];
+  const auto path_of = [&](std::uint32_t number) {
+    return files_->path_of(attempt_folder(member.name, number));
+  };
+  Strings settings{"TIDELOCK_MEMBER=" + member.name, formatted("TIDELOCK_ATTEMPT={}", id.number),
+                   formatted("TIDELOCK_RANKS={}", plan_.programs[0].ranks)};
+  if (member.attempts.size() > 1)
+    settings.push_back(formatted("TIDELOCK_CAUSE={}", name_of(member.attempts.end()[-2].ending)));
+  if (member.prepared != 0) settings.push_back("TIDELOCK_PREVIOUS=" + path_of(member.prepared));
+  return {path_of(id.number), settings,
+          std::bind_front(&StateFolder::make_attempt, folder_, member.name, id.number),
+          [folder = folder_, recorder = recorder_, name = member.name, id] {
+            folder->mark_prepared(name, id.number);
+            recorder->sync_member(name);
+          }};
+}
+
+ensemble::Date Ensemble::date() const {
+  return std::chrono::system_clock::now().time_since_epoch() / 1ms;
+}
+
+Json& Ensemble::add_event(std::string_view event, const std::string& text) {
+  Json& record = events_.emplace_back(new_record(plan_, event, self_, self_));
+  record["text"] = text;
+  return record;
+}
+
+void Ensemble::record(const ensemble::Member& member) {
+  const ensemble::Attempt& attempt = member.attempts.back();
+  recorder_->record({member.name, attempt});
+  const MemberState state = member.state();
+  if (state == MemberState::kRunning || state == MemberState::kDone) return;
+  add_event(state == MemberState::kFailed ? "member_failed" : "attempt_ended",
+            describe_ending(member, files_->path_of(attempt_folder(member.name, attempt.number))))
+      .update({{"member", member.name},
+               {"attempt", attempt.number},
+               {"cause", name_of(attempt.ending)}});
+}
+
+void Ensemble::log_run(std::optional<int> status) {
+  ensemble::Run run = scheduler_->history().runs.back();
+  run.end = date();
+  run.status = status;
+  recorder_->log(encode_run(run));
+}
+
+auto Ensemble::tick(Time now) -> std::optional<Ending> {
+  const std::string trouble = recorder_->trouble();
+  if (recorder_->is_taken_over()) {
+    if (std::exchange(has_given_up_, true)) return std::nullopt;
+    return Ending{Tally::kUnfinished, recorder_->trouble()};
+  }
+  if (!scheduler_->is_leading()) return std::nullopt;
+  if (std::exchange(trouble_told_, trouble) != trouble && !trouble.empty())
+    add_event("ensemble_folder", trouble + "; no member starts until results can be recorded");
+  // Near the end these would only keep a slow folder from ever having all.
+  if (scheduler_->tally().running > 0) {
+    if (is_due(confirm_at_, now, kConfirmEvery)) recorder_->confirm();
+    if (is_due(log_run_at_, now, kLogRunEvery)) log_run(std::nullopt);
+  }
+  if (plan_.ensemble.shows_progress && is_due(progress_at_, now, kProgressEvery)) {
+    const std::string text = describe_progress(scheduler_->tally(), scheduler_->time_left());
+    if (std::exchange(progress_told_, text) != text) add_event("progress", text);
+  }
+  return std::nullopt;
+}
+
+void Ensemble::exchange_events(Json& records) {
+  for (const Json& record : records) {
+    if (record.contains("machine")) recorder_->log(encode_event(to_text(record)));
+  }
+  for (Json& own : std::exchange(events_, Json::array())) records.push_back(std::move(own));
+}
+
+void Ensemble::finish(Json& outcome) {
+  const bool counts = outcome.at("majority") && !recorder_->is_taken_over();
+  const int agreed = outcome.at("status");
+  const int status = counts && agreed == scheduler_->tally().status() ? agreed : Tally::kUnfinished;
+  outcome["ensemble_status"] = status;
+  if (!counts) return;
+  outcome["summary"] = describe_end(scheduler_->history());
+  if (!outcome.at("first_live")) return;
+  log_run(status);
+  recorder_->is_idle(kTimeForLastRecords);
+  claim_.release();
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,70 @@
+// One machine's part in a run of `tidelock ensemble`. It joins the scheduler to the folder, and
+// tells the user what becomes of the members.
+#pragma once
+
+#include "launch/ensemble/recorder.hpp"
+#include "launch/folder/folder_claim.hpp"
+#include "launch/link/json.hpp"
+#include "launch/machine/ensemble_share.hpp"
+#include "protocol/ensemble/scheduler.hpp"
+
+namespace tidelock::launch {
+
+ensemble::Model model_of(const Plan& plan);
+
+class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
+ public:
+  // These two may block, and throw a message for the user. The roll call comes between them.
+  Ensemble(const Plan& plan, MachineId self, const Say& say);
+  void begin();
+
+  void started(const protocol::AttemptStart& start) override { scheduler_->started(start); }
+  void ended(protocol::AttemptId id, const protocol::AttemptResult& result) override {
+    scheduler_->ended(id, result);
+  }
+  void set_leading(bool leading) override { scheduler_->set_leading(leading); }
+  std::vector<protocol::AttemptStart> next(
+      const std::vector<protocol::MachineOffer>& offers) override {
+    return scheduler_->next(offers);
+  }
+  std::optional<Ending> ending(const std::vector<protocol::MachineOffer>& offers) override {
+    return scheduler_->ending(offers);
+  }
+  AttemptSetup setup(protocol::AttemptId id) override;
+
+  // An answer, which comes once, must end the job at once.
+  std::optional<Ending> tick(Time now);
+  // Logs those of the job's events that are about machines, and adds its own.
+  void exchange_events(Json& records);
+  // The engine has ended. Adds the run's status and its last words to the machine's outcome.
+  void finish(Json& outcome);
+
+ private:
+  ensemble::Date date() const override;
+  std::string machine_name(MachineId machine) const override { return plan_.hosts[machine].name; }
+  void record_all(const ensemble::History& history) override { recorder_->record_all(history); }
+  void record(const ensemble::Member& member) override;
+  bool has_recorded_all() const override { return recorder_->is_idle(); }
+  std::string folder_trouble() const override { return recorder_->trouble(); }
+
+  void begin_run(std::uint32_t number);
+  void log_run(std::optional<int> status);
+  Json& add_event(std::string_view event, const std::string& text);
+
+  const Plan& plan_;
+  const MachineId self_;
+  RealFileTree* files_;  // these three last as long as the process
+  StateFolder* folder_ = nullptr;
+  Recorder* recorder_ = nullptr;
+  FolderClaim claim_;
+  std::optional<ensemble::Scheduler> scheduler_;
+  Json events_ = Json::array();
+  std::string progress_told_;
+  std::string trouble_told_;
+  bool has_given_up_ = false;
+  Time progress_at_{};
+  Time confirm_at_{};
+  Time log_run_at_{};
+};
+
+}  // namespace tidelock::launch

@@ -1,0 +1,13 @@
+// Which slots an attempt gets.
+#pragma once
+
+#include "protocol/attempt.hpp"
+
+namespace tidelock::protocol::ensemble {
+
+// Takes free slots out of `offers`: on the fewest machines, and on partly used ones if it can. Slow
+// machines give only what the others lack. Returns none if there are too few.
+std::vector<SlotRun> take_slots(std::vector<MachineOffer>& offers, std::uint32_t count,
+                                bool may_use_slow);
+
+}  // namespace tidelock::protocol::ensemble

@@ -1,0 +1,123 @@
+#include "protocol/ensemble/scheduler.hpp"
+
+#include <algorithm>
+
+#include "base/format.hpp"
+#include "protocol/ensemble/placement.hpp"
+
+namespace tidelock::protocol::ensemble {
+namespace {
+
+Ending ending_for(AttemptCause cause) {
+  constexpr std::array<std::pair<AttemptCause, Ending>, 10> kPairs{
+      {{AttemptCause::kNone, Ending::kDone},
+       {AttemptCause::kCheck, Ending::kCheck},
+       {AttemptCause::kProgram, Ending::kProgram},
+       {AttemptCause::kPrepare, Ending::kPrepare},
+       {AttemptCause::kKilled, Ending::kKilled},
+       {AttemptCause::kStalled, Ending::kStalled},
+       {AttemptCause::kSlow, Ending::kSlow},
+       {AttemptCause::kMachine, Ending::kMachine},
+       {AttemptCause::kDrained, Ending::kDrained},
+       {AttemptCause::kStopped, Ending::kStopped}}};
+  return std::ranges::find(kPairs, cause, &std::pair<AttemptCause, Ending>::first)->second;
+}
+
+}  // namespace
+
+Scheduler::Scheduler(History history, bool leave_slow, Host& host)
+    : history_(std::move(history)), leave_slow_(leave_slow), host_(host) {
+  for (std::uint32_t index = 0; index < history_.members.size(); ++index) {
+    if (history_.members[index].listed) file_member(index);
+  }
+  done_before_ = tally_.done;
+}
+
+void Scheduler::file_member(std::uint32_t index) {
+  const MemberState state = history_.members[index].state();
+  waiting_.erase(index);
+  running_.erase(index);
+  if (state == MemberState::kWaiting) waiting_.insert(index);
+  if (state == MemberState::kRunning) running_.insert(index);
+  if (state == MemberState::kDone) ++tally_.done;
+  if (state == MemberState::kFailed) ++tally_.failed;
+  tally_.waiting = waiting_.size();
+  tally_.running = running_.size();
+}
+
+void Scheduler::note(std::uint32_t index, const Attempt& attempt) {
+  Member& member = history_.members.at(index);
+  member.note(attempt, history_.runs.back().budgets);
+  file_member(index);
+  if (is_leading_) host_.record(member);
+}
+
+void Scheduler::started(const AttemptStart& start) {
+  Attempt attempt{
+      .number = start.id.number, .run = history_.runs.back().number, .start = host_.date()};
+  std::set<MachineId> machines;
+  for (const SlotRun& run : start.slots) {
+    if (machines.insert(run.machine).second)
+      attempt.hosts.push_back(host_.machine_name(run.machine));
+  }
+  note(start.id.member, attempt);
+}
+
+void Scheduler::ended(AttemptId id, const AttemptResult& result) {
+  Member& member = history_.members.at(id.member);
+  if (result.prepared) member.prepared = id.number;
+  note(id.member, {.number = id.number,
+                   .end = host_.date(),
+                   .ending = ending_for(result.cause),
+                   .reason = result.reason});
+  time_used_ += member.attempts.back().end - member.attempts.back().start;
+}
+
+void Scheduler::set_leading(bool leading) {
+  if (!std::exchange(is_leading_, leading) && leading) host_.record_all(history_);
+}
+
+std::vector<AttemptStart> Scheduler::next(const std::vector<MachineOffer>& offers) {
+  if (waiting_.empty() || !host_.folder_trouble().empty()) return {};
+  std::vector<MachineOffer> left = offers;
+  std::vector<AttemptStart> starts;
+  for (const std::uint32_t index : waiting_) {
+    std::vector<SlotRun> slots = take_slots(left, history_.model.ranks, !leave_slow_);
+    if (slots.empty()) break;
+    starts.push_back({{index, history_.members[index].last_number() + 1}, std::move(slots)});
+  }
+  return starts;
+}
+
+auto Scheduler::ending(const std::vector<MachineOffer>& offers) -> std::optional<Ending> {
+  if (const std::string trouble = host_.folder_trouble(); !trouble.empty())
+    return Ending{Tally::kUnfinished, trouble};
+  if (!host_.has_recorded_all()) return std::nullopt;
+  if (tally_.left() == 0) return Ending{tally_.status(), ""};
+  std::uint64_t slots = 0;
+  for (const MachineOffer& offer : offers) {
+    if (offer.state != MachineOffer::State::kGone) slots += offer.slots;
+  }
+  if (slots >= history_.model.ranks) return std::nullopt;
+  if (slots == 0) return Ending{Tally::kUnfinished, "no machine is left to run members"};
+  return Ending{Tally::kUnfinished, formatted("a member needs {} slots, and the run has {} left",
+                                              history_.model.ranks, slots)};
+}
+
+std::optional<Time> Scheduler::time_left() const {
+  if (tally_.done == done_before_ || running_.empty()) return std::nullopt;
+  const Date each = time_used_ / (tally_.done - done_before_);
+  std::vector<Date> free_in;
+  free_in.reserve(running_.size());
+  for (const std::uint32_t index : running_) {
+    const Date start = history_.members[index].attempts.back().start;
+    free_in.push_back(std::max<Date>(start + each - host_.date(), 0));
+  }
+  std::ranges::sort(free_in);
+  // The members take those places in turn.
+  const std::size_t last = tally_.left() - 1;
+  return std::chrono::milliseconds(free_in[last % free_in.size()] +
+                                   each * static_cast<Date>(last / free_in.size()));
+}
+
+}  // namespace tidelock::protocol::ensemble

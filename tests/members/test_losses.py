@@ -1,0 +1,126 @@
+"""An ensemble that loses machines, its command or its folder, and the runs that go on with it."""
+
+import os
+import random
+import signal
+import time
+
+import pytest
+
+from harness.faults import deliver
+from harness.process import eventually, state
+
+THREE = "--members 5 -n 2 --machines 3 --slots 2 --expel-after 5"
+NOTE_CAUSE = ("--prepare", 'echo "$TIDELOCK_CAUSE" > cause')
+KILLS = int(os.environ.get("TIDELOCK_TEST_KILLS", "5"))
+
+
+def start_three(ensemble):
+    """Returns the command, and the process group of each machine."""
+    ensemble.hold.touch()
+    job = ensemble.start(THREE, *NOTE_CAUSE)
+    return job, [os.getpgid(pid) for pid in ensemble.await_running("0/1", "1/1", "2/1")]
+
+
+def test_the_run_outlives_its_command_and_its_first_machine(ensemble):
+    job, machines = start_three(ensemble)
+    assert not deliver(signal.SIGKILL, [job.pid, -machines[0]])
+    ensemble.hold.unlink()
+    eventually(lambda: not job.pids())
+    assert ensemble.done() == ensemble.attempts() == {"0": 2, **dict.fromkeys("1234", 1)}
+    assert (ensemble.state / "0/2/cause").read_text() == "machine\n"
+    logs = (ensemble.state / ".tidelock").glob("log-*")
+    assert any("machine_crashed" in log.read_text() for log in logs)
+
+
+def test_a_run_with_too_few_slots_left_ends_with_75(ensemble):
+    ensemble.hold.touch()
+    job = ensemble.start("--members 2 -n 3 --machines 3 --slots 1")
+    assert not deliver(signal.SIGKILL, [-os.getpgid(*ensemble.await_running("0/1"))])
+    assert "a member needs 3 slots, and the run has 2 left" in ensemble.end(job, 75).stderr
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT], ids=["term", "int"])
+def test_a_stopped_run_goes_on_and_uses_no_budget(ensemble, number):
+    job, _ = start_three(ensemble)
+    os.kill(job.pid, number)
+    assert "the same command goes on with 5" in ensemble.end(job, 75).stderr
+    ensemble.hold.unlink()
+    ensemble.run("--members 5 -n 2 --max-restarts 0", *NOTE_CAUSE)
+    assert ensemble.done() == {"0": 2, "1": 2, "2": 2, "3": 1, "4": 1}
+    assert (ensemble.state / "0/2/cause").read_text() == "stopped\n"
+
+
+def test_a_second_command_is_refused_while_the_first_run_lives(ensemble):
+    job, _ = start_three(ensemble)
+    assert f"{ensemble.state} is in use" in ensemble.run(THREE, status=1).stderr
+    ensemble.hold.unlink()
+    job.wait()
+    assert ensemble.attempts() == dict.fromkeys("01234", 1)
+
+
+def test_each_member_is_done_once_though_everything_is_killed_again_and_again(ensemble):
+    members = 8 * KILLS
+    options = f"--members {members} -n 2 --machines 2 --slots 3 --max-restarts 0"
+    chance = random.Random(1)
+    done = {}
+    for _ in range(KILLS):
+        job = ensemble.start(options, command=[ensemble.model, "0.05"])
+        if chance.random() < 0.8 and len(done) < members:
+            eventually(lambda known=len(done): len(ensemble.done()) > known)
+        time.sleep(chance.uniform(0, 0.08))
+        job.signal_all(signal.SIGSTOP)
+        job.kill()
+        assert done.items() <= (done := ensemble.done()).items()
+    ensemble.run(options, command=[ensemble.model, "0.05"])
+    assert done.items() <= ensemble.done().items()
+    assert ensemble.done() == ensemble.attempts()
+    for member in range(members):
+        assert (ensemble.state / f"{member}/done/stdout").read_text().endswith("finished\n")
+
+
+def start_share(ensemble, net, host, options, hosts=None):
+    listed = ",".join(net.addresses[each] for each in hosts or net.hosts)
+    share = ["-H", listed, "--self", net.addresses[host], "--key-file", net.key_file]
+    return ensemble.start(f"{options} -n 1 --expel-after 5", *share, prefix=net.prefix(host))
+
+
+def test_a_side_without_a_majority_starts_and_marks_nothing(ensemble, network):
+    net = network(3)
+    ensemble.hold.touch()
+    shares = [start_share(ensemble, net, host, "--members 6") for host in net.hosts]
+    ensemble.await_running("0/1", "1/1", "2/1")
+    net.isolate(0)
+    ensemble.hold.unlink()
+    for share, status in zip(shares, (75, 0, 0), strict=True):
+        ensemble.end(share, status)
+    assert ensemble.done() == ensemble.attempts() == {"0": 2, **dict.fromkeys("12345", 1)}
+
+
+def test_a_silent_run_loses_the_folder_and_then_ends_its_attempts(ensemble, network):
+    net = network(3)
+    ensemble.hold.touch()
+    old = [start_share(ensemble, net, host, "--members 3", hosts=[0, 1]) for host in (0, 1)]
+    ranks = ensemble.await_running("0/1", "1/1")
+    net.isolate(2)
+    new = start_share(ensemble, net, 2, "--members 3", hosts=[2])
+    for share in old:
+        assert "taken over" in ensemble.end(share, 75).stderr
+    assert [state(pid) for pid in ranks] == ["Z", "Z"]
+    ensemble.hold.unlink()
+    new.wait()
+    assert ensemble.done() == {"0": 2, "1": 2, "2": 1}
+
+
+def test_a_run_that_cannot_record_results_ends_with_75_and_can_go_on(ensemble):
+    ensemble.hold.touch()
+    job = ensemble.start("--members 1 -n 1")
+    log = ensemble.state / ".tidelock/log-1-0"
+    eventually(log.exists)
+    (ensemble.home / "full").symlink_to("/dev/full")
+    (ensemble.home / "full").replace(log)
+    ensemble.hold.unlink()
+    assert "No space left" in ensemble.end(job, 75).stderr
+    log.unlink()
+    ensemble.run("--members 1 -n 1")
+    assert ensemble.done() == ensemble.attempts()
