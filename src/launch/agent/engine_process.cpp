@@ -71,6 +71,7 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
     abort_job(message);
   } else if (type == "fault") {
     signal_machine(message.at("kill") ? SIGKILL : SIGSTOP);
+    silenced_ = true;
     resume_at_.reset();
     if (const double seconds = message.at("seconds"); seconds > 0) {
       resume_at_ = clock_.running() + from_seconds(seconds);
@@ -88,6 +89,7 @@ void EngineProcess::child_changed(pid_t pid, int wait_status) {
   }
   if (pid != pid_ || ended_) return;
   stopped_ = WIFSTOPPED(wait_status);
+  silenced_ &= stopped_;
   if (!stopped_ && !WIFCONTINUED(wait_status)) on_exit(wait_status);
 }
 
@@ -163,10 +165,13 @@ void EngineProcess::tick() {
   if (kill_at_ && (clock_.running() >= *kill_at_ || stopped_ || !running_)) signal_machine(SIGKILL);
   if (resume_at_ && !suspended_ && clock_.running() >= *resume_at_) {
     signal_machine(SIGCONT);
+    silenced_ = false;
     resume_at_.reset();
   }
   const EngineMinder::Remedy remedy =
       ended_ || suspended_ ? EngineMinder::Remedy::kNone : minder_->check(clock_.running());
+  // A rank that was started as the engine stopped has missed the signal.
+  if (remedy != EngineMinder::Remedy::kNone && silenced_) return signal_machine(SIGSTOP);
   if (remedy == EngineMinder::Remedy::kResume && stopped_) kill(pid_, SIGCONT);
   if (remedy == EngineMinder::Remedy::kKill) {
     outcome_ = {{"lost", "its engine was held stopped while its ranks ran"}, {"started", true}};

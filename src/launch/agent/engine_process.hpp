@@ -70,6 +70,7 @@ class EngineProcess {
   std::optional<TermWitness> witness_;
   std::optional<TermWitness> named_witness_;  // has `command_` among its arguments
   bool running_ = false;                      // the roll call is over
+  bool silenced_ = false;                     // by `tidelock fault`
   bool stopped_ = false;
   bool suspended_ = false;
   bool stopped_before_ = false;  // its suspension
