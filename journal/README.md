@@ -112,6 +112,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [reserved-spool](reserved-spool.md) | Room for the output of a host that has lost `mpiexec` |
 | [slurm-and-other-mpis](slurm-and-other-mpis.md) | Fitting in with Slurm and other MPIs |
 | [step-for-each-node](step-for-each-node.md) | A Slurm step for each node |
+| [srun](srun.md) | Starting ranks with `srun`, through PMI-2 |
 | [ipv6](ipv6.md) | Which version of IP a job uses |
 | [old-systems](old-systems.md) | Building on the systems that clusters run |
 
@@ -239,7 +240,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
   [python-allreduce](bugs/python-allreduce.md), [python-dropped-buffers](bugs/python-dropped-buffers.md), [python-uncaught](bugs/python-uncaught.md)
 - **Starting a job:**
   [closed_descriptors](bugs/closed_descriptors.md), [half_scheduled](bugs/half_scheduled.md), [host_lists](bugs/host_lists.md), [large_stack](bugs/large_stack.md),
-  [old_library](bugs/old_library.md), [one_host_listens](bugs/one_host_listens.md), [pe_one](bugs/pe_one.md), [pe_sockets](bugs/pe_sockets.md),
+  [old_library](bugs/old_library.md), [one_host_listens](bugs/one_host_listens.md), [pbs_attach](bugs/pbs_attach.md), [silence_at_start](bugs/silence_at_start.md), [pe_one](bugs/pe_one.md), [pe_sockets](bugs/pe_sockets.md),
   [readable_key](bugs/readable_key.md), [silent_settings](bugs/silent_settings.md), [stack_lowered](bugs/stack_lowered.md), [start_surroundings](bugs/start_surroundings.md),
   [unlike_hosts](bugs/unlike_hosts.md), [wrapped_ranks](bugs/wrapped_ranks.md), [wrapper_descriptor](bugs/wrapper_descriptor.md)
 - **Ending a job:**

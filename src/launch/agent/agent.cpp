@@ -15,6 +15,7 @@
 #include "launch/agent/uplink.hpp"
 #include "launch/folder/folder_claim.hpp"
 #include "launch/link/job_end_probe.hpp"
+#include "launch/link/pbs.hpp"
 #include "launch/machine/event_recorder.hpp"
 #include "launch/plan/ip_version.hpp"
 #include "launch/system/files.hpp"
@@ -110,7 +111,9 @@ class Agent {
     if (self_ == 0) begin_folder_claim(plan_);
     if (joining_) prepare_to_join(address);
     uplink_.reserve_spool(ranks);
-    uplink_.send("ready", {{"can_spool", uplink_.can_spool()}, {"address", address}});
+    uplink_.send("ready", {{"can_spool", uplink_.can_spool()},
+                           {"address", address},
+                           {"remark", attach_to_pbs(plan_, self_)}});
   }
 
   void prepare_to_join(const Address& address) {
@@ -375,7 +378,9 @@ class Agent {
 
   // A scheduler that drains this host, or its shutdown, must cost the job only this machine.
   void on_signal(int signal) {
-    if (signal == SIGINT && plan_.remote.by_srun && !plan_.hosts[self_].local) return;  // scancel's
+    const bool in_step =
+        !plan_.srun_tasks.empty() || (plan_.remote.by_srun && !plan_.hosts[self_].local);
+    if (signal == SIGINT && in_step) return;  // scancel's
     if (signal != SIGCHLD) {
       called_off_ = true;
       if (engine_) signal == SIGTERM ? engine_->evict() : engine_->finish();

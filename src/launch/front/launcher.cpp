@@ -197,6 +197,10 @@ class Launcher {
       repeat_orders(agent);
     } else if (type == "ready") {
       agent.can_spool = message.at("can_spool");
+      if (const std::string remark = message.at("remark");
+          !remark.empty() && !std::exchange(told_remark_, true)) {
+        transcript_.console().say(formatted("on {}: {}", name(agent), remark));
+      }
       on_ready(agent, message.at("address"));
     } else if (type == "add") {
       additions_.request(agent, message, result_.settled() || result_.foretold());
@@ -344,6 +348,7 @@ class Launcher {
   }
 
   void on_signal(int signal) {
+    if (!plan_.srun_tasks.empty() && signal != SIGCHLD) return;  // Slurm signals the ranks itself
     if (signal == SIGCHLD) {
       agents_.reap();
     } else if (signal == SIGUSR1 || signal == SIGUSR2) {
@@ -455,6 +460,7 @@ class Launcher {
   Time followed_for_{};
   bool following_ = false;  // another share's launcher has suspended the job
   bool started_ = false;
+  bool told_remark_ = false;  // most hosts would make the same
   bool told_no_contact_ = false;
   int interrupted_by_ = 0;
   std::optional<Time> warned_at_;

@@ -60,6 +60,7 @@ RankProcesses::RankProcesses(std::vector<RankSpec> specs, Handlers handlers)
 
 void RankProcesses::prepare(const Plan& plan, engine::Engine& engine) {
   engine_ = &engine;
+  has_srun_tasks_ = !plan.srun_tasks.empty();
   is_ensemble_ = plan.is_ensemble();
   if (plan.world_size() > 1) trap_.emplace(plan, engine);
   descriptor_server_.emplace(engine);
@@ -168,7 +169,15 @@ void RankProcesses::on_child(pid_t pid, int wait_status) {
   }
 }
 
+// A proxy exits once its task no longer runs the program. The task then waits for the job's end.
+void RankProcesses::spare_srun_task(Process& process, int wait_status) {
+  if (!has_srun_tasks_ || process.is_later || !WIFEXITED(wait_status)) return;
+  untether(process.inner_tether);
+  forget_inner(process);
+}
+
 void RankProcesses::conclude(Process& process, int wait_status) {
+  spare_srun_task(process, wait_status);
   process.unwrapped_at.reset();
   // Failure is final, so a rank must not outlive its wrapper.
   if (process.inner_running) kill(process.inner, SIGKILL);
@@ -382,7 +391,9 @@ void RankProcesses::terminate() {
   const Time deadline = read_clock() + kTerminateGrace;
   while (!by_child_.empty() && read_clock() < deadline) {
     std::this_thread::sleep_for(2ms);
-    reap_children([this](pid_t pid, int) { by_child_.erase(pid); });
+    reap_children([this](pid_t pid, int status) {
+      if (const auto child = by_child_.extract(pid)) spare_srun_task(*child.mapped(), status);
+    });
   }
 }
 

@@ -98,6 +98,7 @@ class RankProcesses {
   void read_reports();
   void reap();
   void on_child(pid_t pid, int wait_status);
+  void spare_srun_task(Process& process, int wait_status);
   void conclude(Process& process, int wait_status);
   void on_unreaped_end(Process& process);
   void forget_inner(Process& process);
@@ -117,6 +118,7 @@ class RankProcesses {
   std::optional<Signals> child_signals_;
   std::optional<OtherMpiTrap> trap_;
   std::optional<DescriptorServer> descriptor_server_;
+  bool has_srun_tasks_ = false;
   bool warned_ = false;
   bool is_ensemble_ = false;
   bool failed_ = false;

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/format.hpp"
+#include "launch/machine/task_proxy.hpp"
 #include "launch/plan/slurm.hpp"
 #include "launch/system/process.hpp"
 #include "launch/system/text.hpp"
@@ -104,6 +105,7 @@ RankSpec specify_rank(const Plan& plan, const Binding& binding, Rank rank, Place
 
 std::vector<RankSpec> specify_first_ranks(const Plan& plan, const Binding& binding,
                                           MachineId machine) {
+  if (!plan.srun_tasks.empty()) return specify_proxies(plan, machine);
   std::vector<std::shared_ptr<const Executable>> executables(plan.programs.size());
   std::vector<RankSpec> specs;
   for (const Rank rank : plan.ranks_on(machine)) {

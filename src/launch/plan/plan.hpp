@@ -127,6 +127,8 @@ struct Plan {
 
   // Set if a scheduler starts every host, so that this launcher has only that one. Never sent.
   std::optional<MachineId> self;
+  // If srun has started the first ranks: a socket to each on this host, in order. Never sent.
+  std::vector<int> srun_tasks;
 
   bool is_ensemble() const { return !ensemble.state_dir.empty(); }
   // Of the first world, or of each attempt.

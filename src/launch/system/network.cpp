@@ -26,6 +26,14 @@ Fd make_socket(const Ip& ip, int type) {
   return made;
 }
 
+Fd bind_reusably(const Address& address) {
+  Fd bound = make_socket(address.ip, SOCK_STREAM);
+  const int yes = 1;
+  setsockopt(bound.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+  checked(call_with(bind, bound.get(), address), "bind");
+  return bound;
+}
+
 // Such an address means nothing without an interface, which differs from host to host.
 bool is_link_local(const Ip& ip) { return ip.bytes[0] == 0xfe && (ip.bytes[1] & 0xc0) == 0x80; }
 
@@ -159,10 +167,7 @@ Ip source_address_for(const std::string& name, Ip ip) {
 }
 
 Fd listen_on(Address address) {
-  Fd listener = make_socket(address.ip, SOCK_STREAM);
-  const int yes = 1;
-  setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
-  checked(call_with(bind, listener.get(), address), "bind");
+  Fd listener = bind_reusably(address);
   checked(listen(listener.get(), SOMAXCONN), "listen");
   return listener;
 }
@@ -204,6 +209,11 @@ EnginePort bind_engine_port(Address address, std::uint16_t search_from) {
                       1);
     }
   }
+}
+
+Fd reserve_engine_port() {
+  const Address free = local_address(bind_engine_port({}, 0).listener.get());
+  return bind_reusably(free);
 }
 
 }  // namespace tidelock::launch

@@ -199,6 +199,10 @@ std::array<Fd, 2> tether(pid_t pid) {
   return ends;
 }
 
+void untether(const std::array<Fd, 2>& ends) {
+  for (const Fd& end : ends) fcntl(end.get(), F_SETFL, 0);
+}
+
 Fd watch_process(pid_t pid) {
   constexpr long kPidfdOpen = 434;  // on every architecture; older headers lack it
   return Fd(static_cast<int>(syscall(kPidfdOpen, pid, 0)));

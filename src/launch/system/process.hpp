@@ -46,6 +46,7 @@ void kill_descendants();
 void kill_own_group_on_hangup(const Fd& pipe);
 // Has the kernel kill a process once the result is closed, as by the death of this one.
 std::array<Fd, 2> tether(pid_t pid);
+void untether(const std::array<Fd, 2>& ends);
 
 // A descriptor that becomes readable when the process ends. Empty if it is gone already, and before
 // Linux 5.3.

@@ -7,13 +7,14 @@
 
 #include "base/clock.hpp"
 #include "mpi/port/port.hpp"
+#include "mpi/port/srun_task.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
 
 // Where Yama restricts such copies, allows them to the descendants of this machine's engine.
 std::uint64_t open_to_neighbours() {
-  if (port::ranks_so_far() > 1) prctl(PR_SET_PTRACER, getpgrp());
+  if (port::ranks_so_far() > 1 && !port::is_srun_task()) prctl(PR_SET_PTRACER, getpgrp());
   return getpid();
 }
 

@@ -7,6 +7,7 @@
 #include "mpi/port/channel.hpp"
 #include "mpi/port/flush.hpp"
 #include "mpi/port/port.hpp"
+#include "mpi/port/srun_task.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
@@ -20,6 +21,7 @@ int exit_status = 0;
     channel.outbox.publish();
     hurry();
   }
+  stay_as_srun_task(exit_status);
   _exit(exit_status);
 }
 

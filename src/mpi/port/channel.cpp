@@ -2,13 +2,13 @@
 #include "mpi/port/channel.hpp"
 
 #include <fcntl.h>
-#include <sys/un.h>
 
 #include <cstdlib>
 
 #include "base/descriptor_passing.hpp"
 #include "base/file_identity.hpp"
 #include "base/format.hpp"
+#include "base/local_socket.hpp"
 #include "base/pid_namespace.hpp"
 #include "mpi/port/local_rings.hpp"
 #include "mpi/port/new_ranks.hpp"
@@ -31,14 +31,7 @@ bool is_as_given(int fd, int number) {
 
 std::vector<Fd> ask_for_descriptors() {
   const char* name = std::getenv(kDescriptorServerVariable);
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const std::size_t length = std::string_view(name != nullptr ? name : "")
-                                 .copy(&address.sun_path[1], sizeof address.sun_path - 1);
-  const Fd server(checked(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "socket"));
-  if (TEMP_FAILURE_RETRY(connect(server.get(), reinterpret_cast<const sockaddr*>(&address),
-                                 offsetof(sockaddr_un, sun_path) + 1 + length)) < 0) {
-    return {};
-  }
+  const Fd server = connect_locally(name != nullptr ? name : "");
   char filler = 0;
   std::array<iovec, 1> parts{{{&filler, 1}}};
   return receive_descriptors(server.get(), parts, 2);
@@ -92,8 +85,7 @@ void note_once(bool& noted, wire::Milestone milestone) {
 }  // namespace
 
 void attach() {
-  channel.launched = std::getenv(wire::kRankVariable) != nullptr;
-  if (!channel.launched) start_own_engine();
+  channel.launched = std::getenv(wire::kRankVariable) != nullptr || start_without_mpiexec();
   channel.rank = number_in(wire::kRankVariable);
   take_descriptors();
   unsetenv(wire::kRankVariable);

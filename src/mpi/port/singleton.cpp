@@ -13,59 +13,39 @@
 
 #include "base/descriptor_passing.hpp"
 #include "base/format.hpp"
+#include "mpi/port/srun_task.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
 
 namespace fs = std::filesystem;
 
+// Of the tasks of `srun --pty bash`, only the first has a terminal, and the rest end at once.
+bool is_in_srun_shell() {
+  const char* task = std::getenv("SLURM_PROCID");
+  return std::getenv("SLURM_PTY_PORT") != nullptr && task != nullptr && *task == '0';
+}
+
 // Going on would silently make several jobs of one rank each.
 void refuse_other_launchers() {
-  // Of the tasks of `srun --pty bash`, only the first has a terminal, and the rest end at once.
-  const char* task = std::getenv("SLURM_PROCID");
-  const bool shell = std::getenv("SLURM_PTY_PORT") != nullptr && task != nullptr && *task == '0';
-  if (shell) return;
   for (const char* name : {"SLURM_STEP_NUM_TASKS", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE"}) {
     const char* value = std::getenv(name);
     if (value == nullptr || std::strtol(value, nullptr, 10) <= 1) continue;
     throw std::runtime_error(formatted(
         "srun or another MPI's launcher started this as one of {0} tasks ({1}), and they cannot "
         "find each other. Use Tidelock's own `mpiexec -n {0} PROGRAM`, which also works inside a "
-        "Slurm allocation",
+        "Slurm allocation, or give srun --mpi=pmi2",
         value, name));
   }
 }
 
-std::string find_mpiexec() {
-  Dl_info library{};
-  dladdr(reinterpret_cast<void*>(&find_mpiexec), &library);
-  return fs::canonical(library.dli_fname).parent_path().parent_path() / "bin" / "mpiexec";
-}
-
-// Leaves room below it for the descriptors as they first arrive.
+// Leaves room below it for a socket's ends, and for the descriptors as they first arrive.
 int first_number_to_use() {
   int highest = 0;
   for (const auto& entry : fs::directory_iterator("/proc/self/fd")) {
     highest = std::max(highest, std::stoi(entry.path().filename()));
   }
-  return highest + 1 + static_cast<int>(Offer::kMostDescriptors);
-}
-
-void run_mpiexec(const Fd& socket) {
-  std::array<std::string, 4> words{find_mpiexec(), std::string(kOwnEngineOption),
-                                   std::to_string(getpid()), std::to_string(first_number_to_use())};
-  const std::array<char*, 5> arguments{words[0].data(), words[1].data(), words[2].data(),
-                                       words[3].data(), nullptr};
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, socket.get(), STDIN_FILENO);
-  pid_t child = 0;
-  const int error = posix_spawn(&child, arguments[0], &actions, nullptr, arguments.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot run " + words[0]);
-  // It exits at once and leaves the engine behind, so the program has no child it did not start.
-  while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) {
-  }
+  return highest + 3 + static_cast<int>(Offer::kMostDescriptors);
 }
 
 void take_offer(const Fd& socket) {
@@ -77,22 +57,58 @@ void take_offer(const Fd& socket) {
   for (std::size_t i = 0; i < offer.descriptor_count; ++i) {
     checked(dup3(arrived.at(i).get(), offer.descriptors[i], O_CLOEXEC), "dup3");
   }
-  for (char* setting = settings.data(); *setting != '\0'; setting += std::strlen(setting) + 1) {
-    const char* equals = std::strchr(setting, '=');
-    setenv(std::string(setting, equals - setting).c_str(), equals + 1, 1);
-  }
-  prctl(PR_SET_PTRACER, offer.engine_pid);  // so that it may serve windows in this process's memory
+  take_engine(offer.engine_pid, settings.data());
 }
 
 }  // namespace
 
-void start_own_engine() {
-  refuse_other_launchers();
+std::string find_mpiexec() {
+  Dl_info library{};
+  dladdr(reinterpret_cast<void*>(&find_mpiexec), &library);
+  return fs::canonical(library.dli_fname).parent_path().parent_path() / "bin" / "mpiexec";
+}
+
+Fd run_mpiexec(std::vector<std::string> words) {
   std::array<int, 2> ends{};
   checked(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
-  const Fd own_end(ends[0]);
-  run_mpiexec(Fd(ends[1]));
-  take_offer(own_end);
+  Fd own_end(ends[0]);
+  const Fd its_end(ends[1]);
+  words.insert(words.begin(), find_mpiexec());
+  std::vector<char*> arguments(words.size() + 1);
+  for (std::size_t i = 0; i < words.size(); ++i) arguments[i] = words[i].data();
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, its_end.get(), STDIN_FILENO);
+  pid_t child = 0;
+  const int error =
+      posix_spawn(&child, words[0].c_str(), &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot run " + words[0]);
+  // It exits at once and leaves the engine behind, so the program has no child it did not start.
+  while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) {
+  }
+  return own_end;
+}
+
+void take_engine(pid_t engine, const char* settings) {
+  for (const char* setting = settings; *setting != '\0'; setting += std::strlen(setting) + 1) {
+    const char* equals = std::strchr(setting, '=');
+    setenv(std::string(setting, equals - setting).c_str(), equals + 1, 1);
+  }
+  prctl(PR_SET_PTRACER, engine);  // so that it may serve windows in this process's memory
+}
+
+bool start_without_mpiexec() {
+  if (!is_in_srun_shell() && !descends_from_srun_task()) {
+    if (is_offered_pmi()) {
+      join_srun_step();
+      return true;
+    }
+    refuse_other_launchers();
+  }
+  take_offer(run_mpiexec({std::string(kOwnEngineOption), std::to_string(getpid()),
+                          std::to_string(first_number_to_use())}));
+  return false;
 }
 
 }  // namespace tidelock::mpi::port

@@ -3,17 +3,27 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 #include <string_view>
+#include <vector>
+
+#include "base/fd.hpp"
 
 namespace tidelock::mpi::port {
 
-// Leaves this process with the descriptors and environment that mpiexec would have given it. The
-// engine says nothing and ends with the process. Throws std::runtime_error, with advice, if this
-// process is one of several that another launcher started.
-void start_own_engine();
+// Leaves this process with the descriptors and environment that mpiexec would have given it.
+// Returns true if it has joined the other tasks of an srun. Otherwise its engine says nothing and
+// ends with it. Throws std::runtime_error, with advice, if it is one of several that cannot find
+// each other.
+bool start_without_mpiexec();
 
-// That runs `mpiexec --own-engine PID FLOOR`, with a socket as its standard input. The answer is
-// one packet: an Offer, then NAME=VALUE settings that each end in a null, with the descriptors
+// Its steps. The socket that run_mpiexec() returns leads to that command's standard input.
+std::string find_mpiexec();
+Fd run_mpiexec(std::vector<std::string> words);
+void take_engine(pid_t engine, const char* settings);
+
+// One rank runs `mpiexec --own-engine PID FLOOR`, with a socket as its standard input. The answer
+// is one packet: an Offer, then NAME=VALUE settings that each end in a null, with the descriptors
 // attached. The settings name descriptors by number, so the engine's are all FLOOR or more, which
 // are free.
 inline constexpr std::string_view kOwnEngineOption = "--own-engine";

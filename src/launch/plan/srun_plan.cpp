@@ -1,0 +1,149 @@
+#include "launch/plan/srun_plan.hpp"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/format.hpp"
+#include "base/local_socket.hpp"
+#include "launch/link/json.hpp"
+#include "launch/link/pmi.hpp"
+#include "launch/plan/ip_version.hpp"
+#include "launch/plan/make_plan.hpp"
+#include "launch/system/deadline.hpp"
+#include "launch/system/process_state.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+constexpr const char* kOptionsVariable = "TIDELOCK_SRUN_OPTIONS";
+// No rank can be respawned with this.
+constexpr const char* kUnknownCommand = "(the differing commands of srun's tasks)";
+// srun has settled what the other options of mpiexec are for.
+constexpr std::array kOptions{"--checkpoint-dir", "--events",        "--expel-after",
+                              "--hold-limit",     "--iface",         "--key-file",
+                              "--port",           "--start-timeout", "--timeout"};
+
+std::string variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+CommandLine read_options() {
+  // Here the limit also covers all that a program does before MPI_Init.
+  Strings words{"--start-timeout=600", "--machines=1"};
+  bool awaits_value = false;
+  for (const std::string& word : split(variable(kOptionsVariable), " \t\n")) {
+    words.push_back(word);
+    if (std::exchange(awaits_value, false)) continue;
+    if (std::ranges::count(kOptions, word.substr(0, word.find('='))) == 0) {
+      throw UserError(formatted("{} cannot have '{}'; it takes {}", kOptionsVariable, word,
+                                fmt::join(kOptions, ", ")));
+    }
+    awaits_value = word.find('=') == std::string::npos;
+  }
+  if (!awaits_value) words.emplace_back("srun");
+  return parse_command_line(words);
+}
+
+// Python finds its environment by the name that it was called by, so that is kept if it still
+// holds.
+Strings command_of(pid_t task) {
+  Strings command = arguments_of(task);
+  const std::filesystem::path program = formatted("/proc/{}/exe", task);
+  std::error_code absent;
+  if (command.at(0).find('/') != std::string::npos && !equivalent(program, command[0], absent)) {
+    command[0] = read_symlink(program);
+  }
+  return command;
+}
+
+// The node's address, or its name if that means something only to other hosts.
+std::string own_address(const std::string& interface, int family) {
+  if (!interface.empty()) return to_string(interface_address(interface, family));
+  const Ip ip = resolve(host_name(), family);
+  return ip.is_loopback() ? host_name() : to_string(ip);
+}
+
+Json describe_node(const CommandLine& request, SrunPlan& own) {
+  own.listener = listen_locally();
+  Json node{{"v4", own_address(request.plan.interface, AF_INET)},
+            {"v6", own_address(request.plan.interface, AF_INET6)},
+            {"port", request.port}};
+  if (request.port == 0) {
+    own.reserved_port = reserve_engine_port();
+    node["port"] = local_address(own.reserved_port.get()).port;
+  }
+  // As in "root.rack2.node7" and "switch.switch.node".
+  const Strings path = split(variable("SLURM_TOPOLOGY_ADDR"), ".");
+  const std::size_t levels = split(variable("SLURM_TOPOLOGY_ADDR_PATTERN"), ".").size();
+  node["domain"] = levels >= 2 && path.size() >= levels ? path[levels - 2] : "";
+  return node;
+}
+
+void locate_nodes(Plan& plan, const std::vector<Json>& nodes, int family) {
+  for (MachineId id = 0; id < nodes.size(); ++id) {
+    const std::string where = nodes[id].at(family == AF_INET ? "v4" : "v6");
+    plan.hosts[id].address = {nodes.size() == 1 ? Ip::loopback() : resolve(where, family),
+                              nodes[id].at("port")};
+    plan.hosts[id].failure_domain = nodes[id].at("domain");
+  }
+}
+
+void read_tasks(const Pmi& pmi, const Json& own, Plan& plan) {
+  plan.hosts.clear();
+  plan.machine_of.clear();
+  std::map<std::string, MachineId> ids;
+  std::vector<Json> nodes;
+  for (int rank = 0; rank < pmi.size(); ++rank) {
+    const Json task = Json::parse(pmi.published_by(rank));
+    const auto [id, is_new] = ids.try_emplace(task.at("name"), nodes.size());
+    if (is_new) {
+      nodes.push_back(task.at("node"));
+      plan.hosts.push_back({.name = id->first, .local = rank == pmi.rank()});
+    }
+    ++plan.hosts[id->second].slots;
+    plan.machine_of.push_back(id->second);
+    if (rank == 0) plan.key = task.at("key");
+    if (task.at("command") != own.at("command")) plan.programs[0].command = {kUnknownCommand};
+  }
+  locate_nodes(plan, nodes, AF_INET);
+  if (family_of(plan) == AF_INET6) locate_nodes(plan, nodes, AF_INET6);
+  plan.self = plan.machine_of[pmi.rank()];
+  plan.programs[0].ranks = pmi.size();
+}
+
+}  // namespace
+
+SrunPlan agree_on_plan(pid_t task) {
+  const CommandLine request = read_options();
+  Plan plan = make_plan(request);
+  plan.stand_ins = plan.reads_stdin = plan.interactive = plan.remote.by_srun = false;
+  plan.bind_to = "none";
+  plan.commands = plan.scheduler_job = variable("PMI_JOBID");
+  plan.programs[0].command = command_of(task);
+
+  const double limit = plan.limits.start_timeout_s;
+  const Deadline deadline(
+      limit, formatted("not every task called MPI_Init within {} s (--start-timeout)", limit));
+  Pmi pmi;
+  SrunPlan result{.rank = static_cast<Rank>(pmi.rank())};
+  Json own{{"name", variable("SLURMD_NODENAME")},
+           {"command", std::hash<std::string>()(pack(arguments_of(task)))}};
+  const bool is_first = variable("SLURM_LOCALID") == "0";
+  if (is_first) {
+    own["node"] = describe_node(request, result);
+    pmi.tell_node(local_name_of(result.listener));
+  }
+  if (pmi.rank() == 0) own["key"] = plan.key;
+  pmi.publish(to_text(own));
+  if (is_first) {
+    read_tasks(pmi, own, plan);
+    result.plan = std::move(plan);
+  } else {
+    result.meeting_point = pmi.told_to_node();
+  }
+  pmi.finish();
+  return result;
+}
+
+}  // namespace tidelock::launch

@@ -1,0 +1,20 @@
+// The plan of a job whose ranks srun has started. Each node works out the same one.
+#pragma once
+
+#include "launch/plan/plan.hpp"
+
+namespace tidelock::launch {
+
+struct SrunPlan {
+  Rank rank = 0;
+  std::string meeting_point;  // the name of the socket at which this node's first task listens
+  // Only the node's first task gets these.
+  std::optional<Plan> plan;
+  Fd listener;
+  Fd reserved_port;
+};
+
+// Collective over the step, on behalf of the process `task`. Throws UserError.
+SrunPlan agree_on_plan(pid_t task);
+
+}  // namespace tidelock::launch

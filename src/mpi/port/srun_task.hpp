@@ -1,0 +1,41 @@
+// A program that srun has started as one task of several. See journal/srun.md.
+#pragma once
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdint>
+#include <string_view>
+
+namespace tidelock::mpi::port {
+
+// Whether srun offers its PMI-2 service to this process, for a step of several tasks.
+bool is_offered_pmi();
+// Whether a rank that srun started has in turn started this process, outside any newer step.
+bool descends_from_srun_task();
+
+// Waits for the other tasks, and leaves this process with the environment that mpiexec would have
+// given it. Throws std::runtime_error.
+void join_srun_step();
+bool is_srun_task();
+// Slurm kills the engine once the node's tasks have ended, so a task stays until the job is over.
+// exit() sees to that by itself. Before _exit(), call this, which is safe in a signal handler.
+void stay_as_srun_task(int status);
+
+// A task runs `mpiexec --srun-task`, with a socket as its standard input. The packets on it are:
+// to the task, the engine's pid and NAME=VALUE settings, each as text that ends in a null; from the
+// task, a byte with its exit status; and to the task, a byte with the job's.
+inline constexpr std::string_view kSrunTaskOption = "--srun-task";
+// For the last two, exit() makes the task `mpiexec --srun-stay STATUS`, with the same input.
+inline constexpr std::string_view kSrunStayOption = "--srun-stay";
+
+// Returns the status with which the task should exit.
+inline int trade_statuses(int socket, std::uint8_t own) {
+  send(socket, &own, 1, MSG_NOSIGNAL);
+  std::uint8_t of_job = 1;
+  TEMP_FAILURE_RETRY(recv(socket, &of_job, 1, 0));
+  return own != 0 ? own : of_job;
+}
+
+}  // namespace tidelock::mpi::port
