@@ -77,6 +77,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 |---|---|
 | [checkpoints](checkpoints.md) | Who decides, where the copies are, and how changes are found |
 | [checkpoints-in-a-changing-job](checkpoints-in-a-changing-job.md) | Stores by slot, failure domains, drains, saves in the background, and saves that every list forgot |
+| [checkpoints-in-a-storm](checkpoints-in-a-storm.md) | Handing names to machines that join, and captures that wait for no other machine |
 | [checkpoints-on-disk](checkpoints-on-disk.md) | One catalog, packs by machine, and keeping late writers out |
 | [spares](spares.md) | Spares and replacements |
 | [respawn](respawn.md) | Respawning and spawning in the library, and when a rank of a later world may end |

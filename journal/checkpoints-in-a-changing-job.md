@@ -15,7 +15,7 @@ One store for each machine would be simpler, but would put all of a machine's co
 | Hash names over the present machines | It is even, but a join then takes names from living registrars. That needs a handover, and "the first in line that has not failed" would no longer be safe by hearsay |
 | **Machines that join go last in every line** | Chosen. A term still only counts failures |
 
-The price comes when the starting machines have nearly all gone: the oldest machine then keeps every list, spread over its stores. By arithmetic the main job would send it about 10,000 short records a second.
+The price comes when the starting machines have nearly all gone: the oldest machine then keeps every list, spread over its stores. By arithmetic the main job would send it about 10,000 short records a second. [A handover](checkpoints-in-a-storm.md) was built later.
 
 A list is held along the line until its holders span two failure domains and include three that are not draining. That length, its *reach*, never falls, because undoing a drain would leave a stale list further down.
 The old limit of eight successors had to go: machines that join one after another are neighbours.

@@ -22,7 +22,7 @@ void Machine::round_due() {
       const auto subject = static_cast<std::uint32_t>(end.subject);
       return end.of == wire::End::Of::kRank ? failed_.contains(subject) : is_final(state(subject));
     });
-    tell_membership(&Membership::join_round);
+    stores_.when_lists_rest([this] { tell_membership(&Membership::join_round); });
   });
 }
 

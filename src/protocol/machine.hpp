@@ -62,6 +62,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
     // For machines that join: see Membership::Host.
     virtual void machine_added(MachineId /*machine*/, std::uint64_t /*token*/) {}
     virtual void machine_joined(MachineId /*machine*/) {}
+    virtual void machine_established(MachineId /*machine*/) {}
     virtual void admission_refused(std::uint64_t /*token*/, const std::string& /*why*/) {}
 
    protected:
@@ -244,6 +245,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void make_room_for_machines(std::size_t total) override;
   void machine_added(MachineId machine, std::uint64_t token) override;
   void machine_joined(MachineId machine) override;
+  void machine_established(MachineId machine) override;
   void admission_refused(std::uint64_t token, const std::string& why) override;
   // new_ranks.cpp
   bool take_request(const wire::Record& record);

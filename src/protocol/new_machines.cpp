@@ -45,6 +45,13 @@ void Machine::machine_joined(MachineId machine) {
   });
 }
 
+void Machine::machine_established(MachineId machine) {
+  post([=, this] {
+    stores_.set_established(machine);
+    host_.machine_established(machine);
+  });
+}
+
 void Machine::admission_refused(std::uint64_t token, const std::string& why) {
   post([=, this] { host_.admission_refused(token, why); });
 }

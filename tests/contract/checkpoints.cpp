@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 
 #include "stage.hpp"
 
@@ -141,9 +142,40 @@ CASE(checkpoint_in_the_background_needs_no_further_call) {
   if (me < 3) CHECK_MPI(MPIX_Win_icheckpoint(model.window.win, "model", 4, &request));
   model.fill(kUnsaved);
   meet("captured");
-  if (me >= 3) CHECK_EQ(model.restore(), 4);
+  if (me >= 3) {
+    MPI_Count step = 0;
+    poll_until("the save", [&] {
+      const int error = MPIX_Win_restore(model.window.win, "model", &step);
+      return error_class_of(error) != MPIX_ERR_NO_CHECKPOINT;
+    });
+    CHECK_EQ(step, 4);
+    model.expect(4);
+  }
   meet("restored");
   CHECK_MPI(MPI_Wait(&request, MPI_STATUS_IGNORE));
+}
+
+// Machines 1 and 2 are the registrars of some names, and successors for the others.
+CASE(capture_waits_for_no_other_machine) {
+  meet("started");
+  if (me == 0) {
+    std::deque<Model> models;
+    std::array<MPI_Request, 8> requests{};
+    for (const int victim : {1, 2}) inject(victim, "pause");
+    for (Cell i = 0; i < std::ssize(requests); ++i) {
+      const Model& model = models.emplace_back(MPI_COMM_SELF);
+      model.fill(i);
+      const std::string name = std::to_string(i);
+      CHECK_MPI(MPIX_Win_icheckpoint(model.window.win, name.c_str(), i, &requests.at(i)));
+      model.fill(kUnsaved);
+    }
+    for (const int victim : {1, 2}) wake(victim, "pause");
+    const Model other(MPI_COMM_SELF);
+    for (Cell i = 0; i < std::ssize(requests); ++i)
+      CHECK_EQ(other.restore(std::to_string(i).c_str()), i);
+    CHECK_MPI(MPI_Waitall(requests.size(), requests.data(), MPI_STATUSES_IGNORE));
+  }
+  meet("done");
 }
 
 CASE(later_calls_wait_for_a_checkpoint_in_the_background) {

@@ -68,6 +68,10 @@ def test_saves_in_the_background(case, name, window):
     case(name, ranks=6, machines=3, window=window, bytes=3_000_000, background=1)
 
 
+def test_capture_waits_for_no_other_machine(case):
+    case("capture_waits_for_no_other_machine", ranks=3, machines=3)
+
+
 @pytest.mark.cores(8)
 def test_checkpoint_survives_one_machine_after_another(case):
     case("checkpoint_survives_one_machine_after_another", ranks=8, machines=8)

@@ -213,7 +213,17 @@ void Node::machine_added(MachineId machine, std::uint64_t token) {
   simulation_.arrivals.added(*this, machine, token);
 }
 
-void Node::machine_joined(MachineId machine) { simulation_.arrivals.joined(*this, machine); }
+void Node::machine_joined(MachineId machine) {
+  if (machine == id) joined_at_ = simulation_.scheduler.now();
+  simulation_.arrivals.joined(*this, machine);
+}
+
+void Node::machine_established(MachineId machine) {
+  if (machine != id) return;
+  simulation_.statistics.count("machines established");
+  simulation_.statistics.note("seconds until a machine is established",
+                              seconds(simulation_.scheduler.now() - joined_at_));
+}
 
 void Node::admission_refused(std::uint64_t token, const std::string& why) {
   simulation_.arrivals.refused(*this, token, why);

@@ -75,7 +75,10 @@ class Node final : protocol::Machine::Host {
   void world_ended(WorldId world, const protocol::Verdict& verdict) override;
   void machine_added(MachineId machine, std::uint64_t token) override;
   void machine_joined(MachineId machine) override;
+  void machine_established(MachineId machine) override;
   void admission_refused(std::uint64_t token, const std::string& why) override;
+
+  Time joined_at_{};
 
   struct Datagram {
     MachineId from;

@@ -17,3 +17,4 @@ def test_no_restore_is_stale_amid_faults_and_joins(mpi):
 def test_checkpoints_outlive_every_machine_that_the_job_started_with(mpi, machines):
     output = simulate(mpi, "storm", "--saves", "--machines", machines, "--trials", 16)
     assert figure(output, "restores on machines that joined") > 100
+    assert figure(output, "machines established") >= 8

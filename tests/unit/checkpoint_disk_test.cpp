@@ -184,6 +184,31 @@ TEST(CheckpointFolders, NeverGoBackPastASync) {
   }
 }
 
+TEST(CheckpointFolders, FinishWhatAnEarlierRegistrarHadBegun) {
+  int moved = 0;
+  for (int seed = 0; seed < 600; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Site site(seed, 3);
+    Story& job = site.job;
+    site.save_and_sync(1);
+    ASSERT_EQ(job.finish(job.save(2)), Outcome::kDone);
+    const std::array joined{job.join(), job.join(), job.join()};
+    job.run(static_cast<int>(job.below(80)));
+    const ModelCall* call = seed % 3 == 0 ? &job.drop(1) : seed % 3 == 1 ? &job.sync(1) : nullptr;
+    while (call == nullptr ? !job.close() : call->outcome == Outcome::kNone)
+      ASSERT_TRUE(job.step());
+    ASSERT_TRUE(call == nullptr || call->outcome == Outcome::kDone);
+    const std::int64_t last = seed % 3 == 0 ? kMissing : 2;
+    ASSERT_EQ(site.step_after_power_cut(), last);
+    ASSERT_EQ(job.settled_step(), last);
+    site.close();
+    ASSERT_FALSE(site.has_failed());
+    ASSERT_EQ(site.step_after_power_cut(), last);
+    for (const MachineId machine : joined) moved += static_cast<int>(job.names_at(machine));
+  }
+  EXPECT_GT(moved, 150);
+}
+
 TEST(CheckpointFolders, WriteTheSaveThatWasOrderedWhileLaterOnesGoOnInMemory) {
   for (int seed = 0; seed < 6; ++seed) {
     Site site(seed, 3, {kExtentBytes + 70'000});

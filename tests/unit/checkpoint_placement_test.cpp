@@ -37,10 +37,10 @@ TEST(CheckpointPlacement, KnowsWhichLossesCanTakeAWholeList) {
     const Layout before(story.directory());
     const Name name = Name::of(std::to_string(seed));
     std::vector<MachineId> holders;
+    for (const StoreId store : before.holders(name).stores) holders.push_back(store.machine);
     std::vector<MachineId> quarter;
     std::vector<MachineId> domain;
     for (MachineId i = 0; i < machines; ++i) {
-      if (i < before.reach(name)) holders.push_back(before.registrar(name, i).machine);
       if (i < machines / 4) quarter.push_back((seed + i) % machines);
       if (domains[i] == domains[0]) domain.push_back(i);
     }

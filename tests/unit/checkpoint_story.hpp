@@ -43,8 +43,9 @@ struct Story : CheckpointWorld {
   // Living ranks, from `first` on.
   std::vector<Rank> group(Rank first) const {
     std::vector<Rank> ranks;
-    for (Rank i = 0; i < machines * ranks_each && ranks.size() < sizes.size(); ++i) {
-      const Rank rank = (first + i) % (machines * ranks_each);
+    const auto all = static_cast<Rank>(directory().ranks());
+    for (Rank i = 0; i < all && ranks.size() < sizes.size(); ++i) {
+      const Rank rank = (first + i) % all;
       if (is_alive(rank)) ranks.push_back(rank);
     }
     return ranks;

@@ -43,6 +43,7 @@ CheckpointWorld::Node::Node(CheckpointWorld& its_world, Rank its_rank)
 
 std::byte* CheckpointWorld::Node::send(Place to, std::size_t bytes) {
   if (to.machine != machine) world.bytes_between_machines += static_cast<std::int64_t>(bytes);
+  world.receivers.insert(to.machine);
   return world.enqueue({static_cast<std::uint32_t>(bytes), wire::Kind::kCheckpointStore, rank,
                         to.machine * world.ranks_each_ + number_of(to.slot)});
 }
@@ -79,6 +80,7 @@ CheckpointWorld::CheckpointWorld(std::uint64_t seed, MachineId machines, Rank ra
       job_(job_of(machines, ranks_each, domains)),
       directory_(job_),
       ranks_each_(ranks_each),
+      established_(machines),
       used_(machines),
       limits_(machines, std::numeric_limits<std::int64_t>::max()),
       crashed_(machines),
@@ -125,10 +127,15 @@ bool CheckpointWorld::step() {
     if (node.store.busy()) actions.emplace_back([&node] { node.store.work(1); });
     if (node.news.empty() || silent_[node.machine]) continue;
     (is_slow(node.rank, ~Rank{0}) ? slow : actions).emplace_back([&node] {
-      const auto [machine, state, readiness] = node.news.front();
-      node.store.machine_changed(machine, state, readiness);
+      node.news.front()(node.store);
+      node.store.spread_news();
       node.news.pop_front();
     });
+  }
+  if (may_establish()) {
+    established_ = static_cast<MachineId>(directory_.machines());
+    tell_all([count = established_](CheckpointStore& store) { store.set_established(count); });
+    return true;
   }
   offer_disk_work(actions, slow);
   for (ModelCall& each : calls_) offer_moves(each, actions);
@@ -251,16 +258,58 @@ void CheckpointWorld::agree(ModelCall& call) {
   for (const auto& member : call.members) EXPECT_EQ(member.result.step, call.step);
 }
 
-void CheckpointWorld::announce(MachineId machine, MachineState state) {
+void CheckpointWorld::tell_all(const News& news, std::optional<MachineId> but) {
+  history_.push_back(news);
   for (Node& node : nodes_) {
-    if (node.machine != machine || is_final(state))
-      node.news.emplace_back(machine, state, readiness_[machine]);
+    if (node.machine != but) node.news.push_back(news);
   }
+}
+
+void CheckpointWorld::announce(MachineId machine, MachineState state) {
+  tell_all([=, readiness = readiness_[machine]](
+               CheckpointStore& store) { store.machine_changed(machine, state, readiness); },
+           is_final(state) ? std::nullopt : std::optional(machine));
 }
 
 void CheckpointWorld::set_readiness(MachineId machine, Readiness readiness) {
   readiness_[machine] = readiness;
-  for (Node& node : nodes_) node.news.emplace_back(machine, MachineState::kLive, readiness);
+  tell_all([=](CheckpointStore& store) {
+    store.machine_changed(machine, MachineState::kLive, readiness);
+  });
+}
+
+MachineId CheckpointWorld::join() {
+  const auto machine = static_cast<MachineId>(directory_.machines());
+  MachineEntry entry;
+  entry.name = std::to_string(machine);
+  entry.slots = ranks_each_;
+  directory_.add_machine(entry);
+  directory_.add_world({.slots = {{machine, SlotId{}, ranks_each_}}});
+  used_.push_back(0);
+  limits_.push_back(std::numeric_limits<std::int64_t>::max());
+  for (std::vector<bool>* flags : {&crashed_, &lost_, &silent_}) flags->push_back(false);
+  readiness_.push_back(Readiness::kJoining);
+  if (!disks_.empty()) disks_.emplace_back(*this, disks_[0].files, disks_[0].job, machine);
+  job_.machine_of.resize(directory_.ranks(), machine);
+  killed_.resize(directory_.ranks());
+  while (nodes_.size() < directory_.ranks()) {
+    CheckpointStore& store = nodes_.emplace_back(*this, nodes_.size()).store;
+    for (const News& news : history_) news(store);
+  }
+  // Links carry word of a machine ahead of any record that names it.
+  for (Node& node : nodes_) {
+    if (crashed_[node.machine]) continue;
+    node.store.machine_changed(machine, MachineState::kLive, Readiness::kJoining);
+    node.store.spread_news();
+  }
+  set_readiness(machine, Readiness::kReady);
+  return machine;
+}
+
+bool CheckpointWorld::may_establish() const {
+  return established_ < directory_.machines() && std::ranges::all_of(nodes_, [&](const Node& node) {
+           return lost_[node.machine] || (node.news.empty() && !node.store.is_moving_lists());
+         });
 }
 
 bool CheckpointWorld::leave_if_drained(MachineId machine) {
@@ -319,6 +368,14 @@ std::int64_t CheckpointWorld::memory() const {
   std::int64_t all = 0;
   for (MachineId machine = 0; machine < used_.size(); ++machine) all += memory(machine);
   return all;
+}
+
+std::size_t CheckpointWorld::names_at(MachineId machine) const {
+  Snapshot snapshot;
+  for (const Node& node : nodes_) {
+    if (node.machine == machine) node.store.describe(snapshot);
+  }
+  return snapshot.checkpoints.size();
 }
 
 std::vector<CheckpointSnapshot> CheckpointWorld::status() const {

@@ -65,6 +65,8 @@ class CheckpointWorld {
   void expel(MachineId machine);
   void kill(Rank rank);
   void set_readiness(MachineId machine, Readiness readiness);
+  // It is established at some step once the stores allow that.
+  MachineId join();
   // Returns whether it has left.
   bool leave_if_drained(MachineId machine);
   // Changes one field of a record that is under way between two stores.
@@ -72,10 +74,10 @@ class CheckpointWorld {
   bool is_alive(Rank rank) const { return !killed_[rank] && !lost_[job_.machine_of[rank]]; }
   const Directory& directory() const { return directory_; }
   MachineId registrar(std::uint32_t term) const {
-    return Layout(directory_).registrar(name, term).machine;
+    return Layout(directory_).in_line(name, term).machine;
   }
   MachineId cataloguer(std::uint32_t term) const {
-    return Layout(directory_).registrar({}, term).machine;
+    return Layout(directory_).in_line({}, term).machine;
   }
   // As when every rank has finalized. Returns whether the job could end now.
   bool close();
@@ -86,6 +88,8 @@ class CheckpointWorld {
   std::int64_t memory(MachineId machine) const { return lost_[machine] ? 0 : used_[machine]; }
   std::int64_t memory() const;
   std::vector<CheckpointSnapshot> status() const;
+  // How many checkpoints it is the registrar of.
+  std::size_t names_at(MachineId machine) const;
   std::uint64_t below(std::uint64_t limit) { return random_() % limit; }
 
   Name name;
@@ -93,9 +97,11 @@ class CheckpointWorld {
   bool disk_is_stuck = false;
   std::int64_t records = 0;
   std::int64_t bytes_between_machines = 0;
+  std::set<MachineId> receivers;  // of records
 
  private:
   using Action = std::function<void()>;
+  using News = std::function<void(CheckpointStore&)>;
 
   struct ModelDisk final : Disk {
     ModelDisk(CheckpointWorld& its_world, disk::Files& folder, std::uint32_t number,
@@ -125,7 +131,7 @@ class CheckpointWorld {
     CheckpointWorld& world;
     Rank rank;
     MachineId machine;
-    std::deque<std::tuple<MachineId, MachineState, Readiness>> news;
+    std::deque<News> news;
     std::list<Action> handed_over;
     CheckpointStore store;
   };
@@ -135,6 +141,8 @@ class CheckpointWorld {
   void offer_disk_work(std::vector<Action>& actions, std::vector<Action>& slow);
   bool is_slow(Rank from, Rank to) const;
   void announce(MachineId machine, MachineState state);
+  void tell_all(const News& news, std::optional<MachineId> but = {});
+  bool may_establish() const;
   void deliver(Rank from, Rank to);
   void offer_moves(ModelCall& call, std::vector<Action>& actions);
   void leave(ModelCall& call, ModelCall::Member& member);
@@ -145,8 +153,10 @@ class CheckpointWorld {
   Job job_;
   Directory directory_;
   Rank ranks_each_;
+  MachineId established_;
+  std::vector<News> history_;
   Time now_{};
-  std::vector<std::int64_t> used_;
+  std::deque<std::int64_t> used_;
   std::vector<std::int64_t> limits_;
   std::vector<bool> crashed_;
   std::vector<bool> lost_;

@@ -11,6 +11,7 @@
 #include "mpi/message/agreement.hpp"
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/port/waiting.hpp"
 #include "mpi/rma/own_epoch.hpp"
 #include "mpi/rma/pending_saves.hpp"
 
@@ -135,6 +136,7 @@ class BackgroundSave final : public Request, message::Task {
 
   port::Awaited awaited() const override { return agreement_.awaited(); }
   void do_without(Rank finalized_peer) override { agreement_.do_without(finalized_peer); }
+  bool is_saving(const Name& name) const { return name == name_ && !is_agreeing_; }
 
  private:
   void advance() override {
@@ -165,6 +167,16 @@ class BackgroundSave final : public Request, message::Task {
   Agreement agreement_;
 };
 
+// The name's registrar may not have heard of them yet, and must serve this rank's calls in order.
+// Their results need no further call by any rank.
+void await_results_of_saves(const Name& name) {
+  for (const auto& [window, request] : std::map(rma::pending_saves)) {
+    const auto& save = static_cast<const BackgroundSave&>(*request);
+    for (port::Waiting waiting; save.is_saving(name); port::wait())
+      waiting.note([] { return port::Awaited{port::Activity::kCollective}; });
+  }
+}
+
 // Returns the step. With a `request`, it returns once the segments have been captured.
 std::int64_t run(Window& window, Task task, const char* name, std::int64_t step,
                  MPI_Request* request = nullptr) {
@@ -181,6 +193,7 @@ std::int64_t run(Window& window, Task task, const char* name, std::int64_t step,
     wish.call.name = checked_name(name);
     if (step < 0) throw Error(MPI_ERR_ARG, "step {} is negative", step);
     check_window(window);
+    await_results_of_saves(wish.call.name);
   });
   wish.sound = !error;
   attempt(error, [&] {
@@ -225,6 +238,7 @@ void run_alone(Task task, const char* name) {
   message::begin_call();
   const wire::CheckpointCall request{
       .call = fresh_contexts(1), .task = task, .name = checked_name(name)};
+  await_results_of_saves(request.name);
   CheckpointCall call(request);
   check(call.await(nullptr).outcome, request.name);
 }

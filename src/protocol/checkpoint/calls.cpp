@@ -2,27 +2,40 @@
 
 namespace tidelock::protocol::checkpoint {
 
-void Calls::begin(Rank rank, const wire::CheckpointCall& call, Window window) {
+bool Calls::begin(Rank rank, const wire::CheckpointCall& call, Window window) {
   const Join note{call.call,   call.task, call.member, call.members,
                   window.size, call.step, {},          rank};
-  const auto [place, added] = calls_.try_emplace(
-      call.call, Call{call.name, note, std::move(window.memory), call.in_background != 0});
-  if (!added) return;
-  if (call.veto != Outcome::kNone) receive({{call.call, call.step, call.veto}});
-  if (call.task == Task::kSync && post_.disk == nullptr)
-    receive({{call.call, 0, Outcome::kNoFolder}});
-  join(place->second);
+  const auto [place, added] =
+      calls_.try_emplace(call.call, Call{call.name, note, std::move(window.memory)});
+  if (!added) return false;
+  if (call.veto != Outcome::kNone) {
+    veto(call.call, call.veto);
+  } else if (call.task == Task::kSync && post_.disk == nullptr) {
+    veto(call.call, Outcome::kNoFolder);
+  } else if (call.task == Task::kSave && call.in_background != 0) {
+    return true;
+  } else {
+    join(place->second);
+  }
+  return false;
+}
+
+void Calls::veto(CallId id, Outcome outcome) {
+  const auto found = calls_.find(id);
+  if (found == calls_.end()) return;
+  receive({{id, found->second.join.step, outcome}});
+  join(found->second);
 }
 
 void Calls::join(Call& call) {
-  call.registrar = post_.registrar(call.name);
-  post_.send(call.registrar, call.name, call.join);
+  call.joined_in = post_.term(call.name);
+  post_.send(post_.registrar(call.name), call.name, call.join);
 }
 
 void Calls::end(CallId id) {
-  if (const auto ended = calls_.extract(id)) {
-    post_.send(ended.mapped().registrar, ended.mapped().name, Leave{id});
-  }
+  const auto ended = calls_.extract(id);
+  if (!ended || !ended.mapped().joined_in) return;
+  post_.send(post_.registrar(ended.mapped().name), ended.mapped().name, Leave{id});
 }
 
 void Calls::end_all() {
@@ -40,19 +53,29 @@ void Calls::receive(const Result& note) {
   call.join.outcome = result.outcome;
   call.join.step = result.step;
   call.memory.reset();
+  call.captured.reset();
   post_.host.tell(call.join.rank, result);
 }
 
-void Calls::note_captured(CallId id, std::shared_ptr<Memory> copy) {
+void Calls::note_captured(CallId id, Image copy) {
   Call& call = calls_.at(id);
-  call.memory = std::move(copy);
+  call.memory.reset();
+  call.captured = std::move(copy);
   post_.host.tell(call.join.rank, {id, call.join.step, Outcome::kCaptured});
+  join(call);
+}
+
+const Image* Calls::captured(CallId id, std::int64_t size) const {
+  const auto found = calls_.find(id);
+  if (found == calls_.end()) return nullptr;
+  const std::optional<Image>& copy = found->second.captured;
+  return copy && copy->size == size ? &*copy : nullptr;
 }
 
 // A call that has its result joins too, since the registrar may not have told every member.
 void Calls::machines_changed() {
   for (auto& [id, call] : calls_) {
-    if (post_.failed(call.registrar)) join(call);
+    if (call.joined_in && call.joined_in != post_.term(call.name)) join(call);
   }
 }
 

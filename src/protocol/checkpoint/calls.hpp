@@ -1,7 +1,7 @@
 // The calls that the rank in a store's slot is making. It speaks for them to each name's registrar.
 #pragma once
 
-#include "protocol/checkpoint/post.hpp"
+#include "protocol/checkpoint/image.hpp"
 
 namespace tidelock::protocol::checkpoint {
 
@@ -9,7 +9,8 @@ class Calls {
  public:
   explicit Calls(Post& post) : post_(post) {}
 
-  void begin(Rank rank, const wire::CheckpointCall& call, Window window);
+  // Returns whether its window is to be captured. It is joined only after that.
+  bool begin(Rank rank, const wire::CheckpointCall& call, Window window);
   void end(CallId id);
   void end_all();
   void receive(const Result& note);
@@ -18,9 +19,12 @@ class Calls {
   // Null once the call has a result or has ended, because the program may then use the memory.
   // Null too unless the window has that size.
   Memory* memory(CallId id, std::int64_t size) const;
-  bool is_in_background(CallId id) const { return calls_.at(id).in_background; }
-  // Gives the window back to the program. A successor that starts the call again reads `copy`.
-  void note_captured(CallId id, std::shared_ptr<Memory> copy);
+  // Gives the window back to the program.
+  void note_captured(CallId id, Image copy);
+  // Null unless it has been captured and has no result yet.
+  const Image* captured(CallId id, std::int64_t size) const;
+  // Ends a call that has not been joined yet, for every member.
+  void veto(CallId id, Outcome outcome);
   // A restore has begun to fill that memory.
   void note_written(CallId id) { calls_.at(id).written = true; }
 
@@ -29,8 +33,8 @@ class Calls {
     Name name;
     Join join;
     std::shared_ptr<Memory> memory;
-    bool in_background = false;
-    StoreId registrar;
+    std::optional<Image> captured;
+    std::optional<Term> joined_in;
     bool written = false;
   };
 

@@ -31,16 +31,12 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   }
   if (order.verb == Verb::kFetch) return start_inflow(duty);
   if (order.verb == Verb::kWrite || order.verb == Verb::kWriteNow) return start_write(duty, tail);
-  const auto complete = [&](Serial copy) {
-    outflows_.push_back({.name = name,
-                         .to = from,
-                         .pull = {order.serial, order.segment, Pull::Shape::kAll, copy},
-                         .credit = 1,
-                         .duty = duty});
-  };
-  if (order.verb == Verb::kComplete) return complete(order.source_copy);
+  if (order.verb == Verb::kComplete) {
+    const Pull pull{order.serial, order.segment, Pull::Shape::kAll, order.source_copy};
+    return outflows_.push_back({.name = name, .to = from, .pull = pull, .credit = 1, .duty = duty});
+  }
   Slot& slot = slots_[{name, order.segment}];
-  slot.registrar = from;
+  slot.term = post_.term(name);
   slot.reach = order.reach;
   await_on_disk(slot, order.unwritten);
   keep_only(slot, order.keep);
@@ -57,10 +53,12 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   if (order.verb == Verb::kCopy) return start_inflow(duty);
   if (order.verb == Verb::kLoad) return start_load(duty, tail);
   slot.call = order.call;
-  if (calls_.memory(order.call, order.size) == nullptr) return answer(duty, Outcome::kAbandoned);
-  if (!calls_.is_in_background(order.call)) return answer(duty, Outcome::kDone);
-  slot.draft->write_afresh();
-  complete(order.serial);
+  if (const Image* captured = calls_.captured(order.call, order.size)) {
+    slot.draft.emplace(*captured);
+    slot.complete = slot.captured = true;
+  }
+  const bool goes_on = slot.complete || calls_.memory(order.call, order.size) != nullptr;
+  answer(duty, goes_on ? Outcome::kDone : Outcome::kAbandoned);
 }
 
 void Copies::erase_if_empty(const Key& key) {
@@ -109,24 +107,26 @@ void Copies::machines_changed() {
   outflows_.remove_if([&](const Outflow& outflow) { return post_.failed(outflow.to); });
   for (auto inflow = inflows_.begin(); inflow != inflows_.end();) {
     const auto each = inflow++;
-    if (post_.failed(each->order.source) || post_.failed(each->registrar)) {
+    if (post_.failed(each->order.source) ||
+        each->order.serial < post_.term(each->name).first_serial()) {
       end_inflow(each, Outcome::kMissing, post_.failed(each->order.source));
     }
   }
   for (auto& [key, slot] : slots_) {
-    if (!post_.failed(slot.registrar)) continue;
-    slot.registrar = post_.registrar(key.first);
-    post_.send(slot.registrar, key.first,
+    const auto [term, registrar] = post_.layout.head(key.first);
+    if (std::exchange(slot.term, term) == term) continue;
+    post_.send(registrar, key.first,
                Holding{key.second, slot.settled != 0, slot.reach, slot.unwritten});
   }
 }
 
 bool Copies::busy() const {
-  return !settling_.empty() || blocks_.is_freeing() ||
+  return !settling_.empty() || !captures_.empty() || blocks_.is_freeing() ||
          std::ranges::any_of(outflows_, [](const Outflow& each) { return each.credit > 0; });
 }
 
 void Copies::work(Effort& allowance) {
+  capture_pieces(allowance);
   while (allowance > 0 && (blocks_.is_freeing() || !settling_.empty())) {
     if (blocks_.is_freeing()) {
       blocks_.free_one(allowance);

@@ -1,6 +1,6 @@
 // The copies that one store holds. It decides nothing: copies.cpp carries out registrars' orders,
-// transfers.cpp moves the bytes, as fast as each receiver gives credit, and disk_copies.cpp writes
-// and loads them.
+// captures.cpp copies windows, transfers.cpp moves the bytes, as fast as each receiver gives
+// credit, and disk_copies.cpp writes and loads them.
 #pragma once
 
 #include <list>
@@ -21,6 +21,7 @@ class Copies {
   void receive(StoreId from, const Name& name, const Piece& piece, Bytes packed);
   void receive(StoreId from, const Name& name, const Last& last);
   void receive(StoreId from, const Name& name, const Written& written);
+  void capture(const wire::CheckpointCall& call, std::int64_t size);
   void machines_changed();
   void rank_ended() { blocks_.keep(0); }
   bool holds_any() const;
@@ -34,7 +35,7 @@ class Copies {
 
   // What the store has of one segment.
   struct Slot {
-    StoreId registrar;
+    Term term;           // of the last registrar that knew of it
     Serial settled = 0;  // the copy in `image`, once `merging` is over
     Image image;
     std::optional<Draft> merging;
@@ -43,7 +44,7 @@ class Copies {
     bool complete = false;
     CallId call = 0;        // whose window fills the draft, if it is this store's own
     bool captured = false;  // from a window, so blocks are kept for the next time
-    std::uint32_t reach = 0;
+    std::uint64_t reach = 0;
     SaveId unwritten;  // counted in Disk::awaited
   };
 
@@ -64,12 +65,22 @@ class Copies {
     std::optional<Duty> duty;  // instead of a receiver, to complete a draft
   };
 
+  struct Capture {
+    CallId call = 0;
+    Image base;
+    std::optional<Draft> draft;
+  };
+
   // copies.cpp
   Slot* find(const Name& name, std::uint32_t segment);
   void erase_if_empty(const Key& key);
   void keep_only(Slot& slot, Serial copy);
   void start_draft(Slot& slot, const Order& order);
   void answer(const Duty& duty, Outcome outcome, bool source_failed = false);
+
+  // captures.cpp
+  Outcome capture_piece(Capture& capture, Effort& allowance);
+  void capture_pieces(Effort& allowance);
 
   // transfers.cpp
   using Inflow = std::list<Duty>::iterator;
@@ -78,7 +89,7 @@ class Copies {
   Draft* draft_for(const Duty& inflow);
   Outcome take(const Duty& inflow, const Changes& changes);
   void end_inflow(Inflow inflow, Outcome outcome, bool source_failed = false);
-  void finish_own(Slot& slot);
+  Outcome read_piece(Memory& window, Draft& draft, Effort& allowance);
   Outcome send_piece(Outflow& outflow, Effort& allowance);
   Outcome take_own_piece(const Outflow& outflow, const Changes& changes);
   void send_pieces(Effort& allowance);
@@ -93,6 +104,7 @@ class Copies {
   const std::uint32_t credit_;  // of each transfer
 
   std::map<Key, Slot> slots_;
+  std::list<Capture> captures_;
   std::list<Duty> inflows_;
   std::list<Outflow> outflows_;
   std::list<Duty> settling_;  // answered once merged, and once what must be freed is

@@ -125,7 +125,7 @@ void Registrar::answer_syncs(const Asked& asked, const Reply& reply) {
     } else if (began_later && !is_in_memory()) {
       // An earlier job's is as synced as can be. One that this job has lost unwritten is not. A
       // registrar far down the line may never have heard of such a one.
-      const bool is_unsaved = list_.blank() && post_.term(name_) <= Layout::kSuccessors;
+      const bool is_unsaved = list_.blank() && !post_.layout.may_have_lost_list(name_);
       conclude(id, is_durable && is_unsaved ? Outcome::kDone : Outcome::kMissing);
     }
   }

@@ -34,7 +34,6 @@ class Draft {
   const std::byte* before(std::int64_t offset) const {
     return base_ == nullptr ? zeros() : base_->at(offset);
   }
-  bool has_base() const { return base_ != nullptr; }
   // The first byte that it may yet take changes for.
   std::int64_t reached() const { return reached_; }
 

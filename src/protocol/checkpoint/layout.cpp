@@ -1,25 +1,9 @@
 #include "protocol/checkpoint/layout.hpp"
 
-#include <numeric>
-
 namespace tidelock::protocol::checkpoint {
 namespace {
 
-constexpr std::uint64_t kGolden = 0x9e3779b97f4a7c15;  // 2^64 over the golden ratio
-
-// The same on every machine, which std::hash does not promise.
-std::uint64_t hash(const Name& name) {
-  std::uint64_t value = 0;
-  for (const char letter : name.text()) {
-    value = (value ^ value >> 32 ^ static_cast<unsigned char>(letter)) * kGolden;
-  }
-  return value;
-}
-
-// Takes the high bits of `fraction` for a part of `whole`.
-std::uint64_t scale(std::uint64_t fraction, std::uint64_t whole) {
-  return (fraction >> 32) * whole >> 32;
-}
+constexpr std::size_t kHeadsKept = 16;
 
 // Whether no run of `length` places has both, in a ring of `all`.
 bool are_apart(std::size_t one, std::size_t other, std::size_t all, std::size_t length) {
@@ -39,9 +23,7 @@ constexpr int kStaying = 32;
 
 Layout::Layout(const Directory& directory)
     : directory_(directory),
-      at_start_(static_cast<std::uint32_t>(directory.start().machines.size())),
-      stride_(scale(kGolden, at_start_)) {
-  while (at_start_ > 1 && std::gcd(stride_, at_start_) != 1) ++stride_;
+      at_start_(static_cast<std::uint32_t>(directory.start().machines.size())) {
   while (hosts_ < at_start_) machines_.push_back({hosts_++});
 }
 
@@ -61,7 +43,9 @@ void Layout::set_state(MachineId machine, MachineState state) {
   MachineState& known = machines_[machine].state;
   if (is_final(known) || std::exchange(known, state) == state) return;
   news_ = true;
-  if (is_final(state)) ring_.reset();
+  if (!is_final(state)) return;
+  ring_.reset();
+  heads_.clear();
 }
 
 void Layout::set_readiness(MachineId machine, Readiness readiness) {
@@ -69,6 +53,24 @@ void Layout::set_readiness(MachineId machine, Readiness readiness) {
   if (std::exchange(machines_[machine].readiness, readiness) == readiness) return;
   news_ = true;
   ring_.reset();
+}
+
+void Layout::set_established(std::uint32_t count) {
+  count = std::min({count, machines(), at_start_ + Term::kMostJoined});
+  if (count <= established_) return;
+  established_ = count;
+  news_ = true;
+  heads_.clear();
+}
+
+void Layout::hear_term(const Name& name, Term heard) {
+  if (heard == head(name).term || heard.joined > machines() - at_start_) return;
+  set_established(at_start_ + heard.joined);
+  line_.walk(name, at_start_ + heard.joined, machines(), [&](MachineId machine, Line::Position) {
+    if (heard.failed-- == 0) return false;
+    set_state(machine, MachineState::kCrashed);
+    return true;
+  });
 }
 
 std::set<MachineId> Layout::failed_machines() const {
@@ -114,39 +116,83 @@ int Layout::separation(MachineId one, MachineId other) const {
   return parts;
 }
 
-MachineId Layout::in_line(std::uint64_t hash, std::uint32_t term) const {
-  if (term >= at_start_ && term < machines()) return term;
-  return static_cast<MachineId>((scale(hash, at_start_) + term * stride_) % at_start_);
+StoreId Layout::store_for(const Name& name, MachineId machine) const {
+  return {machine, static_cast<SlotId>((hash_of(name) >> 8) % planned_on(machine))};
 }
 
-StoreId Layout::registrar(const Name& name, std::uint32_t term) const {
-  const std::uint64_t value = hash(name);
-  const MachineId machine = in_line(value, term);
-  return {machine, static_cast<SlotId>((value >> 8) % planned_on(machine))};
+StoreId Layout::in_line(const Name& name, std::uint32_t index) const {
+  return store_for(name, line_.at(name, index % machines()));
 }
 
-std::uint32_t Layout::term(const Name& name) const {
-  const std::uint64_t value = hash(name);
-  std::uint32_t term = 0;
-  while (term < machines() && failed({in_line(value, term)})) ++term;
-  return term;
-}
-
-std::uint32_t Layout::reach(const Name& name) const {
-  const std::uint64_t value = hash(name);
+// A machine that is established behind the registrar leaves the term as it is.
+Layout::Head Layout::head(const Name& name) const {
+  if (const auto known = heads_.find(name); known != heads_.end()) return known->second;
+  Term term;
   MachineId first = 0;
-  std::uint32_t holders = 0;
-  std::uint32_t end = 0;
+  line_.walk(name, established_, machines(), [&](MachineId machine, Line::Position) {
+    if (machine >= at_start_ && machine < established_)
+      term.joined = std::max(term.joined, machine + 1 - at_start_);
+    first = machine;
+    term.failed += failed({machine}) ? 1 : 0;
+    return failed({machine});
+  });
+  if (heads_.size() == kHeadsKept) heads_.clear();
+  return heads_[name] = {term, store_for(name, first)};
+}
+
+// Those that have joined hold it wherever they will stand, but only established ones are counted.
+// If those are too few, the list is held by all who may then be first in line.
+Layout::Holders Layout::holders(const Name& name) const {
+  std::uint32_t joined = machines();
+  while (joined > established_ && is(joined - 1, Readiness::kJoining)) --joined;
+  Holders found{{Line::kLast}};
+  MachineId first = 0;
+  std::uint32_t counted = 0;
   int spread = 0;
-  for (std::uint32_t next = 0; next < machines(); ++next) {
-    const MachineId machine = in_line(value, next);
-    if (!is(machine, Readiness::kJoining)) end = next + 1;
-    if (failed({machine}) || !stays(machine)) continue;
-    if (holders == 0) first = machine;
+  line_.walk(name, joined, joined, [&](MachineId machine, Line::Position position) {
+    if (failed({machine})) return true;
+    found.stores.insert(store_for(name, machine));
+    if (machine >= established_ || !stays(machine)) return true;
+    if (counted == 0) first = machine;
     spread |= separation(first, machine);
-    if (++holders > kSuccessors && spread == ring().widest) break;
-  }
-  return end;
+    if (++counted <= kSuccessors || spread != ring().widest) return true;
+    found.reach.position = position;
+    std::erase_if(found.stores, [&](StoreId each) {
+      return each.machine >= established_ && is(each.machine, Readiness::kJoining);
+    });
+    return false;
+  });
+  if (!found.stores.empty()) found.reach.machines = found.stores.rbegin()->machine + 1;
+  return found;
+}
+
+std::set<StoreId> Layout::within(const Name& name, const Reach& reach) const {
+  const auto known = static_cast<MachineId>(std::min<std::uint64_t>(reach.machines, machines()));
+  std::set<StoreId> found;
+  // A machine's position does not depend on how many others have one.
+  const std::uint32_t drawn = std::max(known, at_start_);
+  line_.walk(name, drawn, drawn, [&](MachineId machine, Line::Position position) {
+    if (position > reach.position) return false;
+    if (machine < known && !failed({machine})) found.insert(store_for(name, machine));
+    return true;
+  });
+  return found;
+}
+
+// They would all have been ahead of every living machine that the job had by then.
+bool Layout::may_have_lost_list(const Name& name) const {
+  std::set<MachineId> lost;
+  MachineId oldest_living = machines();
+  line_.walk(name, established_, machines(), [&](MachineId machine, Line::Position) {
+    if (failed({machine})) {
+      lost.insert(machine);
+    } else {
+      oldest_living = std::min(oldest_living, machine);
+    }
+    lost.erase(lost.lower_bound(oldest_living), lost.end());
+    return lost.size() <= kSuccessors && oldest_living >= at_start_;
+  });
+  return lost.size() > kSuccessors;
 }
 
 // Hosts only get further apart as others join, and a quarter is never less than at the start.
@@ -191,7 +237,7 @@ std::optional<StoreId> Layout::partner(const Name& name, StoreId first, std::uin
 
 std::optional<StoreId> Layout::draw_partner(const Name& name, StoreId first,
                                             std::uint64_t draw) const {
-  const std::uint64_t value = hash(name);
+  const std::uint64_t value = hash_of(name);
   std::vector<MachineId> fittest;
   int best = kUsable;
   for (const MachineId machine : ring().machines) {

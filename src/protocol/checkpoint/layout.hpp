@@ -2,10 +2,11 @@
 // has a store for each of its slots, whether or not a rank is in it.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/directory.hpp"
-#include "protocol/checkpoint/notes.hpp"
+#include "protocol/checkpoint/line.hpp"
 #include "protocol/cluster/membership.hpp"
 
 namespace tidelock::protocol::checkpoint {
@@ -20,11 +21,24 @@ class Layout {
   // With two, a list is no likelier to be lost than the copies that it lists.
   static constexpr std::uint32_t kSuccessors = 2;
 
+  struct Head {
+    Term term;
+    StoreId registrar;
+  };
+  struct Holders {
+    Reach reach;
+    std::set<StoreId> stores;
+  };
+
   explicit Layout(const Directory& directory);
 
   // A machine that has joined is known from the first of these calls that names it.
   void set_state(MachineId machine, MachineState state);
   void set_readiness(MachineId machine, Readiness readiness);
+  // That many machines are: see Line.
+  void set_established(std::uint32_t count);
+  // Another store knew it first. What it shows is final and never mistaken, so hearsay will do.
+  void hear_term(const Name& name, Term heard);
   // Whether one of them has changed anything since news was last taken.
   bool has_news() const { return news_; }
   bool take_news() { return std::exchange(news_, false); }
@@ -48,14 +62,17 @@ class Layout {
   bool is_draining(StoreId store) const { return is(store.machine, Readiness::kDraining); }
   std::set<MachineId> failed_machines() const;
 
-  // A name's line of registrars has one on each machine. Those that the job started with come
-  // first, and neighbours among them are far apart in the job. A machine that joins goes last.
-  StoreId registrar(const Name& name, std::uint32_t term) const;
-  // How many at the head of the line have failed.
-  std::uint32_t term(const Name& name) const;
-  // How far along the line the name's list must be held, so that no failure domain has all of its
-  // holders, even once the draining ones have left.
-  std::uint32_t reach(const Name& name) const;
+  // The first in the name's line that has not failed.
+  Head head(const Name& name) const;
+  // See Line::at().
+  StoreId in_line(const Name& name, std::uint32_t index) const;
+  // Those that must hold the name's list, so that no failure domain has all of them, even once the
+  // draining ones have left or those that have joined are established.
+  Holders holders(const Name& name) const;
+  // Those that have not failed.
+  std::set<StoreId> within(const Name& name, const Reach& reach) const;
+  // Whether the name may have had a list whose holders have all failed.
+  bool may_have_lost_list(const Name& name) const;
   // Whether these machines may have been the only holders of some name's list.
   bool may_have_listed_alone(const std::vector<MachineId>& lost) const;
 
@@ -88,17 +105,19 @@ class Layout {
   bool is(MachineId id, Readiness readiness) const { return machines_[id].readiness == readiness; }
   bool stays(MachineId id) const { return machines_[id].readiness < Readiness::kDraining; }
   void learn_of(MachineId machine);
-  MachineId in_line(std::uint64_t hash, std::uint32_t term) const;
+  StoreId store_for(const Name& name, MachineId machine) const;
   const Ring& ring() const;
   int separation(MachineId one, MachineId other) const;
 
   const Directory& directory_;
   const std::uint32_t at_start_;  // machines
-  std::uint64_t stride_;
+  const Line line_{at_start_};
+  std::uint32_t established_ = at_start_;
   std::vector<Machine> machines_;
   std::uint32_t hosts_ = 0;
   bool news_ = false;
-  mutable std::optional<Ring> ring_;  // made when it is needed
+  mutable std::optional<Ring> ring_;    // made when it is needed
+  mutable std::map<Name, Head> heads_;  // of the last few names
 };
 
 }  // namespace tidelock::protocol::checkpoint

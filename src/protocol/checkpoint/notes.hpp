@@ -36,14 +36,42 @@ enum class Topic : std::uint32_t {
   kPart,
   kReply,
   kWritten,
+  kListHeld,
+  kOutdated,
+};
+
+// Names the registrar of a name, and rises whenever that changes: see Line.
+struct Term {
+  // A Serial has room for no more. Machines that join later stay last in every line.
+  static constexpr std::uint32_t kMostJoined = (1 << 14) - 1;
+
+  // It is the line in which so many of the machines that joined are established,
+  std::uint32_t joined = 0;
+  // and so many at its head have failed.
+  std::uint32_t failed = 0;
+
+  Serial first_serial() const { return Serial{joined} << 50 | Serial{failed} << 35; }
+  auto operator<=>(const Term&) const = default;
+};
+
+// Which machines hold a name's list: those of the first `machines`, up to a position in its Line.
+struct Reach {
+  std::uint64_t position = 0;
+  std::uint64_t machines = 0;
+
+  bool covers(const Reach& other) const {
+    return position >= other.position && machines >= other.machines;
+  }
+  bool operator==(const Reach&) const = default;
 };
 
 struct Envelope {
   static constexpr wire::Kind kKind = wire::Kind::kCheckpointStore;
   Topic topic{};
-  // How many of the name's line of registrars the sender knows to have failed. So nobody acts on a
-  // registrar's word after hearing from its successor, or from anybody who has.
-  std::uint32_t term = 0;
+  std::uint32_t unused = 0;
+  // As far as the sender knows. So nobody acts on a registrar's word after hearing from its
+  // successor, or from anybody who has.
+  Term term;
   Name name;
 };
 
@@ -91,8 +119,8 @@ struct Order {
   std::int64_t size = 0;
   Serial source_copy = 0;
   StoreId source;
-  std::uint32_t changes_only = 0;  // since `keep`
-  std::uint32_t reach = 0;         // of the list: see Layout
+  std::uint64_t changes_only = 0;  // since `keep`
+  std::uint64_t reach = 0;         // the position in the list's Reach
   SaveId unwritten;                // the save that the store is to await on disk, if any
 };
 
@@ -140,13 +168,26 @@ struct Replica {
   std::uint32_t segments = 0;
   SaveId save;
   SaveId written;
-  std::uint32_t reach = 0;
-  std::uint32_t gave_up = 0;  // see Disk
+  Reach reach;
+  std::uint64_t gave_up = 0;  // see Disk
 };
 
 struct Replicated {
   static constexpr Topic kTopic = Topic::kReplicated;
   Serial serial = 0;
+};
+
+// Tells a new registrar of a list. It answers with its own, or with a blank one if the sender is
+// not among its successors.
+struct ListHeld {
+  static constexpr Topic kTopic = Topic::kListHeld;
+  std::uint64_t unused = 0;
+};
+
+// Answers a note from an earlier term. Its envelope says all.
+struct Outdated {
+  static constexpr Topic kTopic = Topic::kOutdated;
+  std::uint64_t unused = 0;
 };
 
 // Starts a transfer, which the serial and segment of the receiver's order name.

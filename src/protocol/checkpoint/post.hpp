@@ -17,25 +17,24 @@ class Post {
 
   // For what another store knew first. Failure is final and never mistaken, so hearsay will do.
   void hear_failed(StoreId store) { layout.set_state(store.machine, MachineState::kCrashed); }
-  void hear_term(const Name& name, std::uint32_t heard) {
-    for (std::uint32_t next = term(name); next < std::min(heard, layout.machines()); ++next) {
-      hear_failed(layout.registrar(name, next));
-    }
-  }
 
   bool failed(StoreId store) const { return layout.failed(store); }
-  std::uint32_t term(const Name& name) const { return layout.term(name); }
-  StoreId registrar(const Name& name) const { return layout.registrar(name, term(name)); }
-  // The line of cataloguers is that of the empty name.
-  std::uint32_t cataloguer_term() const { return term({}); }
-  StoreId cataloguer(std::uint32_t term) const { return layout.registrar({}, term); }
+  Term term(const Name& name) const { return layout.head(name).term; }
+  StoreId registrar(const Name& name) const { return layout.head(name).registrar; }
+  // The line of cataloguers is that of the empty name, in which machines that join stay last.
+  StoreId cataloguer(std::uint32_t term) const { return layout.in_line({}, term); }
+  std::uint32_t cataloguer_term() {
+    while (lost_cataloguers_ < layout.machines() && failed(cataloguer(lost_cataloguers_)))
+      ++lost_cataloguers_;
+    return lost_cataloguers_;
+  }
 
-  Serial next_serial(const Name& name) { return Serial{term(name)} << 44 | ++serials_; }
+  Serial next_serial(const Name& name) { return term(name).first_serial() + ++serials_; }
 
   // Returns the space for `tail_bytes` more.
   template <wire::Plain Note>
   std::byte* send(StoreId to, const Name& name, const Note& note, std::size_t tail_bytes = 0) {
-    const Envelope envelope{Note::kTopic, term(name), name};
+    const Envelope envelope{.topic = Note::kTopic, .term = term(name), .name = name};
     std::byte* place = host.send(to, sizeof envelope + sizeof note + tail_bytes);
     return wire::put(wire::put(place, envelope), note);
   }
@@ -48,6 +47,7 @@ class Post {
 
  private:
   Serial serials_ = 0;
+  std::uint32_t lost_cataloguers_ = 0;
 };
 
 }  // namespace tidelock::protocol::checkpoint

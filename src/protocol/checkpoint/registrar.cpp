@@ -10,31 +10,57 @@ static_assert(kPartBytes < wire::kMaxBodyBytes - 1024);
 
 }  // namespace
 
-Registrar::Registrar(Post& post, const Name& name) : post_(post), name_(name) {
-  if (post_.registrar(name_) == post_.self) take_over();
+Registrar::Registrar(Post& post, const Name& name) : post_(post), name_(name) { begin_term(); }
+
+void Registrar::begin_term() {
+  TermState::operator=({});
+  term_ = post_.term(name_);
+  is_moving_ = true;
+  if (post_.registrar(name_) == post_.self) return take_over();
+  if (has_list()) post_.send(post_.registrar(name_), name_, ListHeld{});
 }
 
 // The last registrar may have sent a later list to some successors, and told only some
 // holders.
 void Registrar::take_over() {
   leading_ = true;
-  incoming_.clear();
+  successors_ = post_.layout.within(name_, reach_);
   update_successors();
   forget_lost_drops();
-  if (post_.term(name_) > 0) replicate();
+  if (term_ != Term{}) replicate();
   unsettle_all();
+  unsettled_.insert(dropped_.begin(), dropped_.end());
   review_at_ = post_.now;
 }
 
 // Returns whether they have changed.
 bool Registrar::update_successors() {
-  const std::uint32_t before = std::exchange(reach_, std::max(reach_, post_.layout.reach(name_)));
-  std::vector<StoreId> line;
-  for (std::uint32_t next = post_.term(name_) + 1; next < reach_; ++next) {
-    const StoreId store = post_.layout.registrar(name_, next);
-    if (!post_.failed(store)) line.push_back(store);
-  }
-  return std::exchange(successors_, line) != line || reach_ != before;
+  auto [reach, stores] = post_.layout.holders(name_);
+  stores.erase(post_.self);
+  successors_.erase(post_.self);
+  if (stores == successors_ && reach == reach_) return false;
+  if (reach.position < reach_.position && is_unwritten()) unsettle_all();  // see Holding
+  reach_ = reach;
+  surplus_.merge(std::exchange(successors_, std::move(stores)));
+  is_moving_ = true;
+  return true;
+}
+
+void Registrar::receive(StoreId from, const ListHeld& /*held*/) {
+  if (leading_) surplus_.insert(from);
+}
+
+// A store that kept an old list might serve it one day. It is cleared only once the successors have
+// theirs, since some of them may have left in the meantime.
+void Registrar::clear_surplus() {
+  std::erase_if(surplus_,
+                [&](StoreId each) { return post_.failed(each) || successors_.contains(each); });
+  // New successors do not know the copies that a drop is freeing.
+  is_moving_ &= !surplus_.empty() || phase_ == Phase::kDropping;
+  if (surplus_.empty()) return;
+  replica_ = post_.next_serial(name_);
+  behind_ = surplus_;
+  for (const StoreId store : surplus_) post_.send(store, name_, Replica{replica_});
 }
 
 void Registrar::receive(StoreId from, const Join& join) {
@@ -96,15 +122,26 @@ void Registrar::conclude(CallId id, Outcome outcome) {
 void Registrar::receive(StoreId from, const Answer& answer) {
   if (answer.serial != round_) return;
   const auto given = awaited_.extract({from, answer.segment});
-  if (given && answer.outcome != Outcome::kDone) note_failure(from, given.mapped(), answer);
+  if (!given) return;
+  if (answer.outcome != Outcome::kDone) return note_failure(from, given.mapped(), answer);
+  if (phase_ != Phase::kFetching || answer.segment >= list_.segments.size()) return;
+  for (const Copy& copy : list_.segments[answer.segment].copies) {
+    const Holder holder{copy.store, answer.segment};
+    if (can_restore_without(holder)) awaited_.erase(holder);
+  }
 }
 
 void Registrar::receive(StoreId from, const Holding& holding) {
   if (!leading_) return;
   unsettled_.emplace(from, holding.segment);
-  if (!list_.segments.empty() || !drops_.empty() || phase_ == Phase::kDropping) return;
+  if (!list_.segments.empty() || !drops_.empty() || phase_ == Phase::kDropping ||
+      dropped_.contains({from, holding.segment})) {
+    return;
+  }
   // Beyond the list's reach, this store cannot tell whether even a draft had been committed.
-  const SaveId missed = post_.term(name_) >= holding.reach ? holding.unwritten : SaveId{};
+  const bool is_beyond =
+      !post_.layout.within(name_, {holding.reach, kMostMachines}).contains(post_.self);
+  const SaveId missed = is_beyond ? holding.unwritten : SaveId{};
   if (missed <= list_.save && (holding.settled == 0 || list_.lost)) return;
   // Every store that had the list has failed.
   commit({.step = -1, .saved_at = post_.now, .lost = true, .save = missed});
@@ -112,10 +149,8 @@ void Registrar::receive(StoreId from, const Holding& holding) {
 }
 
 void Registrar::machines_changed() {
-  if (!leading_) {
-    if (post_.registrar(name_) == post_.self) take_over();
-    return;
-  }
+  if (post_.term(name_) != term_) return begin_term();
+  if (!leading_) return;
   std::vector<std::pair<CallId, StoreId>> gone;
   for (const auto& [id, call] : calls_) {
     for (const StoreId store : call.present) {
@@ -124,6 +159,7 @@ void Registrar::machines_changed() {
   }
   for (const auto& [id, store] : gone) depart(id, store);
   std::erase_if(awaited_, [&](const auto& each) { return post_.failed(each.first.first); });
+  std::erase_if(behind_, [&](StoreId each) { return post_.failed(each); });
   pass_over_silent_holders();
   forget_request_to_the_failed();
   const bool fewer_drops = forget_lost_drops();
@@ -137,17 +173,23 @@ bool Registrar::forget_lost_drops() {
   return std::erase_if(drops_, [&](const auto& drop) { return post_.failed(drop.second); }) != 0;
 }
 
+void Registrar::set_list(CopyList list) {
+  dropped_.merge(holders());
+  if (drops_.empty() || !list.blank()) dropped_.clear();
+  list_ = std::move(list);
+}
+
 void Registrar::commit(CopyList list) {
   unsettle_all();
   unsettled_.merge(std::exchange(former_holders_, {}));
-  list_ = std::move(list);
+  set_list(std::move(list));
   replicate();
 }
 
 void Registrar::replicate() {
   count_unwritten();
   replica_ = post_.next_serial(name_);
-  behind_ = {successors_.begin(), successors_.end()};
+  behind_ = successors_;
   std::vector<std::byte> all(drops_.size() * sizeof(Drop) +
                              list_.segments.size() * sizeof(Segment));
   std::byte* place = all.data();
@@ -194,11 +236,12 @@ void Registrar::receive(StoreId from, const Replica& replica, Bytes part) {
     segments.push_back(*segment);
   }
   drops_ = std::move(drops);
-  list_ = {std::move(segments), replica.step,
-           post_.now - std::clamp<Time>(Time(replica.age), 0s, Time::max() / 2), replica.lost != 0,
-           replica.save};
+  set_list({std::move(segments), replica.step,
+            post_.now - std::clamp<Time>(Time(replica.age), 0s, Time::max() / 2), replica.lost != 0,
+            replica.save});
   written_ = replica.written;
-  reach_ = std::min(replica.reach, post_.layout.machines());
+  reach_ = replica.reach;
+  is_moving_ = false;
   if (replica.gave_up != 0 && post_.disk != nullptr) post_.disk->gave_up = true;
   count_unwritten();
   announced_ = list_.lost ? 0 : 2;
@@ -206,17 +249,17 @@ void Registrar::receive(StoreId from, const Replica& replica, Bytes part) {
 }
 
 void Registrar::receive(StoreId from, const Replicated& replicated) {
-  if (replicated.serial == replica_) behind_.erase(from);
+  if (replicated.serial == replica_ && behind_.erase(from) != 0) surplus_.erase(from);
 }
 
 bool Registrar::unneeded() const {
   return list_.blank() && drops_.empty() && incoming_.empty() && calls_.empty() &&
          phase_ == Phase::kIdle && behind_.empty() && awaited_.empty() && unsettled_.empty() &&
-         !asked_;
+         !asked_ && surplus_.empty();
 }
 
 bool Registrar::may_leave() const {
-  return list_.blank() || (behind_.empty() && reach_ >= post_.layout.reach(name_));
+  return list_.blank() || (behind_.empty() && reach_.covers(post_.layout.holders(name_).reach));
 }
 
 void Registrar::announce(int copies) {

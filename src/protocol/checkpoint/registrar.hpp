@@ -1,20 +1,18 @@
 // The keeper of one name: the first store in the name's line whose machine has not failed. It
 // serves one call at a time, in rounds of orders, and acts on a list only once its successors
 // have it. So a successor can go on from what it has, and calls that it finds unfinished start
-// again, except for drops that have taken effect.
+// again, except for drops that have taken effect. A machine that is established ahead of a living
+// registrar has been its successor, and takes over in the same way.
 //
 // registrar.cpp follows calls, failures and successors. rounds.cpp saves, restores and copies
 // again. disk_rounds.cpp writes, syncs and loads.
 #pragma once
 
-#include <deque>
-#include <set>
-
-#include "protocol/checkpoint/copy_list.hpp"
+#include "protocol/checkpoint/term_state.hpp"
 
 namespace tidelock::protocol::checkpoint {
 
-class Registrar {
+class Registrar : TermState {
  public:
   // Until it is first in line, it only keeps the replica that it is sent.
   Registrar(Post& post, const Name& name);
@@ -23,6 +21,7 @@ class Registrar {
   void receive(StoreId from, const Leave& leave);
   void receive(StoreId from, const Answer& answer);
   void receive(StoreId from, const Holding& holding);
+  void receive(StoreId from, const ListHeld& held);
   void receive(StoreId from, const Replica& replica, Bytes part);
   void receive(StoreId from, const Replicated& replicated);
   void receive(StoreId from, const Reply& reply, Bytes locations);
@@ -38,61 +37,22 @@ class Registrar {
   bool unneeded() const;
   // Whether the list is safe without this store.
   bool may_leave() const;
+  bool is_moving_list() const { return is_moving_ && has_list(); }
   void describe(Snapshot& snapshot) const;
 
  private:
-  struct Member {
-    StoreId store;
-    std::int64_t size = 0;
-    Rank rank = 0;
-  };
-
-  struct Call {
-    Task task{};
-    std::uint32_t size = 0;
-    std::int64_t step = 0;
-    std::map<std::uint32_t, Member> members;
-    std::set<StoreId> present;  // those that have neither left nor failed
-    Outcome outcome = Outcome::kNone;
-  };
-
-  // What the last round was for.
-  enum class Phase : std::uint8_t {
-    kIdle,
-    kSaving,
-    kCommitting,
-    kRepairing,
-    kChecking,
-    kFetching,
-    kDropping,
-    kAsking,  // the cataloguer, for the call that is being served
-    kLoading
-  };
-
-  // Of the cataloguer, and unanswered.
-  struct Asked {
-    Request request;
-    SaveId save;  // that the list then had
-    bool closing = false;
-    std::set<StoreId> writers;  // whose Parts are the request, if it is to write that save
-    std::vector<disk::Location> locations;
-  };
-
-  struct Sync {
-    SaveId save;
-    Serial since = 0;
-  };
-
-  using Holder = std::pair<StoreId, std::uint32_t>;  // a store, and a segment
-
   // registrar.cpp
+  bool has_list() const { return !list_.blank() || !drops_.empty(); }
+  void begin_term();
   void take_over();
   bool update_successors();
   void conclude(CallId id, Outcome outcome);
   void depart(CallId id, StoreId store);
   bool forget_lost_drops();
+  void set_list(CopyList list);
   void commit(CopyList list);
   void replicate();
+  void clear_surplus();
   void announce(int copies);
 
   // rounds.cpp
@@ -109,6 +69,7 @@ class Registrar {
   void start_save(const Call& call);
   void continue_save();
   void order_copy(std::uint32_t segment, StoreId partner, bool changes_only);
+  bool can_restore_without(const Holder& holder) const;
   void pass_over_silent_holders();
   bool has_better_partner(std::uint32_t segment, StoreId first, StoreId second) const;
   bool start_repair();
@@ -134,42 +95,15 @@ class Registrar {
 
   Post& post_;
   const Name name_;
-  bool leading_ = false;
+  Term term_;
 
   CopyList list_;
   std::map<CallId, StoreId> drops_;  // replicated with it: see Drop
-  std::vector<std::byte> incoming_;  // of a replica
-  std::uint32_t reach_ = 0;          // it never falls, so no living store is left with a stale list
-  std::vector<StoreId> successors_;
-  std::set<StoreId> behind_;  // those that have yet to confirm `replica_`
-  Serial replica_ = 0;
-
-  std::map<CallId, Call> calls_;
-  std::deque<CallId> queue_;  // those that every member has joined
-  CallId serving_ = 0;
-
-  Phase phase_ = Phase::kIdle;
-  Serial round_ = 0;
-  std::uint64_t question_ = 0;  // of its membership, before a restore
-  std::map<Holder, Order> awaited_;
-  std::set<Holder> unsettled_;  // may hold something that is not listed
-  CopyList next_;
-  std::vector<bool> done_;  // segments that are fetched, or that are complete without a partner
-
-  std::optional<Time> review_at_;  // of how many copies are left
-  std::uint64_t repairs_ = 0;
-  int announced_ = 2;
-  bool is_fresh_from_disk_ = false;  // so its having one copy is no news
-
-  SaveId written_;                   // replicated with the list
+  SaveId written_;                   // likewise
+  Reach reach_;                      // likewise
+  std::set<Holder> dropped_;         // of the copies that those drops may have yet to free
   bool counted_ = false;             // in Disk::unwritten
-  std::set<Holder> former_holders_;  // that await a save which is lost
-  std::optional<Asked> asked_;
-  std::map<CallId, Sync> syncs_;  // that have had their turn, and wait for the disk
-  std::optional<Time> write_at_;
-  Time retry_at_{};
-  std::vector<disk::Location> loading_;
-  std::map<disk::PackId, int> unreadable_;  // in the last attempt at that, with the error's code
+  int announced_ = 2;
 };
 
 }  // namespace tidelock::protocol::checkpoint

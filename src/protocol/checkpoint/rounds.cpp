@@ -11,7 +11,9 @@ namespace tidelock::protocol::checkpoint {
 using Verb = Order::Verb;
 
 void Registrar::advance() {
-  while (leading_ && awaited_.empty() && behind_.empty()) {
+  while (leading_ && behind_.empty()) {
+    clear_surplus();
+    if (!awaited_.empty() || !behind_.empty()) return;
     switch (phase_) {
       case Phase::kIdle:
         if (!start_something()) return;
@@ -118,7 +120,7 @@ void Registrar::order(StoreId store, Order order, Bytes tail) {
   order.serial = round_;
   order.call = serving_;
   order.keep = listed(store, order.segment);
-  order.reach = reach_;
+  order.reach = reach_.position;
   order.unwritten = awaited_by(store, order);
   if (order.verb == Verb::kBegin || order.verb == Verb::kCopy || order.verb == Verb::kLoad) {
     unsettled_.emplace(store, order.segment);
@@ -159,6 +161,20 @@ bool Registrar::has_better_partner(std::uint32_t segment, StoreId first, StoreId
          layout.fitness(first, *other) > layout.fitness(first, second);
 }
 
+// It is silent or slow, and the holder of the segment's other copy has shown that it is there.
+bool Registrar::can_restore_without(const Holder& holder) const {
+  const auto given = awaited_.find(holder);
+  if (phase_ != Phase::kFetching || given == awaited_.end() ||
+      given->second.verb != Verb::kSettle || given->second.keep == 0 ||
+      post_.layout.is_prompt(holder.first)) {
+    return false;
+  }
+  return std::ranges::any_of(list_.segments[holder.second].copies, [&](const Copy& copy) {
+    return copy.survives(post_) && post_.layout.is_prompt(copy.store) &&
+           !awaited_.contains({copy.store, holder.second});
+  });
+}
+
 // A silent or slow machine is not waited for to free a copy, nor to take one that another can.
 // Should it return, it gets its orders in turn, of which the last frees whatever it has made.
 void Registrar::pass_over_silent_holders() {
@@ -166,6 +182,7 @@ void Registrar::pass_over_silent_holders() {
     const auto& [store, segment] = each.first;
     const Order& order = each.second;
     if (post_.layout.is_prompt(store)) return false;
+    if (can_restore_without(each.first)) return true;
     if (order.verb == Verb::kSettle) return order.keep == 0 && phase_ != Phase::kDropping;
     if (order.verb != Verb::kCopy || phase_ != Phase::kSaving ||
         !has_better_partner(segment, order.source, store)) {

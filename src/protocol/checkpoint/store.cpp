@@ -10,10 +10,19 @@ void on(const Envelope& envelope, Bytes body, Action action) {
   if (const auto note = wire::take<Note>(body)) action(*note, body);
 }
 
+// The others are between holders, or carry a serial by which the cataloguer orders them.
+bool ends_with_term(Topic topic) {
+  using enum Topic;
+  constexpr std::array kLasting{kPull, kCredit, kPiece, kLast, kPart, kReply, kOutdated};
+  return std::ranges::count(kLasting, topic) == 0;
+}
+
 }  // namespace
 
 void CheckpointStore::begin_call(Rank rank, const wire::CheckpointCall& call, Window window) {
-  if (!expelled()) calls_.begin(rank, call, std::move(window));
+  if (expelled()) return;
+  const std::int64_t size = window.size;
+  if (calls_.begin(rank, call, std::move(window))) copies_.capture(call, size);
 }
 
 void CheckpointStore::end_call(CallId id) { calls_.end(id); }
@@ -26,9 +35,14 @@ void CheckpointStore::rank_ended() {
 void CheckpointStore::receive(StoreId from, Bytes body) {
   const auto envelope = wire::take<Envelope>(body);
   if (!envelope || !post_.layout.has(from) || post_.failed(from)) return;
-  post_.hear_term(envelope->name, envelope->term);
+  post_.layout.hear_term(envelope->name, envelope->term);
   spread_news();
-  if (!expelled()) dispatch(from, *envelope, body);
+  if (expelled()) return;
+  if (envelope->term == post_.term(envelope->name) || !ends_with_term(envelope->topic)) {
+    dispatch(from, *envelope, body);
+  } else {
+    post_.send(from, envelope->name, Outdated{});
+  }
 }
 
 void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes body) {
@@ -60,6 +74,7 @@ void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes bod
   const auto without_tail = [&](const auto& note, Bytes) { to_registrar(note); };
   on<Join>(envelope, body, without_tail);
   on<Holding>(envelope, body, without_tail);
+  on<ListHeld>(envelope, body, without_tail);
   on<Replica>(envelope, body, to_registrar);
   if (!registrars_.contains(name)) return;
   on<Leave>(envelope, body, without_tail);
@@ -76,7 +91,6 @@ Cataloguer& CheckpointStore::cataloguer(std::uint32_t term) {
 void CheckpointStore::machine_changed(MachineId machine, MachineState state, Readiness readiness) {
   post_.layout.set_state(machine, state);
   post_.layout.set_readiness(machine, readiness);
-  spread_news();
 }
 
 bool CheckpointStore::is_drained() const {
@@ -105,6 +119,11 @@ void CheckpointStore::tick() {
 void CheckpointStore::advance(Registrars::iterator registrar) {
   registrar->second.advance();
   review_due_ |= registrar->second.wants_tick();
+  if (registrar->second.is_moving_list()) {
+    moving_.insert(registrar->first);
+  } else {
+    moving_.erase(registrar->first);
+  }
   if (registrar->second.unneeded()) registrars_.erase(registrar);
 }
 

@@ -26,7 +26,12 @@ class CheckpointStore {
 
   // From another store, or from itself.
   void receive(StoreId from, Bytes body);
+  // Any number of these two must be followed by spread_news().
   void machine_changed(MachineId machine, MachineState state, Readiness readiness);
+  void set_established(std::uint32_t machines) { post_.layout.set_established(machines); }
+  void spread_news();
+  // Since the last news, some list here has yet to reach those that are now to hold it.
+  bool is_moving_lists() const { return !moving_.empty() && !expelled(); }
   // Its machine is draining, and no checkpoint would be less safe without this store.
   bool is_drained() const;
   bool wants_tick() const { return review_due_ || copies_.wants_tick(); }
@@ -44,7 +49,6 @@ class CheckpointStore {
   bool expelled() const { return post_.failed(post_.self); }
   void dispatch(StoreId from, const Envelope& envelope, Bytes body);
   Cataloguer& cataloguer(std::uint32_t term);
-  void spread_news();
   void advance(Registrars::iterator registrar);
 
   Post post_;
@@ -52,6 +56,7 @@ class CheckpointStore {
   Copies copies_{post_, calls_};
   Registrars registrars_;
   bool review_due_ = false;  // at one of them
+  std::set<Name> moving_;
   std::optional<Cataloguer> cataloguer_;
 };
 

@@ -30,21 +30,6 @@ const std::byte* read(Memory& memory, const Run& run, Buffer& spare) {
   return memory.read({&run, 1}, spare.data()) == Memory::Result::kDone ? spare.data() : nullptr;
 }
 
-// A window as it was when it was captured.
-class Captured final : public Memory {
- public:
-  explicit Captured(Image image) : Memory(nullptr), image_(std::move(image)) {}
-
-  // One piece.
-  Result read(std::span<const Run> runs, std::byte* packed) override {
-    std::memcpy(packed, image_.at(runs[0].offset), runs[0].length);
-    return Result::kDone;
-  }
-
- private:
-  Image image_;
-};
-
 }  // namespace
 
 void Copies::start_inflow(const Duty& duty) {
@@ -157,13 +142,16 @@ void Copies::send_pieces(Effort& allowance) {
   }
 }
 
-void Copies::finish_own(Slot& slot) {
-  slot.draft->finish();
-  slot.complete = true;
-  if (!calls_.is_in_background(slot.call)) return;
-  slot.captured = true;
-  blocks_.keep(slot.draft->fresh_extents());
-  calls_.note_captured(slot.call, std::make_shared<Captured>(slot.draft->share()));
+// Adds the next piece to the draft, and leaves its changes in `patches_`. Returns kNone if it has.
+Outcome Copies::read_piece(Memory& window, Draft& draft, Effort& allowance) {
+  const std::int64_t offset = draft.reached();
+  const std::int64_t length = std::min(kPieceBytes, draft.size() - offset);
+  const std::byte* live = read(window, {offset, length}, piece_);
+  if (live == nullptr) return Outcome::kFault;
+  compare(Bytes(live, length), draft.before(offset), patches_);
+  allowance -= kPerPieceCompared;
+  const bool has_room = draft.add(Changes(offset, patches_, live), blocks_, allowance);
+  return has_room ? Outcome::kNone : Outcome::kNoMemory;
 }
 
 // Returns kNone unless the transfer is over. The window is read only into its store's own copy.
@@ -173,30 +161,25 @@ Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
   if (slot == nullptr || pull.copy == 0) return Outcome::kMissing;
   Draft* own = slot->drafted == pull.copy ? &*slot->draft : nullptr;
   Memory* memory = own ? calls_.memory(slot->call, own->size()) : nullptr;
-  if (own != nullptr && memory == nullptr) return Outcome::kAbandoned;
+  if (own != nullptr && !slot->complete && memory == nullptr) return Outcome::kAbandoned;
   if (own == nullptr && (slot->settled != pull.copy || slot->merging)) return Outcome::kMissing;
-  if (pull.shape == Shape::kChanges && (own == nullptr || !own->has_base()))
+  if (pull.shape == Shape::kChanges && (own == nullptr || slot->settled == 0 || slot->merging))
     return Outcome::kMissing;
 
   const std::int64_t offset = outflow.next;
   const std::int64_t length =
       std::min(kPieceBytes, (own ? own->size() : slot->image.size) - offset);
   if (length == 0) {
-    if (own != nullptr && !slot->complete) finish_own(*slot);
+    if (own != nullptr && !std::exchange(slot->complete, true)) own->finish();
     return Outcome::kDone;
   }
   outflow.next += length;
 
   const std::byte* compared = nullptr;  // what `patches_` are changes to
-  const auto compare_with = [&](const std::byte* now, const std::byte* before) {
-    compare(Bytes(now, length), compared = before, patches_);
-    allowance -= kPerPieceCompared;
-  };
   if (own != nullptr && own->reached() == offset) {
-    const std::byte* live = read(*memory, {offset, length}, piece_);
-    if (live == nullptr) return Outcome::kFault;
-    compare_with(live, own->before(offset));
-    if (!own->add(Changes(offset, patches_, live), blocks_, allowance)) return Outcome::kNoMemory;
+    compared = own->before(offset);
+    const Outcome outcome = read_piece(*memory, *own, allowance);
+    if (outcome != Outcome::kNone) return outcome;
   }
   if (outflow.duty) return Outcome::kNone;
 
@@ -205,8 +188,12 @@ Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
   const std::byte* before = pull.shape == Shape::kChanges ? slot->image.at(offset) : zeros();
   if (pull.shape == Shape::kAll) {
     patches_.assign(1, Patch{0, static_cast<std::uint32_t>(length)});
+  } else if (now == before) {
+    patches_.clear();
+    --allowance;
   } else if (before != compared) {
-    compare_with(now, before);
+    compare(Bytes(now, length), before, patches_);
+    allowance -= kPerPieceCompared;
   }
   if (patches_.empty()) return Outcome::kNone;
   const Changes changes(offset, patches_, now);

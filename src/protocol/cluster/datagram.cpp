@@ -228,6 +228,7 @@ bool is_valid(const NewsItem& item, const Directory& directory) {
     case NewsItem::Kind::kCrashed:
     case NewsItem::Kind::kResigned:
     case NewsItem::Kind::kClosed:
+    case NewsItem::Kind::kEstablished:
     case NewsItem::Kind::kSlow:
     case NewsItem::Kind::kDraining:
       return item.subject < machines;

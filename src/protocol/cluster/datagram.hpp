@@ -113,9 +113,10 @@ struct NewsItem {
     kWorld,       // subject: a world other than the first
     kSlow,        // subject: the machine; detail: a Slowness, which may be none
     kDraining,    // subject: the machine; version: odd while it is
-    kEvicted,     // subject: a rank that its machine is to kill
-    kLeft,        // subject: a rank that has ended without failing, while its world has not
-    kClosed,      // subject: a machine that is about to be ended, and takes no more ranks
+    kEstablished,  // subject: a machine that has joined, and so all before it
+    kEvicted,      // subject: a rank that its machine is to kill
+    kLeft,         // subject: a rank that has ended without failing, while its world has not
+    kClosed,       // subject: a machine that is about to be ended, and takes no more ranks
   };
   Kind kind{};
   std::uint32_t subject = 0;

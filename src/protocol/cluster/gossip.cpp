@@ -125,6 +125,10 @@ void Gossip::learn(const NewsItem& item, Time now) {
   } else if (health::Account::takes(item)) {
     if (health_.apply(item)) owner_.health_changed(item.subject);
     forget_news();
+  } else if (item.kind == NewsItem::Kind::kEstablished) {
+    established_ = item.subject + 1;
+    forget_news();
+    owner_.heard(item);
   } else {
     owner_.heard(item);
   }

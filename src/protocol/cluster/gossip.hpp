@@ -1,6 +1,7 @@
 // Everything that keeps a running job's machines informed of each other: heartbeats, news and
-// ballots. The end of the job is left to its owner. joining.cpp has the part for machines that
-// join, and retiring.cpp that for one which retires. kept_news.cpp says which news stays.
+// ballots. The end of the job is left to its owner. joining.cpp and establishing.cpp have the part
+// for machines that join, and retiring.cpp that for one which retires. kept_news.cpp says which
+// news stays.
 #pragma once
 
 #include "protocol/cluster/news.hpp"
@@ -57,9 +58,10 @@ class Gossip {
   std::size_t news_kept() const { return news_.kept(); }
   // As in Rounds.
   bool take_turn_in_round(Time now) {
-    return !is_expelled() && rounds_.take_turn(news_.logged(), now);
+    return !is_expelled() &&
+           rounds_.take_turn(news_.logged(), now, to_be_established() > established_);
   }
-  void join_round();
+  void join_round(Time now);
 
   // What a machine that has just been added must know, and how it takes in each part of that.
   std::vector<Datagram> welcome(MachineId machine);
@@ -117,6 +119,8 @@ class Gossip {
   void receive_round(MachineId from, const Round& round);
   void spread_round(MachineId to);
   void send_round(MachineId to);
+  MachineId to_be_established() const;
+  void count_calm_round(Time now);
 
   Directory& directory_;
   const MachineId self_;
@@ -129,6 +133,9 @@ class Gossip {
   Roster roster_;
   News news_;
   Rounds rounds_{self_};
+  MachineId established_ = static_cast<MachineId>(directory_.start().machines.size());  // so many
+  std::array<std::size_t, 4> known_in_round_{};  // of machines, in the last that it joined
+  int calm_rounds_ = 0;                          // in a row in which that was the same
   std::uint32_t followed_view_ = 0;
   std::vector<View> amendments_;
   Time ends_wished_at_{};  // or the last was granted

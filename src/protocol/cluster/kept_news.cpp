@@ -12,6 +12,7 @@ WorldId Gossip::family_of(const NewsItem& item) const {
 
 bool Gossip::is_obsolete(const NewsItem& item) const {
   if (health::Account::takes(item)) return health_.is_superseded(item);
+  if (item.kind == NewsItem::Kind::kEstablished) return item.subject + 1 < established_;
   if (item.kind == NewsItem::Kind::kWorld) return directory_.world(WorldId{item.subject}).has_ended;
   if (item.kind == NewsItem::Kind::kEvicted || item.kind == NewsItem::Kind::kLeft) {
     return directory_.world(directory_.world_of(item.subject)).has_ended;
@@ -62,8 +63,9 @@ bool Gossip::is_passing(const NewsItem& item) const {
          failed[directory_.machine_of(item.subject)] || news_.has(kRankFailed, item.subject);
 }
 
-void Gossip::join_round() {
+void Gossip::join_round(Time now) {
   news_.count_round([this](const NewsItem& item) { return is_passing(item); });
+  count_calm_round(now);
   rounds_.join(roster_.final());
 }
 

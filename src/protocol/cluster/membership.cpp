@@ -84,6 +84,10 @@ struct Membership::Parts {
     }
     if (item.kind == NewsItem::Kind::kClosed) return later.close_slots(item.subject);
     if (item.kind == NewsItem::Kind::kLeft) return later.rank_left(item.subject);
+    if (item.kind == NewsItem::Kind::kEstablished) {
+      calls.emplace_back([=, this] { host.machine_established(item.subject); });
+      return;
+    }
     if (item.kind == NewsItem::Kind::kEvicted) {
       if (directory.is_on(item.subject, self)) {
         calls.emplace_back([=, this] { host.rank_evicted(item.subject); });
@@ -207,7 +211,7 @@ void Membership::woke(Time slept, Time now) { parts_->gossip.woke(slept, now); }
 
 void Membership::excused(MachineId machine, Time now) { parts_->gossip.excuse(machine, now); }
 
-void Membership::join_round(Time /*now*/) { parts_->gossip.join_round(); }
+void Membership::join_round(Time now) { parts_->gossip.join_round(now); }
 
 MachineState Membership::state(MachineId machine) const {
   return parts_->gossip.roster().state(machine);

@@ -142,6 +142,8 @@ class Membership {
     // Every machine is told of each. `token` is the one that admit() was given somewhere.
     virtual void machine_added(MachineId /*machine*/, std::uint64_t /*token*/) {}
     virtual void machine_joined(MachineId /*machine*/) {}
+    // So are all before it: see cluster/establishing.cpp.
+    virtual void machine_established(MachineId /*machine*/) {}
     virtual void admission_refused(std::uint64_t /*token*/, const std::string& /*why*/) {}
 
    protected:

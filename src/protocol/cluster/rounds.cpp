@@ -2,12 +2,12 @@
 
 namespace tidelock::protocol::cluster {
 
-bool Rounds::take_turn(std::uint32_t news, Time now) {
+bool Rounds::take_turn(std::uint32_t news, Time now, bool wants_one) {
   if (news - news_counted_ >= kNewsWorthRounds) {
     news_counted_ = news;
     wanted_ = kRoundsToForget;
   }
-  const bool is_needed = joined_.any() ? !joined_[self_] : wanted_ > 0;
+  const bool is_needed = joined_.any() ? !joined_[self_] : wanted_ > 0 || wants_one;
   if (!is_needed || turn_ || now < next_turn_at_) return false;
   turn_ = number_;
   next_turn_at_ = now + timing::kShortestRound;

@@ -23,7 +23,7 @@ class Rounds {
   explicit Rounds(MachineId self) : self_(self) {}
 
   // True once for each round that this machine should join. `news` counts all that it has heard.
-  bool take_turn(std::uint32_t news, Time now);
+  bool take_turn(std::uint32_t news, Time now, bool wants_one = false);
   // It has acted on all that it had heard when it took its turn.
   void join(const MachineSet& failed);
   void receive(const Round& theirs, const MachineSet& failed);

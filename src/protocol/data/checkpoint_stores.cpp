@@ -62,6 +62,7 @@ struct CheckpointStores::Local final : checkpoint::Host {
   bool slice_queued = false;
   std::atomic<bool> wants_tick = false;
   std::atomic<bool> is_drained = false;
+  std::atomic<std::size_t> followed = 0;  // the changes after which its lists have come to rest
 
   // From the checkpoint stores of this machine. A turn's own queue would lose their order between
   // threads.
@@ -101,8 +102,7 @@ CheckpointStores::Local& CheckpointStores::store_of(SlotId slot) {
 }
 
 void CheckpointStores::bring_up_to_date(Local& held) {
-  const std::size_t machines = context_.directory.machines();
-  if (held.machines == machines && held.changes == changes_.load()) return;
+  if (held.machines == context_.directory.machines() && held.changes == changes_.load()) return;
   held.turn->stop_writing();
   std::vector<std::pair<MachineId, Readiness>> changed;
   const auto note = [&](MachineId machine) {
@@ -115,12 +115,16 @@ void CheckpointStores::bring_up_to_date(Local& held) {
   for (const auto& [machine, change] : last_change_) {
     if (change > held.changes && machine < held.machines) note(machine);
   }
-  while (held.machines < machines) note(static_cast<MachineId>(held.machines++));
+  while (held.machines < context_.directory.machines())
+    note(static_cast<MachineId>(held.machines++));
   held.changes = changes_;
+  const std::uint32_t established = established_;
   lock.unlock();
   for (const auto& [machine, readiness] : changed) {
     held.store.machine_changed(machine, context_.state(machine), readiness);
   }
+  held.store.set_established(established);
+  held.store.spread_news();
 }
 
 void CheckpointStores::with_store(Turn& turn, SlotId slot, const Action& action) {
@@ -133,6 +137,7 @@ void CheckpointStores::with_store(Turn& turn, SlotId slot, const Action& action)
   bring_up_to_date(held);
   action(held.store);
   held.is_drained.store(held.store.is_drained(), std::memory_order_relaxed);
+  held.followed = held.store.is_moving_lists() ? 0 : held.changes;
   turn.stop_writing();
   held.wants_tick.store(held.store.wants_tick(), std::memory_order_relaxed);
   if (!held.store.busy() || std::exchange(held.slice_queued, true)) return;
@@ -219,6 +224,26 @@ void CheckpointStores::mark(std::set<MachineId>& marked, MachineId machine, bool
   machine_changed(machine);
 }
 
+void CheckpointStores::set_established(MachineId last) {
+  {
+    const std::lock_guard lock(mutex_);
+    established_ = last + 1;
+  }
+  machine_changed(last);
+}
+
+void CheckpointStores::when_lists_rest(std::function<void()> action) {
+  awaiting_lists_ = std::move(action);
+  check_lists();
+}
+
+void CheckpointStores::check_lists() {
+  const auto rests = [&](const Local* held) {
+    return held == nullptr || held->followed == changes_;
+  };
+  if (awaiting_lists_ && std::ranges::all_of(by_slot_, rests)) std::exchange(awaiting_lists_, {})();
+}
+
 bool CheckpointStores::is_drained() {
   const std::lock_guard lock(mutex_);
   return draining_.contains(context_.self) &&
@@ -230,6 +255,7 @@ void CheckpointStores::tick() {
       std::exchange(machines_, known) != known) {
     machine_changed(static_cast<MachineId>(known - 1));
   }
+  check_lists();
   for (Local* held : by_slot_) {
     if (held == nullptr || !held->wants_tick.exchange(false)) continue;
     chores_.add([this, held](Turn& turn) { with_store(turn, held->slot, &CheckpointStore::tick); });

@@ -50,6 +50,10 @@ class CheckpointStores {
   void machine_changed(MachineId machine);  // after the data path has been told
   void set_draining(MachineId machine, bool draining) { mark(draining_, machine, draining); }
   void set_slow(MachineId machine, bool slow) { mark(slow_, machine, slow); }
+  void set_established(MachineId last);  // and all before it: see checkpoint::Line
+  // Calls it now or in a tick, once every list here is held by those that the news so far calls
+  // for.
+  void when_lists_rest(std::function<void()> action);
   void tick();
   // This machine is draining, and no copy or list depends on it any more.
   bool is_drained();
@@ -67,6 +71,7 @@ class CheckpointStores {
   Local& store_of(SlotId slot);
   void with_store(Turn& turn, SlotId slot, const Action& action);
   void bring_up_to_date(Local& held);
+  void check_lists();
   void mark(std::set<MachineId>& marked, MachineId machine, bool is_marked);
   std::byte* mail(Turn& turn, const wire::Header& header);
 
@@ -84,12 +89,14 @@ class CheckpointStores {
   std::size_t machines_;  // at the last tick
   std::vector<std::atomic<Local*>> by_slot_;
   std::atomic<std::size_t> changes_ = 0;
+  std::function<void()> awaiting_lists_;
 
   Mutex mutex_;
   std::vector<std::unique_ptr<Local>> stores_;
   std::map<MachineId, std::size_t> last_change_;  // as a value of changes_
   std::set<MachineId> draining_;
   std::set<MachineId> slow_;
+  std::uint32_t established_ = 0;  // machines
 };
 
 }  // namespace tidelock::protocol

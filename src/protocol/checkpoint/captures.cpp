@@ -1,0 +1,40 @@
+// How a store captures its rank's window for a save in the background. It asks no other store, so
+// no other machine can keep the rank waiting.
+#include "protocol/checkpoint/copies.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+// Extents that have not changed are shared with the last copy, unless a draft may yet patch that.
+void Copies::capture(const wire::CheckpointCall& call, std::int64_t size) {
+  Capture& added = captures_.emplace_back(Capture{call.call});
+  const Slot* slot = find(call.name, call.member);
+  const bool has_base = slot != nullptr && slot->settled != 0 && !slot->draft && !slot->merging &&
+                        slot->image.size == size;
+  if (has_base) added.base = slot->image;
+  added.draft.emplace(size, has_base ? &added.base : nullptr).write_afresh();
+}
+
+// Returns kNone unless it is over.
+Outcome Copies::capture_piece(Capture& capture, Effort& allowance) {
+  Draft& draft = *capture.draft;
+  Memory* memory = calls_.memory(capture.call, draft.size());
+  if (memory == nullptr) return Outcome::kAbandoned;
+  if (draft.reached() < draft.size()) return read_piece(*memory, draft, allowance);
+  draft.finish();
+  blocks_.keep(draft.fresh_extents());
+  calls_.note_captured(capture.call, draft.share());
+  return Outcome::kDone;
+}
+
+void Copies::capture_pieces(Effort& allowance) {
+  while (allowance > 0 && !captures_.empty()) {
+    Capture& first = captures_.front();
+    const Outcome outcome = capture_piece(first, allowance);
+    if (outcome == Outcome::kNone) continue;
+    if (outcome != Outcome::kDone) calls_.veto(first.call, outcome);
+    first.draft->discard(blocks_);
+    captures_.pop_front();
+  }
+}
+
+}  // namespace tidelock::protocol::checkpoint

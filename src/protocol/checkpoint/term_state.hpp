@@ -1,0 +1,92 @@
+// What a registrar has under way for one name. All of it ends with the term, as it would with the
+// machine, and those who wait for it turn to the next registrar.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "protocol/checkpoint/copy_list.hpp"
+
+namespace tidelock::protocol::checkpoint {
+
+class TermState {
+ protected:
+  struct Member {
+    StoreId store;
+    std::int64_t size = 0;
+    Rank rank = 0;
+  };
+
+  struct Call {
+    Task task{};
+    std::uint32_t size = 0;
+    std::int64_t step = 0;
+    std::map<std::uint32_t, Member> members;
+    std::set<StoreId> present;  // those that have neither left nor failed
+    Outcome outcome = Outcome::kNone;
+  };
+
+  // What the last round was for.
+  enum class Phase : std::uint8_t {
+    kIdle,
+    kSaving,
+    kCommitting,
+    kRepairing,
+    kChecking,
+    kFetching,
+    kDropping,
+    kAsking,  // the cataloguer, for the call that is being served
+    kLoading
+  };
+
+  // Of the cataloguer, and unanswered.
+  struct Asked {
+    Request request;
+    SaveId save;  // that the list then had
+    bool closing = false;
+    std::set<StoreId> writers;  // whose Parts are the request, if it is to write that save
+    std::vector<disk::Location> locations;
+  };
+
+  struct Sync {
+    SaveId save;
+    Serial since = 0;
+  };
+
+  using Holder = std::pair<StoreId, std::uint32_t>;  // a store, and a segment
+
+  bool leading_ = false;
+
+  std::vector<std::byte> incoming_;  // of a replica
+  std::set<StoreId> successors_;
+  std::set<StoreId> surplus_;  // may have a list, and are no successors
+  std::set<StoreId> behind_;   // those that have yet to confirm `replica_`
+  Serial replica_ = 0;
+  bool is_moving_ = false;  // the list's holders or its registrar have changed, and must confirm it
+
+  std::map<CallId, Call> calls_;
+  std::deque<CallId> queue_;  // those that every member has joined
+  CallId serving_ = 0;
+
+  Phase phase_ = Phase::kIdle;
+  Serial round_ = 0;
+  std::uint64_t question_ = 0;  // of its membership, before a restore
+  std::map<Holder, Order> awaited_;
+  std::set<Holder> unsettled_;  // may hold something that is not listed
+  CopyList next_;
+  std::vector<bool> done_;  // segments that are fetched, or that are complete without a partner
+
+  std::optional<Time> review_at_;  // of how many copies are left
+  std::uint64_t repairs_ = 0;
+  bool is_fresh_from_disk_ = false;  // so its having one copy is no news
+
+  std::set<Holder> former_holders_;  // that await a save which is lost
+  std::optional<Asked> asked_;
+  std::map<CallId, Sync> syncs_;  // that have had their turn, and wait for the disk
+  std::optional<Time> write_at_;
+  Time retry_at_{};
+  std::vector<disk::Location> loading_;
+  std::map<disk::PackId, int> unreadable_;  // in the last attempt at that, with the error's code
+};
+
+}  // namespace tidelock::protocol::checkpoint
