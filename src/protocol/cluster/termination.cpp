@@ -169,10 +169,19 @@ bool Termination::may_count_as_lost() const {
   return are_most(doubters);
 }
 
+// Until a machine has its vote it has no rank and no copy, and can give no verdict of its own.
+MachineSet Termination::absent_newcomers() const {
+  MachineSet absent = gossip_.detector().silent() - roster_.final();
+  for_each_machine(MachineSet(absent), [&](MachineId machine) {
+    absent[machine] = !judge_.directory().has_joined(machine);
+  });
+  return absent;
+}
+
 MachineSet Termination::unaware(Time now) const {
   const Detector& detector = gossip_.detector();
   MachineSet found(witnesses_.size());
-  for_each_machine(witnesses_ - roster_.cut_off(), [&](MachineId machine) {
+  for_each_machine(witnesses_ - roster_.cut_off() - absent_newcomers(), [&](MachineId machine) {
     const bool needs_no_word = detector.silent()[machine]
                                    ? now - detector.since(machine) >= roster_.expel_after()
                                    : detector.is_heard_only_elsewhere(machine);
@@ -194,7 +203,7 @@ void Termination::follow_progress(Time now) {
   share_progress();
   if (goes_on) return exit_.reset();
 
-  MachineSet missing = first_.missing(roster_);
+  MachineSet missing = first_.missing(roster_) - absent_newcomers();
   // Once a machine has been given up, what a minority knows of it may never have reached the
   // rest. Then only their verdict counts. So it does if an end was held back for later worlds.
   if (missing.none() && (progress.lost_machine || progress.worlds_abandoned) &&

@@ -59,6 +59,7 @@ class Termination {
   void follow_progress(Time now);
   void follow_last_saves();
   void share_progress();
+  MachineSet absent_newcomers() const;
   MachineSet unaware(Time now) const;
   bool are_most(const MachineSet& witnesses) const;
   bool may_count_as_lost() const;
