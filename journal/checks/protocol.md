@@ -7,7 +7,7 @@
 | `--nesting sound --seed 88100704` | An expelled machine exited with 0, and the rest with 1 | Fixed, see below |
 | `joins --saves --seed 526` | One view retired a machine and started the world that it had asked for. It never enters that view, so it reported a refusal. The checker had since been changed to excuse this | Fixed: a machine that has asked to retire asks for no world. Only an engine can ask there, since no rank is left |
 | `joins --fatal-errors --seed 7140594` | A retired machine stayed for `--expel-after` to tell a neighbour that had aborted, and so took no more views | Fixed: a verdict counts as an answer |
-| `joins --machines 3 --seed 7210659` | A rank died as the job finalized, and the end waited for the expulsion of a host that had been admitted and never came up | Not changed. The bound of 4 s is for a lone fault, so the checker now counts that host as a second one |
+| `joins --machines 3 --seed 7210659` | A rank died as the job finalized, and the end waited for the expulsion of a host that had been admitted and never came up | The bound of 4 s is for a lone fault, so the checker now counts that host as a second one. Since then, the end waits only until the host is found silent (`launch/absent_newcomer`) |
 | `worlds --seed 7509956` | A world never ended. One of its two ranks had finished behind a cut, with its messages undelivered. The other was told of the loss, and its model computed for ever, waiting to be killed | The model was wrong: it now meets the error, as a real receive would, if all lost ranks had finished |
 | `worlds --fatal-errors --seed 7525865` | 14 of 32 machines slept through an abort. Two of them then stayed for `--expel-after`, since most of their neighbours had left. One cut the other off, as heartbeats stop with a verdict. Both had ended their ranks long before | Fixed. A machine stops watching only those that have told it the verdict themselves, so one that stays now asks all the others, and not only its neighbours |
 | `worlds --seed 1358026699`, `joins --seed 100028` | A healthy machine was named as slow | Both pass now. They were not traced |
