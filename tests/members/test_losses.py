@@ -33,6 +33,14 @@ def test_the_run_outlives_its_command_and_its_first_machine(ensemble):
     assert any("machine_crashed" in log.read_text() for log in logs)
 
 
+def test_a_run_that_loses_every_machine_tells_of_each_and_ends_with_75(ensemble):
+    job, machines = start_three(ensemble)
+    for member, machine in enumerate(machines):
+        assert not deliver(signal.SIGKILL, [-machine])
+        job.wait_for(f"member {member} must start again" if member < 2 else "every machine crashed")
+    ensemble.end(job, 75)
+
+
 def test_a_run_with_too_few_slots_left_ends_with_75(ensemble):
     ensemble.hold.touch()
     job = ensemble.start("--members 2 -n 3 --machines 3 --slots 1")
@@ -79,10 +87,11 @@ def test_each_member_is_done_once_though_everything_is_killed_again_and_again(en
         assert (ensemble.state / f"{member}/done/stdout").read_text().endswith("finished\n")
 
 
-def start_share(ensemble, net, host, options, hosts=None):
+def start_share(ensemble, net, host, options, hosts=None, wrapper=()):
     listed = ",".join(net.addresses[each] for each in hosts or net.hosts)
     share = ["-H", listed, "--self", net.addresses[host], "--key-file", net.key_file]
-    return ensemble.start(f"{options} -n 1 --expel-after 5", *share, prefix=net.prefix(host))
+    prefix = [*net.prefix(host), *wrapper]
+    return ensemble.start(f"{options} -n 1 --expel-after 5", *share, prefix=prefix)
 
 
 def test_a_side_without_a_majority_starts_and_marks_nothing(ensemble, network):
@@ -110,6 +119,31 @@ def test_a_silent_run_loses_the_folder_and_then_ends_its_attempts(ensemble, netw
     ensemble.hold.unlink()
     new.wait()
     assert ensemble.done() == {"0": 2, "1": 2, "2": 1}
+
+
+def test_a_run_without_a_majority_does_not_keep_the_folder(ensemble, network):
+    net = network(3)
+    ensemble.hold.touch()
+    old = [start_share(ensemble, net, host, "--members 2", hosts=[0, 1]) for host in (0, 1)]
+    ensemble.await_running("0/1", "1/1")
+    net.isolate(0)
+    new = start_share(ensemble, net, 2, "--members 2", hosts=[2])
+    for share in old:
+        ensemble.end(share, 75)
+    ensemble.hold.unlink()
+    new.wait()
+    assert ensemble.done() == {"0": 2, "1": 2}
+
+
+def test_a_host_that_cannot_write_the_folder_fails_no_member(ensemble, network):
+    net = network(2)
+    ensemble.state.mkdir()
+    read_only = ["sh", "-c", 'mount --bind -o ro state state && exec "$@"', "sh"]
+    options = "--members 4 --max-restarts 0"
+    first = start_share(ensemble, net, 0, options)
+    start_share(ensemble, net, 1, options, wrapper=read_only).wait()
+    assert f"{net.addresses[1]} takes no more members" in first.wait().stderr
+    assert ensemble.done() == {"0": 1, "1": 2, "2": 1, "3": 1}
 
 
 def test_a_run_that_cannot_record_results_ends_with_75_and_can_go_on(ensemble):

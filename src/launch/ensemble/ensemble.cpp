@@ -1,5 +1,8 @@
 #include "launch/ensemble/ensemble.hpp"
 
+#include <thread>
+
+#include "base/clock.hpp"
 #include "base/format.hpp"
 #include "launch/ensemble/member_words.hpp"
 #include "launch/watch/records.hpp"
@@ -7,10 +10,10 @@
 namespace tidelock::launch {
 namespace {
 
-using ensemble::MemberState;
 using ensemble::Tally;
 
 constexpr Time kProgressEvery = 250ms;
+constexpr Time kTryEvery = 500ms;
 constexpr Time kConfirmEvery = 1s;
 constexpr Time kLogRunEvery = 60s;
 constexpr Time kTimeForLastRecords = 2s;
@@ -19,6 +22,18 @@ bool is_due(Time& at, Time now, Time interval) {
   if (now < at) return false;
   at = now + interval;
   return true;
+}
+
+// A full disk or a server's restart may pass.
+void keep_trying(Time patience, const std::function<void()>& write) {
+  using protocol::disk::FileError;
+  for (const Time deadline = read_clock() + patience;; std::this_thread::sleep_for(kTryEvery)) {
+    try {
+      return write();
+    } catch (const FileError& error) {
+      if (error.code() == FileError::kTakenOver || read_clock() > deadline) throw;
+    }
+  }
 }
 
 }  // namespace
@@ -63,12 +78,20 @@ AttemptSetup Ensemble::setup(protocol::AttemptId id) {
   if (member.attempts.size() > 1)
     settings.push_back(formatted("TIDELOCK_CAUSE={}", name_of(member.attempts.end()[-2].ending)));
   if (member.prepared != 0) settings.push_back("TIDELOCK_PREVIOUS=" + path_of(member.prepared));
-  return {path_of(id.number), settings,
-          std::bind_front(&StateFolder::make_attempt, folder_, member.name, id.number),
-          [folder = folder_, recorder = recorder_, name = member.name, id] {
-            folder->mark_prepared(name, id.number);
-            recorder->sync_member(name);
-          }};
+  const Time patience = from_seconds(plan_.limits.expel_after_s);
+  const auto make_folder = [=, folder = folder_, name = member.name] {
+    keep_trying(patience, [&] { folder->make_attempt(name, id.number); });
+  };
+  const auto note_prepared = [=, folder = folder_, recorder = recorder_, name = member.name] {
+    keep_trying(patience, [&] { folder->mark_prepared(name, id.number); });
+    recorder->sync_member(name);
+  };
+  // The leader can sync only what its own host has written, but does so while the slots work on.
+  const auto sync_files = [files = files_, folder = attempt_folder(member.name, id.number),
+                           has_one_host = plan_.on_loopback()] {
+    if (!has_one_host) files->sync_all(folder);
+  };
+  return {path_of(id.number), settings, make_folder, note_prepared, sync_files};
 }
 
 ensemble::Date Ensemble::date() const {
@@ -82,15 +105,22 @@ Json& Ensemble::add_event(std::string_view event, const std::string& text) {
 }
 
 void Ensemble::record(const ensemble::Member& member) {
-  const ensemble::Attempt& attempt = member.attempts.back();
-  recorder_->record({member.name, attempt});
-  const MemberState state = member.state();
-  if (state == MemberState::kRunning || state == MemberState::kDone) return;
-  add_event(state == MemberState::kFailed ? "member_failed" : "attempt_ended",
-            describe_ending(member, files_->path_of(attempt_folder(member.name, attempt.number))))
-      .update({{"member", member.name},
-               {"attempt", attempt.number},
-               {"cause", name_of(attempt.ending)}});
+  recorder_->record({member.name, member.attempts.back()});
+}
+
+// Whoever records a failure tells of it, so none is missed when the lead passes on.
+void Ensemble::tell_of_failures() {
+  for (const auto& [name, attempt] : recorder_->take_failures()) {
+    const ensemble::Member& member =
+        *std::ranges::find(scheduler_->history().members, name, &ensemble::Member::name);
+    const bool is_last = member.failed && attempt.number == member.last_number();
+    const std::string folder = files_->path_of(attempt_folder(name, attempt.number));
+    add_event(is_last ? "member_failed" : "attempt_ended",
+              is_last ? formatted("member {} failed in {}; see {}", name, describe(attempt), folder)
+                      : formatted("member {} must start again after {}", name, describe(attempt)))
+        .update(
+            {{"member", name}, {"attempt", attempt.number}, {"cause", name_of(attempt.ending)}});
+  }
 }
 
 void Ensemble::log_run(std::optional<int> status) {
@@ -122,6 +152,8 @@ auto Ensemble::tick(Time now) -> std::optional<Ending> {
 }
 
 void Ensemble::exchange_events(Json& records) {
+  if (recorder_ == nullptr) return;
+  tell_of_failures();
   for (const Json& record : records) {
     if (record.contains("machine")) recorder_->log(encode_event(to_text(record)));
   }

@@ -48,6 +48,7 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   std::string folder_trouble() const override { return recorder_->trouble(); }
 
   void begin_run(std::uint32_t number);
+  void tell_of_failures();
   void log_run(std::optional<int> status);
   Json& add_event(std::string_view event, const std::string& text);
 

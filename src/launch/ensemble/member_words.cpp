@@ -16,12 +16,9 @@ std::string roughly(Time time) {
 
 }  // namespace
 
-std::string describe_ending(const ensemble::Member& member, const std::string& folder) {
-  const ensemble::Attempt& attempt = member.attempts.back();
-  const std::string why = formatted("attempt {} ({}{}{})", attempt.number, name_of(attempt.ending),
-                                    attempt.reason.empty() ? "" : ": ", attempt.reason);
-  if (member.failed) return formatted("member {} failed in {}; see {}", member.name, why, folder);
-  return formatted("member {} must start again after {}", member.name, why);
+std::string describe(const ensemble::Attempt& attempt) {
+  return formatted("attempt {} ({}{}{})", attempt.number, name_of(attempt.ending),
+                   attempt.reason.empty() ? "" : ": ", attempt.reason);
 }
 
 std::string describe_progress(const ensemble::Tally& tally, std::optional<Time> left) {

@@ -6,8 +6,8 @@
 
 namespace tidelock::launch {
 
-// Of its last attempt, which ran in `folder` and did not succeed.
-std::string describe_ending(const ensemble::Member& member, const std::string& folder);
+// Of one that has ended.
+std::string describe(const ensemble::Attempt& attempt);
 std::string describe_progress(const ensemble::Tally& tally, std::optional<Time> left);
 std::string describe_end(const ensemble::History& history);
 

@@ -50,6 +50,11 @@ bool Recorder::is_idle(Time patience) {
   return changed_.wait_for(lock, patience, [this] { return !waiting_ && !is_busy_; });
 }
 
+std::vector<MemberAttempt> Recorder::take_failures() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(failures_, {});
+}
+
 std::string Recorder::trouble() {
   const std::lock_guard lock(mutex_);
   return trouble_;
@@ -60,12 +65,20 @@ bool Recorder::is_taken_over() {
   return is_taken_over_;
 }
 
+void Recorder::write(const std::vector<MemberAttempt>& attempts) {
+  folder_.record(attempts);
+  const std::lock_guard lock(mutex_);
+  for (const MemberAttempt& each : attempts) {
+    if (each.attempt.ending > ensemble::Ending::kDone) failures_.push_back(each);
+  }
+}
+
 void Recorder::carry_out(Work& work) {
   if (work.confirm) folder_.confirm();
   for (const std::string& member : work.unsynced) folder_.sync_member(member);
-  if (work.history) folder_.record(folder_.lacking(*work.history));
+  if (work.history) write(folder_.lacking(*work.history));
   work.history.reset();
-  folder_.record(work.attempts);
+  write(work.attempts);
   work.attempts.clear();
   folder_.log(work.lines);
 }

@@ -25,6 +25,8 @@ class Recorder {
 
   // Whether all is written, after waiting up to `patience` for that.
   bool is_idle(Time patience = {});
+  // The attempts whose ends it has recorded since the last call, but for those that succeeded.
+  std::vector<MemberAttempt> take_failures();
   std::string trouble();
   bool is_taken_over();
 
@@ -42,12 +44,14 @@ class Recorder {
   void serve();
   // Takes out of `work` what it has done, also if it throws.
   void carry_out(Work& work);
+  void write(const std::vector<MemberAttempt>& attempts);
 
   StateFolder& folder_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::optional<Work> waiting_;
   bool is_busy_ = false;
+  std::vector<MemberAttempt> failures_;
   std::string trouble_;
   bool is_taken_over_ = false;
 };

@@ -23,9 +23,10 @@ using protocol::disk::FileError;
 constexpr Time kLook = 1s;
 // A job that has just been killed holds its ports until its memory has been freed.
 constexpr Time kTimeToDie = 2s;
+constexpr Time kTimeToResign = 10s;
 
 // In rising order of what counts, if machines differ.
-enum class Sign : std::uint8_t { kDead, kSilent, kAlive };
+enum class Sign : std::uint8_t { kDead, kSilent, kFewAlive, kAlive };
 
 struct Owner {
   std::string id;
@@ -144,7 +145,9 @@ Sign sign_from_ports(const Owner& owner, const Plan& plan, bool is_locked) {
   }
   Sign sign = Sign::kDead;
   for (const Knock& knock : knocks) sign = std::max(sign, knock.sign());
-  return sign;
+  const auto count = [&](Sign each) { return std::ranges::count(knocks, each, &Knock::sign); };
+  const bool are_few = sign == Sign::kAlive && count(sign) <= count(Sign::kSilent);
+  return are_few && plan.is_ensemble() ? Sign::kFewAlive : sign;
 }
 
 }  // namespace
@@ -184,7 +187,11 @@ void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::str
     const Time now = read_clock();
     if (sign == Sign::kAlive) alive_at = now;
     if (sign == Sign::kDead) return;
-    if (sign == Sign::kAlive && now - began >= kTimeToDie) {
+    // A side of an ensemble that has no majority ends by itself. One that stays has had one since
+    // it expelled the rest.
+    const Time time_to_die =
+        sign == Sign::kAlive ? kTimeToDie : from_seconds(owner->expel_after_s) + kTimeToResign;
+    if (sign >= Sign::kFewAlive && now - began >= time_to_die) {
       throw std::runtime_error(
           formatted("{} is in use by job {}, which is still running{}{}", given_path(plan),
                     owner->id, owner->hosts.empty() ? "" : " on ", list_names(owner->hosts)));

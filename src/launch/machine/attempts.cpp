@@ -6,6 +6,7 @@
 
 #include "base/format.hpp"
 #include "launch/link/pulse.hpp"
+#include "protocol/disk/files.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -34,6 +35,7 @@ void collect(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
   }
   const auto killed = any_left ? spec.kill_leftovers(!is_killed) : std::nullopt;
   spec.thread->flush();
+  if (!is_killed) spec.setup.sync_files();
   if (!killed || is_killed || plan.limits.linger_s == 0) return;
   throw std::runtime_error(formatted(
       "output may be lost: a rank left {} running on {}, which had to be killed; see --linger",
@@ -97,21 +99,29 @@ void Attempts::rank_not_started(Rank rank, const std::string& why) {
 void Attempts::in_thread(WorldId world, std::function<void(const AttemptSpec&)> task,
                          std::function<void()> then) {
   const Attempt& attempt = attempts_.at(world);
-  const auto finish = [=, this, step = attempt.step,
-                       then = std::move(then)](const Verdict& verdict) {
+  const auto finish = [=, this, step = attempt.step, then = std::move(then)](
+                          const Verdict& verdict, bool is_folders_fault) {
     const auto found = attempts_.find(world);
     if (found == attempts_.end() || found->second.step != step) return;  // it was given up
+    if (is_folders_fault) {  // or one bad mount would fail every member in turn
+      engine_->close_slots();
+      engine_->stop_attempt(world, AttemptCause::kStopped,
+                            formatted("{} takes no more members: {}",
+                                      machine_->plan.hosts[self_].name, verdict.reason));
+    }
     verdict.status == 0 ? then() : end_step(world, verdict);
   };
   attempt.spec->thread->post(
       [finish, task = std::move(task), spec = attempt.spec, errands = errands_] {
         Verdict verdict;
+        bool is_folders_fault = false;
         try {
           task(*spec);
         } catch (const std::exception& error) {
           verdict = {1, error.what()};
+          is_folders_fault = dynamic_cast<const protocol::disk::FileError*>(&error) != nullptr;
         }
-        errands->post([=] { finish(verdict); });
+        errands->post([=] { finish(verdict, is_folders_fault); });
       });
 }
 

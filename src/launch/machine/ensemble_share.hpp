@@ -12,9 +12,10 @@ struct AttemptSetup {
   std::string folder;   // an absolute path
   Strings environment;  // NAME=VALUE, for the commands and the ranks
   // The attempt's first machine calls these on a thread that may outlast the engine. They may
-  // block. An exception fails the attempt as its prepare command would.
+  // block. After a FileError the attempt is stopped, and the machine takes no more.
   std::function<void()> make_folder;
   std::function<void()> note_prepared;  // before any rank starts
+  std::function<void()> sync_files;     // this one on each machine, after its ranks
 };
 
 class EnsembleShare : public protocol::AttemptScheduler {
