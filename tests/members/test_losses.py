@@ -149,8 +149,7 @@ def test_a_host_that_cannot_write_the_folder_fails_no_member(ensemble, network):
 def test_a_run_that_cannot_record_results_ends_with_75_and_can_go_on(ensemble):
     ensemble.hold.touch()
     job = ensemble.start("--members 1 -n 1")
-    log = ensemble.state / ".tidelock/log-1-0"
-    eventually(log.exists)
+    [log] = eventually(lambda: list(ensemble.state.glob(".tidelock/log-*")))
     (ensemble.home / "full").symlink_to("/dev/full")
     (ensemble.home / "full").replace(log)
     ensemble.hold.unlink()

@@ -251,8 +251,9 @@ TEST(EnsembleFolder, BudgetsLastFromRunToRunUntilTheyAreRenewed) {
   ModelFileTree files;
   const auto after = [&](Ending ending, bool retry_failed = false) {
     const History history = begin(files, {"a"}, retry_failed);
-    StateFolder(files, history.runs.back().number, 1)
-        .record({{"a", {.number = history.members[0].last_number() + 1, .ending = ending}}});
+    StateFolder folder(files, history.runs.back().number, 1);
+    folder.read_start();
+    folder.record({{"a", {.number = history.members[0].last_number() + 1, .ending = ending}}});
     return begin(files, {"a"}).members[0].state();
   };
   for (const Ending ending :
@@ -268,6 +269,7 @@ TEST(EnsembleFolder, TheMembersFoldersSufficeToGoOn) {
   ModelFileTree files;
   begin(files, {"a", "b"});
   StateFolder folder(files, 1, 0);
+  folder.read_start();
   folder.make_attempt("a", 1);
   folder.record({{"a", {.number = 1, .ending = Ending::kDone}}});
   folder.make_attempt("b", 1);
@@ -284,11 +286,23 @@ TEST(EnsembleFolder, ADoneMemberStaysDoneWhenItIsMovedAwayOrLeftOut) {
   ModelFileTree files;
   begin(files, {"a"});
   StateFolder folder(files, 1, 0);
+  folder.read_start();
   folder.make_attempt("a", 1);
   folder.record({{"a", {.number = 1, .ending = Ending::kDone}}});
   files.remove("a");
   EXPECT_EQ(begin(files, {"b"}).tally().all(), 1);
   EXPECT_EQ(begin(files, {"a", "b"}).tally().done, 1);
+}
+
+TEST(EnsembleFolder, ARunWhoseFolderWasDeletedMarksNothingInTheNewOne) {
+  ModelFileTree files;
+  StateFolder old(files, 1, 0);
+  old.begin_run(kModel, {.number = 1, .start = 7}, {"a"}, false);
+  files.remove(kRunFiles);
+  EXPECT_EQ(begin(files, {"a"}).runs.back().number, 1);
+  old.record({{"a", {.number = 1, .ending = Ending::kDone}}});
+  EXPECT_EQ(error_of([&] { old.make_attempt("a", 1); }), FileError::kTakenOver);
+  EXPECT_EQ(read_history(files).value().tally().waiting, 1);
 }
 
 TEST(MemberNames, AFileIsReadAsPeopleSaveIt) {

@@ -10,7 +10,7 @@
 namespace tidelock::launch {
 namespace {
 
-using ensemble::Tally;
+using protocol::kUnfinishedStatus;
 
 constexpr Time kProgressEvery = 250ms;
 constexpr Time kTryEvery = 500ms;
@@ -42,6 +42,12 @@ ensemble::Model model_of(const Plan& plan) {
   ensemble::Model model{plan.programs[0].command, plan.programs[0].ranks};
   model.command[0] = plan.ensemble.program_path;
   return model;
+}
+
+bool is_running(const std::string& folder, const ensemble::Run& last) {
+  if (last.status) return false;
+  const Time unheard = std::chrono::system_clock::now().time_since_epoch() - last.end * 1ms;
+  return is_held(formatted("{}/{}", folder, kRunFiles)).value_or(unheard < 3 * kLogRunEvery);
 }
 
 Ensemble::Ensemble(const Plan& plan, MachineId self, const Say& say)
@@ -134,16 +140,15 @@ auto Ensemble::tick(Time now) -> std::optional<Ending> {
   const std::string trouble = recorder_->trouble();
   if (recorder_->is_taken_over()) {
     if (std::exchange(has_given_up_, true)) return std::nullopt;
-    return Ending{Tally::kUnfinished, recorder_->trouble()};
+    return Ending{kUnfinishedStatus, recorder_->trouble()};
   }
   if (!scheduler_->is_leading()) return std::nullopt;
   if (std::exchange(trouble_told_, trouble) != trouble && !trouble.empty())
     add_event("ensemble_folder", trouble + "; no member starts until results can be recorded");
-  // Near the end these would only keep a slow folder from ever having all.
-  if (scheduler_->tally().running > 0) {
-    if (is_due(confirm_at_, now, kConfirmEvery)) recorder_->confirm();
-    if (is_due(log_run_at_, now, kLogRunEvery)) log_run(std::nullopt);
-  }
+  // At the end this could keep a slow folder from ever having all.
+  if (scheduler_->tally().running > 0 && is_due(confirm_at_, now, kConfirmEvery))
+    recorder_->confirm();
+  if (is_due(log_run_at_, now, kLogRunEvery)) log_run(std::nullopt);
   if (plan_.ensemble.shows_progress && is_due(progress_at_, now, kProgressEvery)) {
     const std::string text = describe_progress(scheduler_->tally(), scheduler_->time_left());
     if (std::exchange(progress_told_, text) != text) add_event("progress", text);
@@ -163,7 +168,7 @@ void Ensemble::exchange_events(Json& records) {
 void Ensemble::finish(Json& outcome) {
   const bool counts = outcome.at("majority") && !recorder_->is_taken_over();
   const int agreed = outcome.at("status");
-  const int status = counts && agreed == scheduler_->tally().status() ? agreed : Tally::kUnfinished;
+  const int status = counts && agreed == scheduler_->tally().status() ? agreed : kUnfinishedStatus;
   outcome["ensemble_status"] = status;
   if (!counts) return;
   outcome["summary"] = describe_end(scheduler_->history());

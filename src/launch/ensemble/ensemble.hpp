@@ -11,6 +11,8 @@
 namespace tidelock::launch {
 
 ensemble::Model model_of(const Plan& plan);
+// Whether a folder's last run lives. Where no lock shows that, a killed run seems to for 3 minutes.
+bool is_running(const std::string& folder, const ensemble::Run& last);
 
 class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
  public:

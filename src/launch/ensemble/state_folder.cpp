@@ -21,6 +21,8 @@ constexpr std::string_view kLog = "log-";
 
 std::string run_file(const std::string& name) { return formatted("{}/{}", kRunFiles, name); }
 
+std::string writer_folder(std::uint32_t run) { return run_file(name_of(Tenure{run, 0})); }
+
 // Zero unless the text is the prefix and a number, as this program would write it.
 std::uint32_t number_after(std::string_view prefix, std::string_view text) {
   constexpr std::size_t kMostDigits = 9;
@@ -33,16 +35,21 @@ std::uint32_t number_after(std::string_view prefix, std::string_view text) {
 
 // These two give zero for any other file.
 std::uint32_t run_of_log(std::string_view name) {
-  return number_after(kLog, name.substr(0, name.rfind('-')));
+  return number_after(kLog, name.substr(0, name.find('-', kLog.size())));
 }
 std::uint32_t run_of_drafts(std::string_view name) {
   return tenure_named(name).value_or(Tenure{}).job;
 }
 
-Strings logs_of(FileTree& files, std::uint32_t run) {
+// Its start tells a run from one with the same number, whose folder was deleted while it lived.
+std::string log_prefix(const ensemble::Run& run) {
+  return formatted("{}{}-{}-", kLog, run.number, run.start);
+}
+
+Strings logs_of(FileTree& files, const ensemble::Run& run) {
   Strings logs;
   for (const std::string& name : files.list(kRunFiles)) {
-    if (run_of_log(name) == run) logs.push_back(run_file(name));
+    if (name.starts_with(log_prefix(run))) logs.push_back(run_file(name));
   }
   std::ranges::sort(logs);
   return logs;
@@ -58,7 +65,7 @@ std::optional<History> read_history(FileTree& files) {
   const std::string name = run_file("history");
   for (std::optional<std::string> text = files.read(name); text;) {
     History history = decode_history(*text, files.path_of(name));
-    for (const std::string& log : logs_of(files, history.runs.back().number)) {
+    for (const std::string& log : logs_of(files, history.runs.back())) {
       apply_log(files.read(log).value_or(""), history);
     }
     if (history.runs.back().status) history.close_attempts();
@@ -89,7 +96,12 @@ std::string attempt_folder(const std::string& member, std::uint32_t number) {
 }
 
 StateFolder::StateFolder(FileTree& files, std::uint32_t run, MachineId self)
-    : files_(files), run_(run), self_(self), drafts_(run_file(name_of(Tenure{run, 0}))) {}
+    : files_(files), run_(run), self_(self) {}
+
+void StateFolder::name_own_files(const ensemble::Run& run) {
+  drafts_ = formatted("{}/{}", writer_folder(run_), run.start);
+  log_ = run_file(log_prefix(run) + std::to_string(self_));
+}
 
 template <class Make>
 void StateFolder::publish(const std::string& name, Make make) {
@@ -100,7 +112,10 @@ void StateFolder::publish(const std::string& name, Make make) {
   } catch (const FileError&) {
     files_.remove(draft);
     const auto is_later = [&](const std::string& each) { return run_of_drafts(each) > run_; };
-    if (std::ranges::none_of(files_.list(kRunFiles), is_later)) throw;
+    const auto is_other = [&](const std::string& each) { return !drafts_.ends_with("/" + each); };
+    if (std::ranges::none_of(files_.list(kRunFiles), is_later) &&
+        std::ranges::none_of(files_.list(writer_folder(run_)), is_other))
+      throw;
     throw FileError(files_.path_of(""), FileError::kTakenOver);
   }
 }
@@ -109,6 +124,7 @@ void StateFolder::publish(const std::string& name, Make make) {
 // looks.
 void StateFolder::shut_out_earlier_runs() {
   files_.make_folder(kRunFiles);
+  files_.make_folder(writer_folder(run_));
   files_.make_folder(drafts_);
   files_.sync("");
   files_.sync(kRunFiles);
@@ -142,6 +158,7 @@ void StateFolder::find_unrecorded(ensemble::Member& member, std::uint32_t last_r
 
 void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& run,
                             const Strings& members, bool retry_failed) {
+  name_own_files(run);
   shut_out_earlier_runs();
   History history = read_history(files_).value_or(History{.model = model});
   require_model(files_, history, model);
@@ -174,8 +191,10 @@ History StateFolder::require_own(std::optional<History> history) const {
 History StateFolder::read_start() {
   const std::string name = run_file("history");
   const std::optional<std::string> text = files_.read(name);
-  return require_own(text ? std::optional(decode_history(*text, files_.path_of(name)))
-                          : std::nullopt);
+  History history =
+      require_own(text ? std::optional(decode_history(*text, files_.path_of(name))) : std::nullopt);
+  name_own_files(history.runs.back());
+  return history;
 }
 
 void StateFolder::make_attempt(const std::string& member, std::uint32_t number) {
@@ -206,7 +225,7 @@ void StateFolder::confirm() {
 std::vector<MemberAttempt> StateFolder::lacking(const History& known) {
   History logged = require_own(read_history(files_));
   // Their machines may have died before they did this.
-  for (const std::string& log : logs_of(files_, run_)) files_.sync(log);
+  for (const std::string& log : logs_of(files_, logged.runs.back())) files_.sync(log);
   files_.sync(kRunFiles);
   std::vector<MemberAttempt> news;
   for (std::size_t i = 0; i < std::min(known.members.size(), logged.members.size()); ++i) {
@@ -242,9 +261,8 @@ void StateFolder::record(const std::vector<MemberAttempt>& attempts) {
 
 void StateFolder::log(const std::string& lines) {
   if (lines.empty()) return;
-  const std::string name = run_file(formatted("{}{}-{}", kLog, run_, self_));
-  files_.append(name, std::exchange(log_may_be_torn_, true) ? "\n" + lines : lines);
-  files_.sync(name);
+  files_.append(log_, std::exchange(log_may_be_torn_, true) ? "\n" + lines : lines);
+  files_.sync(log_);
   if (!has_log_) files_.sync(kRunFiles);
   has_log_ = true;
   log_may_be_torn_ = false;

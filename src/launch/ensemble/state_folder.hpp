@@ -40,7 +40,7 @@ class StateFolder {
   // For one machine, before the rest. From here on no earlier run starts or marks anything.
   void begin_run(const ensemble::Model& model, const ensemble::Run& run, const Strings& members,
                  bool retry_failed);
-  // The history as this run began. This and the rest may throw FileError::kTakenOver.
+  // The history as this run began. It comes before the rest. All may throw FileError::kTakenOver.
   ensemble::History read_start();
 
   // For an attempt's first machine, on any thread.
@@ -58,6 +58,7 @@ class StateFolder {
   void log(const std::string& lines);
 
  private:
+  void name_own_files(const ensemble::Run& run);
   void shut_out_earlier_runs();
   void find_unrecorded(ensemble::Member& member, std::uint32_t last_run);
   ensemble::History require_own(std::optional<ensemble::History> history) const;
@@ -68,7 +69,8 @@ class StateFolder {
   FileTree& files_;
   const std::uint32_t run_;
   const MachineId self_;
-  const std::string drafts_;
+  std::string drafts_;  // these two once the run's start is known
+  std::string log_;
   std::atomic<std::uint64_t> drafts_made_ = 0;
   bool has_log_ = false;
   bool log_may_be_torn_ = false;

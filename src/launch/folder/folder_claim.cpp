@@ -97,6 +97,14 @@ void join_folder_claim(const Plan& plan) {
                   1);
 }
 
+std::optional<bool> is_held(const std::string& path) {
+  engine::Folder folder(path);
+  const Strings names = folder.list();
+  const auto last = std::ranges::max_element(names, {}, number_in);
+  if (last == names.end() || number_in(*last) == 0) return false;
+  return owner_lives(folder, *last);
+}
+
 FolderClaim::FolderClaim(const Plan& plan, MachineId self, const Say& say, const Use& use)
     : plan_(plan), token_(token_of(plan)) {
   if (self != 0) {

@@ -15,6 +15,8 @@ void begin_folder_claim(const Plan& plan);
 void abandon_folder_claim(const Plan& plan);
 // For the agent of a host that joins the running job, and is the plan's last. Throws UserError.
 void join_folder_claim(const Plan& plan);
+// Whether a living job has the folder at `path`, if its lock can tell.
+std::optional<bool> is_held(const std::string& path);
 
 class FolderClaim {
  public:

@@ -175,6 +175,15 @@ Fd hold_owner_file(const engine::Folder& folder, const std::string& name) {
   return file;
 }
 
+std::optional<bool> owner_lives(engine::Folder& folder, const std::string& name) {
+  const std::optional<Owner> owner = read_owner({}, folder, name);
+  if (!owner) return false;
+  const Sign sign = sign_from_lock(*owner, folder, name);
+  if (sign == Sign::kAlive) return true;
+  if (sign == Sign::kDead && owner->addresses.empty()) return false;
+  return std::nullopt;
+}
+
 void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::string& name,
                         const Say& say) {
   const Time began = read_clock();

@@ -22,6 +22,8 @@ std::string describe_owner(const Plan& plan);
 std::string describe_new_owner(const Plan& plan);
 // Shows that the job lives, for as long as the descriptor is open.
 Fd hold_owner_file(const engine::Folder& folder, const std::string& name);
+// As far as the lock shows, without asking any host.
+std::optional<bool> owner_lives(engine::Folder& folder, const std::string& name);
 // Returns once the job of that file is dead, or has been silent for its --expel-after. Throws
 // std::runtime_error if it lives. `plan` is of the job that asks.
 void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::string& name,

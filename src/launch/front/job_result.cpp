@@ -1,6 +1,7 @@
 #include "launch/front/job_result.hpp"
 
 #include "launch/watch/words.hpp"
+#include "protocol/attempt_host.hpp"
 
 namespace tidelock::launch {
 
@@ -49,7 +50,13 @@ Json JobResult::get() const {
   const bool was_in_time = result.value("overtook_abort", false);
   if (imposed_ && !(was_in_time && imposed_->at("status") == kTimeLimitStatus))
     result.update(*imposed_);
-  if (result.contains("ensemble_status")) result["status"] = result.at("ensemble_status");
+  if (is_ensemble_) {
+    // What this launcher imposes is a failure to start, unless it is a signal or the time limit.
+    const int status = result.at("status");
+    const bool was_refused = imposed_ && status != kTimeLimitStatus && status <= 128;
+    result["status"] =
+        result.value("ensemble_status", was_refused ? status : protocol::kUnfinishedStatus);
+  }
   return result;
 }
 

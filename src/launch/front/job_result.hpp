@@ -10,7 +10,8 @@ namespace tidelock::launch {
 class JobResult {
  public:
   // `machines` is how many of the job's machines this launcher started.
-  explicit JobResult(std::size_t machines) : machines_(machines) {}
+  JobResult(std::size_t machines, bool is_ensemble)
+      : machines_(machines), is_ensemble_(is_ensemble) {}
 
   void expect_another() { ++machines_; }
   // A machine has ended, with its engine's outcome or with "lost".
@@ -39,6 +40,7 @@ class JobResult {
   Json own_account() const;
 
   std::size_t machines_;
+  bool is_ensemble_;
   std::size_t ended_ = 0;
   std::optional<Json> majority_;
   std::vector<std::pair<std::string, Json>> minorities_;  // in order of arrival

@@ -40,7 +40,7 @@ class Launcher {
                  [this](Entry& agent) { on_agent_lost(agent); },
                  [this](Entry& agent, const auto& reason) { on_command_failed(agent, reason); }}),
         transcript_(plan_, std::move(events_file_)),
-        result_(agents_.entries().size()),
+        result_(agents_.entries().size(), plan_.is_ensemble()),
         stdin_(poller_, {[this](std::uint64_t piece, const std::string& text) {
                            Agents::send(agents_.entries().at(plan_.machine_of[0]), "input",
                                         {{"piece", piece}, {"text", text}});

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "protocol/attempt_host.hpp"
+
 namespace tidelock::protocol::ensemble {
 
 using Date = std::int64_t;  // in milliseconds since 1970, or 0 if it is not known
@@ -89,8 +91,6 @@ struct Model {
 
 // Of the listed members.
 struct Tally {
-  static constexpr int kUnfinished = 75;  // EX_TEMPFAIL
-
   std::uint32_t waiting = 0;
   std::uint32_t running = 0;
   std::uint32_t done = 0;
@@ -99,7 +99,7 @@ struct Tally {
   std::uint32_t left() const { return waiting + running; }
   std::uint32_t all() const { return left() + done + failed; }
   // Of a run that ends now.
-  int status() const { return left() > 0 ? kUnfinished : failed > 0 ? 1 : 0; }
+  int status() const { return left() > 0 ? kUnfinishedStatus : failed > 0 ? 1 : 0; }
 };
 
 struct History {

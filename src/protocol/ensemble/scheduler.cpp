@@ -91,7 +91,7 @@ std::vector<AttemptStart> Scheduler::next(const std::vector<MachineOffer>& offer
 
 auto Scheduler::ending(const std::vector<MachineOffer>& offers) -> std::optional<Ending> {
   if (const std::string trouble = host_.folder_trouble(); !trouble.empty())
-    return Ending{Tally::kUnfinished, trouble};
+    return Ending{kUnfinishedStatus, trouble};
   if (!host_.has_recorded_all()) return std::nullopt;
   if (tally_.left() == 0) return Ending{tally_.status(), ""};
   std::uint64_t slots = 0;
@@ -99,9 +99,9 @@ auto Scheduler::ending(const std::vector<MachineOffer>& offers) -> std::optional
     if (offer.state != MachineOffer::State::kGone) slots += offer.slots;
   }
   if (slots >= history_.model.ranks) return std::nullopt;
-  if (slots == 0) return Ending{Tally::kUnfinished, "no machine is left to run members"};
-  return Ending{Tally::kUnfinished, formatted("a member needs {} slots, and the run has {} left",
-                                              history_.model.ranks, slots)};
+  if (slots == 0) return Ending{kUnfinishedStatus, "no machine is left to run members"};
+  return Ending{kUnfinishedStatus, formatted("a member needs {} slots, and the run has {} left",
+                                             history_.model.ranks, slots)};
 }
 
 std::optional<Time> Scheduler::time_left() const {
