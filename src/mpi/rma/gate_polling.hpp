@@ -21,4 +21,12 @@ namespace tidelock::mpi::rma {
   std::exchange(read_in_gate, false) ? port::poll_politely() : void(port::poll());
 }
 
+// For a call that a program may repeat until its own window changes, but more often makes once. A
+// yield to a worker that is awake costs as much as hundreds of such calls.
+inline void poll_for_own_window() {
+  constexpr unsigned kCallsPerYield = 64;
+  static unsigned calls = 0;
+  ++calls % kCallsPerYield == 0 ? port::poll_politely() : void(port::poll());
+}
+
 }  // namespace tidelock::mpi::rma

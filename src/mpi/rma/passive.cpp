@@ -338,7 +338,7 @@ void Win_sync(MPI_Win win) {
   const tidelock::ContextId context = windows.get(win).comm->context;
   if (mpi::phase != mpi::Phase::kForked) {
     await_grants();
-    mpi::port::poll_politely();
+    poll_for_own_window();
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
   check_not_revoked(context);
