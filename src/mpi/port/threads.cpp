@@ -4,6 +4,8 @@
 
 #include <mutex>
 
+#include "base/clock.hpp"
+#include "base/mutex.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/port.hpp"
 
@@ -12,6 +14,18 @@ namespace {
 
 std::mutex library;
 [[gnu::tls_model("initial-exec")]] thread_local int depth = 0;
+
+// Most calls are far shorter than a sleep, or than moving the library's state to another core. So a
+// waiter stays awake for a while, and looks seldom enough for the holder to make many calls.
+void lock_library() {
+  constexpr int kTries = 8;
+  constexpr Time kBetweenTries = 2us;
+  for (int tries = 0; tries < kTries; ++tries) {
+    if (library.try_lock()) return;
+    for (const Time end = read_clock() + kBetweenTries; read_clock() < end;) relax_core();
+  }
+  library.lock();
+}
 
 }  // namespace
 
@@ -24,7 +38,7 @@ bool has_other_threads() {
 }
 
 void Entry::enter() {
-  if (depth++ == 0) library.lock();
+  if (depth++ == 0) lock_library();
 }
 
 void await_safe_point() { awaits_safe_point = true; }
@@ -43,7 +57,7 @@ Absence::Absence() : depth_(Entry::threaded ? std::exchange(depth, 0) : 0) {
 
 Absence::~Absence() {
   if (depth_ == 0) return;
-  library.lock();
+  lock_library();
   depth = depth_;
 }
 
