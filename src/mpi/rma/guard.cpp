@@ -57,46 +57,48 @@ bool find_sequence_area() {
 // A sequence runs from label 1 to label 2. The kernel sends an interrupted one to label 4, which
 // must follow the signature. A thread that has changed cores says so before it checks the gate, so
 // the engine, which fences the gate before it looks, visits the right core.
-static_assert(wire::Gate::kWanted == 1);
-#define TIDELOCK_BEGIN_SEQUENCE                                                            \
-  ".pushsection __rseq_cs, \"aw\"\n .balign 32\n"                                          \
-  "3: .long 0, 0\n .quad 1f, 2f - 1f, 4f\n .popsection\n"                                  \
-  ".pushsection __rseq_failure, \"ax\"\n .long 0x53053053\n 4: jmp 0f\n .popsection\n"     \
-  "0: leaq 3b(%%rip), %%rax\n movq %%rax, 8(%[area])\n"                                    \
-  "1: movl 4(%[area]), %%eax\n cmpl %%eax, (%[stage])\n je 5f\n xchgl %%eax, (%[stage])\n" \
+//
+// Somebody else finishes a delegated write, and must know whether the last store was made. So the
+// very next instruction confirms it, and the Stage has the thread's place at that one.
+static_assert(wire::Gate::kWanted == 1 && offsetof(wire::Stage, core) == 0);
+#define TIDELOCK_NAME_SEQUENCE                                                      \
+  ".if %c[confirms]\n leaq 2f(%%rip), %%rax\n movq %%rax, %c[at_after](%[stage])\n" \
+  "movq %%rsp, %c[at_stack](%[stage])\n .endif\n"                                   \
+  "leaq 3b(%%rip), %%rax\n movq %%rax, 8(%[area])\n"
+#define TIDELOCK_CHECK                                                                  \
+  "movl 4(%[area]), %%eax\n cmpl %%eax, (%[stage])\n je 5f\n xchgl %%eax, (%[stage])\n" \
   "5: movq %[word], %%rax\n andq $~1, %%rax\n cmpq %[permit], %%rax\n jne %l[refused]\n"
-static_assert(offsetof(wire::Stage, core) == 0);
+
+// The kernel clears the sequence's name whenever the thread loses its core, inside it or not. So a
+// store in a loop repeats the checks only if the name is no longer its own.
+#define TIDELOCK_BEGIN_SEQUENCE                                               \
+  ".pushsection __rseq_cs, \"aw\"\n .balign 32\n"                             \
+  "3: .long 0, 0\n .quad 1f, 2f - 1f, 4f\n .popsection\n"                     \
+  ".pushsection __rseq_failure, \"ax\"\n .long 0x53053053\n"                  \
+  "4: .if %c[loops]\n" TIDELOCK_NAME_SEQUENCE TIDELOCK_CHECK                  \
+  ".endif\n jmp 0f\n .popsection\n"                                           \
+  "0: .if %c[loops]\n leaq 3b(%%rip), %%rax\n .else\n" TIDELOCK_NAME_SEQUENCE \
+  ".endif\n"                                                                  \
+  "1: .if %c[loops]\n cmpq %%rax, 8(%[area])\n jne 4b\n .else\n" TIDELOCK_CHECK ".endif\n"
 
 // The value goes from its source to the Stage and, if the gate permits, to the window. A thread
 // that is interrupted keeps its registers, so the source is read once.
-#define TIDELOCK_STORE_BETWEEN(before, move, value, after)                                         \
-  asm goto(                                                                                        \
-      before move                                                                                  \
-      " (%[from]), %%" value "\n" move " %%" value ", (%[staged])\n" TIDELOCK_BEGIN_SEQUENCE       \
-      "movq %[progress], %c[at_progress](%[stage])\n" move " %%" value ", (%[to])\n 2:\n" after    \
-      :                                                                                            \
-      : [area] "r"(area_), [stage] "r"(&stage_), [word] "m"(word_), [permit] "rm"(permit_),        \
-        [progress] "r"(progress), [from] "r"(from), [to] "r"(to),                                  \
-        [staged] "r"(&stage_.values[progress_ >> kPlaceShift]),                                    \
-        [confirmed] "re"(Confirms ? made : 0), [at_progress] "i"(offsetof(wire::Stage, progress)), \
-        [at_after] "i"(offsetof(wire::Stage, after_store)),                                        \
-        [at_stack] "i"(offsetof(wire::Stage, stack))                                               \
-      : "rax", "rcx", "xmm0", "cc", "memory"                                                       \
-      : refused)
-
-// Somebody else finishes a delegated write, and must know whether the last store was made. So the
-// very next instruction confirms it, and the Stage has the thread's place at that one.
-#define TIDELOCK_STORE(move, value)                                       \
-  do {                                                                    \
-    if constexpr (Confirms) {                                             \
-      TIDELOCK_STORE_BETWEEN(                                             \
-          "leaq 2f(%%rip), %%rax\n movq %%rax, %c[at_after](%[stage])\n"  \
-          "movq %%rsp, %c[at_stack](%[stage])\n",                         \
-          move, value, "movq %[confirmed], %c[at_progress](%[stage])\n"); \
-    } else {                                                              \
-      TIDELOCK_STORE_BETWEEN("", move, value, "");                        \
-    }                                                                     \
-  } while (false)
+#define TIDELOCK_STORE(move, value)                                                              \
+  asm goto(move " (%[from]), %%" value "\n" move " %%" value                                     \
+                ", (%[staged])\n" TIDELOCK_BEGIN_SEQUENCE                                        \
+                "movq %[progress], %c[at_progress](%[stage])\n" move " %%" value                 \
+                ", (%[to])\n"                                                                    \
+                "2: .if %c[confirms]\n movq %[confirmed], %c[at_progress](%[stage])\n .endif\n"  \
+           :                                                                                     \
+           : [area] "r"(area_), [stage] "r"(&stage_), [word] "m"(word_), [permit] "rm"(permit_), \
+             [progress] "r"(progress), [from] "r"(from), [to] "r"(to),                           \
+             [staged] "r"(&stage_.values[progress_ >> kPlaceShift]), [loops] "i"(Loops ? 1 : 0), \
+             [confirms] "i"(Confirms ? 1 : 0), [confirmed] "re"(Confirms ? made : 0),            \
+             [at_progress] "i"(offsetof(wire::Stage, progress)),                                 \
+             [at_after] "i"(offsetof(wire::Stage, after_store)),                                 \
+             [at_stack] "i"(offsetof(wire::Stage, stack))                                        \
+           : "rax", "rcx", "xmm0", "cc", "memory"                                                \
+           : refused)
 
 namespace {
 
@@ -114,9 +116,11 @@ class Writer {
  public:
   Writer(const std::atomic<std::uint64_t>& word, std::uint64_t permit,
          wire::Stage& stage = port::channel.mailbox->stage)
-      : word_(word), permit_(permit), stage_(stage) {}
+      : word_(word), permit_(permit), stage_(stage) {
+    area_->sequence = 0;  // so that no check of an earlier permit counts
+  }
 
-  template <int Bytes>
+  template <int Bytes, bool Loops = false>
   [[gnu::always_inline]] bool store(std::byte* to, const std::byte* from) {
     const std::uint64_t progress = progress_ + std::bit_cast<std::uint64_t>(Progress{0, Bytes});
     const std::uint64_t made = (progress_ + Bytes) ^ kOtherPlace;
@@ -140,7 +144,8 @@ class Writer {
                                     std::int64_t element) {
     const auto move = [&](auto width) __attribute__((always_inline)) {
       if constexpr (width == 16 && Widest > 16) end_wide_moves();
-      return store<width>(std::exchange(to, to + width), std::exchange(from, from + width));
+      return store<width, width == Widest>(std::exchange(to, to + width),
+                                           std::exchange(from, from + width));
     };
     const std::int64_t lead = lead_for<Widest>(to, length);
     return in_moves<Widest>((lead & (element - 1)) == 0 ? lead : 0, length, move);
@@ -179,7 +184,7 @@ template <int Widest, bool Confirms>
     const std::int64_t stride_ahead = by_turns ? next.stride : 0;
     for (std::int64_t i = 0; i < count && length == 8; ++i, to += stride, from += from_stride) {
       claim_line(ahead + i * stride_ahead);
-      if (!writer.template store<8>(to, from)) return false;
+      if (!writer.template store<8, true>(to, from)) return false;
     }
     for (std::int64_t i = 0; i < count && length != 8; ++i, to += stride, from += from_stride) {
       if (!writer.template block<Widest>(to, from, length, element)) return false;
