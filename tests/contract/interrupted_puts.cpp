@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <fstream>
 #include <numeric>
 #include <span>
@@ -148,4 +149,95 @@ CASE(interrupted_put_is_reported_exactly_or_finished) {
   const auto beyond = std::span(found).subspan(kObstacle / kCell);
   CHECK(option("obstacle", "") == "source" ||
         (std::ranges::max(before.last(64)) != 0 && std::ranges::max(beyond) == 0));
+}
+
+namespace {
+
+struct Record {
+  std::vector<MPI_Datatype> types;
+  std::vector<MPI_Aint> places;
+  MPI_Aint extent;
+  MPI_Aint alignment;  // at whose multiples every processor's gate takes it, or 0
+};
+
+std::array<char, kPage> before_obstacle;
+std::atomic<bool> has_faulted;
+
+void look_and_go_on(int /*signal*/) {
+  std::copy_n(obstacle - kPage, kPage, before_obstacle.begin());
+  has_faulted = true;
+  mprotect(obstacle, kPage, PROT_READ | PROT_WRITE);
+}
+
+// Writes records from `lead` bytes before the obstacle. Returns whether a store met that.
+bool write_records(StagedWindow& window, const Record& record, MPI_Datatype type, int count,
+                   MPI_Aint lead) {
+  const std::vector<char> ones(2 * kPage, 1);
+  std::fill_n(obstacle - kPage, 2 * kPage, 0);
+  has_faulted = false;
+  CHECK_EQ(mprotect(obstacle, kPage, PROT_READ), 0);
+  const MPI_Aint start = kObstacle - lead;
+  CHECK_MPI(record.types.size() == 1 && lead % 8 == 0
+                ? MPI_Accumulate(ones.data(), count, type, kTarget, start, count, type, MPI_MAXLOC,
+                                 window.win)
+                : MPI_Put(ones.data(), count, type, kTarget, start, count, type, window.win));
+  CHECK_MPI(window.flush(kTarget));
+  CHECK_EQ(mprotect(obstacle, kPage, PROT_READ | PROT_WRITE), 0);
+  std::vector<char> expected(2 * kPage);
+  for (std::size_t i = 0; i < count * record.types.size(); ++i) {
+    const std::size_t field = i % record.types.size();
+    const auto at = static_cast<MPI_Aint>(kPage - lead + i / record.types.size() * record.extent +
+                                          record.places[field]);
+    int size = 0;
+    MPI_Type_size(record.types[field], &size);
+    std::fill_n(&expected[at], size, 1);
+    const auto was_stored = [](MPI_Aint byte) {
+      return byte < kPage && before_obstacle[byte] != 0;
+    };
+    CHECK_MSG(!has_faulted || was_stored(at) == was_stored(at + size - 1), "extent %ld, lead %ld",
+              record.extent, lead);
+  }
+  CHECK(std::equal(expected.begin(), expected.end(), obstacle - kPage));
+  return has_faulted;
+}
+
+}  // namespace
+
+// A fault shows the window as a death would leave it.
+CASE(no_store_splits_a_pair_or_a_field) {
+  StagedWindow window(kBytes);
+  if (me != holder) return;
+  CHECK_MPI(window.lock(kTarget));
+  CHECK_MPI(window.put(kTarget, 0, kMark));
+  CHECK_MPI(window.flush(kTarget));
+  CHECK_EQ(window.read(kTarget, 0), kMark);
+  obstacle = find_window() + kObstacle;
+  signal(SIGSEGV, look_and_go_on);
+  for (const Record& record : std::vector<Record>{
+           {{MPI_CHAR, MPI_SHORT, MPI_INT, MPI_DOUBLE, MPI_INT}, {1, 2, 4, 8, 16}, 24, 8},
+           {{MPI_INT, MPI_INT, MPI_DOUBLE, MPI_C_DOUBLE_COMPLEX}, {0, 4, 8, 16}, 32, 16},
+           {{MPI_INT, MPI_DOUBLE, MPI_INT}, {4, 8, 16}, 16, 8},
+           {{MPI_INT, MPI_DOUBLE, MPI_DOUBLE, MPI_DOUBLE}, {4, 8, 16, 24}, 32, 8},
+           {{MPI_INT, MPI_DOUBLE}, {0, 4}, 16, 0},
+           {{MPI_DOUBLE, MPI_INT}, {0, 8}, 12, 0},
+           {{MPI_DOUBLE_INT, MPI_INT}, {0, 12}, 24, 0},
+           {{MPI_DOUBLE_INT}, {0}, 16, 0},
+           {{MPI_LONG_INT}, {0}, 12, 0}}) {
+    const std::vector lengths(record.types.size(), 1);
+    MPI_Datatype fields = MPI_DATATYPE_NULL;
+    MPI_Datatype type = MPI_DATATYPE_NULL;
+    MPI_Type_create_struct(static_cast<int>(lengths.size()), lengths.data(), record.places.data(),
+                           record.types.data(), &fields);
+    MPI_Type_create_resized(fields, 0, record.extent, &type);
+    MPI_Type_commit(&type);
+    for (MPI_Aint lead = 1; lead < 150; ++lead) {
+      write_records(window, record, type, 1, lead);
+      // On a busy host the library may leave a put to the engine, which meets no obstacle.
+      const bool suits_gate = record.alignment != 0 && lead % record.alignment == 0;
+      for (int tries = 0; !write_records(window, record, type, 100, lead) && suits_gate; ++tries)
+        CHECK(tries < 1000);
+    }
+    MPI_Type_free(&type), MPI_Type_free(&fields);
+  }
+  CHECK_MPI(window.unlock(kTarget));
 }

@@ -55,3 +55,8 @@ def test_without_the_c_librarys_restartable_sequences(case, name, rseq):
 def test_interrupted_put(case, shape, call, obstacle, fault):
     name = "interrupted_put_is_reported_exactly_or_finished"
     case(name, "together", shape=shape, call=call, obstacle=obstacle, fault=fault)
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="elsewhere the engine makes every write")
+def test_no_store_splits_a_pair_or_a_field(case):
+    case("no_store_splits_a_pair_or_a_field", "together")

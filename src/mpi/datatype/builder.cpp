@@ -50,6 +50,10 @@ TypeBuilder& TypeBuilder::add(const Datatype& type, std::int64_t displacement, s
   type_->basic = type_->size == 0 || type_->basic == type.basic ? type.basic : nullptr;
   type_->size = checked_sum(type_->size, checked_product(count, type.size));
   type_->alignment = std::max(type_->alignment, type.alignment);
+  const std::int64_t largest = type.largest_aligned;
+  const bool stays_aligned = largest != 0 && type_->largest_aligned != 0 &&
+                             displacement % largest == 0 && (count == 1 || stride % largest == 0);
+  type_->largest_aligned = stays_aligned ? std::max(type_->largest_aligned, largest) : 0;
   type_->layout.append(type.layout.repeated(count, stride), displacement);
   add_signature(type, count);
   return *this;

@@ -62,6 +62,9 @@ struct Datatype : std::enable_shared_from_this<Datatype> {
   std::vector<Part> parts;
   std::int64_t elements = 0;  // as MPI_Get_elements counts them
   std::int64_t alignment = 1;
+  // The size of its largest predefined item, if each lies at a multiple of its own size, which is a
+  // power of two. Otherwise 0.
+  std::int64_t largest_aligned = 1;
   bool resized = false;  // its bounds were set explicitly, here or in a type that it contains
   Recipe recipe;
 

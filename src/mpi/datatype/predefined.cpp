@@ -1,6 +1,7 @@
 // The table of predefined datatypes, and the calls that look one up by its properties.
 #include "mpi/datatype/predefined.hpp"
 
+#include <bit>
 #include <map>
 #include <tuple>
 
@@ -119,6 +120,7 @@ void define(const Scalar& entry, std::shared_ptr<Datatype> type) {
   type->predefined = true;
   type->committed = true;
   type->basic = type.get();
+  type->largest_aligned = std::has_single_bit<std::uint64_t>(type->size) ? type->size : 0;
   type->element = entry.element;
   type->family = entry.family;
   type->handle = entry.handle;

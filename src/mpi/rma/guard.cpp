@@ -83,10 +83,10 @@ static_assert(wire::Gate::kWanted == 1 && offsetof(wire::Stage, core) == 0);
 
 // The value goes from its source to the Stage and, if the gate permits, to the window. A thread
 // that is interrupted keeps its registers, so the source is read once.
-#define TIDELOCK_STORE(move, value)                                                              \
+#define TIDELOCK_STORE_BY(move, value, store)                                                    \
   asm goto(move " (%[from]), %%" value "\n" move " %%" value                                     \
                 ", (%[staged])\n" TIDELOCK_BEGIN_SEQUENCE                                        \
-                "movq %[progress], %c[at_progress](%[stage])\n" move " %%" value                 \
+                "movq %[progress], %c[at_progress](%[stage])\n" store                            \
                 ", (%[to])\n"                                                                    \
                 "2: .if %c[confirms]\n movq %[confirmed], %c[at_progress](%[stage])\n .endif\n"  \
            :                                                                                     \
@@ -97,8 +97,9 @@ static_assert(wire::Gate::kWanted == 1 && offsetof(wire::Stage, core) == 0);
              [at_progress] "i"(offsetof(wire::Stage, progress)),                                 \
              [at_after] "i"(offsetof(wire::Stage, after_store)),                                 \
              [at_stack] "i"(offsetof(wire::Stage, stack))                                        \
-           : "rax", "rcx", "xmm0", "cc", "memory"                                                \
+           : "rax", "rcx", "xmm0", "xmm1", "cc", "memory"                                        \
            : refused)
+#define TIDELOCK_STORE(move, value) TIDELOCK_STORE_BY(move, value, move " %%" value)
 
 namespace {
 
@@ -128,6 +129,11 @@ class Writer {
     if constexpr (Bytes == 2) TIDELOCK_STORE("movw", "cx");
     if constexpr (Bytes == 4) TIDELOCK_STORE("movl", "ecx");
     if constexpr (Bytes == 8) TIDELOCK_STORE("movq", "rcx");
+    if constexpr (Bytes == kPairBytes) {
+      TIDELOCK_STORE_BY("vmovups", "xmm0",
+                        "vpcmpeqd %%xmm1, %%xmm1, %%xmm1\n vpsrldq $4, %%xmm1, %%xmm1\n"
+                        "vmaskmovps %%xmm0, %%xmm1");
+    }
     if constexpr (Bytes == 16) TIDELOCK_STORE("movups", "xmm0");
     if constexpr (Bytes == 32) TIDELOCK_STORE("vmovups", "ymm0");
     if constexpr (Bytes == 64) TIDELOCK_STORE("vmovups", "zmm0");
@@ -195,6 +201,77 @@ template <int Widest, bool Confirms>
   return true;
 }
 
+constexpr int kPairRegisterBytes = 16;
+
+// Processors differ in what a masked store does if its register reaches into a page that faults.
+// A write may give up by itself only before its first store.
+bool has_pair_across_pages(const std::byte* to, std::int64_t length) {
+  constexpr std::uintptr_t kPage = 4096;
+  for (std::int64_t at = 0; at < length; at += kPairBytes) {
+    if (reinterpret_cast<std::uintptr_t>(to + at) % kPage > kPage - kPairRegisterBytes) return true;
+  }
+  return false;
+}
+
+template <bool Confirms>
+[[gnu::always_inline]] inline bool store_pairs(Writer<Confirms>& writer, std::byte* to,
+                                               const std::byte* from, std::int64_t length) {
+  for (std::int64_t at = 0; at < length; at += kPairBytes) {
+    std::array<std::byte, kPairRegisterBytes> pair{};
+    std::memcpy(pair.data(), from + at, kPairBytes);
+    if (!writer.template store<kPairBytes>(to + at, pair.data())) return false;
+  }
+  return true;
+}
+
+// Stores widen until the offset is a multiple of every element's size. Each starts at a multiple of
+// its own width, so no element that lies within the block reaches across its ends.
+template <int Widest, bool Confirms>
+[[gnu::always_inline]] inline bool store_mixed(Writer<Confirms>& writer, std::byte* base,
+                                               Stretch block, const std::byte* from) {
+  const auto lead = [&](auto width) __attribute__((always_inline)) {
+    if ((block.begin & width) == 0 || block.end - block.begin < width) return true;
+    return writer.template store<width>(
+        byte_at(base, std::exchange(block.begin, block.begin + width)),
+        std::exchange(from, from + width));
+  };
+  return lead(kWidth<1>) && lead(kWidth<2>) && lead(kWidth<4>) && lead(kWidth<8>) &&
+         writer.template block<Widest>(byte_at(base, block.begin), from, block.end - block.begin,
+                                       kLargestMixed);
+}
+
+// For elements that are mixed or pairs.
+template <int Widest, bool Confirms>
+[[gnu::noinline]] bool scatter_uneven(Writer<Confirms> writer, std::byte* base,
+                                      std::span<const Run> runs, Source source,
+                                      std::int64_t element) {
+  const std::byte* packed = source.start;
+  bool stored = true;
+  if (element == kPairBytes) {
+    for_each_block(runs, [&](const Stretch& block) {
+      stored &= !has_pair_across_pages(byte_at(base, block.begin), block.end - block.begin);
+    });
+  }
+  for_each_block(runs, [&](const Stretch& block) {
+    const std::int64_t length = block.end - block.begin;
+    const std::byte* from = source.is_packed ? packed : byte_at(source.start, block.begin);
+    packed = byte_at(packed, length);
+    stored = stored &&
+             (element == kPairBytes ? store_pairs(writer, byte_at(base, block.begin), from, length)
+                                    : store_mixed<Widest>(writer, base, block, from));
+  });
+  return stored;
+}
+
+template <int Widest, bool Confirms>
+[[gnu::always_inline]] inline bool scatter_any(Writer<Confirms> writer, std::byte* base,
+                                               std::span<const Run> runs, Source source,
+                                               std::int64_t element) {
+  return element == kPairBytes || element == kMixedElements
+             ? scatter_uneven<Widest>(writer, base, runs, source, element)
+             : scatter_by<Widest>(writer, base, runs, source, element);
+}
+
 // Runs `write` with the widest store as a constant.
 template <class Write>
 [[gnu::always_inline]] inline bool with_widest(Write write) {
@@ -210,6 +287,9 @@ bool guarded_block(const wire::Gate& gate, std::uint64_t permit, std::byte* to,
                    const std::byte* from, std::int64_t length, std::int64_t element) {
   Writer<false> writer(gate.word, permit);
   if (length == 8) return writer.store<8>(to, from);
+  if (element == kPairBytes) {
+    return !has_pair_across_pages(to, length) && store_pairs(writer, to, from, length);
+  }
   return with_widest([&](auto widest) __attribute__((always_inline)) {
     return writer.block<widest>(to, from, length, element);
   });
@@ -218,15 +298,15 @@ bool guarded_block(const wire::Gate& gate, std::uint64_t permit, std::byte* to,
 bool guarded_scatter(const wire::Gate& gate, std::uint64_t permit, std::byte* base,
                      std::span<const Run> runs, Source source, std::int64_t element) {
   return with_widest([&](auto widest) __attribute__((always_inline)) {
-    return scatter_by<widest>(Writer<false>(gate.word, permit), base, runs, source, element);
+    return scatter_any<widest>(Writer<false>(gate.word, permit), base, runs, source, element);
   });
 }
 
 bool guarded_unpack(wire::Delegation& asked, std::uint64_t permit, std::byte* base,
                     std::span<const Run> runs, const std::byte* packed) {
   return with_widest([&](auto widest) __attribute__((always_inline)) {
-    return scatter_by<widest>(Writer<true>(asked.state, permit, asked.stage), base, runs, {packed},
-                              asked.write.element);
+    return scatter_any<widest>(Writer<true>(asked.state, permit, asked.stage), base, runs, {packed},
+                               asked.write.element);
   });
 }
 

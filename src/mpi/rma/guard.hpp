@@ -23,6 +23,17 @@ inline bool fits_a_store(std::int64_t bytes) {
   return bytes <= std::max(kWidestMove, 16) && std::has_single_bit<std::uint64_t>(bytes);
 }
 
+// The same for MPI_DOUBLE_INT and its like, whose store must leave out the gap behind them.
+inline constexpr int kPairBytes = 12;
+inline bool fits_a_masked_store(std::int64_t bytes) {
+  return bytes == kPairBytes && kWidestMove >= 32;
+}
+
+// Stands for the size of elements that differ. Each must fit a store of kLargestMixed bytes, and
+// lie at an offset that is a multiple of its size. guarded_block() does not take it.
+inline constexpr std::int64_t kMixedElements = 0;
+inline constexpr int kLargestMixed = 16;
+
 // Where the bytes of a write are. They lie packed from `start`, or else as they will in the window.
 struct Source {
   const std::byte* start = nullptr;

@@ -127,7 +127,7 @@ Answer LocalGate::update(wire::EpochId epoch, std::span<const Run> runs, const U
   load(runs, values);
   if (update.fetched != nullptr) copy_cached(update.fetched, values, bytes);
   if (!update.compares) {
-    update.reducer(values, update.operand, bytes >> std::countr_zero<std::uint64_t>(element));
+    update.reducer(values, update.operand, bytes == element ? 1 : bytes / element);
   } else if (std::memcmp(values, update.operand + bytes, bytes) == 0) {
     copy_block(values, update.operand, bytes);
   } else {

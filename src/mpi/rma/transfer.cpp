@@ -125,9 +125,10 @@ template <class Pack>
   } else {
     pack(MutableBytes(aside).first(fragment.bytes));
   }
-  const std::int64_t element = element_bytes(transfer);
+  const bool is_mixed = transfer.target.type->basic == nullptr;
+  const std::int64_t element = is_mixed ? kMixedElements : element_bytes(transfer);
   const LocalGate::Answer answer =
-      dense && is_one_block(fragment)
+      dense && !is_mixed && is_one_block(fragment)
           ? access.gate->put_block(epoch, fragment.runs[0].offset, fragment.bytes, source.start,
                                    element)
           : access.gate->put(epoch, fragment.runs, source, element);
@@ -189,17 +190,27 @@ std::int64_t piece_bytes(const Transfer& transfer) {
   return straight ? wire::kFragmentBytes : kPieceBytes;
 }
 
-// A death between two stores must split no element. So the engine writes pairs such as
-// MPI_SHORT_INT, and types that mix several. It also moves a long block of another program's own
-// memory, by one copy where a delegation takes two.
+// A death between two stores must split no element.
+bool can_store_whole(const Transfer& transfer) {
+  const auto& [address, count, type] = transfer.target;
+  if (type->basic != nullptr) {
+    const std::int64_t size = type->basic->size;
+    return fits_a_store(size) || (fits_a_masked_store(size) && transfer.bytes % size == 0);
+  }
+  const std::int64_t largest = type->largest_aligned;
+  const std::int64_t shifts = transfer.offset | (count > 1 ? type->extent : 0);
+  return largest != 0 && largest <= kLargestMixed && (shifts & (largest - 1)) == 0;
+}
+
+// The engine moves a long block of another program's own memory, by one copy where a delegation
+// takes two.
 bool suits_gate(const Access& access, const Transfer& transfer) {
   if (transfer.bytes > kPieceBytes && transfer.target.type->dense && access.gate &&
       access.gate->delegates() && access.peer != port::channel.rank) {
     return false;
   }
-  const Datatype* basic = transfer.target.type->basic;
-  return access.gate && (transfer.operand.type == nullptr ||
-                         (basic != nullptr && fits_a_store(basic->size) && can_guard()));
+  return access.gate &&
+         (transfer.operand.type == nullptr || (can_store_whole(transfer) && can_guard()));
 }
 
 // A long call on this machine is worth a wait for the records before it, to get back to the gate.
@@ -246,7 +257,7 @@ bool can_pass(Access& access, const Transfer& transfer, bool starts) {
         (passes ? piece_bytes(transfer) : wire::kFragmentBytes) / element * element;
     limit = std::min({limit, left, done < given ? given - done : left});
     if (transfer.target.type->basic == nullptr) {
-      if (done == boundary) {
+      if (done == boundary || done + limit < boundary) {
         boundary =
             limit == left ? transfer.bytes : element_start(*transfer.target.type, done + limit);
       }
