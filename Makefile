@@ -40,6 +40,7 @@ repeat: everything
 demo:
 	$(INSTALL) packages/demo.txt
 	$(COMPILE) product examples/all
+	examples/plain/demo.sh $(BUILD)
 	examples/ensemble/demo.sh $(BUILD)
 
 bench:

@@ -12,7 +12,7 @@ program lorenz
   real(real64) :: forcing = 8, dt = 0.01_real64
   namelist /model/ cells, first_step, last_step, restart_every, forcing, dt
 
-  real(real64), allocatable :: x(:), k1(:), k2(:), k3(:), k4(:)
+  real(real64), allocatable :: x(:), y(:), k(:, :)
   integer :: rank, ranks, step, unit, i
 
   call MPI_Init()
@@ -22,6 +22,7 @@ program lorenz
   read (unit, nml=model)
   close (unit)
 
+  allocate (y(-1:cells + 1), k(cells, 0:4), source=0.0_real64)
   x = [(forcing + sin(real(rank*cells + i, real64)**2), i=1, cells)]
   if (first_step > 0) then
     open (newunit=unit, file=restart_name(first_step), access='stream', status='old')
@@ -31,11 +32,11 @@ program lorenz
   if (rank == 0) print '(a, i0)', 'starting from step ', first_step
 
   do step = first_step + 1, last_step
-    k1 = tendency(x)
-    k2 = tendency(x + dt/2*k1)
-    k3 = tendency(x + dt/2*k2)
-    k4 = tendency(x + dt*k3)
-    x = x + dt/6*(k1 + 2*k2 + 2*k3 + k4)
+    call find_tendency(1, 0*dt)
+    call find_tendency(2, dt/2)
+    call find_tendency(3, dt/2)
+    call find_tendency(4, dt)
+    x = x + dt/6*(k(:, 1) + 2*k(:, 2) + 2*k(:, 3) + k(:, 4))
     if (mod(step, restart_every) /= 0 .and. step < last_step) cycle
     call stop_if_blown_up()
     call write_values(restart_name(step), x)
@@ -47,20 +48,21 @@ program lorenz
 
 contains
 
-  function tendency(tile)
-    real(real64), intent(in) :: tile(cells)
-    real(real64) :: tendency(cells), y(-1:cells + 1)
+  ! One stage of the classical Runge-Kutta scheme.
+  subroutine find_tendency(stage, ahead)
+    integer, intent(in) :: stage
+    real(real64), intent(in) :: ahead
     integer :: left, right
 
     left = modulo(rank - 1, ranks)
     right = modulo(rank + 1, ranks)
-    y(1:cells) = tile
-    call MPI_Sendrecv(tile(cells - 1:), 2, MPI_REAL8, right, 0, y(-1:0), 2, MPI_REAL8, left, 0, &
+    y(1:cells) = x + ahead*k(:, stage - 1)
+    call MPI_Sendrecv(y(cells - 1:cells), 2, MPI_REAL8, right, 0, y(-1:0), 2, MPI_REAL8, left, 0, &
                       MPI_COMM_WORLD, MPI_STATUS_IGNORE)
-    call MPI_Sendrecv(tile(1), 1, MPI_REAL8, left, 1, y(cells + 1), 1, MPI_REAL8, right, 1, &
+    call MPI_Sendrecv(y(1), 1, MPI_REAL8, left, 1, y(cells + 1), 1, MPI_REAL8, right, 1, &
                       MPI_COMM_WORLD, MPI_STATUS_IGNORE)
-    tendency = (y(2:cells + 1) - y(-1:cells - 2))*y(0:cells - 1) - tile + forcing
-  end function
+    k(:, stage) = (y(2:cells + 1) - y(-1:cells - 2))*y(0:cells - 1) - y(1:cells) + forcing
+  end subroutine
 
   function restart_name(at)
     integer, intent(in) :: at

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/format.hpp"
+#include "launch/ensemble/ensemble.hpp"
 #include "launch/ensemble/state_folder.hpp"
 #include "launch/system/files.hpp"
 #include "launch/watch/records.hpp"
@@ -56,13 +57,36 @@ EventHistory history_of_runs(const ensemble::History& stored) {
   return history;
 }
 
+// The folder has no events of ranks.
+void add_killed_attempts(EventHistory& history, const ensemble::History& stored) {
+  for (const ensemble::Member& member : stored.members) {
+    for (const ensemble::Attempt& each : member.attempts) {
+      if (each.ending != ensemble::Ending::kKilled || each.hosts.empty()) continue;
+      const auto run = std::ranges::find(stored.runs, each.run, &ensemble::Run::number);
+      if (run == stored.runs.end()) continue;
+      history.losses.push_back({.job = static_cast<std::size_t>(run - stored.runs.begin()),
+                                .time = unix_seconds(each.end),
+                                .event = "attempt_killed",
+                                .host = each.hosts[0],
+                                .cause = formatted("member {}: {}", member.name, each.reason)});
+    }
+  }
+  std::ranges::stable_sort(history.losses, {}, &EventHistory::Incident::time);
+}
+
 Report report_of_folder(const std::string& path) {
   RealFileTree files(path);
-  std::optional<ensemble::History> stored = read_history(files);
-  if (!stored) throw UserError(formatted("no ensemble has run in the folder {}", path));
-  Report report{
-      .source = path, .history = history_of_runs(*stored), .ensemble = std::move(*stored)};
-  report.is_running = !report.ensemble.runs.back().status;
+  Report report{.source = path};
+  // Until it stays the same, so that a run that ends just now is not taken for killed.
+  while (!report.is_running) {
+    std::optional<ensemble::History> stored = read_history(files);
+    if (!stored) throw UserError(formatted("no ensemble has run in the folder {}", path));
+    if (*stored == report.ensemble) break;
+    report.ensemble = std::move(*stored);
+    report.is_running = is_running(path, report.ensemble.runs.back());
+  }
+  report.history = history_of_runs(report.ensemble);
+  add_killed_attempts(report.history, report.ensemble);
   if (report.is_running) {
     report.as_of = rounded_seconds(std::chrono::system_clock::now().time_since_epoch());
   } else {
