@@ -98,7 +98,7 @@ class Job:
         self.slowed.append(name)
         self.say(f"{name} turns slow")
         while self.tool("fault", "pause", "--machine", name, "--for", str(SLOW_PAUSE_SECONDS)):
-            time.sleep(SLOW_PAUSE_SECONDS)
+            time.sleep(SLOW_PAUSE_SECONDS / 5)  # the next order then waits for the machine to wake
 
     def runs_until(self, seconds: float) -> bool:
         """Waits until the job has run for so long. False if it ends first."""

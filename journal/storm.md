@@ -1,0 +1,10 @@
+# The storm
+
+**Target.** 16,384 ranks on 128 machines keep 90% of their rate while a machine is lost every minute. `bench/storm/storm.py` runs it.
+
+## Questions for real machines
+
+Each was written down before its cluster was started.
+
+1. **What do a save and a mend cost on a machine with 128 ranks, two cores and a real network?** One host cannot say. Its stand-ins share cores, so the time that a waiting group leaves goes to the others,
+   and loopback carries a save almost for nothing. A group spans 16 machines, and the groups of those 16 (a pod) use no other. So one pod and two spare machines will do: 18 machines of two cores.
