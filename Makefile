@@ -47,6 +47,7 @@ bench:
 	$(INSTALL) packages/bench.txt
 	$(COMPILE) product examples/all bench/all
 	bench/run.sh $(BUILD)
+	PYTHONPATH=bench /usr/bin/python3 bench/calls/sweep.py $(BUILD)
 
 # clang-tidy needs nothing built, and cannot read GCC's precompiled headers.
 lint:

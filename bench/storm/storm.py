@@ -35,7 +35,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--tick", default="2", help="seconds in a row of the timeline")
     add("--save-every", default="20s", help="as the ensemble's --checkpoint-every")
     add("--disk", action="store_true", help="also save to disk, under --results")
-    add("--interval", type=float, default=60, help="seconds between losses; 0 for none")
+    add("--interval", type=float, default=60, help="seconds between losses")
+    add("--losses", type=int, default=2000, help="the most of them; 0 shows what saves cost")
     add("--expel-after", type=float, default=10, help="as for mpiexec")
     add("--rack", type=int, default=8, help="neighbours that crash together, as the third loss")
     add("--slow-at", type=int, default=6, help="the loss at which a machine also turns slow")
@@ -44,7 +45,7 @@ def parse_arguments() -> argparse.Namespace:
     count = settings.machines + settings.spare_machines
     if settings.hosts and len(settings.hosts) != count:
         parser.error(f"--hosts needs {count} names, and has {len(settings.hosts)}")
-    if settings.interval > 0 and 2 * (max(settings.rack, 1) + 1) >= count:
+    if settings.losses >= 3 and 2 * (max(settings.rack, 1) + 1) >= count:
         parser.error(f"--rack {settings.rack} leaves no majority of {count} machines")
     if settings.self and settings.self not in (settings.hosts or []):
         parser.error("--self must be one of --hosts")

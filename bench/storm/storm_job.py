@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import random
 import shlex
 import socket
 import subprocess
@@ -10,7 +11,7 @@ import threading
 import time
 from pathlib import Path
 
-from storm_plan import Strike
+from storm_plan import Strike, away_at
 
 # A slow machine is stopped for this long, again and again.
 SLOW_PAUSE_SECONDS = 0.5
@@ -80,14 +81,15 @@ class Job:
             if not self.order("fault", strike.kind, *silence, "--machine", name):
                 return
             self.struck.append(name)
-            name = self.bring_back(name, strike)
+            name = self.bring_back(name, strike, away_at(strikes, strike.back_at))
 
-    def bring_back(self, name: str, strike: Strike) -> str:
+    def bring_back(self, name: str, strike: Strike, away: set[int]) -> str:
         """Returns the name of the machine that takes its place."""
         if self.settings.self:
             self.process.wait()
             time.sleep(max(self.started + strike.back_at - time.time(), 0))
-            self.launch(["--join", self.settings.hosts[strike.member], "-ppn", self.settings.slots])
+            members = [each for host, each in enumerate(self.settings.hosts) if host not in away]
+            self.launch(["--join", random.choice(members), "-ppn", self.settings.slots])
         elif self.runs_until(strike.back_at):
             if not self.settings.hosts:
                 return "".join(self.order("add").split()[1:2])

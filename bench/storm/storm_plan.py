@@ -1,10 +1,9 @@
 """Who is struck when. The seed decides it, so hosts that each run the storm agree on it."""
 
 import argparse
+import math
 import random
 from dataclasses import dataclass
-
-MOST_LOSSES = 2000
 
 
 @dataclass(frozen=True)
@@ -12,8 +11,7 @@ class Strike:
     host: int  # in host order
     kind: str  # kill, silence or slow
     at: float  # seconds since the launch
-    back_at: float = 0
-    member: int = 0  # a host that is up at that time
+    back_at: float
 
 
 def plan_strikes(settings: argparse.Namespace) -> list[Strike]:
@@ -23,21 +21,22 @@ def plan_strikes(settings: argparse.Namespace) -> list[Strike]:
     untouched = hosts[: settings.machines]
     strikes: list[Strike] = []
     down: list[int] = []
-    for loss in range(1, MOST_LOSSES if settings.interval > 0 else 0):
+    for loss in range(1, settings.losses + 1):
         at = loss * settings.interval
         if loss == settings.slow_at:
             slow = chance.choice(untouched or [host for host in hosts if host not in down])
-            strikes.append(Strike(slow, "slow", at))
+            strikes.append(Strike(slow, "slow", at, math.inf))
             hosts.remove(slow)
             untouched = [host for host in untouched if host != slow]
         count = max(settings.rack, 1) if loss == 3 else 1
-        up = [host for host in hosts if host not in down]
-        among = untouched if len(untouched) >= count else up
+        among = untouched if len(untouched) >= count else sorted(set(hosts) - set(down))
         first = chance.randrange(len(among) - count + 1)
-        victims = among[first : first + count]
-        member = chance.choice([host for host in up if host not in victims])
-        kind = "silence" if loss % 2 else "kill"  # of the loss before, whose end is now known
-        strikes += [Strike(host, kind, at - settings.interval, at, member) for host in down]
-        untouched = [host for host in untouched if host not in victims]
-        down = victims
-    return sorted(strikes, key=lambda strike: strike.at)
+        down = among[first : first + count]
+        kind = "kill" if loss % 2 else "silence"
+        strikes += [Strike(host, kind, at, (loss + 1) * settings.interval) for host in down]
+        untouched = [host for host in untouched if host not in down]
+    return strikes
+
+
+def away_at(strikes: list[Strike], seconds: float) -> set[int]:
+    return {strike.host for strike in strikes if strike.at <= seconds <= strike.back_at}
