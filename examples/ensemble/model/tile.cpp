@@ -22,6 +22,10 @@ constexpr double kCourant = kStepSeconds / kCellMetres;
 
 int cut(int cells, int parts, int part) { return cells * part / parts; }
 
+int length_of(int cells, int parts, int part) {
+  return cut(cells, parts, part + 1) - cut(cells, parts, part);
+}
+
 }  // namespace
 
 void Result::add(const Result& part) {
@@ -36,8 +40,8 @@ Tile::Tile(const Coast& coast, const Storm& storm, const Tiling& tiling, int ind
       storm_(storm),
       left_(cut(coast.width, tiling.columns, index % tiling.columns)),
       bottom_(cut(coast.height, tiling.rows, index / tiling.columns)),
-      width_(cut(coast.width, tiling.columns, index % tiling.columns + 1) - left_),
-      height_(cut(coast.height, tiling.rows, index / tiling.columns + 1) - bottom_),
+      width_(length_of(coast.width, tiling.columns, index % tiling.columns)),
+      height_(length_of(coast.height, tiling.rows, index / tiling.columns)),
       tracers_(coast, width_, height_) {
   const Plane zero(at(width_, height_) + 1);
   depth_ = wet_ = peak_ = total_depth_ = u_ = v_ = wave_speed_ = spare_ = zero;
@@ -183,8 +187,31 @@ void Tile::advance(int step) {
   tracers_.carry(inflow_);
 }
 
-std::vector<std::span<double>> Tile::state() {
-  return {fields_[kElevation], fields_[kEastward], fields_[kNorthward], peak_, tracers_.all()};
+std::size_t Tile::state_length(const Coast& coast, const Tiling& tiling, int index) {
+  const std::size_t width = length_of(coast.width, tiling.columns, index % tiling.columns);
+  const std::size_t height = length_of(coast.height, tiling.rows, index / tiling.columns);
+  return width * height * (std::reduce(coast.layers.begin(), coast.layers.end()) + 1);  // the peak
+}
+
+template <class Self, class Visit>
+void Tile::visit_state(Self& self, Visit visit) {
+  for (int y = 0; y < self.height_; ++y) {
+    for (auto& plane : self.fields_) visit(std::span(&plane[self.at(0, y)], self.width_));
+    visit(std::span(&self.peak_[self.at(0, y)], self.width_));
+    for (int x = 0; x < self.width_; ++x) visit(self.tracers_.column(x, y));
+  }
+}
+
+double* Tile::store_state(double* to) const {
+  visit_state(*this, [&](std::span<const double> part) { to = std::ranges::copy(part, to).out; });
+  return to;
+}
+
+const double* Tile::load_state(const double* from) {
+  visit_state(*this, [&](std::span<double> part) {
+    from = std::ranges::copy_n(from, std::ssize(part), part.begin()).in;
+  });
+  return from;
 }
 
 Result Tile::result() const {

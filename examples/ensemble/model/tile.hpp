@@ -34,8 +34,11 @@ class Tile {
   void copy_edge(Side side, int field, double* strip) const;
   void fill_halo(Side side, int field, const double* strip);
 
-  void advance(int step);                  // needs the halo on each side that has a neighbour
-  std::vector<std::span<double>> state();  // all that a later step depends on, until the next
+  void advance(int step);  // needs the halo on each side that has a neighbour
+  // The state is all that a later step depends on. It leaves out the halo, which each step fills.
+  static std::size_t state_length(const Coast& coast, const Tiling& tiling, int index);
+  double* store_state(double* to) const;  // these two return the state's end
+  const double* load_state(const double* from);
   Result result() const;
   double peak(int x, int y) const { return peak_[at(x, y)]; }
 
@@ -52,6 +55,8 @@ class Tile {
   Line line(Side side, int outwards) const;
   template <class Self, class Visit>
   static void visit_line(Self& self, Line line, int field, Visit visit);
+  template <class Self, class Visit>
+  static void visit_state(Self& self, Visit visit);
   void find_velocities();
   void find_fluxes(int stride, const Plane& speed, const Plane& along, const Plane& across,
                    Fluxes& fluxes) const;

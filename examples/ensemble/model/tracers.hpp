@@ -24,10 +24,6 @@ class Tracers {
     return {cells_[at(x, y)].layer, std::size_t(layers_)};
   }
 
-  std::span<double> all() {
-    return {cells_[at(-1, -1)].layer, (at(-1, height_ + 1) - at(-1, -1)) * kBlock};
-  }
-
   void carry(const Inflows& inflow);  // needs the halo on each side that has a neighbour
 
  private:

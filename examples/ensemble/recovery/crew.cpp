@@ -53,12 +53,20 @@ void Crew::start(const std::vector<int>& ranks) {
   ranks_ = ranks;
   seat_ = index_in(ranks, world_rank());
   told_.assign(ranks.size(), 0);
-  window_.clear(0, is_kept_whole() ? window_bytes() : slot(options_.group, 0, 0));
+  // Most slots are never used, and touching all their pages would take most of a mend's time.
+  window_.epoch(world_rank(), [&] {
+    window_.at<std::int64_t>(kOrder) = 0;
+    for (int index = 0; index < 2 * options_.group; ++index) {
+      for (int letter = 0; letter + 1 < std::ssize(letter_offsets_); ++letter)
+        window_.at<Letter::Stamp>(slot(index / 2, index, letter)) = {};
+    }
+  });
 }
 
 bool Crew::start_whole(MPI_Comm group, const std::vector<int>& ranks, int captain, int member) {
   if (!window_.open(group, ranks, window_bytes(), kInbox)) return false;
   lasting_captain_ = captain;
+  window_.clear(0, options_.window_mib << 20);  // so that it takes the memory that was asked for
   start(ranks);
   tell(seat_, Order(0, options_.members).then(member));
   return all_agree(group, true);  // so that nobody writes to a window before it is cleared

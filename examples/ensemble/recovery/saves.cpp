@@ -17,12 +17,6 @@ namespace {
 
 std::string name_of(std::int64_t member) { return fmt::format("member-{}", member); }
 
-std::vector<std::span<double>> parts_of(Tile& tile, Progress& progress) {
-  std::vector<std::span<double>> parts = tile.state();
-  parts.emplace_back(progress.times);
-  return parts;
-}
-
 }  // namespace
 
 bool Saves::open(MPI_Comm group) {
@@ -30,10 +24,8 @@ bool Saves::open(MPI_Comm group) {
   int seats = 0;
   MPI_Comm_rank(group, &seat);
   MPI_Comm_size(group, &seats);
-  Tile tile(coast_, Storm(coast_, 0, 0), Tiling(seats), seat);
-  Progress progress;
-  std::size_t bytes = 0;
-  for (const std::span<double> part : parts_of(tile, progress)) bytes += part.size_bytes();
+  const std::size_t bytes =
+      Tile::state_length(coast_, Tiling(seats), seat) * sizeof(double) + sizeof(Progress::times);
   if (!succeeded(MPI_Win_allocate(MPI_Aint(bytes), 1, MPI_INFO_NULL, group, &base_, &win_)))
     return false;
   MPI_Win_set_errhandler(win_, MPI_ERRORS_RETURN);
@@ -47,16 +39,13 @@ std::optional<int> Saves::restore(int member, Tile& tile, Progress& progress) {
   // Tiles fit only a group of the size that saved them.
   if (error == MPIX_ERR_NO_CHECKPOINT || error == MPI_ERR_SIZE) return 0;
   if (!succeeded(error)) return {};
-  for (const double* from = base_; const std::span<double> part : parts_of(tile, progress))
-    from = std::ranges::copy_n(from, std::ssize(part), part.begin()).in;
+  std::copy_n(tile.load_state(base_), progress.times.size(), progress.times.begin());
   return static_cast<int>(step);
 }
 
 bool Saves::begin(int member, int step, Tile& tile, const Progress& progress) {
   if (!finish()) return false;
-  Progress copy = progress;
-  for (double* to = base_; const std::span<double> part : parts_of(tile, copy))
-    to = std::ranges::copy(part, to).out;
+  std::ranges::copy(progress.times, tile.store_state(base_));
   faults::at(faults::kSave);
   return succeeded(MPIX_Win_icheckpoint(win_, name_of(member).c_str(), step, &saving_));
 }
