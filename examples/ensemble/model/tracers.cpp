@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "model/vectorized.hpp"
 
@@ -13,13 +14,16 @@ Tracers::Tracers(const Coast& coast, int width, int height)
       height_(height),
       layers_(std::reduce(coast.layers.begin() + kFirstTracer, coast.layers.end())),
       shear_((layers_ + kBlock - 1) / kBlock),
-      cells_(shear_.size() * (width + 2) * (height + 3)) {
+      cells_(std::exchange(left_over_, {})) {
+  cells_.assign(shear_.size() * (width + 2) * (height + 3), {});
   int index = 0;
   for (const int layers : std::span(coast.layers).subspan(kFirstTracer)) {
     for (int layer = 0; layer < layers; ++layer, ++index)
       shear_[index / kBlock].layer[index % kBlock] = 0.5 + (layer + 0.5) / layers;
   }
 }
+
+Tracers::~Tracers() { left_over_ = std::move(cells_); }
 
 // Each row's new values replace the old ones of the row before, which nothing needs any more. So
 // the tile slides down and up by a row in turn, memory is swept once with no second copy, and each

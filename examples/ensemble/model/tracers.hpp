@@ -16,6 +16,8 @@ class Tracers {
   using Inflows = std::array<std::vector<double>, 4>;
 
   Tracers(const Coast& coast, int width, int height);
+  Tracers(Tracers&&) = default;
+  ~Tracers();
 
   int layers() const { return layers_; }  // of all tracers together
   // All layers of one cell, which may be in the halo.
@@ -35,6 +37,9 @@ class Tracers {
   std::size_t at(int x, int y) const {
     return (static_cast<std::size_t>(y + 1 + raised_) * (width_ + 2) + x + 1) * shear_.size();
   }
+
+  // The last tile's memory serves the next, since fresh pages cost as much as several steps.
+  static inline std::vector<Block> left_over_;
 
   int width_, height_;
   int layers_;

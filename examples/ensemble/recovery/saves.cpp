@@ -26,8 +26,7 @@ bool Saves::open(MPI_Comm group) {
   MPI_Comm_size(group, &seats);
   const std::size_t bytes =
       Tile::state_length(coast_, Tiling(seats), seat) * sizeof(double) + sizeof(Progress::times);
-  if (!succeeded(MPI_Win_allocate(MPI_Aint(bytes), 1, MPI_INFO_NULL, group, &base_, &win_)))
-    return false;
+  if (!succeeded(memory_.create_window(bytes, MPI_INFO_NULL, group, win_))) return false;
   MPI_Win_set_errhandler(win_, MPI_ERRORS_RETURN);
   return true;
 }
@@ -39,13 +38,13 @@ std::optional<int> Saves::restore(int member, Tile& tile, Progress& progress) {
   // Tiles fit only a group of the size that saved them.
   if (error == MPIX_ERR_NO_CHECKPOINT || error == MPI_ERR_SIZE) return 0;
   if (!succeeded(error)) return {};
-  std::copy_n(tile.load_state(base_), progress.times.size(), progress.times.begin());
+  std::copy_n(tile.load_state(memory_.as<double>()), progress.times.size(), progress.times.begin());
   return static_cast<int>(step);
 }
 
 bool Saves::begin(int member, int step, Tile& tile, const Progress& progress) {
   if (!finish()) return false;
-  std::ranges::copy(progress.times, tile.store_state(base_));
+  std::ranges::copy(progress.times, tile.store_state(memory_.as<double>()));
   faults::at(faults::kSave);
   return succeeded(MPIX_Win_icheckpoint(win_, name_of(member).c_str(), step, &saving_));
 }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "outcome.hpp"
+#include "recovery/lasting_memory.hpp"
 #include "recovery/note.hpp"
 
 #ifdef TIDELOCK
@@ -37,7 +38,7 @@ class Saves {
 
   const Coast& coast_;
   MPI_Win win_ = MPI_WIN_NULL;
-  double* base_ = nullptr;
+  LastingMemory memory_;
   MPI_Request saving_ = MPI_REQUEST_NULL;
   std::deque<Outcome> unsaved_;
   std::optional<Note<Outcome>> reader_, writer_;

@@ -37,19 +37,30 @@ void Window::open(std::size_t bytes, std::size_t erasable) {
   together([&] {
     close();
     faults::at(faults::kStart);
-    return open(survivors(), members_of(survivors()), bytes, erasable);
+    return open(survivors(), members_of(survivors()), erasable, [&](MPI_Info info) {
+      const auto size = static_cast<MPI_Aint>((bytes + 63) / 64 * 64);
+      return MPI_Win_allocate(size, 1, info, survivors(), &base_, &win_);
+    });
   });
 }
 
 bool Window::open(MPI_Comm comm, std::vector<int> ranks, std::size_t bytes, std::size_t erasable) {
+  return open(comm, std::move(ranks), erasable, [&](MPI_Info info) {
+    const int error = memory_.create_window(bytes, info, comm, win_);
+    base_ = memory_.as<char>();
+    return error;
+  });
+}
+
+bool Window::open(MPI_Comm comm, std::vector<int> ranks, std::size_t erasable,
+                  const std::function<int(MPI_Info)>& make) {
   const Stopwatch watch(longest.creation);
-  const auto size = static_cast<MPI_Aint>((bytes + 63) / 64 * 64);
   // This program hears of failures only from MPI, and never nests locks.
   MPI_Info info = MPI_INFO_NULL;
   MPI_Info_create(&info);
   if (!options_.outside_news) MPI_Info_set(info, "mpix_assert_no_outside_news", "true");
   MPI_Info_set(info, "mpix_assert_independent_epochs", "true");
-  const int error = MPI_Win_allocate(size, 1, info, comm, &base_, &win_);
+  const int error = make(info);
   MPI_Info_free(&info);
   if (checked(error)) return false;
   MPI_Win_set_errhandler(win_, MPI_ERRORS_RETURN);

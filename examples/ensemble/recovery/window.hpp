@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "options.hpp"
+#include "recovery/lasting_memory.hpp"
 #include "recovery/survivors.hpp"
 
 namespace ensemble {
@@ -63,6 +64,8 @@ class Window {
   std::int64_t peek(std::size_t offset) const { return at<volatile std::int64_t>(offset); }
 
  private:
+  bool open(MPI_Comm comm, std::vector<int> ranks, std::size_t erasable,
+            const std::function<int(MPI_Info)>& make);
   int attempt(int target, const Body& body, int (*unlock)(int, MPI_Win) = MPI_Win_unlock);
   bool mend(int target, int error, const Body& body);
   void repair();
@@ -72,6 +75,7 @@ class Window {
   const Options& options_;
   std::size_t erasable_ = 0;
   MPI_Comm comm_ = MPI_COMM_NULL;
+  LastingMemory memory_;  // of a group's window
   char* base_ = nullptr;
   MPI_Win win_ = MPI_WIN_NULL;
   std::vector<int> ranks_;  // the window's, as the world numbers them
