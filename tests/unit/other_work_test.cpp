@@ -1,7 +1,8 @@
-// What a machine takes for other work, where machines of the job share a host.
+// What a machine takes for other work, and when it is named for that.
 #include <gtest/gtest.h>
 
 #include "protocol/health/cores.hpp"
+#include "protocol/health/judge.hpp"
 
 namespace tidelock::protocol::health {
 namespace {
@@ -25,6 +26,22 @@ TEST(OtherWorkTest, LeavesOutWhatTheJobUsesOnTheSameCore) {
 
 TEST(OtherWorkTest, IsNotBlamedWhereUnheardMachinesMayShareTheCore) {
   EXPECT_EQ(other_work_beside({.cores = 2, .kernel = 1}, false), 0);
+}
+
+bool is_named(Thousandths other_work, std::uint32_t kbit) {
+  const Vitals own{.peak_kbit = kbit, .other_work = other_work};
+  const std::vector<Vitals> others(8, {.peak_kbit = kbit, .other_work = 220});
+  Judge judge;
+  for (int period = 0; period < 10; ++period) {
+    judge.end_period({.own = own, .others = others, .paths = {}, .kbit = kbit, .is_held_up = true});
+  }
+  return static_cast<bool>(judge.slowness());
+}
+
+TEST(OtherWorkTest, AllowsForThePacketsOfHeavyTraffic) {
+  EXPECT_FALSE(is_named(590, 800'000));
+  EXPECT_TRUE(is_named(750, 800'000));
+  EXPECT_TRUE(is_named(590, 1000));
 }
 
 }  // namespace

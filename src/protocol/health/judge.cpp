@@ -62,6 +62,14 @@ Symptom lost_time(const Slowness& found, bool matters) {
   return {found, matters && exceeds(found, kHalf + 1, 2), true, exceeds(found, kHalf * 4 / 5, 1)};
 }
 
+// Kernels, tunnels and hypervisors work for the job's packets in no process of the job. So where
+// there are many, what the typical machine loses is taken to be their cost.
+Symptom other_work(const Evidence& evidence) {
+  const Slowness found = compare(kOtherWork, evidence, &Vitals::other_work);
+  const bool may_be_packets = is_hot(evidence) && found.figure <= found.typical + kHalf;
+  return lost_time(found, evidence.is_held_up && !may_be_packets);
+}
+
 // Short epochs fill a thin link with a queue of only a few packets.
 Symptom bandwidth(const Evidence& evidence) {
   const bool carries_little = evidence.kbit < LoadTest::kAmpleKbit;
@@ -95,7 +103,7 @@ Symptom loss(const Evidence& evidence) {
 std::array<Symptom, 6> symptoms(const Evidence& evidence) {
   return {lost_time(compare(kQuota, evidence, &Vitals::quota), evidence.is_held_up),
           lost_time(compare(kStops, evidence, &Vitals::stops), true),
-          lost_time(compare(kOtherWork, evidence, &Vitals::other_work), evidence.is_held_up),
+          other_work(evidence),
           bandwidth(evidence),
           delay(evidence),
           loss(evidence)};
