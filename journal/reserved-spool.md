@@ -18,7 +18,7 @@ Ranks that have ended can add nothing, so what they printed fits. A host with no
 **What failed.** The file was first named when the room was reserved. The job's id is not final until the start, so the name was not the one that `mpiexec` gave; a test over ssh showed that.
 
 **Processes that outlive the ranks.** They can print past the reserve, or be killed after `--linger`, when no engine is left to fail the job. So one bit, that some machine's last rank left processes, travels with the job's progress and its verdict. `mpiexec` fails a job that has the bit and an unheard host (`output/unheard_leftover`).
-This also fails such a job whose output is safe, or whose leftovers were on another host. Holding the last rank's exit until its leftovers end was not built: `--linger` counts from the job's end, which would then wait for itself. A word from the agent to `mpiexec` cannot pass the cut.
+This also fails such a job whose output is safe. At first it failed one whose leftovers were on another host too, so the bit has become the set of those machines (`output/heard_leftover`). Holding the last rank's exit until its leftovers end was not built: `--linger` counts from the job's end, which would then wait for itself. A word from the agent to `mpiexec` cannot pass the cut.
 
 **What is left.** Many unfinished lines of nearly 1 MiB can overrun the reserve. Naming the file needs room in its folder. A file system that allocates anew at each write may not keep the reservation. Only tmpfs was filled in tests.
 

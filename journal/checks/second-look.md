@@ -7,7 +7,7 @@ A model that wrote none of them tried the fixes in [languages](languages.md), [l
 | Find | State |
 |---|---|
 | An abort flushed `std::cout` into a closed pipe, and `SIGPIPE` killed the rank. A job that survives deaths went on, and behind a shell's pipeline it exited 0. The release gave the abort's status, though it had the same fault with C's streams | Fixed: the flush ignores `SIGPIPE` and `SIGXFSZ`. `messages/abort_streams` has the forms `unread` and `too_long`, which failed without it |
-| A host loses power after its ranks have finalized, and some rank anywhere has left a process. The job exits 1, where the release gave 0. A filter does it, and so did a monitor that the script had killed but not waited for | Open: `output/heard_leftover`. A revert would bring back a silent loss. The fix is to name the machines in the verdict, in place of one bit |
+| A host loses power after its ranks have finalized, and some rank anywhere has left a process. The job exits 1, where the release gave 0. A filter does it, and so did a monitor that the script had killed but not waited for | Since fixed: `output/heard_leftover`. A revert would have brought back a silent loss. The verdict now names the machines, in place of one bit |
 
 ## What held
 

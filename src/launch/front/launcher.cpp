@@ -148,11 +148,14 @@ class Launcher {
     for (const Json& entry : result_.get().value("lost_machines", Json::array())) {
       lost.insert(entry.at(0).get<MachineId>());
     }
+    const auto leftovers = result_.get().value("leftovers", std::set<MachineId>{});
     Strings unheard;
+    Strings with_leftovers;
     for (const auto& [id, agent] : agents_.entries()) {
       if (agent.ended || agent.joining || lost.contains(id_of(agent)) || plan_.hosts[id].local)
         continue;
       unheard.push_back(name(agent));
+      if (leftovers.contains(id_of(agent))) with_leftovers.push_back(name(agent));
       if (agent.can_spool) continue;
       result_.note_flaw({{"status", 1},
                          {"reason", formatted("output may be lost: {} had no room for it in the "
@@ -161,11 +164,11 @@ class Launcher {
     }
     if (unheard.empty()) return;
     // They outlive their engine, so only their own host could say what became of them.
-    if (result_.get().value("leftovers", false) && plan_.limits.linger_s > 0) {
+    if (!with_leftovers.empty() && plan_.limits.linger_s > 0) {
       result_.note_flaw({{"status", 1},
                          {"reason", formatted("output may be lost: nothing is known of what ranks "
-                                              "may have left running on {}",
-                                              list_names(unheard))}});
+                                              "left running on {}",
+                                              list_names(with_leftovers))}});
     }
     transcript_.console().say(formatted("no last word from {}; any further output is there, in {}",
                                         list_names(unheard), plan_.spool_name("HOST")));

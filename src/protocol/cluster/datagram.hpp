@@ -176,7 +176,7 @@ struct WorldProgress {
   bool window_handler = false;
   bool communicates = false;
   bool worlds_abandoned = false;  // by a machine that has ended without a majority to end them
-  bool leftovers = false;
+  MachineSet leftovers;           // whose ranks left processes running; only as long as it must be
   std::optional<OutlivedLosses> outlived;  // by the last survivor that has noticed a failure
 
   friend bool operator==(const WorldProgress&, const WorldProgress&) = default;
@@ -193,7 +193,7 @@ struct VerdictNotice {
   std::string reason;
   bool settled = false;   // some machine may leave with it
   bool resigned = false;  // its origin had, so an abort ends only the machines that have too
-  bool leftovers = false;
+  MachineSet leftovers;
 };
 
 // All that one of a later world's machines knows of it.

@@ -34,6 +34,15 @@ std::optional<LostMachine> lowest(std::optional<LostMachine> a, std::optional<Lo
   return a && b ? std::min(a, b) : std::max(a, b);
 }
 
+void add(MachineSet& set, MachineId machine) {
+  if (machine >= set.size()) set.resize(machine + 1);
+  set.set(machine);
+}
+
+void add_all(MachineSet& set, const MachineSet& others) {
+  for_each_machine(others, [&](MachineId machine) { add(set, machine); });
+}
+
 }  // namespace
 
 ExitJudge::ExitJudge(const Directory& directory, WorldId world, MachineId self)
@@ -63,7 +72,7 @@ bool ExitJudge::merge(const WorldProgress& other) {
   progress_.noticed |= other.noticed;
   progress_.worlds_abandoned |= other.worlds_abandoned;
   progress_.any_survivor |= other.any_survivor;
-  progress_.leftovers |= other.leftovers;
+  add_all(progress_.leftovers, other.leftovers);
   progress_.finalized |= other.finalized;
   progress_.ended |= other.ended;
   progress_.lost_machine = lowest(progress_.lost_machine, other.lost_machine);
@@ -82,7 +91,7 @@ void ExitJudge::adopt(const WorldProgress& later) {
   inherit(later);
   note_outlived(later.outlived);
   progress_.any_survivor |= later.any_survivor;
-  progress_.leftovers |= later.leftovers;
+  add_all(progress_.leftovers, later.leftovers);
 }
 
 void ExitJudge::set_local(const LocalProgress& progress) {
@@ -93,7 +102,7 @@ void ExitJudge::set_local(const LocalProgress& progress) {
   progress_.communicates |= progress.communicates || progress.any_survivor;
   progress_.noticed |= progress.noticed;
   progress_.any_survivor |= progress.any_survivor;
-  progress_.leftovers |= progress.leftovers;
+  if (progress.leftovers) add(progress_.leftovers, self_);
   if (progress.all_finalized) progress_.finalized.set(self_);
   note_exit(self_, progress.exit_code);
 }

@@ -64,7 +64,7 @@ struct Verdict {
   bool all_ended = false;       // every machine that is not final has seen its ranks to their end
   bool overtook_abort = false;  // an order to abort came when the job was already complete
   bool follows_death = false;   // a survivor's fatal error, so the death decides the status
-  bool leftovers = false;       // some machine's ranks left processes running
+  std::vector<MachineId> leftovers;  // the machines whose ranks left processes running
 };
 
 // All that one machine knows of a running attempt.

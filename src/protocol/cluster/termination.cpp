@@ -135,7 +135,8 @@ void Termination::advance(Time now) {
     const VerdictNotice& notice = farewell_->notice();
     verdict_ = {notice.status, notice.reason, !notice.aborted, overtook_abort_ && !notice.aborted};
     if (may_count_as_lost()) verdict_ = judge_.unheard_verdict();
-    verdict_->leftovers = notice.leftovers;
+    for_each_machine(notice.leftovers,
+                     [&](MachineId each) { verdict_->leftovers.push_back(each); });
   } else if (exit_ && now >= exit_->at) {
     verdict_ = exit_->verdict;
   } else if (farewell_ && farewell_->is_drawn_out(now)) {
