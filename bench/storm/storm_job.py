@@ -99,7 +99,9 @@ class Job:
     def hold_back(self, name: str) -> None:
         self.slowed.append(name)
         self.say(f"{name} turns slow")
-        while self.tool("fault", "pause", "--machine", name, "--for", str(SLOW_PAUSE_SECONDS)):
+        pause = ["fault", "pause", "--machine", name, "--for", str(SLOW_PAUSE_SECONDS)]
+        while self.process.poll() is None:
+            self.tool(*pause, "--host", name)  # so that no other machine has to answer
             time.sleep(SLOW_PAUSE_SECONDS / 5)  # the next order then waits for the machine to wake
 
     def runs_until(self, seconds: float) -> bool:
