@@ -8,6 +8,7 @@
 #include "launch/plan/slurm.hpp"
 #include "launch/system/process.hpp"
 #include "launch/system/text.hpp"
+#include "mpi/port/srun_task.hpp"
 #include "wire/arena.hpp"
 
 namespace tidelock::launch {
@@ -38,6 +39,12 @@ Variables variables_for(const Plan& plan, const Program& program, bool local) {
     if (!local && missing) assign(variables, setting);
   }
   if (plan.remote.by_srun && !local) variables.erase(slurm::kTerminalVariable);
+  // mpiexec may itself be a task, and a program that a rank runs must not take itself for one.
+  for (const char* name : {"PMI_FD", "PMI_SIZE"}) variables.erase(name);
+  if (variables.contains("SLURM_STEP_ID")) {
+    variables[mpi::port::kStepVariable] =
+        variables["SLURM_JOB_ID"] + "." + variables["SLURM_STEP_ID"];
+  }
   for (const std::string& setting : program.environment) assign(variables, setting);
   // mpi4py would reduce objects on a hidden communicator, which no revocation reaches.
   variables.try_emplace("MPI4PY_RC_FAST_REDUCE", "0");

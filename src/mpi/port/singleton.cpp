@@ -31,6 +31,7 @@ void refuse_other_launchers() {
   for (const char* name : {"SLURM_STEP_NUM_TASKS", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE"}) {
     const char* value = std::getenv(name);
     if (value == nullptr || std::strtol(value, nullptr, 10) <= 1) continue;
+    if (std::string_view(name).starts_with("SLURM") && was_started_by_rank()) continue;
     throw std::runtime_error(formatted(
         "srun or another MPI's launcher started this as one of {0} tasks ({1}), and they cannot "
         "find each other. Use Tidelock's own `mpiexec -n {0} PROGRAM`, which also works inside a "
@@ -99,8 +100,8 @@ void take_engine(pid_t engine, const char* settings) {
 }
 
 bool start_without_mpiexec() {
-  if (!is_in_srun_shell() && !descends_from_srun_task()) {
-    if (is_offered_pmi()) {
+  if (!is_in_srun_shell()) {
+    if (is_offered_pmi() && !was_started_by_rank()) {
       join_srun_step();
       return true;
     }

@@ -15,8 +15,6 @@
 namespace tidelock::mpi::port {
 namespace {
 
-constexpr const char* kStepVariable = "TIDELOCK_SRUN_STEP";
-
 ino_t inode_of(const Fd& fd) {
   struct stat about {};
   fstat(fd.get(), &about);
@@ -73,11 +71,12 @@ bool is_offered_pmi() {
          !variable("SLURM_STEP_ID").empty() && variable("PMI_SIZE") != "1";
 }
 
-bool descends_from_srun_task() { return variable(kStepVariable) == step_name(); }
+bool was_started_by_rank() { return variable(kStepVariable) == step_name(); }
 
 void join_srun_step() {
   setenv(kStepVariable, step_name().c_str(), 1);
   Fd socket = run_mpiexec({std::string(kSrunTaskOption)});
+  unsetenv("PMI_SIZE");
   std::array<char, 4096> text{};
   if (TEMP_FAILURE_RETRY(recv(socket.get(), text.data(), text.size() - 2, 0)) <= 1) {
     throw std::runtime_error("the tasks that srun started could not form a job");

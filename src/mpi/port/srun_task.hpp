@@ -12,8 +12,9 @@ namespace tidelock::mpi::port {
 
 // Whether srun offers its PMI-2 service to this process, for a step of several tasks.
 bool is_offered_pmi();
-// Whether a rank that srun started has in turn started this process, outside any newer step.
-bool descends_from_srun_task();
+// A rank has its Slurm step in this, as JOB.STEP. What it starts is no task of that step.
+inline constexpr const char* kStepVariable = "TIDELOCK_SLURM_STEP";
+bool was_started_by_rank();
 
 // Waits for the other tasks, and leaves this process with the environment that mpiexec would have
 // given it. Throws std::runtime_error.

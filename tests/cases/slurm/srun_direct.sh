@@ -21,6 +21,8 @@ if [[ $2 == plain ]]; then
   "$BIN/mpifort" count.f90 -o count || exit 2
   direct -N2 -n4 ./count; check 0 4 '^ranks 4$'
   direct -N2 -n4 ./endings tool; check 0 4 '^sum 0$'
+  (umask 077; head -c 32 /dev/urandom > key)
+  direct -N2 -n2 -w node2,node3 sh -c "$BIN/mpiexec -H node2,node3 --self \$SLURMD_NODENAME --key-file key ./endings tool"; check 0 2 '^sum 0$'
   direct -N2 -n4 ./endings status; check 7 4 '^finished$'
   direct -N3 -n3 "${tracked[@]}" ./model plain; check 0 3 .
   direct -N3 -n3 ./endings abort; check 143 1 'task 1: Exited with exit code 7'
