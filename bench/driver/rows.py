@@ -77,6 +77,8 @@ def across_machines(layout: Layout) -> Iterator[Row]:
     yield Row("barrier", "barrier", layout, 1)
     yield Row("allreduce", "allreduce", layout, 1)
     yield from time_steps(layout, 1.2)
+    for size in (1, 8, 64):
+        yield Row(f"time-step-{size}k-near", f"time-step --near --bytes {size << 10}", layout, 1)
 
 
 def within_a_machine(layout: Layout) -> Iterator[Row]:

@@ -88,6 +88,7 @@ int run_command_line(int argc, char** argv) {
   app.add_option("--seed", s.seed, "A fresh one by default");
   app.add_option("--ranks-per-machine", s.ranks_per_machine, "The layout, where MPI cannot tell")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--near", s.has_near_neighbours, "Two of the four neighbours are the next ranks");
   app.add_flag("--create", s.create, "Use MPI_Win_create on ordinary memory");
   app.add_flag("--handler", s.handler, "Set an error handler, so that no silence is waited out");
   app.add_flag("--no-outside-news", s.no_outside_news, "Set mpix_assert_no_outside_news");

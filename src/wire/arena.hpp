@@ -26,7 +26,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 16;
+inline constexpr std::uint32_t kArenaVersion = 17;
 
 // Offsets in the arena.
 struct Heaps {
@@ -92,6 +92,9 @@ struct Mailbox {
   std::uint32_t worker;                  // its number in the machine's page
   std::atomic<std::uint32_t> waiters;    // threads of the rank that have no use for their core
   std::atomic<std::uint64_t> own_bytes;  // of the arena, which would be freed if the rank died
+  // Only its inbox, its local rings or a delegation can end the rank's wait, so its worker can tell
+  // when it needs the core.
+  std::atomic<std::uint32_t> awaits_input;
   // Counts Revoked records, from before the engine takes their cut.
   alignas(kCacheLine) std::atomic<std::uint64_t> revocations;
   alignas(kCacheLine) std::atomic<std::uint32_t> asleep;  // a futex: whoever clears it wakes all

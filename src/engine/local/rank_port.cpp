@@ -6,6 +6,11 @@ namespace {
 constexpr std::size_t kBacklogPiece = 64 * 1024;
 constexpr std::uint64_t kStride = 32 * 1024;  // a rank hears this often how far a long batch is
 
+bool has_unread(const wire::LocalRing& ring) {
+  const std::uint32_t taken = ring.taken.load();
+  return ring.cells[taken % ring.cells.size()].number == taken + 1;
+}
+
 }  // namespace
 
 RankPort::RankPort(Rank rank, Mapping mailbox, std::uint64_t offset)
@@ -16,13 +21,23 @@ RankPort::RankPort(Rank rank, Mapping mailbox, std::uint64_t offset)
       outbox_(&mailbox_->outbox),
       inbox_(&mailbox_->inbox) {}
 
-void RankPort::add_unread_senders(std::set<Rank>& senders) const {
+std::span<const wire::LocalRing> RankPort::local_rings() const {
   const std::size_t claimed = closed_ ? 0 : mailbox_->local_rings_claimed.load();
-  for (std::size_t i = 0; i < std::min(claimed, wire::Mailbox::kLocalRings); ++i) {
-    const wire::LocalRing& ring = mailbox_->local_rings[i];
-    const std::uint32_t taken = ring.taken.load();
-    if (ring.cells[taken % ring.cells.size()].number == taken + 1) senders.insert(ring.sender - 1);
+  return std::span(mailbox_->local_rings).first(std::min(claimed, wire::Mailbox::kLocalRings));
+}
+
+void RankPort::add_unread_senders(std::set<Rank>& senders) const {
+  for (const wire::LocalRing& ring : local_rings()) {
+    if (has_unread(ring)) senders.insert(ring.sender - 1);
   }
+}
+
+bool RankPort::awaits_input() const {
+  if (!is_waiting() || delegations().need_owner()) return false;
+  if (asked_.load(std::memory_order_relaxed)) return true;
+  return !closed_ && mailbox_->awaits_input != 0 &&
+         mailbox_->inbox.consumed == mailbox_->inbox.published &&
+         std::ranges::none_of(local_rings(), has_unread);
 }
 
 bool RankPort::take_call() {

@@ -44,9 +44,8 @@ class RankPort final : public protocol::Outbox {
   void assign_worker(std::size_t number) { mailbox_->worker = static_cast<std::uint32_t>(number); }
   bool is_calling() const { return mailbox_->urgent.load() != urgent_seen_; }
   bool take_call();
-  bool awaits_answer() const {
-    return asked_.load(std::memory_order_relaxed) && is_waiting() && !delegations().need_owner();
-  }
+  // Whether the rank would only give its core back.
+  bool awaits_input() const;
   // Whether the rank has been shown records since the last call.
   bool take_news_of_mail() { return mailed_.load() && mailed_.exchange(false); }
 
@@ -75,6 +74,7 @@ class RankPort final : public protocol::Outbox {
   std::uint64_t oom_points = 0;  // that have been taken from it
 
  private:
+  std::span<const wire::LocalRing> local_rings() const;
   wire::Record front();
   void move_backlog();
   void show_inbox();

@@ -168,10 +168,10 @@ void Crew::rest(Worker& worker, bool active, bool answered) {
   }
 }
 
-// A rank that waits for a target's answer would only give the core back.
+// A rank that waits for input would only give the core back.
 bool Crew::is_worth_yielding(const Worker& worker) const {
   return parts_.page.pacing.crowded || worker.now - worker.yielded_at >= timing::kLongestCoreHold ||
-         !worker.all_ports(&RankPort::awaits_answer);
+         !worker.all_ports(&RankPort::awaits_input);
 }
 
 bool Crew::has_free_core(const Worker& worker) { return worker.all_ports(&RankPort::is_waiting); }

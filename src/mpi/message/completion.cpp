@@ -52,13 +52,18 @@ Handles begin(int count, const MPI_Request* array, Style style) {
       (request->done() ? any_done : any_pending) = true;
   }
   message::begin_call();
-  port::see_messages_off();
+  if (style != Style::kWait) port::see_messages_off();
   if (any_pending && (any_done || style == Style::kWait)) {
     port::poll();
   } else if (any_pending) {
     port::poll_politely();
   }
   return handles;
+}
+
+// By the end of a wait, the worker has usually had the core already.
+void end(Style style) {
+  if (style == Style::kWait) port::see_messages_off();
 }
 
 // Reports on a request that is ready or idle, and throws its error.
@@ -180,6 +185,7 @@ void wait_for_all(Handles handles) {
 void complete_all(Handles handles, int* flag, MPI_Status* statuses, Style style) {
   if (style == Style::kWait) {
     wait_for_all(handles);
+    end(style);
   } else {
     *flag = std::ranges::all_of(handles, [](MPI_Request handle) {
       Request* request = active_request(handle);
@@ -221,6 +227,7 @@ int find_ready(Handles handles, Style style) {
 
 void complete_any(Handles handles, int* index, int* flag, MPI_Status* status, Style style) {
   const int found = find_ready(handles, style);
+  end(style);
   *index = found == kNoneReady ? MPI_UNDEFINED : found;
   *flag = found == MPI_UNDEFINED || (found >= 0 && request_of(handles[found])->done());
   if (found == kNoneReady) return;
@@ -230,7 +237,9 @@ void complete_any(Handles handles, int* index, int* flag, MPI_Status* status, St
 
 void complete_some(Handles handles, int* outcount, int* indices, MPI_Status* statuses,
                    Style style) {
-  if (find_ready(handles, style) == MPI_UNDEFINED) {
+  const int found = find_ready(handles, style);
+  end(style);
+  if (found == MPI_UNDEFINED) {
     *outcount = MPI_UNDEFINED;
     return;
   }

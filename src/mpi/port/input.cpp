@@ -66,14 +66,28 @@ void end_batch() {
 
 // Tells the rank's worker that it may have the core.
 struct Waiting {
-  Waiting() { channel.mailbox->waiters.fetch_add(1, std::memory_order_relaxed); }
-  ~Waiting() { channel.mailbox->waiters.fetch_sub(1, std::memory_order_relaxed); }
+  explicit Waiting(bool is_for_input) {
+    channel.mailbox->waiters.fetch_add(1, std::memory_order_relaxed);
+    channel.mailbox->awaits_input.store(is_for_input ? 1 : 0, std::memory_order_relaxed);
+  }
+  ~Waiting() {
+    channel.mailbox->awaits_input.store(0, std::memory_order_relaxed);
+    channel.mailbox->waiters.fetch_sub(1, std::memory_order_relaxed);
+  }
 };
+
+// Whether no other thread has ever waited. One that has may need the core to end this one's wait.
+bool waits_alone() {
+  static std::atomic<int> threads = 0;
+  [[gnu::tls_model("initial-exec")]] static thread_local bool is_counted = false;
+  if (!std::exchange(is_counted, true)) ++threads;
+  return threads.load(std::memory_order_relaxed) == 1;
+}
 
 // Polls, and then sleeps, until `ready` or for kLongestSleep.
 template <class Ready>
 void rest_until(std::uint32_t reason, Ready ready, Condition* condition = nullptr) {
-  const Waiting waiting;
+  const Waiting waiting(waits_alone() && reason == Mailbox::kForInput && condition == nullptr);
   const auto comes_within = [&](Time limit) {
     for (Patience patience(limit); !ready();) {
       if (!patience.linger()) return false;
