@@ -55,6 +55,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [12-packets](12-packets.md) | Transports compared, and merging requests |
 | [bypass](bypass.md) | Short frames as datagrams |
 | [postcards](postcards.md) | Messages straight between ranks, since removed |
+| [early-copies](early-copies.md) | Their safe successor, and a worker that keeps the core |
 | [crowds](crowds.md) | Relays for a target that a thousand machines want |
 
 ## Membership and worlds

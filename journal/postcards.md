@@ -1,6 +1,6 @@
 # Postcards: messages straight between ranks
 
-They have since been [removed](bugs/shunned_late.md).
+They have since been [removed](bugs/shunned_late.md), and [early copies](early-copies.md) have taken their place.
 
 **Problem.** Between machines a message took twice as long as a peer's. Each hop went from a rank to its worker, over TCP, and from a worker to a rank,
 with two switches of 2.4 µs at each end ([workers.md](workers.md)). Ranks with their own streams had been rejected, because a stopped rank would hold one, and leases and resending would move into the library.

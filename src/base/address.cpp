@@ -95,6 +95,15 @@ int call_with(int (*call)(int, const sockaddr*, socklen_t), int socket, const Ad
   return call(socket, raw.get(), raw.size);
 }
 
+Fd try_datagram_socket(const Ip& ip) {
+  Fd fd(socket(ip.family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!fd || call_with(bind, fd.get(), {ip}) < 0) return {};
+  // Packets that may be fragmented are numbered from a counter, for which all cores contend.
+  const int whole = IP_PMTUDISC_DO;
+  setsockopt(fd.get(), IPPROTO_IP, IP_MTU_DISCOVER, &whole, sizeof whole);
+  return fd;
+}
+
 ssize_t send_to(int socket, const void* data, std::size_t size, const Address& address) {
   const SocketAddress raw(address);
   return sendto(socket, data, size, MSG_DONTWAIT, raw.get(), raw.size);

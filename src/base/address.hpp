@@ -9,6 +9,8 @@
 #include <optional>
 #include <string>
 
+#include "base/fd.hpp"
+
 namespace tidelock {
 
 struct Ip {
@@ -55,6 +57,8 @@ Address local_address(int socket);
 Address peer_address(int socket);
 // Calls bind() or connect(), and returns its result.
 int call_with(int (*call)(int, const sockaddr*, socklen_t), int socket, const Address& address);
+// A UDP socket on a free port, which never waits. It is empty, with errno set, if a call fails.
+Fd try_datagram_socket(const Ip& ip);
 // Calls sendto() without waiting, and returns its result.
 ssize_t send_to(int socket, const void* data, std::size_t size, const Address& address);
 

@@ -10,6 +10,12 @@
 #include <csignal>
 
 #define MADV_POPULATE_WRITE 23
+#ifndef SYS_pidfd_open
+#define SYS_pidfd_open 434
+#endif
+#ifndef SYS_pidfd_getfd
+#define SYS_pidfd_getfd 438
+#endif
 
 #if !__GLIBC_PREREQ(2, 30)
 inline pid_t gettid() { return static_cast<pid_t>(syscall(SYS_gettid)); }

@@ -15,6 +15,7 @@
 #include "engine/local/copy_memory.hpp"
 #include "engine/local/core_meter.hpp"
 #include "engine/local/dynamic_memory.hpp"
+#include "engine/local/early_sockets.hpp"
 #include "engine/local/exec_watch.hpp"
 #include "engine/local/oom_scores.hpp"
 #include "engine/net/streams.hpp"
@@ -118,6 +119,8 @@ class Loop final : public Engine, Machine::Host {
     if (RankPort* port = ports_.find(rank)) port->publish();
   }
   void chores_waiting() override { crew_.rouse(); }
+  void end_logged() override { ++arena_.page().early.ends_logged; }
+  void parting_from(MachineId id) override { early_sockets_.part_from(id, machine_.data()); }
   std::unique_ptr<protocol::Memory> open_memory(Rank rank, const wire::Expose& window) override;
   protocol::checkpoint::Block allocate(std::size_t bytes) override {
     return allocate_for_copies(bytes);
@@ -194,6 +197,7 @@ class Loop final : public Engine, Machine::Host {
   std::optional<Verdict> verdict_;
   bool ranks_started_ = false;
   DatagramSocket datagrams_;
+  EarlySockets early_sockets_;
   TcpTransport transport_;
   Gates gates_;                  // outlives the machine, which borrows them
   Exposures exposures_{arena_};  // likewise
@@ -213,6 +217,8 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
       placements_(place_workers(setup.rank_processors, pacing_.crowded)),
       arena_(directory_, setup.self, pacing_),
       datagrams_(std::move(setup.datagrams), directory_, setup.self, setup.session),
+      early_sockets_(arena_.page().early, setup.session.key(), datagrams_.bound_ip(),
+                     directory_.machine(self_).address.ip),
       transport_(
           directory_,
           {directory_, setup.self, setup.session.key(), datagrams_.bound_ip(), placements_.size()},
@@ -225,6 +231,7 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
       crew_({machine_.data(), machine_.clock(), transport_, ports_, arena_.page(), bell_.get()},
             placements_) {
   poller_.watch(errand_bell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
+  machine_.lease_clock().show_in(arena_.page().early.lease_offset);
   if (setup.welcome) machine_.take_welcome(*setup.welcome);
   count_slots();
 }
@@ -327,6 +334,7 @@ void Loop::tick() {
   machine_.tick();
   streams_.tick();
   supervisor_.tick();
+  early_sockets_.tick(ports_);
   oom_scores_.tick(ports_.slots());
   if (crew_.is_round_over()) {
     ports_.free_hidden();

@@ -10,6 +10,7 @@
 #include "base/futex.hpp"
 #include "wire/control.hpp"
 #include "wire/delegation.hpp"
+#include "wire/early.hpp"
 #include "wire/gate.hpp"
 #include "wire/health.hpp"
 #include "wire/intent.hpp"
@@ -64,6 +65,7 @@ struct MachinePage {
   std::atomic<std::uint64_t> shared_heap_used;
   std::array<WorkerState, kMostWorkers> workers;
   HealthTable health;
+  EarlyTerms early;
 
   // Takes whole pages of the shared heap, for good.
   std::optional<std::uint64_t> take_shared(std::uint64_t bytes) {
@@ -95,6 +97,7 @@ struct Mailbox {
   // Only its inbox, its local rings or a delegation can end the rank's wait, so its worker can tell
   // when it needs the core.
   std::atomic<std::uint32_t> awaits_input;
+  EarlySocket early_socket;
   // Counts Revoked records, from before the engine takes their cut.
   alignas(kCacheLine) std::atomic<std::uint64_t> revocations;
   alignas(kCacheLine) std::atomic<std::uint32_t> asleep;  // a futex: whoever clears it wakes all

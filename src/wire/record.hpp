@@ -13,6 +13,11 @@ namespace tidelock::wire {
 enum class Kind : std::uint32_t {
   kNonsense,
   kMessage,  // rank to rank; the body is the library's own
+  // See early.hpp. The first two go from rank to rank, and the others from an engine to its rank.
+  kCopiedMessage,
+  kEarlyStep,
+  kEarlyDatagram,
+  kEarlyParting,
   // Origin to target.
   kLock,
   kOperation,
@@ -67,6 +72,10 @@ enum class Kind : std::uint32_t {
   kCheckpointResult,
 };
 
+constexpr bool is_message(Kind kind) { return kind >= Kind::kMessage && kind <= Kind::kEarlyStep; }
+constexpr bool is_about_early_copies(Kind kind) {
+  return kind >= Kind::kCopiedMessage && kind <= Kind::kEarlyParting;
+}
 constexpr bool is_request(Kind kind) { return kind >= Kind::kLock && kind <= Kind::kQuery; }
 constexpr bool is_reply(Kind kind) { return kind >= Kind::kData && kind <= Kind::kReport; }
 

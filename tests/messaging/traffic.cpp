@@ -1,25 +1,13 @@
 // Messages between ranks of different machines. The cues are files in the current folder.
-#include <fstream>
 #include <random>
 #include <string>
 #include <thread>
 
-#include "harness/sleepers.hpp"
-#include "messaging/support.hpp"
+#include "messaging/cues.hpp"
 
 using namespace test;
 
 namespace {
-
-void send_number(int number, int to, int tag = 0) {
-  CHECK_MPI(MPI_Send(&number, 1, MPI_INT, to, tag, world));
-}
-
-int receive_number(int from, int tag = 0) {
-  int number = 0;
-  CHECK_MPI(MPI_Recv(&number, 1, MPI_INT, from, tag, world, MPI_STATUS_IGNORE));
-  return number;
-}
 
 // Ranks 0 and 1 talk for a while. Returns the other's process.
 pid_t talk() {
@@ -36,12 +24,6 @@ pid_t talk() {
 void await_end_of(pid_t process) {
   const std::string program = "/proc/" + std::to_string(process) + "/exe";
   while (access(program.c_str(), F_OK) == 0) usleep(1'000);
-}
-
-void touch(const std::string& name) { fclose(fopen(name.c_str(), "w")); }
-
-void await_file(const std::string& name) {
-  while (access(name.c_str(), F_OK) != 0) usleep(1'000);
 }
 
 // All ranks draw the same lengths and partners.
@@ -121,18 +103,10 @@ CASE(an_expelled_machines_message_is_refused) {
   if (me < 2) talk();
   if (me == 0) {
     await_file("away");
-    // The engine's parent would resume it.
-    std::string skipped;
-    pid_t agent = 0;
-    std::ifstream("/proc/" + std::to_string(getppid()) + "/stat") >> skipped >> skipped >>
-        skipped >> agent;
-    CHECK(agent > 1);
-    stop_process(agent);
-    stop_process(getppid());
+    const pid_t agent = stop_own_engine();
     await_file("expelled");
     send_number(7, 1);
-    kill(getppid(), SIGCONT);
-    kill(agent, SIGCONT);
+    resume_own_engine(agent);
     CHECK_CLASS(MPI_Probe(1, 0, world, MPI_STATUS_IGNORE), MPIX_ERR_UNREACHABLE);
     touch("sent");
     await_file("refused");

@@ -32,6 +32,7 @@ class RankPort final : public protocol::Outbox {
   bool has_backlog() const { return mailbox_->backlog.load() != 0; }
   const wire::Stage& stage() const { return mailbox_->stage; }
   wire::Delegations& delegations() const { return mailbox_->delegations; }
+  wire::EarlySocket& early_socket() const { return mailbox_->early_socket; }
   void wake_for_delegation() { mailbox_->wake_for_delegation(); }
   // Whether somebody waits for the rank to make a copy.
   bool is_awaited() const {

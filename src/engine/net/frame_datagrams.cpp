@@ -28,12 +28,8 @@ FrameDatagrams::FrameDatagrams(const Directory& directory, MachineId self, const
       key_(keyed_hash(session_key, std::as_bytes(std::span(std::string_view("frames"))))) {
   while (sockets_.size() <
          std::min<std::size_t>(sets, protocol::data::Links::most_per_peer(directory))) {
-    Fd fd(checked(socket(ip.family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
-    checked(call_with(bind, fd.get(), {ip}), "bind");
-    const std::uint16_t port = local_address(fd.get()).port;
-    // Packets that may be fragmented are numbered from a counter, for which all cores contend.
-    const int whole = IP_PMTUDISC_DO;
-    setsockopt(fd.get(), IPPROTO_IP, IP_MTU_DISCOVER, &whole, sizeof whole);
+    Fd fd = try_datagram_socket(ip);
+    const std::uint16_t port = local_address(checked(fd.get(), "socket")).port;
     sockets_.push_back({std::move(fd), port});
   }
 }

@@ -157,7 +157,9 @@ bool Crew::show_mail(Worker& worker) {
 // A yield is the quickest way to hand the core to a rank that waits. But a yield to anything that
 // computes lasts a tick of the scheduler, whereas a sleeper gets the core back as soon as it wakes.
 void Crew::rest(Worker& worker, bool active, bool answered) {
-  const bool may_yield = !worker.displaced || has_free_core(worker);
+  // Ranks that get early copies poll for themselves, and are quickest alone.
+  const bool may_yield =
+      !worker.turn.follows_copies && (!worker.displaced || has_free_core(worker));
   if (std::exchange(worker.short_slices, !may_yield) == may_yield) use_short_slices(!may_yield);
   const bool polls = worker.now - worker.active_at <= parts_.page.pacing.poll_for;
   if (may_yield && polls) {

@@ -10,6 +10,7 @@
 #include "base/format.hpp"
 #include "base/local_socket.hpp"
 #include "base/pid_namespace.hpp"
+#include "mpi/port/early_copies.hpp"
 #include "mpi/port/local_rings.hpp"
 #include "mpi/port/new_ranks.hpp"
 #include "mpi/port/singleton.hpp"
@@ -125,16 +126,17 @@ void hurry() {
 
 MutableBytes begin_message(Rank destination, std::size_t bytes) {
   static_assert(kMaxMessageBytes <= wire::kMaxBodyBytes);
+  if (!is_neighbour(destination)) return {early_copies::begin(destination, bytes), bytes};
   const wire::Header header{static_cast<std::uint32_t>(bytes), wire::Kind::kMessage, channel.rank,
                             destination};
-  std::byte* body = is_neighbour(destination) ? local_rings::begin(destination, bytes) : nullptr;
+  std::byte* body = local_rings::begin(destination, bytes);
   return {body != nullptr ? body : begin_record(header), bytes};
 }
 
 void end_message() {
   if (local_rings::end()) return;
+  if (!early_copies::end()) return end_record();
   channel.last_message_end = channel.outbox.position();
-  channel.outbox.publish();
   hurry();
 }
 

@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <new>
 
+#include "mpi/port/early_copies.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/local_rings.hpp"
 #include "mpi/port/new_ranks.hpp"
@@ -38,6 +39,9 @@ void dispatch(const wire::Record& record) {
     spread_news();
     listeners.messages->on_message(record.header.source, record.body);
     if (is_neighbour(record.header.source)) local_rings::note_detour(record.header.source);
+    early_copies::end_burst();
+  } else if (wire::is_about_early_copies(kind)) {
+    early_copies::handle(record);
   } else if (wire::is_reply(kind) || kind == Kind::kRevoked) {
     spread_news();  // no reply may complete an epoch that earlier news has ended
     listeners.windows->on_reply(record);
@@ -84,17 +88,20 @@ bool waits_alone() {
   return threads.load(std::memory_order_relaxed) == 1;
 }
 
-// Polls, and then sleeps, until `ready` or for kLongestSleep.
+// Polls, and then sleeps, until `ready` or for kLongestSleep. A rank that expects early copies
+// says in `least` how long it must poll.
 template <class Ready>
-void rest_until(std::uint32_t reason, Ready ready, Condition* condition = nullptr) {
-  const Waiting waiting(waits_alone() && reason == Mailbox::kForInput && condition == nullptr);
+void rest_until(std::uint32_t reason, Ready ready, Condition* condition = nullptr,
+                Time least = 0s) {
+  const Waiting waiting(waits_alone() && reason == Mailbox::kForInput && condition == nullptr &&
+                        least == 0s);
   const auto comes_within = [&](Time limit) {
     for (Patience patience(limit); !ready();) {
       if (!patience.linger()) return false;
     }
     return true;
   };
-  if (comes_within(channel.page->pacing.poll_for)) return;
+  if (comes_within(std::max(channel.page->pacing.poll_for, least))) return;
   std::atomic<std::uint32_t>& asleep = channel.mailbox->asleep;
   const std::uint32_t expected = asleep.fetch_or(reason) | reason;
   if (condition != nullptr) condition->before_sleep();
@@ -113,6 +120,7 @@ void deliver_all() {
       channel.inbox.pop(record);
       channel.inbox.release();
     }
+    early_copies::deliver();
   } catch (const NoRoom&) {
     starved = true;
   }
@@ -128,8 +136,9 @@ void deliver_all() {
 bool handle_input() try {
   serve_delegations();
   if (handling) return false;
+  const bool has_copy = early_copies::any_unread();
   const bool from_engine = channel.inbox.refresh();
-  if (!local_rings::any_unread() && !from_engine) return false;
+  if (!local_rings::any_unread() && !from_engine && !has_copy) return false;
   handling = true;
   if (Entry::threaded) events.fetch_add(1);
   deliver_all();
@@ -162,12 +171,18 @@ void rest(Condition* condition) {
            events.load(std::memory_order_relaxed) != seen ||
            channel.mailbox->delegations.need_owner();
   };
+  const Time copies_until = early_copies::expected_until();
+  early_copies::end_burst();
   const Absence absence;
   // A condition is the neighbours' doing, for which the worker is not needed.
   const bool must_yield = condition != nullptr ? channel.page->pacing.crowded : shares_core();
-  int looks = must_yield ? 0 : kQuickLooks;
+  int looks = must_yield || (copies_until != Time{} && condition == nullptr) ? 0 : kQuickLooks;
   while (looks > 0 && !ready()) --looks;
-  if (looks == 0) rest_until(Mailbox::kForInput, ready, condition);
+  if (looks > 0) return;
+  if (copies_until == Time{}) return rest_until(Mailbox::kForInput, ready, condition);
+  rest_until(
+      Mailbox::kForInput, [&] { return ready() || early_copies::may_have_unread(); }, condition,
+      std::max<Time>(copies_until - read_clock(), 1us));
 }
 
 }  // namespace

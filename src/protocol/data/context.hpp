@@ -23,6 +23,9 @@ class Host {
   virtual void publish(Rank rank) = 0;
   // Chores::any() has become true.
   virtual void chores_waiting() = 0;
+  // These two come before any rank is told of their cause. The second is for the control thread.
+  virtual void end_logged() {}
+  virtual void parting_from(MachineId /*machine*/) {}
 
  protected:
   ~Host() = default;

@@ -82,6 +82,7 @@ void DataPath::tick_link(Turn& turn, SharedLink& shared) {
 }
 
 void DataPath::set_state(MachineId machine, MachineState state) {
+  if (is_parted(state)) context_.host.parting_from(machine);
   context_.peers[machine].state = state;
   if (state == MachineState::kLive) context_.peers[machine].given_up = false;
   if (!is_final(state)) return;

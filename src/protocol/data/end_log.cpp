@@ -36,6 +36,7 @@ void EndLog::add(const End& end, Bytes tail) {
   const int rounds = end.of == End::Of::kWindow ? windows_[end.subject].rounds : 0;
   log_[logged_] = {end, {tail.begin(), tail.end()}, rounds};
   ++logged_;
+  context_.host.end_logged();
 }
 
 void EndLog::note_gossip(ContextId context) {
@@ -49,6 +50,7 @@ void EndLog::pass_on(Bytes amendment, std::size_t machines) {
   log_[logged_].bytes.assign(amendment.begin(), amendment.end());
   log_[logged_].machines = machines;
   ++logged_;
+  context_.host.end_logged();
 }
 
 void EndLog::append_rest(SharedLink& shared, Now now) {

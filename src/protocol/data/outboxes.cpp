@@ -8,7 +8,7 @@ using wire::Kind;
 constexpr std::size_t kAsideBudget = 8 << 20;
 constexpr std::size_t kShare = 64 * 1024;  // for the rank at the head of a line
 
-bool is_for_rank(Kind kind) { return kind == Kind::kMessage || wire::is_request(kind); }
+bool is_for_rank(Kind kind) { return wire::is_message(kind) || wire::is_request(kind); }
 
 }  // namespace
 
@@ -75,6 +75,7 @@ wire::Record Outboxes::send_share(Turn& turn, SharedLink& shared, LocalRank& sen
     if (shared.link)
       std::ranges::copy(record.body, links_.append_to(shared, record.header, turn.now));
     sent += wire::record_bytes(record.header.body_bytes);
+    turn.follows_copies = wire::is_about_early_copies(record.header.kind);
     record = outbox.pop(record);
   } while (sent < kShare && is_for_rank(record.header.kind) &&
            record.header.destination == destination);

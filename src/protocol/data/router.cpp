@@ -12,13 +12,14 @@ bool is_from_origin(Kind kind) { return !wire::is_reply(kind) && kind != Kind::k
 
 void Router::accept(Turn& turn, const wire::Record& record, Server::Arrival arrival) {
   const wire::Header& header = record.header;
+  turn.follows_copies = wire::is_about_early_copies(header.kind);
   if (wire::is_request(header.kind)) {
     turn.served_at = turn.now.real;
     LocalRank& target = ranks_.at(header.destination);
     if (turn.target != &target) ranks_.enter(turn, target);
     if (header.kind == Kind::kLock && ends_.is_fenced(header.source)) return;
     target.server.handle(record, arrival);
-  } else if (header.kind == Kind::kMessage || wire::is_reply(header.kind)) {
+  } else if (wire::is_message(header.kind) || wire::is_reply(header.kind)) {
     turn.served_at = turn.now.real;
     std::copy_n(record.body.data(), record.body.size(), ranks_.deliver(turn, header));
   } else if (const auto* handle = handlers_.for_rank.find(header.kind)) {

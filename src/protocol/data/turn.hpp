@@ -28,6 +28,7 @@ struct Turn {
 
   Now now;
   Time served_at{};             // when a request, a reply or a message last came
+  bool follows_copies = false;  // its last record was about early copies
   LocalRank* target = nullptr;  // whose server is locked
   Mutex* writing = nullptr;     // the lock of the space that was last handed out
   std::vector<SharedLink*> links;

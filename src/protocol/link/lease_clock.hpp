@@ -24,15 +24,26 @@ class LeaseClock {
   // Must come before anything is done with what the reading came with.
   void catch_up(Time reading, Now now) {
     const Time wanted = std::clamp(reading, kLongAgo, kLatest) - now.real;
-    for (Time seen = offset_.load();
-         seen < wanted && !offset_.compare_exchange_weak(seen, wanted);) {
-    }
+    raise(offset_, wanted);
+    if (shown_ != nullptr) raise(*shown_, wanted);
+  }
+
+  // Keeps its offset from the real clock where ranks can read it. Call before any thread starts.
+  void show_in(std::atomic<Time>& place) {
+    place = offset_.load();
+    shown_ = &place;
   }
 
  private:
+  static void raise(std::atomic<Time>& value, Time least) {
+    for (Time seen = value.load(); seen < least && !value.compare_exchange_weak(seen, least);) {
+    }
+  }
+
   static constexpr Time kLatest = Time::max() / 4;  // leaves room for any sum
 
   std::atomic<Time> offset_;
+  std::atomic<Time>* shown_ = nullptr;
 };
 
 }  // namespace tidelock::protocol

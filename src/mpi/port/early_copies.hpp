@@ -1,0 +1,27 @@
+// A rank's socket for early copies, and the records that go with them: see wire/early.hpp.
+#pragma once
+
+#include "mpi/port/port.hpp"
+#include "wire/record.hpp"
+
+namespace tidelock::mpi::port::early_copies {
+
+// For a message to another machine, in place of begin_record().
+std::byte* begin(Rank destination, std::size_t bytes);
+// Publishes the last message, and returns whether the engine must hurry.
+bool end();
+// The rank has waited, or had a message.
+void end_burst();
+
+// The socket wakes nobody, so the rank must not sleep before this time. It is zero if no copy is
+// expected.
+Time expected_until();
+// Reads the socket. Returns whether deliver() has something to do.
+bool any_unread();
+// The same for a thread that waits, and so does not have the library lock.
+bool may_have_unread();
+void deliver();
+// For a record of which wire::is_about_early_copies().
+void handle(const wire::Record& record);
+
+}  // namespace tidelock::mpi::port::early_copies
