@@ -6,6 +6,7 @@
 
 **Fix.** When a survivor leaves, its machine notes what it knows to be lost: the final machines, and the number of failed ranks on the others. The progress carries the best informed of these notes.
 A survivor counts for other worlds only if that note covers every loss. Each machine checks the note at its own end too, since its progress may overtake its news.
+At 1,000 machines the note made heartbeats outgrow a packet, so the progress then goes in a datagram of its own.
 
 | Other way | Why not |
 |---|---|

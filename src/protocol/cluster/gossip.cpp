@@ -260,6 +260,10 @@ void Gossip::send_heartbeat(Time now) {
     random_() % 2 == 0 ? datagram.ballot.reset() : datagram.progress.reset();
     payload = encode(datagram);
   }
+  if (payload.size() > kLargestPayload && datagram.progress && datagram.progress->outlived) {
+    send(turn->to, {.progress = std::exchange(datagram.progress, std::nullopt)});
+    payload = encode(datagram);
+  }
   send_news_ahead_of(datagram, turn->to);
   transmit(turn->to, payload);
   spread_round(turn->to);
