@@ -51,7 +51,8 @@ inline constexpr Time kIdleAfter = 2s;         // a link then gives back its buf
 inline constexpr Time kTrimEvery = 1s;         // a connection's
 inline constexpr Time kTrimAfterDeath = 3s;
 inline constexpr Time kTrimHeapEvery = 10s;
-inline constexpr Time kBlocksKeptFor = 1s;   // of a checkpoint, for the next
+inline constexpr Time kBlocksKeptFor = 1s;  // of a checkpoint, for the next
+inline constexpr Time kBlocksKeptInBackground = 600s;
 inline constexpr Time kCopyAgainAfter = 1s;  // when a machine had no memory for a checkpoint's copy
 static_assert(kTrimAfterDeath > std::max(kIdleAfter, 2 * kTrimEvery));
 

@@ -108,7 +108,7 @@ ModelCall& CheckpointWorld::call(Task task, const std::vector<Rank>& ranks,
 
 // Some paths, and some stores' news, lag far behind the rest.
 bool CheckpointWorld::is_slow(Rank from, Rank to) const {
-  return ((lag_ + from) * lag_ + to) * 0x9e3779b97f4a7c15 >> 62 == 0;
+  return has_slow_paths && ((lag_ + from) * lag_ + to) * 0x9e3779b97f4a7c15 >> 62 == 0;
 }
 
 bool CheckpointWorld::step() {
@@ -124,7 +124,7 @@ bool CheckpointWorld::step() {
   }
   for (Node& node : nodes_) {
     if (crashed_[node.machine]) continue;
-    if (node.store.busy()) actions.emplace_back([&node] { node.store.work(1); });
+    if (stores_work && node.store.busy()) actions.emplace_back([&node] { node.store.work(1); });
     if (node.news.empty() || silent_[node.machine]) continue;
     (is_slow(node.rank, ~Rank{0}) ? slow : actions).emplace_back([&node] {
       node.news.front()(node.store);

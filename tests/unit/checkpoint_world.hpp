@@ -95,6 +95,8 @@ class CheckpointWorld {
   Name name;
   std::vector<CheckpointEvent> events;
   bool disk_is_stuck = false;
+  bool stores_work = true;  // or else they only take records
+  bool has_slow_paths = true;
   std::int64_t records = 0;
   std::int64_t bytes_between_machines = 0;
   std::set<MachineId> receivers;  // of records
@@ -121,6 +123,7 @@ class CheckpointWorld {
     void tell(Rank own, const wire::CheckpointResult& result) override;
     Time shared_time() override { return world.now_; }
     Block allocate(std::size_t bytes) override { return world.allocate(machine, bytes); }
+    SendQueue& send_queue() override { return world.send_queues_[machine]; }
     Disk* disk() override { return world.disks_.empty() ? nullptr : &world.disks_[machine]; }
     void run_in_store(Action action) override { handed_over.push_back(std::move(action)); }
     std::uint64_t question_membership() override { return 1; }
@@ -164,6 +167,7 @@ class CheckpointWorld {
   std::vector<Readiness> readiness_;
   std::vector<bool> killed_;
   std::deque<ModelDisk> disks_;  // none without a folder
+  std::map<MachineId, SendQueue> send_queues_;
   std::deque<Node> nodes_;
   std::map<std::pair<Rank, Rank>, std::deque<Buffer>> queues_;
   std::list<ModelCall> calls_;

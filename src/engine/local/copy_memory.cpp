@@ -27,18 +27,6 @@ std::optional<std::int64_t> number_in(const std::filesystem::path& path,
   return file >> number ? std::optional(number) : std::nullopt;
 }
 
-bool has_room_for(std::int64_t bytes) {
-  static const std::vector<ControlGroup> groups = limiting_groups();
-  const auto fits = [&](const ControlGroup& group) {
-    const std::int64_t room = group.limit - number_in(group.usage).value_or(0);
-    return bytes <= room ||
-           bytes <=
-               room + number_in(group.usage.parent_path() / "memory.stat", group.cache).value_or(0);
-  };
-  const auto available = number_in("/proc/meminfo", "MemAvailable:");
-  return (!available || bytes <= *available * 1024) && std::ranges::all_of(groups, fits);
-}
-
 // Looks again after each few megabytes, far fewer than it leaves to others.
 bool may_take(std::size_t bytes) {
   constexpr std::int64_t kBetweenLooks = 4 * kHugePage;
@@ -50,6 +38,18 @@ bool may_take(std::size_t bytes) {
 }
 
 }  // namespace
+
+bool has_room_for(std::int64_t bytes) {
+  static const std::vector<ControlGroup> groups = limiting_groups();
+  const auto fits = [&](const ControlGroup& group) {
+    const std::int64_t room = group.limit - number_in(group.usage).value_or(0);
+    return bytes <= room ||
+           bytes <=
+               room + number_in(group.usage.parent_path() / "memory.stat", group.cache).value_or(0);
+  };
+  const auto available = number_in("/proc/meminfo", "MemAvailable:");
+  return (!available || bytes <= *available * 1024) && std::ranges::all_of(groups, fits);
+}
 
 protocol::checkpoint::Block allocate_for_copies(std::size_t bytes) {
   if (!may_take(bytes)) return nullptr;

@@ -6,6 +6,7 @@ namespace tidelock::protocol::checkpoint {
 
 // Extents that have not changed are shared with the last copy, unless a draft may yet patch that.
 void Copies::capture(const wire::CheckpointCall& call, std::int64_t size) {
+  post_.host.note_background_save();
   Capture& added = captures_.emplace_back(Capture{call.call});
   const Slot* slot = find(call.name, call.member);
   const bool has_base = slot != nullptr && slot->settled != 0 && !slot->draft && !slot->merging &&
@@ -21,7 +22,6 @@ Outcome Copies::capture_piece(Capture& capture, Effort& allowance) {
   if (memory == nullptr) return Outcome::kAbandoned;
   if (draft.reached() < draft.size()) return read_piece(*memory, draft, allowance);
   draft.finish();
-  blocks_.keep(draft.fresh_extents());
   calls_.note_captured(capture.call, draft.share());
   return Outcome::kDone;
 }
@@ -32,7 +32,6 @@ void Copies::capture_pieces(Effort& allowance) {
     const Outcome outcome = capture_piece(first, allowance);
     if (outcome == Outcome::kNone) continue;
     if (outcome != Outcome::kDone) calls_.veto(first.call, outcome);
-    first.draft->discard(blocks_);
     captures_.pop_front();
   }
 }

@@ -10,6 +10,8 @@ constexpr std::size_t kMachineCredit = 8 << 20;
 constexpr std::size_t kLeastCredit = 4 * kPieceBytes;
 constexpr std::size_t kMostCredit = 2 << 20;
 
+constexpr Effort kPerBlockFreed = 50'000;
+
 }  // namespace
 
 Copies::Copies(Post& post, Calls& calls)
@@ -39,11 +41,11 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   slot.term = post_.term(name);
   slot.reach = order.reach;
   await_on_disk(slot, order.unwritten);
+  // Its saves have left as much again.
+  if (order.is_for_drop != 0) to_free_ += 2 * slot.image.size;
+  const bool was_filling = slot.draft && !slot.complete;
   keep_only(slot, order.keep);
-  if (order.verb == Verb::kSettle && order.keep == 0) {
-    if (std::exchange(slot.captured, false)) blocks_.keep(0);
-    blocks_.stop_waiting();
-  }
+  if (was_filling) end_unwanted_inflows();
   if (order.verb == Verb::kSettle) return settling_.push_back(duty);
   if (order.changes_only != 0 &&
       (slot.settled == 0 || slot.merging || slot.image.size != order.size)) {
@@ -55,7 +57,7 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   slot.call = order.call;
   if (const Image* captured = calls_.captured(order.call, order.size)) {
     slot.draft.emplace(*captured);
-    slot.complete = slot.captured = true;
+    slot.complete = true;
   }
   const bool goes_on = slot.complete || calls_.memory(order.call, order.size) != nullptr;
   answer(duty, goes_on ? Outcome::kDone : Outcome::kAbandoned);
@@ -77,18 +79,14 @@ bool Copies::holds_any() const {
 void Copies::keep_only(Slot& slot, Serial copy) {
   if (slot.draft && slot.drafted == copy && slot.complete) {
     // A registrar waits for one merge before it orders the next draft from the same base.
-    if (slot.merging) slot.merging->discard(blocks_);
     slot.merging = std::move(slot.draft);
     slot.settled = copy;
-  } else if (slot.draft) {
-    slot.draft->discard(blocks_);
   }
   slot.draft.reset();
   slot.drafted = slot.call = 0;
   if (slot.settled == copy) return;
-  if (slot.merging) slot.merging->discard(blocks_);
   slot.merging.reset();
-  slot.image.discard(blocks_);
+  slot.image = {};
   slot.settled = 0;
 }
 
@@ -104,14 +102,11 @@ void Copies::answer(const Duty& duty, Outcome outcome, bool source_failed) {
 }
 
 void Copies::machines_changed() {
-  outflows_.remove_if([&](const Outflow& outflow) { return post_.failed(outflow.to); });
-  for (auto inflow = inflows_.begin(); inflow != inflows_.end();) {
-    const auto each = inflow++;
-    if (post_.failed(each->order.source) ||
-        each->order.serial < post_.term(each->name).first_serial()) {
-      end_inflow(each, Outcome::kMissing, post_.failed(each->order.source));
-    }
+  for (Outflow& outflow : outflows_) {
+    if (!post_.layout.is_prompt(outflow.to)) give_up_turn(outflow);
   }
+  outflows_.remove_if([&](const Outflow& outflow) { return post_.failed(outflow.to); });
+  end_unwanted_inflows();
   for (auto& [key, slot] : slots_) {
     const auto [term, registrar] = post_.layout.head(key.first);
     if (std::exchange(slot.term, term) == term) continue;
@@ -121,21 +116,23 @@ void Copies::machines_changed() {
 }
 
 bool Copies::busy() const {
-  return !settling_.empty() || !captures_.empty() || blocks_.is_freeing() ||
-         std::ranges::any_of(outflows_, [](const Outflow& each) { return each.credit > 0; });
+  return !settling_.empty() || !captures_.empty() ||
+         std::ranges::any_of(outflows_, &Outflow::may_send);
 }
 
 void Copies::work(Effort& allowance) {
   capture_pieces(allowance);
-  while (allowance > 0 && (blocks_.is_freeing() || !settling_.empty())) {
-    if (blocks_.is_freeing()) {
-      blocks_.free_one(allowance);
+  while (allowance > 0 && !settling_.empty()) {
+    if (to_free_ > 0) {
+      const auto freed = static_cast<std::int64_t>(post_.host.free_spare());
+      to_free_ = freed == 0 ? 0 : std::max<std::int64_t>(to_free_ - freed, 0);
+      allowance -= kPerBlockFreed;
       continue;
     }
     const Duty& duty = settling_.front();
     Slot* slot = find(duty.name, duty.order.segment);
     if (slot != nullptr && slot->merging) {
-      if (slot->merging->merge(slot->image, blocks_, allowance)) slot->merging.reset();
+      if (slot->merging->merge(slot->image, allowance)) slot->merging.reset();
       continue;
     }
     const Serial held = slot == nullptr ? 0 : slot->settled;

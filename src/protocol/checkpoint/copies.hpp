@@ -8,6 +8,7 @@
 #include "base/buffer.hpp"
 #include "protocol/checkpoint/calls.hpp"
 #include "protocol/checkpoint/image.hpp"
+#include "protocol/checkpoint/send_queue.hpp"
 
 namespace tidelock::protocol::checkpoint {
 
@@ -23,10 +24,8 @@ class Copies {
   void receive(StoreId from, const Name& name, const Written& written);
   void capture(const wire::CheckpointCall& call, std::int64_t size);
   void machines_changed();
-  void rank_ended() { blocks_.keep(0); }
   bool holds_any() const;
 
-  bool wants_tick() const { return blocks_.has_spares(); }
   bool busy() const;
   void work(Effort& allowance);
 
@@ -42,8 +41,7 @@ class Copies {
     Serial drafted = 0;
     std::optional<Draft> draft;
     bool complete = false;
-    CallId call = 0;        // whose window fills the draft, if it is this store's own
-    bool captured = false;  // from a window, so blocks are kept for the next time
+    CallId call = 0;  // whose window fills the draft, if it is this store's own
     std::uint64_t reach = 0;
     SaveId unwritten;  // counted in Disk::awaited
   };
@@ -62,7 +60,10 @@ class Copies {
     Pull pull;
     std::int64_t next = 0;
     std::int64_t credit = 0;
-    std::optional<Duty> duty;  // instead of a receiver, to complete a draft
+    std::optional<Duty> duty;                // instead of a receiver, to complete a draft
+    const SendQueue::Entry* turn = nullptr;  // if it needs one
+
+    bool may_send() const { return credit > 0 && (turn == nullptr || turn->may_send); }
   };
 
   struct Capture {
@@ -89,6 +90,8 @@ class Copies {
   Draft* draft_for(const Duty& inflow);
   Outcome take(const Duty& inflow, const Changes& changes);
   void end_inflow(Inflow inflow, Outcome outcome, bool source_failed = false);
+  void end_unwanted_inflows();
+  void give_up_turn(Outflow& outflow);
   Outcome read_piece(Memory& window, Draft& draft, Effort& allowance);
   Outcome send_piece(Outflow& outflow, Effort& allowance);
   Outcome take_own_piece(const Outflow& outflow, const Changes& changes);
@@ -108,7 +111,7 @@ class Copies {
   std::list<Duty> inflows_;
   std::list<Outflow> outflows_;
   std::list<Duty> settling_;  // answered once merged, and once what must be freed is
-  Blocks blocks_{post_};
+  std::int64_t to_free_ = 0;  // bytes of spare blocks, for drops
 
   std::vector<Patch> patches_;
   Buffer piece_;  // of a window that is not mapped, or of a draft

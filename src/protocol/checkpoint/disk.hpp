@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "protocol/checkpoint/image.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::protocol::checkpoint {
 

@@ -54,7 +54,7 @@ void Copies::start_write(const Duty& duty, Bytes tail) {
     return answer(duty, Outcome::kMissing);
   }
   const auto done = [this](Disk::Write& write) {
-    write.image.discard(blocks_);
+    write.image = {};
     if (!write.trouble.empty()) post_.host.checkpoint_event({.trouble = write.trouble});
     const StoreId cataloguer = post_.cataloguer(write.part.term);
     if (!post_.failed(cataloguer)) post_.send(cataloguer, write.name, write.part);
@@ -83,7 +83,7 @@ void Copies::start_load(const Duty& duty, Bytes tail) {
         slot->draft.emplace(std::exchange(loaded->image, {}));
         slot->complete = true;
       }
-      loaded->image.discard(blocks_);
+      loaded->image = {};
       post_.send(duty.registrar, duty.name,
                  Answer{.serial = duty.order.serial,
                         .segment = duty.order.segment,

@@ -20,6 +20,7 @@ struct Window {
 };
 
 class Disk;
+class SendQueue;
 
 class Host {
  public:
@@ -29,6 +30,10 @@ class Host {
   virtual void tell(Rank rank, const wire::CheckpointResult& result) = 0;
   // Null if memory is short.
   virtual Block allocate(std::size_t bytes) = 0;
+  // See BlockPool for these two.
+  virtual std::size_t free_spare() { return 0; }
+  virtual void note_background_save() {}
+  virtual SendQueue& send_queue() = 0;
   // The question is settled once this machine is known not to have been expelled when it was asked.
   // A tick follows.
   virtual std::uint64_t question_membership() = 0;

@@ -6,6 +6,9 @@
 namespace tidelock::protocol::checkpoint {
 namespace {
 
+// A block that is captured, or being written to disk, has a second owner and must stay as it is.
+bool is_sole(const Block& block) { return block.use_count() == 1; }
+
 void patch_piece(const Changes& changes, std::byte* piece) {
   changes.for_each([&](std::int64_t at, Bytes bytes) {
     copy_block(piece + (at - changes.offset()), bytes.data(), std::ssize(bytes));
@@ -16,13 +19,6 @@ void patch_piece(const Changes& changes, std::byte* piece) {
 
 Effort effort_of(const Changes& changes) {
   return static_cast<Effort>(changes.bytes() / 8 + changes.patches() * 20);
-}
-
-void Image::discard(Blocks& blocks) {
-  for (std::int64_t i = 0; i < std::ssize(extents); ++i) {
-    blocks.give_back(std::move(extents[i]), std::min(kExtentBytes, size - i * kExtentBytes));
-  }
-  *this = {};
 }
 
 Draft::Draft(std::int64_t size, const Image* base)
@@ -45,10 +41,10 @@ void Draft::fill_to(std::int64_t offset) {
   }
 }
 
-bool Draft::add(const Changes& changes, Blocks& blocks, Effort& allowance) {
+bool Draft::add(const Changes& changes, Host& host, Effort& allowance) {
   const std::int64_t offset = changes.offset();
   invariant(offset >= reached_ && offset < size(), "a draft takes its pieces in order");
-  if (changes.patches() != 0 && !keep(changes, blocks, allowance)) return false;
+  if (changes.patches() != 0 && !keep(changes, host, allowance)) return false;
   reached_ = std::min(offset + kPieceBytes, size());
   return true;
 }
@@ -68,7 +64,7 @@ const std::byte* Draft::piece(std::int64_t offset, Buffer& spare) {
   return spare.data();
 }
 
-bool Draft::keep(const Changes& changes, Blocks& blocks, Effort& allowance) {
+bool Draft::keep(const Changes& changes, Host& host, Effort& allowance) {
   const std::int64_t offset = changes.offset();
   allowance -= effort_of(changes);
   const std::int64_t index = offset / kExtentBytes;
@@ -78,10 +74,10 @@ bool Draft::keep(const Changes& changes, Blocks& blocks, Effort& allowance) {
     const bool dense = offset == start && std::cmp_greater(2 * changes.bytes(),
                                                            std::min(kPieceBytes, size() - offset));
     if (may_log_ && !dense && base_ != nullptr && is_sole(base_->extents[index])) {
-      return log(changes, blocks, allowance);
+      return log(changes, host);
     }
     fill_to(start);
-    extent = blocks.take(extent_end(start) - start, allowance);
+    extent = host.allocate(extent_end(start) - start);
     if (!extent) return false;
     filled_ = start;
   }
@@ -94,13 +90,13 @@ bool Draft::keep(const Changes& changes, Blocks& blocks, Effort& allowance) {
   return true;
 }
 
-bool Draft::log(const Changes& changes, Blocks& blocks, Effort& allowance) {
+bool Draft::log(const Changes& changes, Host& host) {
   const auto bytes = static_cast<std::int64_t>(changes.packed_bytes());
   if (log_.empty() || log_.back().used + bytes > log_.back().size) {
     // The pages grow, so that a few changes take little memory.
     const std::int64_t last = log_.empty() ? 0 : log_.back().size;
     const std::int64_t size = std::min(std::max(4 * last, 4 * bytes), kExtentBytes);
-    Block block = blocks.take(size, allowance);
+    Block block = host.allocate(size);
     if (!block) return false;
     log_.push_back({std::move(block), size});
   }
@@ -126,11 +122,7 @@ Image Draft::share() const {
   return whole;
 }
 
-std::size_t Draft::fresh_extents() const {
-  return fresh_.extents.size() - std::ranges::count(fresh_.extents, Block{});
-}
-
-bool Draft::merge(Image& image, Blocks& blocks, Effort& allowance) {
+bool Draft::merge(Image& image, Effort& allowance) {
   for (; !logged_.empty(); logged_.pop_back()) {
     if (allowance <= 0) return false;
     const std::int64_t offset = logged_.back().offset();
@@ -140,16 +132,8 @@ bool Draft::merge(Image& image, Blocks& blocks, Effort& allowance) {
   for (std::size_t i = 0; base_ != nullptr && i < image.extents.size(); ++i) {
     if (!fresh_.extents[i]) fresh_.extents[i] = std::move(image.extents[i]);
   }
-  image.discard(blocks);
   image = std::exchange(fresh_, {});
-  discard(blocks);
   return true;
-}
-
-void Draft::discard(Blocks& blocks) {
-  fresh_.discard(blocks);
-  logged_.clear();
-  for (Page& page : std::exchange(log_, {})) blocks.give_back(std::move(page.block), page.size);
 }
 
 }  // namespace tidelock::protocol::checkpoint

@@ -2,10 +2,13 @@
 #pragma once
 
 #include "base/buffer.hpp"
-#include "protocol/checkpoint/blocks.hpp"
 #include "protocol/checkpoint/changes.hpp"
+#include "protocol/checkpoint/post.hpp"
+#include "protocol/rma/effort.hpp"
 
 namespace tidelock::protocol::checkpoint {
+
+inline constexpr std::int64_t kExtentBytes = 2 << 20;  // a huge page
 
 struct Image {
   std::int64_t size = 0;
@@ -17,7 +20,6 @@ struct Image {
     return index < extents.size() && extents[index] ? extents[index].get() + offset % kExtentBytes
                                                     : zeros();
   }
-  void discard(Blocks& blocks);
 };
 
 // An extent that seems to have changed throughout, or is on its way to disk, is written afresh, and
@@ -38,7 +40,7 @@ class Draft {
   std::int64_t reached() const { return reached_; }
 
   // Takes a piece at or after reached(). Returns false, and takes none of it, if memory is short.
-  bool add(const Changes& changes, Blocks& blocks, Effort& allowance);
+  bool add(const Changes& changes, Host& host, Effort& allowance);
   // The piece at `offset`, which is before reached(), as the finished copy will have it.
   const std::byte* piece(std::int64_t offset, Buffer& spare);
   void finish();
@@ -46,11 +48,9 @@ class Draft {
   void write_afresh() { may_log_ = false; }
   // The finished copy, in blocks that then stay as they are.
   Image share() const;
-  std::size_t fresh_extents() const;
 
   // Makes `image`, which is the base if there is one, the finished copy. Returns whether it has.
-  bool merge(Image& image, Blocks& blocks, Effort& allowance);
-  void discard(Blocks& blocks);
+  bool merge(Image& image, Effort& allowance);
 
  private:
   struct Page {
@@ -61,8 +61,8 @@ class Draft {
 
   std::int64_t extent_end(std::int64_t offset) const;
   void fill_to(std::int64_t offset);
-  bool keep(const Changes& changes, Blocks& blocks, Effort& allowance);
-  bool log(const Changes& changes, Blocks& blocks, Effort& allowance);
+  bool keep(const Changes& changes, Host& host, Effort& allowance);
+  bool log(const Changes& changes, Host& host);
 
   const Image* base_;
   Image fresh_;

@@ -38,6 +38,7 @@ enum class Topic : std::uint32_t {
   kWritten,
   kListHeld,
   kOutdated,
+  kQueued,
 };
 
 // Names the registrar of a name, and rises whenever that changes: see Line.
@@ -119,9 +120,10 @@ struct Order {
   std::int64_t size = 0;
   Serial source_copy = 0;
   StoreId source;
-  std::uint64_t changes_only = 0;  // since `keep`
-  std::uint64_t reach = 0;         // the position in the list's Reach
-  SaveId unwritten;                // the save that the store is to await on disk, if any
+  std::uint32_t changes_only = 0;  // since `keep`
+  std::uint32_t is_for_drop = 0;
+  std::uint64_t reach = 0;  // the position in the list's Reach
+  SaveId unwritten;         // the save that the store is to await on disk, if any
 };
 
 struct Answer {
@@ -200,6 +202,12 @@ struct Pull {
   Serial copy = 0;
 };
 
+// Tells the registrar that a repair's transfer must wait for its turn: see SendQueue.
+struct Queued {
+  static constexpr Topic kTopic = Topic::kQueued;
+  Serial serial = 0;
+};
+
 struct Credit {
   static constexpr Topic kTopic = Topic::kCredit;
   Serial serial = 0;
@@ -211,7 +219,8 @@ struct Credit {
 struct Piece {
   static constexpr Topic kTopic = Topic::kPiece;
   Serial serial = 0;
-  std::uint64_t segment = 0;
+  std::uint32_t segment = 0;
+  std::uint32_t is_captured = 0;
 };
 
 struct Last {

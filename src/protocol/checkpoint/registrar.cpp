@@ -110,6 +110,7 @@ void Registrar::conclude(CallId id, Outcome outcome) {
     next_ = {};
     loading_.clear();
   }
+  if (id == ahead_of_repair_ && outcome == Outcome::kAbandoned) ahead_of_repair_ = 0;
   syncs_.erase(id);
   const auto found = calls_.find(id);
   if (found == calls_.end() || found->second.outcome != Outcome::kNone) return;

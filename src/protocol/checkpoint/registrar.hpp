@@ -20,6 +20,7 @@ class Registrar : TermState {
   void receive(StoreId from, const Join& join);
   void receive(StoreId from, const Leave& leave);
   void receive(StoreId from, const Answer& answer);
+  void receive(StoreId from, const Queued& queued);
   void receive(StoreId from, const Holding& holding);
   void receive(StoreId from, const ListHeld& held);
   void receive(StoreId from, const Replica& replica, Bytes part);
@@ -73,6 +74,7 @@ class Registrar : TermState {
   void pass_over_silent_holders();
   bool has_better_partner(std::uint32_t segment, StoreId first, StoreId second) const;
   bool start_repair();
+  void put_repair_off();
   void finish_repair();
   void start_restore(const Call& call);
   void continue_restore();

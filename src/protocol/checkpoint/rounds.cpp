@@ -11,6 +11,7 @@ namespace tidelock::protocol::checkpoint {
 using Verb = Order::Verb;
 
 void Registrar::advance() {
+  put_repair_off();
   while (leading_ && behind_.empty()) {
     clear_surplus();
     if (!awaited_.empty() || !behind_.empty()) return;
@@ -57,13 +58,14 @@ bool Registrar::start_something() {
     settle(Phase::kIdle);
     return true;
   }
-  if (review_at_ && *review_at_ <= post_.now && review()) return true;
+  const bool is_put_off = !queue_.empty() && queue_.front() == ahead_of_repair_;
+  if (review_at_ && *review_at_ <= post_.now && !is_put_off && review()) return true;
   if (follow_up_on_disk()) return true;
   for (; !queue_.empty() && serving_ == 0; queue_.pop_front()) {
     const auto found = calls_.find(queue_.front());
     if (found != calls_.end() && found->second.outcome == Outcome::kNone) serving_ = found->first;
   }
-  if (serving_ == 0) return false;
+  if (serving_ == 0) return is_put_off;
   serve(calls_.at(serving_));
   return true;
 }
@@ -120,6 +122,7 @@ void Registrar::order(StoreId store, Order order, Bytes tail) {
   order.serial = round_;
   order.call = serving_;
   order.keep = listed(store, order.segment);
+  order.is_for_drop = list_.blank() && !drops_.empty();
   order.reach = reach_.position;
   order.unwritten = awaited_by(store, order);
   if (order.verb == Verb::kBegin || order.verb == Verb::kCopy || order.verb == Verb::kLoad) {
@@ -233,6 +236,7 @@ void Registrar::continue_save() {
   next_.saved_at = post_.now;
   commit(std::exchange(next_, {}));
   announced_ = list_.surviving(post_);
+  ahead_of_repair_ = 0;
   review_at_ = post_.now;
   phase_ = Phase::kCommitting;
 }
@@ -278,6 +282,22 @@ bool Registrar::start_repair() {
   return true;
 }
 
+void Registrar::receive(StoreId /*from*/, const Queued& queued) { queued_repair_ = queued.serial; }
+
+// After a machine's loss its many repairs take turns, and a group would wait for those of others.
+void Registrar::put_repair_off() {
+  if (phase_ != Phase::kRepairing || queued_repair_ != round_ || ahead_of_repair_ != 0) return;
+  std::erase_if(queue_, [&](CallId id) {
+    return !calls_.contains(id) || calls_.at(id).outcome != Outcome::kNone;
+  });
+  if (awaited_.empty() || queue_.empty() || calls_.at(queue_.front()).task != Task::kRestore)
+    return;
+  ahead_of_repair_ = queue_.front();
+  awaited_.clear();
+  next_ = {};
+  phase_ = Phase::kIdle;
+}
+
 // A copy that was to be moved stays, if the segment would otherwise be left with fewer.
 void Registrar::finish_repair() {
   for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
@@ -293,6 +313,7 @@ void Registrar::finish_repair() {
   }
   commit(std::exchange(next_, {}));
   is_fresh_from_disk_ = false;
+  ahead_of_repair_ = 0;
   phase_ = Phase::kIdle;
 }
 

@@ -27,10 +27,7 @@ void CheckpointStore::begin_call(Rank rank, const wire::CheckpointCall& call, Wi
 
 void CheckpointStore::end_call(CallId id) { calls_.end(id); }
 
-void CheckpointStore::rank_ended() {
-  calls_.end_all();
-  copies_.rank_ended();
-}
+void CheckpointStore::rank_ended() { calls_.end_all(); }
 
 void CheckpointStore::receive(StoreId from, Bytes body) {
   const auto envelope = wire::take<Envelope>(body);
@@ -79,6 +76,7 @@ void CheckpointStore::dispatch(StoreId from, const Envelope& envelope, Bytes bod
   if (!registrars_.contains(name)) return;
   on<Leave>(envelope, body, without_tail);
   on<Answer>(envelope, body, without_tail);
+  on<Queued>(envelope, body, without_tail);
   on<Replicated>(envelope, body, without_tail);
   on<Reply>(envelope, body, to_registrar);
 }

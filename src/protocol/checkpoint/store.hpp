@@ -34,7 +34,7 @@ class CheckpointStore {
   bool is_moving_lists() const { return !moving_.empty() && !expelled(); }
   // Its machine is draining, and no checkpoint would be less safe without this store.
   bool is_drained() const;
-  bool wants_tick() const { return review_due_ || copies_.wants_tick(); }
+  bool wants_tick() const { return review_due_; }
   void tick();
 
   // Only work() compares, sends, merges and frees copies, and about `allowance` of that each time.

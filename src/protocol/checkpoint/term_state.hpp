@@ -78,6 +78,8 @@ class TermState {
 
   std::optional<Time> review_at_;  // of how many copies are left
   std::uint64_t repairs_ = 0;
+  Serial queued_repair_ = 0;    // the round of one that waits for its turn
+  CallId ahead_of_repair_ = 0;  // a restore. Only one goes ahead, or they could put it off for ever
   bool is_fresh_from_disk_ = false;  // so its having one copy is no news
 
   std::set<Holder> former_holders_;  // that await a save which is lost

@@ -58,6 +58,7 @@ Draft* Copies::draft_for(const Duty& inflow) {
 void Copies::receive(StoreId from, const Name& name, const Piece& piece, Bytes packed) {
   const auto inflow = find_inflow(from, name, piece.serial, piece.segment);
   if (inflow == inflows_.end()) return;
+  if (piece.is_captured != 0) post_.host.note_background_save();
   inflow->uncredited += packed.size();
   const auto changes = Changes::unpack(packed, inflow->order.size);
   const Outcome outcome = changes ? take(*inflow, *changes) : Outcome::kFault;
@@ -73,7 +74,7 @@ Outcome Copies::take(const Duty& inflow, const Changes& changes) {
     Draft* draft = draft_for(inflow);
     if (draft == nullptr || changes.offset() < draft->reached()) return Outcome::kAbandoned;
     Effort unmetered = 0;  // the host bounds how many records a turn takes
-    return draft->add(changes, blocks_, unmetered) ? Outcome::kNone : Outcome::kNoMemory;
+    return draft->add(changes, post_.host, unmetered) ? Outcome::kNone : Outcome::kNoMemory;
   }
   Memory* memory = calls_.memory(inflow.order.call, inflow.order.size);
   if (memory == nullptr) return Outcome::kAbandoned;
@@ -106,8 +107,34 @@ void Copies::end_inflow(Inflow inflow, Outcome outcome, bool source_failed) {
   inflows_.erase(inflow);
 }
 
+void Copies::end_unwanted_inflows() {
+  for (auto inflow = inflows_.begin(); inflow != inflows_.end();) {
+    const auto each = inflow++;
+    const Order& order = each->order;
+    if (post_.failed(order.source)) {
+      end_inflow(each, Outcome::kMissing, true);
+    } else if (order.serial < post_.term(each->name).first_serial() ||
+               (order.verb == Verb::kCopy && draft_for(*each) == nullptr)) {
+      end_inflow(each, Outcome::kAbandoned);
+    }
+  }
+}
+
 void Copies::receive(StoreId from, const Name& name, const Pull& pull) {
   outflows_.push_back({.name = name, .to = from, .pull = pull, .credit = credit_});
+  // A call that blocks reads its window as it sends, and a silent receiver would keep its turn.
+  const Slot* slot = find(name, pull.segment);
+  const bool is_save = slot != nullptr && slot->drafted == pull.copy;
+  if ((is_save && !slot->complete) || !post_.layout.is_prompt(from)) return;
+  using enum SendQueue::Purpose;
+  const auto purpose = is_save ? kBackgroundSave : pull.shape == Shape::kAll ? kRestore : kRepair;
+  outflows_.back().turn = post_.host.send_queue().enter(post_.host, purpose);
+  if (purpose == kRepair && !outflows_.back().may_send())
+    post_.send(post_.registrar(name), name, Queued{pull.serial});
+}
+
+void Copies::give_up_turn(Outflow& outflow) {
+  if (outflow.turn != nullptr) post_.host.send_queue().leave(std::exchange(outflow.turn, nullptr));
 }
 
 void Copies::receive(StoreId from, const Name& name, const Credit& credit) {
@@ -117,7 +144,9 @@ void Copies::receive(StoreId from, const Name& name, const Credit& credit) {
   });
   if (outflow == outflows_.end()) return;
   outflow->credit += credit.bytes;
-  if (credit.bytes == 0) outflows_.erase(outflow);
+  if (credit.bytes != 0) return;
+  give_up_turn(*outflow);
+  outflows_.erase(outflow);
 }
 
 // Each transfer that has had a share goes to the back.
@@ -125,7 +154,7 @@ void Copies::send_pieces(Effort& allowance) {
   for (std::size_t left = outflows_.size(); left > 0 && allowance > 0; --left) {
     Outflow& outflow = outflows_.front();
     Outcome outcome = Outcome::kNone;
-    while (outcome == Outcome::kNone && outflow.credit > 0 && allowance > 0) {
+    while (outcome == Outcome::kNone && outflow.may_send() && allowance > 0) {
       outcome = send_piece(outflow, allowance);
     }
     if (outcome == Outcome::kNone) {
@@ -138,6 +167,7 @@ void Copies::send_pieces(Effort& allowance) {
       post_.send(outflow.to, outflow.name,
                  Last{outflow.pull.serial, outflow.pull.segment, outcome});
     }
+    give_up_turn(outflow);
     outflows_.pop_front();
   }
 }
@@ -150,7 +180,7 @@ Outcome Copies::read_piece(Memory& window, Draft& draft, Effort& allowance) {
   if (live == nullptr) return Outcome::kFault;
   compare(Bytes(live, length), draft.before(offset), patches_);
   allowance -= kPerPieceCompared;
-  const bool has_room = draft.add(Changes(offset, patches_, live), blocks_, allowance);
+  const bool has_room = draft.add(Changes(offset, patches_, live), post_.host, allowance);
   return has_room ? Outcome::kNone : Outcome::kNoMemory;
 }
 
@@ -200,7 +230,9 @@ Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
   allowance -= effort_of(changes);
   if (outflow.to == post_.self) return take_own_piece(outflow, changes);
   const std::size_t bytes = changes.packed_bytes();
-  changes.pack(post_.send(outflow.to, outflow.name, Piece{pull.serial, pull.segment}, bytes));
+  changes.pack(post_.send(outflow.to, outflow.name,
+                          Piece{pull.serial, pull.segment, own != nullptr && slot->complete},
+                          bytes));
   outflow.credit -= static_cast<std::int64_t>(bytes);
   return Outcome::kNone;
 }

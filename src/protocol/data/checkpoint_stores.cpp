@@ -1,5 +1,6 @@
 #include "protocol/data/checkpoint_stores.hpp"
 
+#include "protocol/checkpoint/block_pool.hpp"
 #include "protocol/checkpoint/store.hpp"
 
 namespace tidelock::protocol {
@@ -9,6 +10,7 @@ using checkpoint::Readiness;
 
 // About four slices long, so that saves take a small share of threads that are all busy.
 constexpr Time kSlicePatience = 2ms;
+constexpr Time kTickPoolEvery = 200ms;
 
 struct CheckpointStores::Local final : checkpoint::Host {
   Local(CheckpointStores& stores, SlotId its_slot)
@@ -26,7 +28,10 @@ struct CheckpointStores::Local final : checkpoint::Host {
   void tell(Rank rank, const wire::CheckpointResult& result) override {
     all.router_.tell(*turn, rank, result);
   }
-  checkpoint::Block allocate(std::size_t bytes) override { return all.host_.allocate(bytes); }
+  checkpoint::Block allocate(std::size_t bytes) override { return all.pool_->take(bytes); }
+  std::size_t free_spare() override { return all.pool_->free_spare(); }
+  void note_background_save() override { all.pool_->note_background_save(); }
+  checkpoint::SendQueue& send_queue() override { return *all.send_queue_; }
   std::uint64_t question_membership() override {
     const std::uint64_t question = ++all.last_question_;
     if (!is_settled(question)) all.control_.membership_questioned();
@@ -79,6 +84,8 @@ CheckpointStores::CheckpointStores(DataPath& data, Host& host, Control& control)
       router_(data.router()),
       host_(host),
       control_(control),
+      pool_(std::make_shared<checkpoint::BlockPool>(std::bind_front(&Host::allocate, &host))),
+      send_queue_(std::make_unique<checkpoint::SendQueue>()),
       machines_(context_.directory.machines()),
       by_slot_(checkpoint::stores_on(context_.directory.machine(context_.self))) {
   const auto take = [this](Turn& turn, const data::SharedLink& link, const wire::Record& record) {
@@ -256,10 +263,20 @@ void CheckpointStores::tick() {
     machine_changed(static_cast<MachineId>(known - 1));
   }
   check_lists();
+  tick_pool();
   for (Local* held : by_slot_) {
     if (held == nullptr || !held->wants_tick.exchange(false)) continue;
     chores_.add([this, held](Turn& turn) { with_store(turn, held->slot, &CheckpointStore::tick); });
   }
+}
+
+void CheckpointStores::tick_pool() {
+  const Time now = context_.clock.now().running;
+  const std::size_t spare = pool_->spare_bytes();
+  if (spare == 0) return pool_->tick(now, false);
+  if (now < pool_tick_at_) return;
+  pool_tick_at_ = now + kTickPoolEvery;
+  chores_.add([=, this](Turn&) { pool_->tick(now, !host_.has_room_for(spare)); });
 }
 
 void CheckpointStores::settle_questions(std::uint64_t through) {

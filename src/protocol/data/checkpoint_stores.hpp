@@ -11,6 +11,7 @@
 namespace tidelock::protocol {
 
 namespace checkpoint {
+class BlockPool;
 class CheckpointStore;
 }  // namespace checkpoint
 
@@ -21,6 +22,7 @@ class CheckpointStores {
    public:
     // For the copies of checkpoints. Null if memory is short.
     virtual checkpoint::Block allocate(std::size_t /*bytes*/) { return nullptr; }
+    virtual bool has_room_for(std::size_t /*bytes*/) { return true; }
     // Null if the job has no checkpoint folder.
     virtual checkpoint::Disk* disk() { return nullptr; }
 
@@ -72,6 +74,7 @@ class CheckpointStores {
   void with_store(Turn& turn, SlotId slot, const Action& action);
   void bring_up_to_date(Local& held);
   void check_lists();
+  void tick_pool();
   void mark(std::set<MachineId>& marked, MachineId machine, bool is_marked);
   std::byte* mail(Turn& turn, const wire::Header& header);
 
@@ -83,6 +86,9 @@ class CheckpointStores {
   data::Router& router_;
   Host& host_;
   Control& control_;
+  const std::shared_ptr<checkpoint::BlockPool> pool_;
+  const std::unique_ptr<checkpoint::SendQueue> send_queue_;
+  Time pool_tick_at_{};
 
   std::atomic<std::uint64_t> last_question_ = 0;
   std::atomic<std::uint64_t> settled_question_ = 0;
