@@ -47,6 +47,23 @@ Plan worlds_plan(Random& random, std::size_t machines) {
   return plan;
 }
 
+Plan attempts_plan(Random& random, std::size_t machines) {
+  if (machines == 0) machines = random.chance(0.05) ? 9 + random.below(12) : 2 + random.below(5);
+  Plan plan = random.chance(0.3) ? joins_plan(random, machines) : random_plan(random, machines);
+  plan.origins = plan.targets = plan.job.machine_of = {};
+  plan.worlds.clear();
+  plan.window_handler_at.reset();
+  std::erase_if(plan.faults, std::mem_fn(&Fault::hits_ranks));
+  std::uint32_t slots = 0;
+  for (MachineEntry& machine : plan.job.machines) slots += machine.slots = 1 + random.below(3);
+  const std::uint32_t ranks = 1 + random.below(std::min(slots, 5U));
+  const Time longest = random.pick<Time>({1s, 4s, 10s});
+  const std::size_t members = slots / ranks * (1 + 2 * plan.finish / longest);
+  plan.ensemble = {members, ranks, longest, random.chance(0.5)};
+  plan.finish += 600s + static_cast<int>(members) * longest;  // by when it must be over
+  return plan;
+}
+
 Plan series_plan(Random& random, std::size_t machines, int count) {
   Plan plan = quiet_plan(machines);
   for (int spare = 0; spare < 4; ++spare) add_slots(plan, random.below(machines), 2);

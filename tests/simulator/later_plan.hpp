@@ -24,6 +24,15 @@ struct WorldScript {
   bool names_slots = true;   // or else the engine chooses them, and waits for enough
 };
 
+struct EnsembleScript {
+  std::size_t members = 0;
+  std::uint32_t ranks = 0;
+  Time longest{};  // of an attempt's ranks
+  bool has_check = false;
+};
+
+// An ensemble, amid the faults, joins and drains of a random plan.
+Plan attempts_plan(Random& random, std::size_t machines);
 // A random plan, with spare slots, and worlds that start and end around its faults and its finish.
 Plan worlds_plan(Random& random, std::size_t machines);
 // No faults, and `count` short worlds, one after another on the same few slots.

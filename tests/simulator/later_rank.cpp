@@ -92,7 +92,7 @@ void LaterRank::act() {
   if (saver) saver->act();
   const ContextId revoked = wire::ids_of(own_.first).first;
   if (sent_ == 0 && rank == own_.first) post(wire::RevokeContext{revoked});
-  const Time age = simulation_.scheduler.now() - started_at_;
+  const Time age = is_hurried_ ? script_.lasts : simulation_.scheduler.now() - started_at_;
   if (sent_ < kMessages && age * (kMessages - 1) >= script_.lasts * sent_) send_messages();
   if (is_odd_one && age >= script_.lasts / 2) {
     if (script_.ending == Ending::kAbort) return abort(false);

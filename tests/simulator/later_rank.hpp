@@ -20,6 +20,7 @@ class LaterRank {
   LaterRank(Simulation& simulation, Node& node, Rank rank_id, const WorldScript& script);
 
   void start();
+  void hurry() { is_hurried_ = true; }  // to its end
   void end_process(int wait_status);
 
   // The engine's side of the queues.
@@ -56,6 +57,7 @@ class LaterRank {
   const WorldEntry& own_;
   Time started_at_{};
   std::optional<Time> lost_since_;
+  bool is_hurried_ = false;
   bool ended_ = false;
   bool reaped_ = false;
   bool aborting_ = false;

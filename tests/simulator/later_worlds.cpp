@@ -122,7 +122,7 @@ void LaterWorlds::ask(std::size_t index) {
 }
 
 // A decision may be lost, but only with every machine that knew of it.
-void LaterWorlds::check_agreed(const Node& node, const std::string& text) {
+bool LaterWorlds::check_agreed(const Node& node, const std::string& text) {
   simulation_.scheduler.trace("m{} learns that {}", node.id, text);
   const std::size_t place = decisions_known_[node.id]++;
   if (place < decisions_.size() && decisions_[place].text != text) {
@@ -135,6 +135,7 @@ void LaterWorlds::check_agreed(const Node& node, const std::string& text) {
   }
   if (place == decisions_.size()) decisions_.push_back({text});
   decisions_[place].knowers.push_back(node.id);
+  return decisions_[place].knowers.size() == 1;
 }
 
 void LaterWorlds::check_slot_is_free(const Node& node, Rank rank) const {
@@ -150,12 +151,13 @@ void LaterWorlds::check_slot_is_free(const Node& node, Rank rank) const {
 
 void LaterWorlds::prepare(Node& node, WorldId id) {
   const std::size_t index = index_of(node, id);
-  for (const Rank rank : node.directory().ranks_of(id, node.id)) {
-    check_slot_is_free(node, rank);
-    const auto made = ranks_.try_emplace({node.id, rank}, simulation_, node, rank,
-                                         simulation_.plan.worlds[index]);
-    wishes_[index].ranks.push_back(&made.first->second);
-  }
+  for (const Rank rank : node.directory().ranks_of(id, node.id))
+    wishes_[index].ranks.push_back(&add_rank(node, rank, simulation_.plan.worlds[index]));
+}
+
+LaterRank& LaterWorlds::add_rank(Node& node, Rank rank, const WorldScript& script) {
+  check_slot_is_free(node, rank);
+  return ranks_.try_emplace({node.id, rank}, simulation_, node, rank, script).first->second;
 }
 
 void LaterWorlds::started(Node& node, WorldId id) {
@@ -188,7 +190,7 @@ void LaterWorlds::dismiss(const Node& node, std::optional<WorldId> id) {
     if (key.first != node.id || (id && node.directory().world_of(each.rank) != id)) continue;
     each.end_process(SIGKILL);
   }
-  if (!id) return;
+  if (!id || simulation_.plan.ensemble) return;
   const WorldScript& script = simulation_.plan.worlds[index_of(node, *id)];
   require(!script.tolerant || script.ending == Ending::kAbort ||
               !is_calm(*wishes_[index_of(node, *id)].asked_at),

@@ -11,6 +11,7 @@ class LaterWorlds {
   explicit LaterWorlds(Simulation& simulation) : simulation_(simulation) {}
 
   void start();
+  LaterRank& add_rank(Node& node, Rank rank, const WorldScript& script);
   LaterRank& rank(const Node& node, Rank rank);
 
   // From engines.
@@ -25,8 +26,8 @@ class LaterWorlds {
   void check_concerns(const Node& node, Rank hearer, const wire::Record& record) const;
   void finalize_returned(const Node& node, Rank rank);
 
-  // The node has been told of the next decision of the agreement.
-  void check_agreed(const Node& node, const std::string& text);
+  // The node has been told of the next decision of the agreement. Returns whether it is the first.
+  bool check_agreed(const Node& node, const std::string& text);
   bool runs_on(MachineId machine) const;  // any rank
   bool has_finished(const Node& asker, Rank rank) const;
   // No fault has had any effect from then on, and every machine is in the job.

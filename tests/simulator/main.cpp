@@ -48,6 +48,7 @@ Plan draw_any_plan(std::uint64_t seed, Random& random, std::size_t machines) {
 Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Statistics& statistics) {
   if (options.scenario == "random") return draw_any_plan(seed, random, options.machines);
   if (options.scenario == "worlds") return worlds_plan(random, options.machines);
+  if (options.scenario == "attempts") return attempts_plan(random, options.machines);
   if (options.scenario == "joins") return joins_plan(random, options.machines);
   if (options.scenario == "storm") return storm_plan(random, options.machines, options.trials);
   if (options.scenario == "sponsors-crash") return sponsors_crash_plan(random);
@@ -135,13 +136,14 @@ int main(int argc, char** argv) try {
   scenarios.insert(scenarios.end(), {"worlds", "series", "joins", "storm", "sponsors-crash"});
   scenarios.emplace_back("slow");
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
-  scenarios.emplace_back("rush");
+  scenarios.insert(scenarios.end(), {"rush", "attempts"});
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");
   app.add_option("scenario", options.scenario)->check(CLI::IsMember(scenarios));
   app.add_option("--seed", options.first, "The first seed");
   app.add_option("--seeds", options.seeds, "How many seeds to run");
-  app.add_option("--machines", options.machines, "Optional only for random, worlds and joins")
+  app.add_option("--machines", options.machines,
+                 "Optional only for random, worlds, joins and attempts")
       ->check(CLI::Range(2, 5000));
   app.add_option("--victims", options.victims, "How many machines an outage hits");
   app.add_option("--trials", options.trials, "Pauses and cuts, or a series' worlds, for each seed");
@@ -171,7 +173,8 @@ int main(int argc, char** argv) try {
   app.add_flag("--verbose", options.verbose, "Print every step that matters");
   CLI11_PARSE(app, argc, argv);
   const bool draws_size = options.scenario == "random" || options.scenario == "worlds" ||
-                          options.scenario == "joins" || options.scenario == "sponsors-crash";
+                          options.scenario == "joins" || options.scenario == "sponsors-crash" ||
+                          options.scenario == "attempts";
   if (!draws_size && options.victims >= options.machines) {
     throw std::invalid_argument("this scenario needs --machines, and fewer --victims than that");
   }

@@ -26,6 +26,8 @@ Node::Node(Simulation& simulation, MachineId machine_id, const Job& job)
       clock_drift_(draw_drift(simulation, id)),
       directory_(job),
       connections_(simulation, *this),
+      attempts_(simulation.plan.ensemble ? std::make_unique<ModelAttempts>(simulation, *this)
+                                         : nullptr),
       machine_(directory_, id, simulation.plan.one_core ? 1 : 1 + id % 3, *this, connections_),
       membership_(machine_.ask_membership([](const protocol::Membership& all) { return &all; })) {}
 
@@ -46,6 +48,7 @@ void Node::tick() {
     simulation_.statistics.note_burst(std::exchange(sent_since_tick_, 0));
     machine_.beat();
     machine_.tick();
+    if (attempts_) attempts_->tick();
     connections_.tick();
     // The real loop sleeps in whole milliseconds, and never catches up.
     const Time gap = timing::kTick + simulation_.random.between(0s, 1ms);
@@ -116,7 +119,7 @@ void Node::dismiss_ranks() {
 
 void Node::exit() {
   simulation_.later.job_ended(*this, *verdict_);
-  simulation_.outcome.job_ended(id, *verdict_);
+  attempts_ ? attempts_->job_ended(*verdict_) : simulation_.outcome.job_ended(id, *verdict_);
   for (MachineId other = 0; other < directory_.machines(); ++other) {
     if (membership().must_reset_on_leaving(other)) connections_.drop(other);
   }
@@ -200,8 +203,16 @@ void Node::rank_failed(const protocol::RankEnd& end) {
   if (end.rank < simulation_.ranks.size()) simulation_.outcome.rank_failed(id, end.rank);
 }
 
-void Node::prepare_world(WorldId world) { simulation_.later.prepare(*this, world); }
-void Node::world_started(WorldId world) { simulation_.later.started(*this, world); }
+void Node::prepare_world(WorldId world) {
+  if (!attempts_) return simulation_.later.prepare(*this, world);
+  for (const Rank rank : directory_.ranks_of(world, id))
+    simulation_.later.add_rank(*this, rank, attempts_->story_of(world).script);
+}
+
+void Node::world_started(WorldId world) {
+  attempts_ ? attempts_->start_ranks(world) : simulation_.later.started(*this, world);
+}
+
 void Node::world_refused(std::uint64_t token) { simulation_.later.refused(*this, token); }
 void Node::dismiss_world(WorldId world) { simulation_.later.dismiss(*this, world); }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulator/connections.hpp"
+#include "simulator/model_attempts.hpp"
 
 namespace tidelock::simulator {
 
@@ -68,6 +69,7 @@ class Node final : protocol::Machine::Host {
   void lock_event(const protocol::LockEvent& event) override;
   void dismiss_ranks() override;
   void job_ended(const protocol::Verdict& verdict) override { verdict_ = verdict; }
+  protocol::AttemptHost* attempts() override { return attempts_.get(); }
   void prepare_world(WorldId world) override;
   void world_started(WorldId world) override;
   void world_refused(std::uint64_t token) override;
@@ -108,6 +110,7 @@ class Node final : protocol::Machine::Host {
   std::vector<Rank> failures_;
   Directory directory_;
   Connections connections_;
+  std::unique_ptr<ModelAttempts> attempts_;  // in an ensemble
   protocol::Machine machine_;
   const protocol::Membership* membership_;
 };

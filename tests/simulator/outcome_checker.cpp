@@ -19,6 +19,8 @@ bool OutcomeChecker::is_sound(MachineId machine) const {
 }
 
 bool OutcomeChecker::may_be_ending() const {
+  if (simulation_.plan.ensemble)
+    return simulation_.attempts.may_be_ending || simulation_.membership.any_cut_off();
   if (!aborts_.empty() || simulation_.scheduler.now() >= simulation_.plan.finish) return true;
   const auto out = [this](const ModelRank& rank) { return is_out(rank.rank); };
   return simulation_.plan.program == Plan::Program::kTolerant

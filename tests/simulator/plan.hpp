@@ -125,6 +125,7 @@ struct Plan {
   std::vector<Fault> faults;
   std::optional<Slowdown> slowdown;
   std::vector<WorldScript> worlds;  // after the first
+  std::optional<EnsembleScript> ensemble;
   std::vector<ArrivalScript> arrivals;
   std::vector<DrainScript> drains;
   Time finish{};  // when the ranks finalize

@@ -44,6 +44,7 @@ class Simulation {
   HealthChecker health{*this};
   LaterWorlds later{*this};
   Arrivals arrivals{*this};
+  AttemptChecker attempts{*this};
   Nodes nodes;
   std::deque<ModelRank> ranks;
   std::vector<Save> saves;

@@ -1,0 +1,60 @@
+// One simulated machine's part in an ensemble: the real scheduler, with models of the commands, the
+// signals and the folder.
+#pragma once
+
+#include "protocol/cluster/membership.hpp"
+#include "protocol/ensemble/scheduler.hpp"
+#include "simulator/attempt_checker.hpp"
+
+namespace tidelock::simulator {
+
+class ModelAttempts final : public protocol::AttemptHost,
+                            protocol::AttemptScheduler,
+                            protocol::ensemble::Scheduler::Host {
+ public:
+  ModelAttempts(Simulation& simulation, Node& node);
+
+  AttemptStory& story_of(WorldId world);
+  void start_ranks(WorldId world);
+  void tick();
+  void job_ended(const protocol::Verdict& verdict) const;
+
+ private:
+  using Offers = std::vector<protocol::MachineOffer>;
+
+  protocol::AttemptScheduler& scheduler() override { return *this; }
+  bool has_check() const override;
+  void begin_attempt(WorldId world) override;
+  void end_attempt(WorldId world) override { running_.erase(world); }
+  void run_step(WorldId world, protocol::AttemptStep step) override;
+  void warn_attempt(WorldId world, protocol::AttemptCause cause) override;
+  void kill_attempt(WorldId world) override { running_.at(world).is_killed = true; }
+
+  void started(const protocol::AttemptStart& start) override;
+  void ended(protocol::AttemptId id, const protocol::AttemptResult& result) override;
+  void set_leading(bool leading) override;
+  std::vector<protocol::AttemptStart> next(const Offers& offers) override {
+    return real_.next(offers);
+  }
+  std::optional<Ending> ending(const Offers& offers) override;
+
+  protocol::ensemble::Date date() const override { return 1; }
+  std::string machine_name(MachineId machine) const override { return fmt::format("m{}", machine); }
+  void record_all(const protocol::ensemble::History& /*history*/) override {}
+  void record(const protocol::ensemble::Member& /*member*/) override {}
+  bool has_recorded_all() const override { return true; }
+  std::string folder_trouble() const override { return ""; }
+
+  struct Running {
+    Time out_of_time_at = kForever;
+    bool is_killed = false;
+  };
+
+  Simulation& simulation_;
+  Node& node_;
+  protocol::ensemble::Scheduler real_;
+  std::map<WorldId, Running> running_;
+  std::map<SlotId, WorldId> last_in_slot_;
+};
+
+}  // namespace tidelock::simulator
