@@ -50,7 +50,7 @@ Json describe(const protocol::CheckpointSnapshot& checkpoint) {
 }  // namespace
 
 AdminDesk::AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine,
-                     engine::Poller& poller, RankProcesses& ranks, Channel& agent)
+                     engine::Poller& poller, RankProcesses& ranks, Channel& agent, MemberName member_name)
     : plan_(plan),
       job_id_(plan.job_id()),
       self_(self),
@@ -58,6 +58,7 @@ AdminDesk::AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine,
       poller_(poller),
       ranks_(ranks),
       agent_(agent),
+      member_name_(std::move(member_name)),
       started_(read_clock() - from_seconds(plan.age_s)) {}
 
 void AdminDesk::admit(Fd connection) {
@@ -133,16 +134,28 @@ Json AdminDesk::describe_job() const {
                         {"health", name_of(health.summary())}});
     if (health.slowness) machines.back()["slow"] = describe_slowness(health.slowness);
   }
-  std::vector<MachineId> machine_of(engine_.directory().ranks());
-  for (Rank rank = 0; rank < machine_of.size(); ++rank) {
-    machine_of[rank] = engine_.directory().machine_of(rank);
+  const Directory& directory = engine_.directory();
+  const auto machines_of = [&](Rank first, Rank end) {
+    std::vector<MachineId> all;
+    for (Rank rank = first; rank < end; ++rank) all.push_back(directory.machine_of(rank));
+    return all;
+  };
+  // Of an ensemble, only the attempts that run are listed.
+  Json attempts = Json::array();
+  for (std::uint32_t id = 1; plan_.is_ensemble() && id < directory.worlds(); ++id) {
+    const WorldEntry& world = directory.world(WorldId{id});
+    if (world.has_ended || world.end > directory.ranks()) continue;
+    const auto [member, number] = protocol::AttemptId::of(world);
+    attempts.push_back({{"member", member_name_(member)}, {"attempt", number}, {"first_rank", world.first},
+                        {"machine_of", machines_of(world.first, world.end)}});
   }
   return {{"job", job_id_},
           {"program", plan_.programs[0].command[0]},
           {"seconds", to_seconds(read_clock() - started_)},
           {"self", self_},
           {"machines", machines},
-          {"machine_of", machine_of},
+          {"machine_of", machines_of(0, plan_.is_ensemble() ? 0 : directory.ranks())},
+{"attempts", attempts},
           {"failed_ranks", snapshot.failed_ranks}};
 }
 

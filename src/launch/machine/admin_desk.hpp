@@ -11,8 +11,10 @@ namespace tidelock::launch {
 
 class AdminDesk {
  public:
+  using MemberName = std::function<std::string(std::uint32_t member)>;  // in an ensemble
+
   AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine, engine::Poller& poller,
-            RankProcesses& ranks, Channel& agent);
+            RankProcesses& ranks, Channel& agent, MemberName member_name);
 
   void admit(Fd connection);
   void tick(Time now);
@@ -46,6 +48,7 @@ class AdminDesk {
   engine::Poller& poller_;
   RankProcesses& ranks_;
   Channel& agent_;
+  MemberName member_name_;
   Time started_;
   std::list<Visitor> visitors_;
   std::map<Rank, Time> resume_at_;

@@ -11,8 +11,10 @@ constexpr Time kStopWithin = 10s;
 constexpr double kDefaultPauseSeconds = 10;
 
 MachineId machine_of(const Json& job, Rank rank) {
-  const Json& machines = job.at("machine_of");
-  if (rank < machines.size()) return machines[rank];
+  const std::map<Rank, MachineId> machines = machines_by_rank(job);
+  if (machines.contains(rank)) return machines.at(rank);
+  if (job.at("machine_of").empty())
+    throw UserError(formatted("no running attempt has rank {}; tidelock status lists their ranks", rank));
   throw UserError(formatted("the job's ranks are 0 to {}", machines.size() - 1));
 }
 

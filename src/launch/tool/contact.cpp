@@ -123,4 +123,15 @@ Contact contact_job(const Choice& choice) {
   return ask(note.key, {callees[host - note.hosts.begin()]}, host->name);
 }
 
+std::map<Rank, MachineId> machines_by_rank(const Json& job) {
+  std::map<Rank, MachineId> found;
+  const auto add = [&](const Json& part) {
+    Rank rank = part.value("first_rank", Rank{0});
+    for (const MachineId machine : part.at("machine_of")) found[rank++] = machine;
+  };
+  add(job);
+  for (const Json& attempt : job.value("attempts", Json::array())) add(attempt);
+  return found;
+}
+
 }  // namespace tidelock::launch

@@ -28,4 +28,7 @@ std::vector<JobNote> running_jobs();
 // Throws UserError.
 Contact contact_job(const Choice& choice);
 
+// For an ensemble, only the ranks of the attempts that run.
+std::map<Rank, MachineId> machines_by_rank(const Json& job);
+
 }  // namespace tidelock::launch

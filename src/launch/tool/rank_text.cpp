@@ -27,9 +27,14 @@ std::string describe_state(const Json& rank) {
                                                       : "");
 }
 
-std::vector<Rank> ranks_in(const Json& status, const Strings& states) {
+const Json& state_of(const Json& status, Rank rank) {
+  const Json& all = status.at("rank_states");
+  return *std::partition_point(all.begin(), all.end(), [=](const Json& each) { return each.at("rank") < rank; });
+}
+
+std::vector<Rank> ranks_in(const Json& rank_states, const Strings& states) {
   std::vector<Rank> ranks;
-  for (const Json& rank : status.at("rank_states")) {
+  for (const Json& rank : rank_states) {
     if (std::ranges::count(states, rank.at("state").get<std::string>()) > 0) {
       ranks.push_back(rank.at("rank"));
     }
@@ -39,9 +44,8 @@ std::vector<Rank> ranks_in(const Json& status, const Strings& states) {
 
 std::string stall_line(const Json& status, const Json& stall) {
   std::map<std::string, std::vector<Rank>> by_state;
-  for (const Rank rank : stall.at("held_up_by")) {
-    by_state[describe_state(status.at("rank_states").at(rank))].push_back(rank);
-  }
+  for (const Rank rank : stall.at("held_up_by"))
+    by_state[describe_state(state_of(status, rank))].push_back(rank);
   Strings causes;
   for (const auto& [state, ranks] : by_state)
     causes.push_back(formatted("{}: {}", list_ranks(ranks), state));
@@ -51,6 +55,17 @@ std::string stall_line(const Json& status, const Json& stall) {
   return formatted("{}, {}, up to {:.0f} s\n    held up by {}", list_ranks(stall.at("ranks")),
                    fmt::join(activities, " or "), stall.at("seconds").get<double>(),
                    causes.empty() ? "each other" : formatted("{}", fmt::join(causes, "; ")));
+}
+
+std::string attempt_line(const Json& rank_states) {
+  std::vector<Rank> ranks;
+  Strings hosts;
+  for (const Json& rank : rank_states) {
+    ranks.push_back(rank.at("rank"));
+    if (hosts.empty() || rank.at("host") != hosts.back()) hosts.push_back(rank.at("host"));
+  }
+  return formatted("  member {}, attempt {}: {} on {}\n", rank_states[0].at("member").get<std::string>(),
+                   to_text(rank_states[0].at("attempt")), list_ranks(ranks), list_names(hosts));
 }
 
 std::string section(std::string_view title, const Strings& lines) {
@@ -65,25 +80,29 @@ std::string section(std::string_view title, const Strings& lines) {
 
 std::string rank_summary(const Json& status) {
   Strings stopped;
-  for (const Rank number : ranks_in(status, {"stopped"})) {
-    const Json& rank = status.at("rank_states").at(number);
+  for (const Rank number : ranks_in(status.at("rank_states"), {"stopped"})) {
+    const Json& rank = state_of(status, number);
     stopped.push_back(formatted("rank {} on {}, process {}: {} for {:.0f} s", number,
                                 rank.at("host").get<std::string>(), rank.at("pid").get<int>(),
                                 describe_state(rank), rank.at("seconds").get<double>()));
   }
   Strings stalls;
   for (const Json& stall : status.at("stalls")) stalls.push_back(stall_line(status, stall));
-  const std::vector<Rank> finalized = ranks_in(status, {"finalized"});
+  std::string attempts;
+  for (const Json& part : split_by_member(status.at("rank_states"))) {
+    if (part[0].contains("member")) attempts += attempt_line(part);
+  const std::vector<Rank> finalized = ranks_in(part, {"finalized"});
   std::vector<Rank> unfinished;
-  for (const Json& rank : status.at("rank_states")) {
+  for (const Json& rank : part) {
     if (is_unfinished(rank)) unfinished.push_back(rank.at("rank"));
   }
   if (!finalized.empty() && !unfinished.empty()) {
     stalls.push_back(formatted("{}, in MPI_Finalize\n    held up by {}", list_ranks(finalized),
                                list_ranks(unfinished)));
   }
-  const std::vector<Rank> spares = ranks_in(status, {"spare"});
-  return section("Stopped ranks", stopped) + section("Long waits", stalls) +
+}
+  const std::vector<Rank> spares = ranks_in(status.at("rank_states"), {"spare"});
+  return (attempts.empty() ? "" : "Attempts:\n" + attempts) + section("Stopped ranks", stopped) + section("Long waits", stalls) +
          (spares.empty() ? "" : formatted("Spares: {}\n", list_ranks(spares)));
 }
 

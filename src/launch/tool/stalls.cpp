@@ -18,10 +18,11 @@ struct Wait {
 // Ranks that would take a message from anybody wait for each other, and for all that do not wait.
 void direct_open_waits(std::map<Rank, Wait>& waits, const Json& rank_states) {
   std::optional<Rank> first;
-  for (auto& [rank, wait] : waits) {
-    if (!wait.awaited.empty()) continue;
-    if (!first) first = rank;
-    wait.awaited.push_back(*first);
+  for (const Json& rank : rank_states) {
+    const auto wait = waits.find(rank.at("rank"));
+    if (wait == waits.end() || !wait->second.awaited.empty()) continue;
+    if (!first) first = wait->first;
+    wait->second.awaited.push_back(*first);
   }
   if (!first) return;
   for (const Json& rank : rank_states) {
@@ -49,11 +50,21 @@ std::map<Rank, Wait> long_waits(const Json& rank_states, const Json& locks) {
     }
   }
   std::erase_if(waits, [](const auto& entry) { return entry.second.seconds < kLeastSeconds; });
-  direct_open_waits(waits, rank_states);
+  for (const Json& part : split_by_member(rank_states)) direct_open_waits(waits, part);
   return waits;
 }
 
 }  // namespace
+
+std::vector<Json> split_by_member(const Json& rank_states) {
+  std::vector<Json> parts;
+  for (const Json& rank : rank_states) {
+    if (parts.empty() || parts.back().back().value("member", "") != rank.value("member", ""))
+      parts.emplace_back();
+    parts.back().push_back(rank);
+  }
+  return parts;
+}
 
 bool is_unfinished(const Json& rank) {
   const std::string state = rank.at("state");
@@ -62,9 +73,11 @@ bool is_unfinished(const Json& rank) {
 
 double longest_wait_in_finalize(const Json& rank_states) {
   double longest = 0;
-  if (std::none_of(rank_states.begin(), rank_states.end(), is_unfinished)) return longest;
-  for (const Json& rank : rank_states) {
+  for (const Json& part : split_by_member(rank_states)) {
+  if (std::none_of(part.begin(), part.end(), is_unfinished)) continue;
+  for (const Json& rank : part) {
     if (rank.at("state") == "finalized") longest = std::max<double>(longest, rank.at("seconds"));
+  }
   }
   return longest;
 }

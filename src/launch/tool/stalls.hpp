@@ -9,6 +9,8 @@ namespace tidelock::launch {
 // that wait, directly or not, for the same others; their `activities`; the longest wait in
 // `seconds`; and `held_up_by`, which is empty if they wait only for each other.
 Json find_stalls(const Json& rank_states, const Json& locks);
+// Splits the "rank_states" into those of each member of an ensemble. Any other job is one part.
+std::vector<Json> split_by_member(const Json& rank_states);
 // Takes one of the "rank_states". Those in MPI_Finalize wait for all such ranks.
 bool is_unfinished(const Json& rank);
 double longest_wait_in_finalize(const Json& rank_states);

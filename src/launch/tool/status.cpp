@@ -10,6 +10,8 @@
 namespace tidelock::launch {
 namespace {
 
+using RankStates = std::map<Rank, Json>;
+
 Json list_machines(const Json& job) {
   Json machines = job.at("machines");
   for (Json& machine : machines) {
@@ -17,9 +19,7 @@ Json list_machines(const Json& job) {
                     {"ranks", Json::array()},
                     {"answered", false}});
   }
-  Rank rank = 0;
-  for (const MachineId machine : job.at("machine_of"))
-    machines.at(machine)["ranks"].push_back(rank++);
+  for (const auto& [rank, machine] : machines_by_rank(job)) machines.at(machine)["ranks"].push_back(rank);
   return machines;
 }
 
@@ -33,17 +33,22 @@ std::set<Rank> lost_windows(const Json& job, const Json& machines) {
 }
 
 // Until its machine answers, little is known of a rank.
-Json list_rank_states(const Json& job, const std::set<Rank>& failed) {
-  Json states = Json::array();
-  for (const MachineId machine : job.at("machine_of")) {
-    states.push_back({{"rank", states.size()},
-                      {"host", job.at("machines").at(machine).at("name")},
-                      {"state", failed.contains(states.size()) ? "failed" : "unknown"}});
+RankStates list_rank_states(const Json& job, const std::set<Rank>& failed) {
+  RankStates states;
+  for (const auto& [rank, machine] : machines_by_rank(job)) {
+    states[rank] = {{"rank", rank},
+                    {"host", job.at("machines").at(machine).at("name")},
+                    {"state", failed.contains(rank) ? "failed" : "unknown"}};
+  }
+  for (const Json& attempt : job.value("attempts", Json::array())) {
+    const Rank first = attempt.at("first_rank");
+    for (Rank rank = first; rank < first + attempt.at("machine_of").size(); ++rank)
+      states[rank].update({{"member", attempt.at("member")}, {"attempt", attempt.at("attempt")}});
   }
   return states;
 }
 
-void add_answers(Json& status, Json& machine, const std::vector<Json>& answers) {
+void add_answers(Json& status, RankStates& states, Json& machine, const std::vector<Json>& answers) {
   const Json& first = answers.front();
   const Json& last = answers.back();
   const double seconds = last.at("seconds").get<double>() - first.at("seconds").get<double>();
@@ -59,15 +64,15 @@ void add_answers(Json& status, Json& machine, const std::vector<Json>& answers) 
     status["per_second"][name] = status["per_second"].value(name, 0.0) + rate;
   }
   // Ranks may have been started since the job was described.
-  const auto is_new = [&](Rank rank) { return rank >= status["rank_states"].size(); };
+  const auto is_new = [&](Rank rank) { return !states.contains(rank); };
   for (Json rank : last.at("ranks")) {
     if (is_new(rank.at("rank"))) continue;
     if (rank.contains("awaited")) std::erase_if(rank["awaited"].get_ref<Json::array_t&>(), is_new);
-    status["rank_states"].at(rank.at("rank").get<Rank>()).update(rank);
+    states.at(rank.at("rank").get<Rank>()).update(rank);
   }
   for (const Rank rank : last.at("ended")) {
     if (is_new(rank)) continue;
-    Json& state = status["rank_states"].at(rank).at("state");
+    Json& state = states.at(rank).at("state");
     if (state == "unknown") state = "ended";
   }
   for (const Json& checkpoint : last.at("checkpoints")) status["checkpoints"].push_back(checkpoint);
@@ -83,14 +88,15 @@ Json gather_status(const Contact& contact, Time interval) {
   const Json& job = contact.job;
   const Json machines = list_machines(job);
   const std::set<Rank> failed = lost_windows(job, machines);
+  RankStates states = list_rank_states(job, failed);
   Json status{{"job", job.at("job")},
               {"program", job.at("program")},
               {"seconds", job.at("seconds")},
-              {"ranks", job.at("machine_of").size()},
+              {"ranks", states.size()},
               {"seen_by", machines.at(job.at("self").get<MachineId>()).at("name")},
               {"machines", machines},
               {"lost_windows", failed},
-              {"rank_states", list_rank_states(job, failed)},
+              {"rank_states", Json::array()},
               {"locks", Json::array()},
               {"checkpoints", Json::array()},
               {"totals", Json::object()},
@@ -109,8 +115,9 @@ Json gather_status(const Contact& contact, Time interval) {
   auto machine = live.begin();
   for (const Survey::Respondent& respondent : survey.respondents()) {
     Json& entry = status["machines"][*machine++];
-    if (!respondent.answers.empty()) add_answers(status, entry, respondent.answers);
+    if (!respondent.answers.empty()) add_answers(status, states, entry, respondent.answers);
   }
+  for (auto& [rank, state] : states) status["rank_states"].push_back(std::move(state));
   status["stalls"] = find_stalls(status.at("rank_states"), status.at("locks"));
   return status;
 }
