@@ -341,7 +341,9 @@ void Loop::tick() {
   oom_scores_.tick(ports_.slots());
   if (crew_.is_round_over()) {
     ports_.free_hidden();
-    if (ports_.hide_ended()) crew_.begin_round();
+    machine_.data().ranks().free_hidden();
+    const bool has_hidden = machine_.data().ranks().hide_forgotten(machine_.turn());
+    if (ports_.hide_ended() || has_hidden) crew_.begin_round();
   }
   // What was queued for the dead, or for a rank that was paused, has been freed, but the allocator
   // would keep it.

@@ -189,9 +189,7 @@ Snapshot Machine::snapshot() {
       snapshot.failed_ranks.push_back(rank);
     }
   }
-  for (const auto& each : data_.ranks().all()) {
-    data_.ranks().with_server(turn_, each->rank, [&](Server& its) { its.describe(snapshot); });
-  }
+  data_.ranks().describe(turn_, snapshot);
   stores_.describe(turn_, snapshot);
   return snapshot;
 }

@@ -48,6 +48,8 @@ void Node::tick() {
     simulation_.statistics.note_burst(std::exchange(sent_since_tick_, 0));
     machine_.beat();
     machine_.tick();
+    machine_.data().ranks().free_hidden();
+    machine_.data().ranks().hide_forgotten(machine_.turn());
     if (attempts_) attempts_->tick();
     connections_.tick();
     // The real loop sleeps in whole milliseconds, and never catches up.

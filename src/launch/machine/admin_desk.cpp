@@ -50,7 +50,8 @@ Json describe(const protocol::CheckpointSnapshot& checkpoint) {
 }  // namespace
 
 AdminDesk::AdminDesk(const Plan& plan, MachineId self, engine::Engine& engine,
-                     engine::Poller& poller, RankProcesses& ranks, Channel& agent, MemberName member_name)
+                     engine::Poller& poller, RankProcesses& ranks, Channel& agent,
+                     MemberName member_name)
     : plan_(plan),
       job_id_(plan.job_id()),
       self_(self),
@@ -146,7 +147,9 @@ Json AdminDesk::describe_job() const {
     const WorldEntry& world = directory.world(WorldId{id});
     if (world.has_ended || world.end > directory.ranks()) continue;
     const auto [member, number] = protocol::AttemptId::of(world);
-    attempts.push_back({{"member", member_name_(member)}, {"attempt", number}, {"first_rank", world.first},
+    attempts.push_back({{"member", member_name_(member)},
+                        {"attempt", number},
+                        {"first_rank", world.first},
                         {"machine_of", machines_of(world.first, world.end)}});
   }
   return {{"job", job_id_},
@@ -155,7 +158,7 @@ Json AdminDesk::describe_job() const {
           {"self", self_},
           {"machines", machines},
           {"machine_of", machines_of(0, plan_.is_ensemble() ? 0 : directory.ranks())},
-{"attempts", attempts},
+          {"attempts", attempts},
           {"failed_ranks", snapshot.failed_ranks}};
 }
 

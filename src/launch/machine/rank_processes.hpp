@@ -46,8 +46,8 @@ class RankProcesses {
   std::vector<View> views() const;
   const std::vector<Rank>& ended() const { return ended_; }
   void forget_ended(Rank first, Rank end) {
- std::erase_if(ended_, [=](Rank rank) { return rank >= first && rank < end; });
-}
+    std::erase_if(ended_, [=](Rank rank) { return rank >= first && rank < end; });
+  }
 
   // Signals the process that called MPI_Init, if any has. False if the rank is not running here.
   bool signal(Rank rank, int signal);

@@ -14,7 +14,8 @@ MachineId machine_of(const Json& job, Rank rank) {
   const std::map<Rank, MachineId> machines = machines_by_rank(job);
   if (machines.contains(rank)) return machines.at(rank);
   if (job.at("machine_of").empty())
-    throw UserError(formatted("no running attempt has rank {}; tidelock status lists their ranks", rank));
+    throw UserError(
+        formatted("no running attempt has rank {}; tidelock status lists their ranks", rank));
   throw UserError(formatted("the job's ranks are 0 to {}", machines.size() - 1));
 }
 

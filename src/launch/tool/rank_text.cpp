@@ -29,7 +29,8 @@ std::string describe_state(const Json& rank) {
 
 const Json& state_of(const Json& status, Rank rank) {
   const Json& all = status.at("rank_states");
-  return *std::partition_point(all.begin(), all.end(), [=](const Json& each) { return each.at("rank") < rank; });
+  return *std::partition_point(all.begin(), all.end(),
+                               [=](const Json& each) { return each.at("rank") < rank; });
 }
 
 std::vector<Rank> ranks_in(const Json& rank_states, const Strings& states) {
@@ -64,7 +65,8 @@ std::string attempt_line(const Json& rank_states) {
     ranks.push_back(rank.at("rank"));
     if (hosts.empty() || rank.at("host") != hosts.back()) hosts.push_back(rank.at("host"));
   }
-  return formatted("  member {}, attempt {}: {} on {}\n", rank_states[0].at("member").get<std::string>(),
+  return formatted("  member {}, attempt {}: {} on {}\n",
+                   rank_states[0].at("member").get<std::string>(),
                    to_text(rank_states[0].at("attempt")), list_ranks(ranks), list_names(hosts));
 }
 
@@ -91,18 +93,19 @@ std::string rank_summary(const Json& status) {
   std::string attempts;
   for (const Json& part : split_by_member(status.at("rank_states"))) {
     if (part[0].contains("member")) attempts += attempt_line(part);
-  const std::vector<Rank> finalized = ranks_in(part, {"finalized"});
-  std::vector<Rank> unfinished;
-  for (const Json& rank : part) {
-    if (is_unfinished(rank)) unfinished.push_back(rank.at("rank"));
+    const std::vector<Rank> finalized = ranks_in(part, {"finalized"});
+    std::vector<Rank> unfinished;
+    for (const Json& rank : part) {
+      if (is_unfinished(rank)) unfinished.push_back(rank.at("rank"));
+    }
+    if (!finalized.empty() && !unfinished.empty()) {
+      stalls.push_back(formatted("{}, in MPI_Finalize\n    held up by {}", list_ranks(finalized),
+                                 list_ranks(unfinished)));
+    }
   }
-  if (!finalized.empty() && !unfinished.empty()) {
-    stalls.push_back(formatted("{}, in MPI_Finalize\n    held up by {}", list_ranks(finalized),
-                               list_ranks(unfinished)));
-  }
-}
   const std::vector<Rank> spares = ranks_in(status.at("rank_states"), {"spare"});
-  return (attempts.empty() ? "" : "Attempts:\n" + attempts) + section("Stopped ranks", stopped) + section("Long waits", stalls) +
+  return (attempts.empty() ? "" : "Attempts:\n" + attempts) + section("Stopped ranks", stopped) +
+         section("Long waits", stalls) +
          (spares.empty() ? "" : formatted("Spares: {}\n", list_ranks(spares)));
 }
 

@@ -74,10 +74,10 @@ bool is_unfinished(const Json& rank) {
 double longest_wait_in_finalize(const Json& rank_states) {
   double longest = 0;
   for (const Json& part : split_by_member(rank_states)) {
-  if (std::none_of(part.begin(), part.end(), is_unfinished)) continue;
-  for (const Json& rank : part) {
-    if (rank.at("state") == "finalized") longest = std::max<double>(longest, rank.at("seconds"));
-  }
+    if (std::none_of(part.begin(), part.end(), is_unfinished)) continue;
+    for (const Json& rank : part) {
+      if (rank.at("state") == "finalized") longest = std::max<double>(longest, rank.at("seconds"));
+    }
   }
   return longest;
 }

@@ -19,7 +19,8 @@ Json list_machines(const Json& job) {
                     {"ranks", Json::array()},
                     {"answered", false}});
   }
-  for (const auto& [rank, machine] : machines_by_rank(job)) machines.at(machine)["ranks"].push_back(rank);
+  for (const auto& [rank, machine] : machines_by_rank(job))
+    machines.at(machine)["ranks"].push_back(rank);
   return machines;
 }
 
@@ -48,7 +49,8 @@ RankStates list_rank_states(const Json& job, const std::set<Rank>& failed) {
   return states;
 }
 
-void add_answers(Json& status, RankStates& states, Json& machine, const std::vector<Json>& answers) {
+void add_answers(Json& status, RankStates& states, Json& machine,
+                 const std::vector<Json>& answers) {
   const Json& first = answers.front();
   const Json& last = answers.back();
   const double seconds = last.at("seconds").get<double>() - first.at("seconds").get<double>();

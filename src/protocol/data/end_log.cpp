@@ -75,9 +75,7 @@ void EndLog::count_round(const std::function<bool(const End&)>& is_gossiped) {
     if (!logged.end || logged.end->of == End::Of::kWindow || is_gossiped(*logged.end))
       ++logged.rounds;
   }
-  std::erase_if(log_, [](const auto& each) {
-    return each.second.end && each.second.rounds >= kRoundsToSpread;
-  });
+  std::erase_if(log_, [](const auto& each) { return each.second.rounds >= kRoundsToSpread; });
   for (auto& [context, window] : windows_) ++window.rounds;
   std::erase_if(windows_, [](const auto& each) { return each.second.rounds >= kRoundsToForget; });
 }

@@ -6,12 +6,10 @@
 
 namespace tidelock::protocol::data {
 
-LocalRank::LocalRank(const ServerSupport& its_support, intent::LocalWriters& its_writers, Rank id,
-                     std::uint32_t its_index)
+LocalRank::LocalRank(const ServerSupport& its_support, intent::LocalWriters& its_writers, Rank id)
     : support(its_support),
       writers(its_writers),
       rank(id),
-      index(its_index),
       touched(support.context.directory.machines()),
       server(*this, now, support.context.directory.start().hold_limit) {}
 

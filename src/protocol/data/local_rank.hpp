@@ -23,8 +23,7 @@ struct ServerSupport {
 };
 
 struct LocalRank final : Server::Host {
-  LocalRank(const ServerSupport& its_support, intent::LocalWriters& its_writers, Rank id,
-            std::uint32_t its_index);
+  LocalRank(const ServerSupport& its_support, intent::LocalWriters& its_writers, Rank id);
 
   std::byte* send(const wire::Header& header) override;
   bool has_room(Rank origin, std::uint64_t& place) override;
@@ -54,7 +53,6 @@ struct LocalRank final : Server::Host {
   const ServerSupport support;
   intent::LocalWriters& writers;
   const Rank rank;
-  const std::uint32_t index;  // among the local ranks
 
   alignas(wire::kCacheLine) Mutex outbox_mutex;
   // Records for links that stood still, taken out of the way of those for others.
@@ -66,7 +64,8 @@ struct LocalRank final : Server::Host {
   Time now{};
   Server server;
   bool slice_queued = false;
-  bool is_idle = false;  // and therefore out of service
+  bool is_idle = false;    // and therefore out of service
+  bool is_hidden = false;  // and about to be freed
 
   Mutex mail_mutex;
   Buffer mail;  // see intent::Host::take_mail()

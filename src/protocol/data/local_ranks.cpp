@@ -6,19 +6,17 @@ LocalRanks::LocalRanks(const ServerSupport& support, Handlers& handlers, Chores&
     : context_(support.context),
       support_(support),
       chores_(chores),
-      ranks_(0, context_.directory.machine(context_.self).slots),
-      index_of_(0, context_.directory.ranks()),
+      by_rank_(0, context_.directory.ranks()),
       in_service_(0, context_.directory.machine(context_.self).slots) {
   handlers.mail.add(wire::Kind::kIntent, std::bind_front(&LocalRanks::mail_server, this));
 }
 
 void LocalRanks::add_ranks(std::size_t total) {
   const std::lock_guard lock(service_mutex_);
-  index_of_.grow_to(total, [&](Rank rank, std::uint32_t& index) {
+  by_rank_.grow_to(total, [&](Rank rank, std::atomic<LocalRank*>& entry) {
     if (!context_.is_local(rank)) return;
-    index = static_cast<std::uint32_t>(ranks_.size());
-    ranks_.push_back(std::make_unique<LocalRank>(support_, writers_, rank, index));
-    put_in_service(*ranks_[index]);
+    entry = &entries_.try_emplace(rank, support_, writers_, rank).first->second;
+    put_in_service(*entry);
   });
 }
 
@@ -34,18 +32,57 @@ void LocalRanks::follow_idleness(LocalRank& target) {
   const std::lock_guard lock(service_mutex_);
   if (!target.is_idle) return put_in_service(target);
   target.server.free_tables();
+  take_out_of_service(target);
+}
+
+void LocalRanks::take_out_of_service(const LocalRank& rank) {
   for (std::atomic<LocalRank*>& place : in_service_) {
-    if (place == &target) place = nullptr;
+    if (place == &rank) place = nullptr;
   }
 }
 
 void LocalRanks::retire() {
+  has_forgotten_ = true;
   const Directory& directory = context_.directory;
   const std::lock_guard lock(service_mutex_);
   for (std::atomic<LocalRank*>& place : in_service_) {
     const LocalRank* each = place;
     if (each != nullptr && directory.is_forgotten(directory.world_of(each->rank))) place = nullptr;
   }
+}
+
+std::vector<Rank> LocalRanks::with_entries() {
+  const std::lock_guard lock(service_mutex_);
+  std::vector<Rank> ranks;
+  ranks.reserve(entries_.size());
+  for (const auto& [rank, entry] : entries_) ranks.push_back(rank);
+  return ranks;
+}
+
+bool LocalRanks::hide_forgotten(Turn& turn) {
+  if (!std::exchange(has_forgotten_, false)) return false;
+  for (const Rank rank : with_entries()) {
+    if (!context_.directory.is_forgotten(context_.directory.world_of(rank))) continue;
+    LocalRank& entry = at(rank);
+    if (for_forgotten_ == nullptr) for_forgotten_ = &entry;
+    if (for_forgotten_ == &entry) continue;
+    with_server(turn, rank, [&](Server& server) {
+      entry.is_hidden = server.is_idle() && !entry.slice_queued;
+      if (entry.is_hidden) server.describe(of_hidden_);
+    });
+    if (!entry.is_hidden) continue;
+    const std::lock_guard lock(service_mutex_);
+    take_out_of_service(entry);
+    by_rank_[rank] = for_forgotten_;
+    hidden_.insert(entries_.extract(rank));
+  }
+  return !hidden_.empty();
+}
+
+void LocalRanks::describe(Turn& turn, Snapshot& snapshot) {
+  snapshot.counters = of_hidden_.counters;
+  for (const Rank rank : with_entries())
+    with_server(turn, rank, [&](Server& server) { server.describe(snapshot); });
 }
 
 // The clock is read under the lock, so no other thread acts there between a lease and its use.
@@ -63,6 +100,9 @@ void LocalRanks::leave(Turn& turn) {
   if (turn.target == nullptr) return;
   LocalRank& target = *std::exchange(turn.target, nullptr);
   target.server.open_gates();
+  if (target.is_hidden) [[unlikely]] {
+    return target.server_mutex.unlock();
+  }
   if (target.server.busy() && !context_.expelled && !std::exchange(target.slice_queued, true)) {
     chores_.add([this, &target](Turn& later) {
       enter(later, target);

@@ -14,8 +14,7 @@ class LocalRanks {
 
   // Takes in those of the directory's first `total` ranks that are here. One thread at a time.
   void add_ranks(std::size_t total);
-  LocalRank& at(Rank rank) { return *ranks_[index_of_[rank]]; }
-  const Table<std::unique_ptr<LocalRank>>& all() const { return ranks_; }
+  LocalRank& at(Rank rank) { return *by_rank_[rank].load(std::memory_order_acquire); }
   // Passes over ended ranks whose servers are idle, or whose families the directory has forgotten.
   // Their entries stay, since a record may still come for one.
   template <class Action>
@@ -25,6 +24,12 @@ class LocalRanks {
     }
   }
   void retire();
+  // These three are for the control plane. One entry takes the late records of all forgotten ranks.
+  // The first returns whether it has hidden any others, which may be freed once every thread has
+  // begun a new turn.
+  bool hide_forgotten(Turn& turn);
+  void free_hidden() { hidden_.clear(); }
+  void describe(Turn& turn, Snapshot& snapshot);
 
   // The turn keeps that server locked until it leaves, or enters another.
   void enter(Turn& turn, LocalRank& target);
@@ -49,15 +54,21 @@ class LocalRanks {
  private:
   void put_in_service(LocalRank& rank);
   void follow_idleness(LocalRank& target);
+  void take_out_of_service(const LocalRank& rank);
+  std::vector<Rank> with_entries();
   std::byte* mail_server(Turn& turn, const wire::Header& header);
 
   const Context& context_;
   const ServerSupport support_;
   Chores& chores_;
   intent::LocalWriters writers_;
-  Table<std::unique_ptr<LocalRank>> ranks_;
-  Table<std::uint32_t> index_of_;              // by rank
-  Mutex service_mutex_;                        // for changing the next
+  Table<std::atomic<LocalRank*>> by_rank_;
+  bool has_forgotten_ = false;  // ranks that are yet to be hidden
+  LocalRank* for_forgotten_ = nullptr;
+  std::map<Rank, LocalRank> hidden_;
+  Snapshot of_hidden_;   // for their counters
+  Mutex service_mutex_;  // for changing the next two
+  std::map<Rank, LocalRank> entries_;
   Table<std::atomic<LocalRank*>> in_service_;  // with gaps, which new ranks fill
 };
 
