@@ -33,6 +33,9 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
     return scheduler_->ending(offers);
   }
   AttemptSetup setup(protocol::AttemptId id) override;
+  std::string member_name(std::uint32_t member) const {
+    return scheduler_->history().members.at(member).name;
+  }
 
   // An answer, which comes once, must end the job at once.
   std::optional<Ending> tick(Time now);

@@ -70,7 +70,8 @@ class MachineSupervisor final : public engine::Supervisor {
   void start(engine::Engine& engine) override {
     engine_ = &engine;
     events_.start(engine.directory());
-    desk_.emplace(plan_, self_, engine, poller_, ranks_, agent_);
+    desk_.emplace(plan_, self_, engine, poller_, ranks_, agent_,
+                  [this](std::uint32_t member) { return ensemble_->member_name(member); });
     engine.poller().watch(poller_.fd(), EPOLLIN, [this](std::uint32_t) {
       if (poller_.wait(0s)) poller_.dispatch();
     });
@@ -118,7 +119,11 @@ class MachineSupervisor final : public engine::Supervisor {
     events_.world_started(world);
     send_events();  // before its ranks can do anything
   }
-  void world_ended(WorldId world) override { events_.world_ended(world); }
+  void world_ended(WorldId world) override {
+    events_.world_ended(world);
+    const WorldEntry& entry = engine_->directory().world(world);
+    if (attempts_) ranks_.forget_ended(entry.first, entry.end);
+  }
   void job_failed(const protocol::Verdict& flaw) override {
     agent_.send("flaw", {{"status", flaw.status}, {"reason", flaw.reason}});
   }
