@@ -70,6 +70,7 @@ void Machine::catch_up(WorldId world, const EarlierNews& missed) {
 void Machine::world_refused(std::uint64_t token) {
   post([=, this] {
     host_.world_refused(token);
+    lead_.asked.erase(token);
     answer_asker(token, 0, 0);
   });
 }

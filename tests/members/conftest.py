@@ -14,16 +14,22 @@ class Ensemble:
         self.home = home
         self.state = home / "state"
         self.hold = home / "hold"  # the model runs for as long as this exists
+        self.own_jobs = {"TIDELOCK_RUN_DIR": str(home / "jobs")}
         self.model = mpi.program("members/model")
 
     def start(self, options, *more, command=None, prefix=(), env=None):
         words = ["--state", "state", *options.split(), *more, "--", *(command or [self.model])]
         tool = self.mpi.build / "bin/tidelock"
-        env = {"HOLD": str(self.hold), **(env or {})}
+        env = {"HOLD": str(self.hold), **self.own_jobs, **(env or {})}
         return self.mpi.spawn(*prefix, tool, "ensemble", *words, cwd=self.home, env=env)
 
     def run(self, options, *more, status=0, **settings):
         return self.end(self.start(options, *more, **settings), status)
+
+    def tool(self, *words):
+        """Runs another `tidelock` command, which sees no other test's job."""
+        tool = self.mpi.build / "bin/tidelock"
+        return self.mpi.spawn(tool, *words, env=self.own_jobs).wait().stdout
 
     @staticmethod
     def end(process, status):

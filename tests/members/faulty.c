@@ -25,6 +25,14 @@ int main(int argc, char** argv) {
   MPI_Win_fence(0, window);
   if (is("hang-finalize")) MPI_Win_free(&window);
 
+  if (is("hang-lock")) {
+    if (rank == size - 1) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, rank, 0, window);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 0) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, size - 1, 0, window);
+    if (rank == 0) MPI_Get(sum, 1, MPI_INT, size - 1, 0, 1, MPI_INT, window);
+    if (rank == 0) MPI_Win_unlock(size - 1, window);
+    pause();
+  }
   if (rank == size - 1) {
     if (is("abort")) MPI_Abort(MPI_COMM_WORLD, 7);
     if (is("exit")) exit(3);

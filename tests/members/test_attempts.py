@@ -23,12 +23,8 @@ def shell(text):
     return ["sh", "-c", text]
 
 
-def tool(ensemble, *words):
-    return ensemble.mpi.spawn(ensemble.mpi.build / "bin/tidelock", *words).wait().stdout
-
-
 def causes(ensemble):
-    members = json.loads(tool(ensemble, "report", "--json", ensemble.state))["members"]
+    members = json.loads(ensemble.tool("report", "--json", ensemble.state))["members"]
     return {each["name"]: [one["cause"] for one in each["attempts"]] for each in members}
 
 
@@ -52,18 +48,20 @@ def is_gone(pid):
 
 def test_an_abort_a_crash_or_a_hang_touches_no_other_attempt(ensemble):
     expected = dict.fromkeys(["abort", "exit", "segv", "spawn"], ["program"])
-    expected |= dict.fromkeys(["hang-receive", "hang-fence", "hang-finalize"], ["stalled"])
+    expected |= dict.fromkeys(
+        ["hang-receive", "hang-fence", "hang-lock", "hang-finalize"], ["stalled"]
+    )
     expected["kill"] = ["killed"]
     ensemble.hold.touch()
     run = ensemble.start(
-        f"{named(ensemble, 'good', *expected)} -n 3 --machines 7 --slots 2",
+        f"{named(ensemble, 'good', *expected)} -n 3 --machines 8 --slots 2",
         *"--stall-after 2 --max-restarts 0".split(),
         command=[ensemble.mpi.program("members/faulty")],
     )
     eventually(lambda: (ensemble.state / "kill/1").exists())
     eventually(lambda: expected.items() <= causes(ensemble).items())
-    assert "member good, attempt 1: ranks 0-2 on " in tool(ensemble, "status")
-    eventually(lambda: json.loads(tool(ensemble, "status", "--json"))["ranks"] == 3)
+    assert "member good, attempt 1: 3 ranks (0-2) on " in ensemble.tool("status")
+    eventually(lambda: json.loads(ensemble.tool("status", "--json"))["ranks"] == 3)
     ensemble.hold.unlink()
     ensemble.end(run, 1)
     assert ensemble.done() == {"good": 1} and read(ensemble, "good/1/stdout") == "3\n"
@@ -76,7 +74,7 @@ def test_the_check_sees_whole_lines_from_every_machine_and_filter(ensemble):
     script.chmod(0o755)
     ensemble.run(
         "--members 2 -n 3 --machines 3 --slots 1 --stdin input",
-        *("--prepare", "echo preparing && A=b './my scripts/prepare'"),
+        *("--prepare", "true && A=b './my scripts/prepare' && echo preparing"),
         *("--check", "wc -l < stdout; cat stderr"),
         command=shell("cat; seq 50000; (sleep 0.3; echo late) &"),
     )
@@ -131,8 +129,8 @@ def test_an_attempt_moves_from_a_drained_machine_to_an_added_one(ensemble):
     options = "--members 1 -n 2 --machines 2 --slots 1 --max-restarts 0"
     run = ensemble.start(options, command=shell(SAVER))
     await_savers(ensemble, "0/1", 2)
-    tool(ensemble, "add")
-    tool(ensemble, "drain", "0")
+    ensemble.tool("add")
+    ensemble.tool("drain", "0")
     ensemble.end(run, 0)
     assert read(ensemble, "0/1/stdout").count("saved") == 2
     assert causes(ensemble)["0"][0] == "drained" and ensemble.done() == {"0": 2}
@@ -187,7 +185,7 @@ def test_an_engine_keeps_no_thread_descriptor_or_mapping_of_a_finished_attempt(e
     for member in ("good-1", "good-2"):
         eventually(lambda name=member: read(ensemble, f"{name}/1/engine"), timeout=20 + count / 10)
         engine = Path("/proc", read(ensemble, f"{member}/1/engine").strip())
-        tool(ensemble, "status")  # which takes long enough for the engine to settle
+        ensemble.tool("status")  # which takes long enough for the engine to settle
         maps = (engine / "maps").read_text().count("memfd")
         used.append([len(os.listdir(engine / "task")), len(os.listdir(engine / "fd")), maps])
         print(used[-1], re.findall(r"Rss.*", (engine / "status").read_text()))

@@ -191,6 +191,7 @@ void Node::read_fates(Rank rank, const wire::Record& record, std::uint32_t& hear
 
 void Node::machine_changed(MachineId machine, protocol::MachineState state) {
   if (is_parted(state)) connections_.drop(machine);
+  if (is_final(state)) simulation_.attempts.machine_is_final(machine);
   if (state == protocol::MachineState::kRetired) simulation_.arrivals.retired(*this, machine);
   simulation_.membership.machine_changed(id, machine, state);
 }
@@ -215,11 +216,15 @@ void Node::world_started(WorldId world) {
   attempts_ ? attempts_->start_ranks(world) : simulation_.later.started(*this, world);
 }
 
-void Node::world_refused(std::uint64_t token) { simulation_.later.refused(*this, token); }
+void Node::world_refused(std::uint64_t token) {
+  attempts_ ? simulation_.statistics.count("attempts refused")
+            : simulation_.later.refused(*this, token);
+}
+
 void Node::dismiss_world(WorldId world) { simulation_.later.dismiss(*this, world); }
 
 void Node::world_ended(WorldId world, const protocol::Verdict& verdict) {
-  simulation_.later.ended(*this, world, verdict);
+  if (!attempts_) simulation_.later.ended(*this, world, verdict);
 }
 
 void Node::machine_added(MachineId machine, std::uint64_t token) {

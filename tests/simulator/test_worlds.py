@@ -42,3 +42,11 @@ def test_worlds_that_are_asked_for_at_once_all_find_their_slots_quickly(mpi):
     output = simulate(mpi, "rush", "--machines", 32, "--trials", 128, "--seeds", 4)
     assert figure(output, "worlds started") == 4 * 128
     assert figure(output, "world started after, s", "most") < 0.3
+
+
+def test_attempts_end_with_their_true_causes_amid_faults(mpi):
+    output = simulate(mpi, "attempts", "--seeds", 60)
+    for cause in "done check program prepare killed stalled machine drained".split():
+        assert figure(output, f"attempts that ended with {cause}") > 0
+    assert figure(output, "leads taken over") > 0
+    assert figure(output, "machines that left an ensemble") > 0

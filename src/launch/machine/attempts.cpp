@@ -270,10 +270,7 @@ void Attempts::watch_stalls() {
   if (clock_.running() - woke_at_ < limit) return;
   for (const RankProcesses::View& view : ranks_.views()) {
     const wire::WaitNotice& notice = engine_->wait_notice(view.rank);
-    const wire::Activity activity = notice.activity;
-    if (activity == wire::Activity::kNone || activity == wire::Activity::kSpare ||
-        notice.waited.load() < limit)
-      continue;
+    if (notice.activity == wire::Activity::kSpare || notice.waited.load() < limit) continue;
     engine_->stop_attempt(
         directory.world_of(view.rank), AttemptCause::kStalled,
         formatted("rank {} spent over {} s in one call (--stall-after)",

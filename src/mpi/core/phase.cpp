@@ -8,6 +8,7 @@
 #include "mpi/core/error.hpp"
 #include "mpi/port/flush.hpp"
 #include "mpi/port/port.hpp"
+#include "mpi/port/worlds.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -41,7 +42,8 @@ void check_outside_rank(std::string_view routine) {
 void end_job(int status, std::string_view cause, bool follows_death) {
   if (phase == Phase::kRunning) {
     port::abort_job(status,
-                    formatted("rank {} on {}: {}", port::my_rank(), port::machine_name(), cause),
+                    formatted("rank {} on {}: {}", port::number_in_family(port::my_rank()),
+                              port::machine_name(), cause),
                     follows_death);
   }
   static int exit_status = 0;

@@ -10,6 +10,7 @@
 #include "mpi/port/news.hpp"
 #include "mpi/port/patience.hpp"
 #include "mpi/port/threads.hpp"
+#include "mpi/port/waiting.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
@@ -249,7 +250,7 @@ int await_done() {
 
 void finalize() {
   tell_engine(wire::Note{wire::Milestone::kFinalized});
-  wait_until([] { return all_finalized || expelled(); });
+  wait_until([] { return all_finalized || expelled(); }, undescribed);
 }
 
 }  // namespace tidelock::mpi::port

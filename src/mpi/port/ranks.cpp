@@ -75,9 +75,13 @@ WorldId world_of(Rank rank) { return entry_of(rank).world; }
 
 Rank slots() { return channel.page->slots.load(); }
 
+Rank number_in_family(Rank rank) { return rank - start_of(entry_of(rank).family); }
+
 std::string label_of(Rank rank) {
-  const bool is_world_rank = first_in_world == 0 && rank < ranks_in_world;
-  return is_world_rank ? formatted("world rank {}", rank) : formatted("rank {} of the job", rank);
+  const Rank number = number_in_family(rank);
+  const bool is_world_rank = number_in_family(first_in_world) == 0 && number < ranks_in_world;
+  return is_world_rank ? formatted("world rank {}", number)
+                       : formatted("rank {} of the job", number);
 }
 
 }  // namespace tidelock::mpi::port

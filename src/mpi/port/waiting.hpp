@@ -15,11 +15,15 @@ struct Awaited {
   std::vector<Rank> ranks;  // of the world
 };
 
+// For a wait that the engine can describe by itself, and of which it needs only the length.
+inline Awaited undescribed() { return {Activity::kNone}; }
+
 // Lasts as long as one blocking call.
 class Waiting {
  public:
   Waiting() = default;
   ~Waiting() {
+    noted_ = began_;
     if (posted_) post({Activity::kNone});
   }
   Waiting(const Waiting&) = delete;

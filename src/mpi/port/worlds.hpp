@@ -15,6 +15,8 @@ struct RankRange {
 WorldId world_of(Rank rank);
 // Of all the machines that have not been lost.
 Rank slots();
+// What users know the rank by: its number in the job, or in its attempt of an ensemble.
+Rank number_in_family(Rank rank);
 // For a message: "world rank 3", or "rank 17 of the job" where worlds number it differently.
 std::string label_of(Rank rank);
 

@@ -8,6 +8,7 @@
 #include "base/fifo.hpp"
 #include "mpi/datatype/cursor.hpp"
 #include "mpi/message/request.hpp"
+#include "mpi/port/waiting.hpp"
 #include "mpi/port/watch.hpp"
 #include "mpi/rma/local_gate.hpp"
 #include "protocol/origin/origin_epoch.hpp"
@@ -186,7 +187,11 @@ class Access {
   void await_that(Done done) {
     port::hurry();
     if (!done()) port::wait();
-    for (Time nudged{}; !done(); port::wait()) nudge(nudged);
+    port::Waiting waiting;
+    for (Time nudged{}; !done(); port::wait()) {
+      nudge(nudged);
+      waiting.note(port::undescribed);
+    }
   }
   bool is_due(wire::Purpose purpose);
 

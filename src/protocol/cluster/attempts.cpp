@@ -17,7 +17,10 @@ void LaterWorlds::follow_attempt(World& world, Time now) {
   }
   if (world.is_here && !world.abort && world.attempt.has(AttemptProgress::kDoomed))
     note_abort(world, {.status = 1}, now);
-  if (world.is_here) calls_.emplace_back([this] { host_.attempt_changed(); });
+  const std::tuple state(world.attempt, world.abort.has_value(),
+                         world.watch.missing(roster_).count());
+  if (world.is_here && std::exchange(world.told_of_attempt, state) != state)
+    calls_.emplace_back([this] { host_.attempt_changed(); });
 }
 
 std::optional<AttemptState> LaterWorlds::attempt_state(WorldId id) const {

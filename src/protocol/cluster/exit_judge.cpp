@@ -218,10 +218,11 @@ std::optional<LostMachine> ExitJudge::lost_machine(const MachineSet& final,
 
 std::optional<Verdict> ExitJudge::loss(const MachineSet& final, const MachineSet& crashed) const {
   if (progress_.any_lost && is_failure({progress_.lost_rank, progress_.lost_status})) {
-    return Verdict{exit_status_for(progress_.lost_status),
-                   formatted("rank {} on {} {}", progress_.lost_rank,
-                             name(directory_.machine_of(progress_.lost_rank)),
-                             describe_end(progress_.lost_status))};
+    return Verdict{
+        exit_status_for(progress_.lost_status),
+        formatted("rank {} on {} {}", progress_.lost_rank - directory_.world(world_.family).first,
+                  name(directory_.machine_of(progress_.lost_rank)),
+                  describe_end(progress_.lost_status))};
   }
   const std::optional<LostMachine> lost = lost_machine(final, crashed);
   if (!lost) return std::nullopt;

@@ -70,6 +70,7 @@ class LaterWorlds {
     WorldWatch watch;
     const bool is_here;
     AttemptProgress attempt;
+    std::tuple<AttemptProgress, bool, std::size_t> told_of_attempt;
     std::optional<VerdictNotice> abort;  // the earliest
     std::optional<Time> overdue_since;   // of a fatal loss
     bool called_off = false;             // by this machine
