@@ -45,3 +45,39 @@ The poll waits for no silent minority and wakes no rank. By arithmetic the storm
 
 - I kept the whole fixed order of the first machines. Losses along it then gave one machine the names of all before it. Only the first three are fixed now, which bounds that at three shares.
 - A drop that changed registrars could return before its copies were freed, and a holder's late report then made the name look lost. That had been possible after a failure too. Successors now remember a dropped list's holders.
+
+## Fresh pages
+
+On two-core virtual machines with 128 ranks of 3 MB, a save took 2 to 3 s of the whole machine. Each store had kept whole extents for its own next capture, but not the tails, the second copies, or the blocks of a replaced name.
+One pool for the machine now takes back every block, wherever it is released. `mpiexec -n 256 --machines 2 background_saves` gave these for saves 3 to 7, in one run each on three cores:
+
+| For each save | Before | After |
+|---|--:|--:|
+| An engine's page faults | 65,000 to 75,000 | 49 to 1,445 |
+| Its processor time, s | 0.77 to 2.54 | 0.46 to 0.68 |
+| Until all have captured, ms | 104 to 1,020 | 48 to 66 |
+
+The price is memory: up to four times the segments between saves, where it was three. The peak is the same, and groups that save at different times share the spare blocks. A drop must free its memory, so a program that drops names still pays for fresh pages.
+
+A restore into a new window also paid one fault for each page of the engine's mapping. These are the best of five for 64 ranks of 3 MiB, in two runs:
+
+| ms | A window that nobody has touched | That its rank has written | Restored before |
+|---|--:|--:|--:|
+| Plain stores | 101, 102 | 57, 57 | 17, 20 |
+| `MADV_POPULATE_WRITE` | 110, 109 | 48, 59 | 37, 36 |
+| `MADV_POPULATE_READ` | 72, 103 | 21, 34 | 28, 46 |
+| `pwrite` | 84, 104 | 32, 46 | 42, 59 |
+| **A load from each end of a piece first** | 115, 112 | 30, 28 | 19, 19 |
+
+## Turns to send
+
+Every store had its own credit, so 128 of them put 32 MiB on one link. After a loss all repairs ran together and ended together, and each restore waited for its name's.
+A machine's `SendQueue` now lets 16 send at a time. A restore ends a repair that has had to queue, which then starts again. Only one may do so, or a stream of restores would leave the name with one copy for good.
+A repair that never queued is still finished first, since the restore would only compete with it.
+
+With 16 ranks of 64 MiB on four machines that shared 1 Gbit/s, another rank's longest epoch took 0.21 s during the saves, and 0.31 s during the repair after a crash. That is one run.
+
+## Restoring from disk
+
+It still misses the aim of 0.8, at 0.45 to 0.60 of plain reads in four runs. This disk reads at 3 to 5 GB/s, so three cores are the limit. In a profile the reading had 1,200 samples, clearing fresh blocks 1,100, the checksum 600, and copying up to 1,600.
+No window may change before every byte is checked, so only reading the files twice would spare the fresh blocks. That would be worse on any real file system that cannot cache them.

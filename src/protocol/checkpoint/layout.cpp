@@ -126,7 +126,9 @@ StoreId Layout::in_line(const Name& name, std::uint32_t index) const {
 
 // A machine that is established behind the registrar leaves the term as it is.
 Layout::Head Layout::head(const Name& name) const {
-  if (const auto known = heads_.find(name); known != heads_.end()) return known->second;
+  for (const auto& [known, its] : heads_) {
+    if (known == name) return its;
+  }
   Term term;
   MachineId first = 0;
   line_.walk(name, established_, machines(), [&](MachineId machine, Line::Position) {
@@ -137,7 +139,7 @@ Layout::Head Layout::head(const Name& name) const {
     return failed({machine});
   });
   if (heads_.size() == kHeadsKept) heads_.clear();
-  return heads_[name] = {term, store_for(name, first)};
+  return heads_.emplace_back(name, Head{term, store_for(name, first)}).second;
 }
 
 // Those that have joined hold it wherever they will stand, but only established ones are counted.

@@ -2,7 +2,6 @@
 // has a store for each of its slots, whether or not a rank is in it.
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "base/directory.hpp"
@@ -116,8 +115,8 @@ class Layout {
   std::vector<Machine> machines_;
   std::uint32_t hosts_ = 0;
   bool news_ = false;
-  mutable std::optional<Ring> ring_;    // made when it is needed
-  mutable std::map<Name, Head> heads_;  // of the last few names
+  mutable std::optional<Ring> ring_;                  // made when it is needed
+  mutable std::vector<std::pair<Name, Head>> heads_;  // of the last few names
 };
 
 }  // namespace tidelock::protocol::checkpoint

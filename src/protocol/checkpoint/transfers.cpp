@@ -9,12 +9,21 @@ using Verb = Order::Verb;
 
 constexpr Effort kPerPieceCompared = 6000;
 
+// A load's fault maps the pages around it too, about a piece of them. A store's maps only one.
+void map_pages(Bytes piece) {
+  if (piece.empty()) return;
+  for (const volatile std::byte* end : {&piece.front(), &piece.back()}) {
+    [[maybe_unused]] const std::byte loaded = *end;
+  }
+}
+
 bool write(Memory& memory, std::int64_t offset, Bytes bytes) {
   if (std::memcmp(bytes.data(), zeros(), bytes.size()) == 0 &&
       memory.is_hole(offset, std::ssize(bytes))) {
     return true;
   }
   if (memory.base() != nullptr) {
+    map_pages({memory.base() + offset, bytes.size()});
     std::ranges::copy(bytes, memory.base() + offset);
     return true;
   }
