@@ -161,6 +161,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checks/assertions-and-news](checks/assertions-and-news.md) | Trials of the two window keys, lossy hosts, revocations and spares |
 | [checks/directory-and-simulator](checks/directory-and-simulator.md) | Trials of the directory, the data path's parts and the simulator |
 | [checks/disk](checks/disk.md) | Trials of checkpoint folders under kills, power cuts, damage and rival jobs |
+| [checks/ensemble-on-hosts](checks/ensemble-on-hosts.md) | Trials of `tidelock ensemble` under cuts, freezes and power losses |
 | [checks/healing](checks/healing.md) | Trials of new ranks and the ensemble under deaths, drains, joins and cuts |
 | [checks/languages](checks/languages.md) | Trials of logs at an abort, Python's endings, freed receives and `mpifort`'s check |
 | [checks/launcher](checks/launcher.md) | Trials of host lists, Slurm's steps, exit statuses and leftovers |

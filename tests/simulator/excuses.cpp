@@ -67,6 +67,11 @@ bool Excuses::for_losing_contact(MachineId observer, MachineId subject, Time sin
     const auto [older, newer] = std::minmax(observer, subject);
     const MachineId sponsor = simulation_.arrivals.sponsor_of(newer);
     if (for_losing_contact(sponsor, older == newer ? sponsor : older, since - kBound)) return true;
+    // A new machine cannot come up until its sponsor has welcomed it.
+    if (subject == newer && was_stopped(sponsor, since - kBound) &&
+        for_losing_contact(older == newer ? sponsor : older, sponsor, since)) {
+      return true;
+    }
   }
   const std::vector<const Fault*> faults = recent(since, observer, subject);
   std::vector<const Fault*> lesser;
