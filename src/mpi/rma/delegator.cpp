@@ -12,6 +12,8 @@ using wire::Delegation;
 
 constexpr int kLooksPerClock = 32;
 constexpr Time kYieldAfter = 20us;
+// Giving up costs this besides the system calls, and wakes a worker that delays the next answers.
+constexpr Time kTripToEngine = 8us;
 // Only the engine can stop an owner that has begun a write, and it is asked to after this long.
 constexpr Time kOverdueAfter = 2ms;
 
@@ -45,8 +47,8 @@ std::int64_t Delegator::ask(std::uint64_t permit, std::span<const Run> runs) {
     }
     if (!began) began = read_clock();
     const Time waited = read_clock() - *began;
-    if (waited >
-            wire::patience_for(runs, mailbox_.waiters != 0 || asked_.has(Delegation::kTaken)) &&
+    if (waited > kTripToEngine + wire::patience_for(runs, mailbox_.waiters != 0 ||
+                                                              asked_.has(Delegation::kTaken)) &&
         asked_.cancel(channel.rank, Delegation::kIgnored)) {
       return 0;
     }
