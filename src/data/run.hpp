@@ -34,6 +34,8 @@ struct Run {
   std::int64_t stride = 0;
 
   std::int64_t bytes() const { return length * count; }
+  // An indexed type of words consists of these, since any two words make a run.
+  bool is_two_words() const { return length == 8 && count == 2; }
   // Field by field, because a wide load of what was just stored in parts would stall.
   void assign(const Run& other) {
     offset = other.offset, length = other.length, count = other.count, stride = other.stride;

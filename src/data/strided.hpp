@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "data/claim_line.hpp"
 #include "data/run.hpp"
 
 namespace tidelock {
@@ -52,7 +53,9 @@ void copy_many_blocks(std::byte* to, std::int64_t to_stride, const std::byte* fr
 }
 
 // Copies the run's blocks, whose offsets count from `base`, to run.bytes() bytes at `packed`.
-inline void gather(std::byte* packed, const void* base, const Run& run) {
+[[gnu::always_inline]] inline void gather(std::byte* packed, const void* base, const Run& run) {
+  if (run.is_two_words())
+    return copy_blocks(packed, 8, byte_at(base, run.offset), run.stride, 8, 2);
   copy_blocks(packed, run.length, byte_at(base, run.offset), run.stride, run.length, run.count);
 }
 
@@ -60,6 +63,14 @@ inline void gather(std::byte* packed, const void* base, std::span<const Run> run
   for (const Run& run : runs) {
     gather(packed, base, run);
     packed += run.bytes();
+  }
+}
+
+// For words that are read and then written, which would fetch each cache line twice.
+inline void claim_loose_words(const void* base, std::span<const Run> runs) {
+  for (const Run& run : runs) {
+    claim_line(byte_at(base, run.offset));
+    claim_line(byte_at(base, run.offset + (run.count - 1) * run.stride));
   }
 }
 
@@ -95,7 +106,9 @@ void for_each_block(std::span<const Run> runs, Visit visit) {
 std::vector<Run> slice(std::span<const Run> runs, std::int64_t begin, std::int64_t end);
 
 // The reverse of gather().
-inline void scatter(void* base, const Run& run, const std::byte* packed) {
+[[gnu::always_inline]] inline void scatter(void* base, const Run& run, const std::byte* packed) {
+  if (run.is_two_words())
+    return copy_blocks(byte_at(base, run.offset), run.stride, packed, 8, 8, 2);
   copy_blocks(byte_at(base, run.offset), run.stride, packed, run.length, run.length, run.count);
 }
 

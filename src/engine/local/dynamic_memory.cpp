@@ -18,7 +18,7 @@ bool DynamicMemory::has_attached(std::span<const Run> runs) {
     }
   }
   if (unread != 0) log().read.store(read_, std::memory_order_release);
-  return std::ranges::all_of(runs, [this](const Run& run) { return regions_.contain(run); });
+  return regions_.contain(runs);
 }
 
 Stretch DynamicMemory::region_from(std::int64_t offset) {

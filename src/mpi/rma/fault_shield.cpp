@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <optional>
+#include <utility>
 
 namespace tidelock::mpi::rma {
 namespace {
@@ -77,11 +78,14 @@ FaultShield::FaultShield() {
     holds_ = holds_ && sigismember(&programs_mask_, signal) == 0 && catches(signal);
   }
   std::fegetenv(&programs_arithmetic_);
-  std::fesetenv(FE_DFL_ENV);
+}
+
+void FaultShield::compute_as_engine() {
+  if (!std::exchange(is_arithmetic_changed_, true)) std::fesetenv(FE_DFL_ENV);
 }
 
 FaultShield::~FaultShield() {
-  std::fesetenv(&programs_arithmetic_);
+  if (is_arithmetic_changed_) std::fesetenv(&programs_arithmetic_);
   pthread_sigmask(SIG_SETMASK, &programs_mask_, nullptr);
 }
 
@@ -92,7 +96,9 @@ void FaultShield::set_landing(sigjmp_buf* place) {
 }
 
 // The fault has left its signal blocked, and has used up a handler that was to run only once.
+// The kernel has reset the arithmetic for the handler.
 void FaultShield::recover() {
+  compute_as_engine();
   sigset_t faults;
   sigemptyset(&faults);
   for (const int signal : {SIGSEGV, SIGBUS}) {

@@ -7,8 +7,7 @@
 
 namespace tidelock::mpi::rma {
 
-// While one lives, the thread runs none of the program's signal handlers. It also computes as the
-// engine does, whatever traps and rounding the program has chosen, and leaves no flag raised.
+// While one lives, the thread runs none of the program's signal handlers.
 class FaultShield {
  public:
   FaultShield();
@@ -18,6 +17,10 @@ class FaultShield {
 
   // False if the program has replaced the library's handler of SIGSEGV or SIGBUS, or blocks one.
   bool holds() const { return holds_; }
+
+  // For the rest of its life: drops the traps and rounding that the program has chosen, and leaves
+  // no flag raised.
+  void compute_as_engine();
 
   // Returns false if `touch` faulted. It is then left midway, so it must own nothing.
   template <class Touch>
@@ -36,6 +39,7 @@ class FaultShield {
 
   sigset_t programs_mask_;
   std::fenv_t programs_arithmetic_;
+  bool is_arithmetic_changed_ = false;
   bool holds_ = true;
 };
 

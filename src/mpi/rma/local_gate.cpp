@@ -93,7 +93,7 @@ Answer LocalGate::get_inside(wire::EpochId epoch, std::span<const Run> runs, std
     if (const Answer answer = user_.enter(epoch); answer != Answer::kYes) return answer;
     if (base_ != nullptr) {
       load(runs, fetched);
-    } else if (!delegator_->read(user_.permit(), runs, fetched)) {
+    } else if (!runs.empty() && !delegator_->read(user_.permit(), runs, fetched)) {
       return user_.leave(), Answer::kNo;
     }
     return user_.leave() ? Answer::kYes : Answer::kSoon;
@@ -124,6 +124,7 @@ Answer LocalGate::update(wire::EpochId epoch, std::span<const Run> runs, const U
   const std::int64_t element = update.element;
   if (const Answer answer = begin_write(epoch, runs); answer != Answer::kYes) return answer;
   if (base_ == nullptr) return delegate_update(runs, update);
+  if (runs.size() > 1) claim_loose_words(base_, runs);
   load(runs, values);
   if (update.fetched != nullptr) copy_cached(update.fetched, values, bytes);
   if (!update.compares) {

@@ -52,6 +52,7 @@ std::int64_t copy(Delegation& asked, std::uint64_t permit, FaultShield& shield) 
   const bool is_engines = &asked == &port::channel.mailbox->delegations.of_engine;
   if (!part.has(runs) || !(is_engines || part.suits_gate(runs, writes))) return 0;
   if (writes) {
+    if (asked.write.accumulates) shield.compute_as_engine();
     shield.survives([&] { write(asked, permit, part.base(), runs); });
     return stage.progress.load().written;
   }
@@ -104,8 +105,8 @@ OwnPart::~OwnPart() { parts.erase(window_); }
 
 bool OwnPart::has(std::span<const Run> runs) const {
   const protocol::Bounds& bounds = regions_ != nullptr ? regions_->attached() : bounds_;
-  const auto within = [&](const Run& run) { return wire::is_sane(run) && bounds.contain(run); };
-  return std::ranges::all_of(runs, within) && packed_bytes(runs) <= wire::kFragmentBytes;
+  return std::ranges::all_of(runs, wire::is_sane) && bounds.contain(runs) &&
+         packed_bytes(runs) <= wire::kFragmentBytes;
 }
 
 // The engine learns which windows lie under a dynamic one only from the writes that it sees.

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <map>
 
-#include "data/run.hpp"
+#include "data/strided.hpp"
 
 namespace tidelock::protocol {
 
@@ -25,6 +25,11 @@ class Bounds {
     const std::int64_t start = run.offset + std::min<std::int64_t>(reach, 0);
     const std::int64_t end = run.offset + std::max<std::int64_t>(reach, 0) + run.length;
     return (start >= 0 && end <= size_) || in_regions(start, end) || blocks_in_regions(run);
+  }
+  bool contain(std::span<const Run> runs) const {
+    const Stretch all = stretch_of(runs);
+    return (runs.size() > 1 && contain(Run{all.begin, all.end - all.begin})) ||
+           std::ranges::all_of(runs, [this](const Run& run) { return contain(run); });
   }
 
   // The first region that ends after `offset`, or an empty one beyond all offsets.

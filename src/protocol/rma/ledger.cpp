@@ -82,7 +82,9 @@ void Ledger::record(Writer& writer, const Run& given) {
 }
 
 [[gnu::always_inline]] inline void Ledger::append(const Run& run, BatchId batch) {
-  if ((log_.size() >= kShortLog || blocks_ > kMostBlocks / 4) && log_.back().run.count > 1) {
+  // Any two blocks make a run, so indexed writes bring thousands. Most are saved before it matters.
+  const std::int64_t few = log_.size() < kLongLog / 2 ? 2 : 1;
+  if ((log_.size() >= kShortLog || blocks_ > kMostBlocks / 4) && log_.back().run.count > few) {
     drop_what_the_last_repeats();
   }
   log_.push({run, batch});

@@ -64,6 +64,7 @@ Operation::Outcome Operation::accumulate(Memory& memory) {
     reducer_(memory.base() + runs_[0].offset, operand_, elements);
     return {Result::kDone, true};
   }
+  if (memory.base() != nullptr) claim_loose_words(memory.base(), runs());
   if (const Result result = read(memory, scratch_.data()); result != Result::kDone) return {result};
   reducer_(scratch_.data(), operand_, elements);
   return write(memory, scratch_.data());
