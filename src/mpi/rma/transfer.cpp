@@ -202,12 +202,11 @@ bool can_store_whole(const Transfer& transfer) {
   return largest != 0 && largest <= kLargestMixed && (shifts & (largest - 1)) == 0;
 }
 
-// The engine gets a long block of another program's own memory, by one copy where a delegation
+// The engine moves a long block of another program's own memory, by one copy where a delegation
 // takes two.
 bool suits_gate(const Access& access, const Transfer& transfer) {
-  if (transfer.action == wire::Action::kGet && transfer.bytes > kPieceBytes &&
-      transfer.target.type->dense && access.gate && access.gate->delegates() &&
-      access.peer != port::channel.rank) {
+  if (transfer.bytes > kPieceBytes && transfer.target.type->dense && access.gate &&
+      access.gate->delegates() && access.peer != port::channel.rank) {
     return false;
   }
   return access.gate &&
