@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/attempt_host.hpp"
+#include "protocol/ensemble/history.hpp"
 #include "simulator/later_plan.hpp"
 
 namespace tidelock::simulator {
@@ -38,6 +38,7 @@ class AttemptChecker {
   void machine_is_final(MachineId machine);
 
   bool may_be_ending = false;
+  protocol::ensemble::History folder;  // see ModelRecorder
 
  private:
   void check_cause(const AttemptStory& story, protocol::AttemptCause cause);

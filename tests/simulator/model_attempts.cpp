@@ -7,22 +7,11 @@ namespace tidelock::simulator {
 using protocol::AttemptCause;
 using protocol::AttemptStep;
 
-namespace {
-
-protocol::ensemble::History first_history(const EnsembleScript& script) {
-  protocol::ensemble::History history{.model = {.ranks = script.ranks}};
-  std::vector<std::string> names;
-  while (names.size() < script.members) names.push_back(std::to_string(names.size()));
-  history.begin_run({.number = 1, .budgets = {.restarts = 3, .retries = 1}}, names, false);
-  return history;
-}
-
-}  // namespace
-
 ModelAttempts::ModelAttempts(Simulation& simulation, Node& node)
     : simulation_(simulation),
       node_(node),
-      real_(first_history(*simulation.plan.ensemble), false, *this) {}
+      recorder_(simulation, node),
+      real_(first_history(*simulation.plan.ensemble), false, recorder_) {}
 
 bool ModelAttempts::has_check() const { return simulation_.plan.ensemble->has_check; }
 
@@ -104,8 +93,15 @@ void ModelAttempts::set_leading(bool leading) {
   real_.set_leading(leading);
 }
 
+std::vector<protocol::AttemptStart> ModelAttempts::next(const Offers& offers) {
+  std::vector<protocol::AttemptStart> starts = real_.next(offers);
+  recorder_.check_starts(real_.history(), offers, starts);
+  return starts;
+}
+
 auto ModelAttempts::ending(const Offers& offers) -> std::optional<Ending> {
   std::optional<Ending> found = real_.ending(offers);
+  if (found) recorder_.check_status(found->status, offers);
   simulation_.attempts.may_be_ending |= found.has_value();
   return found;
 }

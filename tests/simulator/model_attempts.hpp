@@ -3,14 +3,12 @@
 #pragma once
 
 #include "protocol/cluster/membership.hpp"
-#include "protocol/ensemble/scheduler.hpp"
 #include "simulator/attempt_checker.hpp"
+#include "simulator/model_recorder.hpp"
 
 namespace tidelock::simulator {
 
-class ModelAttempts final : public protocol::AttemptHost,
-                            protocol::AttemptScheduler,
-                            protocol::ensemble::Scheduler::Host {
+class ModelAttempts final : public protocol::AttemptHost, protocol::AttemptScheduler {
  public:
   ModelAttempts(Simulation& simulation, Node& node);
 
@@ -33,17 +31,8 @@ class ModelAttempts final : public protocol::AttemptHost,
   void started(const protocol::AttemptStart& start) override;
   void ended(protocol::AttemptId id, const protocol::AttemptResult& result) override;
   void set_leading(bool leading) override;
-  std::vector<protocol::AttemptStart> next(const Offers& offers) override {
-    return real_.next(offers);
-  }
+  std::vector<protocol::AttemptStart> next(const Offers& offers) override;
   std::optional<Ending> ending(const Offers& offers) override;
-
-  protocol::ensemble::Date date() const override { return 1; }
-  std::string machine_name(MachineId machine) const override { return fmt::format("m{}", machine); }
-  void record_all(const protocol::ensemble::History& /*history*/) override {}
-  void record(const protocol::ensemble::Member& /*member*/) override {}
-  bool has_recorded_all() const override { return true; }
-  std::string folder_trouble() const override { return ""; }
 
   struct Running {
     Time out_of_time_at = kForever;
@@ -52,6 +41,7 @@ class ModelAttempts final : public protocol::AttemptHost,
 
   Simulation& simulation_;
   Node& node_;
+  ModelRecorder recorder_;
   protocol::ensemble::Scheduler real_;
   std::map<WorldId, Running> running_;
   std::map<SlotId, WorldId> last_in_slot_;

@@ -140,9 +140,10 @@ class Story {
 
   void tell() {
     files_.on_operation = [this] { interfere(); };
-    for (bool is_over = false; !is_over;) {
+    for (int runs = 0;; ++runs) {
+      ASSERT_LT(runs, 100) << "no run can finish";
       try {
-        is_over = run();
+        if (run()) break;
       } catch (const PowerCut&) {
         files_.cut_power(random_);
         is_power_cut_ = true;

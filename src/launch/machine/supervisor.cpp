@@ -211,12 +211,12 @@ class MachineSupervisor final : public engine::Supervisor {
           {.trouble = "the job ended before the last save of a checkpoint was known to be in " +
                       plan_.checkpoint_dir});
     }
+    if (ensemble_ != nullptr) ensemble_->finish(outcome);
     send_events();
     if (const auto& late = ranks_.late_exit(); late && !attempts_) {
       outcome["flaw"] = {{"status", late->status}, {"reason", late->reason}};
     }
     if (folder_ && outcome.at("majority") && outcome.at("first_live")) folder_->release();
-    if (ensemble_ != nullptr) ensemble_->finish(outcome);
     tell_last("outcome", std::move(outcome));
     ranks_.terminate();
   }
