@@ -48,8 +48,12 @@ Loan Lender::lend(const void* address) {
           next_seal};
 }
 
-bool copy_loan(const Loan& loan, MutableBytes out) {
-  return loan.pid != 0 && sealed(loan) && read_from(loan, loan.address, out) && sealed(loan);
+bool copy_loan(Rank lender, const Loan& loan, MutableBytes out) {
+  if (loan.pid == 0 || !sealed(loan)) return false;
+  if (lender != port::my_rank()) return read_from(loan, loan.address, out) && sealed(loan);
+  // NOLINTNEXTLINE(*-int-to-ptr)
+  std::copy_n(reinterpret_cast<const std::byte*>(loan.address), out.size(), out.data());
+  return true;
 }
 
 }  // namespace tidelock::mpi::message

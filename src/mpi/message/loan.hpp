@@ -28,6 +28,6 @@ class Lender {
 };
 
 // Fills `out` from the start of the loan. False if the loan has ended or the system refuses.
-bool copy_loan(const Loan& loan, MutableBytes out);
+bool copy_loan(Rank lender, const Loan& loan, MutableBytes out);
 
 }  // namespace tidelock::mpi::message

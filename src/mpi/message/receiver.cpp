@@ -173,8 +173,9 @@ void Receiver::accept(Receive& receive, const Notice& notice) {
     return receive.fail(std::move(*error));
   }
   if (receive.type_->dense && !receive.shelter_ &&
-      copy_loan(notice.loan, MutableBytes(byte_at(receive.buffer_, receive.type_->true_lb),
-                                          receive.expected_))) {
+      copy_loan(
+          notice.route.peer, notice.loan,
+          MutableBytes(byte_at(receive.buffer_, receive.type_->true_lb), receive.expected_))) {
     receive.expected_ = 0;
   }
   if (notice.wants_answer) {
