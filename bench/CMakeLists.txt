@@ -10,3 +10,7 @@ foreach(program phases background_saves checkpoints checkpoints_on_disk reports)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(${program} PRIVATE mpi_abi)
 endforeach()
+
+add_executable(udp_steps udp_steps.cpp)
+set_target_properties(udp_steps PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(udp_steps PRIVATE tidelock_common)
