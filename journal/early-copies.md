@@ -12,7 +12,8 @@ The other way was a flag that every sender clears, which needs a fence in each l
 ## Early copies
 
 No path through two workers can match a peer (see the bound below), so a direct one came back. It differs from postcards in one rule: **the engines' stream stays as it was.**
-Every message is published in the outbox, in its place among the rank's records, before its copy leaves. Nothing cancels it. The rank merely does not call its worker, so the message leaves at the next tick or with 64 KiB of others.
+Every message is published in the outbox, in its place among the rank's records, before its copy leaves. The rank merely does not call its worker, so the message leaves at the next tick, or when the outbox fills.
+The one exception is a message that its receiver already has. Each copy carries a receipt for the other direction, and the rank marks those records so that the engine skips them.
 A receiver may therefore drop any copy at any time. What needs an argument is only that taking one is never too early, or too late.
 
 | Promise | Why it holds |
@@ -35,7 +36,7 @@ And a rank that is stopped between reading a datagram and reading the flag drops
 | Not built | Why |
 |---|---|
 | A digest of the `End`s in each copy | A machine that joins never hears of old ones, so two digests might never agree again |
-| Acknowledgments that cancel the engines' message | That was postcards' second queue, and made the rank part of the guarantee |
+| A second queue for the engines' messages, as postcards had | They would lose their place among the rank's other records |
 | Copies of several packets | The hash costs more than the workers do |
 | Sockets that the engine opens, and ranks inherit | Every rank would have one, and wrappers close descriptors. `pidfd_getfd` is one call, and where it is refused messages only take longer |
 

@@ -1,6 +1,6 @@
 // Early copies. A short message to another machine may also go straight to its rank as a datagram.
-// The engines carry it all the same, only without hurry. journal/early-copies.md says why that
-// keeps every promise.
+// It waits in the outbox all the same, and the engines carry it unless its receiver has it by then.
+// journal/early-copies.md says why that keeps every promise.
 #pragma once
 
 #include <atomic>
@@ -12,7 +12,7 @@
 namespace tidelock::wire {
 
 // With its head, it fits in one packet, also through a tunnel.
-inline constexpr std::size_t kLongestEarlyCopy = 1160;
+inline constexpr std::size_t kLongestEarlyCopy = 1144;
 
 // What an engine shows its ranks.
 struct EarlyTerms {
@@ -33,6 +33,12 @@ struct EarlySocket {
   std::atomic<std::uint32_t> is_shared;  // the engine has the socket too
 };
 
+// How many messages of a series its receiver has.
+struct EarlyReceipt {
+  std::uint64_t series = 0;
+  std::uint64_t taken = 0;
+};
+
 // Begins a datagram, behind the keyed hash of this and the message.
 struct EarlyHead {
   Rank source = 0;
@@ -40,6 +46,7 @@ struct EarlyHead {
   std::uint64_t series = 0;  // zero in a trial
   std::uint64_t index = 0;   // in the series
   std::int64_t stamp = 0;    // the sender's lease clock
+  EarlyReceipt receipt;      // for the other direction
 };
 
 using EarlyDatagram = std::array<std::byte, 8 + sizeof(EarlyHead) + kLongestEarlyCopy>;

@@ -13,9 +13,10 @@ namespace tidelock::wire {
 enum class Kind : std::uint32_t {
   kNonsense,
   kMessage,  // rank to rank; the body is the library's own
-  // See early.hpp. The first two go from rank to rank, and the others from an engine to its rank.
-  kCopiedMessage,
+  // See early.hpp. The first two go from rank to rank, and the last two from an engine to its rank.
+  kCopiedMessage,  // its index in the series, then the message
   kEarlyStep,
+  kTakenMessage,  // what a kCopiedMessage becomes in the outbox, once its receiver has it
   kEarlyDatagram,
   kEarlyParting,
   // Origin to target.

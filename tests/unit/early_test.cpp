@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <random>
+#include <set>
 
 #include "protocol/early/receiver.hpp"
 #include "protocol/early/sender.hpp"
@@ -26,7 +27,7 @@ struct Message {
 class Pair {
  public:
   Way send(std::size_t bytes = sizeof(Message)) {
-    const Sender::Plan plan = sender.plan(kTo, bytes, obstacles_sent_, now);
+    const Sender::Plan plan = sender.plan(kTo, bytes, sent, obstacles_sent_, now);
     const Message message{sent++, obstacles_sent_, now.count()};
     if (plan.address.port != 0) {
       datagrams.emplace_back(wire::EarlyHead{kFrom, kTo, plan.series, plan.index, now.count()},
@@ -41,6 +42,11 @@ class Pair {
   }
   void land(std::size_t index) {
     receiver.arrived(datagrams[index].first, wire::bytes_of(datagrams[index].second));
+  }
+  void send_receipt() {
+    answers.emplace_back([this, receipt = receiver.receipt_for(kFrom)] {
+      sender.confirmed(kTo, receipt, [&](std::uint64_t number) { withdrawn.insert(number); });
+    });
   }
   void take_due() { receiver.take_due(lease_clock, take_copy); }
   static void advance(std::deque<std::function<void()>>& queue, std::size_t most = SIZE_MAX) {
@@ -71,6 +77,7 @@ class Pair {
   std::deque<std::function<void()>> stream;
   std::deque<std::function<void()>> answers;
   std::vector<std::pair<wire::EarlyHead, Message>> datagrams;
+  std::set<std::uint64_t> withdrawn;
   std::uint64_t sent = 0;
   std::uint64_t taken = 0;
   std::uint64_t taken_early = 0;
@@ -90,8 +97,10 @@ class Pair {
     answers.emplace_back([=, this] { sender.answered(kTo, kAddress, is_heard, now); });
   }
   void bring(const Sender::Plan& plan, const Message& message) {
+    if (withdrawn.contains(message.number)) return;
     lease_clock = std::max(lease_clock, Time(message.stamp));
-    if (plan.way != Way::kCopy || !receiver.has_taken_next(kFrom)) take(message);
+    if (plan.way == Way::kCopy && receiver.has_taken(kFrom, plan.index)) return;
+    take(message);
     if (plan.way == Way::kCopy && receiver.pass_next(kFrom)) answer(false);
     if (plan.way == Way::kAsk) answer(receiver.asked(kFrom, nullptr).value());
     if (plan.way == Way::kSeries) receiver.begin_series(kFrom, plan.series);
@@ -109,6 +118,7 @@ void take_random_step(Pair& pair, std::mt19937& random) {
   if (one_in(2)) pair.send(one_in(300) ? 5000 : sizeof(Message));
   if (!one_in(4)) pair.sender.end_burst();
   if (one_in(20)) Pair::advance(pair.stream, random() % 30);
+  if (one_in(10)) pair.send_receipt();
   if (one_in(5)) Pair::advance(pair.answers, 1);
   if (one_in(2)) pair.take_due();
   if (one_in(50))
@@ -123,6 +133,7 @@ void take_random_step(Pair& pair, std::mt19937& random) {
 
 TEST(EarlyCopies, ArriveOnceInOrderAndOvertakeNothing) {
   std::uint64_t early = 0;
+  std::size_t withdrawn = 0;
   for (unsigned seed = 0; seed < 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
@@ -131,8 +142,10 @@ TEST(EarlyCopies, ArriveOnceInOrderAndOvertakeNothing) {
     Pair::advance(pair.stream);
     EXPECT_EQ(pair.taken, pair.sent);
     early += pair.taken_early;
+    withdrawn += pair.withdrawn.size();
   }
   EXPECT_GT(early, 1000U);
+  EXPECT_GT(withdrawn, 100U);
 }
 
 TEST(EarlyCopies, AreNotReliedOnBehindAFirewall) {
@@ -147,7 +160,7 @@ TEST(EarlyCopies, LeaveABurstToTheEngines) {
   ASSERT_GT(pair.copies_in(300), 0);
   int copies = 0;
   for (int i = 0; i < 1000; ++i) copies += pair.send() == Way::kCopy ? 1 : 0;
-  EXPECT_EQ(copies, 4);
+  EXPECT_EQ(copies, 3);
 }
 
 TEST(EarlyCopies, CountOnlyIfTheyCameBeforeAParting) {

@@ -135,7 +135,7 @@ MutableBytes begin_message(Rank destination, std::size_t bytes) {
 
 void end_message() {
   if (local_rings::end()) return;
-  if (!early_copies::end()) return end_record();
+  if (!early_copies::end()) return;
   channel.last_message_end = channel.outbox.position();
   hurry();
 }

@@ -18,6 +18,7 @@ using wire::EarlyStep;
 using wire::Kind;
 
 constexpr Time kExpectedFor = protocol::early::kLongestGap + 2ms;
+constexpr std::uint64_t kMostUnhurried = wire::Queue::kBytes / 8 * 7;
 constexpr int kMostReads = 256;  // in one call, whatever strangers send
 constexpr std::size_t kProofBytes = sizeof(std::uint64_t);
 using Datagram = wire::EarlyDatagram;
@@ -73,10 +74,18 @@ void post_step(Rank to, const EarlyStep& step) {
 bool send_datagram(Rank to, Bytes message) {
   alignas(std::uint64_t) Datagram datagram;
   std::byte* text = datagram.data() + kProofBytes;
-  const EarlyHead head{channel.rank, to, plan.series, plan.index, lease_clock().count()};
+  const EarlyHead head{
+      channel.rank, to, plan.series, plan.index, lease_clock().count(), receiver.receipt_for(to)};
   std::byte* end = std::ranges::copy(message, wire::put(text, head)).out;
   wire::put(datagram.data(), siphash(terms().key, {text, end}));
   return send_to(own_socket, datagram.data(), end - datagram.data(), plan.address) > 0;
+}
+
+// The engine may be reading the record, and either kind will do.
+void withdraw(std::uint64_t position) {
+  if (channel.outbox.position() > position + wire::Queue::kBytes) return;  // its space is reused
+  auto* header = reinterpret_cast<wire::Header*>(channel.mailbox->outbox.at(position));
+  std::atomic_ref(header->kind).store(Kind::kTakenMessage, std::memory_order_relaxed);
 }
 
 // Returns whether it is the next of its series. One that the engine has read came before the
@@ -87,6 +96,7 @@ bool keep(Bytes datagram, bool is_from_engine) try {
   const auto head = wire::take<EarlyHead>(datagram);
   if (!head || head->destination != channel.rank || head->source >= ranks_so_far()) return false;
   if (!is_from_engine && (has_parted(head->source) || has_parted(channel.rank))) return false;
+  sender.confirmed(head->source, head->receipt, withdraw);
   return receiver.arrived(*head, datagram);
 } catch (const std::bad_alloc&) {
   return false;
@@ -141,11 +151,10 @@ void handle_step(Rank source, const EarlyStep& step) {
 }
 
 void handle_message(Rank source, Bytes message) {
-  if (!receiver.has_taken_next(source)) {
-    const auto has_copy = [&] { return receiver.has_copy_of_next(source); };
-    if (!has_copy()) read_socket(has_copy);  // or it would count as lost
-    take(source, message);
-  }
+  if (receiver.has_taken(source, wire::take<std::uint64_t>(message).value())) return;
+  const auto has_copy = [&] { return receiver.has_copy_of_next(source); };
+  if (!has_copy()) read_socket(has_copy);  // or it would count as lost
+  take(source, message);
   if (receiver.pass_next(source)) answer(source, false);
 }
 
@@ -159,7 +168,8 @@ void handle_parting(MachineId machine) {
 Sender::Plan plan_for(Rank destination, std::size_t bytes) try {
   if (!takes_part()) return {};
   count_other_records();
-  return sender.plan(destination, bytes, other_records + terms().ends_logged, read_clock());
+  return sender.plan(destination, bytes, channel.outbox.position(),
+                     other_records + terms().ends_logged, read_clock());
 } catch (const std::bad_alloc&) {
   return {};  // for a new peer, which has no series
 }
@@ -168,10 +178,13 @@ Sender::Plan plan_for(Rank destination, std::size_t bytes) try {
 
 std::byte* begin(Rank destination, std::size_t bytes) {
   plan = plan_for(destination, bytes);
-  const Kind kind = plan.way == Sender::Way::kCopy ? Kind::kCopiedMessage : Kind::kMessage;
-  const wire::Header header{static_cast<std::uint32_t>(bytes), kind, channel.rank, destination};
+  const bool is_copied = plan.way == Sender::Way::kCopy;
+  const wire::Header header{static_cast<std::uint32_t>(bytes + (is_copied ? sizeof plan.index : 0)),
+                            is_copied ? Kind::kCopiedMessage : Kind::kMessage, channel.rank,
+                            destination};
   std::byte* body = begin_record(header);
-  own_end += wire::record_bytes(bytes);
+  if (is_copied) body = wire::put(body, plan.index);
+  own_end += wire::record_bytes(header.body_bytes);
   writing = {header, {body, bytes}};
   return body;
 }
@@ -182,7 +195,10 @@ bool end() {
   const std::optional<wire::Record> message = std::exchange(writing, std::nullopt);
   if (!message || plan.way == Sender::Way::kPlain) return true;
   const Rank to = message->header.destination;
-  if (plan.way == Sender::Way::kCopy) return !send_datagram(to, message->body);
+  if (plan.way == Sender::Way::kCopy) {
+    return !send_datagram(to, message->body) ||
+           channel.outbox.position() - channel.hurried >= kMostUnhurried;
+  }
   if (plan.way == Sender::Way::kSeries) {
     post_step(to, {.what = EarlyStep::What::kSeries, .series = plan.series});
   } else if (has_socket()) {

@@ -10,7 +10,7 @@ namespace tidelock::mpi::port::early_copies {
 std::byte* begin(Rank destination, std::size_t bytes);
 // Publishes the last message, and returns whether the engine must hurry.
 bool end();
-// The rank has waited, or had a message.
+// The rank has waited or had a message, or its worker would have run now.
 void end_burst();
 
 // The socket wakes nobody, so the rank must not sleep before this time. It is zero if no copy is

@@ -210,6 +210,7 @@ void poll_politely() {
 }
 
 void see_messages_off() {
+  early_copies::end_burst();
   if (channel.page->pacing.crowded || channel.outbox.is_read_up_to(channel.last_message_end))
     return;
   if (channel.worker->is_awake()) sched_yield();

@@ -27,14 +27,14 @@ void Receiver::begin_series(Rank source, std::uint64_t series) {
   const auto found = sources_.find(source);
   if (found == sources_.end()) return;
   found->second.series = series;
-  found->second.passed = found->second.taken = 0;
+  found->second.taken = 0;
   drop_useless();
 }
 
 // Only a sender that has failed is forgotten.
-bool Receiver::has_taken_next(Rank source) const {
+bool Receiver::has_taken(Rank source, std::uint64_t index) const {
   const auto found = sources_.find(source);
-  return found == sources_.end() || found->second.passed < found->second.taken;
+  return found == sources_.end() || index < found->second.taken;
 }
 
 bool Receiver::has_copy_of_next(Rank source) const {
@@ -43,10 +43,7 @@ bool Receiver::has_copy_of_next(Rank source) const {
 }
 
 bool Receiver::pass_next(Rank source) {
-  const auto found = sources_.find(source);
-  if (found == sources_.end()) return false;
-  Source& from = found->second;
-  if (from.passed++ < from.taken) return false;
+  Source& from = sources_.at(source);
   if (!has_copy_of_next(source)) from.loss += kLossWeight;
   ++from.taken;
   drop_useless();
@@ -70,6 +67,12 @@ bool Receiver::arrived(const wire::EarlyHead& head, Bytes message) {
   if (is_useless(head) || copies_.size() == kMostCopies) return false;
   copies_.push_back({head, {message.begin(), message.end()}});
   return is_next(head);
+}
+
+wire::EarlyReceipt Receiver::receipt_for(Rank source) const {
+  const auto found = sources_.find(source);
+  if (found == sources_.end()) return {};
+  return {found->second.series, found->second.taken};
 }
 
 bool Receiver::any_due(Time lease_clock) const {

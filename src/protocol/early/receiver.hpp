@@ -26,16 +26,16 @@ class Receiver {
   // Whether a trial has come since the last call, or nothing if there are too many senders.
   std::optional<bool> asked(Rank source, const Filter& has_failed);
   void begin_series(Rank source, std::uint64_t series);
-  // Whether the next message of the series has been taken already, and whether its copy is here.
-  bool has_taken_next(Rank source) const;
+  bool has_taken(Rank source, std::uint64_t index) const;
   bool has_copy_of_next(Rank source) const;
-  // That message is now taken. Returns whether its sender should be told to stop.
+  // The next message has been taken as they brought it. Returns whether its sender should stop.
   bool pass_next(Rank source);
   // Takes the last copies of these senders.
   void part_from(const Filter& is_meant, Time lease_clock, const Take& take);
 
   // Returns whether the copy is the next of its series.
   bool arrived(const wire::EarlyHead& head, Bytes message);
+  wire::EarlyReceipt receipt_for(Rank source) const;
   bool holds_any() const { return !copies_.empty(); }
   bool any_due(Time lease_clock) const;
   void take_due(Time lease_clock, const Take& take, const Filter& is_meant = nullptr);
@@ -43,9 +43,8 @@ class Receiver {
  private:
   struct Source {
     std::uint64_t series = 0;
-    std::uint64_t passed = 0;  // of the series, as the engines brought them
-    std::uint64_t taken = 0;   // either way
-    std::uint64_t loss = 0;    // a score
+    std::uint64_t taken = 0;
+    std::uint64_t loss = 0;  // a score
     bool has_tried = false;
     bool has_parted = false;
   };

@@ -11,8 +11,8 @@ constexpr std::uint64_t kManySinceBreak = 128;
 constexpr std::uint64_t kLeastSinceBreak = 16;
 constexpr std::uint64_t kLeastWithoutGap = 4;
 // The engines put more than this into fewer packets.
-constexpr std::uint64_t kLongestBurst = 10;
-constexpr std::uint64_t kLongestBurstToOne = 4;
+constexpr std::uint64_t kLongestBurst = 6;
+constexpr std::uint64_t kLongestBurstToOne = 3;
 constexpr std::size_t kMostPeers = 64;
 
 constexpr Time kAskEvery = 4ms;
@@ -22,7 +22,8 @@ constexpr Time kProvenAfter = 1s;
 
 }  // namespace
 
-Sender::Plan Sender::plan(Rank to, std::size_t bytes, std::uint64_t obstacles, Time now) {
+Sender::Plan Sender::plan(Rank to, std::size_t bytes, std::uint64_t position,
+                          std::uint64_t obstacles, Time now) {
   if (std::exchange(obstacles_, obstacles) != obstacles || bytes > wire::kLongestEarlyCopy ||
       ++in_burst_ > kLongestBurst) {
     return break_off();
@@ -36,11 +37,24 @@ Sender::Plan Sender::plan(Rank to, std::size_t bytes, std::uint64_t obstacles, T
   if (++peer->without_gap < kLeastWithoutGap || !pays) return {};
   if (!peer->heard_since) return ask(*peer, now);
   if (std::exchange(peer->breaks, breaks_) == breaks_ && peer->series != 0) {
+    if (peer->copies - peer->settled == peer->positions.size()) ++peer->settled;
+    peer->positions[peer->copies % peer->positions.size()] = position;
     return {Way::kCopy, peer->address, peer->series, peer->copies++};
   }
   peer->series = ++series_;
-  peer->copies = 0;
+  peer->copies = peer->settled = 0;
   return {.way = Way::kSeries, .series = peer->series};
+}
+
+void Sender::confirmed(Rank from, const wire::EarlyReceipt& receipt,
+                       const std::function<void(std::uint64_t position)>& withdraw) {
+  const auto found = peers_.find(from);
+  if (found == peers_.end() || receipt.series == 0 || receipt.series != found->second.series)
+    return;
+  for (Peer& peer = found->second; peer.settled < std::min(receipt.taken, peer.copies);
+       ++peer.settled) {
+    withdraw(peer.positions[peer.settled % peer.positions.size()]);
+  }
 }
 
 Sender::Plan Sender::break_off() {

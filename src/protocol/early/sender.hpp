@@ -1,6 +1,7 @@
 // Decides which of a rank's messages to other machines get an early copy.
 #pragma once
 
+#include <functional>
 #include <unordered_map>
 
 #include "protocol/now.hpp"
@@ -27,7 +28,10 @@ class Sender {
   };
 
   // `obstacles` counts all that has happened and that no message may overtake.
-  Plan plan(Rank to, std::size_t bytes, std::uint64_t obstacles, Time now);
+  Plan plan(Rank to, std::size_t bytes, std::uint64_t position, std::uint64_t obstacles, Time now);
+  // Passes on the positions of the messages that the engines no longer need to carry.
+  void confirmed(Rank from, const wire::EarlyReceipt& receipt,
+                 const std::function<void(std::uint64_t position)>& withdraw);
   void answered(Rank from, const Address& address, bool is_heard, Time now);
   // The rank has waited or had a message, so what it sends next would not have shared a packet.
   void end_burst() {
@@ -49,7 +53,9 @@ class Sender {
 
     std::uint64_t series = 0;  // zero while there is none
     std::uint64_t copies = 0;
-    std::uint64_t breaks = 0;  // when it began
+    std::uint64_t settled = 0;                  // of those: confirmed, or too old to withdraw
+    std::array<std::uint64_t, 16> positions{};  // of the others
+    std::uint64_t breaks = 0;                   // when it began
   };
 
   Peer* find_or_add(Rank rank, Time now);
