@@ -27,7 +27,8 @@ def test_members_and_losses_are_reported_during_a_run_and_after_it(mpi, ensemble
     (ensemble.home / "names").write_text("\n".join(NAMES))
     ensemble.hold.touch()
     check = '[ "$TIDELOCK_MEMBER" != "blows up" ]'
-    job = ensemble.start("--members-from names -n 2 --machines 5 --slots 1", "--check", check)
+    options = "--members-from names -n 2 --machines 5 --slots 1 --events events"
+    job = ensemble.start(options, "--check", check)
     victim, _ = ensemble.await_running(f"{NAMES[0]}/1", f"{NAMES[1]}/1")
     eventually(lambda: stories(report()) == [("running", [None])] * 2 + [("waiting", [])])
     assert report()["core_hours_lost"] == 0 < report()["core_hours"]
@@ -45,6 +46,7 @@ def test_members_and_losses_are_reported_during_a_run_and_after_it(mpi, ensemble
     assert found["core_hours_lost"] == pytest.approx(2 * seconds / 3600) and seconds > 0
     assert [each["status"] for each in found["jobs"]] == [1]
     assert "2 done, 1 failed; failed: blows up" in Tool(mpi)("report", ensemble.state).stdout
+    assert f"the report of {ensemble.state}" in Tool(mpi)("report", ensemble.home / "events").stdout
     page = Tool(mpi)("report", "--html", ensemble.state).stdout
     assert "&lt;script&gt;a &amp; b, attempt 2" in page and "<script" not in page
 

@@ -26,7 +26,8 @@ std::optional<Event> parse(std::string_view text) try {
               .majority = record.value("majority", false),
               .command = record.value("command", Strings{}),
               .size = record.value("size", Rank{0}),
-              .machines = record.value("machines", Strings{})};
+              .machines = record.value("machines", Strings{}),
+              .folder = record.value("folder", "")};
   if (record.contains("machine")) event.machine = record["machine"].get<MachineId>();
   if (record.contains("rank")) event.ranks.push_back(record["rank"]);
   if (event.seconds < 0 || event.time < event.seconds || event.time > kLatestTime) return {};

@@ -26,6 +26,7 @@ struct Event {
   Strings command;
   Rank size = 0;
   Strings machines;
+  std::string folder;
 };
 
 struct EventList {

@@ -70,6 +70,7 @@ class JobReader {
       job_.command = event.command;
       job_.size = event.size;
       job_.machines = event.machines;
+      job_.folder = event.folder;
     } else if (event.kind == "job_ended") {
       if (!job_.end || !job_.end->majority) job_.end = event;
       forget_what_the_lost_said();

@@ -14,6 +14,7 @@ struct EventHistory {
     Strings command;
     Rank size = 0;
     Strings machines;
+    std::string folder;  // of an ensemble
     double start = 0;
     double last_record = 0;
     std::optional<Event> end;

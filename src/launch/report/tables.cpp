@@ -109,8 +109,11 @@ Strings summary_of(const Report& report) {
   Strings lines = report.ensemble.members.empty() ? Strings{} : ensemble_summary(report);
   for (const EventHistory::Job& job : report.history.jobs) {
     if (job.command.empty()) continue;
-    lines.push_back(formatted("Job {}: {}, with {} on {}", job.id, command_line(job.command),
-                              counted(job.size, "rank"), counted(job.machines.size(), "machine")));
+    const std::string kind =
+        job.folder.empty() ? "with " + counted(job.size, "rank")
+                           : "as an ensemble, whose members are in the report of " + job.folder;
+    lines.push_back(formatted("Job {}: {}, on {}, {}", job.id, command_line(job.command),
+                              counted(job.machines.size(), "machine"), kind));
   }
   if (!report.history.other_events.empty())
     lines.push_back("Other events: " + list_counts(report.history.other_events));

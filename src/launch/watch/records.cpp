@@ -35,6 +35,7 @@ Json record_of_start(const Plan& plan) {
   for (const Host& host : plan.hosts) machines.push_back(host.name);
   Json record = job_record(plan, "job_started");
   record.update({{"command", command}, {"size", plan.machine_of.size()}, {"machines", machines}});
+  if (plan.is_ensemble()) record["folder"] = plan.ensemble.state_dir;
   if (!plan.scheduler_job.empty()) record["scheduler_job"] = plan.scheduler_job;
   return record;
 }
