@@ -38,18 +38,29 @@ def steps_in(file: str, script: str) -> list[int]:
     return [-1 if b"_" in word else round((float(word) - origin) / dt) for word in words]
 
 
-def fetch_restart(previous: Path, script: str) -> tuple[int, int]:
-    """Returns the number and step of the newest record that must be whole, or zeros.
+def choose_record(steps: list[int]) -> tuple[int, int]:
+    """Returns the number and step of the newest record that is fit to start from, or zeros.
 
-    ROMS writes a record's time first, and syncs the file before it begins the next record.
-    So a record is known to be whole only if another follows it.
+    A power cut may have cost the file its end, so a later step must follow. And the step must be
+    even, since from an odd one ROMS gives another answer, even with PERFECT_RESTART.
     """
+    chosen = 0, 0
+    for record, (step, following) in enumerate(zip(steps, steps[1:]), 1):
+        if not 0 < step < following:
+            break
+        if step % 2 == 0:
+            chosen = record, step
+    return chosen
+
+
+def fetch_restart(previous: Path, script: str) -> tuple[int, int]:
+    """Copies before it chooses, since a frozen machine may still write there."""
     for name in RESTART, START:
         if (previous / name).exists():
             with open(shutil.copy(previous / name, START), "rb") as copy:
                 os.fsync(copy)
-            if whole := steps_in(START, script)[:-1]:
-                return len(whole), whole[-1]
+            if any(chosen := choose_record(steps_in(START, script))):
+                return chosen
     return 0, 0
 
 

@@ -77,7 +77,7 @@ def test_mitgcms_normal_end_counts_only_with_a_finite_state(prepare_mitgcm, valu
     assert f"from step {start}\n" in prepare_mitgcm(folder="2", previous="1").stdout
 
 
-def test_roms_resumes_from_the_record_before_the_last(tmp_path, monkeypatch):
+def test_roms_resumes_from_an_even_step_before_the_last(tmp_path, monkeypatch):
     Path("ncdump").write_text('#!/bin/sh\ncat "$3"\n')  # the files here are their own dumps
     Path("ncdump").chmod(0o755)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
@@ -98,7 +98,8 @@ def test_roms_resumes_from_the_record_before_the_last(tmp_path, monkeypatch):
         (2, "9000", "ROMS: DONE", resumed, 1),
         (3, "9000, 12000", "ROMS: DONE", resumed, 0),
         (4, "12000", "Blowing-up\nROMS: DONE", {"NRREC == 1", "NTIMES == 10 ! steps"}, 1),
-        (5, "3000", "", {"NRREC == 0"}, 1),
+        (5, "1500, 3000, 4500, 6000, 0, 0", "", {"NRREC == 0"}, 1),  # cut short after step 20
+        (6, "", "", {"NRREC == 2", "NTIMES == 30 ! steps"}, 1),
     ]:
         lines, checked = attempt(number, times, log)
         assert wanted <= lines and checked == status, number
