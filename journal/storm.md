@@ -8,3 +8,4 @@ Each was written down before its cluster was started.
 
 1. **What do a save and a mend cost on a machine with 128 ranks, two cores and a real network?** One host cannot say. Its stand-ins share cores, so the time that a waiting group leaves goes to the others,
    and loopback carries a save almost for nothing. A group spans 16 machines, and the groups of those 16 (a pod) use no other. So one pod and two spare machines will do: 18 machines of two cores.
+2. **How much of that was fresh pages, and do groups gain by saving at different moments?** The same 18 machines, since only these virtual machines make pages so dear, and have idle time for a save to fill.
