@@ -9,3 +9,5 @@ Each was written down before its cluster was started.
 1. **What do a save and a mend cost on a machine with 128 ranks, two cores and a real network?** One host cannot say. Its stand-ins share cores, so the time that a waiting group leaves goes to the others,
    and loopback carries a save almost for nothing. A group spans 16 machines, and the groups of those 16 (a pod) use no other. So one pod and two spare machines will do: 18 machines of two cores.
 2. **How much of that was fresh pages, and do groups gain by saving at different moments?** The same 18 machines, since only these virtual machines make pages so dear, and have idle time for a save to fill.
+3. **Do the other seven pods keep their rate, and does the whole storm meet its targets?** News, ballots, registrars, second copies and the job-wide windows span all machines, so one pod cannot tell.
+   One host holds a sixteenth of the ranks, and gave the right answer there. This takes the storm's own size: 138 machines of two cores, for a storm and a calm run.

@@ -14,7 +14,7 @@ from pathlib import Path
 from storm_plan import Strike, away_at
 
 # A slow machine is stopped for this long, again and again.
-SLOW_PAUSE_SECONDS = 0.5
+SLOW_PAUSE_SECONDS = 0.95
 
 
 class Job:

@@ -1,5 +1,6 @@
 // What a team does between two steps: it saves, halts, or moves off a machine. Any rank may call a
 // meeting for that. The call travels on the strips, so a step costs nothing more.
+#include <cmath>
 #include <utility>
 
 #include "recovery/folder.hpp"
@@ -59,12 +60,15 @@ bool Team::wants_meeting() {
          (crew_.is_captain() && (is_save_due() || must_halt()));
 }
 
+// Groups save at different moments, so that some compute while others wait for the network.
 bool Team::is_save_due() const {
   const bool by_default = terms_.has_folder && options_.save_steps == 0;
   const double seconds = options_.save_seconds > 0 ? options_.save_seconds
                          : by_default              ? kDefaultSecondsBetweenSaves
                                                    : 0;
-  return seconds > 0 && now() >= saved_at_ + seconds;
+  const double phase = static_cast<double>(mix(ranks_.front()) % 1024) / 1024;
+  const auto period_at = [&](double time) { return std::floor(time / seconds + phase); };
+  return seconds > 0 && period_at(now()) > period_at(saved_at_);
 }
 
 // One host's ranks get SIGTERM when it shuts down. Then the group only saves, and goes on.
