@@ -250,11 +250,9 @@ Verdict Loop::run() {
   while (!verdict_) {
     turn_at_ = machine_.clock().now().running;
     if (!ranks_started_) start_ranks_if_watched();
-    const Time asleep_at = read_clock();
-    const bool is_called = poller_.wait(std::max<Time>(next_tick - asleep_at, 0s));
-    core_meter_.overslept(read_clock() - std::max(next_tick, asleep_at));
-    if (is_called) poller_.dispatch();
+    if (poller_.wait(std::max<Time>(next_tick - read_clock(), 0s))) poller_.dispatch();
     if (const Time now = read_clock(); now >= next_tick) {
+      core_meter_.overslept(now - next_tick);
       next_tick = now + timing::kTick;
       tick();
     }

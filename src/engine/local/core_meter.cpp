@@ -63,9 +63,10 @@ void CoreMeter::read_thread(pid_t thread, CoreReading& reading) {
   std::int64_t waiting_ns = 0;
   if (!(std::ifstream(formatted("/proc/{}/schedstat", thread)) >> running_ns >> waiting_ns)) return;
   const double waiting = rate(Counter::kWaiting, thread, Time(waiting_ns)).value_or(0);
-  reading.running += rate(Counter::kRunning, thread, Time(running_ns)).value_or(0);
+  const double running = rate(Counter::kRunning, thread, Time(running_ns)).value_or(0);
+  reading.running += running;
   reading.waiting += waiting;
-  if (thread == getpid()) reading.stopped = share(overslept_, length_) - waiting;
+  if (thread == getpid()) reading.stopped = share(overslept_, length_) - waiting - running;
 }
 
 // Time that a hypervisor takes from a core is a wait which no thread counts.

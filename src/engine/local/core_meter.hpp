@@ -14,8 +14,8 @@ class CoreMeter {
  public:
   CoreMeter();
 
-  // The calling thread woke so much later than it had asked to.
-  void overslept(Time late) { overslept_ += std::max<Time>(late, 0s); }
+  // The engine's tick came so much too late, whether the thread was stopped asleep or at work.
+  void overslept(Time late) { overslept_ += late; }
   // Covers the time since the last call. What the kernel does not tell counts as no loss.
   protocol::health::CoreReading read(const std::vector<pid_t>& ranks);
 
