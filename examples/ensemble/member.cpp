@@ -17,13 +17,27 @@ struct Neighbours {
   std::vector<int> seats;
 };
 
-Neighbours neighbours_of(const Crew& crew, const Tiling& tiling, int index) {
+// An inner tile sends twice as much as a corner, and all ranks of a machine have the same seat. So
+// each member shifts the seats as on a torus, where a machine's neighbours stay the same four. The
+// tiles of a smaller crew differ in size, and would not fit another seat's checkpoint window.
+std::vector<int> seats_by_tile(const Options& options, const Crew& crew, const Tiling& tiling) {
+  std::vector<int> seats = crew.seats();
+  if (std::ssize(seats) != options.group) return seats;
+  const auto shift = static_cast<int>(mix(crew.member()) % seats.size());
+  const int across = shift % tiling.columns;
+  std::rotate(seats.begin(), seats.begin() + (shift - across), seats.end());
+  for (auto row = seats.begin(); row != seats.end(); row += tiling.columns)
+    std::rotate(row, row + across, row + tiling.columns);
+  return seats;
+}
+
+Neighbours neighbours_of(const std::vector<int>& seats, const Tiling& tiling, int index) {
   Neighbours neighbours;
   for (const Side side : kSides) {
     const int other = tiling.neighbour(index, side);
     if (other < 0) continue;
     neighbours.sides.push_back(side);
-    neighbours.seats.push_back(crew.seats()[other]);
+    neighbours.seats.push_back(seats[other]);
   }
   return neighbours;
 }
@@ -60,8 +74,9 @@ std::vector<std::size_t> letter_capacities(const Coast& coast) {
 Outcome compute_member(const Options& options, double start_date, const Coast& coast, Crew& crew,
                        Team& team, Logbook& logbook) {
   const Tiling tiling(static_cast<int>(crew.seats().size()));
-  const int index = index_in(crew.seats(), crew.seat());
-  const Neighbours neighbours = neighbours_of(crew, tiling, index);
+  const std::vector<int> seats = seats_by_tile(options, crew, tiling);
+  const int index = index_in(seats, crew.seat());
+  const Neighbours neighbours = neighbours_of(seats, tiling, index);
   const auto fields = static_cast<int>(coast.layers.size());
   Tile tile(coast, Storm(coast, options.seed, crew.member()), tiling, index);
   std::vector strips(neighbours.seats.size(), std::vector<Letter>(fields));
