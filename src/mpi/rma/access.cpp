@@ -234,10 +234,10 @@ void Access::watch(RequestPtr request, std::uint64_t rejected) {
 }
 
 // A waiter has nothing in flight, so its engine would not otherwise notice a broken path.
-void Access::nudge(Time& nudged) const {
+void Access::nudge(Time& due) const {
   const Time now = read_clock();
-  if (now - nudged < kNudgeEvery) return;
-  nudged = now;
+  if (now < due) return;
+  due = now + kNudgeEvery;
   port::post(peer, wire::Nudge{});
 }
 

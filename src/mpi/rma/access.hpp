@@ -186,10 +186,10 @@ class Access {
   template <class Done>
   void await_that(Done done) {
     port::hurry();
-    if (!done()) port::wait();
+    if (done()) return;
     port::Waiting waiting;
-    for (Time nudged{}; !done(); port::wait()) {
-      nudge(nudged);
+    for (Time due = read_clock() + kFirstNudge; port::wait(), !done();) {
+      nudge(due);
       waiting.note(port::undescribed);
     }
   }
@@ -218,6 +218,9 @@ class Access {
   std::optional<wire::Geometry> geometry;
 
  private:
+  // Other input often ends a short wait, and each nudge would wake the worker once more.
+  static constexpr Time kFirstNudge = 50ms;
+
   struct Watcher {
     wire::Ticket ticket;
     std::uint64_t rejected;
@@ -230,7 +233,7 @@ class Access {
   protocol::Outlook outlook() const;
   void await_others_syncs();
   void earn(std::size_t bytes, std::size_t planned);
-  void nudge(Time& nudged) const;
+  void nudge(Time& due) const;
   void on_reply(const wire::Record& record);
   void settle_requests();
   Error rejection() const;
