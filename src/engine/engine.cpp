@@ -44,7 +44,8 @@ wire::Pacing pacing_for(const Directory& directory, std::size_t host_processes) 
   const bool crowded = host_ranks > cores;
   if (one_host) return {.crowded = crowded, .poll_for = 3ms};
   // On its only core, a machine that polls delays what it waits for.
-  return {.crowded = crowded, .poll_for = crowded && cores == 1 ? 0us : 200us};
+  if (crowded && cores == 1) return {.crowded = true, .has_one_core = true};
+  return {.crowded = crowded, .poll_for = 200us};
 }
 
 // Of a rank that has no port.

@@ -27,7 +27,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 17;
+inline constexpr std::uint32_t kArenaVersion = 18;
 
 // Offsets in the arena.
 struct Heaps {
@@ -91,6 +91,7 @@ struct Mailbox {
   // The engine reads the outbox when this changes, and at each tick. So a short epoch leaves in one
   // piece, and one that stays open leaves all the same.
   alignas(kCacheLine) std::atomic<std::uint64_t> urgent;
+  std::atomic<std::uint32_t> worked_us;  // between waits so far, if Pacing::has_one_core
   std::uint32_t worker;                  // its number in the machine's page
   std::atomic<std::uint32_t> waiters;    // threads of the rank that have no use for their core
   std::atomic<std::uint64_t> own_bytes;  // of the arena, which would be freed if the rank died

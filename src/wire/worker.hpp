@@ -12,7 +12,8 @@ inline constexpr std::size_t kMostWorkers = 1024;
 
 // How a machine's ranks and workers wait.
 struct Pacing {
-  bool crowded = false;  // the ranks outnumber the cores
+  bool crowded = false;       // the ranks outnumber the cores
+  bool has_one_core = false;  // for several ranks, whose job has other hosts
   Time poll_for{};
 };
 

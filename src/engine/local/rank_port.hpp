@@ -43,6 +43,8 @@ class RankPort final : public protocol::Outbox {
 
   // These are for workers.
   void assign_worker(std::size_t number) { mailbox_->worker = static_cast<std::uint32_t>(number); }
+  std::uint32_t worked_us() const { return mailbox_->worked_us.load(); }
+  std::uint32_t calls() const { return static_cast<std::uint32_t>(mailbox_->urgent.load()); }
   bool is_calling() const { return mailbox_->urgent.load() != urgent_seen_; }
   bool take_call();
   // Whether the rank would only give its core back.

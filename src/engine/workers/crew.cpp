@@ -5,7 +5,6 @@
 
 #include "base/affinity.hpp"
 #include "base/clock.hpp"
-#include "engine/workers/scheduling.hpp"
 
 namespace tidelock::engine {
 namespace {
@@ -157,10 +156,14 @@ bool Crew::show_mail(Worker& worker) {
 // A yield is the quickest way to hand the core to a rank that waits. But a yield to anything that
 // computes lasts a tick of the scheduler, whereas a sleeper gets the core back as soon as it wakes.
 void Crew::rest(Worker& worker, bool active, bool answered) {
+  if (parts_.page.pacing.has_one_core && worker.serves_short_steps()) {
+    worker.take(Precedence::kNext);
+    return sleep(worker);
+  }
   // Ranks that get early copies poll for themselves, and are quickest alone.
   const bool may_yield =
       !worker.turn.follows_copies && (!worker.displaced || has_free_core(worker));
-  if (std::exchange(worker.short_slices, !may_yield) == may_yield) use_short_slices(!may_yield);
+  worker.take(may_yield ? Precedence::kNone : Precedence::kAtOnce);
   const bool polls = worker.now - worker.active_at <= parts_.page.pacing.poll_for;
   if (may_yield && polls) {
     if (!answered && !is_worth_yielding(worker)) return;
@@ -196,6 +199,19 @@ void Crew::Worker::lend() {
   const Time before = read_clock();
   sched_yield();
   displaced = read_clock() - before > timing::kLongYield;
+}
+
+void Crew::Worker::take(Precedence wanted) {
+  if (std::exchange(precedence, wanted) != wanted) ask_for(wanted);
+}
+
+bool Crew::Worker::serves_short_steps() {
+  short_steps.update(now, slots.size(), [&](std::size_t i) -> ShortSteps::Sample {
+    const RankPort* port = slots[i]->port.load(std::memory_order_acquire);
+    if (port == nullptr) return {};
+    return {port->worked_us(), port->calls(), port->is_waiting()};
+  });
+  return short_steps.are_taken();
 }
 
 bool Crew::is_needed(const Worker& worker) const {

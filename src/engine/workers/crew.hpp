@@ -14,6 +14,8 @@
 #include "engine/net/tcp_transport.hpp"
 #include "engine/workers/merging.hpp"
 #include "engine/workers/placement.hpp"
+#include "engine/workers/scheduling.hpp"
+#include "engine/workers/short_steps.hpp"
 
 namespace tidelock::engine {
 
@@ -48,6 +50,8 @@ class Crew {
     explicit Worker(wire::WorkerState& shared) : state(shared) {}
 
     void lend() override;
+    void take(Precedence wanted);
+    bool serves_short_steps();
 
     // Whether `test` holds for the port of each slot that has one.
     template <class Test>
@@ -72,6 +76,7 @@ class Crew {
     std::atomic<std::uint64_t> round = 0;
     protocol::Turn turn;
     Merging merging;
+    ShortSteps short_steps;
     Time now{};
     Time active_at{};
     Time yielded_at{};
@@ -79,7 +84,7 @@ class Crew {
     unsigned turns = 0;
     int busy_turns = 0;
     bool displaced = false;  // its last yield gave the core to something that computes
-    bool short_slices = false;
+    Precedence precedence = Precedence::kNone;
   };
 
   void run(Worker& worker);

@@ -25,10 +25,12 @@ constexpr std::uint64_t kShortestSliceNs = 100'000;
 
 }  // namespace
 
-void use_short_slices(bool wanted) {
+void ask_for(Precedence precedence) {
   Attributes attributes{};
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
-  attributes.runtime_ns = wanted ? kShortestSliceNs : 0;
+  attributes.runtime_ns = precedence != Precedence::kNone ? kShortestSliceNs : 0;
+  static thread_local const bool is_ordinary = attributes.policy == SCHED_OTHER;
+  if (is_ordinary) attributes.policy = precedence == Precedence::kNext ? SCHED_BATCH : SCHED_OTHER;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

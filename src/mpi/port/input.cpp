@@ -175,6 +175,7 @@ void rest(Condition* condition) {
   const Time copies_until = early_copies::expected_until();
   early_copies::end_burst();
   const Absence absence;
+  const BetweenSteps between_steps;
   // A condition is the neighbours' doing, for which the worker is not needed.
   const bool must_yield = condition != nullptr ? channel.page->pacing.crowded : shares_core();
   int looks = must_yield || (copies_until != Time{} && condition == nullptr) ? 0 : kQuickLooks;

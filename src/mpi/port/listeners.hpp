@@ -13,10 +13,12 @@ struct Listeners {
 };
 
 inline Listeners listeners;
+inline std::atomic<bool> has_taken_delegations = false;
 
 // Makes the copies that others have asked of this rank. It handles no input, and barely waits.
 [[gnu::always_inline]] inline void serve_delegations() {
   if (channel.mailbox->delegations.need_owner() && listeners.delegations != nullptr) [[unlikely]] {
+    has_taken_delegations.store(true, std::memory_order_relaxed);
     listeners.delegations();
   }
 }

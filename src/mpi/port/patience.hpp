@@ -6,12 +6,33 @@
 #include <utility>
 
 #include "base/clock.hpp"
-#include "mpi/port/channel.hpp"
+#include "mpi/port/listeners.hpp"
 
 namespace tidelock::mpi::port {
 
 // Whether somebody else may need this core to produce what the rank waits for.
 inline bool shares_core() { return channel.page->pacing.crowded || channel.worker->is_awake(); }
+
+// Marks a wait, so that the rank's worker can tell how long it computes between two.
+class BetweenSteps {
+ public:
+  BetweenSteps() {
+    if (!is_timed_ || step_began == Time{}) return;
+    const Time step = read_clock() - step_began;
+    channel.mailbox->worked_us.fetch_add(1 + step / 1us, std::memory_order_relaxed);
+  }
+  ~BetweenSteps() {
+    if (is_timed_) step_began = read_clock();
+  }
+  BetweenSteps(const BetweenSteps&) = delete;
+  BetweenSteps& operator=(const BetweenSteps&) = delete;
+
+ private:
+  [[gnu::tls_model("initial-exec")]] static inline thread_local Time step_began{};
+
+  // A rank that takes delegations needs a worker that yields to it.
+  const bool is_timed_ = channel.page->pacing.has_one_core && !has_taken_delegations;
+};
 
 class Patience {
  public:
