@@ -82,8 +82,8 @@ struct MachineOffer {
   enum class State : std::uint8_t {
     kOpen,
     kSlow,
-    kAway,  // silent, draining or still joining: it takes no attempt now, but may later
-    kGone,  // lost, retired, or its host has had SIGTERM
+    kAway,  // silent or still joining: it takes no attempt now, but may later
+    kGone,  // lost, draining or retired, or its host has had SIGTERM
   };
   State state = State::kOpen;
   std::uint32_t slots = 0;

@@ -48,6 +48,14 @@ def test_a_run_with_too_few_slots_left_ends_with_75(ensemble):
     assert "a member needs 3 slots, and the run has 2 left" in ensemble.end(job, 75).stderr
 
 
+def test_a_run_whose_last_machine_is_drained_ends_with_75(ensemble):
+    ensemble.hold.touch()
+    job = ensemble.start("--members 1 -n 1")
+    ensemble.await_running("0/1")
+    ensemble.tool("drain", "0")
+    assert "no machine is left" in ensemble.end(job, 75).stderr
+
+
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT], ids=["term", "int"])
 def test_a_stopped_run_goes_on_and_uses_no_budget(ensemble, number):
     job, _ = start_three(ensemble)

@@ -143,7 +143,7 @@ auto Ensemble::tick(Time now) -> std::optional<Ending> {
     return Ending{kUnfinishedStatus, recorder_->trouble()};
   }
   if (!scheduler_->is_leading()) return std::nullopt;
-  if (std::exchange(trouble_told_, trouble) != trouble && !trouble.empty())
+  if (!std::exchange(has_trouble_, !trouble.empty()) && !trouble.empty())
     add_event("ensemble_folder", trouble + "; no member starts until results can be recorded");
   // At the end this could keep a slow folder from ever having all.
   if (scheduler_->tally().running > 0 && is_due(confirm_at_, now, kConfirmEvery))
@@ -171,7 +171,7 @@ void Ensemble::finish(Json& outcome) {
   const int status = counts && agreed == scheduler_->tally().status() ? agreed : kUnfinishedStatus;
   outcome["ensemble_status"] = status;
   if (!counts) return;
-  outcome["summary"] = describe_end(scheduler_->history());
+  if (recorder_->trouble().empty()) outcome["summary"] = describe_end(scheduler_->history());
   if (!outcome.at("first_live")) return;
   log_run(status);
   recorder_->is_idle(kTimeForLastRecords);

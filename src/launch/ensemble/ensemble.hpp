@@ -66,7 +66,7 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   std::optional<ensemble::Scheduler> scheduler_;
   Json events_ = Json::array();
   std::string progress_told_;
-  std::string trouble_told_;
+  bool has_trouble_ = false;
   bool has_given_up_ = false;
   Time progress_at_{};
   Time confirm_at_{};

@@ -109,13 +109,13 @@ void StateFolder::publish(const std::string& name, Make make) {
   try {
     make(draft);
     files_.rename(draft, name);
-  } catch (const FileError&) {
+  } catch (const FileError& error) {
     files_.remove(draft);
     const auto is_later = [&](const std::string& each) { return run_of_drafts(each) > run_; };
     const auto is_other = [&](const std::string& each) { return !drafts_.ends_with("/" + each); };
     if (std::ranges::none_of(files_.list(kRunFiles), is_later) &&
         std::ranges::none_of(files_.list(writer_folder(run_)), is_other))
-      throw;
+      throw FileError(files_.path_of(name.starts_with(drafts_) ? kRunFiles : name), error.code());
     throw FileError(files_.path_of(""), FileError::kTakenOver);
   }
 }

@@ -404,10 +404,11 @@ class Launcher {
   void interrupt(int signal) {
     interrupted_by_ = signal;
     const bool own_share = plan_.self && signal == SIGTERM;
-    const Json verdict{{"status", 128 + signal},
-                       {"reason", formatted("{} was ended by signal {} ({}) to mpiexec",
-                                            own_share ? "this host's share" : "the job", signal,
-                                            strsignal(signal))}};
+    const Json verdict{
+        {"status", 128 + signal},
+        {"reason", formatted("{} was ended by signal {} ({}) to {}",
+                             own_share ? "this host's share" : "the job", signal, strsignal(signal),
+                             plan_.is_ensemble() ? "tidelock ensemble" : "mpiexec")}};
     if (result_.settled()) {
       if (!own_share) agents_.broadcast("abort", verdict);  // so that none waits for filters
     } else if (signal != SIGTERM || !started_) {

@@ -44,12 +44,13 @@ std::vector<MachineOffer> LaterWorlds::offers() const {
   std::vector<MachineOffer> all;
   for (Room& room : rooms()) {
     const auto id = static_cast<MachineId>(all.size());
-    const bool is_away = roster_.state(id) != MachineState::kLive || !directory_.has_joined(id) ||
-                         gossip_.health().of(id).draining;
-    const MachineOffer::State state = is_parted(roster_.state(id)) || closed_.contains(id) ? kGone
-                                      : is_away                                            ? kAway
-                                      : room.is_slow                                       ? kSlow
-                                                                                           : kOpen;
+    const bool is_away = roster_.state(id) != MachineState::kLive || !directory_.has_joined(id);
+    const bool is_gone =
+        is_parted(roster_.state(id)) || closed_.contains(id) || gossip_.health().of(id).draining;
+    const MachineOffer::State state = is_gone        ? kGone
+                                      : is_away      ? kAway
+                                      : room.is_slow ? kSlow
+                                                     : kOpen;
     all.push_back({state, directory_.machine(id).slots, std::move(room.runs)});
   }
   return all;
