@@ -9,6 +9,7 @@
 #include <fstream>
 #include <numeric>
 #include <span>
+#include <thread>
 #include <utility>
 
 #include "stage.hpp"
@@ -240,4 +241,27 @@ CASE(no_store_splits_a_pair_or_a_field) {
     MPI_Type_free(&type), MPI_Type_free(&fields);
   }
   CHECK_MPI(window.unlock(kTarget));
+}
+
+// One thread comes while the other is asking the engine where the gate is.
+CASE(threads_that_begin_together_get_the_gate) {
+  StagedWindow window(kBytes);
+  if (me != holder) return;
+  CHECK_MPI(MPI_Win_lock_all(0, window.win));
+  std::atomic<int> ready = 0;
+  const auto begin = [&] {
+    for (++ready; ready < 2;) std::this_thread::yield();
+    CHECK_MPI(
+        MPI_Accumulate(&kMark, 1, MPI_INT64_T, kTarget, 0, 1, MPI_INT64_T, MPI_MAX, window.win));
+  };
+  std::thread other(begin);
+  begin();
+  other.join();
+  CHECK_MPI(window.flush(kTarget));
+  CHECK_EQ(window.read(kTarget, 0), kMark);
+  obstacle = find_window() + kObstacle;
+  signal(SIGSEGV, look_and_go_on);
+  const Record word{{MPI_INT}, {0}, 4, 4};
+  for (int tries = 0; !write_records(window, word, MPI_INT, 2, 4); ++tries) CHECK(tries < 1000);
+  CHECK_MPI(MPI_Win_unlock_all(window.win));
 }

@@ -60,3 +60,8 @@ def test_interrupted_put(case, shape, call, obstacle, fault):
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="elsewhere the engine makes every write")
 def test_no_store_splits_a_pair_or_a_field(case):
     case("no_store_splits_a_pair_or_a_field", "together")
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="elsewhere the engine makes every write")
+def test_threads_that_begin_together_get_the_gate(case):
+    case("threads_that_begin_together_get_the_gate", "together", threads=1)

@@ -96,10 +96,12 @@ wire::Geometry ask_geometry(Access& access, wire::Mode mode) {
 }
 
 void seek_gate(Access& access, bool direct, void* own_base) {
-  access.gate_sought = true;
+  // Not sooner, or another thread would open an epoch meanwhile, which could never use the gate.
+  BOOST_SCOPE_EXIT_ALL(&) { access.gate_sought = true; };
   if (access.is_far()) return;
   try {
     const wire::Geometry answer = ask(access, wire::Mode::kShared, wire::Topic::kGate).geometry;
+    if (access.gate_sought) return;  // by such a thread
     const wire::GateAddress& address = answer.gate;
     if (address.token == 0 || number_of(port::channel.slot) >= address.seats) return;
     // Where the engine must make the operations, a lock that travels with them costs nothing.
