@@ -61,11 +61,11 @@ void Gossip::receive_view(const View& view, Time now) {
 }
 
 void Gossip::send_views_after(std::uint32_t known, MachineId to) {
-  auto next = std::ranges::upper_bound(amendments_, known, {}, &View::number);
+  auto next = std::ranges::upper_bound(amendments_, known, {}, &Amendment::view);
   for (int sent = 0; next != amendments_.end(); ++next) {
     if (sent++ == kAmendmentsAtOnce) return;
-    send(to, {.view = *next});
-    if (next->number == views_.view()) return;
+    transmit(to, next->payload);
+    if (next->view == views_.view()) return;
   }
   send(to, {.view = view()});
 }
@@ -180,7 +180,10 @@ void Gossip::follow_own_removal() {
 void Gossip::record(const View& entered, Time now) {
   wishes().retirements.clear();
   retirement_.was_wished = false;
-  if (!entered.changes.empty()) amendments_.push_back(entered);
+  if (!entered.changes.empty()) {
+    amendments_.push_back({entered.number, encode({.view = entered})});
+    amendments_.back().payload.shrink_to_fit();
+  }
   if (!entered.changes.ends.empty()) ends_wished_at_ = now;
   owner_.entered(entered);
 }

@@ -4,6 +4,8 @@
 // news stays.
 #pragma once
 
+#include <deque>
+
 #include "protocol/cluster/news.hpp"
 #include "protocol/cluster/overlay.hpp"
 #include "protocol/cluster/roster.hpp"
@@ -64,7 +66,7 @@ class Gossip {
   void join_round(Time now);
 
   // What a machine that has just been added must know, and how it takes in each part of that.
-  std::vector<Datagram> welcome(MachineId machine);
+  Welcome welcome(MachineId machine);
   void catch_up(MachineId from, const Datagram& datagram, Time now);
   void wish_to_join() { wishes().joins = {self_}; }
 
@@ -137,7 +139,12 @@ class Gossip {
   std::array<std::size_t, 4> known_in_round_{};  // of machines, in the last that it joined
   int calm_rounds_ = 0;                          // in a row in which that was the same
   std::uint32_t followed_view_ = 0;
-  std::vector<View> amendments_;
+  // As datagrams, which take a fraction of the memory.
+  struct Amendment {
+    std::uint32_t view;
+    std::vector<std::byte> payload;
+  };
+  std::deque<Amendment> amendments_;
   Time ends_wished_at_{};  // or the last was granted
   int flushes_ = 0;        // since the last tick
   std::minstd_rand random_;

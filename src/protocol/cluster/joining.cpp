@@ -35,14 +35,15 @@ void Gossip::grow(Time now) {
   overlay_.relink(roster_.final());
 }
 
-std::vector<Datagram> Gossip::welcome(MachineId machine) {
-  std::vector<Datagram> parts;
-  for (const View& amendment : amendments_) parts.push_back({.view = amendment});
-  parts.push_back({.heartbeat = detector_.summary(), .view = view()});
+Welcome Gossip::welcome(MachineId machine) {
+  Welcome whole{self_};
+  const auto add = [&](const Datagram& part) { whole.parts.push_back(encode(part)); };
+  for (const Amendment& amendment : amendments_) whole.parts.push_back(amendment.payload);
+  add({.heartbeat = detector_.summary(), .view = view()});
   news_.start_over(machine);
-  while (news_.has_unsent(machine)) parts.push_back({.news = next_news(machine)});
-  parts.push_back({.progress = owner_.progress});
-  return parts;
+  while (news_.has_unsent(machine)) add({.news = next_news(machine)});
+  add({.progress = owner_.progress});
+  return whole;
 }
 
 void Gossip::catch_up(MachineId from, const Datagram& datagram, Time now) {

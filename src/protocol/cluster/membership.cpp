@@ -391,12 +391,7 @@ void Membership::admit(std::uint64_t token, const MachineEntry& entry, Time now)
   parts_->settle(now);
 }
 
-Welcome Membership::welcome(MachineId machine) {
-  Welcome welcome{parts_->self};
-  for (const Datagram& part : parts_->gossip.welcome(machine))
-    welcome.parts.push_back(encode(part));
-  return welcome;
-}
+Welcome Membership::welcome(MachineId machine) { return parts_->gossip.welcome(machine); }
 
 void Membership::catch_up(const Welcome& welcome, Time now) {
   for (const std::vector<std::byte>& bytes : welcome.parts) {
