@@ -208,13 +208,6 @@ void Access::await_calls() {
   port::wait_until([&] { return calls_under_way_ == 0; });
 }
 
-void Access::await_others_syncs() {
-  if (!epoch.will_regain_gate() || !gate->reaches_window()) return;
-  const wire::EpochId meant = id();
-  const wire::Ticket last = epoch.call(Purpose::kProgress).ticket;
-  await_that([&] { return !is_open() || id() != meant || epoch.has_reached(last); });
-}
-
 void Access::sync(Purpose purpose) {
   if (would_split_a_call(purpose)) [[unlikely]] {
     const wire::EpochId meant = id();

@@ -150,12 +150,6 @@ class Access {
 
   // Whether the next operation may be tried in the gate.
   bool may_use_gate() { return gate && epoch.may_use_gate() && gate->reaches_window(); }
-  // Comes before an operation or a flush. Either would follow another thread's sync to the engine,
-  // and that thread's next would follow it in turn, for ever.
-  void regain_gate() {
-    if (!completions_.empty() && gate) [[unlikely]]
-      await_others_syncs();
-  }
   void wrote_in_gate() { epoch.wrote(), owner_untold_ = true; }
   // Completes the epoch's operations without the engine, if it can. The caller has polled.
   bool complete_in_gate(wire::Purpose purpose) {
@@ -231,7 +225,6 @@ class Access {
     return calls_under_way_ != 0 && purpose != wire::Purpose::kProgress;
   }
   protocol::Outlook outlook() const;
-  void await_others_syncs();
   void earn(std::size_t bytes, std::size_t planned);
   void nudge(Time& due) const;
   void on_reply(const wire::Record& record);

@@ -109,7 +109,6 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
     }
     await_grants(access.id());
     watcher&& access.gate ? poll_for_gate() : port::serve_delegations();
-    access.regain_gate();
     access.give_way_to_flushes();
     if (!access.is_open()) open_implicitly(window, access);
     // The target drops the rest of a call that it has rejected, so calls must not be interleaved.

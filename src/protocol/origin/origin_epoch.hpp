@@ -151,11 +151,6 @@ class OriginEpoch {
   bool may_use_gate() const {
     return phase_ == Phase::kOpen && !failed() && acked_ == issued_ && rejected_ == 0;
   }
-  // Whether only the answers to syncs that have left stand in the way of that.
-  bool will_regain_gate() const {
-    return phase_ == Phase::kOpen && !failed() && granted() && acked_ != issued_ &&
-           synced_ == issued_ && rejected_ == 0;
-  }
   wire::EpochId id_in_gate() const { return locks() ? id() : GateUser::kLockless; }
   bool has_unsaved_writes() const { return written_ > saved_; }
   void granted_in_gate();
