@@ -145,7 +145,7 @@ void Access::give_up() {
 
 void Access::close() {
   if (!is_open()) return;
-  has_new_lock = overlaps = false;
+  has_new_lock = has_filled_log = overlaps = false;
   locked_since = Time::max();
   if (gate) epoch.leave(gate->user());
   tell_owner();

@@ -205,7 +205,8 @@ class Access {
   // What the target's engine said in its first answer under a new lock.
   Time locked_since = Time::max();
   std::optional<Time> exclusive_until;
-  bool overlaps = false;  // see overlap.hpp
+  bool overlaps = false;        // see overlap.hpp
+  bool has_filled_log = false;  // of the gate, since the last MPI_Win_flush
   bool gate_sought = false;
   bool loss_told = false;  // of its segment of a shared window, by MPI_Win_lock_all
   std::vector<CountedReport> reports;

@@ -59,7 +59,13 @@ void check_locked(const Access& access) {
   check_locked(access);
   ungranted_epoch = 0;
   if (access.has_new_lock) check_new_locks(window, std::array{&access});
-  if (access.complete_in_gate(purpose)) return;
+  if (access.complete_in_gate(purpose)) {
+    // Until the engine sees that the writes which it took in are saved, it has all later ones
+    // logged. So the log would fill again and again.
+    if (purpose == Purpose::kFlush && std::exchange(access.has_filled_log, false))
+      access.reach(Purpose::kProgress);
+    return;
+  }
   Access::Completion completion(access, purpose);
   if (access.has_new_lock) {
     completion.await();
@@ -71,7 +77,8 @@ void check_locked(const Access& access) {
 [[gnu::always_inline]] inline void flush(int rank, MPI_Win win, Purpose purpose) {
   Window& window = windows.get(win);
   Access* access = window.known(rank);
-  if (access != nullptr && access->gate && ungranted_epoch == 0 && !access->has_new_lock) {
+  if (access != nullptr && access->gate && ungranted_epoch == 0 && !access->has_new_lock &&
+      !access->has_filled_log) {
     poll_for_gate();
     if (access->epoch.locks() && access->complete_in_gate(purpose)) return;
   }

@@ -69,7 +69,9 @@ template <class Pack, class Expect>
       access, transfer, fragment, [&](MutableBytes out) { std::ranges::copy(operand, out.data()); },
       [&] { return result; });
   // The engine empties the log when it comes, and the gate can then take the next fragment.
-  if (answer == LocalGate::Answer::kLogFull) access.reach(wire::Purpose::kProgress);
+  if (answer != LocalGate::Answer::kLogFull) return;
+  access.has_filled_log = true;
+  access.reach(wire::Purpose::kProgress);
 }
 
 // For a get or an accumulate, whose first elements the gate may have taken. It has fetched `done`.
