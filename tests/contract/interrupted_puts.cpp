@@ -265,3 +265,40 @@ CASE(threads_that_begin_together_get_the_gate) {
   for (int tries = 0; !write_records(window, word, MPI_INT, 2, 4); ++tries) CHECK(tries < 1000);
   CHECK_MPI(MPI_Win_unlock_all(window.win));
 }
+
+// A long put is cut into pieces of whole pages. Here the source's last page starts within a pair.
+CASE(no_piece_ends_within_a_pair_of_like_halves) {
+  StagedWindow window(kBytes);
+  if (me != holder) return;
+  CHECK_MPI(window.lock(kTarget));
+  CHECK_MPI(window.put(kTarget, 0, kMark));
+  CHECK_MPI(window.flush(kTarget));
+  CHECK_EQ(window.read(kTarget, 0), kMark);
+  Cell* const cells = reinterpret_cast<Cell*>(find_window());
+  alignas(kPage) static std::array<Cell, kCells> source;
+  source.fill(-1);
+  static std::atomic<const Cell*> pair;
+  static std::atomic<Cell> pair_at_fault;
+  signal(SIGSEGV, [](int) {
+    pair_at_fault = *pair;
+    has_faulted = true;
+    mprotect(obstacle, kPage, PROT_READ | PROT_WRITE);
+  });
+  for (MPI_Aint place = kPage; place < kBytes; place += kPage) {
+    const std::array lengths{static_cast<int>(place / sizeof(int)) - 1, 1};
+    const std::array<MPI_Datatype, 2> fields{MPI_INT, MPI_2INT};
+    const std::array<MPI_Aint, 2> places{0, place};
+    MPI_Datatype type = MPI_DATATYPE_NULL;
+    MPI_Type_create_struct(2, lengths.data(), places.data(), fields.data(), &type);
+    MPI_Type_commit(&type);
+    pair = &cells[place / kCell];
+    obstacle = reinterpret_cast<char*>(source.data()) + place;
+    CHECK_EQ(mprotect(obstacle, kPage, PROT_NONE), 0);
+    CHECK_MPI(MPI_Put(source.data(), lengths[0] + 2, MPI_INT, kTarget, 0, 1, type, window.win));
+    CHECK_MPI(window.flush(kTarget));
+    CHECK(has_faulted.exchange(false));
+    CHECK_MSG(pair_at_fault == 0 && *pair == -1, "the pair at %ld", place);
+    MPI_Type_free(&type);
+  }
+  CHECK_MPI(window.unlock(kTarget));
+}

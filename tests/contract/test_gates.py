@@ -65,3 +65,7 @@ def test_no_store_splits_a_pair_or_a_field(case):
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="elsewhere the engine makes every write")
 def test_threads_that_begin_together_get_the_gate(case):
     case("threads_that_begin_together_get_the_gate", "together", threads=1)
+
+
+def test_no_piece_ends_within_a_pair_of_like_halves(case):
+    case("no_piece_ends_within_a_pair_of_like_halves", "together")

@@ -60,7 +60,8 @@ TypeBuilder& TypeBuilder::add(const Datatype& type, std::int64_t displacement, s
 }
 
 void TypeBuilder::add_signature(const Datatype& type, std::int64_t count) {
-  if (type.parts.size() == 1) {
+  // A pair such as MPI_2INT stays one part, so that no fragment ends within it.
+  if (type.parts.size() == 1 && !type.predefined) {
     return add_signature(*type.parts[0].type, count * type.parts[0].count);
   }
   type_->elements += count * type.elements;
