@@ -264,6 +264,34 @@ CASE(sums_are_exact_through_stops) {
   barrier();
 }
 
+// Some stops find the owner in its handler, with a store announced that it will never make.
+CASE(puts_to_a_protected_page_fail_through_stops) {
+  Column column;
+  if (me == kOwner) CHECK_EQ(mprotect(&column.words[kPageWords], kPage, PROT_READ), 0);
+  barrier();
+  if (me == kOrigin) {
+    std::atomic<std::uint64_t> puts = 0;
+    std::atomic<bool> is_over = false;
+    std::thread stopper([&] {
+      for (int stop = 0; stop < number("stops", 200); ++stop) {
+        sleep_for(500e-6);
+        kill(column.owner, SIGSTOP);
+        for (const std::uint64_t before = puts; puts < before + 2;) sleep_for(100e-6);
+        kill(column.owner, SIGCONT);
+      }
+      is_over = true;
+    });
+    while (!is_over) {
+      CHECK_CLASS(column.put(puts + 1), MPI_ERR_RMA_RANGE);
+      CHECK_EQ(column.count(++puts), 1);
+      MPI_Win_unlock(kOwner, column.win);
+      CHECK_MPI(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kOwner, 0, column.win));
+    }
+    stopper.join();
+  }
+  barrier();
+}
+
 // The origin dies while the owner is storing for it.
 CASE(report_has_what_was_stored) {
   Column column;

@@ -114,28 +114,30 @@ void Delegator::end(Delegation& asked, Rank asker) {
   }
   if (is_over() || !asked.recall(asker)) return;
   halt_stores(owner_.pid, asked.stage.core.load(), is_over);
-  if (!is_over()) asked.settle(asker, count_stores(asked.stage));
+  if (!is_over()) asked.settle(asker, count_stores(asked.stage, is_over));
 }
 
 // The owner announces each store, makes it, and confirms it by its very next instruction. If it has
 // not confirmed one, and another of its threads may have overwritten that, only its place tells.
 // A thread that hides its place is about to run, and no time limit may stand in for its word.
-std::int64_t Delegator::count_stores(const wire::Stage& stage) {
-  for (;; std::this_thread::sleep_for(kNap)) {
+// One whose store faulted has left that place for good. If it answers, no count is needed.
+std::int64_t Delegator::count_stores(const wire::Stage& stage,
+                                     const std::function<bool()>& is_over) {
+  for (; !is_over(); std::this_thread::sleep_for(kNap)) {
     const auto write = protocol::Gatekeeper::Interrupted::on(stage, stage.progress.load());
     if (!write) return 0;
     const std::int64_t written = packed_bytes(write->written);
     if (write->next.empty()) return written;
     std::vector<std::byte> found(write->value.size());
     const std::int64_t with_next = written + std::ssize(found);
-    const Result read = read_(write->next, found.data());
-    if (read == Result::kOwnerGone) return written;
-    if (read == Result::kDone && std::ranges::equal(found, write->value)) return with_next;
+    if (read_(write->next, found.data()) != Result::kDone) return written;
+    if (std::ranges::equal(found, write->value)) return with_next;
     const std::optional<std::uint64_t> place = instruction_of(owner_.pid, stage.stack.load());
     const bool is_made = place == stage.after_store.load();
     const wire::Stage::Progress now = stage.progress.load();
     if (place && now.written == written && now.next != 0) return is_made ? with_next : written;
   }
+  return 0;
 }
 
 }  // namespace tidelock::engine

@@ -12,7 +12,7 @@ namespace tidelock::engine {
 
 class Delegator {
  public:
-  // Reads the window without its owner.
+  // Reads the window without its owner. It faults wherever a store would.
   using Read = std::function<protocol::Memory::Result(std::span<const Run>, std::byte*)>;
 
   Delegator(RankPort& owner, ContextId window, Read read)
@@ -32,7 +32,7 @@ class Delegator {
 
   // Returns once the delegation has its answer, or is not the asker's.
   void end(wire::Delegation& asked, Rank asker);
-  std::int64_t count_stores(const wire::Stage& stage);
+  std::int64_t count_stores(const wire::Stage& stage, const std::function<bool()>& is_over);
 
   RankPort& owner_;
   const ContextId window_;

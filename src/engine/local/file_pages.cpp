@@ -24,7 +24,31 @@ bool is_on_disk(std::string_view path) {
          !path.starts_with("/SYSV") && !path.starts_with("/anon_hugepage");
 }
 
+// These two take a line of /proc/PID/maps.
+std::string mode_in(const std::string& line) { return line.substr(line.find(' ') + 1, 4); }
+
+FilePages::Shared mapping_in(const std::string& line) {
+  Stretch addresses;
+  FilePlace place;
+  unsigned major = 0;
+  unsigned minor = 0;
+  char mark = 0;
+  std::string mode;
+  std::istringstream(line) >> std::hex >> addresses.begin >> mark >> addresses.end >> mode >>
+      place.offset >> major >> mark >> minor >> std::dec >> place.inode;
+  place.device = makedev(major, minor);
+  return {addresses, place};
+}
+
 }  // namespace
+
+bool is_write_protected(pid_t thread, const Stretch& addresses) {
+  std::ifstream maps(formatted("/proc/{}/maps", thread));
+  for (std::string line; std::getline(maps, line);) {
+    if (mode_in(line)[1] != 'w' && mapping_in(line).addresses.meets(addresses)) return true;
+  }
+  return false;
+}
 
 void FilePages::survey(pid_t thread) {
   parts_.clear();
@@ -34,17 +58,9 @@ void FilePages::survey(pid_t thread) {
     const std::size_t path = line.find('/');
     const bool on_disk =
         path != std::string::npos && is_on_disk(std::string_view(line).substr(path));
-    const bool is_shared = line.substr(line.find(' ') + 1, 4).ends_with('s');
+    const bool is_shared = mode_in(line).ends_with('s');
     if (!on_disk && !is_shared) continue;
-    Stretch addresses;
-    FilePlace place;
-    unsigned major = 0;
-    unsigned minor = 0;
-    char mark = 0;
-    std::string mode;
-    std::istringstream(line) >> std::hex >> addresses.begin >> mark >> addresses.end >> mode >>
-        place.offset >> major >> mark >> minor >> std::dec >> place.inode;
-    place.device = makedev(major, minor);
+    const auto [addresses, place] = mapping_in(line);
     if (on_disk)
       parts_.emplace(addresses.end, Part{static_cast<std::uint64_t>(addresses.begin), is_shared});
     if (is_shared) shared_.emplace(addresses.end, Shared{addresses, place});

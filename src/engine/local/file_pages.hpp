@@ -13,6 +13,9 @@
 
 namespace tidelock::engine {
 
+// Whether any of the addresses is mapped, but not for writing. Reads /proc.
+bool is_write_protected(pid_t thread, const Stretch& addresses);
+
 class FilePages {
  public:
   using Span = std::pair<std::uint64_t, std::uint64_t>;  // start and end

@@ -116,7 +116,10 @@ ProcessMemory::ProcessMemory(Gates& gates, Exposures& exposures, RankPort& owner
       end_(address + size),
       delegator_(owner, window.window,
                  [this](std::span<const Run> runs, std::byte* packed) {
-                   return copy_by_calls(runs, packed, false).result;
+                   const auto [begin, end] = stretch_of(runs);
+                   return is_write_protected(thread_, addresses_of(address_ + begin, end - begin))
+                              ? Result::kFault
+                              : copy_by_calls(runs, packed, false).result;
                  }),
       exposed_(exposures, owner.rank()) {
   const auto check = [&](std::span<const Run> runs) {
