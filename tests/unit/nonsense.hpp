@@ -42,8 +42,7 @@ class Nonsense {
   Blob record(Rank source) {
     using wire::Kind;
     const Kind common[] = {Kind::kLock, Kind::kOperation, Kind::kOperation, Kind::kSync};
-    const Kind kind =
-        one_in(3) ? static_cast<Kind>(1 + below(one_in(50) ? 40 : 7)) : common[below(4)];
+    const Kind kind = !one_in(3) ? common[below(4)] : one_in(50) ? any_kind() : kind_for_rank();
     Blob body = kind == Kind::kLock ? lock() : kind == Kind::kOperation ? operation() : words();
     if (one_in(100)) body.resize(below(body.size() + 20));
     Blob whole = record_of(kind, source, one_in(20) ? below(4) : 0, body);
@@ -59,6 +58,19 @@ class Nonsense {
   template <class T>
   T pick(std::uint64_t usual) {
     return static_cast<T>(number(usual));
+  }
+
+  wire::Kind any_kind() {
+    constexpr auto kLast = static_cast<std::uint64_t>(wire::Kind::kCheckpointResult);
+    return static_cast<wire::Kind>(1 + below(kLast + 1));
+  }
+
+  // One that a rank may address to another, which does not get it condemned at once.
+  wire::Kind kind_for_rank() {
+    while (true) {
+      const wire::Kind kind = any_kind();
+      if (is_message(kind) || is_request(kind) || kind == wire::Kind::kTakenMessage) return kind;
+    }
   }
 
   Blob words() {
