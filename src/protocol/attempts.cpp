@@ -199,7 +199,8 @@ void Machine::lead() {
     start_world({.token = start.id.token(), .slots = start.slots});
   }
   if (!lead_.asked.empty() || lead_.running > 0) return;
-  if (const auto ending = scheduler.ending(*offers)) abort_job({ending->status, ending->reason});
+  if (const auto ending = scheduler.ending(*offers))
+    tell_membership(&Membership::conclude, Verdict{ending->status, ending->reason});
 }
 
 }  // namespace tidelock::protocol

@@ -1,5 +1,6 @@
 // A model whose last rank does what its member is named for. The others wait for it, each in the
 // call that the name says. A good member runs for as long as the file $HOLD exists.
+#include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -25,6 +26,7 @@ int main(int argc, char** argv) {
   MPI_Win_fence(0, window);
   if (is("hang-finalize")) MPI_Win_free(&window);
 
+  if (is("checkpoint")) MPIX_Win_checkpoint(window, "shared by all members", 1);
   if (is("hang-lock")) {
     if (rank == size - 1) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, rank, 0, window);
     MPI_Barrier(MPI_COMM_WORLD);

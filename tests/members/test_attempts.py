@@ -47,7 +47,7 @@ def is_gone(pid):
 
 
 def test_an_abort_a_crash_or_a_hang_touches_no_other_attempt(ensemble):
-    expected = dict.fromkeys(["abort", "exit", "segv", "spawn"], ["program"])
+    expected = dict.fromkeys(["abort", "exit", "segv", "spawn", "checkpoint"], ["program"])
     expected |= dict.fromkeys(
         ["hang-receive", "hang-fence", "hang-lock", "hang-finalize"], ["stalled"]
     )
@@ -142,6 +142,15 @@ def test_a_rank_that_exits_at_once_on_its_hosts_sigterm_has_not_finished(ensembl
     os.killpg(os.getpgid(*ensemble.await_running("0/1")), signal.SIGTERM)
     ensemble.end(run, 0)
     assert causes(ensemble)["0"][0] == "stopped" and ensemble.done() == {"0": 2}
+
+
+def test_every_rank_has_time_to_save_when_the_run_gets_sigterm(ensemble):
+    run = ensemble.start("--members 2 -n 2 --machines 2 --slots 1", command=shell(SAVER))
+    await_savers(ensemble, "0/1", 2)
+    os.kill(run.pid, signal.SIGTERM)
+    ensemble.end(run, 75)
+    assert read(ensemble, "0/1/stdout").count("saved") == 2
+    assert causes(ensemble) == {"0": ["stopped"], "1": []}
 
 
 def test_only_the_members_on_a_crashed_machine_start_again_and_within_a_second(ensemble):

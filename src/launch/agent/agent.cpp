@@ -79,10 +79,11 @@ class Agent {
  private:
   void prepare() {
     // An engine that ran out later could only fall silent. Beside its links it has a lifeline or a
-    // dial to each machine, and each rank starts with both ends of two pipes.
+    // dial to each machine, and each rank starts with both ends of two pipes. An attempt has a
+    // thread, files and commands too.
     const std::size_t links = protocol::data::Links::most_per_peer(Directory(plan_.job()));
     const std::size_t ranks = plan_.hosts[self_].planned_slots();
-    require_descriptors((links + 1) * plan_.first_hosts() + 4 * ranks,
+    require_descriptors((links + 1) * plan_.first_hosts() + (plan_.is_ensemble() ? 12 : 4) * ranks,
                         formatted("{} with {} here", counted(plan_.first_hosts(), "machine"),
                                   counted(ranks, "rank")));
     if (!plan_.inherits_surroundings(self_) && !plan_.remote.by_srun) take_on(plan_.inheritance);

@@ -42,7 +42,7 @@ Registration::Registration(const Plan& plan, bool runs_here, bool write) {
     flock(file_.get(), LOCK_SH);
     if (!write) return;
     const JobNote note{
-        id, plan.programs[0].command[0], plan.machine_of.size(), plan.key, plan.hosts, runs_here};
+        id, plan.programs[0].command[0], plan.world_size(), plan.key, plan.hosts, runs_here};
     write_all(file_.get(), pack(note));
   } catch (const std::exception& error) {
     problem_ = error.what();

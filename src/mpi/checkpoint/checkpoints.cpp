@@ -12,6 +12,7 @@
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/port/waiting.hpp"
+#include "mpi/port/worlds.hpp"
 #include "mpi/rma/own_epoch.hpp"
 #include "mpi/rma/pending_saves.hpp"
 
@@ -39,6 +40,11 @@ constexpr std::array kErrors{MPI_ERR_ARG,
                              MPI_ERR_OTHER};
 
 Name checked_name(const char* text) {
+  // A name belongs to the whole job, so one member would restore another's bytes.
+  if (port::is_in_ensemble()) {
+    throw Error(MPI_ERR_UNSUPPORTED_OPERATION,
+                "a member of `tidelock ensemble` has no checkpoints; run it with mpiexec");
+  }
   const std::size_t length = text == nullptr ? 0 : strnlen(text, Name::kLongest + 1);
   if (length == 0 || length > Name::kLongest) {
     throw Error(MPI_ERR_ARG, "the name of a checkpoint has 1 to {} bytes", Name::kLongest);

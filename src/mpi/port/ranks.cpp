@@ -73,6 +73,8 @@ void for_each_in_family(const std::function<void(Rank)>& visit) {
 
 WorldId world_of(Rank rank) { return entry_of(rank).world; }
 
+bool is_in_ensemble() { return entry_of(channel.rank).family != kFirstWorld; }
+
 Rank slots() { return channel.page->slots.load(); }
 
 Rank number_in_family(Rank rank) { return rank - start_of(entry_of(rank).family); }

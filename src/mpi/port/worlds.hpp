@@ -13,6 +13,7 @@ struct RankRange {
 };
 
 WorldId world_of(Rank rank);
+bool is_in_ensemble();
 // Of all the machines that have not been lost.
 Rank slots();
 // What users know the rank by: its number in the job, or in its attempt of an ensemble.

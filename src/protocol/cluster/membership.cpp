@@ -373,6 +373,11 @@ void Membership::announce_abort(const Verdict& verdict, Time now) {
   parts_->settle(now);
 }
 
+void Membership::conclude(const Verdict& verdict, Time now) {
+  parts_->termination.conclude(verdict, now);
+  parts_->settle(now);
+}
+
 void Membership::abort_world(WorldId world, const Verdict& verdict, Time now) {
   if (world == kFirstWorld) return announce_abort(verdict, now);
   parts_->later.abort(world, verdict, now);

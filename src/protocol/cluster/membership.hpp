@@ -132,7 +132,7 @@ class Membership {
     // One of this machine's ranks is to be killed. It may have ended already.
     virtual void rank_evicted(Rank /*rank*/) {}
 
-    // In an ensemble every later world is an attempt, and only an abort ends the job.
+    // In an ensemble every later world is an attempt, and the job does not end by itself.
     virtual bool is_ensemble() const { return false; }
     virtual void attempt_changed() {}  // one that has ranks here may have
     virtual void attempt_ended(WorldId /*world*/, const AttemptResult& /*result*/) {}
@@ -217,6 +217,8 @@ class Membership {
   void announce_abort(const Verdict& verdict, Time now);  // of the whole job
   // The same for the first world. Any other is aborted alone.
   void abort_world(WorldId world, const Verdict& verdict, Time now);
+  // Ends an ensemble in which no attempt runs.
+  void conclude(const Verdict& verdict, Time now);
   void announce_progress(const LocalProgress& progress, Time now);
 
   // Asks for a world on free slots, which are taken all or none. Unless the job ends first, either

@@ -95,6 +95,11 @@ void Termination::abort(const Verdict& verdict, Time now) {
   }
 }
 
+// An abort takes longer to settle, but does not stay for a machine that is silent.
+void Termination::conclude(const Verdict& verdict, Time now) {
+  if (is_running()) end_job(verdict, !(roster_.live() | roster_.final()).all(), now);
+}
+
 void Termination::tick(Time now) {
   if (farewell_ && !verdict_) {
     for (const MachineId machine : gossip_.overlay().links()) farewell_->include(machine, now);

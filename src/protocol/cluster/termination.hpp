@@ -44,6 +44,8 @@ class Termination {
   void own_rank_failed(const RankEnd& end);
   void set_progress(const LocalProgress& progress);
   void abort(const Verdict& verdict, Time now);
+  // From the leader of an ensemble.
+  void conclude(const Verdict& verdict, Time now);
 
   void tick(Time now);
   // Must follow every input.
