@@ -50,8 +50,7 @@ A decision can still vanish with every machine that knew of it, and its ranks' n
 
 Engines now [start worlds](new-ranks-in-engines.md) for respawn and spawn.
 
-**For ensembles,** the first world is empty and must be held open: `LaterWorlds::keep_job_going` is the place. A world without handlers is ended 2 s after a loss, which is twice the first world's grace,
-   because news can lag the heartbeats. Patience with a silent machine is still shared by all worlds, as link generations are.
+An ensemble [starts one for each attempt](attempts-as-worlds.md). Patience with a silent machine is still shared by all worlds, as link generations are.
 
 ## Adding a machine
 
