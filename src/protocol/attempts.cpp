@@ -52,14 +52,14 @@ void Machine::note_killed_rank(LocalWorld& world, Rank rank) {
                           AttemptProgress::kDoomed});
 }
 
-// Ranks that have all ended by themselves have not been cut short.
+// Ranks that have all ended by themselves have not been cut short, but their output may hang.
 void Machine::stop_attempt(WorldId id, AttemptCause cause, const std::string& why) {
   LocalWorld& world = worlds_.at(id);
   const std::optional<AttemptState> state = state_of_attempt(world);
   if (!state || state->progress.has(AttemptProgress::kWarned)) return;
-  const bool is_over =
-      state->is_aborted || (state->verdict && std::ranges::all_of(world.ranks, &LocalRank::ended));
-  if (is_over && world.attempt.step != AttemptStep::kCheck) return;
+  const bool has_run = state->verdict && std::ranges::all_of(world.ranks, &LocalRank::ended);
+  const bool is_moot = state->is_aborted || (has_run && cause != AttemptCause::kStalled);
+  if (is_moot && world.attempt.step != AttemptStep::kCheck) return;
   note_in_attempt(
       world, {{.cause = cause, .status = 128 + SIGTERM, .reason = why}, AttemptProgress::kWarned});
 }
