@@ -43,13 +43,19 @@ bool merge(MPI_Comm both_sides, bool is_recruit) {
 
 }  // namespace
 
+// Listing the failed takes time for each of them, so a long list is looked at less often.
 bool needs_recruits() {
+  constexpr double kRestPerFailedRank = 1e-3;
+  static double next_look = 0;
+  if (now() < next_look) return false;
   MPI_Group failed;
   int count = 0;
   MPIX_Comm_get_failed(survivors(), &failed);
   MPI_Group_size(failed, &count);
   MPI_Group_free(&failed);
-  return 3 * count > size_of(survivors());
+  if (3 * count > size_of(survivors())) return true;
+  next_look = now() + count * kRestPerFailedRank;
+  return false;
 }
 
 // If there is no room for all that are missing, there is at least the room that substitutes had.
