@@ -236,6 +236,7 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
             placements_) {
   poller_.watch(errand_bell_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
   machine_.lease_clock().show_in(arena_.page().early.lease_offset);
+  machine_.lease_clock().keep_latest_stamp_in(arena_.page().latest_stamp);
   if (setup.welcome) machine_.take_welcome(*setup.welcome);
   count_slots();
 }

@@ -63,6 +63,7 @@ struct MachinePage {
   std::array<char, 256> name;
 
   std::atomic<std::uint64_t> shared_heap_used;
+  alignas(kCacheLine) std::atomic<Time> latest_stamp;  // of the frames that the engine has sent
   std::array<WorkerState, kMostWorkers> workers;
   HealthTable health;
   EarlyTerms early;

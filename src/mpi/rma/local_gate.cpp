@@ -39,7 +39,7 @@ bool LocalGate::lock(const wire::Lock& lock, std::uint64_t earlier) {
              port::hurry();
              return Answer::kUnlikely;
            }
-           const Answer answer = user_.begin_lock(lock);
+           const Answer answer = user_.begin_lock(lock, channel.page->latest_stamp);
            return answer != Answer::kYes || user_.leave() ? answer : Answer::kSoon;
          });
 }

@@ -40,7 +40,7 @@ GateUser::Others GateUser::others_for(wire::Mode mode, bool inside) {
   return Others::kNone;
 }
 
-Answer GateUser::begin_lock(const wire::Lock& lock) {
+Answer GateUser::begin_lock(const wire::Lock& lock, const std::atomic<Time>& latest_stamp) {
   const auto terms = [&](std::uint64_t word) {
     if (!is_open_to(kLockless) || gate_.newest_report.load() > lock.seen) return Answer::kNo;
     if ((word & Gate::kBarred) == 0) return Answer::kYes;
@@ -49,6 +49,7 @@ Answer GateUser::begin_lock(const wire::Lock& lock) {
   // A waiter reads only what the holder does not write, so as not to slow it.
   if (others_for(lock.mode, false) == Others::kInTheWay) return Answer::kSoon;
   // The lines that a lock writes would otherwise come from other cores one after another.
+  __builtin_prefetch(&latest_stamp);
   claim_line(&gate_.word);
   claim_line(&seat_.state);
   if (lock.mode == wire::Mode::kExclusive) claim_line(&gate_.present[index_ / 64]);
@@ -65,6 +66,7 @@ Answer GateUser::begin_lock(const wire::Lock& lock) {
   change(present, present.load(kRelaxed) | std::uint64_t{1} << index_ % 64);
   change(gate_.has_exclusive, lock.mode == wire::Mode::kExclusive);
   change(gate_.was_locked, true);
+  change(gate_.stamp_at_lock, latest_stamp.load());
   seat_.epoch.store(lock.epoch, kRelaxed);
   seat_.direct.store(lock.direct, kRelaxed);
   seat_.state.store(Seat::taken(seat_.state.load(kRelaxed), lock.mode), std::memory_order_release);

@@ -43,7 +43,7 @@ class GateUser {
   // Differs between two refusals if others have come and gone in between.
   std::uint64_t obstacle() const { return obstacle_; }
 
-  Answer begin_lock(const wire::Lock& lock);
+  Answer begin_lock(const wire::Lock& lock, const std::atomic<Time>& latest_stamp);
 
   // Whether the epoch may still act here.
   bool holds(wire::EpochId epoch) {
@@ -106,7 +106,8 @@ class GateUser {
     Reading reading;
     reading.word_ = &gate_.word;
     const std::uint64_t word = gate_.word.load(std::memory_order_acquire);
-    if (epoch == kLockless && (word & Gate::kAdmitted) == 0) return std::nullopt;
+    if (epoch == kLockless && ((word & Gate::kAdmitted) == 0 || !had_lockless()))
+      return std::nullopt;
     reading.begun_ = word & kWriting;
     reading.right_ = epoch == kLockless ? &gate_.token : &seat_.state;
     reading.had_ = reading.right_->load(std::memory_order_acquire);
@@ -120,6 +121,7 @@ class GateUser {
 
   enum class Others : std::uint8_t { kNone, kCompatible, kInTheWay };
 
+  bool had_lockless() const { return gate_.had_lockless.load(); }
   void count_use() {
     seat_.uses.store(seat_.uses.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   }
@@ -151,7 +153,10 @@ class GateUser {
     return gate_.word.compare_exchange_strong(seen, word_) ? Answer::kYes : Answer::kSoon;
   }
   Answer enter(wire::EpochId epoch, std::uint64_t flags) {
-    if (epoch == kLockless) flags |= Gate::kAdmitted;  // it has no seat that would show it
+    if (epoch == kLockless) {
+      flags |= Gate::kAdmitted;  // it has no seat that would show it
+      if (!had_lockless()) gate_.had_lockless.store(true);
+    }
     if (const Answer answer = step_in(flags); answer != Answer::kYes) return answer;
     return holds(epoch) ? Answer::kYes : back_out(Answer::kNo);
   }

@@ -13,6 +13,7 @@ Gatekeeper::Gatekeeper(std::unique_ptr<GateSite> site)
     : site_(std::move(site)), gate_(site_->gate()), seats_(site_->address().seats) {
   shut();
   finished();
+  gate_.had_lockless.store(false);
   gate_.token.store(site_->address().token);
 }
 
@@ -57,6 +58,11 @@ void Gatekeeper::shut(std::size_t dead) {
   if (occupant() == kNobody || (found_ & Gate::kArmed) == 0) return;
   recalled_ = site_->recall(occupant());
   if (!recalled_ && occupant() != dead) site_->halt(occupant());
+}
+
+Time Gatekeeper::begun_by(Time now) const {
+  const Time stamp = gate_.stamp_at_lock.load();
+  return gate_.had_lockless.load() || stamp >= now ? now : stamp + Time(1);
 }
 
 std::optional<Gatekeeper::Interrupted> Gatekeeper::interrupted_write() const {

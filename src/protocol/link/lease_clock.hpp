@@ -34,6 +34,20 @@ class LeaseClock {
     shown_ = &place;
   }
 
+  // A reading for a frame that has yet to leave.
+  Time stamp(Now now) {
+    const Time reading = read(now);
+    raise(*latest_stamp_, reading);
+    return reading;
+  }
+  // A frame with a later stamp leaves after this is read.
+  const std::atomic<Time>& latest_stamp() const { return *latest_stamp_; }
+  // Keeps that where ranks can read it. Call before any thread starts.
+  void keep_latest_stamp_in(std::atomic<Time>& place) {
+    place = latest_stamp_->load();
+    latest_stamp_ = &place;
+  }
+
  private:
   static void raise(std::atomic<Time>& value, Time least) {
     for (Time seen = value.load(); seen < least && !value.compare_exchange_weak(seen, least);) {
@@ -44,6 +58,8 @@ class LeaseClock {
 
   std::atomic<Time> offset_;
   std::atomic<Time>* shown_ = nullptr;
+  std::atomic<Time> unshared_stamp_{};
+  std::atomic<Time>* latest_stamp_ = &unshared_stamp_;
 };
 
 }  // namespace tidelock::protocol

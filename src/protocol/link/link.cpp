@@ -26,7 +26,7 @@ void Link::seal(Now now) {
   if (asks) asked_at_ = std::max(asked_at_, clock_.read(now));
   FrameHeader header{.link_generation = link_generation_,
                      .acked = in.delivered(),
-                     .stamp = clock_.read(now).count(),
+                     .stamp = clock_.stamp(now).count(),
                      .echo = peer_stamp_.count(),
                      .promise = !withholding_,
                      .probe = asks,

@@ -43,7 +43,7 @@ void Server::take_gate(Target& target, std::size_t dead) {
   shut_.push_back(target);
   gate.shut(dead);
   if (gate.has_newcomers()) {
-    const Time by = host_.lease_time();
+    const Time by = gate.begun_by(host_.lease_time());
     target.arrived.note(kOwnMachine, by);
     target.granted.note(kOwnMachine, by);
     if (gate.had_lock()) target.locked.note(kOwnMachine, by);
