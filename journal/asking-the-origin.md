@@ -22,7 +22,7 @@ A write may land if its link's echo is no older than the arrival of every epoch 
 - A shared holder can be overtaken after its grant, so it is checked at each write. Its records are parked until the echo comes, and no lock is granted meanwhile, or a stream of short shared epochs would starve it.
 - I first meant to check every kind at its first write. An exclusive epoch that had arrived whole would then leave an empty report if its machine fell silent, so those are checked before the grant.
 - A parked epoch's `Confirm`, `Query` and release overtake. A `Confirm` that waited could be lost to a reclaim, and saved bytes be reported.
-- A gate keeps no times. An epoch there counts as begun when the engine finds it.
+- An epoch with no lock in a gate counts as begun when the engine finds it. So did those with locks, until [fewer questions](fewer-questions.md).
 - Gets are not asked about: the bytes of a late one go nowhere.
 - I first left out fence and post/start epochs, since the message that orders them ends the lease. But a post/start epoch hears only from its own group: see [the bug](bugs/still-clock-post.md).
 

@@ -89,6 +89,5 @@ Each strip is copied about six times, and with 64 ranks on a core few of those c
 
 ## What to try next
 
-- At 32/2 the question still costs `halo-queue` 41%. The engine dates an epoch in a gate when it finds it, so a far epoch after a near one always asks.
-  If the rank left the latest stamp in the gate, and the newest echo of any link from that machine counted, many questions should go with no promise changed.
+- At 32/2 the question cost `halo-queue` 41%. [Fewer questions](fewer-questions.md) and [short steps](short-steps.md) go on from here.
 - A rank waits 20 µs at a gate that a far waiter bars, and then goes through the engine. With 200 µs, `halo-queue` at 16/4 gave 558, 549 and 619 against 520, 468 and 612. That is within the noise, so it was left.

@@ -22,8 +22,8 @@ class Side final : DataPath::Host,
                    CheckpointStores::Host,
                    CheckpointStores::Control {
  public:
-  Side(const Directory& directory, MachineId self, Time& time)
-      : time_(time), data(directory, self, 1, {clock_, lease_clock_, *this, *this, *this}) {}
+  Side(const Directory& directory, MachineId self, Time& time, std::size_t links = 1)
+      : time_(time), data(directory, self, links, {clock_, lease_clock_, *this, *this, *this}) {}
 
   void send_messages(Rank from, int count, std::size_t bytes) {
     const wire::Header header{static_cast<std::uint32_t>(bytes), wire::Kind::kMessage, from,
@@ -40,12 +40,13 @@ class Side final : DataPath::Host,
   }
 
   // Takes in up to `frames` of what the other side has sent, in one burst.
-  void receive(Side& other, MachineId from, std::size_t frames) {
+  void receive(Side& other, MachineId from, std::size_t frames, std::uint32_t link_index = 0) {
+    std::deque<Blob>& sent = other.sent_.at(link_index);
     Blob burst;
-    for (; frames > 0 && !other.sent_.empty(); --frames, other.sent_.pop_front()) {
-      burst.insert(burst.end(), other.sent_.front().begin(), other.sent_.front().end());
+    for (; frames > 0 && !sent.empty(); --frames, sent.pop_front()) {
+      burst.insert(burst.end(), sent.front().begin(), sent.front().end());
     }
-    data.input().receive(turn, {from, 0}, burst);
+    data.input().receive(turn, {from, link_index}, burst);
     data.flush(turn);
   }
 
@@ -62,15 +63,16 @@ class Side final : DataPath::Host,
   bool from_rank(Turn& /*turn*/, const wire::Record& /*record*/) override { return false; }
   void lock_event(const LockEvent& /*event*/) override {}
   void silent_machine_awaited(MachineId /*machine*/) override {}
-  std::size_t send(LinkId /*link*/, std::span<const Bytes> frames) override {
-    for (const Bytes frame : frames) sent_.emplace_back(frame.begin(), frame.end());
+  std::size_t send(LinkId link, std::span<const Bytes> frames) override {
+    for (const Bytes frame : frames)
+      sent_.at(link.link_index).emplace_back(frame.begin(), frame.end());
     return frames.size();
   }
 
   Time& time_;
   EngineClock clock_{[this] { return time_; }};
   LeaseClock lease_clock_{time_};
-  std::deque<Blob> sent_;
+  std::array<std::deque<Blob>, 2> sent_;
   Blob space_;
 
  public:
@@ -81,6 +83,12 @@ class Side final : DataPath::Host,
   CheckpointStores stores{data, *this, *this};
   Turn turn;
 };
+
+Job make_job() {
+  Job made{.machines = {{"here"}, {"there"}}, .machine_of = std::vector<MachineId>(kEach)};
+  made.machine_of.resize(2 * std::size_t{kEach}, 1);
+  return made;
+}
 
 class DataPathTest : public testing::Test {
  protected:
@@ -110,12 +118,6 @@ class DataPathTest : public testing::Test {
       looks += here.data.links().machines_in_tick().size();
     }
     return looks;
-  }
-
-  static Job make_job() {
-    Job made{.machines = {{"here"}, {"there"}}, .machine_of = std::vector<MachineId>(kEach)};
-    made.machine_of.resize(2 * std::size_t{kEach}, 1);
-    return made;
   }
 
   const Job job = make_job();
@@ -203,6 +205,61 @@ TEST_F(DataPathTest, AThreadThatServesRanksLeavesACheckpointToOthersForAWhile) {
   here.send_messages(0, 1, 8);
   there.receive(here, 0, SIZE_MAX);
   EXPECT_TRUE(there.data.chores().any_for(there.turn, time));
+}
+
+// The origin's write has come by link 0, and only link 1 has carried our latest stamp.
+class OtherLinksEcho : public testing::Test {
+ protected:
+  OtherLinksEcho() {
+    here.send_messages(0, 1, 8);
+    for (int i = 0; i < 4; ++i, time += 1ms) {  // the last needs no answer
+      here.receive(there, 1, SIZE_MAX, 1);
+      here.send_messages(kEach - 1, 1, 8);
+      there.receive(here, 0, SIZE_MAX, 1);
+    }
+  }
+
+  bool answers_after(const std::function<void(Link&)>& action) {
+    there.data.links().with_link(there.turn, {0, 1}, action);
+    there.do_chores();
+    here.receive(there, 1, SIZE_MAX, 1);
+    const Time stamp = 3ms;
+    const Time echo = here.data.leases().wanted_at(here.turn, kEach, 0, stamp);
+    here.turn.stop_writing();
+    return echo >= stamp;
+  }
+
+  const Job job = make_job();
+  const Directory directory{job};
+  Time time = 100s;
+  Side here{directory, 0, time, 2};
+  Side there{directory, 1, time, 2};
+};
+
+TEST_F(OtherLinksEcho, AnswersTheQuestion) { EXPECT_TRUE(answers_after(&Link::answer)); }
+
+TEST_F(OtherLinksEcho, DoesNotOvertakeAnEnd) {
+  const wire::End end{wire::End::Of::kRank, kEach};
+  there.data.ends().add(end);
+  EXPECT_FALSE(answers_after(&Link::answer));
+  there.send_messages(2 * kEach - 1, 1, 8);
+  answers_after(&Link::answer);
+  ASSERT_TRUE(here.data.ends().knows(end));
+  EXPECT_TRUE(answers_after(&Link::answer));
+}
+
+TEST_F(OtherLinksEcho, WaitsUntilItsEndHasBeenActedOn) {
+  time += timing::kLease;
+  there.data.ends().add({wire::End::Of::kRank, kEach});
+  there.send_messages(2 * kEach - 1, 1, 8);
+  EXPECT_FALSE(answers_after(&Link::answer));
+}
+
+TEST_F(OtherLinksEcho, DoesNotCountOnceTheOriginHasGivenUp) {
+  EXPECT_FALSE(answers_after([&](Link& link) {
+    link.withhold_promises(true);
+    link.start_link_generation(1, {time + timing::kPromise, time + timing::kPromise});
+  }));
 }
 
 }  // namespace

@@ -1,9 +1,11 @@
 // A rank scribbles over a target's gate and its own stage. The engine may look only within the
 // window and may store nothing, and once the gate's users are gone an honest rank must be served.
+// Nor may an epoch there get too early a date.
 #include <gtest/gtest.h>
 
 #include <random>
 
+#include "protocol/gate/gate_user.hpp"
 #include "protocol/rma/server.hpp"
 
 namespace tidelock::protocol {
@@ -141,6 +143,34 @@ TEST(Fuzz, Gate) {
     reached += bench.check_recovery() ? 1 : 0;
   }
   EXPECT_GT(reached, 50) << "the nonsense no longer reaches the window";
+}
+
+struct GateDates : testing::Test {
+  GateDates() {
+    keeper.open({});
+    EXPECT_EQ(user.begin_lock({.epoch = 1}, Time(5s)), GateUser::Answer::kYes);
+    EXPECT_TRUE(user.leave());
+  }
+
+  std::unique_ptr<Shared> shared = std::make_unique<Shared>();
+  Gatekeeper keeper{std::make_unique<Site>(*shared)};
+  GateUser user{shared->gate, keeper.address(), 0};
+};
+
+TEST_F(GateDates, ALockNeedsAStampAfterTheOneThatItSaw) {
+  keeper.shut();
+  EXPECT_EQ(keeper.begun_by(9s), 5s + 1ns);
+  shared->gate.stamp_at_lock = Time::max();
+  EXPECT_EQ(keeper.begun_by(9s), 9s);
+}
+
+TEST_F(GateDates, AReadWithNoLockCannotHideBehindAnEarlierLock) {
+  EXPECT_FALSE(user.begin_read(GateUser::kLockless));
+  EXPECT_EQ(user.enter(GateUser::kLockless), GateUser::Answer::kYes);
+  EXPECT_TRUE(user.leave());
+  EXPECT_TRUE(user.begin_read(GateUser::kLockless));
+  keeper.shut();
+  EXPECT_EQ(keeper.begun_by(9s), 9s);
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 #include "protocol/data/outbox.hpp"
 #include "protocol/data/turn.hpp"
 #include "protocol/engine_clock.hpp"
-#include "protocol/link/lease_clock.hpp"
+#include "protocol/link/newest_echo.hpp"
 #include "protocol/link/transport.hpp"
 #include "protocol/observation.hpp"
 #include "wire/rma.hpp"
@@ -64,6 +64,7 @@ struct Context : Surroundings {
   struct Peer {
     std::atomic<MachineState> state = MachineState::kLive;
     std::atomic<bool> given_up = false;  // and it has not come back since
+    mutable NewestEcho echo;
   };
 
   bool is_local(Rank rank) const { return directory.machine_of(rank) == self; }

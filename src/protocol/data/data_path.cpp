@@ -51,7 +51,7 @@ void DataPath::flush(Turn& turn) {
     publish(turn);
     // The newest first: a grant that follows an unlock has more waiting on it than the unlock has.
     for (; !turn.links.empty(); turn.links.pop_back()) {
-      transmit(*turn.links.back(), turn.now, relays_, context_.transport);
+      transmit(*turn.links.back(), turn.now, ends_, relays_, context_.transport);
     }
   } while (relays_.pass_on(turn, input_));
 }

@@ -25,9 +25,11 @@ class EndLog {
   void note_gossip(ContextId context);
   // Only links among the `machines` that there were before it need it.
   void pass_on(Bytes amendment, std::size_t machines);
-  // Appends what the link has yet to carry. Its state must be locked.
+  // For these two, the link's state must be locked.
+  bool is_up_to_date(const SharedLink& shared) const { return shared.log_sent == logged_.load(); }
+  // Appends what the link has yet to carry.
   void bring_up_to_date(SharedLink& shared, Now now) {
-    if (shared.log_sent != logged_.load(std::memory_order_acquire)) [[unlikely]] {
+    if (!is_up_to_date(shared)) [[unlikely]] {
       append_rest(shared, now);
     }
   }

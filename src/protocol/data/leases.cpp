@@ -25,8 +25,10 @@ Time Leases::wanted_at(Turn& turn, Rank origin, Rank target, Time needed) {
   if (!shared->link) return kLongAgo;
   Link& link = *shared->link;
   // An echo that came with a new link generation vouches for no epoch of the old one.
-  const Time echo =
-      shared->reclaimed_link_generation == link.peer_link_generation() ? link.echo() : kLongAgo;
+  const std::uint32_t link_generation = shared->reclaimed_link_generation;
+  Time echo = link_generation == link.peer_link_generation() ? link.echo() : kLongAgo;
+  if (echo < needed)
+    echo = std::max(echo, context_.peers[shared->id.peer].echo.within(link_generation));
   if (echo < needed) {
     shared->to_retry.insert(target);
     link.ask_for_echo(needed);

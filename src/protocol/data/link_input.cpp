@@ -12,6 +12,9 @@ void LinkInput::receive(Turn& turn, LinkId id, Bytes frames, std::optional<Machi
   if (!shared->link) return;
   Link& link = *shared->link;
   link.received(frames, turn.now = context_.clock.now());
+  if (!shared->is_ignored) {
+    context_.peers[id.peer].echo.note(link.echo_for_all(), link.peer_link_generation());
+  }
   relays_.note_arrival(*shared, frames.size(), relay, turn.now);
   outboxes_.move_line_if_due(*shared, turn.now);
   if (const std::uint32_t link_generation = link.peer_link_generation();

@@ -22,12 +22,13 @@ void repeat(SharedLink& shared, Now now, Transport& transport) {
 
 }  // namespace
 
-void transmit(SharedLink& shared, Now now, Relays& relays, Transport& transport) {
+void transmit(SharedLink& shared, Now now, const EndLog& ends, Relays& relays,
+              Transport& transport) {
   const std::lock_guard lock(shared.mutex);
   shared.to_flush = nullptr;
   if (!shared.link) return;
   if (Relays::keeps_batch_back(shared, now)) return;
-  shared.link->flush(now);
+  shared.link->flush(now, ends.is_up_to_date(shared));
   relays.reroute(shared, now);
   if (!shared.route.relay) {
     shared.link->repeater.is_on() ? repeat(shared, now, transport) : try_bypass(shared, transport);

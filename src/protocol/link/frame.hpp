@@ -6,6 +6,10 @@
 namespace tidelock::protocol {
 
 struct FrameHeader {
+  // Bits of `ends`.
+  static constexpr std::uint8_t kHasEnd = 1;      // some record of the frame is an End
+  static constexpr std::uint8_t kLacksNoEnd = 2;  // the link has carried all that the sender knows
+
   std::uint32_t payload_bytes = 0;
   std::uint32_t link_generation = 0;  // how often the sender has given up on the receiver
   std::uint64_t sequence = 0;         // from 1, across all connections
@@ -17,8 +21,8 @@ struct FrameHeader {
   std::uint8_t crowded = 0;  // the sender would rather have short frames by way of a relay
   std::uint8_t hears_datagrams = 0;  // some of the receiver's have reached the sender lately
   std::uint16_t datagram_port = 0;   // where the sender takes them, if anywhere
-  std::uint8_t has_end = 0;          // some record of the frame is an End
-  std::uint8_t path_is_full = 0;     // the sender's, so its answers are late from work
+  std::uint8_t ends = 0;
+  std::uint8_t path_is_full = 0;  // the sender's, so its answers are late from work
 };
 static_assert(sizeof(FrameHeader) == 48);
 

@@ -13,6 +13,12 @@
 
 namespace tidelock::protocol {
 
+template <class T>
+void raise_to(std::atomic<T>& value, T least) {
+  for (T seen = value.load(); seen < least && !value.compare_exchange_weak(seen, least);) {
+  }
+}
+
 // Any thread may use it.
 class LeaseClock {
  public:
@@ -24,8 +30,8 @@ class LeaseClock {
   // Must come before anything is done with what the reading came with.
   void catch_up(Time reading, Now now) {
     const Time wanted = std::clamp(reading, kLongAgo, kLatest) - now.real;
-    raise(offset_, wanted);
-    if (shown_ != nullptr) raise(*shown_, wanted);
+    raise_to(offset_, wanted);
+    if (shown_ != nullptr) raise_to(*shown_, wanted);
   }
 
   // Keeps its offset from the real clock where ranks can read it. Call before any thread starts.
@@ -37,7 +43,7 @@ class LeaseClock {
   // A reading for a frame that has yet to leave.
   Time stamp(Now now) {
     const Time reading = read(now);
-    raise(*latest_stamp_, reading);
+    raise_to(*latest_stamp_, reading);
     return reading;
   }
   // A frame with a later stamp leaves after this is read.
@@ -49,11 +55,6 @@ class LeaseClock {
   }
 
  private:
-  static void raise(std::atomic<Time>& value, Time least) {
-    for (Time seen = value.load(); seen < least && !value.compare_exchange_weak(seen, least);) {
-    }
-  }
-
   static constexpr Time kLatest = Time::max() / 4;  // leaves room for any sum
 
   std::atomic<Time> offset_;

@@ -15,11 +15,12 @@ void Link::connected(Now now) {
   stuck_.connected(now.running, is_first);
 }
 
-void Link::flush(Now now) {
-  if (out.has_open_frame() || frame_due()) seal(now);
+void Link::flush(Now now, bool lacks_no_end) {
+  if (out.has_open_frame() || frame_due()) seal(now, lacks_no_end ? FrameHeader::kLacksNoEnd : 0);
 }
 
-void Link::seal(Now now) {
+void Link::seal(Now now, std::uint8_t ends) {
+  if (std::exchange(end_unsealed_, false)) ends |= FrameHeader::kHasEnd;
   if (!withholding_) promised_at_ = peer_stamp_at_.running;
   if (probe_due_) probed_at_ = clock_.read(now);
   const bool asks = probe_due_ || must_ask();
@@ -31,7 +32,7 @@ void Link::seal(Now now) {
                      .promise = !withholding_,
                      .probe = asks,
                      .crowded = crowded_,
-                     .has_end = std::exchange(end_unsealed_, false),
+                     .ends = ends,
                      .path_is_full = path_is_full_};
   bypass.describe(header, now.running);
   out.seal(header, now.running);
@@ -98,13 +99,14 @@ void Link::read(const FrameHeader& header, Now now) {
     peer_stamp_ = Time(header.stamp);
     peer_stamp_at_ = now;
   }
-  if (header.has_end != 0) {
+  if ((header.ends & FrameHeader::kHasEnd) != 0) {
     echo_before_end_ = this->echo();
     last_end_ = header.sequence;
   }
   const Time echo = std::clamp(Time(header.echo), kLongAgo, clock);
   if (header.promise != 0) lease_until_ = std::max(lease_until_, echo + timing::kLease);
   echo_ = std::max(echo_, echo);
+  if ((header.ends & FrameHeader::kLacksNoEnd) != 0) echo_for_all_ = echo;
   // A stale answer completes no round trip, so it would end the probing but not the suspicion.
   if (echo >= probed_at_ && !probe_due_ && clock - echo < timing::kLease) stalled_since_.reset();
   invariant(lease_until_ <= echo_ + timing::kLease && echo_ <= clock,

@@ -40,7 +40,7 @@ class Link {
     return out.append(bytes);
   }
   // Turns the records, and any probe or answer that is due, into a frame for `out`.
-  void flush(Now now);
+  void flush(Now now, bool lacks_no_end = false);
   // Takes in whole frames, which must last until in.keep(). `now` must be read after they came.
   void received(Bytes frames, Now now);
   // Of in.front(), only `rest` is left.
@@ -61,6 +61,8 @@ class Link {
   // The newest of our stamps that the peer had seen when it sent a frame of peer_link_generation().
   // One that came with an End, or behind it, counts only once that has been acted on.
   Time echo() const { return in.delivered() < last_end_ ? echo_before_end_ : echo_; }
+  // One that counts for the peer's other links too, since no End can be on its way by those alone.
+  Time echo_for_all() const { return in.delivered() < last_end_ ? kLongAgo : echo_for_all_; }
   // Has the peer answer a frame that is stamped no earlier than `stamp`, which has passed.
   void ask_for_echo(Time stamp) { echo_wanted_ = std::max(echo_wanted_, stamp); }
 
@@ -113,7 +115,7 @@ class Link {
 
  private:
   bool must_ask() const { return echo_wanted_ > std::max(asked_at_, echo_); }
-  void seal(Now now);
+  void seal(Now now, std::uint8_t ends = 0);
   void take(Bytes frames, Now now);
   void read(const FrameHeader& header, Now now);
   void note_answer(Now now);
@@ -136,9 +138,10 @@ class Link {
   bool end_unsealed_ = false;
   std::uint64_t last_end_ = 0;  // the sequence number of the last frame that has come with one
 
-  // These six are on the lease clock.
+  // These seven are on the lease clock.
   Time echo_ = kLongAgo;  // the newest of our stamps that has come back
   Time echo_before_end_ = kLongAgo;
+  Time echo_for_all_ = kLongAgo;
   Time echo_wanted_ = kLongAgo;
   Time asked_at_ = kLongAgo;
   Time lease_until_ = kLongAgo;
