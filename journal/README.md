@@ -117,6 +117,8 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [reserved-spool](reserved-spool.md) | Room for the output of a host that has lost `mpiexec` |
 | [slurm-and-other-mpis](slurm-and-other-mpis.md) | Fitting in with Slurm and other MPIs |
 | [step-for-each-node](step-for-each-node.md) | A Slurm step for each node |
+| [record-of-a-run](record-of-a-run.md) | Reading events that several machines wrote, and counting messages |
+| [unchanged-models](unchanged-models.md) | MITgcm and ROMS through faults under Slurm |
 | [srun](srun.md) | Starting ranks with `srun`, through PMI-2 |
 | [ipv6](ipv6.md) | Which version of IP a job uses |
 | [old-systems](old-systems.md) | Building on the systems that clusters run |
