@@ -1,4 +1,4 @@
-# An ensemble's attempts as worlds of one job
+#An ensemble's attempts as worlds of one job
 
 **Problem.** Ocean and climate models set no error handler, so a lost machine must restart the members that were on it. A script around one `mpiexec` for each member took 5 to 7 s for that, and ran on one host.
 `docs/worlds.md` has the result. Alternatives without numbers were not built.
@@ -67,5 +67,5 @@ All ran on three cores of a busy host, with stand-ins and `tests/members/model.c
 
 - An engine frees a finished attempt's threads, descriptors, mailboxes, servers and news. It keeps the amendments, for machines that join, and about 60 bytes of tables for each rank.
   Together with the member's history, that was about 1 KB for each attempt over 6,000 attempts of 8 ranks. To keep nothing, a new machine would need a snapshot of the directory and the scheduler, and ranks' numbers would have to be used again.
-- `--leave-slow` has no test with a machine that is really slow.
+- `--leave-slow` has been tried once by hand, on a stand-in that was stopped for 86% of the time, and has no test.
 - Seed 5185 of `simulator attempts` names a healthy machine as slow, 6 s after a cut of 2 s on a network that loses 1%.

@@ -114,8 +114,7 @@ void Machine::interrupt_attempt(LocalWorld& world, const AttemptState& state) {
   }
   if (!state.is_aborted) return;
   if (!attempt.aborted_at) attempt.aborted_at = running();
-  const bool is_due = running() - *attempt.aborted_at >= 2 * timing::kVerdictSpread &&
-                      attempt.stage != LocalAttempt::Stage::kJudged;
+  const bool is_due = running() - *attempt.aborted_at >= 2 * timing::kVerdictSpread;
   if (is_due || state.progress.has(AttemptProgress::kDoomed)) kill_attempt(world);
 }
 
@@ -166,7 +165,6 @@ void Machine::judge_attempt(LocalWorld& world, const Verdict& verdict,
     world.progress.attempt.merge(
         {{.cause = AttemptCause::kProgram, .status = verdict.status, .reason = verdict.reason}});
   } else if (attempts_->has_check()) {
-    world.attempt.is_killed = false;  // as after MPI_Abort with a code of 0
     run_step(world, AttemptStep::kCheck);
   } else if (!progress.has(AttemptProgress::kWarned)) {
     world.progress.attempt.flags |= AttemptProgress::kPassed;

@@ -134,7 +134,6 @@ void Attempts::run_step(WorldId world, AttemptStep step) {
     in_thread(
         world, [](const AttemptSpec& spec) { spec.setup.make_folder(); }, run_command);
   } else if (step == AttemptStep::kCheck) {
-    *attempt.is_killed = false;
     in_thread(
         world, [](const AttemptSpec&) {}, run_command);
   } else {
@@ -186,7 +185,7 @@ void Attempts::read_reports() {
 
 void Attempts::child_ended(pid_t pid, int wait_status) {
   read_reports();
-  termination_->take_one();
+  process_is_ending();
   for (auto& [world, attempt] : attempts_) {
     if (attempt.command == pid) command_ended(world, wait_status);
   }
@@ -223,6 +222,16 @@ void Attempts::kill_attempt(WorldId world) {
   *attempt.is_killed = true;
   attempt.give_up_step_at = clock_.running() + kStepAfterKill;
   if (attempt.command != 0) kill(attempt.command, SIGKILL);
+}
+
+void Attempts::expect_close() {
+  expects_close_ = true;
+  engine_->close_slots();
+}
+
+void Attempts::process_is_ending() {
+  termination_->take_one();
+  if (expects_close_ && !is_closed_) close();
 }
 
 void Attempts::close() {

@@ -18,13 +18,15 @@ class Attempts final : public protocol::AttemptHost {
 
   void start(engine::Engine& engine, int lifeline);
   void tick();
-  // The host is being ended. Its agent has the ranks sent SIGTERM, unless they have had it.
+  // The agent has had SIGTERM, and waits to see whether the ranks get it too.
+  void expect_close();
+  // They have had it, or the agent has it sent. So those on other machines must get it.
   void close();
 
   std::function<RankSpec()> specify_rank(Rank rank) const;
   void rank_not_started(Rank rank, const std::string& why);
   // Before the engine is told, since a rank that exits with 0 on SIGTERM has not finished.
-  void rank_is_ending() { termination_->take_one(); }
+  void process_is_ending();
   // For a child that is no rank.
   void child_ended(pid_t pid, int wait_status);
 
@@ -73,6 +75,7 @@ class Attempts final : public protocol::AttemptHost {
   std::optional<RankStarter> starter_;  // of commands, each under its attempt's first rank
   Time woke_at_{};
   Time next_watch_{};
+  bool expects_close_ = false;
   bool is_closed_ = false;
 };
 

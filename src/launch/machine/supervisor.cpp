@@ -55,7 +55,7 @@ class MachineSupervisor final : public engine::Supervisor {
         ranks_(
             std::move(parts.ranks),
             {[this](Rank rank, pid_t pid) {
-               if (attempts_ && pid == 0) attempts_->rank_is_ending();
+               if (attempts_ && pid == 0) attempts_->process_is_ending();
                agent_.send("process", {{"rank", rank}, {"pid", pid}});
              },
              [this](Rank rank, Halt halt, Time lasted) { events_.rank_halted(rank, halt, lasted); },
@@ -234,7 +234,8 @@ class MachineSupervisor final : public engine::Supervisor {
   void on_order(const std::string& type, const Json& message) {
     if (engine_ == nullptr) return;
     if (type == "abort") engine_->abort_job({message.at("status"), message.at("reason")});
-    if (attempts_ && (type == "warn" || type == "close_slots")) attempts_->close();
+    if (attempts_ && type == "close_slots") attempts_->expect_close();
+    if (attempts_ && type == "warn") attempts_->close();
     if (type == "warn") ranks_.warn(message.at("signalled"));
     if (type == "warn" && disk_ != nullptr) disk_->hurried = true;
     if (type == "added") desk_->take_result(message);
