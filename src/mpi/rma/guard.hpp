@@ -20,7 +20,8 @@ inline bool can_guard() { return sequence_area != nullptr || find_sequence_area(
 
 // Whether one store can hold an element of this size, and none need split it.
 inline bool fits_a_store(std::int64_t bytes) {
-  return bytes <= std::max(kWidestMove, 16) && std::has_single_bit<std::uint64_t>(bytes);
+  // std::has_single_bit would call a function, since not every processor can count bits.
+  return bytes > 0 && bytes <= std::max(kWidestMove, 16) && (bytes & (bytes - 1)) == 0;
 }
 
 // The same for MPI_DOUBLE_INT and its like, whose store must leave out the gap behind them.

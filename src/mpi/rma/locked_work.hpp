@@ -29,7 +29,7 @@ inline void forget_ended_work() {
   std::erase_if(locked_work, [](const WorkUnderLock& each) { return each.work.expired(); });
 }
 
-inline void finish_work_under(LockName lock) {
+[[gnu::always_inline]] inline void finish_work_under(LockName lock) {
   if (locked_work.empty()) [[likely]]
     return;
   forget_ended_work();

@@ -38,11 +38,6 @@ void Window::prepare(Access& access) const {
   port::poll();
 }
 
-void Window::open(Access& access, wire::Mode mode) {
-  opened.push_back(&access);
-  access.open(mode, mode != wire::Mode::kActive && is_direct(access.target));
-}
-
 void Window::close(Access& access) {
   access.close();
   const auto place = std::find(opened.rbegin(), opened.rend(), &access);
@@ -80,12 +75,6 @@ std::vector<Rank> Window::failed() const {
   const std::vector<Rank>& earlier = comm->failed();
   ranks.insert(ranks.begin(), earlier.begin(), earlier.end());
   return ranks;
-}
-
-void check_assertions(int given, int allowed) {
-  if ((given & ~allowed) != 0) {
-    throw Error(MPI_ERR_ASSERT, "assertion bits {:#x} mean nothing to this call", given & ~allowed);
-  }
 }
 
 std::optional<Error> complete_all(std::span<Access* const> accesses, wire::Purpose purpose,

@@ -51,7 +51,10 @@ struct Window {
   Access& look_up(int target);
   // Comes before open(). Other threads may enter the library meanwhile.
   void prepare(Access& access) const;
-  void open(Access& access, wire::Mode mode);
+  void open(Access& access, wire::Mode mode) {
+    opened.push_back(&access);
+    access.open(mode, mode != wire::Mode::kActive && is_direct(access.target));
+  }
   void close(Access& access);
   void close_all();
   bool would_leave_report() const;  // by close_all()
@@ -110,7 +113,11 @@ inline auto& windows = *new HandleTable<MPI_Win, Window>(MPI_WIN_NULL, MPI_ERR_W
 void adopt_hints(Window& window, const Info& hints);
 
 // Throws MPI_ERR_ASSERT unless `given` has only bits of `allowed`.
-void check_assertions(int given, int allowed);
+[[gnu::always_inline]] inline void check_assertions(int given, int allowed) {
+  if ((given & ~allowed) != 0) {
+    throw Error(MPI_ERR_ASSERT, "assertion bits {:#x} mean nothing to this call", given & ~allowed);
+  }
+}
 
 using mpi::attempt;
 

@@ -22,7 +22,7 @@ void change(std::atomic<T>& place, T value) {
 
 // A rank that is inside also forgets the seats that it finds vacant. Its own may still be held, by
 // an epoch whose release the engine has yet to read.
-GateUser::Others GateUser::others_for(wire::Mode mode, bool inside) {
+[[gnu::always_inline]] inline GateUser::Others GateUser::others_for(wire::Mode mode, bool inside) {
   const bool exclusive = mode == wire::Mode::kExclusive;
   if ((seat_.state.load(std::memory_order_acquire) & Seat::kHeld) != 0) return Others::kInTheWay;
   if (!exclusive && !gate_.has_exclusive.load(kRelaxed)) return Others::kCompatible;
