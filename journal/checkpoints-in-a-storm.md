@@ -81,3 +81,13 @@ With 16 ranks of 64 MiB on four machines that shared 1 Gbit/s, another rank's lo
 
 It still misses the aim of 0.8, at 0.45 to 0.60 of plain reads in four runs. This disk reads at 3 to 5 GB/s, so three cores are the limit. In a profile the reading had 1,200 samples, clearing fresh blocks 1,100, the checksum 600, and copying up to 1,600.
 No window may change before every byte is checked, so only reading the files twice would spare the fresh blocks. That would be worse on any real file system that cannot cache them.
+
+## Other aims
+
+All ran on three cores of a busy host.
+
+| Aim | Found |
+|---|---|
+| A save of 64 MiB pauses for at most twice a plain copy | 0.7, 1.3 and 1.2 times, as medians of 11. As medians of three that include the first save, 1.2 and 2.9 |
+| From `SIGTERM` to a saved exit, at most 2 s more than the writing | **Missed narrowly:** 2.1 s more in two runs, of which 1.3 was the program's own save. That is with 256 ranks of 8 MiB, half the aim's size |
+| Every process killed at a random moment, 50 times | All 100 restores had the right bytes, and none went back past a sync |

@@ -25,9 +25,8 @@ bool LaterWorlds::has_window_handler() const {
 }
 
 bool LaterWorlds::has_ranks_running_here() const {
-  return std::ranges::any_of(running_, [](const auto& each) {
-    return each.second.is_here && !each.second.watch.judge.local().all_ended;
-  });
+  return std::ranges::any_of(
+      here_, [](const auto& each) { return !each.second.watch.judge.local().all_ended; });
 }
 
 bool LaterWorlds::any_at_work() const {
@@ -69,8 +68,8 @@ bool LaterWorlds::can_start(const WorldStart& start) const {
 // Nor does one that may retire, for it would not enter the view that has the answer.
 bool LaterWorlds::may_ask() const {
   if (gossip_.may_retire_in_next_view()) return false;
-  return !first_.progress().ended[self_] || std::ranges::any_of(running_, [this](const auto& each) {
-    return each.second.is_here && !each.second.watch.judge.progress().ended[self_];
+  return !first_.progress().ended[self_] || std::ranges::any_of(here_, [this](const auto& each) {
+    return !each.second.watch.judge.progress().ended[self_];
   });
 }
 
@@ -210,7 +209,9 @@ void LaterWorlds::start(const WorldStart& start, std::set<Place>& taken) {
   tokens_.emplace(start.token, id);
   const WorldEntry& entry = directory_.world(id);
   for (Rank rank = entry.first; rank < entry.end; ++rank) slots_.give_to(rank);
-  const bool is_here = running_.try_emplace(id, directory_, id, self_).first->second.is_here;
+  World& world = running_.try_emplace(id, directory_, id, self_).first->second;
+  const bool is_here = world.is_here;
+  if (is_here) here_.emplace(id, world);
   changed_.insert(id);
   if (called_off_.erase(start.token) > 0) call_off(start.token);
   calls_.emplace_back([this, id, missed = is_here ? gossip_.news_of(entry.family) : EarlierNews{}] {
@@ -221,6 +222,7 @@ void LaterWorlds::start(const WorldStart& start, std::set<Place>& taken) {
 void LaterWorlds::end(const WorldEnd& end) {
   const auto ended = running_.extract(end.world);
   if (!ended) return;
+  here_.erase(end.world);
   directory_.end_world(end.world);
   const WorldEntry& entry = directory_.world(end.world);
   for (Rank rank = entry.first; rank < entry.end; ++rank) slots_.take_from(rank);
@@ -245,7 +247,10 @@ void LaterWorlds::review_wishes() {
     return true;
   });
   std::erase_if(wishes.ends, [this](const WorldEnd& end) { return !running_.contains(end.world); });
-  if (settled > 0) machine_changed();
+  if (settled > 0) {  // so this machine may report its ends
+    changed_.insert(kFirstWorld);
+    for (const auto& [id, world] : here_) changed_.insert(id);
+  }
   requests_due_ = true;
   wishes_changed_ = !wishes.empty();
 }
@@ -288,8 +293,8 @@ void LaterWorlds::hear(WorldId id, const WorldReport& report) {
 // News may come later than the heartbeats which show that it was sent, so the grace is given again.
 void LaterWorlds::tick(Time now) {
   requests_due_ = true;
-  for (auto& [id, world] : running_) {
-    if (!world.is_here || world.abort || world.watch.all_finalized()) continue;
+  for (auto& [id, world] : here_) {
+    if (world.abort || world.watch.all_finalized()) continue;
     if (world.attempt.has(AttemptProgress::kWarned)) continue;  // the survivors may be saving
     if (directory_.world(id).order) world.watch.judge.inherit(first_.progress());
     const std::optional<Verdict> loss = world.watch.overdue_loss(gossip_, now);

@@ -119,6 +119,7 @@ class LaterWorlds {
   Verdict first_flaw_;
   Verdict first_loss_;
   std::map<WorldId, World> running_;
+  std::map<WorldId, World&> here_;  // those of them that have ranks on this machine
   std::set<WorldId> changed_;
   bool wishes_changed_ = false;
   bool are_abandoned_ = false;
