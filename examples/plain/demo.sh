@@ -7,14 +7,16 @@ set -euo pipefail
 bin=$1/bin
 here=$(dirname "$(realpath "$0")")
 out=${2:-$1/demo-plain}
-rm -rf "$out/faults" "$out/calm"
+rm -rf "$out/faults" "$out/calm" "$out/crashed"
 mkdir -p "$out"
 out=$(realpath "$out")
 export TIDELOCK_RUN_DIR=$out/run # so that the fault can hit no other job of yours
 
+# No member ends before the crash, however fast this host is.
+hold='until [ -e ../../../crashed ]; do sleep 0.05; done'
 ensemble() {
   "$bin/tidelock" ensemble --state "$out/$1" --members 6 -n 2 --machines 3 --slots 2 \
-    --prepare "${here@Q}/prepare.sh" --check "${here@Q}/check.sh" -- "$out/lorenz"
+    --prepare "${here@Q}/prepare.sh" --check "$hold; ${here@Q}/check.sh" -- "$out/lorenz"
 }
 
 cat <<'TEXT'
@@ -25,8 +27,10 @@ TEXT
 "$bin/mpifort" -O2 "$here/lorenz.f90" -o "$out/lorenz"
 ensemble faults &
 run=$!
+trap 'touch "$out/crashed"' EXIT
 until [[ -e $out/faults/1/1/restart.400.0 ]] || ! kill -0 $run; do sleep 0.02; done
 "$bin/tidelock" fault kill --machine 1
+touch "$out/crashed"
 wait $run
 
 printf '\nThe same members, without the crash.\n\n'

@@ -13,7 +13,7 @@ import re
 import shutil
 import sys
 from array import array
-from collections import Counter
+from collections import defaultdict
 from pathlib import Path
 
 BLOWN_UP = "blown-up"  # check leaves this file, so that no later attempt trusts the folder
@@ -41,7 +41,7 @@ def steps_of(namelist: str) -> range:
 
 def pickup_flaw(suffix: str) -> str:
     """Says what is wrong with a set of pickup files in this folder, if anything is."""
-    covered = Counter(pickup=0)  # the share of the grid, for the model and each package
+    covered = defaultdict(float, pickup=0.0)  # the share of the grid, for each kind of pickup
     for meta in Path().glob(f"pickup*.{suffix}*.meta"):
         entries = dict(re.findall(r"(\w+) = \[([^]]*)\];", meta.read_text("latin-1")))
         data = meta.with_suffix(".data")
@@ -101,8 +101,9 @@ def check() -> None:
     last = steps_of(Path("data").read_text("latin-1")).stop
     log = Path("STDOUT.0000").read_text("latin-1")
     final = re.search(rf"%CHECKPOINT +{last} (\S+)", log)
-    ended = final and "Execution ended Normally" in log
-    if flaw := pickup_flaw(final[1]) if ended else f"the model stopped before step {last}":
+    ended = "Execution ended Normally" in log
+    flaw = pickup_flaw(final[1]) if final and ended else f"the model stopped before step {last}"
+    if flaw:
         Path(BLOWN_UP).touch()
         sys.exit(f"check: {flaw}")
 

@@ -82,7 +82,7 @@ def prepare(original: str) -> None:
     if (previous := os.environ.get("TIDELOCK_PREVIOUS")) and not has_blown_up(Path(previous)):
         record, step = fetch_restart(Path(previous), script)
     if record:
-        changes |= {"NRREC": record, "ININAME": START, "NTIMES": steps - step}
+        changes |= {"NRREC": str(record), "ININAME": START, "NTIMES": str(steps - step)}
     for keyword, value in changes.items():
         script = line_of(keyword).sub(rf"\g<1>{value}", script)
     Path("roms.in").write_text(script, "latin-1")
@@ -102,6 +102,9 @@ def check() -> None:
 
 
 if __name__ == "__main__":
-    commands = {("prepare", 3): prepare, ("check", 2): check}
-    command = commands.get(("".join(sys.argv[1:2]), len(sys.argv)))
-    command(*sys.argv[2:]) if command else sys.exit(__doc__)
+    if sys.argv[1:] == ["check"]:
+        check()
+    elif sys.argv[1:-1] == ["prepare"]:
+        prepare(sys.argv[-1])
+    else:
+        sys.exit(__doc__)
