@@ -33,7 +33,7 @@ constexpr const char* kName = "ensemble";
 constexpr int kRefused = -1;
 
 struct Settings {
-  std::int64_t format = 1;  // of all the ensemble's checkpoints
+  std::int64_t format = 2;  // of all the ensemble's checkpoints
   std::array<char, 248> text{};
 };
 
