@@ -208,3 +208,9 @@ Cells are thousands of operations a second, in the order of the rounds. The host
 | The same in groups of 16, 512/16 on 16 cores | 178, 221, 243 | 228, 222, 247 |
 
 A local `lock-put` is 8 to 12% slower in every round, which is a miss. `queue-get-put` may be one too. With 32 ranks to a core, the keys gain nothing that can be told from noise.
+
+### The local lock
+
+A lock, an 8-byte put and an unlock between two ranks of one machine took 68 to 73 ns in the release and 77 to 82 with intents, each the best of 1,500 rounds on a busy host. A profile put the difference in `MPI_Win_lock`, where an intent needs a sequentially consistent store.
+We kept that store, and removed five calls that did almost nothing, one of them `__popcountdi2`. It then took 74 to 82 ns, or 5 to 13% over the release within one sitting. Runs that the host slowed to over 90 ns are left out.
+The gate's own compare-and-swap could serve as the intent's fence, but the lock would then have to be undone if the intent had gone. That was not built.
