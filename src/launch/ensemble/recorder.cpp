@@ -75,7 +75,7 @@ void Recorder::write(const std::vector<MemberAttempt>& attempts) {
 
 void Recorder::carry_out(Work& work) {
   if (work.confirm) folder_.confirm();
-  for (const std::string& member : work.unsynced) folder_.sync_member(member);
+  folder_.sync_members(work.unsynced);
   if (work.history) write(folder_.lacking(*work.history));
   work.history.reset();
   write(work.attempts);

@@ -211,9 +211,9 @@ void StateFolder::mark_prepared(const std::string& member, std::uint32_t number)
           [&](const std::string& draft) { files_.append(draft, ""); });
 }
 
-void StateFolder::sync_member(const std::string& member) {
-  files_.sync(member);
-  files_.sync("");
+void StateFolder::sync_members(const Strings& members) {
+  for (const std::string& member : members) files_.sync(member);
+  if (!members.empty()) files_.sync("");
 }
 
 // Only a change is sure to reach an NFS server.
@@ -248,8 +248,9 @@ void StateFolder::record(const std::vector<MemberAttempt>& attempts) {
   std::erase_if(done, [&](const auto& each) { return files_.list(each.first).empty(); });
   for (const auto& [member, number] : done) {
     files_.sync_all(attempt_folder(member, number));
-    sync_member(member);
+    files_.sync(member);
   }
+  if (!done.empty()) files_.sync("");
   for (const auto& [member, number] : done) {
     const std::string target = std::to_string(number);
     if (files_.read_link(member + "/done")) continue;

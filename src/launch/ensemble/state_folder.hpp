@@ -47,7 +47,7 @@ class StateFolder {
   void make_attempt(const std::string& member, std::uint32_t number);
   void mark_prepared(const std::string& member, std::uint32_t number);
   // Makes those two survive a power cut.
-  void sync_member(const std::string& member);
+  void sync_members(const Strings& members);
 
   // The rest are for one thread.
   void confirm();
