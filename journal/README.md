@@ -86,6 +86,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [spares](spares.md) | Spares and replacements |
 | [respawn](respawn.md) | Respawning and spawning in the library, and when a rank of a later world may end |
 | [agreement](agreement.md) | Agreement, and creating communicators with it |
+| [ensembles-of-programs](ensembles-of-programs.md) | The scheduler and the folder of `tidelock ensemble` |
 | [ensemble-recovery](ensemble-recovery.md) | The ensemble's first design for recovery |
 | [ensemble-that-heals](ensemble-that-heals.md) | How it outlives its ranks and its job, and measures goodput |
 | [ensemble-at-scale](ensemble-at-scale.md) | Its waits, queues and greatest possible speed |
