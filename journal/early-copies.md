@@ -14,6 +14,7 @@ The other way was a flag that every sender clears, which needs a fence in each l
 No path through two workers can match a peer (see the bound below), so a direct one came back. It differs from postcards in one rule: **the engines' stream stays as it was.**
 Every message is published in the outbox, in its place among the rank's records, before its copy leaves. The rank merely does not call its worker, so the message leaves at the next tick, or when the outbox fills.
 The one exception is a message that its receiver already has. Each copy carries a receipt for the other direction, and the rank marks those records so that the engine skips them.
+It also takes back their space if they are the oldest, by one compare-and-swap that fails while the engine is reading. The engine never waits for it.
 A receiver may therefore drop any copy at any time. What needs an argument is only that taking one is never too early, or too late.
 
 | Promise | Why it holds |

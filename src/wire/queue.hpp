@@ -18,6 +18,8 @@ struct QueueOf {
   // Positions count bytes since the start, and never wrap.
   alignas(kCacheLine) std::atomic<std::uint64_t> published;
   alignas(kCacheLine) std::atomic<std::uint64_t> consumed;
+  // The writer has taken back what lies before this. It is odd while the reader allows no change.
+  std::atomic<std::uint64_t> withdrawn;
   // A record never wraps either: one that starts near the end runs on into the spare space.
   alignas(kCacheLine) std::byte data[kBytes + record_bytes(LongestBody)];
 
@@ -55,6 +57,20 @@ class QueueWriter {
     return read_ >= position;
   }
 
+  // Takes back the oldest unread records, as far as they are of that kind, and reuses their space.
+  // Returns the position of the first that may be unread. All must be published.
+  std::uint64_t withdraw_oldest(Kind kind) {
+    std::uint64_t end = read_ = std::max(read_, queue_->consumed.load());
+    while (end < position_) {
+      const Header header = queue_->record_at(end, position_).header;
+      if (header.kind != kind) break;
+      end += record_bytes(header.body_bytes);
+    }
+    std::uint64_t idle = queue_->withdrawn.load() & ~std::uint64_t{1};
+    if (queue_->withdrawn.compare_exchange_strong(idle, end)) read_ = end;
+    return read_;
+  }
+
   void publish() { queue_->published.store(position_, std::memory_order_release); }
   std::uint64_t position() const { return position_; }
 
@@ -74,6 +90,12 @@ class QueueReader {
     end_ = queue_->published.load(std::memory_order_acquire);
     return !empty();
   }
+  // The reader of a writer that withdraws records may look at them only between these two calls.
+  void begin_reading() {
+    position_ = std::max(position_, queue_->withdrawn.fetch_or(1) & ~std::uint64_t{1});
+    refresh();
+  }
+  void end_reading() { queue_->withdrawn.store(0, std::memory_order_release); }
   bool empty() const { return position_ == end_; }
 
   // The oldest unread record of a queue that is not empty, unless the writer wrote nonsense.

@@ -38,6 +38,41 @@ TEST(Queue, CarriesRecordsOfEverySizeWholeAndInOrder) {
   }
 }
 
+TEST(Queue, LosesOnlyRecordsThatAreWithdrawn) {
+  constexpr Rank kOneIn = 1000;  // more than the queue holds
+  constexpr Rank kRecords = 100 * kOneIn;
+  constexpr std::uint32_t kBody = 1000;
+  const auto queue = std::make_unique<Queue>();
+  std::atomic<Rank> written = 0;
+  const std::jthread writing([&] {
+    QueueWriter writer(queue.get());
+    for (Rank serial = 1; serial <= kRecords; written = serial++) {
+      const Header header{kBody, serial % kOneIn == 0 ? Kind::kMessage : Kind::kTakenMessage,
+                          serial};
+      while (!writer.has_room(record_bytes(kBody))) writer.withdraw_oldest(Kind::kTakenMessage);
+      std::byte* body = start_record(writer.reserve(record_bytes(kBody)), header);
+      std::fill_n(body, kBody, static_cast<std::byte>(serial));
+      writer.publish();
+    }
+  });
+  while (written < kOneIn) std::this_thread::yield();  // which needs no reader
+  QueueReader reader(queue.get());
+  for (Rank kept = 0; kept < kRecords; std::this_thread::yield()) {
+    reader.begin_reading();
+    if (!reader.empty()) {
+      const Record record = reader.front();
+      if (record.header.kind == Kind::kMessage) {
+        EXPECT_EQ(record.header.source, kept += kOneIn);
+      }
+      EXPECT_EQ(std::ranges::count(record.body, static_cast<std::byte>(record.header.source)),
+                kBody);
+      reader.pop(record);
+    }
+    reader.release();
+    reader.end_reading();
+  }
+}
+
 TEST(Queue, HidesARecordThatWasNeverPublished) {
   const auto queue = std::make_unique<Queue>();
   QueueWriter writer(queue.get());

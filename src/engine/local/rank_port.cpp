@@ -53,8 +53,9 @@ wire::Record RankPort::front() {
 }
 
 wire::Record RankPort::refresh() {
-  if (closed_) return {};
-  outbox_.refresh();
+  if (closed_ || !outbox_.refresh()) return {};
+  outbox_.begin_reading();
+  if (outbox_.empty()) release();
   return front();
 }
 
@@ -70,6 +71,7 @@ wire::Record RankPort::pop(const wire::Record& read) {
 
 void RankPort::release() {
   outbox_.release();
+  outbox_.end_reading();
   released_ = outbox_.position();
   mailbox_->wake(wire::Mailbox::kForSpace);
 }

@@ -82,10 +82,18 @@ bool send_datagram(Rank to, Bytes message) {
 }
 
 // The engine may be reading the record, and either kind will do.
-void withdraw(std::uint64_t position) {
+void mark_as_taken(std::uint64_t position) {
   if (channel.outbox.position() > position + wire::Queue::kBytes) return;  // its space is reused
   auto* header = reinterpret_cast<wire::Header*>(channel.mailbox->outbox.at(position));
   std::atomic_ref(header->kind).store(Kind::kTakenMessage, std::memory_order_relaxed);
+}
+
+// Returns whether the outbox has enough without the worker, whose waking would hold up the job.
+bool make_room() {
+  const auto has_room = [] { return channel.outbox.position() - channel.hurried < kMostUnhurried; };
+  if (has_room()) return true;
+  channel.hurried = std::max(channel.hurried, channel.outbox.withdraw_oldest(Kind::kTakenMessage));
+  return has_room();
 }
 
 // Returns whether it is the next of its series. One that the engine has read came before the
@@ -96,7 +104,7 @@ bool keep(Bytes datagram, bool is_from_engine) try {
   const auto head = wire::take<EarlyHead>(datagram);
   if (!head || head->destination != channel.rank || head->source >= ranks_so_far()) return false;
   if (!is_from_engine && (has_parted(head->source) || has_parted(channel.rank))) return false;
-  sender.confirmed(head->source, head->receipt, withdraw);
+  sender.confirmed(head->source, head->receipt, mark_as_taken);
   return receiver.arrived(*head, datagram);
 } catch (const std::bad_alloc&) {
   return false;
@@ -195,10 +203,7 @@ bool end() {
   const std::optional<wire::Record> message = std::exchange(writing, std::nullopt);
   if (!message || plan.way == Sender::Way::kPlain) return true;
   const Rank to = message->header.destination;
-  if (plan.way == Sender::Way::kCopy) {
-    return !send_datagram(to, message->body) ||
-           channel.outbox.position() - channel.hurried >= kMostUnhurried;
-  }
+  if (plan.way == Sender::Way::kCopy) return !send_datagram(to, message->body) || !make_room();
   if (plan.way == Sender::Way::kSeries) {
     post_step(to, {.what = EarlyStep::What::kSeries, .series = plan.series});
   } else if (has_socket()) {

@@ -123,7 +123,8 @@ void Outboxes::send_set_aside(Turn& turn, LocalRank& sender, Reach reach,
 // Acts on a record that takes no link. Returns false if no rank may send it.
 bool Outboxes::pass(Turn& turn, const wire::Record& record) {
   if (!ends_.is_rank(record.header.destination)) return false;
-  if (record.header.kind == Kind::kTakenMessage) return true;
+  turn.follows_copies = record.header.kind == Kind::kTakenMessage;
+  if (turn.follows_copies) return true;
   if (!is_for_rank(record.header.kind)) {
     ranks_.leave(turn);
     return context_.control.from_rank(turn, record);
