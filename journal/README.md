@@ -34,6 +34,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [gate-lines](gate-lines.md) | Taking turns for a gate's lock |
 | [gate-steps](gate-steps.md) | Writing through a gate in steps |
 | [single-stores](single-stores.md) | One store at a time, which replaced those steps |
+| [wide-sweep](wide-sweep.md) | The slowest rows of a sweep over all one-sided calls |
 | [08-lanes](08-lanes.md) | Local messages that go round the engine |
 | [boards-and-shelves](boards-and-shelves.md) | Shared buffers for collectives, and send pools for messages |
 | [delegation](delegation.md) | An owner that is inside MPI makes the copies to and from its own arrays |
@@ -283,6 +284,9 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 |---|---|---|---|
 | Within a machine | [local-bounds](paths/local-bounds.patch) | The programs that timed bare copies | [gate-steps](gate-steps.md) |
 | | [stepped-writes](paths/stepped-writes.patch) | Writes in steps | [single-stores](single-stores.md) |
+| | [regain-gate](paths/regain-gate.patch) | A thread waits for another thread to finish its sync | [wide-sweep](wide-sweep.md) |
+| | [delegated-long-writes](paths/delegated-long-writes.patch) | The owner makes long writes too | [wide-sweep](wide-sweep.md) |
+| | [loose-words](paths/loose-words.patch) | A loop of guarded stores for indexed words | [wide-sweep](wide-sweep.md) |
 | | [page-moves](paths/page-moves.patch) | Moving a program's pages | [bugs/page_moves](bugs/page_moves.md) |
 | The engine's threads | [hot-socket-and-prefetch](paths/hot-socket-and-prefetch.patch) | Polling the busiest socket | [07-waiting](07-waiting.md) |
 | | [sending-thread](paths/sending-thread.patch) | A thread for sending | [13-engine-threads](13-engine-threads.md) |
