@@ -214,7 +214,9 @@ bool end() {
   return true;
 }
 
-void end_burst() { sender.end_burst(); }
+void end_burst() {
+  if (takes_part()) sender.end_burst();
+}
 
 Time expected_until() { return expected_by; }
 
