@@ -42,3 +42,36 @@ And a rank that is stopped between reading a datagram and reading the flag drops
 | Sockets that the engine opens, and ranks inherit | Every rank would have one, and wrappers close descriptors. `pidfd_getfd` is one call, and where it is refused messages only take longer |
 
 **Tests.** `unit/early_test.cpp` runs both ends under random loss, repeats, delays and lagging clocks. `messaging/test_early_copies.py` tampers with real copies. The simulator of whole jobs does not run them.
+
+## What they gain
+
+Mean microseconds for one turn, on an idle virtual machine with 32 AMD EPYC cores, over loopback. Each is the median of three alternating runs of 0.4 s, with the range for the new code.
+A layout is ranks/machines, and the bound is `bench/udp_steps`. No run has used a real network.
+
+| Row | Layout | `3769a7c` | `aaa850f` | Better peer | Bound |
+|---|---|--:|--:|--:|--:|
+| Round trip | 2/2 | 26.4 | 11.5 (11.3–11.8) | 15.5 | 9.2 |
+| Allreduce | 8/4 | 30.9 | 17.9 (17.0–19.0) | 28.3 | 14.4 |
+| | 16/4 | 28.3 | 14.2 (13.9–15.5) | 32.8 | 7.9 |
+| | 32/2 | 22.2 | 13.9 (13.3–15.5) | 21.5 | 10.1 |
+| Time step, 1 KiB | 8/4 | 95 | 67 (59–67) | 77 | 35 |
+| | 16/4 | 107 | 88 (83–89) | 95 | 37 |
+| | 32/2 | 103 | 93 (91–93) | 101 | 47 |
+| The same with two near neighbours | 16/4 | 110 | 66 (64–69) | 79 | |
+| | 32/2 | 134 | 61 (55–63) | 75 | |
+| The same, 8 KiB | 16/4 | 180 | 183 (165–197) | 118 | |
+| | 32/2 | 164 | 158 (145–168) | 122 | |
+| The same, 64 KiB | 16/4 | 456 | 485 (460–555) | 323 | |
+| | 32/2 | 687 | 702 (669–773) | 449 | |
+
+Halos of over a packet still pass both workers, and run at about 0.65 to 0.8 of MPICH's speed. That is the next thing to do.
+
+Keeping the core, by itself and on a noisier machine, took a round trip from 35.0, 31.6 and 39.0 to 28.9, 22.3 and 36.4. It did nothing beyond noise for allreduces and time steps.
+
+## Wrong guesses
+
+- I thought that the engines could carry every message a second time for almost nothing, in batches of 64 KiB. That held for one word. With 1 KiB halos a time step at 16/4 took 126 to 176 µs, against 89 to 135 with no copies, because each rank's batch holds up all the others. Receipts came from that.
+- Copies first began 24 messages after a break. A solver of 7 to 15 iterations between two long halos then ran up to a fifth slower at 2/2 and 4/4, in one run each, since its workers kept falling asleep. Now a rank needs a stretch of 128 first.
+- Eight copies in a burst took 63 to 76 µs at 4/4, where the engines took 30 to 33 for two packets. The limit is now six, and three to one rank.
+
+While a rank expects copies, each poll makes a system call, so an empty `MPI_Test` or `MPI_Iprobe` costs some tenths of a microsecond more.
