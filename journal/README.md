@@ -169,6 +169,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checks/directory-and-simulator](checks/directory-and-simulator.md) | Trials of the directory, the data path's parts and the simulator |
 | [checks/disk](checks/disk.md) | Trials of checkpoint folders under kills, power cuts, damage and rival jobs |
 | [checks/ensemble-on-hosts](checks/ensemble-on-hosts.md) | Trials of `tidelock ensemble` under cuts, freezes and power losses |
+| [checks/fast-paths](checks/fast-paths.md) | Trials of early copies, guarded loops, structs in gates and delegation under faults |
 | [checks/healing](checks/healing.md) | Trials of new ranks and the ensemble under deaths, drains, joins and cuts |
 | [checks/languages](checks/languages.md) | Trials of logs at an abort, Python's endings, freed receives and `mpifort`'s check |
 | [checks/launcher](checks/launcher.md) | Trials of host lists, Slurm's steps, exit statuses and leftovers |

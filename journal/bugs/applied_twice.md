@@ -28,3 +28,7 @@ The engine decides only on evidence: the window holds the value, the owner has g
 We considered leaving the doubtful store to the owner, which knows. But a flush would then return before the word was there.
 
 `owner_starves_after_a_store` in `create/delegations.cpp` holds the owner after a store and makes it spin elsewhere for 0.7 s.
+
+At first that wait had no end if the store had faulted. The thread then leaves by its handler, and never shows that stack pointer again. So a put to a read-only page, whose owner was stopped for a few milliseconds, hung the engine.
+The wait now also ends when the owner answers, and a store counts as not made if its page cannot be read or written. Taking any other stack pointer for a fault would have been a guess again.
+`puts_to_a_protected_page_fail_through_stops` hangs without this.
