@@ -152,6 +152,15 @@ TEST_F(DataPathTest, APausedRanksRecordsDoNotStayBehindTheNewsOfIt) {
   EXPECT_FALSE(here.outboxes[2].refresh());
 }
 
+TEST_F(DataPathTest, NobodyStaysInLineForAMachineThatHasCrashed) {
+  for (Rank rank = 0; rank < 3; ++rank) here.send_messages(rank, 300, kBulk);
+  ASSERT_TRUE(here.outboxes[2].refresh());
+  here.data.set_state(1, MachineState::kCrashed);
+  here.send_messages(3, 1, 8);
+  looks_in(1);
+  for (Rank rank = 0; rank < 4; ++rank) EXPECT_FALSE(here.outboxes[rank].refresh()) << rank;
+}
+
 TEST_F(DataPathTest, SlowInputIsAppliedInSlices) {
   there.cost = 1ms;
   here.send_messages(0, 200, kBulk);
