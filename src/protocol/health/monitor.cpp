@@ -67,7 +67,10 @@ Slowness Monitor::end_period(const Surroundings& surroundings) {
   }
   vitals_.loss = paths.loss;
   vitals_.loss_on_better_half = paths.loss_on_better_half;
-  vitals_.peak_kbit = std::max(vitals_.peak_kbit, kbit);
+  // A restore's burst must not make all later work look light.
+  periods_averaged_ = std::min(periods_averaged_ + 1, kPeriodsOfAPeak);
+  mean_kbit_ += (kbit - mean_kbit_) / periods_averaged_;
+  vitals_.peak_kbit = std::max(vitals_.peak_kbit, static_cast<std::uint32_t>(mean_kbit_));
   describe_cores(surroundings.cores, paths_.vitals_of(surroundings.neighbours),
                  surroundings.knows_all, vitals_);
 

@@ -38,6 +38,8 @@ class Monitor {
   Slowness end_period(const Surroundings& surroundings);
 
  private:
+  static constexpr int kPeriodsOfAPeak = 16;
+
   const std::function<Time()> clock_;
   const Send send_;
 
@@ -47,6 +49,8 @@ class Monitor {
   std::vector<MachineId> load_test_peers_;
   Judge judge_;
   Vitals vitals_;
+  double mean_kbit_ = 0;
+  int periods_averaged_ = 0;
   std::optional<Time> period_began_;
   std::uint64_t bytes_sent_ = 0;  // by then
   std::uint64_t bytes_received_ = 0;

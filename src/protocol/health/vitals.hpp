@@ -26,7 +26,7 @@ struct Vitals {
   std::uint64_t cores = 0;   // a bit for each that its ranks may use, by its number modulo 64
   std::uint32_t kernel = 0;  // the same for machines that share a host
   std::uint32_t round_trip_us = 0;
-  std::uint32_t peak_kbit = 0;     // the most that its links have ever carried in a second, one way
+  std::uint32_t peak_kbit = 0;     // the most that its links have carried for a while, one way
   std::uint16_t core_percent = 0;  // used by its ranks and its engine
   Thousandths loss = 0;            // these two as in PathReading
   Thousandths loss_on_better_half = 0;
