@@ -36,6 +36,18 @@ So ranks publish how long they compute between waits, and `ShortSteps` turns it 
 
 **Tiles go round.** All ranks of a machine had the same tile. In groups of 16, four machines sent four strips in each step, where the mean is three. Each member now shifts the tiles as on a torus, so a machine still has only four neighbours.
 
+## Against the bound
+
+Thousands of operations a second in whole runs of about 2 s, taken in turn on a 32-core EPYC virtual machine whose speed drifted. The bare program's own runs differ by a factor of two, so these give no ratio to better than a fifth.
+
+| Hosts × cores × ranks | Bare | `3769a7c` | Now | Now, `--outside-news` |
+|---|---|---|---|---|
+| 4 × 1 × 4 | 115, 108, 58, 83, 64 | 64, 75, 57, 50, 52 | 63, 78, 83, 66, 72 | 78, 68, 81, 62, 75 |
+| 4 × 2 × 128 | 107, 140, 148 | not run | 94, 88, 125 | 91, 94, 142 |
+| 16 × 2 × 32, groups of 16 with the lighter tiles | not run | 536, 486, 469 | 537, 543, 533 | not run |
+
+By their means, the first two rows are at 85% and 78% of the bound. The slowest 1% of epochs took 5.3 to 6.3 ms in the first, against 5.3 to 8.9 before, and 143 to 170 ms in the second.
+
 ## What failed
 
 | Trial, on a busy host | Result |
