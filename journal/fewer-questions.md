@@ -18,6 +18,16 @@ Thousands of operations a second with an error handler, on an otherwise idle 32-
 
 In an earlier series of four runs at 32/2, against 900: a wait of 200 µs at a barred gate gave 922, a worker that keeps its core until the answer comes 883, and standing in for a worker after 10 µs gave 694.
 
+The finished code ran under `bench/run.sh` in two series of three runs, while the host kept the cores waiting at times. These are each series' ranges. MPICH is pinned and polls.
+
+| Row | Now | `3769a7c` | MPICH |
+|---|---|---|---|
+| `halo-queue`, 32/2 | 805 to 1,200; 764 to 1,170 | 517 to 901; 489 to 728 | 391 to 539; 357 to 475 |
+| `queue-atomic-asserted`, 16/4 | 295 to 307; 251 to 317 | 287 to 303; 274 to 318 | 19 to 21; 20 to 24 |
+| `create-halo`, 16/4 | 331 to 353; 276 to 374 | 321 to 336; 288 to 295 | 193 to 205; 177 to 190 |
+
+Best against best and worst against worst, `halo-queue` is at 2.1 to 2.5 times MPICH, and sends 1.4 packets for each epoch, not 1.8. `create-halo` is at about 1.7, and still misses its target of 2.
+
 ## Why it is safe
 
 The rule stays the same. The origin's machine must have seen a frame that left after the other epoch began, and must not have given up, or known of a death, by then.
