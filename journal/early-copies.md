@@ -75,3 +75,9 @@ Keeping the core, by itself and on a noisier machine, took a round trip from 35.
 - Eight copies in a burst took 63 to 76 µs at 4/4, where the engines took 30 to 33 for two packets. The limit is now six, and three to one rank.
 
 While a rank expects copies, each poll makes a system call, so an empty `MPI_Test` or `MPI_Iprobe` costs some tenths of a microsecond more.
+
+## Not settled
+
+- Taking back the outbox's space came after the table. It was timed only at 4/2 and 4/4 on a busy host, where the ranges overlapped.
+- Crowded ranks send no copies. Yet an allreduce of 128 ranks on two cores took 986 µs against 877 at `3769a7c` (medians of 15, on a busy host, with other changes in between). With 64 ranks on one core, time and processor time were level.
+  Each wait touched a few more cold pages, so now a crowded one calls none of this code. The host was by then too busy to show whether that cured it.

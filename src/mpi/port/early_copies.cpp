@@ -38,8 +38,7 @@ const wire::EarlyTerms& terms() { return channel.page->early; }
 Time lease_clock() { return read_clock() + terms().lease_offset.load(); }
 
 bool takes_part() {
-  static const bool does =
-      !channel.page->pacing.crowded && machine_of(channel.rank) < wire::EarlyTerms::kMachines;
+  static const bool does = are_possible() && machine_of(channel.rank) < wire::EarlyTerms::kMachines;
   return does;
 }
 
@@ -214,9 +213,7 @@ bool end() {
   return true;
 }
 
-void end_burst() {
-  if (takes_part()) sender.end_burst();
-}
+void end_burst() { sender.end_burst(); }
 
 Time expected_until() { return expected_by; }
 

@@ -1,10 +1,12 @@
 // A rank's socket for early copies, and the records that go with them: see wire/early.hpp.
 #pragma once
 
-#include "mpi/port/port.hpp"
-#include "wire/record.hpp"
+#include "mpi/port/channel.hpp"
 
 namespace tidelock::mpi::port::early_copies {
+
+// Otherwise a wait calls nothing here. Ranks that share a core find each page cold after a switch.
+inline bool are_possible() { return !channel.page->pacing.crowded; }
 
 // For a message to another machine, in place of begin_record().
 std::byte* begin(Rank destination, std::size_t bytes);

@@ -40,7 +40,7 @@ void dispatch(const wire::Record& record) {
     spread_news();
     listeners.messages->on_message(record.header.source, record.body);
     if (is_neighbour(record.header.source)) local_rings::note_detour(record.header.source);
-    early_copies::end_burst();
+    if (early_copies::are_possible()) early_copies::end_burst();
   } else if (wire::is_about_early_copies(kind)) {
     early_copies::handle(record);
   } else if (wire::is_reply(kind) || kind == Kind::kRevoked) {
@@ -94,8 +94,8 @@ bool waits_alone() {
 template <class Ready>
 void rest_until(std::uint32_t reason, Ready ready, Condition* condition = nullptr,
                 Time least = 0s) {
-  const Waiting waiting(waits_alone() && reason == Mailbox::kForInput && condition == nullptr &&
-                        least == 0s);
+  const Waiting waiting(!channel.page->pacing.crowded && waits_alone() &&
+                        reason == Mailbox::kForInput && condition == nullptr && least == 0s);
   const auto comes_within = [&](Time limit) {
     for (Patience patience(limit); !ready();) {
       if (!patience.linger()) return false;
@@ -121,7 +121,7 @@ void deliver_all() {
       channel.inbox.pop(record);
       channel.inbox.release();
     }
-    early_copies::deliver();
+    if (early_copies::are_possible()) early_copies::deliver();
   } catch (const NoRoom&) {
     starved = true;
   }
@@ -137,7 +137,7 @@ void deliver_all() {
 bool handle_input() try {
   serve_delegations();
   if (handling) return false;
-  const bool has_copy = early_copies::any_unread();
+  const bool has_copy = early_copies::are_possible() && early_copies::any_unread();
   const bool from_engine = channel.inbox.refresh();
   if (!local_rings::any_unread() && !from_engine && !has_copy) return false;
   handling = true;
@@ -172,8 +172,8 @@ void rest(Condition* condition) {
            events.load(std::memory_order_relaxed) != seen ||
            channel.mailbox->delegations.need_owner();
   };
-  const Time copies_until = early_copies::expected_until();
-  early_copies::end_burst();
+  const Time copies_until = early_copies::are_possible() ? early_copies::expected_until() : 0s;
+  if (early_copies::are_possible()) early_copies::end_burst();
   const Absence absence;
   const BetweenSteps between_steps;
   // A condition is the neighbours' doing, for which the worker is not needed.
@@ -211,7 +211,7 @@ void poll_politely() {
 }
 
 void see_messages_off() {
-  early_copies::end_burst();
+  if (early_copies::are_possible()) early_copies::end_burst();
   if (channel.page->pacing.crowded || channel.outbox.is_read_up_to(channel.last_message_end))
     return;
   if (channel.worker->is_awake()) sched_yield();
