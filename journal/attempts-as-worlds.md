@@ -44,6 +44,9 @@ Stray processes are found among the engine's own children, which it adopts. A pr
 
 - **The control plane woke itself without end** while a rank's end was unannounced: each report of progress posted an errand, and each errand reported again. Real runs gave right results. The simulator hung on its first seed.
 - **A refused start was never crossed off,** which would have stopped the leader for good. It takes two leaders or a crash inside a ballot: 7 refusals in 300 seeds.
+- **A machine that was cut off for 3 s never caught up** with a busy ensemble on 40 machines (seed 2). Each heartbeat brought it 16 amendments in 16 datagrams, and it could use only those that came in order.
+  It also flooded each of them to all its links. Keeping the early ones for later would let it learn a view from a machine that has since crashed. So old amendments now come many to a datagram.
+- **A short cut got a machine named as slow** in about one seed in 300. Any three lost packets made a second count as lossy, which suited heartbeats alone. With ballots as well, a loss of 1% did that in every second. The bar now rises with the number of packets.
 - **A rank that hung before `MPI_Finalize` was no stall,** since waits there and for locks posted no notice.
 - **Messages named "rank 4711",** the number in the job. They now count from the start of the rank's family.
 - **Checkpoint names belong to the job,** so one member could restore another's bytes. Names for each family would need engines to drop a dead attempt's copies. The calls are refused instead.
@@ -68,4 +71,3 @@ All ran on three cores of a busy host, with stand-ins and `tests/members/model.c
 - An engine frees a finished attempt's threads, descriptors, mailboxes, servers and news. It keeps the amendments, for machines that join, and about 60 bytes of tables for each rank.
   Together with the member's history, that was about 1 KB for each attempt over 6,000 attempts of 8 ranks. To keep nothing, a new machine would need a snapshot of the directory and the scheduler, and ranks' numbers would have to be used again.
 - `--leave-slow` has been tried once by hand, on a stand-in that was stopped for 86% of the time, and has no test.
-- Seed 5185 of `simulator attempts` names a healthy machine as slow, 6 s after a cut of 2 s on a network that loses 1%.

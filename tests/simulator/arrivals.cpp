@@ -54,7 +54,11 @@ void Arrivals::ask(std::size_t index) {
   });
   const Time now = simulation_.scheduler.now();
   simulation_.scheduler.after(5s, [=, this, &node] {
-    require(requests_[index].answered || !is_calm(now) || node.is_gone(),
+    const std::optional<MachineId> id = requests_[index].id;
+    const bool was_struck = std::ranges::any_of(simulation_.plan.faults, [&](const Fault& fault) {
+      return id && fault.is_fatal() && fault.at <= now && fault.machines[*id];
+    });
+    require(requests_[index].answered || !is_calm(now) || node.is_gone() || was_struck,
             "host #{} has had no answer", index + 1);
   });
 }

@@ -53,3 +53,7 @@ def test_attempts_end_with_their_true_causes_amid_faults(mpi):
     for status in (0, 1, 75):
         assert figure(output, f"runs ended with {status}") > 0
     assert figure(output, "machines that left an ensemble") > 0
+
+
+def test_a_short_cut_amid_many_ballots_names_no_machine_as_lossy(mpi):
+    assert figure(simulate(mpi, "attempts", "--seed", 7106), "failures") == 0

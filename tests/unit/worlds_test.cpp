@@ -140,6 +140,20 @@ TEST_F(WorldsTest, ALinkBringsAWorldThatTheGossipHasNot) {
   EXPECT_EQ(machines_[2].added, Tokens{10});
 }
 
+TEST_F(WorldsTest, AMachineThatMissedManyWorldsSoonHasThemAll) {
+  isolated_ = 2;
+  for (std::uint32_t world = 1; world <= 1000; ++world) {
+    ask(0, world, {0});
+    deliver();
+    finish(0, WorldId{world});
+    deliver();
+  }
+  ASSERT_EQ(machines_[0].added.size(), 1000);
+  isolated_.reset();
+  run(2s);
+  EXPECT_EQ(machines_[2].added, machines_[0].added);
+}
+
 // By then the survivor may have voted for another version of that view.
 TEST_F(WorldsTest, NoWorldIsLearnedFromAMachineThatIsKnownToHaveCrashed) {
   isolated_ = 2;

@@ -6,6 +6,8 @@
 #include <cstring>
 #include <limits>
 
+#include "wire/record.hpp"
+
 namespace tidelock::protocol::cluster {
 namespace {
 
@@ -76,6 +78,8 @@ void fields(auto& io, Is<Datagram> auto& s) {
 }
 
 using Count = std::uint16_t;
+
+constexpr std::uint8_t kBundleMark = 2;  // a datagram begins with 0 or 1
 
 std::size_t bitmap_bytes(std::size_t machines) { return (machines + 7) / 8; }
 
@@ -362,6 +366,27 @@ void WorldChanges::merge(const WorldChanges& other) {
 
 std::vector<std::byte> encode(const Datagram& datagram) { return write(datagram); }
 std::vector<std::byte> encode(const WorldReport& report) { return write(report); }
+
+bool add_to_bundle(std::vector<std::byte>& bundle, Bytes datagram) {
+  Writer writer;
+  if (bundle.empty()) writer(kBundleMark);
+  writer(datagram);
+  const std::vector<std::byte> more = writer.take();
+  if (!bundle.empty() && bundle.size() + more.size() > kLargestPayload) return false;
+  bundle.insert(bundle.end(), more.begin(), more.end());
+  return true;
+}
+
+std::vector<Bytes> split_bundle(Bytes payload) {
+  std::vector<Bytes> parts;
+  if (wire::take<std::uint8_t>(payload) != kBundleMark) return parts;
+  for (auto size = wire::take<Count>(payload); size && *size <= payload.size();
+       size = wire::take<Count>(payload)) {
+    parts.push_back(payload.first(*size));
+    payload = payload.subspan(*size);
+  }
+  return parts;
+}
 
 std::optional<Datagram> decode(Bytes bytes, const Directory& directory) {
   return read<Datagram>(bytes, directory);

@@ -251,4 +251,10 @@ std::vector<std::byte> encode(const WorldReport& report);
 std::optional<Datagram> decode(Bytes bytes, const Directory& directory);
 std::optional<WorldReport> decode_report(Bytes bytes, const Directory& directory);
 
+// A bundle is one payload that holds several encoded datagrams, which thus keep their order.
+// Returns false if the bundle has no room, which an empty one always has.
+bool add_to_bundle(std::vector<std::byte>& bundle, Bytes datagram);
+// Empty unless the payload is a bundle.
+std::vector<Bytes> split_bundle(Bytes payload);
+
 }  // namespace tidelock::protocol::cluster

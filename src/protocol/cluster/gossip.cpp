@@ -47,27 +47,47 @@ void Gossip::receive(MachineId from, const Datagram& datagram, Time now) {
   }
 }
 
+void Gossip::receive_bundle(MachineId from, const std::vector<Bytes>& parts, Time now) {
+  for (const Bytes part : parts) {
+    const std::optional<Datagram> datagram = decode(part, directory_);
+    if (!datagram || !datagram->view || is_parted(roster_.state(from))) return;
+    receive_view(*datagram->view, now, Age::kOld);
+  }
+}
+
 View Gossip::view() const {
   return {views_.view(), ~views_.members(), roster_.crashed(), views_.amendments(),
           views_.changes()};
 }
 
-void Gossip::receive_view(const View& view, Time now) {
+void Gossip::receive_view(const View& view, Time now, Age age) {
   learn_crashes(view.crashed, now);
   // It cannot pass on a view that may remove machines which it does not know.
   const bool follows_gap = view.amendments > amendments() + (view.changes.empty() ? 0 : 1);
   if (follows_gap && view.removed[self_]) follow_own_removal();
-  if (!is_expelled() && views_.receive(view)) follow_views(now);
+  if (!is_expelled() && views_.receive(view)) follow_views(now, age);
 }
 
 void Gossip::send_views_after(std::uint32_t known, MachineId to) {
   auto next = std::ranges::upper_bound(amendments_, known, {}, &Amendment::view);
+  if (amendments_.end() - next > kAmendmentsAtOnce)
+    return send_bundles(next - amendments_.begin(), to);
   for (int sent = 0; next != amendments_.end(); ++next) {
     if (sent++ == kAmendmentsAtOnce) return;
     transmit(to, next->payload);
     if (next->view == views_.view()) return;
   }
   send(to, {.view = view()});
+}
+
+// A busy ensemble decides views faster than single datagrams, which overtake each other, could
+// bring them to a machine that has been away.
+void Gossip::send_bundles(std::size_t next, MachineId to) {
+  for (int sent = 0; sent < kBatchesAtOnce && next < amendments_.size(); ++sent) {
+    std::vector<std::byte> bundle;
+    while (next < amendments_.size() && add_to_bundle(bundle, amendments_[next].payload)) ++next;
+    transmit(to, bundle);
+  }
 }
 
 void Gossip::receive_from_parted(MachineId from, const Datagram& datagram, Time now) {
@@ -152,11 +172,12 @@ void Gossip::spread_vote() {
   }
 }
 
-void Gossip::follow_views(Time now) {
+void Gossip::follow_views(Time now, Age age) {
   if (views_.view() == followed_view_) return spread_vote();
   followed_view_ = views_.view();
   const View entered = view();
-  flood({.view = entered});  // on the old links, which may lead to the machines that it removes
+  // On the old links, which may lead to the machines that it removes.
+  if (age == Age::kFresh) flood({.view = entered});
   follow_machine_changes(entered.changes, now);
   follow_removals(now);
   if (!is_expelled()) record(entered, now);

@@ -31,7 +31,10 @@ class Gossip {
   void receive(MachineId from, const Datagram& datagram, Time now);
   // The part of receiving that goes on after an abort, for the list of lost ranks.
   void receive_failures(const NewsBatch& batch, Time now);
-  void receive_view(const View& view, Time now);
+  // A view that the others have long had is not passed on.
+  enum class Age : std::uint8_t { kFresh, kOld };
+  void receive_view(const View& view, Time now, Age age = Age::kFresh);
+  void receive_bundle(MachineId from, const std::vector<Bytes>& parts, Time now);
   void tick(Time now);
   // The part of a tick that only judges who is silent.
   void watch(Time now);
@@ -101,7 +104,7 @@ class Gossip {
   void receive_news(MachineId from, const NewsBatch& batch, Time now);
   void learn_crashes(const MachineSet& crashed, Time now);
   void spread_vote();
-  void follow_views(Time now);
+  void follow_views(Time now, Age age = Age::kFresh);
   void follow_machine_changes(const WorldChanges& changes, Time now);
   void follow_removals(Time now);
   void follow_own_removal();
@@ -114,6 +117,7 @@ class Gossip {
   void send_news(MachineId to);
   void send_news_ahead_of(const Datagram& datagram, MachineId to);
   void send_views_after(std::uint32_t known, MachineId to);
+  void send_bundles(std::size_t next, MachineId to);
   View view() const;
   WorldId family_of(const NewsItem& item) const;
   bool is_obsolete(const NewsItem& item) const;

@@ -164,6 +164,10 @@ Membership::Membership(Directory& directory, MachineId self, Host& host, Time no
 Membership::~Membership() = default;
 
 void Membership::receive(MachineId from, Bytes payload, Time now) {
+  if (const std::vector<Bytes> bundle = split_bundle(payload); !bundle.empty()) {
+    if (is_running()) parts_->gossip.receive_bundle(from, bundle, now);
+    return parts_->settle(now);
+  }
   const auto datagram = decode(payload, parts_->directory);
   if (!datagram || from == parts_->self) return;
   const bool is_heeded =

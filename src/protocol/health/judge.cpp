@@ -18,7 +18,8 @@ constexpr std::uint64_t kTimesWorseToTest = 4;
 constexpr std::uint32_t kLeastDelayUs = 20'000;
 constexpr std::uint32_t kLeastQueueUs = 200;
 constexpr Thousandths kLeastLoss = 30;
-constexpr Thousandths kHeavyLoss = 120;  // which chance does not make of a few percent
+constexpr Thousandths kLossByChance = 25;  // in a period with many packets
+constexpr Thousandths kHeavyLoss = 120;    // which chance does not make of a few percent
 constexpr Thousandths kHalf = 500;
 constexpr std::uint32_t kLeastCrowdKbit = 2000;  // a crowd that only waits sends less
 
@@ -93,7 +94,8 @@ Symptom loss(const Evidence& evidence) {
   const Slowness best = compare(kLoss, evidence, &Vitals::loss_on_better_half);
   const bool stands_out = exceeds(found, kLeastLoss, kTimesWorse) ||
                           exceeds({kLoss, found.figure, best.typical}, kHeavyLoss, kTimesWorse);
-  const std::uint32_t by_chance = found.typical == 0 ? 1 : 2;
+  const std::uint32_t by_chance =
+      std::max(found.typical == 0 ? 1U : 2U, evidence.paths.received * kLossByChance / 1000);
   return {found, can_blame_paths(evidence) && evidence.paths.missed > by_chance,
           stands_out && best.figure >= kLeastLoss / 2,
           evidence.paths.missed > 0 && exceeds(found, kLeastLoss / 3, 2)};

@@ -98,7 +98,10 @@ PathReading Paths::end_period(const std::vector<MachineId>& trusted) {
   for (auto& [machine, path] : paths_) {
     if (std::ranges::count(trusted, machine) == 0) continue;
     read.push_back(&path);
-    for (const auto& tallies : path.tallies) reading.missed += tallies[period_].missed;
+    for (const auto& tallies : path.tallies) {
+      reading.missed += tallies[period_].missed;
+      reading.received += tallies[period_].received;
+    }
     if (path.round_trips.empty()) continue;
     std::ranges::sort(path.round_trips);
     medians.emplace_back(path.round_trips[path.round_trips.size() / 2], machine);

@@ -31,6 +31,7 @@ struct PathReading {
   std::vector<MachineId> quickest;  // the better half of the paths that have had a round trip
   std::uint32_t round_trip_us = 0;  // on the last of those
   std::uint32_t missed = 0;         // packets, in this period
+  std::uint32_t received = 0;
   // Over the last few periods, in the worse direction.
   Thousandths loss = 0;  // without the worst path
   Thousandths loss_on_better_half = 0;
