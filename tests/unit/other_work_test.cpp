@@ -28,9 +28,11 @@ TEST(OtherWorkTest, IsNotBlamedWhereUnheardMachinesMayShareTheCore) {
   EXPECT_EQ(other_work_beside({.cores = 2, .kernel = 1}, false), 0);
 }
 
-bool is_named(Thousandths other_work, std::uint32_t kbit) {
-  const Vitals own{.peak_kbit = kbit, .other_work = other_work};
-  const std::vector<Vitals> others(8, {.peak_kbit = kbit, .other_work = 220});
+bool is_named(Thousandths other_work, std::uint32_t kbit, int busy_neighbours = 8) {
+  const Vitals own{.peak_kbit = kbit, .core_percent = 80, .other_work = other_work};
+  std::vector<Vitals> others(busy_neighbours,
+                             {.peak_kbit = kbit, .core_percent = 80, .other_work = 220});
+  others.resize(8, {.peak_kbit = kbit, .core_percent = 5, .other_work = 40});
   Judge judge;
   for (int period = 0; period < 10; ++period) {
     judge.end_period({.own = own, .others = others, .paths = {}, .kbit = kbit, .is_held_up = true});
@@ -40,6 +42,9 @@ bool is_named(Thousandths other_work, std::uint32_t kbit) {
 
 TEST(OtherWorkTest, AllowsForThePacketsOfHeavyTraffic) {
   EXPECT_FALSE(is_named(590, 800'000));
+  EXPECT_FALSE(is_named(590, 800'000, 2));
+  EXPECT_FALSE(is_named(590, 800'000, 0));
+  EXPECT_TRUE(is_named(800, 800'000, 0));
   EXPECT_TRUE(is_named(750, 800'000));
   EXPECT_TRUE(is_named(590, 1000));
 }

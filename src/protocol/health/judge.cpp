@@ -64,10 +64,15 @@ Symptom lost_time(const Slowness& found, bool matters) {
 }
 
 // Kernels, tunnels and hypervisors work for the job's packets in no process of the job. So where
-// there are many, what the typical machine loses is taken to be their cost.
+// there are many, what a typical machine that is as busy loses is taken to be their cost.
 Symptom other_work(const Evidence& evidence) {
+  std::vector<Vitals> busy = evidence.others;
+  std::erase_if(busy, [&](const Vitals& other) {
+    return 2 * other.core_percent < evidence.own.core_percent;
+  });
+  const std::uint32_t cost = busy.empty() ? kHalf / 2 : typical(busy, &Vitals::other_work);
   const Slowness found = compare(kOtherWork, evidence, &Vitals::other_work);
-  const bool may_be_packets = is_hot(evidence) && found.figure <= found.typical + kHalf;
+  const bool may_be_packets = is_hot(evidence) && found.figure <= cost + kHalf;
   return lost_time(found, evidence.is_held_up && !may_be_packets);
 }
 
