@@ -340,6 +340,26 @@ Plan pair_plan(Random& random, std::size_t machines, Time length) {
   return plan;
 }
 
+Plan unheard_end_plan(Random& random, std::size_t machines) {
+  Plan plan = quiet_plan(machines);
+  plan.program = Plan::Program::kFatalErrors;
+  plan.job.expel_after = 5s;
+  plan.finish = random.between(2s, 3s);
+  const auto add = [&](Kind kind, Time after_finish, Time duration) -> Fault& {
+    return plan.faults.emplace_back(Fault{.kind = kind,
+                                          .at = plan.finish + after_finish,
+                                          .duration = duration,
+                                          .machines = plan.nobody(),
+                                          .others = plan.nobody()});
+  };
+  const auto last = static_cast<Rank>(random.below(machines));
+  // Another rank comes late, so that the last one is paused inside MPI_Finalize.
+  add(Kind::kRankPause, -200ms, 600ms).ranks = {static_cast<Rank>((last + 1) % machines)};
+  add(Kind::kRankPause, 200ms, 3400ms).ranks = {last};
+  add(random.pick({Kind::kCut, Kind::kCutOut}), 1900ms, 30s).machines.set(last);
+  return plan;
+}
+
 Plan jump_plan(Random& random, std::size_t machines, Time jump) {
   Plan plan = outage_plan(random, machines, 1, Kind::kCutOut, random.between(3800ms, 4700ms));
   Fault fault = plan.faults[0];

@@ -152,6 +152,9 @@ Plan crowd_plan(std::size_t machines, Time longest_queue, Time length);
 Plan relay_plan(Random& random, std::size_t machines);
 // The path between a rank's machine and its target's is cut, one way or both, and no other is.
 Plan pair_plan(Random& random, std::size_t machines, Time length);
+// In a program without an error handler, one machine is cut off for good after the other ranks have
+// ended, and before its own does.
+Plan unheard_end_plan(Random& random, std::size_t machines);
 // A machine cannot be heard. Its clock jumps just as it gives up on the rest, and then the cut
 // heals.
 Plan jump_plan(Random& random, std::size_t machines, Time jump);

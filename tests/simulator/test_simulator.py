@@ -133,9 +133,12 @@ def test_nor_do_those_that_stay_and_have_not_told_each_other(mpi):
     assert figure(simulate(mpi, "worlds", "--fatal-errors", "--seed", 7525865), "failures") == 0
 
 
-def test_a_machine_whose_end_nobody_heard_does_not_succeed_alone(mpi):
-    output = simulate(mpi, "--nesting", "sound", "--seed", 88100704)
-    assert figure(output, "unheard ends of expelled machines") == 1
+@pytest.mark.parametrize("machines", [3, 5])
+def test_a_machine_whose_end_nobody_heard_does_not_succeed_alone(mpi, machines):
+    output = simulate(mpi, "unheard-end", "--machines", machines, "--seeds", 50)
+    # Its stay ends at about the time of its expulsion, so either may come first.
+    assert sum(map(int, re.findall(r"unheard ends of .*: (\d+)", output))) == 50
+    assert figure(output, "unheard ends of expelled machines") > 0
 
 
 def test_a_machine_that_wakes_after_its_cut_off_is_told_so(mpi):
