@@ -13,8 +13,8 @@
 namespace tidelock::protocol {
 namespace {
 
-constexpr LocalProgress kRunning{.initialized = true, .communicates = true};
-constexpr LocalProgress kTolerant{.initialized = true, .tolerant = true};
+const LocalProgress kRunning{.initialized = true, .communicates = true};
+const LocalProgress kTolerant{.initialized = true, .tolerant = true};
 
 LocalProgress finished(LocalProgress progress) {
   progress.any_survivor = progress.initialized;
