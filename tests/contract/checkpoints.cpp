@@ -3,7 +3,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <deque>
+#include <random>
+#include <thread>
 
 #include "stage.hpp"
 
@@ -176,6 +179,86 @@ CASE(capture_waits_for_no_other_machine) {
     CHECK_MPI(MPI_Waitall(requests.size(), requests.data(), MPI_STATUSES_IGNORE));
   }
   meet("done");
+}
+
+// Unless the drop waits, it may reach the registrar ahead of rank 1's part of the save.
+CASE(drop_follows_a_save_that_another_thread_awaits) {
+  const MPI_Comm savers = comm_of({0, 1});
+  if (savers == MPI_COMM_NULL) return;
+  for (int i = 0; i < number("rounds", 300); ++i) {
+    const std::string name = std::to_string(i);
+    auto model = std::make_unique<Model>(savers);
+    MPI_Request request = MPI_REQUEST_NULL;
+    CHECK_MPI(MPIX_Win_icheckpoint(model->window.win, name.c_str(), 1, &request));
+    std::thread dropper([&] {
+      if (me == 0) CHECK_MPI(MPIX_Checkpoint_drop(name.c_str()));
+    });
+    model.reset();
+    dropper.join();
+    CHECK_MPI(MPI_Wait(&request, MPI_STATUS_IGNORE));
+    Model(savers).refuse_restore(MPIX_ERR_NO_CHECKPOINT, name.c_str());
+  }
+}
+
+// Every name has its registrar or a successor on a machine that is paused meanwhile.
+CASE(captured_save_never_lands_after_the_calls_that_follow_its_end) {
+  const bool revokes = fault() == "revoke";
+  const MPI_Comm savers = comm_of({0, 1});
+  const MPI_Comm heirs = comm_of({2, 3});
+  std::deque<Model> models;
+  std::array<MPI_Request, 12> requests{};
+  const auto save_all = [&](Cell step) {
+    for (std::size_t i = 0; i < requests.size(); ++i) {
+      models[i].fill(step);
+      const std::string name = std::to_string(i);
+      CHECK_MPI(MPIX_Win_icheckpoint(models[i].window.win, name.c_str(), step, &requests.at(i)));
+    }
+  };
+  while (me < 4 && models.size() < requests.size()) models.emplace_back(me < 2 ? savers : heirs);
+  meet("started");
+  if (me == 0) inject(4, "freeze");
+  if (me < 2) {
+    save_all(1);
+    cue("captured." + std::to_string(me));
+    await("captured." + std::to_string(1 - me));
+    if (me == 1 && revokes) {
+      for (const Model& model : models) CHECK_MPI(MPIX_Win_revoke(model.window.win));
+    } else if (me == 1) {
+      inject(1, "kill");
+    }
+    for (MPI_Request& request : requests) {
+      CHECK_CLASS(MPI_Wait(&request, MPI_STATUS_IGNORE),
+                  revokes ? MPIX_ERR_REVOKED : MPIX_ERR_PROC_FAILED);
+    }
+    cue("ended." + std::to_string(me));
+  } else if (me < 4) {
+    await("ended.0");
+    if (!revokes) await_failure(1);
+    save_all(2);
+    if (me == 2) wake(4, "freeze");
+    CHECK_MPI(MPI_Waitall(requests.size(), requests.data(), MPI_STATUSES_IGNORE));
+    for (std::size_t i = 0; i < requests.size(); ++i)
+      CHECK_EQ(models[i].restore(std::to_string(i).c_str()), 2);
+  }
+}
+
+// Each save takes the blocks of an earlier one, which had another size and other bytes.
+CASE(reused_blocks_leave_nothing_in_holes_or_tails) {
+  std::mt19937 random(me);
+  for (MPI_Count step = 0; step < number("rounds", 12); ++step) {
+    const Window window(1 + random() % 5'000'000);
+    std::vector<char> bytes(window.bytes, step % 3 == 0 ? 'x' : 0);
+    for (int i = 0; i < 4; ++i) bytes[random() % bytes.size()] = 'y';
+    std::memcpy(window.base, bytes.data(), bytes.size());
+    MPI_Request request = MPI_REQUEST_NULL;
+    CHECK_MPI(MPIX_Win_icheckpoint(window.win, "model", step, &request));
+    std::memset(window.base, 'z', bytes.size());
+    MPI_Count restored = -1;
+    CHECK_MPI(MPIX_Win_restore(window.win, "model", &restored));
+    CHECK_MPI(MPI_Wait(&request, MPI_STATUS_IGNORE));
+    CHECK_EQ(restored, step);
+    CHECK(std::memcmp(window.base, bytes.data(), bytes.size()) == 0);
+  }
 }
 
 CASE(later_calls_wait_for_a_checkpoint_in_the_background) {
@@ -412,4 +495,20 @@ CASE(checkpoint_that_finds_no_memory_keeps_the_old_one) {
   if (me == 2) CHECK_EQ(prlimit(getppid(), RLIMIT_AS, &plenty, nullptr), 0);
   CHECK_MPI(model.save(3));
   CHECK_EQ(model.restore(), 3);
+}
+
+// An earlier job has left "old" in the folder. Copies may take half of the engine's addresses.
+CASE(restore_from_disk_has_the_memory_of_spare_blocks) {
+  const Model model;
+  if (number("earlier", 0) != 0) {
+    CHECK_MPI(model.save(7, "old"));
+    return;
+  }
+  for (const Cell step : {0, 3}) CHECK_MPI(model.save(step));
+  CHECK_MPI(MPIX_Checkpoint_sync("model"));
+  rlimit limit{};
+  CHECK_EQ(prlimit(getppid(), RLIMIT_AS, nullptr, &limit), 0);
+  limit.rlim_cur = static_cast<rlim_t>(memory_kib(getppid(), "VmSize") + 48'000) * 2048;
+  CHECK_EQ(prlimit(getppid(), RLIMIT_AS, &limit, nullptr), 0);
+  CHECK_EQ(model.restore("old"), 7);
 }

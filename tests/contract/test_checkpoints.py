@@ -72,6 +72,20 @@ def test_capture_waits_for_no_other_machine(case):
     case("capture_waits_for_no_other_machine", ranks=3, machines=3)
 
 
+@each("fault", ["kill", "revoke"])
+def test_captured_save_never_lands_after_the_calls_that_follow_its_end(case, fault):
+    name = "captured_save_never_lands_after_the_calls_that_follow_its_end"
+    case(name, ranks=6, machines=3, fault=fault)
+
+
+def test_drop_follows_a_save_that_another_thread_awaits(case):
+    case("drop_follows_a_save_that_another_thread_awaits", ranks=4, machines=4, threads=1)
+
+
+def test_reused_blocks_leave_nothing_in_holes_or_tails(case):
+    case("reused_blocks_leave_nothing_in_holes_or_tails", ranks=4, machines=2)
+
+
 @pytest.mark.cores(8)
 def test_checkpoint_survives_one_machine_after_another(case):
     case("checkpoint_survives_one_machine_after_another", ranks=8, machines=8)
@@ -104,3 +118,11 @@ def test_groups_that_share_a_name_are_served_in_turn(case):
 )
 def test_memory_of_the_copies(case, name):
     case(name, bytes=64_000_000)
+
+
+@pytest.mark.unsanitized
+def test_restore_from_disk_has_the_memory_of_spare_blocks(case, tmp_path):
+    job = {"ranks": 1, "machines": 1, "options": ["--checkpoint-dir", tmp_path / "saves"]}
+    for earlier in (1, 0):
+        name = "restore_from_disk_has_the_memory_of_spare_blocks"
+        case(name, **job, bytes=64_000_000, background=1, earlier=earlier)

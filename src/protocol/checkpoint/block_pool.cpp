@@ -12,7 +12,7 @@ constexpr std::size_t kFreedInOneTick = 512 << 20;
 
 }  // namespace
 
-Block BlockPool::take(std::size_t bytes) {
+Block BlockPool::take(std::size_t bytes, const Allocate& allocate) {
   std::size_t size = bytes < kGrain ? bytes : (bytes + kGrain - 1) / kGrain * kGrain;
   Block block;
   if (size >= kGrain) {
@@ -26,8 +26,8 @@ Block BlockPool::take(std::size_t bytes) {
       if (fit->second.empty()) spares_.erase(fit);
     }
   }
-  if (!block) block = allocate_(size);
-  while (!block && free_spare() != 0) block = allocate_(size);
+  if (!block) block = allocate(size);
+  while (!block && free_spare() != 0) block = allocate(size);
   if (!block || size < kGrain) return block;
   const auto give_back = [pool = weak_from_this(), block, size](std::byte*) mutable {
     const auto kept = pool.lock();

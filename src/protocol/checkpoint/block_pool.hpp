@@ -18,7 +18,9 @@ class BlockPool : public std::enable_shared_from_this<BlockPool> {
   explicit BlockPool(Allocate allocate) : allocate_(std::move(allocate)) {}
 
   // Null if memory is short.
-  Block take(std::size_t bytes);
+  Block take(std::size_t bytes) { return take(bytes, allocate_); }
+  // The same, for a thread that may outlive whatever the pool's own function calls.
+  Block take(std::size_t bytes, const Allocate& allocate);
   // Returns its size, or 0 if there is none.
   std::size_t free_spare();
   std::size_t spare_bytes();

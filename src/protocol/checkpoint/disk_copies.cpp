@@ -1,4 +1,5 @@
 // How a store's copies get into the checkpoint folder, and back.
+#include "protocol/checkpoint/block_pool.hpp"
 #include "protocol/checkpoint/copies.hpp"
 #include "protocol/checkpoint/disk.hpp"
 
@@ -11,14 +12,16 @@ struct Loaded {
   int file_error = 0;
 };
 
-void load(Disk& disk, const disk::Location& location, Loaded& loaded) try {
+void load(Disk& disk, BlockPool* pool, const disk::Location& location, Loaded& loaded) try {
   disk::SegmentReader reader(disk.files, location);
   Image& image = loaded.image;
   image = {static_cast<std::int64_t>(location.size),
            std::vector<Block>(disk::extents_in(location.size))};
   for (std::size_t i = 0; i < image.extents.size(); ++i) {
     if (reader.is_zeros(i)) continue;
-    image.extents[i] = disk.allocate(disk::bytes_of_extent(i, location.size));
+    const std::size_t bytes = disk::bytes_of_extent(i, location.size);
+    const auto allocate = std::bind_front(&Disk::allocate, &disk);
+    image.extents[i] = pool == nullptr ? allocate(bytes) : pool->take(bytes, allocate);
     if (!image.extents[i]) throw std::bad_alloc();
     reader.read(i, image.extents[i].get());
   }
@@ -73,9 +76,10 @@ void Copies::start_write(const Duty& duty, Bytes tail) {
 void Copies::start_load(const Duty& duty, Bytes tail) {
   const auto location = wire::take<disk::Location>(tail);
   if (!location || post_.disk == nullptr) return answer(duty, Outcome::kFault);
-  post_.disk->run(post_.host, [this, duty, &disk = *post_.disk, location = *location] {
+  post_.disk->run(post_.host, [this, duty, &disk = *post_.disk, pool = post_.host.pool(),
+                               location = *location] {
     const auto loaded = std::make_shared<Loaded>();
-    load(disk, location, *loaded);
+    load(disk, pool.get(), location, *loaded);
     return [this, duty, loaded] {
       Slot* slot = find(duty.name, duty.order.segment);
       const bool wanted = slot != nullptr && slot->drafted == duty.order.serial;

@@ -19,6 +19,7 @@ struct Window {
   std::int64_t size = 0;
 };
 
+class BlockPool;
 class Disk;
 class SendQueue;
 
@@ -33,6 +34,8 @@ class Host {
   // See BlockPool for these two.
   virtual std::size_t free_spare() { return 0; }
   virtual void note_background_save() {}
+  // Null if it keeps no spare blocks.
+  virtual std::shared_ptr<BlockPool> pool() { return nullptr; }
   virtual SendQueue& send_queue() = 0;
   // The question is settled once this machine is known not to have been expelled when it was asked.
   // A tick follows.

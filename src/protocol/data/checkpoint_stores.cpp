@@ -31,6 +31,7 @@ struct CheckpointStores::Local final : checkpoint::Host {
   checkpoint::Block allocate(std::size_t bytes) override { return all.pool_->take(bytes); }
   std::size_t free_spare() override { return all.pool_->free_spare(); }
   void note_background_save() override { all.pool_->note_background_save(); }
+  std::shared_ptr<checkpoint::BlockPool> pool() override { return all.pool_; }
   checkpoint::SendQueue& send_queue() override { return *all.send_queue_; }
   std::uint64_t question_membership() override {
     const std::uint64_t question = ++all.last_question_;
