@@ -26,7 +26,7 @@ Four rounds with no machine coming or going establish it. That took 1.5 to 6.2 s
 A term is now two numbers: the last machine that was established ahead of the registrar, and the failures ahead of it. With failures alone, a name that passed to a newcomer and back would look unchanged to a store that had missed both steps.
 
 A list's holders could only grow in number, which would have made all of a grown job hold every old list. A registrar now clears those that it no longer needs, after the others have confirmed and before it acts again. Holders that it cannot know of report to each new registrar.
-An old list could still be served if one such report is under way while the new registrar commits a save, and it and all its successors fail before the old copies are freed.
+That alone let an old list be served, so lists now [spread and are cleared in order](checks/saves-in-a-storm.md).
 
 ## Costs
 

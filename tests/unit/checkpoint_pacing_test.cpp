@@ -92,5 +92,24 @@ TEST(CheckpointPacing, RestoresAheadOfMostRepairsAndThenFinishesThose) {
   }
 }
 
+// The second fault strikes a machine that repairs are being sent to, or are waiting for.
+TEST(CheckpointPacing, GivesEveryRepairItsTurnThroughASecondFault) {
+  for (int seed = 0; seed < 9; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, 5, 1, {1000});
+    save_many(story);
+    const std::int64_t whole = story.memory();
+    story.stores_work = false;
+    story.crash(0);
+    story.run();
+    story.join();
+    story.strike(static_cast<Fault>(seed % 3), 3 + seed % 2, nullptr);
+    story.stores_work = true;
+    story.run();
+    EXPECT_EQ(story.memory(), whole);
+    for (const CheckpointSnapshot& each : story.status()) EXPECT_EQ(each.copies, 2);
+  }
+}
+
 }  // namespace
 }  // namespace tidelock::protocol::checkpoint

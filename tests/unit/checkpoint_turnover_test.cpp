@@ -94,6 +94,90 @@ TEST(CheckpointTurnover, LeavesNoOldListBehind) {
   }
 }
 
+// Drains take the list further down the line for a while, and the registrar fails
+// meanwhile. One of those further holders is silent while the next registrar saves, and then takes
+// over.
+TEST(CheckpointTurnover, NeverServesAListThatALaterRegistrarHasReplaced) {
+  constexpr MachineId kMachines = 12;
+  std::array<int, 4> staged{};
+  for (int seed = 0; seed < 1200; ++seed) {
+    enum Moment : std::uint8_t { kDrainsBegin, kDrainsEnd, kFirstSave, kDropGivenUp };
+    const auto moment = static_cast<Moment>(seed % 4);
+    SCOPED_TRACE(testing::Message() << "seed " << seed << ", moment " << seed % 4);
+    Story story(seed, kMachines, 1, {300});
+    const MachineId first = story.registrar(0);
+    Layout layout(story.directory());
+    layout.set_state(first, MachineState::kCrashed);
+    const std::set<StoreId> next = layout.holders(story.name).stores;
+    for (const StoreId store : next) layout.set_state(store.machine, MachineState::kCrashed);
+    const MachineId last = layout.head(story.name).registrar.machine;
+    const auto saver = static_cast<MachineId>(story.below(kMachines));
+    const MachineId partner = (saver + kMachines / 2) % kMachines;
+    if (layout.failed({saver}) || layout.failed({partner}) || saver == last || partner == last)
+      continue;
+    const auto set_all = [&](Readiness readiness) {
+      for (const StoreId store : next) story.set_readiness(store.machine, readiness);
+    };
+
+    story.has_slow_paths = story.below(2) == 0;
+    if (moment != kFirstSave) story.finish(story.save(1, saver));
+    set_all(Readiness::kDraining);
+    if (moment != kDrainsBegin) story.run();
+    if (moment == kDrainsEnd) set_all(Readiness::kReady);
+    if (moment == kFirstSave) story.save(1, saver);
+    if (moment == kDropGivenUp) story.drop(partner);
+    story.receivers.clear();
+    while (!story.receivers.contains(last)) ASSERT_TRUE(story.step());
+    story.run(static_cast<int>(story.below(8)));
+    story.silence(last, true);
+    if (moment == kDropGivenUp) {
+      story.kill(partner);
+      story.run();
+    }
+    set_all(Readiness::kReady);
+    story.crash(first);
+    if (moment < kFirstSave) story.run();
+    story.silence(partner, true);  // so that it keeps its old copy
+    const bool is_saved = story.finish(story.save(2, saver)) == Outcome::kDone;
+    for (const StoreId store : next) story.crash(store.machine);
+    for (const MachineId machine : {last, partner}) story.silence(machine, false);
+    story.run();
+    const ModelCall& restore = story.restore(saver);
+    story.run();
+    const std::int64_t step = story.restored(restore);
+    EXPECT_TRUE(!is_saved || step == 2 || step == Story::kMissing) << "restored step " << step;
+    ++staged.at(moment);
+  }
+  EXPECT_GT(std::ranges::min(staged), 50);
+}
+
+// The savers' stores cannot reach the registrar until a later call has been made.
+TEST(CheckpointTurnover, NeverLetsACapturedSaveLandAfterACallThatKnewOfItsEnd) {
+  for (int seed = 0; seed < 600; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, 8, 1, {300, 8});
+    story.saves_in_background = true;
+    ASSERT_EQ(story.finish(story.save(1, 2)), Outcome::kDone);
+    story.silence(0, true);
+    ModelCall& late = story.save(2);
+    story.run();
+    ASSERT_FALSE(late.members[0].window->lent || late.members[1].window->lent);
+    if (story.below(2) == 0) story.join();
+    late.revoked = seed % 2 == 0;
+    if (!late.revoked) story.kill(0);
+    while (late.outcome == Outcome::kNone) ASSERT_TRUE(story.step());
+    const auto heir = static_cast<Rank>(1 + story.below(2));
+    const ModelCall& later = seed % 3 == 0   ? story.restore(heir)
+                             : seed % 3 == 1 ? story.save(3, heir)
+                                             : story.drop(heir);
+    story.run(static_cast<int>(story.below(100)));
+    story.silence(0, false);
+    ASSERT_EQ(story.finish(later), Outcome::kDone);
+    const std::array<std::int64_t, 3> expected{1, 3, Story::kMissing};
+    ASSERT_EQ(story.settled_step(), expected.at(seed % 3));
+  }
+}
+
 TEST(CheckpointTurnover, CapturesWhicheverOtherMachineIsSilent) {
   for (MachineId silent = 1; silent < 8; ++silent) {
     Story story(1, 8, 1, {200'000});

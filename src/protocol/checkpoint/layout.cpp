@@ -168,14 +168,14 @@ Layout::Holders Layout::holders(const Name& name) const {
   return found;
 }
 
-std::set<StoreId> Layout::within(const Name& name, const Reach& reach) const {
+std::vector<StoreId> Layout::within(const Name& name, const Reach& reach) const {
   const auto known = static_cast<MachineId>(std::min<std::uint64_t>(reach.machines, machines()));
-  std::set<StoreId> found;
+  std::vector<StoreId> found;
   // A machine's position does not depend on how many others have one.
   const std::uint32_t drawn = std::max(known, at_start_);
   line_.walk(name, drawn, drawn, [&](MachineId machine, Line::Position position) {
     if (position > reach.position) return false;
-    if (machine < known && !failed({machine})) found.insert(store_for(name, machine));
+    if (machine < known && !failed({machine})) found.push_back(store_for(name, machine));
     return true;
   });
   return found;

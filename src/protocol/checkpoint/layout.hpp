@@ -68,8 +68,8 @@ class Layout {
   // Those that must hold the name's list, so that no failure domain has all of them, even once the
   // draining ones have left or those that have joined are established.
   Holders holders(const Name& name) const;
-  // Those that have not failed.
-  std::set<StoreId> within(const Name& name, const Reach& reach) const;
+  // Those that have not failed, in the order of their positions.
+  std::vector<StoreId> within(const Name& name, const Reach& reach) const;
   // Whether the name may have had a list whose holders have all failed.
   bool may_have_lost_list(const Name& name) const;
   // Whether these machines may have been the only holders of some name's list.

@@ -171,6 +171,7 @@ struct Replica {
   SaveId save;
   SaveId written;
   Reach reach;
+  Reach farthest;             // also covers former successors that may still have a list
   std::uint64_t gave_up = 0;  // see Disk
 };
 

@@ -24,7 +24,7 @@ void Registrar::begin_term() {
 // holders.
 void Registrar::take_over() {
   leading_ = true;
-  successors_ = post_.layout.within(name_, reach_);
+  for (const StoreId store : post_.layout.within(name_, farthest_)) successors_.insert(store);
   update_successors();
   forget_lost_drops();
   if (term_ != Term{}) replicate();
@@ -41,6 +41,8 @@ bool Registrar::update_successors() {
   if (stores == successors_ && reach == reach_) return false;
   if (reach.position < reach_.position && is_unwritten()) unsettle_all();  // see Holding
   reach_ = reach;
+  farthest_ = {std::max(farthest_.position, reach.position),
+               std::max(farthest_.machines, reach.machines)};
   surplus_.merge(std::exchange(successors_, std::move(stores)));
   is_moving_ = true;
   return true;
@@ -57,10 +59,13 @@ void Registrar::clear_surplus() {
                 [&](StoreId each) { return post_.failed(each) || successors_.contains(each); });
   // New successors do not know the copies that a drop is freeing.
   is_moving_ &= !surplus_.empty() || phase_ == Phase::kDropping;
-  if (surplus_.empty()) return;
+  if (surplus_.empty()) {
+    farthest_ = reach_;
+    return;
+  }
   replica_ = post_.next_serial(name_);
-  behind_ = surplus_;
-  for (const StoreId store : surplus_) post_.send(store, name_, Replica{replica_});
+  unsent_ = behind_ = surplus_;
+  send_next_replica();
 }
 
 void Registrar::receive(StoreId from, const Join& join) {
@@ -141,7 +146,8 @@ void Registrar::receive(StoreId from, const Holding& holding) {
   }
   // Beyond the list's reach, this store cannot tell whether even a draft had been committed.
   const bool is_beyond =
-      !post_.layout.within(name_, {holding.reach, kMostMachines}).contains(post_.self);
+      std::ranges::count(post_.layout.within(name_, {holding.reach, kMostMachines}), post_.self) ==
+      0;
   const SaveId missed = is_beyond ? holding.unwritten : SaveId{};
   if (missed <= list_.save && (holding.settled == 0 || list_.lost)) return;
   // Every store that had the list has failed.
@@ -165,6 +171,7 @@ void Registrar::machines_changed() {
   forget_request_to_the_failed();
   const bool fewer_drops = forget_lost_drops();
   if (update_successors() || fewer_drops) replicate();
+  send_next_replica();
   review_at_ = post_.now;
   if (!is_fresh_from_disk_) announce(list_.surviving(post_));
 }
@@ -191,30 +198,61 @@ void Registrar::replicate() {
   count_unwritten();
   replica_ = post_.next_serial(name_);
   behind_ = successors_;
+  std::erase_if(known_, [&](StoreId each) { return !has_list() || !successors_.contains(each); });
+  if (!has_list()) behind_.insert(surplus_.begin(), surplus_.end());
+  std::erase_if(behind_, [&](StoreId each) { return post_.failed(each); });
+  unsent_ = behind_;
+  for (const StoreId store : known_) send_replica(store);
+  send_next_replica();
+}
+
+// Lists spread from the head of the line, and are cleared from its far end, one store at a time. So
+// whoever takes over knows of every list behind it, and replaces or clears that before it acts.
+void Registrar::send_next_replica() {
+  if (unsent_.empty()) return;
+  const bool spreads = has_list() && successors_.contains(*unsent_.begin());
+  std::vector<StoreId> line =
+      post_.layout.within(name_, spreads ? reach_ : Reach{Line::kLast, kMostMachines});
+  if (!spreads) std::ranges::reverse(line);
+  for (const StoreId store : line) {
+    if (unsent_.contains(store)) {
+      send_replica(store);
+      if (spreads) known_.insert(store);
+    }
+    if (behind_.contains(store)) return;
+  }
+  unsent_.clear();
+}
+
+void Registrar::send_replica(StoreId store) {
+  unsent_.erase(store);
+  if (!successors_.contains(store)) {
+    post_.send(store, name_, Replica{replica_});
+    return;
+  }
   std::vector<std::byte> all(drops_.size() * sizeof(Drop) +
                              list_.segments.size() * sizeof(Segment));
   std::byte* place = all.data();
   for (const auto& [call, store] : drops_) place = wire::put(place, Drop{call, store});
   for (const Segment& segment : list_.segments) place = wire::put(place, segment);
-  for (const StoreId store : successors_) {
-    std::size_t first = 0;
-    do {
-      const Bytes part = Bytes(all).subspan(first, std::min(all.size() - first, kPartBytes));
-      const Replica note{replica_,
-                         list_.step,
-                         (post_.now - list_.saved_at).count(),
-                         list_.lost,
-                         first,
-                         static_cast<std::uint32_t>(drops_.size()),
-                         static_cast<std::uint32_t>(list_.segments.size()),
-                         list_.save,
-                         written_,
-                         reach_,
-                         post_.disk != nullptr && post_.disk->gave_up};
-      std::ranges::copy(part, post_.send(store, name_, note, part.size()));
-      first += part.size();
-    } while (first < all.size());
-  }
+  std::size_t first = 0;
+  do {
+    const Bytes part = Bytes(all).subspan(first, std::min(all.size() - first, kPartBytes));
+    const Replica note{replica_,
+                       list_.step,
+                       (post_.now - list_.saved_at).count(),
+                       list_.lost,
+                       first,
+                       static_cast<std::uint32_t>(drops_.size()),
+                       static_cast<std::uint32_t>(list_.segments.size()),
+                       list_.save,
+                       written_,
+                       reach_,
+                       farthest_,
+                       post_.disk != nullptr && post_.disk->gave_up};
+    std::ranges::copy(part, post_.send(store, name_, note, part.size()));
+    first += part.size();
+  } while (first < all.size());
 }
 
 void Registrar::receive(StoreId from, const Replica& replica, Bytes part) {
@@ -242,6 +280,7 @@ void Registrar::receive(StoreId from, const Replica& replica, Bytes part) {
             replica.save});
   written_ = replica.written;
   reach_ = replica.reach;
+  farthest_ = replica.farthest;
   is_moving_ = false;
   if (replica.gave_up != 0 && post_.disk != nullptr) post_.disk->gave_up = true;
   count_unwritten();
@@ -250,7 +289,9 @@ void Registrar::receive(StoreId from, const Replica& replica, Bytes part) {
 }
 
 void Registrar::receive(StoreId from, const Replicated& replicated) {
-  if (replicated.serial == replica_ && behind_.erase(from) != 0) surplus_.erase(from);
+  if (replicated.serial != replica_ || behind_.erase(from) == 0) return;
+  surplus_.erase(from);
+  send_next_replica();
 }
 
 bool Registrar::unneeded() const {

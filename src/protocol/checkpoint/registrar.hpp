@@ -53,6 +53,8 @@ class Registrar : TermState {
   void set_list(CopyList list);
   void commit(CopyList list);
   void replicate();
+  void send_next_replica();
+  void send_replica(StoreId store);
   void clear_surplus();
   void announce(int copies);
 
@@ -103,6 +105,7 @@ class Registrar : TermState {
   std::map<CallId, StoreId> drops_;  // replicated with it: see Drop
   SaveId written_;                   // likewise
   Reach reach_;                      // likewise
+  Reach farthest_;                   // likewise
   std::set<Holder> dropped_;         // of the copies that those drops may have yet to free
   bool counted_ = false;             // in Disk::unwritten
   int announced_ = 2;

@@ -61,6 +61,8 @@ class TermState {
   std::set<StoreId> successors_;
   std::set<StoreId> surplus_;  // may have a list, and are no successors
   std::set<StoreId> behind_;   // those that have yet to confirm `replica_`
+  std::set<StoreId> unsent_;   // those of them that have yet to be sent it
+  std::set<StoreId> known_;    // successors that all those ahead of them know of
   Serial replica_ = 0;
   bool is_moving_ = false;  // the list's holders or its registrar have changed, and must confirm it
 
