@@ -56,8 +56,8 @@ the sync of results, of `history` or of the link, the removal of earlier subfold
 ## Speed and memory
 
 `bench/members.py` runs 1,000 members of a second each on four stand-ins of eight slots. They need 32 waves, so 97.7% is the most that can be had.
-All 32 slots shared three cores of a host with a load of 40 to 90, and a member's start and end take about 10 ms of processor time.
-Eight runs gave 93.0 to 95.3%, with a median of 94.4%, against a target of 95%. With four ranks for each of 400 members, one run gave 96.3%.
+On an idle host of 32 cores it [meets](../docs/unchanged-models.md#costs) the target of 95%.
+The figures here are from three cores of a host with a load of 40 or more. There a wave's starts queue for the processors, and nine runs gave 93.0 to 95.3%. With four ranks for each of 400 members, one run gave 96.3%.
 
 Of the second that is lost, 0.3 s is the job's start and end. With the folder in memory, 320 members took 10.7 s in place of 10.95 s.
 Delaying the recorder by 50 ms, to keep its syncs out of each wave's start, made no difference: 17.05 to 17.55 s against 17.19 to 17.49 s for 512 members.
