@@ -90,9 +90,9 @@ struct Gate {
   std::atomic<std::int64_t> engine_end;
   // These flags and bits may say yes in vain.
   alignas(kCacheLine) std::atomic<bool> has_exclusive;
-  std::atomic<bool> was_locked;     // since the engine last asked
-  std::atomic<bool> had_lockless;   // an epoch with no lock, which leaves no stamp
-  std::atomic<Time> stamp_at_lock;  // the machine's latest, when the last lock was taken
+  std::atomic<bool> was_locked;       // since the engine last asked
+  std::atomic<bool> had_lockless;     // an epoch with no lock, which leaves no stamp
+  std::atomic<Time> stamp_at_unlock;  // the machine's latest, at the last unlock
   std::array<std::atomic<std::uint64_t>, kSeats / 64> present;  // a bit for each seat that is held
   // If its owner takes delegations: the offsets between which the window may be on a disk.
   alignas(kCacheLine) std::atomic<std::int64_t> disk_begin;

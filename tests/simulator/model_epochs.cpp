@@ -273,7 +273,9 @@ void ModelRank::hear_geometry(const wire::Record& record) {
   const auto seat =
       static_cast<std::size_t>(std::ranges::find(neighbours, this) - neighbours.begin());
   std::optional<protocol::GateUser>& gate = accesses_.at(target).gate;
-  if (!gate) gate.emplace(simulation_.locks.gate_of(target), geometry.gate, seat);
+  if (!gate)
+    gate.emplace(simulation_.locks.gate_of(target), geometry.gate, seat,
+                 node_.machine().lease_clock().latest_stamp());
 }
 
 void ModelRank::hear_report(Bytes body) {

@@ -70,8 +70,7 @@ void ModelRank::finish_step() {
 
 void ModelRank::lock_in_gate() {
   const bool in_order = outbox.position() >= access_->last_record;
-  const std::atomic<Time>& stamp = node_.machine().lease_clock().latest_stamp();
-  const Answer answer = in_order ? access_->gate->begin_lock(epoch().lock(), stamp) : Answer::kSoon;
+  const Answer answer = in_order ? access_->gate->begin_lock(epoch().lock()) : Answer::kSoon;
   visit_.inside = answer == Answer::kYes;
   if (visit_.inside) return next(&ModelRank::finish_lock);
   if (answer == Answer::kSoon && ++visit_.tries < kTries) return next(&ModelRank::lock_in_gate);

@@ -148,20 +148,23 @@ TEST(Fuzz, Gate) {
 struct GateDates : testing::Test {
   GateDates() {
     keeper.open({});
-    EXPECT_EQ(user.begin_lock({.epoch = 1}, Time(5s)), GateUser::Answer::kYes);
+    EXPECT_EQ(user.begin_lock({.epoch = 1}), GateUser::Answer::kYes);
     EXPECT_TRUE(user.leave());
   }
 
   std::unique_ptr<Shared> shared = std::make_unique<Shared>();
   Gatekeeper keeper{std::make_unique<Site>(*shared)};
-  GateUser user{shared->gate, keeper.address(), 0};
+  std::atomic<Time> latest_stamp{4s};
+  GateUser user{shared->gate, keeper.address(), 0, latest_stamp};
 };
 
-TEST_F(GateDates, ALockNeedsAStampAfterTheOneThatItSaw) {
+TEST_F(GateDates, ALockNeedsAStampAfterTheOneThatItsUnlockSaw) {
+  latest_stamp = 5s;
+  EXPECT_EQ(user.unlock(1), GateUser::Unlocked::kQuietly);
   keeper.shut();
-  EXPECT_EQ(keeper.begun_by(9s), 5s + 1ns);
-  shared->gate.stamp_at_lock = Time::max();
-  EXPECT_EQ(keeper.begun_by(9s), 9s);
+  EXPECT_EQ(keeper.left_by(9s), 5s + 1ns);
+  shared->gate.stamp_at_unlock = Time::max();
+  EXPECT_EQ(keeper.left_by(9s), 9s);
 }
 
 TEST_F(GateDates, AReadWithNoLockCannotHideBehindAnEarlierLock) {
@@ -170,7 +173,7 @@ TEST_F(GateDates, AReadWithNoLockCannotHideBehindAnEarlierLock) {
   EXPECT_TRUE(user.leave());
   EXPECT_TRUE(user.begin_read(GateUser::kLockless));
   keeper.shut();
-  EXPECT_EQ(keeper.begun_by(9s), 9s);
+  EXPECT_EQ(keeper.left_by(9s), 9s);
 }
 
 }  // namespace

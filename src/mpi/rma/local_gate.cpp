@@ -11,7 +11,7 @@ using Answer = LocalGate::Answer;
 LocalGate::LocalGate(const wire::Geometry& window, void* own, ContextId context, Rank owner)
     : mapping_(channel.arena, window.gate.gate, sizeof(wire::Gate)),
       gate_(*mapping_.as<wire::Gate>()),
-      user_(gate_, window.gate, number_of(channel.slot)),
+      user_(gate_, window.gate, number_of(channel.slot), channel.page->latest_stamp),
       window_offset_(window.gate.window != wire::kAtOwner ? window.gate.window : 0),
       window_bytes_(window.size),
       unit_(window.unit),
@@ -39,7 +39,7 @@ bool LocalGate::lock(const wire::Lock& lock, std::uint64_t earlier) {
              port::hurry();
              return Answer::kUnlikely;
            }
-           const Answer answer = user_.begin_lock(lock, channel.page->latest_stamp);
+           const Answer answer = user_.begin_lock(lock);
            return answer != Answer::kYes || user_.leave() ? answer : Answer::kSoon;
          });
 }

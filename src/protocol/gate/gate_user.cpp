@@ -40,7 +40,7 @@ void change(std::atomic<T>& place, T value) {
   return Others::kNone;
 }
 
-Answer GateUser::begin_lock(const wire::Lock& lock, const std::atomic<Time>& latest_stamp) {
+Answer GateUser::begin_lock(const wire::Lock& lock) {
   const auto terms = [&](std::uint64_t word) {
     if (!is_open_to(kLockless) || gate_.newest_report.load() > lock.seen) return Answer::kNo;
     if ((word & Gate::kBarred) == 0) return Answer::kYes;
@@ -49,7 +49,7 @@ Answer GateUser::begin_lock(const wire::Lock& lock, const std::atomic<Time>& lat
   // A waiter reads only what the holder does not write, so as not to slow it.
   if (others_for(lock.mode, false) == Others::kInTheWay) return Answer::kSoon;
   // The lines that a lock writes would otherwise come from other cores one after another.
-  __builtin_prefetch(&latest_stamp);
+  __builtin_prefetch(&latest_stamp_);
   claim_line(&gate_.word);
   claim_line(&seat_.state);
   if (lock.mode == wire::Mode::kExclusive) claim_line(&gate_.present[index_ / 64]);
@@ -66,7 +66,6 @@ Answer GateUser::begin_lock(const wire::Lock& lock, const std::atomic<Time>& lat
   change(present, present.load(kRelaxed) | std::uint64_t{1} << index_ % 64);
   change(gate_.has_exclusive, lock.mode == wire::Mode::kExclusive);
   change(gate_.was_locked, true);
-  change(gate_.stamp_at_lock, latest_stamp.load());
   seat_.epoch.store(lock.epoch, kRelaxed);
   seat_.direct.store(lock.direct, kRelaxed);
   seat_.state.store(Seat::taken(seat_.state.load(kRelaxed), lock.mode), std::memory_order_release);

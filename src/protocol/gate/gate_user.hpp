@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "base/invariant.hpp"
+#include "protocol/link/lease_clock.hpp"
 #include "wire/gate.hpp"
 
 namespace tidelock::protocol {
@@ -29,9 +30,11 @@ class GateUser {
   // Stands for an epoch that needs no lock.
   static constexpr wire::EpochId kLockless = 0;
 
-  GateUser(Gate& gate, const wire::GateAddress& address, std::size_t seat)
+  GateUser(Gate& gate, const wire::GateAddress& address, std::size_t seat,
+           const std::atomic<Time>& latest_stamp)
       : gate_(gate),
         seat_(gate.seats[seat]),
+        latest_stamp_(latest_stamp),
         token_(address.token),
         index_(seat),
         seats_(static_cast<int>(address.seats)) {}
@@ -43,7 +46,7 @@ class GateUser {
   // Differs between two refusals if others have come and gone in between.
   std::uint64_t obstacle() const { return obstacle_; }
 
-  Answer begin_lock(const wire::Lock& lock, const std::atomic<Time>& latest_stamp);
+  Answer begin_lock(const wire::Lock& lock);
 
   // Whether the epoch may still act here.
   bool holds(wire::EpochId epoch) {
@@ -55,6 +58,7 @@ class GateUser {
     return change_seat(epoch, [](std::uint64_t state) { return state + Seat::kRound; }) != 0;
   }
   Unlocked unlock(wire::EpochId epoch) {
+    raise_to(gate_.stamp_at_unlock, latest_stamp_.load());
     const std::uint64_t was = change_seat(epoch, Seat::vacated);
     if (was == 0) return Unlocked::kNotHeld;
     return (was & Seat::kKnown) != 0 ? Unlocked::kKnownToEngine : Unlocked::kQuietly;
@@ -184,6 +188,7 @@ class GateUser {
 
   Gate& gate_;
   Seat& seat_;
+  const std::atomic<Time>& latest_stamp_;
   const std::uint64_t token_;
   const std::size_t index_;
   const int seats_;

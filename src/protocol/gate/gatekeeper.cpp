@@ -60,8 +60,8 @@ void Gatekeeper::shut(std::size_t dead) {
   if (!recalled_ && occupant() != dead) site_->halt(occupant());
 }
 
-Time Gatekeeper::begun_by(Time now) const {
-  const Time stamp = gate_.stamp_at_lock.load();
+Time Gatekeeper::left_by(Time now) const {
+  const Time stamp = gate_.stamp_at_unlock.load();
   return gate_.had_lockless.load() || stamp >= now ? now : stamp + Time(1);
 }
 

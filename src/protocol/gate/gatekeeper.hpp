@@ -79,13 +79,13 @@ class Gatekeeper {
 
   // What ranks did while it was open, to be asked for in this order.
   bool has_newcomers() const { return (found_ & wire::Gate::kAdmitted) != 0; }
-  // A frame with this stamp, which is no later than `now`, left after they had all begun.
-  Time begun_by(Time now) const;
   // Whether one of them has had a lock, even if it has gone.
   bool had_lock() { return gate_.was_locked.exchange(false); }
   // Calls `take` with the seat, the request and a sight of each holder that was not known.
   template <class Take>
   void meet_newcomers(Take take);
+  // A frame with this stamp, which is no later than `now`, was sent after the others had gone.
+  Time left_by(Time now) const;
   // Calls `take` with the seat, the round and the run of each write, oldest first.
   template <class Take>
   void read_log(Take take) const;

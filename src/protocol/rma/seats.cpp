@@ -43,14 +43,18 @@ void Server::take_gate(Target& target, std::size_t dead) {
   shut_.push_back(target);
   gate.shut(dead);
   if (gate.has_newcomers()) {
-    const Time by = gate.begun_by(host_.lease_time());
-    target.arrived.note(kOwnMachine, by);
-    target.granted.note(kOwnMachine, by);
-    if (gate.had_lock()) target.locked.note(kOwnMachine, by);
+    const bool had_lock = gate.had_lock();
+    bool any_holds = false;
     look_at_seats(target);
     gate.meet_newcomers([&](std::size_t seat, const wire::Lock& lock, Gatekeeper::Sight sight) {
+      any_holds = true;
       adopt(target, seat, lock, sight);
     });
+    const Time now = host_.lease_time();
+    const Time by = any_holds ? now : gate.left_by(now);
+    target.arrived.note(kOwnMachine, by);
+    target.granted.note(kOwnMachine, by);
+    if (had_lock) target.locked.note(kOwnMachine, by);
   }
 
   std::size_t last = Gatekeeper::kNobody;
