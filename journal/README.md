@@ -173,6 +173,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checks/healing](checks/healing.md) | Trials of new ranks and the ensemble under deaths, drains, joins and cuts |
 | [checks/languages](checks/languages.md) | Trials of logs at an abort, Python's endings, freed receives and `mpifort`'s check |
 | [checks/launcher](checks/launcher.md) | Trials of host lists, Slurm's steps, exit statuses and leftovers |
+| [checks/leases](checks/leases.md) | Trials of dates in gates, other links' echoes and early copies, under cuts and still clocks |
 | [checks/locks](checks/locks.md) | Trials of the promises under load, of intents, and of busy machines |
 | [checks/protocol](checks/protocol.md) | Fresh seeds after joins and retirements, the strictness of the checkers, and the proof of the quorums |
 | [checks/reports-and-files](checks/reports-and-files.md) | Trials of report digests, programs' file locks and late file changes |

@@ -32,12 +32,13 @@ Best against best and worst against worst, `halo-queue` is at 2.1 to 2.5 times M
 
 The rule stays the same. The origin's machine must have seen a frame that left after the other epoch began, and must not have given up, or known of a death, by then.
 
-**Dates.** The engine raises a shared word to each frame's stamp before the frame leaves. A rank copies that word into the gate once it is inside. A frame with a greater stamp had not left by then.
+**Dates.** The engine raises a shared word to each frame's stamp before the frame leaves. A rank copies that word into the gate just before it unlocks. A frame with a greater stamp had not left by then.
+One that still holds its lock is dated when it is found. The first version, whose rates are above, took the date at the lock, and [a test broke that](checks/leases.md).
 This uses only the order of two accesses to one word. Reading the clock would cost each lock about 20 ns, and would trust that a rank's clock is its engine's.
 
 | Hazard | Answer |
 |---|---|
-| A slow rank overwrites a newer date | One rank at a time is inside, even once it is fenced, and the word only rises |
+| A slow rank overwrites a newer date | It raises the date by compare-and-swap, and the engine reads it after the seats |
 | A read with no lock enters no gate if somebody else has | The first such access must enter, and marks the gate for good. Its epochs are then dated when found, as before |
 | A rank writes nonsense | A date is never later than the old rule's, so no question goes unanswerable |
 

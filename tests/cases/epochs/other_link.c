@@ -1,7 +1,7 @@
 // Two machines have three ranks each, and their last ranks keep a second link busy. A put from
 // kOrigin is delayed, and kOrigin dies or gives up. kHolder learns that through a file, and saves a
 // value under a lock in the target's gate. The old put must not land on top. With "held", kHolder
-// took that lock before the put left.
+// took that lock before the put left. With "met", an epoch of kOrigin has also shared it since.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -55,7 +55,7 @@ static void talk(int rank, const char* kind) {
 int main(int argc, char** argv) {
   const int dies = !strcmp(argv[1], "death");
   const int mode = !strcmp(argv[3], "shared") ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE;
-  const int is_held = !strcmp(argv[4], "held");
+  const int is_held = strcmp(argv[4], "later") != 0, is_met = !strcmp(argv[4], "met");
   int rank;
   long* base;
   MPI_Init(&argc, &argv);
@@ -67,12 +67,13 @@ int main(int argc, char** argv) {
   for (int i = 0; rank == kHolder && i < 3; ++i) write_epoch(mode, kTarget, 0, 1);
   if (rank == kOrigin && dies) hold(MPI_LOCK_EXCLUSIVE, kWitness);
   MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == kWitness) MPI_Recv(NULL, 0, MPI_INT, kHolder, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   if (rank == kOrigin) {
     puts("ready");
     do write_epoch(mode, kTarget, 0, 1), usleep(5000);
     while (!exists("rest"));
     make_file("quiet");
-    MPI_Recv(NULL, 0, MPI_INT, kHolder, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (is_met) await_file("holding"), write_epoch(mode, kTarget, 0, 1), make_file("met");
     await_file("go");
     if (dies) signal(SIGALRM, die), ualarm(50000, 0);
     if (write_epoch(mode, kTarget, 111, kLongPut) == MPIX_ERR_UNREACHABLE) make_file("abandoned");
@@ -88,7 +89,8 @@ int main(int argc, char** argv) {
     printf("holder %d\n", getpid());
     await_file("quiet");
     if (is_held) hold(mode, kTarget);
-    MPI_Ssend(NULL, 0, MPI_INT, kOrigin, 0, MPI_COMM_WORLD);
+    if (is_met) make_file("holding"), await_file("met");
+    MPI_Ssend(NULL, 0, MPI_INT, kWitness, 0, MPI_COMM_WORLD);  // draws an echo on their link
     make_file("resting");
     await_file("told");
     if (!is_held) MPI_Win_lock(mode, kTarget, 0, win);

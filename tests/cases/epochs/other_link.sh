@@ -1,5 +1,5 @@
 #!/bin/sh
-# other_link.sh BIN [death|cut|still|together] [messages|epochs] [exclusive|shared] [held]: see other_link.c.
+# other_link.sh BIN [death|cut|still|together] [messages|epochs] [exclusive|shared] [held|met]: see other_link.c.
 # death, cut: host 1 loses datagrams, new connections, and the put's own link from the put on. Later the put alone gets through.
 # still: host 1 is stopped with its clock as the put arrives, and the holder wakes first. together: all wake at once.
 . "$(dirname "$0")/../lib/hosts.sh"
