@@ -48,9 +48,7 @@ def _of_the_living(build, pids):
 def _of_command(build, process):
     found = {"command": process.command, "output": process.output}
     if process.events and process.events.is_file():
-        found["events"] = "".join(
-            line for line in process.events.read_text().splitlines(True) if '"job_' not in line
-        )
+        found["events"] = process.events.read_text()
     if pids := process.pids():
         found |= _of_the_living(build, pids)
     return {name: text for name, text in found.items() if text}
@@ -69,9 +67,13 @@ def keep(evidence, folder):
             (folder / f"{number}.{name}").write_text(text)
 
 
+def _had_incident(texts):
+    return any('"job_' not in line for line in texts.get("events", "").splitlines())
+
+
 def excerpt(evidence, commands=4, characters=3000):
     """Enough for a log that outlives the folder: the last commands that ran or had events."""
-    telling = [texts for texts in evidence if texts.keys() & {"events", "processes"}]
+    telling = [texts for texts in evidence if "processes" in texts or _had_incident(texts)]
     return "".join(
         f"--- {name}\n{text[:characters].rstrip()}\n"
         for texts in telling[-commands:]
