@@ -53,6 +53,7 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   if (options.scenario == "storm") return storm_plan(random, options.machines, options.trials);
   if (options.scenario == "sponsors-crash") return sponsors_crash_plan(random);
   if (options.scenario == "unheard-end") return unheard_end_plan(random, options.machines);
+  if (options.scenario == "unheard-death") return unheard_death_plan(random, options.machines);
   if (options.scenario == "series") return series_plan(random, options.machines, options.trials);
   if (options.scenario == "rush") return rush_plan(random, options.machines, options.trials);
   if (options.scenario == "slow") return slow_plan(random, options.machines, options.victims);
@@ -137,7 +138,7 @@ int main(int argc, char** argv) try {
   scenarios.insert(scenarios.end(), {"worlds", "series", "joins", "storm", "sponsors-crash"});
   scenarios.emplace_back("slow");
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
-  scenarios.insert(scenarios.end(), {"rush", "attempts", "unheard-end"});
+  scenarios.insert(scenarios.end(), {"rush", "attempts", "unheard-end", "unheard-death"});
 
   CLI::App app("Runs Tidelock's engines under simulated faults, and checks its promises.");
   app.add_option("scenario", options.scenario)->check(CLI::IsMember(scenarios));

@@ -29,6 +29,9 @@ class OutcomeChecker {
   bool has_exited(MachineId machine) const { return verdicts_.contains(machine); }
   // With a failure of the whole job, and not merely for want of a majority.
   bool has_failed_the_job(MachineId machine) const;
+  bool has_gossip_of(MachineId machine, Rank lost) const {
+    return failures_heard_.contains({machine, lost});
+  }
   const std::set<Rank>& lost_ranks() const { return lost_ranks_; }
 
  private:

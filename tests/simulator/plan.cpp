@@ -340,23 +340,43 @@ Plan pair_plan(Random& random, std::size_t machines, Time length) {
   return plan;
 }
 
+static Fault& add_fault(Plan& plan, Kind kind, Time at, Time duration = 0s) {
+  return plan.faults.emplace_back(Fault{.kind = kind,
+                                        .at = at,
+                                        .duration = duration,
+                                        .machines = plan.nobody(),
+                                        .others = plan.nobody()});
+}
+
 Plan unheard_end_plan(Random& random, std::size_t machines) {
   Plan plan = quiet_plan(machines);
   plan.program = Plan::Program::kFatalErrors;
   plan.job.expel_after = 5s;
   plan.finish = random.between(2s, 3s);
-  const auto add = [&](Kind kind, Time after_finish, Time duration) -> Fault& {
-    return plan.faults.emplace_back(Fault{.kind = kind,
-                                          .at = plan.finish + after_finish,
-                                          .duration = duration,
-                                          .machines = plan.nobody(),
-                                          .others = plan.nobody()});
-  };
   const auto last = static_cast<Rank>(random.below(machines));
   // Another rank comes late, so that the last one is paused inside MPI_Finalize.
-  add(Kind::kRankPause, -200ms, 600ms).ranks = {static_cast<Rank>((last + 1) % machines)};
-  add(Kind::kRankPause, 200ms, 3400ms).ranks = {last};
-  add(random.pick({Kind::kCut, Kind::kCutOut}), 1900ms, 30s).machines.set(last);
+  add_fault(plan, Kind::kRankPause, plan.finish - 200ms, 600ms).ranks = {
+      static_cast<Rank>((last + 1) % machines)};
+  add_fault(plan, Kind::kRankPause, plan.finish + 200ms, 3400ms).ranks = {last};
+  const Kind cut = random.pick({Kind::kCut, Kind::kCutOut});
+  add_fault(plan, cut, plan.finish + 1900ms, 30s).machines.set(last);
+  return plan;
+}
+
+Plan unheard_death_plan(Random& random, std::size_t machines) {
+  Plan plan = quiet_plan(machines);
+  const auto dead = static_cast<Rank>(random.below(machines));
+  plan.origins = {dead};
+  plan.targets = {static_cast<Rank>((dead + 1) % machines)};
+  plan.longest_rest = 0s;
+  plan.job.expel_after = 10s;
+  const Time at = random.between(1s, 2s);
+  add_fault(plan, Kind::kCutIn, at, 200ms).machines.set(dead);
+  add_fault(plan, Kind::kRankKill, at + 1ms).ranks = {dead};
+  add_fault(plan, Kind::kPowerLoss, at + 100ms).machines.set(dead);
+  // The news is checked after each fault, so this has it checked again after the expulsion.
+  add_fault(plan, Kind::kReset, at + 16s).machines.set(plan.targets[0]);
+  plan.finish = at + 24s;
   return plan;
 }
 

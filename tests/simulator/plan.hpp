@@ -155,6 +155,8 @@ Plan pair_plan(Random& random, std::size_t machines, Time length);
 // In a program without an error handler, one machine is cut off for good after the other ranks have
 // ended, and before its own does.
 Plan unheard_end_plan(Random& random, std::size_t machines);
+// A busy rank dies, and its machine loses power before its last records can be acknowledged.
+Plan unheard_death_plan(Random& random, std::size_t machines);
 // A machine cannot be heard. Its clock jumps just as it gives up on the rest, and then the cut
 // heals.
 Plan jump_plan(Random& random, std::size_t machines, Time jump);

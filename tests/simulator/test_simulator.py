@@ -110,6 +110,12 @@ def test_a_dead_ranks_last_messages_are_awaited_until_its_machine_is_expelled(mp
     assert figure(output, "last messages awaited from a machine that has gone") > 0
 
 
+def test_a_death_that_was_never_gossiped_is_known_everywhere_after_the_expulsion(mpi):
+    output = simulate(mpi, "unheard-death", "--machines", 4, "--seeds", 30)
+    assert figure(output, "deaths known only from an End") > 0
+    assert figure(output, "news checked") == 2 * 30
+
+
 @pytest.mark.parametrize("machines", [3, 12])
 @pytest.mark.parametrize("sickness", ["late-path", "lossy-path", "thin-path"])
 def test_a_machine_that_cannot_carry_epochs_is_expelled_and_no_other(mpi, sickness, machines):
