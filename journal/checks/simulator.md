@@ -42,5 +42,10 @@ These are the changes since 3769a7c, other than those of checkpoints and [the fa
 
 ## Fresh seeds
 
-We ran 600 seeds of each of 14 kinds, from 1916000001. Two failed. One is the seed of `joins` above.
-The other is `slow --machines 3 --seed 1916120126`, the [known late naming](../slow-machines.md) of loss in one direction.
+We ran 2,200 seeds of each of 14 kinds, from 1916000001, 1919000001 and 1924000001. Besides the seed of `joins` above, these failed.
+
+| Arguments | What happened | Result |
+|---|---|---|
+| `attempts --seed 1924100108` | A machine heard nothing for just over `--expel-after`, while the run ended well. It took the others' exits for crashes, went on alone, and ended as failed an attempt that was done | Fixed: a machine that leaves an ensemble resets its connections to those that may lack the verdict, as in a failed job. That machine now exits with 75. Only this seed tests it |
+| `slow`, 8 of 4,400, such as `--machines 3 --seed 1916120126` | Loss was [named late](../slow-machines.md), or once withdrawn late | Open. Three of the five that we tried at bb942a8a fail there too |
+| `slow --machines 3 --seed 1924120062` | A call was blocked for just over 5 s under the staged loss | Open and not traced. It passes at bb942a8a |

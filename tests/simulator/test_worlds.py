@@ -57,3 +57,7 @@ def test_attempts_end_with_their_true_causes_amid_faults(mpi):
 
 def test_a_short_cut_amid_many_ballots_names_no_machine_as_lossy(mpi):
     assert figure(simulate(mpi, "attempts", "--seed", 7106), "failures") == 0
+
+
+def test_a_machine_that_missed_an_ensembles_end_does_not_go_on_alone(mpi):
+    assert figure(simulate(mpi, "attempts", "--seed", 1924100108), "failures") == 0

@@ -22,6 +22,8 @@ checkpoint::Layout layout_of(const Directory& directory, Gossip& gossip) {
 
 bool Termination::must_reset_on_leaving(MachineId machine) const {
   if (machine == self_) return false;
+  // An ensemble has no first ranks. A machine that took its end for crashes would run it on alone.
+  if (judge_.has_ranks().none() && farewell_ && !farewell_->is_informed(machine)) return true;
   return roster_.state(machine) != MachineState::kLive ||
          (farewell_ && farewell_->may_miss_a_failure(machine));
 }
