@@ -43,6 +43,7 @@ program lorenz
   end do
 
   call write_final_state()
+  deallocate (x, y, k)
   if (rank == 0) print '(a)', 'normal end'
   call MPI_Finalize()
 
