@@ -73,6 +73,7 @@ Keeping the core, by itself and on a noisier machine, took a round trip from 35.
 - I thought that the engines could carry every message a second time for almost nothing, in batches of 64 KiB. That held for one word. With 1 KiB halos a time step at 16/4 took 126 to 176 µs, against 89 to 135 with no copies, because each rank's batch holds up all the others. Receipts came from that.
 - Copies first began 24 messages after a break. A solver of 7 to 15 iterations between two long halos then ran up to a fifth slower at 2/2 and 4/4, in one run each, since its workers kept falling asleep. Now a rank needs a stretch of 128 first.
 - Eight copies in a burst took 63 to 76 µs at 4/4, where the engines took 30 to 33 for two packets. The limit is now six, and three to one rank.
+- I thought that a sender could leave dead peers in its table, which is tidied when it is full. In a series of replacements its heap then rose and fell, and was once 7,344 bytes larger after 150 deaths. It now forgets a peer when that fails.
 
 While a rank expects copies, each poll makes a system call, so an empty `MPI_Test` or `MPI_Iprobe` costs some tenths of a microsecond more.
 

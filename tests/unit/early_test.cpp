@@ -185,5 +185,19 @@ TEST(EarlyCopies, HaveTheSameHashAsLibsodiums) {
   }
 }
 
+TEST(EarlyCopies, FailedPeersLeaveTheirPlacesToOthers) {
+  Pair pair;
+  for (Rank other = kTo + 1; other < 100; ++other) {
+    pair.sender.plan(other, 1, 0, 0, pair.now);
+    pair.sender.end_burst();
+  }
+  EXPECT_EQ(pair.copies_in(500), 0);
+  const auto has_failed = [](Rank peer) { return peer != kTo; };
+  pair.sender.forget(has_failed);
+  EXPECT_GT(pair.copies_in(500), 0);
+  pair.sender.forget(has_failed);
+  EXPECT_EQ(pair.copies_in(10), 10);
+}
+
 }  // namespace
 }  // namespace tidelock::protocol::early

@@ -215,6 +215,10 @@ bool end() {
 
 void end_burst() { sender.end_burst(); }
 
+void forget_failed_peers() {
+  if (are_possible()) sender.forget(failed);
+}
+
 Time expected_until() { return expected_by; }
 
 bool any_unread() {

@@ -5,6 +5,7 @@
 
 #include "base/id_set.hpp"
 #include "mpi/port/bulletin.hpp"
+#include "mpi/port/early_copies.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/revoked.hpp"
 #include "wire/rma.hpp"
@@ -36,6 +37,7 @@ void hear_fates(const wire::Fates& fates) {
   follow_rank_table();
   heard.fates.at(number_of(fates.fate)) = fates.count;
   forget_failed_ranks();
+  early_copies::forget_failed_peers();
   std::erase_if(heard.dying, [](const auto& each) { return failed(each.first); });
 }
 

@@ -57,6 +57,10 @@ void Sender::confirmed(Rank from, const wire::EarlyReceipt& receipt,
   }
 }
 
+void Sender::forget(const std::function<bool(Rank peer)>& has_failed) {
+  std::erase_if(peers_, [&](const auto& each) { return has_failed(each.first); });
+}
+
 Sender::Plan Sender::break_off() {
   ++breaks_;
   if (since_break_ >= kLeastSinceBreak) had_many_ = since_break_ >= kManySinceBreak;

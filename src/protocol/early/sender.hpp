@@ -33,6 +33,7 @@ class Sender {
   void confirmed(Rank from, const wire::EarlyReceipt& receipt,
                  const std::function<void(std::uint64_t position)>& withdraw);
   void answered(Rank from, const Address& address, bool is_heard, Time now);
+  void forget(const std::function<bool(Rank peer)>& has_failed);
   // The rank has waited or had a message, so what it sends next would not have shared a packet.
   void end_burst() {
     ++bursts_;
