@@ -221,7 +221,8 @@ struct Piece {
   static constexpr Topic kTopic = Topic::kPiece;
   Serial serial = 0;
   std::uint32_t segment = 0;
-  std::uint32_t is_captured = 0;
+  std::uint16_t is_captured = 0;
+  std::uint16_t is_squeezed = 0;
 };
 
 struct Last {
