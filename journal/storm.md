@@ -11,3 +11,4 @@ Each was written down before its cluster was started.
 2. **How much of that was fresh pages, and do groups gain by saving at different moments?** The same 18 machines, since only these virtual machines make pages so dear, and have idle time for a save to fill.
 3. **Do the other seven pods keep their rate, and does the whole storm meet its targets?** News, ballots, registrars, second copies and the job-wide windows span all machines, so one pod cannot tell.
    One host holds a sixteenth of the ranks, and gave the right answer there. This takes the storm's own size: 138 machines of two cores, for a storm and a calm run.
+4. **Does compression win back what saves cost?** That cost is in the tunnels, and loopback has none. One pod will do: 18 machines, with no saves, plain ones and compressed ones in turn.
