@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <cmath>
 #include <cstring>
 #include <deque>
 #include <random>
@@ -108,6 +110,32 @@ void check_same(MPI_Comm comm, Cell value) {
   std::array<Cell, 2> both{value, -value};
   CHECK_MPI(MPI_Allreduce(MPI_IN_PLACE, both.data(), 2, MPI_INT64_T, MPI_MAX, comm));
   CHECK_EQ(both[0], -both[1]);
+}
+
+// Stretches of every kind of data, some longer than a piece and some much shorter. Each step after
+// the first changes scattered runs of bytes.
+std::vector<char> mixture(int segment, int step) {
+  std::mt19937_64 random(segment);
+  std::vector<std::uint64_t> words;
+  for (int stretch = 0; stretch < 60; ++stretch) {
+    for (auto left = random() % (stretch < 18 ? 30'000 : 700); left > 0; --left) {
+      const double wave = std::sin(static_cast<double>(words.size()) * 1e-4);
+      const auto single = static_cast<float>(wave);
+      const std::array<std::uint64_t, 6> kinds{
+          std::bit_cast<std::uint64_t>(wave),
+          std::bit_cast<std::uint64_t>(std::array{single, single}),
+          random() << 63 | 0x7ff0'0000'0000'0000 | random() % 999,  // NaNs and infinities
+          random(),
+          0,
+          random() >> random() % 64};
+      words.push_back(kinds.at(stretch % kinds.size()));
+    }
+  }
+  std::vector<char> bytes(words.size() * sizeof words[0] + 20'001 + 3 * std::size_t(segment), 'x');
+  std::memcpy(bytes.data(), words.data(), words.size() * sizeof words[0]);
+  for (int run = 0; run < 900 * step; ++run)
+    std::memset(&bytes[random() % (bytes.size() - 200)], run, run % 200);
+  return bytes;
 }
 
 }  // namespace
@@ -400,6 +428,34 @@ CASE(checkpoint_survives_one_machine_after_another) {
     if (me == ranks - 1) inject(victim, "crash");
     await_failure(victim);
     CHECK_EQ(model.restore(), 5);  // which waits for those copies
+  }
+}
+
+// Saves in the background, repairs and restores compress some pieces and leave others plain.
+CASE(every_kind_of_data_survives_one_machine_after_another) {
+  constexpr int kLastStep = 2;
+  const MPI_Comm savers = comm_of({0, 1, 2});
+  const MPI_Comm heirs = comm_of({ranks - 3, ranks - 2, ranks - 1});
+  for (int step = 0; savers != MPI_COMM_NULL && step <= kLastStep; ++step) {
+    const std::vector<char> bytes = mixture(me, step);
+    const Window window(std::ssize(bytes), "allocate", savers);
+    std::memcpy(window.base, bytes.data(), bytes.size());
+    MPI_Request request = MPI_REQUEST_NULL;
+    CHECK_MPI(MPIX_Win_icheckpoint(window.win, "model", step, &request));
+    CHECK_MPI(MPI_Wait(&request, MPI_STATUS_IGNORE));
+  }
+  meet("saved");
+  if (heirs == MPI_COMM_NULL) await("never");
+  const std::vector<char> bytes = mixture(Model::rank_in(heirs), kLastStep);
+  const Window window(std::ssize(bytes), "allocate", heirs);
+  for (int victim = 0; victim < ranks - 3; ++victim) {
+    if (me == ranks - 1) inject(victim, "crash");
+    await_failure(victim);
+    std::memset(window.base, 'z', bytes.size());
+    MPI_Count step = -1;
+    CHECK_MPI(MPIX_Win_restore(window.win, "model", &step));  // which waits for the repair
+    CHECK_EQ(step, kLastStep);
+    CHECK(std::memcmp(window.base, bytes.data(), bytes.size()) == 0);
   }
 }
 

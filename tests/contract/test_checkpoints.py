@@ -91,6 +91,11 @@ def test_checkpoint_survives_one_machine_after_another(case):
     case("checkpoint_survives_one_machine_after_another", ranks=8, machines=8)
 
 
+@pytest.mark.cores(8)
+def test_every_kind_of_data_survives_one_machine_after_another(case):
+    case("every_kind_of_data_survives_one_machine_after_another", ranks=8, machines=8)
+
+
 @pytest.mark.cores(6)
 def test_checkpoint_that_loses_both_copies_is_missing(case):
     case("checkpoint_that_loses_both_copies_is_missing", **SIX, options=QUICK_EXPULSION)

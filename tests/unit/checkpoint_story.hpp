@@ -22,6 +22,14 @@ inline Contents contents_at(std::int64_t step, std::size_t segment, std::size_t 
   return bytes;
 }
 
+inline void scramble(Contents& bytes) {
+  for (std::uint64_t at = 0, word = 0; at + sizeof word <= bytes.size(); at += sizeof word) {
+    std::memcpy(&word, &bytes[at], sizeof word);
+    word ^= at * at * at * 0x9e37'79b9'7f4a'7c15;
+    std::memcpy(&bytes[at], &word, sizeof word);
+  }
+}
+
 struct Story : CheckpointWorld {
   Story(std::uint64_t seed, MachineId its_machines, Rank its_ranks_each,
         std::vector<std::size_t> its_sizes, disk::ModelFiles* folder = nullptr,
@@ -34,6 +42,7 @@ struct Story : CheckpointWorld {
   std::vector<Contents> all_at(std::int64_t step) const {
     std::vector<Contents> all;
     for (const std::size_t size : sizes) all.push_back(contents_at(step, all.size(), size));
+    if (is_incompressible) std::ranges::for_each(all, scramble);
     return all;
   }
   std::int64_t bytes() const {
@@ -106,6 +115,7 @@ struct Story : CheckpointWorld {
   static constexpr std::int64_t kUnsaved = 1000;
   static constexpr std::int64_t kMissing = -1;
   bool saves_in_background = false;
+  bool is_incompressible = false;
   const MachineId machines;
   const Rank ranks_each;
   const std::vector<std::size_t> sizes;
