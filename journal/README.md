@@ -200,7 +200,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
   [revoked_creation](bugs/revoked_creation.md), [slept-through-cut-off](bugs/slept-through-cut-off.md), [starved_lock](bugs/starved_lock.md), [stuck-arbiter](bugs/stuck-arbiter.md), [traced-thread](bugs/traced-thread.md)
 - **Late or repeated writes:**
   [applied_twice](bugs/applied_twice.md), [dead-write](bugs/dead-write.md), [reported-dead](bugs/reported-dead.md), [revoked-put](bugs/revoked-put.md),
-  [split_put](bugs/split_put.md), [still-clock-post](bugs/still-clock-post.md), [still-clock-write](bugs/still-clock-write.md), [told-by-file](bugs/told-by-file.md)
+  [split_put](bugs/split_put.md), [still-clock-post](bugs/still-clock-post.md), [still-clock-write](bugs/still-clock-write.md), [told-by-file](bugs/told-by-file.md), [told-while-holding](bugs/told-while-holding.md)
 - **Reports:**
   [doubt-after-rejection](bugs/doubt-after-rejection.md), [failed-write-report](bugs/failed-write-report.md), [finalize-holder](bugs/finalize-holder.md),
   [masked-report](bugs/masked-report.md), [report_after_restore](bugs/report_after_restore.md), [second_window](bugs/second_window.md),

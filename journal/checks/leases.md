@@ -20,6 +20,7 @@ That moves one load from the lock to the unlock. Its effect on the rates has not
 **The same loss stays open once the engine has met the holder.** An epoch is dated once. If the origin has answered since, its delayed put can follow whatever the holder does later in that epoch.
 `other_link.sh BIN death messages shared met` shows it, also on `3769a7c`. An epoch that begins after the news is safe.
 Dating a known holder again at its unlock would put a round trip between the turns of a hot lock, and would still miss a put that lands before a shared holder unlocks.
+We then [dated it by its last access](../bugs/told-while-holding.md), which leaves only that put.
 
 ## What held
 

@@ -68,7 +68,7 @@ class ServerTest : public testing::Test, Server::Host {
   bool has_room(Rank /*origin*/, std::uint64_t& /*place*/) override { return !backed_up; }
   Time lease_time() override { return now; }
   Time wanted_at(Rank origin, Time /*needed*/) override {
-    return silent == origin ? kLongAgo : now;
+    return silent == origin ? last_echo : now;
   }
   bool leased(Rank /*origin*/) override { return true; }
   void depend_on(Rank /*origin*/) override {}
@@ -80,6 +80,7 @@ class ServerTest : public testing::Test, Server::Host {
   std::uint64_t delivery = 0;
   bool backed_up = false;
   std::optional<Rank> silent;  // its machine, which has it alone
+  Time last_echo = kLongAgo;   // from there
   Time now{};
   Server server{*this, now, 0s};
 };
@@ -284,6 +285,28 @@ TEST_F(ServerTest, ASharedHoldersWriteFollowsALaterEpochOnlyIfItIsStillWanted) {
   server.retry();
   EXPECT_EQ(bytes[0], std::byte{1});
   EXPECT_EQ(bytes[8], std::byte{3});
+}
+
+TEST_F(ServerTest, AWriteFollowsAnEpochOnlyIfItWasWantedAfterItsLastAccess) {
+  ContextId window = 0;
+  for (const Mode mode : {Mode::kShared, Mode::kExclusive}) {
+    expose(++window);
+    lock(2, window, mode);
+    lock(1, window, mode);
+    silent = 1;
+    last_echo = now += 1ms;
+    now += 1ms;
+    ++delivery;
+    put(2, window, {0, 8});
+    if (mode == Mode::kExclusive) put(1, window, {0, 8});  // it waits in the queue
+    sync(2, window, Purpose::kUnlock);
+    if (mode == Mode::kShared) put(1, window, {0, 8});
+    server.tick();
+    EXPECT_EQ(bytes[0], std::byte{2});
+    silent.reset();
+    server.retry();
+    EXPECT_EQ(bytes[0], std::byte{1});
+  }
 }
 
 TEST_F(ServerTest, AWriteFollowsALocklessEpochOnlyIfItIsStillWanted) {

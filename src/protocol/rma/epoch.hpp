@@ -68,10 +68,13 @@ struct Epoch {
   Gatekeeper::Sight sight;                 // the last of that seat
 
   Source source = kOwnMachine;
-  // These two are on the lease clock.
+  // These four are on the lease clock.
   Time arrived_by = kLongAgo;
-  Time wanted_at = kLongAgo;  // its machine had not given it up by then
-  bool asked = false;         // for a later such instant, while it waited
+  Time delivered_by = kLongAgo;  // its last record
+  Time acted_by = kLongAgo;      // its rank had issued all its accesses so far
+  Time wanted_at = kLongAgo;     // its machine had not given it up by then
+  bool asked = false;            // for a later such instant, while it waited
+  bool waits_to_write = false;   // a write came before the grant
   Share share;
 
   Buffer parked;          // records that came before the grant, or are held back

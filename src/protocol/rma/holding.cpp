@@ -6,8 +6,10 @@
 // later epoch is granted, or the write could be overtaken for ever. A write with no lock
 // is never given up, but its rank may have died, which the echo would follow. It asks only after
 // epochs with locks, since no other can begin before the owner has heard of that death.
-// An origin may waive the question if its program takes news of failures only from MPI. Such news
-// comes behind the lease clock or the End that stops the write.
+// A holder may also hear the news inside its epoch. So once it has let go of its lock, the echo
+// must be no older than its last access. Until then it could overtake the write for ever. An origin
+// may waive the question if its program takes news of failures only from MPI. Such news comes
+// behind the lease clock or the End that stops the write.
 //
 // Fetched bytes must not pile up ahead of the records that reclaim locks. So on a link that is
 // backed up, each reader waits until its earlier share has been acknowledged.
@@ -50,19 +52,21 @@ bool has_pages(Epoch& epoch, const wire::Operation& header, Bytes body) {
 
 }  // namespace
 
-bool Server::is_still_wanted(Epoch& epoch) {
+bool Server::is_still_wanted(Epoch& epoch, bool writes) {
   if (!epoch.remote) return true;
   const Beginnings& others = epoch.locks() ? epoch.target->granted : epoch.target->locked;
-  const Time needed = others.latest_apart_from(epoch.source);
+  Time needed = others.latest_apart_from(epoch.source);
+  if (writes) needed = std::max(needed, epoch.target->released.latest_apart_from(epoch.source));
   if (epoch.wanted_at < needed) epoch.wanted_at = host_.wanted_at(epoch.origin, needed);
   return epoch.wanted_at >= needed;
 }
 
 // So that the questions of a queue overlap, and its answers are there when the turns come.
 void Server::ask_early(Epoch& waiter, const wire::Record& request) {
-  if (!waiter.far || waiter.asked) return;
+  if (!waiter.far || waiter.waits_to_write) return;
   const auto operation = operation_in(request);
-  if (!waiter.exclusive() && !(operation && may_write(*operation))) return;
+  waiter.waits_to_write = operation && may_write(*operation);
+  if (waiter.asked || !(waiter.exclusive() || waiter.waits_to_write)) return;
   waiter.asked = true;
   waiter.wanted_at =
       host_.wanted_at(waiter.origin, waiter.target->arrived.latest_apart_from(waiter.source));
@@ -79,7 +83,7 @@ bool Server::may_send(Rank origin, Share& share) {
 Target::Held* Server::line_for(Epoch& epoch, const wire::Record& request) {
   const auto operation = operation_in(request);
   if (!operation || epoch.state != Epoch::State::kHeld || epoch.unseen != 0) return nullptr;
-  if (may_write(*operation) && !is_still_wanted(epoch)) {
+  if (may_write(*operation) && !is_still_wanted(epoch, true)) {
     // Silence ends no epoch without a lock, so such a one keeps locks out only while it is leased.
     const bool bars = epoch.locks() || host_.leased(epoch.origin);
     return bars ? &epoch.target->unsure : &epoch.target->backed_up;

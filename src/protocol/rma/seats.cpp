@@ -42,10 +42,10 @@ void Server::take_gate(Target& target, std::size_t dead) {
   invariant(!target.is_shut(), "a gate is opened before it is taken again");
   shut_.push_back(target);
   gate.shut(dead);
+  look_at_seats(target);
   if (gate.has_newcomers()) {
     const bool had_lock = gate.had_lock();
     bool any_holds = false;
-    look_at_seats(target);
     gate.meet_newcomers([&](std::size_t seat, const wire::Lock& lock, Gatekeeper::Sight sight) {
       any_holds = true;
       adopt(target, seat, lock, sight);
@@ -125,6 +125,7 @@ void Server::follow(Epoch& epoch, Gatekeeper::Sight sight) {
   if (target.ledger.has_litter()) schedule(target);
   if (sight.held) return;
   target.seated.erase(std::exchange(epoch.seat, Gatekeeper::kNobody));
+  epoch.acted_by = target.gate->left_by(host_.lease_time());
   unlock(epoch);
   if (target.lock.waiting() > 0) schedule(target);
 }

@@ -114,8 +114,14 @@ void Server::handle(const wire::Record& request, Arrival arrival) {
     if (request.header.kind == Kind::kQuery) return answer(request);
     return note_refusal(request.header);
   }
-  if (std::exchange(epoch->delivery, arrival.delivery) != arrival.delivery && epoch->applied) {
-    epoch->arrived_whole = false;
+  if (std::exchange(epoch->delivery, arrival.delivery) != arrival.delivery) {
+    if (epoch->applied) epoch->arrived_whole = false;
+    epoch->delivered_by = host_.lease_time();
+  }
+  if (epoch->remote) {
+    if (request.header.kind == Kind::kOperation) epoch->acted_by = epoch->delivered_by;
+  } else if (request.header.kind == Kind::kSync) {
+    epoch->acted_by = host_.lease_time();  // not all of a local rank's accesses are records
   }
   Target& target = *epoch->target;
   shut_gate(target);
@@ -145,7 +151,8 @@ void Server::open(const wire::Record& request, Arrival arrival) {
   epoch.remote = lock->far != 0;
   epoch.far = epoch.remote && epoch.locks();
   epoch.source = arrival.source;
-  epoch.arrived_by = host_.lease_time();
+  epoch.delivery = arrival.delivery;
+  epoch.arrived_by = epoch.delivered_by = host_.lease_time();
   if (lock->waives_question != 0) epoch.asked = true, epoch.wanted_at = Time::max();
   target->arrived.note(epoch.source, epoch.arrived_by);
   if (!epoch.locks()) {
@@ -187,7 +194,10 @@ void Server::advance(Target& target) {
 void Server::grant_waiters(Target& target) {
   const auto ready = [&](Epoch& epoch) {
     if (epoch.from->paused || (epoch.direct && awaits_digests(target))) return false;
-    if (host_.leased(epoch.origin) && (!epoch.exclusive() || is_still_wanted(epoch))) return true;
+    if (host_.leased(epoch.origin) &&
+        (!epoch.exclusive() || is_still_wanted(epoch, epoch.waits_to_write))) {
+      return true;
+    }
     defer(target);
     return false;
   };
@@ -389,6 +399,7 @@ bool Server::refuse(Epoch& epoch) {
 void Server::leave_queue(Epoch& epoch) {
   Target& target = *epoch.target;
   target.lock.remove(epoch);
+  if (epoch.state != Epoch::State::kWaiting) target.released.note(epoch.source, epoch.acted_by);
   if (epoch.direct) target.comparison_after_stores = target.digests.next_comparison();
 }
 

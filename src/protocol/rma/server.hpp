@@ -123,7 +123,7 @@ class Server {
   void close(Epoch& epoch);
 
   // holding.cpp
-  bool is_still_wanted(Epoch& epoch);
+  bool is_still_wanted(Epoch& epoch, bool writes);
   void ask_early(Epoch& waiter, const wire::Record& request);
   bool may_send(Rank origin, Share& share);
   Target::Held* line_for(Epoch& epoch, const wire::Record& request);

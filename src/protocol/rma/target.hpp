@@ -57,11 +57,12 @@ struct Target {
   LockQueue::List lockless;                 // epochs that need no lock, or have let go of it
   ListOf<Epoch, &Epoch::of_origin> doomed;  // nothing is granted or answered until they are ended
   std::size_t dying = 0;                    // holders; likewise
-  Held unsure;         // holders that may have been given up; nothing is granted meanwhile
-  Held backed_up;      // readers that wait for their links
-  Beginnings arrived;  // of all epochs
-  Beginnings granted;  // of those that have had their turn
-  Beginnings locked;   // of those among them that have had a lock
+  Held unsure;          // holders that may have been given up; nothing is granted meanwhile
+  Held backed_up;       // readers that wait for their links
+  Beginnings arrived;   // of all epochs
+  Beginnings granted;   // of those that have had their turn
+  Beginnings locked;    // of those among them that have had a lock
+  Beginnings released;  // of the last accesses of those that have let go of it
   Time exclusive_until = kLongAgo;  // the last answer to an exclusive holder, on the lease clock
   Ledger ledger;
   Digests digests;
