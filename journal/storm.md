@@ -12,3 +12,5 @@ Each was written down before its cluster was started.
 3. **Do the other seven pods keep their rate, and does the whole storm meet its targets?** News, ballots, registrars, second copies and the job-wide windows span all machines, so one pod cannot tell.
    One host holds a sixteenth of the ranks, and gave the right answer there. This takes the storm's own size: 138 machines of two cores, for a storm and a calm run.
 4. **Does compression win back what saves cost?** That cost is in the tunnels, and loopback has none. One pod will do: 18 machines, with no saves, plain ones and compressed ones in turn.
+5. **What is the storm's goodput with compressed saves?** The pod's short runs were all first saves, and one pod does not load the machines' shared hosts as eight do. So 138 machines again,
+   with a calm run of only two members for each group, since the answer is known and the calm rate was level.
