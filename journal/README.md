@@ -82,6 +82,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 |---|---|
 | [checkpoints](checkpoints.md) | Who decides, where the copies are, and how changes are found |
 | [checkpoints-in-a-changing-job](checkpoints-in-a-changing-job.md) | Stores by slot, failure domains, drains, saves in the background, and saves that every list forgot |
+| [smaller-saves](smaller-saves.md) | Compressing the copies that cross machines |
 | [checkpoints-in-a-storm](checkpoints-in-a-storm.md) | Handing names to machines that join, and captures that wait for no other machine |
 | [checkpoints-on-disk](checkpoints-on-disk.md) | One catalog, packs by machine, and keeping late writers out |
 | [spares](spares.md) | Spares and replacements |
@@ -89,6 +90,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [agreement](agreement.md) | Agreement, and creating communicators with it |
 | [ensembles-of-programs](ensembles-of-programs.md) | The scheduler and the folder of `tidelock ensemble` |
 | [ensemble-recovery](ensemble-recovery.md) | The ensemble's first design for recovery |
+| [storm](storm.md) | 16,384 ranks on real machines, while one is lost every minute |
 | [ensemble-that-heals](ensemble-that-heals.md) | How it outlives its ranks and its job, and measures goodput |
 | [ensemble-at-scale](ensemble-at-scale.md) | Its waits, queues and greatest possible speed |
 

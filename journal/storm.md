@@ -14,3 +14,61 @@ Each was written down before its cluster was started.
 4. **Does compression win back what saves cost?** That cost is in the tunnels, and loopback has none. One pod will do: 18 machines, with no saves, plain ones and compressed ones in turn.
 5. **What is the storm's goodput with compressed saves?** The pod's short runs were all first saves, and one pod does not load the machines' shared hosts as eight do. So 138 machines again,
    with a calm run of only two members for each group, since the answer is known and the calm rate was level.
+
+## The budget
+
+A loss hits an eighth of the groups. They compute half a save's interval again (10 s), wait for the expulsion if it was a silence (11 s), and mend. With a mend of 3 s that is 4% of the rate.
+The eight neighbours and the slow machine add 1%. So saves may cost 5%.
+
+## One pod
+
+Single runs of 50 to 115 s, on virtual machines whose traffic goes through tunnels on their own two cores. The two columns had different machines.
+
+| | At first | With reused memory |
+|---|--:|--:|
+| Steps a second, with no saves | 731 | 656 |
+| With all groups saving together every 20 s | 557, with a healthy machine evicted | 633 |
+| With the groups' saves staggered | | 655 |
+| From a crash until the groups compute again | 3 to 6 s | 3.0 to 3.5 s, of which the restore took 2.1 |
+
+**Fresh pages were the first bottleneck.** These machines hand freed memory back to their host. A mend freed and touched again 12 MB for each rank: a halo window, a checkpoint window and a tile.
+On one host, with 512 ranks on six cores, a mend took 2.3 s after a crash and 1.4 s after an expulsion. With that memory kept it took 1.2 and 1.4 s, and the part before the restore fell from 1.4 and 0.9 s to 0.5.
+[The engines' copies](checkpoints-in-a-storm.md) had the same fault.
+
+## The whole storm
+
+| Run | Steps a second that count | What happened |
+|---|--:|---|
+| A first storm, with members of 600 steps | 3,306 | Four groups hung, and ended only when we killed a rank of each. Five unstruck machines were named slow while all groups had work, and more at the end. It has no calm run, so its answer is unchecked |
+| Calm, at `3a6bdb99`, with 400 steps | 4,214 | 514 s in all, of which start-up took 6.6. Four machines were named slow at the end |
+| The storm on the same machines, with the fixes below | 3,310, or **78.5%** | 658 s, and the same answer. 17 machines were struck, and one more vanished by itself. Two unstruck machines were named slow, and 256 ranks were evicted from them |
+
+In that storm the longest epoch took 3.7 s, start-up 3.4 s, a window's creation 2.4 s and the gathering 0.2 s. In the first, the median group computed again 2.3 to 3.5 s after a single loss became final.
+Between faults the rate was about 1.34 million operations a second, against 1.62 when calm. So the faults cost what the budget allows, and saves cost 17%. That led to [smaller saves](smaller-saves.md).
+The answer to question 5 is not recorded here yet.
+
+**The hang.** A rank's records wait in its outbox while their link is congested, and the rank stands in that link's line. A link to a crashed machine is closed and gets no more ticks, so its line never moved.
+The rank's next epoch, for a live machine, stayed behind. It happened at one of that run's twenty losses, and one host had never shown it.
+`tidelock status` named the four ranks. The one outbox that we read began with a lock for a dead rank.
+
+**Healthy machines named slow.** There were three causes, and each now has a rule in [health.md](../docs/health.md).
+
+- Stand-ins took each other's work for other work, if the machines on their cores were not their neighbours.
+- The tunnel and the hypervisor take 20 to 65% of a busy machine for the job's own packets. That stood out during a save, and at the end, when the neighbours were idle.
+- A restore's burst set a machine's peak of traffic, so that steady work no longer counted as heavy. This one is inferred from the code, and has no test.
+
+The machines named in the second storm may really have been slow. One had round trips of 81, 103 and 320 ms, where 4 were typical. It was called good again whenever its ranks had left, and got new ones.
+
+## Wrong guesses
+
+- **That staggered saves cost 5%.** They filled idle time that came from uneven tiles. Once [each machine had its share of inner tiles](short-steps.md), the calm rate rose and the storm's did not.
+- **That substitutes must stay together to share packets.** They are spread over all machines with room, and pods that had them sent about as many packets as one that had none.
+- **That the hang was a lost wake-up in `MPIX_Win_await`.** Later news would have ended that.
+- **That a machine which is paused again and again is always named within 10 s.** It took 22 and 30 s with pauses of 0.5 s. The engine counted only stops that found it asleep. With that changed, and pauses of 0.95 s, it took about 6 s. We did not separate the two.
+
+## Left to try
+
+- The first two saves of each machine touch fresh memory. In the second storm, the first 30 s ran an eighth slower than later calm spells.
+- A machine that is named again and again should wait longer each time, whatever the cause.
+- All second copies of a machine lie on one other, which then sends 350 MB for the restores.
+- Shorter intervals between losses, and windows of 256 MiB, have not been run.
