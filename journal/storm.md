@@ -45,7 +45,17 @@ On one host, with 512 ranks on six cores, a mend took 2.3 s after a crash and 1.
 
 In that storm the longest epoch took 3.7 s, start-up 3.4 s, a window's creation 2.4 s and the gathering 0.2 s. In the first, the median group computed again 2.3 to 3.5 s after a single loss became final.
 Between faults the rate was about 1.34 million operations a second, against 1.62 when calm. So the faults cost what the budget allows, and saves cost 17%. That led to [smaller saves](smaller-saves.md).
-The answer to question 5 is not recorded here yet.
+
+**Question 5 got no clear answer,** because those machines were slower, and grew worse during the runs. The hypervisor took up to 57% of one. The build had compressed saves.
+
+| In this order | Steps a second that count | |
+|---|--:|---|
+| Calm, 2,048 members | 3,071 | Start-up took 10.7 s, and the rate was falling at the end |
+| The storm, 5,120 members | 1,878, or **61%** of that | 1,240 s, and the fault-free answer. 27 machines were struck |
+| Calm, 1,024 members of 120 steps | 2,228 | Against this the storm has 84%, but so short a run understates the calm rate |
+
+That storm missed the other targets too. An epoch took 9.5 s, a window's creation 8.5 s, and start-up 6.1 s. We do not know why the epoch took so long.
+Machines were named slow 40 times, mostly for other work, and 2,177 ranks were evicted from unstruck ones. A next run should take calm and storm in short turns.
 
 **The hang.** A rank's records wait in its outbox while their link is congested, and the rank stands in that link's line. A link to a crashed machine is closed and gets no more ticks, so its line never moved.
 The rank's next epoch, for a live machine, stayed behind. It happened at one of that run's twenty losses, and one host had never shown it.

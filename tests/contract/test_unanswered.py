@@ -13,8 +13,10 @@ def test_answered_unlock_is_never_reported(case, fault):
     case("answered_unlock_is_never_reported", fault=fault)
 
 
-def test_expelled_rank_is_not_told_that_an_applied_epoch_lost_its_lock(case):
-    case("expelled_rank_is_not_told_that_an_applied_epoch_lost_its_lock", options=QUICK_EXPULSION)
+@each("asserts", [0, 1])
+def test_expelled_rank_is_not_told_that_an_applied_epoch_lost_its_lock(case, asserts):
+    name = "expelled_rank_is_not_told_that_an_applied_epoch_lost_its_lock"
+    case(name, asserts=asserts, options=QUICK_EXPULSION)
 
 
 @each("lock", ["exclusive", "all"])

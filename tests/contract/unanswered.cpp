@@ -70,7 +70,8 @@ CASE(answered_unlock_is_never_reported) {
   }
 }
 
-// The holder's machine freezes while its whole epoch waits behind the target's own.
+// The holder's machine freezes while its whole epoch waits behind the target's own. It is applied
+// only under the assertions, since otherwise the target may have had news of it by a file.
 CASE(expelled_rank_is_not_told_that_an_applied_epoch_lost_its_lock) {
   StagedWindow window;
   if (me == holder) {
@@ -89,7 +90,7 @@ CASE(expelled_rank_is_not_told_that_an_applied_epoch_lost_its_lock) {
     CHECK_MPI(window.unlock(kTarget));
     await_failure(holder);
     CHECK_EQ(take_over(window).size(), 0);
-    CHECK_EQ(window.read(kTarget, 0), 7);
+    CHECK_EQ(window.read(kTarget, 0), number("asserts", 0) != 0 ? 7 : 0);
     CHECK_MPI(window.unlock(kTarget));
     wake(holder, "freeze");
     await("told");
