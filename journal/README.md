@@ -134,13 +134,13 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [05-baseline](05-baseline.md) | The first commit that did the whole job |
 | [benchmark-fairness](benchmark-fairness.md) | Configuring the other MPIs fairly |
 | [figures](figures.md) | Every run behind the manual's comparison with them |
-| [figures-before](figures-before.md) | Earlier figures |
+| [figures-before](figures-before.md) | Earlier figures for that comparison |
 | [speed](speed.md) | What went wrong in taking those |
 | [call-timings](call-timings.md) | Every family of calls, before workers and shared buffers |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The speed that the fixes cost |
 | [10-real-machines](10-real-machines.md) | The first runs on separate machines |
-| [real-machines-2](real-machines-2.md) | The second set of runs |
-| [real-machines-3](real-machines-3.md) | The third |
+| [real-machines-2](real-machines-2.md) | The second set of runs on separate machines |
+| [real-machines-3](real-machines-3.md) | The third set of runs on separate machines |
 | [processor-quota](processor-quota.md) | What limits the ensemble on one-core machines |
 
 ## Testing
@@ -195,94 +195,337 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 
 Each entry in `bugs/` tells of one bug or a few related ones, with the cause and any fixes that were tried. The README lists [those that are open](../README.md#known-issues).
 
-- **Epochs and locks:**
-  [await-store](bugs/await-store.md), [class_changes](bugs/class_changes.md), [dead-segment](bugs/dead-segment.md), [early-unlock](bugs/early-unlock.md),
-  [flush-within-a-put](bugs/flush-within-a-put.md), [freed-is-failed](bugs/freed-is-failed.md), [held-by-third](bugs/held-by-third.md), [idle-flush-all](bugs/idle-flush-all.md),
-  [lazy-lock](bugs/lazy-lock.md), [lock-all-order](bugs/lock-all-order.md), [mixed-rejection](bugs/mixed-rejection.md), [mpix_call_bound](bugs/mpix_call_bound.md),
-  [no_mem_epoch](bugs/no_mem_epoch.md), [overtaken-reader](bugs/overtaken-reader.md), [paused-sharer](bugs/paused-sharer.md), [polling-by-request](bugs/polling-by-request.md), [post_after_fence](bugs/post_after_fence.md),
-  [revoked_creation](bugs/revoked_creation.md), [slept-through-cut-off](bugs/slept-through-cut-off.md), [starved_lock](bugs/starved_lock.md), [stuck-arbiter](bugs/stuck-arbiter.md), [traced-thread](bugs/traced-thread.md)
-- **Late or repeated writes:**
-  [applied_twice](bugs/applied_twice.md), [dead-write](bugs/dead-write.md), [reported-dead](bugs/reported-dead.md), [revoked-put](bugs/revoked-put.md),
-  [split_put](bugs/split_put.md), [still-clock-post](bugs/still-clock-post.md), [still-clock-write](bugs/still-clock-write.md), [told-by-file](bugs/told-by-file.md), [told-while-holding](bugs/told-while-holding.md)
-- **Reports:**
-  [doubt-after-rejection](bugs/doubt-after-rejection.md), [failed-write-report](bugs/failed-write-report.md), [finalize-holder](bugs/finalize-holder.md),
-  [masked-report](bugs/masked-report.md), [report_after_restore](bugs/report_after_restore.md), [second_window](bugs/second_window.md),
-  [store_after_report](bugs/store_after_report.md), [store_in_long_report](bugs/store_in_long_report.md)
-- **Window memory and limits:**
-  [attach_threads](bugs/attach_threads.md), [clang_aligned_moves](bugs/clang_aligned_moves.md), [exec_zeroes](bugs/exec_zeroes.md), [file_limit](bugs/file_limit.md),
-  [file_limit_leaders](bugs/file_limit_leaders.md), [file_limit_reuse](bugs/file_limit_reuse.md), [fork_finalize](bugs/fork_finalize.md), [no_thread](bugs/no_thread.md),
-  [oom_order](bugs/oom_order.md), [page_moves](bugs/page_moves.md), [shrunk_cpuset](bugs/shrunk_cpuset.md), [stalled_file](bugs/stalled_file.md),
-  [zeroed_shared](bugs/zeroed_shared.md)
-- **Checkpoints and spares:**
-  [drop-keeps](bugs/drop-keeps.md), [drop-twice](bugs/drop-twice.md), [late_drop](bugs/late_drop.md), [minority-restore](bugs/minority-restore.md),
-  [never-remade](bugs/never-remade.md), [own_lock_refused](bugs/own_lock_refused.md), [rack_after_repair](bugs/rack_after_repair.md), [size-but-changed](bugs/size-but-changed.md),
-  [spare-held](bugs/spare-held.md), [sparse-save](bugs/sparse-save.md), [stale-copy](bugs/stale-copy.md)
-- **Network and membership:**
-  [behind-reads](bugs/behind-reads.md), [busy_sender](bugs/busy_sender.md), [crash_in_cut](bugs/crash_in_cut.md), [engine_growth](bugs/engine_growth.md),
-  [first_dial](bugs/first_dial.md), [healed_cut_off](bugs/healed_cut_off.md), [idle_firewall](bugs/idle_firewall.md), [late_expulsion](bugs/late_expulsion.md),
-  [mass_silence](bugs/mass_silence.md), [membership_open](bugs/membership_open.md), [own_datagram](bugs/own_datagram.md), [relay_restart](bugs/relay_restart.md),
-  [revoke_crash](bugs/revoke_crash.md), [sick_host](bugs/sick_host.md), [udp_blocked](bugs/udp_blocked.md), [udp_pairs](bugs/udp_pairs.md), [woken_cut_off](bugs/woken_cut_off.md),
-  [wrong_culprit](bugs/wrong_culprit.md)
-- **Messages:**
-  [bsend_growth](bugs/bsend_growth.md), [cancel_freed](bugs/cancel_freed.md), [deaf_after_no_mem](bugs/deaf_after_no_mem.md), [disconnect_early](bugs/disconnect_early.md),
-  [gives-up](bugs/gives-up.md), [last-messages](bugs/last-messages.md), [partition_revoked](bugs/partition_revoked.md), [partition_unintroduced](bugs/partition_unintroduced.md),
-  [partitioned_tags](bugs/partitioned_tags.md), [shunned_late](bugs/shunned_late.md)
-- **Collectives and communicators:**
-  [board_slip](bugs/board_slip.md), [deserted_board](bugs/deserted_board.md), [funnel](bugs/funnel.md), [graph_split](bugs/graph_split.md),
-  [groups_cut_off](bugs/groups_cut_off.md), [groups_twice](bugs/groups_twice.md), [in_place_bits](bugs/in_place_bits.md), [intercomm_hangs](bugs/intercomm_hangs.md),
-  [no_mem_entry](bugs/no_mem_entry.md), [op_alignment](bugs/op_alignment.md), [persistent_late](bugs/persistent_late.md), [revoked_leader](bugs/revoked_leader.md),
-  [team_leak](bugs/team_leak.md), [waitall_blind](bugs/waitall_blind.md)
-- **Other calls:**
-  [callback_lock](bugs/callback_lock.md), [calls_still_open](bugs/calls_still_open.md), [exit_handlers](bugs/exit_handlers.md),
-  [external32-partial-item](bugs/external32-partial-item.md), [handler_longjmp](bugs/handler_longjmp.md), [small_still_open](bugs/small_still_open.md),
-  [type_blowup](bugs/type_blowup.md)
-- **Files under a window's lock:**
-  [file-check-before-wait](bugs/file-check-before-wait.md), [file-fence-too-wide](bugs/file-fence-too-wide.md), [file-last-late-changes](bugs/file-last-late-changes.md),
-  [file-lock-elsewhere](bugs/file-lock-elsewhere.md), [file-lock-left-out-shared-holders](bugs/file-lock-left-out-shared-holders.md), [file-holders-own-part](bugs/file-holders-own-part.md), [file-one-rule](bugs/file-one-rule.md), [file-other-late-changes](bugs/file-other-late-changes.md),
-  [file-shared-holder](bugs/file-shared-holder.md), [holder_scratch](bugs/holder_scratch.md), [seek-before-grant](bugs/seek-before-grant.md), [unfenced-file](bugs/unfenced-file.md)
-- **File locks:**
-  [file-claim-behind-stopped-holder](bugs/file-claim-behind-stopped-holder.md), [file-lock-corners](bugs/file-lock-corners.md),
-  [file-lock-outlives-holder](bugs/file-lock-outlives-holder.md), [file-program-locks](bugs/file-program-locks.md), [file-starved-writer](bugs/file-starved-writer.md),
-  [file-stopped-resize](bugs/file-stopped-resize.md)
-- **Other file calls:**
-  [failed-call-moves-pointer](bugs/failed-call-moves-pointer.md), [file-device-read-all](bugs/file-device-read-all.md), [file-linked-input](bugs/file-linked-input.md),
-  [file-many-files](bugs/file-many-files.md), [file-not-revoked](bugs/file-not-revoked.md), [file-view-blowup](bugs/file-view-blowup.md),
-  [file-view-refused](bugs/file-view-refused.md), [late-merge](bugs/late-merge.md), [private-files](bugs/private-files.md), [shared-pointer-reset](bugs/shared-pointer-reset.md),
-  [sync-flushed-nothing](bugs/sync-flushed-nothing.md), [unchecked-file-error](bugs/unchecked-file-error.md)
-- **Fortran:**
-  [flang-smallest-real](bugs/flang-smallest-real.md), [fortran-lookalike-buffers](bugs/fortran-lookalike-buffers.md), [fortran-missing-names](bugs/fortran-missing-names.md),
-  [fortran-old-style](bugs/fortran-old-style.md), [fortran-second-module](bugs/fortran-second-module.md), [fortran-section-wrong-cells](bugs/fortran-section-wrong-cells.md),
-  [fortran-send-copied-back](bugs/fortran-send-copied-back.md), [fortran-sync-component](bugs/fortran-sync-component.md),
-  [fortran-wrapped-component](bugs/fortran-wrapped-component.md)
-- **Python:**
-  [python-allreduce](bugs/python-allreduce.md), [python-dropped-buffers](bugs/python-dropped-buffers.md), [python-uncaught](bugs/python-uncaught.md)
-- **Starting a job:**
-  [closed_descriptors](bugs/closed_descriptors.md), [half_scheduled](bugs/half_scheduled.md), [host_lists](bugs/host_lists.md), [large_stack](bugs/large_stack.md),
-  [old_library](bugs/old_library.md), [one_host_listens](bugs/one_host_listens.md), [pbs_attach](bugs/pbs_attach.md), [silence_at_start](bugs/silence_at_start.md), [pe_one](bugs/pe_one.md), [pe_sockets](bugs/pe_sockets.md),
-  [readable_key](bugs/readable_key.md), [silent_settings](bugs/silent_settings.md), [stack_lowered](bugs/stack_lowered.md), [start_surroundings](bugs/start_surroundings.md),
-  [unlike_hosts](bugs/unlike_hosts.md), [wrapped_ranks](bugs/wrapped_ranks.md), [wrapper_descriptor](bugs/wrapper_descriptor.md)
-- **Ending a job:**
-  [abort_log](bugs/abort_log.md), [aborts_behind_a_cut](bugs/aborts_behind_a_cut.md), [after_finalize](bugs/after_finalize.md), [agent_orphans](bugs/agent_orphans.md),
-  [closing_lists](bugs/closing_lists.md), [early-survivor](bugs/early-survivor.md), [exit_code](bugs/exit_code.md), [killed-in-finalize](bugs/killed-in-finalize.md), [late_handler](bugs/late_handler.md),
-  [lost_group](bugs/lost_group.md), [session_end](bugs/session_end.md), [stay_after_end](bugs/stay_after_end.md)
-- **Signals and suspension:**
-  [follower_timeout](bugs/follower_timeout.md), [long_save](bugs/long_save.md), [lost_signal](bugs/lost_signal.md), [lost_suspend](bugs/lost_suspend.md),
-  [scheduler_signals](bugs/scheduler_signals.md), [stale_save](bugs/stale_save.md), [stopped_engine](bugs/stopped_engine.md), [suspended_job](bugs/suspended_job.md),
-  [suspended_shares](bugs/suspended_shares.md), [term_by_name](bugs/term_by_name.md), [term_status](bugs/term_status.md), [term_suspended](bugs/term_suspended.md),
-  [term_twice_behind_env](bugs/term_twice_behind_env.md), [uneven_resume](bugs/uneven_resume.md)
-- **Input and output:**
-  [cut_input](bugs/cut_input.md), [dropped_output](bugs/dropped_output.md), [false_spool_loss](bugs/false_spool_loss.md), [full_spool](bugs/full_spool.md),
-  [launcher_link](bugs/launcher_link.md), [stopped_backlog](bugs/stopped_backlog.md), [stopped_launcher](bugs/stopped_launcher.md), [tty_output](bugs/tty_output.md)
-- **What ranks leave running:**
-  [bursty_helper](bugs/bursty_helper.md), [chatty_leftover](bugs/chatty_leftover.md), [drained_filter](bugs/drained_filter.md), [filtered_output](bugs/filtered_output.md),
-  [helper_input](bugs/helper_input.md), [monitor_holds_filter](bugs/monitor_holds_filter.md), [named_filter](bugs/named_filter.md), [polling_wrapper](bugs/polling_wrapper.md),
-  [sleeping_helper](bugs/sleeping_helper.md), [slow_filter](bugs/slow_filter.md)
-- **The `tidelock` command and events:**
-  [event_log](bugs/event_log.md), [job_notes](bugs/job_notes.md), [quiet_tools](bugs/quiet_tools.md), [stale_job](bugs/stale_job.md), [unheard_stop](bugs/unheard_stop.md),
-  [unseen_save](bugs/unseen_save.md), [wrong_target](bugs/wrong_target.md)
-- **The guide and the ensemble:**
-  [ensemble-all-stall](bugs/ensemble-all-stall.md), [ensemble-returns](bugs/ensemble-returns.md), [guide-recipes](bugs/guide-recipes.md), [guide-start](bugs/guide-start.md),
-  [guide_no_answer](bugs/guide_no_answer.md)
+### Epochs and locks
+
+| Entry | Subject |
+|---|---|
+| [await-store](bugs/await-store.md) | `MPIX_Win_await` slept through a store that a flush had completed |
+| [class_changes](bugs/class_changes.md) | An epoch's error changed its class |
+| [dead-segment](bugs/dead-segment.md) | `MPI_Win_lock_all` let a rank load a dead rank's segment |
+| [early-unlock](bugs/early-unlock.md) | `MPIX_Win_unlock_begin` let an outer lock go before the inner one was granted |
+| [flush-within-a-put](bugs/flush-within-a-put.md) | One thread's flush came between the parts of another's put |
+| [freed-is-failed](bugs/freed-is-failed.md) | A live rank was taken for failed because it had freed a window |
+| [held-by-third](bugs/held-by-third.md) | One machine's pause held up a rank's operations to the others |
+| [idle-flush-all](bugs/idle-flush-all.md) | `MPI_Win_flush_all` with nothing to complete |
+| [lazy-lock](bugs/lazy-lock.md) | `MPI_Win_flush_all` waited for another thread's lazy lock |
+| [lock-all-order](bugs/lock-all-order.md) | Calls overtook a lock that was not yet granted |
+| [mixed-rejection](bugs/mixed-rejection.md) | Another thread's put let a rejected put land in a dynamic window |
+| [mpix_call_bound](bugs/mpix_call_bound.md) | An `MPIX_Win_` call did not turn on the 5 s bound |
+| [no_mem_epoch](bugs/no_mem_epoch.md) | A rank with no memory left its epoch half done |
+| [overtaken-reader](bugs/overtaken-reader.md) | A reader that was passed over saw half an update |
+| [paused-sharer](bugs/paused-sharer.md) | A paused holder of a shared lock failed waiters that could have joined it |
+| [polling-by-request](bugs/polling-by-request.md) | Polling by request or by `MPI_Win_sync` never ended |
+| [post_after_fence](bugs/post_after_fence.md) | Post and start hung after a failed fence |
+| [revoked_creation](bugs/revoked_creation.md) | Making a window hung during a revocation |
+| [slept-through-cut-off](bugs/slept-through-cut-off.md) | A machine that slept through a cut-off waited again |
+| [starved_lock](bugs/starved_lock.md) | Epochs of `MPI_Win_lock_all` starved an exclusive lock |
+| [stuck-arbiter](bugs/stuck-arbiter.md) | Waits for an intent that outlasted their bound |
+| [traced-thread](bugs/traced-thread.md) | A holder kept its lock while a debugger stopped one thread |
+
+### Late or repeated writes
+
+| Entry | Subject |
+|---|---|
+| [applied_twice](bugs/applied_twice.md) | A local write was stored again after its owner had cleared it |
+| [dead-write](bugs/dead-write.md) | A dead rank's write landed after its death was announced |
+| [reported-dead](bugs/reported-dead.md) | A report told of a death before the dead rank was fenced |
+| [revoked-put](bugs/revoked-put.md) | Puts landed in a revoked window |
+| [split_put](bugs/split_put.md) | A death left half an element of a local put |
+| [still-clock-post](bugs/still-clock-post.md) | An abandoned write landed on a value that a post/start epoch had saved |
+| [still-clock-write](bugs/still-clock-write.md) | An abandoned write landed at a machine that was paused with its clock |
+| [told-by-file](bugs/told-by-file.md) | A dead rank's put landed after a file had told of its death |
+| [told-while-holding](bugs/told-while-holding.md) | A dead rank's put landed after an epoch whose rank heard of the death inside it |
+
+### Reports
+
+| Entry | Subject |
+|---|---|
+| [doubt-after-rejection](bugs/doubt-after-rejection.md) | A write that had partly failed could be reported as in doubt |
+| [failed-write-report](bugs/failed-write-report.md) | A report named bytes that a failed write never wrote |
+| [finalize-holder](bugs/finalize-holder.md) | A holder that left through `MPI_Finalize` left no report |
+| [masked-report](bugs/masked-report.md) | A report counted as told though the program got another target's error |
+| [report_after_restore](bugs/report_after_restore.md) | A report of an undone write appeared after a restore |
+| [second_window](bugs/second_window.md) | A rollback undid a put that was saved through a second window |
+| [store_after_report](bugs/store_after_report.md) | A rollback undid the owner's store |
+| [store_in_long_report](bugs/store_in_long_report.md) | An owner's store went unseen in a long report, and in a dynamic window |
+
+### Window memory and limits
+
+| Entry | Subject |
+|---|---|
+| [attach_threads](bugs/attach_threads.md) | Regions that threads attached went missing |
+| [clang_aligned_moves](bugs/clang_aligned_moves.md) | Built with Clang, wide copies used aligned moves on unaligned memory |
+| [exec_zeroes](bugs/exec_zeroes.md) | Operations reached the program that a rank had become |
+| [file_limit](bugs/file_limit.md) | A lowered ulimit -f killed a rank that wrote no file |
+| [file_limit_leaders](bugs/file_limit_leaders.md) | Under `ulimit -f`, only a shared window's leader reused its room |
+| [file_limit_reuse](bugs/file_limit_reuse.md) | Shared and dynamic windows ran out under `ulimit -f` |
+| [fork_finalize](bugs/fork_finalize.md) | A forked child that finalized got its parent killed |
+| [no_thread](bugs/no_thread.md) | An engine that could not start a thread spun for ever |
+| [oom_order](bugs/oom_order.md) | The kernel would have killed an engine first |
+| [page_moves](bugs/page_moves.md) | Moved pages kept old bytes, lost a direct read, and crashed a child |
+| [shrunk_cpuset](bugs/shrunk_cpuset.md) | An engine spun when a stopped rank's core left the cpuset |
+| [stalled_file](bugs/stalled_file.md) | One window on a slow file got a healthy machine expelled |
+| [zeroed_shared](bugs/zeroed_shared.md) | A shared window was zeroed under a live rank |
+
+### Checkpoints and spares
+
+| Entry | Subject |
+|---|---|
+| [drop-keeps](bugs/drop-keeps.md) | A drop freed no memory when segments were small |
+| [drop-twice](bugs/drop-twice.md) | One drop took effect twice |
+| [late_drop](bugs/late_drop.md) | A dead rank's drop removed a later checkpoint |
+| [minority-restore](bugs/minority-restore.md) | An expelled minority restored an older checkpoint |
+| [never-remade](bugs/never-remade.md) | A lost copy was never remade |
+| [own_lock_refused](bugs/own_lock_refused.md) | A checkpoint call hung when one rank was refused its own lock |
+| [rack_after_repair](bugs/rack_after_repair.md) | A rack took both copies, once one had been made again |
+| [size-but-changed](bugs/size-but-changed.md) | A restore gave `MPI_ERR_SIZE` after it had written to the window |
+| [spare-held](bugs/spare-held.md) | One stopped rank blocked every other group's replacement |
+| [sparse-save](bugs/sparse-save.md) | A save made all of a sparse window resident |
+| [stale-copy](bugs/stale-copy.md) | A confirmed checkpoint restored with wrong bytes |
+
+### Network and membership
+
+| Entry | Subject |
+|---|---|
+| [behind-reads](bugs/behind-reads.md) | Answers to gets queued without bound |
+| [busy_sender](bugs/busy_sender.md) | A machine lost its heartbeats to its own traffic |
+| [crash_in_cut](bugs/crash_in_cut.md) | A crash early in a short cut passed for silence |
+| [engine_growth](bugs/engine_growth.md) | Engines grew under long message traffic |
+| [first_dial](bugs/first_dial.md) | A slow first connection failed calls between live machines |
+| [healed_cut_off](bugs/healed_cut_off.md) | Calls split or hung after a cut-off healed |
+| [idle_firewall](bugs/idle_firewall.md) | A firewall forgot the lifelines |
+| [late_expulsion](bugs/late_expulsion.md) | An expulsion waited for a machine that had slept |
+| [mass_silence](bugs/mass_silence.md) | Survivors of a mass silence took each other for silent |
+| [membership_open](bugs/membership_open.md) | Membership: what is still open |
+| [own_datagram](bugs/own_datagram.md) | A machine answered a datagram from itself |
+| [relay_restart](bugs/relay_restart.md) | A relay's close counted as a crash |
+| [revoke_crash](bugs/revoke_crash.md) | A revocation was lost if its caller's machine crashed |
+| [sick_host](bugs/sick_host.md) | A host that answers heartbeats but cannot carry epochs |
+| [udp_blocked](bugs/udp_blocked.md) | A host whose UDP was blocked hung the job |
+| [udp_pairs](bugs/udp_pairs.md) | Restores hung, and pauses went unheard, where only UDP was blocked |
+| [woken_cut_off](bugs/woken_cut_off.md) | A machine woke after its cut-off, and waited on |
+| [wrong_culprit](bugs/wrong_culprit.md) | One sick host got three healthy ones expelled |
+
+### Messages
+
+| Entry | Subject |
+|---|---|
+| [bsend_growth](bugs/bsend_growth.md) | One waiting buffered send kept the copies of all later ones |
+| [cancel_freed](bugs/cancel_freed.md) | A cancelled send never ended |
+| [deaf_after_no_mem](bugs/deaf_after_no_mem.md) | One failed allocation left a rank deaf |
+| [disconnect_early](bugs/disconnect_early.md) | `MPI_Comm_disconnect` did not wait for freed requests |
+| [gives-up](bugs/gives-up.md) | A rank that gave up and finalized hung those who waited for it |
+| [last-messages](bugs/last-messages.md) | A dead rank's last messages were dropped |
+| [partition_revoked](bugs/partition_revoked.md) | A partitioned send ignored deaths and revocation |
+| [partition_unintroduced](bugs/partition_unintroduced.md) | A completed partitioned send did not arrive |
+| [partitioned_tags](bugs/partitioned_tags.md) | A rank grew with each tag of a partitioned request |
+| [shunned_late](bugs/shunned_late.md) | Postcards that had arrived were dropped |
+
+### Collectives and communicators
+
+| Entry | Subject |
+|---|---|
+| [board_slip](bugs/board_slip.md) | One mistaken count spoiled later reductions |
+| [deserted_board](bugs/deserted_board.md) | A board stayed if its last member died |
+| [funnel](bugs/funnel.md) | A loop of gathers grew the root with the job |
+| [graph_split](bugs/graph_split.md) | `MPI_Dist_graph_create` succeeded at only some survivors |
+| [groups_cut_off](bugs/groups_cut_off.md) | `MPI_Intercomm_create_from_groups` hung after a cut-off |
+| [groups_twice](bugs/groups_twice.md) | `MPI_Intercomm_create_from_groups` succeeded at some survivors and failed at others |
+| [in_place_bits](bugs/in_place_bits.md) | `MPI_IN_PLACE` changed how a long sum was rounded |
+| [intercomm_hangs](bugs/intercomm_hangs.md) | Intercommunicators hung after a death |
+| [no_mem_entry](bugs/no_mem_entry.md) | A rank without memory to enter a collective call hung the others |
+| [op_alignment](bugs/op_alignment.md) | A program's operator got misaligned operands |
+| [persistent_late](bugs/persistent_late.md) | A persistent collective failed although the dead rank had done its part |
+| [revoked_leader](bugs/revoked_leader.md) | A leader in `MPI_Intercomm_create` missed the revocation of its own communicator |
+| [team_leak](bugs/team_leak.md) | `MPI_Comm_create_group` kept memory for each group and tag |
+| [waitall_blind](bugs/waitall_blind.md) | A collective's two seconds of patience stood still, or stretched |
+
+### Other calls
+
+| Entry | Subject |
+|---|---|
+| [callback_lock](bugs/callback_lock.md) | Callbacks ran under the library's lock |
+| [calls_still_open](bugs/calls_still_open.md) | Bugs of the calls that are still open |
+| [exit_handlers](bugs/exit_handlers.md) | Calls from exit handlers used freed memory |
+| [external32-partial-item](bugs/external32-partial-item.md) | external32 dropped a partial item, and padded pairs |
+| [handler_longjmp](bugs/handler_longjmp.md) | Error handlers kept the lock, and got the wrong code |
+| [small_still_open](bugs/small_still_open.md) | Small bugs that are still open |
+| [type_blowup](bugs/type_blowup.md) | A datatype took memory for each of its records |
+
+### Files under a window's lock
+
+| Entry | Subject |
+|---|---|
+| [file-check-before-wait](bugs/file-check-before-wait.md) | A file write checked its window's lock, waited, and then wrote |
+| [file-fence-too-wide](bugs/file-fence-too-wide.md) | Ordering late file changes stopped survivors' writes, and made others slow |
+| [file-holders-own-part](bugs/file-holders-own-part.md) | A holder's own part of a nonblocking collective write |
+| [file-last-late-changes](bugs/file-last-late-changes.md) | The late file changes that were left |
+| [file-lock-elsewhere](bugs/file-lock-elsewhere.md) | A hidden lock that could not be found from another folder |
+| [file-lock-left-out-shared-holders](bugs/file-lock-left-out-shared-holders.md) | A paused holder's file write overtook a shared holder's |
+| [file-one-rule](bugs/file-one-rule.md) | One rule for late file changes |
+| [file-other-late-changes](bugs/file-other-late-changes.md) | Other ways in which a lost lock's holder still changed a file |
+| [file-shared-holder](bugs/file-shared-holder.md) | A paused shared holder's file write landed after a later holder's |
+| [holder_scratch](bugs/holder_scratch.md) | A scratch file stayed when the only lock holder died in its close |
+| [seek-before-grant](bugs/seek-before-grant.md) | File calls read the size before a pending lock was granted |
+| [unfenced-file](bugs/unfenced-file.md) | A rank that had lost its lock, or been expelled, still changed files |
+
+### File locks
+
+| Entry | Subject |
+|---|---|
+| [file-claim-behind-stopped-holder](bugs/file-claim-behind-stopped-holder.md) | A waiting writer's claim held each reader for 3 s |
+| [file-lock-corners](bugs/file-lock-corners.md) | Four corners of the file locks and the shared pointer |
+| [file-lock-outlives-holder](bugs/file-lock-outlives-holder.md) | A file lock outlived its dead, paused or expelled holder |
+| [file-program-locks](bugs/file-program-locks.md) | Programs' own locks, and locks that keep to one machine |
+| [file-starved-writer](bugs/file-starved-writer.md) | Readers starved a writer in atomic mode |
+| [file-stopped-resize](bugs/file-stopped-resize.md) | A rank that stopped inside a resize held up the file without bound |
+
+### Other file calls
+
+| Entry | Subject |
+|---|---|
+| [failed-call-moves-pointer](bugs/failed-call-moves-pointer.md) | A failed read or write moved its file pointer |
+| [file-device-read-all](bugs/file-device-read-all.md) | A collective read of a device read nothing |
+| [file-linked-input](bugs/file-linked-input.md) | A file linked from a read-only folder had no shared pointer |
+| [file-many-files](bugs/file-many-files.md) | A rank could keep only half as many files open |
+| [file-not-revoked](bugs/file-not-revoked.md) | Nothing revoked a file, so the guide's recipe hung |
+| [file-view-blowup](bugs/file-view-blowup.md) | A file view took memory for each run of its filetype |
+| [file-view-refused](bugs/file-view-refused.md) | A view was refused in silence, and the ranks wrote over each other |
+| [late-merge](bugs/late-merge.md) | A failed collective write landed on a later, successful one |
+| [private-files](bugs/private-files.md) | Each machine made its own file, and every call succeeded |
+| [shared-pointer-reset](bugs/shared-pointer-reset.md) | The shared file pointer split, or returned to 0 |
+| [sync-flushed-nothing](bugs/sync-flushed-nothing.md) | A sync succeeded and flushed nothing |
+| [unchecked-file-error](bugs/unchecked-file-error.md) | A failed write went unseen by a program that checks no codes |
+
+### Fortran
+
+| Entry | Subject |
+|---|---|
+| [flang-smallest-real](bugs/flang-smallest-real.md) | flang's smallest reals had datatypes of twice their size |
+| [fortran-lookalike-buffers](bugs/fortran-lookalike-buffers.md) | Buffers whose descriptors look like those of others |
+| [fortran-missing-names](bugs/fortran-missing-names.md) | Fortran lacked some names, forms and old symbols |
+| [fortran-old-style](bugs/fortran-old-style.md) | Mistakes with `mpif.h` gave wrong answers and no error |
+| [fortran-second-module](bugs/fortran-second-module.md) | A second loaded Fortran object had its own `MPI_IN_PLACE` |
+| [fortran-section-wrong-cells](bugs/fortran-section-wrong-cells.md) | Calls on a section or a component used the wrong cells |
+| [fortran-send-copied-back](bugs/fortran-send-copied-back.md) | A blocking Fortran send wrote its section back |
+| [fortran-sync-component](bugs/fortran-sync-component.md) | `MPI_F_sync_reg` on a component undid saved writes |
+| [fortran-wrapped-component](bugs/fortran-wrapped-component.md) | A receive that a program's own routine began on a component filled a copy |
+
+### Python
+
+| Entry | Subject |
+|---|---|
+| [python-allreduce](bugs/python-allreduce.md) | mpi4py's `comm.allreduce` hung the survivors of a death |
+| [python-dropped-buffers](bugs/python-dropped-buffers.md) | Python freed the buffers of messages that were under way |
+| [python-uncaught](bugs/python-uncaught.md) | An uncaught Python exception hung the job, or crashed its rank |
+
+### Starting a job
+
+| Entry | Subject |
+|---|---|
+| [closed_descriptors](bugs/closed_descriptors.md) | A wrapper closes the job's descriptors |
+| [half_scheduled](bugs/half_scheduled.md) | Shares without the scheduler's job id |
+| [host_lists](bugs/host_lists.md) | Host lists and options that were silently read another way |
+| [large_stack](bugs/large_stack.md) | A large stack limit kept a job from starting |
+| [old_library](bugs/old_library.md) | 0.1.0's library under a newer mpiexec |
+| [one_host_listens](bugs/one_host_listens.md) | Why a job on one remote host listens on every interface |
+| [pbs_attach](bugs/pbs_attach.md) | PBS was not told of ranks on other hosts |
+| [pe_one](bugs/pe_one.md) | PE=1 did not bind |
+| [pe_sockets](bugs/pe_sockets.md) | PE=N counted sockets |
+| [readable_key](bugs/readable_key.md) | A key that all could read let another user stop the job |
+| [silence_at_start](bugs/silence_at_start.md) | A silence during start-up left a job waiting |
+| [silent_settings](bugs/silent_settings.md) | Settings in a hostfile silently changed the number of ranks |
+| [stack_lowered](bugs/stack_lowered.md) | Ranks got the launcher's lower stack limit, and crashed |
+| [start_surroundings](bugs/start_surroundings.md) | Slurm's warnings and very large kernels stopped a start, and ssh lost the umask |
+| [unlike_hosts](bugs/unlike_hosts.md) | The launcher's host is unlike the others |
+| [wrapped_ranks](bugs/wrapped_ranks.md) | A rank under a wrapper outlived its engine |
+| [wrapper_descriptor](bugs/wrapper_descriptor.md) | A rank wrote into a file that its wrapper had opened |
+
+### Ending a job
+
+| Entry | Subject |
+|---|---|
+| [abort_log](bugs/abort_log.md) | A model's log was empty after its `MPI_Abort` |
+| [aborts_behind_a_cut](bugs/aborts_behind_a_cut.md) | Aborts behind a cut ended too much or too little |
+| [after_finalize](bugs/after_finalize.md) | A crash after `MPI_Finalize` gave status 0 |
+| [agent_orphans](bugs/agent_orphans.md) | Ranks that outlived their agent |
+| [closing_lists](bugs/closing_lists.md) | Wrong closing lists, and statuses that differed |
+| [early-survivor](bugs/early-survivor.md) | A survivor excused losses that came after it had left |
+| [exit_code](bugs/exit_code.md) | A rank's exit code gave way to the survivors' fatal error |
+| [killed-in-finalize](bugs/killed-in-finalize.md) | A rank that was killed in `MPI_Finalize` never failed |
+| [late_handler](bugs/late_handler.md) | An early death ended a job that was about to set its handler |
+| [lost_group](bugs/lost_group.md) | A job that lost all its working ranks exited 0 |
+| [session_end](bugs/session_end.md) | One crash took every host that the crashed one had started |
+| [stay_after_end](bugs/stay_after_end.md) | A complete job exited 124 or 143 |
+
+### Signals and suspension
+
+| Entry | Subject |
+|---|---|
+| [follower_timeout](bugs/follower_timeout.md) | A suspension counted against --timeout |
+| [long_save](bugs/long_save.md) | A save spoilt by a second `SIGTERM`, or by its wrapper's death |
+| [lost_signal](bugs/lost_signal.md) | A signal that was forwarded during a reset was lost |
+| [lost_suspend](bugs/lost_suspend.md) | One host ran on while its job was suspended, and was lost |
+| [scheduler_signals](bugs/scheduler_signals.md) | A scheduler's warning signal ended MPI before ranks could save |
+| [stale_save](bugs/stale_save.md) | `SIGTERM` woke an expelled machine, whose ranks saved old work |
+| [stopped_engine](bugs/stopped_engine.md) | A stopped engine held its ranks' calls for 33 s |
+| [suspended_job](bugs/suspended_job.md) | Suspending a job ended it |
+| [suspended_shares](bugs/suspended_shares.md) | Shares that stay suspended, and a start that a suspension fails |
+| [term_by_name](bugs/term_by_name.md) | After `pkill -f mpiexec`, ranks were killed without a chance to save |
+| [term_status](bugs/term_status.md) | A suspended job that `SIGTERM` cut short exited 0 |
+| [term_suspended](bugs/term_suspended.md) | `SIGTERM` killed stopped ranks, which could not save |
+| [term_twice_behind_env](bugs/term_twice_behind_env.md) | Ranks that were started through env got `SIGTERM` twice |
+| [uneven_resume](bugs/uneven_resume.md) | After Ctrl-Z and a hang-up, hosts resumed 10 s apart |
+
+### Input and output
+
+| Entry | Subject |
+|---|---|
+| [cut_input](bugs/cut_input.md) | A job that lost `mpiexec` succeeded on part of its input |
+| [dropped_output](bugs/dropped_output.md) | Output vanished when `mpiexec` ended while its reader was behind, and in other ways |
+| [false_spool_loss](bugs/false_spool_loss.md) | A job failed for lost output, though every line was shown |
+| [full_spool](bugs/full_spool.md) | Output that a cut-off host had no room for was lost, with status 0 |
+| [launcher_link](bugs/launcher_link.md) | One reset made `mpiexec` abandon the job, or lose a host's output |
+| [stopped_backlog](bugs/stopped_backlog.md) | A job that ended while mpiexec was stopped gave status 1 |
+| [stopped_launcher](bugs/stopped_launcher.md) | Output reordered under a stopped mpiexec |
+| [tty_output](bugs/tty_output.md) | No /dev/tty for ranks |
+
+### What ranks leave running
+
+| Entry | Subject |
+|---|---|
+| [bursty_helper](bugs/bursty_helper.md) | A helper that worked in bursts was killed, with status 0 |
+| [chatty_leftover](bugs/chatty_leftover.md) | A leftover that printed for ever kept the job from ending |
+| [drained_filter](bugs/drained_filter.md) | A filter that has read all its input is killed before it writes |
+| [filtered_output](bugs/filtered_output.md) | Output through a wrapper's filter was lost, with status 0 |
+| [helper_input](bugs/helper_input.md) | A helper taken for a filter |
+| [monitor_holds_filter](bugs/monitor_holds_filter.md) | Monitors keep filters from ending |
+| [named_filter](bugs/named_filter.md) | A filter on a named pipe |
+| [polling_wrapper](bugs/polling_wrapper.md) | A rank's exit code was lost under a wrapper that reaped it late |
+| [sleeping_helper](bugs/sleeping_helper.md) | A helper that sleeps before it writes is killed, with status 0 |
+| [slow_filter](bugs/slow_filter.md) | The output of a filter that outlived its rank was read slowly |
+
+### The `tidelock` command and events
+
+| Entry | Subject |
+|---|---|
+| [event_log](bugs/event_log.md) | A stuck file of events stopped every rank that printed |
+| [job_notes](bugs/job_notes.md) | An old note of a job broke every `tidelock` command, and a running job's was deleted |
+| [quiet_tools](bugs/quiet_tools.md) | Some hung jobs showed no stall, and a crash was missing from the events |
+| [stale_job](bugs/stale_job.md) | A host that still waited from an earlier start joined a new job |
+| [unheard_stop](bugs/unheard_stop.md) | `tidelock stop` reported success while the majority ran on |
+| [unseen_save](bugs/unseen_save.md) | `tidelock status` showed ranks that were stuck in a save as running |
+| [wrong_target](bugs/wrong_target.md) | `tidelock` killed the wrong machine, job or rank |
+
+### The guide and the ensemble
+
+| Entry | Subject |
+|---|---|
+| [ensemble-all-stall](bugs/ensemble-all-stall.md) | With checkpoints, one silent machine stopped every group of the ensemble |
+| [ensemble-returns](bugs/ensemble-returns.md) | The ensemble hung after one of two machines was frozen for 6 s |
+| [guide-recipes](bugs/guide-recipes.md) | The guide's programs went wrong in four ordinary situations |
+| [guide-start](bugs/guide-start.md) | The guide's Fortran program did not survive a death during its start |
+| [guide_no_answer](bugs/guide_no_answer.md) | The guide's survivor.c could succeed with no answer |
 
 ## Paths not taken
 
