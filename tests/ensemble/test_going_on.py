@@ -4,8 +4,10 @@ import json
 import os
 import random
 import re
+import shutil
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -63,6 +65,18 @@ def test_finished_members_are_kept_and_more_may_be_added(runs):
     assert steps_on_disk(runs) == {"member-0": STEPS, "member-1": STEPS}
     summary = runs.finish(start(runs, members=3, ranks=2, machines=1))
     assert (summary["members"], summary["members_computed"]) == (3, 1)
+
+
+@pytest.mark.parametrize("ranks, machines", [(8, 4), (4, 1)])
+def test_a_run_that_was_stopped_at_version_2_goes_on(mpi, tmp_path, ranks, machines):
+    """Commit 051b1842 made the sample and the answer. Never make them again: add another sample."""
+    shutil.copytree(Path(__file__).parent / "sample-2", tmp_path / "saves")
+    runs = Runs(mpi, tmp_path, ["--tile", 8, "--layers", "1,3", "--steps", 300, "--seed", 7])
+    summary = runs.finish(start(runs, members=5, ranks=ranks, machines=machines))
+    assert summary["answer"] == "197853409a1c3a34"
+    assert (summary["members"], summary["members_computed"]) == (5, 3)
+    for member in 2, 3:
+        assert f"member {member} resumes from its checkpoint at step 206" in summary["events"]
 
 
 def test_a_folder_from_other_settings_is_refused_and_left_alone(runs):

@@ -33,7 +33,8 @@ constexpr const char* kName = "ensemble";
 constexpr int kRefused = -1;
 
 struct Settings {
-  std::int64_t format = 2;  // of all the ensemble's checkpoints
+  // Of all the ensemble's checkpoints. Every later release must continue tests/ensemble/sample-2.
+  std::int64_t format = 2;
   std::array<char, 248> text{};
 };
 
