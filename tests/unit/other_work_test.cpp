@@ -49,5 +49,51 @@ TEST(OtherWorkTest, AllowsForThePacketsOfHeavyTraffic) {
   EXPECT_TRUE(is_named(590, 1000));
 }
 
+// A virtual machine that has been at full work, like its neighbours.
+class BusyMachineTest : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kPeakKbit = 400'000;
+
+  bool is_slow_after(int periods, Thousandths own, Thousandths typical, std::uint32_t kbit) {
+    const auto vitals = [](Thousandths other_work) {
+      return Vitals{.peak_kbit = kPeakKbit, .core_percent = 40, .other_work = other_work};
+    };
+    for (int period = 0; period < periods; ++period) {
+      judge_.end_period({.own = vitals(own),
+                         .others = std::vector(8, vitals(typical)),
+                         .paths = {},
+                         .kbit = kbit,
+                         .is_held_up = true});
+    }
+    return static_cast<bool>(judge_.slowness());
+  }
+
+ private:
+  Judge judge_;
+};
+
+TEST_F(BusyMachineTest, ItsPacketsAreAllowedForWhenItsTrafficHasFallen) {
+  EXPECT_FALSE(is_slow_after(20, 650, 260, kPeakKbit / 3));
+  EXPECT_TRUE(is_slow_after(6, 950, 260, kPeakKbit / 20));
+}
+
+TEST_F(BusyMachineTest, ItsPacketsAreAllowedForWhenItsNeighboursRunOutOfWork) {
+  EXPECT_FALSE(is_slow_after(20, 250, 250, kPeakKbit));
+  EXPECT_FALSE(is_slow_after(20, 700, 50, kPeakKbit / 2));
+}
+
+TEST_F(BusyMachineTest, NothingIsAllowedWherePacketsHaveCostNothing) {
+  EXPECT_FALSE(is_slow_after(20, 10, 10, kPeakKbit));
+  EXPECT_TRUE(is_slow_after(6, 550, 10, kPeakKbit));
+}
+
+TEST_F(BusyMachineTest, EachNamingAtWorkLastsTwiceAsLong) {
+  for (const int periods : {8, 16, 32}) {
+    EXPECT_TRUE(is_slow_after(6, 900, 250, kPeakKbit / 4));
+    EXPECT_TRUE(is_slow_after(periods - 1, 50, 250, 0));
+    EXPECT_FALSE(is_slow_after(1, 50, 250, 0));
+  }
+}
+
 }  // namespace
 }  // namespace tidelock::protocol::health

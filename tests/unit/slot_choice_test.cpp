@@ -32,6 +32,13 @@ TEST(SlotChoice, TakesTheGroupsMachinesLateAndSlowOnesLast) {
             (Machines{2, 1, 1, 0}));
 }
 
+TEST(SlotChoice, TakesMachinesLaterTheMoreOftenTheyWereSlow) {
+  std::vector rooms{room(0, 3), room(1, 2), room(2, 1), room(3, 9, true)};
+  rooms[0].times_slow = 2;
+  rooms[1].times_slow = rooms[3].times_slow = 1;
+  EXPECT_EQ(homes(rooms, 7), (Machines{2, 1, 1, 0, 0, 0, 3}));
+}
+
 TEST(SlotChoice, RivalsBeginOnDifferentMachinesAndListFewSpares) {
   std::vector<Room> rooms(100);
   for (MachineId machine = 0; machine < rooms.size(); ++machine) rooms[machine] = room(machine, 1);

@@ -104,6 +104,7 @@ std::vector<Room> LaterWorlds::rooms() const {
   for_each_machine(roster_.live(), [&](MachineId id) {
     if (gossip_.health().of(id).draining || closed_.contains(id)) return;
     rooms[id].is_slow = static_cast<bool>(gossip_.health().of(id).slowness);
+    rooms[id].times_slow = gossip_.health().times_slow(id);
     for (std::uint32_t slot = 0; slot < directory_.machine(id).slots; ++slot) {
       if (is_free({id, SlotId{slot}})) add_place(rooms[id].runs, {id, SlotId{slot}});
     }

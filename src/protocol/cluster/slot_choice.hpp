@@ -12,6 +12,7 @@ struct Room {
   std::vector<SlotRun> runs;
   bool is_slow = false;
   bool has_group = false;  // some of the living ranks that the new ones will work with
+  std::uint32_t times_slow = 0;
 
   std::uint32_t slots() const;
 };

@@ -18,6 +18,10 @@ class Account {
   }
 
   MachineHealth of(MachineId machine) const;
+  // Each naming and each withdrawal has a version.
+  std::uint32_t times_slow(MachineId machine) const {
+    return (entry(machine).slow_version + 1) / 2;
+  }
 
   // These return the news to announce, unless it would change nothing.
   std::optional<NewsItem> set_slowness(MachineId self, const Slowness& slowness) const;

@@ -21,6 +21,7 @@ constexpr Thousandths kLeastLoss = 30;
 constexpr Thousandths kLossByChance = 25;  // in a period with many packets
 constexpr Thousandths kHeavyLoss = 120;    // which chance does not make of a few percent
 constexpr Thousandths kHalf = 500;
+constexpr Thousandths kQuarter = 250;
 constexpr std::uint32_t kLeastCrowdKbit = 2000;  // a crowd that only waits sends less
 
 struct Symptom {
@@ -34,11 +35,13 @@ bool exceeds(const Slowness& found, std::uint32_t least, std::uint64_t times) {
   return found.figure >= least && found.figure >= times * found.typical;
 }
 
+bool is_at_work(const Evidence& evidence) { return evidence.kbit >= LoadTest::kAmpleKbit; }
+
 // A machine's own work fills its queues too, but then it carries about as much as any can.
 bool is_hot(const Evidence& evidence) {
   const std::uint64_t kbit = evidence.kbit;
   if (evidence.is_crowded && kbit >= kLeastCrowdKbit) return true;
-  return kbit >= LoadTest::kAmpleKbit && 2 * kbit >= evidence.own.peak_kbit &&
+  return is_at_work(evidence) && 2 * kbit >= evidence.own.peak_kbit &&
          kTimesWorse * kbit >= typical(evidence.others, &Vitals::peak_kbit);
 }
 
@@ -65,20 +68,21 @@ Symptom lost_time(const Slowness& found, bool matters) {
 
 // Kernels, tunnels and hypervisors work for the job's packets in no process of the job. So where
 // there are many, what a typical machine that is as busy loses is taken to be their cost.
-Symptom other_work(const Evidence& evidence) {
+Symptom other_work(const Evidence& evidence, Thousandths least_packet_cost) {
   std::vector<Vitals> busy = evidence.others;
   std::erase_if(busy, [&](const Vitals& other) {
     return 2 * other.core_percent < evidence.own.core_percent;
   });
-  const std::uint32_t cost = busy.empty() ? kHalf / 2 : typical(busy, &Vitals::other_work);
+  const std::uint32_t cost =
+      busy.empty() ? kQuarter : std::max(typical(busy, &Vitals::other_work), least_packet_cost);
   const Slowness found = compare(kOtherWork, evidence, &Vitals::other_work);
-  const bool may_be_packets = is_hot(evidence) && found.figure <= cost + kHalf;
+  const bool may_be_packets = is_at_work(evidence) && found.figure <= cost + kHalf;
   return lost_time(found, evidence.is_held_up && !may_be_packets);
 }
 
 // Short epochs fill a thin link with a queue of only a few packets.
 Symptom bandwidth(const Evidence& evidence) {
-  const bool carries_little = evidence.kbit < LoadTest::kAmpleKbit;
+  const bool carries_little = !is_at_work(evidence);
   const bool is_thin = carries_little && evidence.failed_load_test;
   return {{kBandwidth, evidence.kbit},
           carries_little && is_late(evidence, kLeastQueueUs, kTimesWorseToTest),
@@ -107,10 +111,10 @@ Symptom loss(const Evidence& evidence) {
 }
 
 // Those that could explain later ones come first.
-std::array<Symptom, 6> symptoms(const Evidence& evidence) {
+std::array<Symptom, 6> symptoms(const Evidence& evidence, Thousandths least_packet_cost) {
   return {lost_time(compare(kQuota, evidence, &Vitals::quota), evidence.is_held_up),
           lost_time(compare(kStops, evidence, &Vitals::stops), true),
-          other_work(evidence),
+          other_work(evidence, least_packet_cost),
           bandwidth(evidence),
           delay(evidence),
           loss(evidence)};
@@ -124,11 +128,15 @@ void Judge::end_period(const Evidence& evidence) {
     if (++calm_periods_ >= calm_periods_wanted_) slowness_ = {};
     return;
   }
+  if (is_at_work(evidence)) {
+    const Thousandths cost = typical(evidence.others, &Vitals::other_work);
+    least_packet_cost_ = std::clamp(cost, least_packet_cost_, kQuarter);
+  }
   // A stop makes its period long, but one stop alone must not name a machine.
   const int weight = evidence.length >= kPeriod * 3 / 2 ? 2 : 1;
   Slowness found;
   ++calm_periods_;
-  for (const Symptom& symptom : symptoms(evidence)) {
+  for (const Symptom& symptom : symptoms(evidence, least_packet_cost_)) {
     History& history = histories_[number_of(symptom.slowness.cause)];
     for (int i = 0; i < weight; ++i) history = (history << 1).set(0, symptom.shows);
     if (symptom.slowness.cause == slowness_.cause && symptom.lingers) calm_periods_ = 0;
@@ -142,11 +150,11 @@ void Judge::end_period(const Evidence& evidence) {
   if (slowness_ && calm_periods_ < calm_periods_wanted_) return;
   slowness_ = found;
   calm_periods_ = 0;
-  // A link that would pass the load test may still be bad under load. It then looks good whenever
-  // the work has left, so each time the machine must wait twice as long.
-  const bool is_at_work = found.cause >= kDelay && evidence.kbit >= LoadTest::kAmpleKbit;
-  if (is_at_work) times_named_at_work_ = std::min(times_named_at_work_ + 1, kMostDoublings);
-  calm_periods_wanted_ = kPeriodsToWithdraw << (is_at_work ? times_named_at_work_ : 0);
+  // A link or a hypervisor may be bad only under load. The machine then looks good whenever the
+  // work has left, so each time it must wait twice as long.
+  const bool may_be_load = found.cause >= kOtherWork && is_at_work(evidence);
+  if (may_be_load) times_named_at_work_ = std::min(times_named_at_work_ + 1, kMostDoublings);
+  calm_periods_wanted_ = kPeriodsToWithdraw << (may_be_load ? times_named_at_work_ : 0);
 }
 
 bool Judge::wants_load_test() const {

@@ -35,6 +35,7 @@ class Judge {
   int calm_periods_ = 0;  // in a row
   int calm_periods_wanted_ = 0;
   int times_named_at_work_ = 0;
+  Thousandths least_packet_cost_ = 0;  // of its cores' time, for when the neighbours have gone idle
 };
 
 }  // namespace tidelock::protocol::health
