@@ -16,6 +16,11 @@ install(CODE [[file(REMOVE
   "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/share/tidelock/examples/ensemble/recovery/gathering.cpp")]])
 install(DIRECTORY ../python ../examples DESTINATION share/tidelock
   USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+# The demo finds its program at the same path in the build folder and in an installed tree.
+set_property(TARGET ensemble PROPERTY INSTALL_RPATH $ORIGIN/../../lib)
+install(TARGETS ensemble RUNTIME DESTINATION libexec/tidelock)
+file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/libexec/tidelock)
+file(CREATE_LINK ../../examples/ensemble/ensemble ${CMAKE_BINARY_DIR}/libexec/tidelock/ensemble SYMBOLIC)
 install(DIRECTORY ../docs DESTINATION share/doc/tidelock)
 install(FILES ../CHANGELOG.md ../LICENSE ../README.md DESTINATION share/doc/tidelock)
 
@@ -49,4 +54,5 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "g++, gfortran, libfmt-dev, libcli11-dev, nlohmann-json3-dev, openssh-client")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "gnuplot-nox, python3")
 include(CPack)

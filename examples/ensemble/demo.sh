@@ -1,19 +1,20 @@
 #!/usr/bin/env bash
 # Runs the ensemble through faults, then without them, and compares the answers.
-# Usage: demo.sh BUILD
+# Usage: demo.sh TREE [OUTPUT_FOLDER], where TREE is the build folder or an installed tree
 set -euo pipefail
 
-build=$1
-out=$build/demo
-rm -rf "$out"
+tree=$1
+out=${2:-$tree/demo}
+(($# > 1)) || rm -rf "$out" # a folder that you name must be new
+mkdir "$out"
 
-mpiexec=("$build/bin/mpiexec" -n 16 --expel-after 6)
-model=("$build/examples/ensemble/ensemble" --group 4 --layers "1,1,2,4,8" --window 16)
+mpiexec=("$tree/bin/mpiexec" -n 16 --expel-after 6)
+model=("$tree/libexec/tidelock/ensemble" --group 4 --layers "1,1,2,4,8" --window 16)
 ensemble() { "${mpiexec[@]}" --machines 8 "${model[@]}" "$@"; }
 
 # Prints one value from a run's summary.json.
 figure() {
-  /usr/bin/python3 -c 'import json, sys; print(json.load(sys.stdin)[sys.argv[1]])' "$2" \
+  python3 -c 'import json, sys; print(json.load(sys.stdin)[sys.argv[1]])' "$2" \
     <"$out/$1/summary.json"
 }
 

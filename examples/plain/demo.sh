@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
 # Runs an ensemble of a plain Fortran model, with and without the loss of a machine, and compares
 # the final states.
-# Usage: demo.sh BUILD [OUTPUT_FOLDER]
+# Usage: demo.sh TREE [OUTPUT_FOLDER], where TREE is the build folder or an installed tree
 set -euo pipefail
 
 bin=$1/bin
 here=$(dirname "$(realpath "$0")")
 out=${2:-$1/demo-plain}
-rm -rf "$out/faults" "$out/calm" "$out/crashed"
-mkdir -p "$out"
+(($# > 1)) || rm -rf "$out" # a folder that you name must be new
+mkdir "$out"
 out=$(realpath "$out")
 export TIDELOCK_RUN_DIR=$out/run # so that the fault can hit no other job of yours
 

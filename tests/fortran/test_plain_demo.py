@@ -7,13 +7,14 @@ from launch.support import Tool
 
 
 def test_the_ensemble_loses_a_machine_and_gets_the_same_bits(mpi, tmp_path):
-    output = mpi.spawn(ROOT / "examples/plain/demo.sh", mpi.build, tmp_path).wait(180).stdout
+    out = tmp_path / "demo"
+    output = mpi.spawn(ROOT / "examples/plain/demo.sh", mpi.build, out).wait(180).stdout
     assert "bit-identical" in output
-    assert len({file.read_bytes() for file in tmp_path.glob("*/*/done/final.bin")}) == 6
-    report = Tool(mpi).json("report", tmp_path / "faults")
+    assert len({file.read_bytes() for file in out.glob("*/*/done/final.bin")}) == 6
+    report = Tool(mpi).json("report", out / "faults")
     assert [loss["event"] for loss in report["losses"]] == ["machine_crashed"]
     (hit,) = (member for member in report["members"] if len(member["attempts"]) > 1)
     assert [attempt["cause"] for attempt in hit["attempts"]] == ["machine", None]
-    folder = tmp_path / "faults" / hit["name"]
+    folder = out / "faults" / hit["name"]
     if (folder / "1/restart.400.0").exists():  # so both tiles of step 200 were whole
         assert re.search("from step [1-9]", (folder / "done/stdout").read_text())

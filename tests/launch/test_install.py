@@ -51,6 +51,7 @@ gfortran hello.f90 $(pkg-config --cflags --libs mpi-fort) -o configured && mpiex
 unset PKG_CONFIG_PATH
 (cmake -S project -B found -G Ninja && cmake --build found) >&2
 mpiexec -n 4 found/c && mpiexec -n 3 found/fortran
+mpiexec -n 4 "$TREE/libexec/tidelock/ensemble" --members 1 --steps 10 --tile 16 >&2
 tidelock jobs --json
 """
 BUILD_THE_ENSEMBLE = """
