@@ -33,7 +33,7 @@ def test_the_page_s_output(mpi, shell, session):
 
 
 def test_the_ordinary_program_ends_at_a_death(shell):
-    build, launch, _ = SESSIONS[0]
+    build, launch, _ = SESSIONS[2]
     shell(build)
     result = shell(launch + " die", check=False)
     assert result.returncode != 0
@@ -42,7 +42,7 @@ def test_the_ordinary_program_ends_at_a_death(shell):
 
 
 def test_a_death_just_before_the_last_output_is_made_good(mpi, shell, tmp_path):
-    build, launch, _ = SESSIONS[3]
+    build, launch, _ = SESSIONS[1]
     if not list((mpi.build / "lib").glob("*fortran*")):
         pytest.skip("needs the Fortran bindings")
     model = tmp_path / "channel.f90"
@@ -57,7 +57,7 @@ def test_a_death_just_before_the_last_output_is_made_good(mpi, shell, tmp_path):
 
 @pytest.mark.parametrize("before", ["MPI_Win_create", "MPIX_Win_restore", "MPIX_Comm_agree"])
 def test_a_death_at_the_start_or_the_end_is_made_good(mpi, shell, tmp_path, before):
-    build, launch, output = SESSIONS[3]
+    build, launch, output = SESSIONS[1]
     if not list((mpi.build / "lib").glob("*fortran*")):
         pytest.skip("needs the Fortran bindings")
     program, call = tmp_path / "resilient.f90", f"call {before}("
