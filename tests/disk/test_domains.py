@@ -7,11 +7,11 @@ from launch.sites import SlurmSite
 
 # Without these names, each node's second copies would go to the other node of its switch.
 TOPOLOGY = """
-SwitchName=odd Nodes=node[1,3]
-SwitchName=even Nodes=node[2,4]
+SwitchName=odd Nodes=host[1,3]
+SwitchName=even Nodes=host[2,4]
 SwitchName=top Switches=odd,even
 """
-HOSTFILE = "node1 domain=odd\nnode2 domain=even\nnode3 Domain = Odd\nnode4 domain=even\n"
+HOSTFILE = "host1 domain=odd\nhost2 domain=even\nhost3 Domain = Odd\nhost4 domain=even\n"
 
 
 @pytest.mark.parametrize("source", ["hostfile", "topology"])

@@ -7,11 +7,11 @@ from harness.process import eventually
 
 
 class Site:
-    """Hosts named node0, node1, ..., each with its own host name, /etc/hosts and job notes."""
+    """Hosts named host0, host1, ..., each with its own host name, /etc/hosts and job notes."""
 
     def __init__(self, mpi, net, folder):
         self.mpi, self.net, self.folder = mpi, net, folder
-        self.names = [f"node{host}" for host in net.hosts]
+        self.names = [f"host{host}" for host in net.hosts]
         self.daemons = []
         lines = [f"{address} {name}\n" for address, name in zip(net.addresses, self.names)]
         (folder / "etc-hosts").write_text("127.0.0.1 localhost\n" + "".join(lines))
@@ -89,7 +89,7 @@ class SshSite(Site):
 
 SLURM_CONF = """
 ClusterName=test
-SlurmctldHost=node0
+SlurmctldHost=host0
 SlurmUser=root
 AuthInfo=socket={folder}/munge
 StateSaveLocation={folder}/state
@@ -115,11 +115,11 @@ class SlurmSite(Site):
     def on(self, host):
         return ["env", f"SLURM_CONF={self.folder}/slurm.conf", *super().on(host)]
 
-    def start(self, cpus=2, name="node{}", topology=None):
+    def start(self, cpus=2, name="host{}", topology=None):
         """Every node has two GPUs. Slurm may know it by a name that nothing else does."""
         folder = self.folder
         nodes = [
-            f"NodeName={name.format(host)} NodeHostname=node{host} NodeAddr=node{host}"
+            f"NodeName={name.format(host)} NodeHostname=host{host} NodeAddr=host{host}"
             f" CPUs={cpus} Gres=gpu:2"
             for host in self.net.hosts[1:]
         ]

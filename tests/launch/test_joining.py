@@ -123,33 +123,33 @@ def test_a_side_without_a_majority_admits_nobody(mpi, tool, go):
 def test_a_host_joins_again_by_ssh_while_its_old_self_is_frozen(mpi, tool, network, tmp_path, go):
     with SshSite(mpi, network(5), tmp_path) as site:
         site.start()
-        options = [*site.options, "--expel-after", 8, "--host", "node1,node2,node3"]
+        options = [*site.options, "--expel-after", 8, "--host", "host1,host2,host3"]
         command = [mpi.mpiexec, *options, mpi.program(HEALER), go]
         job = mpi.spawn(*site.on(0), *command, env={"TIDE": "high"})
         ranks = ready(job, 3)
         here = {"prefix": site.on(0)}
-        assert "in the job already" in only_message(tool("add", "node1", check=False, **here))
+        assert "in the job already" in only_message(tool("add", "host1", check=False, **here))
         assert "nowhere" in only_message(tool("add", "nowhere", check=False, **here))
         site.daemons[4].kill()
-        assert "refused" in only_message(tool("add", "node4", check=False, **here))
+        assert "refused" in only_message(tool("add", "host4", check=False, **here))
 
         stop_machine(ranks[0])
-        assert tool("add", "node1:2", **here).stdout == "added node1 as machine 3, with 2 slots\n"
+        assert tool("add", "host1:2", **here).stdout == "added host1 as machine 3, with 2 slots\n"
         assert "expelled" not in job.output
         job.wait_for("TIDE is high")
         os.killpg(ranks[0]["group"], signal.SIGCONT)
-        assert states(tool, **here)[::3] == [("node1", "expelled"), ("node1", "live")]
+        assert states(tool, **here)[::3] == [("host1", "expelled"), ("host1", "live")]
         metrics = tool("status", "--prometheus", "--interval", 0, **here).stdout
-        assert 'host="node1",state="live"' in metrics and 'state="expelled"' not in metrics
+        assert 'host="host1",state="live"' in metrics and 'state="expelled"' not in metrics
         go.touch()
-        assert hosts_by_rank(job.wait().stdout) == ["node1", "node2", "node3"]
+        assert hosts_by_rank(job.wait().stdout) == ["host1", "host2", "host3"]
         eventually(lambda: not site.tidelock_pids(site.net.hosts))
 
 
 def test_hosts_are_added_after_the_launchers_host_was_lost(mpi, tool, network, tmp_path, go):
     with SshSite(mpi, network(4), tmp_path) as site:
         site.start()
-        command = [mpi.mpiexec, *site.options, "--host", "node0,node1,node2"]
+        command = [mpi.mpiexec, *site.options, "--host", "host0,host1,host2"]
         job = mpi.spawn(*site.on(0), *command, mpi.program(HEALER), go)
         ranks = ready(job, 3)
         mpi.spawn("sh", "-c", 'kill -KILL "$@"', "sh", *site.tidelock_pids([0])).wait(check=False)
@@ -157,26 +157,26 @@ def test_hosts_are_added_after_the_launchers_host_was_lost(mpi, tool, network, t
         def kept_output():
             return "".join(path.read_text() for path in tmp_path.glob("tidelock-*.out"))
 
-        eventually(lambda: "node0 crashed" in kept_output())
-        tool("add", "node0", prefix=site.on(1))
-        eventually(lambda: "ready rank 0 of 3 on node0" in kept_output())
+        eventually(lambda: "host0 crashed" in kept_output())
+        tool("add", "host0", prefix=site.on(1))
+        eventually(lambda: "ready rank 0 of 3 on host0" in kept_output())
         tool("add", prefix=site.on(0))
         await_two_copies(tool, prefix=site.on(0))
         os.killpg(ranks[1]["group"], signal.SIGKILL)
-        eventually(lambda: "ready rank 1 of 3 on node0-m4" in kept_output())
+        eventually(lambda: "ready rank 1 of 3 on host0-m4" in kept_output())
         go.touch()
         eventually(lambda: not site.tidelock_pids(site.net.hosts))
-        assert hosts_by_rank(kept_output()) == ["node0", "node0-m4", "node2"]
+        assert hosts_by_rank(kept_output()) == ["host0", "host0-m4", "host2"]
 
 
 def test_a_host_whose_datagrams_are_blocked_costs_the_job_nothing(mpi, tool, network, tmp_path, go):
     with SshSite(mpi, network(3), tmp_path) as site:
         site.start()
-        command = [mpi.mpiexec, *site.options, "--expel-after", 5, "--host", "node1"]
+        command = [mpi.mpiexec, *site.options, "--expel-after", 5, "--host", "host1"]
         job = mpi.spawn(*site.on(0), *command, mpi.program(SUBJECT), "wait", go)
         ready(job, 1)
         site.net.nft(2, "add rule ip faults loss meta l4proto udp drop")
-        assert "UDP port" in only_message(tool("add", "node2", prefix=site.on(0), check=False))
+        assert "UDP port" in only_message(tool("add", "host2", prefix=site.on(0), check=False))
         go.touch()
         assert job.wait().stderr == ""
 
@@ -184,18 +184,18 @@ def test_a_host_whose_datagrams_are_blocked_costs_the_job_nothing(mpi, tool, net
 def test_a_node_of_the_allocation_joins_under_slurm(mpi, tool, network, tmp_path, go):
     with SlurmSite(mpi, network(5), tmp_path) as site:
         site.start()
-        command = [mpi.mpiexec, "--host", "node1,node2", mpi.program(HEALER), go]
+        command = [mpi.mpiexec, "--host", "host1,host2", mpi.program(HEALER), go]
         job = mpi.spawn(*site.on(0), "salloc", "--no-kill", "-N3", *command)
         ranks = ready(job, 2)
-        refusal = only_message(tool("add", "node4", prefix=site.on(0), check=False))
+        refusal = only_message(tool("add", "host4", prefix=site.on(0), check=False))
         assert "not in the job's Slurm allocation" in refusal
-        for rank, node in enumerate(["node3", "node1"]):
+        for rank, node in enumerate(["host3", "host1"]):
             tool("add", f"{node}:1", prefix=site.on(0))
             await_two_copies(tool, prefix=site.on(0))
             os.killpg(ranks[rank]["group"], signal.SIGKILL)
             moved(job, rank, node)
         go.touch()
-        assert hosts_by_rank(job.wait().stdout) == ["node3", "node1"]
+        assert hosts_by_rank(job.wait().stdout) == ["host3", "host1"]
         eventually(lambda: not site.tidelock_pids(site.net.hosts))
 
 
@@ -209,37 +209,37 @@ def test_hosts_join_a_job_that_has_an_mpiexec_on_each(mpi, tool, network, tmp_pa
         def refusal(*arguments, **settings):
             return only_message(share(3, "--join", *arguments, **settings).wait(check=False))
 
-        job = ["--expel-after", 5, "--host", "node0,node1,node2", mpi.program(HEALER), go]
+        job = ["--expel-after", 5, "--host", "host0,host1,host2", mpi.program(HEALER), go]
         first = [share(host, *job, env={"TIDE": "low"}) for host in range(3)]
-        groups = [moved(first[host], host, f"node{host}")["group"] for host in range(3)]
+        groups = [moved(first[host], host, f"host{host}")["group"] for host in range(3)]
         (tmp_path / "other").touch(mode=0o600)
         (tmp_path / "other").write_text("another key")
-        assert "key" in refusal("node0", key=tmp_path / "other")
-        assert "refused" in refusal("node0:7000")
+        assert "key" in refusal("host0", key=tmp_path / "other")
+        assert "refused" in refusal("host0:7000")
 
         def join(host, member):
             joiner = share(host, "--join", member)
-            joiner.wait_for(f"node{host} joined the job")
+            joiner.wait_for(f"host{host} joined the job")
             await_two_copies(tool, prefix=site.on(host))
             return joiner
 
-        later = [join(3, "node0")]
+        later = [join(3, "host0")]
         site.cut_power(0)
-        moved(later[0], 0, "node3")
+        moved(later[0], 0, "host3")
         site.net.heal()
-        later.append(join(0, "node3"))
+        later.append(join(0, "host3"))
         os.killpg(groups[1], signal.SIGKILL)
-        moved(later[1], 1, "node0")
+        moved(later[1], 1, "host0")
         assert first[1].wait(check=False).returncode == 1
-        later.append(join(1, "node0"))
-        tool("drain", "node2", prefix=site.on(1))
-        eventually(lambda: "node2 is draining" in tool("status", prefix=site.on(3)).stdout)
+        later.append(join(1, "host0"))
+        tool("drain", "host2", prefix=site.on(1))
+        eventually(lambda: "host2 is draining" in tool("status", prefix=site.on(3)).stdout)
         tool("fail", 2, prefix=site.on(1))
-        moved(later[2], 2, "node1")
+        moved(later[2], 2, "host1")
         first[2].wait()
 
         go.touch()
         for rank, joiner in enumerate(later):
             output = joiner.wait().stdout
             assert "TIDE is low" in output and list(reports(output, "done")) == [rank]
-        assert "refused" in refusal("node0")
+        assert "refused" in refusal("host0")

@@ -19,7 +19,7 @@ def site(mpi, network, tmp_path):
 
 
 def test_the_allocation_gives_hosts_and_counts(mpi, site, tmp_path):
-    expected = ["node1", "node1", "node2", "node2", "node3"]
+    expected = ["host1", "host1", "host2", "host2", "host3"]
     result = site.run("salloc", "-N3", "-n5", mpi.mpiexec, mpi.program(SUBJECT))
     assert hosts_by_rank(result.stdout) == expected
     command = f"{mpi.mpiexec} {mpi.program(SUBJECT)}"
@@ -40,23 +40,23 @@ def test_the_job_outlives_a_killed_task_and_a_node_that_slurm_marks_down(mpi, si
     job = mpi.spawn(*site.on(0), "salloc", "--no-kill", "-N4", *command)
     ready(job, 4)
     mpi.spawn("sh", "-c", 'kill -KILL "$@"', "sh", *site.tidelock_pids([4])).wait(check=False)
-    job.wait_for("node4 crashed")
+    job.wait_for("host4 crashed")
     site.cut_power(2)
-    site.run("scontrol", "update", "NodeName=node2", "State=DOWN", "Reason=test")
-    job.wait_for("node2 was expelled")
+    site.run("scontrol", "update", "NodeName=host2", "State=DOWN", "Reason=test")
+    job.wait_for("host2 was expelled")
     go.touch()
     result = job.wait()
-    assert hosts_by_rank(result.stdout) == ["node1", "node3"]
+    assert hosts_by_rank(result.stdout) == ["host1", "host3"]
     eventually(lambda: not site.tidelock_pids(site.net.hosts))
 
 
 def test_a_node_that_slurm_drains_is_draining_until_it_is_resumed(mpi, site, go):
     job = mpi.spawn(*site.on(0), "salloc", "-N3", mpi.mpiexec, mpi.program(SUBJECT), "wait", go)
     ready(job, 3)
-    site.run("scontrol", "update", "NodeName=node2", "State=DRAIN", "Reason=test")
-    job.wait_for("machine node2 is draining")
-    site.run("scontrol", "update", "NodeName=node2", "State=RESUME")
-    job.wait_for("machine node2 is no longer draining")
+    site.run("scontrol", "update", "NodeName=host2", "State=DRAIN", "Reason=test")
+    job.wait_for("machine host2 is draining")
+    site.run("scontrol", "update", "NodeName=host2", "State=RESUME")
+    job.wait_for("machine host2 is no longer draining")
     go.touch()
     assert job.wait().stderr.count("draining") == 2
 
@@ -66,22 +66,22 @@ def test_a_step_that_slurm_ends_costs_one_node_and_is_explained(mpi, site, go):
     job = mpi.spawn(*site.on(0), "salloc", "--no-kill", "-N3", *command)
     ready(job, 3)
     steps = site.run("squeue", "-hs", "-o", "%N %i").stdout.splitlines()
-    site.run("scancel", "--signal=KILL", dict(line.split() for line in steps)["node2"])
-    job.wait_for("Slurm ended the step on node2: srun: .*Killed")
-    job.wait_for("node2 crashed")
+    site.run("scancel", "--signal=KILL", dict(line.split() for line in steps)["host2"])
+    job.wait_for("Slurm ended the step on host2: srun: .*Killed")
+    job.wait_for("host2 crashed")
     go.touch()
-    assert hosts_by_rank(job.wait().stdout) == ["node1", "node3"]
+    assert hosts_by_rank(job.wait().stdout) == ["host1", "host3"]
 
 
 def test_a_later_job_gets_the_nodes_that_are_left(mpi, site):
     Path("script").write_text(
-        "scontrol update NodeName=node2 State=DOWN Reason=test\n"
-        f"{mpi.mpiexec} {mpi.program(SUBJECT)} && ! {mpi.mpiexec} --host node1,node2 true\n"
+        "scontrol update NodeName=host2 State=DOWN Reason=test\n"
+        f"{mpi.mpiexec} {mpi.program(SUBJECT)} && ! {mpi.mpiexec} --host host1,host2 true\n"
     )
     result = site.run("salloc", "--no-kill", "-N3", "-n5", "--gpus-per-task=1", "sh", "script")
-    assert hosts_by_rank(result.stdout) == ["node1", "node1", "node3"]
-    assert "no longer has node2" in result.stderr
-    assert "node2 is not in the Slurm allocation, whose nodes are node1, node3" in result.stderr
+    assert hosts_by_rank(result.stdout) == ["host1", "host1", "host3"]
+    assert "no longer has host2" in result.stderr
+    assert "host2 is not in the Slurm allocation, whose nodes are host1, host3" in result.stderr
 
 
 def test_a_dead_node_is_left_out_and_one_behind_a_firewall_is_not(mpi, site):
@@ -92,8 +92,8 @@ def test_a_dead_node_is_left_out_and_one_behind_a_firewall_is_not(mpi, site):
     site.cut_power(2)
     Path("go").touch()
     result = job.wait()
-    assert sorted(result.stdout.split()) == ["granted", "node1", "node3"]
-    assert "no answer from node2;" in result.stderr
+    assert sorted(result.stdout.split()) == ["granted", "host1", "host3"]
+    assert "no answer from host2;" in result.stderr
 
 
 def test_jobs_side_by_side_take_different_slots_and_free_them(mpi, site):
@@ -110,9 +110,9 @@ def test_jobs_side_by_side_take_different_slots_and_free_them(mpi, site):
     )
     result = site.run("salloc", "-Q", "-N3", "-n6", "sh", "script")
     *jobs, later = (sorted(Path(job).read_text().split()) for job in ("a", "b", "c", "later"))
-    assert sorted(jobs) == [[f"node{number}"] * 2 for number in (1, 2, 3)]
-    assert later == ["node1", "node1", "node2"] and result.stderr == ""
-    assert Path("crowded").read_text().endswith("shares their hosts\nnode1\n")
+    assert sorted(jobs) == [[f"host{number}"] * 2 for number in (1, 2, 3)]
+    assert later == ["host1", "host1", "host2"] and result.stderr == ""
+    assert Path("crowded").read_text().endswith("shares their hosts\nhost1\n")
 
 
 def test_the_limit_on_processes_grows_with_the_sruns(mpi, site):
@@ -125,7 +125,7 @@ def test_the_limit_on_processes_grows_with_the_sruns(mpi, site):
 def test_a_job_that_a_rank_starts_stays_on_its_node(mpi, site):
     member = [mpi.mpiexec, "-n", 2, "hostname"]
     result = site.run("salloc", "-N2", "-n2", mpi.mpiexec, "-l", *member)
-    assert sorted(result.stdout.splitlines()) == ["[0] node1"] * 2 + ["[1] node2"] * 2
+    assert sorted(result.stdout.splitlines()) == ["[0] host1"] * 2 + ["[1] host2"] * 2
 
 
 @pytest.fixture
@@ -158,7 +158,7 @@ def test_ranks_see_the_jobs_nodes_and_a_step_that_is_asked_to_outlive_an_oom_kil
 
 
 def test_hosts_may_be_listed_by_host_name_or_address(mpi, lab):
-    hosts = f"node2,{lab.net.addresses[1]},n2"
+    hosts = f"host2,{lab.net.addresses[1]},n2"
     command = [mpi.mpiexec, "-l", "--host", hosts, "printenv", "SLURMD_NODENAME"]
     lines = lab.run("salloc", "-N2", *command).stdout.splitlines()
     assert sorted(lines) == ["[0] n2", "[1] n1", "[2] n2"]

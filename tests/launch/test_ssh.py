@@ -51,8 +51,8 @@ def test_environment_directory_arguments_and_input_are_forwarded(site, tmp_path)
     arguments = ["sh", "-c", script, "sh", "it's $odd"]
     job = launch(site, *arguments, hosts=[1, 2], env={"TIDE": "a b"}, stdin="x" * 1000000)
     assert sorted(job.wait().stdout.splitlines()) == [
-        f"node1 a b {tmp_path} it's $odd 1000000",
-        f"node2 a b {tmp_path} it's $odd 0",
+        f"host1 a b {tmp_path} it's $odd 1000000",
+        f"host2 a b {tmp_path} it's $odd 0",
     ]
 
 
@@ -104,7 +104,7 @@ def test_an_allocations_gpus_stay_on_their_host(site, allocated, options, elsewh
     env = {"CUDA_VISIBLE_DEVICES": "3"} | ({"PBS_NODEFILE": "/dev/null"} if allocated else {})
     script = "echo $(hostname):$CUDA_VISIBLE_DEVICES"
     job = launch(site, *options, "sh", "-c", script, hosts=[0, 1], env=env)
-    assert sorted(job.wait().stdout.split()) == ["node0:3", f"node1:{elsewhere}"]
+    assert sorted(job.wait().stdout.split()) == ["host0:3", f"host1:{elsewhere}"]
 
 
 def test_a_signal_or_an_abort_ends_every_host(mpi, site, go):
@@ -124,7 +124,7 @@ def test_losing_a_host_loses_no_other_hosts_output(mpi, site, go):
     go.touch()
     result = job.wait()
     assert sorted(reports(result.stdout, "done")) == [0, 2, 3, 4]
-    assert "lost rank 1 on node1" in result.stderr
+    assert "lost rank 1 on host1" in result.stderr
     eventually(lambda: not site.tidelock_pids(site.net.hosts))
 
 
@@ -134,7 +134,7 @@ def test_losing_the_launchers_host_neither_ends_the_job_nor_loses_output(mpi, si
     job.wait_for("^tick 4 8$")
     site.cut_power(0)
     (listed,) = tool.json("jobs", prefix=site.on(3))
-    spool = tmp_path / f"tidelock-{listed['job']}.node4.out"
+    spool = tmp_path / f"tidelock-{listed['job']}.host4.out"
     eventually(lambda: spool.exists() and "tick 4 70" in spool.read_text())
     ticks = set(map(int, re.findall(r"tick 4 (\d+)\n", job.output + spool.read_text())))
     assert ticks >= set(range(70))
@@ -155,19 +155,19 @@ def test_a_launcher_that_was_cut_off_and_returns_gives_the_majoritys_verdict(
     go.touch()
     result = job.wait()
     assert set(reports(result.stdout, "done")) >= {1, 2, 3, 4}
-    assert "lost rank 0 on node0: machine was expelled" in result.stderr
+    assert "lost rank 0 on host0: machine was expelled" in result.stderr
 
 
 def test_a_host_that_does_not_come_up_gets_one_message(mpi, site):
     site.net.isolate(2)
     result = launch(site, "--start-timeout", 8, "true", hosts=[0, 1, 2]).wait(check=False)
-    assert "node2 did not come up within 8" in only_message(result)
+    assert "host2 did not come up within 8" in only_message(result)
     site.net.heal()
     site.kill_all(4)
     message = only_message(launch(site, "true").wait(check=False))
-    assert "cannot start node4" in message and "Connection refused" in message
+    assert "cannot start host4" in message and "Connection refused" in message
     message = only_message(launch(site, "absent", hosts=[1, 2]).wait(check=False))
-    assert re.search(r"on node\d: cannot run absent", message)
+    assert re.search(r"on host\d: cannot run absent", message)
     eventually(lambda: not site.tidelock_pids(site.net.hosts))
 
 

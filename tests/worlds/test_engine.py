@@ -272,7 +272,7 @@ def test_the_last_node_of_an_allocation_can_be_the_spare(mpi, network, tmp_path)
         site.start()
         command = [mpi.mpiexec, "--spare-machines", 1, mpi.program(PUPPET), tmp_path, 1, 1]
         ranks = Puppets(mpi.spawn(*site.on(0), "salloc", "-N3", *command), tmp_path)
-        assert (ranks[2]["host"], ranks[2]["size"]) == ("node3", 2)
+        assert (ranks[2]["host"], ranks[2]["size"]) == ("host3", 2)
         assert {"SLURM_PROCID=1", "SLURM_NODEID=2"} <= surroundings(ranks[2])
         ranks.finish()
 
