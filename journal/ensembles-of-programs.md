@@ -56,7 +56,7 @@ the sync of results, of `history` or of the link, the removal of earlier subfold
 ## Speed and memory
 
 `bench/members.py` runs 1,000 members of a second each on four stand-ins of eight slots. They need 32 waves, so 97.7% is the most that can be had.
-On an idle host of 32 cores it [meets](../docs/unchanged-models.md#costs) the target of 95%.
+On an idle host of 32 cores it [meets](left-out-of-the-manual.md#the-cost-of-an-ensemble) the target of 95%.
 The figures here are from three cores of a host with a load of 40 or more. There a wave's starts queue for the processors, and nine runs gave 93.0 to 95.3%. With four ranks for each of 400 members, one run gave 96.3%.
 
 Of the second that is lost, 0.3 s is the job's start and end. With the folder in memory, 320 members took 10.7 s in place of 10.95 s.

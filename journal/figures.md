@@ -309,7 +309,7 @@ Python was not timed on this machine. [Within a machine](gate-steps.md#accumulat
 ## Checkpoints
 
 `bench/checkpoints MIB 3 N 2` in the second sitting, three runs, in ms. Memory at rest was 2.02 to 2.05 times the segments.
-A job's second save took 1.7 and 1.9 s in a trial at `6f216ad`, and one save here took 1.8 s. That fits [fresh memory on a virtual machine](../docs/checkpoints.md#cost), but was not profiled.
+A job's second save took 1.7 and 1.9 s in a trial at `6f216ad`, and one save here took 1.8 s. That fits [fresh memory on a virtual machine](left-out-of-the-manual.md#the-cost-of-checkpoints), but was not profiled.
 
 | | 2 ranks of 256 MiB, 2 machines | 16 of 64 MiB, 4 machines |
 |---|--:|--:|

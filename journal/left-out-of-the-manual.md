@@ -63,3 +63,37 @@ These are processor seconds with gfortran 12, from one run each on a busy host:
 - A datagram that the host's own full queue refuses is offered again, as TCP's packets are.
 - A machine does not pass on the amendments that it got in bundles.
 - Each rank gets two records for a machine's crash, and four for a silence that ends in expulsion.
+
+## The cost of checkpoints
+
+`mpiexec -n N --machines M build/bench/checkpoints MIB` gave these on one 32-core EPYC virtual machine: medians of three runs over loopback, and one earlier run with it limited by `tc`.
+
+| ms | 2 ranks of 256 MiB, 2 machines | 16 of 64 MiB, 4 machines | 1 of 256 MiB, 10 Gbit/s |
+|---|--:|--:|--:|
+| A plain put of the same bytes | 253 | 144 | 215 |
+| Save, all changed; the same after a rest | 302; 364 | 173; 243 | 216; 218 |
+| Save, 1% changed in pages; in single words | 51; 60 | 38; 45 | 34; 40 |
+| Restore | 83 | 101 | 46 |
+
+In one run of `checkpoints 64 3 2 2` with 2 ranks on 2 machines, `MPIX_Win_icheckpoint` paused for 9 ms with all 64 MiB changed, and a plain copy took 12 ms. A machine's first two saves need fresh memory, and pause for longer.
+
+A save reads the whole window, however little has changed. Where a virtual machine hands free memory back to its host, a save into fresh memory can take ten times as long.
+
+## The cost of checkpoints on disk
+
+`mpiexec -n N --machines 2 --checkpoint-dir DIR build/bench/checkpoints_on_disk DIR write MIB`, and then `read`, gave these on two cores of a busy EPYC virtual machine with ext4.
+Each figure is the median of three rounds, and each cell has two runs. The plain rows are every rank writing or reading a file of its own, with nothing cached.
+
+| ms | 8 ranks of 16 MiB | 4 ranks of 256 MiB |
+|---|--:|--:|
+| Plain writes with `fsync` | 42; 34 | 353; 348 |
+| A sync straight after a save | 35; 38 | 276; 208 |
+| Plain reads | 47; 43 | 193; 199 |
+| A restore in a later job | 94; 89 | 314; 289 |
+
+The benchmark first touches and frees enough memory. Where a virtual machine has handed its free memory back to its host, a sync took up to four times as long as the plain writes.
+
+## The cost of an ensemble
+
+With 1,000 members that each sleep for a second, 32 slots were 95.8 to 96.1% busy. The command, agents and engines held about 8 MiB after a tenth of the run, and 9 MiB after nine tenths.
+These are three runs of `bench/members.py`, on four stand-ins on an idle host with 32 AMD EPYC cores.
