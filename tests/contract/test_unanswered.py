@@ -19,6 +19,11 @@ def test_expelled_rank_is_not_told_that_an_applied_epoch_lost_its_lock(case, ass
     case(name, asserts=asserts, options=QUICK_EXPULSION)
 
 
+def test_rank_expelled_after_its_epoch_was_applied_is_not_told_that_it_lost_its_lock(case):
+    name = "rank_expelled_after_its_epoch_was_applied_is_not_told_that_it_lost_its_lock"
+    case(name, fault="cut", options=QUICK_EXPULSION)
+
+
 @each("lock", ["exclusive", "all"])
 def test_expelled_holder_that_unlocks_on_waking_has_lost_its_lock(case, lock):
     name = "expelled_holder_that_unlocks_on_waking_has_lost_its_lock"

@@ -11,6 +11,20 @@ void lose_answers() {
   await("deafened");
 }
 
+// What the target holds once the frozen holder has been expelled must outlast that rank's return.
+void check_cell_around_wake(const Window& window, Cell expected) {
+  const auto check = [&] {
+    CHECK_EQ(take_over(window).size(), 0);
+    CHECK_EQ(window.read(kTarget, 0), expected);
+    CHECK_MPI(window.unlock(kTarget));
+  };
+  check();
+  wake(holder, "freeze");
+  await("told");
+  sleep_for(kQuiet);
+  check();
+}
+
 }  // namespace
 
 // With `whole=1` the epoch arrives in one piece, which the contract lets go unreported.
@@ -89,11 +103,27 @@ CASE(expelled_rank_is_not_told_that_an_applied_epoch_lost_its_lock) {
     inject(holder, "freeze");
     CHECK_MPI(window.unlock(kTarget));
     await_failure(holder);
-    CHECK_EQ(take_over(window).size(), 0);
-    CHECK_EQ(window.read(kTarget, 0), number("asserts", 0) != 0 ? 7 : 0);
-    CHECK_MPI(window.unlock(kTarget));
-    wake(holder, "freeze");
-    await("told");
+    check_cell_around_wake(window, number("asserts", 0) != 0 ? 7 : 0);
+  }
+}
+
+// With no assertion, the epoch is applied at once. Its answer is lost, and then its machine
+// freezes.
+CASE(rank_expelled_after_its_epoch_was_applied_is_not_told_that_it_lost_its_lock) {
+  StagedWindow window;
+  if (me == holder) {
+    CHECK_MPI(window.write_epoch(kTarget, 0, 1));
+    lose_answers();
+    CHECK_CLASS(window.write_epoch(kTarget, 0, 7), MPIX_ERR_UNREACHABLE);
+    CHECK(cued("woken"));
+    cue("told");
+    await("never");
+  } else if (me == kTarget) {
+    await_cell(window, 0, 7);
+    doom(holder);
+    inject(holder, "freeze");
+    await_failure(holder);
+    check_cell_around_wake(window, 7);
   }
 }
 
