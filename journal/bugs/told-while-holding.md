@@ -20,8 +20,8 @@ The engine reads its clock once more for each later delivery to an epoch.
 With 8 ranks on two machines and eight cores of a busy host, `halo-queue` went from 837 to 875 thousand operations a second, `queue-atomic` from 211 to 202, and `queue-get-put` from 89 to 85.
 Each is the mean of three runs of 1 s with an error handler, taken in turn, and the ranges overlap.
 
-**What stays.** The put can still land while the shared holder's epoch is open, even after its flush. Both ranks then write the same bytes under shared locks that overlap. This follows from the rule, and no test shows it.
+**What stayed.** The put could still land while the shared holder's epoch was open, even after its flush. Both ranks then write the same bytes under shared locks that overlap. We reasoned as follows.
 An echo from after the put's arrival would not be enough, since the origin may die while that echo is on its way. The target would have to ask about every far write beside another source's holder, and hold back all other holders' accesses until the answer, in gates too.
-That is every write of a program under `MPI_Win_lock_all`, and one silent machine would stop all holders. We did not build it.
+That is every write of a program under `MPI_Win_lock_all`, and one silent machine would stop all holders. We had overlooked that [only writes that conflict need the question](told-in-epoch.md).
 
 **Tests.** `epochs/other_link.sh` with `death messages shared met`, and `ServerTest.AWriteFollowsAnEpochOnlyIfItWasWantedAfterItsLastAccess`.

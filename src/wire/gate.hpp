@@ -23,11 +23,20 @@ struct alignas(kCacheLine) Seat {
     return vacated(state) | kHeld | (mode == Mode::kExclusive ? kExclusive : 0);
   }
 
+  // The offsets between which its rank may have written under a shared lock. The engine empties it.
+  struct Written {
+    std::atomic<std::int64_t> begin;
+    std::atomic<std::int64_t> end;  // 0 if it is empty
+  };
+  Written& written(Effect effect) { return effect == Effect::kReplaces ? replaced : combined; }
+
   std::atomic<std::uint64_t> state;
   std::atomic<EpochId> epoch;
   std::atomic<std::uint64_t> direct;  // as in Lock
   // Shows the engine that the lock is not lying idle. Waiters poll the line above.
   alignas(kCacheLine) std::atomic<std::uint64_t> uses;
+  Written replaced;
+  Written combined;
 };
 
 // The order in which ranks that wait at a gate have their tries. Only fairness depends on it.

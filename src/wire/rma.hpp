@@ -78,6 +78,15 @@ struct Operation {
   std::uint8_t continued = 0;  // a later fragment of the same call
 };
 
+// What a write does with the value that it finds. A compare-and-swap combines.
+enum class Effect : std::uint8_t { kReplaces, kCombines };
+
+constexpr Effect effect_of(Action action, Operator op) {
+  const bool replaces =
+      action == Action::kPut || (action != Action::kCompareSwap && op == Operator::kReplace);
+  return replaces ? Effect::kReplaces : Effect::kCombines;
+}
+
 constexpr bool reads(Action action) {
   return action == Action::kGet || action == Action::kGetAccumulate ||
          action == Action::kCompareSwap;

@@ -19,6 +19,14 @@ bool may_have_left_quietly(const EpochRecord& epoch) {
   return epoch.unlock_sent && epoch.applied == epoch.operations.size();
 }
 
+// Whether `late` spoils a write to the same cell whose rank may have known that its epoch had
+// failed.
+bool undoes(const OperationRecord& late, const OperationRecord& earlier) {
+  const EpochRecord& epoch = *late.epoch;
+  return epoch.failed != 0 && earlier.issued >= std::pair(epoch.failed_at, epoch.failed) &&
+         (late.action == Action::kPut || earlier.action == Action::kPut);
+}
+
 }  // namespace
 
 std::vector<std::size_t> cells_of(std::span<const Run> runs) {
@@ -100,7 +108,8 @@ OperationRecord& LockChecker::draw_operation(EpochRecord& epoch) {
       .action = random.pick({Action::kPut, Action::kPut, Action::kAccumulate, Action::kGet,
                              Action::kGetAccumulate, Action::kCompareSwap}),
       .runs = {block, column},
-      .value = random.below(~std::uint64_t{0})});
+      .value = random.below(~std::uint64_t{0}),
+      .issued = {simulation_.scheduler.now(), moment_}});
   operation.expected = targets_[epoch.target].cells[operation.cells()[0]];
   epoch.operations.push_back(&operation);
   return operation;
@@ -181,6 +190,12 @@ void LockChecker::write(Rank rank, std::span<const Run> runs, const std::byte* p
     target.cells[cell] = operation.value + (adds ? target.cells[cell] : 0);
     require(wire::take<std::uint64_t>(bytes) == target.cells[cell],
             "an element of {} was not applied whole", name(*operation.epoch));
+    const auto is_undone = [&](const OperationRecord* earlier) {
+      return undoes(operation, *earlier);
+    };
+    require(simulation_.plan.outside_news != Plan::OutsideNews::kAllowed ||
+                std::ranges::none_of(target.writers[cell], is_undone),
+            "{} undid a write that was issued after it had failed", name(*operation.epoch));
     target.writers[cell].push_back(&operation);
   }
   operation.wrote = true;

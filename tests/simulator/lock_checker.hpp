@@ -37,6 +37,7 @@ struct OperationRecord {
   std::array<Run, 2> runs;
   std::uint64_t value = 0;     // put in, added to or swapped into every cell
   std::uint64_t expected = 0;  // by a compare-and-swap
+  std::pair<Time, Moment> issued;
   Moment applied = 0;
   bool wrote = false;
   bool staged = false;  // in a gate, so the engine may only look whether it has been stored

@@ -117,7 +117,8 @@ void ModelRank::end_read() {
 void ModelRank::enter() {
   const bool writes = visit_.operation().action != wire::Action::kGet;
   if (writes) stage().clear();
-  const Answer answer = writes ? access_->gate->begin_write(epoch().id(), visit_.runs)
+  const wire::Effect effect = wire::effect_of(visit_.operation().action, Operator::kSum);
+  const Answer answer = writes ? access_->gate->begin_write(epoch().id(), visit_.runs, effect)
                                : access_->gate->enter(epoch().id());
   visit_.inside = answer == Answer::kYes;
   if (!visit_.inside) return give_up_visit(answer);

@@ -37,13 +37,30 @@ class ServerTest : public testing::Test, Server::Host {
     post(origin, wire::Lock{.epoch = window, .window = window, .mode = mode, .far = 1});
   }
   void put(Rank origin, ContextId window, const tidelock::Run& run) {
+    write(origin, {.epoch = window, .runs = 1}, run);
+  }
+  void add(Rank origin, ContextId window, const tidelock::Run& run) {
+    write(origin, {window, 1, wire::Action::kAccumulate, Element::kUint64, Operator::kSum}, run);
+  }
+  void write(Rank origin, const wire::Operation& operation, const tidelock::Run& run) {
     std::vector<std::byte> tail(sizeof run + run.bytes(), static_cast<std::byte>(origin));
     wire::put(tail.data(), run);
-    post(origin, wire::Operation{.epoch = window, .runs = 1}, tail);
+    post(origin, operation, tail);
   }
   void sync(Rank origin, ContextId window, Purpose purpose) {
     post(origin, wire::Sync{window, 1, purpose});
   }
+
+  // Ranks 1 and 2 share the lock of window 1, and then the machine of rank 1 stops answering.
+  void share_with_silent_rank() {
+    expose(1);
+    lock(2, 1, Mode::kShared);
+    lock(1, 1, Mode::kShared);
+    silent = 1;
+    last_echo = now;
+    later();
+  }
+  void later() { now += 1ms, ++delivery; }
 
   // The most that `progress` grows in one slice.
   std::int64_t finish(const std::function<std::int64_t()>& progress) {
@@ -307,6 +324,70 @@ TEST_F(ServerTest, AWriteFollowsAnEpochOnlyIfItWasWantedAfterItsLastAccess) {
     server.retry();
     EXPECT_EQ(bytes[0], std::byte{1});
   }
+}
+
+TEST_F(ServerTest, AWriteFollowsAnOpenEpochsWriteOnlyIfItWasWantedAfterThat) {
+  share_with_silent_rank();
+  put(2, 1, {0, 8});
+  add(1, 1, {0, 8});
+  server.tick();
+  EXPECT_EQ(bytes[0], std::byte{2});
+  last_echo = now;
+  server.retry();
+  EXPECT_EQ(bytes[0], std::byte{3});
+}
+
+TEST_F(ServerTest, WritesThatDoNotConflictWithAnOpenEpochAskNothing) {
+  share_with_silent_rank();
+  add(2, 1, {0, 8});
+  put(2, 1, {8, 8, 4, 64});
+  add(1, 1, {0, 8});
+  put(1, 1, {16, 8, 4, 64});  // the next column
+  put(1, 1, {24, 48});        // and the rest of a row
+  EXPECT_EQ(bytes[0], std::byte{3});
+  EXPECT_EQ(bytes[24], std::byte{1});
+  put(1, 1, {88, 49});
+  EXPECT_EQ(bytes[136], std::byte{2});
+}
+
+TEST_F(ServerTest, AnOpenEpochsOldWriteCountsBehindManyNewerOnes) {
+  share_with_silent_rank();
+  for (std::size_t i = 0; i < 3 * SharedWrites::kRemembered; ++i)
+    put(2, 1, {static_cast<std::int64_t>(16 * i), 8});
+  for (std::size_t i = 3 * SharedWrites::kRemembered; i-- > 0;)
+    put(1, 1, {static_cast<std::int64_t>(8192 + 16 * (i % 2)), 8});
+  add(1, 1, {8192, 8});
+  EXPECT_EQ(bytes[8192], std::byte{2});  // its own old writes do not
+  put(1, 1, {0, 8});
+  EXPECT_EQ(bytes[0], std::byte{2});
+}
+
+TEST_F(ServerTest, AHolderOvertakesAWaitingWriteForOneQuestionOnly) {
+  share_with_silent_rank();
+  put(2, 1, {0, 8});
+  put(1, 1, {0, 8});
+  last_echo = now;
+  later();
+  add(2, 1, {0, 8});
+  server.retry();
+  last_echo = now;
+  later();
+  add(2, 1, {0, 8});
+  EXPECT_EQ(bytes[0], std::byte{4});
+  server.retry();
+  EXPECT_EQ(bytes[0], std::byte{3});
+}
+
+TEST_F(ServerTest, HoldersThatGaveWayGoOnOnceTheWaitingWritesOriginHasFailed) {
+  share_with_silent_rank();
+  put(2, 1, {0, 8});
+  put(1, 1, {0, 8});
+  later();
+  add(2, 1, {0, 8});
+  server.retry();
+  add(2, 1, {0, 8});
+  server.origin_lost(1, Cause::kUnreachable);
+  EXPECT_EQ(bytes[0], std::byte{6});
 }
 
 TEST_F(ServerTest, AWriteFollowsALocklessEpochOnlyIfItIsStillWanted) {

@@ -51,11 +51,13 @@ bool LocalGate::lock(const wire::Lock& lock, std::uint64_t earlier) {
 }
 
 [[gnu::always_inline]] inline Answer LocalGate::begin_write(wire::EpochId epoch,
-                                                            std::span<const Run> runs) {
+                                                            std::span<const Run> runs,
+                                                            wire::Effect effect) {
   channel.mailbox->stage.clear();
   return patiently(
-      user_, entry_turn_,
-      [ =, this ]() __attribute__((always_inline)) { return user_.begin_write(epoch, runs); });
+      user_, entry_turn_, [ =, this ]() __attribute__((always_inline)) {
+        return user_.begin_write(epoch, runs, effect);
+      });
 }
 
 [[gnu::always_inline]] inline Answer LocalGate::end_write(std::span<const Run> runs, bool stored) {
@@ -122,7 +124,9 @@ Answer LocalGate::update(wire::EpochId epoch, std::span<const Run> runs, const U
   std::byte* const values = scratch.data();
   const std::int64_t bytes = packed_bytes(runs);
   const std::int64_t element = update.element;
-  if (const Answer answer = begin_write(epoch, runs); answer != Answer::kYes) return answer;
+  const wire::Effect effect = wire::effect_of(
+      update.compares ? wire::Action::kCompareSwap : wire::Action::kAccumulate, update.op);
+  if (const Answer answer = begin_write(epoch, runs, effect); answer != Answer::kYes) return answer;
   if (base_ == nullptr) return delegate_update(runs, update);
   if (runs.size() > 1) claim_loose_words(base_, runs);
   load(runs, values);

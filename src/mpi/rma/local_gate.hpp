@@ -87,7 +87,8 @@ class LocalGate {
   Answer delegate_update(std::span<const Run> runs, const Update& update);
   // Writers could spoil every try from outside, so this keeps them out.
   Answer get_inside(wire::EpochId epoch, std::span<const Run> runs, std::byte* fetched);
-  Answer begin_write(wire::EpochId epoch, std::span<const Run> runs);
+  Answer begin_write(wire::EpochId epoch, std::span<const Run> runs,
+                     wire::Effect effect = wire::Effect::kReplaces);
   bool leave_armed();
   Answer end_write(std::span<const Run> runs, bool stored);
 

@@ -67,7 +67,7 @@ class GateUser {
   // For a read that keeps writers out.
   Answer enter(wire::EpochId epoch) { return enter(epoch, 0); }
   // For a write of at most these runs, which may read first. The Stage must be clear.
-  Answer begin_write(wire::EpochId epoch, std::span<const Run> written);
+  Answer begin_write(wire::EpochId epoch, std::span<const Run> written, wire::Effect effect);
   // Inside: whether a write may matter to a report, even if it needs no saving.
   bool must_log() const { return (next_ & (Gate::kKeepLog | Gate::Count::kMask)) != 0; }
   // Where the next entry of the log will go.
@@ -174,6 +174,15 @@ class GateUser {
   }
   Answer back_out(Answer answer);
   bool is_only_for_engine(std::span<const Run> runs) const;
+  // Only a fenced rank races with the engine here, and that one stores nothing.
+  static void widen(Seat::Written& written, std::span<const Run> runs) {
+    Stretch bytes;
+    if (const std::int64_t end = written.end.load(std::memory_order_relaxed); end != 0)
+      bytes = {written.begin.load(std::memory_order_relaxed), end};
+    for (const Run& run : runs) bytes.cover(run.stretch());
+    written.begin.store(bytes.begin, std::memory_order_relaxed);
+    written.end.store(bytes.end, std::memory_order_relaxed);
+  }
   void give_way();
   Others others_for(wire::Mode mode, bool inside);
   bool is_saved(const Gate::Entry& entry) const {
@@ -203,13 +212,17 @@ class GateUser {
 
 // Until the rank has left, the engine may read the log as it was. So new entries go where none was.
 [[gnu::always_inline]] inline GateUser::Answer GateUser::begin_write(wire::EpochId epoch,
-                                                                     std::span<const Run> written) {
+                                                                     std::span<const Run> written,
+                                                                     wire::Effect effect) {
   if (const Answer answer = enter(epoch, Gate::kArmed); answer != Answer::kYes) return answer;
   if (gate_.engine_end.load(std::memory_order_relaxed) > 0) [[unlikely]] {
     if (is_only_for_engine(written)) return back_out(Answer::kNo);
   }
   const std::size_t runs = written.size();
-  writer_ = epoch == kLockless ? 0 : Seat::round_of(seat_.state.load(std::memory_order_relaxed));
+  const std::uint64_t state = epoch == kLockless ? 0 : seat_.state.load(std::memory_order_relaxed);
+  writer_ = Seat::round_of(state);
+  if ((state & (Seat::kHeld | Seat::kExclusive)) == Seat::kHeld)
+    widen(seat_.written(effect), written);
   const std::uint64_t first = Gate::First::in(word_) % Gate::kLogEntries;
   const std::uint64_t count = Gate::Count::in(word_);
   std::uint64_t saved = 0;

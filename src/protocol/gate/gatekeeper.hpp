@@ -95,6 +95,14 @@ class Gatekeeper {
   void finished();
 
   Sight look(std::size_t seat) const { return sight_of(seat, gate_.seats[seat].state.load()); }
+  // Where its rank has written under a shared lock since the last call. The gate must be shut.
+  Stretch take_written(std::size_t seat, wire::Effect effect) {
+    wire::Seat::Written& written = gate_.seats[seat].written(effect);
+    const std::int64_t end = written.end.load(std::memory_order_relaxed);
+    if (end == 0) return {};
+    written.end.store(0, std::memory_order_relaxed);
+    return {std::max<std::int64_t>(written.begin.load(std::memory_order_relaxed), 0), end};
+  }
   // Gives a seat to an epoch that the engine has granted, if that is possible now.
   std::optional<Sight> offer(std::size_t seat, wire::EpochId epoch, wire::Mode mode);
   // Takes a known epoch's seat away. Returns how it was.

@@ -39,6 +39,7 @@ struct Epoch {
 
   Hook at_target;  // among its waiters, its holders, or those that need no lock
   Hook as_held;    // granted, but its records wait
+  Hook as_asked_again;
   Hook of_origin;  // or, once doomed, in the target's list of those
 
   Target* target = nullptr;
@@ -68,12 +69,13 @@ struct Epoch {
   Gatekeeper::Sight sight;                 // the last of that seat
 
   Source source = kOwnMachine;
-  // These four are on the lease clock.
+  // These five are on the lease clock.
   Time arrived_by = kLongAgo;
   Time delivered_by = kLongAgo;  // its last record
   Time acted_by = kLongAgo;      // its rank had issued all its accesses so far
   Time wanted_at = kLongAgo;     // its machine had not given it up by then
-  bool asked = false;            // for a later such instant, while it waited
+  Time conflict_by = kLongAgo;   // of the other holder's write for which its next one waits
+  bool asked = false;            // for a later `wanted_at`, while it waited
   bool waits_to_write = false;   // a write came before the grant
   Share share;
 
@@ -91,7 +93,7 @@ struct Epoch {
 
   Time since{};  // waiting or held
   Time last_used{};
-  Time last_served{};  // by work on its count, which is a use but no sign of life
+  Time last_served{};  // by work on its count, or by giving way: a use, but no sign of life
   bool named = false;  // as held for long
 
   void park(const wire::Record& request) {

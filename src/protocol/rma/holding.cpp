@@ -7,7 +7,9 @@
 // is never given up, but its rank may have died, which the echo would follow. It asks only after
 // epochs with locks, since no other can begin before the owner has heard of that death.
 // A holder may also hear the news inside its epoch. So once it has let go of its lock, the echo
-// must be no older than its last access. Until then it could overtake the write for ever. An origin
+// must be no older than its last access. Until then only its writes count, and only those that
+// conflict, or every write beside a shared holder would wait. If it writes such bytes again while
+// the question is out, other sources' writes wait for the second answer. An origin
 // may waive the question if its program takes news of failures only from MPI. Such news comes
 // behind the lease clock or the End that stops the write.
 //
@@ -42,6 +44,11 @@ bool may_write(const wire::Operation& operation) {
   return operation.action != Action::kGet && operation.action != Action::kCheck && !only_fetches;
 }
 
+bool must_give_way(const Epoch& writer) {
+  const auto& line = writer.target->asked_again;
+  return !line.empty() && writer.locks() && line.front().source != writer.source;
+}
+
 bool has_pages(Epoch& epoch, const wire::Operation& header, Bytes body) {
   Memory& memory = *epoch.target->memory;
   if (epoch.paged_in || header.action == Action::kCheck || !memory.may_stall()) return true;
@@ -57,8 +64,29 @@ bool Server::is_still_wanted(Epoch& epoch, bool writes) {
   const Beginnings& others = epoch.locks() ? epoch.target->granted : epoch.target->locked;
   Time needed = others.latest_apart_from(epoch.source);
   if (writes) needed = std::max(needed, epoch.target->released.latest_apart_from(epoch.source));
+  return was_wanted_at(epoch, needed);
+}
+
+bool Server::was_wanted_at(Epoch& epoch, Time needed) {
   if (epoch.wanted_at < needed) epoch.wanted_at = host_.wanted_at(epoch.origin, needed);
   return epoch.wanted_at >= needed;
+}
+
+// Whether a write may follow those of the shared epochs that are still open.
+bool Server::may_follow_holders(Epoch& epoch, const wire::Operation& header, Bytes body) {
+  Target& target = *epoch.target;
+  const SharedWrites& writes = target.shared_writes;
+  const wire::Effect effect = wire::effect_of(header.action, header.op);
+  if (!epoch.remote || writes.latest_apart_from(epoch.source, effect) <= epoch.wanted_at)
+    return true;
+  Operation& operation = Operation::scratch();
+  if (!operation.decode(body)) return true;
+  const Time needed = writes.latest_apart_from(epoch.source, effect, operation.outline());
+  if (was_wanted_at(epoch, needed)) return true;
+  const Time before = std::exchange(epoch.conflict_by, needed);
+  if (before != kLongAgo && before < needed && epoch.locks() && !epoch.as_asked_again.is_linked())
+    target.asked_again.push_back(epoch);
+  return false;
 }
 
 // So that the questions of a queue overlap, and its answers are there when the turns come.
@@ -83,10 +111,15 @@ bool Server::may_send(Rank origin, Share& share) {
 Target::Held* Server::line_for(Epoch& epoch, const wire::Record& request) {
   const auto operation = operation_in(request);
   if (!operation || epoch.state != Epoch::State::kHeld || epoch.unseen != 0) return nullptr;
-  if (may_write(*operation) && !is_still_wanted(epoch, true)) {
+  if (may_write(*operation) &&
+      (!is_still_wanted(epoch, true) || !may_follow_holders(epoch, *operation, request.body))) {
     // Silence ends no epoch without a lock, so such a one keeps locks out only while it is leased.
     const bool bars = epoch.locks() || host_.leased(epoch.origin);
     return bars ? &epoch.target->unsure : &epoch.target->backed_up;
+  }
+  if (may_write(*operation) && must_give_way(epoch)) {
+    epoch.last_served = now_;  // the wait is not of its making
+    return &epoch.target->unsure;
   }
   const bool waits =
       (epoch.remote && wire::reads(operation->action) && !may_send(epoch.origin, epoch.share)) ||
@@ -98,7 +131,11 @@ Target::Held* Server::line_for(Epoch& epoch, const wire::Record& request) {
 bool Server::hold_back(Epoch& epoch, const wire::Record& request) {
   if (!epoch.as_held.is_linked()) {
     Target::Held* line = line_for(epoch, request);
-    if (line == nullptr) return epoch.paged_in = false;
+    if (line == nullptr) {
+      if (epoch.as_asked_again.is_linked()) epoch.as_asked_again.unlink(), schedule(*epoch.target);
+      epoch.conflict_by = kLongAgo;
+      return epoch.paged_in = false;
+    }
     line->push_back(epoch);
     defer(*epoch.target);
   } else if (may_overtake(request)) {

@@ -25,6 +25,12 @@ Operation& Operation::scratch() {
   return bytes_ <= wire::kFragmentBytes;
 }
 
+Run Operation::outline() const {
+  if (header_.runs == 1) return runs_[0];
+  const Stretch bytes = stretch_of(runs());
+  return {bytes.begin, bytes.end - bytes.begin};
+}
+
 bool Operation::decode(Bytes body) {
   if (!wire::take_into(header_, body) || !decode_runs(body)) return false;
   operand_ = body.data();

@@ -24,12 +24,15 @@ class Operation {
   bool decode(Bytes body);
 
   std::span<const Run> runs() const { return std::span(runs_).first(header_.runs); }
+  // One run that has all its bytes, and perhaps others.
+  Run outline() const;
   std::size_t bytes() const { return bytes_; }
   bool reads() const { return wire::reads(header_.action); }
   bool only_looks() const {
     return header_.action == wire::Action::kGet || header_.action == wire::Action::kCheck;
   }
   bool is_put() const { return header_.action == wire::Action::kPut; }
+  wire::Effect effect() const { return wire::effect_of(header_.action, header_.op); }
   bool continued() const { return header_.continued != 0; }
 
   // If the operation reads, `fetched` gets the bytes() that were there before.

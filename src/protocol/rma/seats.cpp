@@ -56,6 +56,7 @@ void Server::take_gate(Target& target, std::size_t dead) {
     target.granted.note(kOwnMachine, by);
     if (had_lock) target.locked.note(kOwnMachine, by);
   }
+  note_seated_writes(target);
 
   std::size_t last = Gatekeeper::kNobody;
   Epoch* writer = nullptr;
@@ -111,6 +112,21 @@ void Server::look_at_seats(Target& target) {
   for (std::size_t i = target.seated.size(); i-- > 0;) {
     const auto [seat, epoch] = *target.seated.nth(i);
     follow(*epoch, target.gate->look(seat));
+  }
+}
+
+// Writes in the gate are dated when they are found.
+void Server::note_seated_writes(Target& target) {
+  std::optional<Time> now;
+  for (const auto& [seat, epoch] : target.seated) {
+    for (const wire::Effect effect : {wire::Effect::kReplaces, wire::Effect::kCombines}) {
+      const Stretch bytes = target.gate->take_written(seat, effect);
+      if (bytes.empty()) continue;
+      if (!now) now = host_.lease_time();
+      epoch->acted_by = *now;
+      target.shared_writes.note(effect,
+                                {{bytes.begin, bytes.end - bytes.begin}, kOwnMachine, *now});
+    }
   }
 }
 
@@ -175,7 +191,7 @@ void Server::open_shut_gates() {
     LockQueue& lock = target.lock;
     const bool strangers = lock.holding() > target.seated.size() || !target.unsure.empty();
     const bool queue = lock.waiting() > 0;
-    const bool is_simple = target.is_simple();
+    const bool is_simple = target.is_simple() && target.asked_again.empty();
     target.gate->open({
         .barred =
             strangers || queue || !target.doomed.empty() || (!is_simple && awaits_digests(target)),

@@ -311,6 +311,11 @@ bool Server::operate(Epoch& epoch, Bytes body) {
   const auto outcome = epoch.rejecting ? Operation::Outcome{Memory::Result::kFault}
                                        : operation.apply(*target.memory, fetched);
   target.written |= outcome.wrote;
+  if (outcome.wrote && epoch.mode == wire::Mode::kShared) {
+    if (!epoch.remote) epoch.acted_by = host_.lease_time();
+    target.shared_writes.note(operation.effect(),
+                              {operation.outline(), epoch.source, epoch.acted_by});
+  }
   const auto record = [&](std::span<const Run> runs) {
     for (const Run& run : runs) {
       record_write(target, epoch.locks() ? &epoch.writer : nullptr, run, before);
@@ -400,6 +405,7 @@ void Server::leave_queue(Epoch& epoch) {
   Target& target = *epoch.target;
   target.lock.remove(epoch);
   if (epoch.state != Epoch::State::kWaiting) target.released.note(epoch.source, epoch.acted_by);
+  if (target.lock.holding() == 0) target.shared_writes.clear();  // `released` covers them
   if (epoch.direct) target.comparison_after_stores = target.digests.next_comparison();
 }
 

@@ -124,6 +124,8 @@ class Server {
 
   // holding.cpp
   bool is_still_wanted(Epoch& epoch, bool writes);
+  bool was_wanted_at(Epoch& epoch, Time needed);
+  bool may_follow_holders(Epoch& epoch, const wire::Operation& header, Bytes body);
   void ask_early(Epoch& waiter, const wire::Record& request);
   bool may_send(Rank origin, Share& share);
   Target::Held* line_for(Epoch& epoch, const wire::Record& request);
@@ -169,6 +171,7 @@ class Server {
   static void seat_epoch(Epoch& epoch, std::size_t seat, Gatekeeper::Sight sight);
   void unseat(Epoch& epoch);
   void look_at_seats(Target& target);
+  void note_seated_writes(Target& target);
   void follow(Epoch& epoch, Gatekeeper::Sight sight);
 
   // writes.cpp

@@ -9,6 +9,7 @@
 #include "protocol/rma/digests.hpp"
 #include "protocol/rma/lock_queue.hpp"
 #include "protocol/rma/memory.hpp"
+#include "protocol/rma/shared_writes.hpp"
 
 namespace tidelock::protocol {
 
@@ -57,12 +58,15 @@ struct Target {
   LockQueue::List lockless;                 // epochs that need no lock, or have let go of it
   ListOf<Epoch, &Epoch::of_origin> doomed;  // nothing is granted or answered until they are ended
   std::size_t dying = 0;                    // holders; likewise
-  Held unsure;          // holders that may have been given up; nothing is granted meanwhile
-  Held backed_up;       // readers that wait for their links
-  Beginnings arrived;   // of all epochs
-  Beginnings granted;   // of those that have had their turn
-  Beginnings locked;    // of those among them that have had a lock
-  Beginnings released;  // of the last accesses of those that have let go of it
+  Held unsure;                 // holders that may have been given up; nothing is granted meanwhile
+  Held backed_up;              // readers that wait for their links
+  Beginnings arrived;          // of all epochs
+  Beginnings granted;          // of those that have had their turn
+  Beginnings locked;           // of those among them that have had a lock
+  Beginnings released;         // of the last accesses of those that have let go of it
+  SharedWrites shared_writes;  // since the lock was last free
+  // Holders whose bytes were written again while they waited. Other sources wait for the first.
+  ListOf<Epoch, &Epoch::as_asked_again> asked_again;
   Time exclusive_until = kLongAgo;  // the last answer to an exclusive holder, on the lease clock
   Ledger ledger;
   Digests digests;
