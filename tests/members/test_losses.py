@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import subprocess
 import time
 
 import pytest
@@ -114,13 +115,36 @@ def test_a_side_without_a_majority_starts_and_marks_nothing(ensemble, network):
     assert ensemble.done() == ensemble.attempts() == {"0": 2, **dict.fromkeys("12345", 1)}
 
 
+@pytest.mark.parametrize("firewall", ["drops", "refuses"])
+def test_a_command_that_cannot_reach_the_living_run_is_refused(ensemble, network, firewall):
+    net = network(3)
+    ensemble.hold.touch()
+    old = [start_share(ensemble, net, host, "--members 3", hosts=[0, 1]) for host in (0, 1)]
+    ensemble.await_running("0/1", "1/1")
+    net.isolate(2)
+    for host in (0, 1) if firewall == "refuses" else ():  # its own kernel then answers for them
+        route = f"ip route add local {net.addresses[host]} dev lo"
+        subprocess.run([*net.prefix(2), *route.split()], check=True)
+    new = start_share(ensemble, net, 2, "--members 3", hosts=[2])
+    assert "is in use" in ensemble.end(new, 1).stderr
+    ensemble.hold.unlink()
+    for share in old:
+        share.wait()
+    assert ensemble.done() == ensemble.attempts() == dict.fromkeys("012", 1)
+
+
 def test_a_silent_run_loses_the_folder_and_then_ends_its_attempts(ensemble, network):
     net = network(3)
     ensemble.hold.touch()
     old = [start_share(ensemble, net, host, "--members 3", hosts=[0, 1]) for host in (0, 1)]
     ranks = ensemble.await_running("0/1", "1/1")
     net.isolate(2)
+    for share in old:
+        share.signal_all(signal.SIGSTOP)
     new = start_share(ensemble, net, 2, "--members 3", hosts=[2])
+    ensemble.await_running("0/2")
+    for share in old:
+        share.signal_all(signal.SIGCONT)
     for share in old:
         assert "taken over" in ensemble.end(share, 75).stderr
     assert [state(pid) for pid in ranks] == ["Z", "Z"]

@@ -14,7 +14,6 @@ using protocol::kUnfinishedStatus;
 
 constexpr Time kProgressEvery = 250ms;
 constexpr Time kTryEvery = 500ms;
-constexpr Time kConfirmEvery = 1s;
 constexpr Time kLogRunEvery = 60s;
 constexpr Time kTimeForLastRecords = 2s;
 
@@ -145,9 +144,9 @@ auto Ensemble::tick(Time now) -> std::optional<Ending> {
   if (!scheduler_->is_leading()) return std::nullopt;
   if (!std::exchange(has_trouble_, !trouble.empty()) && !trouble.empty())
     add_event("ensemble_folder", trouble + "; no member starts until results can be recorded");
-  // At the end this could keep a slow folder from ever having all.
-  if (scheduler_->tally().running > 0 && is_due(confirm_at_, now, kConfirmEvery))
-    recorder_->confirm();
+  // The run ends only while the recorder is idle, which a slow folder might never let it be.
+  if (scheduler_->tally().running == 0 && !recorder_->is_idle()) confirm_at_ = now + kConfirmEvery;
+  if (is_due(confirm_at_, now, kConfirmEvery)) recorder_->confirm();
   if (is_due(log_run_at_, now, kLogRunEvery)) log_run(std::nullopt);
   if (plan_.ensemble.shows_progress && is_due(progress_at_, now, kProgressEvery)) {
     const std::string text = describe_progress(scheduler_->tally(), scheduler_->time_left());

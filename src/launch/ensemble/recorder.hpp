@@ -20,7 +20,7 @@ class Recorder {
   void record(MemberAttempt attempt);
   void sync_member(const std::string& member);
   void log(const std::string& lines);
-  // Finds out whether the run still has the folder.
+  // Finds out whether the run still has the folder, and shows a second command that it lives.
   void confirm();
 
   // Whether all is written, after waiting up to `patience` for that.

@@ -127,7 +127,7 @@ void FolderClaim::take(const Say& say, const Use& use) {
   const std::uint32_t job = use.draw_number(*folder_);
   const Strings names = folder_->list();
   for (const std::string& name : names) {
-    if (number_in(name) != 0) await_end_of_owner(plan_, *folder_, name, say);
+    if (number_in(name) != 0) await_end_of_owner(plan_, *folder_, name, number_in(name), say);
   }
   // On a full disk it says nothing, and the job can still restore.
   write_all(folder_->open_descriptor(starting_file(token_), O_WRONLY | O_CREAT | O_TRUNC).get(),

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <set>
@@ -14,6 +15,8 @@
 #include "launch/link/cipher.hpp"
 #include "launch/link/json.hpp"
 #include "launch/watch/words.hpp"
+#include "protocol/disk/names.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -24,6 +27,8 @@ constexpr Time kLook = 1s;
 // A job that has just been killed holds its ports until its memory has been freed.
 constexpr Time kTimeToDie = 2s;
 constexpr Time kTimeToResign = 10s;
+constexpr Time kTimeToLoseLead = timing::kSilenceLimit + 2s;
+constexpr Time kTimeToConfirm = 3 * kConfirmEvery;
 
 // In rising order of what counts, if machines differ.
 enum class Sign : std::uint8_t { kDead, kSilent, kFewAlive, kAlive };
@@ -150,6 +155,43 @@ Sign sign_from_ports(const Owner& owner, const Plan& plan, bool is_locked) {
   return are_few && plan.is_ensemble() ? Sign::kFewAlive : sign;
 }
 
+// When an ensemble's run last changed its subfolder, by the file system's clock. It has to be
+// opened, or NFS would answer from its cache.
+std::optional<Time> last_write(const engine::Folder& folder, std::uint32_t run) try {
+  engine::Folder own(folder.path_of(name_of(protocol::disk::Tenure{run, 0})));
+  const Strings names = own.list();
+  struct stat about {};
+  if (names.empty() || fstat(own.open_descriptor(names[0], O_RDONLY).get(), &about) != 0)
+    return std::nullopt;
+  return about.st_mtim.tv_sec * 1s + about.st_mtim.tv_nsec * 1ns;
+} catch (const FileError&) {
+  return std::nullopt;
+}
+
+// A run's leader writes to the folder for as long as it has a majority. No firewall hides that.
+class WriteWatch {
+ public:
+  void look(const engine::Folder& folder, std::uint32_t run) {
+    const Time now = read_clock();
+    const std::optional<Time> date = last_write(folder, run);
+    if (!date) return;
+    if (date_ && date != date_) {
+      wrote_after = looked_at_;
+      wrote_before = read_clock();
+    }
+    date_ = date;
+    looked_at_ = now;
+  }
+
+  // Of the last write that was seen, by this host's clock.
+  Time wrote_after{};
+  Time wrote_before{};
+
+ private:
+  std::optional<Time> date_;
+  Time looked_at_{};
+};
+
 }  // namespace
 
 std::string describe_owner(const Plan& plan) {
@@ -185,29 +227,36 @@ std::optional<bool> owner_lives(engine::Folder& folder, const std::string& name)
 }
 
 void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::string& name,
-                        const Say& say) {
+                        std::uint32_t number, const Say& say) {
   const Time began = read_clock();
   bool told = false;
+  WriteWatch writes;
   for (Time alive_at = began;; std::this_thread::sleep_for(kLook / 10)) {
     const std::optional<Owner> owner = read_owner(plan, folder, name);
     if (!owner) return;
-    Sign sign = sign_from_lock(*owner, folder, name);
-    if (!owner->addresses.empty()) sign = sign_from_ports(*owner, plan, sign == Sign::kAlive);
+    const Sign lock = sign_from_lock(*owner, folder, name);
+    const Sign sign =
+        owner->addresses.empty() ? lock : sign_from_ports(*owner, plan, lock == Sign::kAlive);
     const Time now = read_clock();
-    if (sign == Sign::kAlive) alive_at = now;
-    if (sign == Sign::kDead) return;
+    if (plan.is_ensemble()) writes.look(folder, number);
+    alive_at = sign == Sign::kAlive ? now : std::max(alive_at, writes.wrote_before);
+    // A firewall can refuse a connection just as a host without the engine does.
+    const bool may_write =
+        plan.is_ensemble() && lock != Sign::kDead && now - alive_at < kTimeToConfirm;
+    if (sign == Sign::kDead && !may_write) return;
     // A side of an ensemble that has no majority ends by itself. One that stays has had one since
     // it expelled the rest.
     const Time time_to_die =
         sign == Sign::kAlive ? kTimeToDie : from_seconds(owner->expel_after_s) + kTimeToResign;
-    if (sign >= Sign::kFewAlive && now - began >= time_to_die) {
+    if ((sign >= Sign::kFewAlive && now - began >= time_to_die) ||
+        writes.wrote_after - began >= kTimeToLoseLead) {
       throw std::runtime_error(
           formatted("{} is in use by job {}, which is still running{}{}", given_path(plan),
                     owner->id, owner->hosts.empty() ? "" : " on ", list_names(owner->hosts)));
     }
     if (sign != Sign::kSilent) continue;
     if (to_seconds(now - alive_at) >= owner->expel_after_s) return;
-    if (std::exchange(told, true)) continue;
+    if (may_write || std::exchange(told, true)) continue;
     say(formatted("job {}, which had {}, does not answer; it loses the folder after {} s of that",
                   owner->id, given_path(plan), owner->expel_after_s));
   }

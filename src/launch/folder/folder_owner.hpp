@@ -11,6 +11,9 @@ namespace tidelock::launch {
 
 using Say = std::function<void(const std::string&)>;
 
+// How often the leader of an ensemble's run writes to its folder.
+inline constexpr Time kConfirmEvery = 1s;
+
 // The folder, as the user knows it. Empty if the job has none.
 inline const std::string& given_path(const Plan& plan) {
   return plan.is_ensemble() ? plan.ensemble.state_dir : plan.checkpoint_dir;
@@ -25,8 +28,8 @@ Fd hold_owner_file(const engine::Folder& folder, const std::string& name);
 // As far as the lock shows, without asking any host.
 std::optional<bool> owner_lives(engine::Folder& folder, const std::string& name);
 // Returns once the job of that file is dead, or has been silent for its --expel-after. Throws
-// std::runtime_error if it lives. `plan` is of the job that asks.
+// std::runtime_error if it lives. `number` is that job's, and `plan` is of the job that asks.
 void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::string& name,
-                        const Say& say);
+                        std::uint32_t number, const Say& say);
 
 }  // namespace tidelock::launch
