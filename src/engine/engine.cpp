@@ -342,7 +342,7 @@ void Loop::tick() {
   if (crew_.is_round_over()) {
     ports_.free_hidden();
     machine_.data().ranks().free_hidden();
-    const bool has_hidden = machine_.data().ranks().hide_forgotten(machine_.turn());
+    const bool has_hidden = machine_.data().ranks().hide_ended(machine_.turn());
     if (ports_.hide_ended() || has_hidden) crew_.begin_round();
   }
   // What was queued for the dead, or for a rank that was paused, has been freed, but the allocator

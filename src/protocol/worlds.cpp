@@ -82,6 +82,7 @@ void Machine::dismiss_world(WorldId world) {
 void Machine::world_ended(WorldId world, const Verdict& verdict) {
   post([=, this] {
     worlds_.erase(world);
+    data_.ranks().world_ended();
     if (directory_.is_forgotten(world)) forget_ranks();
     host_.world_ended(world, verdict);
   });
@@ -90,7 +91,6 @@ void Machine::world_ended(WorldId world, const Verdict& verdict) {
 void Machine::forget_ranks() {
   std::erase_if(pending_failures_, [&](const auto& each) { return is_forgotten(each.first); });
   data_.ends().forget();
-  data_.ranks().retire();
 }
 
 }  // namespace tidelock::protocol

@@ -105,6 +105,30 @@ CASE(recoveries_wake_others_only_for_deaths_and_memory_levels_off) {
   CHECK_MPI(MPI_Win_free(&progress.window));
 }
 
+// Rank 1 dies again and again. Rank 0 prints its engine's memory after a quarter of the deaths and
+// after all. The job then lasts until the file `until` exists.
+CASE(deaths_in_a_row) {
+  MPI_Comm pair = MPI_COMM_NULL;
+  CHECK_MPI(MPIX_Comm_get_respawned(&pair));
+  const bool survives = pair == MPI_COMM_NULL && me == 0;
+  if (pair == MPI_COMM_NULL) CHECK_MPI(MPI_Comm_dup(MPI_COMM_WORLD, &pair));
+  const long all = number("deaths", 0);
+  for (int deaths = 0;; ++deaths) {
+    CHECK_MPI(MPI_Bcast(&deaths, 1, MPI_INT, 0, pair));
+    if (survives && (deaths == all / 4 || deaths == all))
+      printf("after %d deaths the engine has %ld KiB\n", deaths, memory_kib(getppid(), "RssAnon"));
+    if (deaths == all) break;
+    int has_count = 1;
+    MPIX_Comm_agree(pair, &has_count);
+    if (!survives) std::raise(SIGKILL);
+    MPI_Comm old = pair;
+    CHECK_MPI(MPIX_Comm_respawn(old, &pair));
+    CHECK_MPI(MPI_Comm_free(&old));
+  }
+  fflush(stdout);
+  while (access(option("until", "/").c_str(), F_OK) != 0) usleep(10000);
+}
+
 CASE(closing_a_pool) {
   barrier();
   const long before = heap_bytes();

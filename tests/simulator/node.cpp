@@ -49,7 +49,7 @@ void Node::tick() {
     machine_.beat();
     machine_.tick();
     machine_.data().ranks().free_hidden();
-    machine_.data().ranks().hide_forgotten(machine_.turn());
+    machine_.data().ranks().hide_ended(machine_.turn());
     if (attempts_) attempts_->tick();
     connections_.tick();
     // The real loop sleeps in whole milliseconds, and never catches up.

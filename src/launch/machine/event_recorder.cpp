@@ -70,7 +70,7 @@ void EventRecorder::machine_changed(MachineId machine, MachineState state, Time 
   } else {
     change["seconds"] = rounded_seconds(now - suspected_at_[machine]);
   }
-  tell_if_first_live({now, is_final(state), std::move(change)});
+  tell_if_first_live({now, is_final(state), pack(change)});
 }
 
 void EventRecorder::health_changed(MachineId machine, const protocol::MachineHealth& health,
@@ -79,11 +79,11 @@ void EventRecorder::health_changed(MachineId machine, const protocol::MachineHea
   if (health.slowness != before.slowness) {
     Json change = record(health.slowness ? "machine_slow" : "machine_recovered", machine);
     if (health.slowness) change.update(describe_slowness(health.slowness));
-    tell_if_first_live({now, false, std::move(change)});
+    tell_if_first_live({now, false, pack(change)});
   }
   if (health.draining != before.draining) {
-    tell_if_first_live(
-        {now, false, record(health.draining ? "machine_draining" : "machine_undrained", machine)});
+    const char* event = health.draining ? "machine_draining" : "machine_undrained";
+    tell_if_first_live({now, false, pack(record(event, machine))});
   }
 }
 
@@ -92,7 +92,8 @@ void EventRecorder::tell_if_first_live(Heard heard) {
                 [&](const Heard& old) { return !old.final && heard.at - old.at > kHandover; });
   left_to_others_.push_back(std::move(heard));
   if (!is_first_live()) return;
-  for (Heard& each : std::exchange(left_to_others_, {})) fresh_.push_back(std::move(each.record));
+  for (const Heard& each : std::exchange(left_to_others_, {}))
+    fresh_.push_back(unpack(each.record));
 }
 
 void EventRecorder::machine_added() {

@@ -42,7 +42,7 @@ class EventRecorder {
   struct Heard {
     Time at;
     bool final;
-    Json record;
+    std::string record;  // packed, since it may be kept for good
   };
 
   Json record(std::string_view event, MachineId subject) const;

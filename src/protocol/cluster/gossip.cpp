@@ -207,6 +207,7 @@ void Gossip::record(const View& entered, Time now) {
   }
   if (!entered.changes.ends.empty()) ends_wished_at_ = now;
   owner_.entered(entered);
+  forget_failures(entered.changes.ends);
 }
 
 void Gossip::review(Time now) {

@@ -120,6 +120,7 @@ class Gossip {
   void send_bundles(std::size_t next, MachineId to);
   View view() const;
   WorldId family_of(const NewsItem& item) const;
+  void forget_failures(const std::vector<WorldEnd>& ends);
   bool is_obsolete(const NewsItem& item) const;
   bool is_passing(const NewsItem& item) const;
   void receive_round(MachineId from, const Round& round);

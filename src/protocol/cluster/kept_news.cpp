@@ -20,8 +20,17 @@ bool Gossip::is_obsolete(const NewsItem& item) const {
   return directory_.is_forgotten(family_of(item));
 }
 
+// A long job has many failures, and they go only with their family.
 void Gossip::forget_news() {
-  news_.forget_if([this](const NewsItem& item) { return is_obsolete(item); });
+  news_.forget_if(std::bind_front(&Gossip::is_obsolete, this), NewsItem::Kind::kRankFailed);
+}
+
+void Gossip::forget_failures(const std::vector<WorldEnd>& ends) {
+  const auto ends_family = [this](const WorldEnd& end) {
+    return directory_.has(end.world) && directory_.is_forgotten(end.world);
+  };
+  if (std::ranges::any_of(ends, ends_family))
+    news_.forget_if(std::bind_front(&Gossip::is_obsolete, this));
 }
 
 EarlierNews Gossip::news_of(WorldId family) const {

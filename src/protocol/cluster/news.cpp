@@ -43,9 +43,14 @@ News::Items::node_type News::remove(Items::iterator item) {
   return known_.extract(item);
 }
 
-void News::forget_if(const std::function<bool(const NewsItem&)>& is_obsolete) {
+void News::forget_if(const std::function<bool(const NewsItem&)>& is_obsolete,
+                     std::optional<NewsItem::Kind> but) {
   for (auto next = known_.begin(); next != known_.end();) {
-    if (const auto item = next++; is_obsolete(item->first)) remove(item);
+    if (next->first.kind == but) {
+      next = known_.upper_bound(Order::Start(next->first.kind, UINT32_MAX, UINT64_MAX));
+    } else if (const auto item = next++; is_obsolete(item->first)) {
+      remove(item);
+    }
   }
 }
 

@@ -35,8 +35,10 @@ class News {
 
   // Returns whether the item is new. One of the kind kRank replaces its lower versions.
   bool add(const NewsItem& item);
-  // The caller must not add them again, or the logs would never seem the same.
-  void forget_if(const std::function<bool(const NewsItem&)>& is_obsolete);
+  // The caller must not add them again, or the logs would never seem the same. Items of the kind
+  // `but` stay, and take no time.
+  void forget_if(const std::function<bool(const NewsItem&)>& is_obsolete,
+                 std::optional<NewsItem::Kind> but = {});
   // For each of the Rounds. Drops the items that all have, if no later machine or rank needs them.
   void count_round(const std::function<bool(const NewsItem&)>& is_passing);
   boost::iterator_range<Items::const_iterator> items_of(NewsItem::Kind kind) const;

@@ -65,7 +65,7 @@ struct LocalRank final : Server::Host {
   Server server;
   bool slice_queued = false;
   bool is_idle = false;    // and therefore out of service
-  bool is_hidden = false;  // and about to be freed
+  bool is_hidden = false;  // its world has ended, so it serves nobody
 
   Mutex mail_mutex;
   Buffer mail;  // see intent::Host::take_mail()

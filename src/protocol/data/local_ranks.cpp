@@ -41,8 +41,8 @@ void LocalRanks::take_out_of_service(const LocalRank& rank) {
   }
 }
 
-void LocalRanks::retire() {
-  has_forgotten_ = true;
+void LocalRanks::world_ended() {
+  has_ended_ = true;
   const Directory& directory = context_.directory;
   const std::lock_guard lock(service_mutex_);
   for (std::atomic<LocalRank*>& place : in_service_) {
@@ -59,13 +59,11 @@ std::vector<Rank> LocalRanks::with_entries() {
   return ranks;
 }
 
-bool LocalRanks::hide_forgotten(Turn& turn) {
-  if (!std::exchange(has_forgotten_, false)) return false;
+bool LocalRanks::hide_ended(Turn& turn) {
+  if (!std::exchange(has_ended_, false)) return false;
   for (const Rank rank : with_entries()) {
-    if (!context_.directory.is_forgotten(context_.directory.world_of(rank))) continue;
+    if (!context_.directory.world(context_.directory.world_of(rank)).has_ended) continue;
     LocalRank& entry = at(rank);
-    if (for_forgotten_ == nullptr) for_forgotten_ = &entry;
-    if (for_forgotten_ == &entry) continue;
     with_server(turn, rank, [&](Server& server) {
       entry.is_hidden = server.is_idle() && !entry.slice_queued;
       if (entry.is_hidden) server.describe(of_hidden_);
@@ -73,8 +71,12 @@ bool LocalRanks::hide_forgotten(Turn& turn) {
     if (!entry.is_hidden) continue;
     const std::lock_guard lock(service_mutex_);
     take_out_of_service(entry);
-    by_rank_[rank] = for_forgotten_;
-    hidden_.insert(entries_.extract(rank));
+    if (for_ended_.empty()) {
+      for_ended_.insert(entries_.extract(rank));
+    } else {
+      by_rank_[rank] = &for_ended_.begin()->second;
+      hidden_.insert(entries_.extract(rank));
+    }
   }
   return !hidden_.empty();
 }

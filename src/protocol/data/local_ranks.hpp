@@ -23,11 +23,11 @@ class LocalRanks {
       if (LocalRank* rank = place.load(std::memory_order_acquire)) action(*rank);
     }
   }
-  void retire();
-  // These three are for the control plane. One entry takes the late records of all forgotten ranks.
-  // The first returns whether it has hidden any others, which may be freed once every thread has
-  // begun a new turn.
-  bool hide_forgotten(Turn& turn);
+  void world_ended();
+  // These three are for the control plane. One entry takes the late records of all the ranks whose
+  // worlds have ended. The first returns whether it has hidden any others, which may be freed once
+  // every thread has begun a new turn.
+  bool hide_ended(Turn& turn);
   void free_hidden() { hidden_.clear(); }
   void describe(Turn& turn, Snapshot& snapshot);
 
@@ -63,8 +63,8 @@ class LocalRanks {
   Chores& chores_;
   intent::LocalWriters writers_;
   Table<std::atomic<LocalRank*>> by_rank_;
-  bool has_forgotten_ = false;  // ranks that are yet to be hidden
-  LocalRank* for_forgotten_ = nullptr;
+  bool has_ended_ = false;               // worlds whose ranks are yet to be hidden
+  std::map<Rank, LocalRank> for_ended_;  // that one entry
   std::map<Rank, LocalRank> hidden_;
   Snapshot of_hidden_;   // for their counters
   Mutex service_mutex_;  // for changing the next two

@@ -84,9 +84,10 @@ void Origins::take_revoke(Turn& turn, const wire::Record& request) {
   outbox.warn_of_revocation();
   outboxes_.drain_locked(turn, origin, Reach::kEverything);
   router_.tell(turn, origin.rank, wire::Revoked{revoke->epoch, outbox.position()});
-  wire::put(
-      router_.send(turn, wire::header_for<wire::RevokeDone>(origin.rank, request.header.source)),
-      wire::RevokeDone{revoke->epoch});
+  // The entry may be the one that stands for all ranks whose worlds have ended.
+  const auto done =
+      wire::header_for<wire::RevokeDone>(request.header.destination, request.header.source);
+  wire::put(router_.send(turn, done), wire::RevokeDone{revoke->epoch});
   turn.stop_writing();
 }
 

@@ -141,7 +141,7 @@ bool Outboxes::must_wait(Turn& turn, SharedLink& shared, Rank sender) {
   turn.start_writing(shared.mutex);
   if (!shared.link) return false;  // a closed link has no ticks, so its line would never move
   if (shared.line.empty() && !backlogs_.is_congested(shared, turn.now)) return false;
-  if (std::ranges::find(shared.line, sender) == shared.line.end()) shared.line.push_back(sender);
+  if (std::ranges::find(shared.line, sender) == shared.line.end()) shared.line.push(sender);
   return true;
 }
 

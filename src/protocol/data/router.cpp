@@ -17,6 +17,10 @@ void Router::accept(Turn& turn, const wire::Record& record, Server::Arrival arri
     turn.served_at = turn.now.real;
     LocalRank& target = ranks_.at(header.destination);
     if (turn.target != &target) ranks_.enter(turn, target);
+    if (target.is_hidden) [[unlikely]] {
+      target.take_mail();
+      return;
+    }
     if (header.kind == Kind::kLock && ends_.is_fenced(header.source)) return;
     target.server.handle(record, arrival);
   } else if (wire::is_message(header.kind) || wire::is_reply(header.kind)) {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <boost/container/flat_set.hpp>
-#include <deque>
 
+#include "base/fifo.hpp"
 #include "protocol/data/turn.hpp"
 #include "protocol/link/link.hpp"
 #include "wire/queue.hpp"
@@ -48,7 +48,7 @@ struct SharedLink {
   boost::container::flat_set<Rank> to_retry;    // whose servers wait for its next frame
   const Turn* to_flush = nullptr;               // a turn that will
   Route route;
-  std::deque<Rank> line;           // local ranks that found it congested
+  Fifo<Rank> line;                 // local ranks that found it congested
   std::uint64_t line_paid_at = 0;  // the bytes acknowledged when the line last moved
   std::uint64_t acknowledged_at_tick = 0;
   bool stands_still = false;  // nothing was acknowledged in the last tick
