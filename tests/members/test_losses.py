@@ -9,6 +9,7 @@ import time
 import pytest
 
 from harness.faults import deliver
+from harness.known_issues import KNOWN_ISSUE, require
 from harness.process import eventually, state
 
 THREE = "--members 5 -n 2 --machines 3 --slots 2 --expel-after 5"
@@ -189,3 +190,34 @@ def test_a_run_that_cannot_record_results_ends_with_75_and_can_go_on(ensemble):
     log.unlink()
     ensemble.run("--members 1 -n 1")
     assert ensemble.done() == ensemble.attempts()
+
+
+@pytest.mark.unsanitized
+@KNOWN_ISSUE
+def test_a_folder_that_hangs_on_the_first_host_holds_up_no_other_s_member(ensemble, network):
+    net = network(2)
+    gate = ensemble.home / "stuck"
+    library = ensemble.mpi.program("preload/libstuck_sync.so")
+    stuck = ["env", f"LD_PRELOAD={library}", f"STUCK_WHILE={gate}"]
+    ensemble.hold.touch()
+    first = start_share(ensemble, net, 0, "--members 2", wrapper=stuck)
+    second = start_share(ensemble, net, 1, "--members 2")
+    ensemble.await_running("0/1", "1/1")
+    gate.touch()
+    ensemble.hold.unlink()
+    eventually(lambda: gate.stat().st_size > 0)
+    time.sleep(6)  # longer than --expel-after
+    done_meanwhile = ensemble.done()
+    gate.unlink()
+    first.wait()
+    second.wait()
+    assert ensemble.done().keys() == {"0", "1"}
+    require("1" in done_meanwhile, done_meanwhile)
+
+
+@KNOWN_ISSUE
+def test_output_that_finds_the_disk_full_fails_no_member(ensemble):
+    fill = "[ $TIDELOCK_ATTEMPT != 1 ] || ln -sf /dev/full stdout"
+    result = ensemble.start("--members 1 -n 1", "--prepare", fill).wait(check=False)
+    assert "No space left" in result.stderr
+    require(result.returncode in (0, 75), str(result))

@@ -93,6 +93,18 @@ Plan storm_plan(Random& random, std::size_t machines, int count) {
   return plan;
 }
 
+Plan joins_in_delay_plan(Random& random, std::size_t machines) {
+  Plan plan = quiet_plan(machines);
+  plan.loss = 0.01;
+  Fault& burst = add_fault(plan, Kind::kDelay, random.between(0s, 8s));
+  burst.duration = 2s;
+  for (std::size_t left = 3 + random.below(3); left > 0; --left)
+    plan.arrivals.push_back({.at = random.between(burst.at, burst.end() + 1s)});
+  plan.finish = burst.end() + 10s;
+  extend_faults(random, plan);
+  return plan;
+}
+
 Plan sponsors_crash_plan(Random& random) {
   Plan plan = quiet_plan(3);
   plan.job.expel_after = 5s;

@@ -52,6 +52,7 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   if (options.scenario == "joins") return joins_plan(random, options.machines);
   if (options.scenario == "storm") return storm_plan(random, options.machines, options.trials);
   if (options.scenario == "sponsors-crash") return sponsors_crash_plan(random);
+  if (options.scenario == "joins-in-delay") return joins_in_delay_plan(random, options.machines);
   if (options.scenario == "unheard-end") return unheard_end_plan(random, options.machines);
   if (options.scenario == "unheard-death") return unheard_death_plan(random, options.machines);
   if (options.scenario == "series") return series_plan(random, options.machines, options.trials);
@@ -136,7 +137,7 @@ int main(int argc, char** argv) try {
                                      "crowd",    "relays",     "flapping",   "clocks-still"};
   for (const auto& [name, kind] : tidelock::simulator::kSicknesses) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"worlds", "series", "joins", "storm", "sponsors-crash"});
-  scenarios.emplace_back("slow");
+  scenarios.insert(scenarios.end(), {"joins-in-delay", "slow"});
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"rush", "attempts", "unheard-end", "unheard-death"});
 

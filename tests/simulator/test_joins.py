@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.known_issues import KNOWN_ISSUE, require
 from simulator.test_simulator import figure, short_stacks, simulate  # noqa: F401
 
 pytestmark = [pytest.mark.computing, pytest.mark.cores(1)]
@@ -33,3 +34,13 @@ def test_a_job_outlives_its_machines_many_times_over(mpi):
     assert figure(output, "machines that retired") == 16
     assert figure(output, "worlds started") + figure(output, "worlds started amid faults") == 50
     assert figure(output, "machine joined after, s", "most") < 1
+
+
+@pytest.mark.unsanitized
+@KNOWN_ISSUE
+def test_hosts_that_join_in_a_burst_of_delay_get_no_older_machine_named_slow(mpi):
+    """About one seed in a hundred shows it."""
+    words = ["joins-in-delay", "--machines", 3, "--seeds", 800]
+    output = mpi.spawn(mpi.program("simulator/simulator"), *words).wait(900, check=False).stdout
+    assert figure(output, "seeds") == 800
+    require("was named as slow" not in output, output)

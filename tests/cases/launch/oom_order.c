@@ -1,6 +1,8 @@
 // In a job started with oom_score_adj 1000, as best-effort containers are, a machine's windows are
 // filled from another machine. When memory runs out the kernel kills the highest oom_score, which
 // must be a rank's and not the engine's. With "control" the windows stay untouched.
+// With "saved" they are in a checkpoint too.
+#include <mpi-ext.h>
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -19,6 +21,8 @@ int main(int c, char** v) {
   int rank, best, ok = 1, control = c > 1 && !strcmp(v[1], "control");
   long bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 250 >> 20 << 20;
   static char block[1 << 20];
+  const int saved = c > 1 && !strcmp(v[1], "saved");
+  for (size_t i = 0; saved && i < sizeof block; ++i) block[i] = rand();  // so it is not compressed
   char* base;
   MPI_Win win;
   MPI_Init(&c, &v);
@@ -29,6 +33,7 @@ int main(int c, char** v) {
   for (long at = 0; rank >= 2 && !control && at < bytes; at += sizeof block)
     MPI_Put(block, sizeof block, MPI_BYTE, rank - 2, at, sizeof block, MPI_BYTE, win);
   MPI_Win_fence(0, win);
+  if (saved) MPIX_Win_checkpoint(win, "state", 1);
   sleep(3);
   int mine = rank < 2 ? score(getpid()) : 0;
   MPI_Reduce(&mine, &best, 1, MPI_INT, MPI_MAX, 0, MPI_COMM_WORLD);

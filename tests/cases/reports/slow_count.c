@@ -1,8 +1,8 @@
 // Rank 1 dies after a put, and all but the owner then queue for the exclusive lock and count.
 //   queue    the put has 256 MiB, and nobody repairs. Every epoch must end within 5 s
+//   threads  the same with 1 GiB, under MPI_THREAD_SERIALIZED
 //   limited  it has every other word of 768 MiB, and a count outlasts --hold-limit 1. That must
-//   cost
-//            no holder its lock
+//            cost no holder its lock
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -11,12 +11,14 @@
 #include <string.h>
 
 int main(int c, char** v) {
-  const int limited = strcmp(v[c - 1], "limited") == 0, cells = limited ? 48 << 20 : 32 << 20;
+  const int limited = strcmp(v[c - 1], "limited") == 0, threads = strcmp(v[c - 1], "threads") == 0;
+  const int cells = (limited ? 48 : threads ? 128 : 32) << 20;
   int rank, count = 0, ok = 1;
   long seen;
   MPI_Win win;
   MPI_Datatype spread;
-  MPI_Init(&c, &v);
+  int level = threads ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE;
+  MPI_Init_thread(&c, &v, level, &level);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   const MPI_Aint bytes = rank == 0 ? 8L * cells * (1 + limited) : 0;
@@ -39,6 +41,7 @@ int main(int c, char** v) {
     const int error = MPI_Win_unlock(0, win);
     ok = error == MPI_SUCCESS && (limited || (count == 1 && MPI_Wtime() - began < 5));
     printf("RESULT name=slow_count ok=%d error=%d took=%.2fs\n", ok, error, MPI_Wtime() - began);
+    if (!ok) MPI_Abort(MPI_COMM_WORLD, 1);
   }
   MPI_Win_free(&win);
   MPI_Finalize();

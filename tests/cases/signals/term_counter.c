@@ -1,8 +1,11 @@
-// Counts the SIGTERMs that come within 8 s of the first.
+// Counts the SIGTERMs that come within LISTEN_MS of the first.
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <unistd.h>
+#ifndef LISTEN_MS
+#define LISTEN_MS 8000
+#endif
 static volatile sig_atomic_t terms;
 static void count(int signal) {
   (void)signal;
@@ -14,7 +17,7 @@ int main(void) {
   MPI_Barrier(MPI_COMM_WORLD);
   fclose(fopen("running", "w"));
   for (int i = 0; i < 500 && !terms; ++i) usleep(10000);
-  for (int i = 0; i < 800; ++i) usleep(10000);
+  for (int i = 0; i < LISTEN_MS / 10; ++i) usleep(10000);
   FILE* out = fopen("terms", "a");
   fprintf(out, "%d\n", terms);
   fclose(out);
