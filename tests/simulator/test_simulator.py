@@ -4,6 +4,8 @@ import re
 
 import pytest
 
+from harness.known_issues import KNOWN_ISSUE, require
+
 pytestmark = [pytest.mark.computing, pytest.mark.cores(1)]
 
 
@@ -156,6 +158,13 @@ def test_a_machine_that_wakes_after_its_cut_off_is_told_so(mpi):
 def test_the_last_few_of_a_silent_job_find_each_other_in_time(mpi, victims):
     output = simulate(mpi, "freeze", "--machines", 128, "--victims", victims, "--seeds", 5)
     assert figure(output, "suspicions") > 0 and "bystanders" not in output
+
+
+@KNOWN_ISSUE
+def test_the_last_few_find_each_other_where_new_paths_take_seconds_to_open(mpi):
+    output = simulate(mpi, "freeze", "--machines", 257, "--victims", 250, "--seeds", 3)
+    assert figure(output, "suspicions") > 0
+    require("bystanders" not in output, output)
 
 
 @pytest.mark.parametrize("first", range(1, 1001, 125))
