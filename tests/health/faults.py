@@ -73,7 +73,8 @@ def bind(group, cores):
 
 @contextlib.contextmanager
 def other_work(mpi, core, processes=19):
-    script = f"for _ in $(seq {processes}); do while :; do :; done & done; wait"
+    rival = "setsid sh -c 'while :; do :; done'"  # a kernel may share a core out by sessions
+    script = f"for _ in $(seq {processes}); do {rival} & done; wait"
     rivals = mpi.spawn("taskset", "-c", core, "sh", "-c", script)
     yield
     rivals.kill()
@@ -106,10 +107,11 @@ def stops(group, period=1.0):
     over = threading.Event()
 
     def alternate():
-        while not over.wait(0.05 * period):
-            os.killpg(group, signal.SIGSTOP)
-            time.sleep(0.95 * period)
-            os.killpg(group, signal.SIGCONT)
+        with contextlib.suppress(ProcessLookupError):  # the job has ended
+            while not over.wait(0.05 * period):
+                os.killpg(group, signal.SIGSTOP)
+                time.sleep(0.95 * period)
+                os.killpg(group, signal.SIGCONT)
 
     thread = threading.Thread(target=alternate)
     thread.start()

@@ -16,6 +16,7 @@ struct Options {
   int seconds = 15;
   std::optional<double> pause;
   std::optional<double> lag;
+  std::optional<double> loss;
   bool fatal_errors = false;
   bool patient = false;
   bool bypass = false;
@@ -91,6 +92,13 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   return plan;
 }
 
+void set_loss(Plan& plan, double loss) {
+  if (plan.slowdown) plan.slowdown->loss = loss;
+  for (Fault& fault : plan.faults) {
+    if (fault.kind == Fault::Kind::kLossyPath) fault.loss = loss;
+  }
+}
+
 int simulate(const Options& options) {
   Statistics statistics;
   std::uint64_t failures = 0;
@@ -109,6 +117,7 @@ int simulate(const Options& options) {
     plan.nesting = options.nesting;
     if (options.patient) plan.window_handler_at = kForever;
     if (options.lag && plan.clock_gains.empty()) vary_clocks(random, plan, *options.lag / 100);
+    if (options.loss) set_loss(plan, *options.loss / 100);
     Simulation simulation(plan, random, statistics, options.verbose);
     try {
       simulation.run();
@@ -156,6 +165,8 @@ int main(int argc, char** argv) try {
       "Seconds of a pause or jump (2), an outage (7), a cut pair (14), a queue (2) or a gap (0.4)");
   app.add_option("--lag", options.lag, "Percent by which one clock may be slower than another")
       ->check(CLI::Range(0, 90));
+  app.add_option("--loss", options.loss, "Percent of its packets that a lossy machine loses")
+      ->check(CLI::Range(0, 100));
   app.add_flag("--fatal-errors", options.fatal_errors, "A rank aborts at its first error");
   app.add_flag("--patient", options.patient, "No rank sets an error handler on a window");
   app.add_flag("--bypass", options.bypass, "Short frames travel as datagrams in every seed");

@@ -78,7 +78,7 @@ class Network {
     const std::optional<Slowdown>& slowdown = plan_.slowdown;
     const Time now = scheduler_.now();
     if (!slowdown || !slowdown->strikes(machine, now) || (slowdown->ways & way) == 0) return 0s;
-    if (slowdown->cause == kLoss && random_.chance(0.2)) return std::nullopt;
+    if (slowdown->cause == kLoss && random_.chance(slowdown->loss)) return std::nullopt;
     if (slowdown->cause == kDelay) return slowdown->delay / std::popcount<unsigned>(slowdown->ways);
     if (slowdown->cause != kBandwidth) return 0s;
     Time& busy_until = thin_until_[{machine, way}];

@@ -12,9 +12,10 @@ struct Slowdown {
   static constexpr int kIn = 1;
   static constexpr int kOut = 2;
 
-  // A thin link has 5 Mbit/s, a lossy one loses 20%, and a starved machine runs 5% of the time.
+  // A thin link has 5 Mbit/s, and a starved machine runs 5% of the time.
   protocol::Slowness::Cause cause{};
   Time delay{};
+  double loss = 0.2;
   int ways = kIn | kOut;  // of the packets that suffer
   std::set<MachineId> machines;
   Time from{};

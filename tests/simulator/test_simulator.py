@@ -282,6 +282,19 @@ def test_slow_machines_alone_are_named_within_10_seconds_until_they_recover(mpi,
     assert "suspicions" not in output
 
 
+@pytest.mark.unsanitized
+@pytest.mark.xfail(reason="a known issue", strict=True)
+@pytest.mark.parametrize(
+    "scenario, percent, seeds, complaint",
+    [("lossy-path", 40, 30, "has not been expelled"), ("slow", 42, 400, "has been blocked")],
+)
+def test_heavy_loss_holds_nobody_up_for_long(mpi, scenario, percent, seeds, complaint):
+    """These losses make common what is rare at 50% and at 20%."""
+    options = ["--machines", 3, "--loss", percent, "--seeds", seeds]
+    run = mpi.spawn(mpi.program("simulator/simulator"), scenario, *options)
+    assert complaint not in run.wait(timeout=900, check=False).stdout
+
+
 def test_relays_take_up_a_crowds_frames(mpi):
     """Ranks use only one machine, so every further connection is one to a relay."""
     assert figure(simulate(mpi, "crowd", "--machines", 64, "--seconds", 2), "dials") > 110

@@ -101,13 +101,15 @@ Symptom loss(const Evidence& evidence) {
   const Slowness found = compare(kLoss, evidence, &Vitals::loss);
   // Several lossy machines raise everybody's first figure, but not this one.
   const Slowness best = compare(kLoss, evidence, &Vitals::loss_on_better_half);
+  // In a small job, each stray loss adds more than 1% to a figure.
+  const std::uint32_t usual = found.typical < kLeastLoss ? 0 : best.typical;
   const bool stands_out = exceeds(found, kLeastLoss, kTimesWorse) ||
-                          exceeds({kLoss, found.figure, best.typical}, kHeavyLoss, kTimesWorse);
+                          exceeds({kLoss, found.figure, usual}, kHeavyLoss, kTimesWorse);
   const std::uint32_t by_chance =
       std::max(found.typical == 0 ? 1U : 2U, evidence.paths.received * kLossByChance / 1000);
   return {found, can_blame_paths(evidence) && evidence.paths.missed > by_chance,
           stands_out && best.figure >= kLeastLoss / 2,
-          evidence.paths.missed > 0 && exceeds(found, kLeastLoss / 3, 2)};
+          evidence.paths.missed > 0 && exceeds(found, kLeastLoss / 2, 2)};
 }
 
 // Those that could explain later ones come first.
@@ -132,6 +134,11 @@ void Judge::end_period(const Evidence& evidence) {
     const Thousandths cost = typical(evidence.others, &Vitals::other_work);
     least_packet_cost_ = std::clamp(cost, least_packet_cost_, kQuarter);
   }
+  // A thin link's queue can hold up the load test until after the naming, and ends with the work.
+  if (slowness_.cause == kDelay && evidence.failed_load_test &&
+      kbit_when_named_ < LoadTest::kAmpleKbit) {
+    slowness_ = {kBandwidth, kbit_when_named_};
+  }
   // A stop makes its period long, but one stop alone must not name a machine.
   const int weight = evidence.length >= kPeriod * 3 / 2 ? 2 : 1;
   Slowness found;
@@ -149,6 +156,7 @@ void Judge::end_period(const Evidence& evidence) {
   }
   if (slowness_ && calm_periods_ < calm_periods_wanted_) return;
   slowness_ = found;
+  kbit_when_named_ = evidence.kbit;
   calm_periods_ = 0;
   // A link or a hypervisor may be bad only under load. The machine then looks good whenever the
   // work has left, so each time it must wait twice as long.

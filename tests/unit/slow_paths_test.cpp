@@ -1,0 +1,53 @@
+// When a machine is named for its paths, and when that is withdrawn.
+#include <gtest/gtest.h>
+
+#include "protocol/health/judge.hpp"
+
+namespace tidelock::protocol::health {
+namespace {
+
+constexpr Thousandths kOnePacket = 13;  // what a lost heartbeat adds, in a job of three machines
+
+bool is_slow_after(Judge& judge, int periods, Thousandths own, Thousandths typical,
+                   std::uint32_t missed) {
+  const Vitals other{.loss = typical, .loss_on_better_half = typical};
+  for (int period = 0; period < periods; ++period) {
+    judge.end_period({.own = {.loss = own, .loss_on_better_half = own},
+                      .others = {other, other},
+                      .paths = {.quickest = {1}, .missed = missed, .received = 50 - missed}});
+  }
+  return static_cast<bool>(judge.slowness());
+}
+
+TEST(StrayLossTest, ElsewhereItHidesNoHeavyLoss) {
+  Judge judge;
+  EXPECT_FALSE(is_slow_after(judge, 10, 80, 2 * kOnePacket, 5));
+  EXPECT_FALSE(is_slow_after(judge, 10, 170, 80, 5));
+  EXPECT_TRUE(is_slow_after(judge, 1, 170, 2 * kOnePacket, 5));
+}
+
+TEST(StrayLossTest, KeepsNoMachineNamed) {
+  Judge judge;
+  EXPECT_TRUE(is_slow_after(judge, 6, 200, 0, 5));
+  EXPECT_TRUE(is_slow_after(judge, 10, 2 * kOnePacket, 0, 1));
+  EXPECT_FALSE(is_slow_after(judge, 4, kOnePacket, 0, 1));
+}
+
+TEST(ThinLinkTest, StaysNamedIfItsLoadTestEndsLate) {
+  Judge judge;
+  Evidence evidence{.own = {.round_trip_us = 146'000},
+                    .others = std::vector<Vitals>(4, {.round_trip_us = 90}),
+                    .paths = {.quickest = {1, 2}},
+                    .kbit = 4800};
+  for (int period = 0; period < 6; ++period) judge.end_period(evidence);
+  EXPECT_EQ(judge.slowness().cause, Slowness::Cause::kDelay);
+  evidence.own.round_trip_us = 90;
+  evidence.kbit = 0;
+  evidence.failed_load_test = true;
+  for (int period = 0; period < 10; ++period) judge.end_period(evidence);
+  EXPECT_EQ(judge.slowness(), (Slowness{Slowness::Cause::kBandwidth, 4800}));
+  EXPECT_TRUE(judge.wants_load_test());
+}
+
+}  // namespace
+}  // namespace tidelock::protocol::health
