@@ -11,7 +11,7 @@ from audit import record
 from audit.job import Job
 from audit.judge import judge
 from audit.trials import Trial
-from scenarios import deaths
+from scenarios import absences, deaths
 from scenarios.common import figures_of, start
 from scenarios.strain import Strain
 
@@ -78,6 +78,15 @@ def queue(launcher, ranks, kind):
         shape = {"origins": ranks - 1, "machines": machines, "dead": machines // 8}
         figures = deaths.queue(launcher, kind, **shape)
     return {**figures, **strain.figures}
+
+
+def sleeper(launcher, ranks, kind):
+    """A holder is away for 2 s and keeps its lock, and then for 6 s and wakes without it."""
+    job = start(launcher, "sleeper", ranks=ranks, machines=ranks // RANKS_EACH)
+    absences.put_the_holder_to_sleep(job, kind, lead=0.3, seconds=2)
+    time.sleep(2.5)  # or the two would count as one fault
+    absences.put_the_holder_to_sleep(job, kind, lead=0, seconds=6)  # finds rank 1 still queued
+    return figures_of(job.wait(timeout=120), "sleeper")
 
 
 def windows(launcher, ranks, every=64):

@@ -20,12 +20,13 @@ RHYTHMS = [(2, 0.4), (2, 0.2), (1.8, 0.2), (1.7, 0.3), (0.8, 0.2)]  # seconds cu
 ONLY_WHEN_NAMED = ("soak", "large", "default-hold-limit", "word", "wrapper")
 
 
-def scenarios(repeats):
+def scenarios(repeats, first_seed=0):
     """Yields each name with its runs."""
+    seeds = range(first_seed, first_seed + repeats)
     for kind, limit in (("kill", 0.25), ("crash", 0.25), ("freeze", 5)):
         for choice in CHOICES:
             queue = partial(deaths.queue, kind=kind, choice=choice, limit=limit)
-            yield f"queue-{kind}-{choice}", [partial(queue, seed=seed) for seed in range(repeats)]
+            yield f"queue-{kind}-{choice}", [partial(queue, seed=seed) for seed in seeds]
     for kind in ("kill", "crash", "freeze"):
         yield f"flush-{kind}", [partial(deaths.flush, kind=kind)] * repeats
     yield "pauses-freeze", [absences.short_pauses]
@@ -33,7 +34,7 @@ def scenarios(repeats):
     yield "flapping", [partial(absences.flapping, away=a, back=b) for a, b in RHYTHMS]
     for kind, machines in (("pause", 1), ("pause", 3), ("freeze", 3)):
         sleeper = partial(absences.sleeper, kind=kind, machines=machines)
-        yield f"sleeper-{kind}-{machines}", [partial(sleeper, seed=seed) for seed in range(repeats)]
+        yield f"sleeper-{kind}-{machines}", [partial(sleeper, seed=seed) for seed in seeds]
     yield "heartbeats-1000", [traffic.heartbeats]
     yield "heartbeats-64x16", [partial(traffic.heartbeats, machines=64, ranks_each=16)]
     for direction in ("both", "inward", "outward"):
@@ -66,6 +67,8 @@ def scenarios(repeats):
         yield f"large-{ranks}-windows", [partial(large.windows, ranks=ranks)]
         for kind in ("kill", "crash", "freeze"):
             yield f"large-{ranks}-queue-{kind}", [partial(large.queue, ranks=ranks, kind=kind)]
+        for kind in ("pause", "freeze"):
+            yield f"large-{ranks}-sleeper-{kind}", [partial(large.sleeper, ranks=ranks, kind=kind)]
     yield "soak-memory", [soak.soak]
     yield "soak-data", [soak.audited]
     stores = "stores threads=2 windows=6"  # further windows would keep their reports
@@ -94,12 +97,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*")
     parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--seed", type=int, default=0, help="of the queues and the sleepers")
     parser.add_argument("--build")
     arguments = parser.parse_args()
     names = tuple(arguments.names)
     chosen = [
         (name, runs)
-        for name, runs in scenarios(arguments.repeats)
+        for name, runs in scenarios(arguments.repeats, arguments.seed)
         if (name.startswith(names) if names else not name.startswith(ONLY_WHEN_NAMED))
     ]
     if not chosen:

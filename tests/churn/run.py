@@ -1,0 +1,58 @@
+"""Records jobs whose ranks and machines come and go, and judges them: python3 -m churn.run."""
+
+import argparse
+import shutil
+import sys
+import tempfile
+import traceback
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from churn import ensemble, model, rules
+from churn.job import read_all
+from churn.verdict import Verdict
+from harness.launcher import Launcher
+
+LOADS = {"model": (model.run, rules.judge), "ensemble": (ensemble.run, ensemble.judge)}
+
+
+def attempt(name, seed):
+    run, judge = LOADS[name]
+    folder = Path(tempfile.mkdtemp(prefix=f"{name}-{seed}-"))
+    try:
+        with Launcher() as launcher:
+            run(launcher, folder, seed)
+        verdict, failure = judge(read_all(folder)), ""
+    except Exception:  # the other seeds go on
+        verdict, failure = Verdict(), traceback.format_exc()
+        (folder / "failure").write_text(failure)
+    verdict.check("progress", "a run recovers from each fault, and ends", not failure, folder)
+    outcome = f"failed, and is kept in {folder}" if verdict.broken else "passed"
+    print(f"{name}, seed {seed}, {outcome}", *verdict.problems(), sep="\n  ", flush=True)
+    if not verdict.broken:
+        shutil.rmtree(folder)
+    return verdict
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help=f"default: {' '.join(LOADS)}")
+    parser.add_argument("--seed", type=int, default=1, help="the first")
+    parser.add_argument("--seeds", type=int, default=1, help="how many")
+    parser.add_argument("--jobs", type=int, default=2, help="runs at a time, for two cores each")
+    options = parser.parse_args()
+    total = Verdict()
+    with ProcessPoolExecutor(options.jobs) as pool:
+        runs = [
+            pool.submit(attempt, name, options.seed + index)
+            for index in range(options.seeds)
+            for name in options.names or LOADS
+        ]
+    for each in runs:
+        total.add(each.result())
+    print(total)
+    return 1 if total.broken else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
