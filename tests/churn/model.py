@@ -11,12 +11,13 @@ from health import faults
 GROUP = 4
 GROUPS = 3
 MACHINES = 8  # of two slots each, so that no one machine has a whole group
+SEGMENT_WORDS = [1_000, 400_000, 30_000, 1_000_000]
 CALLS = ["save", "save", "restore", "sync", "hold"]
 
 
 class Model(Job):
-    def begin(self):
-        words = [f"folder={self.folder}", f"job={self.folder.name}"]
+    def begin(self, size):
+        words = [f"folder={self.folder}", f"job={self.folder.name}", f"words={size}"]
         words += [f"seed={self.random.randrange(10**6)}", f"threads={self.random.randrange(2)}"]
         self.options += ["-n", GROUP * GROUPS, "--machines", MACHINES, "--spare-machines", 2]
         self.options += ["--checkpoint-dir", self.folder.parent / "saved"]
@@ -147,6 +148,29 @@ class Model(Job):
         self.crash(victim)
         self.await_event(host, *GONE)
 
+    def flurry(self):
+        """Faults follow each other with no time to recover. They spare one rank of each group."""
+        latest = {e.group: e.host for e in self.records.all if e.what == "member" and e.rank == 0}
+        struck = []
+        for action in self.random.sample(2 * ["crash", "drain", "kill", "add", "add"], 8):
+            time.sleep(self.random.choice([0, 0.005, 0.03, 0.2]))
+            self.records.fresh()
+            host = self.random.choice(
+                [each for each in self.healthy if each not in latest.values()]
+            )
+            if action == "add":
+                self.add()
+            elif action == "kill":
+                recent = [e for e in self.records.all[-200:] if hasattr(e, "pid")]
+                for rank in [each for each in recent if each.host not in latest.values()][-1:]:
+                    self.kill(rank)
+            else:
+                getattr(self, action)(host)
+                struck.append(host)
+        self.recover()
+        for host in struck:
+            self.await_event(host, *GONE)
+
     def slow_machine(self):
         host = self.caller().host
         start = time.time()
@@ -169,6 +193,7 @@ DOUBLE_FAULTS = [
     Model.crash_in_a_respawn,
     Model.two_crashes,
     Model.crash_in_a_drain,
+    Model.flurry,
 ]
 FAULTS = 3 * (SINGLE_FAULTS + DOUBLE_FAULTS) + [
     Model.broken_program,
@@ -184,9 +209,10 @@ def run(launcher, folder, seed, plan=FAULTS):
     """Three jobs share the plan's faults, and each ends in another way. A fourth only restores."""
     choose = random.Random(seed)
     plan = choose.sample(plan, len(plan))
+    size = SEGMENT_WORDS[seed % len(SEGMENT_WORDS)]
     for number, ending in enumerate([*choose.sample(["kill", "sigterm", "finalize"], 3), None]):
         job = Model(launcher, folder / str(number), choose)
-        job.begin()
+        job.begin(size)
         for fault in plan[number::3] if ending else []:
             job.note("fault", name=fault.__name__)
             fault(job)
