@@ -1,5 +1,5 @@
-// A lossless code for smooth fields of 8-byte numbers. Each word is predicted from the three before
-// it, and only the low bytes of the error are kept. See journal/smaller-saves.md.
+// A lossless code for smooth fields of 8-byte numbers. Each word is predicted from up to six before
+// it, and only the low bits of the error are kept. See journal/smaller-saves.md.
 #pragma once
 
 #include "base/buffer.hpp"

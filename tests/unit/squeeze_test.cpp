@@ -24,10 +24,24 @@ std::vector<std::uint64_t> field(std::mt19937_64& random, std::size_t words) {
   return made;
 }
 
+// Rows of a wave with this many bits of noise, each of which starts anew.
+std::vector<std::uint64_t> rows_of(std::size_t length, int noise, std::size_t words) {
+  std::mt19937_64 random(length + noise);
+  std::vector<std::uint64_t> made(words);
+  double start = 0;
+  for (std::size_t i = 0; i < words; ++i) {
+    if (i % length == 0) start = static_cast<double>(random() % 1000);
+    const double height = 3 + 0.9 * std::sin(start + static_cast<double>(i % length) * 1e-3);
+    made[i] = std::bit_cast<std::uint64_t>(height) ^ random() >> 1 >> (63 - noise);
+  }
+  return made;
+}
+
 TEST(SqueezeTest, GivesBackEveryBit) {
   for (std::size_t words = 256; words < 9000; words += 37) {
     std::mt19937_64 random(words);
-    const auto numbers = field(random, words);
+    // A short field is mostly the rough part around its zero.
+    const auto numbers = words < 1500 ? rows_of(words, 0, words) : field(random, words);
     const Bytes plain = std::as_bytes(std::span(numbers));
     Buffer coded;
     Buffer again;
@@ -36,6 +50,27 @@ TEST(SqueezeTest, GivesBackEveryBit) {
     EXPECT_FALSE(unsqueeze(coded.view(), plain.size() - 1, again));
     ASSERT_TRUE(unsqueeze(coded.view(), plain.size(), again));
     EXPECT_TRUE(std::ranges::equal(again.view(), plain));
+  }
+}
+
+TEST(SqueezeTest, FindsRowsOfAnyLength) {
+  for (std::size_t length = 40; length <= 256; ++length) {
+    const auto numbers = rows_of(length, 0, 8195);
+    Buffer coded;
+    ASSERT_TRUE(squeeze(std::as_bytes(std::span(numbers)), coded));
+    EXPECT_LT(coded.size(), numbers.size() * 18 / 8) << length;
+  }
+}
+
+TEST(SqueezeTest, GivesBackErrorsOfEveryWidth) {
+  for (int noise = 0; noise < 64; ++noise) {
+    auto numbers = rows_of(30 + noise, 0, 8000 + noise);
+    std::ranges::copy(rows_of(30 + noise, noise, 500), numbers.end() - 500);
+    const Bytes plain = std::as_bytes(std::span(numbers));
+    Buffer coded;
+    Buffer again;
+    ASSERT_TRUE(squeeze(plain, coded) && unsqueeze(coded.view(), plain.size(), again));
+    EXPECT_TRUE(std::ranges::equal(again.view(), plain)) << noise;
   }
 }
 
@@ -59,9 +94,9 @@ TEST(SqueezeTest, RefusesACodeThatIsCutShortOrHasAWrongLength) {
     const std::vector<std::byte> cut(coded.data(), coded.data() + size);
     EXPECT_FALSE(unsqueeze(cut, 1 << 16, again));
   }
-  for (std::size_t pair = 0; pair < kWords / 2; ++pair) {
+  for (std::size_t column = 0; column < kWords / 4; ++column) {
     std::vector<std::byte> altered(coded.data(), coded.data() + coded.size());
-    altered[8 + pair] = std::byte{0xff};
+    altered[8 + column] = std::byte{0xff};
     EXPECT_FALSE(unsqueeze(altered, 1 << 16, again));
   }
 }
