@@ -40,8 +40,9 @@ const std::byte* read(Memory& memory, const Run& run, Buffer& spare) {
   return memory.read({&run, 1}, spare.data()) == Memory::Result::kDone ? spare.data() : nullptr;
 }
 
-// For transfers that share their link with epochs. Credit counts their plain bytes.
-void send_small(Post& post, StoreId to, const Name& name, Piece piece, const Changes& changes) {
+// For transfers that share their link with epochs. Returns the bytes that it has sent.
+std::size_t send_small(Post& post, StoreId to, const Name& name, Piece piece,
+                       const Changes& changes) {
   thread_local Buffer plain;
   thread_local Buffer coded;
   plain.resize(changes.packed_bytes());
@@ -49,6 +50,7 @@ void send_small(Post& post, StoreId to, const Name& name, Piece piece, const Cha
   piece.is_squeezed = squeeze(plain.view(), coded) ? 1 : 0;
   const Bytes body = piece.is_squeezed != 0 ? coded.view() : plain.view();
   std::ranges::copy(body, post.send(to, name, piece, body.size()));
+  return body.size();
 }
 
 }  // namespace
@@ -80,12 +82,12 @@ void Copies::receive(StoreId from, const Name& name, const Piece& piece, Bytes p
   const auto inflow = find_inflow(from, name, piece.serial, piece.segment);
   if (inflow == inflows_.end()) return;
   if (piece.is_captured != 0) post_.host.note_background_save();
+  inflow->uncredited += packed.size();
   if (piece.is_squeezed != 0) {
     thread_local Buffer plain;
     if (!unsqueeze(packed, wire::kMaxBodyBytes, plain)) return end_inflow(inflow, Outcome::kFault);
     packed = plain.view();
   }
-  inflow->uncredited += packed.size();
   const auto changes = Changes::unpack(packed, inflow->order.size);
   const Outcome outcome = changes ? take(*inflow, *changes) : Outcome::kFault;
   if (outcome != Outcome::kNone) return end_inflow(inflow, outcome);
@@ -255,10 +257,10 @@ Outcome Copies::send_piece(Outflow& outflow, Effort& allowance) {
   const Changes changes(offset, patches_, now);
   allowance -= effort_of(changes);
   if (outflow.to == post_.self) return take_own_piece(outflow, changes);
-  const std::size_t bytes = changes.packed_bytes();
+  std::size_t bytes = changes.packed_bytes();
   const Piece piece{pull.serial, pull.segment, own != nullptr && slot->complete};
   if (outflow.turn != nullptr) {
-    send_small(post_, outflow.to, outflow.name, piece, changes);
+    bytes = send_small(post_, outflow.to, outflow.name, piece, changes);
     allowance -= effort_of(changes);
   } else {
     changes.pack(post_.send(outflow.to, outflow.name, piece, bytes));
