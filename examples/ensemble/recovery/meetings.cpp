@@ -60,13 +60,15 @@ bool Team::wants_meeting() {
          (crew_.is_captain() && (is_save_due() || must_halt()));
 }
 
-// Groups save at different moments, so that some compute while others wait for the network.
+// Groups save at different moments, so that some compute while others wait for the network. A
+// member's outcome is a save too, so the next is due a whole interval after it.
 bool Team::is_save_due() const {
   const bool by_default = terms_.has_folder && options_.save_steps == 0;
   const double seconds = options_.save_seconds > 0 ? options_.save_seconds
                          : by_default              ? kDefaultSecondsBetweenSaves
                                                    : 0;
-  const double phase = static_cast<double>(mix(ranks_.front()) % 1024) / 1024;
+  const double phase = outcome_saved_at_ ? -*outcome_saved_at_ / seconds
+                                         : static_cast<double>(mix(ranks_.front()) % 1024) / 1024;
   const auto period_at = [&](double time) { return std::floor(time / seconds + phase); };
   return seconds > 0 && period_at(now()) > period_at(saved_at_);
 }
@@ -136,6 +138,7 @@ std::optional<Outcome> Team::saved_outcome(int member) {
 
 void Team::save(const Outcome& outcome) {
   if (terms_.keeps_whole) saves_.keep(outcome);
+  outcome_saved_at_ = now();
 }
 
 #else

@@ -72,6 +72,7 @@ class Team {
   // In the first round a member can have a checkpoint only if it was interrupted here.
   int interrupted_ = Order::kIdle;
   double saved_at_ = 0;
+  std::optional<double> outcome_saved_at_;
   double looked_at_ = 0;
   bool has_saved_for_sigterm_ = false;
   bool is_tolerated_ = false;
