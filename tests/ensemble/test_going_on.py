@@ -18,6 +18,7 @@ pytestmark = pytest.mark.cores(8)
 
 STEPS = 3000
 MODEL = ["--tile", 8, "--layers", "1,3", "--steps", STEPS]
+SAMPLES_ANSWER = "197853409a1c3a34"
 
 
 @pytest.fixture
@@ -67,16 +68,34 @@ def test_finished_members_are_kept_and_more_may_be_added(runs):
     assert (summary["members"], summary["members_computed"]) == (3, 1)
 
 
+def open_sample(mpi, folder, version):
+    """Each is from the program of its day. Never make one again: add another."""
+    shutil.copytree(Path(__file__).parent / f"sample-{version}", folder / "saves")
+    return Runs(mpi, folder, ["--tile", 8, "--layers", "1,3", "--steps", 300, "--seed", 7])
+
+
+@pytest.mark.parametrize("version", [2, 3])
 @pytest.mark.parametrize("ranks, machines", [(8, 4), (4, 1)])
-def test_a_run_that_was_stopped_at_version_2_goes_on(mpi, tmp_path, ranks, machines):
-    """Commit 051b1842 made the sample and the answer. Never make them again: add another sample."""
-    shutil.copytree(Path(__file__).parent / "sample-2", tmp_path / "saves")
-    runs = Runs(mpi, tmp_path, ["--tile", 8, "--layers", "1,3", "--steps", 300, "--seed", 7])
+def test_a_stopped_run_of_each_version_goes_on(mpi, tmp_path, version, ranks, machines):
+    runs = open_sample(mpi, tmp_path, version)
     summary = runs.finish(start(runs, members=5, ranks=ranks, machines=machines))
-    assert summary["answer"] == "197853409a1c3a34"
+    assert summary["answer"] == SAMPLES_ANSWER
     assert (summary["members"], summary["members_computed"]) == (5, 3)
     for member in 2, 3:
         assert f"member {member} resumes from its checkpoint at step 206" in summary["events"]
+
+
+def test_a_folder_may_hold_members_of_two_versions(mpi, tmp_path):
+    runs = open_sample(mpi, tmp_path, 2)
+    crawl = [f"pause:0-3:step:{step}:0.01" for step in range(11, 50)]
+    job = start(runs, members=5, ranks=4, machines=1, faults=["pause:0-3:step:10:600", *crawl])
+    for rank in range(4):
+        job.wait_for(f"pause at rank {rank}")
+    send_signal([job.pid], signal.SIGTERM)
+    job.wait(check=False)
+    saved = steps_on_disk(runs)
+    assert saved["member-3"] == 206 < saved["member-2"] < 300
+    assert runs.finish(start(runs, members=5))["answer"] == SAMPLES_ANSWER
 
 
 def test_a_folder_from_other_settings_is_refused_and_left_alone(runs):

@@ -194,23 +194,30 @@ std::size_t Tile::state_length(const Coast& coast, const Tiling& tiling, int ind
 }
 
 template <class Self, class Visit>
-void Tile::visit_state(Self& self, Visit visit) {
-  for (int y = 0; y < self.height_; ++y) {
-    for (auto& plane : self.fields_) visit(std::span(&plane[self.at(0, y)], self.width_));
-    visit(std::span(&self.peak_[self.at(0, y)], self.width_));
+void Tile::visit_state(Self& self, int first_row, int end_row, Visit visit) {
+  const auto visit_plane = [&](auto& plane) {
+    for (int y = first_row; y < end_row; ++y) visit(std::span(&plane[self.at(0, y)], self.width_));
+  };
+  for (auto& plane : self.fields_) visit_plane(plane);
+  visit_plane(self.peak_);
+  for (int y = first_row; y < end_row; ++y) {
     for (int x = 0; x < self.width_; ++x) visit(self.tracers_.column(x, y));
   }
 }
 
 double* Tile::store_state(double* to) const {
-  visit_state(*this, [&](std::span<const double> part) { to = std::ranges::copy(part, to).out; });
+  visit_state(*this, 0, height_,
+              [&](std::span<const double> part) { to = std::ranges::copy(part, to).out; });
   return to;
 }
 
-const double* Tile::load_state(const double* from) {
-  visit_state(*this, [&](std::span<double> part) {
-    from = std::ranges::copy_n(from, std::ssize(part), part.begin()).in;
-  });
+const double* Tile::load_state(const double* from, bool is_by_rows) {
+  const int rows = is_by_rows ? 1 : height_;
+  for (int y = 0; y < height_; y += rows) {
+    visit_state(*this, y, y + rows, [&](std::span<double> part) {
+      from = std::ranges::copy_n(from, std::ssize(part), part.begin()).in;
+    });
+  }
   return from;
 }
 

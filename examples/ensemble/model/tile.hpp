@@ -38,7 +38,8 @@ class Tile {
   // The state is all that a later step depends on. It leaves out the halo, which each step fills.
   static std::size_t state_length(const Coast& coast, const Tiling& tiling, int index);
   double* store_state(double* to) const;  // these two return the state's end
-  const double* load_state(const double* from);
+  // It is stored field after field. Version 2 did that for each row in turn.
+  const double* load_state(const double* from, bool is_by_rows);
   Result result() const;
   double peak(int x, int y) const { return peak_[at(x, y)]; }
 
@@ -56,7 +57,7 @@ class Tile {
   template <class Self, class Visit>
   static void visit_line(Self& self, Line line, int field, Visit visit);
   template <class Self, class Visit>
-  static void visit_state(Self& self, Visit visit);
+  static void visit_state(Self& self, int first_row, int end_row, Visit visit);
   void find_velocities();
   void find_fluxes(int stride, const Plane& speed, const Plane& along, const Plane& across,
                    Fluxes& fluxes) const;

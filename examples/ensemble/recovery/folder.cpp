@@ -31,10 +31,10 @@ namespace {
 
 constexpr const char* kName = "ensemble";
 constexpr int kRefused = -1;
+constexpr int kOldestVersion = 2;
 
 struct Settings {
-  // Of all the ensemble's checkpoints. Every later release must continue tests/ensemble/sample-2.
-  std::int64_t format = 2;
+  std::int64_t format = kStoredVersion;
   std::array<char, 248> text{};
 };
 
@@ -56,18 +56,23 @@ int look_at_folder(const Settings& ours) {
   if (MPIX_Checkpoint_sync(kName) == MPI_ERR_UNSUPPORTED_OPERATION) return int(Folder::kNone);
   Note<Settings> note;
   const int error = note.restore(kName);
-  if (error == MPIX_ERR_NO_CHECKPOINT) {
+  const auto store_ours = [&] {
     note.begin_save(kName, ours, 0);
     note.await_save();
     succeeded(MPIX_Checkpoint_sync(kName));
+  };
+  if (error == MPIX_ERR_NO_CHECKPOINT) {
+    store_ours();
     return int(Folder::kNew);
   }
   const Settings& theirs = note.value();
-  if (error || theirs.format != ours.format) return refuse("is from another program or release");
+  if (error || theirs.format < kOldestVersion || theirs.format > ours.format)
+    return refuse("is from another program or release");
   if (theirs.text != ours.text) {
     return refuse(fmt::format("holds a run with {}, and this one has {}", theirs.text.data(),
                               ours.text.data()));
   }
+  if (theirs.format < ours.format) store_ours();  // so that an older program refuses the new tiles
   fmt::print(stderr, "Going on with the run in the checkpoint folder.\n");
   return int(Folder::kContinued);
 }

@@ -5,6 +5,9 @@
 
 namespace ensemble {
 
+// Of all that the ensemble saves. It must continue the sample of each version in tests/ensemble.
+inline constexpr int kStoredVersion = 3;
+
 enum class Folder { kNone, kNew, kContinued };
 
 // Collective. Finalizes and exits if the folder is from a run with another answer.

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "faults.hpp"
+#include "recovery/folder.hpp"
 
 #ifdef TIDELOCK
 
@@ -19,13 +20,15 @@ std::string name_of(std::int64_t member) { return fmt::format("member-{}", membe
 
 }  // namespace
 
+// A segment has the tile's state, the times of its progress but for the end's, and the version.
+// Version 2 left that last number at 0.
 bool Saves::open(MPI_Comm group) {
   int seat = 0;
   int seats = 0;
   MPI_Comm_rank(group, &seat);
   MPI_Comm_size(group, &seats);
-  const std::size_t bytes =
-      Tile::state_length(coast_, Tiling(seats), seat) * sizeof(double) + sizeof(Progress::times);
+  doubles_ = Tile::state_length(coast_, Tiling(seats), seat) + Progress::kParts + 1;
+  const std::size_t bytes = doubles_ * sizeof(double);
   if (!succeeded(memory_.create_window(bytes, MPI_INFO_NULL, group, win_))) return false;
   MPI_Win_set_errhandler(win_, MPI_ERRORS_RETURN);
   return true;
@@ -38,13 +41,17 @@ std::optional<int> Saves::restore(int member, Tile& tile, Progress& progress) {
   // Tiles fit only a group of the size that saved them.
   if (error == MPIX_ERR_NO_CHECKPOINT || error == MPI_ERR_SIZE) return 0;
   if (!succeeded(error)) return {};
-  std::copy_n(tile.load_state(memory_.as<double>()), progress.times.size(), progress.times.begin());
+  const double* saved = memory_.as<double>();
+  const bool is_by_rows = saved[doubles_ - 1] == 0;
+  std::copy_n(tile.load_state(saved, is_by_rows), Progress::kParts, progress.times.begin());
   return static_cast<int>(step);
 }
 
 bool Saves::begin(int member, int step, Tile& tile, const Progress& progress) {
   if (!finish()) return false;
-  std::ranges::copy(progress.times, tile.store_state(memory_.as<double>()));
+  double* saved = memory_.as<double>();
+  std::copy_n(progress.times.begin(), Progress::kParts, tile.store_state(saved));
+  saved[doubles_ - 1] = kStoredVersion;
   faults::at(faults::kSave);
   return succeeded(MPIX_Win_icheckpoint(win_, name_of(member).c_str(), step, &saving_));
 }

@@ -39,6 +39,7 @@ class Saves {
   const Coast& coast_;
   MPI_Win win_ = MPI_WIN_NULL;
   LastingMemory memory_;
+  std::size_t doubles_ = 0;
   MPI_Request saving_ = MPI_REQUEST_NULL;
   std::deque<Outcome> unsaved_;
   std::optional<Note<Outcome>> reader_, writer_;
