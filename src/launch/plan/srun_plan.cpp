@@ -97,6 +97,8 @@ void read_tasks(const Pmi& pmi, const Json& own, Plan& plan) {
   for (int rank = 0; rank < pmi.size(); ++rank) {
     const Json task = Json::parse(pmi.published_by(rank));
     const auto [id, is_new] = ids.try_emplace(task.at("name"), nodes.size());
+    if (task.contains("failed"))
+      throw UserError(formatted("task {} on {} could not start", rank, id->first), 1);
     if (is_new) {
       nodes.push_back(task.at("node"));
       plan.hosts.push_back({.name = id->first, .local = rank == pmi.rank()});
@@ -112,30 +114,43 @@ void read_tasks(const Pmi& pmi, const Json& own, Plan& plan) {
   plan.programs[0].ranks = pmi.size();
 }
 
-}  // namespace
-
-SrunPlan agree_on_plan(pid_t task) {
-  const CommandLine request = read_options();
+Plan plan_of_task(const CommandLine& request, pid_t task) {
   Plan plan = make_plan(request);
   plan.stand_ins = plan.reads_stdin = plan.interactive = plan.remote.by_srun = false;
   plan.bind_to = "none";
   plan.commands = plan.scheduler_job = variable("PMI_JOBID");
   plan.programs[0].command = command_of(task);
+  return plan;
+}
 
-  const double limit = plan.limits.start_timeout_s;
+}  // namespace
+
+SrunPlan agree_on_plan(pid_t task) {
+  const CommandLine request = read_options();
+  const bool is_first = variable("SLURM_LOCALID") == "0";
+  Plan plan;
+  SrunPlan result;
+  Json own{{"name", variable("SLURMD_NODENAME")},
+           {"command", std::hash<std::string>()(pack(arguments_of(task)))}};
+  // A task that fails must still publish its entry, since all the others wait for that.
+  std::exception_ptr failure;
+  try {
+    plan = plan_of_task(request, task);
+    if (is_first) own["node"] = describe_node(request, result);
+  } catch (const std::exception&) {
+    failure = std::current_exception();
+    own["failed"] = true;
+  }
+
+  const double limit = request.plan.limits.start_timeout_s;
   const Deadline deadline(
       limit, formatted("not every task called MPI_Init within {} s (--start-timeout)", limit));
   Pmi pmi;
-  SrunPlan result{.rank = static_cast<Rank>(pmi.rank())};
-  Json own{{"name", variable("SLURMD_NODENAME")},
-           {"command", std::hash<std::string>()(pack(arguments_of(task)))}};
-  const bool is_first = variable("SLURM_LOCALID") == "0";
-  if (is_first) {
-    own["node"] = describe_node(request, result);
-    pmi.tell_node(local_name_of(result.listener));
-  }
+  result.rank = static_cast<Rank>(pmi.rank());
+  if (is_first && !failure) pmi.tell_node(local_name_of(result.listener));
   if (pmi.rank() == 0) own["key"] = plan.key;
   pmi.publish(to_text(own));
+  if (failure) std::rethrow_exception(failure);
   if (is_first) {
     read_tasks(pmi, own, plan);
     result.plan = std::move(plan);

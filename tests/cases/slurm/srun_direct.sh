@@ -34,6 +34,11 @@ if [[ $2 == plain ]]; then
   done
   TIDELOCK_SRUN_OPTIONS='--start-timeout 1' direct -N2 -n2 sh -c '[ $SLURM_PROCID = 0 ] || ./model plain'; check '[1-9][0-9]*' 1 'not every task called MPI_Init'
   TIDELOCK_SRUN_OPTIONS='-ppn 1' direct -n2 ./model plain; check '[1-9][0-9]*' 2 "cannot have '-ppn'"
+  # Only some tasks meet these two mistakes. The rest must not wait for them.
+  TIDELOCK_SRUN_OPTIONS='--iface ib0' direct -N2 -n4 ./model plain; check 16 2 'no interface ib0'
+  mkdir node2 node3; cp -p key node2
+  TIDELOCK_SRUN_OPTIONS='--key-file key' direct -n4 -w node2,node3 sh -c 'cd $SLURMD_NODENAME; exec ../model plain'
+  check 16 1 'task 2 on node3 could not start'
   touch libpmi2.so.0
   direct -n2 env LD_LIBRARY_PATH=$W ./model plain; check '[1-9][0-9]*' 2 "put Slurm's libpmi2"
 else
