@@ -115,6 +115,17 @@ def test_torn_lines_cost_only_themselves(report):
     assert report("")["jobs"] == []
 
 
+def test_ranks_that_die_together_share_a_sentence(report, tool):
+    report(*(line(1, "rank_failed", "b", rank=rank, cause="was killed") for rank in (1, 2)))
+    assert "2 ranks (1-2) were killed" in tool("report", "events").stdout
+
+
+@pytest.mark.parametrize("depth, end", [(1, ""), (100_000, "\n")], ids=["unended", "deep"])
+def test_other_json_is_not_taken_for_a_run_without_losses(tool, depth, end):
+    Path("other").write_text('{"a":' * depth + "1" + "}" * depth + end)
+    assert "not a file" in only_message(tool("report", "other", check=False))
+
+
 class Page(HTMLParser):
     def __init__(self, html):
         super().__init__()

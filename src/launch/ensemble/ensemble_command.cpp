@@ -133,8 +133,9 @@ Plan plan_empty_job(CommandLine request) {
   std::size_t slots = 0;
   for (const Host& host : plan.hosts) slots += host.slots;
   if (slots >= ranks) return plan;
-  throw UserError(formatted("a member needs {} slots, and the machines have {} in all; see --slots",
-                            ranks, slots));
+  throw UserError(
+      formatted("a member needs {} slots, and the machines have {} in all; {}", ranks, slots,
+                plan.remote.by_srun ? "ask Slurm for more with --ntasks-per-node" : "see --slots"));
 }
 
 Plan plan_ensemble(CommandLine request) {

@@ -9,6 +9,7 @@ namespace tidelock::launch {
 namespace {
 
 constexpr double kLatestTime = 1e11;  // calendars can still name it
+constexpr int kMostTornInLine = 64;   // each try may read all the rest of the line
 
 std::optional<Event> parse(std::string_view text) try {
   const Json record = Json::parse(text);
@@ -38,11 +39,13 @@ std::optional<Event> parse(std::string_view text) try {
 
 // Takes the record at the end of the line. After a power cut, the next is appended to a torn one.
 std::optional<Event> take_record(std::string_view& line) {
-  for (auto start = line.find('{'); start != line.npos; start = line.find("{\"", start + 1)) {
+  auto start = line.find('{');
+  for (int torn = 0; torn <= kMostTornInLine && start != line.npos; ++torn) {
     if (auto event = parse(line.substr(start))) {
       line = line.substr(start, line.rfind('}') - start);
       return event;
     }
+    start = line.find("{\"", start + 1);
   }
   return {};
 }
@@ -60,7 +63,8 @@ EventList parse_events(std::string_view text) {
       if (seen.emplace(record).second) list.events.push_back(std::move(*event));
       continue;
     }
-    const bool being_written = &line == &lines.back() && line.starts_with('{');
+    const bool being_written =
+        &line == &lines.back() && line.starts_with('{') && !Json::accept(line);
     if (!being_written && line.find_first_not_of(" \t\r") != line.npos) ++list.damaged_lines;
   }
   std::ranges::stable_sort(list.events, {}, &Event::time);

@@ -174,7 +174,7 @@ std::string describe_incident(const EventHistory::Incident& incident) {
                      describe_duration(incident.silent_for));
   }
   if (incident.event != "rank_failed") return incident.cause;
-  return formatted("{} {}{}", ranks, incident.ranks.size() > 1 ? "each " : "", incident.cause);
+  return formatted("{} {}", ranks, said_of_ranks(incident.ranks.size(), incident.cause));
 }
 
 std::string describe_end(const ensemble::Attempt& attempt) {

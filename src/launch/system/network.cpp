@@ -181,8 +181,9 @@ Fd start_connecting(Address address) {
   set(IPPROTO_TCP, TCP_KEEPIDLE, 5);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
+  const std::string what = "cannot connect to " + to_string(address);
   const int result = call_with(connect, connection.get(), address);
-  if (errno != EINPROGRESS) checked(result, "connect");
+  if (errno != EINPROGRESS) checked(result, what.c_str());
   return connection;
 }
 

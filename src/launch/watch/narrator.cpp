@@ -100,7 +100,7 @@ std::string rank_line(const Group& group) {
   }
   const std::string who = formatted("{} on {}", list_ranks(group.ranks), list_names(group.hosts));
   if (group.event == "rank_failed") {
-    return formatted("{} {}{}", who, group.count > 1 ? "each " : "", group.cause);
+    return formatted("{} {}", who, said_of_ranks(group.count, group.cause));
   }
   if (group.event == "rank_joined") return formatted("started {}", who);
   if (group.event == "rank_stopped") {
@@ -187,7 +187,8 @@ Strings narrate_losses(const Plan& plan, const Json& outcome) {
   Strings lines;
   for (const Group& group : groups) {
     lines.push_back(formatted("lost {} on {}: {}", list_ranks(group.ranks, SIZE_MAX),
-                              list_names(group.hosts), group.cause));
+                              list_names(group.hosts),
+                              said_of_ranks(group.ranks.size(), group.cause)));
   }
   return lines;
 }

@@ -53,6 +53,10 @@ std::string list_ranks(std::vector<Rank> ranks, std::size_t most_runs) {
   return formatted("{} ranks ({}{})", ranks.size(), fmt::join(runs, ", "), rest);
 }
 
+std::string said_of_ranks(std::size_t count, const std::string& cause) {
+  return count > 1 && cause.starts_with("was ") ? "were" + cause.substr(cause.find(' ')) : cause;
+}
+
 std::string list_names(const Strings& names) {
   constexpr std::ptrdiff_t kMost = 6;
   if (std::ssize(names) <= kMost) return formatted("{}", fmt::join(names, ", "));

@@ -31,7 +31,7 @@ Rank start_and_welcome(const WorldAttempt& attempt, const port::WorldRequest& re
   const std::optional<Rank> first = port::start_world(attempt.context, request);
   if (!first) {
     require_majority();
-    throw Error(attempt.no_room, "fewer than {} of the job's {} slots are free", size,
+    throw Error(attempt.no_room, "it needs {} of the job's {} slots, and too few are free", size,
                 port::slots());
   }
   const Welcome welcome{attempt.context, attempt.members(*first), attempt.comm.name};
