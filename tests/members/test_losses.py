@@ -104,6 +104,19 @@ def start_share(ensemble, net, host, options, hosts=None, wrapper=()):
     return ensemble.start(f"{options} -n 1 --expel-after 5", *share, prefix=prefix)
 
 
+def test_a_host_that_hears_the_end_before_the_last_results_has_the_runs_status(ensemble, network):
+    net = network(3)
+    ensemble.hold.touch()
+    shares = [start_share(ensemble, net, host, "--members 2") for host in net.hosts]
+    ensemble.await_running("0/1", "1/1")
+    net.isolate(2)
+    ensemble.hold.unlink()
+    eventually(lambda: len(ensemble.done()) == 2)
+    net.heal()
+    for share in shares:
+        assert "goes on" not in ensemble.end(share, 0).stderr
+
+
 def test_a_side_without_a_majority_starts_and_marks_nothing(ensemble, network):
     net = network(3)
     ensemble.hold.touch()

@@ -164,13 +164,18 @@ void Ensemble::exchange_events(Json& records) {
   for (Json& own : std::exchange(events_, Json::array())) records.push_back(std::move(own));
 }
 
-void Ensemble::finish(Json& outcome) {
+void Ensemble::finish(Json& outcome, bool was_concluded) {
   const bool counts = outcome.at("majority") && !recorder_->is_taken_over();
   const int agreed = outcome.at("status");
-  const int status = counts && agreed == scheduler_->tally().status() ? agreed : kUnfinishedStatus;
+  // The leader's last word can come before the results that it rests on.
+  const bool is_behind =
+      was_concluded && agreed != kUnfinishedStatus && scheduler_->tally().left() > 0;
+  const bool holds = is_behind || agreed == scheduler_->tally().status();
+  const int status = counts && holds ? agreed : kUnfinishedStatus;
   outcome["ensemble_status"] = status;
   if (!counts) return;
-  if (recorder_->trouble().empty()) outcome["summary"] = describe_end(scheduler_->history());
+  if (!is_behind && recorder_->trouble().empty())
+    outcome["summary"] = describe_end(scheduler_->history());
   if (!outcome.at("first_live")) return;
   log_run(status);
   recorder_->is_idle(kTimeForLastRecords);

@@ -42,7 +42,8 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   // Logs those of the job's events that are about machines, and adds its own.
   void exchange_events(Json& records);
   // The engine has ended. Adds the run's status and its last words to the machine's outcome.
-  void finish(Json& outcome);
+  // `was_concluded` says that the leader ended the run, and no abort did.
+  void finish(Json& outcome, bool was_concluded);
 
  private:
   ensemble::Date date() const override;

@@ -211,7 +211,7 @@ class MachineSupervisor final : public engine::Supervisor {
           {.trouble = "the job ended before the last save of a checkpoint was known to be in " +
                       plan_.checkpoint_dir});
     }
-    if (ensemble_ != nullptr) ensemble_->finish(outcome);
+    if (ensemble_ != nullptr) ensemble_->finish(outcome, verdict.all_ended);
     send_events();
     if (const auto& late = ranks_.late_exit(); late && !attempts_) {
       outcome["flaw"] = {{"status", late->status}, {"reason", late->reason}};
