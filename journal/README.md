@@ -169,6 +169,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checks/delegation](checks/delegation.md) | Trials of owners' copies under stops and kills, and of the library's fault handler |
 | [checks/assertions-and-news](checks/assertions-and-news.md) | Trials of the two window keys, lossy hosts, revocations and spares |
 | [checks/directory-and-simulator](checks/directory-and-simulator.md) | Trials of the directory, the data path's parts and the simulator |
+| [checks/late-writes-and-endings](checks/late-writes-and-endings.md) | Trials of five late fixes: released locks, closed links, an ensemble's end and file writes |
 | [checks/disk](checks/disk.md) | Trials of checkpoint folders under kills, power cuts, damage and rival jobs |
 | [checks/ensemble-on-hosts](checks/ensemble-on-hosts.md) | Trials of `tidelock ensemble` under cuts, freezes and power losses |
 | [checks/fast-paths](checks/fast-paths.md) | Trials of early copies, guarded loops, structs in gates and delegation under faults |
@@ -235,6 +236,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [still-clock-post](bugs/still-clock-post.md) | An abandoned write landed on a value that a post/start epoch had saved |
 | [still-clock-write](bugs/still-clock-write.md) | An abandoned write landed at a machine that was paused with its clock |
 | [told-by-file](bugs/told-by-file.md) | A dead rank's put landed after a file had told of its death |
+| [told-by-kernel](bugs/told-by-kernel.md) | Open: a rank hears of a death before the dead rank's engine does, and loses its write |
 | [told-in-epoch](bugs/told-in-epoch.md) | A dead rank's put replaced a flushed write of a shared epoch that was still open |
 | [told-while-holding](bugs/told-while-holding.md) | A dead rank's put landed after an epoch whose rank heard of the death inside it |
 
