@@ -159,6 +159,7 @@ class Ensemble {
       queue_.hand_in(*outcome);
     }
     logbook_.count_empty_queues();
+    team_.forgo_last_saves();
     crew_.finish();
   }
 

@@ -8,7 +8,7 @@ import pytest
 
 from ensemble.runs import Runs, hold
 from harness.process import eventually
-from health.faults import thin_link
+from health.faults import LongCable, thin_link
 
 pytestmark = pytest.mark.cores(8)
 
@@ -123,3 +123,12 @@ def test_groups_and_their_queue_leave_a_machine_with_a_thin_link(mpi, network, r
     with thin_link(net, 3, rate="1mbit"):
         assert runs.finish(jobs[0])["lost_ranks"] == [6, 7]
     assert "expelled" not in jobs[0].output
+
+
+def test_the_gathering_waits_for_no_save_on_a_late_machine(mpi, network, runs):
+    """The spare host has no rank, but would hold the second copy of the result."""
+    net = network(2)
+    model = [*MODEL, "--members", 1, "--checkpoint-every", 990, "--output", runs.folder / "out"]
+    with LongCable(mpi, net, 1, runs.folder).delay(700):
+        jobs = net.start(mpi, runs.program, *model, ranks=4, options=["--spare-machines", 1])
+        assert runs.finish(jobs[0])["gathering_seconds"] < 1.4

@@ -139,6 +139,13 @@ std::optional<Outcome> Team::saved_outcome(int member) {
 void Team::save(const Outcome& outcome) {
   if (terms_.keeps_whole) saves_.keep(outcome);
   outcome_saved_at_ = now();
+  if (terms_.has_folder) saves_.pass_on_outcomes();
+}
+
+// The queues have the results. Saves still pass through a slow machine that has no rank, and so the
+// last ones would hold up the gathering.
+void Team::forgo_last_saves() {
+  if (terms_.keeps_whole && !terms_.has_folder) saves_.abandon();
 }
 
 #else
@@ -148,6 +155,7 @@ void Team::after(int, Tile&, const Progress&) {}
 bool Team::must_halt() const { return false; }
 std::optional<Outcome> Team::saved_outcome(int) { return {}; }
 void Team::save(const Outcome&) {}
+void Team::forgo_last_saves() {}
 
 #endif
 

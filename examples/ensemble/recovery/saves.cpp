@@ -89,8 +89,13 @@ std::optional<Outcome> Saves::find(int member) {
 }
 
 void Saves::keep(const Outcome& outcome) {
-  unsaved_.push_back(outcome);
   pass_on_outcomes();
+  unsaved_.push_back(outcome);
+}
+
+void Saves::abandon() {
+  unsaved_.clear();
+  if (await(0) && is_saving()) revoke();
 }
 
 // An outcome must not overtake its member's last save. If that failed, the crew finds out why.

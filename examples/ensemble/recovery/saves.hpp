@@ -32,6 +32,7 @@ class Saves {
   std::optional<Outcome> find(int member);
   void keep(const Outcome& outcome);
   void pass_on_outcomes();  // as far as that needs no wait
+  void abandon();           // what has not been saved yet
 
  private:
   void save_next_outcome();

@@ -35,6 +35,7 @@ class Team {
   bool must_halt() const;
   std::optional<Outcome> saved_outcome(int member);
   void save(const Outcome& outcome);
+  void forgo_last_saves();
   int substitutes() const { return substitutes_; }  // when the group parted; 0 on other ranks
 
   MPI_Comm comm() const { return comm_; }
