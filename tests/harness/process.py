@@ -108,6 +108,8 @@ class Process:
     def pids(self):
         """This process and all that it started, as far as they still live."""
         table = list(_living_processes())
+        if self._popen.returncode is not None and Path(f"/proc/{self.pid}").exists():
+            return []  # the number has gone to a stranger, so nothing is left of its session
         found = {pid for pid, _, session in table if session == self.pid}
         while more := {pid for pid, parent, _ in table if parent in found} - found:
             found |= more
