@@ -3,7 +3,8 @@
 // Usage: stores folder=DIR [seconds=30] [seed=1] [kib=900] [rest=0] [bursts=0] [threads=1]
 //               [windows=12] [words=16] [patient=0] [hot=0] [ambush=0]
 // `words` is the length of a transfer. Every other six windows keep their reports open.
-// A patient job keeps the fatal handler on its windows. With `hot`, all machines use one.
+// A patient job keeps the fatal handler on its windows, and makes no MPIX_Win_ call until its work
+// is done. With `hot`, all machines use one.
 #include <deque>
 
 #include "audit/programs/epochs.hpp"
@@ -20,6 +21,7 @@ class Worker {
         place_(place),
         thread_(thread),
         hot_(settings["hot"] != "0"),
+        patient_(settings["patient"] != "0"),
         random_(mask(mask(std::stoi(settings["seed"]), place.rank), thread)),
         note_(notes.add(kWorker, {Word(windows[0].field.threads)})) {
     if (thread == 0 && settings["ambush"] != "0")
@@ -33,7 +35,7 @@ class Worker {
     if (now() < standing.shunned_until) return void(usleep(50));
     constexpr std::array kModes{Epoch::kExclusive, Epoch::kExclusive, Epoch::kShared, Epoch::kAll};
     const bool census =
-        standing.has_news || (below(500) == 0 && !window.field.keeps_reports_open());
+        standing.has_news || (below(500) == 0 && !patient_ && !window.field.keeps_reports_open());
     const Word id = Word(place_.rank + 1) << 40 | Word(thread_) << 32 | ++serial_;
     int error = 0;
     const Word began = now();
@@ -42,7 +44,7 @@ class Worker {
         {census ? Epoch::kCensus : kModes[below(4)], target, id, below(2) == 0}, error);
     if (epoch) {
       error = work(window, *epoch, target);
-      keep_first(error, window.leave(*epoch, below(4) == 0));
+      keep_first(error, window.leave(*epoch, below(4) == 0 && !patient_));
       note_.facts[1]++;
     }
     notes_.end(note_, 0);
@@ -109,6 +111,7 @@ class Worker {
   const Place& place_;
   int thread_;
   bool hot_;
+  bool patient_;
   std::mt19937_64 random_;
   Note& note_;
   std::unique_ptr<Ambush> ambush_;
