@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 #include <cstdint>
 #include <random>
 #include <span>
@@ -227,10 +228,12 @@ class Generation {
     auto stretch = state_.subspan(alone_() % state_.size());
     stretch = stretch.first(1 + (alone_() % stretch.size() >> alone_() % 8));
     const auto style = alone_() % 3;
-    auto level = static_cast<double>(alone_() % 1000);
-    for (Word& word : stretch) {
-      word = style == 0 ? static_cast<Word>(alone_()) : 0;
-      if (style == 1) word = std::bit_cast<Word>(level += 0.001);
+    const auto columns = 1 + alone_() % 8;  // as in an array of structs
+    const double slope = std::ldexp(1, -static_cast<int>(alone_() % 40));
+    for (std::size_t i = 0; i < stretch.size(); ++i) {
+      const auto place = static_cast<double>(i * (1 + i % columns));
+      stretch[i] = style == 0 ? static_cast<Word>(alone_()) : 0;
+      if (style == 1) stretch[i] = std::bit_cast<Word>(std::sin(1 + slope * place));
     }
     state_.front() = static_cast<Word>(alone_());
   }
