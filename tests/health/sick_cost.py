@@ -10,6 +10,7 @@ work.
 import contextlib
 import json
 import os
+import re
 import signal
 import sys
 import tempfile
@@ -23,7 +24,7 @@ from harness.process import Process
 from health import faults
 
 HOSTS = {"ordinary": 1, "queue": 3}
-MODEL = ["--members", 8, "--steps", 6000, "--checkpoint-every", "2s", "--check", 0]
+MODEL = ["--members", 8, "--steps", 3000, "--checkpoint-every", "2s", "--check", 0]
 HEALTHY_SECONDS = 3
 *JOB_CORES, OTHER_CORE = sorted(os.sched_getaffinity(0))
 
@@ -81,7 +82,14 @@ def run(mpi: Launcher, net: Network, folder: Path, host: int, fault: str) -> str
         for each in map(json.loads, jobs[0].events.read_text().splitlines())
         if each["event"].startswith("machine_")
     ]
-    return f"{seconds:.1f} s, answer {summary['answer']}, lost {summary['lost_ranks']}, {news}"
+    resumed = [
+        round(summary["start_time"] + float(at) - struck, 1)
+        for at in re.findall(r"([\d.]+) s  rank \d+: member \d+ resumes", jobs[0].output)
+    ]
+    return (
+        f"{seconds:.1f} s, answer {summary['answer']}, lost {summary['lost_ranks']}, "
+        f"resumed after {resumed}, {news}"
+    )
 
 
 if __name__ == "__main__":

@@ -33,20 +33,17 @@ TEST(StrayLossTest, KeepsNoMachineNamed) {
   EXPECT_FALSE(is_slow_after(judge, 4, kOnePacket, 0, 1));
 }
 
-TEST(ThinLinkTest, StaysNamedIfItsLoadTestEndsLate) {
+TEST(ThinLinkTest, IsNotTakenForALateOne) {
   Judge judge;
-  Evidence evidence{.own = {.round_trip_us = 146'000},
+  Evidence evidence{.own = {.round_trip_us = 146'000, .peak_kbit = 900'000},
                     .others = std::vector<Vitals>(4, {.round_trip_us = 90}),
                     .paths = {.quickest = {1, 2}},
-                    .kbit = 4800};
-  for (int period = 0; period < 6; ++period) judge.end_period(evidence);
-  EXPECT_EQ(judge.slowness().cause, Slowness::Cause::kDelay);
-  evidence.own.round_trip_us = 90;
-  evidence.kbit = 0;
+                    .kbit = 35'000};  // since the fault began within this period
+  judge.end_period(evidence);
+  evidence.kbit = 4800;
   evidence.failed_load_test = true;
-  for (int period = 0; period < 10; ++period) judge.end_period(evidence);
+  for (int period = 0; period < 6; ++period) judge.end_period(evidence);
   EXPECT_EQ(judge.slowness(), (Slowness{Slowness::Cause::kBandwidth, 4800}));
-  EXPECT_TRUE(judge.wants_load_test());
 }
 
 }  // namespace

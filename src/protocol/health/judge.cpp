@@ -90,9 +90,10 @@ Symptom bandwidth(const Evidence& evidence) {
           is_thin};
 }
 
+// A thin link is late too, but only until the work has left.
 Symptom delay(const Evidence& evidence) {
   const Slowness found = compare(kDelay, evidence, &Vitals::round_trip_us);
-  return {found, is_late(evidence, kLeastDelayUs, kTimesWorse), true,
+  return {found, is_late(evidence, kLeastDelayUs, kTimesWorse), !bandwidth(evidence).is_proved,
           evidence.paths.quickest.empty() || exceeds(found, kLeastDelayUs / 2, kTimesWorse / 2)};
 }
 
@@ -134,11 +135,6 @@ void Judge::end_period(const Evidence& evidence) {
     const Thousandths cost = typical(evidence.others, &Vitals::other_work);
     least_packet_cost_ = std::clamp(cost, least_packet_cost_, kQuarter);
   }
-  // A thin link's queue can hold up the load test until after the naming, and ends with the work.
-  if (slowness_.cause == kDelay && evidence.failed_load_test &&
-      kbit_when_named_ < LoadTest::kAmpleKbit) {
-    slowness_ = {kBandwidth, kbit_when_named_};
-  }
   // A stop makes its period long, but one stop alone must not name a machine.
   const int weight = evidence.length >= kPeriod * 3 / 2 ? 2 : 1;
   Slowness found;
@@ -156,7 +152,6 @@ void Judge::end_period(const Evidence& evidence) {
   }
   if (slowness_ && calm_periods_ < calm_periods_wanted_) return;
   slowness_ = found;
-  kbit_when_named_ = evidence.kbit;
   calm_periods_ = 0;
   // A link or a hypervisor may be bad only under load. The machine then looks good whenever the
   // work has left, so each time it must wait twice as long.

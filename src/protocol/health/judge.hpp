@@ -32,7 +32,6 @@ class Judge {
 
   std::array<History, number_of(Slowness::Cause::kLoss) + 1> histories_;  // by cause
   Slowness slowness_;
-  std::uint32_t kbit_when_named_ = 0;
   int calm_periods_ = 0;  // in a row
   int calm_periods_wanted_ = 0;
   int times_named_at_work_ = 0;
