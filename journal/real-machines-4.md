@@ -10,3 +10,4 @@
    They also try out the script for questions 3 and 4.
 3. **Do 4,096 ranks with windows of 256 MiB on 1,000 machines still come through three power losses?** That is 1 TiB of windows, and paths that take seconds to open. One host has neither.
 4. **Do 65,536 ranks give the fault-free answer through three deaths?** One host has process ids for half as many. The same 1,000 machines.
+5. **Question 1 again, for the dense layout.** The first try ran one bare process on each machine, which uses one of its eight cores, and so is no bound. Four machines again, with eight processes of 16 tiles, and with four of 32.
