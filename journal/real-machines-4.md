@@ -11,3 +11,5 @@
 3. **Do 4,096 ranks with windows of 256 MiB on 1,000 machines still come through three power losses?** That is 1 TiB of windows, and paths that take seconds to open. One host has neither.
 4. **Do 65,536 ranks give the fault-free answer through three deaths?** One host has process ids for half as many. The same 1,000 machines.
 5. **Question 1 again, for the dense layout.** The first try ran one bare process on each machine, which uses one of its eight cores, and so is no bound. Four machines again, with eight processes of 16 tiles, and with four of 32.
+6. **Questions 3 and 4, on 500 machines.** We asked for 1,000 and were refused, since no more than 500 were to be had. Both jobs fit on 500 of one core, with twice the ranks on each.
+   That tests the ranks, the windows and the slow new paths. It does not test the brief's 1,000 machines.
