@@ -14,6 +14,8 @@ Each was written down before its cluster was started.
 4. **Does compression win back what saves cost?** That cost is in the tunnels, and loopback has none. One pod will do: 18 machines, with no saves, plain ones and compressed ones in turn.
 5. **What is the storm's goodput with compressed saves?** The pod's short runs were all first saves, and one pod does not load the machines' shared hosts as eight do. So 138 machines again,
    with a calm run of only two members for each group, since the answer is known and the calm rate was level.
+6. **What is the goodput now that a save is a quarter of its plain size, and are unstruck machines still named slow?** Both depend on the tunnels and the hypervisor, and goodput on there being eight pods.
+   So 138 machines, with a short calm run before the storm and a whole one after it, to show any drift.
 
 ## The budget
 
