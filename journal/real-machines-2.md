@@ -26,7 +26,7 @@ Commit `416b391`, and an MTU of 60,000. The command is `bench/machines.sh BUILD 
 | From the last step to the report | 0.68 s | 4.95 s | 5.69 s |
 
 Machines 500, 0 and 999 lost power about 5.5, 10.5 and 15.5 s into the run. Their groups went on without them 3.6 s later, and the queue on 999 moved to rank 4,091 at 20.6 s.
-[The timeline](../docs/timeline-4096.png) shows no dip for any of them. The worst second after the first loss is 94% of the median. The summary's own "worst tick" is 82%,
+[The timeline](timeline-1000-machines.png) shows no dip for any of them. The worst second after the first loss is 94% of the median. The summary's own "worst tick" is 82%,
 and is the job's first second, which is as slow with no fault. The gathering waited for the last expulsion.
 
 The new median is 1.54 times the old, and misses the aim of 8 million. The old build reached 4.36 million on an earlier set of machines, with 20,000 members, so figures from different sets cannot be compared.

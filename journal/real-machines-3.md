@@ -91,3 +91,23 @@ Commit `19262c7`, 8 ranks on each, five alternating runs, operations a second:
 | `allreduce` | 511; 585; 614; 486; 373 | 508; 472; 409; 446; 399 | 0.89 |
 
 The last round's 0.63 for `halo` did not come back. The other two ran for only 1 s each, and were not profiled.
+
+## As the manual gave these runs
+
+On 1,000 one-core virtual machines whose speeds differ by up to a factor of two, by `bench/machines.sh` on an earlier draft of `fb3e3b2`.
+One run each, unless a range is given.
+
+| | Target | Result |
+|---|--:|--:|
+| Ensemble of 4,096 ranks: operations in the median second | | 5.58 million (1.54 times `b46cdb6`) |
+| Start-up, with 256 MiB windows, two runs | | 9 to 15 s |
+| From its last member to the report | 2 s | 0.48 s |
+| Through three power losses: worst second until a group runs out of work, against the median | 90% | 90.0% |
+| Longest wait; live ranks dropped; answer | under 5 s; none | 3.66 s; none; the same |
+| One atomic queue, 3,980 origins, three runs: draws a second | 50,000 | **45,700** to 61,800 |
+| Its slowest 1%; its worst rank | 0.25 s; 80% | 0.18 to 0.21 s; 86% |
+| Short reads a second, two runs | | 84,000 to 108,000 |
+| Jobs of these last two kinds that got `MPIX_ERR_UNREACHABLE` | none | **3 of 10**, when plain TCP could not connect either |
+
+On 64 such machines the ensemble runs at 1.44 times `b46cdb6`'s rate (three runs). Network tunnels use the same core, so bare TCP with the same arithmetic reaches only 1.4 to 2.0 times it, in two trials on other sets of machines.
+In an earlier run with checkpoints, before the ensemble saved in a thread, three deaths made a job take **1.38** times as long (target 1.25). Waiting for expulsions and redoing steps account for about 1.2.
