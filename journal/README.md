@@ -104,6 +104,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [messages](messages.md) | The message protocol |
 | [collective-algorithms](collective-algorithms.md) | How the collectives are built |
 | [costs-of-large-communicators](costs-of-large-communicators.md) | Splits, groups, all-to-all calls and idle links at thousands of ranks |
+| [costs-that-grow](costs-that-grow.md) | The costs that grow with a job's size or age, measured against their targets |
 | [collectives-under-failure](collectives-under-failure.md) | When a collective gives up |
 | [files](files.md) | MPI-IO |
 | [file-lock-around-the-check](file-lock-around-the-check.md) | Ordering a paused holder's file write |
@@ -354,6 +355,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [external32-partial-item](bugs/external32-partial-item.md) | external32 dropped a partial item, and padded pairs |
 | [handler_longjmp](bugs/handler_longjmp.md) | Error handlers kept the lock, and got the wrong code |
 | [small_still_open](bugs/small_still_open.md) | Small bugs that are still open |
+| [tests_of_known_issues](bugs/tests_of_known_issues.md) | Known issues that had no test |
 | [type_blowup](bugs/type_blowup.md) | A datatype took memory for each of its records |
 
 ### Files under a window's lock

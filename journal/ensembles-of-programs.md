@@ -28,6 +28,21 @@ The link comes before its log line, and a new run looks at the links. So the log
 An attempt's files are synced before the link is made. Otherwise a power cut could leave a done member with empty results.
 The leader does that off the slots' time. On several hosts, each also syncs before it reports its ranks' end, since no host can flush another's cache. That was not tried on NFS or Lustre.
 
+## A second command that cannot reach the run
+
+It asked only at the run's ports, as a job does for a checkpoint folder. From a login node behind a firewall it therefore took the folder from a living run: after `--expel-after`, or at once if the firewall refused the connections.
+
+| Sign of life | Verdict |
+|---|---|
+| The lock on the owner's file | A frozen machine and a side without a majority hold it too, and some file systems show it to no other host |
+| A date in a file | It needs a new record, and two hosts' clocks to agree |
+| **The run's subfolder changes** | Chosen, and the only one built. The leader already renames a file there each second, to learn whether it still has the folder, and only a side with a majority has a leader. The format stays as it is |
+
+A leader that has just been cut off writes on for 3.6 s, so the command is refused only for a change more than 5.6 s after it began. Refused connections now count only after 3 s without a change, unless the lock shows on the run's own first host that it is dead.
+A suspended run that cannot be reached still loses the folder, and so does one whose leader spends all of `--expel-after` in one sync. Nothing was run on NFS or Lustre. Checkpoint folders are as before, since a job that saves nothing writes nothing.
+
+`test_a_silent_run_loses_the_folder_and_then_ends_its_attempts` had staged this very bug as its silence. It now freezes the old run too, and asserts the same.
+
 ## What was wrong at first
 
 - **One bad mount failed every member.** A folder that could not be made counted as a failed prepare command. It took a moment, freed the slots, and drew the next member. Now the machine tries for `--expel-after`, and then closes its slots.

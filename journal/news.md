@@ -53,6 +53,8 @@ Two votes without a change between them prove the same with no news at all. The 
 
 ## What still grows
 
+[A later entry](costs-that-grow.md) has the present figures.
+
 - **An engine still grows with each death and respawn.** We traced its heap over 1,000 rounds of `tests/spawning/storm`, which has up to two deaths in each. Amendments took 1.3 MB, the idle servers of its own 515 dead ranks 0.7, the directory 0.2, and the news of the deaths 0.2.
   Amendments are now kept as datagrams, which took an engine's growth from 2.0 to 2.3 KB a round down to 1.4 to 1.8. The rest needs ids that can be forgotten, and a snapshot for joining machines. Neither was built.
 - **A join still replays the history.** `tidelock add` took 46, 69 and 99 ms after 100, 1,000 and 2,000 of those rounds, with a flat profile. By arithmetic that is 5 s after the 170,000 worlds of an 18-hour storm, which is near the time that a silent machine is given. A respawn stayed at 13 to 18 ms.
