@@ -66,7 +66,17 @@ void time_messages(const Timer& timer) {
     std::vector<char> buffer(bytes);
     timer.time("round_trip", bytes,
                [&](int) { round_trip(timer, buffer.data(), bytes, MPI_BYTE); });
+    std::vector<char> copy(bytes);
+    timer.time("sendrecv_self", bytes, [&](int) {
+      MPI_Sendrecv(buffer.data(), bytes, MPI_BYTE, timer.rank, 0, copy.data(), bytes, MPI_BYTE,
+                   timer.rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    });
   }
+  timer.time("iprobe", 0, [&](int) {
+    int found = 0;
+    MPI_Iprobe(MPI_ANY_SOURCE, 1, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+    require(found == 0, "iprobe");
+  });
   for (const int bytes : {8, 128 << 10}) time_bursts(timer, bytes);
   for (const int bytes : {512, 1 << 20}) time_columns(timer, bytes);
 }

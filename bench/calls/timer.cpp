@@ -44,7 +44,7 @@ void Timer::time(const std::string& name, int bytes, const std::function<void(in
     const int turns = static_cast<int>(std::min(seconds_ / kBatches / best / turn, 1e5)) + 1;
     best = std::min(best, time_batch(turns * turn, step) / (turns * turn));
   }
-  if (rank == 0) std::printf("%s/%d %.3f\n", name.c_str(), bytes, best * 1e6);
+  if (rank == 0) std::printf("%s/%d %.4f\n", name.c_str(), bytes, best * 1e6);
   std::fflush(stdout);
 }
 

@@ -63,7 +63,7 @@ def main() -> int:
         raise SystemExit("no row matches; --list names them")
     if options.list:
         for row in rows:
-            print(f"{row.name:26} {row.layout!s:10} {row.arguments}")
+            print(f"{row.name:28} {row.layout!s:10} {row.arguments}")
         return 0
     benchmark = Benchmark(options)
     results: Results = []

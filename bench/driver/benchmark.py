@@ -7,7 +7,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from .measure import measure, runs_alone
-from .rows import ALLOCATE, RAW_TCP, Row
+from .rows import ALLOCATE, RAW_TCP, UNASSERTED, Row
 from .runtimes import MPICH, OPEN_MPI, OtherBuild, Peer, Setup, tidelock
 from .table import Results, Series, speed_text
 
@@ -37,6 +37,8 @@ class Benchmark:
         for row, series in entries:
             if series.setup.runtime == ALLOCATE:
                 row = replace(row, arguments=row.arguments.replace("--create", ""))
+            if series.setup.runtime in (other.name for other in self.others):
+                row = replace(row, arguments=row.arguments.replace(UNASSERTED, ""))
             jobs[series.setup, runs_alone(series.setup, row) and row].append((row, series))
         for job in jobs.values():
             setup, rows = job[0][1].setup, [row for row, _ in job]
@@ -56,7 +58,7 @@ class Benchmark:
             setups.append(tidelock(self.build, row.layout))
             if row.against == ALLOCATE:
                 setups.append(replace(setups[0], runtime=ALLOCATE))
-        return setups + [other.setup(row.layout) for other in self.others]
+        return setups + [other.setup(row) for other in self.others]
 
     def rival_setups(self, row: Row) -> list[Setup]:
         if row.against == ALLOCATE:

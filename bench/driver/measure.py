@@ -37,6 +37,7 @@ def seconds_for(row: Row, seconds: float) -> float:
 def arguments_for(row: Row, seconds: float) -> list[str]:
     arguments = [*row.arguments.split(), "--seconds", f"{seconds_for(row, seconds):g}"]
     arguments += ["--seed", str(random.randrange(1, 2**32))]
+    arguments += [] if row.workload == "ensemble" else ["--handler"]
     return [*arguments, "--ranks-per-machine", str(row.layout.ranks // row.layout.machines)]
 
 

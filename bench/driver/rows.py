@@ -12,7 +12,8 @@ SIZES = {"8": 8, "512": 512, "8k": 8 << 10, "32k": 32 << 10, "128k": 128 << 10, 
 HALO_STEPS = "halo-steps --work-us 20"
 ENSEMBLE = "ensemble --group 4 --steps 50 --members 4096"
 QUEUE_WORK = "--work-us 10"
-ASSERTED = "--handler --no-outside-news"
+ASSERTED = "--no-outside-news"
+UNASSERTED = "--outside-news"  # the ensemble sets the assertion unless it is told not to
 
 
 @dataclass(frozen=True)
@@ -58,21 +59,26 @@ def time_steps(layout: Layout, target: float | None, suffix: str = "") -> Iterat
 
 def across_machines(layout: Layout) -> Iterator[Row]:
     yield Row("halo-steps", HALO_STEPS, layout, 2)
+    yield Row("halo-steps-asserted", f"{HALO_STEPS} {ASSERTED}", layout, 2)
     yield Row("halo", "halo", layout, 5)
-    yield Row("halo-queue", "halo-queue --handler", layout, 2)
+    yield Row("halo-asserted", f"halo {ASSERTED}", layout, 5)
+    yield Row("halo-queue", "halo-queue", layout, 2)
     yield Row("halo-queue-asserted", f"halo-queue {ASSERTED}", layout, 2)
     yield Row("halo-noisy", "halo", layout, 1, noisy=True)
     yield Row("ensemble", ENSEMBLE, layout, 1.5)
+    yield Row("ensemble-unasserted", f"{ENSEMBLE} {UNASSERTED}", layout, 1.5)
     yield Row("ensemble-blocks", f"{ENSEMBLE} --block", layout, 1.1)
     yield Row("queue-atomic", f"queue-atomic {QUEUE_WORK}", layout, 6)
     yield Row("queue-atomic-asserted", f"queue-atomic {QUEUE_WORK} {ASSERTED}", layout, 7)
     yield Row("queue-get-put", f"queue-get-put {QUEUE_WORK}", layout, 2.5)
     yield Row("queue-counter", f"queue-counter {QUEUE_WORK}", layout, 2)
     yield Row("reads", "reads --create", layout, 6)
-    yield Row("create-halo", "halo --create --handler", layout, 2)
-    yield Row("create-halo-steps", f"{HALO_STEPS} --create --handler", layout)
-    yield Row("create-halo-subarrays", "halo-subarrays --create --handler", layout, 2)
-    yield Row("indexed-accumulates", "indexed --handler", layout, 2.5)
+    yield Row("create-halo", "halo --create", layout, 2)
+    yield Row("create-halo-asserted", f"halo --create {ASSERTED}", layout, 2)
+    yield Row("create-halo-steps", f"{HALO_STEPS} --create", layout)
+    yield Row("create-halo-subarrays", "halo-subarrays --create", layout, 2)
+    yield Row("indexed-accumulates", "indexed", layout, 2.5)
+    yield Row("indexed-accumulates-asserted", f"indexed {ASSERTED}", layout, 2.5)
     yield Row("busy-target", "lock-put --target-computes", layout, limit=("mean_us", 100))
     yield Row("barrier", "barrier", layout, 1)
     yield Row("allreduce", "allreduce", layout, 1)
@@ -83,7 +89,7 @@ def across_machines(layout: Layout) -> Iterator[Row]:
 
 def within_a_machine(layout: Layout) -> Iterator[Row]:
     yield Row("local-halo", "halo", layout, 3)
-    yield Row("create-local-halo", "halo --create --handler", layout)
+    yield Row("create-local-halo", "halo --create", layout)
     yield from time_steps(layout, 1.5, "-local")
     sweep = Sweep("messages and collectives", 1.5, 1)
     yield Row("local-barrier", "barrier", layout, sweep.least, sweep=sweep)
@@ -114,10 +120,16 @@ def four_ranks_per_core(cores: int) -> Iterator[Row]:
     yield from time_steps(layout, None, "-local-4x")
 
 
+def two_ranks_per_machine() -> Iterator[Row]:
+    layout = Layout(8, 4, 8)
+    yield Row("allreduce", "allreduce", layout, 1.4)
+    yield from time_steps(layout, 1.4)
+
+
 def pairs() -> Iterator[Row]:
     layout = Layout(2, 2, 2)
     two_packets = ("loopback_packets_per_epoch", 2.05)  # heartbeats and barriers are counted too
-    yield Row("messages", "messages", layout, 0.9)
+    yield Row("messages", "messages", layout, 1.2)
     yield Row("lock-put", "lock-put", layout, 2, limit=two_packets)
     for workload in ("small-puts", "small-accumulates"):
         yield Row(workload, workload, layout, 20)
@@ -134,6 +146,8 @@ def all_rows(available: int) -> Iterator[Row]:
         for ranks in RANKS_PER_MACHINE:
             if ranks < cores:
                 yield from across_machines(Layout(cores, cores // ranks, cores))
+    if available >= 8:
+        yield from two_ranks_per_machine()
     for ranks in RANKS_PER_MACHINE:
         if ranks <= available:
             yield from within_a_machine(Layout(ranks, 1, ranks))

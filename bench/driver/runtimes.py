@@ -99,7 +99,7 @@ def build_programs(name: str, prefix: Path, home: Path) -> None:
 
 
 class OtherBuild:
-    """An older Tidelock. Like a peer, it runs today's programs with standard calls alone."""
+    """An older Tidelock. It runs today's workloads, and the ensemble that came with it."""
 
     def __init__(self, name: str, other: Path, build: Path) -> None:
         self.name = name
@@ -118,8 +118,9 @@ class OtherBuild:
             (prefix / link).symlink_to(target)
         build_programs(name, prefix, self.programs)
 
-    def setup(self, layout: Layout) -> Setup:
-        return replace(tidelock(self.other, layout), runtime=self.name, programs=self.programs)
+    def setup(self, row: Row) -> Setup:
+        programs = self.other if row.workload == "ensemble" else self.programs
+        return replace(tidelock(self.other, row.layout), runtime=self.name, programs=programs)
 
 
 class Peer:
