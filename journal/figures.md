@@ -1,6 +1,6 @@
-# Every row
+# Every row, before the fixes
 
-The runs behind [docs/performance.md](../docs/performance.md). [figures-before.md](figures-before.md) has the earlier ones.
+The runs behind the manual's comparison with other runtimes until 0.4.0. [figures-before.md](figures-before.md) has the earlier ones, and [figures-beside-releases.md](figures-beside-releases.md) the later.
 
 `bench/run.sh build --also b46=OLD --runs 5` at `508cb60`, on an otherwise idle virtual machine with 32 AMD EPYC cores (Zen 3), against Open MPI 5.0.11 and MPICH 5.0.2 from conda-forge.
 It was run in seven parts, and took a quarter of an hour. No run failed. Speeds are thousands of operations a second: the median of five alternating runs, then the worst and the best. Launch and the rows with four ranks to a core had three.
@@ -16,6 +16,20 @@ Ratios are to the better peer, and come from the rounded medians. Bold marks a m
 - **Get-flush-put's ratio at 64/4/16 rests on a lone trial** of Open MPI, at 1.31. At `c997caa` it ran at 1.91 to 19.6, and the ratio was 10, so the target is not safely met.
 - **The ensemble** uses the split unlock and `MPIX_Win_await` on today's Tidelock, and standard calls on the peers and older builds.
 - **Slower than `b46cdb6`:** scattered puts and accumulates, whose [epoch is serial](bypass.md#what-gained-nothing). The 1 MiB transfers between machines and the 1 MiB exchange at 4/1/4 also fell by over a tenth, within overlapping ranges, and were not profiled.
+
+## What limits the misses
+
+| Miss | Limit |
+|---|---|
+| Halo and reads across machines | The most popular machine sets the pace. Sending, receiving and polling take over 60% of the time. |
+| Get-flush-put | The lock changes hands once per round trip. Datagrams and thread switches are half of that. |
+| Ensemble | In blocks, arithmetic takes 62% of the time, and waiting for the slowest tile a quarter. Spread, it already runs at 63 to 90% of that speed. |
+| Computing machine | The kernel sometimes leaves a woken worker waiting 3 ms for its next tick. |
+| Local halo | Waiting for popular locks takes 45%, and copying 37%. Bare copies under a bare lock reach about 3, and are also uneven. |
+| Local puts | Each byte is stored twice, to keep reports exact. |
+| Short local time steps and allreduces | Waiting for other cores takes 70% of the time. |
+
+These profiles are from a Zen 5 host. The other misses have not been profiled.
 
 ## Across machines, one rank per core
 

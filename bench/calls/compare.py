@@ -41,10 +41,16 @@ def build_twin(setup: Setup, compiler: list[str]) -> None:
     subprocess.run([compiler[0], str(source), *flags, *compiler[1:]], check=True)
 
 
-def run(setup: Setup, options: argparse.Namespace, program: list[str], times: Times) -> bool:
+def run(
+    setup: Setup,
+    options: argparse.Namespace,
+    program: list[str],
+    times: Times,
+    seconds: float = RUN_SECONDS,
+) -> bool:
     """Whether it succeeded. A run that fails or hangs keeps the figures that it printed."""
     cores = ",".join(map(str, options.cores))
-    command = ["taskset", "-c", cores, "timeout", "-s", "KILL", str(RUN_SECONDS)]
+    command = ["taskset", "-c", cores, "timeout", "-s", "KILL", str(seconds)]
     command += [*setup.launcher, str(setup.programs / "bench/calls" / program[0]), *program[1:]]
     done = subprocess.run(
         [*ISOLATE, "sh", "-c", PREPARE, "sh", *command],

@@ -8,7 +8,7 @@ import sys
 from collections import defaultdict
 from pathlib import Path
 
-from compare import Times, cell, run
+from compare import RUN_SECONDS, Times, cell, run
 from driver.__main__ import core_list, named_build
 from driver.rows import Layout, Row
 from driver.runtimes import MPICH, OPEN_MPI, TIDELOCK, OtherBuild, Peer, tidelock
@@ -19,6 +19,8 @@ FAMILIES = [*WINDOWS, "threads", "messages", "collectives"]
 # The greatest share of rows that may be under each ratio.
 TARGETS = {0.1: 0.0, 0.5: 0.1}
 WORST_SHOWN = 25
+# Between machines, a peer can spend many minutes on one row with two threads.
+PEER_THREADS_SECONDS = 30
 
 Results = dict[str, dict[str, Times]]  # by family and then by layout
 Ratios = list[tuple[float, str]]  # each with the cells of its row
@@ -58,6 +60,7 @@ def time_family(
     ours = tidelock(options.build.resolve(), layout)
     # A rank's two threads must not be pinned to one core.
     pins = family != "threads"
+    limit = PEER_THREADS_SECONDS if family == "threads" else RUN_SECONDS
     others = [setup for peer in peers for setup in peer.setups(row, options.cores, pins)]
     program = ["calls", options.calls, options.seconds, family]
     times: Times = defaultdict(lambda: defaultdict(list))
@@ -70,7 +73,7 @@ def time_family(
             run(build.setup(row), options, program, times)
         # Every rank is always inside MPI, so a progress thread would only be in the way.
         for setup in (setup for setup in others if setup.must_poll):
-            run(setup, options, program, times)
+            run(setup, options, program, times, limit)
     return times
 
 
