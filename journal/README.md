@@ -142,6 +142,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [10-real-machines](10-real-machines.md) | The first runs on separate machines |
 | [real-machines-2](real-machines-2.md) | The second set of runs on separate machines |
 | [real-machines-3](real-machines-3.md) | The third set of runs on separate machines |
+| [real-machines-4](real-machines-4.md) | 65,536 ranks on 500 machines, the full data, and the share of the bound |
 | [processor-quota](processor-quota.md) | What limits the ensemble on one-core machines |
 
 ## Testing

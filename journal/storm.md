@@ -16,6 +16,8 @@ Each was written down before its cluster was started.
    with a calm run of only two members for each group, since the answer is known and the calm rate was level.
 6. **What is the goodput now that a save is a quarter of its plain size, and are unstruck machines still named slow?** Both depend on the tunnels and the hypervisor, and goodput on there being eight pods.
    So 138 machines, with a short calm run before the storm and a whole one after it, to show any drift.
+7. **Between faults the storm still loses a tenth, where a save's bytes explain half of that. Where does the rest go?** Loopback shows no such loss. One pod of 16 machines will do, with a profiler:
+   with no saves, with whole groups that never save, and with saves every 20 s and every 5 s.
 
 ## The budget
 
