@@ -10,7 +10,6 @@ from pathlib import Path
 
 from churn.job import GONE, Job
 from churn.verdict import Verdict, check_machines, check_slots, grouped
-from harness.process import send_signal
 from health import faults
 
 RANKS = 3
@@ -61,7 +60,7 @@ class Ensemble(Job):
 
     def death(self):
         rank = self.a_rank()
-        send_signal([rank.pid], signal.SIGKILL)
+        self.signal_process(rank.pid, signal.SIGKILL)
         self.note("kill", member=rank.member, attempt=rank.attempt)
 
     def crash_of_any(self):
@@ -109,6 +108,7 @@ def run(launcher, folder, seed, plan=FAULTS):
     for number, ending in enumerate(choose.sample(["kill", "sigterm"], 2)):
         job = Ensemble(launcher, folder / str(number), choose)
         job.begin(members=5000)
+        job.find_machines()
         for fault in plan[number::2]:
             fault(job)
             while len(job.healthy) < MACHINES:

@@ -9,7 +9,7 @@ import subprocess
 import time
 from types import SimpleNamespace
 
-from harness.process import eventually, send_signal
+from harness.process import eventually
 from launch.support import Tool
 
 EXPEL_AFTER = 5
@@ -32,7 +32,8 @@ class Records:
                     file.seek(read)
                     lines = file.read().split(b"\n")[:-1]
                 self._read[entry.name] = read + sum(len(line) + 1 for line in lines)
-                found += map(json.loads, lines)
+                # A busy host reuses process ids within seconds, so the file stands for the process.
+                found += [json.loads(line) | {"process": entry.name} for line in lines]
         for each in found:
             if "event" in each:
                 each.update(what=each["event"], start=each["time"], end=each["time"])
@@ -65,7 +66,6 @@ class Job:
     def start(self, *command):
         self.process = self.launcher.spawn(*command, env=self.env)
         self.await_record(lambda each: hasattr(each, "pid"), since=0)
-        self._find_machines()
 
     def tool(self, *arguments, check=True):
         return Tool(self.launcher)(*arguments, env=self.env, check=check)
@@ -93,7 +93,7 @@ class Job:
     def await_event(self, host, *events):
         return self.await_record(lambda each: each.what in events and each.host == host, since=0)
 
-    def _find_machines(self):
+    def find_machines(self):
         machines = json.loads(self.tool("status", "--json", "--interval", 0).stdout)["machines"]
         for machine in machines:
             if machine["name"] not in self.groups:
@@ -107,11 +107,17 @@ class Job:
         start = time.time()
         host = re.search(r"added (\S+)", self.tool("add").stdout)[1]
         self.note("add", start, host=host)
-        eventually(lambda: self._find_machines() or host in self.groups, story=self.story)
+        eventually(lambda: self.find_machines() or host in self.groups, story=self.story)
         return host
 
+    def signal_process(self, pid, number):
+        """Or a group, as with kill. Its id may have passed to a stranger, who is left alone."""
+        with contextlib.suppress(ProcessLookupError):
+            if os.getsid(abs(pid)) == self.process.pid:
+                os.kill(pid, number)
+
     def signal(self, host, number):
-        send_signal([-self.groups[host]], number)
+        self.signal_process(-self.groups[host], number)
 
     def _strike(self, what, host, action):
         start = time.time()
@@ -144,9 +150,10 @@ class Job:
         if how == "finalize":
             (self.folder / "stop").touch()
         elif how == "sigterm":
-            send_signal([self.process.pid], signal.SIGTERM)
+            self.signal_process(self.process.pid, signal.SIGTERM)
         else:
-            send_signal([-self.groups[host] for host in self.healthy], signal.SIGSTOP)
+            for host in self.healthy:
+                self.signal(host, signal.SIGSTOP)
             self.process.kill()
         eventually(lambda: not self.process.running(), 120, self.story)
         result = self.process.wait(check=False)

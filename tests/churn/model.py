@@ -5,7 +5,6 @@ import signal
 import time
 
 from churn.job import EXPEL_AFTER, GONE, Job
-from harness.process import send_signal
 from health import faults
 
 GROUP = 4
@@ -24,6 +23,7 @@ class Model(Job):
         program = self.launcher.program("churn/model")
         wrapper = ["sh", "-c", '[ ! -e "$0" ] && exec "$@"', self.folder / "broken"]
         self.start(self.launcher.mpiexec, *self.options, *wrapper, program, *words)
+        self.find_machines()
         self.recover()
 
     def recover(self):
@@ -52,8 +52,8 @@ class Model(Job):
 
     def kill(self, rank):
         start = time.time()
-        send_signal([rank.pid], signal.SIGKILL)
-        self.note("kill", start, host=rank.host, victim=rank.pid)
+        self.signal_process(rank.pid, signal.SIGKILL)
+        self.note("kill", start, host=rank.host, victim=rank.process)
         return start
 
     def another_host(self, first):
@@ -120,9 +120,9 @@ class Model(Job):
     def pause_in_an_epoch(self):
         rank = self.await_record(lambda each: each.what == "begin_hold")
         start = time.time()
-        send_signal([rank.pid], signal.SIGSTOP)
+        self.signal_process(rank.pid, signal.SIGSTOP)
         time.sleep(self.random.choice([1.5, 4.5]))
-        send_signal([rank.pid], signal.SIGCONT)
+        self.signal_process(rank.pid, signal.SIGCONT)
         self.note("pause", start, host=rank.host)
 
     def join_in_an_expulsion(self):

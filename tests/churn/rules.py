@@ -168,7 +168,7 @@ class Rules:
         check = partial(self.verdict.check, "new ranks")
         for same in self.members.values():
             check("each place has one process", len(same) == 1 and same[0].size == 4, same)
-        lives = grouped(self.by["member"], "job", "pid")
+        lives = grouped(self.by["member"], "process")
         for life in lives.values():
             places = [(e.group, e.rank, e.generation - index) for index, e in enumerate(life)]
             check("a survivor keeps its place, and misses no respawn", len(set(places)) == 1, life)
@@ -178,18 +178,18 @@ class Rules:
         firsts = [life[0] for life in lives.values()]
         check_slots(self.verdict, "new ranks", firsts, self.records)
         evicted = {(*comm_of(each), each.victim) for each in self.by["begin_evict"]}
-        last = {(e.job, e.pid): e for e in self.records if hasattr(e, "pid")}
+        last = {each.process: each for each in self.records}
         for new in firsts:
             place = (new.job, new.group, new.generation - 1, new.rank)
             for old in self.members.get(place, []):
                 struck = place in evicted or self._was_struck(old)
                 check("only a rank that was struck is replaced", struck, old)
-                final = last[old.job, old.pid]
+                final = last[old.process]
                 held = final.start < new.end or not self.survived(final)
                 check("a replaced rank has ended, unless its machine fell silent", held, final, new)
         for evict in filter(self.survived, self.succeeded("evict")):
             for victim in self.members.get((*comm_of(evict), evict.victim), []):
-                final = last[victim.job, victim.pid]
+                final = last[victim.process]
                 held = final.start < evict.end + 5 or not self.survived(final)
                 check("an evicted rank ends", held or self._lost_machine(evict), evict, final)
         for end in self.ends.values():
@@ -202,7 +202,7 @@ class Rules:
         return any((each.job, each.host) == (rank.job, rank.host) for each in faults)
 
     def _was_struck(self, rank):
-        return self._lost_machine(rank) or any(e.victim == rank.pid for e in self.by["kill"])
+        return self._lost_machine(rank) or any(e.victim == rank.process for e in self.by["kill"])
 
     def _placement(self, newcomers):
         calls = grouped(self.succeeded("respawn"), *COMM)

@@ -80,8 +80,8 @@ def check_machines(verdict, by):
 
 def check_slots(verdict, group, firsts, records):
     """`firsts` has a record with the slot of each process."""
-    last = {(each.job, each.pid): each.start for each in records if hasattr(each, "pid")}
+    last = {each.process: each.start for each in records}
     for users in grouped(firsts, "job", "host", "slot").values():
         for one, other in pairwise(users):
-            held = last[one.job, one.pid] <= other.end
+            held = last[one.process] <= other.end
             verdict.check(group, "no two processes share a slot", held, one, other)
