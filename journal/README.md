@@ -183,6 +183,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checks/leases](checks/leases.md) | Trials of dates in gates, other links' echoes and early copies, under cuts and still clocks |
 | [checks/locks](checks/locks.md) | Trials of the promises under load, of intents, and of busy machines |
 | [checks/protocol](checks/protocol.md) | Fresh seeds after joins and retirements, the strictness of the checkers, and the proof of the quorums |
+| [checks/release](checks/release.md) | Release 0.5.0: its packages and demos, programs of 0.4.0 on its library, and the outside suites |
 | [checks/reports-and-files](checks/reports-and-files.md) | Trials of report digests, programs' file locks and late file changes |
 | [checks/saves](checks/saves.md) | Trials of saves in the background, and of checkpoints while every machine is replaced |
 | [checks/saves-in-a-storm](checks/saves-in-a-storm.md) | Trials of names that change hands, of the order of captured saves, and of spare blocks |
