@@ -240,7 +240,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [still-clock-post](bugs/still-clock-post.md) | An abandoned write landed on a value that a post/start epoch had saved |
 | [still-clock-write](bugs/still-clock-write.md) | An abandoned write landed at a machine that was paused with its clock |
 | [told-by-file](bugs/told-by-file.md) | A dead rank's put landed after a file had told of its death |
-| [told-by-kernel](bugs/told-by-kernel.md) | Open: a rank hears of a death before the dead rank's engine does, and loses its write |
+| [told-by-kernel](bugs/told-by-kernel.md) | A rank heard of a death before the dead rank's engine did, and lost its write |
 | [told-in-epoch](bugs/told-in-epoch.md) | A dead rank's put replaced a flushed write of a shared epoch that was still open |
 | [told-while-holding](bugs/told-while-holding.md) | A dead rank's put landed after an epoch whose rank heard of the death inside it |
 

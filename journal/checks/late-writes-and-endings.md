@@ -4,7 +4,7 @@ A model that had not written these five fixes tried them on real processes, on f
 
 ## Finds
 
-**A rank can hear of a death before the engine does.** That is [open](../bugs/told-by-kernel.md), and older than these fixes.
+**A rank can hear of a death before the engine does.** That was older than these fixes, and is [fixed too](../bugs/told-by-kernel.md).
 
 **A host exited with 75 from an ensemble that was complete.** It had been cut off for as little as 0.6 s while the last members ended, and then said that none was done. That happened in 15 of 15 runs, if it was not the first host.
 The leader's verdict reached it before the views with the results, and a machine that has the verdict takes no more views. It then trusted its own count.

@@ -111,6 +111,7 @@ class Loop final : public Engine, Machine::Host {
   wire::Traffic<std::uint64_t> traffic() override { return ports_.traffic(); }
 
  private:
+  std::vector<Rank> dying_ranks() override { return ports_.dying_ranks(); }
   protocol::Outbox& outbox(Rank rank) override {
     protocol::Outbox* port = ports_.find(rank);
     return port != nullptr ? *port : no_outbox_;

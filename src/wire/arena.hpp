@@ -14,6 +14,7 @@
 #include "wire/gate.hpp"
 #include "wire/health.hpp"
 #include "wire/intent.hpp"
+#include "wire/life_sign.hpp"
 #include "wire/local_ring.hpp"
 #include "wire/traffic.hpp"
 #include "wire/wait_notice.hpp"
@@ -27,7 +28,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 18;
+inline constexpr std::uint32_t kArenaVersion = 19;
 
 // Offsets in the arena.
 struct Heaps {
@@ -60,6 +61,7 @@ struct MachinePage {
   Pacing pacing;
   Heaps heaps;
   cpu_set_t fenceable;  // the cores on which the engine can end a rank's guarded store
+  std::atomic<bool> allows_outside_news;  // some window that a rank here has used
   std::array<char, 256> name;
 
   std::atomic<std::uint64_t> shared_heap_used;
@@ -108,6 +110,7 @@ struct Mailbox {
   alignas(kCacheLine) std::atomic<std::uint64_t> watched;
   Delegations delegations;
   alignas(kCacheLine) Traffic<Counter> traffic;
+  alignas(kCacheLine) LifeSign life_sign;
 
   Stage stage;
   Queue outbox;

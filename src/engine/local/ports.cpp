@@ -44,6 +44,21 @@ void Ports::add_ranks() {
   }
 }
 
+std::vector<Rank> Ports::dying_ranks() const {
+  std::vector<Rank> dying;
+  if (!arena_.page().allows_outside_news) return dying;
+  for (const Slot& slot : slots_) {
+    RankPort* port = slot.port.load(std::memory_order_acquire);
+    if (port != nullptr && port->is_dying()) dying.push_back(port->rank());
+  }
+  return dying;
+}
+
+void Ports::rank_ended(Rank rank) {
+  if (RankPort* port = find(rank)) port->stop_watching();
+  ended_.push_back(rank);
+}
+
 bool Ports::hide_ended() {
   if (ended_.empty()) return false;
   const std::lock_guard lock(mutex_);

@@ -25,11 +25,12 @@ class Ports {
   RankPort* find(Rank rank) const { return by_rank_[rank].load(std::memory_order_acquire); }
   std::span<const Slot> slots() const { return slots_; }
   SlotId slot_of(Rank rank) const { return directory_.slot_of(rank); }
+  std::vector<Rank> dying_ranks() const;
   // Catches up with the directory. One thread at a time.
   void add_ranks();
 
   // The rest is for the control plane's thread.
-  void rank_ended(Rank rank) { ended_.push_back(rank); }
+  void rank_ended(Rank rank);
   // Hides the ports of ended ranks whose messages have all been read. Returns whether it has any.
   bool hide_ended();
   // Frees those, once no other thread can be using one.

@@ -1,5 +1,7 @@
 #include "engine/local/rank_port.hpp"
 
+#include "engine/local/thread_state.hpp"
+
 namespace tidelock::engine {
 namespace {
 
@@ -79,6 +81,11 @@ void RankPort::release() {
 void RankPort::warn_of_revocation() {
   mailbox_->revocations.fetch_add(1);
   std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+bool RankPort::confirm_death() {
+  if (!is_exiting_ && pid != 0 && is_exiting(pid)) is_exiting_ = true;
+  return is_exiting_;
 }
 
 void RankPort::condemn() {

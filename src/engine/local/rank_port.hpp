@@ -28,6 +28,8 @@ class RankPort final : public protocol::Outbox {
   bool corrupted() const { return corrupted_; }
   bool is_waiting() const { return closed_ || mailbox_->waiters.load() != 0; }
   bool is_closed() const { return closed_; }
+  bool is_dying() override { return mailbox_->life_sign.has_gone() && confirm_death(); }
+  void stop_watching() { mailbox_->life_sign.withdraw(); }  // once the rank is fenced off
   std::uint64_t own_bytes() const { return mailbox_->own_bytes.load(); }
   bool has_backlog() const { return mailbox_->backlog.load() != 0; }
   const wire::Stage& stage() const { return mailbox_->stage; }
@@ -79,6 +81,7 @@ class RankPort final : public protocol::Outbox {
  private:
   std::span<const wire::LocalRing> local_rings() const;
   wire::Record front();
+  bool confirm_death();
   void move_backlog();
   void show_inbox();
 
@@ -88,6 +91,7 @@ class RankPort final : public protocol::Outbox {
   wire::Mailbox* mailbox_;
   std::atomic<bool> closed_ = false;
   std::atomic<bool> corrupted_ = false;
+  std::atomic<bool> is_exiting_ = false;
 
   alignas(wire::kCacheLine) std::atomic<std::uint64_t> urgent_seen_ = 0;
   wire::QueueReader<> outbox_;

@@ -56,6 +56,22 @@ bool has_left_core(pid_t process, std::uint32_t core) {
   });
 }
 
+// Reading `stat` instead could leave this thread to free that memory.
+bool is_exiting(pid_t process) {
+  const std::vector<pid_t> threads = threads_of(process);
+  if (threads.empty()) return kill(process, 0) != 0 && errno == ESRCH;
+  const auto has_no_program = [&](pid_t thread) {
+    char first = 0;
+    if (readlink(formatted("/proc/{}/task/{}/exe", process, thread).c_str(), &first, 1) >= 0)
+      return false;
+    return errno == ENOENT || (kill(thread, 0) != 0 && errno == ESRCH);
+  };
+  const auto was_listed = [&](pid_t thread) { return std::ranges::count(threads, thread) != 0; };
+  // The last of them may have started another meanwhile.
+  return std::ranges::all_of(threads, has_no_program) &&
+         std::ranges::all_of(threads_of(process), was_listed);
+}
+
 std::optional<std::uint64_t> instruction_of(pid_t process, std::uint64_t stack) {
   for (const pid_t thread : threads_of(process)) {
     const std::string place = text_of(process, thread, "syscall");

@@ -104,6 +104,7 @@ void attach() {
   if (mailbox->is_open.load() == 0) {
     throw std::runtime_error(formatted("rank {} has already ended", channel.rank));
   }
+  mailbox->life_sign.show();
   channel.mailbox = mailbox;
   channel.worker = &channel.page->workers[mailbox->worker];
   channel.outbox = wire::QueueWriter(&mailbox->outbox);

@@ -251,6 +251,7 @@ int await_done() {
 }
 
 void finalize() {
+  channel.mailbox->life_sign.withdraw();
   tell_engine(wire::Note{wire::Milestone::kFinalized});
   wait_until([] { return all_finalized || expelled(); }, undescribed);
 }

@@ -148,6 +148,12 @@ class Access {
   void watch(RequestPtr request, std::uint64_t rejected);
   bool has_requests() const { return !watchers_.empty(); }
 
+  void set_outside_news(bool is_allowed) {
+    epoch.waive_question(!is_allowed);
+    std::atomic<bool>& for_engine = port::channel.page->allows_outside_news;
+    if (is_allowed && !for_engine) for_engine = true;
+  }
+
   // Whether the next operation may be tried in the gate.
   bool may_use_gate() { return gate && epoch.may_use_gate() && gate->reaches_window(); }
   void wrote_in_gate() { epoch.wrote(), owner_untold_ = true; }

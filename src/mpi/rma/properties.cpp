@@ -42,7 +42,7 @@ void adopt_hints(Window& window, const Info& hints) {
   window.has_independent_epochs = window.hints.is_true(kIndependentEpochs);
   window.has_no_outside_news = window.hints.is_true(kNoOutsideNews);
   for (auto& [target, access] : window.accesses)
-    access.epoch.waive_question(window.has_no_outside_news);
+    access.set_outside_news(!window.has_no_outside_news);
 }
 
 }  // namespace tidelock::mpi::rma

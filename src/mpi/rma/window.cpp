@@ -26,7 +26,7 @@ Access& Window::look_up(int target) {
   Access& access =
       accesses.try_emplace(target, comm->context, target, comm->group->job_rank(target))
           .first->second;
-  access.epoch.waive_question(has_no_outside_news);
+  access.set_outside_news(!has_no_outside_news);
   recent[target % recent.size()] = &access;
   return access;
 }

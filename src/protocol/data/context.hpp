@@ -17,6 +17,8 @@ namespace tidelock::protocol::data {
 class Host {
  public:
   virtual Outbox& outbox(Rank rank) = 0;
+  // All whose outboxes say so.
+  virtual std::vector<Rank> dying_ranks() { return {}; }
   // Space for one record to a local rank, valid until the next call for that rank.
   virtual std::byte* deliver(Rank rank, std::size_t bytes) = 0;
   // Shows the rank what was delivered.

@@ -30,13 +30,25 @@ void EndLog::add(const End& end, Bytes tail) {
   const std::lock_guard lock(mutex_);
   if (is_known(end)) return;
   const auto id = static_cast<std::uint32_t>(end.subject);
-  if (end.of == End::Of::kRank) ended_ranks_.insert(id);
+  if (end.of == End::Of::kRank) ended_ranks_.insert(id), dying_.erase(id);
   if (end.of == End::Of::kMachine) ended_machines_.insert(id);
   if (end.of == End::Of::kWindow) windows_[end.subject].is_logged = true;
   const int rounds = end.of == End::Of::kWindow ? windows_[end.subject].rounds : 0;
   log_[logged_] = {end, {tail.begin(), tail.end()}, rounds};
   ++logged_;
   context_.host.end_logged();
+}
+
+void EndLog::look_for_deaths() {
+  if (context_.peers.size() == 1) return;
+  for (const Rank rank : context_.host.dying_ranks()) {
+    const End end{End::Of::kRank, rank};
+    const std::lock_guard lock(mutex_);
+    if (is_known(end) || !dying_.insert(rank).second) continue;
+    log_[logged_].end = end;
+    after_deaths_ = ++logged_;
+    context_.host.end_logged();
+  }
 }
 
 void EndLog::note_gossip(ContextId context) {

@@ -21,12 +21,17 @@ class EndLog {
   bool knows(const wire::End& end);
   // Only once its fence is complete, because another thread that finds it here goes straight on.
   void add(const wire::End& end, Bytes tail = {});
+  // Logs an End for each local rank that is dying, ahead of its fence and its last records.
+  void look_for_deaths();
   // The gossip has brought that revocation.
   void note_gossip(ContextId context);
   // Only links among the `machines` that there were before it need it.
   void pass_on(Bytes amendment, std::size_t machines);
-  // For these two, the link's state must be locked.
+  // For these three, the link's state must be locked.
   bool is_up_to_date(const SharedLink& shared) const { return shared.log_sent == logged_.load(); }
+  bool lacks_a_death(const SharedLink& shared) const {
+    return shared.log_sent < after_deaths_.load();
+  }
   // Appends what the link has yet to carry.
   void bring_up_to_date(SharedLink& shared, Now now) {
     if (!is_up_to_date(shared)) [[unlikely]] {
@@ -70,11 +75,13 @@ class EndLog {
   const Context& context_;
   Table<std::atomic<bool>> fenced_;  // by rank
   std::atomic<std::size_t> logged_ = 0;
+  std::atomic<std::size_t> after_deaths_ = 0;  // the position behind those that were looked for
 
   Mutex mutex_;
   std::map<std::size_t, Logged> log_;  // by position
   IdSet ended_ranks_;
   IdSet ended_machines_;
+  std::set<Rank> dying_;  // until their fences
   std::map<ContextId, Window> windows_;
   std::set<MachineId> fenced_machines_;
 };

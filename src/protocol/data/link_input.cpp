@@ -11,7 +11,9 @@ void LinkInput::receive(Turn& turn, LinkId id, Bytes frames, std::optional<Machi
   std::unique_lock state(shared->mutex);
   if (!shared->link) return;
   Link& link = *shared->link;
-  link.received(frames, turn.now = context_.clock.now());
+  turn.now = context_.clock.now();
+  links_.carry_deaths(turn, *shared);
+  link.received(frames, turn.now);
   if (!shared->is_ignored) {
     context_.peers[id.peer].echo.note(link.echo_for_all(), link.peer_link_generation());
   }

@@ -68,6 +68,14 @@ class Links {
     ends_.bring_up_to_date(shared, now);
     return shared.start_record(header, now);
   }
+  // Comes before the link takes in stamps, so that no echo of them passes a death that has begun.
+  // It must be open, and its state locked.
+  void carry_deaths(Turn& turn, SharedLink& shared) {
+    ends_.look_for_deaths();
+    if (!ends_.lacks_a_death(shared)) return;
+    ends_.bring_up_to_date(shared, turn.now);
+    shared.mark(turn);
+  }
   // For another machine's control plane.
   template <wire::Plain Body>
   void tell_engine(Turn& turn, MachineId machine, const Body& body, Bytes tail = {}) {

@@ -28,6 +28,9 @@ struct LocalRank final : Server::Host {
   std::byte* send(const wire::Header& header) override;
   bool has_room(Rank origin, std::uint64_t& place) override;
   bool leased(Rank origin) override;
+  bool is_dying(Rank origin) override {
+    return is_local(origin) && support.context.host.outbox(origin).is_dying();
+  }
   Time lease_time() override;
   Time wanted_at(Rank origin, Time needed) override;
   void depend_on(Rank origin) override;

@@ -15,6 +15,9 @@ class Outbox {
   // After either, the rank is heard no more. The second says that it sent what no rank may.
   virtual void close() = 0;
   virtual void condemn() = 0;
+  // Its process is ending, so a program may know of its death before this machine is told.
+  // Any thread may ask.
+  virtual bool is_dying() { return false; }
 
   // Warns the rank that a Revoked is coming. What it published before is found by refresh().
   virtual void warn_of_revocation() = 0;

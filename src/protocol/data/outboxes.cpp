@@ -31,6 +31,7 @@ bool Outboxes::drain_locked(Turn& turn, LocalRank& sender, Reach reach,
   Outbox& outbox = context_.host.outbox(sender.rank);
   wire::Record record = outbox.refresh();
   if (!record) return false;
+  ends_.look_for_deaths();  // of which the sender may have known
   turn.now = context_.clock.now();
   const std::uint64_t start = outbox.position();
   while (record) {

@@ -11,7 +11,7 @@ enum class Reach : std::uint8_t { kUntilCongested, kEverything };
 
 class Outboxes {
  public:
-  Outboxes(const Context& context, Chores& chores, const EndLog& ends, Links& links,
+  Outboxes(const Context& context, Chores& chores, EndLog& ends, Links& links,
            const Backlogs& backlogs, LocalRanks& ranks, Router& router)
       : context_(context),
         chores_(chores),
@@ -42,7 +42,7 @@ class Outboxes {
 
   const Context& context_;
   Chores& chores_;
-  const EndLog& ends_;
+  EndLog& ends_;
   Links& links_;
   const Backlogs& backlogs_;
   LocalRanks& ranks_;

@@ -13,6 +13,8 @@
 // may waive the question if its program takes news of failures only from MPI. Such news comes
 // behind the lease clock or the End that stops the write.
 //
+// A local origin needs no question. Its writes stop as soon as its process begins to end.
+//
 // Fetched bytes must not pile up ahead of the records that reclaim locks. So on a link that is
 // backed up, each reader waits until its earlier share has been acknowledged.
 //
@@ -117,6 +119,8 @@ Target::Held* Server::line_for(Epoch& epoch, const wire::Record& request) {
     const bool bars = epoch.locks() || host_.leased(epoch.origin);
     return bars ? &epoch.target->unsure : &epoch.target->backed_up;
   }
+  if (!epoch.remote && may_write(*operation) && host_.is_dying(epoch.origin))
+    return &epoch.target->backed_up;
   if (may_write(*operation) && must_give_way(epoch)) {
     epoch.last_served = now_;  // the wait is not of its making
     return &epoch.target->unsure;

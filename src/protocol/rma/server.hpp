@@ -31,6 +31,8 @@ class Server {
     // Whether `origin` is sure not to have given up on its requests. If not, the host finds out,
     // and then calls retry().
     virtual bool leased(Rank origin) = 0;
+    // Whether a local origin's process is ending. origin_changed() then follows.
+    virtual bool is_dying(Rank /*origin*/) { return false; }
 
    protected:
     ~Host() = default;

@@ -1,0 +1,37 @@
+// How an engine learns of a rank's death no later than any program can. The kernel marks a robust
+// mutex when its thread ends, which is before the process's files close or its parent is told.
+#pragma once
+
+#include <linux/futex.h>
+#include <pthread.h>
+
+#include <atomic>
+
+namespace tidelock::wire {
+
+class LifeSign {
+ public:
+  // For the thread that connects the rank to its engine.
+  void show() {
+    pthread_mutexattr_t kind;
+    pthread_mutexattr_init(&kind);
+    pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
+    pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
+    if (pthread_mutex_init(&mutex_, &kind) == 0) pthread_mutex_lock(&mutex_);
+    pthread_mutexattr_destroy(&kind);
+  }
+  // The rank has finalized, so its end is no death.
+  void withdraw() { is_withdrawn_ = true; }
+
+  // That thread has ended, though others may live on.
+  bool has_gone() const {
+    return (__atomic_load_n(&mutex_.__data.__lock, __ATOMIC_SEQ_CST) & FUTEX_OWNER_DIED) != 0 &&
+           !is_withdrawn_;
+  }
+
+ private:
+  pthread_mutex_t mutex_;
+  std::atomic<bool> is_withdrawn_;
+};
+
+}  // namespace tidelock::wire
