@@ -53,7 +53,7 @@ Every row held. The model's counts are from those 12 runs, and the ensemble's fr
 | 200 origins wait in a flush, and their target is killed, crashes or freezes | 9 | All got their error within 0.06 s, or 3.6 s after a freeze |
 
 Two of the queue's runs missed the scenario's own limit of 0.25 s, with 0.31 and 0.26 s, while another job filled three of the four cores. Under that load, eight further runs gave 0.16 to 2.2 s, and eight alternate runs of 051b1842 gave 0.14 to 1.1 s.
-The two runs before that load gave 0.13 and 0.17 s. This was not repeated on idle cores.
+A later series began on four idle cores, and gave 0.12 to 0.31 s against 0.13 to 0.31 s for 051b1842. So four cores are too few for that limit with 167 machines, in either version.
 
 The simulator passed 20,000 fresh seeds of its kinds for epochs and worlds, from 890506666.
 
