@@ -11,7 +11,7 @@ The ensemble's state at steps 40 to 280 or 390, in pieces of 64 KiB, on one busy
 | The same with Zstandard at level 1 | 0.18 to 0.26 | 1.4 |
 | **Third differences without their leading zero bytes** | 0.24 to 0.38 | 0.2, and as much to decode |
 
-We chose the last. Most of the gain is in the differences, which neither library takes. At 4 GB/s it needs no switch for fast networks, and it adds no dependency.
+We chose the last, which [a tighter one](cost-of-a-save.md#the-code) has since replaced. Most of the gain is in the differences, which neither library takes. At 4 GB/s it needs no switch for fast networks, and it adds no dependency.
 Parity would save memory but no bytes on the wire, and the interval is the user's choice.
 
 **This model flatters it.** Its 82 tracer layers lie side by side and differ smoothly. After 3,000 steps the size is 0.43, and the sea's elevation alone gives 0.59 to 0.68. We have not tried a real model's fields.
