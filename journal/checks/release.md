@@ -9,6 +9,7 @@ All ran on five cores of one host, on the last day. The commit is named with eac
 | `make` and `make demo` in a fresh clone | Both demos end bit-identical, and the clone stays clean |
 | `make package`, installed by `apt` into a minimal Debian 12 from `debootstrap` | Both demos pass there as an ordinary user |
 | The conda recipe with `rattler-build`, installed into a new environment | Its own test and both demos pass |
+| Both demos again, from a build folder at `ed7f05e8` | Bit-identical |
 | The Spack recipe | Not run |
 
 **The storm-surge demo could not run from a package.** It wanted a program from the build folder, and wrote into that folder. Compiling the example in the script would have needed three
@@ -16,7 +17,7 @@ header libraries on the user's host, so the program is now installed in `libexec
 
 ## Programs of 0.4.0 (`cf3f213f`)
 
-These were compiled against a real build of `368f791`. Then its two libraries, `mpiexec` and `tidelock` were replaced by the new ones. No exported symbol has gone or changed size, and no line of `mpi.h`, `mpi-ext.h` or `mpif.h` has gone.
+These were compiled against a real build of `368f791`. Then its two libraries, `mpiexec` and `tidelock` were replaced by the new ones. No exported symbol has gone, no exported variable has changed size, and no line of `mpi.h`, `mpi-ext.h` or `mpif.h` has gone.
 
 | Programs | Result |
 |---|---|
