@@ -54,6 +54,7 @@ def faults_of(
     return {
         "none": contextlib.nullcontext,
         "crash": crash,
+        "crash_0ms": crash,  # on the cable that the delays use
         "5mbit": lambda: faults.thin_link(net, host),
         "100ms": lambda: cable.delay(100),
         "800ms": lambda: cable.delay(800),
