@@ -67,7 +67,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 |---|---|
 | [failure-detector](failure-detector.md) | Gossiping evidence of life |
 | [expulsion](expulsion.md) | Agreeing on who has failed |
-| [slow-machines](slow-machines.md) | Naming a machine that is slow, and no other |
+| [slow-machines](slow-machines.md) | Naming a machine that is slow, and no other, and what one costs the ensemble |
 | [final-cut-off](final-cut-off.md) | Why being cut off is final |
 | [start-and-end](start-and-end.md) | The last message of the roll call, and the first close at the end |
 | [directory](directory.md) | A directory of machines, ranks and worlds that can grow |
