@@ -12,6 +12,9 @@ It now takes the leader's status, and prints no summary. Sending it the views wo
 If another machine is silent, the leader's end travels as an abort, and a host that is behind still exits with 75. We did not stage that. The same command then finds nothing to do.
 `test_a_host_that_hears_the_end_before_the_last_results_has_the_runs_status` failed 10 of 10 runs before the fix, and none after.
 
+**`recovery/revoke_no_mem` can hang,** in the receive after its revocation, with the rank still short of memory. It did so in every run under one temporary folder, also with `051b1842`, and in none under another whose name is two characters shorter.
+We suspect the layout of the exhausted heap. It is open, and we did not trace it.
+
 ## What held
 
 | Fix | Trial | Runs |
