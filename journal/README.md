@@ -189,6 +189,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checks/saves](checks/saves.md) | Trials of saves in the background, and of checkpoints while every machine is replaced |
 | [checks/saves-in-a-storm](checks/saves-in-a-storm.md) | Trials of names that change hands, of the order of captured saves, and of spare blocks |
 | [checks/second-look](checks/second-look.md) | Trials of the fixes that those checks made |
+| [checks/shared-writes](checks/shared-writes.md) | Trials of the questions about conflicting writes: starved locks, silent machines and overlapping windows |
 | [checks/smaller-saves](checks/smaller-saves.md) | Trials of compressed saves, repairs and restores |
 | [checks/simulator](checks/simulator.md) | Two staged stories in place of seeds, a death that was never gossiped, and a review of changed tests |
 | [checks/splits](checks/splits.md) | Trials of large splits, groups, all-to-alls and drains, and how long a lossy host stays |

@@ -22,7 +22,7 @@ Two writes conflict if they may share a byte, and at least one is a put or an `M
 All is dropped when the lock is free, since the dates of released locks then cover it. A rank in a gate widens one of two intervals in its seat. The engine empties them whenever it shuts the gate, and dates them then.
 
 **Why the questions end.** If the bytes are written again while the question is out, the write joins a line. Other sources' writes to that target, in the gate too, wait for the first in that line.
-So a machine that falls silent just then holds up those writers until it is found unreachable, as it would hold up waiters for a lock.
+At first a machine that fell silent just then held up those writers until it was found unreachable, and every question kept new locks out. [A later check](../checks/shared-writes.md) changed both.
 
 **A wrong first version.** A holder that waited in this way counted as idle, and lost its lock at `--hold-limit`. One of 20,000 fresh seeds showed it: `--seed 164745464 --fatal-errors`.
 

@@ -390,6 +390,45 @@ TEST_F(ServerTest, HoldersThatGaveWayGoOnOnceTheWaitingWritesOriginHasFailed) {
   EXPECT_EQ(bytes[0], std::byte{6});
 }
 
+TEST_F(ServerTest, AQuestionAboutAConflictKeepsNoLockOutUntilOneHasOvertakenIt) {
+  share_with_silent_rank();
+  put(2, 1, {0, 8});
+  put(1, 1, {0, 8});
+  last_echo = now;
+  later();
+  lock(3, 1, Mode::kShared);
+  put(3, 1, {8, 8});
+  EXPECT_EQ(bytes[8], std::byte{3});
+  server.retry();
+  last_echo = now;
+  later();
+  lock(4, 1, Mode::kShared);
+  put(4, 1, {16, 8});
+  EXPECT_EQ(bytes[16], std::byte{0});
+  server.retry();
+  EXPECT_EQ(bytes[0], std::byte{1});
+  EXPECT_EQ(bytes[16], std::byte{4});
+}
+
+TEST_F(ServerTest, HoldersDoNotGiveWayForLongToASilentMachine) {
+  share_with_silent_rank();
+  put(2, 1, {0, 8});
+  put(1, 1, {0, 8});
+  later();
+  add(2, 1, {0, 8});
+  server.retry();
+  add(2, 1, {0, 8});
+  EXPECT_EQ(bytes[0], std::byte{4});
+  now += 2s;
+  server.tick();
+  EXPECT_EQ(bytes[0], std::byte{6});
+  for (int i = 0; i < 2; ++i) later(), add(2, 1, {0, 8}), server.tick();
+  EXPECT_EQ(bytes[0], std::byte{10});
+  last_echo = now;
+  server.retry();
+  EXPECT_EQ(bytes[0], std::byte{1});
+}
+
 TEST_F(ServerTest, AWriteFollowsALocklessEpochOnlyIfItIsStillWanted) {
   expose(1);
   silent = 1;

@@ -9,7 +9,8 @@
 // A holder may also hear the news inside its epoch. So once it has let go of its lock, the echo
 // must be no older than its last access. Until then only its writes count, and only those that
 // conflict, or every write beside a shared holder would wait. If it writes such bytes again while
-// the question is out, other sources' writes wait for the second answer. An origin
+// the question is out, other sources' writes wait for the second answer, unless it is overdue.
+// Such a question keeps no lock out, since among many machines one is always open. An origin
 // may waive the question if its program takes news of failures only from MPI. Such news comes
 // behind the lease clock or the End that stops the write.
 //
@@ -20,6 +21,7 @@
 //
 // Nor may the server wait for a disk, so an operation on a mapped file waits for its pages.
 #include "protocol/rma/server.hpp"
+#include "protocol/timing.hpp"
 
 namespace tidelock::protocol {
 namespace {
@@ -44,6 +46,11 @@ bool may_write(const wire::Operation& operation) {
   const bool only_fetches =
       operation.action == Action::kGetAccumulate && operation.op == Operator::kNoOp;
   return operation.action != Action::kGet && operation.action != Action::kCheck && !only_fetches;
+}
+
+// An echo is one round trip old when it comes, and the next takes another.
+bool is_overdue(const Epoch& asked, Time lease_time) {
+  return asked.wanted_at < lease_time - 2 * timing::kLease;
 }
 
 bool must_give_way(const Epoch& writer) {
@@ -86,8 +93,10 @@ bool Server::may_follow_holders(Epoch& epoch, const wire::Operation& header, Byt
   const Time needed = writes.latest_apart_from(epoch.source, effect, operation.outline());
   if (was_wanted_at(epoch, needed)) return true;
   const Time before = std::exchange(epoch.conflict_by, needed);
-  if (before != kLongAgo && before < needed && epoch.locks() && !epoch.as_asked_again.is_linked())
+  if (before != kLongAgo && before < needed && epoch.locks() && !epoch.as_asked_again.is_linked() &&
+      !is_overdue(epoch, host_.lease_time())) {
     target.asked_again.push_back(epoch);
+  }
   return false;
 }
 
@@ -113,17 +122,18 @@ bool Server::may_send(Rank origin, Share& share) {
 Target::Held* Server::line_for(Epoch& epoch, const wire::Record& request) {
   const auto operation = operation_in(request);
   if (!operation || epoch.state != Epoch::State::kHeld || epoch.unseen != 0) return nullptr;
-  if (may_write(*operation) &&
-      (!is_still_wanted(epoch, true) || !may_follow_holders(epoch, *operation, request.body))) {
+  if (may_write(*operation) && !is_still_wanted(epoch, true)) {
     // Silence ends no epoch without a lock, so such a one keeps locks out only while it is leased.
     const bool bars = epoch.locks() || host_.leased(epoch.origin);
     return bars ? &epoch.target->unsure : &epoch.target->backed_up;
   }
   if (!epoch.remote && may_write(*operation) && host_.is_dying(epoch.origin))
     return &epoch.target->backed_up;
+  if (may_write(*operation) && !may_follow_holders(epoch, *operation, request.body))
+    return &epoch.target->backed_up;
   if (may_write(*operation) && must_give_way(epoch)) {
     epoch.last_served = now_;  // the wait is not of its making
-    return &epoch.target->unsure;
+    return &epoch.target->backed_up;
   }
   const bool waits =
       (epoch.remote && wire::reads(operation->action) && !may_send(epoch.origin, epoch.share)) ||
@@ -150,6 +160,8 @@ bool Server::hold_back(Epoch& epoch, const wire::Record& request) {
 }
 
 void Server::resume_held(Target& target) {
+  while (!target.asked_again.empty() && is_overdue(target.asked_again.front(), host_.lease_time()))
+    target.asked_again.pop_front();
   Target::Held due;
   due.splice(due.end(), target.unsure);
   due.splice(due.end(), target.backed_up);

@@ -59,7 +59,7 @@ struct Target {
   ListOf<Epoch, &Epoch::of_origin> doomed;  // nothing is granted or answered until they are ended
   std::size_t dying = 0;                    // holders; likewise
   Held unsure;                 // holders that may have been given up; nothing is granted meanwhile
-  Held backed_up;              // readers that wait for their links
+  Held backed_up;              // those that wait for anything else, which keeps no lock out
   Beginnings arrived;          // of all epochs
   Beginnings granted;          // of those that have had their turn
   Beginnings locked;           // of those among them that have had a lock

@@ -2,7 +2,8 @@
 // The holder learns that through a file, writes the same word, flushes, and keeps its lock. The old
 // put must not land on top.
 // The arguments are near|far, for the holder's place; shared|all, for its lock; and put|add|store,
-// for its write. With "store" the holder is kTarget itself.
+// for its write. With "store" the holder is kTarget itself. With a further "overlap" it uses a
+// second window over the same bytes.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -55,6 +56,12 @@ int main(int argc, char** argv) {
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kWitness, 0, life);
     MPI_Win_flush(kWitness, life);
   }
+  MPI_Win first = win, second = MPI_WIN_NULL;
+  if (argc > 4) {
+    MPI_Win_create(base, kLongPut * 8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &second);
+    MPI_Win_set_errhandler(second, MPI_ERRORS_RETURN);
+    if (rank == holder) win = second;
+  }
   if (rank == holder) share(all);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == kOrigin) {
@@ -87,7 +94,8 @@ int main(int argc, char** argv) {
     make_file("done");
   }
   await_file("done");
-  MPI_Win_free(&win);
+  if (second != MPI_WIN_NULL) MPI_Win_free(&second);
+  MPI_Win_free(&first);
   MPI_Win_free(&life);
   return MPI_Finalize();
 }

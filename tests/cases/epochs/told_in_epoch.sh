@@ -1,5 +1,5 @@
 #!/bin/sh
-# told_in_epoch.sh BIN [near|far] [shared|all] [put|add|store]: see told_in_epoch.c.
+# told_in_epoch.sh BIN [near|far] [shared|all] [put|add|store] [overlap]: see told_in_epoch.c.
 # From the put on, hosts 1 and 3 lose host 2's packets. Once the holder has saved its value, the put alone gets through.
 . "$(dirname "$0")/../lib/hosts.sh"
 "$BIN/mpicc" "$HERE/told_in_epoch.c" -o program || exit 2
@@ -7,7 +7,7 @@ await() { for _ in $(seq 2000); do [ -e "$1" ] && return; sleep 0.005; done; }
 make_hosts 3
 sed -i 's/$/:2/' hosts
 on 2 sh -c 'echo 0 > /proc/sys/net/ipv4/tcp_retrans_collapse'
-start_job 40 -n 6 ./program "${2:-near}" "${3:-shared}" "${4:-put}"
+start_job 40 -n 6 ./program "${2:-near}" "${3:-shared}" "${4:-put}" ${5:+"$5"}
 touch rest; await resting
 drop 1 'ip saddr 10.99.0.2'
 drop 3 'ip saddr 10.99.0.2'
