@@ -1,9 +1,9 @@
 // kOrigin and a holder share the lock on kTarget. A put of kOrigin's is delayed, and kOrigin dies.
 // The holder learns that through a file, writes the same word, flushes, and keeps its lock. The old
 // put must not land on top.
-// The arguments are near|far, for the holder's place; shared|all, for its lock; and put|add|store,
-// for its write. With "store" the holder is kTarget itself. With a further "overlap" it uses a
-// second window over the same bytes.
+// The arguments are near|far, for the holder's place; shared|all|exclusive, for its lock; and
+// put|add|store, for its write. With "store" the holder is kTarget itself. With a further "overlap"
+// it uses a second window over the same bytes. It takes an exclusive lock only after the news.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <signal.h>
@@ -41,6 +41,7 @@ static int save(const char* how, long value, long* base) {
 int main(int argc, char** argv) {
   const int holder = !strcmp(argv[3], "store") ? kTarget : !strcmp(argv[1], "far") ? kFar : kNear;
   const int all = !strcmp(argv[2], "all");
+  const int exclusive = !strcmp(argv[2], "exclusive");
   int rank;
   long *base, *unused;
   MPI_Win life;  // kOrigin holds its lock, whose reclaim tells kWitness within the put's lease
@@ -62,7 +63,7 @@ int main(int argc, char** argv) {
     MPI_Win_set_errhandler(second, MPI_ERRORS_RETURN);
     if (rank == holder) win = second;
   }
-  if (rank == holder) share(all);
+  if (rank == holder && !exclusive) share(all);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == kOrigin) {
     share(all);
@@ -81,6 +82,7 @@ int main(int argc, char** argv) {
     make_file("told");
   } else if (rank == holder) {
     await_file("told");
+    if (exclusive) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kTarget, 0, win);
     const int saved = save(argv[3], 222, base) == MPI_SUCCESS;
     make_file("saved");
     await_file("healed");
