@@ -6,6 +6,7 @@
 #include <pthread.h>
 
 #include <atomic>
+#include <cerrno>
 
 namespace tidelock::wire {
 
@@ -20,10 +21,16 @@ class LifeSign {
     if (pthread_mutex_init(&mutex_, &kind) == 0) pthread_mutex_lock(&mutex_);
     pthread_mutexattr_destroy(&kind);
   }
+  // For any thread of the rank. It takes over from one that has ended, since the engine must
+  // otherwise ask the kernel at every look.
+  void renew() {
+    if (has_gone() && pthread_mutex_trylock(&mutex_) == EOWNERDEAD)
+      pthread_mutex_consistent(&mutex_);
+  }
   // The rank has finalized, so its end is no death.
   void withdraw() { is_withdrawn_ = true; }
 
-  // That thread has ended, though others may live on.
+  // The thread that held it has ended, though others may live on.
   bool has_gone() const {
     return (__atomic_load_n(&mutex_.__data.__lock, __ATOMIC_SEQ_CST) & FUTEX_OWNER_DIED) != 0 &&
            !is_withdrawn_;

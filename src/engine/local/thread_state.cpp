@@ -1,13 +1,16 @@
 #include "engine/local/thread_state.hpp"
 
 #include <sched.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <sstream>
+#include <utility>
 
 #include "base/format.hpp"
 #include "base/threads.hpp"
@@ -19,6 +22,20 @@ std::string text_of(pid_t process, pid_t thread, std::string_view file) {
   std::string text;
   std::getline(std::ifstream(formatted("/proc/{}/task/{}/{}", process, thread, file)), text, '\0');
   return text;
+}
+
+// Otherwise its numbers are those of other processes.
+bool proc_shows_own_namespace() {
+  std::error_code absent;
+  return std::filesystem::read_symlink("/proc/self", absent) == std::to_string(getpid());
+}
+
+// Reading `stat` instead could leave this thread to free that memory.
+bool has_program(pid_t process, pid_t thread) {
+  char first = 0;
+  if (readlink(formatted("/proc/{}/task/{}/exe", process, thread).c_str(), &first, 1) >= 0)
+    return true;
+  return errno != ENOENT && (kill(thread, 0) == 0 || errno != ESRCH);
 }
 
 }  // namespace
@@ -56,20 +73,21 @@ bool has_left_core(pid_t process, std::uint32_t core) {
   });
 }
 
-// Reading `stat` instead could leave this thread to free that memory.
+// A listing can skip live threads while others end. So this counts the threads, and then looks for
+// as many that had given up their memory before.
 bool is_exiting(pid_t process) {
-  const std::vector<pid_t> threads = threads_of(process);
-  if (threads.empty()) return kill(process, 0) != 0 && errno == ESRCH;
-  const auto has_no_program = [&](pid_t thread) {
-    char first = 0;
-    if (readlink(formatted("/proc/{}/task/{}/exe", process, thread).c_str(), &first, 1) >= 0)
+  static const bool can_look = proc_shows_own_namespace();
+  while (true) {
+    const std::vector<pid_t> threads = can_look ? threads_of(process) : std::vector<pid_t>();
+    if (threads.empty()) return kill(process, 0) != 0 && errno == ESRCH;
+    if (std::ranges::any_of(threads, [&](pid_t thread) { return has_program(process, thread); }))
       return false;
-    return errno == ENOENT || (kill(thread, 0) != 0 && errno == ESRCH);
-  };
-  const auto was_listed = [&](pid_t thread) { return std::ranges::count(threads, thread) != 0; };
-  // The last of them may have started another meanwhile.
-  return std::ranges::all_of(threads, has_no_program) &&
-         std::ranges::all_of(threads_of(process), was_listed);
+    struct stat folder {};  // with two links of its own, and one for each thread
+    if (stat(formatted("/proc/{}/task", process).c_str(), &folder) != 0) continue;
+    const auto was_listed = [&](pid_t thread) { return std::ranges::count(threads, thread) != 0; };
+    const auto remaining = std::ranges::count_if(threads_of(process), was_listed);
+    if (std::cmp_greater_equal(remaining + 2, folder.st_nlink)) return true;
+  }
 }
 
 std::optional<std::uint64_t> instruction_of(pid_t process, std::uint64_t stack) {

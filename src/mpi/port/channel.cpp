@@ -116,6 +116,7 @@ Rank my_rank() { return channel.rank; }
 std::string machine_name() { return channel.page->name.data(); }
 
 void call_engine() {
+  channel.mailbox->life_sign.renew();
   channel.hurried = channel.outbox.position();
   channel.mailbox->urgent.store(++channel.calls, std::memory_order_release);
   channel.worker->wake(channel.bell);
