@@ -32,6 +32,16 @@ def test_named_members_start_in_order_and_may_be_added(ensemble):
     assert (ensemble.home / "order").read_text("utf-8") == "wet year :\ndry :\nnée :\n-x :\n"
 
 
+def test_control_characters_in_a_name_are_spelled_out(ensemble):
+    name = "né\x1b[2J"
+    for text, status, mentions in [(name, 1, 3), (f"{name}/", 2, 1)]:
+        (ensemble.home / "names").write_bytes(text.encode())
+        options = "--members-from names -n 1 --max-retries 0"
+        said = ensemble.run(options, command=script("exit 3"), status=status).stderr
+        assert "\x1b" not in said and said.count(r"né\x1b[2J") == mentions
+    assert (ensemble.state / name).is_dir()
+
+
 def test_a_wrong_command_is_refused_before_anything_is_made(ensemble):
     (ensemble.home / "names").write_text("a\nb\na\n")
     for options, words in {

@@ -5,6 +5,7 @@
 #include "base/clock.hpp"
 #include "base/format.hpp"
 #include "launch/ensemble/member_words.hpp"
+#include "launch/watch/printable.hpp"
 #include "launch/watch/records.hpp"
 
 namespace tidelock::launch {
@@ -105,7 +106,7 @@ ensemble::Date Ensemble::date() const {
 
 Json& Ensemble::add_event(std::string_view event, const std::string& text) {
   Json& record = events_.emplace_back(new_record(plan_, event, self_, self_));
-  record["text"] = text;
+  record["text"] = printable(text);
   return record;
 }
 

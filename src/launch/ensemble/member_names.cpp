@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "base/format.hpp"
+#include "launch/watch/printable.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -44,7 +45,8 @@ Strings parse_member_names(std::string_view text, std::string_view source) {
     const std::string name = boost::trim_copy(line);
     if (name.empty() || name == "#" || name.starts_with("# ")) continue;
     const auto refusal = [&](std::string_view why) {
-      return UserError(formatted("{}, line {}: the name '{}' {}", source, number, name, why));
+      return UserError(
+          formatted("{}, line {}: the name '{}' {}", source, number, printable(name), why));
     };
     if (const char* flaw = flaw_in(name)) throw refusal(flaw);
     if (const auto [first, is_new] = lines.emplace(name, number); !is_new)

@@ -1,6 +1,7 @@
 #include "launch/ensemble/member_words.hpp"
 
 #include "base/format.hpp"
+#include "launch/watch/printable.hpp"
 #include "launch/watch/words.hpp"
 
 namespace tidelock::launch {
@@ -35,7 +36,7 @@ std::string describe_end(const ensemble::History& history) {
   Strings failed;
   for (const ensemble::Member& member : history.members) {
     if (member.listed && member.state() == ensemble::MemberState::kFailed)
-      failed.push_back(member.name);
+      failed.push_back(printable(member.name));
   }
   if (!failed.empty()) {
     text += formatted("; {} failed ({}), which --retry-failed tries again", failed.size(),

@@ -5,6 +5,7 @@
 
 #include "base/format.hpp"
 #include "launch/report/tables.hpp"
+#include "launch/watch/printable.hpp"
 
 namespace tidelock::launch {
 namespace {

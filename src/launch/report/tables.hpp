@@ -15,8 +15,6 @@ Strings summary_of(const Report& report);
 // A table without rows is there to say "none".
 std::vector<ReportTable> tables_of(const Report& report);
 
-// Valid UTF-8, in which control characters are spelled out, so that no terminal obeys them.
-std::string printable(const std::string& text);
 // In the reader's time zone, in a format of strftime().
 std::string local_time(double seconds, const char* format = "%F %T");
 std::string describe_duration(double seconds);

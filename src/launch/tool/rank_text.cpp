@@ -5,6 +5,7 @@
 #include "base/format.hpp"
 #include "launch/tool/stalls.hpp"
 #include "launch/tool/status.hpp"
+#include "launch/watch/printable.hpp"
 #include "launch/watch/words.hpp"
 
 namespace tidelock::launch {
@@ -66,7 +67,7 @@ std::string attempt_line(const Json& rank_states) {
     if (hosts.empty() || rank.at("host") != hosts.back()) hosts.push_back(rank.at("host"));
   }
   return formatted("  member {}, attempt {}: {} on {}\n",
-                   rank_states[0].at("member").get<std::string>(),
+                   printable(rank_states[0].at("member").get<std::string>()),
                    to_text(rank_states[0].at("attempt")), list_ranks(ranks), list_names(hosts));
 }
 
