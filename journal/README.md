@@ -176,6 +176,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checks/disk](checks/disk.md) | Trials of checkpoint folders under kills, power cuts, damage and rival jobs |
 | [checks/ensemble-on-hosts](checks/ensemble-on-hosts.md) | Trials of `tidelock ensemble` under cuts, freezes and power losses |
 | [checks/fast-paths](checks/fast-paths.md) | Trials of early copies, guarded loops, structs in gates and delegation under faults |
+| [checks/dying-ranks](checks/dying-ranks.md) | Trials of the look for deaths: two ways in which a live rank was taken for dead |
 | [checks/fresh-reader](checks/fresh-reader.md) | A model written from the manual alone, and trials of reports, subnets, batch scripts and PBS |
 | [checks/healing](checks/healing.md) | Trials of new ranks and the ensemble under deaths, drains, joins and cuts |
 | [checks/languages](checks/languages.md) | Trials of logs at an abort, Python's endings, freed receives and `mpifort`'s check |

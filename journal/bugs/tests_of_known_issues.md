@@ -25,4 +25,12 @@ We tried counting only the loss since most of a machine's paths began. In a hars
 
 **One entry was deleted.** Machines that were paused during an abort no longer stay for `--expel-after`. That was [fixed](../checks/protocol.md) in `f08cf5da`, whose test replays the seed that showed it, and the entry had been overlooked.
 
-**Three still have no test.** A badly overloaded host was expelled once, and [that could not be repeated](membership_open.md). No test shows the long waits after several faults in a row, or for a machine that is silent from the start of a large job.
+**Three more got scenarios in the simulator.** Each test has a milder twin that passes.
+
+| Scenario | What it shows | Why it was not fixed |
+|---|---|---|
+| `in-a-row` | Three power losses, 3 s apart, hold a call up for 9.6 s. One holds it up for 3.6 s | Each holder's silence takes its own 3.5 s to notice |
+| `silent-start` | The silence is noticed in time among 64 machines, and not among 65 | A large job has 8 s of grace to start in |
+| `overload` | One of 8 machines runs for 50 ms after each stall. With stalls of 5, 6, 8 and 12 s, it is expelled in 0, 3, 16 and 20 of 20 seeds | Such a machine does almost no work, so keeping it may be worse |
+
+The real overload [could not be repeated](membership_open.md), so we do not know that its cause was the same.

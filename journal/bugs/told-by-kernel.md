@@ -28,7 +28,7 @@ This `End` comes ahead of the rank's last records, as gossip always could. The l
 A forked child does not own the mutex, and a rank that has finalized withdraws it.
 
 **Cost.** An engine with peers reads one word for each local rank whenever it finds records in an outbox or takes in frames. It skips that while every window in use there has `mpix_assert_no_outside_news`.
-If a rank outlives the thread that initialized it, each such look also reads `/proc`.
+If a rank outlives the thread that initialized it, each such look also reads `/proc`, until another thread calls the engine and [takes the mutex over](../checks/dying-ranks.md).
 `halo-queue` with 32 ranks on two machines gave 397 to 509 thousand operations a second, against 433 to 513 at `051b1842`. Those are five runs of 0.5 s each, on a very busy host, and would hide a loss of a tenth.
 
 **What is not covered.** A rank that sends `SIGKILL` and goes on at once has no news of a death, since its victim may still be running. The simulator has no dying ranks, only dead ones.

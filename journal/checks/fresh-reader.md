@@ -42,6 +42,7 @@ The third way used a Python program with a queue and a table of results. Then ca
 | Under `srun`, a missing interface left the other tasks in `MPI_Init`, where they would hold their nodes for the 600 s of `--start-timeout` | Only a node's first task looks for the interface, and it left before PMI's fence. A task that cannot make its plan now publishes that, and all end |
 | `tidelock report` took any one-line JSON object with no newline for a run without losses | It passed for a record that was still being written. A whole object no longer does |
 | It took over 20 s on a line of 20,000 nested objects | It parsed from every brace. It now tries 65 |
+| `tidelock ensemble` printed control characters in a member's name as they were | It now spells them out, as `tidelock report` does. So does `tidelock status` |
 | "3 ranks each was killed"; "fewer than 1 of the job's 3 slots are free"; "connect: Network is unreachable", with no address; "see --slots" under Slurm, where that would crowd ranks onto one CPU | Reworded |
 
 The first fix for `srun` made the plan inside the fence's `Deadline`. Making a plan has one of its own, whose end cancelled the other, and the existing case caught that.
@@ -49,6 +50,6 @@ The first fix for `srun` made the plan inside the fence's `Deadline`. Making a p
 ## Left as it is
 
 - `tidelock report` reads only an ensemble's records. If the last logs are deleted, a member with a `done` link shows as waiting until the next command has found the link.
-- `tidelock ensemble` prints control characters in a member's name as they are.
 - `--iface 0.0.0.0/0` picks loopback, and the start fails at once with that address.
 - Under `srun`, a node that fails after the fence says so at once, but is still awaited until `--start-timeout`. That was seen with a `--port` that was taken, and with a checkpoint folder that could not be made.
+  Trying the port before the fence would cover only one cause, and the rest need a second fence. `slurm/taken_port` is expected to fail.

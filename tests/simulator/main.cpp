@@ -62,6 +62,9 @@ Plan draw_plan(const Options& options, std::uint64_t seed, Random& random, Stati
   const auto length_or = [&](double usual) {
     return duration_cast<Time>(std::chrono::duration<double>(options.pause.value_or(usual)));
   };
+  if (options.scenario == "in-a-row") return in_a_row_plan(options.machines, options.victims);
+  if (options.scenario == "silent-start") return silent_start_plan(options.machines);
+  if (options.scenario == "overload") return overload_plan(options.machines, length_or(4));
   if (options.scenario == "pauses") {
     return pause_plan(random, options.machines, options.trials, length_or(2));
   }
@@ -146,7 +149,8 @@ int main(int argc, char** argv) try {
                                      "crowd",    "relays",     "flapping",   "clocks-still"};
   for (const auto& [name, kind] : tidelock::simulator::kSicknesses) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"worlds", "series", "joins", "storm", "sponsors-crash"});
-  scenarios.insert(scenarios.end(), {"joins-in-delay", "slow"});
+  scenarios.insert(scenarios.end(),
+                   {"joins-in-delay", "slow", "in-a-row", "silent-start", "overload"});
   for (const auto& [name, kind] : tidelock::simulator::kOutages) scenarios.push_back(name);
   scenarios.insert(scenarios.end(), {"rush", "attempts", "unheard-end", "unheard-death"});
 

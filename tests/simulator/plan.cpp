@@ -464,6 +464,37 @@ Plan sickness_plan(Random& random, std::size_t machines, Kind kind, Time length)
   return plan;
 }
 
+// Each of the first `origins` ranks after rank 0 locks it again and again.
+static Plan queue_plan(std::size_t machines, Rank origins) {
+  Plan plan = quiet_plan(machines);
+  for (Rank rank = 1; rank <= origins; ++rank) plan.origins.push_back(rank);
+  plan.targets = {0};
+  plan.longest_rest = 20ms;
+  return plan;
+}
+
+Plan in_a_row_plan(std::size_t machines, std::size_t victims) {
+  Plan plan = queue_plan(machines, machines - 1);
+  for (MachineId victim = 1; victim <= victims; ++victim)
+    add_fault(plan, Kind::kPowerLoss, victim * 3s).machines.set(victim);
+  plan.finish = victims * 3s + 7s;
+  return plan;
+}
+
+Plan silent_start_plan(std::size_t machines) {
+  Plan plan = queue_plan(machines, 1);
+  add_fault(plan, Kind::kCut, 0s, 15s).machines.set(0);
+  plan.finish = 18s;
+  return plan;
+}
+
+Plan overload_plan(std::size_t machines, Time stall) {
+  Plan plan = queue_plan(machines, 1);
+  for (plan.finish = 1s; plan.finish < 2 * plan.job.expel_after; plan.finish += stall + 50ms)
+    add_fault(plan, Kind::kPause, plan.finish, stall).machines.set(1);
+  return plan;
+}
+
 void vary_clocks(Random& random, Plan& plan, double lag) {
   for (MachineId machine = 0; machine < plan.job.machines.size(); ++machine) {
     plan.clock_gains[machine] = gain_for(lag) * random.pick({0.0, 0.0, 0.2, 0.6, 1.0});

@@ -170,6 +170,12 @@ Plan still_plan(Random& random, std::size_t machines, Time length);
 Plan two_still_plan(Random& random, std::size_t machines, Time length);
 // One machine's paths are late, lossy or thin for `length`, and nothing else is wrong.
 Plan sickness_plan(Random& random, std::size_t machines, Fault::Kind kind, Time length);
+// All ranks queue for one lock, while `victims` machines lose power 3 s apart.
+Plan in_a_row_plan(std::size_t machines, std::size_t victims);
+// A target's machine is cut off before anybody has heard it.
+Plan silent_start_plan(std::size_t machines);
+// One machine runs for only 50 ms after each `stall`.
+Plan overload_plan(std::size_t machines, Time stall);
 // Gives the machines of any plan clocks whose rates differ by up to the fraction `lag`.
 void vary_clocks(Random& random, Plan& plan, double lag);
 

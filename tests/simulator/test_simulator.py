@@ -167,6 +167,28 @@ def test_the_last_few_find_each_other_where_new_paths_take_seconds_to_open(mpi):
     require("bystanders" not in output, output)
 
 
+@pytest.mark.parametrize("victims", [1, pytest.param(3, marks=KNOWN_ISSUE)])
+def test_faults_in_a_row_hold_no_call_up_for_over_5_s(mpi, victims):
+    output = simulate(mpi, "in-a-row", "--machines", 6, "--victims", victims, "--seeds", 20)
+    assert figure(output, "reclaims") > 0
+    require(figure(output, "longest call, s", "most") < 5, output)
+
+
+@pytest.mark.parametrize("machines", [64, pytest.param(65, marks=KNOWN_ISSUE)])
+def test_a_machine_that_is_silent_from_the_start_is_noticed_in_time(mpi, machines):
+    run = mpi.spawn(mpi.program("simulator/simulator"), "silent-start", "--machines", machines)
+    output = run.wait(timeout=900, check=False).stdout
+    require("has not noticed the silence" not in output, output)
+    assert figure(output, "failures") == 0 and figure(output, "UNREACHABLE") > 0
+
+
+@pytest.mark.parametrize("stall", [4, pytest.param(12, marks=KNOWN_ISSUE)])
+def test_a_machine_that_stalls_for_less_than_expel_after_at_a_time_stays(mpi, stall):
+    output = simulate(mpi, "overload", "--machines", 8, "--pause", stall, "--seeds", 3)
+    assert figure(output, "suspicions") > 0
+    require("live machines expelled" not in output, output)
+
+
 @pytest.mark.parametrize("first", range(1, 1001, 125))
 def test_a_cut_between_one_pair_fails_calls_within_10_s(mpi, first):
     output = simulate(mpi, "cut-pair", "--machines", 4, "--seed", first, "--seeds", 125)
