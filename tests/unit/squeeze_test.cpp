@@ -37,20 +37,36 @@ std::vector<std::uint64_t> rows_of(std::size_t length, int noise, std::size_t wo
   return made;
 }
 
+// Returns the code's share of the plain size, which is 1 for numbers that are turned down.
+double check_round_trip(const std::vector<std::uint64_t>& numbers) {
+  const Bytes plain = std::as_bytes(std::span(numbers));
+  Buffer coded;
+  Buffer again;
+  if (!squeeze(plain, coded)) return 1;
+  EXPECT_FALSE(unsqueeze(coded.view(), plain.size() - 1, again));
+  EXPECT_TRUE(unsqueeze(coded.view(), plain.size(), again));
+  EXPECT_TRUE(std::ranges::equal(again.view(), plain)) << numbers.size();
+  return static_cast<double>(coded.size()) / static_cast<double>(plain.size());
+}
+
+// A field with fewer words is mostly the rough part around its zero.
+constexpr std::size_t kShortField = 1500;
+
 TEST(SqueezeTest, GivesBackEveryBit) {
   for (std::size_t words = 256; words < 9000; words += 37) {
     std::mt19937_64 random(words);
-    // A short field is mostly the rough part around its zero.
-    const auto numbers = words < 1500 ? rows_of(words, 0, words) : field(random, words);
-    const Bytes plain = std::as_bytes(std::span(numbers));
-    Buffer coded;
-    Buffer again;
-    ASSERT_TRUE(squeeze(plain, coded));
-    EXPECT_LT(coded.size(), plain.size() * 2 / 3);
-    EXPECT_FALSE(unsqueeze(coded.view(), plain.size() - 1, again));
-    ASSERT_TRUE(unsqueeze(coded.view(), plain.size(), again));
-    EXPECT_TRUE(std::ranges::equal(again.view(), plain));
+    const auto numbers = words < kShortField ? rows_of(words, 0, words) : field(random, words);
+    EXPECT_LT(check_round_trip(numbers), 2.0 / 3) << words;
   }
+}
+
+TEST(SqueezeTest, TurnsDownAShortRoughFieldOrGivesItBackWhole) {
+  std::size_t taken = 0;
+  for (std::size_t words = 0; words < kShortField; ++words) {
+    std::mt19937_64 random(words);
+    taken += check_round_trip(field(random, words)) < 1 ? 1 : 0;
+  }
+  EXPECT_GT(taken, kShortField / 2);
 }
 
 TEST(SqueezeTest, FindsRowsOfAnyLength) {
