@@ -132,3 +132,10 @@ def test_the_gathering_waits_for_no_save_on_a_late_machine(mpi, network, runs):
     with LongCable(mpi, net, 1, runs.folder).delay(700):
         jobs = net.start(mpi, runs.program, *model, ranks=4, options=["--spare-machines", 1])
         assert runs.finish(jobs[0])["gathering_seconds"] < 1.4
+
+
+def test_a_result_that_was_never_saved_is_computed_again_if_its_holders_die(runs):
+    """Rank 0 is the captain, and ranks 2 and 3 have the queue."""
+    summary = runs.finish(start(runs, "kill:0:gather:1", "kill:2-3:gather:1", members=2))
+    assert (summary["members"], summary["lost_ranks"]) == (2, [0, 2, 3])
+    assert len(resumed_steps(summary["output"])) == 1, summary["output"]
