@@ -180,6 +180,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [checks/fresh-reader](checks/fresh-reader.md) | A model written from the manual alone, and trials of reports, subnets, batch scripts and PBS |
 | [checks/healing](checks/healing.md) | Trials of new ranks and the ensemble under deaths, drains, joins and cuts |
 | [checks/languages](checks/languages.md) | Trials of logs at an abort, Python's endings, freed receives and `mpifort`'s check |
+| [checks/last-changes](checks/last-changes.md) | A review of changed tests, and trials of the new compression, the ensemble's saves and freed servers |
 | [checks/last-check](checks/last-check.md) | The recorded check of the promises before 0.5.0, with its counts and what it left out |
 | [checks/launcher](checks/launcher.md) | Trials of host lists, Slurm's steps, exit statuses and leftovers |
 | [checks/leases](checks/leases.md) | Trials of dates in gates, other links' echoes and early copies, under cuts and still clocks |
