@@ -12,6 +12,8 @@ Each sitting had a fresh virtual machine with 32 AMD EPYC (Zen 3) cores, on a ho
 | 1 | `051b1842` | Most rows against `368f791` alone, to find the slower ones |
 | 2 | `590504b5` | The published rows across machines and at 16/1/16, and launch: five runs each |
 | 3 | `d9297b76` | Those at 4/1/4 but for puts and gets (seven runs), four ranks to a core (three), checkpoints, files and members |
+| 4 | `5e75fe5a` | Puts and gets at 4/1/4 (seven runs), the sweep, and longer series of rows that had looked slower |
+| 5 | `c57116d7` | The main rows again after two further safety fixes, and more such series |
 
 Two things changed in the benchmark. Every row now sets an error handler. And an older build runs the ensemble that came with it, since today's takes it for another MPI, and uses none of its `MPIX_` calls. The tiles and layers are the same in all three.
 
@@ -23,6 +25,59 @@ Two things changed in the benchmark. Every row now sets an error handler. And an
 - **Round trips within a machine have two speeds,** about 2.3 times apart, for Open MPI too. A median falls on either.
 - **MPICH's rate for `halo-queue` at 16/4/16** was 258, and 181 in the asserted row, which is the same program to it. Each row chooses the peer's configuration by one short trial. Against 258 the asserted ratio is 3.4.
 - **Indexed accumulates depend on the seed** by up to 2.6 times, and each run has a fresh one.
+
+## Which rows are slower than 0.4.0
+
+Each figure is today's speed over that of `368f791`. The sweep's rows compare the fastest runs, and the others compare medians.
+
+| Row | First seen | Timed again | Verdict |
+|---|--:|--:|---|
+| `MPI_THREAD_MULTIPLE`, one thread: local put and flush | 0.80 | 0.72 | **Slower** |
+| The same with a lock and unlock; either with two threads at 4/1 | 0.84 to 0.89 | 0.76 to 0.86 | **Slower** |
+| Making and freeing a created window locally | 0.84; 0.72 | 0.91 and 0.92; by medians of nine, 0.87 | **Slower**, and not profiled |
+| Local `lock-put` | 0.88 to 0.92, [earlier](cost-of-the-fixes.md#the-local-lock) | 0.99, nine runs | No |
+| `MPI_Iprobe`; 8 bytes to oneself | | 0.93 each: 42 ns against 39, and 201 against 187 | Under a tenth |
+| Allreduce at 64/4/16; at 16/1/4 | 0.92; 1.01 | 0.96 in 15 runs; 0.93 in 21 | Under a tenth |
+| `queue-get-put`, 16/4 | 0.84 | 0.96, 15 runs | Under a tenth |
+| `reads` at 32/2; at 64/4/16 | 0.86; 0.89 | 0.95; 0.94 | Under a tenth |
+| Time steps of 30, 8 and 64 KiB, 16/4 | 0.88, 0.89, 0.89 | 0.94, 0.96, 0.91 | Under a tenth |
+| `bulk-puts`; on a created window | 0.88; 0.82 | 0.92 each | Under a tenth |
+| `busy-target`, 32/2 | 0.87 | 0.90 | At the limit |
+| `local-broadcast-8`, 4/1; `local-messages-8k`, 16/1 | 0.89; 0.87 | 0.98; 0.94, 21 runs | Under a tenth |
+| `local-put-unlock-512`, 4/1 | 0.84, with ranges apart | 0.99 twice | Gone |
+| 25 long transfers at 4/2 | down to 0.63 | 0.90 to 1.2, 15 runs | Noise |
+| Long local puts and gets on created windows | down to 0.55 | 0.93 to 1.2, nine runs | Probably noise |
+| A local put and flush under `MPI_Win_lock_all` | 0.63 | 0.93 | Probably noise |
+| `scan/8`, 2/2 | 0.22 and 0.25 | 0.95 when timed alone | Open: it may depend on the calls before it |
+
+Nearly all the repeated rows between machines are 4 to 9% slower, so there is a small real cost that we did not trace. The sweep's rows were timed again without their neighbours, which could hide a slowness that earlier calls cause. Dynamic windows were not timed again.
+
+**Threads.** In a profile of the put and flush, `pthread_mutex_trylock` takes 22% of the time, where the release's `pthread_mutex_lock` took 5%. `lock_library` in `src/mpi/port/threads.cpp` has [polled the lock](wide-sweep.md) since then.
+We believe that glibc's `lock` leaves out its atomic instruction in a process with one thread, and `trylock` does not. The next thing to try is to note which thread took the lock last, and let that thread call `lock` at once.
+That was not built, because a known loss of data came first. It would not explain the rows with two threads.
+
+**A wrong guess.** We blamed the slow put of 512 bytes on arming the guarded loop, and meant to give short blocks the older form of store. The row recovered in a later build without that, so the cause may have been where the code lay in memory.
+
+## After the last safety fixes
+
+`32aae657` and `2c38b85d` add work to the engine's path, and came after the published rows. The fifth sitting ran these five times, against MPICH alone. Open MPI is the better peer for messages.
+
+| Row | Layout | Tidelock | `368f791` | MPICH | Ratio to MPICH |
+|---|---|--:|--:|--:|--:|
+| `halo` | 16/4/16 | 589 (570–628) | 596 (540–643) | 220 (193–231) | **2.7** |
+| `halo-queue` | 16/4/16 | 677 (660–734) | 709 (670–724) | 284 (269–310) | 2.4 |
+| `halo-queue` | 32/2/32 | 1,100 (1,070–1,140) | 913 (890–925) | 513 (504–565) | 2.1 |
+| `ensemble-unasserted` | 16/4/16 | 292 (273–299) | 257 (242–275) | 206 (195–223) | **1.42** |
+| `queue-atomic` | 16/4/16 | 146 (140–156) | 138 (127–144) | 24.7 (23.9–26.2) | **5.9** |
+| `queue-atomic-asserted` | 16/4/16 | 311 (308–329) | 137 (125–156) | 25.1 (23.1–26.8) | 12 |
+| `messages` | 2/2/2 | 101 (82.4–102) | 42.2 (38.6–42.9) | 53.9 (51.2–67.9) | 1.9 |
+| `lock-put` | 2/2/2 | 61.3 (56–62.2) | 57.7 (56.6–63.3) | 22.3 (22–29) | 2.7 |
+| `allreduce` | 8/4/8 | 50.6 (46.8–57.7) | 33.7 (26.3–35.2) | | |
+| `time-step-1k` | 8/4/8 | 16.3 (15.2–17.8) | 10.5 (9.38–11.7) | | |
+| `halo-4x` | 64/4/16 | 762 (694–815) | 781 (731–867) | | |
+| `queue-atomic-4x` | 64/4/16 | 236 (219–254) | 246 (233–269) | | |
+
+The two rows at 8/4 were 1.5 and 1.55 times the release here, against 1.8 and 1.7 before. They had no peer beside them, and may now be just at their target.
 
 ## Bare bounds
 
@@ -194,3 +249,19 @@ The last column has the slowest rank's share of the mean rate in Tidelock's medi
 | `local-broadcast-4x` | 16/1/4 | 18.3 (17.9–20) | 20.5 (19.1–33.1) | 2.92 (2.73–4.35) | 0.781 | 3.54 (3.35–3.81) | |
 | `time-step-1k-local-4x` | 16/1/4 | 22.2 (18.2–22.9) | 23.6 (22.1–30) | 18.4 (14.7–21.4) | 3.67 | 10.8 (8.4–11.4) | |
 | `time-step-30k-local-4x` | 16/1/4 | 4.91 (4.64–5.9) | 5.4 (4.23–8.92) | 3.24 (2.97–4.22) | 1.34 (1.07–1.92) | 2.56 (2.45–2.91) | |
+| `local-put-flush-8` | 4/1/4 | 62,300 (42,700–70,900) | 65,800 (57,800–77,300) | 566 (512–649) | 15,600 (13,300–32,200) | 31,000 (24,000–52,300) | 64 |
+| `local-put-flush-512` | 4/1/4 | 48,300 (31,400–53,000) | 49,800 (38,100–52,100) | 538 (506–669) | 40,200 (30,600–41,200) | 89,400 (74,700–107,000) | 78 |
+| `local-put-flush-8k` | 4/1/4 | 10,100 (6,030–10,900) | 9,080 (6,670–9,160) | 450 (371–559) | 16,100 (10,200–16,500) | 16,400 (14,200–19,600) | |
+| `local-put-flush-1m` | 4/1/4 | 67.5 (49.6–69.4) | 58.7 (45.5–59.9) | 13.2 (9.91–16) | 71.8 (56.1–78.1) | 67.1 (44.2–76.9) | |
+| `local-put-unlock-8` | 4/1/4 | 37,600 (30,100–38,900) | 36,900 (29,000–38,200) | 28,100 (25,300–28,600) | 1,280 (1,170–1,680) | 17,300 (13,900–32,400) | |
+| `local-put-unlock-512` | 4/1/4 | 30,300 (26,900–31,000) | 30,500 (23,600–30,800) | 24,600 (23,000–24,900) | 1,290 (1,150–1,700) | 33,600 (27,800–38,700) | |
+| `local-put-unlock-8k` | 4/1/4 | 9,590 (6,960–9,670) | 7,400 (5,630–7,450) | 6,360 (5,860–6,910) | 1,200 (1,110–1,490) | 13,700 (10,500–16,700) | |
+| `local-put-unlock-1m` | 4/1/4 | 69.8 (66.6–72.2) | 58.3 (45.8–60.7) | 13.3 (10.2–15.5) | 54.4 (53–57.6) | 81.5 (70.8–87.5) | |
+| `local-get-flush-8` | 4/1/4 | 112,000 (107,000–113,000) | 114,000 (92,200–119,000) | 620 (526–675) | 37,300 (30,900–41,900) | 128,000 (108,000–138,000) | |
+| `local-get-flush-512` | 4/1/4 | 80,300 (75,400–81,300) | 80,800 (72,600–82,200) | 591 (534–626) | 39,800 (27,000–40,500) | 103,000 (86,500–114,000) | |
+| `local-get-flush-8k` | 4/1/4 | 19,100 (18,600–19,600) | 17,500 (15,700–18,200) | 391 (336–457) | 15,200 (10,900–15,500) | 21,500 (17,800–23,000) | |
+| `local-get-flush-1m` | 4/1/4 | 86.5 (79.3–92) | 82 (78.6–88.9) | 7.3 (4.96–9.79) | 85.6 (80.2–91.8) | 86.2 (81.6–95.2) | |
+| `local-get-unlock-8` | 4/1/4 | 45,200 (43,000–46,600) | 44,500 (43,000–45,300) | 24,300 (22,500–24,700) | 1,310 (1,240–1,560) | 38,900 (27,300–41,900) | |
+| `local-get-unlock-512` | 4/1/4 | 39,200 (35,400–39,500) | 38,500 (35,200–38,900) | 22,600 (21,500–23,200) | 1,310 (1,160–1,530) | 35,300 (21,300–38,300) | |
+| `local-get-unlock-8k` | 4/1/4 | 14,900 (13,800–15,700) | 15,200 (13,500–16,200) | 8,670 (7,900–9,350) | 1,210 (1,100–1,290) | 11,000 (7,790–14,000) | |
+| `local-get-unlock-1m` | 4/1/4 | 86 (80.8–90.9) | 85.7 (79–91.3) | 7.42 (5.72–9.28) | 56.7 (50.7–59.1) | 87.3 (80.8–94.2) | |
