@@ -142,7 +142,7 @@ Older entries use old names and old folders of cases, to which [names](names.md)
 | [call-timings](call-timings.md) | Every family of calls, before workers and shared buffers |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The speed that the fixes cost |
 | [10-real-machines](10-real-machines.md) | The first runs on separate machines |
-| [real-machines-2](real-machines-2.md) | The second set of runs on separate machines |
+| [real-machines-2](real-machines-2.md) | The second set of runs on separate machines, with [a timeline](timeline-1000-machines.png) on 1,000 of them |
 | [real-machines-3](real-machines-3.md) | The third set of runs on separate machines |
 | [real-machines-4](real-machines-4.md) | 65,536 ranks on 500 machines, the full data, and the share of the bound |
 | [processor-quota](processor-quota.md) | What limits the ensemble on one-core machines |

@@ -12,7 +12,7 @@
 4. **Do 65,536 ranks give the fault-free answer through three deaths?** One host has process ids for half as many. The same 1,000 machines.
 5. **Question 1 again, for the dense layout.** The first try ran one bare process on each machine, which uses one of its eight cores, and so is no bound. Four machines again, with eight processes of 16 tiles, and with four of 32.
 6. **Questions 3 and 4, on 500 machines.** We asked for 1,000 and were refused, since no more than 500 were to be had. Both jobs fit on 500 of one core, with twice the ranks on each.
-   That tests the ranks, the windows and the slow new paths. It does not test the brief's 1,000 machines.
+   That tests the ranks, the windows and the slow new paths. It does not test the target of 1,000 machines.
 
 ## Against the bare program
 
@@ -47,7 +47,7 @@ Groups computed again 3 to 7 s after a crash. A machine used 2.5 of its 4 GB. On
 
 [The manual](../docs/performance.md#large-jobs) has the table. Both questions got a yes, at half the machines.
 
-- The 4,096 ranks gave `dba70347db3a6e83` twice, as they did on 1,000 machines [two rounds ago](real-machines-2.md). The 65,536 gave `a4bd8e3a00c5079e` twice. Nothing had to be fixed for that size.
+- The 4,096 ranks gave `dba70347db3a6e83` twice, as they did on 1,000 machines [in the second set of runs](real-machines-2.md). The 65,536 gave `a4bd8e3a00c5079e` twice. Nothing had to be fixed for that size.
 - After the first loss, the smaller job's worst second was 97% of its median, until groups ran out of work.
 - The larger job's first three seconds were slow, with and without faults. Its tail took 27 s after the losses, against 14. The likely cause is that 394 groups went on with three ranks, and started their members again. We did not check that.
 - **The longest epoch is a poor measure of waiting.** It was 13 s in a calm run in which no rank waited over 1 s between two steps. The ensemble times every epoch with its body, and the first one touches 256 MiB of fresh pages.

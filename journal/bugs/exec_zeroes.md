@@ -15,6 +15,6 @@ Reading the page each time would make the engine wait whenever a large rank fork
 
 **What remains.** With address randomization off, a new program whose arguments are exactly as long is missed. A rank that never had a window is not watched.
 
-**Cost.** Single words put to the heap: 299,000 to 331,000 a second, from 350,000 to 405,000 (runs on a busy host, which include this round's other changes).
+**Cost.** Single words put to the heap: 299,000 to 331,000 a second, from 350,000 to 405,000 (runs on a busy host, which include other changes of that time).
 
 **Tests.** `cases/local/exec_zeroes` and `exec_holder`.

@@ -31,7 +31,7 @@ Eleven joins came between 5 s before an expulsion and 1 s after it. Eight machin
 
 Every row held. The model's counts are from those 12 runs, and the ensemble's from eight runs with 64 crashes, 16 expulsions, 32 drains and 112 joins.
 
-### The brief and `docs/failures.md`
+### Locks, writes and waits, from `docs/failures.md`
 
 "The lock record" is the workload and checker of [the earlier check of locks](locks.md), which is kept outside the repository. It ran four jobs for a minute, and again with `mpix_assert_no_outside_news` on every window.
 
