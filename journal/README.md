@@ -247,6 +247,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [told-by-file](bugs/told-by-file.md) | A dead rank's put landed after a file had told of its death |
 | [told-by-kernel](bugs/told-by-kernel.md) | A rank heard of a death before the dead rank's engine did, and lost its write |
 | [told-in-epoch](bugs/told-in-epoch.md) | A dead rank's put replaced a flushed write of a shared epoch that was still open |
+| [told-through-another-window](bugs/told-through-another-window.md) | Open, with a patch: a dead rank's put replaces a write through another window |
 | [told-while-holding](bugs/told-while-holding.md) | A dead rank's put landed after an epoch whose rank heard of the death inside it |
 
 ### Reports

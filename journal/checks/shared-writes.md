@@ -25,7 +25,7 @@ We did not try holding back only the writes that conflict with the first in line
 ## Open: windows over the same bytes
 
 Each window keeps its own dates. So the dead rank's put still replaces a write through another window, as it did in 18 of 18 runs. An exclusive lock on that other window does not help, and did not before.
-A fix would have a write consult the dates of every window that overlaps it, and shut their gates. `epochs/told_in_epoch` shows it with `overlap`.
+[A patch](../bugs/told-through-another-window.md) has a write consult the dates of every window that overlaps it, and shut their gates. `epochs/told_in_epoch` shows it with `overlap`.
 
 ## What held
 
