@@ -548,6 +548,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 
 | Subject | Patch | What it has | Entry |
 |---|---|---|---|
+| Epochs and locks | [ask-for-other-windows](paths/ask-for-other-windows.patch) | A fix for the loss through a second window, which is not fully tested | [bugs/told-through-another-window](bugs/told-through-another-window.md) |
 | Within a machine | [local-bounds](paths/local-bounds.patch) | The programs that timed bare copies | [gate-steps](gate-steps.md) |
 | | [stepped-writes](paths/stepped-writes.patch) | Writes in steps | [single-stores](single-stores.md) |
 | | [regain-gate](paths/regain-gate.patch) | A thread waits for another thread to finish its sync | [wide-sweep](wide-sweep.md) |
