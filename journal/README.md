@@ -314,6 +314,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [own_datagram](bugs/own_datagram.md) | A machine answered a datagram from itself |
 | [relay_restart](bugs/relay_restart.md) | A relay's close counted as a crash |
 | [revoke_crash](bugs/revoke_crash.md) | A revocation was lost if its caller's machine crashed |
+| [bugs/three-open-failures](bugs/three-open-failures.md) | A hang after a revocation without memory, a storm of datagrams at an abort, and reordering that counts as loss |
 | [sick_host](bugs/sick_host.md) | A host that answers heartbeats but cannot carry epochs |
 | [udp_blocked](bugs/udp_blocked.md) | A host whose UDP was blocked hung the job |
 | [udp_pairs](bugs/udp_pairs.md) | Restores hung, and pauses went unheard, where only UDP was blocked |

@@ -317,6 +317,18 @@ def test_heavy_loss_holds_nobody_up_for_long(mpi, scenario, percent, seeds, comp
     assert complaint not in run.wait(timeout=900, check=False).stdout
 
 
+@pytest.mark.unsanitized
+@KNOWN_ISSUE
+@pytest.mark.parametrize(
+    "form, seed, complaint",
+    [("--fatal-errors", 2886123679, "storm of datagrams"), ("worlds", 2886129084, "named as slow")],
+)
+def test_seeds_of_known_issues(mpi, form, seed, complaint):
+    run = mpi.spawn(mpi.program("simulator/simulator"), form, "--seed", seed)
+    output = run.wait(timeout=900, check=False).stdout
+    require(complaint not in output, output)
+
+
 def test_relays_take_up_a_crowds_frames(mpi):
     """Ranks use only one machine, so every further connection is one to a relay."""
     assert figure(simulate(mpi, "crowd", "--machines", 64, "--seconds", 2), "dials") > 110
