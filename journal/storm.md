@@ -18,6 +18,8 @@ Each was written down before its cluster was started.
    So 138 machines, with a short calm run before the storm and a whole one after it, to show any drift.
 7. **Between faults the storm still loses a tenth, where a save's bytes explain half of that. Where does the rest go?** Loopback shows no such loss. One pod of 16 machines will do, with a profiler:
    with no saves, with whole groups that never save, and with saves every 20 s and every 5 s.
+8. **What does the storm give at its full length, and with the last fixes to the data path?** The machines of question 6 were fast, so members took 75 s and the storm 7 minutes, where the target has 2 and 10.
+   So 138 machines once more, with members of 600 steps. We will publish both runs.
 
 ## The budget
 
