@@ -48,7 +48,7 @@ Envelopes::Envelopes(const Key& session_key, std::string_view use, MachineId sel
 
 Bytes Envelopes::wrap(MachineId to, Bytes payload) {
   outgoing_.resize(payload.size() + kOverhead);
-  std::byte* place = wire::put(outgoing_.data(), Header{self_, to, ++peers_[to].sent});
+  std::byte* place = wire::put(outgoing_.data(), Header{self_, to, ++sent_[to]});
   place = std::ranges::copy(payload, place).out;
   std::memcpy(place, keyed_hash(key_, {outgoing_.data(), place}).data(), kProofBytes);
   return outgoing_;
@@ -61,7 +61,7 @@ std::optional<Envelopes::Letter> Envelopes::unwrap(Bytes envelope) {
   const auto header = wire::take<Header>(payload);
   if (!header || header->to != self_ ||
       crypto_verify_16(keyed_hash(key_, proved).data(), raw(envelope.last(kProofBytes))) != 0 ||
-      !peers_[header->from].accept(header->serial)) {
+      !senders_[header->from].accept(header->serial)) {
     return std::nullopt;
   }
   return Letter{header->from, payload};

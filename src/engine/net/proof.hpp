@@ -13,6 +13,7 @@ Key keyed_hash(const Key& key, Bytes text);
 
 // Wraps messages between the engines of one run, so that each is accepted once, by its receiver
 // alone, and only as it was sent. Datagrams travel so, and so do the greetings on a connection.
+// One thread may wrap while another unwraps.
 class Envelopes {
  public:
   static constexpr std::size_t kOverhead = 32;
@@ -32,7 +33,6 @@ class Envelopes {
 
  private:
   struct Peer {
-    std::uint64_t sent = 0;
     std::uint64_t newest = 0;  // the highest serial number received
     std::uint64_t seen = 0;    // bit i stands for newest - i, which allows for some reordering
 
@@ -41,7 +41,8 @@ class Envelopes {
 
   Key key_;
   MachineId self_;
-  std::unordered_map<MachineId, Peer> peers_;
+  std::unordered_map<MachineId, Peer> senders_;        // only for unwrap()
+  std::unordered_map<MachineId, std::uint64_t> sent_;  // this and the next only for wrap()
   std::vector<std::byte> outgoing_;
 };
 
