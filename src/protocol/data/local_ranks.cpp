@@ -118,8 +118,9 @@ void LocalRanks::leave(Turn& turn) {
 }
 
 void LocalRanks::with_server(Turn& turn, Rank rank, const std::function<void(Server&)>& action) {
-  enter(turn, at(rank));
-  action(at(rank).server);
+  LocalRank& target = at(rank);  // once, since hide_ended() may point the rank at another entry
+  enter(turn, target);
+  action(target.server);
   leave(turn);
 }
 
