@@ -130,6 +130,31 @@ The suite has staged tests for most of these, which `docs/testing.md` lists. The
 - **The driver failed twice** when an ensemble's last command ended before it had looked up the machines, which it did not need.
 - **The audit's `stores-patient` lost a lock.** Its workload called `MPIX_Win_unlock_begin` and `MPIX_Win_reclaim_count`, which have turned on the 5 s bound since b45e542d. So it no longer stood for an unchanged program. It now makes no such call until its work is done, and passes with the same seed, faults and limits.
 
+### A drop while a job ended
+
+At 2b9a5522, `test_groups_that_save_and_respawn` broke two rules: "no restore goes back past a sync" and "the last save outlives a job's sigterm". A group had synced step 55 and saved step 63, and the next job got `MPIX_ERR_NO_CHECKPOINT`. The run's records show that this answer was right.
+
+| Seconds after `SIGTERM` to `mpiexec` | Event |
+|--:|---|
+| 0.067 | The group begins its last save, of step 70 |
+| 0.194 to 0.209 | Its rank 0 calls `MPIX_Checkpoint_drop`, which succeeds |
+| 0.31 | The signal kills the ranks |
+| 0.548 | The next job restores |
+
+The checker ignored every drop, sync and restore from the moment at which the driver began to end a job. But ranks run on until the signal or the `stop` file reaches them, and MPI works for them meanwhile. A rank drops in one step of 1,000, drawn from its process id, so the fixed seed does not repeat it.
+
+The rules now count those calls, both as excuses and as obligations. They still ignore calls from a machine that has fallen silent, and a sync may still fail while its job ends. In the rule about the last save, a drop used to excuse any older step, and now excuses only the lack of a checkpoint.
+Keeping the model from dropping near the end would also have ended the failure, but would have left such drops unchecked. So the workload is unchanged.
+
+| The failing run's records | Old rules | New rules |
+|---|---|---|
+| As they were | Both rules fail | Pass |
+| With the drop removed | Both fail | Both fail |
+| With the restore giving the group's first save | Both fail | Both fail, and so does "a dropped save never returns" |
+| With the restore giving the dropped step 70 | Pass | "A dropped save never returns" fails |
+
+`tests/churn/test_checkpoint_rules.py` has 14 made-up records of these kinds for each of a job's three endings. Under the new rules, ten short runs and two full runs of the model passed. The counts of the 12 runs above are from the old rules.
+
 ## The manual against that of 051b1842
 
 The old and new pages on using and operating Tidelock were read side by side, and so were the README and the page on membership. The guide, the recipes, the example's page, installing and the other pages on the design were not compared. These were mended:

@@ -1,6 +1,7 @@
 """Checks the records of model.cpp against the promises. All times are from one host's clock."""
 
 from functools import partial
+from math import inf
 
 from churn.verdict import Verdict, check_machines, check_slots, grouped
 
@@ -34,6 +35,9 @@ class Rules:
         self.members = grouped(self.by["member"], *COMM, "rank")
         self.silent = {(each.job, each.host): each.start for each in self.by["silence"]}
         self.ends = {each.job: each for each in self.by["end"]}
+
+    def before_silence(self, record):
+        return record.end < self.silent.get((record.job, record.host), inf)
 
     def survived(self, record):
         """Whether it is from before its job began to end, and before its machine fell silent."""
@@ -111,7 +115,8 @@ class Rules:
         disk = partial(self.verdict.check, "checkpoints on disk")
 
         def own(what):
-            return [each for each in self.by[what] if each.group == group and self.survived(each)]
+            """Ranks run on while their job ends, and what they then sync or drop counts."""
+            return [e for e in self.by[what] if e.group == group and self.before_silence(e)]
 
         def saved_by(time):
             return max((each.step for each in saves if each.end < time), default=-1)
@@ -125,7 +130,7 @@ class Rules:
             began = min((each.start for each in saves if each.step == step), default=call.end)
             return any(began < each.end and each.start < call.end for each in doubles)
 
-        for sync in own("sync"):
+        for sync in filter(self.survived, own("sync")):
             step = saved_by(sync.start)
             if sync.error and step > saved_by(self._start_of(sync.job)):
                 disk("a sync knows a saved name", may_be_lost(step, sync), sync)
@@ -156,7 +161,7 @@ class Rules:
                 self.verdict.count("restore: went back to the disk", got < max(earlier))
             elif (end := self.ends.get(restore.job - 1)) and end.how != "kill":
                 last = saved_by(end.start if end.how == "sigterm" else end.end)
-                held = got >= last or may_be_dropped(last, restore)
+                held = got >= last or (got < 0 and may_be_dropped(last, restore))
                 disk(f"the last save outlives a job's {end.how}", held, restore, last)
             elif end:
                 self.verdict.count("restore: after the kill of a job")
