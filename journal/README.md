@@ -305,6 +305,7 @@ Each entry in `bugs/` tells of one bug or a few related ones, with the cause and
 | [busy_sender](bugs/busy_sender.md) | A machine lost its heartbeats to its own traffic |
 | [crash_in_cut](bugs/crash_in_cut.md) | A crash early in a short cut passed for silence |
 | [engine_growth](bugs/engine_growth.md) | Engines grew under long message traffic |
+| [envelopes-race](bugs/envelopes-race.md) | Two threads inserted into one table, and an engine crashed |
 | [first_dial](bugs/first_dial.md) | A slow first connection failed calls between live machines |
 | [healed_cut_off](bugs/healed_cut_off.md) | Calls split or hung after a cut-off healed |
 | [idle_firewall](bugs/idle_firewall.md) | A firewall forgot the lifelines |

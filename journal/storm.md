@@ -75,16 +75,48 @@ The rank's next epoch, for a live machine, stayed behind. It happened at one of 
 
 The machines named in the second storm may really have been slow. One had round trips of 81, 103 and 320 ms, where 4 were typical. It was called good again whenever its ranks had left, and got new ones.
 
+## With smaller saves
+
+A rank's save now sends [538 KB](cost-of-a-save.md), and the [rules for other work](slow-machines.md) allow for the job's own packets. The interval also starts again at a member's result, which is itself a save.
+
+| Question | In this order | Steps a second that count | |
+|---|---|--:|---|
+| 6 | Calm, 2,048 members of 400 steps | 5,660 | Start-up took 6.9 s |
+| | The storm, 5,120 members | 4,846, or **86.2%** | No unstruck machine was named. One group waited 36 s, for three late evictions from the slow machine |
+| | Calm, 5,120 members | 5,620 | So these machines did not drift |
+| 8 | Calm, 5,120 members of 600 steps | 5,647 | Other machines |
+| | The storm | 4,626, or **81.9%** | [An engine crashed](bugs/envelopes-race.md), and its machine never came back. Another lost 41 to 62% of its time to the hypervisor, and its 128 ranks were killed, as at an eviction |
+
+Both storms gave their calm run's answer. We had expected the longer one to do better, since the first saves and the eight neighbours weigh less in it. We do not know why it did worse.
+No calm run followed it, so drift is not ruled out. Its timeline and the events of slow machines are lost, because we gave the machines back before seeing that the first one's files had not been copied.
+No storm on real machines has run since the crash was fixed.
+
+In the shorter storm, the rate between faults was about 1.95 million operations a second, against 2.17 when calm. The first 24 s ran at about 1.68, while the saves touched fresh memory.
+
+**Question 7.** One pod ran 230 steps, once for each row, in this order. The last column counts a profiler's samples over 12 s, out of about 74,000 that were not idle.
+
+| Saves | Steps a second | Samples in the code, the copies and the comparison |
+|---|--:|--:|
+| None | 762 | |
+| Whole groups, with an interval of 1,000 s | 835 | |
+| Every 20 s, so only first saves | 670 | 1,000, and 1,100 more for fresh pages |
+| Every 5 s | 592 | 3,400 |
+| None | 816 | |
+
+So keeping groups whole costs nothing, and no one function explains the saves' cost. With saves every 5 s, a machine sent about 5% more bytes and a fifth more packets each second than with none.
+Most machines were a fifth to a third idle, and waited for the one or two from which the hypervisor took most. What a save costs on those sets the pace.
+
 ## Wrong guesses
 
 - **That staggered saves cost 5%.** They filled idle time that came from uneven tiles. Once [each machine had its share of inner tiles](short-steps.md), the calm rate rose and the storm's did not.
 - **That substitutes must stay together to share packets.** They are spread over all machines with room, and pods that had them sent about as many packets as one that had none.
 - **That the hang was a lost wake-up in `MPIX_Win_await`.** Later news would have ended that.
 - **That a machine which is paused again and again is always named within 10 s.** It took 22 and 30 s with pauses of 0.5 s. The engine counted only stops that found it asleep. With that changed, and pauses of 0.95 s, it took about 6 s. We did not separate the two.
+- **That saves of 538 KB would cost 5%.** They cost about 10.
 
 ## Left to try
 
-- The first two saves of each machine touch fresh memory. In the second storm, the first 30 s ran an eighth slower than later calm spells.
-- A machine that is named again and again should wait longer each time, whatever the cause.
-- All second copies of a machine lie on one other, which then sends 350 MB for the restores.
-- Shorter intervals between losses, and windows of 256 MiB, have not been run.
+- Keep the second copy compressed. That spares its decoding, one copy and most of the fresh memory of the first two saves.
+- Give a pod's slowest machines fewer second copies.
+- All second copies of a machine lie on one other, which then sends all of them for the restores.
+- Shorter intervals between losses have not been run, since a minute already misses the target.

@@ -30,7 +30,7 @@ Of those, 33 had a second window, over allocated, created or dynamic memory. All
 
 **How to go on.**
 
-- Apply the patch. Run all of `tests/contract`, the cases of epochs and reports, the sanitizers and the lint. The simulator has no overlapping windows, and should get some.
+- Apply the patch. All of `tests/contract` and the cases of epochs have since passed with it. Have somebody else try it, as the like fix within one window had two regressions. Run the cases of reports, the sanitizers and the lint. The simulator has no overlapping windows, and should get some.
 - Measure dynamic windows. Each far write to one is decoded once more and walks the list of windows, even if none overlaps it.
 - Try a silent machine on real processes. Its question holds up the locks and writes of these windows for up to two leases.
 - By our reasoning, the patch misses windows of two ranks over the same memory, a region that is detached after the write, and an epoch with no lock in the other window. It also misses a plain store under a lock that was taken before the news.
