@@ -166,3 +166,18 @@ The old and new pages on using and operating Tidelock were read side by side, an
 | `mpix.md` | It had lost that the wait for a count's reading does not count towards `--hold-limit` |
 | `unchanged-models.md` | "Outlives any machine" had become "any one of its machines" |
 | `unchanged-models.md`, `machines.md` | Neither version said that an attempt's folder is empty, that a late attempt's result never counts, that members share no slot, or that a retirement is no loss |
+
+## The repeat at `8db3c018`
+
+All parts ran again on 32 cores, from seed 825141676. Only `46894a67` has changed the product since. It closes a second, narrow race that a model found by reading for [the first one's](../bugs/envelopes-race.md) kind, and it has no test.
+
+| Part | Verdict |
+|---|---|
+| The three failures at scale, 14 runs | Held |
+| Locks and reports: 4.95 million epochs through 131 faults | Held. The longest wait was 4.15 s |
+| New ranks, joins, drains, health and checkpoints | Held |
+| Nine trials of the audit | Held |
+| `tidelock ensemble`, 12 runs | **Two broke one rule,** three records each: an attempt is given the last one that was prepared |
+| 20,000 seeds of the simulator | **Two failed,** since a sick machine was not expelled: `--seed 825149320`, and `--seed 825158640 --bypass` |
+
+A second model read the changed rule for drops, and found it as strict as the promise.
