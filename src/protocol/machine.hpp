@@ -13,6 +13,7 @@
 #include "protocol/cluster/membership.hpp"
 #include "protocol/data/checkpoint_stores.hpp"
 #include "protocol/health/monitor.hpp"
+#include "protocol/link/path_load.hpp"
 #include "protocol/revocations.hpp"
 #include "protocol/standing.hpp"
 #include "protocol/timing.hpp"
@@ -119,6 +120,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   // A new connection carries the link.
   void connected(LinkId link);
   void crash_confirmed(MachineId peer);
+  PathLoad& path_load() { return path_load_; }
   // The machines to begin a run of trials with: see Stalls.
   std::vector<MachineId> witnesses();
   // That many have passed in a row. Returns whether the run should go on.
@@ -348,6 +350,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   Lead lead_;
   EngineClock clock_;
   LeaseClock lease_clock_;
+  PathLoad path_load_;
   health::Monitor monitor_{[this] { return host_.read_clock(); },
                            std::bind_front(&Host::send_datagram, &host_)};
 

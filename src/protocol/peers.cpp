@@ -89,7 +89,10 @@ void Machine::watch_links(MachineId machine) {
   const Now now = clock_.now();
   Time stuck_since = now.running;
   bool answered = false;
+  const bool is_behind_full_path =
+      ask_membership([&](const Membership& all) { return all.is_behind_full_path(machine); });
   data_.links().each_link(turn_, machine, [&](Link& link) {
+    link.set_behind_full_path(is_behind_full_path, now.running);
     const Time since = link.stalled_since().value_or(now.running);
     if (peer.state == MachineState::kLive) {
       link.withhold_promises(now.running - since >= timing::kPromiseInStall);
@@ -153,6 +156,7 @@ void Machine::from_engine(MachineId from, const wire::Record& record) {
 
 void Machine::tick_peers() {
   seek_vouchers();
+  tell_membership(&Membership::set_path_full, path_load_.is_full(running()));
   for (const MachineId machine : data_.links().machines_in_tick()) watch_links(machine);
   std::erase_if(giving_up_, [&](MachineId machine) {
     give_up_when_allowed(machine);

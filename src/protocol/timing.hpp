@@ -123,6 +123,8 @@ inline constexpr Time kWorthAComplaint = 1s;  // and so is a stall of this lengt
 inline constexpr Time kStallLimit = 8s;       // for a stream between two machines that others hear
 // A crowded machine's answers may be late for this long before that limit begins to run.
 inline constexpr Time kLongestCrowding = 20s;
+// And a link behind a full path may carry nothing for this long, so that it gets three dials.
+inline constexpr Time kLongestStarving = kSilenceLimit + 2 * kHandshakeLimit;
 // For one trial of a new connection, which takes two round trips.
 inline constexpr Time kTrialLimit = kLease;
 inline constexpr Time kTrialsTake = 1s;  // from a complaint until their results are known
@@ -132,6 +134,7 @@ inline constexpr Time kNewMajorityWait = 3s;
 inline constexpr Time kBallotPatience = 1s;  // before another is begun, in a small job
 inline constexpr Time kPauseLimit = 3s;      // for a rank
 static_assert(kHarmless + 2 * kStampLag < kSilenceLimit && kSilenceLimit + kPromise < kBound);
+static_assert(kSilenceLimit + 2 * kStampLag < kBound, "behind a full path with a short queue");
 static_assert(kSilenceLimit < kLeastExpelAfter && kSilenceLimit < 255 * kBeat);
 static_assert(kLongestRoundTrip < kRevivingAge && kRevivingAge + kStampLag < kSilenceLimit);
 static_assert(kLongestRoundTrip >= kLease);

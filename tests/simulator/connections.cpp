@@ -9,6 +9,7 @@ using protocol::Dialer;
 
 constexpr std::uint32_t kLifeline = UINT32_MAX;  // in place of a link index
 constexpr std::uint32_t kTrial = kLifeline - 1;
+constexpr std::size_t kPacket = 1448;  // which matters only where a queue may drop part of a burst
 
 std::size_t Connections::send(LinkId id, std::span<const Bytes> frames) {
   const SocketPtr& socket = streams_[id].socket;
@@ -20,7 +21,7 @@ std::size_t Connections::send(LinkId id, std::span<const Bytes> frames) {
   for (const Bytes frame : frames) burst.insert(burst.end(), frame.begin(), frame.end());
   for (Bytes rest = burst; !rest.empty();) {
     // Bursts are split now and then, so that a connection can break inside a frame.
-    const std::size_t size = rest.size();
+    const std::size_t size = simulation_.plan.bottleneck ? std::min(rest.size(), kPacket) : rest.size();
     const std::size_t count =
         simulation_.random.chance(0.1) ? 1 + simulation_.random.below(size) : size;
     socket->send(rest.first(count));
@@ -61,9 +62,14 @@ void Connections::dial_if_due(LinkId id) {
     if (!newest || newest->is_backing_off()) return kLosing;
     return greets ? kGreeting : kQuiet;
   };
-  machine.data().links().with_link(machine.turn(), id, [&](const protocol::Link& link) {
-    const auto dial_number = stream.dialer.dial_if_due(
-        link, bool(stream.socket), is_live, machine.clock().now().running, std::ref(path));
+  machine.data().links().with_link(machine.turn(), id, [&](protocol::Link& link) {
+    const protocol::Now now = machine.clock().now();
+    if (stream.socket) {
+      stream.dialer.watch_traffic(link, machine.path_load(), stream.input.is_within_frame(), now,
+                                  [&] { return stream.socket->traffic(); });
+    }
+    const auto dial_number =
+        stream.dialer.dial_if_due(link, bool(stream.socket), is_live, now.running, std::ref(path));
     if (!dial_number) return;
     simulation_.scheduler.trace("m{} dials m{}, generation {}", node_.id, id.peer, *dial_number);
     simulation_.statistics.count("dials");

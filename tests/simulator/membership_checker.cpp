@@ -28,7 +28,9 @@ MembershipChecker::MembershipChecker(Simulation& simulation)
 void MembershipChecker::start() {
   Scheduler& scheduler = simulation_.scheduler;
   const Plan& plan = simulation_.plan;
-  const Time settled = plan.job.expel_after + agreement_bound(expelled_.size());
+  // A machine's last heartbeats may still be in a queue, and so may a ballot and its view.
+  const Time queued = plan.bottleneck ? plan.bottleneck->longest_queue + 1s : 0s;
+  const Time settled = 3 * queued + plan.job.expel_after + agreement_bound(expelled_.size());
   for (const Fault& fault : plan.faults) {
     const auto during = [&](Time delay, void (MembershipChecker::*check)(const Fault&)) {
       if (fault.at + delay >= fault.end()) return;
@@ -36,7 +38,7 @@ void MembershipChecker::start() {
         if (!simulation_.outcome.may_be_ending()) (this->*check)(fault);
       });
     };
-    during(kDetectionBound, &MembershipChecker::check_noticed);
+    during(queued + kDetectionBound, &MembershipChecker::check_noticed);
     during(settled, &MembershipChecker::check_settled);
     if (fault.is_sickness()) during(kSicknessBound, &MembershipChecker::check_sick_one_is_out);
     if (fault.end() == kForever) {

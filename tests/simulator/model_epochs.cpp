@@ -81,12 +81,23 @@ void ModelRank::open_epoch() {
   outbox.post(
       {static_cast<std::uint32_t>(sizeof number + tail.size()), wire::Kind::kMessage, rank, target},
       wire::bytes_of(number), tail);
+  send_bulk(target);
   if (random.chance(0.02)) revoke(kWindow + 1 + random.below(20));
   if (epoch().lock().far == 0 && !access_->gate && random.chance(0.7)) {
     post(target, wire::Query{.window = kWindow, .topic = wire::Topic::kGate});
   }
   visit_ = {};
   access_->gate ? lock_in_gate() : begin_work();
+}
+
+void ModelRank::send_bulk(Rank target) {
+  const auto& link = simulation_.plan.bottleneck;
+  if (!link || !link->senders.contains(rank)) return;
+  const std::vector<std::byte> ballast(wire::kMaxBodyBytes - sizeof(std::uint64_t));
+  for (int i = 0; i < link->messages; ++i) {
+    outbox.post({wire::kMaxBodyBytes, wire::Kind::kMessage, rank, target},
+                wire::bytes_of(++messages_sent_[target]), ballast);
+  }
 }
 
 void ModelRank::begin_work() {

@@ -88,6 +88,7 @@ class ModelRank {
   void begin_epoch();
   void open_epoch();
   void revoke(ContextId choice);
+  void send_bulk(Rank target);
   void begin_work();
   void announce();
   void work();

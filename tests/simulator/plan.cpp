@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "protocol/cluster/overlay.hpp"
+#include "wire/record.hpp"
 
 namespace tidelock::simulator {
 
@@ -470,6 +471,28 @@ static Plan queue_plan(std::size_t machines, Rank origins) {
   for (Rank rank = 1; rank <= origins; ++rank) plan.origins.push_back(rank);
   plan.targets = {0};
   plan.longest_rest = 20ms;
+  return plan;
+}
+
+Plan full_link_plan(Random& random, std::size_t machines, bool loses_power) {
+  Plan plan = queue_plan(machines, machines - 1);
+  plan.job.expel_after = 5s;
+  plan.waits_are_bounded = false;
+  plan.finish = 25s;
+  Plan::Bottleneck& link = plan.bottleneck.emplace(Plan::Bottleneck{
+      .bytes_a_second = random.pick({64'000, 250'000}),
+      .longest_queue = random.pick<Time>({50ms, 1s, 2s, 3s}),
+      .senders = {plan.origins.begin(), plan.origins.end() - 1},
+  });
+  if (!loses_power && random.chance(0.3)) {
+    link.way = Slowdown::kOut;
+    link.senders = {0};
+    plan.targets = plan.job.machine_of;
+    plan.origins.push_back(0);
+  }
+  const auto bytes = static_cast<std::size_t>(20 * link.bytes_a_second);
+  link.messages = static_cast<int>(1 + bytes / link.senders.size() / wire::kMaxBodyBytes);
+  if (loses_power) add_fault(plan, Kind::kPowerLoss, random.between(5s, 10s)).machines.set(1);
   return plan;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/job.hpp"
 #include "protocol/cluster/datagram.hpp"
@@ -96,6 +97,16 @@ struct Plan {
     Time longest_queue = 1s;
   };
   Bandwidth bandwidth;
+  // A thin link of one machine, with a queue that the job's own transfers fill. It is no fault.
+  struct Bottleneck {
+    MachineId machine = 0;
+    int way = Slowdown::kIn;
+    std::int64_t bytes_a_second = 0;
+    Time longest_queue{};
+    std::set<Rank> senders;
+    int messages = 0;  // of the largest size, from each of them before each epoch
+  };
+  std::optional<Bottleneck> bottleneck;
   double loss = 0;
   bool loaded = false;      // one packet or tick in a hundred is 30 to 70 ms late
   bool cold_links = false;  // the first packet after 30 idle seconds is up to 2 s late
@@ -170,6 +181,9 @@ Plan still_plan(Random& random, std::size_t machines, Time length);
 Plan two_still_plan(Random& random, std::size_t machines, Time length);
 // One machine's paths are late, lossy or thin for `length`, and nothing else is wrong.
 Plan sickness_plan(Random& random, std::size_t machines, Fault::Kind kind, Time length);
+// All origins but one send so much that they fill a thin link. If `loses_power`, one of their
+// machines does meanwhile.
+Plan full_link_plan(Random& random, std::size_t machines, bool loses_power);
 // All ranks queue for one lock, while `victims` machines lose power 3 s apart.
 Plan in_a_row_plan(std::size_t machines, std::size_t victims);
 // A target's machine is cut off before anybody has heard it.

@@ -26,6 +26,10 @@ void Simulation::run() {
       nodes.size(), fmt::join(plan.job.machine_of, " "), seconds(plan.job.expel_after),
       seconds(plan.job.hold_limit), static_cast<int>(plan.program), plan.loss,
       seconds(plan.finish));
+  if (const auto& link = plan.bottleneck) {
+    scheduler.trace("way {} of m{} carries {} bytes a second, from a queue of {} s", link->way,
+                    link->machine, link->bytes_a_second, seconds(link->longest_queue));
+  }
   for (Node& node : nodes) node.start();
   for (ModelRank& rank : ranks) rank.start();
   if (plan.window_handler_at) {
@@ -45,7 +49,7 @@ void Simulation::run() {
   patrol();
   // The slowest way out: to be cut off from one machine, and then from those that left because of
   // it.
-  const Time limit = last + 2 * plan.job.expel_after + 30s;
+  const Time limit = last + 2 * plan.job.expel_after + (plan.bottleneck ? 300s : 30s);
   while (!over_ && scheduler.step(limit)) {
   }
   for (const Node& node : nodes) require(node.is_gone(), "m{} never exits", node.id);

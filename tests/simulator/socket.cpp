@@ -47,6 +47,12 @@ void Socket::sever() {
   for (const auto& end : {shared_from_this(), peer_.lock()}) end->arrive({Segment::Kind::kReset});
 }
 
+protocol::Dialer::Traffic Socket::traffic() const {
+  protocol::Dialer::Traffic traffic{.carried = arrived_ + peer_.lock()->arrived_};
+  for (const Segment& segment : unsent_) traffic.unsent += segment.bytes.size();
+  return traffic;
+}
+
 void Socket::push(Segment segment) {
   unsent_.push_back(std::move(segment));
   if (!transmitting_) transmit(kFirstBackoff);
@@ -94,6 +100,7 @@ void Socket::arrive(Segment segment) {
     state_ = State::kClosed;
     unsent_.clear();
   }
+  arrived_ += segment.bytes.size();
   received.push_back(std::move(segment));
   if (on_readable) on_readable();
 }

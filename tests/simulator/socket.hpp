@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 
+#include "protocol/link/dialer.hpp"
 #include "simulator/network.hpp"
 
 namespace tidelock::simulator {
@@ -32,6 +33,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool is_open() const { return state_ == State::kOpen; }
   bool is_backing_off() const { return transmitting_ || scheduler_.now() < overdue_until_; }
   bool has_backed_off() const { return transmitting_ && backoff_ > 500ms; }
+  protocol::Dialer::Traffic traffic() const;
 
   std::deque<Segment> received;
   std::function<void()> on_readable;
@@ -53,6 +55,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::weak_ptr<Socket> peer_;
   State state_ = State::kOpen;
   std::deque<Segment> unsent_;
+  std::uint64_t arrived_ = 0;  // bytes, at this end
   bool transmitting_ = false;
   bool repeating_ = false;
   Time backoff_{};

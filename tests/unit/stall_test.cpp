@@ -2,24 +2,10 @@
 #include <gtest/gtest.h>
 
 #include "protocol/link/dialer.hpp"
+#include "unit/lone_link.hpp"
 
 namespace tidelock::protocol {
 namespace {
-
-// The only link of its machine.
-struct Lone : private LeaseClock, Link {
-  explicit Lone(std::size_t machines = 2) : Link(0, *this, machines) {}
-};
-
-// Seals whatever `from` has due, and gives it to `to`. Returns whether that completed a round trip.
-bool pass(Link& from, Now sent, Link& to, Now received) {
-  from.flush(sent);
-  std::array<Bytes, 1> frame;
-  EXPECT_EQ(from.out.unsent(frame), 1U);
-  to.received(frame[0], received);
-  from.out.sent(1);
-  return to.take_round_trip(received, 0s);
-}
 
 TEST(Stall, OutlastsAnAnswerThatWaitedWhileTheEngineWasStopped) {
   Lone ours;
@@ -67,7 +53,7 @@ TEST(Stall, IsRestartedByBytesThatMoveButNotByProbes) {
     link.probe_at_once({1s, 1s});
     for (Time now = 1s; now < 9s; now += 20ms) {
       PathLoad path;
-      dialer.watch_traffic(link, path, now, [&] { return 1'000'000 + bytes_a_second * now / 1s; });
+      dialer.watch_traffic(link, path, false, {now, now}, [&] { return Dialer::Traffic{1'000'000 + bytes_a_second * now / 1s}; });
     }
     return link.stalled_since();
   };
@@ -80,8 +66,8 @@ TEST(Stall, IsNotRestartedWhenAClosedConnectionCountsNoBytes) {
   Dialer dialer;
   PathLoad path;
   link.probe_at_once({1s, 1s});
-  dialer.watch_traffic(link, path, 1s, [] { return 1000; });
-  dialer.watch_traffic(link, path, 2s, [] { return 0; });
+  dialer.watch_traffic(link, path, false, {1s, 1s}, [] { return Dialer::Traffic{1000}; });
+  dialer.watch_traffic(link, path, false, {2s, 2s}, [] { return Dialer::Traffic{}; });
   EXPECT_EQ(link.stalled_since(), 1s);
 }
 

@@ -1,4 +1,4 @@
-// What counts against a link that cannot carry epochs, and what is only work.
+// What counts against a link that cannot carry epochs. full_path_test.cpp has what is only work.
 #include "protocol/link/stuck_clock.hpp"
 
 #include <gtest/gtest.h>
@@ -9,10 +9,8 @@ namespace tidelock::protocol {
 namespace {
 
 struct Path {
-  std::uint64_t bytes_a_second = 0;
   bool answers_late = false;  // twice a second
   bool crowded = false;
-  bool reconnects = false;  // every 2 s
 };
 
 // For how long a link that is probed at 0 s has been stuck at `end`.
@@ -21,27 +19,12 @@ Time stuck_for(Time end, const Path& path) {
   clock.probed(0s);
   for (Time now = 250ms; now <= end; now += 250ms) {
     if (path.answers_late && now % 500ms == 0s) clock.answered_late(now, path.crowded);
-    if (path.reconnects && now % 2s == 0s) clock.connected(now, false);
-    clock.moved(path.bytes_a_second / 4, now);
   }
   return end - clock.since().value_or(end);
 }
 
 TEST(StuckClock, RunsWhileAnswersAreLate) {
   EXPECT_EQ(stuck_for(10s, {.answers_late = true}), 10s);
-}
-
-TEST(StuckClock, StandsStillWhileAProbeWaitsBehindBytes) {
-  EXPECT_EQ(stuck_for(600s, {.bytes_a_second = 10'000}), 0s);
-}
-
-TEST(StuckClock, RunsWhileLateAnswersGetPastATrickle) {
-  EXPECT_GT(stuck_for(10s, {.bytes_a_second = 10'000, .answers_late = true}), timing::kStallLimit);
-  EXPECT_EQ(stuck_for(60s, {.bytes_a_second = 100'000, .answers_late = true}), 0s);
-}
-
-TEST(StuckClock, RunsWhileNewConnectionsCarryTheSameBytesAgain) {
-  EXPECT_GT(stuck_for(16s, {.bytes_a_second = 100'000, .reconnects = true}), timing::kStallLimit);
 }
 
 TEST(StuckClock, WaitsForACrowdedMachineButNotForEver) {
@@ -67,26 +50,6 @@ TEST(StuckClock, IsStoppedOnlyBySeveralAnswersInARowAfterALongWait) {
   }
   clock.answered_in_time(5060ms, false);
   EXPECT_FALSE(clock.since());
-}
-
-TEST(StuckClock, IsStoppedByOneAnswerAfterALongWaitThatBytesExplain) {
-  StuckClock clock;
-  clock.probed(1s);
-  clock.moved(30'000, 2400ms);
-  clock.answered_in_time(2500ms, false);
-  EXPECT_FALSE(clock.since());
-}
-
-TEST(PathLoad, IsFullOnlyWhileBulkMoves) {
-  PathLoad trickle;
-  PathLoad bulk;
-  for (Time now = 250ms; now <= 60s; now += 250ms) {
-    trickle.carried(10'000, now);
-    bulk.carried(50'000, now);
-    EXPECT_FALSE(trickle.is_full(now));
-    EXPECT_TRUE(bulk.is_full(now) || now < 1s);
-  }
-  EXPECT_FALSE(bulk.is_full(63s));
 }
 
 }  // namespace

@@ -144,12 +144,17 @@ void Streams::dial_if_due(LinkId id, Dialer& dialer) {
     const int timeouts = transport_.health(id).timeouts;
     return timeouts >= kTimeoutsOfBackOff ? kBackedOff : timeouts > 0 ? kLosing : kQuiet;
   };
+  const auto traffic = [&] {
+    const TcpState tcp = transport_.health(id);
+    return Dialer::Traffic{tcp.carried, tcp.unsent};
+  };
   machine_.data().links().with_link(machine_.turn(), id, [&](protocol::Link& link) {
-    const Time now = machine_.clock().now().running;
-    const auto carried = [&] { return transport_.health(id).carried; };
-    if (connected && !link.stuck_since()) connector_.take_dials(id);
-    if (connected) dialer.watch_traffic(link, path_load_, now, std::ref(carried));
-    dial_number = dialer.dial_if_due(link, connected, is_live, now, std::ref(path));
+    const protocol::Now now = machine_.clock().now();
+    if (connected) {
+      if (!link.stuck_since()) connector_.take_dials(id);
+      dialer.watch_traffic(link, machine_.path_load(), transport_.is_within_frame(id), now, std::ref(traffic));
+    }
+    dial_number = dialer.dial_if_due(link, connected, is_live, now.running, std::ref(path));
   });
   if (dial_number) connector_.dial(id, *dial_number);
 }

@@ -54,7 +54,6 @@ class Streams {
   Connector connector_;
   std::map<LinkId, protocol::Dialer> dialers_;
   std::map<LinkId, Hello> hellos_;  // of each link's latest connection
-  protocol::PathLoad path_load_;
   Time tried_at_ = protocol::kLongAgo;
   std::map<MachineId, std::array<Fd, 2>> lifelines_;  // theirs, and ours
   Time lifelines_checked_at_ = protocol::kLongAgo;

@@ -13,7 +13,8 @@ TcpState tcp_state(const Fd& socket) {
   getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
   int unacknowledged = 0;
   ioctl(socket.get(), SIOCOUTQ, &unacknowledged);
-  return {info.tcpi_retransmits, info.tcpi_bytes_acked + info.tcpi_bytes_received, unacknowledged};
+  return {info.tcpi_retransmits, info.tcpi_bytes_acked + info.tcpi_bytes_received, unacknowledged,
+          info.tcpi_notsent_bytes};
 }
 
 }  // namespace tidelock::engine

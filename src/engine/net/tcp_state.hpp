@@ -11,6 +11,7 @@ struct TcpState {
   int timeouts = 0;           // in a row
   std::uint64_t carried = 0;  // the bytes that have arrived, at either end
   int unacknowledged = 0;     // the bytes that the other kernel has yet to take
+  std::uint32_t unsent = 0;   // those of them that have yet to leave
 };
 
 TcpState tcp_state(const Fd& socket);

@@ -167,6 +167,7 @@ bool TcpTransport::read(protocol::DataPath& data, protocol::Turn& turn, Connecti
     end(connection, count == 0 ? State::kClosed : State::kBroken);
     return false;
   }
+  connection.is_within_frame.store(connection.input.is_within_frame(), std::memory_order_relaxed);
   if (!frames->empty()) data.input().receive(turn, connection.id, *frames);
   return count == std::ssize(space);
 }
@@ -195,6 +196,7 @@ void TcpTransport::replace(LinkId link, Fd socket) {
   changed.socket = std::move(socket);
   changed.state = changed.socket ? State::kOpen : State::kNone;
   changed.input = {};
+  changed.is_within_frame = false;
   changed.remainder = {};
   changed.blocked = changed.complained = false;
   if (changed.socket) watch(changed, EPOLL_CTL_ADD);

@@ -48,6 +48,7 @@ class TcpTransport final : public protocol::Transport {
   void reset_all_on_close();
   State state(LinkId link);
   TcpState health(LinkId link);
+  bool is_within_frame(LinkId link) { return connection(link).is_within_frame; }
   // Takes in what has arrived, as a peer's final records.
   void read_all(protocol::DataPath& data, protocol::Turn& turn, LinkId link);
   // Frees the buffers of connections that have brought nothing lately.
@@ -62,6 +63,7 @@ class TcpTransport final : public protocol::Transport {
     Mutex reading;
     protocol::Reassembly input;
     bool used = false;
+    std::atomic<bool> is_within_frame = false;  // as `input` is, for those that hold a link's mutex
 
     alignas(wire::kCacheLine) Mutex writing;
     State state = State::kNone;

@@ -19,7 +19,7 @@ concept Scalar = std::is_integral_v<T> || std::is_enum_v<T>;
 
 void fields(auto& io, Is<Heartbeat> auto& s) {
   io(s.clock_ns, s.echo, s.wants_reply, s.view, s.news_received, s.news_digest, s.ages,
-     s.news_logged);
+     s.news_logged, s.full);
 }
 void fields(auto& io, Is<WorldId> auto& s) { io(s); }
 void fields(auto& io, Is<MachineId> auto& s) { io(s); }

@@ -14,6 +14,18 @@ constexpr std::size_t kLargeJob = 64;
 // A stamp that tells others nothing, and earns no grace for starting.
 constexpr Beat kLongPast = 1;
 
+// What a heartbeat's ages stand for.
+struct Stamps {
+  explicit Stamps(const Heartbeat& heartbeat)
+      : sent(beats(Time(heartbeat.clock_ns))), limit(std::min(heartbeat.echo, sent)) {}
+  Beat at(Beat age) const { return age == Heartbeat::kTooOld ? 0 : std::min(sent - age, limit); }
+
+  Beat sent;
+  // A link vouches for nothing later than its own last round trip. So machines that can be heard
+  // but cannot hear fall silent, however well they hear each other.
+  Beat limit;
+};
+
 }  // namespace
 
 Detector::Detector(std::size_t machines, MachineId self, Time now, Time streams_vouch_for)
@@ -29,7 +41,8 @@ Detector::Detector(std::size_t machines, MachineId self, Time now, Time streams_
       our_clock_(machines),
       since_(machines, now),
       silent_(machines),
-      forgotten_(machines) {
+      forgotten_(machines),
+      full_(machines) {
   forgotten_.set(self);
 }
 
@@ -41,7 +54,7 @@ void Detector::grow(std::size_t machines, Time now) {
   stamps_.resize(machines, kLongPast);
   heard_.resize(machines, own_beat(now));
   since_.resize(machines, now);
-  resize_all(machines, their_clock_, our_clock_, silent_, forgotten_);
+  resize_all(machines, their_clock_, our_clock_, silent_, forgotten_, full_);
 }
 
 Heartbeat Detector::summary() const {
@@ -71,24 +84,32 @@ void Detector::describe(Heartbeat& heartbeat, MachineId to, Time now) const {
     return static_cast<std::uint8_t>(std::min<Beat>(current - stamp, Heartbeat::kTooOld));
   });
   heartbeat.ages[self_] = 0;
+  heartbeat.full = full_;
 }
 
 void Detector::receive(MachineId from, const Heartbeat& heartbeat, Time now) {
   catch_up(Time(heartbeat.clock_ns), now);
-  const Beat sent = beats(Time(heartbeat.clock_ns));
-  // A link vouches for nothing later than its own last round trip. So machines that can be heard
-  // but cannot hear fall silent, however well they hear each other.
-  const Beat limit = std::min(heartbeat.echo, sent);
-  their_clock_[from] = std::max(their_clock_[from], sent);
-  our_clock_[from] = std::max(our_clock_[from], limit);
+  const Stamps told(heartbeat);
+  their_clock_[from] = std::max(their_clock_[from], told.sent);
+  our_clock_[from] = std::max(our_clock_[from], told.limit);
+  if (full_.any() || heartbeat.full.any()) follow_full_paths(heartbeat, now);
   std::transform(stamps_.begin(), stamps_.end(), heartbeat.ages.begin(), stamps_.begin(),
-                 [sent, limit](Beat known, Beat age) {
-                   const Beat stamp = age == Heartbeat::kTooOld ? 0 : std::min(sent - age, limit);
-                   return std::max(known, stamp);
-                 });
+                 [told](Beat known, Beat age) { return std::max(known, told.at(age)); });
   std::transform(
       heard_.begin(), heard_.end(), stamps_.begin(), heard_.begin(),
       [lead = beats(lead_)](Beat known, Beat stamp) { return std::max(known, stamp - lead); });
+}
+
+// A stamp that has crossed a full path is old when it comes, so it counts from its arrival. The
+// queue may grow at once by all its length, so the next gets the time that gossip takes as well.
+void Detector::follow_full_paths(const Heartbeat& heartbeat, Time now) {
+  const Stamps told(heartbeat);
+  const Beat next_due = own_beat(now + timing::kStampLag);
+  for (MachineId machine = 0; machine < stamps_.size(); ++machine) {
+    if (forgotten_[machine] || told.at(heartbeat.ages[machine]) <= stamps_[machine]) continue;
+    full_[machine] = machine < heartbeat.full.size() && heartbeat.full[machine];
+    if (full_[machine] || full_[self_]) heard_[machine] = std::max(heard_[machine], next_due);
+  }
 }
 
 // The part of a jump that makes up for this machine's own pause is time in which the others ran, so
@@ -155,6 +176,7 @@ bool Detector::tick(Time now) {
 void Detector::forget(MachineId machine) {
   forgotten_.set(machine);
   silent_.reset(machine);
+  full_.reset(machine);
 }
 
 void Detector::give_up(MachineId machine, Time now) {

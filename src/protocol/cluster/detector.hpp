@@ -26,6 +26,7 @@ class Detector {
   void receive(MachineId from, const Heartbeat& heartbeat, Time now);
   // This machine was stopped, and `now` leaves out `slept`.
   void woke(Time slept, Time now);
+  void set_path_full(bool is_full) { full_[self_] = is_full; }
 
   // These return whether silent() changed.
   bool heard_directly(MachineId machine, Time now);
@@ -40,6 +41,8 @@ class Detector {
   static Time start_grace(std::size_t machines);
 
   const MachineSet& silent() const { return silent_; }
+  // Whether the transfers of this machine or of that one fill its path.
+  bool is_behind_full_path(MachineId machine) const { return full_[self_] || full_[machine]; }
   // When the machine's present silence began, or its last one ended.
   Time since(MachineId machine) const { return since_[machine]; }
   // Whether datagrams have lately gone there and back.
@@ -59,6 +62,7 @@ class Detector {
   Beat last_heard(MachineId machine) const;
   Time just_slept(Time now) const { return now - woke_at_ < timing::kJustWoken ? slept_ : 0s; }
   void catch_up(Time clock, Time now);
+  void follow_full_paths(const Heartbeat& heartbeat, Time now);
   void set_silent(MachineId machine, bool silent, Time now);
 
   const MachineId self_;
@@ -80,6 +84,7 @@ class Detector {
   std::vector<Time> since_;
   MachineSet silent_;
   MachineSet forgotten_;
+  MachineSet full_;
 };
 
 }  // namespace tidelock::protocol::cluster

@@ -112,7 +112,7 @@ void Gossip::receive_parting(const Parting& parting, Time now) {
 void Gossip::receive_heartbeat(MachineId from, const Heartbeat& heartbeat, Time now) {
   detector_.receive(from, heartbeat, now);
   if (heartbeat.wants_reply) overlay_.owe_reply(from);
-  if (!detector_.link_works(from, now)) return;
+  if (!detector_.link_works(from, now) && !detector_.is_behind_full_path(from)) return;
   if (heartbeat.view < views_.view()) send_views_after(heartbeat.view, from);
   news_.compare(from, heartbeat);
   retirement_.shared_news = heartbeat.news_digest;

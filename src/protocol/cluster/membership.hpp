@@ -162,6 +162,9 @@ class Membership {
   // The machine is silent only because its engine waits, so its time to expulsion begins anew.
   void excused(MachineId machine, Time now);
   void join_round(Time now);
+  // Whether this machine's path is full, and whether either that or the other's is: see PathLoad.
+  void set_path_full(bool is_full, Time now);
+  bool is_behind_full_path(MachineId machine) const;
 
   MachineState state(MachineId machine) const;
   MachineHealth health(MachineId machine) const;

@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace tidelock::protocol {
+namespace {
+
+constexpr std::uint64_t kMoreThanProbes = 4096;
+// Connections that end within the length of one frame may carry the same bytes for ever. They are
+// also all that a very lossy path has, and a machine may have thousands.
+constexpr int kMostShortConnections = 3;
+
+}  // namespace
 
 // TCP backs off for as long as a cut lasted, so a new connection resumes sooner than an old one.
 std::optional<std::uint64_t> Dialer::dial_if_due(const Link& link, bool connected, bool peer_live,
@@ -21,9 +29,17 @@ std::optional<std::uint64_t> Dialer::dial_if_due(const Link& link, bool connecte
     return seen != Path::kGreeting && lost_at_ >= since;
   };
   // The path to a live peer may be back for only a moment. A dial costs one packet until it is.
-  const bool is_due = is_stuck ? waited >= std::max(timing::kRedialEvery, 2 * link.pace()) ||
-                                     (waited >= link.pace() && peer_live && is_lossy())
-                               : peer_live && waits_behind_back_off(link, now, path);
+  const auto is_urgent = [&] {
+    return is_stuck ? waited >= std::max(timing::kRedialEvery, 2 * link.pace()) ||
+                          (waited >= link.pace() && peer_live && is_lossy())
+                    : peer_live && waits_behind_back_off(link, now, path);
+  };
+  // Behind a full path TCP times out all the time. A new connection would cross the queue twice
+  // before it carried anything, and lose what the old one has under way.
+  const bool may_be_queueing =
+      link.is_behind_full_path() && ((connected && now - since < timing::kSilenceLimit) ||
+       (dialed_at_ > adopted_at_ && now - dialed_at_ < timing::kHandshakeLimit));
+  const bool is_due = !may_be_queueing && is_urgent();
   if (!is_due) return std::nullopt;
   dialed_at_ = now;
   return ++newest_dial_number_;
@@ -40,17 +56,30 @@ bool Dialer::waits_behind_back_off(const Link& link, Time now, const std::functi
   return path() == Path::kBackedOff;
 }
 
-void Dialer::watch_traffic(Link& link, PathLoad& path, Time now,
-                           const std::function<std::uint64_t()>& carried) {
-  constexpr std::uint64_t kMoreThanProbes = 4096;
-  link.announce_full_path(path.is_full(now));
+void Dialer::watch_traffic(Link& link, PathLoad& path, bool is_within_frame, Now now,
+                           const std::function<Traffic()>& traffic) {
+  const Time running = now.running;
+  if (is_within_frame) link.check(now);  // or a machine that only receives would never be late
+  if (!link.stuck_since()) short_connections_ = 0;
   const std::optional<Time> stalled_since = link.stalled_since();
-  if (!stalled_since || now - looked_at_ < timing::kProbeEvery / 4) return;
-  const bool is_first = std::exchange(looked_at_, now) < std::max(*stalled_since, adopted_at_);
-  const std::uint64_t bytes = carried();
-  if (!is_first && bytes < carried_ + kMoreThanProbes) return;  // a closed connection counts 0
-  if (!is_first) link.moved(bytes - carried_, now, path);
-  carried_ = bytes;
+  if (!stalled_since) looked_at_ = kLongAgo;
+  if (!stalled_since || running - looked_at_ < timing::kProbeEvery / 4) return;
+
+  const auto [carried, unsent] = traffic();
+  if (std::exchange(looked_at_, running) == kLongAgo) {
+    carried_at_first_ = carried_at_move_ = carried_ = carried;
+  }
+  if (carried <= carried_) return;  // a closed connection counts 0
+  carried_ = carried;
+  link.stirred(running);
+  if (carried - carried_at_first_ > kMaxFramePayload) short_connections_ = 0;
+
+  if (carried - carried_at_move_ < kMoreThanProbes) return;
+  const std::uint64_t bytes = carried - std::exchange(carried_at_move_, carried);
+  link.moved(running);
+  if (link.is_late(running) && short_connections_ <= kMostShortConnections) {
+    path.carried(bytes, is_within_frame || unsent >= kMoreThanProbes, running);
+  }
 }
 
 bool Dialer::adopt(std::uint64_t dial_number, MachineId from, bool connected, Time now) {
@@ -59,6 +88,8 @@ bool Dialer::adopt(std::uint64_t dial_number, MachineId from, bool connected, Ti
   if (connected && offered < adopted_) return false;
   adopted_ = offered;
   adopted_at_ = now;
+  looked_at_ = kLongAgo;
+  if (std::exchange(carried_at_move_, carried_at_first_) > carried_at_first_) ++short_connections_;
   return true;
 }
 

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "protocol/link/link.hpp"
+#include "protocol/link/path_load.hpp"
 
 namespace tidelock::protocol {
 
@@ -24,14 +25,19 @@ class Dialer {
     kQuiet,      // the connection shows no trouble just now
   };
 
+  // What the kernel says of the bytes of the link's connection.
+  struct Traffic {
+    std::uint64_t carried = 0;  // that have arrived, at either end
+    std::uint64_t unsent = 0;
+  };
+
   // Says whether the link needs a new connection, and of which generation. `now` is running time.
   std::optional<std::uint64_t> dial_if_due(const Link& link, bool connected, bool peer_live,
                                            Time now, const std::function<Path()>& path);
-  // A probe may be waiting behind other bytes, and work is no fault. So a link is not stalled while
-  // the bytes that its connection has `carried` keep growing. They may also fill the machine's
-  // `path`, which makes its other links late.
-  void watch_traffic(Link& link, PathLoad& path, Time now,
-                     const std::function<std::uint64_t()>& carried);
+  // A probe may be waiting behind other bytes, and work is no fault. So this tells the link what its
+  // connection has carried, and adds that to the load of the machine's `path`.
+  void watch_traffic(Link& link, PathLoad& path, bool is_within_frame, Now now,
+                     const std::function<Traffic()>& traffic);
   // Whether a new connection, dialled by `from`, is to carry the link. Both ends choose alike.
   bool adopt(std::uint64_t dial_number, MachineId from, bool connected, Time now);
 
@@ -44,8 +50,14 @@ class Dialer {
   Time adopted_at_ = kLongAgo;
   Time lost_at_ = kLongAgo;     // when the path was last seen to lose packets
   Time checked_at_ = kLongAgo;  // for a back-off
-  std::uint64_t carried_ = 0;
+
   Time looked_at_ = kLongAgo;
+  // What the connection had carried at the first look of this stall, when it last had moved, and at
+  // the last look.
+  std::uint64_t carried_at_first_ = 0;
+  std::uint64_t carried_at_move_ = 0;
+  std::uint64_t carried_ = 0;
+  int short_connections_ = 0;  // in a row that moved, while the link is stuck
 };
 
 }  // namespace tidelock::protocol

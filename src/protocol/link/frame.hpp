@@ -22,9 +22,10 @@ struct FrameHeader {
   std::uint8_t hears_datagrams = 0;  // some of the receiver's have reached the sender lately
   std::uint16_t datagram_port = 0;   // where the sender takes them, if anywhere
   std::uint8_t ends = 0;
-  std::uint8_t path_is_full = 0;  // the sender's, so its answers are late from work
+  std::uint8_t unused = 0;
+  std::uint64_t arrived = 0;      // the last of the receiver's frames that the sender has taken in
 };
-static_assert(sizeof(FrameHeader) == 48);
+static_assert(sizeof(FrameHeader) == 56);
 
 inline constexpr std::size_t kMaxFramePayload = 128 * 1024;
 static_assert(kMaxFramePayload >= wire::record_bytes(wire::kMaxBodyBytes));

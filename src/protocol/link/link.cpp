@@ -9,10 +9,16 @@ namespace tidelock::protocol {
 void Link::connected(Now now) {
   out.restart();
   probe_due_ |= stalled_since_.has_value();  // the last probe may be too old to earn a lease
+  stirred(now.running);
+  if (std::exchange(was_connected_, true)) return;
   // No probe could leave until now, and the handshake has shown that the two can talk.
-  const bool is_first = !std::exchange(was_connected_, true);
-  if (is_first && stalled_since_) stalled_since_ = now.running;
-  stuck_.connected(now.running, is_first);
+  moved(now.running);
+  stuck_.connected_at_last(now.running);
+}
+
+void Link::set_behind_full_path(bool is_behind, Time running) {
+  behind_full_path_ = is_behind;
+  if (is_behind) stuck_.excuse_by_work(running);
 }
 
 void Link::flush(Now now, bool lacks_no_end) {
@@ -33,7 +39,7 @@ void Link::seal(Now now, std::uint8_t ends) {
                      .probe = asks,
                      .crowded = crowded_,
                      .ends = ends,
-                     .path_is_full = path_is_full_};
+                     .arrived = in.taken()};
   bypass.describe(header, now.running);
   out.seal(header, now.running);
   unacknowledged_ = 0;
@@ -59,7 +65,7 @@ void Link::note_answer(Now now) {
   const bool crowded = crowded_ || peer_crowded_;
   round_trip_ = clock_.read(now) - echo_;
   if (round_trip_ >= timing::kLease) {
-    if (path_is_full_ || peers_path_is_full_) stuck_.excuse(now.running);
+    stirred(now.running);
     return stuck_.answered_late(now.running, crowded);
   }
   round_trip_at_ = now.real;
@@ -91,9 +97,9 @@ void Link::read(const FrameHeader& header, Now now) {
   clock_.catch_up(Time(header.stamp), now);
   const Time clock = clock_.read(now);
   out.acknowledge(header.acked);
+  out.note_arrived(header.arrived);
   bypass.read(header);
   peer_crowded_ = header.crowded != 0;
-  peers_path_is_full_ = header.path_is_full != 0;
   peer_link_generation_ = std::max(peer_link_generation_, header.link_generation);
   if (Time(header.stamp) > peer_stamp_) {
     peer_stamp_ = Time(header.stamp);

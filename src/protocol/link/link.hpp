@@ -31,7 +31,7 @@ class Link {
 
   // The least time between two tries that bring no answer.
   Time pace() const { return pace_; }
-  // A new connection carries the link, from its first frame that is not acknowledged.
+  // A new connection carries the link, from its first frame that is not known to have arrived.
   void connected(Now now);
 
   // Space for one record, valid until the next call.
@@ -80,13 +80,20 @@ class Link {
   std::optional<Time> stuck_since() const { return stuck_.since(); }
   // The latest that has ended.
   Time round_trip() const { return round_trip_; }
-  // Its connection has carried this much more. `path` is the whole machine's.
-  void moved(std::uint64_t bytes, Time running, PathLoad& path) {
+  // Whether it has waited for longer than a lease, even if work explains that.
+  bool is_late(Time running) const { return stuck_.is_late(running); }
+  // Its connection has carried more than probes, so a new one would do no better.
+  void moved(Time running) {
     if (stalled_since_) stalled_since_ = running;
-    if (stuck_.is_behind_work(running)) path.carried(bytes, running);
-    stuck_.moved(bytes, running);
   }
-  void announce_full_path(bool is_full) { path_is_full_ = is_full; }
+  // It has carried something, however little. Behind a full path, no more can be asked of it.
+  void stirred(Time running) {
+    if (behind_full_path_) moved(running);
+    stuck_.stirred(running);
+  }
+  // Says in each tick whether the path of either machine is full: see PathLoad.
+  void set_behind_full_path(bool is_behind, Time running);
+  bool is_behind_full_path() const { return behind_full_path_; }
   bool is_stalled(Now now) const {
     return stalled_since_ && now.running - *stalled_since_ >= timing::kProbeEvery;
   }
@@ -132,8 +139,7 @@ class Link {
   bool withholding_ = false;
   bool crowded_ = false;
   bool peer_crowded_ = false;
-  bool path_is_full_ = false;
-  bool peers_path_is_full_ = false;
+  bool behind_full_path_ = false;
 
   bool end_unsealed_ = false;
   std::uint64_t last_end_ = 0;  // the sequence number of the last frame that has come with one

@@ -47,6 +47,11 @@ void Outbound::sent(std::size_t frames) {
   invariant(next_ <= frames_.size(), "a transport takes only frames that it was offered");
 }
 
+void Outbound::restart() {
+  next_ = arrived_ < first_ ? 0 : std::min<std::uint64_t>(arrived_ - first_ + 1, frames_.size());
+  withheld_ = 0;
+}
+
 std::size_t Outbound::unsent(std::span<Bytes> frames) const {
   if (!has_unsent()) return 0;
   const std::size_t count = std::min(frames.size(), frames_.size() - next_);

@@ -2,6 +2,7 @@
 // again if the transport loses it.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "base/buffer.hpp"
@@ -22,13 +23,17 @@ class Outbound {
   bool has_open_frame() const { return !open_.empty(); }
   // Closes the open frame, or an empty one. Sets the header's length and sequence.
   void seal(FrameHeader header, Time running);
+  // The peer has acted on the frames up to this one, so they make room for more.
   void acknowledge(std::uint64_t sequence);
+  // It has them, though it may be holding them for want of a lease.
+  void note_arrived(std::uint64_t sequence) { arrived_ = std::max(arrived_, sequence); }
 
   // Fills `frames` with those to send next, and returns how many it used.
   std::size_t unsent(std::span<Bytes> frames) const;
   bool has_unsent() const { return next_ + withheld_ < frames_.size(); }
   void sent(std::size_t frames);
-  void restart() { next_ = withheld_ = 0; }
+  // Sends again from the first frame that is not known to have arrived.
+  void restart();
 
   // Offers the newest frame once, if it is short and no other waits to be sent.
   std::optional<Bytes> lone_short_frame();
@@ -63,6 +68,7 @@ class Outbound {
   Buffer spare_;
   std::deque<Frame> frames_;
   std::uint64_t first_ = 1;    // the sequence number of frames_[0]
+  std::uint64_t arrived_ = 0;  // and of the last that the peer is known to have
   std::size_t next_ = 0;       // the first frame that the transport has not taken
   std::size_t withheld_ = 0;   // from that one on
   std::uint64_t offered_ = 0;  // the sequence number of the last lone frame

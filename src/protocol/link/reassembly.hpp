@@ -12,6 +12,8 @@ class Reassembly {
   MutableBytes space();
   // Returns the frames that these bytes completed, or nothing if they make no sense.
   std::optional<Bytes> filled(std::size_t bytes);
+  // Whether the records of a frame have come only in part.
+  bool is_within_frame() const { return missing_ > 0; }
   // Gives back the buffer, unless part of a frame is in it.
   void trim();
 

@@ -13,17 +13,6 @@
 
 namespace tidelock::protocol {
 
-// Whether a machine's own transfers fill its path, so that answers on all its links queue behind
-// them. Only late links' bytes count, or a busy machine would excuse a sick peer.
-class PathLoad {
- public:
-  void carried(std::uint64_t bytes, Time now);
-  bool is_full(Time now) const;
-
- private:
-  Time explained_until_ = kLongAgo;
-};
-
 class StuckClock {
  public:
   std::optional<Time> since() const { return wait_ ? std::optional(wait_->since) : std::nullopt; }
@@ -32,24 +21,24 @@ class StuckClock {
   // `crowded` says whether either end is.
   void answered_in_time(Time now, bool crowded);
   void answered_late(Time now, bool crowded);
-  // Other links' work explains the wait so far.
-  void excuse(Time now) {
-    if (wait_) wait_->since = now;
+  // The link has carried something.
+  void stirred(Time now) {
+    if (wait_) wait_->stirred_at = now;
   }
-  // Whether the wait has outlasted a lease, and bytes that move may be the reason.
-  bool is_behind_work(Time now) const;
-  // The link's connection has carried this much more.
-  void moved(std::uint64_t bytes, Time now);
-  void connected(Time now, bool for_the_first_time);
+  // A full path explains the wait so far, unless the link has long carried nothing at all.
+  void excuse_by_work(Time now);
+  // Whether the wait has outlasted a lease, explained or not.
+  bool is_late(Time now) const;
+  // Nothing could leave until now.
+  void connected_at_last(Time now);
 
  private:
   struct Wait {
     Time began;
     Time since;  // the same, moved on by the time that work explains
     Time unanswered_since;
-    Time late_answer_at = kLongAgo;
+    Time stirred_at;
     int answers_wanted = 0;
-    int new_connections = 0;
   };
 
   std::optional<Wait> wait_;
