@@ -131,8 +131,9 @@ void Folder::remove(const std::string& name) {
   });
 }
 
+// EINVAL is no failure to write: that file system has no such call, and keeps names by itself.
 void Folder::sync_names() {
-  insist(path_, [&] { return fsync(folder_.get()); });
+  insist(path_, [&] { return fsync(folder_.get()) == 0 || errno == EINVAL ? 0 : -1; });
 }
 
 std::uint64_t Folder::random_number() {
