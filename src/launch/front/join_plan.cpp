@@ -72,10 +72,11 @@ Plan fetch_join_plan(const CommandLine& request) {
   host.address = own;
   host.local = true;
   require_same_version(plan, host);
+  recall_domain(plan, host);
   for (const HostEntry& entry : DistinctHosts(request.hosts).hosts) {
     if (!entry.is_called(request.self)) continue;
     host.slots = entry.slots;
-    host.failure_domain = entry.failure_domain;
+    if (!entry.failure_domain.empty()) host.failure_domain = entry.failure_domain;
   }
   if (request.order.per_host != 0) host.slots = request.order.per_host;
   plan.self = plan.hosts.size();

@@ -151,7 +151,9 @@ void merge_aliases(Plan& plan) {
     if (is_new) {
       plan.hosts.push_back(std::move(host));
     } else {
-      plan.hosts[place->second].slots += host.slots;
+      Host& same = plan.hosts[place->second];
+      same.slots += host.slots;
+      if (same.failure_domain.empty()) same.failure_domain = host.failure_domain;
     }
     merged.push_back(place->second);
   }

@@ -9,6 +9,12 @@
 namespace tidelock::launch {
 namespace {
 
+bool is_called(const Host& host, const std::string& name) {
+  const auto [own, own_port] = split_host(host.name);
+  const auto [other, other_port] = split_host(name);
+  return own_port == other_port && HostEntry{.name = own}.is_called(other);
+}
+
 void locate_in_allocation(const HostEntry& entry, int family, Host& host) {
   slurm::NodeFinder nodes(slurm::allocated_hosts());
   const HostEntry* node = nodes.find(entry);
@@ -18,7 +24,7 @@ void locate_in_allocation(const HostEntry& entry, int family, Host& host) {
   }
   host.slurm = node->slurm;
   host.slots = node->slots;
-  host.failure_domain = node->failure_domain;
+  if (host.failure_domain.empty()) host.failure_domain = node->failure_domain;
   host.address.ip = resolve(
       node->name != entry.name || node->address.empty() ? entry.name : node->address, family);
 }
@@ -49,12 +55,23 @@ Host new_host_called(const Plan& plan, const std::string& name) {
   host.slots =
       std::ranges::max(std::span(plan.hosts).first(plan.first_hosts()), {}, &Host::slots).slots;
   for (const Host& earlier : plan.hosts) {
-    if (earlier.name == name && earlier.added_as != kMostMachines) host = earlier;
+    if (is_called(earlier, name) && earlier.added_as != kMostMachines) host = earlier;
   }
   host.extra_slots = 0;
   host.added_as = kMostMachines;
   if (plan.stand_ins) host.address.port = 0;
   return host;
+}
+
+void recall_domain(const Plan& plan, Host& host) {
+  const auto has_its_name = [&](const Host& earlier) {
+    return earlier.name == host.name && earlier.added_as != kMostMachines;
+  };
+  if (plan.stand_ins || std::ranges::any_of(plan.hosts, has_its_name)) return;
+  for (const Host& earlier : plan.hosts) {
+    if (earlier.address.ip == host.address.ip && !earlier.failure_domain.empty())
+      host.failure_domain = earlier.failure_domain;
+  }
 }
 
 Host locate_new_host(const Plan& plan, const std::string& text) {
@@ -73,6 +90,7 @@ Host locate_new_host(const Plan& plan, const std::string& text) {
     locate(plan, entry, host);
   if (!entry.user.empty() || host.login.empty() || host.login == host.name)
     host.login = entry.user.empty() ? entry.name : entry.user + "@" + entry.name;
+  recall_domain(plan, host);
   if (!entry.failure_domain.empty()) host.failure_domain = entry.failure_domain;
   if (entry.port != 0) host.address.port = entry.port;
   if (entry.slots > 1 || split_host(text.substr(text.find('@') + 1)).second == "1" ||

@@ -1,6 +1,7 @@
 #include "launch/plan/slurm.hpp"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <cstdlib>
 #include <set>
 
@@ -156,7 +157,7 @@ std::vector<HostEntry> hosts_of(int component) {
                      .slots = i < counts.size() ? std::max<Rank>(counts[i], 1) : 1,
                      .address = others.empty() ? "" : others[0],
                      .slurm = {name, component, gpus[name]},
-                     .failure_domain = domains[name]});
+                     .failure_domain = boost::to_lower_copy(domains[name])});
   }
   if (hosts.empty()) throw UserError(formatted("the allocation no longer has {}", nodes), 1);
   if (!lost.empty()) {
