@@ -82,5 +82,22 @@ TEST_F(ConnectorTest, ResetsAHandshakeThatLacksOnlyItsAnswer) {
   EXPECT_EQ(await(accepted), -ECONNRESET);
 }
 
+TEST_F(ConnectorTest, ResetsEveryKindOfDialToAMachineThatIsDropped) {
+  const Fd listener = listen_as(1);
+  std::vector<Fd> accepted;
+  for (const std::uint32_t index : {0U, Hello::kTrial, Hello::kLifeline}) {
+    connector->dial({1, index}, 1);
+    ASSERT_GT(await(accepted.emplace_back(accept(listener.get(), nullptr, nullptr))), 0);
+  }
+  connector->abandon_dials(0);
+  EXPECT_TRUE(connector->is_dialling({1, 0}));
+  connector->abandon_dials(1);
+  for (const Fd& each : accepted) {
+    ssize_t last = 1;
+    while (last > 0) last = await(each);
+    EXPECT_EQ(last, -ECONNRESET);
+  }
+}
+
 }  // namespace
 }  // namespace tidelock::engine

@@ -224,6 +224,13 @@ Connector::Attempts::iterator Connector::fail(Attempts::iterator attempt, int er
   return abandon(attempt);
 }
 
+void Connector::abandon_dials(MachineId peer) {
+  for (auto each = attempts_for({peer, 0}).first;
+       each != attempts_.end() && each->first.first.peer == peer;) {
+    each = abandon(each);
+  }
+}
+
 void Connector::reset_attempts_on_close() const {
   for (const auto& [id, attempt] : attempts_) {
     if (attempt.stage == Stage::kAwaitAnswer) reset_on_close(attempt.socket);

@@ -62,6 +62,8 @@ class Connector {
   const Fd* greeting(protocol::LinkId link) const;
   // Since the last call.
   Dials take_dials(protocol::LinkId link);
+  // Resets them. One that waited for a frozen machine would later show it this one's crash.
+  void abandon_dials(MachineId peer);
   void reset_attempts_on_close() const;
   void tick(Time now);
 
