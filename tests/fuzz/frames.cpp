@@ -26,7 +26,8 @@ std::vector<std::byte> sound_frame(Subject& subject, std::uint64_t sequence) {
                                                 .echo = now,
                                                 .promise = !subject.input.rarely(),
                                                 .probe = static_cast<std::uint8_t>(flags & 32U),
-                                                .crowded = static_cast<std::uint8_t>(flags & 64U), .arrived = flags & 31U});
+                                                .crowded = static_cast<std::uint8_t>(flags & 64U),
+                                                .arrived = flags & 31U});
   return bytes;
 }
 

@@ -21,7 +21,8 @@ std::size_t Connections::send(LinkId id, std::span<const Bytes> frames) {
   for (const Bytes frame : frames) burst.insert(burst.end(), frame.begin(), frame.end());
   for (Bytes rest = burst; !rest.empty();) {
     // Bursts are split now and then, so that a connection can break inside a frame.
-    const std::size_t size = simulation_.plan.bottleneck ? std::min(rest.size(), kPacket) : rest.size();
+    const std::size_t size =
+        simulation_.plan.bottleneck ? std::min(rest.size(), kPacket) : rest.size();
     const std::size_t count =
         simulation_.random.chance(0.1) ? 1 + simulation_.random.below(size) : size;
     socket->send(rest.first(count));

@@ -174,7 +174,8 @@ void ModelRank::hear(const wire::Record& record) {
     require(!heard_out_.contains(record.header.source),
             "rank {} had a message from {} after the news of its failure", rank,
             record.header.source);
-    if (record.body.size() == wire::kMaxBodyBytes) return simulation_.statistics.count("bulk messages");
+    if (record.body.size() == wire::kMaxBodyBytes)
+      return simulation_.statistics.count("bulk messages");
     Bytes failed = record.body.subspan(sizeof(std::uint64_t));
     while (const auto other = wire::take<Rank>(failed)) heard_failed_.insert(*other);
   } else if (kind == Kind::kFates) {

@@ -75,7 +75,8 @@ class Network {
 
   std::optional<Time> pass_slow_link(MachineId machine, int way, std::size_t bytes) {
     if (const auto& link = plan_.bottleneck; link && link->machine == machine && link->way == way) {
-      return pass_queue(thin_until_[{machine, way}], bytes, link->bytes_a_second, link->longest_queue);
+      return pass_queue(thin_until_[{machine, way}], bytes, link->bytes_a_second,
+                        link->longest_queue);
     }
     using enum protocol::Slowness::Cause;
     const std::optional<Slowdown>& slowdown = plan_.slowdown;

@@ -125,6 +125,18 @@ def test_a_machine_that_cannot_carry_epochs_is_expelled_and_no_other(mpi, sickne
     assert figure(output, "sick machine expelled after, s", "mean") < 15
 
 
+@pytest.mark.parametrize("machines", [5, 16])
+def test_a_link_that_the_job_fills_is_no_fault(mpi, machines):
+    output = simulate(mpi, "full-link", "--machines", machines, "--seeds", 20)
+    assert figure(output, "bulk messages") > 0 and "suspicions" not in output
+
+
+def test_a_power_loss_behind_a_full_link_is_noticed_within_5_s_and_its_queue(mpi):
+    output = simulate(mpi, "full-link-loss", "--machines", 5, "--seeds", 20)
+    assert figure(output, "silence seen after, s", "most") < 5 + 3
+    assert "live machines expelled" not in output
+
+
 def test_an_expulsion_does_not_wait_for_a_lowest_machine_that_slept(mpi):
     assert figure(simulate(mpi, "--patient", "--seed", 612007054), "failures") == 0
 

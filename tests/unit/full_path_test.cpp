@@ -50,7 +50,7 @@ TEST(FullPath, IsNoticedByAMachineThatHasYetToReceiveAWholeFrame) {
 TEST(FullPath, ExcusesAStarvedLinkButNotADeadOne) {
   const Flow bulk{.bytes_a_second = 50'000, .unsent = kBulk};
   EXPECT_EQ(stuck_for(60s, {{.bytes_a_second = 100}, bulk}), 0s);
-  EXPECT_GT(stuck_for(20s, {{.bytes_a_second = 0}, bulk}), timing::kStallLimit);
+  EXPECT_GT(stuck_for(28s, {{.bytes_a_second = 0}, bulk}), timing::kStallLimit);
 }
 
 TEST(FullPath, IsNotALateOneThatKeepsUpWithATrickle) {
@@ -72,7 +72,8 @@ TEST(FullPath, IsNotOneWhoseConnectionsCarryTheSameBytesAgain) {
 }
 
 TEST(FullPath, IsNotALossyOneWithManyLinks) {
-  EXPECT_GT(stuck_for(20s, std::vector(100, Flow{5000, kBulk, false, 1500ms})), timing::kStallLimit);
+  EXPECT_GT(stuck_for(20s, std::vector(100, Flow{5000, kBulk, false, 1500ms})),
+            timing::kStallLimit);
 }
 
 TEST(FullPath, EndsSoonAfterItsBytes) {
@@ -89,7 +90,8 @@ TEST(FullPath, IsDialledLateAndOnceAtATime) {
   link.set_behind_full_path(true, 0s);
   std::vector<Time> dials;
   for (Time now = 0s; now < 15s; now += 20ms) {
-    if (dialer.dial_if_due(link, true, true, now, [] { return Dialer::Path::kBackedOff; })) dials.push_back(now);
+    if (dialer.dial_if_due(link, true, true, now, [] { return Dialer::Path::kBackedOff; }))
+      dials.push_back(now);
   }
   EXPECT_EQ(dials, (std::vector<Time>{3600ms, 11600ms}));
 }

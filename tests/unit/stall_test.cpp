@@ -53,7 +53,8 @@ TEST(Stall, IsRestartedByBytesThatMoveButNotByProbes) {
     link.probe_at_once({1s, 1s});
     for (Time now = 1s; now < 9s; now += 20ms) {
       PathLoad path;
-      dialer.watch_traffic(link, path, false, {now, now}, [&] { return Dialer::Traffic{1'000'000 + bytes_a_second * now / 1s}; });
+      dialer.watch_traffic(link, path, false, {now, now},
+                           [&] { return Dialer::Traffic{1'000'000 + bytes_a_second * now / 1s}; });
     }
     return link.stalled_since();
   };

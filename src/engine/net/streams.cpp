@@ -152,7 +152,8 @@ void Streams::dial_if_due(LinkId id, Dialer& dialer) {
     const protocol::Now now = machine_.clock().now();
     if (connected) {
       if (!link.stuck_since()) connector_.take_dials(id);
-      dialer.watch_traffic(link, machine_.path_load(), transport_.is_within_frame(id), now, std::ref(traffic));
+      dialer.watch_traffic(link, machine_.path_load(), transport_.is_within_frame(id), now,
+                           std::ref(traffic));
     }
     dial_number = dialer.dial_if_due(link, connected, is_live, now.running, std::ref(path));
   });

@@ -41,7 +41,7 @@ struct Heartbeat {
   std::uint64_t news_digest = 0;
   std::vector<std::uint8_t> ages;  // for each machine, the beats since it was last known to work
   std::uint32_t news_logged = 0;   // the length of the sender's own log
-  MachineSet full;  // those whose paths were, as of their ages: see PathLoad
+  MachineSet full;                 // those whose paths were, as of their ages: see PathLoad
 };
 
 // The end of a world other than the first: each of its ranks has ended, or its machine is final.

@@ -215,7 +215,9 @@ void Membership::woke(Time slept, Time now) { parts_->gossip.woke(slept, now); }
 
 void Membership::excused(MachineId machine, Time now) { parts_->gossip.excuse(machine, now); }
 
-void Membership::set_path_full(bool is_full, Time /*now*/) { parts_->gossip.set_path_full(is_full); }
+void Membership::set_path_full(bool is_full, Time /*now*/) {
+  parts_->gossip.set_path_full(is_full);
+}
 
 bool Membership::is_behind_full_path(MachineId machine) const {
   return parts_->gossip.detector().is_behind_full_path(machine);

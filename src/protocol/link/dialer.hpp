@@ -34,8 +34,8 @@ class Dialer {
   // Says whether the link needs a new connection, and of which generation. `now` is running time.
   std::optional<std::uint64_t> dial_if_due(const Link& link, bool connected, bool peer_live,
                                            Time now, const std::function<Path()>& path);
-  // A probe may be waiting behind other bytes, and work is no fault. So this tells the link what its
-  // connection has carried, and adds that to the load of the machine's `path`.
+  // A probe may be waiting behind other bytes, and work is no fault. So this tells the link what
+  // its connection has carried, and adds that to the load of the machine's `path`.
   void watch_traffic(Link& link, PathLoad& path, bool is_within_frame, Now now,
                      const std::function<Traffic()>& traffic);
   // Whether a new connection, dialled by `from`, is to carry the link. Both ends choose alike.

@@ -23,7 +23,7 @@ struct FrameHeader {
   std::uint16_t datagram_port = 0;   // where the sender takes them, if anywhere
   std::uint8_t ends = 0;
   std::uint8_t unused = 0;
-  std::uint64_t arrived = 0;      // the last of the receiver's frames that the sender has taken in
+  std::uint64_t arrived = 0;  // the last of the receiver's frames that the sender has taken in
 };
 static_assert(sizeof(FrameHeader) == 56);
 
