@@ -174,7 +174,7 @@ def test_the_last_few_of_a_silent_job_find_each_other_in_time(mpi, victims):
 
 @KNOWN_ISSUE
 def test_the_last_few_find_each_other_where_new_paths_take_seconds_to_open(mpi):
-    output = simulate(mpi, "freeze", "--machines", 257, "--victims", 250, "--seeds", 3)
+    output = simulate(mpi, "freeze", "--machines", 257, "--victims", 250, "--seeds", 6)
     assert figure(output, "suspicions") > 0
     require("bystanders" not in output, output)
 
@@ -331,10 +331,7 @@ def test_heavy_loss_holds_nobody_up_for_long(mpi, scenario, percent, seeds, comp
 
 @pytest.mark.unsanitized
 @KNOWN_ISSUE
-@pytest.mark.parametrize(
-    "form, seed, complaint",
-    [("--fatal-errors", 2886123679, "storm of datagrams"), ("worlds", 2886129084, "named as slow")],
-)
+@pytest.mark.parametrize("form, seed, complaint", [("--fatal-errors", 2886123679, "storm of")])
 def test_seeds_of_known_issues(mpi, form, seed, complaint):
     run = mpi.spawn(mpi.program("simulator/simulator"), form, "--seed", seed)
     output = run.wait(timeout=900, check=False).stdout

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/health/judge.hpp"
+#include "protocol/health/paths.hpp"
 
 namespace tidelock::protocol::health {
 namespace {
@@ -31,6 +32,23 @@ TEST(StrayLossTest, KeepsNoMachineNamed) {
   EXPECT_TRUE(is_slow_after(judge, 6, 200, 0, 5));
   EXPECT_TRUE(is_slow_after(judge, 10, 2 * kOnePacket, 0, 1));
   EXPECT_FALSE(is_slow_after(judge, 4, kOnePacket, 0, 1));
+}
+
+TEST(StrayLossTest, IsNotMadeOfPacketsThatOvertakeEachOther) {
+  const auto loss_if = [](bool is_lost) {
+    Paths sender;
+    Paths receiver;
+    sender.set_neighbours({1});
+    receiver.set_neighbours({0});
+    for (Time now = 1s; now < 5s; now += 40ms) {
+      const Preface first = sender.preface(1, {}, now).value_or(Preface{});
+      receiver.receive(0, sender.preface(1, {}, now + 20ms).value_or(Preface{}), now + 21ms);
+      if (!is_lost) receiver.receive(0, first, now + 22ms);
+    }
+    return receiver.end_period({0}).loss;
+  };
+  EXPECT_LE(loss_if(false), kOnePacket);
+  EXPECT_GT(loss_if(true), 450);
 }
 
 TEST(ThinLinkTest, IsNotTakenForALateOne) {

@@ -47,8 +47,16 @@ void Paths::receive(MachineId from, const Preface& preface, Time arrived) {
   Path& path = found->second;
   if (const std::optional<Preface>& last = path.latest) {
     const bool was_overtaken = microseconds_from(last->stamp, preface.stamp) <= 0;
-    if (was_overtaken && arrived - path.arrived < kPeriod) return;
-    const std::uint16_t gap = growth(last->sent + 1, preface.sent);
+    if (was_overtaken && arrived - path.arrived < kPeriod) {
+      ++path.overtaken;
+      return;
+    }
+    // The counts can only grow, so a packet that came after all makes up for the next that is
+    // missed.
+    std::uint16_t gap = growth(last->sent + 1, preface.sent);
+    const std::uint16_t made_up = std::min(gap, path.overtaken);
+    gap -= made_up;
+    path.overtaken -= made_up;
     ++path.next.received;
     path.next.missed += gap;
     Tally& in = path.tallies[kIn][period_];

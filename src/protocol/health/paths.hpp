@@ -69,6 +69,7 @@ class Paths {
     std::optional<Time> sent_at;
     std::optional<Preface> latest;  // that has come
     Time arrived{};
+    std::uint16_t overtaken = 0;                                 // and counted as missed
     std::vector<std::uint32_t> round_trips;                      // of this period
     std::array<std::array<Tally, kPeriodsOfLoss>, 2> tallies{};  // by direction and period
   };
