@@ -59,6 +59,7 @@ struct AttemptProgress {
     kWarned = 1,  // its ranks get SIGTERM
     kDoomed = 2,  // all of it is killed at once
     kPassed = 4,  // its first machine has found the member done, which overrules any cause
+    kFlawed = 8,  // it may run to its end, but cannot make the member done
   };
 
   AttemptResult result;

@@ -1,10 +1,21 @@
 // How a machine takes an ensemble's attempts through their steps, and how it leads the ensemble.
 #include <csignal>
+#include <cstring>
 
 #include "base/format.hpp"
 #include "protocol/machine.hpp"
 
 namespace tidelock::protocol {
+namespace {
+
+AttemptCause cause_of(AttemptStep step, const Verdict& failure) {
+  if (step == AttemptStep::kPrepare) return AttemptCause::kPrepare;
+  if (step == AttemptStep::kCheck) return AttemptCause::kCheck;
+  const bool was_killed = failure.status == 128 + SIGKILL || failure.status == 128 + SIGTERM;
+  return was_killed ? AttemptCause::kKilled : AttemptCause::kProgram;
+}
+
+}  // namespace
 
 void Machine::attempt_added(WorldId id) {
   const WorldEntry& entry = directory_.world(id);
@@ -42,24 +53,32 @@ void Machine::note_in_attempt(LocalWorld& world, const AttemptProgress& more) {
   announce_progress(world);
 }
 
-void Machine::note_killed_rank(LocalWorld& world, Rank rank) {
+// No error handler excuses this, and neither does MPI_Finalize.
+void Machine::note_killed_rank(LocalWorld& world, Rank rank, int signal) {
   const std::optional<AttemptState> state = state_of_attempt(world);
   if (!state || state->is_aborted) return;
-  const std::string why =
-      formatted("rank {} on {} was killed by signal 9 (Killed)",
-                number_of(directory_.world_rank_of(rank)), directory_.machine(self_).name);
-  note_in_attempt(world, {{.cause = AttemptCause::kKilled, .status = 128 + SIGKILL, .reason = why},
-                          AttemptProgress::kDoomed});
+  const std::string why = formatted("rank {} on {} was killed by signal {} ({})",
+                                    number_of(directory_.world_rank_of(rank)),
+                                    directory_.machine(self_).name, signal, strsignal(signal));
+  // Without a status, so that the world's verdict counts if it has a reason of its own.
+  const AttemptProgress flaw{{.cause = AttemptCause::kProgram, .reason = why},
+                             AttemptProgress::kFlawed};
+  const AttemptProgress doom{
+      {.cause = AttemptCause::kKilled, .status = 128 + SIGKILL, .reason = why},
+      AttemptProgress::kDoomed};
+  note_in_attempt(world, signal == SIGKILL ? doom : flaw);
 }
 
-// Ranks that have all ended by themselves have not been cut short, but their output may hang.
+// Ranks that have all ended by themselves have not been cut short, but their output may hang. And
+// what stops a host may be why they ended.
 void Machine::stop_attempt(WorldId id, AttemptCause cause, const std::string& why) {
   LocalWorld& world = worlds_.at(id);
   const std::optional<AttemptState> state = state_of_attempt(world);
   if (!state || state->progress.has(AttemptProgress::kWarned)) return;
   const bool has_run = state->verdict && std::ranges::all_of(world.ranks, &LocalRank::ended);
   const bool is_moot = state->is_aborted || (has_run && cause != AttemptCause::kStalled);
-  if (is_moot && world.attempt.step != AttemptStep::kCheck) return;
+  if (is_moot && cause != AttemptCause::kStopped && world.attempt.step != AttemptStep::kCheck)
+    return;
   note_in_attempt(
       world, {{.cause = cause, .status = 128 + SIGTERM, .reason = why}, AttemptProgress::kWarned});
 }
@@ -73,11 +92,11 @@ void Machine::step_ended(WorldId id, const Verdict& verdict) {
   LocalWorld& world = worlds_.at(id);
   const AttemptStep step = std::exchange(world.attempt.step, std::nullopt).value();
   if (verdict.status != 0) {
-    const AttemptCause cause = step == AttemptStep::kPrepare ? AttemptCause::kPrepare
-                               : step == AttemptStep::kCheck ? AttemptCause::kCheck
-                                                             : AttemptCause::kProgram;
-    note_in_attempt(world, {{.cause = cause, .status = verdict.status, .reason = verdict.reason},
-                            AttemptProgress::kDoomed});
+    // After a machine's ranks, those of another may still be saving.
+    note_in_attempt(
+        world,
+        {{.cause = cause_of(step, verdict), .status = verdict.status, .reason = verdict.reason},
+         step == AttemptStep::kCollect ? AttemptProgress::kFlawed : AttemptProgress::kDoomed});
   } else if (step == AttemptStep::kPrepare) {
     note_in_attempt(world, {{.prepared = true}});
   } else if (step == AttemptStep::kCheck) {
@@ -150,7 +169,7 @@ bool Machine::advance_attempt(LocalWorld& world, const AttemptState& state) {
   } else if (attempt.stage == kAfterRanks && is_first_machine_of(id)) {
     if (!state.verdict) return false;
     attempt.stage = kJudged;
-    judge_attempt(world, *state.verdict, state.progress);
+    judge_attempt(world, state);
   } else {
     attempt.stage = kOver;
     attempts_->end_attempt(id);
@@ -159,9 +178,12 @@ bool Machine::advance_attempt(LocalWorld& world, const AttemptState& state) {
   return true;
 }
 
-void Machine::judge_attempt(LocalWorld& world, const Verdict& verdict,
-                            const AttemptProgress& progress) {
-  if (verdict.status != 0 || progress.has(AttemptProgress::kDoomed)) {
+// An abort cuts ranks short even if its code is 0.
+void Machine::judge_attempt(LocalWorld& world, const AttemptState& state) {
+  const Verdict& verdict = state.verdict.value();
+  const AttemptProgress& progress = state.progress;
+  if (verdict.status != 0 || state.is_aborted || progress.has(AttemptProgress::kDoomed) ||
+      progress.has(AttemptProgress::kFlawed)) {
     world.progress.attempt.merge(
         {{.cause = AttemptCause::kProgram, .status = verdict.status, .reason = verdict.reason}});
   } else if (attempts_->has_check()) {

@@ -175,7 +175,8 @@ void Machine::rank_ended(Rank rank, int wait_status) {
   LocalWorld& world = world_of(rank);
   if (!ended.attached && directory_.world(world.progress.world).order)
     call_off(world.progress.world);
-  if (is_ensemble() && wait_status == W_EXITCODE(0, SIGKILL)) note_killed_rank(world, rank);
+  if (is_ensemble() && WIFSIGNALED(wait_status))
+    note_killed_rank(world, rank, WTERMSIG(wait_status));
   if (world.progress.exit_code == 0 && WIFEXITED(wait_status)) {
     world.progress.exit_code = WEXITSTATUS(wait_status);
   }

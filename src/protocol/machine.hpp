@@ -230,13 +230,13 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   bool is_first_machine_of(WorldId world) const;
   std::optional<AttemptState> state_of_attempt(const LocalWorld& world);
   void note_in_attempt(LocalWorld& world, const AttemptProgress& more);
-  void note_killed_rank(LocalWorld& world, Rank rank);
+  void note_killed_rank(LocalWorld& world, Rank rank, int signal);
   void run_step(LocalWorld& world, AttemptStep step);
   void follow_attempts();
   void interrupt_attempt(LocalWorld& world, const AttemptState& state);
   void kill_attempt(LocalWorld& world);
   bool advance_attempt(LocalWorld& world, const AttemptState& state);
-  void judge_attempt(LocalWorld& world, const Verdict& verdict, const AttemptProgress& progress);
+  void judge_attempt(LocalWorld& world, const AttemptState& state);
   void leave_ensemble();
   void lead();
 

@@ -1,5 +1,6 @@
 """Takes an ensemble of member.cpp through faults and three commands, and checks its records."""
 
+import contextlib
 import json
 import os
 import random
@@ -11,6 +12,7 @@ from pathlib import Path
 from churn.job import GONE, Job
 from churn.verdict import Verdict, check_machines, check_slots, grouped
 from health import faults
+from members.machines import signal_machine
 
 RANKS = 3
 STEPS = 10
@@ -54,6 +56,11 @@ class Ensemble(Job):
             if member["attempts"]:
                 self.note("reported", member=int(member.pop("name")), **member)
 
+    def signal(self, host, number):
+        with contextlib.suppress(ProcessLookupError):
+            if os.getsid(self.groups[host]) == self.process.pid:
+                signal_machine(self.groups[host], number)
+
     def a_rank(self):
         what = self.random.choice(["start", "step", "finalize"])
         return self.await_record(lambda each: each.what == what and each.host in self.healthy)
@@ -81,7 +88,7 @@ class Ensemble(Job):
 
     def slow_machine(self):
         host, start = self.a_rank().host, time.time()
-        with faults.stops(self.groups[host]):
+        with faults.stops(self.groups[host], send=signal_machine):
             self.await_record(lambda each: each.what == "machine_slow" and each.host == host, start)
         self.note("slow", start, host=host)
 

@@ -102,16 +102,16 @@ def quota(group, percent=5):
 
 
 @contextlib.contextmanager
-def stops(group, period=1.0):
+def stops(group, period=1.0, send=os.killpg):
     """Lets a machine run for 5% of each period."""
     over = threading.Event()
 
     def alternate():
         with contextlib.suppress(ProcessLookupError):  # the job has ended
             while not over.wait(0.05 * period):
-                os.killpg(group, signal.SIGSTOP)
+                send(group, signal.SIGSTOP)
                 time.sleep(0.95 * period)
-                os.killpg(group, signal.SIGCONT)
+                send(group, signal.SIGCONT)
 
     thread = threading.Thread(target=alternate)
     thread.start()

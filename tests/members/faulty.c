@@ -15,6 +15,7 @@ static int is(const char* name) {
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
+  if (is("late")) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   int rank = 0;
   int size = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -36,7 +37,7 @@ int main(int argc, char** argv) {
     pause();
   }
   if (rank == size - 1) {
-    if (is("abort")) MPI_Abort(MPI_COMM_WORLD, 7);
+    if (is("abort")) MPI_Abort(MPI_COMM_WORLD, is("abort-0") ? 0 : 7);
     if (is("exit")) exit(3);
     if (is("segv")) signal(SIGSEGV, SIG_DFL), raise(SIGSEGV);
     if (is("kill")) raise(SIGKILL);
@@ -57,5 +58,6 @@ int main(int argc, char** argv) {
   MPI_Win_fence(0, window);
   if (rank == 0) printf("%d\n", *sum);
   MPI_Win_free(&window);
-  return MPI_Finalize();
+  MPI_Finalize();
+  return is("late") && rank == 0 ? raise(SIGUSR1) : 0;
 }

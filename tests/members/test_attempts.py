@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.process import eventually
+from members.machines import engine_of, signal_machine
 
 # On SIGTERM each rank takes a while to save, and exits with 0. Only first attempts wait for that.
 SAVER = """
@@ -74,7 +75,7 @@ def test_the_check_sees_whole_lines_from_every_machine_and_filter(ensemble):
     script.chmod(0o755)
     ensemble.run(
         "--members 2 -n 3 --machines 3 --slots 1 --stdin input",
-        *("--prepare", "true && A=b './my scripts/prepare' && echo preparing"),
+        *("--prepare", "'./my scripts/prepare' && echo preparing"),
         *("--check", "wc -l < stdout; cat stderr"),
         command=shell("cat; seq 50000; (sleep 0.3; echo late) &"),
     )
@@ -139,7 +140,7 @@ def test_an_attempt_moves_from_a_drained_machine_to_an_added_one(ensemble):
 def test_a_rank_that_exits_at_once_on_its_hosts_sigterm_has_not_finished(ensemble):
     options = "--members 1 -n 1 --machines 3 --slots 1 --max-restarts 0"
     run = ensemble.start(options, command=shell(SAVER.replace("sleep 0.3; ", "")))
-    os.killpg(os.getpgid(*ensemble.await_running("0/1")), signal.SIGTERM)
+    signal_machine(engine_of(*ensemble.await_running("0/1")), signal.SIGTERM)
     ensemble.end(run, 0)
     assert causes(ensemble)["0"][0] == "stopped" and ensemble.done() == {"0": 2}
 
@@ -158,7 +159,7 @@ def test_only_the_members_on_a_crashed_machine_start_again_and_within_a_second(e
     run = ensemble.start("--members 2 -n 4 --machines 5 --slots 2")
     first, _ = ensemble.await_running("0/1", "1/1")
     lost_at = time.time()
-    os.killpg(os.getpgid(first), signal.SIGKILL)
+    signal_machine(engine_of(first), signal.SIGKILL)
     ensemble.await_running("0/2")
     delay = (ensemble.state / "0/2/pid.0").stat().st_mtime - lost_at
     print(f"new ranks after {delay:.3f} s")
@@ -171,10 +172,10 @@ def test_a_machine_that_wakes_expelled_kills_its_attempt(ensemble):
     ensemble.hold.touch()
     run = ensemble.start("--members 1 -n 1 --machines 3 --slots 1 --expel-after 5")
     (old,) = ensemble.await_running("0/1")
-    os.killpg(os.getpgid(old), signal.SIGSTOP)
+    signal_machine(engine_of(old), signal.SIGSTOP)
     ensemble.await_running("0/2")
     woken_at = time.monotonic()
-    os.killpg(os.getpgid(old), signal.SIGCONT)
+    signal_machine(engine_of(old), signal.SIGCONT)
     eventually(lambda: is_gone(old))
     assert time.monotonic() - woken_at < 2
     ensemble.hold.unlink()

@@ -11,6 +11,7 @@ import pytest
 from harness.faults import deliver
 from harness.known_issues import KNOWN_ISSUE, require
 from harness.process import eventually, state
+from members.machines import engine_of
 
 THREE = "--members 5 -n 2 --machines 3 --slots 2 --expel-after 5"
 NOTE_CAUSE = ("--prepare", 'echo "$TIDELOCK_CAUSE" > cause')
@@ -21,7 +22,7 @@ def start_three(ensemble):
     """Returns the command, and the process group of each machine."""
     ensemble.hold.touch()
     job = ensemble.start(THREE, *NOTE_CAUSE)
-    return job, [os.getpgid(pid) for pid in ensemble.await_running("0/1", "1/1", "2/1")]
+    return job, [engine_of(pid) for pid in ensemble.await_running("0/1", "1/1", "2/1")]
 
 
 def test_the_run_outlives_its_command_and_its_first_machine(ensemble):
@@ -46,7 +47,7 @@ def test_a_run_that_loses_every_machine_tells_of_each_and_ends_with_75(ensemble)
 def test_a_run_with_too_few_slots_left_ends_with_75(ensemble):
     ensemble.hold.touch()
     job = ensemble.start("--members 2 -n 3 --machines 3 --slots 1")
-    assert not deliver(signal.SIGKILL, [-os.getpgid(*ensemble.await_running("0/1"))])
+    assert not deliver(signal.SIGKILL, [-engine_of(*ensemble.await_running("0/1"))])
     assert "a member needs 3 slots, and the run has 2 left" in ensemble.end(job, 75).stderr
 
 
@@ -228,9 +229,26 @@ def test_a_folder_that_hangs_on_the_first_host_holds_up_no_other_s_member(ensemb
     require("1" in done_meanwhile, done_meanwhile)
 
 
-@KNOWN_ISSUE
-def test_output_that_finds_the_disk_full_fails_no_member(ensemble):
-    fill = "[ $TIDELOCK_ATTEMPT != 1 ] || ln -sf /dev/full stdout"
-    result = ensemble.start("--members 1 -n 1", "--prepare", fill).wait(check=False)
-    assert "No space left" in result.stderr
-    require(result.returncode in (0, 75), str(result))
+def start_on_small_disk(ensemble, options, script):
+    ensemble.state.mkdir()
+    mount = 'mount -t tmpfs -o size=1m none state && exec "$@"'
+    prefix = ["unshare", "-rm", "sh", "-c", mount, "sh"]
+    return ensemble.start(f"{options} -n 1 --slots 1", prefix=prefix, command=["sh", "-c", script])
+
+
+@pytest.mark.parametrize("write", ["echo result", "echo result > file", "echo result > file; true"])
+def test_output_that_finds_the_disk_full_fails_no_member(ensemble, write):
+    script = f"exec 2> /dev/null; cat /dev/zero > ../../.other; {write}"
+    job = start_on_small_disk(ensemble, "--members 2 --expel-after 5", script)
+    said = ensemble.end(job, 75).stderr
+    assert (
+        "No space left" in said and "0 of 2 members done; the same command goes on with 2" in said
+    )
+
+
+def test_a_run_outlasts_a_disk_that_is_full_for_a_while(ensemble):
+    script = "[ $TIDELOCK_MEMBER$TIDELOCK_ATTEMPT != 01 ] || cat /dev/zero > ../../.other"
+    job = start_on_small_disk(ensemble, "--members 2 --max-restarts 0", script)
+    job.wait_for("member 0 must start again")
+    os.unlink(f"/proc/{job.pid}/root{ensemble.state}/.other")
+    assert "2 of 2 members done" in ensemble.end(job, 0).stderr

@@ -1,11 +1,11 @@
 """tidelock report, of an ensemble's folder."""
 
-import os
 import signal
 
 import pytest
 
 from harness.process import eventually
+from members.machines import engine_of, signal_machine
 from launch.support import Tool
 
 NAMES = ["<script>a & b", "blows up", "late"]
@@ -32,7 +32,7 @@ def test_members_and_losses_are_reported_during_a_run_and_after_it(mpi, ensemble
     victim, _ = ensemble.await_running(f"{NAMES[0]}/1", f"{NAMES[1]}/1")
     eventually(lambda: stories(report()) == [("running", [None])] * 2 + [("waiting", [])])
     assert report()["core_hours_lost"] == 0 < report()["core_hours"]
-    os.killpg(os.getpgid(victim), signal.SIGKILL)
+    signal_machine(engine_of(victim), signal.SIGKILL)
     ensemble.await_running(f"{NAMES[0]}/2")
     ensemble.hold.unlink()
     ensemble.end(job, 1)

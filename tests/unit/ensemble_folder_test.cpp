@@ -217,6 +217,7 @@ class Story {
     EXPECT_FALSE(has_newer_run_ || links_.contains(member.name)) << own << " was started";
     folder.mark_prepared(member.name, attempt.number);
     files_.append(own + "/result", "whole");
+    folder.sync_attempt(member.name, attempt.number);
     attempt.ending = random_() % 2 == 0 ? Ending::kDone : Ending::kKilled;
     const auto record = [&] { folder.record({{member.name, attempt}}); };
     if (error_of(record) != 0) record();
@@ -308,9 +309,10 @@ TEST(EnsembleFolder, ARunWhoseFolderWasDeletedMarksNothingInTheNewOne) {
 
 TEST(MemberNames, AFileIsReadAsPeopleSaveIt) {
   using namespace std::string_literals;
-  for (const std::string& text : {"a\nb \xC3\xA9\n"s, "\xEF\xBB\xBF"s + "a\r\n\r\n\tb \xC3\xA9 "s,
-                                  "# cases\ra\rb \xC3\xA9\r"s, "\xFF\xFE"s + "a\0\n\0b\0 \0\xE9\0"s,
-                                  "\xFE\xFF\0a\0\n\0b\0 \0\xE9"s}) {
+  for (const std::string& text :
+       {"a\nb \xC3\xA9\n"s, "\xEF\xBB\xBF"s + "a\r\n\r\n\tb \xC3\xA9 "s,
+        "# cases\ra\t# warm\rb \xC3\xA9\r"s, "\xFF\xFE"s + "a\0\n\0b\0 \0\xE9\0"s,
+        "\xFE\xFF\0a\0\n\0b\0 \0\xE9"s}) {
     EXPECT_EQ(parse_member_names(text, "file"), Strings({"a", "b \xC3\xA9"}));
   }
   for (const std::string& text :

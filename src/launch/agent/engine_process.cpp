@@ -44,8 +44,8 @@ EngineProcess::EngineProcess(const Plan& plan, MachineParts parts, engine::Polle
     run_machine(plan, std::move(parts));
     return 0;
   });
-  witness_.emplace(pid_, Strings{});
-  named_witness_.emplace(pid_, command_);
+  witness_.emplace(group_of_ranks(), Strings{});
+  named_witness_.emplace(group_of_ranks(), command_);
   minder_.emplace(plan, pid_);
   channel_.emplace(poller, std::move(own_end),
                    Channel::Handlers{[this](const auto& type, const auto& message) {
@@ -101,7 +101,7 @@ void EngineProcess::follow_command(pid_t rank) {
     return;
   command_ = std::move(words);
   try {
-    named_witness_.emplace(pid_, command_);
+    named_witness_.emplace(group_of_ranks(), command_);
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): two signals are the worst
   }
 }
@@ -239,6 +239,11 @@ void EngineProcess::signal_machine(int signal) const {
     if (getpgid(rank) != pid_ && getsid(rank) == getsid(0)) kill(rank, signal);
   }
   kill(-pid_, signal);
+  if (!is_ensemble_) return;
+  for (const pid_t each : descendants_of(pid_)) {
+    const pid_t group = getpgid(each);
+    if (group > 0 && group != pid_ && getsid(each) == getsid(0)) killpg(group, signal);
+  }
 }
 
 }  // namespace tidelock::launch

@@ -49,6 +49,8 @@ class EngineProcess {
  private:
   void on_message(const std::string& type, const Json& message);
   void on_exit(int wait_status);
+  // Zero if each has its own.
+  pid_t group_of_ranks() const { return is_ensemble_ ? 0 : pid_; }
   void signal_machine(int signal) const;
   bool ranks_bear_command() const;
   void follow_command(pid_t rank);

@@ -76,28 +76,30 @@ void Ensemble::begin() {
 
 AttemptSetup Ensemble::setup(protocol::AttemptId id) {
   const ensemble::Member& member = scheduler_->history().members[id.member];
-  const auto path_of = [&](std::uint32_t number) {
-    return files_->path_of(attempt_folder(member.name, number));
-  };
   Strings settings{"TIDELOCK_MEMBER=" + member.name, formatted("TIDELOCK_ATTEMPT={}", id.number),
                    formatted("TIDELOCK_RANKS={}", plan_.programs[0].ranks)};
   if (member.attempts.size() > 1)
     settings.push_back(formatted("TIDELOCK_CAUSE={}", name_of(member.attempts.end()[-2].ending)));
-  if (member.prepared != 0) settings.push_back("TIDELOCK_PREVIOUS=" + path_of(member.prepared));
+  StateFolder* const folder = folder_;
+  const std::string name = member.name;
+  const auto path_of = [name, files = files_](std::uint32_t number) {
+    return files->path_of(attempt_folder(name, number));
+  };
+  // The machines may never have heard that an attempt began to run, but its folder says so.
+  const auto environment = [=, known = member.prepared] {
+    Strings all = settings;
+    if (const std::uint32_t previous = std::max(known, folder->last_prepared(name, id.number)))
+      all.push_back("TIDELOCK_PREVIOUS=" + path_of(previous));
+    return all;
+  };
   const Time patience = from_seconds(plan_.limits.expel_after_s);
-  const auto make_folder = [=, folder = folder_, name = member.name] {
-    keep_trying(patience, [&] { folder->make_attempt(name, id.number); });
-  };
-  const auto note_prepared = [=, folder = folder_, recorder = recorder_, name = member.name] {
-    keep_trying(patience, [&] { folder->mark_prepared(name, id.number); });
-    recorder->sync_member(name);
-  };
-  // The leader can sync only what its own host has written, but does so while the slots work on.
-  const auto sync_files = [files = files_, folder = attempt_folder(member.name, id.number),
-                           has_one_host = plan_.on_loopback()] {
-    if (!has_one_host) files->sync_all(folder);
-  };
-  return {path_of(id.number), settings, make_folder, note_prepared, sync_files};
+  return {
+      .folder = path_of(id.number),
+      .environment = environment,
+      .make_folder = [=] { keep_trying(patience, [&] { folder->make_attempt(name, id.number); }); },
+      .note_prepared = [=] { folder->mark_prepared(name, id.number); },
+      .try_writing = [=] { folder->try_writing(); },
+      .sync_files = [=] { folder->sync_attempt(name, id.number); }};
 }
 
 ensemble::Date Ensemble::date() const {

@@ -5,19 +5,24 @@
 #include <array>
 #include <filesystem>
 
+#include "engine/disk/folder.hpp"
 #include "launch/system/files.hpp"
-#include "protocol/disk/files.hpp"
 
 namespace tidelock::launch {
 
 namespace fs = std::filesystem;
+using protocol::disk::FileError;
 
 void RealFileTree::insist(const std::string& name, int error) const {
-  if (error != 0) throw protocol::disk::FileError(path_of(name), error);
+  if (error != 0) throw FileError(path_of(name), error);
+}
+
+Fd RealFileTree::open(const std::string& name, int flags) const {
+  return engine::Folder(root_).open_descriptor(name, flags);
 }
 
 std::optional<std::string> RealFileTree::read(const std::string& name) {
-  const Fd file(open(path_of(name).c_str(), O_RDONLY | O_CLOEXEC));
+  const Fd file(::open(path_of(name).c_str(), O_RDONLY | O_CLOEXEC));
   if (!file && errno == ENOENT) return std::nullopt;
   if (!file) insist(name, errno);
   std::string text;
@@ -48,8 +53,8 @@ Strings RealFileTree::list(const std::string& folder) {
 }
 
 void RealFileTree::append(const std::string& name, std::string_view text) {
-  Fd file(open(path_of(name).c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
-  insist(name, file ? write_all(file.get(), text) : errno);
+  Fd file = open(name, O_WRONLY | O_CREAT | O_APPEND);
+  insist(name, write_all(file.get(), text));
   if (close(file.release()) != 0) insist(name, errno);  // where NFS tells of a full disk
 }
 
@@ -79,26 +84,41 @@ void RealFileTree::remove(const std::string& name) {
   insist(name, error.value());
 }
 
-void RealFileTree::sync(const std::string& name) {
-  const Fd file(open(path_of(name).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  // A model may leave files that nobody can read, and processes that still remove some.
-  if (!file && (errno == EACCES || errno == ENOENT)) return;
-  if (!file || fsync(file.get()) != 0) insist(name, errno);
+void RealFileTree::sync(const std::string& name) try {
+  std::error_code unknown;
+  if (fs::is_directory(path_of(name), unknown)) return engine::Folder(path_of(name)).sync_names();
+  const Fd file = open(name, O_RDONLY | O_NONBLOCK);
+  if (fsync(file.get()) != 0) insist(name, errno);
+} catch (const FileError& error) {
+  excuse(name, error);
+}
+
+// Whatever has been removed meanwhile, on this host or another, needs no syncing.
+void RealFileTree::excuse(const std::string& name, const FileError& error) const {
+  std::error_code unknown;
+  if (error.code() == EACCES) {  // a model may leave what nobody can open
+    if (const Fd root = open(".", O_RDONLY); syncfs(root.get()) != 0) insist(name, errno);
+  } else if (error.code() != ENOENT &&
+             (error.code() != ESTALE || fs::exists(path_of(name), unknown))) {
+    throw error;
+  }
 }
 
 void RealFileTree::sync_all(const std::string& folder) {
-  std::error_code error;
-  const std::size_t prefix = root_.size() + 1;
-  for (fs::recursive_directory_iterator
-           each(path_of(folder), fs::directory_options::skip_permission_denied, error),
-       end;
-       each != end; each.increment(error)) {
-    std::error_code gone;
-    const fs::file_status kind = each->symlink_status(gone);
-    if (is_regular_file(kind) || is_directory(kind)) sync(each->path().string().substr(prefix));
+  for (Strings left{folder}; !left.empty();) {
+    const std::string name = std::move(left.back());
+    left.pop_back();
+    try {
+      std::error_code error;
+      const fs::file_status kind = fs::symlink_status(path_of(name), error);
+      insist(name, error.value());
+      if (is_regular_file(kind) || is_directory(kind)) sync(name);
+      if (!is_directory(kind)) continue;
+      for (const std::string& each : list(name)) left.push_back(fs::path(name) / each);
+    } catch (const FileError& error) {
+      excuse(name, error);
+    }
   }
-  if (error.value() != ENOENT) insist(folder, error.value());
-  sync(folder);
 }
 
 std::string RealFileTree::path_of(const std::string& name) const {

@@ -3,7 +3,9 @@
 
 #include <optional>
 
+#include "base/fd.hpp"
 #include "launch/system/text.hpp"
+#include "protocol/disk/files.hpp"
 
 namespace tidelock::launch {
 
@@ -54,6 +56,9 @@ class RealFileTree final : public FileTree {
 
  private:
   void insist(const std::string& name, int error) const;
+  Fd open(const std::string& name, int flags) const;
+  // For an error in syncing. Throws it unless nothing is lost.
+  void excuse(const std::string& name, const protocol::disk::FileError& error) const;
 
   const std::string root_;
 };

@@ -1,5 +1,6 @@
 #include "launch/ensemble/member_names.hpp"
 
+#include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <boost/locale/encoding_utf.hpp>
 #include <climits>
@@ -22,6 +23,13 @@ std::string as_utf8(std::string_view text) {
   return boost::locale::conv::utf_to_utf<char>(wide);
 }
 
+// A comment begins with a '#' that stands alone.
+std::string without_comment(const std::string& line) {
+  std::string spaced = formatted(" {} ", line);
+  std::ranges::replace(spaced, '\t', ' ');
+  return line.substr(0, spaced.find(" # "));
+}
+
 // Null if it can name a folder beside the run's own files.
 const char* flaw_in(const std::string& name) {
   if (name.find('/') != std::string::npos) return "has a '/'";
@@ -42,8 +50,8 @@ Strings parse_member_names(std::string_view text, std::string_view source) {
   std::size_t number = 0;
   for (const std::string& line : split_keeping_empty(plain, "\r\n")) {
     ++number;
-    const std::string name = boost::trim_copy(line);
-    if (name.empty() || name == "#" || name.starts_with("# ")) continue;
+    const std::string name = boost::trim_copy(without_comment(line));
+    if (name.empty()) continue;
     const auto refusal = [&](std::string_view why) {
       return UserError(
           formatted("{}, line {}: the name '{}' {}", source, number, printable(name), why));

@@ -33,10 +33,6 @@ void Recorder::record(MemberAttempt attempt) {
   add_work([&](Work& work) { work.attempts.push_back(std::move(attempt)); });
 }
 
-void Recorder::sync_member(const std::string& member) {
-  add_work([&](Work& work) { work.unsynced.push_back(member); });
-}
-
 void Recorder::log(const std::string& lines) {
   add_work([&](Work& work) { work.lines += lines; });
 }
@@ -75,7 +71,6 @@ void Recorder::write(const std::vector<MemberAttempt>& attempts) {
 
 void Recorder::carry_out(Work& work) {
   if (work.confirm) folder_.confirm();
-  folder_.sync_members(work.unsynced);
   if (work.history) write(folder_.lacking(*work.history));
   work.history.reset();
   write(work.attempts);

@@ -18,7 +18,6 @@ class Recorder {
   // None of these waits for the file system.
   void record_all(const ensemble::History& history);
   void record(MemberAttempt attempt);
-  void sync_member(const std::string& member);
   void log(const std::string& lines);
   // Finds out whether the run still has the folder, and shows a second command that it lives.
   void confirm();
@@ -35,7 +34,6 @@ class Recorder {
     std::optional<ensemble::History> history;
     std::vector<MemberAttempt> attempts;
     std::string lines;
-    Strings unsynced;
     bool confirm = false;
   };
 

@@ -55,6 +55,12 @@ Strings logs_of(FileTree& files, const ensemble::Run& run) {
   return logs;
 }
 
+// Their machines may have died before they did this.
+void sync_logs(FileTree& files, const ensemble::Run& run) {
+  for (const std::string& log : logs_of(files, run)) files.sync(log);
+  files.sync(kRunFiles);
+}
+
 std::string describe(const ensemble::Model& model) {
   return formatted("-n {} -- {}", model.ranks, fmt::join(model.command, " "));
 }
@@ -103,6 +109,18 @@ void StateFolder::name_own_files(const ensemble::Run& run) {
   log_ = run_file(log_prefix(run) + std::to_string(self_));
 }
 
+// A folder that is missing as a whole may only be unmounted.
+void StateFolder::explain(const std::string& name, int error) {
+  const auto is_later = [&](const std::string& each) { return run_of_drafts(each) > run_; };
+  const auto is_own = [&](const std::string& each) { return drafts_.ends_with("/" + each); };
+  const Strings names = files_.list(kRunFiles);
+  if (std::ranges::any_of(names, is_later) ||
+      (std::ranges::any_of(names, run_of_drafts) &&
+       std::ranges::none_of(files_.list(writer_folder(run_)), is_own)))
+    throw FileError(files_.path_of(""), FileError::kTakenOver);
+  throw FileError(files_.path_of(name.starts_with(drafts_) ? kRunFiles : name), error);
+}
+
 template <class Make>
 void StateFolder::publish(const std::string& name, Make make) {
   const std::string draft = formatted("{}/{}-{}", drafts_, self_, ++drafts_made_);
@@ -111,12 +129,7 @@ void StateFolder::publish(const std::string& name, Make make) {
     files_.rename(draft, name);
   } catch (const FileError& error) {
     files_.remove(draft);
-    const auto is_later = [&](const std::string& each) { return run_of_drafts(each) > run_; };
-    const auto is_other = [&](const std::string& each) { return !drafts_.ends_with("/" + each); };
-    if (std::ranges::none_of(files_.list(kRunFiles), is_later) &&
-        std::ranges::none_of(files_.list(writer_folder(run_)), is_other))
-      throw FileError(files_.path_of(name.starts_with(drafts_) ? kRunFiles : name), error.code());
-    throw FileError(files_.path_of(""), FileError::kTakenOver);
+    explain(name, error.code());
   }
 }
 
@@ -135,7 +148,7 @@ void StateFolder::shut_out_earlier_runs() {
   }
 }
 
-// A run makes an attempt's folder, and the link, before it logs them.
+// A log may be behind, or lost.
 void StateFolder::find_unrecorded(ensemble::Member& member, std::uint32_t last_run) {
   const auto note = [&](std::uint32_t number) {
     member.note({.number = number, .run = last_run, .ending = Ending::kStopped}, {});
@@ -163,14 +176,21 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
   History history = read_history(files_).value_or(History{.model = model});
   require_model(files_, history, model);
   const std::uint32_t last = history.runs.empty() ? 0 : history.runs.back().number;
+  if (last != 0) sync_logs(files_, history.runs.back());
   history.close_attempts();
   history.begin_run(run, members, retry_failed);
   const Strings listing = files_.list("");
   const std::set<std::string> present(listing.begin(), listing.end());
+  std::vector<MemberAttempt> done;
   for (ensemble::Member& member : history.members) {
-    if (member.state() != ensemble::MemberState::kDone && present.contains(member.name))
+    if (!present.contains(member.name)) continue;
+    if (member.state() != ensemble::MemberState::kDone) {
       find_unrecorded(member, last);
+    } else if (member.attempts.back().run == last) {
+      done.push_back({member.name, member.attempts.back()});
+    }
   }
+  make_links(std::move(done));
   publish(run_file("history"), [&](const std::string& draft) {
     files_.append(draft, encode_history(history));
     files_.sync(draft);
@@ -198,22 +218,38 @@ History StateFolder::read_start() {
 }
 
 void StateFolder::make_attempt(const std::string& member, std::uint32_t number) {
+  try_writing();
   publish(attempt_folder(member, number), [&](const std::string& draft) {
     files_.make_folder(draft);
     files_.make_folder(member);
   });
 }
 
-// Later attempts will take their restart files from this one, and no longer from an earlier one.
 void StateFolder::mark_prepared(const std::string& member, std::uint32_t number) {
-  if (number > 1) files_.sync_all(attempt_folder(member, number));
   publish(formatted("{}/{}{}", member, kPrepared, number),
           [&](const std::string& draft) { files_.append(draft, ""); });
+  files_.sync(member);
+  files_.sync("");
 }
 
-void StateFolder::sync_members(const Strings& members) {
-  for (const std::string& member : members) files_.sync(member);
-  if (!members.empty()) files_.sync("");
+std::uint32_t StateFolder::last_prepared(const std::string& member, std::uint32_t before) {
+  std::uint32_t last = 0;
+  for (const std::string& name : files_.list(member)) {
+    if (const auto number = number_after(kPrepared, name); number < before)
+      last = std::max(last, number);
+  }
+  return last;
+}
+
+// Its own name was synced with its mark.
+void StateFolder::sync_attempt(const std::string& member, std::uint32_t number) {
+  files_.sync_all(attempt_folder(member, number));
+}
+
+void StateFolder::try_writing() {
+  const std::string name = formatted("{}/{}-{}", drafts_, self_, ++drafts_made_);
+  publish(name, [&](const std::string& draft) { files_.append(draft, "room"); });
+  files_.remove(name);
 }
 
 // Only a change is sure to reach an NFS server.
@@ -224,40 +260,42 @@ void StateFolder::confirm() {
 
 std::vector<MemberAttempt> StateFolder::lacking(const History& known) {
   History logged = require_own(read_history(files_));
-  // Their machines may have died before they did this.
-  for (const std::string& log : logs_of(files_, logged.runs.back())) files_.sync(log);
-  files_.sync(kRunFiles);
+  sync_logs(files_, logged.runs.back());
   std::vector<MemberAttempt> news;
   for (std::size_t i = 0; i < std::min(known.members.size(), logged.members.size()); ++i) {
     for (const ensemble::Attempt& attempt : known.members[i].attempts) {
-      if (logged.members[i].note(attempt, {})) news.push_back({known.members[i].name, attempt});
+      const std::string& name = known.members[i].name;
+      if (logged.members[i].note(attempt, {}) || (attempt.run == run_ && lacks_link(name, attempt)))
+        news.push_back({name, attempt});
     }
   }
   return news;
 }
 
+// The user may have moved a member's folder away.
+bool StateFolder::lacks_link(const std::string& member, const ensemble::Attempt& attempt) {
+  if (attempt.ending != Ending::kDone) return false;
+  const Strings names = files_.list(member);
+  return std::ranges::count(names, std::to_string(attempt.number)) >
+         std::ranges::count(names, "done");
+}
+
 // Each step is taken for all before the next, so that one commit of a journal can serve them all.
-void StateFolder::record(const std::vector<MemberAttempt>& attempts) {
-  std::vector<std::pair<std::string, std::uint32_t>> done;
-  std::string lines;
+void StateFolder::make_links(std::vector<MemberAttempt> attempts) {
+  std::erase_if(attempts, [&](const auto& each) { return !lacks_link(each.member, each.attempt); });
   for (const auto& [member, attempt] : attempts) {
-    lines += encode_attempt(member, attempt);
-    if (attempt.ending == Ending::kDone) done.emplace_back(member, attempt.number);
-  }
-  // The user may have moved a member's folder away.
-  std::erase_if(done, [&](const auto& each) { return files_.list(each.first).empty(); });
-  for (const auto& [member, number] : done) {
-    files_.sync_all(attempt_folder(member, number));
-    files_.sync(member);
-  }
-  if (!done.empty()) files_.sync("");
-  for (const auto& [member, number] : done) {
-    const std::string target = std::to_string(number);
-    if (files_.read_link(member + "/done")) continue;
+    const std::string target = std::to_string(attempt.number);
     publish(member + "/done", [&](const std::string& draft) { files_.make_link(draft, target); });
   }
-  for (const auto& [member, number] : done) files_.sync(member);
+  for (const auto& [member, attempt] : attempts) files_.sync(member);
+}
+
+// Whoever sees a link may move the member away with it, so the log must know by then.
+void StateFolder::record(const std::vector<MemberAttempt>& attempts) {
+  std::string lines;
+  for (const auto& [member, attempt] : attempts) lines += encode_attempt(member, attempt);
   log(lines);
+  make_links(attempts);
 }
 
 void StateFolder::log(const std::string& lines) {

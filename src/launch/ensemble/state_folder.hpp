@@ -43,23 +43,31 @@ class StateFolder {
   // The history as this run began. It comes before the rest. All may throw FileError::kTakenOver.
   ensemble::History read_start();
 
-  // For an attempt's first machine, on any thread.
+  // For an attempt's machines, on any thread.
   void make_attempt(const std::string& member, std::uint32_t number);
   void mark_prepared(const std::string& member, std::uint32_t number);
-  // Makes those two survive a power cut.
-  void sync_members(const Strings& members);
+  // The last attempt before that one which was so marked, or 0.
+  std::uint32_t last_prepared(const std::string& member, std::uint32_t before);
+  // Makes what this host wrote there survive a power cut. After a failure, nothing can.
+  void sync_attempt(const std::string& member, std::uint32_t number);
+  // Fails if the run has lost the folder, or that has no room.
+  void try_writing();
 
   // The rest are for one thread.
   void confirm();
-  // What the logs do not yet say of this run's attempts.
+  // What the logs and links do not yet say of this run's attempts.
   std::vector<MemberAttempt> lacking(const ensemble::History& known);
-  // One that succeeded first has its files synced, and then gets the link.
+  // One that succeeded must have been synced. It is logged, and then gets the link.
   void record(const std::vector<MemberAttempt>& attempts);
   void log(const std::string& lines);
 
  private:
   void name_own_files(const ensemble::Run& run);
   void shut_out_earlier_runs();
+  bool lacks_link(const std::string& member, const ensemble::Attempt& attempt);
+  void make_links(std::vector<MemberAttempt> attempts);
+  // Throws an error about `name`, or says that the run has lost the folder.
+  [[noreturn]] void explain(const std::string& name, int error);
   void find_unrecorded(ensemble::Member& member, std::uint32_t last_run);
   ensemble::History require_own(std::optional<ensemble::History> history) const;
   // Calls make(draft), and gives what it made the name `name`.

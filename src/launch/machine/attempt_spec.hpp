@@ -1,8 +1,8 @@
-// What it takes to start the ranks and commands of an attempt, and to find them again.
+// What it takes to start the ranks and commands of an attempt.
 #pragma once
 
+#include "launch/machine/attempt_processes.hpp"
 #include "launch/machine/attempt_thread.hpp"
-#include "launch/machine/ensemble_share.hpp"
 #include "launch/machine/later_ranks.hpp"
 
 namespace tidelock::launch {
@@ -11,21 +11,16 @@ namespace tidelock::launch {
 struct AttemptSpec {
   std::shared_ptr<const LaterRanks> machine;
   MachineId self = 0;
-  AttemptSetup setup;
+  std::shared_ptr<AttemptFolder> folder;
   std::shared_ptr<AttemptThread> thread;
+  std::map<Rank, ProcessMark> rank_marks;
+  ProcessMark command_mark = 0;
 
   // These throw UserError or std::system_error.
   RankSpec specify_rank(Rank rank, WorldRank in_world, SlotId slot) const;
   RankSpec specify_command(const std::string& text, AttemptThread::Writer writer) const;
 
-  // This process adopts all that ranks and commands leave running. A machine is one process group,
-  // so those of an attempt can be told only by their environment.
-  std::vector<pid_t> leftovers(bool of_ranks_only) const;
-  // With their descendants. Returns the name of one, if there were any.
-  std::optional<std::string> kill_leftovers(bool of_ranks_only) const;
+  ProcessMarks marks(bool of_ranks_only) const;
 };
-
-// Puts `directory` before each command of a shell's text that is a relative path to a file there.
-std::string anchor_commands(const std::string& text, const std::string& directory);
 
 }  // namespace tidelock::launch

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/format.hpp"
 #include "launch/system/files.hpp"
 
 namespace tidelock::launch {
@@ -25,7 +24,8 @@ void set_lock(const Fd& file, short type) {
 
 }  // namespace
 
-std::shared_ptr<AttemptThread> AttemptThread::start(std::string folder, bool is_shared) {
+std::shared_ptr<AttemptThread> AttemptThread::start(std::shared_ptr<AttemptFolder> folder,
+                                                    bool is_shared) {
   auto thread = std::make_shared<AttemptThread>(std::move(folder), is_shared);
   std::thread([thread] {
     prctl(PR_SET_NAME, "tidelock-output");
@@ -36,8 +36,8 @@ std::shared_ptr<AttemptThread> AttemptThread::start(std::string folder, bool is_
   return thread;
 }
 
-AttemptThread::AttemptThread(std::string folder, bool is_shared)
-    : is_shared_(is_shared), files_{File{folder + "/stdout"}, File{std::move(folder) + "/stderr"}} {
+AttemptThread::AttemptThread(std::shared_ptr<AttemptFolder> folder, bool is_shared)
+    : folder_(std::move(folder)), is_shared_(is_shared), files_{File{"stdout"}, File{"stderr"}} {
   tasks_.watch(poller_, [] {});
   new_pipes_.watch(poller_, [this] { new_pipes_.run(); });
 }
@@ -89,17 +89,18 @@ bool AttemptThread::has_rank_pipes() const {
 }
 
 void AttemptThread::note_error(const File& file, int error) {
-  if (error == 0 || !trouble_.empty()) return;
-  trouble_ = formatted("cannot write {}: {}", file.path, std::generic_category().message(error));
+  if (error != 0 && !trouble_) trouble_.emplace(folder_->setup().folder + "/" + file.name, error);
 }
 
-void AttemptThread::open(File& file, int flags) {
-  file.fd = Fd(::open(file.path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | flags, 0666));
-  if (!file.fd) note_error(file, errno);
+void AttemptThread::open(File& file) try {
+  file.fd = folder_->open(file.name, O_WRONLY | O_CREAT | O_APPEND);
+} catch (const protocol::disk::FileError& error) {
+  note_error(file, error.code());
 }
 
 void AttemptThread::empty_stdout() {
-  open(file_of(STDOUT_FILENO), O_TRUNC);
+  folder_->remove(file_of(STDOUT_FILENO).name);
+  open(file_of(STDOUT_FILENO));
   open(file_of(STDERR_FILENO));
 }
 
@@ -121,7 +122,7 @@ void AttemptThread::flush() {
     write(file);
     if (file.fd && close(file.fd.release()) < 0) note_error(file, errno);
   }
-  if (!trouble_.empty()) throw std::runtime_error(trouble_);
+  if (trouble_) throw protocol::disk::FileError(*trouble_);
 }
 
 }  // namespace tidelock::launch

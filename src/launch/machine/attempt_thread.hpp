@@ -6,6 +6,7 @@
 #include <list>
 #include <string>
 
+#include "launch/machine/attempt_folder.hpp"
 #include "launch/system/errands.hpp"
 
 namespace tidelock::launch {
@@ -19,18 +20,20 @@ class AttemptThread {
   };
 
   // `is_shared` if other machines append to the same files. Throws std::system_error.
-  static std::shared_ptr<AttemptThread> start(std::string folder, bool is_shared);
-  AttemptThread(std::string folder, bool is_shared);
+  static std::shared_ptr<AttemptThread> start(std::shared_ptr<AttemptFolder> folder,
+                                              bool is_shared);
+  AttemptThread(std::shared_ptr<AttemptFolder> folder, bool is_shared);
 
   // Any thread may call these.
   void post(std::function<void()> task) { tasks_.post(std::move(task)); }
   Fd open_pipe(int stream, Writer writer);  // returns its writing end
 
   // These are for tasks.
-  void empty_stdout();  // which a prepare command may have copied from an earlier attempt
+  void empty_stdout();  // which a prepare command may have copied or linked from an earlier attempt
   void turn(Time longest_wait);
   bool has_rank_pipes() const;
-  // Writes all that the pipes hold, and closes the files. Throws if any output has been lost.
+  // Writes all that the pipes hold, and closes the files. Throws FileError if any output has been
+  // lost.
   void flush();
   void end() { has_ended_ = true; }
 
@@ -43,7 +46,7 @@ class AttemptThread {
   };
 
   struct File {
-    std::string path;
+    std::string name;
     Fd fd;
     std::string unwritten;
   };
@@ -52,17 +55,18 @@ class AttemptThread {
   void watch(Source source);
   ssize_t read_some(Source& source);
   void pass_on(Source& source, std::size_t length);
-  void open(File& file, int flags = 0);
+  void open(File& file);
   void write(File& file);
   void note_error(const File& file, int error);
 
+  const std::shared_ptr<AttemptFolder> folder_;
   const bool is_shared_;
   engine::Poller poller_;
   Errands tasks_;
   Errands new_pipes_;
   std::list<Source> sources_;
   std::array<File, 2> files_;
-  std::string trouble_;
+  std::optional<protocol::disk::FileError> trouble_;
   bool has_ended_ = false;
 };
 

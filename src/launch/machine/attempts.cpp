@@ -22,6 +22,12 @@ constexpr Time kStepAfterKill = 400ms;
 // way here too.
 constexpr Time kPassOnStopAfter = 1s;
 
+// A program that finds the disk full may fail for that, or may not even notice.
+void write_output(const AttemptSpec& spec) {
+  spec.thread->flush();
+  spec.folder->setup().try_writing();
+}
+
 // Filters and the like get as long as they do after a job.
 void collect(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
   const Plan& plan = spec.machine->plan;
@@ -29,17 +35,24 @@ void collect(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
   spec.thread->turn(0s);
   bool any_left = true;
   while (any_left && !is_killed && clock.running() < from_seconds(plan.limits.linger_s)) {
-    any_left = spec.thread->has_rank_pipes() || !spec.leftovers(true).empty();
+    any_left = spec.thread->has_rank_pipes() || !marked_children(spec.marks(true)).empty();
     if (any_left) spec.thread->turn(kLookForLeftoversEvery);
     clock.advance();
   }
-  const auto killed = any_left ? spec.kill_leftovers(!is_killed) : std::nullopt;
-  spec.thread->flush();
-  if (!is_killed) spec.setup.sync_files();
-  if (!killed || is_killed || plan.limits.linger_s == 0) return;
+  const auto killed = any_left ? kill_marked(spec.marks(!is_killed)) : std::nullopt;
+  write_output(spec);
+  if (!is_killed) spec.folder->sync();
+  if (!any_left || is_killed || plan.limits.linger_s == 0) return;
   throw std::runtime_error(formatted(
       "output may be lost: a rank left {} running on {}, which had to be killed; see --linger",
-      *killed, plan.hosts[spec.self].name));
+      killed.value_or("a process"), plan.hosts[spec.self].name));
+}
+
+Verdict verdict_on(const AttemptStrays& strays, const std::string& host) {
+  const int signal = strays.fatal_signal();
+  if (signal == 0) return {};
+  return {128 + signal, formatted("a process that a rank left running on {} {}", host,
+                                  describe_wait_status(W_EXITCODE(0, signal)))};
 }
 
 }  // namespace
@@ -57,6 +70,7 @@ void Attempts::start(engine::Engine& engine, int lifeline) {
   engine_ = &engine;
   errands_->watch(engine.poller(), [this] { errands_->run(); });
   termination_.emplace(engine.poller(), std::initializer_list<int>{SIGTERM}, [this](int) {
+    had_sigterm_ = true;
     close();
     handlers_.terminated();
   });
@@ -70,19 +84,28 @@ void Attempts::start(engine::Engine& engine, int lifeline) {
 void Attempts::begin_attempt(WorldId world) {
   const Directory& directory = engine_->directory();
   const WorldEntry& entry = directory.world(world);
-  AttemptSpec spec{machine_, self_, share_->setup(protocol::AttemptId::of(entry))};
-  spec.thread = AttemptThread::start(
-      spec.setup.folder, directory.ranks_of(world, self_).size() < entry.end - entry.first);
+  AttemptSpec spec{machine_, self_,
+                   std::make_shared<AttemptFolder>(share_->setup(protocol::AttemptId::of(entry)))};
+  const std::uint64_t slots = directory.machine(self_).slots;
+  for (const Rank rank : directory.ranks_of(world, self_)) {
+    const std::uint64_t slot = number_of(directory.slot_of(rank));
+    spec.rank_marks[rank] = mark_for(world, slot, 2 * slots);
+    spec.command_mark = mark_for(world, slots + slot, 2 * slots);
+  }
+  spec.thread = AttemptThread::start(spec.folder, spec.rank_marks.size() < entry.end - entry.first);
   attempts_[world] = {std::make_shared<AttemptSpec>(std::move(spec)), clock_.running()};
   handlers_.counted(1);
 }
 
 void Attempts::end_attempt(WorldId world) {
-  const auto spec = attempts_.extract(world).mapped().spec;
-  spec->thread->post([spec, had_commands = has_check() || !options_.prepare.empty()] {
-    if (had_commands) spec->kill_leftovers(false);
-    spec->thread->end();
-  });
+  in_thread(
+      world,
+      [](const AttemptSpec& spec) {
+        spec.thread->end();
+        kill_marked(spec.marks(false));
+      },
+      [] {});
+  attempts_.erase(world);
   handlers_.counted(-1);
 }
 
@@ -97,19 +120,14 @@ void Attempts::rank_not_started(Rank rank, const std::string& why) {
 }
 
 void Attempts::in_thread(WorldId world, std::function<void(const AttemptSpec&)> task,
-                         std::function<void()> then) {
+                         std::function<void()> then, bool has_waited) {
   const Attempt& attempt = attempts_.at(world);
   const auto finish = [=, this, step = attempt.step, then = std::move(then)](
                           const Verdict& verdict, bool is_folders_fault) {
     const auto found = attempts_.find(world);
     if (found == attempts_.end() || found->second.step != step) return;  // it was given up
-    if (is_folders_fault) {  // or one bad mount would fail every member in turn
-      engine_->close_slots();
-      engine_->stop_attempt(world, AttemptCause::kStopped,
-                            formatted("{} takes no more members: {}",
-                                      machine_->plan.hosts[self_].name, verdict.reason));
-    }
-    verdict.status == 0 ? then() : end_step(world, verdict);
+    if (is_folders_fault) blame_folder(world, verdict.reason, has_waited);
+    verdict.status == 0 ? then() : conclude_step(world, verdict);
   };
   attempt.spec->thread->post(
       [finish, task = std::move(task), spec = attempt.spec, errands = errands_] {
@@ -125,6 +143,17 @@ void Attempts::in_thread(WorldId world, std::function<void(const AttemptSpec&)> 
       });
 }
 
+// No budget limits these, so a machine whose trouble lasts must not draw one member after another.
+void Attempts::blame_folder(WorldId world, const std::string& why, bool has_waited) {
+  advance_clock();
+  if (!folder_failed_at_) folder_failed_at_ = clock_.running();
+  const bool lasts = has_waited || attempts_.at(world).began >= *folder_failed_at_;
+  if (lasts) engine_->close_slots();
+  engine_->stop_attempt(world, AttemptCause::kStopped,
+                        formatted("{} {}: {}", machine_->plan.hosts[self_].name,
+                                  lasts ? "takes no more members" : "could not write", why));
+}
+
 void Attempts::run_step(WorldId world, AttemptStep step) {
   Attempt& attempt = attempts_.at(world);
   attempt.step = step;
@@ -132,7 +161,8 @@ void Attempts::run_step(WorldId world, AttemptStep step) {
   const auto run_command = [=, this] { start_command(world); };
   if (step == AttemptStep::kPrepare) {
     in_thread(
-        world, [](const AttemptSpec& spec) { spec.setup.make_folder(); }, run_command);
+        world, [](const AttemptSpec& spec) { spec.folder->setup().make_folder(); }, run_command,
+        true);
   } else if (step == AttemptStep::kCheck) {
     in_thread(
         world, [](const AttemptSpec&) {}, run_command);
@@ -140,13 +170,38 @@ void Attempts::run_step(WorldId world, AttemptStep step) {
     if (*attempt.is_killed) attempt.give_up_step_at = clock_.running() + kStepAfterKill;
     in_thread(
         world, [killed = attempt.is_killed](const AttemptSpec& spec) { collect(spec, *killed); },
-        [=, this] { end_step(world, {}); });
+        [=, this] {
+          if (!*attempts_.at(world).is_killed && !runs_check_of(world)) folder_failed_at_.reset();
+          conclude_step(world,
+                        verdict_on(attempts_.at(world).strays, machine_->plan.hosts[self_].name));
+        });
   }
+}
+
+bool Attempts::runs_check_of(WorldId world) const {
+  const Directory& directory = engine_->directory();
+  return has_check() && directory.is_on(directory.world(world).first, self_);
+}
+
+// A scheduler may signal children before their parents. So an end is taken for a process's own only
+// if this one has had no SIGTERM a moment later. A check can tell whether ranks that had the signal
+// have finished, but nothing vouches for a filter, or for the check itself.
+void Attempts::conclude_step(WorldId world, const Verdict& verdict) {
+  Attempt& attempt = attempts_.at(world);
+  if (clock_.running() < attempt.judge_at && !had_sigterm_) {
+    attempt.verdict = verdict;
+    return;
+  }
+  termination_->take_one();
+  const bool is_in_doubt =
+      had_sigterm_ && (attempt.step == AttemptStep::kCheck || attempt.strays.any_has_ended());
+  end_step(world, is_in_doubt ? Verdict{.status = 1} : verdict);
 }
 
 void Attempts::end_step(WorldId world, const Verdict& verdict) {
   Attempt& attempt = attempts_.at(world);
   attempt.step.reset();
+  attempt.verdict.reset();
   attempt.command = 0;
   watch(world, attempt);  // so that no rank starts on a machine that is going
   engine_->step_ended(world, verdict);
@@ -179,15 +234,35 @@ void Attempts::read_reports() {
       end_step(world, {126, "its command could not be started: " + why});
     } else {
       found->second.command = report.child;
+      found->second.tethers[report.child] = tether(-report.child);
     }
   }
 }
 
-void Attempts::child_ended(pid_t pid, int wait_status) {
+void Attempts::rank_moved(Rank rank, pid_t pid) {
+  const auto found = attempts_.find(engine_->directory().world_of(rank));
+  if (found == attempts_.end()) return;
+  Attempt& attempt = found->second;
+  if (pid == 0) {
+    process_ended(attempt);
+    attempt.strays.rank_ended(rank, clock_.running());
+  } else if (getpgid(pid) == pid || getpgid(pid) < 0) {  // its group may outlive it
+    attempt.tethers[pid] = tether(-pid);
+  }
+}
+
+void Attempts::child_ended(pid_t pid, int wait_status, std::optional<ProcessMark> mark) {
   read_reports();
-  process_is_ending();
   for (auto& [world, attempt] : attempts_) {
-    if (attempt.command == pid) command_ended(world, wait_status);
+    if (attempt.command == pid) {
+      process_ended(attempt);
+      return command_ended(world, wait_status);
+    }
+    for (const auto& [rank, its_mark] : attempt.spec->rank_marks) {
+      if (its_mark != mark || *attempt.is_killed || machine_->plan.limits.linger_s == 0) continue;
+      process_ended(attempt);
+      attempt.strays.stray_ended(rank, wait_status, clock_.running());
+    }
   }
 }
 
@@ -199,12 +274,21 @@ void Attempts::command_ended(WorldId world, int wait_status) {
       WIFSIGNALED(wait_status) ? 128 + WTERMSIG(wait_status) : WEXITSTATUS(wait_status),
       formatted("its {} command {}", is_check ? "check" : "prepare",
                 describe_wait_status(wait_status))};
+  const auto number = protocol::AttemptId::of(engine_->directory().world(world)).number;
   const auto conclude = [=](const AttemptSpec& spec) {
     if (!is_check) spec.thread->empty_stdout();
-    spec.thread->flush();
-    if (!is_check && wait_status == 0) spec.setup.note_prepared();
+    if (is_check) kill_marked({spec.command_mark});
+    write_output(spec);
+    if (wait_status != 0) return;
+    // Later attempts will take their restart files from this one, and no longer from an earlier
+    // one.
+    if (is_check || number > 1) spec.folder->sync();
+    if (!is_check) spec.folder->setup().note_prepared();
   };
-  in_thread(world, conclude, [=, this] { end_step(world, verdict); });
+  in_thread(world, conclude, [=, this] {
+    if (is_check) folder_failed_at_.reset();
+    is_check || wait_status != 0 ? conclude_step(world, verdict) : end_step(world, verdict);
+  });
 }
 
 // A check that is under way may still finish the member, unless it is what has taken too long.
@@ -229,7 +313,9 @@ void Attempts::expect_close() {
   engine_->close_slots();
 }
 
-void Attempts::process_is_ending() {
+void Attempts::process_ended(Attempt& attempt) {
+  advance_clock();
+  if (!*attempt.is_killed) attempt.judge_at = clock_.running() + kSignalLag;
   termination_->take_one();
   if (expects_close_ && !is_closed_) close();
 }
@@ -240,8 +326,12 @@ void Attempts::close() {
   for (const auto& [world, attempt] : attempts_) watch(world, attempt);
 }
 
-void Attempts::tick() {
+void Attempts::advance_clock() {
   if (clock_.advance() > 0s) woke_at_ = clock_.running();
+}
+
+void Attempts::tick() {
+  advance_clock();
   const Time now = clock_.running();
   const auto is_due = [now](const std::optional<Time>& time) { return time && now >= *time; };
   for (auto& [world, attempt] : attempts_) {
@@ -249,7 +339,9 @@ void Attempts::tick() {
     if (!attempt.dismiss_at) watch(world, attempt);
     if (is_due(attempt.dismiss_at) && !is_closed_) ranks_.dismiss(entry.first, entry.end);
     if (is_due(attempt.doom_at) && !*attempt.is_killed) engine_->doom_attempt(world);
-    if (is_due(attempt.give_up_step_at) && attempt.step) end_step(world, {.status = 1});
+    if (const auto verdict = attempt.verdict) conclude_step(world, *verdict);
+    if (is_due(attempt.give_up_step_at) && attempt.step && !attempt.verdict)
+      end_step(world, {.status = 1});
   }
   if (now < next_watch_ || options_.stall_after_s == 0) return;
   next_watch_ = now + kWatchEvery;

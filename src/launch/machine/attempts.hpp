@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launch/machine/attempt_spec.hpp"
+#include "launch/machine/attempt_strays.hpp"
 #include "launch/machine/rank_processes.hpp"
 
 namespace tidelock::launch {
@@ -25,10 +26,11 @@ class Attempts final : public protocol::AttemptHost {
 
   std::function<RankSpec()> specify_rank(Rank rank) const;
   void rank_not_started(Rank rank, const std::string& why);
-  // Before the engine is told, since a rank that exits with 0 on SIGTERM has not finished.
-  void process_is_ending();
+  // With 0 at its end, before the engine is told: one that exits with 0 on SIGTERM has not
+  // finished.
+  void rank_moved(Rank rank, pid_t pid);
   // For a child that is no rank.
-  void child_ended(pid_t pid, int wait_status);
+  void child_ended(pid_t pid, int wait_status, std::optional<ProcessMark> mark);
 
  private:
   struct Attempt {
@@ -39,7 +41,12 @@ class Attempts final : public protocol::AttemptHost {
     pid_t command = 0;
     std::optional<Time> dismiss_at;
     std::optional<Time> doom_at;
-    std::optional<Time> give_up_step_at;  // once it is killed, in case the file system hangs
+    std::optional<Time> give_up_step_at;       // once it is killed, in case the file system hangs
+    Time judge_at{};                           // a SIGTERM until then may explain its last end
+    std::optional<protocol::Verdict> verdict;  // of its step, which waits for that
+    // Each rank and command leads a process group, which must not outlive the engine.
+    std::map<pid_t, std::array<Fd, 2>> tethers;
+    AttemptStrays strays;
   };
 
   protocol::AttemptScheduler& scheduler() override { return *share_; }
@@ -51,12 +58,18 @@ class Attempts final : public protocol::AttemptHost {
   void kill_attempt(WorldId world) override;
 
   // Runs `task` on the attempt's thread, and `then` on this one. An exception fails the step.
+  // `has_waited` says that the task fails only once the folder has had time to recover.
   void in_thread(WorldId world, std::function<void(const AttemptSpec&)> task,
-                 std::function<void()> then);
+                 std::function<void()> then, bool has_waited = false);
+  void blame_folder(WorldId world, const std::string& why, bool has_waited);
+  bool runs_check_of(WorldId world) const;
+  void process_ended(Attempt& attempt);
+  void conclude_step(WorldId world, const protocol::Verdict& verdict);
   void end_step(WorldId world, const protocol::Verdict& verdict);
   void start_command(WorldId world);
   void read_reports();
   void command_ended(WorldId world, int wait_status);
+  void advance_clock();
   void watch(WorldId world, const Attempt& attempt);
   void watch_stalls();
 
@@ -75,6 +88,8 @@ class Attempts final : public protocol::AttemptHost {
   std::optional<RankStarter> starter_;  // of commands, each under its attempt's first rank
   Time woke_at_{};
   Time next_watch_{};
+  std::optional<Time> folder_failed_at_;  // unless it has served a whole attempt since
+  bool had_sigterm_ = false;              // this process itself, and so perhaps all of the host's
   bool expects_close_ = false;
   bool is_closed_ = false;
 };

@@ -9,13 +9,13 @@
 namespace tidelock::launch {
 
 struct AttemptSetup {
-  std::string folder;   // an absolute path
-  Strings environment;  // NAME=VALUE, for the commands and the ranks
-  // The attempt's first machine calls these on a thread that may outlast the engine. They may
-  // block. After a FileError the attempt is stopped, and the machine takes no more.
-  std::function<void()> make_folder;
-  std::function<void()> note_prepared;  // before any rank starts
-  std::function<void()> sync_files;     // this one on each machine, after its ranks
+  std::string folder;  // an absolute path
+  // These are called on threads that may outlast the engine. They may block, and throw FileError.
+  std::function<Strings()> environment;  // NAME=VALUE, for the commands and the ranks
+  std::function<void()> make_folder;     // this and the next on the attempt's first machine
+  std::function<void()> note_prepared;   // before any rank starts
+  std::function<void()> try_writing;     // fails if the run has lost its folder, or that is full
+  std::function<void()> sync_files;
 };
 
 class EnsembleShare : public protocol::AttemptScheduler {

@@ -143,15 +143,17 @@ void RankProcesses::read_reports() {
 }
 
 void RankProcesses::reap() {
-  reap_children([this](pid_t pid, int status) { on_child(pid, status); });
+  std::optional<ProcessMark> mark;
+  reap_children([&](pid_t pid, int status) { on_child(pid, status, mark); },
+                [&](pid_t pid) { mark = mark_of(pid); });
 }
 
-void RankProcesses::on_child(pid_t pid, int wait_status) {
+void RankProcesses::on_child(pid_t pid, int wait_status, std::optional<ProcessMark> mark) {
   read_reports();
   const auto found = by_child_.find(pid);
   if (found == by_child_.end()) {  // an adopted orphan, or an attempt's command
     if (WIFEXITED(wait_status) || WIFSIGNALED(wait_status))
-      handlers_.other_child_ended(pid, wait_status);
+      handlers_.other_child_ended(pid, wait_status, mark);
     return;
   }
   Process& process = *found->second;
@@ -185,6 +187,10 @@ void RankProcesses::conclude(Process& process, int wait_status) {
   if (process.inner != 0 && !engine_->rank_finalized(process.rank)) {
     wait_status = wait_status_of(process.inner_watch)
                       .value_or(process.wait_status.value_or(unwrap(wait_status)));
+  } else if (process.inner != 0 && is_ensemble_) {
+    // No script's status makes a member done whose model died as it wrote its results.
+    const int own = wait_status_of(process.inner_watch).value_or(process.wait_status.value_or(0));
+    if (WIFSIGNALED(own)) wait_status = own;
   }
   if (const int code = WEXITSTATUS(wait_status);
       process.status_guessed && WIFEXITED(wait_status) && code != 0 && code < 128) {

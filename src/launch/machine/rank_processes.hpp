@@ -24,7 +24,7 @@ class RankProcesses {
     std::function<void(Rank, Halt, Time lasted)> halted;
     // For a later rank, before its end. One of the first world ends the job instead.
     std::function<void(Rank, const std::string& why)> not_started;
-    std::function<void(pid_t, int wait_status)> other_child_ended;
+    std::function<void(pid_t, int wait_status, std::optional<ProcessMark>)> other_child_ended;
   };
 
   struct View {
@@ -100,7 +100,7 @@ class RankProcesses {
   void give_up_starting(Rank rank, const std::string& why);
   void read_reports();
   void reap();
-  void on_child(pid_t pid, int wait_status);
+  void on_child(pid_t pid, int wait_status, std::optional<ProcessMark> mark);
   void spare_srun_task(Process& process, int wait_status);
   void conclude(Process& process, int wait_status);
   void on_unreaped_end(Process& process);

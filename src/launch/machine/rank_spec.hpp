@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/fd.hpp"
+#include "launch/machine/attempt_processes.hpp"
 #include "launch/machine/binding.hpp"
 
 namespace tidelock::launch {
@@ -25,6 +26,7 @@ struct RankSpec {
   Fd input;               // empty for /dev/null
   Fd output;
   Fd errors;
+  std::optional<ProcessMark> mark;  // in an attempt, where it also leads a process group
 };
 
 // These throw UserError if a program cannot be run on this host, and leave the descriptors empty.

@@ -122,6 +122,7 @@ class RankStarter::Queue : public std::enable_shared_from_this<Queue> {
     const RankSpec& spec = child.spec;
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != child.parent) _exit(1);
+    const bool is_apart = !spec.mark || set_apart(*spec.mark);
     report(spec.rank, getpid(), 0);
     if (spec.input) dup2(spec.input.get(), STDIN_FILENO);
     dup2(spec.output.get(), STDOUT_FILENO);
@@ -132,7 +133,7 @@ class RankStarter::Queue : public std::enable_shared_from_this<Queue> {
     restore_descriptor_limit();
     std::signal(SIGPIPE, SIG_DFL);
     unblock_all_signals();
-    if (chdir(spec.executable->directory.c_str()) == 0) {
+    if (is_apart && chdir(spec.executable->directory.c_str()) == 0) {
       execvpe(spec.executable->path.c_str(), child.arguments.data(), child.environment.data());
     }
     report(spec.rank, getpid(), errno, child.arguments[0]);

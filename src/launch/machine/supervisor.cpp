@@ -55,13 +55,13 @@ class MachineSupervisor final : public engine::Supervisor {
         ranks_(
             std::move(parts.ranks),
             {[this](Rank rank, pid_t pid) {
-               if (attempts_ && pid == 0) attempts_->process_is_ending();
+               if (attempts_) attempts_->rank_moved(rank, pid);
                agent_.send("process", {{"rank", rank}, {"pid", pid}});
              },
              [this](Rank rank, Halt halt, Time lasted) { events_.rank_halted(rank, halt, lasted); },
              [this](Rank rank, const std::string& why) { cannot_start(rank, why); },
-             [this](pid_t pid, int wait_status) {
-               if (attempts_) attempts_->child_ended(pid, wait_status);
+             [this](pid_t pid, int wait_status, std::optional<ProcessMark> mark) {
+               if (attempts_) attempts_->child_ended(pid, wait_status, mark);
              }}),
         later_(std::make_shared<LaterRanks>(
             LaterRanks{plan, parts.binding.value(), std::move(parts.pipes)})),

@@ -154,11 +154,16 @@ std::string output_of(const Strings& command) {
   throw UserError(formatted("'{}' failed: {}", fmt::join(command, " "), output), 1);
 }
 
-void reap_children(const std::function<void(pid_t, int)>& handler) {
-  int status = 0;
-  pid_t child = 0;
-  while ((child = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED)) > 0) {
-    handler(child, status);
+void reap_children(const std::function<void(pid_t, int)>& handler,
+                   const std::function<void(pid_t)>& before) {
+  for (;;) {
+    siginfo_t next{};
+    waitid(P_ALL, 0, &next, WEXITED | WSTOPPED | WCONTINUED | WNOHANG | WNOWAIT);
+    const pid_t child = next.si_pid;
+    if (child == 0) return;
+    if (before) before(child);
+    int status = 0;
+    if (waitpid(child, &status, WNOHANG | WUNTRACED | WCONTINUED) > 0) handler(child, status);
   }
 }
 

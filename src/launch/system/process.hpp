@@ -26,8 +26,10 @@ pid_t spawn(const Strings& command, int input, int output, int errors);
 // Runs a command to its end. Throws UserError if it fails.
 std::string output_of(const Strings& command);
 
-// Calls `handler` for each child that has ended, stopped or continued.
-void reap_children(const std::function<void(pid_t, int wait_status)>& handler);
+// Calls `handler` for each child that has ended, stopped or continued. `before` comes first, while
+// the kernel still knows the child.
+void reap_children(const std::function<void(pid_t, int wait_status)>& handler,
+                   const std::function<void(pid_t)>& before = {});
 bool has_children();
 // Empty too if this process can open no more files.
 std::vector<pid_t> list_children();

@@ -138,20 +138,6 @@ std::vector<std::string> arguments_of(pid_t pid) {
   return split(kernel_file(formatted("/proc/{}/cmdline", pid)), std::string_view("\0", 1));
 }
 
-std::vector<std::string> environment_of(pid_t pid) {
-  return split(kernel_file(formatted("/proc/{}/environ", pid)), std::string_view("\0", 1));
-}
-
-std::vector<pid_t> own_children() {
-  std::vector<pid_t> children;
-  std::error_code no_descriptor;
-  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task", no_descriptor)) {
-    for (const std::string& child : split(kernel_file(thread.path() / "children"), " "))
-      children.push_back(std::stoi(child));
-  }
-  return children;
-}
-
 std::string program_name_of(pid_t pid) {
   const std::string name = kernel_file(formatted("/proc/{}/comm", pid));
   return name.substr(0, name.find('\n'));

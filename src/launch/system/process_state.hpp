@@ -24,14 +24,11 @@ enum class Halt : std::uint8_t {
   kEnded,
 };
 
-// Far quicker than list_children(), but it may miss one while another is being reaped.
-std::vector<pid_t> own_children();
 std::optional<pid_t> parent_of(pid_t pid);
 // As its standard input.
 bool reads_a_pipe(pid_t pid);
 // Empty once it has ended.
 std::vector<std::string> arguments_of(pid_t pid);
-std::vector<std::string> environment_of(pid_t pid);
 std::string program_name_of(pid_t pid);
 // The wait status of a process that has ended, until it is reaped.
 std::optional<int> zombie_status(pid_t pid);

@@ -1,0 +1,13 @@
+# `scancel` marked unfinished members as done or failed
+
+Found by a tester (a model).
+
+**How it showed.** Of 2,880 running members, 7 were done although cut short, and 37 failed for good.
+
+**Cause.** Slurm signals children first. A `SIGTERM` that reached the engine after the ranks had ended was taken for moot.
+
+**Fix.** A host's `SIGTERM` counts until it has reported the attempt's end, and it reports no sooner than 250 ms after the last process. The same holds for the check, and for a prepare command that fails.
+
+**Cost.** That wait, for each attempt. A signal that reaches the engine still later passes unseen.
+
+**Tests.** `ensemble/scancel_ensemble`. `test_sigterm_may_reach_children_first` forces the race.

@@ -1,0 +1,75 @@
+#include "launch/machine/attempt_processes.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <thread>
+
+#include "base/clock.hpp"
+#include "launch/system/files.hpp"
+#include "launch/system/process_state.hpp"
+#include "launch/system/text.hpp"
+
+namespace tidelock::launch {
+namespace {
+
+constexpr Time kTimeToDie = 1s;
+
+std::vector<pid_t> own_children() {
+  std::vector<pid_t> children;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    const Fd list(open((thread.path() / "children").c_str(), O_RDONLY | O_CLOEXEC));
+    if (!list && (errno == ENOENT || errno == ESRCH)) continue;  // the thread has ended
+    const std::string text = read_to_end(checked(list.get(), "cannot list processes"));
+    for (const std::string& child : split(text, " ")) children.push_back(std::stoi(child));
+  }
+  return children;
+}
+
+}  // namespace
+
+// From half the limit down, so that the marks of an ensemble within a member differ from these.
+ProcessMark mark_for(WorldId world, std::uint64_t place, std::uint64_t places) {
+  const rlim_t top = mark_of(getpid()).value() / 2;
+  return top - number_of(world) % std::max<rlim_t>(top / places, 1) * places - place;
+}
+
+bool set_apart(ProcessMark mark) {
+  const rlimit limit{mark, mark};
+  return setpgid(0, 0) == 0 && setrlimit(RLIMIT_LOCKS, &limit) == 0;
+}
+
+std::optional<ProcessMark> mark_of(pid_t pid) {
+  rlimit limit{};
+  if (prlimit(pid, RLIMIT_LOCKS, nullptr, &limit) != 0) return std::nullopt;
+  return limit.rlim_max;
+}
+
+// A list can lack a child only if another is reaped meanwhile, and then the next list differs.
+std::vector<pid_t> marked_children(const ProcessMarks& marks) {
+  for (std::vector<pid_t> all = own_children();;) {
+    std::vector<pid_t> found;
+    std::ranges::copy_if(all, std::back_inserter(found), [&](pid_t child) {
+      const std::optional<ProcessMark> mark = mark_of(child);
+      return mark && marks.contains(*mark);
+    });
+    if (!found.empty()) return found;
+    if (const auto before = std::exchange(all, own_children()); before == all) return {};
+  }
+}
+
+std::optional<std::string> kill_marked(const ProcessMarks& marks) {
+  std::optional<std::string> name;
+  for (const Time until = read_clock() + kTimeToDie;; std::this_thread::sleep_for(1ms)) {
+    const std::vector<pid_t> found = marked_children(marks);
+    for (const pid_t child : found) {
+      if (!name) name = program_name_of(child);
+      kill(child, SIGKILL);
+    }
+    if (found.empty() || read_clock() > until) return name;
+  }
+}
+
+}  // namespace tidelock::launch
