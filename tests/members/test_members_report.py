@@ -1,5 +1,6 @@
 """tidelock report, of an ensemble's folder."""
 
+import os
 import signal
 
 import pytest
