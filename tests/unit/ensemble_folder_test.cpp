@@ -202,15 +202,15 @@ class Story {
     bool is_over = true;
     for (const ensemble::Member& member : folder.read_start().members) {
       if (member.state() == MemberState::kDone) promised_.insert(member.name);
-      if (member.state() != MemberState::kDone) is_over &= attempt(folder, member);
+      if (member.state() != MemberState::kDone) is_over &= attempt(folder, member, number);
     }
     return is_over && !has_newer_run_;
   } catch (const FileError&) {
     return false;
   }
 
-  bool attempt(StateFolder& folder, const ensemble::Member& member) {
-    ensemble::Attempt attempt{.number = member.last_number() + 1};
+  bool attempt(StateFolder& folder, const ensemble::Member& member, std::uint32_t run) {
+    ensemble::Attempt attempt{.number = member.last_number() + 1, .run = run};
     const std::string own = attempt_folder(member.name, attempt.number);
     if (random_() % 2 == 0) folder.record({{member.name, attempt}});
     folder.make_attempt(member.name, attempt.number);

@@ -272,12 +272,14 @@ std::vector<MemberAttempt> StateFolder::lacking(const History& known) {
   return news;
 }
 
-// The user may have moved a member's folder away.
+// The user may have moved a member's folder away. Whoever made a link may not have synced it.
 bool StateFolder::lacks_link(const std::string& member, const ensemble::Attempt& attempt) {
   if (attempt.ending != Ending::kDone) return false;
   const Strings names = files_.list(member);
-  return std::ranges::count(names, std::to_string(attempt.number)) >
-         std::ranges::count(names, "done");
+  if (std::ranges::count(names, "done") == 0)
+    return std::ranges::count(names, std::to_string(attempt.number)) > 0;
+  files_.sync(member);
+  return false;
 }
 
 // Each step is taken for all before the next, so that one commit of a journal can serve them all.
