@@ -332,6 +332,111 @@ TEST(CheckpointFolders, KeepTheLastSyncedOnAFullDiskAndGoOnOnceThereIsRoom) {
   }
 }
 
+// There is room for the old save and one new one.
+TEST(CheckpointFolders, DeleteThePacksOfAFailedOrAbandonedWriteBeforeGivingUp) {
+  for (int seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Site site(seed, 6, std::vector<std::size_t>(8, 10'000));
+    Story& job = site.job;
+    job.has_slow_paths = false;
+    site.save_and_sync(1);
+    ASSERT_EQ(job.finish(job.save(2)), Outcome::kDone);
+    if (seed % 2 == 0) {
+      site.folder.capacity = 150'000;
+      ASSERT_EQ(job.finish(job.sync(0)), Outcome::kNoSpace);
+      ASSERT_TRUE(site.packs() == read_contents(site.folder).packs);
+    }
+    site.folder.capacity = 170'000;
+    job.close();
+    job.run(seed / 4);
+    if (seed % 2 != 0) job.crash(static_cast<MachineId>(job.below(6)));
+    site.close();
+    ASSERT_FALSE(site.has_failed());
+    ASSERT_EQ(read_contents(site.folder).catalog.value().entries.at(job.name).step, 2);
+  }
+}
+
+// The dropper dies, or the registrar's machine. No later write is given the time to make up for it.
+TEST(CheckpointFolders, LoseANameOnlyToADropThatEverybodySees) {
+  for (int seed = 0; seed < 600; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Site site(seed, 5);
+    Story& job = site.job;
+    site.save_and_sync(1);
+    const MachineId machine = job.registrar(0);
+    ModelCall& drop = job.drop(2 * machine);
+    job.run(seed / 12);
+    job.strike(std::array{Fault::kCrash, Fault::kExpulsion, Fault::kRankDeath}.at(seed % 3),
+               machine, &drop);
+    job.run();
+    const ModelCall& restore = job.restore(1);
+    job.run();
+    ASSERT_EQ(site.step_after_power_cut(), job.restored(restore));
+  }
+}
+
+TEST(CheckpointFolders, KeepANameWhoseDropHasFailed) {
+  int refused = 0;
+  for (int seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Site site(seed, 5);
+    Story& job = site.job;
+    site.save_and_sync(1);
+    int left = seed / 4;
+    site.folder.on_operation = [&](const std::string& name) {
+      if (left-- == 0) throw disk::FileError(name, EIO);
+    };
+    const ModelCall& drop = job.drop(0);
+    while (drop.outcome == Outcome::kNone) ASSERT_TRUE(job.step());
+    if (drop.outcome == Outcome::kDone) continue;
+    ++refused;
+    ASSERT_EQ(site.step_after_power_cut(), 1);
+    job.crash(job.registrar(0));
+    ASSERT_EQ(job.settled_step(), 1);
+  }
+  EXPECT_GT(refused, 30);
+}
+
+// The machine of the first copy is frozen, and then takes the others for crashed.
+TEST(CheckpointFolders, NeverReplaceAnEntryByAnOlderSave) {
+  Site site(1, 3, {100});
+  Story& job = site.job;
+  const MachineId sleeper = job.cataloguer(2);
+  for (int i = 0; job.registrar(2) != sleeper; ++i) job.name = Name::of(std::to_string(i));
+  ASSERT_EQ(job.finish(job.save(1, 2 * sleeper)), Outcome::kDone);
+  job.silence(sleeper, true);
+  job.tell_only({job.cataloguer(0), job.cataloguer(1)}, sleeper, MachineState::kExpelled);
+  const Rank other = 2 * job.cataloguer(0);
+  ASSERT_EQ(job.finish(job.save(2, other)), Outcome::kDone);
+  ASSERT_EQ(job.finish(job.sync(other)), Outcome::kDone);
+  for (const std::uint32_t term : {0, 1})
+    job.tell_only({sleeper}, job.cataloguer(term), MachineState::kCrashed);
+  for (int seconds = 0; seconds < 3; ++seconds, job.run()) job.pass_time(timing::kWriteEvery);
+  EXPECT_EQ(site.step_after_power_cut(), 2);
+}
+
+TEST(CheckpointFolders, ChangeNothingOfAJobThatBeganAfterTheFolderWasEmptied) {
+  for (int seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Site site(seed, 4);
+    Story& job = site.job;
+    site.save_and_sync(1);
+    for (const std::string& name : site.folder.list()) site.folder.remove(name);
+    Story later(seed, 4, 2, kSizes, &site.folder);
+    for (const std::int64_t step : {5, 6}) {
+      ASSERT_EQ(later.finish(later.save(step)), Outcome::kDone);
+      ASSERT_EQ(later.finish(later.sync(0)), Outcome::kDone);
+    }
+    const std::vector<std::string> before = site.folder.list();
+    if (seed % 2 == 0) job.crash(job.cataloguer(0));
+    ASSERT_EQ(job.finish(job.save(2)), Outcome::kDone);
+    ASSERT_EQ(job.finish(job.sync(0)), Outcome::kFileError);
+    ASSERT_EQ(job.finish(job.drop(0)), Outcome::kFileError);
+    ASSERT_EQ(site.folder.list(), before);
+    ASSERT_EQ(site.step_after_power_cut(), 6);
+  }
+}
+
 TEST(CheckpointFolders, NameADamagedFileAndChangeNeitherItNorTheWindow) {
   Site site(1, 3);
   site.save_and_sync(1);

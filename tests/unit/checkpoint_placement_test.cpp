@@ -116,6 +116,60 @@ TEST(CheckpointPlacement, SavesWithoutASilentPartner) {
   EXPECT_GT(passed, 100);
 }
 
+TEST(CheckpointPlacement, RestoresFromTheOtherCopyWheneverTheSourceFallsSilent) {
+  int passed = 0;
+  for (int seed = 0; seed < 300; ++seed) {
+    Story story(seed, 8, 1, {400'000});
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    if (story.registrar(0) == 0 || story.registrar(1) == 0 || story.registrar(2) == 0) continue;
+    const ModelCall& restore = story.restore(1);
+    story.run(seed % 50);
+    story.silence(0, true);
+    ASSERT_EQ(story.finish(restore), Outcome::kDone) << "seed " << seed;
+    ASSERT_EQ(story.restored(restore), 1);
+    story.silence(0, false);
+    ASSERT_EQ(story.settled_step(), 1);
+    ++passed;
+  }
+  EXPECT_GT(passed, 100);
+}
+
+TEST(CheckpointPlacement, KeepsTwoCopiesInOneDomainOnlyWhileTheOtherHasNoMemory) {
+  for (int seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, 6, 1, {900}, nullptr, {"a", "a", "a", "b", "b", "a"});
+    const auto wait = [&] {
+      for (int seconds = 0; seconds < 5; ++seconds, story.run()) story.pass_time(1s);
+    };
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    story.limit_memory(4, 0);
+    seed % 2 == 0 ? story.crash(3) : story.set_readiness(3, Readiness::kDraining);
+    wait();
+    ASSERT_TRUE(seed % 2 == 0 || story.leave_if_drained(3));
+    ASSERT_EQ(story.settled_step(), 1);
+    ASSERT_EQ(story.finish(story.save(2)), Outcome::kDone);
+    story.limit_memory(4, 1'000'000);
+    wait();
+    ASSERT_EQ(story.settled_step(), 2);
+    ASSERT_EQ(story.memory(4), story.bytes());
+  }
+}
+
+TEST(CheckpointPlacement, DrainsAMachineWhicheverOtherIsSlow) {
+  for (MachineId drained = 0; drained < 3; ++drained) {
+    for (const MachineId slow : {(drained + 1) % 3, (drained + 2) % 3}) {
+      Story story(1, 3, 1, {900, 900});
+      ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+      story.set_readiness(slow, Readiness::kSlow);
+      story.run();
+      story.set_readiness(drained, Readiness::kDraining);
+      story.run();
+      EXPECT_TRUE(story.leave_if_drained(drained));
+      EXPECT_EQ(story.settled_step(), 1);
+    }
+  }
+}
+
 TEST(CheckpointPlacement, GivesNoCopyToASlowOrJoiningMachine) {
   for (const Readiness readiness : {Readiness::kSlow, Readiness::kJoining}) {
     Story story(1, 8, 1, {900});

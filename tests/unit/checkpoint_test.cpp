@@ -216,6 +216,18 @@ TEST(CheckpointStores, KeepTheOldCheckpointWhenMemoryIsShort) {
   }
 }
 
+TEST(CheckpointStores, TakeNoCompressedPieceThatWasAltered) {
+  for (int seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Story story(seed, 4, 1, {70'000});
+    ASSERT_EQ(story.finish(story.save(1)), Outcome::kDone);
+    const ModelCall& restore = story.restore(1);
+    while (!story.damage_a_squeezed_piece()) ASSERT_TRUE(story.step());
+    ASSERT_TRUE(story.finish(restore) == Outcome::kFault || story.holds(restore, 1));
+    ASSERT_EQ(story.settled_step(), 1);
+  }
+}
+
 TEST(CheckpointStores, CopyAgainElsewhereWhenOneMachineHasNoMemory) {
   for (int seed = 0; seed < 20; ++seed) {
     Story story(seed, 4, 2, {700, 700});

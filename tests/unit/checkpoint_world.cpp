@@ -344,6 +344,15 @@ void CheckpointWorld::expel(MachineId machine) {
   announce(machine, MachineState::kExpelled);
 }
 
+void CheckpointWorld::tell_only(const std::set<MachineId>& hearers, MachineId machine,
+                                MachineState state) {
+  for (Node& node : nodes_) {
+    if (!hearers.contains(node.machine)) continue;
+    node.store.machine_changed(machine, state, readiness_[machine]);
+    node.store.spread_news();
+  }
+}
+
 void CheckpointWorld::kill(Rank rank) {
   killed_[rank] = true;
   if (!crashed_[job_.machine_of[rank]]) nodes_[rank].store.rank_ended();
@@ -362,6 +371,23 @@ void CheckpointWorld::damage_a_record() {
   const std::array<std::uint64_t, 4> values{0, below(12), below(200'000), random_()};
   std::memcpy(record.data() + (below(8) == 0 ? sizeof(wire::Header) : note + 4 * below(words)),
               &values.at(below(4)), 4);
+}
+
+bool CheckpointWorld::damage_a_squeezed_piece() {
+  for (auto& [pair, queue] : queues_) {
+    Buffer& buffer = queue.front();
+    Bytes bytes = buffer.view();
+    const wire::Record record = wire::take_record(bytes);
+    Bytes body = record.body;
+    if (record.header.kind != wire::Kind::kCheckpointStore ||
+        wire::take<Envelope>(body).value().topic != Topic::kPiece ||
+        wire::take<Piece>(body).value().is_squeezed == 0) {
+      continue;
+    }
+    buffer.data()[body.data() - buffer.data() + below(body.size())] ^= std::byte(1 << below(8));
+    return true;
+  }
+  return false;
 }
 
 std::int64_t CheckpointWorld::memory() const {

@@ -63,6 +63,8 @@ class CheckpointWorld {
   void silence(MachineId machine, bool silent);
   // It runs on, and reaches those that have not yet heard.
   void expel(MachineId machine);
+  // Those hear it at once, whether or not it is true.
+  void tell_only(const std::set<MachineId>& hearers, MachineId machine, MachineState state);
   void kill(Rank rank);
   void set_readiness(MachineId machine, Readiness readiness);
   // It is established at some step once the stores allow that.
@@ -71,6 +73,8 @@ class CheckpointWorld {
   bool leave_if_drained(MachineId machine);
   // Changes one field of a record that is under way between two stores.
   void damage_a_record();
+  // Flips a bit in a compressed piece that is under way. Returns whether there was one.
+  bool damage_a_squeezed_piece();
   bool is_alive(Rank rank) const { return !killed_[rank] && !lost_[job_.machine_of[rank]]; }
   const Directory& directory() const { return directory_; }
   MachineId registrar(std::uint32_t term) const {

@@ -15,6 +15,14 @@ static_assert(kLocationsAtOnce * sizeof(disk::Location) < wire::kMaxBodyBytes - 
 }  // namespace
 
 struct Cataloguer::Batch {
+  Outcome attempt(const std::function<void()>& action) try {
+    action();
+    return Outcome::kDone;
+  } catch (const disk::FileError& error) {
+    if (trouble.empty()) trouble = error.what();
+    return outcome_of(error);
+  }
+
   std::vector<Item> items;
   std::set<PackId> spent;       // no later batch will list these
   std::set<MachineId> failed;   // nor any pack of these
@@ -29,62 +37,69 @@ struct Cataloguer::Batch {
 // What the disk thread keeps between batches.
 struct Cataloguer::Books {
   void serve(Batch& batch) {
-    Outcome outcome = Outcome::kDone;
-    try {
-      writer.open();
-      writer.commit(changes_of(batch));
-    } catch (const disk::FileError& error) {
-      outcome = outcome_of(error);
-      batch.trouble = error.what();
-    }
+    const Outcome outcome = commit(batch);
     const disk::Catalog* catalog = writer.catalog();
+    disk::PackCheck packs(files);
     for (Item& item : batch.items) {
+      const bool is_check =
+          item.outcome == Outcome::kDone && item.request.verb == Request::Verb::kCheck;
       if (item.outcome == Outcome::kDone || catalog == nullptr) item.outcome = outcome;
       item.entry.reset();
       if (catalog && catalog->entries.contains(item.name))
         item.entry = catalog->entries.at(item.name);
-      if (item.entry && item.outcome == Outcome::kDone &&
-          item.request.verb == Request::Verb::kCheck)
-        check_present(item, batch);
+      if (is_check) check(packs, item, batch);
     }
     batch.right = writer.right();
     batch.has_catalog = catalog != nullptr;
     batch.warnings = writer.take_warnings();
   }
 
-  void check_present(Item& item, Batch& batch) const try {
-    writer.check_present(*item.entry);
-  } catch (const disk::FileError& error) {
-    item.outcome = outcome_of(error);
-    batch.trouble = error.what();
+  Outcome commit(Batch& batch) {
+    const Outcome outcome = batch.attempt([&] {
+      writer.open();
+      writer.commit(changes_of(batch));
+    });
+    // A drop that is said to have failed may have got as far as the renaming.
+    if (outcome != Outcome::kDone && writer.catalog() != nullptr)
+      batch.attempt([&] { writer.commit({}); });
+    return outcome;
   }
 
-  std::vector<CatalogWriter::Change> changes_of(const Batch& batch) const {
+  static void check(disk::PackCheck& packs, Item& item, Batch& batch) {
+    if (!item.entry) return;
+    const Outcome outcome = batch.attempt([&] { packs.require(*item.entry); });
+    if (outcome != Outcome::kDone) item.outcome = outcome;
+  }
+
+  // Fails the items that must change nothing.
+  std::vector<CatalogWriter::Change> changes_of(Batch& batch) const {
     std::vector<CatalogWriter::Change> changes;
     const disk::Catalog* catalog = writer.catalog();
-    for (const Item& item : batch.items) {
+    disk::PackCheck packs(files);
+    for (Item& item : batch.items) {
       const bool changes_it = item.entry || item.request.verb == Request::Verb::kDrop;
       if (!changes_it || catalog == nullptr) continue;
       // An expelled registrar may not know that its successor has saved.
+      const SaveId date = item.entry ? item.entry->save : SaveId{job, item.request.serial};
       const auto listed = catalog->entries.find(item.name);
-      if (listed != catalog->entries.end() &&
-          listed->second.save > SaveId{job, item.request.serial})
-        continue;
-      changes.push_back({item.name, item.entry});
+      if (listed != catalog->entries.end() && listed->second.save > date)
+        item.outcome = Outcome::kFileError;
+      check(packs, item, batch);
+      if (item.outcome == Outcome::kDone) changes.push_back({item.name, item.entry});
     }
     return changes;
   }
 
-  void sweep(Batch& batch) try {
+  void sweep(Batch& batch) {
     spent.merge(batch.spent);
-    writer.sweep([&](const PackId& pack) {
+    const auto is_spent = [&](const PackId& pack) {
       return spent.erase(pack) != 0 ||
              (batch.failed.contains(pack.source - 1) && !batch.assembling.contains(pack));
-    });
-  } catch (const disk::FileError& error) {
-    if (batch.trouble.empty()) batch.trouble = error.what();
+    };
+    batch.attempt([&] { writer.sweep(is_spent); });
   }
 
+  disk::Files& files;
   std::uint32_t job;
   CatalogWriter writer;
   std::set<PackId> spent;
@@ -93,7 +108,8 @@ struct Cataloguer::Books {
 Cataloguer::Cataloguer(Post& post, std::uint32_t term)
     : post_(post),
       books_(std::make_shared<Books>(
-          Books{post.disk->job, CatalogWriter(post.disk->files, {post.disk->job, term})})) {
+          Books{post.disk->files, post.disk->job,
+                CatalogWriter(post.disk->files, {post.disk->job, term}, post.disk->mark)})) {
   start_batch();
 }
 
@@ -112,27 +128,35 @@ void Cataloguer::receive(const Name& name, const Request& request) {
   start_batch();
 }
 
+// A save that has failed also waits for all its parts, so its packs are gone when it is tried
+// again.
 void Cataloguer::receive(const Name& name, const Part& part) {
-  --unheard_parts_.try_emplace(part.location.pack, part.parts_in_pack).first->second;
+  const bool ends_pack =
+      --unheard_parts_.try_emplace(part.location.pack, part.parts_in_pack).first->second == 0;
   if (part.segments <= post_.layout.ranks() && supersedes(name, part.serial)) {
     const disk::Entry entry{part.save, part.step, 0, std::vector<disk::Location>(part.segments)};
     assembling_[name] = {{name, {.serial = part.serial}, entry}, part.segments};
   }
   const auto found = assembling_.find(name);
-  if (found == assembling_.end() || part.serial != latest_[name]) return;
+  if (found == assembling_.end() || part.serial != latest_[name]) {
+    if (ends_pack) start_batch();
+    return;
+  }
   auto& [item, missing] = found->second;
   if (part.outcome != Outcome::kDone || part.segment >= item.entry->segments.size()) {
-    item = {name, item.request, std::nullopt, part.outcome};
+    item.outcome = part.outcome == Outcome::kDone ? Outcome::kFault : part.outcome;
   } else {
     item.entry->segments[part.segment] = part.location;
-    if (--missing > 0) return;
   }
+  if (--missing > 0) return;
+  if (item.outcome != Outcome::kDone) item.entry.reset();
   waiting_.push_back(std::move(item));
   assembling_.erase(found);
   start_batch();
 }
 
 void Cataloguer::start_batch() {
+  is_batch_due_ = busy_;
   if (post_.failed(post_.self) || std::exchange(busy_, true)) return;
   const auto batch = std::make_shared<Batch>(
       Batch{.items = std::exchange(waiting_, {}), .failed = post_.layout.failed_machines()});
@@ -164,7 +188,7 @@ void Cataloguer::finish(const Batch& batch) {
   }
   for (const Item& item : batch.items) reply(item, batch.has_catalog);
   busy_ = false;
-  if (!waiting_.empty()) start_batch();
+  if (is_batch_due_) start_batch();
 }
 
 void Cataloguer::reply(const Item& item, bool is_known) {

@@ -16,7 +16,7 @@ class Cataloguer {
   void receive(const Name& name, const Part& part);
 
  private:
-  // A request, or a save whose parts have come or have failed. The commit makes it the reply.
+  // A request, or a save whose parts have all come. The commit makes it the reply.
   struct Item {
     Name name;
     Request request;
@@ -44,7 +44,8 @@ class Cataloguer {
   std::map<disk::PackId, std::uint64_t> unheard_parts_;
   std::vector<Item> waiting_;
   bool busy_ = false;
-  std::string trouble_;  // that was told last
+  bool is_batch_due_ = false;  // after the one that it is busy with
+  std::string trouble_;        // that was told last
 };
 
 }  // namespace tidelock::protocol::checkpoint

@@ -41,10 +41,10 @@ void Copies::receive(StoreId from, const Name& name, const Order& order, Bytes t
   slot.term = post_.term(name);
   slot.reach = order.reach;
   await_on_disk(slot, order.unwritten);
-  // Its saves have left as much again.
-  if (order.is_for_drop != 0) to_free_ += 2 * slot.image.size;
+  const std::int64_t had = std::max(slot.settled_size(), slot.draft ? slot.draft->size() : 0);
   const bool was_filling = slot.draft && !slot.complete;
   keep_only(slot, order.keep);
+  slot.to_free += 2 * (had - slot.settled_size());  // its saves have left as much again
   if (was_filling) end_unwanted_inflows();
   if (order.verb == Verb::kSettle) return settling_.push_back(duty);
   if (order.changes_only != 0 &&
@@ -123,16 +123,16 @@ bool Copies::busy() const {
 void Copies::work(Effort& allowance) {
   capture_pieces(allowance);
   while (allowance > 0 && !settling_.empty()) {
-    if (to_free_ > 0) {
-      const auto freed = static_cast<std::int64_t>(post_.host.free_spare());
-      to_free_ = freed == 0 ? 0 : std::max<std::int64_t>(to_free_ - freed, 0);
-      allowance -= kPerBlockFreed;
-      continue;
-    }
     const Duty& duty = settling_.front();
     Slot* slot = find(duty.name, duty.order.segment);
     if (slot != nullptr && slot->merging) {
       if (slot->merging->merge(slot->image, allowance)) slot->merging.reset();
+      continue;
+    }
+    if (slot != nullptr && slot->to_free > 0) {
+      const auto freed = static_cast<std::int64_t>(post_.host.free_spare());
+      slot->to_free = freed == 0 ? 0 : std::max<std::int64_t>(slot->to_free - freed, 0);
+      allowance -= kPerBlockFreed;
       continue;
     }
     const Serial held = slot == nullptr ? 0 : slot->settled;

@@ -43,7 +43,10 @@ class Copies {
     bool complete = false;
     CallId call = 0;  // whose window fills the draft, if it is this store's own
     std::uint64_t reach = 0;
-    SaveId unwritten;  // counted in Disk::awaited
+    SaveId unwritten;          // counted in Disk::awaited
+    std::int64_t to_free = 0;  // bytes of spare blocks that its saves will not use again
+
+    std::int64_t settled_size() const { return merging ? merging->size() : image.size; }
   };
 
   // An order that is still to be answered.
@@ -111,7 +114,6 @@ class Copies {
   std::list<Duty> inflows_;
   std::list<Outflow> outflows_;
   std::list<Duty> settling_;  // answered once merged, and once what must be freed is
-  std::int64_t to_free_ = 0;  // bytes of spare blocks, for drops
 
   std::vector<Patch> patches_;
   Buffer piece_;  // of a window that is not mapped, or of a draft

@@ -79,6 +79,8 @@ void Disk::write_pack(const Writes& writes) {
   std::vector<disk::Location> locations(writes.size(), {.pack = id});
   Outcome outcome = Outcome::kDone;
   try {
+    if (has_other_mark(files, mark))
+      throw disk::FileError(files.path_of(""), disk::FileError::kTakenOver);
     disk::PackWriter pack(files, id);
     for (const auto& write : writes) add_segment(pack, write->image);
     locations = pack.finish();

@@ -65,6 +65,7 @@ void Registrar::start_write() {
   write_at_.reset();
   asked_ = {
       {round_, Request::Verb::kCheck, post_.cataloguer_term()}, list_.save, post_.disk->closing};
+  asked_->follows_full_disk = std::exchange(found_disk_full_, false);
   Part part{.serial = round_,
             .save = list_.save,
             .step = list_.step,
@@ -88,7 +89,7 @@ void Registrar::forget_request_to_the_failed() {
   }
   asked_.reset();
   if (phase_ != Phase::kAsking) return;
-  queue_.push_front(std::exchange(serving_, 0));
+  if (serving_ != 0) queue_.push_front(std::exchange(serving_, 0));
   phase_ = Phase::kIdle;
 }
 
@@ -100,8 +101,13 @@ void Registrar::receive(StoreId /*from*/, const Reply& reply, Bytes locations) {
   if (reply.more != 0) return;
   const Asked asked = *std::exchange(asked_, std::nullopt);
   if (reply.outcome == Outcome::kDone) set_written(reply.save);
+  if (reply.outcome == Outcome::kFileError && asked.request.verb == Request::Verb::kCheck)
+    set_written({});
   const bool failed = reply.outcome != Outcome::kDone || reply.save != asked.save;
   if (!asked.writers.empty()) retry_at_ = failed ? post_.now + timing::kWriteAgainAfter : Time{};
+  found_disk_full_ = !asked.writers.empty() && reply.outcome == Outcome::kNoSpace;
+  // The packs of a write that was abandoned may have taken the room, and are gone now.
+  if (found_disk_full_ && !asked.follows_full_disk) return;
   answer_syncs(asked, reply);
   if (asked.closing && is_unwritten() && (!is_in_memory() || (failed && !asked.writers.empty()))) {
     post_.host.checkpoint_event(
@@ -111,7 +117,21 @@ void Registrar::receive(StoreId /*from*/, const Reply& reply, Bytes locations) {
   }
   if (phase_ != Phase::kAsking) return;
   if (asked.request.verb == Request::Verb::kLookUp) return start_load(reply, asked.locations);
-  reply.outcome == Outcome::kDone ? drop_from_memory() : conclude(serving_, reply.outcome);
+  finish_drop(reply.outcome);
+}
+
+void Registrar::finish_drop(Outcome outcome) {
+  const Drop drop = std::exchange(dropping_, std::nullopt).value();
+  if (outcome != Outcome::kDone) {
+    // A successor that had not heard of this would carry out a drop that was said to have failed.
+    replicate();
+    refusal_ = outcome;
+    phase_ = Phase::kRefusing;
+    return;
+  }
+  if (drop.call != 0 && !post_.failed(drop.store)) drops_.emplace(drop.call, drop.store);
+  commit({});
+  phase_ = Phase::kDropping;
 }
 
 void Registrar::answer_syncs(const Asked& asked, const Reply& reply) {

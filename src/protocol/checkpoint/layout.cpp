@@ -226,6 +226,16 @@ bool Layout::is_fittest(StoreId first, StoreId second) const {
   return fitness(first, second) >= (kUsable | kPrompt | ring().widest | kStaying);
 }
 
+// The name's calls wait for a move, so a slow machine takes part only for a drain or a domain.
+bool Layout::is_worth_moving(StoreId first, StoreId second, StoreId partner) const {
+  int least_gain = kUsable;
+  for (const StoreId store : {first, second, partner}) {
+    if (machines_[store.machine].state != MachineState::kLive) return false;
+    if (!is_prompt(store)) least_gain = kOtherDomain;
+  }
+  return fitness(first, partner) / least_gain > fitness(first, second) / least_gain;
+}
+
 std::optional<StoreId> Layout::partner(const Name& name, StoreId first, std::uint64_t draw) const {
   // Each store is the opposite of one, so the copies are spread evenly.
   const std::vector<std::uint32_t>& before = ring().stores_before;
@@ -237,12 +247,13 @@ std::optional<StoreId> Layout::partner(const Name& name, StoreId first, std::uin
   return is_fittest(first, opposite) ? opposite : draw_partner(name, first, draw);
 }
 
-std::optional<StoreId> Layout::draw_partner(const Name& name, StoreId first,
-                                            std::uint64_t draw) const {
+std::optional<StoreId> Layout::draw_partner(const Name& name, StoreId first, std::uint64_t draw,
+                                            const std::set<MachineId>& passed_over) const {
   const std::uint64_t value = hash_of(name);
   std::vector<MachineId> fittest;
   int best = kUsable;
   for (const MachineId machine : ring().machines) {
+    if (passed_over.contains(machine)) continue;
     const int its = fitness(first, {machine});
     if (its > best) fittest.clear();
     if (its >= best) fittest.push_back(machine);

@@ -78,12 +78,15 @@ class Layout {
   // How well `second` suits as the holder of a segment's other copy. Zero if it cannot be.
   int fitness(StoreId first, StoreId second) const;
   bool is_fittest(StoreId first, StoreId second) const;
+  // Whether the copy at `second` should go to `partner`, while the one at `first` stays.
+  bool is_worth_moving(StoreId first, StoreId second, StoreId partner) const;
   // It is draining, and two other machines can take its copies.
   bool must_empty(StoreId store) const { return is_draining(store) && ring().staying >= 2; }
   // One of the fittest, if there is another machine: the store half the job away, or a drawn one.
   std::optional<StoreId> partner(const Name& name, StoreId first, std::uint64_t draw) const;
   // Consecutive draws are spread evenly.
-  std::optional<StoreId> draw_partner(const Name& name, StoreId first, std::uint64_t draw) const;
+  std::optional<StoreId> draw_partner(const Name& name, StoreId first, std::uint64_t draw,
+                                      const std::set<MachineId>& passed_over = {}) const;
 
  private:
   struct Machine {

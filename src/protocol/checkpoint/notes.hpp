@@ -120,10 +120,9 @@ struct Order {
   std::int64_t size = 0;
   Serial source_copy = 0;
   StoreId source;
-  std::uint32_t changes_only = 0;  // since `keep`
-  std::uint32_t is_for_drop = 0;
-  std::uint64_t reach = 0;  // the position in the list's Reach
-  SaveId unwritten;         // the save that the store is to await on disk, if any
+  std::uint64_t changes_only = 0;  // since `keep`
+  std::uint64_t reach = 0;         // the position in the list's Reach
+  SaveId unwritten;                // the save that the store is to await on disk, if any
 };
 
 struct Answer {
@@ -173,6 +172,8 @@ struct Replica {
   Reach reach;
   Reach farthest;             // also covers former successors that may still have a list
   std::uint64_t gave_up = 0;  // see Disk
+  std::uint64_t is_dropping = 0;
+  Drop dropping;  // see Registrar
 };
 
 struct Replicated {
@@ -223,6 +224,7 @@ struct Piece {
   std::uint32_t segment = 0;
   std::uint16_t is_captured = 0;
   std::uint16_t is_squeezed = 0;
+  std::uint64_t checksum = 0;  // of the packed Changes, if they are squeezed
 };
 
 struct Last {

@@ -91,7 +91,10 @@ void Registrar::receive(StoreId from, const Join& join) {
 
 void Registrar::receive(StoreId from, const Leave& leave) {
   depart(leave.call, from);
-  if (leading_ && drops_.erase(leave.call) != 0) replicate();
+  if (!leading_) return;
+  const bool is_dropping = dropping_ && dropping_->call == leave.call;
+  if (is_dropping) dropping_->call = 0;
+  if (drops_.erase(leave.call) != 0 || is_dropping) replicate();
 }
 
 // A member that goes ends the call, unless the list has been replaced by then.
@@ -249,7 +252,9 @@ void Registrar::send_replica(StoreId store) {
                        written_,
                        reach_,
                        farthest_,
-                       post_.disk != nullptr && post_.disk->gave_up};
+                       post_.disk != nullptr && post_.disk->gave_up,
+                       dropping_.has_value(),
+                       dropping_.value_or(Drop{})};
     std::ranges::copy(part, post_.send(store, name_, note, part.size()));
     first += part.size();
   } while (first < all.size());
@@ -263,6 +268,7 @@ void Registrar::receive(StoreId from, const Replica& replica, Bytes part) {
   const std::vector<std::byte> all = std::exchange(incoming_, {});
   Bytes rest = all;
   const auto is_checkpoint_store = [&](const auto& each) { return post_.layout.has(each.store); };
+  if (!is_checkpoint_store(replica.dropping)) return;
   std::map<CallId, StoreId> drops;
   for (std::uint32_t i = 0; i < replica.drops; ++i) {
     const Drop drop = wire::take<Drop>(rest).value();
@@ -275,6 +281,8 @@ void Registrar::receive(StoreId from, const Replica& replica, Bytes part) {
     segments.push_back(*segment);
   }
   drops_ = std::move(drops);
+  dropping_.reset();
+  if (replica.is_dropping != 0 && post_.disk != nullptr) dropping_ = replica.dropping;
   set_list({std::move(segments), replica.step,
             post_.now - std::clamp<Time>(Time(replica.age), 0s, Time::max() / 2), replica.lost != 0,
             replica.save});
@@ -295,9 +303,8 @@ void Registrar::receive(StoreId from, const Replicated& replicated) {
 }
 
 bool Registrar::unneeded() const {
-  return list_.blank() && drops_.empty() && incoming_.empty() && calls_.empty() &&
-         phase_ == Phase::kIdle && behind_.empty() && awaited_.empty() && unsettled_.empty() &&
-         !asked_ && surplus_.empty();
+  return !has_list() && incoming_.empty() && calls_.empty() && phase_ == Phase::kIdle &&
+         behind_.empty() && awaited_.empty() && unsettled_.empty() && !asked_ && surplus_.empty();
 }
 
 bool Registrar::may_leave() const {

@@ -1,7 +1,7 @@
 // The keeper of one name: the first store in the name's line whose machine has not failed. It
 // serves one call at a time, in rounds of orders, and acts on a list only once its successors
 // have it. So a successor can go on from what it has, and calls that it finds unfinished start
-// again, except for drops that have taken effect. A machine that is established ahead of a living
+// again, except for drops that have been decided. A machine that is established ahead of a living
 // registrar has been its successor, and takes over in the same way.
 //
 // registrar.cpp follows calls, failures and successors. rounds.cpp saves, restores and copies
@@ -43,7 +43,7 @@ class Registrar : TermState {
 
  private:
   // registrar.cpp
-  bool has_list() const { return !list_.blank() || !drops_.empty(); }
+  bool has_list() const { return !list_.blank() || !drops_.empty() || dropping_; }
   void begin_term();
   void take_over();
   bool update_successors();
@@ -61,6 +61,7 @@ class Registrar : TermState {
   // rounds.cpp
   bool start_something();
   void serve(const Call& call);
+  void serve_as_member(const Call& call);
   void drop_from_memory();
   bool review();
   void start_round(Phase phase);
@@ -71,10 +72,13 @@ class Registrar : TermState {
   void settle(Phase phase);
   void start_save(const Call& call);
   void continue_save();
-  void order_copy(std::uint32_t segment, StoreId partner, bool changes_only);
+  std::optional<StoreId> holder_of_base(std::uint32_t segment);
+  void order_copy(std::uint32_t segment, Copy source, StoreId partner, bool changes_only);
+  bool has_better_source(StoreId member, const Order& fetch) const;
   bool can_restore_without(const Holder& holder) const;
   void pass_over_silent_holders();
   bool has_better_partner(std::uint32_t segment, StoreId first, StoreId second) const;
+  void repair(std::uint32_t segment);
   bool start_repair();
   void put_repair_off();
   void finish_repair();
@@ -93,6 +97,7 @@ class Registrar : TermState {
   void start_write();
   void forget_request_to_the_failed();
   void answer_syncs(const Asked& asked, const Reply& reply);
+  void finish_drop(Outcome outcome);
   void look_up();
   void start_load(const Reply& reply, const std::vector<disk::Location>& locations);
   void finish_load();
@@ -106,8 +111,11 @@ class Registrar : TermState {
   SaveId written_;                   // likewise
   Reach reach_;                      // likewise
   Reach farthest_;                   // likewise
-  std::set<Holder> dropped_;         // of the copies that those drops may have yet to free
-  bool counted_ = false;             // in Disk::unwritten
+  // Likewise. The folder may lose the name at any moment, so this drop is finished before any other
+  // call, whoever fails. Its call is 0 once the member has left.
+  std::optional<Drop> dropping_;
+  std::set<Holder> dropped_;  // of the copies that those drops may have yet to free
+  bool counted_ = false;      // in Disk::unwritten
   int announced_ = 2;
 };
 

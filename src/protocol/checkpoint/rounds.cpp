@@ -25,12 +25,7 @@ void Registrar::advance() {
       case Phase::kChecking:
         // The successors may have been expelled along with it.
         if (!post_.host.is_settled(question_)) return;
-        if (const Call& call = calls_.at(serving_); call.task == Task::kRestore) {
-          start_restore(call);
-        } else {
-          syncs_[std::exchange(serving_, 0)] = {list_.save, post_.next_serial(name_)};
-          phase_ = Phase::kIdle;
-        }
+        serve_as_member(calls_.at(serving_));
         break;
       case Phase::kAsking:
         return;
@@ -46,6 +41,9 @@ void Registrar::advance() {
       case Phase::kCommitting:
         conclude(serving_, Outcome::kDone);
         break;
+      case Phase::kRefusing:
+        conclude(serving_, refusal_);
+        break;
       case Phase::kDropping:
         unsettled_.empty() ? conclude(serving_, Outcome::kDone) : settle(Phase::kDropping);
         break;
@@ -54,6 +52,12 @@ void Registrar::advance() {
 }
 
 bool Registrar::start_something() {
+  if (dropping_) {
+    // The folder first, or a restore could bring back what memory has dropped.
+    ask(Request::Verb::kDrop);
+    phase_ = Phase::kAsking;
+    return true;
+  }
   if (!unsettled_.empty()) {
     settle(Phase::kIdle);
     return true;
@@ -77,25 +81,32 @@ void Registrar::serve(const Call& call) {
     conclude(serving_, Outcome::kAbandoned);
   } else if (call.task == Task::kSave) {
     start_save(call);
-  } else if (call.task == Task::kRestore || (call.task == Task::kSync && post_.disk != nullptr)) {
+  } else if (call.task == Task::kRestore || (post_.disk != nullptr && !drops_.contains(serving_))) {
     // A successor that has taken over does not answer, so an expelled registrar gets no further.
     replicate();
     question_ = post_.host.question_membership();
     phase_ = Phase::kChecking;
-  } else if (post_.disk != nullptr && !drops_.contains(serving_)) {
-    // The folder first, or a restore could bring back what memory has dropped.
-    set_written({});
-    ask(Request::Verb::kDrop);
-    phase_ = Phase::kAsking;
   } else {
     drop_from_memory();
   }
 }
 
+// This machine was still one of the job's after the call was made.
+void Registrar::serve_as_member(const Call& call) {
+  if (call.task == Task::kRestore) return start_restore(call);
+  phase_ = Phase::kIdle;
+  if (call.task == Task::kSync) {
+    syncs_[std::exchange(serving_, 0)] = {list_.save, post_.next_serial(name_)};
+    return;
+  }
+  dropping_ = {serving_, call.members.at(0).store};
+  written_ = {};
+  replicate();
+}
+
 void Registrar::drop_from_memory() {
   const StoreId dropper = calls_.at(serving_).members.at(0).store;
-  if ((!list_.blank() || post_.disk != nullptr) && drops_.try_emplace(serving_, dropper).second)
-    commit({});
+  if (!list_.blank() && drops_.try_emplace(serving_, dropper).second) commit({});
   phase_ = Phase::kDropping;
 }
 
@@ -122,7 +133,6 @@ void Registrar::order(StoreId store, Order order, Bytes tail) {
   order.serial = round_;
   order.call = serving_;
   order.keep = listed(store, order.segment);
-  order.is_for_drop = list_.blank() && !drops_.empty();
   order.reach = reach_.position;
   order.unwritten = awaited_by(store, order);
   if (order.verb == Verb::kBegin || order.verb == Verb::kCopy || order.verb == Verb::kLoad) {
@@ -178,17 +188,29 @@ bool Registrar::can_restore_without(const Holder& holder) const {
   });
 }
 
-// A silent or slow machine is not waited for to free a copy, nor to take one that another can.
-// Should it return, it gets its orders in turn, of which the last frees whatever it has made.
+bool Registrar::has_better_source(StoreId member, const Order& fetch) const {
+  const auto is_prompt = [&](const Copy& copy) {
+    return copy.survives(post_) && post_.layout.is_prompt(copy.store);
+  };
+  return fetch.source.machine != member.machine && !post_.layout.is_prompt(fetch.source) &&
+         std::ranges::any_of(list_.segments[fetch.segment].copies, is_prompt);
+}
+
+// A silent or slow machine is not waited for to free a copy, nor to take or send one that another
+// can. Should it return, it gets its orders in turn, of which the last frees whatever it has made.
 void Registrar::pass_over_silent_holders() {
   std::erase_if(awaited_, [&](const auto& each) {
     const auto& [store, segment] = each.first;
     const Order& order = each.second;
+    if (order.verb == Verb::kFetch && has_better_source(store, order)) {
+      done_[segment] = false;
+      return true;
+    }
     if (post_.layout.is_prompt(store)) return false;
     if (can_restore_without(each.first)) return true;
     if (order.verb == Verb::kSettle) return order.keep == 0 && phase_ != Phase::kDropping;
-    if (order.verb != Verb::kCopy || phase_ != Phase::kSaving ||
-        !has_better_partner(segment, order.source, store)) {
+    if (order.verb != Verb::kCopy ||
+        !has_better_partner(segment, next_.segments[segment].copies[0].store, store)) {
       return false;
     }
     next_.segments[segment].copies[1] = {};
@@ -201,6 +223,7 @@ void Registrar::start_save(const Call& call) {
   next_ = {.step = call.step};
   if (post_.disk != nullptr) next_.save = {post_.disk->job, round_};
   done_.assign(call.size, false);
+  full_.clear();
   for (const auto& [i, member] : call.members) {
     next_.segments.push_back({member.size, {Copy{round_, member.store}}});
     const bool has_base = listed(member.store, i) != 0 && list_.segments[i].size == member.size;
@@ -209,23 +232,28 @@ void Registrar::start_save(const Call& call) {
   }
 }
 
+// If the last checkpoint has a copy at the member, the holder of its other copy needs only the
+// changes.
+std::optional<StoreId> Registrar::holder_of_base(std::uint32_t segment) {
+  const auto& [size, copies] = next_.segments[segment];
+  const StoreId member = copies[0].store;
+  if (listed(member, segment) == 0 || list_.segments[segment].size != size) return std::nullopt;
+  const auto& last = list_.segments[segment].copies;
+  const Copy& other = last[last[0].serial != 0 && last[0].store == member ? 1 : 0];
+  return other.survives(post_) ? std::optional(other.store) : std::nullopt;
+}
+
 void Registrar::continue_save() {
   start_round(Phase::kSaving);
   for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
     auto& [size, copies] = next_.segments[i];
     if (copies[1].survives(post_) || done_[i]) continue;
     const StoreId member = copies[0].store;
-    // If the last checkpoint has a copy here, the holder of its other copy needs only the changes.
-    if (listed(member, i) != 0 && list_.segments[i].size == size) {
-      const auto& last = list_.segments[i].copies;
-      const Copy& other = last[last[0].serial != 0 && last[0].store == member ? 1 : 0];
-      if (other.survives(post_) && !has_better_partner(i, member, other.store)) {
-        order_copy(i, other.store, true);
-        continue;
-      }
-    }
-    if (const auto partner = post_.layout.partner(name_, member, i)) {
-      order_copy(i, *partner, false);
+    const std::optional<StoreId> last = holder_of_base(i);
+    if (last && (!full_.empty() || !has_better_partner(i, member, *last))) {
+      order_copy(i, copies[0], *last, true);
+    } else if (const auto partner = post_.layout.partner(name_, member, i)) {
+      order_copy(i, copies[0], *partner, false);
     } else {
       done_[i] = true;
       copies[1] = {};
@@ -241,38 +269,39 @@ void Registrar::continue_save() {
   phase_ = Phase::kCommitting;
 }
 
-void Registrar::order_copy(std::uint32_t segment, StoreId partner, bool changes_only) {
+void Registrar::order_copy(std::uint32_t segment, Copy source, StoreId partner, bool changes_only) {
   auto& [size, copies] = next_.segments[segment];
   copies[1] = {round_, partner};
   order(partner, {.verb = Verb::kCopy,
                   .segment = segment,
                   .size = size,
-                  .source_copy = copies[0].serial,
-                  .source = copies[0].store,
+                  .source_copy = source.serial,
+                  .source = source.store,
                   .changes_only = changes_only});
 }
 
-// Makes lost copies again, and moves those that are draining or could be further apart.
-bool Registrar::start_repair() {
+// Makes a lost copy again, or moves one that is draining or could be further from the other.
+void Registrar::repair(std::uint32_t segment) {
   const Layout& layout = post_.layout;
+  auto& [first, second] = next_.segments[segment].copies;
+  if (!first.survives(post_) || (second.survives(post_) && layout.must_empty(first.store))) {
+    std::swap(first, second);
+  }
+  const bool is_move = second.survives(post_);
+  if (!is_move) second = {};
+  if (is_move && layout.is_fittest(first.store, second.store)) return;
+  const auto partner = layout.draw_partner(name_, first.store, segment + repairs_, full_);
+  if (!partner || (is_move && !layout.is_worth_moving(first.store, second.store, *partner))) return;
+  order_copy(segment, is_move && !layout.is_prompt(first.store) ? second : first, *partner, false);
+}
+
+bool Registrar::start_repair() {
   start_round(Phase::kRepairing);
   next_ = list_;
-  for (std::uint32_t i = 0; i < next_.segments.size(); ++i) {
-    auto& [first, second] = next_.segments[i].copies;
-    if (!first.survives(post_) || (second.survives(post_) && layout.must_empty(first.store))) {
-      std::swap(first, second);
-    }
-    if (!second.survives(post_)) {
-      second = {};
-    } else if (!layout.is_prompt(first.store) || !layout.is_prompt(second.store) ||
-               !has_better_partner(i, first.store, second.store)) {
-      continue;
-    }
-    // Each attempt draws the next, so one that had no memory is passed over.
-    const auto partner = layout.draw_partner(name_, first.store, i + repairs_);
-    if (partner) order_copy(i, *partner, false);
-  }
+  for (std::uint32_t i = 0; i < next_.segments.size(); ++i) repair(i);
   if (awaited_.empty()) {
+    // Those that were passed over may have memory by then.
+    if (!std::exchange(full_, {}).empty()) review_at_ = post_.now + timing::kCopyAgainAfter;
     phase_ = Phase::kIdle;
     next_ = {};
     return false;
@@ -365,6 +394,8 @@ void Registrar::note_failure(StoreId store, const Order& order, const Answer& an
     review_at_ = std::max(review_at_.value_or(post_.now), post_.now);
   };
   const bool source_lacks_it = answer.outcome == Outcome::kMissing;
+  const bool is_full = order.verb == Verb::kCopy && answer.outcome == Outcome::kNoMemory;
+  if (is_full) full_.insert(store.machine);
   if (order.verb == Verb::kSettle) {
     strike(store, list_);
   } else if (order.verb == Verb::kWrite || order.verb == Verb::kWriteNow) {
@@ -377,6 +408,8 @@ void Registrar::note_failure(StoreId store, const Order& order, const Answer& an
     if (source_lacks_it) strike(order.source, next_);
     if (source_lacks_it) strike(order.source, list_);
     if (!source_lacks_it) review_at_ = post_.now + timing::kCopyAgainAfter;
+  } else if (is_full && holder_of_base(order.segment).value_or(store) != store) {
+    strike(store, next_);  // it was to move there, and stays where it is
   } else if (phase_ == Phase::kFetching && source_lacks_it) {
     strike(order.source, list_);
     done_[order.segment] = false;

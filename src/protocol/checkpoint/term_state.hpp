@@ -35,7 +35,8 @@ class TermState {
     kChecking,
     kFetching,
     kDropping,
-    kAsking,  // the cataloguer, for the call that is being served
+    kRefusing,  // a drop that the folder has failed
+    kAsking,    // the cataloguer, for a drop or for the restore that is being served
     kLoading
   };
 
@@ -45,6 +46,7 @@ class TermState {
     SaveId save;  // that the list then had
     bool closing = false;
     std::set<StoreId> writers;  // whose Parts are the request, if it is to write that save
+    bool follows_full_disk = false;
     std::vector<disk::Location> locations;
   };
 
@@ -71,6 +73,7 @@ class TermState {
   CallId serving_ = 0;
 
   Phase phase_ = Phase::kIdle;
+  Outcome refusal_{};
   Serial round_ = 0;
   std::uint64_t question_ = 0;  // of its membership, before a restore
   std::map<Holder, Order> awaited_;
@@ -80,6 +83,7 @@ class TermState {
 
   std::optional<Time> review_at_;  // of how many copies are left
   std::uint64_t repairs_ = 0;
+  std::set<MachineId> full_;    // had no memory for a copy, since they were last tried afresh
   Serial queued_repair_ = 0;    // the round of one that waits for its turn
   CallId ahead_of_repair_ = 0;  // a restore. Only one goes ahead, or they could put it off for ever
   bool is_fresh_from_disk_ = false;  // so its having one copy is no news
@@ -89,6 +93,7 @@ class TermState {
   std::map<CallId, Sync> syncs_;  // that have had their turn, and wait for the disk
   std::optional<Time> write_at_;
   Time retry_at_{};
+  bool found_disk_full_ = false;  // the last write did, and its packs have been deleted
   std::vector<disk::Location> loading_;
   std::map<disk::PackId, int> unreadable_;  // in the last attempt at that, with the error's code
 };

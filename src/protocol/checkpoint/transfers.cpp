@@ -1,6 +1,7 @@
 // How segments move: from a window or a copy, to another store's draft or to its window.
 #include "data/squeeze.hpp"
 #include "protocol/checkpoint/copies.hpp"
+#include "protocol/disk/checksum.hpp"
 
 namespace tidelock::protocol::checkpoint {
 namespace {
@@ -48,6 +49,7 @@ std::size_t send_small(Post& post, StoreId to, const Name& name, Piece piece,
   plain.resize(changes.packed_bytes());
   changes.pack(plain.data());
   piece.is_squeezed = squeeze(plain.view(), coded) ? 1 : 0;
+  if (piece.is_squeezed != 0) piece.checksum = disk::checksum(plain.view());
   const Bytes body = piece.is_squeezed != 0 ? coded.view() : plain.view();
   std::ranges::copy(body, post.send(to, name, piece, body.size()));
   return body.size();
@@ -57,6 +59,10 @@ std::size_t send_small(Post& post, StoreId to, const Name& name, Piece piece,
 
 void Copies::start_inflow(const Duty& duty) {
   const Order& order = duty.order;
+  const auto replaced = std::ranges::find_if(inflows_, [&](const Duty& each) {
+    return each.order.verb == Verb::kFetch && each.order.call == order.call;
+  });
+  if (replaced != inflows_.end()) end_inflow(replaced, Outcome::kAbandoned);
   if (post_.failed(order.source)) return answer(duty, Outcome::kMissing, true);
   const Shape shape = order.verb == Verb::kFetch ? Shape::kAll
                       : order.changes_only != 0  ? Shape::kChanges
@@ -85,7 +91,9 @@ void Copies::receive(StoreId from, const Name& name, const Piece& piece, Bytes p
   inflow->uncredited += packed.size();
   if (piece.is_squeezed != 0) {
     thread_local Buffer plain;
-    if (!unsqueeze(packed, wire::kMaxBodyBytes, plain)) return end_inflow(inflow, Outcome::kFault);
+    if (!unsqueeze(packed, wire::kMaxBodyBytes, plain) ||
+        disk::checksum(plain.view()) != piece.checksum)
+      return end_inflow(inflow, Outcome::kFault);
     packed = plain.view();
   }
   const auto changes = Changes::unpack(packed, inflow->order.size);

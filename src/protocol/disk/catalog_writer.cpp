@@ -34,9 +34,8 @@ std::uint32_t next_job_number(Files& files) {
 // Throws if there is a later one. The last tenure's subfolder is never removed.
 std::vector<Tenure> CatalogWriter::earlier_tenures() {
   std::vector<Tenure> earlier;
-  const std::vector<std::string> names = files_.list();
-  names_ = {names.begin(), names.end()};
-  for (const std::string& name : names) {
+  if (has_other_mark(files_, mark_)) right_ = Right::kPassedToOtherJob;
+  for (const std::string& name : files_.list()) {
     const Tenure other = tenure_named(name).value_or(tenure_);
     if (other < tenure_) earlier.push_back(other);
     if (other <= tenure_) continue;
@@ -76,7 +75,7 @@ void CatalogWriter::open() {
   files_.sync_names();
 
   Contents contents = read_contents(files_);
-  if (contents.is_new()) return replace({.folder = files_.random_number()});
+  if (contents.is_new()) return replace({.folder = mark_ ? *mark_ : files_.random_number()});
   if (!contents.catalog) throw FileError(contents.errors.begin()->second);
   for (const auto& [name, error] : contents.errors) {
     warnings_.push_back(formatted("{}, but the other copy is whole", error.what()));
@@ -84,15 +83,13 @@ void CatalogWriter::open() {
     has_unread_copy_ = error.code() != FileError::kDamaged && error.code() != ENOENT;
   }
   catalog_ = std::move(contents.catalog);
-  in_both_ = contents.in_both;
+  if (contents.in_both) stored_ = encode(*catalog_);
   listed_ = std::move(contents.packs);
 }
 
 void CatalogWriter::commit(const std::vector<Change>& changes) {
   open();
   earlier_tenures();
-  for (const char* copy : kCatalogNames) in_both_ &= names_.contains(copy);
-  if (changes.empty() && in_both_) return;
   Catalog next = *catalog_;
   for (const auto& [name, entry] : changes) {
     if (entry) {
@@ -101,7 +98,7 @@ void CatalogWriter::commit(const std::vector<Change>& changes) {
       next.entries.erase(name);
     }
   }
-  if (next == *catalog_ && in_both_) return;
+  if (next == *catalog_ && is_stored()) return;
   repack(files_, next, {tenure_, PackId::kRepacked, ++repacked_}, unreadable_);
   next.serial = ++catalog_->serial;  // a failed one's is not used again
   try {
@@ -112,16 +109,17 @@ void CatalogWriter::commit(const std::vector<Change>& changes) {
   }
 }
 
-void CatalogWriter::check_present(const Entry& entry) const {
-  for (const Location& segment : entry.segments) {
-    // The pack may be newer than the look, and a list of names may come from a cache.
-    if (const std::string name = name_of(segment.pack); !names_.contains(name)) files_.open(name);
-  }
+// Somebody may have deleted a copy, or put an old one back.
+bool CatalogWriter::is_stored() const try {
+  const auto is_same = [&](const char* copy) { return read_whole(files_, copy) == stored_; };
+  return !stored_.empty() && std::ranges::all_of(kCatalogNames, is_same);
+} catch (const FileError&) {
+  return false;
 }
 
 // Whatever needs space comes first, so that a full disk changes neither copy.
 void CatalogWriter::replace(Catalog next) {
-  const std::vector<std::byte> bytes = encode(next);
+  std::vector<std::byte> bytes = encode(next);
   const auto draft_of = [&](const char* copy) { return name_of(tenure_) + "/" + copy; };
   for (const char* copy : kCatalogNames) files_.remove(draft_of(copy));
   for (const char* copy : kCatalogNames) {
@@ -133,17 +131,18 @@ void CatalogWriter::replace(Catalog next) {
     const auto copy = formatted("{}{}-{}", kDamagedPrefix, tenure_.job, tenure_.term);
     keep_aside(files_, *std::exchange(damaged_, std::nullopt), copy);
   }
-  in_both_ = false;
+  stored_.clear();
   listed_.merge(next.packs());
   for (const char* copy : kCatalogNames) files_.rename(draft_of(copy), copy);
   files_.sync_names();
-  in_both_ = true;
+  stored_ = std::move(bytes);
   has_unread_copy_ = false;
   listed_ = next.packs();
   catalog_ = std::move(next);
 }
 
 void CatalogWriter::sweep(const std::function<bool(const PackId&)>& is_spent) {
+  if (has_other_mark(files_, mark_)) return;  // that job's packs may have the names of this one's
   for (const std::string& name : files_.list()) {
     const auto pack = pack_named(name);
     if (!pack || listed_.contains(*pack)) continue;

@@ -25,15 +25,15 @@ class CatalogWriter {
     std::optional<Entry> entry;
   };
 
-  CatalogWriter(Files& files, Tenure tenure) : files_(files), tenure_(tenure) {}
+  // `mark` is what the folder had when the job took it.
+  CatalogWriter(Files& files, Tenure tenure, FolderMark mark = {})
+      : files_(files), tenure_(tenure), mark_(mark) {}
 
   // Takes the folder over, unless it has. A new one gets its first catalog. Throws FileError.
   void open();
   // Once this returns, the catalog with these changes survives a power cut and the loss of any one
   // file. After a FileError the folder has all of them or none, and catalog() has none.
   void commit(const std::vector<Change>& changes);
-  // Throws FileError if one of its packs has been deleted. It follows a commit.
-  void check_present(const Entry& entry) const;
   // Deletes the packs that no catalog lists or will. Of those that this tenure's machines wrote, it
   // deletes only what `is_spent`.
   void sweep(const std::function<bool(const PackId&)>& is_spent);
@@ -49,17 +49,18 @@ class CatalogWriter {
  private:
   std::vector<Tenure> earlier_tenures();
   void remove_subfolder(Tenure tenure);
+  bool is_stored() const;
   void replace(Catalog next);
 
   Files& files_;
   const Tenure tenure_;
+  const FolderMark mark_;
   Right right_ = Right::kHeld;
   std::optional<Catalog> catalog_;
-  bool in_both_ = false;                // each copy is catalog_, and is synced
+  std::vector<std::byte> stored_;       // catalog_, if it has been synced in both copies
   std::set<PackId> listed_;             // by any catalog that a power cut might leave
   bool has_unread_copy_ = false;        // which may be whole, and list other packs
   std::optional<std::string> damaged_;  // a copy that is to be kept aside before it is replaced
-  std::set<std::string> names_;         // in the folder, at the last look
   std::vector<std::string> warnings_;
   std::uint32_t repacked_ = 0;
   std::set<PackId> unreadable_;

@@ -37,6 +37,35 @@ Contents read_contents(Files& files) {
   return contents;
 }
 
+FolderMark read_mark(Files& files) try {
+  const Contents contents = read_contents(files);
+  return contents.catalog ? FolderMark(contents.catalog->folder) : std::nullopt;
+} catch (const FileError&) {
+  return std::nullopt;
+}
+
+bool has_other_mark(Files& files, FolderMark mark) {
+  const auto seems_same = [&] {
+    try {
+      return peek_at_folder(*files.open(kCatalogNames[0])) == mark;
+    } catch (const FileError&) {
+      return false;
+    }
+  };
+  return mark && !seems_same() && read_mark(files).value_or(*mark) != *mark;
+}
+
+// It is opened, since a list of names may come from a cache.
+void PackCheck::require(const Entry& entry) {
+  for (const Location& segment : entry.segments) {
+    if (found_.contains(segment.pack)) continue;
+    const std::string name = name_of(segment.pack);
+    if (files_.open(name)->size() < segment.pack_bytes)
+      throw FileError(files_.path_of(name), FileError::kDamaged);
+    found_.insert(segment.pack);
+  }
+}
+
 std::vector<std::string> verify(Files& files, const Entry& entry) {
   std::map<PackId, std::string> errors;
   for (const Location& segment : entry.segments) {

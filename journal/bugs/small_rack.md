@@ -1,0 +1,15 @@
+# Lost copies were never made again while the other rack lacked memory
+
+**Found by** a tester (a model).
+
+**How it showed.** One of a small rack's two hosts crashed. Checkpoints kept one copy, beside six hosts that were nearly empty.
+
+**Cause.** A repair drew only among the fittest machines, and so asked the same full one every second.
+
+**Fix.** The registrar passes over those that have had no memory, until nothing is left to do without them. It then tries them again, so the copy returns to the other domain once there is room. A save meanwhile keeps its last partner.
+
+**Not chosen.** A first save does not fall back to its own domain. It has a caller, who gets `MPI_ERR_NO_MEM`, where a success would promise too much.
+
+**Cost.** A full machine is offered the copy every two seconds.
+
+**Test.** `checkpoints/small_rack`, and `KeepsTwoCopiesInOneDomainOnlyWhileTheOtherHasNoMemory`.
