@@ -235,6 +235,7 @@ void Streams::drop(MachineId machine) {
       hellos_.erase({id, link_index});
     }
     for (Fd& lifeline : lifelines_[id]) disconnect(lifeline);
+    connector_.abandon_dials(id);
   }
   lifelines_checked_at_ = protocol::kLongAgo;
 }
