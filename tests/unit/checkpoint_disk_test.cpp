@@ -375,6 +375,23 @@ TEST(CheckpointFolders, LoseANameOnlyToADropThatEverybodySees) {
   }
 }
 
+TEST(CheckpointFolders, KeepTheLastSyncedWheneverANewPackIsDeleted) {
+  int failed = 0;
+  for (int at = 0; at < 60; ++at) {
+    Site site(at, 3, {100});
+    site.save_and_sync(1);
+    ASSERT_EQ(site.job.finish(site.job.save(2)), Outcome::kDone);
+    int left = at;
+    site.folder.on_operation = [&](const std::string&) {
+      if (left-- == 0) site.folder.remove("pack-1-0-1-2");
+    };
+    if (site.job.finish(site.job.sync(0)) == Outcome::kDone) continue;
+    ++failed;
+    ASSERT_EQ(site.step_after_power_cut(), 1) << "operation " << at;
+  }
+  EXPECT_GT(failed, 15);
+}
+
 TEST(CheckpointFolders, KeepANameWhoseDropHasFailed) {
   int refused = 0;
   for (int seed = 0; seed < 120; ++seed) {

@@ -37,16 +37,17 @@ struct Cataloguer::Batch {
 // What the disk thread keeps between batches.
 struct Cataloguer::Books {
   void serve(Batch& batch) {
-    const Outcome outcome = commit(batch);
+    const Outcome outcome = batch.attempt([&] { commit(batch); });
+    // A drop that is said to have failed may have got as far as the renaming.
+    if (outcome != Outcome::kDone && writer.catalog() != nullptr)
+      batch.attempt([&] { writer.commit({}); });
     const disk::Catalog* catalog = writer.catalog();
     disk::PackCheck packs(files);
     for (Item& item : batch.items) {
-      const bool is_check =
-          item.outcome == Outcome::kDone && item.request.verb == Request::Verb::kCheck;
+      const bool is_check = item.outcome == Outcome::kDone && !item.entry &&
+                            item.request.verb == Request::Verb::kCheck;
       if (item.outcome == Outcome::kDone || catalog == nullptr) item.outcome = outcome;
-      item.entry.reset();
-      if (catalog && catalog->entries.contains(item.name))
-        item.entry = catalog->entries.at(item.name);
+      item.entry = listed(item.name);
       if (is_check) check(packs, item, batch);
     }
     batch.right = writer.right();
@@ -54,40 +55,47 @@ struct Cataloguer::Books {
     batch.warnings = writer.take_warnings();
   }
 
-  Outcome commit(Batch& batch) {
-    const Outcome outcome = batch.attempt([&] {
-      writer.open();
-      writer.commit(changes_of(batch));
-    });
-    // A drop that is said to have failed may have got as far as the renaming.
-    if (outcome != Outcome::kDone && writer.catalog() != nullptr)
-      batch.attempt([&] { writer.commit({}); });
-    return outcome;
+  std::optional<disk::Entry> listed(const Name& name) const {
+    const disk::Catalog* catalog = writer.catalog();
+    if (catalog == nullptr || !catalog->entries.contains(name)) return std::nullopt;
+    return catalog->entries.at(name);
+  }
+
+  // A save whose pack goes meanwhile is taken back. The last one's packs have not been swept yet.
+  void commit(Batch& batch) {
+    writer.open();
+    std::vector<CatalogWriter::Change> changes;
+    std::vector<std::pair<Item*, std::optional<disk::Entry>>> replaced;
+    disk::PackCheck before(files);
+    for (Item& item : batch.items) {
+      if (!item.entry && item.request.verb != Request::Verb::kDrop) continue;
+      // An expelled registrar may not know that its successor has saved.
+      const SaveId date = item.entry ? item.entry->save : SaveId{job, item.request.serial};
+      std::optional<disk::Entry> last = listed(item.name);
+      if (last && last->save > date) item.outcome = Outcome::kFileError;
+      check(before, item, batch);
+      if (item.outcome != Outcome::kDone) continue;
+      changes.push_back({item.name, item.entry});
+      replaced.emplace_back(&item, std::move(last));
+    }
+    writer.commit(changes);
+    std::map<Name, std::optional<disk::Entry>> whole;  // the last of each name
+    disk::PackCheck after(files);
+    bool any_gone = false;
+    for (const auto& [item, last] : replaced) {
+      check(after, *item, batch);
+      whole.try_emplace(item->name, last);
+      if (item->outcome == Outcome::kDone) whole[item->name] = item->entry;
+      any_gone |= item->outcome != Outcome::kDone;
+    }
+    for (auto& [name, entry] : changes) entry = whole.at(name);
+    if (any_gone) writer.commit(changes);
   }
 
   static void check(disk::PackCheck& packs, Item& item, Batch& batch) {
     if (!item.entry) return;
     const Outcome outcome = batch.attempt([&] { packs.require(*item.entry); });
     if (outcome != Outcome::kDone) item.outcome = outcome;
-  }
-
-  // Fails the items that must change nothing.
-  std::vector<CatalogWriter::Change> changes_of(Batch& batch) const {
-    std::vector<CatalogWriter::Change> changes;
-    const disk::Catalog* catalog = writer.catalog();
-    disk::PackCheck packs(files);
-    for (Item& item : batch.items) {
-      const bool changes_it = item.entry || item.request.verb == Request::Verb::kDrop;
-      if (!changes_it || catalog == nullptr) continue;
-      // An expelled registrar may not know that its successor has saved.
-      const SaveId date = item.entry ? item.entry->save : SaveId{job, item.request.serial};
-      const auto listed = catalog->entries.find(item.name);
-      if (listed != catalog->entries.end() && listed->second.save > date)
-        item.outcome = Outcome::kFileError;
-      check(packs, item, batch);
-      if (item.outcome == Outcome::kDone) changes.push_back({item.name, item.entry});
-    }
-    return changes;
   }
 
   void sweep(Batch& batch) {
