@@ -57,5 +57,5 @@ Counting all its bytes would let a busy target excuse a sick peer for ever. Usin
 
 - A host that loses 40% of its packets does carry epochs, a few each second, and whoever waits for its ranks goes at their pace. Naming it as slow is another job.
 - A link thinner than 4 KiB/s now counts as stuck. The old limit was 0.5 KiB/s.
-- The simulator's frames are tiny, so only unit tests and real cases cover the rules about bytes.
+- The rules about bytes have since [been replaced](full_link.md).
 - The time to expel a lossy host has a long tail: in 250 seeds on 12 machines the mean was 13.1 s and the most 46 s. The two longest of the first 25 had 50% loss and 90% loss. A test of the mean over 25 seeds therefore failed when a change to the model shifted them (15.16 s against 15). It now takes 100 seeds, with the same limit. Over 250 seeds, that change had moved the mean from 12.85 to 13.09 s.
