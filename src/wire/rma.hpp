@@ -22,14 +22,15 @@ inline constexpr std::int64_t kFragmentBytes = 64 * 1024;
 inline constexpr std::size_t kFragmentRuns = 240;
 
 // Small enough that no sum over a fragment's blocks can overflow.
-inline bool is_sane(const Run& run) {
-  constexpr std::int64_t kFar = std::int64_t{1} << 60;
+inline constexpr std::int64_t kFarthest = std::int64_t{1} << 60;
+inline bool is_sane_up_to(const Run& run, std::int64_t longest) {
   std::int64_t reach = 0;
-  return run.length > 0 && run.length <= kFragmentBytes && run.count > 0 &&
-         run.count <= kFragmentBytes && run.offset > -kFar && run.offset < kFar &&
-         !__builtin_mul_overflow(run.count - 1, run.stride, &reach) && reach > -kFar &&
-         reach < kFar;
+  return run.length > 0 && run.length <= longest && run.count > 0 && run.count <= kFragmentBytes &&
+         run.offset > -kFarthest && run.offset < kFarthest &&
+         !__builtin_mul_overflow(run.count - 1, run.stride, &reach) && reach > -kFarthest &&
+         reach < kFarthest;
 }
+inline bool is_sane(const Run& run) { return is_sane_up_to(run, kFragmentBytes); }
 
 enum class Mode : std::uint8_t {
   kExclusive,

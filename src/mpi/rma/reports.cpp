@@ -47,9 +47,9 @@ void Win_reclaim_ranges(MPI_Win win, int target, int index, MPI_Count max, MPI_A
   mpi::check_count(max);
   if (report.is_spoiled) {
     throw Error(MPI_ERR_RMA_CONFLICT,
-                "rank {} has stored into the ranges of report {} before it was repaired, so none "
-                "of them is safe to roll back",
-                target, index);
+                "a plain store has changed the ranges of report {} at rank {}, or their log, so "
+                "none of them is safe to roll back",
+                index, target);
   }
   report.ranges.visit(max, [&](std::int64_t i, const wire::Range& range) {
     offsets[i] = range.offset;

@@ -68,8 +68,12 @@ Time Gatekeeper::left_by(Time now) const {
 std::optional<Gatekeeper::Interrupted> Gatekeeper::interrupted_write() const {
   if (occupant() == kNobody || (found_ & Gate::kArmed) == 0) return {};
   const wire::Stage& stage = site_->stage(occupant());
-  if (recalled_) return Interrupted::on(stage, {static_cast<std::uint32_t>(*recalled_)});
-  return Interrupted::on(stage, stage.progress.load());
+  const wire::Stage::Progress progress =
+      recalled_ ? wire::Stage::Progress{static_cast<std::uint32_t>(*recalled_)}
+                : stage.progress.load();
+  const auto [written, next, place] = progress;
+  if (written == 0 && next == 0) return {};  // its runs may be half described
+  return Interrupted::on(stage, progress).value_or(Interrupted{.written = {Run{}}});
 }
 
 std::optional<Gatekeeper::Interrupted> Gatekeeper::Interrupted::on(const wire::Stage& stage,

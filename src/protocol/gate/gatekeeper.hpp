@@ -86,7 +86,8 @@ class Gatekeeper {
   void meet_newcomers(Take take);
   // A frame with this stamp, which is no later than `now`, was sent after the others had gone.
   Time left_by(Time now) const;
-  // Calls `take` with the seat, the round and the run of each write, oldest first.
+  // Calls `take` with the seat, the round and the run of each write, oldest first. Here and in the
+  // interrupted write, an empty run stands for one that makes no sense.
   template <class Take>
   void read_log(Take take) const;
   std::optional<Interrupted> interrupted_write() const;
@@ -137,7 +138,8 @@ void Gatekeeper::read_log(Take take) const {
   for (std::uint64_t i = 0; i < count; ++i) {
     const wire::Gate::Entry entry = gate_.entry(found_, i);
     const std::size_t seat = entry.writer % wire::Seat::kRound;
-    if (seat < seats_) take(seat, wire::Seat::round_of(entry.writer), entry.run);
+    take(seat < seats_ ? seat : 0, wire::Seat::round_of(entry.writer),
+         seat < seats_ ? entry.run : Run{});
   }
 }
 

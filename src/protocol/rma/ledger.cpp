@@ -214,7 +214,8 @@ const Report& Ledger::file(Writer& writer, Rank origin, Cause cause, bool in_dou
   for (BatchId id = writer.first; in_doubt && id != 0; id = batches_[id].next) {
     if (batches_[id].position < writer.acknowledged) batches_[id].flags = wire::kInDoubt;
   }
-  const Report& report = add_report(origin, cause, std::exchange(writer, {}).first);
+  Report& report = add_report(origin, cause, writer.first);
+  report.is_spoiled = std::exchange(writer, {}).is_spoiled;
   if (report.summary.ranges > 1) {
     Effort left = kToMeasure;
     std::vector<wire::Ranges> ranges;

@@ -21,6 +21,7 @@ struct Writer {
   BatchId first = 0;              // of those that are not known to be saved
   BatchId last = 0;
   bool last_is_open = false;  // it takes the next write
+  bool is_spoiled = false;    // it may lack a write
 
   void acknowledge(wire::Ticket ticket) {
     acknowledged = ticket;

@@ -7,13 +7,19 @@ namespace {
 
 constexpr Effort kPerWrite = 30;
 
-// A dynamic window's owner has checked the run, and may have detached its bytes since.
+// A dynamic window's owner has checked the run, and may have detached its bytes since. The log
+// joins writes that touch, so one block may be longer than any operation.
 bool is_within(const Target& target, const Run& run) {
-  constexpr std::int64_t kFar = std::int64_t{1} << 46;  // so that no sum overflows
-  return run.length > 0 && run.length < kFar && run.count > 0 &&
-         run.count <= wire::kFragmentBytes && run.offset >= 0 && run.offset < kFar << 14 &&
-         run.stride > -kFar && run.stride < kFar &&
+  return wire::is_sane_up_to(run, run.count == 1 ? wire::kFarthest : wire::kFragmentBytes) &&
          (target.is_dynamic ? run.lowest() >= 0 : target.bounds.contain(run));
+}
+
+// A stray store has hit the gate, so nobody knows what was written, or by whom.
+void spoil_accounts(Target& target) {
+  for (const auto& report : target.ledger.reports()) report->is_spoiled = true;
+  for (LockQueue::List* epochs : {&target.lock.holders(), &target.lockless}) {
+    for (Epoch& epoch : *epochs) epoch.writer.is_spoiled = true;
+  }
 }
 
 bool holds(Memory& memory, std::span<const Run> runs, Bytes value) {
@@ -66,19 +72,18 @@ void Server::take_gate(Target& target, std::size_t dead) {
       writer = seated_at(target, seat);
     }
     allowance_ -= kPerWrite;
-    if (!is_within(target, run)) return;
+    if (!is_within(target, run)) return spoil_accounts(target);
     const bool unsaved =
         writer != nullptr && round.value_or(writer->sight.round) == writer->sight.round;
     record_write(target, unsaved ? &writer->writer : nullptr, run);
   };
   gate.read_log(record);
 
-  const auto write = gate.interrupted_write();
-  const auto within = [&](const Run& run) { return is_within(target, run); };
-  if (write && std::ranges::all_of(write->written, within) &&
-      std::ranges::all_of(write->next, within)) {
+  if (const auto write = gate.interrupted_write()) {
     for (const Run& run : write->written) record(gate.occupant(), std::nullopt, run);
-    if (holds(*target.memory, write->next, write->value)) {
+    if (!std::ranges::all_of(write->next, [&](const Run& run) { return is_within(target, run); })) {
+      spoil_accounts(target);
+    } else if (holds(*target.memory, write->next, write->value)) {
       for (const Run& run : write->next) record(gate.occupant(), std::nullopt, run);
     }
   }
