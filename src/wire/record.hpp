@@ -24,7 +24,7 @@ enum class Kind : std::uint32_t {
   kOperation,
   kSync,
   kConfirm,
-  kRepair,
+  kRestored,
   kIntent,  // also between the engines of a window's ranks
   kQuery,
   // Target to origin.

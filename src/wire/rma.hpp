@@ -117,13 +117,13 @@ struct Confirm {
   static constexpr Kind kKind = Kind::kConfirm;
   EpochId epoch = 0;
   Ticket ticket = 0;
+  ReportId repaired = 0;  // the reports up to this one go as the writes are saved
 };
 
-struct Repair {
-  static constexpr Kind kKind = Kind::kRepair;
+// A restore has made all bytes new, so no earlier epoch is to be reported.
+struct Restored {
+  static constexpr Kind kKind = Kind::kRestored;
   EpochId epoch = 0;
-  ReportId through = 0;
-  std::uint64_t is_restore = 0;  // all bytes are new, so no earlier epoch is to be reported
 };
 
 enum class Topic : std::uint64_t {

@@ -92,7 +92,7 @@ class Input : public FuzzedDataProvider {
       case 5:
         return start(wire::Confirm{epoch, below(8)});
       case 6:
-        return start(wire::Repair{epoch, below(4), below(2)});
+        return start(wire::Restored{epoch});
       case 7:
         return start(wire::Query{epoch, 1, window, below<wire::Topic>(2)});
       case 8:

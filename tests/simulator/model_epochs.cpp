@@ -146,6 +146,7 @@ void ModelRank::complete_by_engine(Purpose purpose) {
   announce();
   post_to_target(epoch().sync(purpose));
   call_ = epoch().call(purpose);
+  if (std::exchange(repairing_, false)) call_.repaired = epoch().counted();
   await([this] { return epoch().has_reached(call_.ticket); }, &ModelRank::conclude);
 }
 
@@ -159,6 +160,7 @@ void ModelRank::conclude() {
 
 void ModelRank::confirm() {
   post(record_->target, epoch().confirmation(call_));
+  simulation_.locks.repairing(*record_, call_.repaired);
   record_->confirmed = record_->operations.size();
   confirm_position_ = outbox.posted();
   next(&ModelRank::check_revocations);
@@ -184,12 +186,7 @@ void ModelRank::succeed() {
     simulation_.statistics.count("epochs completed");
     return next(&ModelRank::end_epoch, 0s);
   }
-  const auto repair = epoch().repair();
-  if (!std::exchange(repairing_, false) || !repair || epoch().failed()) {
-    return next(&ModelRank::work);
-  }
-  post(record_->target, *repair);
-  simulation_.locks.repairing(*record_, repair->through);
+  if (call_.repaired == 0 || epoch().failed()) return next(&ModelRank::work);
   complete_by_engine(Purpose::kFlush);
 }
 
@@ -220,7 +217,7 @@ void ModelRank::ask_reports() {
 
 void ModelRank::reports_counted() {
   if (epoch().failed()) return fail();
-  repairing_ = epoch().repair() && record_->exclusive && simulation_.random.chance(0.3);
+  repairing_ = epoch().counted() != 0 && record_->exclusive && simulation_.random.chance(0.3);
   repairing_ ? complete(Purpose::kFlush) : next(&ModelRank::work);
 }
 

@@ -42,6 +42,8 @@ class Access {
     void await() {
       access_.await_that([&] { return !is_linked() || access_.epoch.has_reached(call_.ticket); });
     }
+    // Its success is to retire the reports that the epoch has counted.
+    void repair() { call_.repaired = access_.epoch.counted(); }
     // After await().
     std::optional<Error> conclude();
     // The same, for a call that completes all targets.

@@ -20,7 +20,7 @@ OwnEpoch::OwnEpoch(const Window& window)
 void OwnEpoch::retire_reports() {
   access_.check();
   access_.announce();
-  port::post(access_.peer, wire::Repair{.epoch = access_.id(), .is_restore = 1});
+  port::post(access_.peer, wire::Restored{access_.id()});
   access_.complete(wire::Purpose::kFlush);
 }
 

@@ -14,7 +14,7 @@ class OwnEpoch {
   // Waits for the grant, and so for the reclaim of any epoch that its origin has given up.
   explicit OwnEpoch(const Window& window);
 
-  bool has_reports() const { return access_.epoch.repair().has_value(); }
+  bool has_reports() const { return access_.epoch.counted() != 0; }
   // After a restore. It covers those that earlier epochs have yet to leave.
   void retire_reports();
 

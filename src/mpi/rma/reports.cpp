@@ -64,11 +64,14 @@ void Win_repaired(MPI_Win win, int target) {
     throw Error(MPI_ERR_RMA_SYNC, "this rank has no exclusive lock on rank {}", target);
   }
   await_grants(access.id());
-  access.complete(wire::Purpose::kFlush);  // the repairs are saved before their report goes
-  const auto repair = access.epoch.repair();
-  if (!repair) return;
-  mpi::port::post(access.peer, *repair);
-  access.complete(wire::Purpose::kFlush);
+  const wire::EpochId epoch = access.id();
+  Access::Completion flush(access, wire::Purpose::kFlush);
+  flush.repair();
+  flush.finish();
+  // Once this returns, no count finds those reports. A loss of the lock now is the next call's
+  // news.
+  if (Access::of(epoch) != nullptr && access.epoch.counted() != 0)
+    access.reach(wire::Purpose::kProgress);
 }
 
 void Win_target_error(MPI_Win win, int target, int* error_class) {

@@ -97,7 +97,7 @@ OriginEpoch::Completion OriginEpoch::conclude(const Call& call, Thread thread) {
     return Completion::kRejected;
   }
   if (call.purpose != Purpose::kFlush || phase_ == Phase::kUnlocked) return Completion::kSuccess;
-  if (call.written > saved_) return Completion::kConfirm;
+  if (call.written > saved_ || call.repaired != 0) return Completion::kConfirm;
   saved_ = std::max(saved_, call.uses);
   return Completion::kSuccess;
 }
@@ -123,11 +123,6 @@ void OriginEpoch::granted_in_gate() {
 void OriginEpoch::counted(wire::ReportId newest) {
   counted_ = newest;
   lock_.seen = std::max(lock_.seen, newest);
-}
-
-std::optional<wire::Repair> OriginEpoch::repair() const {
-  if (counted_ == 0) return std::nullopt;
-  return wire::Repair{id(), counted_};
 }
 
 void OriginEpoch::hear(const wire::Ack& ack) {

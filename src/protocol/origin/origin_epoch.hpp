@@ -46,6 +46,7 @@ class OriginEpoch {
     wire::Ticket ticket = 0;
     std::uint64_t uses = 0;
     std::uint64_t written = 0;
+    wire::ReportId repaired = 0;  // a flush retires the reports up to this one, if it succeeds
   };
 
   enum class Completion : std::uint8_t {
@@ -134,7 +135,7 @@ class OriginEpoch {
   bool has_reached(wire::Ticket ticket) const { return has_acked(ticket) || failed(); }
   // Once the call's ticket has been reached. Success of a flush is final: its writes are saved.
   Completion conclude(const Call& call, Thread thread);
-  wire::Confirm confirmation(const Call& call) const { return {id(), call.ticket}; }
+  wire::Confirm confirmation(const Call& call) const { return {id(), call.ticket, call.repaired}; }
   // Once the rank has heard every Revoked that its engine had begun when the Confirm, which ends at
   // `position` in the outbox, was published. Returns whether the flush succeeds.
   bool confirmed(const Call& call, std::uint64_t position);
@@ -176,7 +177,7 @@ class OriginEpoch {
 
   // Reports.
   void counted(wire::ReportId newest);
-  std::optional<wire::Repair> repair() const;
+  wire::ReportId counted() const { return counted_; }
 
   // Input, for an open epoch. Any of it may make failed() true.
   void hear(const wire::Ack& ack);

@@ -222,11 +222,13 @@ void Server::reclaim(Epoch& epoch, Cause cause, bool in_doubt) {
   close(epoch);
 }
 
-void Server::repair(Target& target, const wire::Repair& repair) {
-  const wire::ReportId through = repair.is_restore != 0 ? target.ledger.newest() : repair.through;
+void Server::retire(Target& target, wire::ReportId through) {
   drop_digests(target, through);
   target.ledger.retire(through);
-  if (repair.is_restore == 0) return;
+}
+
+void Server::hear_of_restore(Target& target) {
+  retire(target, target.ledger.newest());
   // An epoch whose unlock went unanswered would otherwise leave its report once contact returns.
   for (auto place = target.lockless.begin(); place != target.lockless.end();) {
     Epoch& epoch = *place++;

@@ -270,13 +270,12 @@ bool Server::step(Epoch& epoch, const wire::Record& request) {
     case Kind::kConfirm:
       if (const auto confirm = request.as<wire::Confirm>(); confirm && epoch.locks()) {
         epoch.target->ledger.confirm(epoch.writer, confirm->ticket);
+        if (confirm->repaired != 0 && epoch.exclusive()) retire(*epoch.target, confirm->repaired);
         if (epoch.target->ledger.has_litter()) schedule(*epoch.target);
       }
       return true;
-    case Kind::kRepair:
-      if (const auto body = request.as<wire::Repair>(); body && held && epoch.exclusive()) {
-        repair(*epoch.target, *body);
-      }
+    case Kind::kRestored:
+      if (held && epoch.exclusive()) hear_of_restore(*epoch.target);
       return true;
     case Kind::kQuery:
       answer(request);

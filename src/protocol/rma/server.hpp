@@ -148,7 +148,8 @@ class Server {
   void judge_holders(Target& target);
   void drop_waiter(Epoch& epoch, Cause cause, wire::Ending ending);
   void reclaim(Epoch& epoch, Cause cause, bool in_doubt);
-  void repair(Target& target, const wire::Repair& repair);
+  void retire(Target& target, wire::ReportId through);
+  void hear_of_restore(Target& target);
   void note_refusal(const wire::Header& request);
   void announce(const LockEvent& event);
   LockEvent event_for(const Epoch& epoch, LockEvent::Kind kind, Cause cause) const;
