@@ -91,6 +91,7 @@ void ModelRank::open_epoch() {
 
 void ModelRank::begin_work() {
   if (!epoch().granted()) announce();
+  if (intent_.has_stopped_waiting()) stop_waiting(epoch().stop_waiting());
   next(simulation_.random.chance(0.25) ? &ModelRank::ask_reports : &ModelRank::work);
 }
 

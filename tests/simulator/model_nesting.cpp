@@ -137,11 +137,14 @@ void ModelRank::unwind() {
 void ModelRank::hear_intent_news(const wire::IntentNews& news) {
   if (news.of != wire::IntentNews::Of::kOvertaking || !intent_.is_overtaken()) return;
   simulation_.statistics.count("overtaken ranks told");
-  each_open_epoch([this] {
-    const auto sync = epoch().hear_overtaking();
-    record_->stopped_waiting |= sync.has_value();
-    post_to_target(sync);
-  });
+  each_open_epoch([this] { stop_waiting(epoch().hear_overtaking()); });
+}
+
+void ModelRank::stop_waiting(const std::optional<wire::Sync>& sync) {
+  if (!sync) return;
+  record_->stopped_waiting = true;
+  intent_.stop_waiting();
+  post_to_target(sync);
 }
 
 }  // namespace tidelock::simulator

@@ -124,6 +124,7 @@ class ModelRank {
   void take_up_last();
   void unlock();
   void unwind();
+  void stop_waiting(const std::optional<wire::Sync>& sync);
   void hear_intent_news(const wire::IntentNews& news);
 
   // model_gate.cpp

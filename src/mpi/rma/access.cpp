@@ -89,11 +89,16 @@ void Access::route_news() {
   }
 }
 
-void Access::route_overtaking(ContextId window) {
+bool Access::route_overtaking(ContextId window) {
+  bool has_stopped = false;
   for (Access* access : registry.slots) {
     if (access == nullptr || access->window != window || !access->is_open()) continue;
-    if (const auto sync = access->epoch.hear_overtaking()) port::post(access->peer, *sync);
+    if (const auto sync = access->epoch.hear_overtaking()) {
+      port::post(access->peer, *sync);
+      has_stopped = true;
+    }
   }
+  return has_stopped;
 }
 
 std::uint64_t Access::losses_heard() { return losses; }

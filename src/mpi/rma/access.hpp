@@ -85,7 +85,8 @@ class Access {
   // Hands a reply to its epoch, and news to every epoch.
   static void route(const wire::Record& record);
   static void route_news();
-  static void route_overtaking(ContextId window);
+  // Returns whether an epoch has stopped waiting.
+  static bool route_overtaking(ContextId window);
   // Rises whenever an epoch of this rank is found to have lost its lock.
   static std::uint64_t losses_heard();
 

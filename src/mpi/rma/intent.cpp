@@ -59,7 +59,10 @@ void Intent::route(const wire::IntentNews& news) {
   const auto found = registry.intents.find(news.window);
   if (found == registry.intents.end()) return;
   Intent& intent = *found->second;
-  if (news.of == Of::kOvertaking && intent.is_overtaken()) Access::route_overtaking(news.window);
+  if (news.of == Of::kOvertaking && intent.is_overtaken() &&
+      Access::route_overtaking(news.window)) {
+    intent.user_.stop_waiting();
+  }
   if (news.of == Of::kAnswer) intent.answered_ = news.number;
   if (news.of >= Of::kAnswer && !intent.is_settled(news.number)) intent.settled_ = news.number;
 }

@@ -37,6 +37,7 @@ class Intent {
   // As far as this rank has heard.
   bool is_recalled() const { return user_.is_recalled(); }
   bool is_overtaken() const { return user_.is_overtaken(); }
+  bool has_stopped_waiting() const { return user_.has_stopped_waiting(); }
   // Asks the arbiter. Once the question is answered, is_overtaken() is up to date.
   std::uint32_t ask();
   bool is_settled(std::uint32_t question) const { return is_reached(settled_, question); }

@@ -54,6 +54,9 @@ struct Window {
   void open(Access& access, wire::Mode mode) {
     opened.push_back(&access);
     access.open(mode, mode != wire::Mode::kActive && is_direct(access.target));
+    if (intent->has_stopped_waiting()) [[unlikely]] {
+      if (const auto sync = access.epoch.stop_waiting()) port::post(access.peer, *sync);
+    }
   }
   void close(Access& access);
   void close_all();

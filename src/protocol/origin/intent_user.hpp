@@ -31,11 +31,16 @@ class IntentUser {
   // Of the intent that open epochs are under.
   bool is_recalled() const { return is_used_and(Slot::kRecalled); }
   bool is_overtaken() const { return is_used_and(Slot::kOvertaken); }
+  // After an overtaken rank has given up one wait, its other locks wait for nobody. Each could be
+  // the same deadlock again, and others would wait for all of them in a row.
+  void stop_waiting() { has_stopped_waiting_ = true; }
+  bool has_stopped_waiting() const { return has_stopped_waiting_; }
 
   // Ends an epoch, or its wait. Returns whether the engine should look. Without a fence this may
   // miss a recall, which the engine's next tick makes up for.
   bool leave() {
     if (--epochs_ != 0) return false;
+    has_stopped_waiting_ = false;
     const bool waited = !is_granted();
     slot_.use.store(0, std::memory_order_release);
     const wire::Intent used = std::exchange(intent_, wire::Intent::kNone);
@@ -50,6 +55,7 @@ class IntentUser {
   Slot& slot_;
   wire::Intent intent_ = wire::Intent::kNone;
   std::size_t epochs_ = 0;
+  bool has_stopped_waiting_ = false;
 };
 
 }  // namespace tidelock::protocol

@@ -184,8 +184,12 @@ std::optional<wire::Sync> OriginEpoch::hear(const Outlook& outlook) {
 }
 
 std::optional<wire::Sync> OriginEpoch::hear_overtaking() {
+  const auto sync = stop_waiting();
+  return sync && std::exchange(waited_when_overtaken_, true) ? sync : std::nullopt;
+}
+
+std::optional<wire::Sync> OriginEpoch::stop_waiting() const {
   if (granted() || failed() || presence_ != Presence::kAnnounced) return std::nullopt;
-  if (!std::exchange(waited_when_overtaken_, true)) return std::nullopt;
   return wire::Sync{id(), issued_, Purpose::kStopWaiting};
 }
 

@@ -187,6 +187,8 @@ class OriginEpoch {
   // The rank's intent is still overtaken, so a wait for a grant may be part of a deadlock. One that
   // lasts from one such notice to the next is given up.
   std::optional<wire::Sync> hear_overtaking();
+  // The target ends the epoch, unless it has granted the lock by then.
+  std::optional<wire::Sync> stop_waiting() const;
 
  private:
   // After the grant nothing is parked, so credit only bounds what engines buffer.
