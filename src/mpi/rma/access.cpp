@@ -150,7 +150,7 @@ void Access::give_up() {
 
 void Access::close() {
   if (!is_open()) return;
-  has_new_lock = has_filled_log = overlaps = false;
+  has_new_lock = has_filled_log = overlaps = has_begun_unlock_ = false;
   locked_since = Time::max();
   if (gate) epoch.leave(gate->user());
   tell_owner();
@@ -174,6 +174,15 @@ void Access::close() {
   for (; !watchers_.empty(); watchers_.pop_front()) {
     watchers_.front().request->fail(describe(MPI_ERR_RMA_SYNC));
   }
+}
+
+void Access::note_begun_unlock() {
+  has_begun_unlock_ = true;
+  if (epoch.is_over()) leave_intent();
+}
+
+void Access::leave_intent() {
+  if (intent != nullptr) std::exchange(intent, nullptr)->leave();
 }
 
 void Access::let_records_arrive() {
@@ -305,6 +314,7 @@ void Access::on_reply(const wire::Record& record) {
 void Access::settle_requests() {
   if (epoch.failed()) reads_.clear();
   if (epoch.failure() == Failure::kLockLost) ++losses;
+  if (has_begun_unlock_ && epoch.is_over()) leave_intent();
   for (; !watchers_.empty() && epoch.has_reached(watchers_.front().ticket); watchers_.pop_front()) {
     const Watcher& watcher = watchers_.front();
     if (epoch.failed()) {

@@ -17,6 +17,8 @@
 
 namespace tidelock::mpi::rma {
 
+class Intent;
+
 struct CountedReport {
   wire::ReportId id = 0;
   Rank origin = 0;
@@ -100,6 +102,9 @@ class Access {
   void close();
   // The same, for an epoch that the program may never have unlocked. That leaves a report.
   void leave_without_unlock();
+  // The program has begun the unlock. Once that is over, the epoch needs no intent.
+  void note_begun_unlock();
+  void leave_intent();
   // Returns once nothing that the epoch has issued can still land. It gives up a place in a queue.
   void let_records_arrive();
   bool is_open() const { return epoch.is_open(); }
@@ -209,6 +214,7 @@ class Access {
 
   protocol::OriginEpoch epoch;
   std::optional<LocalGate> gate;
+  Intent* intent = nullptr;     // while it counts as an exclusive epoch there
   bool has_new_lock = false;    // which check_new_locks() has yet to judge
   Time* first_grant = nullptr;  // of MPI_Win_lock_all's locks, which a new lock's grant lowers
   // What the target's engine said in its first answer under a new lock.
@@ -247,6 +253,7 @@ class Access {
   wire::Mailbox* owner_ = nullptr;  // the target's
   bool owner_untold_ = false;       // of a write in the gate
   std::uint64_t last_record_ = 0;   // of an epoch that the engine may still have, in the outbox
+  bool has_begun_unlock_ = false;
   int calls_under_way_ = 0;
   int waiting_for_calls_ = 0;  // threads
   Fifo<Destination> reads_;

@@ -182,6 +182,7 @@ void check_may_lock(const Window& window, const Access& access) {
 [[gnu::always_inline]] inline void open_exclusive(Window& window, Access& access) try {
   if (!window.intent->enter(wire::Intent::kExclusive)) await_exclusive_intent(window, access);
   window.open(access, Mode::kExclusive);
+  access.intent = &*window.intent;
 } catch (...) {
   window.intent->leave();
   throw;
@@ -265,7 +266,9 @@ void Win_unlock_begin(int rank, MPI_Win win) {
   if (rank == MPI_PROC_NULL) return;
   Access& access = prepare_unlock(window, rank, false);
   if (window.has_independent_epochs) let_overlap(access);
-  if (access.complete_in_gate(Purpose::kUnlock)) return;
+  const bool is_complete = access.complete_in_gate(Purpose::kUnlock);
+  access.note_begun_unlock();
+  if (is_complete) return;
   if (access.is_old()) access.reach(Purpose::kProgress);
   access.sync(Purpose::kUnlock);
   mpi::port::hurry();

@@ -41,10 +41,8 @@ void Window::prepare(Access& access) const {
 void Window::close(Access& access) {
   access.close();
   const auto place = std::find(opened.rbegin(), opened.rend(), &access);
-  if (place != opened.rend()) {
-    opened.erase(std::next(place).base());
-    if (access.mode() == wire::Mode::kExclusive) intent->leave();
-  }
+  if (place != opened.rend()) opened.erase(std::next(place).base());
+  access.leave_intent();
   if (opened.empty()) phase = Phase::kIdle;
 }
 
@@ -62,7 +60,7 @@ void Window::close_all() {
   if (would_leave_report()) let_records_arrive();
   for (Access* access : opened) {
     access->leave_without_unlock();
-    if (access->mode() == wire::Mode::kExclusive) intent->leave();
+    access->leave_intent();
   }
   if (keeps_writers_out()) intent->leave();
   opened.clear();

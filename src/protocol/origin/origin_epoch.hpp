@@ -94,6 +94,7 @@ class OriginEpoch {
   bool granted() const { return acked_ > 0; }
   Failure failure() const { return failure_; }
   bool failed() const { return failure_ != Failure::kNone; }
+  bool is_over() const { return failed() || phase_ == Phase::kUnlocked; }
   std::uint64_t rejected() const { return rejected_; }
   // Whether the target took the lock from this rank, because another waited.
   bool was_revoked() const { return cut_.has_value(); }
