@@ -23,7 +23,8 @@ struct alignas(kCacheLine) Seat {
     return vacated(state) | kHeld | (mode == Mode::kExclusive ? kExclusive : 0);
   }
 
-  // The offsets between which its rank may have written under a shared lock. The engine empties it.
+  // The offsets between which its rank may have written with no exclusive lock. The engine empties
+  // it.
   struct Written {
     std::atomic<std::int64_t> begin;
     std::atomic<std::int64_t> end;  // 0 if it is empty

@@ -90,7 +90,7 @@ class Input : public FuzzedDataProvider {
       case 4:
         return start(wire::Sync{epoch, below(8), below<wire::Purpose>(4)});
       case 5:
-        return start(wire::Confirm{epoch, below(8)});
+        return start(wire::Confirm{epoch, below(8), below(4)});
       case 6:
         return start(wire::Restored{epoch});
       case 7:

@@ -25,6 +25,19 @@ class ServerTest : public testing::Test, Server::Host {
                   std::make_unique<Plain>(bytes.data()));
   }
 
+  // Window 2 has the bytes of window 1 from the eighth on. Rank 1 holds a lock on window 1, and
+  // then its machine stops answering.
+  void overlap_with_silent_rank() {
+    server.expose(0, {.window = 1, .size = 64, .address = 4096},
+                  std::make_unique<Plain>(bytes.data()));
+    server.expose(0, {.window = 2, .size = 56, .address = 4104},
+                  std::make_unique<Plain>(bytes.data() + 8));
+    lock(1, 1, Mode::kShared);
+    silent = 1;
+    last_echo = now;
+    later();
+  }
+
   template <wire::Plain Body>
   void post(Rank origin, const Body& body, Bytes tail = {}) {
     std::vector<std::byte> all(sizeof body + tail.size());
@@ -427,6 +440,53 @@ TEST_F(ServerTest, HoldersDoNotGiveWayForLongToASilentMachine) {
   last_echo = now;
   server.retry();
   EXPECT_EQ(bytes[0], std::byte{1});
+}
+
+TEST_F(ServerTest, AWriteFollowsThoseOfAnotherWindowsHolderOnlyIfItIsStillWanted) {
+  overlap_with_silent_rank();
+  for (const Mode mode : {Mode::kShared, Mode::kExclusive}) {
+    lock(2, 2, mode);
+    last_echo = now;
+    later();
+    put(2, 2, {0, 8});
+    put(1, 1, {0, 8});
+    put(1, 1, {8, 8});
+    EXPECT_EQ(bytes[0], std::byte{1});
+    EXPECT_EQ(bytes[8], std::byte{2});
+    last_echo = now;
+    later();
+    add(2, 2, {0, 8});
+    EXPECT_EQ(bytes[8], std::byte{2});
+    server.retry();
+    EXPECT_EQ(bytes[8], std::byte{3});
+    sync(2, 2, Purpose::kRelease);
+  }
+}
+
+TEST_F(ServerTest, AQuestionKeepsLocksOutOfAnotherWindowButNotForLong) {
+  overlap_with_silent_rank();
+  lock(2, 2, Mode::kShared);
+  put(1, 1, {8, 8});
+  later();
+  lock(3, 2, Mode::kShared);
+  put(3, 2, {0, 8});
+  EXPECT_EQ(bytes[8], std::byte{0});
+  now += 2s;
+  server.tick();
+  EXPECT_EQ(bytes[8], std::byte{3});
+}
+
+TEST_F(ServerTest, AWriteFollowsAFreedWindowOnlyIfItIsStillWanted) {
+  overlap_with_silent_rank();
+  lock(2, 2, Mode::kExclusive);
+  put(2, 2, {0, 8});
+  sync(2, 2, Purpose::kUnlock);
+  server.withdraw(0, 2);
+  put(1, 1, {8, 8});
+  EXPECT_EQ(bytes[8], std::byte{2});
+  last_echo = now;
+  server.retry();
+  EXPECT_EQ(bytes[8], std::byte{1});
 }
 
 TEST_F(ServerTest, AWriteFollowsALocklessEpochOnlyIfItIsStillWanted) {

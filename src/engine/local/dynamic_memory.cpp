@@ -12,7 +12,9 @@ bool DynamicMemory::has_attached(std::span<const Run> runs) {
   for (std::uint64_t i = 0; i < std::min<std::uint64_t>(unread, RegionLog::kChanges); ++i) {
     const auto [address, size] = log().changes[read_++ % RegionLog::kChanges];
     if (size >= 0) {
-      if (regions_.attach(address, size)) expose({address, address + size});
+      if (!regions_.attach(address, size)) continue;
+      expose({address, address + size});
+      ever_attached_.cover({address, address + size});
     } else if (const Stretch region = regions_.region_from(address); regions_.detach(address)) {
       withdraw(region);
     }
@@ -24,6 +26,11 @@ bool DynamicMemory::has_attached(std::span<const Run> runs) {
 Stretch DynamicMemory::region_from(std::int64_t offset) {
   has_attached({});
   return regions_.region_from(offset);
+}
+
+Stretch DynamicMemory::ever_exposed() {
+  has_attached({});
+  return ever_attached_;
 }
 
 // A region may have been attached before a survey had found its mapping.

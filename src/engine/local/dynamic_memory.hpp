@@ -15,6 +15,7 @@ class DynamicMemory final : public ProcessMemory {
 
   bool has_attached(std::span<const Run> runs) override;
   Stretch region_from(std::int64_t offset) override;
+  Stretch ever_exposed() override;
   bool may_stall() override;
 
  private:
@@ -31,6 +32,7 @@ class DynamicMemory final : public ProcessMemory {
   protocol::Bounds regions_{0};
   std::uint64_t surveyed_ = 0;  // how much of the log had been written then
   Time next_survey_{};
+  Stretch ever_attached_;
 };
 
 }  // namespace tidelock::engine

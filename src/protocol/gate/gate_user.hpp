@@ -221,8 +221,7 @@ class GateUser {
   const std::size_t runs = written.size();
   const std::uint64_t state = epoch == kLockless ? 0 : seat_.state.load(std::memory_order_relaxed);
   writer_ = Seat::round_of(state);
-  if ((state & (Seat::kHeld | Seat::kExclusive)) == Seat::kHeld)
-    widen(seat_.written(effect), written);
+  if ((state & Seat::kExclusive) == 0) widen(seat_.written(effect), written);
   const std::uint64_t first = Gate::First::in(word_) % Gate::kLogEntries;
   const std::uint64_t count = Gate::Count::in(word_);
   std::uint64_t saved = 0;

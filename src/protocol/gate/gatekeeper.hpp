@@ -68,6 +68,7 @@ class Gatekeeper {
   ~Gatekeeper();
 
   wire::GateAddress address() const { return site_->address(); }
+  std::size_t seats() const { return seats_; }
   Rank rank_at(std::size_t seat) const { return site_->rank_at(seat); }
   std::size_t seat_of(Rank rank) const;
   bool is_used_by(std::size_t seat) const;
@@ -81,6 +82,8 @@ class Gatekeeper {
   bool has_newcomers() const { return (found_ & wire::Gate::kAdmitted) != 0; }
   // Whether one of them has had a lock, even if it has gone.
   bool had_lock() { return gate_.was_locked.exchange(false); }
+  // Whether one of them may have had no lock, and so no seat.
+  bool had_lockless() const { return gate_.had_lockless.load(); }
   // Calls `take` with the seat, the request and a sight of each holder that was not known.
   template <class Take>
   void meet_newcomers(Take take);
@@ -96,7 +99,7 @@ class Gatekeeper {
   void finished();
 
   Sight look(std::size_t seat) const { return sight_of(seat, gate_.seats[seat].state.load()); }
-  // Where its rank has written under a shared lock since the last call. The gate must be shut.
+  // Where its rank has written with no exclusive lock since the last call. The gate must be shut.
   Stretch take_written(std::size_t seat, wire::Effect effect) {
     wire::Seat::Written& written = gate_.seats[seat].written(effect);
     const std::int64_t end = written.end.load(std::memory_order_relaxed);

@@ -25,6 +25,10 @@ class Beginnings {
       source_ = source;
     }
   }
+  void cover(const Beginnings& others) {
+    note(others.source_, others.latest_);
+    of_others_ = std::max(of_others_, others.of_others_);
+  }
   Time latest_apart_from(Source source) const { return source == source_ ? of_others_ : latest_; }
 
  private:

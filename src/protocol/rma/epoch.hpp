@@ -40,6 +40,7 @@ struct Epoch {
   Hook at_target;  // among its waiters, its holders, or those that need no lock
   Hook as_held;    // granted, but its records wait
   Hook as_asked_again;
+  Hook as_asked_for_overlap;
   Hook of_origin;  // or, once doomed, in the target's list of those
 
   Target* target = nullptr;
@@ -69,14 +70,15 @@ struct Epoch {
   Gatekeeper::Sight sight;                 // the last of that seat
 
   Source source = kOwnMachine;
-  // These five are on the lease clock.
+  // These six are on the lease clock.
   Time arrived_by = kLongAgo;
-  Time delivered_by = kLongAgo;  // its last record
-  Time acted_by = kLongAgo;      // its rank had issued all its accesses so far
-  Time wanted_at = kLongAgo;     // its machine had not given it up by then
-  Time conflict_by = kLongAgo;   // of the other holder's write for which its next one waits
-  bool asked = false;            // for a later `wanted_at`, while it waited
-  bool waits_to_write = false;   // a write came before the grant
+  Time delivered_by = kLongAgo;   // its last record
+  Time acted_by = kLongAgo;       // its rank had issued all its accesses so far
+  Time wanted_at = kLongAgo;      // its machine had not given it up by then
+  Time conflict_by = kLongAgo;    // of the other holder's write for which its next one waits
+  Time held_since = Time::max();  // by a question about an overlapping window, its own or not
+  bool asked = false;             // for a later `wanted_at`, while it waited
+  bool waits_to_write = false;    // a write came before the grant
   Share share;
 
   Buffer parked;          // records that came before the grant, or are held back

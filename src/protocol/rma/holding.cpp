@@ -4,15 +4,20 @@
 // follows another source's epoch, its origin's machine must have echoed a stamp that is no older
 // than that epoch's arrival. It had not given up by then, whatever any clock says. Meanwhile no
 // later epoch is granted, or the write could be overtaken for ever. A write with no lock
-// is never given up, but its rank may have died, which the echo would follow. It asks only after
-// epochs with locks, since no other can begin before the owner has heard of that death.
+// is never given up, but its rank may have died, which the echo would follow. Of epochs that
+// have begun it asks only after those with locks, since no other can begin before the owner has
+// heard of that death.
 // A holder may also hear the news inside its epoch. So once it has let go of its lock, the echo
 // must be no older than its last access. Until then only its writes count, and only those that
-// conflict, or every write beside a shared holder would wait. If it writes such bytes again while
-// the question is out, other sources' writes wait for the second answer, unless it is overdue.
-// Such a question keeps no lock out, since among many machines one is always open. An origin
-// may waive the question if its program takes news of failures only from MPI. Such news comes
-// behind the lease clock or the End that stops the write.
+// conflict, or every write beside a shared holder would wait. So do the writes of an epoch with no
+// lock. If it writes such bytes again while the question is out, other sources' writes wait for the
+// second answer, unless it is overdue. Such a question keeps no lock out, since among many machines
+// one is always open. An origin may waive the question if its program takes news of failures only
+// from MPI. Such news comes behind the lease clock or the End that stops the write.
+//
+// The epochs of the rank's other windows over the same bytes count too. While such a question is
+// out, the locks and other sources' writes that come to those windows wait, unless it is overdue.
+// None waits for a question that began after its own wait, so neither side starves.
 //
 // A local origin needs no question. Its writes stop as soon as its process begins to end.
 //
@@ -53,11 +58,6 @@ bool is_overdue(const Epoch& asked, Time lease_time) {
   return asked.wanted_at < lease_time - 2 * timing::kLease;
 }
 
-bool must_give_way(const Epoch& writer) {
-  const auto& line = writer.target->asked_again;
-  return !line.empty() && writer.locks() && line.front().source != writer.source;
-}
-
 bool has_pages(Epoch& epoch, const wire::Operation& header, Bytes body) {
   Memory& memory = *epoch.target->memory;
   if (epoch.paged_in || header.action == Action::kCheck || !memory.may_stall()) return true;
@@ -93,11 +93,68 @@ bool Server::may_follow_holders(Epoch& epoch, const wire::Operation& header, Byt
   const Time needed = writes.latest_apart_from(epoch.source, effect, operation.outline());
   if (was_wanted_at(epoch, needed)) return true;
   const Time before = std::exchange(epoch.conflict_by, needed);
-  if (before != kLongAgo && before < needed && epoch.locks() && !epoch.as_asked_again.is_linked() &&
+  if (before != kLongAgo && before < needed && !epoch.as_asked_again.is_linked() &&
       !is_overdue(epoch, host_.lease_time())) {
     target.asked_again.push_back(epoch);
   }
   return false;
+}
+
+// The date that a write through another window must follow. The target's gate must be shut.
+Time Server::latest_use_apart_from(Target& target, Source source, wire::Effect effect,
+                                   const Run& run) {
+  // Nobody dates an exclusive holder's writes, so its epoch counts as begun when they are found.
+  if (std::exchange(target.may_have_written, false) && target.lock.holding() == 1) {
+    const Epoch& holder = target.lock.holders().front();
+    if (holder.exclusive()) target.locked.note(holder.source, host_.lease_time());
+  }
+  return std::max({target.locked.latest_apart_from(source),
+                   target.released.latest_apart_from(source),
+                   target.shared_writes.latest_apart_from(source, effect, run)});
+}
+
+bool Server::may_follow_other_windows(Epoch& epoch, Bytes body) {
+  Target& target = *epoch.target;
+  if (!epoch.remote || epoch.wanted_at == Time::max()) return true;
+  if (!target.may_overlap() && dynamic_windows_ == 0) return true;
+  Operation& operation = Operation::scratch();
+  if (!operation.decode(body)) return true;
+  const Run run = operation.outline();
+  Time needed = kLongAgo;
+  for_each_over(target, run.stretch(), [&](Target& other) {
+    if (!target.is_dynamic && !other.may_overlap()) return;  // the write is out of range
+    Run there = run;
+    there.offset += target.address - other.address;
+    if (other.lost || !other.memory->ever_exposed().meets(there.stretch())) return;
+    shut_gate(other);
+    other.is_under_dynamic |= target.is_dynamic && !other.is_dynamic;
+    needed =
+        std::max(needed, latest_use_apart_from(other, epoch.source, operation.effect(), there));
+  });
+  if (was_wanted_at(epoch, needed)) return true;
+  epoch.held_since = std::min(epoch.held_since, host_.lease_time());
+  if (!epoch.as_asked_for_overlap.is_linked()) asked_for_overlap_.push_back(epoch);
+  return false;
+}
+
+// The writer that the target's later locks and writes must not overtake, if there is one.
+const Epoch* Server::first_asked_for_overlap(const Target& target) {
+  if (!target.may_overlap() || asked_for_overlap_.empty()) return nullptr;
+  const Time now = host_.lease_time();
+  for (const Epoch& asked : asked_for_overlap_) {
+    if (asked.target->rank == target.rank && !is_overdue(asked, now)) return &asked;
+  }
+  return nullptr;
+}
+
+bool Server::must_give_way(Epoch& writer) {
+  if (const Epoch* asked = first_asked_for_overlap(*writer.target)) {
+    if (asked == &writer) return false;  // or the firsts of two lines could wait for each other
+    writer.held_since = std::min(writer.held_since, host_.lease_time());
+    if (asked->source != writer.source && asked->held_since <= writer.held_since) return true;
+  }
+  const auto& line = writer.target->asked_again;
+  return !line.empty() && line.front().source != writer.source;
 }
 
 // So that the questions of a queue overlap, and its answers are there when the turns come.
@@ -129,8 +186,10 @@ Target::Held* Server::line_for(Epoch& epoch, const wire::Record& request) {
   }
   if (!epoch.remote && may_write(*operation) && host_.is_dying(epoch.origin))
     return &epoch.target->backed_up;
-  if (may_write(*operation) && !may_follow_holders(epoch, *operation, request.body))
+  if (may_write(*operation) && (!may_follow_holders(epoch, *operation, request.body) ||
+                                !may_follow_other_windows(epoch, request.body))) {
     return &epoch.target->backed_up;
+  }
   if (may_write(*operation) && must_give_way(epoch)) {
     epoch.last_served = now_;  // the wait is not of its making
     return &epoch.target->backed_up;
@@ -147,6 +206,12 @@ bool Server::hold_back(Epoch& epoch, const wire::Record& request) {
     Target::Held* line = line_for(epoch, request);
     if (line == nullptr) {
       if (epoch.as_asked_again.is_linked()) epoch.as_asked_again.unlink(), schedule(*epoch.target);
+      if (epoch.as_asked_for_overlap.is_linked()) {
+        epoch.as_asked_for_overlap.unlink();
+        for (const auto& [bytes, other] : footprints_) {
+          if (other->rank == epoch.target->rank && other->may_overlap()) schedule(*other);
+        }
+      }
       epoch.conflict_by = kLongAgo;
       return epoch.paged_in = false;
     }

@@ -40,6 +40,9 @@ class Memory {
   // The first attached region that ends after `offset`, or an empty one beyond all offsets.
   virtual Stretch region_from(std::int64_t /*offset*/) { return Stretch::everything(); }
 
+  // Has all the offsets that are in the window, or ever were.
+  virtual Stretch ever_exposed() { return Stretch::everything(); }
+
   // Whether some of its bytes are or were in a window that this server cannot compare with it:
   // another rank's, or one over a second mapping of them.
   virtual bool is_exposed_elsewhere() const { return false; }

@@ -12,6 +12,7 @@ constexpr std::uint64_t kFar = std::uint64_t{1} << 60;
 // Which bytes a dynamic window shares shows only as they are written.
 void Server::add_footprint(Target& target, const wire::Expose& window) {
   target.is_dynamic = window.backing == wire::Backing::kDynamic;
+  dynamic_windows_ += target.is_dynamic ? 1 : 0;
   if (target.is_dynamic) return footprints_.push_back({{0, INT64_MAX}, &target});
   if (window.address == 0 || window.address > kFar || std::cmp_greater(window.size, kFar)) return;
   target.address = static_cast<std::int64_t>(window.address);
@@ -33,8 +34,12 @@ void Server::remove_footprint(Target& target) {
   if (place == footprints_.end()) return;
   const Stretch mine = std::exchange(*place, footprints_.back()).bytes;
   footprints_.pop_back();
-  const auto is_dynamic = [](const Footprint& each) { return each.target->is_dynamic; };
-  if (target.is_dynamic && std::ranges::none_of(footprints_, is_dynamic)) {
+  // Its dates are lost, so the windows that remain count it as used until now.
+  for (const auto& [bytes, other] : footprints_) {
+    if (bytes.meets(mine) && other->rank == target.rank)
+      other->released.note(kOwnMachine, host_.lease_time());
+  }
+  if (target.is_dynamic && --dynamic_windows_ == 0) {
     for (const auto& [bytes, other] : footprints_) {
       if (std::exchange(other->is_under_dynamic, false)) shut_gate(*other);
     }

@@ -62,7 +62,7 @@ void Server::take_gate(Target& target, std::size_t dead) {
     target.granted.note(kOwnMachine, by);
     if (had_lock) target.locked.note(kOwnMachine, by);
   }
-  note_seated_writes(target);
+  date_gate_writes(target);
 
   std::size_t last = Gatekeeper::kNobody;
   Epoch* writer = nullptr;
@@ -121,18 +121,22 @@ void Server::look_at_seats(Target& target) {
 }
 
 // Writes in the gate are dated when they are found.
-void Server::note_seated_writes(Target& target) {
+void Server::date_gate_writes(Target& target) {
+  Gatekeeper& gate = *target.gate;
   std::optional<Time> now;
-  for (const auto& [seat, epoch] : target.seated) {
+  const auto note = [&](std::size_t seat, Epoch* epoch) {
     for (const wire::Effect effect : {wire::Effect::kReplaces, wire::Effect::kCombines}) {
-      const Stretch bytes = target.gate->take_written(seat, effect);
+      const Stretch bytes = gate.take_written(seat, effect);
       if (bytes.empty()) continue;
       if (!now) now = host_.lease_time();
-      epoch->acted_by = *now;
+      if (epoch != nullptr) epoch->acted_by = *now;
       target.shared_writes.note(effect,
                                 {{bytes.begin, bytes.end - bytes.begin}, kOwnMachine, *now});
     }
-  }
+  };
+  for (const auto& [seat, epoch] : target.seated) note(seat, epoch);
+  if (!gate.has_newcomers() || !gate.had_lockless()) return;
+  for (std::size_t seat = 0; seat < gate.seats(); ++seat) note(seat, nullptr);
 }
 
 // Catches up with a seated epoch's flushes and its unlock. A release follows such an unlock.
@@ -194,9 +198,12 @@ void Server::open_shut_gates() {
     Target& target = shut_.front();
     if (target.seats_wanted) offer_seats(target);
     LockQueue& lock = target.lock;
-    const bool strangers = lock.holding() > target.seated.size() || !target.unsure.empty();
+    const bool strangers = lock.holding() > target.seated.size() || !target.unsure.empty() ||
+                           first_asked_for_overlap(target) != nullptr;
     const bool queue = lock.waiting() > 0;
     const bool is_simple = target.is_simple() && target.asked_again.empty();
+    const Stretch for_engine = is_simple ? Stretch() : only_for_engine(target);
+    target.may_have_written |= for_engine.begin != Stretch::everything().begin;
     target.gate->open({
         .barred =
             strangers || queue || !target.doomed.empty() || (!is_simple && awaits_digests(target)),
@@ -204,7 +211,7 @@ void Server::open_shut_gates() {
             strangers || (queue && (lock.waiters().front().far || lock.waiters().back().far)),
         .unsaved = target.ledger.unsaved(),
         .newest_report = target.ledger.newest(),
-        .only_for_engine = is_simple ? Stretch() : only_for_engine(target),
+        .only_for_engine = for_engine,
     });
   }
 }

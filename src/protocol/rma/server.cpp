@@ -118,6 +118,7 @@ void Server::handle(const wire::Record& request, Arrival arrival) {
     if (epoch->applied) epoch->arrived_whole = false;
     epoch->delivered_by = host_.lease_time();
   }
+  if (!epoch->as_held.is_linked()) epoch->held_since = Time::max();
   if (epoch->remote) {
     if (request.header.kind == Kind::kOperation) epoch->acted_by = epoch->delivered_by;
   } else if (request.header.kind == Kind::kSync) {
@@ -194,7 +195,8 @@ void Server::advance(Target& target) {
 void Server::grant_waiters(Target& target) {
   const auto ready = [&](Epoch& epoch) {
     if (epoch.from->paused || (epoch.direct && awaits_digests(target))) return false;
-    if (host_.leased(epoch.origin) &&
+    const Epoch* asked = first_asked_for_overlap(target);
+    if ((asked == nullptr || epoch.arrived_by < asked->held_since) && host_.leased(epoch.origin) &&
         (!epoch.exclusive() || is_still_wanted(epoch, epoch.waits_to_write))) {
       return true;
     }
@@ -310,7 +312,8 @@ bool Server::operate(Epoch& epoch, Bytes body) {
   const auto outcome = epoch.rejecting ? Operation::Outcome{Memory::Result::kFault}
                                        : operation.apply(*target.memory, fetched);
   target.written |= outcome.wrote;
-  if (outcome.wrote && epoch.mode == wire::Mode::kShared) {
+  target.may_have_written |= outcome.wrote;
+  if (outcome.wrote && !epoch.exclusive()) {
     if (!epoch.remote) epoch.acted_by = host_.lease_time();
     target.shared_writes.note(operation.effect(),
                               {operation.outline(), epoch.source, epoch.acted_by});
@@ -404,7 +407,7 @@ void Server::leave_queue(Epoch& epoch) {
   Target& target = *epoch.target;
   target.lock.remove(epoch);
   if (epoch.state != Epoch::State::kWaiting) target.released.note(epoch.source, epoch.acted_by);
-  if (target.lock.holding() == 0) target.shared_writes.clear();  // `released` covers them
+  if (target.lock.holding() == 0) target.shared_writes.move_to(target.released);
   if (epoch.direct) target.comparison_after_stores = target.digests.next_comparison();
 }
 

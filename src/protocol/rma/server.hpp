@@ -128,6 +128,10 @@ class Server {
   bool is_still_wanted(Epoch& epoch, bool writes);
   bool was_wanted_at(Epoch& epoch, Time needed);
   bool may_follow_holders(Epoch& epoch, const wire::Operation& header, Bytes body);
+  Time latest_use_apart_from(Target& target, Source source, wire::Effect effect, const Run& run);
+  bool may_follow_other_windows(Epoch& epoch, Bytes body);
+  const Epoch* first_asked_for_overlap(const Target& target);
+  bool must_give_way(Epoch& writer);
   void ask_early(Epoch& waiter, const wire::Record& request);
   bool may_send(Rank origin, Share& share);
   Target::Held* line_for(Epoch& epoch, const wire::Record& request);
@@ -174,7 +178,7 @@ class Server {
   static void seat_epoch(Epoch& epoch, std::size_t seat, Gatekeeper::Sight sight);
   void unseat(Epoch& epoch);
   void look_at_seats(Target& target);
-  void note_seated_writes(Target& target);
+  void date_gate_writes(Target& target);
   void follow(Epoch& epoch, Gatekeeper::Sight sight);
 
   // writes.cpp
@@ -245,7 +249,8 @@ class Server {
 
   Table<Target> targets_;
   std::vector<Footprint> footprints_;
-  std::vector<std::byte> before_;  // as prepare_write() found them
+  std::size_t dynamic_windows_ = 0;  // among those
+  std::vector<std::byte> before_;    // as prepare_write() found them
   std::set<Rank> ended_owners_;
   bool has_owner_ended_ = false;
   std::unordered_map<Rank, Origin> origins_;
@@ -260,6 +265,8 @@ class Server {
   ListOf<Target, &Target::watched> watched_;  // contended
   ListOf<Target, &Target::gated> gated_;
   ListOf<Target, &Target::shut> shut_;  // their gates
+  // Writers that wait for an echo on account of another window.
+  ListOf<Epoch, &Epoch::as_asked_for_overlap> asked_for_overlap_;
   Effort allowance_ = kSlice;
 
   Counters counters_;

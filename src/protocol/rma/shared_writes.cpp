@@ -1,6 +1,7 @@
 #include "protocol/rma/shared_writes.hpp"
 
 #include <cstdlib>
+#include <utility>
 
 namespace tidelock::protocol {
 namespace {
@@ -55,12 +56,12 @@ void SharedWrites::note(wire::Effect effect, const Write& write) {
   oldest = write;
 }
 
-void SharedWrites::clear() {
+void SharedWrites::move_to(Beginnings& dates) {
   for (History* history : {&replacing_, &combining_}) {
     if (history->recent.empty()) continue;
     history->recent.clear();
     history->summaries.clear();
-    history->all = {};
+    dates.cover(std::exchange(history->all, {}));
   }
 }
 

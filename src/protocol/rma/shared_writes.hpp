@@ -1,4 +1,5 @@
-// Where and when the holders of one target's shared lock have written. It may overstate both.
+// Where and when one target's epochs with a shared lock or none have written. It may overstate
+// both.
 #pragma once
 
 #include <vector>
@@ -20,7 +21,8 @@ class SharedWrites {
   static constexpr std::size_t kRemembered = 64;
 
   void note(wire::Effect effect, const Write& write);
-  void clear();
+  // Keeps only the dates, and those in `dates`.
+  void move_to(Beginnings& dates);
 
   // These give the date of other sources' last write that conflicts with one of this effect,
   // anywhere or in the run. Two writes that combine do not conflict, since neither undoes the

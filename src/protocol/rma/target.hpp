@@ -41,6 +41,7 @@ struct Target {
   bool is_under_dynamic = false;  // such a window may have written some of its bytes
   std::size_t overlaps = 0;       // other windows, none of them dynamic, that have some of them
   bool wrote_last = false;        // of the windows that overlap it, so its gate may take writes
+  bool may_have_written = false;  // since a write through one of those last looked
   bool may_overlap() const { return overlaps > 0 || is_dynamic || is_under_dynamic; }
   // Whether a write concerns nothing but its ledger.
   bool is_simple() const { return !may_overlap() && digests.empty(); }

@@ -2,7 +2,7 @@
 # told_in_epoch.sh BIN [near|far] [shared|all|exclusive] [put|add|store] [overlap]: see told_in_epoch.c.
 # From the put on, hosts 1 and 3 lose host 2's packets. Once the holder has saved its value, the put alone gets through.
 . "$(dirname "$0")/../lib/hosts.sh"
-"$BIN/mpicc" "$HERE/told_in_epoch.c" -o program || exit 2
+"$BIN/mpicc" "$HERE/${PROGRAM:-told_in_epoch}.c" -o program || exit 2
 await() { for _ in $(seq 2000); do [ -e "$1" ] && return; sleep 0.005; done; }
 make_hosts 3
 sed -i 's/$/:2/' hosts

@@ -1,0 +1,130 @@
+// A put of kOrigin's is delayed, and kOrigin dies. A rank learns that through a file, and writes
+// the same word. The old put must not land on top. The arguments say how that rank writes: fence
+// near|far: by a put in the same fence epoch, from the target's machine or from another.
+// other_fence near|far: the same through a second window, while kOrigin's put is under a lock.
+// store|detached: it is kTarget, and stores under the lock of a dynamic window over those bytes.
+// With "detached" it then detaches them. freed: the same through a created window, which it then
+// frees. neighbour: it is kNear, and puts through a window of its own over kTarget's shared
+// segment.
+#include <mpi-ext.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+enum { kTarget, kNear, kOrigin, kWitness, kFar };
+enum { kLongPut = 128 };  // words, so that the script knows its packet by the length
+
+static char** words;
+static const long old[kLongPut] = {111}, fresh = 222, zero = 0;
+
+static int has(const char* word) {
+  for (char** each = words; *each != NULL; ++each) {
+    if (!strcmp(*each, word)) return 1;
+  }
+  return 0;
+}
+static void await_file(const char* name) {
+  while (access(name, F_OK) != 0) usleep(1000);
+}
+static void make_file(const char* name) { fclose(fopen(name, "w")); }
+static void die(int number) { raise(SIGKILL); }
+
+// Returns once the target has all that this rank has issued.
+static void round_trip(MPI_Win win) {
+  MPI_Win_lock(MPI_LOCK_SHARED, kTarget, 0, win);
+  MPI_Put(&zero, 1, MPI_LONG, kTarget, 0, 1, MPI_LONG, win);
+  MPI_Win_unlock(kTarget, win);
+}
+
+static void write_alone(long* word) {
+  MPI_Win own;
+  if (has("store") || has("detached")) {
+    MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_SELF, &own);
+    MPI_Win_attach(own, word, 8);
+  } else {
+    MPI_Win_create(word, 8, 8, MPI_INFO_NULL, MPI_COMM_SELF, &own);
+  }
+  await_file("told");
+  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, own);
+  has("neighbour") ? MPI_Put(&fresh, 1, MPI_LONG, 0, 0, 1, MPI_LONG, own) : (*word = fresh);
+  MPI_Win_unlock(0, own);
+  if (has("detached")) MPI_Win_detach(own, word);
+  if (has("freed")) MPI_Win_free(&own);
+}
+
+int main(int argc, char** argv) {
+  words = argv + 1;
+  const int writer = has("far") ? kFar : has("near") || has("neighbour") ? kNear : kTarget;
+  int rank;
+  long *base, *unused;
+  MPI_Win win, fenced = MPI_WIN_NULL;
+  MPI_Win life;  // kOrigin holds its lock, whose reclaim tells kWitness within the put's lease
+  MPI_Init(&argc, &argv);
+  setlinebuf(stdout);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  if (has("neighbour")) {
+    MPI_Comm machine;
+    MPI_Win shared;
+    MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &machine);
+    MPI_Win_allocate_shared(sizeof old, 8, MPI_INFO_NULL, machine, &base, &shared);
+    MPI_Win_create(base, sizeof old, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &win);
+    MPI_Win_shared_query(shared, 0, &(MPI_Aint){0}, &(int){0}, &base);
+  } else {
+    MPI_Win_allocate(sizeof old, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &win);
+  }
+  MPI_Win_allocate(8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &unused, &life);
+  MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN);
+  MPI_Win_set_errhandler(life, MPI_ERRORS_RETURN);
+  if (has("fence")) fenced = win;
+  if (has("other_fence")) MPI_Win_create(base, 8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &fenced);
+  if (fenced != MPI_WIN_NULL) {
+    MPI_Win_set_errhandler(fenced, MPI_ERRORS_RETURN);
+    for (int i = 0; i < 3; ++i) {  // so that a near writer has found the gate
+      MPI_Win_fence(0, fenced);
+      if (rank == writer) MPI_Put(&zero, 1, MPI_LONG, kTarget, 0, 1, MPI_LONG, fenced);
+    }
+    MPI_Win_fence(0, fenced);
+  }
+  if (rank == kOrigin) {
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kWitness, 0, life);
+    MPI_Win_flush(kWitness, life);
+    if (!has("fence")) MPI_Win_lock(MPI_LOCK_SHARED, kTarget, 0, win);
+    MPI_Put(&zero, 1, MPI_LONG, kTarget, 1, 1, MPI_LONG, win);
+    round_trip(life);
+    puts("ready");
+    while (access("rest", F_OK) != 0) round_trip(life), usleep(5000);
+    round_trip(life), usleep(60000);
+    make_file("resting");
+    await_file("go");
+    signal(SIGALRM, die), ualarm(50000, 0);
+    MPI_Put(old, kLongPut, MPI_LONG, kTarget, 0, kLongPut, MPI_LONG, win);
+    has("fence") ? MPI_Win_fence(0, win) : MPI_Win_flush(kTarget, win);
+    pause();
+  } else if (rank == kWitness) {
+    await_file("go");
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, kWitness, 0, life);
+    MPI_Win_unlock(kWitness, life);
+    make_file("told");
+  } else if (rank == writer && fenced != MPI_WIN_NULL) {
+    await_file("told");
+    MPI_Put(&fresh, 1, MPI_LONG, kTarget, 0, 1, MPI_LONG, fenced);
+    round_trip(life);
+  } else if (rank == writer) {
+    write_alone(base);
+  }
+  if (rank == kTarget) {
+    const volatile long* word = base;
+    while (*word != fresh) usleep(100);
+    make_file("saved");
+    await_file("healed");
+    printf("RESULT name=told_in_other_epoch ok=%d finally=%ld\n", *word == fresh, *word);
+    make_file("done");
+  }
+  await_file("done");
+  if (fenced != MPI_WIN_NULL) MPI_Win_fence(MPI_MODE_NOSUCCEED, fenced);
+  MPI_Win_free(&life);
+  return MPI_Finalize();
+}
