@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/format.hpp"
+#include "base/proc.hpp"
 
 namespace tidelock::engine {
 namespace {
@@ -17,7 +18,7 @@ struct Folder {
 
 std::vector<Folder> folders_above(const std::string& process, const std::string& controller) {
   std::vector<Folder> folders;
-  std::ifstream list(formatted("/proc/{}/cgroup", process));
+  std::ifstream list(proc_folder(process) + "/cgroup");
   for (std::string line; std::getline(list, line);) {
     const bool unified = line.starts_with("0::");
     std::string controllers = line.substr(0, line.find('/'));

@@ -8,7 +8,7 @@
 #include "base/affinity.hpp"
 #include "base/clock.hpp"
 #include "base/format.hpp"
-#include "base/threads.hpp"
+#include "base/proc.hpp"
 #include "engine/local/control_groups.hpp"
 
 namespace tidelock::engine {
@@ -58,10 +58,11 @@ void CoreMeter::read_process(pid_t process, CoreReading& reading) {
   reading.used += rate(Counter::kUsed, process, used.tv_sec * 1s + Time(used.tv_nsec)).value_or(0);
 }
 
-void CoreMeter::read_thread(pid_t thread, CoreReading& reading) {
+void CoreMeter::read_thread(const ThreadEntry& entry, CoreReading& reading) {
+  const auto& [thread, folder] = entry;
   std::int64_t running_ns = 0;
   std::int64_t waiting_ns = 0;
-  if (!(std::ifstream(formatted("/proc/{}/schedstat", thread)) >> running_ns >> waiting_ns)) return;
+  if (!(std::ifstream(folder + "/schedstat") >> running_ns >> waiting_ns)) return;
   const double waiting = rate(Counter::kWaiting, thread, Time(waiting_ns)).value_or(0);
   const double running = rate(Counter::kRunning, thread, Time(running_ns)).value_or(0);
   reading.running += running;
@@ -107,10 +108,10 @@ CoreReading CoreMeter::read(const std::vector<pid_t>& ranks) {
                       .quota = processor_quota(ranks.empty() ? getpid() : ranks[0])};
   for (const pid_t rank : ranks) {
     read_process(rank, reading);
-    read_thread(rank, reading);
+    read_thread({rank, proc_folder(rank)}, reading);
   }
   read_process(getpid(), reading);
-  for (const pid_t thread : threads_of(getpid())) read_thread(thread, reading);
+  for (const ThreadEntry& thread : threads_of(getpid())) read_thread(thread, reading);
   read_cores(reading);
   overslept_ = 0s;
   return reading;

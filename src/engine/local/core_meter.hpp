@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "base/proc.hpp"
 #include "protocol/health/cores.hpp"
 
 namespace tidelock::engine {
@@ -26,7 +27,7 @@ class CoreMeter {
   // The counter's growth for each second since the last reading, if it was read then.
   std::optional<double> rate(Counter counter, int subject, Time total);
   void read_process(pid_t process, protocol::health::CoreReading& reading);
-  void read_thread(pid_t thread, protocol::health::CoreReading& reading);
+  void read_thread(const ThreadEntry& entry, protocol::health::CoreReading& reading);
   void read_cores(protocol::health::CoreReading& reading);
 
   std::uint32_t kernel_;

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/fd.hpp"
-#include "base/format.hpp"
 #include "base/memory_limits.hpp"
+#include "base/proc.hpp"
 
 namespace tidelock::engine {
 namespace {
@@ -43,7 +43,7 @@ FilePages::Shared mapping_in(const std::string& line) {
 }  // namespace
 
 bool is_write_protected(pid_t thread, const Stretch& addresses) {
-  std::ifstream maps(formatted("/proc/{}/maps", thread));
+  std::ifstream maps(proc_folder(thread) + "/maps");
   for (std::string line; std::getline(maps, line);) {
     if (mode_in(line)[1] != 'w' && mapping_in(line).addresses.meets(addresses)) return true;
   }
@@ -53,7 +53,7 @@ bool is_write_protected(pid_t thread, const Stretch& addresses) {
 void FilePages::survey(pid_t thread) {
   parts_.clear();
   shared_.clear();
-  std::ifstream maps(formatted("/proc/{}/maps", thread));
+  std::ifstream maps(proc_folder(thread) + "/maps");
   for (std::string line; std::getline(maps, line);) {
     const std::size_t path = line.find('/');
     const bool on_disk =
@@ -91,7 +91,7 @@ Stretch FilePages::among(const Stretch& addresses) const {
 
 // A file system may hold up a write to a shared page even if that is in memory.
 bool FilePages::are_ready(pid_t thread, std::span<const Span> spans, bool writes) {
-  const Fd pagemap(open(formatted("/proc/{}/pagemap", thread).c_str(), O_RDONLY | O_CLOEXEC));
+  const Fd pagemap(open((proc_folder(thread) + "/pagemap").c_str(), O_RDONLY | O_CLOEXEC));
   std::vector<std::uint64_t> words;
   for (const auto& [start, end] : spans) {
     words.assign((end - start) / page_bytes(), 0);

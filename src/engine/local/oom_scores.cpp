@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "base/format.hpp"
 #include "base/memory_limits.hpp"
+#include "base/proc.hpp"
 #include "engine/local/control_groups.hpp"
 #include "protocol/timing.hpp"
 
@@ -28,7 +29,7 @@ std::uint64_t all_memory() {
 
 std::uint64_t shared_resident_bytes(pid_t pid) {
   std::uint64_t pages = 0;
-  std::ifstream(formatted("/proc/{}/statm", pid)) >> pages >> pages >> pages;
+  std::ifstream(proc_folder(pid) + "/statm") >> pages >> pages >> pages;
   return pages * page_bytes();
 }
 
@@ -40,7 +41,7 @@ std::uint64_t shared_points(pid_t pid, std::uint64_t own_bytes) {
 
 std::uint64_t number_of(pid_t pid, std::string_view file) {
   std::int64_t number = 0;
-  std::ifstream(formatted("/proc/{}/{}", pid, file)) >> number;
+  std::ifstream(formatted("{}/{}", proc_folder(pid), file)) >> number;
   return std::max<std::int64_t>(number, 0);
 }
 
@@ -67,7 +68,7 @@ void OomScores::adjust(RankPort& rank) {
   if (pid == 0 || rank.is_closed()) return;
   const std::uint64_t points = shared_points(pid, rank.own_bytes());
   if (std::exchange(rank.oom_points, points) != points) {
-    std::ofstream(formatted("/proc/{}/oom_score_adj", pid)) << kAllPoints - points;
+    std::ofstream(proc_folder(pid) + "/oom_score_adj") << kAllPoints - points;
   }
   if (is_at_risk_) best_score_ = std::max(best_score_, number_of(pid, "oom_score"));
 }

@@ -13,86 +13,83 @@
 #include <utility>
 
 #include "base/format.hpp"
-#include "base/threads.hpp"
+#include "base/proc.hpp"
 
 namespace tidelock::engine {
 namespace {
 
-std::string text_of(pid_t process, pid_t thread, std::string_view file) {
+std::string text_of(const ThreadEntry& thread, std::string_view file) {
   std::string text;
-  std::getline(std::ifstream(formatted("/proc/{}/task/{}/{}", process, thread, file)), text, '\0');
+  std::getline(std::ifstream(formatted("{}/{}", thread.folder, file)), text, '\0');
   return text;
 }
 
-// Otherwise its numbers are those of other processes.
-bool proc_shows_own_namespace() {
-  std::error_code absent;
-  return std::filesystem::read_symlink("/proc/self", absent) == std::to_string(getpid());
-}
+bool is_gone(pid_t thread) { return kill(thread, 0) != 0 && errno == ESRCH; }
 
 // Reading `stat` instead could leave this thread to free that memory.
-bool has_program(pid_t process, pid_t thread) {
+bool has_program(const ThreadEntry& thread) {
   char first = 0;
-  if (readlink(formatted("/proc/{}/task/{}/exe", process, thread).c_str(), &first, 1) >= 0)
-    return true;
-  return errno != ENOENT && (kill(thread, 0) == 0 || errno != ESRCH);
+  if (readlink((thread.folder + "/exe").c_str(), &first, 1) >= 0) return true;
+  return errno != ENOENT && !is_gone(thread.id);
 }
 
-}  // namespace
+struct ThreadState {
+  char state = 0;          // as ps shows it, or 0 if the thread is gone
+  std::uint32_t core = 0;  // on which it last ran
+};
 
-ThreadState state_of(pid_t process, pid_t thread) {
+ThreadState state_of(const ThreadEntry& thread) {
   constexpr int kState = 3;  // fields as numbered in proc(5)
-  constexpr int kStack = 28;
   constexpr int kProcessor = 39;
-  const std::string text = text_of(process, thread, "stat");
+  const std::string text = text_of(thread, "stat");
   std::istringstream fields(text.substr(text.rfind(')') + 1));
   ThreadState found;
   std::string other;
   fields >> found.state;
-  for (int field = kState + 1; field < kStack; ++field) fields >> other;
-  fields >> found.stack;
-  for (int field = kStack + 1; field < kProcessor; ++field) fields >> other;
+  for (int field = kState + 1; field < kProcessor; ++field) fields >> other;
   fields >> found.core;
   return found;
 }
 
+}  // namespace
+
 // A thread that is about to sleep may yet be woken with no switch. Not so if it has to move, or if
 // the kernel can name the place where it sleeps.
 bool has_left_core(pid_t process, std::uint32_t core) {
-  const std::vector<pid_t> threads = threads_of(process);
-  if (threads.empty()) return kill(process, 0) != 0 && errno == ESRCH;
-  return std::ranges::all_of(threads, [&](pid_t thread) {
-    const ThreadState found = state_of(process, thread);
-    if (found.state == 0) return kill(thread, 0) != 0 && errno == ESRCH;
+  const std::vector<ThreadEntry> threads = threads_of(process);
+  if (threads.empty()) return is_gone(process);
+  return std::ranges::all_of(threads, [&](const ThreadEntry& thread) {
+    const ThreadState found = state_of(thread);
+    if (found.state == 0) return is_gone(thread.id);
     if (found.core != core || found.state == 'Z') return true;
     if (found.state == 'R') return false;
     cpu_set_t allowed;
-    return (sched_getaffinity(thread, sizeof allowed, &allowed) == 0 &&
+    return (sched_getaffinity(thread.id, sizeof allowed, &allowed) == 0 &&
             !CPU_ISSET(core, &allowed)) ||
-           text_of(process, thread, "wchan").size() > 1;
+           text_of(thread, "wchan").size() > 1;
   });
 }
 
 // A listing can skip live threads while others end. So this counts the threads, and then looks for
 // as many that had given up their memory before.
 bool is_exiting(pid_t process) {
-  static const bool can_look = proc_shows_own_namespace();
   while (true) {
-    const std::vector<pid_t> threads = can_look ? threads_of(process) : std::vector<pid_t>();
-    if (threads.empty()) return kill(process, 0) != 0 && errno == ESRCH;
-    if (std::ranges::any_of(threads, [&](pid_t thread) { return has_program(process, thread); }))
-      return false;
+    const std::vector<ThreadEntry> threads = threads_of(process);
+    if (threads.empty()) return is_gone(process);
+    if (std::ranges::any_of(threads, has_program)) return false;
     struct stat folder {};  // with two links of its own, and one for each thread
-    if (stat(formatted("/proc/{}/task", process).c_str(), &folder) != 0) continue;
-    const auto was_listed = [&](pid_t thread) { return std::ranges::count(threads, thread) != 0; };
+    if (stat((proc_folder(process) + "/task").c_str(), &folder) != 0) continue;
+    const auto was_listed = [&](const ThreadEntry& thread) {
+      return std::ranges::count(threads, thread) != 0;
+    };
     const auto remaining = std::ranges::count_if(threads_of(process), was_listed);
     if (std::cmp_greater_equal(remaining + 2, folder.st_nlink)) return true;
   }
 }
 
 std::optional<std::uint64_t> instruction_of(pid_t process, std::uint64_t stack) {
-  for (const pid_t thread : threads_of(process)) {
-    const std::string place = text_of(process, thread, "syscall");
+  for (const ThreadEntry& thread : threads_of(process)) {
+    const std::string place = text_of(thread, "syscall");
     const std::size_t last = place.rfind(' ');
     if (place.substr(0, last).ends_with(formatted(" {:#x}", stack))) {
       return std::strtoull(place.c_str() + last, nullptr, 16);
@@ -103,11 +100,10 @@ std::optional<std::uint64_t> instruction_of(pid_t process, std::uint64_t stack) 
 
 // Some file systems sleep in a way that a signal could end, as a thread with nothing to do does.
 bool waits_for_disk() {
-  const pid_t self = getpid();
-  return std::ranges::any_of(threads_of(self), [&](pid_t thread) {
-    const char state = state_of(self, thread).state;
+  return std::ranges::any_of(threads_of(getpid()), [&](const ThreadEntry& thread) {
+    const char state = state_of(thread).state;
     if (state != 'S') return state == 'D';
-    const long call = std::strtol(text_of(self, thread, "syscall").c_str(), nullptr, 10);
+    const long call = std::strtol(text_of(thread, "syscall").c_str(), nullptr, 10);
     return call == -1 || call == SYS_process_vm_readv || call == SYS_process_vm_writev;
   });
 }

@@ -8,14 +8,6 @@
 
 namespace tidelock::engine {
 
-struct ThreadState {
-  char state = 0;           // as ps shows it, or 0 if the thread is gone
-  std::uint64_t stack = 0;  // where the process's begins
-  std::uint32_t core = 0;   // on which it last ran
-};
-
-ThreadState state_of(pid_t process, pid_t thread);
-
 // Whether each thread of the process has been off that core, at some instant of this call.
 bool has_left_core(pid_t process, std::uint32_t core);
 

@@ -9,7 +9,7 @@
 
 #include "base/clock.hpp"
 #include "base/memory_limits.hpp"
-#include "base/threads.hpp"
+#include "base/proc.hpp"
 #include "data/strided.hpp"
 
 namespace tidelock::engine {
@@ -229,10 +229,10 @@ ProcessMemory::Moved ProcessMemory::copy_by_calls(std::span<const Run> runs, std
 // Threads may hand over to new ones while the list is read, so it is read until it stays the same.
 template <class Test>
 bool ProcessMemory::try_other_threads(Test is_alive) {
-  std::vector<pid_t> tried;
-  for (std::vector<pid_t> threads; (threads = threads_of(pid_)) != tried; tried = threads) {
-    for (const pid_t thread : threads) {
-      thread_ = thread;
+  std::vector<ThreadEntry> tried;
+  for (std::vector<ThreadEntry> threads; (threads = threads_of(pid_)) != tried; tried = threads) {
+    for (const ThreadEntry& thread : threads) {
+      thread_ = thread.id;
       if (is_alive()) return true;
     }
   }
