@@ -28,7 +28,8 @@ class RankPort final : public protocol::Outbox {
   bool corrupted() const { return corrupted_; }
   bool is_waiting() const { return closed_ || mailbox_->waiters.load() != 0; }
   bool is_closed() const { return closed_; }
-  bool is_dying() override { return mailbox_->life_sign.has_gone() && confirm_death(); }
+  bool has_lost_life_sign() const { return mailbox_->life_sign.has_gone(); }  // as an exec makes it
+  bool is_dying() override { return has_lost_life_sign() && confirm_death(); }
   void stop_watching() { mailbox_->life_sign.withdraw(); }  // once the rank is fenced off
   std::uint64_t own_bytes() const { return mailbox_->own_bytes.load(); }
   bool has_backlog() const { return mailbox_->backlog.load() != 0; }
@@ -75,7 +76,6 @@ class RankPort final : public protocol::Outbox {
   std::atomic<pid_t> pid = 0;
   std::atomic<std::uint64_t> mark = 0;  // as in wire::Expose, once it has had a window
   bool denounced = false;
-  std::uint64_t stack = 0;       // where it had that when it last had its mark
   std::uint64_t oom_points = 0;  // that have been taken from it
 
  private:
