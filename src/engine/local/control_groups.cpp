@@ -1,5 +1,7 @@
 #include "engine/local/control_groups.hpp"
 
+#include <unistd.h>
+
 #include <sys/sysinfo.h>
 
 #include <algorithm>
@@ -16,7 +18,7 @@ struct Folder {
   bool unified;
 };
 
-std::vector<Folder> folders_above(const std::string& process, const std::string& controller) {
+std::vector<Folder> folders_above(pid_t process, const std::string& controller) {
   std::vector<Folder> folders;
   std::ifstream list(proc_folder(process) + "/cgroup");
   for (std::string line; std::getline(list, line);) {
@@ -44,7 +46,7 @@ std::int64_t machine_memory() {
 
 std::vector<ControlGroup> limiting_groups() {
   std::vector<ControlGroup> groups;
-  for (const auto& [folder, unified] : folders_above("self", "memory")) {
+  for (const auto& [folder, unified] : folders_above(getpid(), "memory")) {
     std::ifstream file(folder / (unified ? "memory.max" : "memory.limit_in_bytes"));
     if (std::int64_t limit = 0; file >> limit && limit < machine_memory()) {
       groups.push_back({limit, folder / (unified ? "memory.current" : "memory.usage_in_bytes"),
@@ -56,7 +58,7 @@ std::vector<ControlGroup> limiting_groups() {
 
 std::optional<double> processor_quota(pid_t process) {
   std::optional<double> least;
-  for (const auto& [folder, unified] : folders_above(std::to_string(process), "cpu")) {
+  for (const auto& [folder, unified] : folders_above(process, "cpu")) {
     double quota = 0;
     double period = 0;
     if (unified) {
