@@ -169,7 +169,7 @@ class Ensemble {
   Placement placement_{options_, round_.terms};
   Logbook logbook_{options_, placement_};
   Crew crew_{options_, placement_, letter_capacities(coast_)};
-  Team team_{options_, round_.terms, coast_, placement_, crew_};
+  Team team_{options_, round_.terms, coast_, placement_, crew_, logbook_};
   Queue queue_{options_, placement_, round_};
   Report report_{options_, coast_, placement_, logbook_, crew_.window_bytes()};
 };

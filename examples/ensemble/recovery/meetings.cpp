@@ -78,31 +78,41 @@ void Team::meet(int step, Tile& tile, const Progress& progress) {
   if (!saves_.await(0)) throw Broken{};
   const bool is_captain = crew_.is_captain();
   struct {
-    unsigned is_busy, must_save, is_save_due, needs_recruits, goes_on, has_refuge, leavers;
+    unsigned is_busy, must_save, is_save_due, needs_recruits, goes_on, leavers;
   } any{.is_busy = saves_.is_saving(),
         .must_save = is_asked_to_stop() && !std::exchange(has_saved_for_sigterm_, true),
         .is_save_due = is_captain && is_save_due(),
         .needs_recruits = is_captain && must_halt(),
         .goes_on = !is_substitute_ && !is_asked_to_stop(),
-        .has_refuge = is_captain && has_healthy_survivor(),
         .leavers = unsigned{must_leave(crew_.seat())} << crew_.seat()};
   if (!succeeded(MPI_Allreduce(MPI_IN_PLACE, &any, sizeof any, MPI_BYTE, MPI_BOR, comm_)))
     throw Broken{};
 
   const bool halts = any.needs_recruits || !any.goes_on;
-  const bool moves = any.leavers && any.has_refuge;
+  const bool moves = !halts && any.leavers && has_refuge();
   if (halts || moves || any.must_save || (any.is_save_due && !any.is_busy))
     save(step, tile, progress);
   if (!halts && !moves) return;
   if (!saves_.finish()) throw Broken{};
   if (!any.goes_on && is_captain) Saves::write_to_disk(crew_.member());
   if (halts) throw Halted{};
+  if (!has_refuge()) return;  // the save may have waited for its loss
   if (any.leavers >> crew_.seat() & 1) evict(crew_.seat());
   crew_.await_order();  // until one of them has failed
 }
 
+// Collective. Only a regular can finish the ensemble, so one must stay.
+bool Team::has_refuge() {
+  int found = crew_.is_captain() && logbook_.has_healthy_regular();
+  if (!succeeded(MPI_Allreduce(MPI_IN_PLACE, &found, 1, MPI_INT, MPI_LOR, comm_))) throw Broken{};
+  return found;
+}
+
+// The next job has whole groups. It can go on from their tiles, but not from a shrunken group's.
 void Team::save(int step, Tile& tile, const Progress& progress) {
-  if (!saves_.begin(crew_.member(), step, tile, progress)) throw Broken{};
+  const bool would_undo = terms_.has_folder && std::ssize(ranks_) < seats_formed_ &&
+                          saves_.found_other_tiles(crew_.member());
+  if (!would_undo && !saves_.begin(crew_.member(), step, tile, progress)) throw Broken{};
   saved_at_ = now();
 }
 
@@ -115,8 +125,8 @@ bool Team::must_leave(int seat) const {
 void Team::evict_if_slow() {
   if (comm_ == MPI_COMM_NULL || is_substitute_) return;
   for (int seat = 0; seat < std::ssize(ranks_); ++seat) {
-    if (health_of(comm_, seat) == Health::kSlow && must_leave(seat) &&
-        now() < saved_at_ + kWorthASlowSave && has_healthy_survivor()) {
+    if (health_of(comm_, seat) == Health::kSlow && must_leave(seat) && !(evicted_ >> seat & 1) &&
+        now() < saved_at_ + kWorthASlowSave && logbook_.has_healthy_regular()) {
       evict(seat);
     }
   }

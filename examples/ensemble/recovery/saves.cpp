@@ -39,6 +39,7 @@ std::optional<int> Saves::restore(int member, Tile& tile, Progress& progress) {
   MPI_Count step = 0;
   const int error = MPIX_Win_restore(win_, name_of(member).c_str(), &step);
   // Tiles fit only a group of the size that saved them.
+  has_other_tiles_ = error == MPI_ERR_SIZE ? std::optional(member) : std::nullopt;
   if (error == MPIX_ERR_NO_CHECKPOINT || error == MPI_ERR_SIZE) return 0;
   if (!succeeded(error)) return {};
   const double* saved = memory_.as<double>();

@@ -21,6 +21,8 @@ class Saves {
   std::optional<int> restore(int member, Tile& tile, Progress& progress);  // 0 if there is none
   bool begin(int member, int step, Tile& tile, const Progress& progress);
   void close();
+  // Whether the last restore was of that member, and met the tiles of a group of another size.
+  bool found_other_tiles(int member) const { return has_other_tiles_ == member; }
 
   bool await(double seconds);  // the last save, for no longer than this
   bool is_saving() const { return saving_ != MPI_REQUEST_NULL; }
@@ -41,6 +43,7 @@ class Saves {
   MPI_Win win_ = MPI_WIN_NULL;
   LastingMemory memory_;
   std::size_t doubles_ = 0;
+  std::optional<int> has_other_tiles_;
   MPI_Request saving_ = MPI_REQUEST_NULL;
   std::deque<Outcome> unsaved_;
   std::optional<Note<Outcome>> reader_, writer_;

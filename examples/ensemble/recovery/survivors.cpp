@@ -26,16 +26,6 @@ State state_of_regular(int rank) {
   return index < 0 ? State::kFailed : state_of(all_regulars(), index);
 }
 
-bool has_healthy_survivor() {
-  int size = 0;
-  MPI_Comm_size(remaining, &size);
-  for (int index = 0; index < size; ++index) {
-    if (state_of(remaining, index) == State::kLive && health_of(remaining, index) == Health::kGood)
-      return true;
-  }
-  return false;
-}
-
 int checked(int error) {
 #ifdef TIDELOCK
   for (const int fault :

@@ -20,7 +20,6 @@ State state_of(MPI_Comm comm, int index);
 State state_of_regular(int rank);
 enum class Health { kGood, kSlow, kDraining };
 Health health_of(MPI_Comm comm, int index);
-bool has_healthy_survivor();
 
 MPI_Comm survivors();  // the regulars that were left at the last call of `together`
 void set_survivors(MPI_Comm comm);

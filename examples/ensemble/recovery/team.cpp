@@ -24,6 +24,7 @@ struct Introduction {
   bool knows_group;          // and so the rest
   int member;
   int pod;
+  int seats_formed;
   double time;
   Round::Terms terms;
   std::array<int, kMaxGroup> ranks_before;
@@ -45,12 +46,13 @@ std::vector<int> numbers_of(const std::vector<Introduction>& all, const Introduc
 }  // namespace
 
 Team::Team(const Options& options, Round::Terms& terms, const Coast& coast, Placement& placement,
-           Crew& crew)
+           Crew& crew, Logbook& logbook)
     : options_(options),
       terms_(terms),
       coast_(coast),
       placement_(placement),
       crew_(crew),
+      logbook_(logbook),
       saves_(coast) {
   crew.while_waiting([this] { evict_if_slow(); });
 }
@@ -66,6 +68,7 @@ bool Team::form() {
 bool Team::start() {
   if (comm_ == MPI_COMM_NULL) return !placement_.is_spare();
   ranks_ = placement_.mates();
+  seats_formed_ = static_cast<int>(ranks_.size());
   int member = Order::kIdle;
   return take_seats(member) ? has_captain() : mend(member);
 }
@@ -115,9 +118,13 @@ bool Team::mend(int member) {
     crew_.close_window();
     saves_.close();
     faults::at(faults::kRegroup);
+    // A group with no regular is about to stop. Waiting for a slot, it could outlast the job's
+    // work.
+    int stops = is_substitute_;
+    succeeded(MPIX_Comm_agree(comm_, &stops));
     MPI_Comm whole = MPI_COMM_NULL;
     int error = MPI_ERR_SPAWN;
-    for (int tries = 0; error == MPI_ERR_SPAWN && tries < kTries; ++tries) {
+    for (int tries = 0; !stops && error == MPI_ERR_SPAWN && tries < kTries; ++tries) {
       error = options_.spares > 0 ? MPIX_Comm_replace(comm_, survivors(), &whole)
                                   : MPIX_Comm_respawn(comm_, &whole);
     }
@@ -150,6 +157,7 @@ bool Team::take_seats(int& member) {
                    .knows_group = !is_new,
                    .member = member,
                    .pod = std::max(placement_.pod(), 0),
+                   .seats_formed = seats_formed_,
                    .time = now(),
                    .terms = terms_};
   for (int each = 0; each < seats; ++each)
@@ -171,6 +179,7 @@ bool Team::take_seats(int& member) {
     if (terms_.has_folder) catch_sigterm();
   }
   placement_.join(elder.pod);
+  seats_formed_ = elder.seats_formed;
   std::uint32_t new_seats = 0;
   std::uint32_t slow_seats = 0;
   std::uint32_t kept_seats = 0;
@@ -192,7 +201,7 @@ bool Team::take_seats(int& member) {
 
 #else
 
-Team::Team(const Options&, Round::Terms&, const Coast&, Placement&, Crew&) {}
+Team::Team(const Options&, Round::Terms&, const Coast&, Placement&, Crew&, Logbook&) {}
 bool Team::form() { return true; }
 bool Team::start() { return true; }
 bool Team::start_as_substitute() { return false; }

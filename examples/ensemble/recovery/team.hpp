@@ -6,6 +6,7 @@
 
 #include "recovery/crew.hpp"
 #include "recovery/saves.hpp"
+#include "report/logbook.hpp"
 
 namespace ensemble {
 
@@ -15,7 +16,7 @@ struct Halted {};
 class Team {
  public:
   Team(const Options& options, Round::Terms& terms, const Coast& coast, Placement& placement,
-       Crew& crew);
+       Crew& crew, Logbook& logbook);
 
   // Collective over the survivors, before a round. False if a failure interrupted it.
   bool form();
@@ -60,6 +61,7 @@ class Team {
   bool is_save_due() const;
   void meet(int step, Tile& tile, const Progress& progress);
   void save(int step, Tile& tile, const Progress& progress);
+  bool has_refuge();
   bool must_leave(int seat) const;
   void evict_if_slow();
   void evict(int seat);
@@ -69,9 +71,11 @@ class Team {
   const Coast& coast_;
   Placement& placement_;
   Crew& crew_;
+  Logbook& logbook_;
   Saves saves_;
   // In the first round a member can have a checkpoint only if it was interrupted here.
   int interrupted_ = Order::kIdle;
+  int seats_formed_ = 0;  // when the round began
   double saved_at_ = 0;
   std::optional<double> outcome_saved_at_;
   double looked_at_ = 0;

@@ -91,6 +91,13 @@ bool Window::is_healthy(int rank) const {
   return index >= 0 && health_of(comm_, index) == Health::kGood;
 }
 
+bool Window::has_healthy_rank() {
+  const auto answers = [&](int rank) {
+    return state_of(rank) == State::kLive && is_healthy(rank) && epoch(rank, [] {});
+  };
+  return is_healthy(world_rank()) || std::ranges::any_of(ranks_, answers);
+}
+
 int Window::attempt(int target, const Body& body, int (*unlock)(int, MPI_Win)) {
   const Stopwatch watch(longest.epoch);
   target_ = index_of(target);

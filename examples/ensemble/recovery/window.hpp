@@ -40,6 +40,8 @@ class Window {
 
   State state_of(int rank) const;
   bool is_healthy(int rank) const;
+  // Whether one of its ranks is healthy, and answers now. A loss of power takes seconds to show.
+  bool has_healthy_rank();
 
   // Runs `body` under the target's exclusive lock, again if a reclaim interrupts it.
   // True: its writes are saved and its reads are valid. False: the target is dead or silent.

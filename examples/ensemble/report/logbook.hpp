@@ -47,6 +47,7 @@ class Logbook {
   Logbook(const Options& options, const Placement& placement)
       : options_(options), placement_(placement) {}
 
+  bool has_healthy_regular() { return window_.has_healthy_rank(); }
   void open_window();  // collective over the survivors
   void count_epoch(int target, std::span<const Letter> strips, double started);
   void count_member(int member);
