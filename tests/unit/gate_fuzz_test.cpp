@@ -100,6 +100,21 @@ class Bench final : Server::Host {
     return looks_ > 0;
   }
 
+  // Rank 1 logs this write under its lock, and dies. Returns whether its report is refused.
+  bool is_spoiled_by(const Run& logged) {
+    const std::atomic<Time> stamp{};
+    GateUser user(shared_->gate, Site(*shared_).address(), 1, stamp);
+    EXPECT_TRUE(user.begin_lock({.epoch = 1}) == GateUser::Answer::kYes && user.leave());
+    EXPECT_EQ(user.begin_write(1, {&logged, 1}, wire::Effect::kReplaces), GateUser::Answer::kYes);
+    user.log({&logged, 1});
+    EXPECT_TRUE(user.leave());
+    server_.origin_changed(1, wire::Condition::kFailed);
+    ++looks_;  // so that the count finds the bytes unchanged
+    pass(kHonest, wire::Query{.query = 1, .window = 1, .topic = wire::Topic::kReports});
+    EXPECT_EQ(reports_.size(), 1);
+    return reports_.at(0).is_spoiled != 0;
+  }
+
  private:
   std::int64_t number(std::uint64_t usual) {
     if (random_() % 8 != 0) return static_cast<std::int64_t>(random_() % usual);
@@ -114,6 +129,8 @@ class Bench final : Server::Host {
   }
 
   std::byte* send(const wire::Header& header) override {
+    if (Bytes body = body_; last_.kind == wire::Kind::kReport)
+      reports_.push_back(wire::take<wire::Report>(body).value());
     last_ = header;
     body_.resize(header.body_bytes);
     return body_.data();
@@ -130,6 +147,7 @@ class Bench final : Server::Host {
   std::unique_ptr<Shared> shared_ = std::make_unique<Shared>();
   wire::Header last_;
   std::vector<std::byte> body_;
+  std::vector<wire::Report> reports_;
   Time now_ = 1s;
   Server server_{*this, now_, 100ms};
 };
@@ -143,6 +161,11 @@ TEST(Fuzz, Gate) {
     reached += bench.check_recovery() ? 1 : 0;
   }
   EXPECT_GT(reached, 50) << "the nonsense no longer reaches the window";
+}
+
+TEST(GateLog, AnEntryThatMakesNoSenseSpoilsTheReport) {
+  EXPECT_FALSE(Bench(0).is_spoiled_by({0, 8}));
+  EXPECT_TRUE(Bench(0).is_spoiled_by({kWindowBytes, 8}));
 }
 
 struct GateDates : testing::Test {

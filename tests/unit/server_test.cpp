@@ -130,6 +130,42 @@ TEST_F(ServerTest, ADeathWithManyWindowsIsFencedAtOnceAndReclaimedInSlices) {
   EXPECT_EQ(sent(Kind::kReport), 3);  // both, though one was not filed when the question came
 }
 
+TEST_F(ServerTest, ARepairThatCountsDuringARevocationAlsoRetiresItsReport) {
+  expose(1);
+  lock(1, 1, Mode::kExclusive);
+  server.origin_changed(1, wire::Condition::kFailed);
+  post(2, wire::Lock{.epoch = 1, .window = 1, .seen = 1, .far = 1});
+  add(2, 1, {0, 8});
+  sync(2, 1, Purpose::kFlush);
+  lock(3, 1, Mode::kExclusive);
+  server.origin_changed(2, wire::Condition::kPaused);
+  ASSERT_EQ(sent(Kind::kRevoke), 1);
+  post(2, wire::Confirm{.epoch = 1, .ticket = 1, .repaired = 1});
+  server.revoke_done(2, 1);
+  Snapshot snapshot;
+  server.describe(snapshot);
+  ASSERT_EQ(snapshot.targets.at(0).reports.size(), 1);
+  EXPECT_EQ(snapshot.targets[0].reports[0].origin, 2);
+  EXPECT_EQ(snapshot.targets[0].reports[0].bytes, 0);
+}
+
+TEST_F(ServerTest, AWriteWithNoLockIsStillDatedAfterALockHasComeAndGone) {
+  expose(1);
+  lock(2, 1, Mode::kActive);
+  lock(1, 1, Mode::kActive);
+  lock(3, 1, Mode::kShared);
+  silent = 1;
+  last_echo = now;
+  later();
+  put(2, 1, {0, 8});
+  sync(3, 1, Purpose::kUnlock);
+  put(1, 1, {0, 8});
+  EXPECT_EQ(bytes[0], std::byte{2});
+  last_echo = now;
+  server.retry();
+  EXPECT_EQ(bytes[0], std::byte{1});
+}
+
 TEST_F(ServerTest, ADeadOwnersEpochsAreEndedInSlices) {
   for (ContextId window = 1; window <= 300; ++window) {
     expose(window);
