@@ -7,16 +7,14 @@
 #include <sys/personality.h>
 #include <unistd.h>
 
-static void start_again(const char* life, char** argv) {
-  personality(ADDR_NO_RANDOMIZE);
-  setenv("LIFE", life, 1);
-  execv(argv[0], argv);
-}
+extern char** environ;
 
 int main(int argc, char** argv) {
-  const char* life = getenv("LIFE");
-  if (life == NULL) start_again("1", argv);
-  if (life == NULL || *life == '2') return sleep(7);
+  char* life = getenv("LIFE");
+  if (life == NULL) return personality(ADDR_NO_RANDOMIZE), putenv("LIFE=1"), execv(argv[0], argv);
+  if (*life == '2') return sleep(7);
+  char* variables[1000] = {NULL};  // MPI_Init removes some
+  for (int i = 0; i < 999 && environ[i] != NULL; ++i) variables[i] = environ[i];
   int rank, count;
   long* cell;
   MPI_Win win;
@@ -30,7 +28,7 @@ int main(int argc, char** argv) {
     sleep(2);  // so that the engine has looked at it
   }
   MPI_Barrier(MPI_COMM_WORLD);
-  if (rank == 1) start_again("2", argv);
+  if (rank == 1) *life = '2', execve(argv[0], argv, variables);
   const double began = MPI_Wtime();
   const int told = MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, win) == MPIX_ERR_LOCK_RECLAIMED;
   const double waited = MPI_Wtime() - began;
