@@ -38,6 +38,9 @@ void LocalRank::lock_event(const LockEvent& event) { support.context.control.loc
 wire::Reach LocalRank::reach_of(Rank other) {
   const Context& context = support.context;
   if (other >= context.directory.ranks()) return wire::Reach::kFailed;
+  // A dead rank's engine answers for it, but only until its world has ended.
+  if (context.directory.world(context.directory.world_of(other)).has_ended)
+    return wire::Reach::kFailed;
   const Context::Peer& peer = context.peers[context.directory.machine_of(other)];
   if (is_final(peer.state)) return wire::Reach::kFailed;
   return peer.given_up ? wire::Reach::kUnreachable : wire::Reach::kLive;
