@@ -9,6 +9,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/invariant.hpp"
+
 namespace tidelock {
 
 template <class T>
@@ -46,7 +48,7 @@ class Table {
   void grow_to(std::size_t new_size, Fill fill) {
     for (std::size_t index = size(); index < new_size; ++index) {
       if (index >= first_size_) make_room_for(index);
-      fill(index, at(index));
+      fill(index, place_of(index));
       size_.store(index + 1, std::memory_order_release);
     }
   }
@@ -69,6 +71,10 @@ class Table {
   }
 
   T& at(std::size_t index) const {
+    invariant(index < size(), "a table has grown before its entry is used");
+    return place_of(index);
+  }
+  T& place_of(std::size_t index) const {
     if (index < first_size_) [[likely]] {
       return first_[index];
     }
