@@ -18,6 +18,7 @@
 #include "engine/local/early_sockets.hpp"
 #include "engine/local/exec_watch.hpp"
 #include "engine/local/oom_scores.hpp"
+#include "engine/local/shared_blocks.hpp"
 #include "engine/net/streams.hpp"
 #include "engine/workers/crew.hpp"
 #include "protocol/checkpoint/disk.hpp"
@@ -206,6 +207,7 @@ class Loop final : public Engine, Machine::Host {
   TcpTransport transport_;
   Gates gates_;                  // outlives the machine, which borrows them
   Exposures exposures_{arena_};  // likewise
+  SharedBlocks shared_blocks_;   // likewise
   Machine machine_;
   Streams streams_;
   Crew crew_;
@@ -367,6 +369,10 @@ std::unique_ptr<protocol::Memory> Loop::open_memory(Rank rank, const wire::Expos
     memory = std::make_unique<ProcessMemory>(gates_, exposures_, local(rank), window, window.place,
                                              window.size);
   }
+  if (window.block.bytes != 0) {
+    arena_.check_in_heaps(window.block.offset, window.block.bytes);
+    memory->claim = shared_blocks_.join(rank, window.block);
+  }
   memory->on_written = [&port = local(rank), id = window.window] { port.written(id); };
   return memory;
 }
@@ -381,7 +387,12 @@ void Loop::rank_attached(Rank rank, std::int64_t pid) {
 void Loop::rank_ended(Rank rank, int wait_status) {
   const SlotId slot = directory_.slot_of(rank);
   const std::uint64_t heap = arena_.heap_of(slot);  // before the slot can pass on
+  const RankPort* port = ports_.find(rank);
+  std::vector<wire::SharedBlock> abandoned;
+  if (port != nullptr && !port->has_forked_with_shared())
+    abandoned = shared_blocks_.rank_ended(rank);
   machine_.rank_ended(rank, wait_status);
+  for (const wire::SharedBlock& block : abandoned) arena_.scrap(block);
   arena_.scrap_heap(slot, heap);
   ports_.rank_ended(rank);
   trim_at_ = read_clock() + timing::kTrimAfterDeath;

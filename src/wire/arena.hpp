@@ -28,7 +28,7 @@ inline constexpr const char* kBellVariable = "TIDELOCK_BELL_FD";  // an eventfd:
 inline constexpr const char* kProgramVariable = "TIDELOCK_APPNUM";
 
 // Changes with the layout of anything that a rank and its engine share.
-inline constexpr std::uint32_t kArenaVersion = 19;
+inline constexpr std::uint32_t kArenaVersion = 20;
 
 // Offsets in the arena.
 struct Heaps {
@@ -123,6 +123,7 @@ struct Mailbox {
   std::atomic<std::uint32_t> is_open;  // once the rank has ended, no process may become it
   std::uint64_t own_heap;              // its offset
   Birth birth;
+  std::atomic<bool> has_forked_with_shared;  // so a child may have its shared windows' memory
 
   static std::uint64_t watch_bit(ContextId window) { return std::uint64_t{1} << window % 64; }
   // Call after completing writes to the rank's part of the window.

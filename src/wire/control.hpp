@@ -19,6 +19,13 @@ enum class Backing : std::uint64_t {
   kDynamic,  // `place` is the offset of a RegionLog, and the size is 0
 };
 
+// Bytes of the shared heap that so many ranks map for one window.
+struct SharedBlock {
+  std::uint64_t offset = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t ranks = 0;
+};
+
 // Expose, ReadRegions and Withdraw are each answered by one Done.
 struct Expose {
   static constexpr Kind kKind = Kind::kExpose;
@@ -29,6 +36,7 @@ struct Expose {
   std::int64_t unit = 1;
   std::uint64_t mark = 0;     // the address of a spare byte, which is not mapped after an exec
   std::uint64_t address = 0;  // of the window in the rank, unless it is dynamic
+  SharedBlock block;
 };
 
 // The window's RegionLog is full.

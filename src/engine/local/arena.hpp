@@ -40,6 +40,7 @@ class Arena {
   void scrap_heap(SlotId slot, std::uint64_t heap);
   bool is_scrapped(SlotId slot) const { return scrapper_.is_done(slots_[number_of(slot)].scrap); }
   void scrap_mailbox(std::uint64_t offset);
+  void scrap(const wire::SharedBlock& block) { scrapper_.scrap(block.offset, block.bytes); }
 
  private:
   struct Slot {

@@ -28,6 +28,7 @@ class RankPort final : public protocol::Outbox {
   bool corrupted() const { return corrupted_; }
   bool is_waiting() const { return closed_ || mailbox_->waiters.load() != 0; }
   bool is_closed() const { return closed_; }
+  bool has_forked_with_shared() const { return mailbox_->has_forked_with_shared; }
   bool has_lost_life_sign() const { return mailbox_->life_sign.has_gone(); }  // as an exec makes it
   bool is_dying() override { return has_lost_life_sign() && confirm_death(); }
   void stop_watching() { mailbox_->life_sign.withdraw(); }  // once the rank is fenced off

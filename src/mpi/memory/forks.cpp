@@ -16,6 +16,7 @@ struct Withheld {
   std::byte* copy = nullptr;  // private, for the child of the fork that is under way
 };
 auto& withheld = *new std::map<const std::byte*, Withheld>;
+std::atomic<bool> has_shared = false;
 
 // These describe the fork that is under way.
 bool copies_whole = true;
@@ -94,6 +95,8 @@ void catch_early_faults() {
 
 void before_fork() {
   fork_lock.lock();
+  if (has_shared && port::channel.mailbox != nullptr)
+    port::channel.mailbox->has_forked_with_shared = true;
   copies_whole = for_every_block(make_copy);
   if (!withheld.empty()) catch_early_faults();
 }
@@ -110,6 +113,7 @@ void in_child() {
   furnish_child();
   restore_action();
   withheld.clear();
+  has_shared = false;
   fork_lock.unlock();
 }
 
@@ -138,6 +142,8 @@ bool withhold_from_children(MutableBytes pages, std::uint64_t offset) {
   withheld.emplace(pages.data(), Withheld{pages, offset});
   return true;
 }
+
+void share_with_children() { has_shared = true; }
 
 void forget_withheld(const std::byte* start) { withheld.erase(start); }
 

@@ -27,4 +27,7 @@ inline ForkLock fork_lock;
 bool withhold_from_children(MutableBytes pages, std::uint64_t offset);
 void forget_withheld(const std::byte* start);
 
+// Later children get a shared window's memory, which must then outlast its ranks.
+void share_with_children();
+
 }  // namespace tidelock::mpi::memory

@@ -34,11 +34,20 @@ Tally combine(const Tally& lower, const Tally& higher) {
   return both;
 }
 
+wire::SharedBlock shared_block_of(const Window& window) {
+  if (window.regions)
+    return {window.regions->log_offset(), whole_pages(sizeof(wire::RegionLog)), 1};
+  if (window.flavor != MPI_WIN_FLAVOR_SHARED) return {};
+  memory::share_with_children();
+  return {window.block->offset(), static_cast<std::uint64_t>(window.block->size()),
+          static_cast<std::uint64_t>(window.comm->size())};
+}
+
 // Returns an errno value.
 int offer(const Window& window, wire::Backing backing, std::uint64_t place) {
   const std::uint64_t mark = memory::program_mark();
   port::tell_engine(wire::Expose{window.comm->context, backing, place, window.size, window.unit,
-                                 mark, value_of(window.base)});
+                                 mark, value_of(window.base), shared_block_of(window)});
   return port::await_done();
 }
 

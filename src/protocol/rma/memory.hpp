@@ -88,6 +88,7 @@ class Memory {
 
   // Called once writes are complete, so that the owner need not wake for each.
   std::function<void()> on_written;
+  std::shared_ptr<void> claim;  // of the host's, which ends with the window
 
  protected:
   explicit Memory(std::byte* base) : base_(base), sought_(base != nullptr) {}
