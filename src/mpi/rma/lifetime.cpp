@@ -7,6 +7,7 @@
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/collective.hpp"
 #include "mpi/creation/newborn.hpp"
+#include "mpi/memory/forks.hpp"
 #include "mpi/rma/creation_hook.hpp"
 #include "mpi/rma/grants.hpp"
 #include "mpi/rma/pending_saves.hpp"
