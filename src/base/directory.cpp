@@ -94,7 +94,7 @@ WorldId Directory::add_world(const WorldStart& start) {
     entry.family = start.parent ? world(*start.parent).family : id;
     entry.token = start.token;
     entry.order = start.order;
-    ++worlds_[number_of(entry.family)].running_in_family;
+    ++(start.parent ? worlds_[number_of(entry.family)] : entry).running_in_family;
   });
   for_each_place(start, [this](Place place) { ranks_.push_back(place); });
   return id;
