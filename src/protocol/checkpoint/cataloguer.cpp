@@ -15,6 +15,14 @@ static_assert(kLocationsAtOnce * sizeof(disk::Location) < wire::kMaxBodyBytes - 
 }  // namespace
 
 struct Cataloguer::Batch {
+  Outcome attempt(const std::function<void()>& action) try {
+    action();
+    return Outcome::kDone;
+  } catch (const disk::FileError& error) {
+    if (trouble.empty()) trouble = error.what();
+    return outcome_of(error);
+  }
+
   std::vector<Item> items;
   std::set<PackId> spent;       // no later batch will list these
   std::set<MachineId> failed;   // nor any pack of these
@@ -29,62 +37,77 @@ struct Cataloguer::Batch {
 // What the disk thread keeps between batches.
 struct Cataloguer::Books {
   void serve(Batch& batch) {
-    Outcome outcome = Outcome::kDone;
-    try {
-      writer.open();
-      writer.commit(changes_of(batch));
-    } catch (const disk::FileError& error) {
-      outcome = outcome_of(error);
-      batch.trouble = error.what();
-    }
+    const Outcome outcome = batch.attempt([&] { commit(batch); });
+    // A drop that is said to have failed may have got as far as the renaming.
+    if (outcome != Outcome::kDone && writer.catalog() != nullptr)
+      batch.attempt([&] { writer.commit({}); });
     const disk::Catalog* catalog = writer.catalog();
+    disk::PackCheck packs(files);
     for (Item& item : batch.items) {
+      const bool is_check = item.outcome == Outcome::kDone && !item.entry &&
+                            item.request.verb == Request::Verb::kCheck;
       if (item.outcome == Outcome::kDone || catalog == nullptr) item.outcome = outcome;
-      item.entry.reset();
-      if (catalog && catalog->entries.contains(item.name))
-        item.entry = catalog->entries.at(item.name);
-      if (item.entry && item.outcome == Outcome::kDone &&
-          item.request.verb == Request::Verb::kCheck)
-        check_present(item, batch);
+      item.entry = listed(item.name);
+      if (is_check) check(packs, item, batch);
     }
     batch.right = writer.right();
     batch.has_catalog = catalog != nullptr;
     batch.warnings = writer.take_warnings();
   }
 
-  void check_present(Item& item, Batch& batch) const try {
-    writer.check_present(*item.entry);
-  } catch (const disk::FileError& error) {
-    item.outcome = outcome_of(error);
-    batch.trouble = error.what();
-  }
-
-  std::vector<CatalogWriter::Change> changes_of(const Batch& batch) const {
-    std::vector<CatalogWriter::Change> changes;
+  std::optional<disk::Entry> listed(const Name& name) const {
     const disk::Catalog* catalog = writer.catalog();
-    for (const Item& item : batch.items) {
-      const bool changes_it = item.entry || item.request.verb == Request::Verb::kDrop;
-      if (!changes_it || catalog == nullptr) continue;
-      // An expelled registrar may not know that its successor has saved.
-      const auto listed = catalog->entries.find(item.name);
-      if (listed != catalog->entries.end() &&
-          listed->second.save > SaveId{job, item.request.serial})
-        continue;
-      changes.push_back({item.name, item.entry});
-    }
-    return changes;
+    if (catalog == nullptr || !catalog->entries.contains(name)) return std::nullopt;
+    return catalog->entries.at(name);
   }
 
-  void sweep(Batch& batch) try {
+  // A save whose pack goes meanwhile is taken back. The last one's packs have not been swept yet.
+  void commit(Batch& batch) {
+    writer.open();
+    std::vector<CatalogWriter::Change> changes;
+    std::vector<std::pair<Item*, std::optional<disk::Entry>>> replaced;
+    disk::PackCheck before(files);
+    for (Item& item : batch.items) {
+      if (!item.entry && item.request.verb != Request::Verb::kDrop) continue;
+      // An expelled registrar may not know that its successor has saved.
+      const SaveId date = item.entry ? item.entry->save : SaveId{job, item.request.serial};
+      std::optional<disk::Entry> last = listed(item.name);
+      if (last && last->save > date) item.outcome = Outcome::kFileError;
+      check(before, item, batch);
+      if (item.outcome != Outcome::kDone) continue;
+      changes.push_back({item.name, item.entry});
+      replaced.emplace_back(&item, std::move(last));
+    }
+    writer.commit(changes);
+    std::map<Name, std::optional<disk::Entry>> whole;  // the last of each name
+    disk::PackCheck after(files);
+    bool any_gone = false;
+    for (const auto& [item, last] : replaced) {
+      check(after, *item, batch);
+      whole.try_emplace(item->name, last);
+      if (item->outcome == Outcome::kDone) whole[item->name] = item->entry;
+      any_gone |= item->outcome != Outcome::kDone;
+    }
+    for (auto& [name, entry] : changes) entry = whole.at(name);
+    if (any_gone) writer.commit(changes);
+  }
+
+  static void check(disk::PackCheck& packs, Item& item, Batch& batch) {
+    if (!item.entry) return;
+    const Outcome outcome = batch.attempt([&] { packs.require(*item.entry); });
+    if (outcome != Outcome::kDone) item.outcome = outcome;
+  }
+
+  void sweep(Batch& batch) {
     spent.merge(batch.spent);
-    writer.sweep([&](const PackId& pack) {
+    const auto is_spent = [&](const PackId& pack) {
       return spent.erase(pack) != 0 ||
              (batch.failed.contains(pack.source - 1) && !batch.assembling.contains(pack));
-    });
-  } catch (const disk::FileError& error) {
-    if (batch.trouble.empty()) batch.trouble = error.what();
+    };
+    batch.attempt([&] { writer.sweep(is_spent); });
   }
 
+  disk::Files& files;
   std::uint32_t job;
   CatalogWriter writer;
   std::set<PackId> spent;
@@ -93,7 +116,8 @@ struct Cataloguer::Books {
 Cataloguer::Cataloguer(Post& post, std::uint32_t term)
     : post_(post),
       books_(std::make_shared<Books>(
-          Books{post.disk->job, CatalogWriter(post.disk->files, {post.disk->job, term})})) {
+          Books{post.disk->files, post.disk->job,
+                CatalogWriter(post.disk->files, {post.disk->job, term}, post.disk->mark)})) {
   start_batch();
 }
 
@@ -112,27 +136,35 @@ void Cataloguer::receive(const Name& name, const Request& request) {
   start_batch();
 }
 
+// A save that has failed also waits for all its parts, so its packs are gone when it is tried
+// again.
 void Cataloguer::receive(const Name& name, const Part& part) {
-  --unheard_parts_.try_emplace(part.location.pack, part.parts_in_pack).first->second;
+  const bool ends_pack =
+      --unheard_parts_.try_emplace(part.location.pack, part.parts_in_pack).first->second == 0;
   if (part.segments <= post_.layout.ranks() && supersedes(name, part.serial)) {
     const disk::Entry entry{part.save, part.step, 0, std::vector<disk::Location>(part.segments)};
     assembling_[name] = {{name, {.serial = part.serial}, entry}, part.segments};
   }
   const auto found = assembling_.find(name);
-  if (found == assembling_.end() || part.serial != latest_[name]) return;
+  if (found == assembling_.end() || part.serial != latest_[name]) {
+    if (ends_pack) start_batch();
+    return;
+  }
   auto& [item, missing] = found->second;
   if (part.outcome != Outcome::kDone || part.segment >= item.entry->segments.size()) {
-    item = {name, item.request, std::nullopt, part.outcome};
+    item.outcome = part.outcome == Outcome::kDone ? Outcome::kFault : part.outcome;
   } else {
     item.entry->segments[part.segment] = part.location;
-    if (--missing > 0) return;
   }
+  if (--missing > 0) return;
+  if (item.outcome != Outcome::kDone) item.entry.reset();
   waiting_.push_back(std::move(item));
   assembling_.erase(found);
   start_batch();
 }
 
 void Cataloguer::start_batch() {
+  is_batch_due_ = busy_;
   if (post_.failed(post_.self) || std::exchange(busy_, true)) return;
   const auto batch = std::make_shared<Batch>(
       Batch{.items = std::exchange(waiting_, {}), .failed = post_.layout.failed_machines()});
@@ -164,7 +196,7 @@ void Cataloguer::finish(const Batch& batch) {
   }
   for (const Item& item : batch.items) reply(item, batch.has_catalog);
   busy_ = false;
-  if (!waiting_.empty()) start_batch();
+  if (is_batch_due_) start_batch();
 }
 
 void Cataloguer::reply(const Item& item, bool is_known) {
