@@ -1,0 +1,19 @@
+# A refused `MPIX_Win_repaired` had saved its writes
+
+**Found by** a tester (a model).
+
+**How it showed.** A holder was paused in the call's second round trip, and got `MPIX_ERR_LOCK_LOST`. Its sum stayed, and was in no report. It redid the epoch as the manual says, and the cell was 2.
+
+**Cause.** The call was a flush, a `Repair` record and another flush. The first saved the writes, and the second decided the result.
+
+**Fix.** The flush's `Confirm` names the reports to retire, so one record does both, and the usual cut decides whether it counts. The call still waits for the target to have it, but a loss then is the next call's news. `Repair` is left only for restores, as `Restored`.
+
+| Option | Verdict |
+|---|---|
+| Let the first flush decide, and keep `Repair` | A pause between the two would leave the repair saved and its report open. The next holder would put a dead rank's task back a second time |
+| Send `Repair` first, and keep it at the target until a `Confirm` | More state, and another thread's flush could confirm it |
+| **Put the reports into the `Confirm`** | Chosen |
+
+**Cost.** Each `Confirm` is 8 bytes longer.
+
+**Tests.** `epochs/paused_repairer`, and `ServerTest.ARepairThatCountsDuringARevocationAlsoRetiresItsReport`. The simulator's ranks repair in the new way.
