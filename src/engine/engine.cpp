@@ -392,6 +392,7 @@ void Loop::rank_ended(Rank rank, int wait_status) {
   if (port != nullptr && !port->has_forked_with_shared())
     abandoned = shared_blocks_.rank_ended(rank);
   machine_.rank_ended(rank, wait_status);
+  gates_.vacate(slot);
   for (const wire::SharedBlock& block : abandoned) arena_.scrap(block);
   arena_.scrap_heap(slot, heap);
   ports_.rank_ended(rank);

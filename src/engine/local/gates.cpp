@@ -1,5 +1,7 @@
 #include "engine/local/gates.hpp"
 
+#include <algorithm>
+
 #include "base/clock.hpp"
 #include "base/memory_limits.hpp"
 #include "engine/local/core_visit.hpp"
@@ -63,10 +65,22 @@ std::optional<Gates::Stored> Gates::make() const {
   }
 }
 
+void Gates::vacate(SlotId slot) {
+  const std::lock_guard lock(mutex_);
+  for (const Stored& each : returned_) {
+    std::atomic<std::uint64_t>& word = each.mapping.as<Gate>()->word;
+    if (Gate::Occupant::in(word.load()) == number_of(slot) + 1) word.fetch_and(~Gate::kOccupancy);
+  }
+}
+
 std::unique_ptr<protocol::GateSite> Gates::lend(std::uint64_t window) {
   const std::lock_guard lock(mutex_);
-  std::optional<Stored> stored = returned_.empty() ? make() : std::move(returned_.back());
-  if (!returned_.empty()) returned_.pop_back();
+  // An occupant may be dead, and would then be taken for the next rank in its slot.
+  const auto vacant = std::ranges::find(
+      returned_.rbegin(), returned_.rend(), 0,
+      [](const Stored& each) { return Gate::Occupant::in(each.mapping.as<Gate>()->word.load()); });
+  std::optional<Stored> stored = vacant == returned_.rend() ? make() : std::move(*vacant);
+  if (vacant != returned_.rend()) returned_.erase(std::next(vacant).base());
   if (!stored) return nullptr;
   const wire::GateAddress address{++tokens_, stored->offset, window,
                                   std::min(ports_.slots().size(), Gate::kSeats)};

@@ -13,6 +13,8 @@ class Gates {
 
   // Null if memory is scarce. `window` is the window's offset in the arena, or 0.
   std::unique_ptr<protocol::GateSite> lend(std::uint64_t window);
+  // The slot's rank has ended, and the servers have cleared it out of the gates that they hold.
+  void vacate(SlotId slot);
 
  private:
   class Site;
