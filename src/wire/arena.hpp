@@ -38,6 +38,8 @@ struct Heaps {
   std::uint64_t own_bytes;
   std::uint64_t shared_start;
   std::uint64_t end;
+
+  bool are_offsets_scarce() const { return end - shared_start < kAmple; }
 };
 
 struct RankEntry {

@@ -85,9 +85,22 @@ void Arena::add_ranks(const Directory& directory) {
     if (directory.machine_of(ranks_) != self_) continue;
     rank_table_.as<wire::RankEntry>()[ranks_].mailbox =
         world == kFirstWorld ? kFirstMailbox + number_of(directory.slot_of(ranks_)) * kMailboxBytes
-                             : page().take_shared(kMailboxBytes).value_or(0);
+                             : find_mailbox(directory);
   }
   page().ranks = total;
+}
+
+// Until its whole family has ended, another rank may still write to an old mailbox.
+std::uint64_t Arena::find_mailbox(const Directory& directory) {
+  const auto unused = std::ranges::find_if(retired_, [&](const Retired& each) {
+    return scrapper_.is_done(each.scrap) && directory.is_forgotten(directory.world_of(each.rank));
+  });
+  if (unused == retired_.end()) return page().take_shared(kMailboxBytes).value_or(0);
+  const std::uint64_t offset =
+      std::exchange(rank_table_.as<wire::RankEntry>()[unused->rank].mailbox, 0);
+  retired_.erase(unused);
+  const int mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+  return fallocate(fd(), mode, static_cast<off_t>(offset), kMailboxBytes) == 0 ? offset : 0;
 }
 
 void Arena::write_fate(Rank rank, wire::Fate fate, std::uint32_t number) {
@@ -128,6 +141,12 @@ void Arena::scrap_heap(SlotId slot, std::uint64_t heap) {
 }
 
 void Arena::scrap_mailbox(std::uint64_t offset) { scrapper_.scrap(offset, kMailboxBytes); }
+
+void Arena::retire_mailbox(Rank rank) {
+  const std::lock_guard lock(rank_table_mutex_);
+  const std::uint64_t scrap = scrapper_.scrap(mailbox_of(rank), kMailboxBytes);
+  if (heaps_.are_offsets_scarce()) retired_.push_back({rank, scrap});
+}
 
 void Arena::check_in_heaps(std::uint64_t offset, std::uint64_t bytes) const {
   if (bytes > 0 && (offset < heaps_.start || offset > heaps_.end || bytes > heaps_.end - offset)) {

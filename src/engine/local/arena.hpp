@@ -40,6 +40,8 @@ class Arena {
   void scrap_heap(SlotId slot, std::uint64_t heap);
   bool is_scrapped(SlotId slot) const { return scrapper_.is_done(slots_[number_of(slot)].scrap); }
   void scrap_mailbox(std::uint64_t offset);
+  // The same for the last time. Where `ulimit -f` leaves few offsets, a later rank may then get it.
+  void retire_mailbox(Rank rank);
   void scrap(const wire::SharedBlock& block) { scrapper_.scrap(block.offset, block.bytes); }
 
  private:
@@ -48,6 +50,12 @@ class Arena {
     std::atomic<std::uint64_t> scrap = 0;
   };
 
+  struct Retired {
+    Rank rank;
+    std::uint64_t scrap;
+  };
+
+  std::uint64_t find_mailbox(const Directory& directory);
   Mapping map_fixture(std::uint64_t offset, std::uint64_t bytes) const;
   void place_rank_table(std::uint64_t offset, std::size_t room);
 
@@ -59,6 +67,7 @@ class Arena {
   std::mutex rank_table_mutex_;
   Mapping rank_table_;
   Rank ranks_ = 0;  // in it
+  std::vector<Retired> retired_;
   Scrapper scrapper_;
 };
 

@@ -80,9 +80,9 @@ bool Ports::hide_ended() {
 void Ports::free_hidden() {
   for (; !hidden_.empty(); hidden_.pop_front()) {
     const RankPort& port = hidden_.front();
-    std::uint64_t& last = slots_[number_of(slot_of(port.rank()))].last_mailbox;
-    if (last != 0) arena_.scrap_mailbox(last);
-    arena_.scrap_mailbox(last = port.offset());
+    Slot& slot = slots_[number_of(slot_of(port.rank()))];
+    if (const auto last = std::exchange(slot.last_freed, port.rank())) arena_.retire_mailbox(*last);
+    arena_.scrap_mailbox(port.offset());
   }
 }
 

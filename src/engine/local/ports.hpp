@@ -15,7 +15,7 @@ class Ports {
   struct Slot {
     std::atomic<RankPort*> port = nullptr;
     std::atomic<Rank> rank = kMostRanks;  // the latest
-    std::uint64_t last_mailbox = 0;       // that was freed
+    std::optional<Rank> last_freed;       // of the ranks whose ports are gone
   };
 
   // Throws as the arena does.

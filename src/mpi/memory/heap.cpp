@@ -94,7 +94,7 @@ std::optional<std::uint64_t> Block::reserve_spare(std::int64_t bytes) {
   return channel.page->take_shared(whole_pages(bytes));
 }
 
-bool Block::are_offsets_scarce() { return shared_heap_bytes() < wire::Heaps::kAmple; }
+bool Block::are_offsets_scarce() { return channel.page->heaps.are_offsets_scarce(); }
 
 void Block::give_back(std::uint64_t offset, std::int64_t bytes) {
   if (bytes == 0 || !are_offsets_scarce()) return;
