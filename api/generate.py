@@ -45,6 +45,8 @@ def generate_fortran(description: Description, build: Path) -> None:
     write(build / "generated/fortran/modules.f90", "modules.f90", parts)
     rows = {"rows": fortran_check.rows(description)}
     write(build / "generated/fortran/check/routines.inc", "routines.inc", rows)
+    rows = {"rows": fortran_check.integer_rows(description)}
+    write(build / "generated/fortran/check/integers.inc", "integers.inc", rows)
     for prefix in "", "p":
         entries = {"entries": fortran_entries.entries(description, prefix)}
         write(build / f"generated/fortran/{prefix}mpi_entries.cpp", "entries.cpp", entries)

@@ -18,7 +18,7 @@ The checker is in C++, because building a model must not need Python.
 
 ## What is refused
 
-A refusal needs a proof, and the rest is a warning. `field(1, :)` of an allocatable array is right if its first extent is 1, so it is warned of. `field(1:n, :)` is often the whole array, so nothing is said.
+A refusal needs a proof, and the rest is a warning. `field(1, :)` of an allocatable array is right if its first extent is 1, so it is warned of. `field(1:n, :)` is often the whole array, so nothing is said, if 1 is the declared lower bound. An allocatable array declares none, and such a range is often its interior without the halo, so that is warned of.
 Three rules at first refused right programs, and now warn. A deferred-length array's indices may start above 1. A procedure may choose by an argument between a blocking and a nonblocking call. And it may take an address only for a blocking call with `MPI_BOTTOM`.
 
 **A wrong guess.** The first form refused any reduction of reals with the datatype of another kind. That stopped ROMS, whose single-precision routines pass its double-precision datatype. Those calls are wrong, but a library may hold routines that a program never calls. So a datatype is refused only where an option has widened the reals.

@@ -1,9 +1,10 @@
-"""The table of routines with buffers, for mpifort's check in src/fortran/check."""
+"""The tables of buffers and integers, for mpifort's check in src/fortran/check."""
 
 from collections.abc import Iterator, Sequence
 
 from .fortran_forms import Procedure, procedures
-from .model import Description, Parameter
+from .fortran_modules import type_of
+from .model import Description, Parameter, is_callback
 
 
 def place_of(parameters: Sequence[Parameter], kind: str, start: int = 0) -> str:
@@ -34,3 +35,20 @@ def rows(description: Description) -> Iterator[str]:
             if listed := ", ".join(buffers(procedure)):
                 lasting, op = str(procedure.lasting).lower(), place_of(procedure.parameters, "Op")
                 yield f'{{"{routine.name.lower()}", {lasting}, {op}, {{{listed}}}}},'
+
+
+def must_be_narrow(parameter: Parameter, procedure: Procedure) -> bool:
+    if parameter.is_buffer or is_callback(parameter.kind):
+        return False
+    is_default = type_of(parameter.kind, procedure) in ("integer", "logical")
+    return is_default and (parameter.is_array or parameter.is_output or parameter.kind == "Status")
+
+
+def integer_rows(description: Description) -> Iterator[str]:
+    for routine in description.routines:
+        for procedure in procedures(routine)[:1]:
+            if "returns" not in routine.marks:
+                narrow = [must_be_narrow(each, procedure) for each in procedure.parameters]
+                narrow.append(True)  # ierror
+                places = sum(1 << place for place, is_narrow in enumerate(narrow) if is_narrow)
+                yield f'{{"{routine.name.lower()}", {places:#b}}},'

@@ -14,4 +14,4 @@ A second tester (a model) showed that a blocking receive or broadcast did the sa
 
 **Cost.** A blocking receive into a strided section makes and frees a datatype. A collective compares the section with a copy.
 
-**Tests.** `clients/send_copied_back`, `window` and `constant`; `clients/section_put_undone`, where `component` is **open** and expected to fail.
+**Tests.** `clients/send_copied_back`, `window` and `constant`; `clients/section_put_undone`, where `component` is **open** and expected to fail. It forces its race: the peer adds between the two halves of one `MPI_Sendrecv`.

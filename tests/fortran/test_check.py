@@ -33,7 +33,7 @@ def mpifort(mpi, tmp_path):
     return run
 
 
-@pytest.mark.parametrize("name", ["header.F90", "modules.f90"])
+@pytest.mark.parametrize("name", ["header.F90", "modules.f90", "imports.F90", "wide.f90"])
 def test_each_call_gets_its_verdict(mpifort, name):
     source = Path(__file__).parent / "checked" / name
     version = int(mpifort("-dumpversion").stdout.split(".")[0])
@@ -42,7 +42,8 @@ def test_each_call_gets_its_verdict(mpifort, name):
         mark = re.search(r"\) ! (error|warning)(?: until (\d+))?$", line)
         if mark and version <= int(mark[2] or version):
             expected.add((str(number), mark[1]))
-    result = mpifort("--check", "-ffree-line-length-none", "-fdefault-real-8", source)
+    widening = "-fdefault-integer-8" if name == "wide.f90" else "-fdefault-real-8"
+    result = mpifort("--check", "-ffree-line-length-none", widening, source)
     found = set(re.findall(rf"{name}:(\d+): (error|warning): ", result.stderr))
     if version > 15:  # whose own faults are unknown, so that the check only warns of them
         found, expected = ({number for number, _ in each} for each in (found, expected))
@@ -80,6 +81,26 @@ def test_a_wrong_datatype_that_no_option_caused_is_a_warning(mpifort, tmp_path):
     result = mpifort("-c", "sum.f90")
     assert result.returncode == 0 and result.stderr.startswith("sum.f90:3: warning: ")
     assert mpifort("-w", "-c", "sum.f90").stderr == ""
+
+
+def test_a_directive_that_gfortran_cannot_print_hides_no_call(mpifort, tmp_path):
+    (tmp_path / "halo.f").write_text(WRONG.replace("      end", "!$acc wait\n      end") % "1, :")
+    assert ": error: argument 1 of mpi_irecv" in mpifort("--check", "-fopenacc", "halo.f").stderr
+
+
+def test_a_file_that_gfortran_cannot_print_is_warned_of(mpi, mpifort, tmp_path):
+    (tmp_path / "halo.f").write_text(WRONG % "1, :")
+    compiler = ["sh", "-c", 'case "$*" in *-fdump-*) exit 4; esac', "sh", "halo.f"]
+    checker = mpi.build / "libexec/tidelock/check_fortran"
+    result = mpi.spawn(checker, *compiler, cwd=tmp_path).wait()
+    assert result.stderr.startswith("halo.f: warning: its MPI calls are not checked")
+
+
+def test_wide_integers_are_refused_in_a_file_with_no_buffer(mpifort, tmp_path):
+    (tmp_path / "rank.f90").write_text("call MPI_Comm_rank(icomm, me, ierror)\nend\n")
+    result = mpifort("--check", "-fdefault-integer-8", "rank.f90")
+    assert result.stderr.startswith("rank.f90:1: error: argument 2 of mpi_comm_rank has kind 8")
+    assert mpifort("--check", "rank.f90").stderr == ""
 
 
 def test_the_compiler_reports_a_syntax_error_once(mpifort, tmp_path):

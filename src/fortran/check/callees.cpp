@@ -12,12 +12,18 @@ namespace {
 constexpr int kDeepest = 4;  // procedures may be recursive
 
 // Parts of the names of the routines that can end an operation, or the use of memory.
-constexpr std::array<Text, 11> kEndings{"wait",     "test",         "get_status", "flush",
-                                        "unlock",   "fence",        "complete",   "detach",
-                                        "win_free", "request_free", "finalize"};
+constexpr std::array<Text, 13> kEndings{
+    "wait",   "test",     "get_status",   "flush",    "unlock",   "fence", "complete",
+    "detach", "win_free", "request_free", "finalize", "repaired", "_end"};
 
 bool is_within(const Scope* inner, const Scope* outer) {
   return inner != nullptr && (inner == outer || is_within(inner->host, outer));
+}
+
+bool cannot_call_mpi(const Call& call) {
+  const Symbol* symbol = call.scope->find_original(call.name);
+  return call.name.starts_with("_gfortran_") || call.name.ends_with("c_f_pointer") ||
+         (symbol != nullptr && (symbol->has("INTRINSIC") || symbol->has(" PURE")));
 }
 
 }  // namespace
@@ -29,7 +35,7 @@ Callees::Callees(const std::deque<Dump>& dumps) {
 }
 
 const Scope* Callees::procedure_of(const Call& call) const {
-  const Symbol* symbol = call.scope->find(call.name);
+  const Symbol* symbol = call.scope->find_original(call.name);
   if (symbol == nullptr || symbol->has("DUMMY") || symbol->has("POINTER")) return nullptr;
   const auto [first, last] = procedures_.equal_range(call.name);
   for (auto each = first; each != last; ++each) {
@@ -53,20 +59,23 @@ std::optional<Dummy> Callees::dummy_for(const Call& call, std::size_t place) con
   return Dummy{procedure, names[place], symbol};
 }
 
-bool Callees::may_complete(const Scope& procedure, int depth) const {
-  const bool calls_function = std::ranges::any_of(procedure.symbols, [](const auto& entry) {
+bool Callees::may_complete(const Scope& procedure, const Call* start, int depth) const {
+  const bool hides_function = std::ranges::any_of(procedure.symbols, [&](const auto& entry) {
     const Symbol& symbol = entry.second;
     return symbol.has("FUNCTION") && symbol.has("OUTER-DEPENDENCY") && !symbol.has("INTRINSIC") &&
-           generic_name(entry.first).empty();
+           generic_name(symbol.name).empty() &&
+           std::ranges::count(procedure.calls, symbol.name, &Call::name) == 0;
   });
-  return calls_function || std::ranges::any_of(procedure.calls, [&](const Call& call) {
-           if (const Text name = generic_name(call.name); !name.empty()) {
-             return std::ranges::any_of(kEndings,
-                                        [&](Text ending) { return contains(name, ending); });
-           }
-           const Scope* callee = procedure_of(call);
-           return callee == nullptr || depth == kDeepest || may_complete(*callee, depth + 1);
-         });
+  const auto may_end = [&](const Call& call) {
+    if (start != nullptr && &call <= start && !(call.may_repeat && start->may_repeat)) return false;
+    if (const Text name = generic_name(call.name); !name.empty()) {
+      return std::ranges::any_of(kEndings, [&](Text ending) { return contains(name, ending); });
+    }
+    if (cannot_call_mpi(call)) return false;
+    const Scope* callee = procedure_of(call);
+    return callee == nullptr || depth == kDeepest || may_complete(*callee, nullptr, depth + 1);
+  };
+  return hides_function || std::ranges::any_of(procedure.calls, may_end);
 }
 
 Uses Callees::uses_of(const Dummy& dummy, int depth) const {
@@ -86,6 +95,7 @@ Uses Callees::uses_of(const Dummy& dummy, int depth) const {
       } else if (const auto next = dummy_for(call, place); next && depth < kDeepest) {
         one = uses_of(*next, depth + 1);
       }
+      one.outlasts_call = one.outlasts_call && !may_complete(*dummy.procedure, &call, depth);
       uses.is_buffer |= one.is_buffer;
       uses.outlasts_call |= one.outlasts_call;
       uses.is_certain |= one.outlasts_call && one.is_certain && !call.follows_branch;
@@ -96,7 +106,6 @@ Uses Callees::uses_of(const Dummy& dummy, int depth) const {
   const Text shape = dummy.symbol->shape;
   uses.is_packed |= contains(shape, "AS_EXPLICIT") || contains(shape, "AS_ASSUMED_SIZE") ||
                     dummy.symbol->has("CONTIGUOUS");
-  uses.outlasts_call = uses.outlasts_call && !may_complete(*dummy.procedure, depth);
   return uses;
 }
 

@@ -29,7 +29,8 @@ class Callees {
 
  private:
   const Scope* procedure_of(const Call& call) const;
-  bool may_complete(const Scope& procedure, int depth) const;
+  // Whether it may end an operation that `start` has begun, or with null, its caller.
+  bool may_complete(const Scope& procedure, const Call* start, int depth) const;
 
   std::unordered_multimap<Text, const Scope*> procedures_;
 };

@@ -94,8 +94,16 @@ int Compiler::major_version() const {
   return static_cast<int>(integer_in(take_until(version, ".\n")).value_or(0));
 }
 
+bool Compiler::accepts(const std::string& source) const {
+  return output_with({"-fsyntax-only", "-w", source}).has_value();
+}
+
 std::optional<std::string> Compiler::dump(const std::string& source) const {
-  return output_with({"-fsyntax-only", "-w", "-fdump-fortran-original", source});
+  std::vector<std::string> options{"-fsyntax-only", "-w", "-fdump-fortran-original", source};
+  if (auto text = output_with(options); text || !has_option("-fopenacc")) return text;
+  // gfortran cannot print some directives, such as `!$acc wait`. The macro keeps the same lines.
+  options.insert(options.end(), {"-fno-openacc", "-D_OPENACC=201711"});
+  return output_with(options);
 }
 
 // The tree has each procedure's calls in the same order, under a heading such as "void step ()".

@@ -16,8 +16,10 @@ class Compiler {
   const std::vector<std::string>& sources() const { return sources_; }
   bool has_option(Text option) const;
   bool widens_reals() const;
+  bool widens_integers() const { return has_option("-fdefault-integer-8"); }
   int major_version() const;
-  // Null if the source has errors, which the real compilation will show.
+  bool accepts(const std::string& source) const;
+  // Null if the source has errors, or if gfortran crashes in printing it.
   std::optional<std::string> dump(const std::string& source) const;
   // FILE:LINE, which the first dump lacks.
   std::string place_of(const std::string& source, const Call& call);

@@ -13,12 +13,26 @@ struct RealType {
   MPI_Datatype handle;
   Text name;
   Text type;
+  int elements = 1;
 };
 
-const std::array<RealType, 4> kRealTypes{{{MPI_REAL, "MPI_REAL", "REAL 4"},
-                                          {MPI_DOUBLE_PRECISION, "MPI_DOUBLE_PRECISION", "REAL 8"},
-                                          {MPI_COMPLEX, "MPI_COMPLEX", "COMPLEX 4"},
-                                          {MPI_DOUBLE_COMPLEX, "MPI_DOUBLE_COMPLEX", "COMPLEX 8"}}};
+const std::array<RealType, 16> kRealTypes{
+    {{MPI_REAL, "MPI_REAL", "REAL 4"},
+     {MPI_DOUBLE_PRECISION, "MPI_DOUBLE_PRECISION", "REAL 8"},
+     {MPI_COMPLEX, "MPI_COMPLEX", "COMPLEX 4"},
+     {MPI_DOUBLE_COMPLEX, "MPI_DOUBLE_COMPLEX", "COMPLEX 8"},
+     {MPI_REAL4, "MPI_REAL4", "REAL 4"},
+     {MPI_REAL8, "MPI_REAL8", "REAL 8"},
+     {MPI_REAL16, "MPI_REAL16", "REAL 16"},
+     {MPI_COMPLEX8, "MPI_COMPLEX8", "COMPLEX 4"},
+     {MPI_COMPLEX16, "MPI_COMPLEX16", "COMPLEX 8"},
+     {MPI_COMPLEX32, "MPI_COMPLEX32", "COMPLEX 16"},
+     {MPI_FLOAT, "MPI_FLOAT", "REAL 4"},
+     {MPI_DOUBLE, "MPI_DOUBLE", "REAL 8"},
+     {MPI_C_FLOAT_COMPLEX, "MPI_C_FLOAT_COMPLEX", "COMPLEX 4"},
+     {MPI_C_DOUBLE_COMPLEX, "MPI_C_DOUBLE_COMPLEX", "COMPLEX 8"},
+     {MPI_2REAL, "MPI_2REAL", "REAL 4", 2},
+     {MPI_2DOUBLE_PRECISION, "MPI_2DOUBLE_PRECISION", "REAL 8", 2}}};
 
 // The value of a constant such as 4, or of a handle of mpi_f08 such as mpi_op(35).
 std::optional<std::int64_t> constant_at(const Call& call, std::size_t place) {
@@ -55,13 +69,15 @@ Finding check_datatype(const Call& call, const Routine& routine, const BufferArg
     return {};
   }
   const bool computes =
-      std::ranges::any_of(std::array{MPI_SUM, MPI_PROD, MPI_MIN, MPI_MAX},
+      std::ranges::any_of(std::array{MPI_SUM, MPI_PROD, MPI_MIN, MPI_MAX, MPI_MINLOC, MPI_MAXLOC},
                           [&](MPI_Op op) { return is_handle(call, routine.op, op); });
   const bool is_wider = integer_in(has[1]) > integer_in(split(given->type, ' ')[1]);
   // Otherwise the bytes only travel, and the count may make up for the size. And a dummy or an
   // equivalence may be mere room for values of another kind.
   const bool is_proven =
-      is_wider && (computes || (count && count == variable->elements && variable->is_array)) &&
+      is_wider &&
+      (computes ||
+       (count && *count * given->elements == variable->elements && variable->is_array)) &&
       (!variable->root->has("DUMMY") || contains(variable->root->shape, "AS_ASSUMED_SHAPE")) &&
       !variable->root->has("EQUIVALENCE");
   return {

@@ -12,6 +12,29 @@ bool remove_prefix(Text& text, Text prefix) {
   return true;
 }
 
+Text module_of(const Symbol& symbol) {
+  const std::size_t at = symbol.attributes.find("USE-ASSOC(");
+  Text rest = at == Text::npos ? Text() : symbol.attributes.substr(at);
+  return take_until(rest, ")");
+}
+
+// The one symbol in sight whose own name is `wanted`. `found` is what that name means there.
+const Symbol* only_one(const Scope* scope, Text wanted, const Symbol* found, bool is_type) {
+  if (found != nullptr && found->name != wanted) found = nullptr;
+  for (; scope != nullptr; scope = scope->host) {
+    const auto [first, last] = scope->renamed.equal_range(wanted);
+    for (auto each = first; each != last; ++each) {
+      const Symbol* other = each->second;
+      if (other->has("(DERIVED") != is_type) continue;
+      if (found == nullptr) found = other;
+      if (found != other && (module_of(*other).empty() || module_of(*other) != module_of(*found))) {
+        return nullptr;
+      }
+    }
+  }
+  return found;
+}
+
 class Reader {
  public:
   explicit Reader(std::deque<Scope>& scopes) : scopes_(scopes) {}
@@ -52,7 +75,8 @@ class Reader {
     while (!open_.empty() && open_.back().start >= indent) open_.pop_back();
     open(indent);
     procedure_ = open_.back().scope;
-    in_code_ = has_branched_ = false;
+    in_code_ = has_branched_ = has_label_ = false;
+    loops_ = 0;
   }
 
   // symtree: 'y' || symbol: 'y'
@@ -64,22 +88,21 @@ class Reader {
     open_.back().indent = indent;
     take_until(line, "'");
     const Text name = take_group(line);
-    symbol_ = contains(line, " from namespace ") ? &ignored_ : &open_.back().scope->symbols[name];
+    symbol_ = &ignored_;
+    if (contains(line, " from namespace ")) return;
+    symbol_ = &open_.back().scope->symbols[name];
     take_until(line, "'");
-    if (const Text own = take_group(line); own != name)
-      open_.back().scope->renamed.emplace(own, symbol_);
+    symbol_->name = take_group(line);
+    if (symbol_->name != name) open_.back().scope->renamed.emplace(symbol_->name, symbol_);
     if (in_code_) symbol_->associated_with = association_of(name);
   }
 
   // ASSOCIATE  r = p:y(1 , :) s = p:cells(FULL) % u
   Text association_of(Text name) const {
     if (!associations_.starts_with("ASSOCIATE ")) return {};
-    const std::vector<Text> words = split(associations_, ' ');
+    const std::vector<Text> words = terms_in(associations_);
     for (std::size_t i = 0; i + 2 < words.size(); ++i) {
-      if (words[i] != name || words[i + 1] != "=") continue;
-      std::size_t last = i + 2;
-      while (last + 2 < words.size() && words[last + 1] == "%") last += 2;
-      return {words[i + 2].begin(), words[last].end()};
+      if (words[i] == name && words[i + 1] == "=") return words[i + 2];
     }
     return {};
   }
@@ -109,6 +132,7 @@ class Reader {
 
   void read_statement(Text line, std::size_t indent) {
     if (std::isdigit(line[0]) != 0) {  // a label, which hides the indentation
+      has_label_ = true;
       take_until(line, " ");
       line = trimmed(line);
     } else {
@@ -121,12 +145,36 @@ class Reader {
     statement_ = line;
     for (const Text word : {"IF ", "SELECT ", "GOTO ", "DO WHILE "})
       has_branched_ |= line.starts_with(word);
-    if (dead_from_ || !remove_prefix(line, "CALL ")) return;
-    Call call{trimmed(take_until(line, "(")), {}, open_.back().scope, has_branched_};
-    for (Text group : split(take_group(line), ' ')) {
+    if (line.starts_with("DO ")) ++loops_;
+    if (line.starts_with("END DO")) --loops_;
+    if (dead_from_) return;
+    read_functions(line);
+    if (!remove_prefix(line, "CALL ")) return;
+    const Text name = trimmed(take_until(line, "("));
+    add_call(name, line);
+  }
+
+  // ASSIGN p:i (+ 1 f[[((p:x) (2))]]). From the right, so that an argument precedes its call.
+  void read_functions(Text line) {
+    bool quoted = false;
+    for (std::size_t at = line.size(); at-- > 0;) {
+      if (line[at] == '\'') quoted = !quoted;
+      if (quoted || !line.substr(at).starts_with("[[(")) continue;
+      Text name = line.substr(0, at);
+      name.remove_prefix(name.find_last_of(" (:=") + 1);
+      const Symbol* symbol = open_.back().scope->find_original(name);
+      if (symbol != nullptr && !symbol->has("INTRINSIC")) add_call(name, line.substr(at + 2));
+    }
+  }
+
+  void add_call(Text name, Text arguments) {
+    Call call{name, {}, open_.back().scope, has_branched_, has_label_ || loops_ > 0};
+    for (Text group : split(take_group(arguments), ' ')) {
       Text argument = take_group(group);
       const std::vector<Text> words = split(argument, ' ');
-      if (words.size() > 2 && words[1] == "=") argument = {words[2].begin(), argument.end()};
+      if (words.size() > 2 && words[1] == "=" && words[0] != "%VAL") {
+        argument = {words[2].begin(), argument.end()};
+      }
       call.arguments.push_back(trimmed(argument));
     }
     procedure_->calls.push_back(std::move(call));
@@ -151,6 +199,8 @@ class Reader {
   Symbol ignored_;
   bool in_code_ = false;
   bool has_branched_ = false;
+  bool has_label_ = false;
+  int loops_ = 0;   // that are open
   Text statement_;  // the last, until a construct's symbols have followed it
   Text associations_;
   // These two name `if` constructs by their indentation.
@@ -165,22 +215,15 @@ const Symbol* Scope::find(Text wanted) const {
   return host != nullptr ? host->find(wanted) : nullptr;
 }
 
-const Symbol* Scope::find_variable(Text wanted) const {
-  const Symbol* found = find(wanted);
-  for (const Scope* scope = this; scope != nullptr; scope = scope->host) {
-    const auto [first, last] = scope->renamed.equal_range(wanted);
-    for (auto each = first; each != last; ++each) {
-      if (std::exchange(found, each->second) != nullptr) return nullptr;
-    }
-  }
-  return found;
+const Symbol* Scope::find_original(Text wanted) const {
+  return only_one(this, wanted, find(wanted), false);
 }
 
 // A type's name has a capital, which tells it from its constructor's.
 const Symbol* Scope::find_type(Text wanted) const {
   std::string name(wanted);
   if (!name.empty()) name[0] = static_cast<char>(std::toupper(name[0]));
-  return find(name);
+  return only_one(this, wanted, find(name), true);
 }
 
 Dump::Dump(std::string source_file, std::string printed)

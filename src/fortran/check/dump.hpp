@@ -14,7 +14,7 @@ namespace tidelock::fortran::check {
 struct Symbol {
   bool has(Text attribute) const { return contains(attributes, attribute); }
 
-  Text name;  // of a component
+  Text name;  // its own, even where `use` has given it another
   Text type;  // such as "REAL 8" or "DERIVED cell"
   Text attributes;
   Text shape;  // such as "2 [0] AS_EXPLICIT 0 3 1 4"; empty for a scalar
@@ -25,18 +25,20 @@ struct Symbol {
 
 struct Scope;
 
+// Of a subroutine, or of a function that is not intrinsic.
 struct Call {
   Text name;
   std::vector<Text> arguments;  // in the order of the dummies
   const Scope* scope;
   bool follows_branch;  // so its procedure may return without it
+  bool may_repeat;      // so it may come after a call that stands below it
 };
 
 // A program unit, a procedure, or a construct with names of its own.
 struct Scope {
   // These look in the enclosing scopes too, and may return null.
   const Symbol* find(Text wanted) const;
-  const Symbol* find_variable(Text wanted) const;  // null too if the name is ambiguous
+  const Symbol* find_original(Text wanted) const;  // by its own name; null too if that is ambiguous
   const Symbol* find_type(Text wanted) const;
   const Scope& procedure() const {
     return name.empty() && host != nullptr ? host->procedure() : *this;
@@ -45,7 +47,7 @@ struct Scope {
   const Scope* host = nullptr;
   Text name;  // empty for a construct
   std::unordered_map<Text, Symbol> symbols;
-  // The dump calls a variable by its own name, even where `use` has given it another.
+  // The dump calls a symbol by its own name, even where `use` has given it another, or none.
   std::unordered_multimap<Text, const Symbol*> renamed;
   std::vector<Call> calls;  // of a procedure and its constructs, but for those under `if (.false.)`
 };

@@ -22,7 +22,9 @@ bool is_include(Text line) {
   return line.starts_with("include") && !contains(line, "mpif.h");
 }
 
-bool names_routine(Text line) {
+bool names_mpi(Text line) { return contains(line, "mpi_") || contains(line, "mpix_"); }
+
+bool passes_buffer(Text line) {
   for (std::size_t at = 0; (at = line.find("mpi", at)) != Text::npos; ++at) {
     const Text rest = line.substr(at);
     const Text name = rest.substr(0, rest.find_first_not_of("abcdefghijklmnopqrstuvwxyz_"));
@@ -32,16 +34,18 @@ bool names_routine(Text line) {
 }
 
 // Most files of a model give MPI no buffer, and need not be parsed twice.
-bool may_pass_buffers(const std::string& source) {
+bool needs_check(const Compiler& compiler, const std::string& source) {
+  const auto matters = compiler.widens_integers() ? names_mpi : passes_buffer;
   std::ifstream file(source);
   for (std::string line; std::getline(file, line);) {
     for (char& letter : line) letter = static_cast<char>(std::tolower(letter));
-    if (!is_comment(line) && (is_include(line) || names_routine(line))) return true;
+    if (!is_comment(line) && (is_include(line) || matters(line))) return true;
   }
   return false;
 }
 
 Certainty certainty_under(const Compiler& compiler, const Finding& finding) {
+  if (finding.needs_wider_integers && !compiler.widens_integers()) return Certainty::kNo;
   if (finding.needs_wider_reals && !compiler.widens_reals()) return Certainty::kLikely;
   if (finding.last_version == 0 || compiler.major_version() <= finding.last_version) {
     return finding.certainty;
@@ -50,10 +54,18 @@ Certainty certainty_under(const Compiler& compiler, const Finding& finding) {
 }
 
 bool passes(Compiler compiler) {
-  if (std::ranges::none_of(compiler.sources(), may_pass_buffers)) return true;
+  const auto matters = [&](const std::string& source) { return needs_check(compiler, source); };
+  if (std::ranges::none_of(compiler.sources(), matters)) return true;
   std::deque<Dump> dumps;
   for (const std::string& source : compiler.sources()) {
-    if (auto text = compiler.dump(source)) dumps.emplace_back(source, *std::move(text));
+    if (auto text = compiler.dump(source)) {
+      dumps.emplace_back(source, *std::move(text));
+    } else if (!compiler.has_option("-w") && matters(source) && compiler.accepts(source)) {
+      fmt::print(
+          stderr,
+          "{}: warning: its MPI calls are not checked, because gfortran cannot print them.\n",
+          source);
+    }
   }
   bool refused = false;
   for (const Finding& finding : find_faults(dumps)) {

@@ -23,6 +23,15 @@ const Routine* routine_named(Text name) {
   return found != routines.end() ? &*found : nullptr;
 }
 
+bool needs_narrow_integer(Text name, std::size_t place) {
+  static const std::unordered_map<Text, std::uint32_t> places{
+  // a bit for each
+#include "fortran/check/integers.inc"
+  };
+  const auto found = places.find(generic_name(name));
+  return found != places.end() && place < 32 && (found->second >> place & 1U) != 0;
+}
+
 const Routine* routine_of(const Call& call) {
   const Routine* routine = routine_named(call.name);
   if (routine == nullptr || routine->buffers.back().place >= call.arguments.size()) return nullptr;

@@ -1,4 +1,4 @@
-// MPI's routines that take buffers. The table is generated from api/.
+// The buffers and integers that MPI's routines take. The tables are generated from api/.
 #pragma once
 
 #include "fortran/check/dump.hpp"
@@ -32,5 +32,8 @@ Text generic_name(Text name);
 // These are null if it is not MPI's, or takes no buffer.
 const Routine* routine_named(Text name);
 const Routine* routine_of(const Call& call);
+// Whether it is an array of 4-byte integers or logicals, or one that is written. The start of a
+// wider scalar reads as the same value.
+bool needs_narrow_integer(Text name, std::size_t place);
 
 }  // namespace tidelock::fortran::check

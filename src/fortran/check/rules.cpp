@@ -7,6 +7,7 @@
 
 #include "fortran/check/callees.hpp"
 #include "fortran/check/datatypes.hpp"
+#include "fortran/check/integers.hpp"
 
 namespace tidelock::fortran::check {
 namespace {
@@ -18,10 +19,11 @@ constexpr Text kPassFirstElement =
     "pass a contiguous array, or the first element with a vector datatype";
 
 const char* form_of(const Variable& variable) {
-  return variable.is_component         ? "a component of an array"
-         : variable.is_picked          ? "a section with a vector subscript"
-         : variable.strided == kProven ? "a strided section"
-                                       : "a strided section, unless an extent is 1";
+  return variable.is_component ? "a component of an array"
+         : variable.is_picked  ? "a section with a vector subscript"
+         : variable.strided == kProven
+             ? "a strided section"
+             : "a strided section, unless its bounds happen to leave no gap";
 }
 
 // The variables that a file shows to be window memory.
@@ -56,14 +58,16 @@ class Rules {
     const Routine* routine = routine_of(call);
     for (place_ = 0; place_ < call.arguments.size(); ++place_) {
       const std::optional<Variable> variable = Variable::of(call.arguments[place_], *call.scope);
+      report(check_integer(call, place_));
       if (routine != nullptr) {
         const auto buffer = std::ranges::find(routine->buffers, place_, &BufferArgument::place);
-        if (variable && buffer != routine->buffers.end())
-          check_buffer(*routine, *buffer, *variable);
+        if (buffer == routine->buffers.end() || is_empty(*buffer)) continue;
+        variable ? check_buffer(*routine, *buffer, *variable) : check_expression(*routine);
       } else if (generic_name(call.name) == "mpi_f_sync_reg") {
         if (variable) check_synced(*variable);
       } else if (const std::optional<Dummy> dummy = callees_.dummy_for(call, place_)) {
         variable && variable->is_array ? check_handed_on(*variable, *dummy) : check_routine(*dummy);
+        check_expression_handed_on(*dummy);
       }
     }
   }
@@ -79,9 +83,30 @@ class Rules {
     findings_.push_back(std::move(finding));
   }
 
+  bool is_empty(const BufferArgument& buffer) const {
+    return buffer.count < call_->arguments.size() && call_->arguments[buffer.count] == "0";
+  }
+
+  void check_expression(const Routine& routine) {
+    if (!routine.is_lasting || takes_descriptors(call_->name)) return;
+    report_expression(is_temporary(call_->arguments[place_], *call_->scope));
+  }
+
+  void check_expression_handed_on(const Dummy& dummy) {
+    const Certainty temporary = is_temporary(call_->arguments[place_], *call_->scope);
+    if (temporary == kNo) return;
+    const Uses uses = callees_.uses_of(dummy);
+    if (uses.outlasts_call) report_expression(uses.is_certain ? temporary : kLikely);
+  }
+
+  void report_expression(Certainty certainty) {
+    report({.certainty = certainty,
+            .fault = "is an expression, whose value is freed while MPI still needs it",
+            .remedy = "store it in a variable that lasts until the operation has finished"});
+  }
+
   void check_buffer(const Routine& routine, const BufferArgument& buffer,
                     const Variable& variable) {
-    if (buffer.count < call_->arguments.size() && call_->arguments[buffer.count] == "0") return;
     const bool by_address = !takes_descriptors(call_->name);
     if (routine.is_lasting && by_address) {
       report(

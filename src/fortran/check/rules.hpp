@@ -17,6 +17,7 @@ struct Finding {
   bool is_mended = false;
   bool needs_wider_reals =
       false;  // it is only likely, unless an option such as -fdefault-real-8 is given
+  bool needs_wider_integers = false;  // it counts only under -fdefault-integer-8
 };
 
 // A call of the program's own procedure is followed if that is in one of the dumps.

@@ -60,6 +60,18 @@ std::vector<Text> split(Text text, char separator) {
   return pieces;
 }
 
+std::vector<Text> terms_in(Text text) {
+  std::vector<Text> terms;
+  for (const Text word : split(text, ' ')) {
+    if (!terms.empty() && (word == "%" || terms.back().ends_with('%'))) {
+      terms.back() = {terms.back().begin(), word.end()};
+    } else {
+      terms.push_back(word);
+    }
+  }
+  return terms;
+}
+
 std::optional<std::int64_t> integer_in(Text text) {
   const Text digits = take_until(text, "_");
   std::int64_t value = 0;

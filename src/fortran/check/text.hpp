@@ -19,6 +19,8 @@ Text take_line(Text& text);
 Text take_group(Text& text);
 // Trimmed pieces. A separator within brackets or quotes does not count.
 std::vector<Text> split(Text text, char separator);
+// Its words, but a component such as `p:cells % u` stays whole.
+std::vector<Text> terms_in(Text text);
 // The value of an integer constant, such as 4 or -1_8.
 std::optional<std::int64_t> integer_in(Text text);
 

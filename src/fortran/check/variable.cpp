@@ -31,10 +31,46 @@ Integer length_of(Integer first, Integer last, Integer step) {
 
 Certainty is_several(Integer length) { return !length ? kLikely : *length > 1 ? kProven : kNo; }
 
-struct Bounds {
-  Integer lower;
-  Integer upper;
+// An expression plus a constant, as in (+ p:i 1). A constant alone has no base.
+struct Index {
+  explicit Index(Text text) : base(unconverted(text)) {
+    if (const Integer value = integer_in(base)) {
+      base = {};
+      offset = *value;
+    } else if (Text rest = base; rest.starts_with("(+ ") || rest.starts_with("(- ")) {
+      std::vector<Text> words = split(take_group(rest), ' ');
+      if (words.size() < 3) return;
+      const bool adds = words[0] == "+";
+      if (const Integer last = integer_in(words.back())) {
+        *this = Index({words[1].begin(), words[words.size() - 2].end()});
+        offset += adds ? *last : -*last;
+      } else if (const Integer first = integer_in(words[1]); first && adds) {
+        *this = Index({words[2].begin(), words.back().end()});
+        offset += *first;
+      }
+    }
+  }
+
+  bool operator==(const Index&) const = default;
+  Integer value() const { return base.empty() ? Integer(offset) : std::nullopt; }
+
+  Text base;
+  std::int64_t offset = 0;
 };
+
+constexpr Text kUndeclared = "()";
+
+struct Bounds {
+  Index lower{kUndeclared};
+  Index upper{kUndeclared};
+};
+
+// A range from the declared start up to some other variable is taken for the whole dimension.
+bool seems_whole(Index first, Index last, Bounds bounds) {
+  if (first != bounds.lower) return false;
+  return last == bounds.upper ||
+         (first.base != kUndeclared && last.base != bounds.upper.base && last.base != first.base);
+}
 
 std::vector<Bounds> bounds_in(Text shape) {
   const std::vector<Text> words = split(shape, ' ');
@@ -42,7 +78,7 @@ std::vector<Bounds> bounds_in(Text shape) {
   std::vector<Bounds> bounds(rank);
   if (words.size() != 3 + 2 * rank) return bounds;
   for (std::size_t i = 0; i < rank; ++i) {
-    bounds[i] = {integer_in(words[3 + 2 * i]), integer_in(words[4 + 2 * i])};
+    bounds[i] = {Index(words[3 + 2 * i]), Index(words[4 + 2 * i])};
   }
   return bounds;
 }
@@ -58,26 +94,30 @@ struct Selection {
       parts.emplace_back(piece.begin(), pieces[i].end());
     }
     is_range = parts.size() > 1;
-    const Integer first = parts[0].empty() ? bounds.lower : integer_in(parts[0]);
-    const Integer last = !is_range ? first : parts[1].empty() ? bounds.upper : integer_in(parts[1]);
+    const Index first = parts[0].empty() ? bounds.lower : Index(parts[0]);
+    const Index last = !is_range ? first : parts[1].empty() ? bounds.upper : Index(parts[1]);
     const Integer step = parts.size() > 2 ? integer_in(parts[2]) : 1;
-    const bool is_single = !is_range || (!parts[0].empty() && parts[0] == unconverted(parts[1]));
-    length = is_single ? 1 : length_of(first, last, step);
-    has_steps = step && *step != 1;
-    const bool is_late = first && bounds.lower && *first > *bounds.lower;
-    const Integer extent = length_of(bounds.lower, bounds.upper, 1);
+    if (first.base == last.base && first.base != kUndeclared) {
+      // A variable of a declared bound may have changed since.
+      const bool is_current =
+          !is_range || first.value() || (!parts[0].empty() && !parts[1].empty());
+      if (is_current) length = first == last ? 1 : length_of(first.offset, last.offset, step);
+    }
+    has_steps = !step ? kLikely : *step != 1 ? kProven : kNo;
+    const bool is_late = bounds.lower.value() && first.value() > bounds.lower.value();
+    const Integer extent = length_of(bounds.lower.value(), bounds.upper.value(), 1);
     if (length && extent) {
       leaves_gap = *length < *extent ? kProven : kNo;
     } else if (is_late && step > 0) {
       leaves_gap = kProven;
-    } else if (is_single || has_steps) {
+    } else if (!is_range || has_steps != kNo || !seems_whole(first, last, bounds)) {
       leaves_gap = is_several(extent) == kNo ? kNo : kLikely;
     }
-    if (!parts[0].empty()) starts_late = !first || *first > 1;
+    if (!parts[0].empty()) starts_late = !first.value() || first.value() > 1;
   }
 
   bool is_range = false;
-  bool has_steps = false;
+  Certainty has_steps = kNo;
   Integer length;
   Certainty leaves_gap = kNo;
   bool starts_late = false;  // if indices start at 1
@@ -104,7 +144,7 @@ void select(Variable& variable, Text subscripts, Text shape, const Scope& scope)
       variable.elements.reset();
     }
     variable.is_array |= selection.is_range;
-    const Certainty apart = selection.has_steps ? kProven : gap;
+    const Certainty apart = std::max(selection.has_steps, gap);
     variable.strided = std::max(variable.strided, std::min(apart, is_several(selection.length)));
     gap = std::max(gap, selection.leaves_gap);
     starts_late |= selection.starts_late;
@@ -125,11 +165,23 @@ const Symbol* component_of(const Symbol* parent, Text name, const Scope& scope) 
 
 }  // namespace
 
+// (* 2 p:b(FULL)), __sqrt_r8[[((p:b(FULL)))]] or (/ p:i , p:j /)
+Certainty is_temporary(Text argument, const Scope& scope) {
+  if (!contains(argument, ":")) return kNo;  // a constant, which stays
+  if (argument.starts_with('_') || argument.ends_with("/)")) return kLikely;
+  if (!argument.starts_with('(')) return kNo;
+  const auto is_array = [&](Text operand) {
+    const std::optional<Variable> variable = Variable::of(operand, scope);
+    return variable ? variable->is_array : is_temporary(operand, scope) == kProven;
+  };
+  return std::ranges::any_of(terms_in(take_group(argument)), is_array) ? kProven : kLikely;
+}
+
 // p:grid % cells(1 , :) % u
 std::optional<Variable> Variable::of(Text argument, const Scope& scope) {
   if (!is_scope_name(take_until(argument, ":")) || argument.empty()) return std::nullopt;
   argument.remove_prefix(1);
-  Variable variable{.root = scope.find_variable(take_until(argument, "([: "))};
+  Variable variable{.root = scope.find_original(take_until(argument, "([: "))};
   if (variable.root == nullptr) return std::nullopt;
   const Symbol* part = variable.root;
   bool is_subscripted = false;

@@ -25,4 +25,8 @@ struct Variable {
   std::optional<std::int64_t> elements = 1;
 };
 
+// Whether an argument is a value that the compiler keeps only for the call. It is only likely for
+// what may be a scalar, whose place on the stack often lasts.
+Certainty is_temporary(Text argument, const Scope& scope);
+
 }  // namespace tidelock::fortran::check

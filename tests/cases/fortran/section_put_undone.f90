@@ -38,10 +38,14 @@ program section_put_undone
   field = 0
   call MPI_Win_lock_all(0, win)
   call MPI_Barrier(MPI_COMM_WORLD)
+  ! Rank 1 adds while rank 0 is within one call, so after any copy is made and before it is stored back.
+  if (mode == 'component' .and. rank == 0) call receive_around_additions()
+  if (mode == 'component' .and. rank == 1) call MPI_Recv(i, 0, MPI_INTEGER, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)
   do i = 1, rank * additions
     call MPI_Accumulate(one, 1, MPI_INTEGER, 0, 0_MPI_ADDRESS_KIND, 1, MPI_INTEGER, MPI_SUM, win)
     call MPI_Win_flush(0, win)
   end do
+  if (mode == 'component' .and. rank == 1) call MPI_Send(one, 0, MPI_INTEGER, 0, 0, MPI_COMM_WORLD)
   call MPI_Ibarrier(MPI_COMM_WORLD, finished)
   do while (.not. done)
     if (rank == 0 .and. last == 'control') call look_at(field(:, 1))
@@ -56,6 +60,14 @@ program section_put_undone
   call MPI_Finalize()
   if (rank == 0 .and. i /= additions) stop 1
 contains
+  subroutine receive_around_additions()
+    if (last == 'control') then
+      call MPI_Sendrecv(one, 0, MPI_INTEGER, 1, 0, field(:, 1), n, MPI_INTEGER, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)
+    else
+      call MPI_Sendrecv(one, 0, MPI_INTEGER, 1, 0, cells%first, n, MPI_INTEGER, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)
+    end if
+  end subroutine
+
   subroutine look_at(line)
     integer, asynchronous :: line(:)
     call MPI_Win_sync(win)

@@ -1,0 +1,11 @@
+// Finds the 8-byte integers of -fdefault-integer-8 in calls that have no interface to refuse them.
+#pragma once
+
+#include "fortran/check/rules.hpp"
+
+namespace tidelock::fortran::check {
+
+// Its certainty is kNo if nothing is wrong.
+Finding check_integer(const Call& call, std::size_t place);
+
+}  // namespace tidelock::fortran::check
