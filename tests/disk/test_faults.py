@@ -1,6 +1,8 @@
 """A checkpoint folder under faults of machines and file systems, and between rival jobs."""
 
 import contextlib
+import fcntl
+import json
 import os
 import signal
 import subprocess
@@ -107,13 +109,49 @@ def test_a_dead_job_loses_the_folder_although_another_has_its_port(folder, netwo
     assert folder.run("restore:a", prefix=net.prefix(0)) == ["1"]
 
 
+def out_of_reach(network):
+    """The prefix of a host that has no way to any other."""
+    elsewhere = network(1)
+    system(*elsewhere.prefix(0), "ip", "address", "flush", "dev", "eth0")
+    return elsewhere.prefix(0)
+
+
+def test_a_living_job_keeps_the_folder_from_one_that_cannot_reach_it(folder, network):
+    job = folder.session(net=network(2), options=QUICK)
+    rival = folder.start("save:9:a", prefix=out_of_reach(network)).wait(check=False)
+    assert rival.returncode != 0 and rival.stdout == "" and "is in use" in rival.stderr
+    assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
+
+
+def test_a_reader_s_lock_keeps_no_job_from_the_folder(folder):
+    job = folder.session()
+    job.ask("save:1:a", "sync:a")
+    job.kill()
+    with next(folder.path.glob("job-*")).open() as file:
+        fcntl.lockf(file, fcntl.LOCK_SH)
+        assert folder.run("restore:a") == ["1"]
+
+
+def test_a_job_that_locks_for_reading_as_the_first_releases_did_keeps_the_folder(folder):
+    folder.run("save:1:a")
+    owner = folder.path / "job-1-0123456789abcdef"
+    about = {"id": "old", "key_tag": "", "expel_after_s": 5, "hosts": [], "addresses": []}
+    owner.write_text(json.dumps({**about, "boot": ""}))
+    with owner.open() as file:
+        fcntl.lockf(file, fcntl.LOCK_SH)
+        assert "in use by job old" in folder.start("restore:a").wait(check=False).stderr
+
+
 def test_a_silent_job_loses_the_folder_in_time_and_its_writes_never_count(folder, network):
     job = folder.session(net=network(2), options=QUICK)
     assert job.ask("save:1:a", "sync:a") == ["ok", "ok"]
-    elsewhere = network(1)  # the same addresses, but no way to those hosts
-    system(*elsewhere.prefix(0), "ip", "address", "flush", "dev", "eth0")
+    elsewhere = out_of_reach(network)
+    for process in job.processes:
+        process.signal_all(signal.SIGSTOP)
     began = time.monotonic()
-    later = folder.session(prefix=elsewhere.prefix(0))
+    later = folder.session(prefix=elsewhere)
+    for process in job.processes:
+        process.signal_all(signal.SIGCONT)
     assert time.monotonic() - began >= 5 and "does not answer" in later.output
     assert later.ask("restore:a", "save:2:a", "sync:a") == ["1", "ok", "ok"]
     assert job.ask("sync:a", "save:9:a", "sync:a", "drop:a") == ["io", "ok", "io", "io"]

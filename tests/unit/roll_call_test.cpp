@@ -101,6 +101,29 @@ class RollCallTest : public testing::Test {
   std::vector<Fd> sockets_;
 };
 
+TEST_F(RollCallTest, NobodyStartsUnlessAllHaveFoundTheRunInTheirFolder) {
+  make_job(20);
+  for (const MachineId stranger : {0, 3, 19}) {
+    std::vector<std::future<Session>> calls;
+    for (MachineId id = 0; id < 20; ++id) {
+      Launch launch{.check_run = [=](const Key& run) {
+        if (id == stranger || run != Key{7}) throw std::runtime_error("an old copy");
+      }};
+      if (id == 0) launch.run = Key{7};
+      calls.push_back(std::async(std::launch::async, roll_call, fd(id), job_, id, kJobKey,
+                                 stranger == 0 ? 60s : 2s, launch));
+    }
+    for (std::future<Session>& call : calls) {
+      if (stranger == 0) {
+        EXPECT_EQ(call.get().run, Key{7});
+      } else {
+        EXPECT_NE(error_of(std::move(call)), "no error");
+      }
+    }
+    for (const Fd& socket : sockets_) drain(socket.get());
+  }
+}
+
 TEST_F(RollCallTest, ThreeLevelsOfMachinesShareAKeyThatNoOtherRunHas) {
   make_job(40);
   const std::vector<Session> sessions = form();

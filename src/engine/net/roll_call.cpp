@@ -72,7 +72,12 @@ void fill_unknown_aspects(Key& own, const Key& other) {
 class RollCall {
  public:
   RollCall(int socket, const Job& job, MachineId self, const Key& job_key, const Launch& launch)
-      : socket_(socket), job_(job), self_(self), digest_(digest_of(job, launch)) {
+      : socket_(socket),
+        job_(job),
+        self_(self),
+        check_run_(launch.check_run),
+        digest_(digest_of(job, launch)) {
+    session_.run = launch.run.value_or(Key{});
     session_.job_key = job_key;
     randombytes_buf(session_.nonce.data(), session_.nonce.size());
     if (self != 0) relatives_[tree_parent(self)];
@@ -84,7 +89,7 @@ class RollCall {
     Time next_call{};
     while (!started_) {
       if (self_ == 0 && absent_below().count == 0) {
-        randombytes_buf(session_.run.data(), session_.run.size());
+        if (!check_run_) randombytes_buf(session_.run.data(), session_.run.size());
         break;
       }
       if (now_ >= next_call) {
@@ -109,6 +114,7 @@ class RollCall {
     std::optional<Nonce> nonce;  // once it has echoed ours
     Time heard{};
     Absent absent;
+    Key run{};  // that it has checked
     std::optional<Time> other_key_since;
   };
 
@@ -117,7 +123,7 @@ class RollCall {
 
   void add_absent(Absent& total, MachineId machine, const Relative& relative) const {
     Absent part = relative.absent;
-    if (!relative.nonce) {
+    if (!relative.nonce || (relative.run != session_.run && part.count == 0)) {
       part = {1, name(machine) + (relative.other_key_since ? " (its key differs)" : "")};
     }
     if (part.count == 0) return;
@@ -144,6 +150,7 @@ class RollCall {
     Message message{.kind = kind, .from = self_, .to = machine, .nonce = session_.nonce};
     message.echo = echo;
     message.job_digest = digest_;
+    message.run = session_.run;
     set_text(message.version, TIDELOCK_VERSION);
     if (kind == Kind::kCall) {
       const Absent absent = is_parent(machine) ? absent_below() : absent_anywhere();
@@ -174,9 +181,8 @@ class RollCall {
     for (const auto& [machine, relative] : relatives_) {
       session_.relatives[machine] = relative.nonce.value_or(Nonce{});
       if (is_parent(machine)) continue;
-      Message start = message_to(machine, Kind::kStart, session_.relatives[machine]);
-      start.run = session_.run;
-      send(start, job_.machines[machine].address);
+      send(message_to(machine, Kind::kStart, session_.relatives[machine]),
+           job_.machines[machine].address);
     }
   }
 
@@ -281,14 +287,28 @@ class RollCall {
     fill_unknown_aspects(digest_, message.job_digest);
     const bool was_complete = absent_below().count == 0;
     const bool is_new = relative.nonce != message.nonce;
-    relative = {message.nonce, now_, {message.absent, text_of(message.text)}};
+    relative = {message.nonce, now_, {message.absent, text_of(message.text)}, message.run};
+    if (check_run_ && is_parent(message.from) && message.run != Key{} &&
+        message.run != session_.run)
+      return adopt_run(message.run);
     if (is_new) call(message.from);
     if (self_ != 0 && !was_complete && absent_below().count == 0) call(tree_parent(self_));
+  }
+
+  void adopt_run(const Key& run) {
+    try {
+      check_run_(run);
+    } catch (const std::runtime_error& error) {
+      fail(error.what());
+    }
+    session_.run = run;
+    for (const auto& [machine, relative] : relatives_) call(machine);
   }
 
   const int socket_;
   const Job& job_;
   const MachineId self_;
+  const std::function<void(const Key&)> check_run_;
   Key digest_;
   std::map<MachineId, Relative> relatives_;
   Session session_;

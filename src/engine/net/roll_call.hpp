@@ -1,6 +1,9 @@
 // The start of a job: its machines find each other and agree on a key for this run alone.
 #pragma once
 
+#include <functional>
+#include <optional>
+
 #include "engine/net/session.hpp"
 
 namespace tidelock::engine {
@@ -9,6 +12,12 @@ namespace tidelock::engine {
 struct Launch {
   std::string programs;
   std::string scheduler_job;
+
+  // These two are for a job with a folder, which its first machine has marked with the run's name.
+  // Each other machine counts as present once it has checked that name. The check throws
+  // std::runtime_error.
+  std::optional<Key> run;
+  std::function<void(const Key&)> check_run;
 };
 
 // Blocks until every machine has answered on `datagram_socket`. A machine that starts after the job

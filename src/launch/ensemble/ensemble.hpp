@@ -44,6 +44,7 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   // The engine has ended. Adds the run's status and its last words to the machine's outcome.
   // `was_concluded` says that the leader ended the run, and no abort did.
   void finish(Json& outcome, bool was_concluded);
+  FolderClaim& claim() { return claim_; }
 
  private:
   ensemble::Date date() const override;

@@ -31,10 +31,20 @@ void open_catalog(const Say& say, engine::Folder& folder, std::uint32_t job) {
 CheckpointFolder::CheckpointFolder(const Plan& plan, MachineId self, const Say& say)
     : self_(self),
       slots_(plan.hosts[self].planned_slots()),
-      claim_(plan, self, say, {disk::next_job_number, std::bind_front(open_catalog, say)}) {}
+      claim_(*new FolderClaim(plan, self, say,
+                              {disk::next_job_number, std::bind_front(open_catalog, say)})) {}
 
 protocol::checkpoint::Disk& CheckpointFolder::start_disk() {
-  return *new engine::DiskThreads(claim_.folder(), claim_.hold(), self_, slots_);
+  disk_ = new engine::DiskThreads(claim_.folder(), claim_.hold(), self_, slots_);
+  return *disk_;
+}
+
+void CheckpointFolder::show_life(Time now) {
+  if (now < show_life_at_ || !showing_.expired()) return;
+  show_life_at_ = now + kConfirmEvery;
+  const auto claim = std::make_shared<const FolderClaim*>(&claim_);
+  showing_ = claim;
+  disk_->start([claim] { (*claim)->show_life(); }, 0s);
 }
 
 }  // namespace tidelock::launch

@@ -1,6 +1,8 @@
 #include "launch/folder/folder_claim.hpp"
 
 #include <fcntl.h>
+#include <sodium.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <future>
@@ -29,14 +31,22 @@ std::string claimed_path(const Plan& plan) {
   return plan.is_ensemble() ? formatted("{}/{}", given_path(plan), kRunFiles) : given_path(plan);
 }
 
-// The same on every host, before any port is known.
-std::string token_of(const Plan& plan) {
-  const std::string text = "checkpoint folder " + plan.commands;
+std::string half_token(const Plan& plan, const std::string& text) {
   const Key hash = engine::keyed_hash(plan.key, std::as_bytes(std::span(text)));
-  return formatted("{:02x}", fmt::join(hash.begin(), hash.begin() + kTokenBytes, ""));
+  return formatted("{:02x}", fmt::join(hash.begin(), hash.begin() + kTokenBytes / 2, ""));
 }
 
-std::string starting_file(const std::string& token) { return "starting-" + token; }
+// The same on every host before they have met, but also for every run of this command and key.
+std::string start_of_token(const Plan& plan) {
+  return half_token(plan, "checkpoint folder " + plan.commands);
+}
+
+std::string token_of(const Plan& plan, const Key& run) {
+  const std::string text = formatted("folder of run {:02x}", fmt::join(run, ""));
+  return start_of_token(plan) + half_token(plan, text);
+}
+
+std::string starting_file(const Plan& plan) { return "starting-" + start_of_token(plan); }
 
 std::string owner_file(std::uint32_t job, const std::string& token) {
   return formatted("{}{}-{}", kOwner, job, token);
@@ -53,6 +63,30 @@ std::uint32_t number_in(const std::string& name) {
   return owner_file(job, token) == name ? job : 0;
 }
 
+// Of those whose token starts so. Empty if there is none.
+std::string last_owner_file(const Strings& names, const std::string& token) {
+  std::string last;
+  for (const std::string& name : names) {
+    const std::uint32_t job = number_in(name);
+    if (job > number_in(last) && name.starts_with(owner_file(job, token))) last = name;
+  }
+  return last;
+}
+
+// An NFS client remembers that a name was missing, until its parent is opened again.
+bool exists_by_now(const std::filesystem::path& path) {
+  std::filesystem::path parent;
+  for (const std::filesystem::path& part : path.parent_path())
+    Fd(open((parent /= part).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)).reset();
+  return std::filesystem::exists(path);
+}
+
+std::string describe_unshared(const Plan& plan, const std::string& or_else) {
+  return formatted("{} is not shared with {}{}; {} needs a file system that every machine sees",
+                   given_path(plan), plan.hosts[0].name, or_else,
+                   plan.is_ensemble() ? "--state" : "--checkpoint-dir");
+}
+
 // So that a new folder's own name survives a power cut.
 void make_folders(const std::filesystem::path& path) {
   if (std::filesystem::exists(path)) return;
@@ -66,8 +100,7 @@ void make_folders(const std::filesystem::path& path) {
 void begin_folder_claim(const Plan& plan) try {
   if (given_path(plan).empty()) return;
   make_folders(claimed_path(plan));
-  engine::Folder(claimed_path(plan))
-      .open_descriptor(starting_file(token_of(plan)), O_WRONLY | O_CREAT);
+  engine::Folder(claimed_path(plan)).open_descriptor(starting_file(plan), O_WRONLY | O_CREAT);
 } catch (const std::runtime_error& error) {
   const auto* failure = dynamic_cast<const std::system_error*>(&error);
   throw UserError(formatted("cannot keep {} in {}: {}",
@@ -78,7 +111,7 @@ void begin_folder_claim(const Plan& plan) try {
 void abandon_folder_claim(const Plan& plan) {
   if (given_path(plan).empty()) return;
   std::error_code ignored;  // the file is empty, and harms no later job
-  std::filesystem::remove(claimed_path(plan) + "/" + starting_file(token_of(plan)), ignored);
+  std::filesystem::remove(claimed_path(plan) + "/" + starting_file(plan), ignored);
 }
 
 // The job may outlive all the machines that its owner's file has named so far.
@@ -86,8 +119,8 @@ void join_folder_claim(const Plan& plan) {
   if (given_path(plan).empty()) return;
   if (std::error_code absent; std::filesystem::is_directory(claimed_path(plan), absent)) {
     engine::Folder folder(claimed_path(plan));
-    for (const std::string& name : folder.list()) {
-      if (number_in(name) == 0 || !name.ends_with(token_of(plan))) continue;
+    if (const std::string name = last_owner_file(folder.list(), start_of_token(plan));
+        !name.empty()) {
       write_all(folder.open_descriptor(name, O_WRONLY | O_APPEND).get(), describe_new_owner(plan));
       return;
     }
@@ -99,25 +132,25 @@ void join_folder_claim(const Plan& plan) {
 
 std::optional<bool> is_held(const std::string& path) {
   engine::Folder folder(path);
-  const Strings names = folder.list();
-  const auto last = std::ranges::max_element(names, {}, number_in);
-  if (last == names.end() || number_in(*last) == 0) return false;
-  return owner_lives(folder, *last);
+  const std::string last = last_owner_file(folder.list(), "");
+  return last.empty() ? false : owner_lives(folder, last);
 }
 
 FolderClaim::FolderClaim(const Plan& plan, MachineId self, const Say& say, const Use& use)
-    : plan_(plan), token_(token_of(plan)) {
+    : plan_(plan), self_(self) {
   if (self != 0) {
     await_first_machine();
     return;
   }
+  randombytes_buf(run_.emplace().data(), sizeof(Key));
   folder_ = new engine::Folder(claimed_path(plan));
   try {
     take(say, use);
   } catch (const std::runtime_error&) {
-    folder_->remove(starting_file(token_));
+    folder_->remove(starting_file(plan));
     throw;
   }
+  folder_->remove(starting_file(plan));
 }
 
 // The number is drawn first, so that of two jobs that have both found the folder free, one fails to
@@ -129,31 +162,24 @@ void FolderClaim::take(const Say& say, const Use& use) {
   for (const std::string& name : names) {
     if (number_in(name) != 0) await_end_of_owner(plan_, *folder_, name, number_in(name), say);
   }
+  const std::string token = token_of(plan_, run_.value());
+  const std::string draft = "starting-" + token;
   // On a full disk it says nothing, and the job can still restore.
-  write_all(folder_->open_descriptor(starting_file(token_), O_WRONLY | O_CREAT | O_TRUNC).get(),
-            describe_owner(plan_));
-  held_ = hold_owner_file(*folder_, starting_file(token_));
-  const std::string own = owner_file(job, token_);
-  folder_->rename(starting_file(token_), own);
+  write_all(folder_->open_descriptor(draft, O_WRONLY | O_CREAT).get(), describe_owner(plan_));
+  held_ = hold_owner_file(*folder_, draft, self_);
+  own_file_ = owner_file(job, token);
+  folder_->rename(draft, own_file_);
   try {
     folder_->make_folder(name_of(disk::Tenure{job, 0}));
   } catch (const FileError& error) {
-    folder_->remove(own);
+    folder_->remove(own_file_);
     if (error.code() != EEXIST) throw;
     throw std::runtime_error(given_path(plan_) + " is in use by a job that has just started");
   }
   use.open(*folder_, job);
   for (const std::string& name : names) {
-    if (number_in(name) != 0 && name != own) folder_->remove(name);
+    if (number_in(name) != 0) folder_->remove(name);
   }
-}
-
-std::uint32_t FolderClaim::find_number() {
-  std::uint32_t job = 0;
-  for (const std::string& name : folder_->list()) {
-    if (name.ends_with(token_)) job = std::max(job, number_in(name));
-  }
-  return job;
 }
 
 // Under one launcher the first machine is up already. The second is for it to say why it has
@@ -167,13 +193,13 @@ void FolderClaim::await_first_machine() {
   for (Time looked_at = read_clock(), deadline = looked_at + patience; looked_at < deadline;
        std::this_thread::sleep_for(kLookEvery)) {
     looked_at = read_clock();
-    if (folder_ == nullptr && !std::filesystem::exists(claimed_path(plan_))) continue;
+    if (folder_ == nullptr && !exists_by_now(claimed_path(plan_))) continue;
     if (folder_ == nullptr) folder_ = new engine::Folder(claimed_path(plan_));
     const Strings names = folder_->list();
-    if (std::ranges::count(names, starting_file(token_)) != 0) {
+    if (std::ranges::count(names, starting_file(plan_)) != 0) {
       seen = true;
       deadline = std::min(read_clock() + 1s, last);
-    } else if (find_number() != 0) {
+    } else if (!last_owner_file(names, start_of_token(plan_)).empty()) {
       return;
     }
   }
@@ -182,21 +208,27 @@ void FolderClaim::await_first_machine() {
     throw std::runtime_error(
         formatted("{} is in use, or {} has failed to take it", given_path(plan_), first));
   throw std::runtime_error(
-      formatted("{} is not shared with {}{}; {} needs a file system that every machine sees",
-                given_path(plan_), first, plan_.self ? ", or that host has not started" : "",
-                plan_.is_ensemble() ? "--state" : "--checkpoint-dir"));
+      describe_unshared(plan_, plan_.self ? ", or that host has not started" : ""));
+}
+
+void FolderClaim::find_run(const Key& run) {
+  own_file_ = last_owner_file(folder_->list(), token_of(plan_, run));
+  if (own_file_.empty()) {
+    throw std::runtime_error(formatted("on {}, {}", plan_.hosts[self_].name,
+                                       describe_unshared(plan_, ", but is an old copy")));
+  }
 }
 
 std::uint32_t FolderClaim::hold() {
-  number_ = find_number();
-  if (number_ == 0) throw FileError(given_path(plan_), FileError::kTakenOver);
-  if (!held_) held_ = hold_owner_file(*folder_, owner_file(number_, token_));
-  return number_;
+  if (!held_) held_ = hold_owner_file(*folder_, own_file_, self_);
+  return number_in(own_file_);
 }
 
+// If it fails, a rival that reaches no host takes the folder, which spoils nothing.
+void FolderClaim::show_life() const { futimens(held_.get(), nullptr); }
+
 void FolderClaim::release() {
-  std::packaged_task<void()> remove(
-      [folder = folder_, name = owner_file(number_, token_)] { folder->remove(name); });
+  std::packaged_task<void()> remove([folder = folder_, name = own_file_] { folder->remove(name); });
   const std::future<void> removed = remove.get_future();
   try {
     std::thread(std::move(remove)).detach();

@@ -1,7 +1,8 @@
 // How a job gets its checkpoint folder, or an ensemble its own, before any rank starts.
 //
-// The first machine puts a file there as soon as it is up, so that each other can tell that it sees
-// the same folder. Once no earlier job lives, that file is renamed, and gives the job's number.
+// The first machine puts a file there as soon as it is up, so that the others wait for it. Once no
+// earlier job lives, it makes the owner's file, which has the job's number and a token of this run
+// alone. Each other machine must find that file, so none takes a copy of the folder for it.
 #pragma once
 
 #include "launch/folder/folder_owner.hpp"
@@ -31,22 +32,26 @@ class FolderClaim {
   FolderClaim(const Plan& plan, MachineId self, const Say& say, const Use& use);
 
   engine::Folder& folder() const { return *folder_; }
-  // Returns the job's number. It comes after the roll call, since until then the file may be that
-  // of an earlier run of this command.
+  // See engine::Session. Only the first machine has it before the roll call.
+  const std::optional<Key>& run() const { return run_; }
+  // For each other machine. Throws std::runtime_error unless that run has the folder.
+  void find_run(const Key& run);
+  // Returns the job's number. It comes after the roll call.
   std::uint32_t hold();
+  // Changes the date of the owner's file. It blocks, and any thread may call it.
+  void show_life() const;
   // The job is over, so the next need not ask after it. It waits a second at most.
   void release();
 
  private:
   void take(const Say& say, const Use& use);
   void await_first_machine();
-  // The highest that a file of this job's gives, or 0.
-  std::uint32_t find_number();
 
   const Plan& plan_;
-  const std::string token_;
+  const MachineId self_;
+  std::optional<Key> run_;
   engine::Folder* folder_ = nullptr;  // lasts as long as the process
-  std::uint32_t number_ = 0;
+  std::string own_file_;
   Fd held_;
 };
 

@@ -23,6 +23,9 @@ namespace {
 
 using protocol::disk::FileError;
 
+// Each machine locks a byte. They lie past the text, since on SMB a lock keeps readers out.
+constexpr off_t kFirstLockedByte = 1 << 30;
+
 constexpr Time kLook = 1s;
 // A job that has just been killed holds its ports until its memory has been freed.
 constexpr Time kTimeToDie = 2s;
@@ -40,6 +43,7 @@ struct Owner {
   Strings hosts;
   std::vector<Address> addresses;  // none if they mean nothing to other hosts
   std::string boot;                // of its first host
+  bool locks_for_writing = true;   // jobs of the first releases lock for reading
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Owner, id, key_tag, expel_after_s, hosts, addresses, boot)
 
@@ -52,7 +56,9 @@ std::string boot_id() {
 // A host may have died while it added its line.
 Owner parse_owner(Bytes text) {
   Strings lines = split({reinterpret_cast<const char*>(text.data()), text.size()}, "\n");
-  Owner owner = Json::parse(lines.empty() ? "" : lines[0]);
+  const Json first = Json::parse(lines.empty() ? "" : lines[0]);
+  Owner owner = first;
+  owner.locks_for_writing = first.value("locks_for_writing", false);
   for (const std::string& line : std::set(lines.begin() + 1, lines.end())) {
     const Json added = Json::parse(line, nullptr, false);
     if (added.is_object()) owner.addresses.push_back(added);
@@ -74,7 +80,8 @@ std::optional<Owner> read_owner(const Plan& plan, engine::Folder& folder, const 
 
 // A lock that is not seen may yet be held on another host, if the file system keeps them apart.
 Sign sign_from_lock(const Owner& owner, const engine::Folder& folder, const std::string& name) try {
-  flock lock{.l_type = F_WRLCK};
+  // Any user who may read the file can take a read lock.
+  flock lock{.l_type = static_cast<short>(owner.locks_for_writing ? F_RDLCK : F_WRLCK)};
   if (fcntl(folder.open_descriptor(name, O_RDONLY).get(), F_OFD_GETLK, &lock) != 0)
     return Sign::kSilent;
   if (lock.l_type != F_UNLCK) return Sign::kAlive;
@@ -155,25 +162,30 @@ Sign sign_from_ports(const Owner& owner, const Plan& plan, bool is_locked) {
   return are_few && plan.is_ensemble() ? Sign::kFewAlive : sign;
 }
 
-// When an ensemble's run last changed its subfolder, by the file system's clock. It has to be
-// opened, or NFS would answer from its cache.
-std::optional<Time> last_write(const engine::Folder& folder, std::uint32_t run) try {
-  engine::Folder own(folder.path_of(name_of(protocol::disk::Tenure{run, 0})));
-  const Strings names = own.list();
+// By the file system's clock. The file has to be opened, or NFS would answer from its cache.
+std::optional<Time> date_of(const engine::Folder& folder, const std::string& name) try {
   struct stat about {};
-  if (names.empty() || fstat(own.open_descriptor(names[0], O_RDONLY).get(), &about) != 0)
-    return std::nullopt;
+  if (fstat(folder.open_descriptor(name, O_RDONLY).get(), &about) != 0) return std::nullopt;
   return about.st_mtim.tv_sec * 1s + about.st_mtim.tv_nsec * 1ns;
 } catch (const FileError&) {
   return std::nullopt;
 }
 
-// A run's leader writes to the folder for as long as it has a majority. No firewall hides that.
+// When an ensemble's run last changed its subfolder.
+std::optional<Time> date_of_run(const engine::Folder& folder, std::uint32_t run) try {
+  engine::Folder own(folder.path_of(name_of(protocol::disk::Tenure{run, 0})));
+  const Strings names = own.list();
+  return names.empty() ? std::nullopt : date_of(own, names[0]);
+} catch (const FileError&) {
+  return std::nullopt;
+}
+
+// A job's leader writes to the folder for as long as it has a majority. No firewall hides that.
 class WriteWatch {
  public:
-  void look(const engine::Folder& folder, std::uint32_t run) {
+  void look(const std::function<std::optional<Time>()>& last_write) {
     const Time now = read_clock();
-    const std::optional<Time> date = last_write(folder, run);
+    const std::optional<Time> date = last_write();
     if (!date) return;
     if (date_ && date != date_) {
       wrote_after = looked_at_;
@@ -203,16 +215,18 @@ std::string describe_owner(const Plan& plan) {
     owner.hosts.push_back(host.name);
     if (!plan.on_loopback()) owner.addresses.push_back(host.address);
   }
-  return to_text(owner) + "\n";
+  Json line = owner;
+  line["locks_for_writing"] = true;
+  return to_text(line) + "\n";
 }
 
 std::string describe_new_owner(const Plan& plan) {
   return plan.on_loopback() ? "" : formatted("\n{}", to_text(plan.hosts.back().address));
 }
 
-Fd hold_owner_file(const engine::Folder& folder, const std::string& name) {
-  Fd file = folder.open_descriptor(name, O_RDONLY);
-  flock lock{.l_type = F_RDLCK};
+Fd hold_owner_file(const engine::Folder& folder, const std::string& name, MachineId self) {
+  Fd file = folder.open_descriptor(name, O_WRONLY);
+  flock lock{.l_type = F_WRLCK, .l_start = kFirstLockedByte + self, .l_len = 1};
   fcntl(file.get(), F_OFD_SETLK, &lock);  // where there are no locks, nobody asks for one either
   return file;
 }
@@ -238,11 +252,11 @@ void await_end_of_owner(const Plan& plan, engine::Folder& folder, const std::str
     const Sign sign =
         owner->addresses.empty() ? lock : sign_from_ports(*owner, plan, lock == Sign::kAlive);
     const Time now = read_clock();
-    if (plan.is_ensemble()) writes.look(folder, number);
+    writes.look(
+        [&] { return plan.is_ensemble() ? date_of_run(folder, number) : date_of(folder, name); });
     alive_at = sign == Sign::kAlive ? now : std::max(alive_at, writes.wrote_before);
     // A firewall can refuse a connection just as a host without the engine does.
-    const bool may_write =
-        plan.is_ensemble() && lock != Sign::kDead && now - alive_at < kTimeToConfirm;
+    const bool may_write = lock != Sign::kDead && now - alive_at < kTimeToConfirm;
     if (sign == Sign::kDead && !may_write) return;
     // A side of an ensemble that has no majority ends by itself. One that stays has had one since
     // it expelled the rest.

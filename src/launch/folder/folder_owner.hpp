@@ -11,7 +11,7 @@ namespace tidelock::launch {
 
 using Say = std::function<void(const std::string&)>;
 
-// How often the leader of an ensemble's run writes to its folder.
+// How often the leader of a job or an ensemble's run writes to its folder.
 inline constexpr Time kConfirmEvery = 1s;
 
 // The folder, as the user knows it. Empty if the job has none.
@@ -24,7 +24,7 @@ std::string describe_owner(const Plan& plan);
 // The line that the plan's last host adds to it, as it joins.
 std::string describe_new_owner(const Plan& plan);
 // Shows that the job lives, for as long as the descriptor is open.
-Fd hold_owner_file(const engine::Folder& folder, const std::string& name);
+Fd hold_owner_file(const engine::Folder& folder, const std::string& name, MachineId self);
 // As far as the lock shows, without asking any host.
 std::optional<bool> owner_lives(engine::Folder& folder, const std::string& name);
 // Returns once the job of that file is dead, or has been silent for its --expel-after. Throws

@@ -192,17 +192,24 @@ void EventRecorder::checkpoint_event(const protocol::CheckpointEvent& event) {
 
 Json EventRecorder::take() { return std::exchange(fresh_, Json::array()); }
 
-Json EventRecorder::outcome(const protocol::Verdict& verdict) const {
-  Json lost_machines = Json::array();
+bool EventRecorder::has_majority() const {
   std::size_t voters = 0;
   std::size_t live = 0;
   for (MachineId machine = 0; machine < states_.size(); ++machine) {
+    if (is_final(states_[machine]) || not_joined_.contains(machine)) continue;
+    ++voters;
+    if (states_[machine] == MachineState::kLive) ++live;
+  }
+  return !is_final(states_[self_]) && 2 * live > voters;
+}
+
+Json EventRecorder::outcome(const protocol::Verdict& verdict) const {
+  Json lost_machines = Json::array();
+  for (MachineId machine = 0; machine < states_.size(); ++machine) {
     const MachineState state = states_[machine];
     if (state == MachineState::kRetired || not_joined_.contains(machine)) continue;
-    if (state == MachineState::kLive) ++live;
     if (is_final(state) || (state != MachineState::kLive && !verdict.all_ended))
       lost_machines.push_back({machine, state, ranks_on(machine)});
-    if (!is_final(state)) ++voters;
   }
   Strings added;
   for (const Host& host : std::span(plan_.hosts).subspan(plan_.first_hosts()))
@@ -211,7 +218,7 @@ Json EventRecorder::outcome(const protocol::Verdict& verdict) const {
   return {{"status", verdict.status},
           {"reason", verdict.reason},
           {"expelled", expelled},
-          {"majority", !expelled && 2 * live > voters},
+          {"majority", has_majority()},
           {"first_live", is_first_live()},
           {"failed_ranks", failed_ranks_},
           {"lost_machines", lost_machines},

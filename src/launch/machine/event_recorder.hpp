@@ -33,6 +33,8 @@ class EventRecorder {
   void lock_event(const protocol::LockEvent& event);
   void checkpoint_event(const protocol::CheckpointEvent& event);
 
+  bool is_first_live() const;
+  bool has_majority() const;
   // The records since the last call.
   Json take();
   // This machine's account of the job's end. The directory has gone by then.
@@ -48,7 +50,6 @@ class EventRecorder {
   Json record(std::string_view event, MachineId subject) const;
   Rank& latest_in(Place place);
   std::vector<Rank> ranks_on(MachineId machine) const;
-  bool is_first_live() const;
   void tell_if_first_live(Heard heard);
 
   const Plan& plan_;

@@ -88,6 +88,7 @@ class MachineSupervisor final : public engine::Supervisor {
     ranks_.tick(now);
     if (attempts_) attempts_->tick();
     desk_->tick(now);
+    if (folder_ && events_.is_first_live() && events_.has_majority()) folder_->show_life(now);
     if (const auto ending = ensemble_ != nullptr ? ensemble_->tick(now) : std::nullopt)
       engine_->abort_job({ending->status, ending->reason});
     send_events();
@@ -177,13 +178,15 @@ class MachineSupervisor final : public engine::Supervisor {
   }
   void admin_connected(Fd connection) override { desk_->admit(std::move(connection)); }
 
-  void claim_folder() {
+  // Null if the job has none.
+  FolderClaim* claim_folder() {
     const Say say = [this](const std::string& text) {
       events_.checkpoint_event({.trouble = text});
       send_events();
     };
     if (!plan_.checkpoint_dir.empty()) folder_.emplace(plan_, self_, say);
     if (plan_.is_ensemble()) join_ensemble(std::make_unique<Ensemble>(plan_, self_, say));
+    return folder_ ? &folder_->claim() : ensemble_ != nullptr ? &ensemble_->claim() : nullptr;
   }
   void join_ensemble(std::unique_ptr<Ensemble> share) {
     ensemble_ = share.get();
@@ -305,15 +308,19 @@ void run_machine(Plan plan, MachineParts parts) {
   MachineSupervisor supervisor(plan, parts);
   try {
     const Job job = plan.job();
-    supervisor.claim_folder();
+    engine::Launch launch{plan.commands + plan.checkpoint_dir, plan.scheduler_job};
+    if (FolderClaim* claim = supervisor.claim_folder()) {
+      launch.run = claim->run();
+      launch.check_run = std::bind_front(&FolderClaim::find_run, claim);
+      if (parts.welcome) claim->find_run(parts.run);
+    }
     engine::Setup setup{
         .job = job,
         .self = parts.self,
-        .session = parts.welcome ? engine::Session{parts.run, plan.key}
-                                 : engine::roll_call(
-                                       parts.port.datagrams.get(), job, parts.self, plan.key,
-                                       from_seconds(plan.limits.start_timeout_s),
-                                       {plan.commands + plan.checkpoint_dir, plan.scheduler_job}),
+        .session = parts.welcome
+                       ? engine::Session{parts.run, plan.key}
+                       : engine::roll_call(parts.port.datagrams.get(), job, parts.self, plan.key,
+                                           from_seconds(plan.limits.start_timeout_s), launch),
         .listener = std::move(parts.port.listener),
         .datagrams = std::move(parts.port.datagrams),
         .host_processes = count_host_processes(plan, parts.self),

@@ -3,14 +3,17 @@
 #include <mpi-ext.h>
 
 #include <bit>
+#include <list>
 
 #include "base/memory_limits.hpp"
 #include "mpi/binding/api.hpp"
 #include "mpi/checkpoint/checkpoint_call.hpp"
+#include "mpi/checkpoint/last_saves.hpp"
 #include "mpi/collective/collective.hpp"
 #include "mpi/message/agreement.hpp"
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/progress.hpp"
+#include "mpi/port/srun_task.hpp"
 #include "mpi/port/waiting.hpp"
 #include "mpi/port/worlds.hpp"
 #include "mpi/rma/own_epoch.hpp"
@@ -38,6 +41,9 @@ constexpr std::array kErrors{MPI_ERR_ARG,
                              MPI_ERR_NO_MEM,
                              MPI_ERR_IO,
                              MPI_ERR_OTHER};
+
+// The group that last saved each name, if this rank is among them and is a task of srun.
+auto& savers = *new std::map<Name, GroupPtr>;
 
 Name checked_name(const char* text) {
   // A name belongs to the whole job, so one member would restore another's bytes.
@@ -222,6 +228,7 @@ std::int64_t run(Window& window, Task task, const char* name, std::int64_t step,
     step = result.step;
   };
   if (!error && wish.sound) {
+    if (task == Task::kSave && port::is_srun_task()) savers[wish.call.name] = comm.everyone;
     wish.call.member = comm.rank();
     wish.call.members = comm.size();
     attempt(error, take_part);
@@ -249,7 +256,26 @@ void run_alone(Task task, const char* name) {
   check(call.await(nullptr).outcome, request.name);
 }
 
+bool is_first_survivor(const Group& group) {
+  int first = 0;
+  while (group.job_rank(first) != port::my_rank() && port::failed(group.job_rank(first))) ++first;
+  return group.job_rank(first) == port::my_rank();
+}
+
 }  // namespace
+
+// The job's last writes report what has failed here.
+void sync_last_saves() {
+  std::list<CheckpointCall> calls;
+  for (const auto& [name, group] : std::exchange(savers, {})) {
+    if (!is_first_survivor(*group)) continue;
+    calls.emplace_back(
+        wire::CheckpointCall{.call = fresh_contexts(1), .task = Task::kSync, .name = name});
+  }
+  std::optional<Error> ignored;
+  for (CheckpointCall& call : calls) attempt(ignored, [&] { call.await(nullptr); });
+}
+
 }  // namespace tidelock::mpi::checkpoint
 
 namespace tidelock::api {

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "mpi/binding/api.hpp"
+#include "mpi/checkpoint/last_saves.hpp"
 #include "mpi/core/errhandler.hpp"
 #include "mpi/core/error.hpp"
 #include "mpi/core/info.hpp"
@@ -173,6 +174,7 @@ void Finalize() {
   // Delete callbacks come first, because they may still use windows.
   message::finish();
   rma::await_saves();
+  checkpoint::sync_last_saves();
   rma::finish();
   message::Departure departure;
   const message::EndOfSends end_of_sends;

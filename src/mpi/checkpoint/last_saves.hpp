@@ -1,0 +1,10 @@
+// What MPI_Finalize does about the checkpoints that this rank has saved.
+#pragma once
+
+namespace tidelock::mpi::checkpoint {
+
+// If srun started the rank, waits until they are on disk or cannot be written. Slurm kills the
+// engine as soon as the node's tasks have gone, and nothing holds up a task that calls _exit().
+void sync_last_saves();
+
+}  // namespace tidelock::mpi::checkpoint
