@@ -224,11 +224,13 @@ std::string describe_new_owner(const Plan& plan) {
   return plan.on_loopback() ? "" : formatted("\n{}", to_text(plan.hosts.back().address));
 }
 
-Fd hold_owner_file(const engine::Folder& folder, const std::string& name, MachineId self) {
+Fd hold_owner_file(const engine::Folder& folder, const std::string& name, MachineId self) try {
   Fd file = folder.open_descriptor(name, O_WRONLY);
   flock lock{.l_type = F_WRLCK, .l_start = kFirstLockedByte + self, .l_len = 1};
   fcntl(file.get(), F_OFD_SETLK, &lock);  // where there are no locks, nobody asks for one either
   return file;
+} catch (const FileError&) {
+  return {};  // a host that cannot write the folder is dealt with when it has to
 }
 
 std::optional<bool> owner_lives(engine::Folder& folder, const std::string& name) {
