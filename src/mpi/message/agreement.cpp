@@ -58,11 +58,12 @@ class Series final : Consensus::Host {
   }
 
   // A last round. Once it is decided nobody needs an earlier decision, and its own has no content,
-  // so a member that has forgotten the series can still give it.
+  // so a member that has forgotten the series can still give it. If others make a call in that
+  // round, this member is absent from it, and tries again in the next.
   void close(Agreement* request = nullptr) {
     closing_ = true;
     if (request != nullptr) request->series_ = this;
-    rounds_.push_back({request, Ballot{}});
+    rounds_.push_back({request, Ballot{.closed = {static_cast<Member>(members_->my_rank())}}});
     advance();
     fail_if_cut_off();
   }
@@ -136,14 +137,16 @@ class Series final : Consensus::Host {
       // The program must find every failure that the decision names in its own list.
       const Ballot& decision = consensus_.decision();
       if (!std::ranges::all_of(decision.failed, [this](Member m) { return failed(m); })) return;
+      voted_ = false;
+      if (!rounds_.front().ballot.closed.empty() && !decision.closed.empty()) continue;
       if (Agreement* request = rounds_.front().request) {
         request->series_ = nullptr;
         request->decision = decision;
+        request->decision.add_failed(decision.closed);
         request->on_decision();
         request->complete();
       }
       rounds_.pop_front();
-      voted_ = false;
     }
   }
 

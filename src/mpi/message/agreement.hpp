@@ -16,7 +16,7 @@ using protocol::Member;
 // Collective, and works on a revoked communicator. In the result, `flags` is the AND over the
 // survivors (and perhaps some who failed), and `failed` lists, as ranks of `comm.everyone`, at
 // least all who failed before they took part. On return port::failed() holds for each of those,
-// unless it is in MPI_Finalize.
+// unless it is in MPI_Finalize or has freed the communicator.
 // Throws only if a member is cut off or this rank is expelled.
 Ballot agree(Comm& comm, std::uint64_t flags);
 

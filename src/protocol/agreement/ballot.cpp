@@ -17,10 +17,11 @@ struct Head {
   std::uint32_t entries;
   std::uint32_t parts;
   std::uint32_t name;
-  std::uint16_t has_acknowledged;
-  std::uint16_t divides;
+  std::uint32_t closed;
+  std::uint32_t has_acknowledged;
+  std::uint32_t divides;
 };
-static_assert(sizeof(Head) == 40 && sizeof(Ballot::Entry) == 12);
+static_assert(sizeof(Head) == 48 && sizeof(Ballot::Entry) == 12);
 
 template <class T, class Key = std::identity>
 void unite(std::vector<T>& into, const std::vector<T>& other, Key key = {}) {
@@ -51,6 +52,7 @@ void Ballot::merge(const Ballot& other) {
   flags &= other.flags;
   divides = divides || other.divides;
   add_failed(other.failed);
+  unite(closed, other.closed);
   unite(entries, other.entries, &Entry::member);
   name = std::max(name, other.name);
   if (!acknowledged) {
@@ -72,6 +74,7 @@ void Ballot::append_to(std::vector<std::byte>& out) const {
                   static_cast<std::uint32_t>(entries.size()),
                   static_cast<std::uint32_t>(parts.size()),
                   static_cast<std::uint32_t>(name.size()),
+                  static_cast<std::uint32_t>(closed.size()),
                   acknowledged.has_value(),
                   divides};
   append(out, &head, 1);
@@ -79,6 +82,7 @@ void Ballot::append_to(std::vector<std::byte>& out) const {
   if (acknowledged) append(out, acknowledged->data(), acknowledged->size());
   append(out, entries.data(), entries.size());
   append(out, parts.data(), parts.size());
+  append(out, closed.data(), closed.size());
   append(out, name.data(), name.size());
 }
 
@@ -91,6 +95,7 @@ Ballot Ballot::parse(Bytes bytes) {
   if (head.has_acknowledged) ballot.acknowledged = take<Member>(bytes, head.acknowledged);
   ballot.entries = take<Entry>(bytes, head.entries);
   ballot.parts = take<std::uint32_t>(bytes, head.parts);
+  ballot.closed = take<Member>(bytes, head.closed);
   ballot.name.assign(reinterpret_cast<const char*>(bytes.data()), head.name);
   return ballot;
 }

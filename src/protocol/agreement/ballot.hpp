@@ -33,6 +33,9 @@ struct Ballot {
   // members: each is sent those of its subtree, and may lack even its own if a member has failed.
   bool divides = false;
   Parts parts;
+  // Members that have closed the series, and vote only so that it can end. Sorted; merged by union.
+  // A decision lists none if every survivor has.
+  std::vector<Member> closed;
 
   void merge(const Ballot& other);
   void add_failed(const std::vector<Member>& sorted);

@@ -26,6 +26,13 @@ bool contains(const std::vector<Member>& members, Member member) {
   return std::ranges::find(members, member) != members.end();
 }
 
+bool have_all_left(const Ballot& ballot, Member size) {
+  const auto is_live = [&](Member member) {
+    return !std::ranges::binary_search(ballot.failed, member);
+  };
+  return ballot.failed.size() + std::ranges::count_if(ballot.closed, is_live) == size;
+}
+
 }  // namespace
 
 void Consensus::vote(Member me, Member size, const Ballot& ballot) {
@@ -93,6 +100,7 @@ void Consensus::advance() {
     host_.send(*parent_, {Kind::kVote, round_, votes.merged});
   } else {
     if (votes.merged.divides) votes.merged.parts = divide(std::exchange(votes.merged.entries, {}));
+    if (have_all_left(votes.merged, size_)) votes.merged.closed.clear();
     host_.seal(votes.merged);
     decide(std::move(votes.merged));
   }

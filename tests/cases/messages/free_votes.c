@@ -1,6 +1,6 @@
 // Ranks work in steps on a duplicate of MPI_COMM_WORLD, and agree after each whether it succeeded.
 // In the third step the last rank has an error and gives up: it frees the communicator and
-// finalizes. The others' agreement must not report that every rank said yes.
+// finalizes. The others' next two agreements must not report that every rank said yes.
 // "shrink", "dup", "split": that call in place of the agreement. "revoke": it revokes first.
 // "control": it finalizes without freeing the communicator.
 #include <mpi-ext.h>
@@ -22,7 +22,7 @@ int main(int argc, char** argv) {
   MPI_Comm_dup(MPI_COMM_WORLD, &comm);
   MPI_Comm_rank(comm, &rank);
   MPI_Comm_size(comm, &size);
-  for (int step = 0; step < 3; ++step) {
+  for (int step = 0; step < 4; ++step) {
     MPI_File input;
     if (step == 2 && rank == size - 1 &&
         MPI_File_open(MPI_COMM_SELF, "no-such-input", MPI_MODE_RDONLY, MPI_INFO_NULL, &input)) {
