@@ -64,12 +64,16 @@ def length_of(parameter: Parameter) -> str:
     return f"*{length}" if length.islower() else length
 
 
+# These strings lose their leading blanks too, as in other MPIs.
+UNINDENTED = ("key", "value", "command", "filename", "datarep", "stringtag")
+
+
 def actual(parameter: Parameter, procedure: Procedure) -> str:
     name, kind, length = parameter.name, parameter.kind, length_of(parameter)
     known = EITHER_WAY | (OUTPUTS if parameter.is_output else INPUTS)
     if kind == "index" and parameter.is_array:
         return f"Indices({name}, {parameter.length}).get()"
-    if kind == "string" and name in ("key", "value", "command") and not parameter.is_output:
+    if kind == "string" and name in UNINDENTED and not parameter.is_output:
         return f"Text({name}, {name}_length).unindented()"
     if name == "attribute_val" and not parameter.is_output:
         return f"tidelock_attribute_from_integer(*{name})"

@@ -152,7 +152,7 @@ class Text {
  public:
   Text(const char* characters, std::size_t length);
   const char* get() const { return text_.c_str(); }
-  // Commands, and info keys and values, lose their leading blanks too.
+  // Without its leading blanks too.
   const char* unindented() const;
 
  private:

@@ -5,6 +5,7 @@
 
 #include "mpi/comm/comm.hpp"
 #include "mpi/file/guard.hpp"
+#include "mpi/file/own_pointer.hpp"
 #include "mpi/file/revocation.hpp"
 #include "mpi/file/shared_pointer.hpp"
 #include "mpi/file/storage.hpp"
@@ -57,7 +58,7 @@ struct File : std::enable_shared_from_this<File> {
 
   std::shared_ptr<const View> view;
   bool view_refused = false;
-  MPI_Offset pointer = 0;  // in etypes
+  OwnPointer pointer;
   SharedPointer shared_pointer;
   bool has_noted_window = false;  // see revoked_close.hpp
   bool atomic = false;

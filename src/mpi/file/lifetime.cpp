@@ -208,7 +208,7 @@ void open_everywhere(File& file, MPI_Info info) {
   file.locks_are_local = writes && any.misses_beacon;
   file.pointer_locks_are_local = any.misses_pointer_beacon;
   if (writes && any.in_doubt) refuse_untouched(comm, *file.storage, own.in_doubt);
-  file.pointer = first.pointer;
+  file.pointer.set(first.pointer);
   file.shared_pointer.start_at(first.pointer);
 }
 

@@ -54,7 +54,7 @@ void File_set_view(MPI_File fh, MPI_Offset disp, MPI_Datatype etype, MPI_Datatyp
   }
   file.hints.adopt(info_of(info));
   file.shared_pointer.move_to(slot);
-  file.pointer = 0;
+  file.pointer.set(0);
 }
 
 void File_get_view(MPI_File fh, MPI_Offset* disp, MPI_Datatype* etype, MPI_Datatype* filetype,
@@ -76,12 +76,12 @@ void File_get_byte_offset(MPI_File fh, MPI_Offset offset, MPI_Offset* disp) {
 
 void File_seek(MPI_File fh, MPI_Offset offset, int whence) {
   File& file = begin_call(fh);
-  file.pointer = destination(file, file.pointer, offset, whence);
+  file.pointer.set(destination(file, file.pointer.get(), offset, whence));
 }
 
 void File_get_position(MPI_File fh, MPI_Offset* offset) {
   files.get(fh).require_seekable();
-  *offset = files.get(fh).pointer;
+  *offset = files.get(fh).pointer.get();
 }
 
 void File_seek_shared(MPI_File fh, MPI_Offset offset, int whence) {

@@ -162,7 +162,7 @@ void Storage::reserve(std::int64_t bytes) {
 }
 
 // A device that keeps nothing, such as /dev/null, answers EINVAL.
-void Storage::sync() {
+void Storage::sync() try {
   if (!writable_) return;
   if (flush_errno_ == 0 && TEMP_FAILURE_RETRY(fdatasync(fd())) != 0 && errno != EINVAL) {
     flush_errno_ = errno;
@@ -170,10 +170,14 @@ void Storage::sync() {
   if (flush_errno_ == 0) return;
   errno = flush_errno_;
   throw_errno("flush", path_);
+} catch (const Error& error) {
+  throw_aloud(error);
 }
 
-void Storage::close() {
+void Storage::close() try {
   if (fd_.close() != 0 && errno != EINTR) throw_errno("close", path_);
+} catch (const Error& error) {
+  throw_aloud(error);
 }
 
 }  // namespace tidelock::mpi::file

@@ -1,4 +1,5 @@
 // The calls that read and write: by offset or by either pointer, alone or together, in every form.
+#include <cstdio>
 #include <numeric>
 
 #include "mpi/binding/api.hpp"
@@ -24,10 +25,11 @@ Place at(MPI_Offset offset) {
 
 MPI_Offset own_pointer(File& file, MPI_Offset etypes, Undo& undo) {
   file.require_seekable();
-  const MPI_Offset from = std::exchange(file.pointer, file.pointer + etypes);
-  undo = [&file, from, etypes] {
-    if (file.pointer == from + etypes) file.pointer = from;
-  };
+  // This may repeat a failed access, whose place depends on the fate of those after it.
+  if (file.pointer.is_beyond_failure()) file.drain();
+  const MPI_Offset from = file.pointer.get();
+  file.pointer.set(from + etypes);
+  undo = [&file, from, etypes] { file.pointer.give_back(from, from + etypes); };
   return from;
 }
 
@@ -53,8 +55,18 @@ MPI_Status status_of(std::int64_t bytes) {
   return status;
 }
 
+// A program that has not seen its open fail would otherwise lose its output without a word.
+File& begin_transfer(MPI_File handle, const Operands& operands) {
+  static bool has_spoken = false;
+  if (handle == MPI_FILE_NULL && operands.direction == Direction::kWrite &&
+      !std::exchange(has_spoken, true)) {
+    std::fputs("tidelock: cannot write to a file that is not open\n", stderr);
+  }
+  return begin_call(handle);
+}
+
 MPI_Status alone(MPI_File handle, const Place& place, const Operands& operands) {
-  File& file = begin_call(handle);
+  File& file = begin_transfer(handle, operands);
   Access access(file, operands);
   Undo undo;
   return or_undo(undo, [&] {
@@ -85,7 +97,7 @@ MPI_Status run(File& file, JointAccess& access) {
 }
 
 MPI_Status jointly(MPI_File handle, const Place& place, const Operands& operands) {
-  File& file = begin_call(handle);
+  File& file = begin_transfer(handle, operands);
   JointAccess access(file, operands);
   Undo undo;
   access.place([&] { return place(file, access.etypes(), undo); });
@@ -93,7 +105,7 @@ MPI_Status jointly(MPI_File handle, const Place& place, const Operands& operands
 }
 
 MPI_Status in_order(MPI_File handle, const Operands& operands) {
-  File& file = begin_call(handle);
+  File& file = begin_transfer(handle, operands);
   Comm& comm = *file.comm;
   JointAccess access(file, operands);
   const auto sizes = collective::allgather_value(comm, access.etypes(), comm.size());
@@ -159,7 +171,7 @@ class JointRequest final : public Request {
 };
 
 MPI_Request start_jointly(MPI_File handle, const Place& place, const Operands& operands) {
-  File& file = begin_call(handle);
+  File& file = begin_transfer(handle, operands);
   const auto request = std::make_shared<JointRequest>(file, place, operands);
   if (file.pending.size() == file.pending.capacity()) {
     std::erase_if(file.pending, [](const auto& old) { return old.expired(); });
