@@ -30,6 +30,14 @@ def is_file_routine(routine: Routine) -> bool:
     return routine.name.startswith("MPI_File_")
 
 
+def lends_buffers(routine: Routine) -> bool:
+    """Whether its request uses the program's buffers in Python. Collectives work on copies."""
+    if "collective" in routine.marks or is_file_routine(routine):
+        return False
+    has_request = any(each.kind == "Request" and each.is_output for each in routine.parameters)
+    return has_request and any(each.is_buffer for each in routine.parameters)
+
+
 def error_owner(routine: Routine) -> str:
     """The object whose error handler is told when the routine fails."""
     kinds = ("File",) if is_file_routine(routine) else ("Comm", "Win")
@@ -105,6 +113,8 @@ def attempt(routine: Routine, large: bool, call: str) -> Iterator[str]:
     if "tells_form" in routine.marks:
         yield f"  api::large_count_form = {str(large).lower()};"
     yield f"  {call}"
+    if lends_buffers(routine):
+        yield "  keep_buffers(request);"
     yield "  return MPI_SUCCESS;"
     if routine.marks.keys() & {"collective", "joint"}:
         yield "} catch (const std::bad_alloc&) {"

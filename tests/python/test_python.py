@@ -63,6 +63,19 @@ def test_a_script_ends_with_messages_pending(start, how, seen, status):
 
 
 @pytest.mark.unsanitized
+@pytest.mark.parametrize("machines", [1, 2])
+def test_dropped_objects_keep_their_buffers_while_mpi_uses_them(start, machines):
+    assert start("kept.py", ranks=2, machines=machines).wait().stdout == "kept\n" * 2
+
+
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("where", ["atexit", "finally"])
+def test_nobody_waits_for_a_script_that_finalizes_on_its_way_out(start, where):
+    result = start("finalizes.py", where, flags=["-B"], ranks=2).wait(check=False)
+    assert (result.stdout, result.returncode) == ("True\n", 5)
+
+
+@pytest.mark.unsanitized
 def test_a_worker_that_has_done_its_part_may_exit_with_any_status(start):
     result = start("exits_early.py", flags=["-B"], ranks=3).wait(check=False)
     assert (result.stdout, result.returncode) == ("[1, 2]\n", 1)

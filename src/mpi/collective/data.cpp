@@ -158,6 +158,16 @@ void Slots::move_to(ShelteredBuffers& shelter, Use use) {
   }
 }
 
+Slots Slots::used_by(std::span<const int> peers) const {
+  Slots used;
+  used.count_ = count_;
+  used.offsets_ = {0};
+  for (int slot = 0; slot < count_; ++slot) {
+    if (peers[slot] != MPI_PROC_NULL && size(slot) > 0) used.append(slot, (*this)[slot]);
+  }
+  return used;
+}
+
 Packed::Packed(std::span<const Data> pieces) {
   if (pieces.size() == 1 && pieces.front().dense()) {
     bytes_ = pieces.front().dense_bytes();

@@ -70,6 +70,8 @@ class Slots {
   // All the data in order: a single piece, if the slots follow each other.
   std::span<const Data> pieces() const { return whole_.type ? std::span(&whole_, 1) : listed_; }
   void move_to(ShelteredBuffers& shelter, Use use);
+  // The same slots, but empty where the peer is MPI_PROC_NULL.
+  Slots used_by(std::span<const int> peers) const;
 
  private:
   void append(int slot, Data data);

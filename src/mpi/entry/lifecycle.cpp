@@ -109,9 +109,15 @@ void set_initial_errhandler(Info& info) {
 // others may be waiting for this rank. So the call is put off until the exit status is known. After
 // an exception the rank fails, like a C program that exits without MPI_Finalize. A script that has
 // chosen a status other than 0 may have done all its part, so it finalizes as after an error.
+// So does one that makes the call itself, as from `atexit` or `finally`, since its status is
+// unknown.
 bool defer_for_python() {
   static bool exiting = false;
-  if (exiting || port::python::is_running() || !port::python::is_main_program()) return false;
+  if (exiting || !port::python::is_main_program()) return false;
+  if (port::python::is_running() && !port::python::has_left_exception()) {
+    has_had_error = true;
+    return false;
+  }
   const auto finalize_unless_failed = [](int status, void* /*unused*/) {
     if (std::exchange(exiting, true)) return;
     if (status != EXIT_SUCCESS) {

@@ -11,6 +11,7 @@
 #include "mpi/core/handles.hpp"
 #include "mpi/core/phase.hpp"
 #include "mpi/file/owner.hpp"
+#include "mpi/message/request.hpp"
 #include "mpi/port/port.hpp"
 
 namespace tidelock::mpi::entry {

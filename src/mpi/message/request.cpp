@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "mpi/message/finalize_probe.hpp"
+#include "mpi/port/python.hpp"
 
 namespace tidelock::mpi {
 namespace {
@@ -13,6 +14,17 @@ using detail::requests;
 auto& orphans = *new std::vector<RequestPtr>;  // freed by the program before they were done
 
 }  // namespace
+
+void keep_buffers(const MPI_Request* handle) {
+  using port::python::Class;
+  if (!port::python::is_running()) return;
+  const RequestPtr request = existing_request(*handle);
+  const auto uses_buffers = [&] { return request->persistent || !request->done(); };
+  if (!uses_buffers()) return;
+  request->owner = port::python::owner_of(
+      handle, request->persistent ? Class::kPersistentRequest : Class::kRequest);
+  if (!uses_buffers()) request->owner.reset();
+}
 
 void adopt(RequestPtr request) {
   // Sweeping only when the vector would grow keeps the cost constant for each request.
@@ -34,7 +46,7 @@ std::vector<RequestPtr> freed_requests() {
 
 void Request::fail(Error error) {
   if (!error_) error_ = std::make_unique<Error>(std::move(error));
-  done_ = true;
+  complete();
   ++failures;
 }
 

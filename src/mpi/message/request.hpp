@@ -11,6 +11,7 @@
 #include "mpi/comm/comm.hpp"
 #include "mpi/core/error.hpp"
 #include "mpi/message/status.hpp"
+#include "mpi/port/python_owner.hpp"
 #include "mpi/port/waiting.hpp"
 
 namespace tidelock::mpi {
@@ -23,7 +24,10 @@ class Request {
   Request& operator=(const Request&) = delete;
 
   // After either of these the operation must never touch the program's buffers again.
-  void complete() { done_ = true; }
+  void complete() {
+    done_ = true;
+    if (owner && !persistent) owner.reset();
+  }
   void fail(Error error);  // the first error stands
   // Makes it a fresh, unfinished operation.
   void reset() {
@@ -74,6 +78,7 @@ class Request {
   // Of a persistent request: set `persistent`, and clear `active` until the first MPI_Start.
   bool persistent = false;
   bool active = true;
+  port::python::Owner owner;  // of its buffers, for as long as it may use them
 
   // Counts failed requests, so that a wait on many need not look at each in turn.
   static inline std::uint64_t failures = 0;
@@ -101,6 +106,8 @@ inline Request* request_of(MPI_Request handle) {
   return handle == MPI_REQUEST_NULL ? nullptr : &detail::requests.get(handle);
 }
 const RequestPtr& existing_request(MPI_Request handle);  // throws for MPI_REQUEST_NULL too
+// For the handle that a call has just written. Other threads may enter the library meanwhile.
+void keep_buffers(const MPI_Request* handle);
 // Keeps a request that nobody waits for until it is done.
 void adopt(RequestPtr request);
 // Those that the program has freed, and that may not be done.

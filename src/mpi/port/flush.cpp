@@ -19,6 +19,7 @@
 #include <string_view>
 
 #include "mpi/port/python.hpp"
+#include "mpi/port/threads.hpp"
 
 // Closes flang's units. Null unless the program holds that runtime.
 // NOLINTNEXTLINE(readability-identifier-naming,bugprone-reserved-identifier)
@@ -62,7 +63,9 @@ void flush_cpp() {
 }
 
 void flush_python() {
-  if (python::is_running()) python::run(kFlushPythonFiles);
+  if (!python::is_running()) return;
+  shut_out_other_threads();
+  python::run(kFlushPythonFiles);
 }
 
 std::span<const Function> destructors_of(const dl_phdr_info& library) {

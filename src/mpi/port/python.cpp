@@ -1,41 +1,52 @@
 #include "mpi/port/python.hpp"
 
-// These are null unless the process holds an interpreter.
-// NOLINTBEGIN(readability-identifier-naming)
-extern "C" {
-[[gnu::weak, gnu::visibility("default")]] int Py_IsInitialized();
-[[gnu::weak, gnu::visibility("default")]] void Py_GetArgcArgv(int* argc, wchar_t*** argv);
-[[gnu::weak, gnu::visibility("default")]] int PyGILState_Ensure();
-[[gnu::weak, gnu::visibility("default")]] void PyGILState_Release(int state);
-[[gnu::weak, gnu::visibility("default")]] int PyRun_SimpleStringFlags(const char* text,
-                                                                      void* flags);
-[[gnu::weak, gnu::visibility("default")]] void* PySys_GetObject(const char* name);
-[[gnu::weak, gnu::visibility("default")]] void* Py_BuildValue(const char* format, ...);
-[[gnu::weak, gnu::visibility("default")]] void* PyImport_ImportModule(const char* name);
-[[gnu::weak, gnu::visibility("default")]] void* PyCFunction_NewEx(void* method, void*, void*);
-[[gnu::weak, gnu::visibility("default")]] void* PyObject_CallMethod(void* object, const char* name,
-                                                                    const char* format, ...);
-}
-// NOLINTEND(readability-identifier-naming)
+#include <cstdlib>
+
+#include "mpi/port/flush.hpp"
+#include "mpi/port/python_api.hpp"
+#include "mpi/port/threads.hpp"
 
 namespace tidelock::mpi::port::python {
 namespace {
 
+// Nothing takes over the work of the thread that runs a pool, so its futures would never end.
+constexpr const char* kWatchPools = R"(
+import sys, threading
+
+def is_pools(trace) -> bool:
+    while trace and not trace.tb_frame.f_globals.get("__name__", "").startswith("mpi4py.futures."):
+        trace = trace.tb_next
+    return trace is not None
+
+def on_uncaught(event, earlier=threading.excepthook) -> None:
+    earlier(event)
+    if is_pools(event.exc_traceback) and event.exc_type is sys.modules["mpi4py.MPI"].Exception:
+        fail_rank()
+
+threading.excepthook = on_uncaught
+)";
+
 bool left_exception = false;
 
 // Python keeps an uncaught exception there, but not that of sys.exit.
-void* note_exception(void* /*self*/, void* /*arguments*/) {
-  left_exception = PySys_GetObject("last_value") != nullptr;
-  return Py_BuildValue("");
-}
+void look_for_exception() { left_exception = PySys_GetObject("last_value") != nullptr; }
 
 // A PyMethodDef of the stable ABI.
-struct {
-  const char* name = "note_exception";
-  void* (*function)(void*, void*) = note_exception;
+struct Method {
+  void* callable() { return PyCFunction_NewEx(this, nullptr, nullptr); }
+
+  const char* name;
+  void* (*function)(void* self, void* arguments);
   int flags = 1;  // METH_VARARGS
   const char* documentation = nullptr;
-} exit_method;
+};
+
+Method note_exception{"note_exception", [](void*, void*) {
+                        look_for_exception();
+                        return Py_BuildValue("");
+                      }};
+Method fail_rank{"fail_rank",
+                 [](void*, void*) -> void* { flush_output_and([] { std::_Exit(EXIT_FAILURE); }); }};
 
 }  // namespace
 
@@ -50,19 +61,30 @@ bool is_main_program() {
 }
 
 void run(const char* statements) {
-  const int state = PyGILState_Ensure();
+  const Gil gil;
   PyRun_SimpleStringFlags(statements, nullptr);
-  PyGILState_Release(state);
+}
+
+void leave_interpreter() {
+  if (is_running() && PyGILState_Check() != 0) PyEval_SaveThread();
 }
 
 void watch_for_exception() {
   if (!is_running() || !is_main_program()) return;
-  const int state = PyGILState_Ensure();
-  PyObject_CallMethod(PyImport_ImportModule("atexit"), "register", "N",
-                      PyCFunction_NewEx(&exit_method, nullptr, nullptr));
-  PyGILState_Release(state);
+  const Gil gil;
+  PyObject_CallMethod(PyImport_ImportModule("atexit"), "register", "N", note_exception.callable());
+  PyObject_CallMethod(PyImport_ImportModule("builtins"), "exec", "s{sN}", kWatchPools,
+                      fail_rank.name, fail_rank.callable());
+  PyErr_Clear();
 }
 
-bool has_left_exception() { return left_exception; }
+bool has_left_exception() {
+  if (is_running()) {
+    const Callout callout;
+    const Gil gil;
+    look_for_exception();
+  }
+  return left_exception;
+}
 
 }  // namespace tidelock::mpi::port::python

@@ -8,8 +8,11 @@ bool is_running();
 bool is_main_program();
 // Runs statements on this thread, once it has the interpreter's lock.
 void run(const char* statements);
+// Gives up the interpreter's lock for good, if this thread has it.
+void leave_interpreter();
 
 // After this, has_left_exception() tells whether the script has ended with an uncaught one.
+// An MPI error that ends the thread of a pool of mpi4py.futures fails the rank.
 void watch_for_exception();
 bool has_left_exception();
 

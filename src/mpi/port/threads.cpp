@@ -1,23 +1,28 @@
 #include "mpi/port/threads.hpp"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "base/clock.hpp"
 #include "base/mutex.hpp"
 #include "mpi/port/listeners.hpp"
 #include "mpi/port/port.hpp"
+#include "mpi/port/python.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
 
 std::mutex library;
 [[gnu::tls_model("initial-exec")]] thread_local int depth = 0;
+std::atomic<bool> is_closed = false;
+[[gnu::tls_model("initial-exec")]] thread_local bool has_closed = false;
 
 // Most calls are far shorter than a sleep, or than moving the library's state to another core. So a
 // waiter stays awake for a while, and looks seldom enough for the holder to make many calls.
-void lock_library() {
+void take_lock() {
   constexpr int kTries = 8;
   constexpr Time kBetweenTries = 2us;
   for (int tries = 0; tries < kTries; ++tries) {
@@ -27,9 +32,22 @@ void lock_library() {
   library.lock();
 }
 
+void lock_library() {
+  take_lock();
+  if (!is_closed.load(std::memory_order_relaxed) || has_closed) return;
+  library.unlock();
+  python::leave_interpreter();
+  while (true) pause();
+}
+
 }  // namespace
 
 void enable_threads() { Entry::threaded = true; }
+
+void shut_out_other_threads() {
+  is_closed = has_closed = true;
+  if (Entry::threaded && std::exchange(depth, 0) > 0) library.unlock();
+}
 
 bool has_other_threads() {
   // The folder has two links, and one for each thread.

@@ -35,6 +35,10 @@ auto call_out(const Function& function, Arguments... arguments) {
   return function(arguments...);
 }
 
+// For a thread that ends the process, and never returns from its call. Any other that comes to the
+// library stops there for good, without the lock of Python's interpreter, which this one may need.
+void shut_out_other_threads();
+
 // Whether another thread could make a call while this one waits.
 bool has_other_threads();
 

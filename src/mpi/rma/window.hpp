@@ -6,6 +6,7 @@
 
 #include "mpi/memory/heap.hpp"
 #include "mpi/message/transfer.hpp"
+#include "mpi/port/python_owner.hpp"
 #include "mpi/rma/access.hpp"
 #include "mpi/rma/intent.hpp"
 #include "mpi/rma/own_copies.hpp"
@@ -74,6 +75,7 @@ struct Window {
   MPI_Win handle = MPI_WIN_NULL;
   int flavor = 0;
   int model = MPI_WIN_UNIFIED;
+  port::python::Owner owner;  // of the program's memory
   void* base = nullptr;
   MPI_Aint size = 0;
   int unit = 1;

@@ -49,7 +49,10 @@ Routine trade(Exchange& exchange, const Outgoing& sent, const Slots& received) {
 }
 
 template <class Outgoing>
-auto plan_trade(collective::ShelteredBuffers* shelter, Outgoing sent, Slots received) {
+auto plan_trade(collective::ShelteredBuffers* shelter, const Comm& comm, Outgoing sent,
+                Slots received) {
+  // The copy of a slot that receives nothing must not be stored back.
+  if (shelter != nullptr) received = received.used_by(neighbours_in(comm).sources);
   collective::shelter_in(shelter, sent, received);
   return [sent = std::move(sent), received = std::move(received)](Exchange& exchange) {
     return trade(exchange, sent, received);
@@ -64,32 +67,34 @@ namespace tidelock::api {
 using namespace mpi::topology;
 
 TIDELOCK_COLLECTIVE(Neighbor_allgather, Ineighbor_allgather,
-                    plan_trade(shelter, Data(sendbuf, sendcount, sendtype),
+                    plan_trade(shelter, comm, Data(sendbuf, sendcount, sendtype),
                                incoming(comm, recvbuf, recvcount, recvtype)),
                     const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
                     MPI_Count recvcount, MPI_Datatype recvtype)
 
 TIDELOCK_COLLECTIVE(Neighbor_allgatherv, Ineighbor_allgatherv,
-                    plan_trade(shelter, Data(sendbuf, sendcount, sendtype),
+                    plan_trade(shelter, comm, Data(sendbuf, sendcount, sendtype),
                                incoming(comm, recvbuf, recvcounts, displs, recvtype)),
                     const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
                     IntArray recvcounts, IntArray displs, MPI_Datatype recvtype)
 
 TIDELOCK_COLLECTIVE(Neighbor_alltoall, Ineighbor_alltoall,
-                    plan_trade(shelter, outgoing(comm, sendbuf, sendcount, sendtype),
+                    plan_trade(shelter, comm, outgoing(comm, sendbuf, sendcount, sendtype),
                                incoming(comm, recvbuf, recvcount, recvtype)),
                     const void* sendbuf, MPI_Count sendcount, MPI_Datatype sendtype, void* recvbuf,
                     MPI_Count recvcount, MPI_Datatype recvtype)
 
 TIDELOCK_COLLECTIVE(Neighbor_alltoallv, Ineighbor_alltoallv,
-                    plan_trade(shelter, outgoing(comm, sendbuf, sendcounts, sdispls, sendtype),
+                    plan_trade(shelter, comm,
+                               outgoing(comm, sendbuf, sendcounts, sdispls, sendtype),
                                incoming(comm, recvbuf, recvcounts, rdispls, recvtype)),
                     const void* sendbuf, IntArray sendcounts, IntArray sdispls,
                     MPI_Datatype sendtype, void* recvbuf, IntArray recvcounts, IntArray rdispls,
                     MPI_Datatype recvtype)
 
 TIDELOCK_COLLECTIVE(Neighbor_alltoallw, Ineighbor_alltoallw,
-                    plan_trade(shelter, outgoing(comm, sendbuf, sendcounts, sdispls, sendtypes),
+                    plan_trade(shelter, comm,
+                               outgoing(comm, sendbuf, sendcounts, sdispls, sendtypes),
                                incoming(comm, recvbuf, recvcounts, rdispls, recvtypes)),
                     const void* sendbuf, IntArray sendcounts, const MPI_Aint* sdispls,
                     const MPI_Datatype* sendtypes, void* recvbuf, IntArray recvcounts,

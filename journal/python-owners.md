@@ -1,0 +1,20 @@
+# Keeping Python's buffers alive
+
+mpi4py keeps a buffer in the `Request` or `Win` that has the handle. A script that loses that object frees memory which the library still uses. The fix must work in scripts that never import `tidelock`.
+
+mpi4py passes the address of a field of that object as the place for the new handle. So the library looks for the object in the collector's list, youngest generation first, and takes a reference.
+It drops the reference through `Py_AddPendingCall`, which needs no lock, when the request is done or the window is freed.
+
+These were rejected on paper.
+
+| Other way | Why not |
+|---|---|
+| Withdraw windows and sends from `atexit` | `sys.exit` frees its frames before that, and a neighbour copies without the sender's help |
+| Copy each send when it starts | A field that is sent to many ranks is copied for each. It cannot serve a window |
+| Wrap mpi4py's methods | Its classes are immutable, and are not finished when it calls `MPI_Init` |
+| Give its classes a finalizer | It costs nothing for each call, but writes into Python's private structures, and misses subclasses |
+| Compute the object's address from the handle's | A compiled extension's handle lies in no object. The word before the handle serves only to skip the search |
+
+**What it costs.** With the collector disabled, the youngest generation holds every new object, and the search grows with it. A dropped receive that is never matched keeps its buffer for good.
+
+**What it leaves.** A call with no object, such as `Get` or the send inside `comm.sendrecv`, still relies on [the shelters](bugs/python-dropped-buffers.md).

@@ -1,0 +1,24 @@
+// mpi4py keeps the buffer of a request or a window in the object that has its handle, and frees
+// both with the script's last reference. It does not tell MPI. So the library has a reference of
+// its own.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+namespace tidelock::mpi::port::python {
+
+struct Reference;
+// Needs no lock. The interpreter lets go of the object soon afterwards.
+struct LetGo {
+  void operator()(Reference* reference) const;
+};
+using Owner = std::unique_ptr<Reference, LetGo>;
+
+enum class Class : std::uint8_t { kRequest, kPersistentRequest, kWindow };
+
+// The object that contains `handle`, or null if the caller is not mpi4py.
+// Other threads may enter the library meanwhile.
+Owner owner_of(const void* handle, Class kind);
+
+}  // namespace tidelock::mpi::port::python
