@@ -1,6 +1,6 @@
 # A hang without memory, a storm of datagrams, and a false naming
 
-A model traced these. All three are open.
+A model traced these. The first is [fixed](revoke_without_heap.md), and the others are open.
 
 ## `recovery/revoke_no_mem` hangs
 

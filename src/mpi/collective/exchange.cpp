@@ -1,5 +1,6 @@
 // Runs one collective at one rank.
 #include "mpi/collective/exchange.hpp"
+#include "mpi/port/reserve.hpp"
 
 #include <new>
 #include <vector>
@@ -31,10 +32,6 @@ class Spares {
 auto& spare_sends = *new Spares<message::Send>;
 auto& spare_receives = *new Spares<message::Receive>;
 
-// Telling the others that memory has run out takes a little, which this sets aside.
-constexpr std::size_t kReserveBytes = 4096;
-auto& reserve = *new std::unique_ptr<std::byte[]>(new std::byte[kReserveBytes]);
-
 MachineGroups machine_groups_of(const Group& group) {
   return {group.size(), group.my_rank(),
           [&](int rank) { return port::machine_of(group.job_rank(rank)); }};
@@ -52,7 +49,6 @@ Exchange::Exchange(Comm& comm, Form form)
 }
 
 void Exchange::begin(Routine routine) {
-  if (!reserve) reserve.reset(new (std::nothrow) std::byte[kReserveBytes]);
   watch_ = Watch(comm_, sequence_, runs_++);
   error_ = watch_.obstacle();
   doomed_ = error_.has_value();
@@ -100,7 +96,7 @@ void Exchange::give_up(const Error& error) {
 }
 
 void Exchange::give_up_for_memory(const char* reason) {
-  reserve.reset();
+  const port::UseOfReserve use;  // telling the others takes a little
   give_up(Error(MPI_ERR_NO_MEM, "{}", reason));
 }
 

@@ -45,13 +45,13 @@ bool in_trouble(MPI_Request handle) {
 Handles begin(int count, const MPI_Request* array, Style style) {
   check_count(count);
   const Handles handles(const_cast<MPI_Request*>(array), count);  // kPeek never writes
+  message::begin_call();
   bool any_done = false;
   bool any_pending = false;
   for (MPI_Request handle : handles) {
     if (const Request* request = active_request(handle))
       (request->done() ? any_done : any_pending) = true;
   }
-  message::begin_call();
   if (style != Style::kWait) port::see_messages_off();
   if (any_pending && (any_done || style == Style::kWait)) {
     port::poll();
@@ -138,7 +138,7 @@ port::Awaited awaited_by(Handles handles) {
 
 // Another thread may yet cancel a send or a receive.
 std::optional<Rank> finalized_peer_of(const Request& request,
-                                      const message::FinalizeProbe& finalize_probe) {
+                                      message::FinalizeProbe& finalize_probe) {
   const bool collective = request.awaited().activity == port::Activity::kCollective;
   return collective || !port::has_other_threads() ? finalize_probe.finalized_peer(request)
                                                   : std::nullopt;
@@ -146,7 +146,7 @@ std::optional<Rank> finalized_peer_of(const Request& request,
 
 // Has the unfinished requests do without their finalized peers, if any has one, or else if all
 // have.
-bool relieve(Handles handles, const message::FinalizeProbe& finalize_probe, bool any) {
+bool relieve(Handles handles, message::FinalizeProbe& finalize_probe, bool any) {
   std::vector<std::pair<Request*, Rank>> finalized;
   for (MPI_Request handle : handles) {
     Request* request = active_request(handle);

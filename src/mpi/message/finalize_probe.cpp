@@ -33,7 +33,10 @@ bool finalizing = false;
 
 bool is_exempt(Rank rank) { return port::failed(rank) || rank == port::my_rank(); }
 
-Word somebody_gave_up() { return {kNoContext, 0}; }
+// Engines pass each word on once, and to one family. So the family's first rank is part of it.
+Word somebody_gave_up() {
+  return {kNoContext, port::my_rank() - port::number_in_family(port::my_rank())};
+}
 
 }  // namespace
 
@@ -74,6 +77,7 @@ bool FinalizeProbe::is_time() {
     first_inquiry_ = inquiries_made + 1;
   }
   if (now - began_ < kPatience) return false;
+  if (std::exchange(has_found_another_, false)) return true;
   if (std::exchange(answers_seen_, answers) == answers && now - looked_ < kLookEvery) return false;
   looked_ = now;
   return true;
@@ -89,10 +93,11 @@ bool FinalizeProbe::is_finalized_peer(Rank rank) const {
   return false;
 }
 
-std::optional<Rank> FinalizeProbe::finalized_peer(const port::Awaited& awaited,
-                                                  const Comm* comm) const {
+std::optional<Rank> FinalizeProbe::finalized_peer(const port::Awaited& awaited, const Comm* comm) {
   for (const Rank rank : awaited.ranks) {
-    if (is_finalized_peer(rank)) return rank;
+    if (!is_finalized_peer(rank)) continue;
+    has_found_another_ |= found_.insert(rank).second;
+    return rank;
   }
   const bool wildcard = awaited.activity == port::Activity::kReceive && awaited.ranks.empty();
   // Another thread may be the sender.
@@ -106,7 +111,7 @@ std::optional<Rank> FinalizeProbe::finalized_peer(const port::Awaited& awaited,
   return last;
 }
 
-bool FinalizeProbe::relieve(Request& request) const {
+bool FinalizeProbe::relieve(Request& request) {
   const std::optional<Rank> rank = finalized_peer(request);
   if (rank) request.do_without(*rank);
   return rank.has_value();
@@ -114,7 +119,8 @@ bool FinalizeProbe::relieve(Request& request) const {
 
 Error absence_of(Rank rank) {
   if (port::failed(rank)) return {MPIX_ERR_PROC_FAILED, "world rank {} has failed", rank};
-  return {MPI_ERR_OTHER, "world rank {} has called MPI_Finalize, and takes no part", rank};
+  return {MPI_ERR_OTHER, "world rank {} takes no part: it has finalized, or freed the communicator",
+          rank};
 }
 
 }  // namespace tidelock::mpi::message

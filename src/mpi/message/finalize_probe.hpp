@@ -7,6 +7,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "mpi/message/frames.hpp"
 #include "mpi/message/progress.hpp"
@@ -43,13 +44,12 @@ class FinalizeProbe {
   // Whether to look for a finalized peer before the next wait.
   bool is_due() { return inquiries::begun && is_time(); }
   // A rank in MPI_Finalize without which the wait cannot end. `comm` is for MPI_ANY_SOURCE.
-  std::optional<Rank> finalized_peer(const port::Awaited& awaited,
-                                     const Comm* comm = nullptr) const;
-  std::optional<Rank> finalized_peer(const Request& request) const {
+  std::optional<Rank> finalized_peer(const port::Awaited& awaited, const Comm* comm = nullptr);
+  std::optional<Rank> finalized_peer(const Request& request) {
     return finalized_peer(request.awaited(), request.comm.get());
   }
   // Has the request do without its finalized peer. Returns whether it had one.
-  bool relieve(Request& request) const;
+  bool relieve(Request& request);
 
  private:
   bool is_time();
@@ -59,6 +59,8 @@ class FinalizeProbe {
   Time looked_{};
   std::uint64_t first_inquiry_ = 0;  // earlier ones may have been ahead of this call's messages
   std::uint64_t answers_seen_ = 0;
+  std::set<Rank> found_;
+  bool has_found_another_ = false;  // at the last look, so the call may now await yet another
 };
 
 // Makes progress until `done`, which depends on `request`.
@@ -71,7 +73,25 @@ void wait_for(Request& request, Done done) {
   }
 }
 
-// The error for a rank that took no part, because it has failed or else is in MPI_Finalize.
+// The same until all of `requests` are done.
+template <class Requests>
+void wait_for_each(Requests& requests) {
+  port::Waiting waiting;
+  FinalizeProbe finalize_probe;
+  for (Request& request : requests) {
+    while (!request.check()) {
+      waiting.note([&] { return request.awaited(); });
+      if (finalize_probe.is_due()) {
+        for (Request& each : requests) {
+          if (!each.done()) finalize_probe.relieve(each);
+        }
+      }
+      if (!request.done()) port::wait();
+    }
+  }
+}
+
+// The error for a rank that took no part, because it has failed or else has given up.
 Error absence_of(Rank rank);
 
 }  // namespace tidelock::mpi::message

@@ -2,7 +2,8 @@
 //
 // A small message is one frame, sent eagerly while the sender has credit. Any other is announced by
 // an offer. Its first bytes follow at once if there is credit for them, and the rest is streamed
-// when a receive has accepted it. Offers keep the order of eager messages.
+// when a receive has accepted it. Offers keep the order of eager messages. A message that was
+// offered only for lack of credit is pushed after its offer, once the credit has come.
 #pragma once
 
 #include <cstdint>
@@ -37,10 +38,11 @@ constexpr std::int64_t eager_cost(std::int64_t bytes) { return bytes + kEagerOve
 inline constexpr std::int64_t kCreditLump = 128 << 10;
 
 enum class FrameKind : std::uint64_t {
-  kEager,         // an Envelope, then the message
-  kOffer,         // OfferFrame
-  kEarly,         // StreamFrame, then that many bytes; nothing comes between these and their offer
-  kCancel,        // StreamFrame: take back this offer unless it has been matched
+  kEager,   // an Envelope, then the message
+  kOffer,   // OfferFrame
+  kEarly,   // StreamFrame, then that many bytes; these directly follow their offer or push
+  kPush,    // StreamFrame: credit has come, so all bytes of this offer follow, and need no answer
+  kCancel,  // StreamFrame: take back this offer unless it has been matched
   kCancelled,     // StreamFrame: bytes is 1 if it was taken back, unless it has been accepted
   kAbandoned,     // StreamFrame: the send has ended with an error of the sender's own
   kAccept,        // StreamFrame: send this many more bytes

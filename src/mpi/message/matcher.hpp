@@ -4,10 +4,12 @@
 #include <algorithm>
 #include <array>
 #include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
 #include <memory>
 #include <vector>
 
 #include "mpi/message/envelope_queue.hpp"
+#include "mpi/message/spill.hpp"
 #include "mpi/message/transfer.hpp"
 
 namespace tidelock::mpi::message {
@@ -24,21 +26,36 @@ struct Notice {
   std::int64_t coming = 0;  // how many more are on their way unasked
   bool wants_answer = false;
   Loan loan;
+  const Spill* spilled = nullptr;  // holds the first bytes in place of `early`
 };
 
 // A notice that came before its receive.
-struct Arrival : Notice, boost::intrusive::list_base_hook<> {
+struct Arrival
+    : Notice,
+      boost::intrusive::list_base_hook<>,
+      boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>,
+                                      boost::intrusive::optimize_size<true>> {
   explicit Arrival(const Notice& notice) : Notice(notice) {
-    copy.reserve(early.size() + coming);
+    early = {};
+    make_room(std::ssize(notice.early) + coming);
     append(notice.early);
   }
 
+  // For one that has no bytes yet. Throws std::bad_alloc, which append() then cannot.
+  void make_room(std::int64_t size) {
+    if (Spill::users == 0 || size == 0) return copy.reserve(size);
+    spill = std::make_unique<Spill>(size);
+    spilled = spill.get();
+  }
+
   void append(Bytes more) {
+    if (spill) return spill->append(more);
     copy.insert(copy.end(), more.begin(), more.end());
     early = copy;
   }
 
   std::vector<std::byte> copy;
+  std::unique_ptr<Spill> spill;
   std::array<EnvelopeQueue<Arrival>::Link, kPatterns> links;
 };
 

@@ -5,6 +5,7 @@
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/sender.hpp"
+#include "mpi/message/shortage.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -60,8 +61,10 @@ class Exchange final : public Request {
   }
 
   void finish(MPI_Status* out) {
-    await(receive_);
-    wait_until_done();
+    see_through([this] {
+      await(receive_);
+      wait_until_done();
+    });
     port::see_messages_off();
     copy_status(out, status);
     wait();
@@ -103,8 +106,8 @@ class Exchange final : public Request {
   Receive receive_;
 };
 
-// A rank that only sends must still hear of failures and revocations, and in time of returned
-// credit. But taking the neighbours' messages at each send would hold up the rest of a burst.
+// A rank that only sends must hear in time of returned credit. But taking the neighbours' messages
+// at each send would hold up the rest of a burst.
 void prepare_to_send(const Outgoing& message) {
   constexpr unsigned kSendsPerPoll = 64;
   static unsigned sends = 0;
@@ -112,8 +115,7 @@ void prepare_to_send(const Outgoing& message) {
   const Rank peer = message.route.peer;
   const bool due =
       ++sends % kSendsPerPoll == 0 || (peer != kNoPeer && sender.is_short_of_credit(peer));
-  if (!due) return port::poll_engine();
-  port::poll();
+  if (due) port::poll();
 }
 
 // Most sends are over at once, and then need no object.
@@ -150,6 +152,7 @@ void send_now(const void* buf, MPI_Count count, MPI_Datatype datatype, int dest,
   if (!send_at_once(message, mode)) {
     Send send;
     message.start(send, mode);
+    complete_or_withdraw(send, [&] { send.wait_until_done(); });
     send.wait();
   }
   if (message.route.peer != kNoPeer && !port::is_neighbour(message.route.peer) &&
@@ -241,7 +244,7 @@ void Recv(void* buf, MPI_Count count, MPI_Datatype datatype, int source, int tag
   message::Receive receive;
   receive.comm = share(on);
   incoming.start(receive);
-  message::await(receive);
+  message::complete_or_withdraw(receive, [&] { message::await(receive); });
   copy_status(status, receive.status);
   receive.wait();
 }

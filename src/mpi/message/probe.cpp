@@ -4,6 +4,7 @@
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/receiver.hpp"
+#include "mpi/message/shortage.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -106,7 +107,7 @@ void Mrecv(void* buf, MPI_Count count, MPI_Datatype datatype, MPI_Message* messa
            MPI_Status* status) {
   mpi::message::Receive receive;
   mpi::message::start_matched(receive, buf, count, datatype, *message);
-  receive.wait_until_done();
+  mpi::message::see_through([&] { receive.wait_until_done(); });
   mpi::copy_status(status, receive.status);
   if (receive.error() != nullptr) throw_on(receive, *receive.error());
 }

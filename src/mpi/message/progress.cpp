@@ -16,6 +16,7 @@ namespace {
 
 using TaskList = boost::intrusive::list<Task, boost::intrusive::constant_time_size<false>>;
 
+auto& cut_off_ranks = *new std::vector<Rank>;
 TaskList tasks;
 TaskList calling_tasks;  // those that may run the program's code
 auto& pieces = *new std::unordered_map<Rank, std::vector<std::byte>>;  // of each sender's frame
@@ -73,6 +74,8 @@ class Dispatcher final : public port::Listener {
         const auto frame = take_frame<StreamFrame>(payload);
         return receiver.on_early(source, frame, payload);
       }
+      case FrameKind::kPush:
+        return receiver.on_push(source, take_frame<StreamFrame>(payload));
       case FrameKind::kCancel:
         return receiver.on_cancel(source, take_frame<StreamFrame>(payload));
       case FrameKind::kCancelled:
@@ -117,10 +120,10 @@ class Dispatcher final : public port::Listener {
 
   void on_news() override {
     ++news_count;
-    detail::cut_off_ranks.clear();
+    cut_off_ranks.clear();
     if (port::lost_majority()) {
       port::for_each_in_family([](Rank rank) {
-        if (port::cut_off(rank) && !port::failed(rank)) detail::cut_off_ranks.push_back(rank);
+        if (port::cut_off(rank) && !port::failed(rank)) cut_off_ranks.push_back(rank);
       });
     }
     sender.on_news();
@@ -159,7 +162,7 @@ void finish() {
 }
 
 std::optional<Rank> first_cut_off(const Group& group) {
-  for (const Rank rank : detail::cut_off_ranks) {
+  for (const Rank rank : cut_off_ranks) {
     if (group.contains(rank)) return rank;
   }
   return std::nullopt;

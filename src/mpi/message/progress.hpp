@@ -4,7 +4,6 @@
 #include <boost/intrusive/list_hook.hpp>
 #include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "mpi/core/group.hpp"
 #include "mpi/port/grants.hpp"
@@ -26,19 +25,18 @@ inline void (*on_spares_frame)(Rank source, Bytes frame) = nullptr;
 inline void (*on_new_ranks_frame)(Rank source, Bytes frame) = nullptr;
 
 namespace detail {
-inline std::vector<Rank> cut_off_ranks;
 inline bool has_communicated = false;
 }  // namespace detail
 
-// Begins every call that communicates, other than on a window. Unlike a failure, a cut may have
-// healed since the last input.
+// Begins every call that communicates, other than on a window. One that is over at once must
+// hear of failures and revocations too.
 inline void begin_call() {
   if (!detail::has_communicated) [[unlikely]] {
     detail::has_communicated = true;
     port::note_communication();
   }
   port::await_grants();
-  if (!detail::cut_off_ranks.empty()) port::poll();
+  port::poll_engine();
 }
 
 // The job rank of a member that is cut off and has not failed. Takes no time if nobody is.

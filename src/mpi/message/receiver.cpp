@@ -7,6 +7,7 @@
 
 #include "mpi/message/sender.hpp"
 #include "mpi/port/latest_contexts.hpp"
+#include "mpi/port/reserve.hpp"
 
 namespace tidelock::mpi::message {
 
@@ -44,8 +45,10 @@ void Receiver::deliver(Receive& receive, const Notice& notice) {
   receive.message_bytes_ = notice.bytes;
   receive.expected_ = std::min(notice.bytes, receive.cursor_.remaining());
   describe(receive.status, notice.route.envelope, receive.expected_);
-  receive.expected_ -=
-      static_cast<std::int64_t>(receive.cursor_.unpack(receive.buffer_, notice.early));
+  const auto take = [&](Bytes bytes) {
+    receive.expected_ -= static_cast<std::int64_t>(receive.cursor_.unpack(receive.buffer_, bytes));
+  };
+  notice.spilled != nullptr ? notice.spilled->read(take) : take(notice.early);
   repay(notice);
   if (notice.wants_answer || notice.coming > 0) {
     accept(receive, notice);
@@ -94,6 +97,7 @@ void Receiver::on_notice(const Notice& notice) {
   if (dispose_of(notice)) return;
   try {
     auto arrival = std::make_unique<Arrival>(notice);
+    if (notice.coming == 0 && notice.wants_answer) bare_.insert(*arrival);
     if (notice.coming == 0) return matcher_.keep(std::move(arrival));
     incomplete_[notice.route.peer] = std::move(arrival);
   } catch (const std::bad_alloc&) {
@@ -101,7 +105,26 @@ void Receiver::on_notice(const Notice& notice) {
   }
 }
 
+// The offer keeps its place among the arrivals, and may be matched before all its bytes are here.
+void Receiver::on_push(Rank source, const StreamFrame& frame) {
+  const auto arrival = bare_.find(frame.id);
+  if (arrival == bare_.end())
+    return repay(source, FrameKind::kEagerCredit, eager_cost(frame.bytes));
+  try {
+    arrival->make_room(frame.bytes);
+  } catch (const std::bad_alloc&) {
+    throw port::NoRoom();
+  }
+  arrival->coming = frame.bytes;
+  arrival->wants_answer = false;
+  claimed_.erase(frame.id);
+}
+
 void Receiver::on_early(Rank source, const StreamFrame& frame, Bytes payload) {
+  if (const auto pushed = bare_.find(frame.id); pushed != bare_.end()) {
+    pushed->coming -= frame.bytes;
+    return pushed->append(payload);
+  }
   const auto found = incomplete_.find(source);
   if (found == incomplete_.end()) return fill(frame.id, payload);
   found->second->append(payload);
@@ -191,7 +214,7 @@ void Receiver::accept(Receive& receive, const Notice& notice) {
   }
   if (receive.expected_ == 0) return finish(receive);
   receive.id_ = notice.offer;
-  streams_.emplace(notice.offer, &receive);
+  port::without_fail([&] { streams_.emplace(notice.offer, &receive); });
 }
 
 bool Receiver::unwanted(const Envelope& envelope) const {
@@ -209,8 +232,10 @@ std::int64_t Receiver::drop_arrivals(Predicate predicate) {
 }
 
 void Receiver::repay(const Notice& notice) {
-  const std::int64_t unasked = std::ssize(notice.early) + notice.coming;
-  if (notice.offer != 0 && unasked == 0) return;
+  const std::int64_t unasked =
+      (notice.spilled != nullptr ? notice.spilled->size() : std::ssize(notice.early)) +
+      notice.coming;
+  if (notice.wants_answer && unasked == 0) return;
   repay(notice.route.peer, FrameKind::kEagerCredit, eager_cost(unasked));
 }
 

@@ -39,6 +39,7 @@ class Receiver {
   void close(ContextId context, bool stragglers);
 
   void on_notice(const Notice& notice);
+  void on_push(Rank source, const StreamFrame& frame);
   void on_cancel(Rank source, const StreamFrame& frame);
   void on_abandoned(const StreamFrame& frame);
   void on_early(Rank source, const StreamFrame& frame, Bytes payload);
@@ -49,6 +50,11 @@ class Receiver {
   struct Debt {
     std::int64_t eager = 0;
     std::int64_t stream = 0;
+  };
+
+  struct OfferOf {
+    using type = std::uint64_t;  // NOLINT(readability-identifier-naming)
+    type operator()(const Arrival& arrival) const { return arrival.offer; }
   };
 
   void deliver(Receive& receive, const Notice& notice);
@@ -65,6 +71,10 @@ class Receiver {
 
   Matcher matcher_;
   std::unordered_map<std::uint64_t, Receive*> streams_;  // by offer
+  // Offers that came without bytes, which may yet be pushed.
+  boost::intrusive::set<Arrival, boost::intrusive::key_of_value<OfferOf>,
+                        boost::intrusive::constant_time_size<false>>
+      bare_;
   // By sender: an offer whose early bytes are still coming. Nothing can overtake it meanwhile.
   std::unordered_map<Rank, std::unique_ptr<Arrival>> incomplete_;
   port::ByRank<Debt> debts_;                   // credit not yet returned

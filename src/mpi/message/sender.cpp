@@ -93,11 +93,15 @@ void Sender::start(Send& send, Send::Mode mode) {
   send_frame(route.peer, offer);
   count_message(route, bytes);
   for (send.wanted_ = early; send.wanted_ > 0;) send_piece(send, FrameKind::kEarly);
-  if (eager) finish(send);
+  if (eager) return finish(send);
+  if (mode == Send::Mode::kStandard && bytes <= (near ? kLongestUnlent : kMaxEarly)) {
+    peers_[route.peer].unpaid.push_back(send);
+  }
 }
 
 void Sender::cancel(Send& send) {
   if (send.id_ == 0 || send.is_linked()) return;  // not offered yet, or already matched
+  send.unpaid_.unlink();
   send_frame(send.route_.peer, StreamFrame{FrameKind::kCancel, send.id_});
   // A program that sends to itself expects to know at once whether it must still receive.
   send.cancelling_ = send.route_.peer == port::my_rank();
@@ -105,6 +109,7 @@ void Sender::cancel(Send& send) {
 }
 
 void Sender::stop_streaming(Send& send) {
+  send.unpaid_.unlink();
   if (!send.is_linked()) return;
   auto& accepted = peers_[send.route_.peer].accepted;
   accepted.erase(accepted.iterator_to(send));
@@ -124,6 +129,7 @@ void Sender::on_accept(Rank source, const StreamFrame& frame) {
   if (frame.bytes == 0) return finish(send);
   Peer& peer = peers_[source];
   send.wanted_ = frame.bytes;
+  send.unpaid_.unlink();
   peer.accepted.push_back(send);
   stream(peer);
 }
@@ -146,7 +152,20 @@ void Sender::on_stop(const StreamFrame& frame) {
 void Sender::on_credit(Rank source, const StreamFrame& frame) {
   Peer& peer = peers_[source];
   (frame.kind == FrameKind::kEagerCredit ? peer.eager_credit : peer.stream_credit) += frame.bytes;
+  push(peer);
   stream(peer);
+}
+
+void Sender::push(Peer& peer) {
+  while (!peer.unpaid.empty()) {
+    Send& send = peer.unpaid.front();
+    const std::int64_t bytes = send.cursor_.remaining();
+    if (peer.eager_credit < eager_cost(bytes)) return;
+    peer.eager_credit -= eager_cost(bytes);
+    send_frame(send.route_.peer, StreamFrame{FrameKind::kPush, send.id_, bytes});
+    for (send.wanted_ = bytes; send.wanted_ > 0;) send_piece(send, FrameKind::kEarly);
+    finish(send);
+  }
 }
 
 void Sender::stream(Peer& peer) {

@@ -34,9 +34,14 @@ class Sender {
     std::int64_t stream_credit = kStreamCredit;
     std::int64_t lead = 0;  // bytes of collectives since the last that waited for its receive
     boost::intrusive::list<Send> accepted;
+    boost::intrusive::list<
+        Send, boost::intrusive::member_hook<Send, decltype(Send::unpaid_), &Send::unpaid_>,
+        boost::intrusive::constant_time_size<false>>
+        unpaid;
   };
 
   bool is_far_ahead(Rank peer, std::int64_t bytes);
+  void push(Peer& peer);
   void stream(Peer& peer);
   void stop_streaming(Send& send);
   static std::int64_t send_piece(Send& send, FrameKind kind);

@@ -91,6 +91,9 @@ class Send : public Transfer, public boost::intrusive::list_base_hook<> {
   void withdraw() final;
 
   const void* buffer_ = nullptr;
+  // Linked while only a lack of credit keeps it from leaving.
+  boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
+      unpaid_;
   Lender lender_;
   bool cancelling_ = false;
   std::int64_t wanted_ = 0;  // bytes that the receiver still expects

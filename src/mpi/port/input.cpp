@@ -1,6 +1,4 @@
 // Reads the inbox, and waits for it.
-#include <cstdio>
-#include <cstdlib>
 #include <new>
 
 #include "mpi/port/early_copies.hpp"
@@ -9,6 +7,7 @@
 #include "mpi/port/new_ranks.hpp"
 #include "mpi/port/news.hpp"
 #include "mpi/port/patience.hpp"
+#include "mpi/port/reserve.hpp"
 #include "mpi/port/threads.hpp"
 #include "mpi/port/waiting.hpp"
 
@@ -125,13 +124,6 @@ void deliver_all() {
   } catch (const NoRoom&) {
     starved = true;
   }
-}
-
-// Input that is half handled can be neither repeated nor skipped. The others can survive a death.
-[[noreturn]] void die_of(const std::exception& cause) {
-  std::fprintf(stderr, "Tidelock: rank %u cannot handle its input, and ends: %s\n", my_rank(),
-               cause.what());
-  std::abort();
 }
 
 bool handle_input() try {

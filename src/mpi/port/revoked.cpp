@@ -6,6 +6,7 @@
 #include "mpi/port/channel.hpp"
 #include "mpi/port/latest_contexts.hpp"
 #include "mpi/port/news.hpp"
+#include "mpi/port/reserve.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
@@ -41,15 +42,19 @@ bool note_revoked(const wire::RevokeContext& head) {
 }
 
 void revoke(const wire::Revocation& revocation) {
-  if (!note_revoked(revocation.head)) return;
-  send(wire::Kind::kRevokeContext, revocation);
-  spread_own_news();
+  with_reserve([&] {
+    if (!note_revoked(revocation.head)) return;
+    send(wire::Kind::kRevokeContext, revocation);
+    spread_own_news();
+  });
 }
 
 void revoke(ContextId context) { revoke(wire::Revocation{{context}}); }
 
 void revoke_here(ContextId context) {
-  if (note_revoked({context, context})) spread_own_news();
+  with_reserve([&] {
+    if (note_revoked({context, context})) spread_own_news();
+  });
 }
 
 void announce(const wire::Revocation& revocation) {

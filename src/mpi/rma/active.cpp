@@ -1,6 +1,7 @@
 // Active-target synchronization: fence, and post, start, complete and wait.
 #include "mpi/binding/api.hpp"
 #include "mpi/collective/collective.hpp"
+#include "mpi/message/finalize_probe.hpp"
 #include "mpi/port/worlds.hpp"
 #include "mpi/rma/ending.hpp"
 #include "mpi/rma/grants.hpp"
@@ -46,8 +47,8 @@ void expect(const Window& window, const Group& group, std::uint64_t tag,
 
 template <class Transfers>
 void await_all(Transfers& transfers, std::optional<Error>& first) {
+  message::wait_for_each(transfers);
   for (auto& transfer : transfers) {
-    transfer.wait_until_done();
     if (!first && transfer.error() != nullptr) first = *transfer.error();
   }
 }

@@ -1,8 +1,8 @@
 // Rank 0 has no memory for the messages that come on `other`, and its receive gives MPI_ERR_NO_MEM.
 // It revokes `other`, as the guide's recipe does after any error. That must succeed, and free it of
 // those messages. With "handler" an error handler revokes, as ULFM programs do. With "aside" it
-// first revokes a third communicator. With "control" it
-// has memory. Run with -n 2.
+// first revokes a third communicator. With "bare" it first takes the heap's last bytes.
+// With "control" it has memory. Run with -n 2.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -46,6 +46,8 @@ int main(int argc, char** argv) {
     const int received = MPI_Recv(NULL, 0, MPI_BYTE, 1, 1, other, MPI_STATUS_IGNORE);
     usleep(300000);
     if (strcmp(argv[argc - 1], "aside") == 0) ok = MPIX_Comm_revoke(third) == MPI_SUCCESS;
+    for (int size = 1024; size > 0 && strcmp(argv[argc - 1], "bare") == 0; size -= 8)
+      while ((ballast[blocks] = malloc(size)) != NULL) ++blocks;
     const int revoke = MPIX_Comm_revoke(other);
     usleep(300000);
     MPIX_Comm_is_revoked(other, &revoked);

@@ -1,0 +1,43 @@
+// A little of the heap is set aside, for steps that cannot stop halfway when memory runs out.
+#pragma once
+
+#include <exception>
+#include <new>
+
+namespace tidelock::mpi::port {
+
+// While one exists, the heap has the reserve back.
+class UseOfReserve {
+ public:
+  UseOfReserve();
+  ~UseOfReserve();
+  UseOfReserve(const UseOfReserve&) = delete;
+  UseOfReserve& operator=(const UseOfReserve&) = delete;
+};
+
+// Input that is half handled can be neither repeated nor skipped. The others can survive a death.
+[[noreturn]] void die_of(const std::exception& cause);
+
+// Ends the rank if `step` throws.
+template <class Step>
+void with_reserve(Step step) try {
+  const UseOfReserve use;
+  step();
+} catch (const std::exception& cause) {
+  die_of(cause);
+}
+
+// Runs `step`, and if that finds no memory, `second_try` with the reserve.
+template <class Step, class SecondTry>
+void without_fail(Step step, SecondTry second_try) try {
+  step();
+} catch (const std::bad_alloc&) {
+  with_reserve(second_try);
+}
+
+template <class Step>
+void without_fail(Step step) {
+  without_fail(step, step);
+}
+
+}  // namespace tidelock::mpi::port
