@@ -16,5 +16,8 @@ These were rejected on paper.
 | Compute the object's address from the handle's | A compiled extension's handle lies in no object. The word before the handle serves only to skip the search |
 
 **What it costs.** With the collector disabled, the youngest generation holds every new object, and the search grows with it. A dropped receive that is never matched keeps its buffer for good.
+In a thread other than the main one, a buffer can stay exported until that thread's next request, or until the main thread runs.
 
-**What it leaves.** A call with no object, such as `Get` or the send inside `comm.sendrecv`, still relies on [the shelters](bugs/python-dropped-buffers.md).
+A fetch has no request, so it keeps the object in which mpi4py has the call's arguments. That is known by its class's name and its buffer's address.
+
+**What it leaves.** The send inside `comm.sendrecv` has no object, and still relies on [the shelters](bugs/python-dropped-buffers.md).

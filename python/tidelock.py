@@ -87,9 +87,14 @@ def _check(code: int) -> None:
         raise MPI.Exception(code)
 
 
+def _plain(argument: object) -> object:
+    """ctypes takes no other integers than Python's own, such as NumPy's."""
+    return argument.__index__() if hasattr(argument, "__index__") else argument
+
+
 def _call(name: str, owner: "MPI.Win | MPI.Comm", *arguments: object) -> None:
     kind = "Win" if isinstance(owner, MPI.Win) else "Comm"
-    _check(_library[f"MPIX_{kind}_{name}"](ctypes.c_void_p(owner.py2f()), *arguments))
+    _check(_library[f"MPIX_{kind}_{name}"](ctypes.c_void_p(owner.py2f()), *map(_plain, arguments)))
 
 
 def _integer(name: str, owner: "MPI.Win | MPI.Comm", *arguments: object) -> int:
@@ -144,7 +149,7 @@ def revoke(win: MPI.Win) -> None:
 
 def unlock_begin(win: MPI.Win, target: int) -> None:
     """Lets the epoch leave without waiting. win.Unlock(target) must follow, with its result."""
-    _check(_library.MPIX_Win_unlock_begin(target, ctypes.c_void_p(win.py2f())))
+    _check(_library.MPIX_Win_unlock_begin(_plain(target), ctypes.c_void_p(win.py2f())))
 
 
 def await_event(win: MPI.Win, events: int) -> int:

@@ -31,8 +31,9 @@ def is_file_routine(routine: Routine) -> bool:
 
 
 def lends_buffers(routine: Routine) -> bool:
-    """Whether its request uses the program's buffers in Python. Collectives work on copies."""
-    if "collective" in routine.marks or is_file_routine(routine):
+    """Whether it begins a message. Other calls protect Python's buffers in their own ways."""
+    kinds = {each.kind for each in routine.parameters}
+    if "collective" in routine.marks or kinds & {"File", "Win"}:
         return False
     has_request = any(each.kind == "Request" and each.is_output for each in routine.parameters)
     return has_request and any(each.is_buffer for each in routine.parameters)

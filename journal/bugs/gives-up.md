@@ -27,3 +27,7 @@ The answer travels behind that rank's messages, so one with no frame before it p
 **Tests.** `test_a_rank_gives_up_and_finalizes`, `test_nobody_waits_for_a_rank_that_left_an_error_uncaught`.
 
 **An idle thread.** At first only threads that had made a call counted as able to end a wait. A tester (a model) showed a correct program whose worker had not yet made one, and it got a false error. Now every thread counts, and a second tester showed the price: with a pool of idle threads, mpi4py's `request.wait()` hangs as in 0.3.0. We kept the hang of a failed program over the error in a correct one. `every_wait_ends` lost its threads with that change, and an uncaught exception [no longer finalizes](python-uncaught.md).
+
+**A rank that exits with a failure.** After Python's `sys.exit` with a status other than 0, the job fails whatever the others do, so there is no correct run to protect. Such a rank gives another answer, which also ends tests, probes and waits beside other threads.
+A collective cannot be cancelled, so its tests now end for any finalizing rank. A C program's loop of tests for a send or receive stays open: one that polls for a minute and then cancels makes the same calls.
+The tests are `python/python_idle_thread-exit`, `messages/polls_deserter-barrier` and `test_nobody_polls_for_a_script_that_has_exited_with_a_failure`.

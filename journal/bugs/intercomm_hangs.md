@@ -10,7 +10,7 @@
 
 Revoking the new context, as the leader did before, leaves one group with a handle on which even a shrink hangs. Failing the shrink with `MPIX_ERR_PROC_FAILED` would make a program that repeats it loop for ever.
 
-Two gaps remain, by reading. In `MPI_Intercomm_create_from_groups` the name is the group and the tag, so if a program repeats both and a leader dies in the second call, a slow rank may fail the first. And a leader of `MPI_Intercomm_create` waits for a live remote leader even if its local communicator is revoked, since leaving would pair each later exchange with a stale one.
+One gap remains, by reading. In `MPI_Intercomm_create_from_groups` the name is the group and the tag, so if a program repeats both and a leader dies in the second call, a slow rank may fail the first. A leader's wait through the revocation of its local communicator has [since been fixed](revoked_leader.md).
 
 **Cost.** `MPI_Intercomm_create` takes one more agreement, and now waits for every member of the other group.
 

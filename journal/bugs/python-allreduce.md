@@ -13,3 +13,5 @@ Found by a tester of the clients (a model).
 **Cost.** Reductions of Python objects gather them all, so time and memory grow with the number of ranks. Those of buffers are unchanged.
 
 **Tests.** `clients/python_allreduce`.
+
+The setting has since been [replaced](python_large_reduce.md).

@@ -38,3 +38,5 @@ mpi4py 3.1.4's own tests of nonblocking collectives, request-based one-sided cal
 **Left as it is.** A send, receive or get that the program drops without any MPI error uses the freed buffer, on any MPI. Always copying sends would end the single copy of long messages, and always copying receives would leave stale data in programs that never wait for them and work today.
 
 **Tests.** `test_messages_outlive_the_buffers_that_an_exception_frees`, `test_errors_cost_little_and_a_freed_receive_is_filled`, `test_no_call_uses_the_buffers_of_a_dropped_request`, `python/python_dropped_collective`.
+
+The library has since come to [keep such buffers alive](../python-owners.md), and an error [no longer waits for fetches](python_error_awaits_grant.md).

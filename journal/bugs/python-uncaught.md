@@ -16,6 +16,6 @@ Found by testers of the clients (models).
 
 A program that embeds Python may call `Py_Finalize` and then `MPI_Finalize` itself, and go on. It has given the interpreter no command line, and by that its call is left alone.
 
-**Cost.** After a `sys.exit` at one rank, a wait that an idle thread might end still hangs: `python/python_idle_thread-exit` is expected to fail. A script that calls `MPI.Finalize()` in a `finally` block waits there, as a C program would.
+**Cost.** This left hangs [beside an idle thread](gives-up.md), and in [a script's own `MPI.Finalize()`](python_atexit_finalize.md). Both were fixed later.
 
 **Tests.** `python/python_uncaught`, `python/python_idle_thread`, `test_a_script_ends_with_messages_pending`, `test_a_worker_that_has_done_its_part_may_exit_with_any_status`.

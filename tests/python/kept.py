@@ -8,6 +8,8 @@ from collections.abc import Callable
 
 from mpi4py import MPI
 
+import tidelock
+
 CELLS = 300_000
 world = MPI.COMM_WORLD
 peer = 1 - world.rank
@@ -74,4 +76,22 @@ for expose in (lambda field: MPI.Win.Create(field, comm=world).py2f(), attach):
     assert is_alive(exposed)
     MPI.Win.f2py(handles.pop()).Free()
     assert not is_alive(exposed)
+
+# The get cannot end while its target holds the lock.
+hints = MPI.Info.Create()
+hints.Set("mpix_assert_independent_epochs", "true")
+locked = MPI.Win.Allocate(8, 1, hints, world)
+is_far = len(set(world.allgather(MPI.Get_processor_name()))) == 2
+if world.rank == 1:
+    locked.Lock(1)
+world.Barrier()
+if world.rank == 0 and is_far:
+    locked.Lock(1)
+    fetched = lend(lambda field: locked.Get([field, 1], 1))
+    tidelock.unlock_begin(locked, 1)
+    assert is_alive(fetched)
+world.Barrier()
+if world.rank == 1 or is_far:
+    locked.Unlock(1)
+    assert world.rank == 1 or not is_alive(fetched)
 print("kept")

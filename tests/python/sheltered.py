@@ -77,10 +77,12 @@ def check_reads():
     try:
         win.Get(got, ranks)
     except MPI.Exception:
-        seen = {got[-1], fetched[-1], plain[-1]}
-    assert seen == {other + 1}, "a get was still under way at an exception"
+        del plain
+        others = [array("i", [-1] * 1000) for _ in range(20)]
     MPI.Request.Waitall(requests)
     win.Unlock_all()
+    assert {got[-1], fetched[-1]} == {other + 1}
+    assert all(each.count(-1) == 1000 for each in others), "a get has filled freed memory"
     win.Free()
 
 

@@ -76,6 +76,19 @@ def test_nobody_waits_for_a_script_that_finalizes_on_its_way_out(start, where):
 
 
 @pytest.mark.unsanitized
+@pytest.mark.parametrize("how", ["first", "later", "across", "finalize"])
+def test_reductions_of_objects_fail_like_collectives(start, how, monkeypatch):
+    monkeypatch.setenv("MPI4PY_RC_FAST_REDUCE", "1")
+    assert start("reduces.py", how, ranks=8, machines=2).wait().stdout == "True\n" * 7
+
+
+@pytest.mark.unsanitized
+def test_nobody_polls_for_a_script_that_has_exited_with_a_failure(start):
+    result = start("polls.py", flags=["-B"], ranks=4).wait(check=False)
+    assert (result.stdout, result.returncode) == ("True\n" * 3, 5)
+
+
+@pytest.mark.unsanitized
 def test_a_worker_that_has_done_its_part_may_exit_with_any_status(start):
     result = start("exits_early.py", flags=["-B"], ranks=3).wait(check=False)
     assert (result.stdout, result.returncode) == ("[1, 2]\n", 1)

@@ -46,8 +46,6 @@ Variables variables_for(const Plan& plan, const Program& program, bool local) {
         variables["SLURM_JOB_ID"] + "." + variables["SLURM_STEP_ID"];
   }
   for (const std::string& setting : program.environment) assign(variables, setting);
-  // mpi4py would reduce objects on a hidden communicator, which no revocation reaches.
-  variables.try_emplace("MPI4PY_RC_FAST_REDUCE", "0");
   std::error_code error;
   if (!fs::equivalent(variables["PWD"], program.directory, error)) {
     variables["PWD"] = program.directory;

@@ -13,9 +13,7 @@
 namespace tidelock::mpi::collective {
 namespace {
 
-// Looks are at most half a second apart, so the wait ends within about two seconds. A longer gap
-// counts as no more, so that a pause of this rank does not use up its patience.
-constexpr Time kPatience = 1600ms;
+// A longer gap between looks counts as no more, so that a pause does not use up the patience.
 constexpr Time kLongestGap = 500ms;
 
 // A rank that did not miss the dead one may be this many collectives ahead and still get the word.
@@ -39,12 +37,13 @@ void say(const Comm& comm, std::uint64_t word) {
 
 }  // namespace
 
-std::optional<Error> Watch::obstacle() const {
+std::optional<Error> Watch::obstacle(bool has_begun) const {
   if (auto error = message::obstacle(comm_->context, message::kAnyPeer)) return error;
   if (comm_->peers().size() == 0) {
     return Error(MPI_ERR_COMM, "the remote group is empty, since all of its ranks have failed");
   }
-  if (comm_->collectives->broken) return comm_->collectives->broken;
+  const CollectiveState& state = *comm_->collectives;
+  if (state.broken && (!has_begun || sequence_ >= state.broken_from)) return state.broken;
   return word_from_others();
 }
 
@@ -68,7 +67,7 @@ std::optional<Error> Watch::word_from_others() const {
 }
 
 std::optional<Error> Watch::reason_to_stop_waiting() {
-  if (auto error = obstacle()) return error;
+  if (auto error = obstacle(true)) return error;
   if (const std::optional<Rank> member = message::first_cut_off(*comm_->everyone)) {
     return message::obstacle(comm_->context, *member);
   }
@@ -76,15 +75,17 @@ std::optional<Error> Watch::reason_to_stop_waiting() {
   const Time now = read_clock();
   if (last_look_ != Time{}) waited_ += std::min(now - last_look_, kLongestGap);
   last_look_ = now;
-  if (waited_ >= kPatience) return member_failed();
+  if (waited_ >= message::kPatienceAfterFailure) return member_failed();
   return std::nullopt;
 }
 
 void Watch::give_up(const Error& error) const {
-  std::optional<Error>& broken = comm_->collectives->broken;
-  if (broken) return;
-  broken = error;
-  message::close_collective_channel(*comm_);
+  CollectiveState& state = *comm_->collectives;
+  if (state.broken && sequence_ >= state.broken_from) return;
+  if (!state.broken) state.broken = error;
+  // Only after a failure is every wait bounded, so that the earlier ones can be left to run.
+  state.broken_from = error.error_class() == MPIX_ERR_PROC_FAILED ? sequence_ : 0;
+  message::close_collective_channel(*comm_, state.broken_from);
   if (error.error_class() == MPIX_ERR_REVOKED || port::expelled() || word_from_others()) return;
   switch (error.error_class()) {
     case MPIX_ERR_PROC_FAILED:

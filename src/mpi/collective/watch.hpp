@@ -17,7 +17,8 @@ namespace tidelock::mpi {
 
 struct CollectiveState {
   collective::MachineGroups machine_groups;
-  std::optional<Error> broken;  // why a collective failed here
+  std::optional<Error> broken;    // why a collective failed here
+  std::uint64_t broken_from = 0;  // those under way with a lower sequence number go on
   std::uint64_t blocking_calls = 0;
   std::unique_ptr<collective::SharedBuffer> shared_buffer;
   bool shares_network_step = false;  // every rank has a core, and few machine groups trade
@@ -33,10 +34,10 @@ class Watch {
       : comm_(&comm), sequence_(sequence), run_(run) {}
 
   // What rules the collective out.
-  std::optional<Error> obstacle() const;
+  std::optional<Error> obstacle(bool has_begun = false) const;
   // The same for one that is waiting, which must ask at least twice a second.
   std::optional<Error> reason_to_stop_waiting();
-  // Tells the other ranks that this one has left, and drops whatever they send it from now on.
+  // Tells the other ranks that this one has left, and drops what they send for it and later ones.
   void give_up(const Error& error) const;
 
  private:

@@ -141,6 +141,10 @@ void Attributes::get(AttributeOwner owner, int keyval, void* value_out, int* fla
   if (*flag != 0) value = found->value;
 }
 
+bool Attributes::has_value(const void* value) const {
+  return std::ranges::find(entries_, value, &Entry::value) != entries_.end();
+}
+
 void Attributes::erase(AttributeOwner owner, int keyval) {
   const Keyval* key = keyval_of(keyval, owner.kind).get();
   erase_one(owner, key);

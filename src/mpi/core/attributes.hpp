@@ -41,6 +41,7 @@ class Attributes {
   void set(AttributeOwner owner, int keyval, void* value);
   // MPI_*_get_attr. Answers a communicator's predefined keys too; a window answers its own first.
   void get(AttributeOwner owner, int keyval, void* value_out, int* flag) const;
+  bool has_value(const void* value) const;
   void erase(AttributeOwner owner, int keyval);
   // Runs the copy callbacks, to give a duplicate of `owner` its attributes.
   void copy_to(AttributeOwner owner, Attributes& duplicate) const;

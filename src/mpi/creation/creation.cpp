@@ -9,6 +9,7 @@
 #include "mpi/creation/subgroup.hpp"
 #include "mpi/message/connections.hpp"
 #include "mpi/message/finalize_probe.hpp"
+#include "mpi/message/hidden_comms.hpp"
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/port/port.hpp"
@@ -210,6 +211,7 @@ CommPtr split(Comm& parent, int color, int key) {
 namespace tidelock::api {
 
 using namespace mpi;
+namespace hidden_comms = message::hidden_comms;
 
 void Comm_dup(MPI_Comm comm, MPI_Comm* newcomm) {
   Comm_dup_with_info(comm, MPI_INFO_NULL, newcomm);
@@ -219,10 +221,22 @@ void Comm_dup_with_info(MPI_Comm comm, MPI_Info info, MPI_Comm* newcomm) {
   Comm& parent = comm_of(comm);
   const Info& hints = info_of(info);
   *newcomm = MPI_COMM_NULL;
-  const CommPtr child = duplicate(parent);
+  const CommPtr served = hidden_comms::served_from(parent, newcomm);
+  CommPtr child;
+  try {
+    child = duplicate(parent);
+  } catch (const Error& error) {
+    if (served) {
+      // mpi4py never tries again, and its later reductions must give this error too.
+      *newcomm = new_handle(child_of(parent, fresh_contexts(1), parent.group, parent.remote_group));
+      hidden_comms::add(served, newcomm, error);
+    }
+    throw;
+  }
   new_handle(child);
   inherit(parent, *child, hints);
   *newcomm = child->handle;
+  if (served) hidden_comms::add(served, newcomm);
 }
 
 void Comm_idup(MPI_Comm comm, MPI_Comm* newcomm, MPI_Request* request) {
@@ -245,6 +259,10 @@ void Comm_idup_with_info(MPI_Comm comm, MPI_Info info, MPI_Comm* newcomm, MPI_Re
 void Comm_create(MPI_Comm comm, MPI_Group group, MPI_Comm* newcomm) {
   *newcomm = MPI_COMM_NULL;
   *newcomm = new_handle(create_from_group(comm_of(comm), group_of(group)));
+  if (const CommPtr served = hidden_comms::served_from(comm_of(comm), newcomm);
+      served && *newcomm != MPI_COMM_NULL) {
+    hidden_comms::add(served, newcomm);
+  }
 }
 
 void Comm_create_group(MPI_Comm comm, MPI_Group group, int tag, MPI_Comm* newcomm) {

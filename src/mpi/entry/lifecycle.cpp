@@ -122,7 +122,7 @@ bool defer_for_python() {
     if (std::exchange(exiting, true)) return;
     if (status != EXIT_SUCCESS) {
       if (port::python::has_left_exception()) return;
-      has_had_error = true;
+      has_had_error = message::inquiries::is_failing = true;
     }
     message::shelter_receives();
     PMPI_Finalize();

@@ -8,9 +8,9 @@
 #include <string_view>
 
 #include "mpi/core/errhandler.hpp"
+#include "mpi/message/hidden_comms.hpp"
 #include "mpi/message/shelter.hpp"
 #include "mpi/port/python.hpp"
-#include "mpi/rma/pending_reads.hpp"
 
 namespace tidelock::mpi::entry {
 namespace {
@@ -25,11 +25,8 @@ Error as_error(const std::exception& cause) {
 }
 
 // Python makes an exception of the error, and that frees the buffers of the calls that it leaves.
-void let_go_of_buffers() try {
-  message::shelter_requests();
-  rma::await_pending_reads();
-} catch (const std::bad_alloc&) {
-  return;  // no input can be taken, and the program must hear of its error all the same
+void let_go_of_buffers() try { message::shelter_requests(); } catch (const std::bad_alloc&) {
+  return;  // the program must hear of its error all the same
 }
 
 template <class Handle>
@@ -51,6 +48,10 @@ Error missing(const char* function) {
 }  // namespace
 
 HandlerCall fail(const char* function, MPI_Comm owner, const std::exception& cause) {
+  if (const auto* error = dynamic_cast<const Error*>(&cause);
+      error != nullptr && phase == Phase::kRunning) {
+    message::hidden_comms::on_error(owner, *error);
+  }
   return raise_on(function, owner, cause);
 }
 

@@ -41,6 +41,27 @@ bool in_trouble(MPI_Request handle) {
   return request != nullptr && ready(*request) && (!request->done() || request->error() != nullptr);
 }
 
+// A send or a receive may yet be cancelled, after a test or by another thread.
+std::optional<Rank> finalized_peer_of(const Request& request,
+                                      message::FinalizeProbe& finalize_probe, Style style) {
+  const port::Awaited awaited = request.awaited();
+  const bool may_be_cancelled = awaited.activity != port::Activity::kCollective &&
+                                (style != Style::kWait || port::has_other_threads());
+  return finalize_probe.finalized_peer(awaited, request.comm.get(), may_be_cancelled);
+}
+
+void relieve_tested(Handles handles) {
+  for (MPI_Request handle : handles) {
+    Request* request = active_request(handle);
+    if (request == nullptr || request->check()) continue;
+    auto& probe = request->probe_of_tests;
+    if (!probe) probe = std::make_shared<message::FinalizeProbe>();
+    if (!probe->is_due()) continue;
+    if (const auto rank = finalized_peer_of(*request, *probe, Style::kTest))
+      request->do_without(*rank);
+  }
+}
+
 // Checks every handle before any request is touched, and takes in the input that has arrived.
 Handles begin(int count, const MPI_Request* array, Style style) {
   check_count(count);
@@ -58,6 +79,7 @@ Handles begin(int count, const MPI_Request* array, Style style) {
   } else if (any_pending) {
     port::poll_politely();
   }
+  if (message::inquiries::begun && style != Style::kWait) relieve_tested(handles);
   return handles;
 }
 
@@ -136,14 +158,6 @@ port::Awaited awaited_by(Handles handles) {
   return all;
 }
 
-// Another thread may yet cancel a send or a receive.
-std::optional<Rank> finalized_peer_of(const Request& request,
-                                      message::FinalizeProbe& finalize_probe) {
-  const bool collective = request.awaited().activity == port::Activity::kCollective;
-  return collective || !port::has_other_threads() ? finalize_probe.finalized_peer(request)
-                                                  : std::nullopt;
-}
-
 // Has the unfinished requests do without their finalized peers, if any has one, or else if all
 // have.
 bool relieve(Handles handles, message::FinalizeProbe& finalize_probe, bool any) {
@@ -151,7 +165,8 @@ bool relieve(Handles handles, message::FinalizeProbe& finalize_probe, bool any) 
   for (MPI_Request handle : handles) {
     Request* request = active_request(handle);
     if (request == nullptr || request->done()) continue;
-    if (const std::optional<Rank> finalized_peer = finalized_peer_of(*request, finalize_probe)) {
+    if (const std::optional<Rank> finalized_peer =
+            finalized_peer_of(*request, finalize_probe, Style::kWait)) {
       finalized.emplace_back(request, *finalized_peer);
     } else if (!any) {
       return false;

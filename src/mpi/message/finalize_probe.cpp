@@ -21,6 +21,7 @@ constexpr Time kLookEvery = 400ms;
 struct Inquiry {
   std::uint64_t number = 0;
   bool is_open = false;
+  bool is_failing = false;
   bool is_quiet = true;  // the rank has sent nothing else since
 };
 
@@ -56,16 +57,19 @@ void Departure::advance() {
 void inquiries::on_news() { begun = somebody_gave_up().heard(); }
 
 void inquiries::on_frame(Rank source, FrameKind kind) {
-  if (kind == FrameKind::kInquiry || kind == FrameKind::kFinalizing) return;
+  if (kind == FrameKind::kInquiry || kind == FrameKind::kFinalizing || kind == FrameKind::kFailing)
+    return;
   if (const auto found = latest.find(source); found != latest.end()) found->second.is_quiet = false;
 }
 
 void inquiries::on_inquiry(Rank source) {
   if (!finalizing) return inquirers.push_back(source);
-  if (!port::failed(source)) send_frame(source, FrameKind::kFinalizing);
+  if (!port::failed(source))
+    send_frame(source, is_failing ? FrameKind::kFailing : FrameKind::kFinalizing);
 }
 
-void inquiries::on_answer(Rank source) {
+void inquiries::on_answer(Rank source, FrameKind kind) {
+  latest.at(source).is_failing = kind == FrameKind::kFailing;
   latest.at(source).is_open = false;
   ++answers;
 }
@@ -93,20 +97,21 @@ bool FinalizeProbe::is_finalized_peer(Rank rank) const {
   return false;
 }
 
-std::optional<Rank> FinalizeProbe::finalized_peer(const port::Awaited& awaited, const Comm* comm) {
+std::optional<Rank> FinalizeProbe::finalized_peer(const port::Awaited& awaited, const Comm* comm,
+                                                  bool must_be_failing) {
   for (const Rank rank : awaited.ranks) {
-    if (!is_finalized_peer(rank)) continue;
+    if (!is_finalized_peer(rank) || (must_be_failing && !latest[rank].is_failing)) continue;
     has_found_another_ |= found_.insert(rank).second;
     return rank;
   }
   const bool wildcard = awaited.activity == port::Activity::kReceive && awaited.ranks.empty();
-  // Another thread may be the sender.
-  if (!wildcard || comm == nullptr || port::has_other_threads()) return std::nullopt;
+  if (!wildcard || comm == nullptr) return std::nullopt;
+  must_be_failing |= port::has_other_threads();  // one of them may be the sender
   std::optional<Rank> last;
   for (const Rank rank : comm->peers().members()) {
     if (is_exempt(rank)) continue;
     if (!is_finalized_peer(rank)) return std::nullopt;
-    last = rank;
+    if (!must_be_failing || latest[rank].is_failing) last = rank;
   }
   return last;
 }

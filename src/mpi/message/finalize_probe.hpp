@@ -4,6 +4,9 @@
 // MPI_Finalize, and says so to the job. From then on a call that has long waited for a rank sends
 // it an inquiry, which only a rank in MPI_Finalize answers. Messages keep their order, so an answer
 // with nothing before it proves that the rank has nothing more for that call.
+//
+// A correct program may still end some of those waits: it cancels after a test, or another thread
+// sends or cancels. They end only for a rank whose exit status will fail the job anyway.
 #pragma once
 
 #include <optional>
@@ -29,22 +32,24 @@ class Departure final : Task {
 namespace inquiries {
 
 inline bool begun = false;
+inline bool is_failing = false;  // this rank finalizes on its way to an exit status other than 0
 
 void on_news();
 // For every frame, once they have begun.
 void on_frame(Rank source, FrameKind kind);
 void on_inquiry(Rank source);
-void on_answer(Rank source);
+void on_answer(Rank source, FrameKind kind);
 
 }  // namespace inquiries
 
-// Lasts as long as one blocking call.
+// Lasts as long as one blocking call, or a series of tests.
 class FinalizeProbe {
  public:
   // Whether to look for a finalized peer before the next wait.
   bool is_due() { return inquiries::begun && is_time(); }
   // A rank in MPI_Finalize without which the wait cannot end. `comm` is for MPI_ANY_SOURCE.
-  std::optional<Rank> finalized_peer(const port::Awaited& awaited, const Comm* comm = nullptr);
+  std::optional<Rank> finalized_peer(const port::Awaited& awaited, const Comm* comm = nullptr,
+                                     bool must_be_failing = false);
   std::optional<Rank> finalized_peer(const Request& request) {
     return finalized_peer(request.awaited(), request.comm.get());
   }

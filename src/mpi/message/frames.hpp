@@ -58,6 +58,7 @@ enum class FrameKind : std::uint64_t {
   kLastPiece,
   kInquiry,         // nothing more: see finalize_probe.hpp
   kFinalizing,      // nothing more: the answer
+  kFailing,         // nothing more: the answer of a rank that will then exit with a failure
   kHaveYouSentAll,  // nothing more: see freed_receives.hpp
   kSentAll,         // nothing more: the answer
 };

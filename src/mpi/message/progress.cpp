@@ -7,6 +7,7 @@
 #include "mpi/message/agreement.hpp"
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/freed_receives.hpp"
+#include "mpi/message/hidden_comms.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
 #include "mpi/port/revoked.hpp"
@@ -104,7 +105,8 @@ class Dispatcher final : public port::Listener {
       case FrameKind::kInquiry:
         return inquiries::on_inquiry(source);
       case FrameKind::kFinalizing:
-        return inquiries::on_answer(source);
+      case FrameKind::kFailing:
+        return inquiries::on_answer(source, kind);
       case FrameKind::kHaveYouSentAll:
         return freed_receives::on_question(source);
       case FrameKind::kSentAll:
@@ -126,6 +128,7 @@ class Dispatcher final : public port::Listener {
         if (port::cut_off(rank) && !port::failed(rank)) cut_off_ranks.push_back(rank);
       });
     }
+    hidden_comms::on_news();
     sender.on_news();
     receiver.on_news();
     agreements::on_news();
@@ -149,6 +152,7 @@ Dispatcher dispatcher;
 void start() {
   on_comm_end = [](const Comm& comm) {
     receiver.close(comm.context, !comm.failed().empty());
+    hidden_comms::remove(comm.context);
     agreements::retire(comm.context);
     if (on_context_end != nullptr) on_context_end(comm.context);
     port::note_context_ended(comm.context);

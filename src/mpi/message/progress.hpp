@@ -39,6 +39,10 @@ inline void begin_call() {
   port::poll_engine();
 }
 
+// How long a collective waits for live members after another has failed, perhaps with its part
+// done. Looks are at most half a second apart, so the wait ends within about two seconds.
+inline constexpr Time kPatienceAfterFailure = 1600ms;
+
 // The job rank of a member that is cut off and has not failed. Takes no time if nobody is.
 std::optional<Rank> first_cut_off(const Group& group);
 

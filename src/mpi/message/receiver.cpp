@@ -68,8 +68,8 @@ std::vector<Receive*> Receiver::unfinished() {
   return receives;
 }
 
-void Receiver::close_collective_channel(ContextId context) {
-  closed_to_collectives_.insert(context);
+void Receiver::close_collective_channel(ContextId context, std::uint64_t first_tag) {
+  closed_to_collectives_[context] = first_tag;
   drop_arrivals([this](const Arrival& arrival) { return unwanted(arrival.route.envelope); });
 }
 
@@ -221,7 +221,8 @@ bool Receiver::unwanted(const Envelope& envelope) const {
   return port::expelled() || port::revoked(envelope.context) ||
          closed_.contains(envelope.context) ||
          (envelope.channel == Channel::kCollective &&
-          closed_to_collectives_.contains(envelope.context));
+          closed_to_collectives_.contains(envelope.context) &&
+          envelope.tag >= closed_to_collectives_.at(envelope.context));
 }
 
 template <class Predicate>

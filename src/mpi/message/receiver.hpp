@@ -34,7 +34,7 @@ class Receiver {
   std::vector<Receive*> unfinished();
   Matcher& matcher() { return matcher_; }
 
-  void close_collective_channel(ContextId context);
+  void close_collective_channel(ContextId context, std::uint64_t first_tag);
   // Drops the messages of a communicator that has ended, and later ones if `stragglers`.
   void close(ContextId context, bool stragglers);
 
@@ -80,7 +80,7 @@ class Receiver {
   port::ByRank<Debt> debts_;                   // credit not yet returned
   std::unordered_set<std::uint64_t> claimed_;  // offers that wait for an answer
   std::unordered_set<ContextId> closed_;
-  std::unordered_set<ContextId> closed_to_collectives_;
+  std::unordered_map<ContextId, std::uint64_t> closed_to_collectives_;  // from this tag on
 };
 
 // Never destroyed, because transfers may outlive any static object.

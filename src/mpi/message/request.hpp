@@ -16,6 +16,10 @@
 
 namespace tidelock::mpi {
 
+namespace message {
+class FinalizeProbe;
+}
+
 class Request {
  public:
   Request() = default;
@@ -78,6 +82,7 @@ class Request {
   // Of a persistent request: set `persistent`, and clear `active` until the first MPI_Start.
   bool persistent = false;
   bool active = true;
+  std::shared_ptr<message::FinalizeProbe> probe_of_tests;
   port::python::Owner owner;  // of its buffers, for as long as it may use them
 
   // Counts failed requests, so that a wait on many need not look at each in turn.

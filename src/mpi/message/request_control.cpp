@@ -54,6 +54,7 @@ void Startall(int count, MPI_Request* handles) {
       if (!request.persistent) throw Error(MPI_ERR_REQUEST, "the request is not persistent");
       if (request.active) throw Error(MPI_ERR_REQUEST, "the request is already active");
       request.reset();
+      request.probe_of_tests.reset();
       request.restart();
       request.active = true;
     });

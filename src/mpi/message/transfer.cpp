@@ -6,6 +6,7 @@
 #include <exception>
 
 #include "mpi/message/finalize_probe.hpp"
+#include "mpi/message/hidden_comms.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
@@ -20,13 +21,18 @@ Error no_shelter() { return {MPI_ERR_NO_MEM, "no memory to keep the message afte
 
 }  // namespace
 
-void close_collective_channel(const Comm& comm) { receiver.close_collective_channel(comm.context); }
+void close_collective_channel(const Comm& comm, std::uint64_t first_tag) {
+  receiver.close_collective_channel(comm.context, first_tag);
+}
 
 std::optional<Error> obstacle(ContextId context, Rank peer) {
   if (port::expelled()) {
     return Error(MPIX_ERR_UNREACHABLE, "this rank's machine has been expelled from the job");
   }
   if (port::revoked(context)) return Error(MPIX_ERR_REVOKED, "the communicator has been revoked");
+  if (hidden_comms::any_broken) [[unlikely]] {
+    if (std::optional<Error> error = hidden_comms::obstacle(context)) return error;
+  }
   if (peer == kAnyPeer) return std::nullopt;
   if (port::failed(peer)) return Error(MPIX_ERR_PROC_FAILED, "{} has failed", port::label_of(peer));
   if (port::cut_off(peer)) {

@@ -37,8 +37,8 @@ inline Route collective_to(const Comm& comm, Rank peer, std::uint64_t tag) {
 inline Route collective_from(const Comm& comm, Rank peer, std::uint64_t tag) {
   return {{comm.context, tag, static_cast<std::int32_t>(peer), Channel::kCollective}, peer};
 }
-// Drops every message that has arrived on the channel, or ever will.
-void close_collective_channel(const Comm& comm);
+// Drops every message that has arrived on the channel, or ever will, from that tag on.
+void close_collective_channel(const Comm& comm, std::uint64_t first_tag);
 
 // Why nothing can be exchanged on `context` with `peer` (which may be kAnyPeer), if that is so.
 std::optional<Error> obstacle(ContextId context, Rank peer);

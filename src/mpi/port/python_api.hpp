@@ -26,12 +26,15 @@ TIDELOCK_FROM_PYTHON void* PyImport_GetModuleDict();
 TIDELOCK_FROM_PYTHON void* PyImport_ImportModule(const char* name);
 TIDELOCK_FROM_PYTHON void* PyList_GetItem(void* list, ssize_t index);
 TIDELOCK_FROM_PYTHON ssize_t PyList_Size(void* list);
+TIDELOCK_FROM_PYTHON void* PyLong_AsVoidPtr(void* number);
 TIDELOCK_FROM_PYTHON void* PyObject_CallMethod(void* object, const char* name, const char* format,
                                                ...);
 TIDELOCK_FROM_PYTHON void* PyObject_GetAttrString(void* object, const char* name);
 TIDELOCK_FROM_PYTHON int PyObject_IsInstance(void* object, void* type);
+TIDELOCK_FROM_PYTHON void* PyObject_Type(void* object);
 TIDELOCK_FROM_PYTHON int PyRun_SimpleStringFlags(const char* text, void* flags);
 TIDELOCK_FROM_PYTHON void* PySys_GetObject(const char* name);
+TIDELOCK_FROM_PYTHON int PyUnicode_CompareWithASCIIString(void* text, const char* other);
 }
 // NOLINTEND(readability-identifier-naming)
 

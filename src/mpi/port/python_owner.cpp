@@ -32,18 +32,20 @@ int drop_ended(void* /*unused*/) {
   return 0;
 }
 
-// Null unless the script has imported mpi4py.
-void* class_of(Class kind) {
-  constexpr std::array kNames{"Request", "Prequest", "Win"};
-  static std::array<void*, kNames.size()> classes{};
-  const auto index = static_cast<std::size_t>(kind);
-  if (classes[index] != nullptr) return classes[index];
-  void* module = PyDict_GetItemString(PyImport_GetModuleDict(), "mpi4py.MPI");
-  if (module == nullptr) return nullptr;
-  classes[index] = PyObject_GetAttrString(module, kNames[index]);
-  if (classes[index] == nullptr) PyErr_Clear();
-  return classes[index];
+struct DecRef {
+  void operator()(void* object) const { Py_DecRef(object); }
+};
+using Object = std::unique_ptr<void, DecRef>;
+
+// Null if the call has failed.
+Object result_of(void* call) {
+  if (call == nullptr) PyErr_Clear();
+  return Object(call);
 }
+
+// Null until the script has imported mpi4py. The GIL guards these.
+void* mpi4py = nullptr;
+void* collector = nullptr;
 
 // Spares the requests of compiled extensions a search through every object.
 [[gnu::no_sanitize_address]] bool may_follow_header(const void* handle, const void* type) {
@@ -52,24 +54,57 @@ void* class_of(Class kind) {
 }
 
 // Only the collector's list proves that an address is an object's. The newest come last in it.
-void* find_in(int generation, const void* handle, void* type) {
-  static void* collector = nullptr;  // a guarded initializer could deadlock with the GIL
-  if (collector == nullptr) collector = PyImport_ImportModule("gc");
-  void* objects = PyObject_CallMethod(collector, "get_objects", "i", generation);
-  if (objects == nullptr) {
-    PyErr_Clear();
-    return nullptr;
+template <class Test>
+Owner newest_that(Test passes, int generations = kGenerations) {
+  for (int generation = 0; generation < generations; ++generation) {
+    const Object objects =
+        result_of(PyObject_CallMethod(collector, "get_objects", "i", generation));
+    for (ssize_t left = objects ? PyList_Size(objects.get()) : 0; left > 0; --left) {
+      void* object = PyList_GetItem(objects.get(), left - 1);
+      if (!passes(object)) continue;
+      Py_IncRef(object);
+      return Owner(new Reference{object});
+    }
   }
-  void* found = nullptr;
-  for (ssize_t left = PyList_Size(objects); left > 0 && found == nullptr; --left) {
-    void* object = PyList_GetItem(objects, left - 1);
-    const auto offset =
-        reinterpret_cast<std::uintptr_t>(handle) - reinterpret_cast<std::uintptr_t>(object);
-    if (offset <= kLongestHeader && PyObject_IsInstance(object, type) == 1) found = object;
+  return nullptr;
+}
+
+// The module does not list this class.
+bool is_one_sided_call(void* object) {
+  static void* known = nullptr;
+  Object type(PyObject_Type(object));
+  if (known != nullptr) return type.get() == known;
+  const Object name = result_of(PyObject_GetAttrString(type.get(), "__name__"));
+  if (!name || PyUnicode_CompareWithASCIIString(name.get(), "_p_msg_rma") != 0) return false;
+  known = type.release();
+  return true;
+}
+
+// A call has operands, and each of those has a buffer.
+bool has_buffer_at(void* object, const void* address, int levels = 2) {
+  if (levels == 0) {
+    const Object start = result_of(PyObject_GetAttrString(object, "address"));
+    return start && PyLong_AsVoidPtr(start.get()) == address;
   }
-  Py_IncRef(found);
-  Py_DecRef(objects);
-  return found;
+  const Object parts = result_of(PyObject_CallMethod(collector, "get_referents", "(O)", object));
+  for (ssize_t i = 0; parts && i < PyList_Size(parts.get()); ++i) {
+    if (has_buffer_at(PyList_GetItem(parts.get(), i), address, levels - 1)) return true;
+  }
+  return false;
+}
+
+template <class Search>
+Owner in_interpreter(Search search) {
+  if (!is_running() || PyGILState_GetThisThreadState() == nullptr) return nullptr;
+  const Callout callout;
+  const Gil gil;
+  drop_ended(nullptr);  // only the main thread runs pending calls, and it may be waiting
+  if (collector == nullptr) collector = result_of(PyImport_ImportModule("gc")).release();
+  if (mpi4py == nullptr) {
+    mpi4py = PyDict_GetItemString(PyImport_GetModuleDict(), "mpi4py.MPI");
+    Py_IncRef(mpi4py);
+  }
+  return mpi4py != nullptr ? search() : nullptr;
 }
 
 }  // namespace
@@ -83,18 +118,27 @@ void LetGo::operator()(Reference* reference) const {
 }
 
 Owner owner_of(const void* handle, Class kind) {
-  if (!is_running() || PyGILState_GetThisThreadState() == nullptr) return nullptr;
-  const Callout callout;
-  const Gil gil;
-  drop_ended(nullptr);  // only the main thread runs pending calls, and it may be waiting
-  void* type = class_of(kind);
-  // A window may be of the script's own subclass.
-  if (type == nullptr || (kind != Class::kWindow && !may_follow_header(handle, type)))
-    return nullptr;
-  for (int generation = 0; generation < kGenerations; ++generation) {
-    if (void* object = find_in(generation, handle, type)) return Owner(new Reference{object});
-  }
-  return nullptr;
+  return in_interpreter([&]() -> Owner {
+    constexpr std::array kNames{"Request", "Prequest", "Win"};
+    const Object type =
+        result_of(PyObject_GetAttrString(mpi4py, kNames[static_cast<std::size_t>(kind)]));
+    // A window may be of the script's own subclass.
+    if (!type || (kind != Class::kWindow && !may_follow_header(handle, type.get()))) return nullptr;
+    return newest_that([&](void* object) {
+      const auto offset =
+          reinterpret_cast<std::uintptr_t>(handle) - reinterpret_cast<std::uintptr_t>(object);
+      return offset <= kLongestHeader && PyObject_IsInstance(object, type.get()) == 1;
+    });
+  });
+}
+
+// Nothing rules out a compiled extension's call here, so the oldest generation is left alone.
+Owner owner_of_fetch(const void* result) {
+  return in_interpreter([&] {
+    return newest_that(
+        [&](void* object) { return is_one_sided_call(object) && has_buffer_at(object, result); },
+        kGenerations - 1);
+  });
 }
 
 }  // namespace tidelock::mpi::port::python

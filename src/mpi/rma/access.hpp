@@ -30,6 +30,7 @@ struct Destination {
   void* base = nullptr;
   DatatypePtr type;
   Cursor cursor;
+  port::python::Owner owner;  // of the buffer, if this is the last record of its call
 };
 
 class Access {
@@ -142,7 +143,9 @@ class Access {
     epoch.spend(bytes);
   }
   void expect(Destination destination) { reads_.push(std::move(destination)); }
-  bool has_pending_reads() const { return !reads_.empty(); }
+  void keep_until_read(port::python::Owner owner) {
+    if (!reads_.empty() && !reads_.back().owner) reads_.back().owner = std::move(owner);
+  }
   // Completes the request once all that was issued so far has been applied. It fails if there are
   // more rejections by then than the `rejected` from before its operation.
   void watch(RequestPtr request, std::uint64_t rejected);

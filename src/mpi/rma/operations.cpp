@@ -90,6 +90,8 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
 
 [[gnu::always_inline]] inline void perform(Transfer&& transfer, int rank, MPI_Aint displacement,
                                            MPI_Win win, MPI_Request* request) {
+  port::python::Owner owner;
+  if (wire::reads(transfer.action)) owner = port::python::owner_of_fetch(transfer.result.address);
   Window& window = windows.get(win);
   RequestPtr watcher;
   if (request != nullptr) {
@@ -134,6 +136,7 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
                             : locate_exactly(window, access, displacement, span);
       issue(access, transfer);
     }
+    if (owner) access.keep_until_read(std::move(owner));
     if (watcher) access.watch(watcher, rejected);
   }
   if (watcher) *request = new_handle(std::move(watcher));

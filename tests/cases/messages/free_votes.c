@@ -1,8 +1,8 @@
 // Ranks work in steps on a duplicate of MPI_COMM_WORLD, and agree after each whether it succeeded.
 // In the third step the last rank has an error and gives up: it frees the communicator and
 // finalizes. The others' next two agreements must not report that every rank said yes.
-// "shrink", "dup", "split": that call in place of the agreement. "revoke": it revokes first.
-// "control": it finalizes without freeing the communicator.
+// "shrink", "dup", "split", "respawn", "replace": that call in place of the agreement. "revoke": it
+// revokes first. "control": it finalizes without freeing the communicator.
 #include <mpi-ext.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -33,6 +33,10 @@ int main(int argc, char** argv) {
     MPI_Comm made = MPI_COMM_NULL;
     if (given(argv, "shrink"))
       error = MPIX_Comm_shrink(comm, &made);
+    else if (given(argv, "respawn"))
+      error = MPIX_Comm_respawn(comm, &made);
+    else if (given(argv, "replace"))
+      error = MPIX_Comm_replace(comm, MPI_COMM_WORLD, &made);
     else if (given(argv, "dup"))
       error = MPI_Comm_dup(comm, &made);
     else if (given(argv, "split"))

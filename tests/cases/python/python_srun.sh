@@ -14,7 +14,7 @@ elif sys.argv[1:]:
     world = tidelock.respawn(world)
 os.write(1, b"ranks %d\n" % world.allreduce(1))
 END
-direct() { at 1 env LD_LIBRARY_PATH="$BIN/../lib" PYTHONPATH="$BIN/../share/tidelock/python:$BIN/../../python" MPI4PY_RC_FAST_REDUCE=0 timeout 30 srun -Q --mpi=pmi2 -N2 -n4 "${MPI4PY_PYTHON:?}" -B model.py "$@" >> out; }
+direct() { at 1 env LD_LIBRARY_PATH="$BIN/../lib" PYTHONPATH="$BIN/../share/tidelock/python:$BIN/../../python" timeout 30 srun -Q --mpi=pmi2 -N2 -n4 "${MPI4PY_PYTHON:?}" -B model.py "$@" >> out; }
 direct; status=$?
 direct kill
 result python_srun $((status == 0 && $(grep -cx 'ranks 4' out) == 8)) "$(cat out)"
