@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <new>
+#include <optional>
 #include <stdexcept>
 #include <string_view>
 
@@ -11,6 +12,7 @@
 #include "mpi/message/hidden_comms.hpp"
 #include "mpi/message/shelter.hpp"
 #include "mpi/port/python.hpp"
+#include "mpi/port/reserve.hpp"
 
 namespace tidelock::mpi::entry {
 namespace {
@@ -31,6 +33,8 @@ void let_go_of_buffers() try { message::shelter_requests(); } catch (const std::
 
 template <class Handle>
 HandlerCall raise_on(const char* function, const Handle& owner, const std::exception& cause) {
+  std::optional<port::UseOfReserve> use;  // even saying that memory has run out takes some
+  if (dynamic_cast<const std::bad_alloc*>(&cause) != nullptr) use.emplace();
   Error error = as_error(cause);
   error.in(function);
   if (phase == Phase::kRunning && port::python::is_running()) let_go_of_buffers();
