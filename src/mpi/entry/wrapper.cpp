@@ -4,13 +4,15 @@
 #include <cstdio>
 #include <cstdlib>
 #include <new>
+#include <optional>
 #include <stdexcept>
 #include <string_view>
 
 #include "mpi/core/errhandler.hpp"
+#include "mpi/message/hidden_comms.hpp"
 #include "mpi/message/shelter.hpp"
 #include "mpi/port/python.hpp"
-#include "mpi/rma/pending_reads.hpp"
+#include "mpi/port/reserve.hpp"
 
 namespace tidelock::mpi::entry {
 namespace {
@@ -25,15 +27,14 @@ Error as_error(const std::exception& cause) {
 }
 
 // Python makes an exception of the error, and that frees the buffers of the calls that it leaves.
-void let_go_of_buffers() try {
-  message::shelter_requests();
-  rma::await_pending_reads();
-} catch (const std::bad_alloc&) {
-  return;  // no input can be taken, and the program must hear of its error all the same
+void let_go_of_buffers() try { message::shelter_requests(); } catch (const std::bad_alloc&) {
+  return;  // the program must hear of its error all the same
 }
 
 template <class Handle>
 HandlerCall raise_on(const char* function, const Handle& owner, const std::exception& cause) {
+  std::optional<port::UseOfReserve> use;  // even saying that memory has run out takes some
+  if (dynamic_cast<const std::bad_alloc*>(&cause) != nullptr) use.emplace();
   Error error = as_error(cause);
   error.in(function);
   if (phase == Phase::kRunning && port::python::is_running()) let_go_of_buffers();
@@ -51,6 +52,10 @@ Error missing(const char* function) {
 }  // namespace
 
 HandlerCall fail(const char* function, MPI_Comm owner, const std::exception& cause) {
+  if (const auto* error = dynamic_cast<const Error*>(&cause);
+      error != nullptr && phase == Phase::kRunning) {
+    message::hidden_comms::on_error(owner, *error);
+  }
   return raise_on(function, owner, cause);
 }
 

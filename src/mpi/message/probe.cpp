@@ -4,6 +4,7 @@
 #include "mpi/message/operands.hpp"
 #include "mpi/message/progress.hpp"
 #include "mpi/message/receiver.hpp"
+#include "mpi/message/shortage.hpp"
 
 namespace tidelock::mpi::message {
 namespace {
@@ -50,7 +51,14 @@ bool probe(int source, int tag, MPI_Comm comm, bool blocking, MPI_Message* handl
     port::wait();
     arrival = look(*on, wanted);
   }
-  if (arrival == nullptr) return false;
+  if (arrival == nullptr) {
+    // These send nothing that an inquiry could overtake, so all of them can share its answer.
+    static auto& probe_of_tests = *new FinalizeProbe;
+    if (!probe_of_tests.is_due()) return false;
+    if (const auto rank = probe_of_tests.finalized_peer(awaited(), on.get(), true))
+      throw absence_of(*rank);
+    return false;
+  }
   copy_status(status, status_of(arrival->route.envelope, arrival->bytes));
   if (handle != nullptr) {
     *handle = matched.insert(std::make_shared<Matched>(Matched{receiver.claim(*arrival), on}));
@@ -106,7 +114,7 @@ void Mrecv(void* buf, MPI_Count count, MPI_Datatype datatype, MPI_Message* messa
            MPI_Status* status) {
   mpi::message::Receive receive;
   mpi::message::start_matched(receive, buf, count, datatype, *message);
-  receive.wait_until_done();
+  mpi::message::see_through([&] { receive.wait_until_done(); });
   mpi::copy_status(status, receive.status);
   if (receive.error() != nullptr) throw_on(receive, *receive.error());
 }

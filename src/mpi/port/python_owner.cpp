@@ -1,0 +1,144 @@
+#include "mpi/port/python_owner.hpp"
+
+#include <array>
+#include <atomic>
+#include <utility>
+
+#include "mpi/port/python.hpp"
+#include "mpi/port/python_api.hpp"
+#include "mpi/port/threads.hpp"
+
+namespace tidelock::mpi::port::python {
+
+struct Reference {
+  void* object = nullptr;
+  Reference* next = nullptr;  // among the ended
+};
+
+namespace {
+
+// The handle is the first field after Python's header, whose last field is the class.
+constexpr std::uintptr_t kLongestHeader = 32;
+constexpr std::uintptr_t kSmallestPage = 4096;
+constexpr int kGenerations = 3;
+
+std::atomic<Reference*> ended = nullptr;
+
+int drop_ended(void* /*unused*/) {
+  for (Reference* next = ended.exchange(nullptr); next != nullptr;) {
+    const std::unique_ptr<Reference> reference(std::exchange(next, next->next));
+    Py_DecRef(reference->object);
+  }
+  return 0;
+}
+
+struct DecRef {
+  void operator()(void* object) const { Py_DecRef(object); }
+};
+using Object = std::unique_ptr<void, DecRef>;
+
+// Null if the call has failed.
+Object result_of(void* call) {
+  if (call == nullptr) PyErr_Clear();
+  return Object(call);
+}
+
+// Null until the script has imported mpi4py. The GIL guards these.
+void* mpi4py = nullptr;
+void* collector = nullptr;
+
+// Spares the requests of compiled extensions a search through every object.
+[[gnu::no_sanitize_address]] bool may_follow_header(const void* handle, const void* type) {
+  return reinterpret_cast<std::uintptr_t>(handle) % kSmallestPage == 0 ||
+         static_cast<const void* const*>(handle)[-1] == type;
+}
+
+// Only the collector's list proves that an address is an object's. The newest come last in it.
+template <class Test>
+Owner newest_that(Test passes, int generations = kGenerations) {
+  for (int generation = 0; generation < generations; ++generation) {
+    const Object objects =
+        result_of(PyObject_CallMethod(collector, "get_objects", "i", generation));
+    for (ssize_t left = objects ? PyList_Size(objects.get()) : 0; left > 0; --left) {
+      void* object = PyList_GetItem(objects.get(), left - 1);
+      if (!passes(object)) continue;
+      Py_IncRef(object);
+      return Owner(new Reference{object});
+    }
+  }
+  return nullptr;
+}
+
+// The module does not list this class.
+bool is_one_sided_call(void* object) {
+  static void* known = nullptr;
+  Object type(PyObject_Type(object));
+  if (known != nullptr) return type.get() == known;
+  const Object name = result_of(PyObject_GetAttrString(type.get(), "__name__"));
+  if (!name || PyUnicode_CompareWithASCIIString(name.get(), "_p_msg_rma") != 0) return false;
+  known = type.release();
+  return true;
+}
+
+// A call has operands, and each of those has a buffer.
+bool has_buffer_at(void* object, const void* address, int levels = 2) {
+  if (levels == 0) {
+    const Object start = result_of(PyObject_GetAttrString(object, "address"));
+    return start && PyLong_AsVoidPtr(start.get()) == address;
+  }
+  const Object parts = result_of(PyObject_CallMethod(collector, "get_referents", "(O)", object));
+  for (ssize_t i = 0; parts && i < PyList_Size(parts.get()); ++i) {
+    if (has_buffer_at(PyList_GetItem(parts.get(), i), address, levels - 1)) return true;
+  }
+  return false;
+}
+
+template <class Search>
+Owner in_interpreter(Search search) {
+  if (!is_running() || PyGILState_GetThisThreadState() == nullptr) return nullptr;
+  const Callout callout;
+  const Gil gil;
+  drop_ended(nullptr);  // only the main thread runs pending calls, and it may be waiting
+  if (collector == nullptr) collector = result_of(PyImport_ImportModule("gc")).release();
+  if (mpi4py == nullptr) {
+    mpi4py = PyDict_GetItemString(PyImport_GetModuleDict(), "mpi4py.MPI");
+    Py_IncRef(mpi4py);
+  }
+  return mpi4py != nullptr ? search() : nullptr;
+}
+
+}  // namespace
+
+void LetGo::operator()(Reference* reference) const {
+  Reference* others = ended.load();
+  do {
+    reference->next = others;
+  } while (!ended.compare_exchange_weak(others, reference));
+  if (others == nullptr && is_running()) Py_AddPendingCall(drop_ended, nullptr);
+}
+
+Owner owner_of(const void* handle, Class kind) {
+  return in_interpreter([&]() -> Owner {
+    constexpr std::array kNames{"Request", "Prequest", "Win"};
+    const Object type =
+        result_of(PyObject_GetAttrString(mpi4py, kNames[static_cast<std::size_t>(kind)]));
+    // A window may be of the script's own subclass.
+    if (!type || (kind != Class::kWindow && !may_follow_header(handle, type.get()))) return nullptr;
+    return newest_that([&](void* object) {
+      const auto offset =
+          reinterpret_cast<std::uintptr_t>(handle) - reinterpret_cast<std::uintptr_t>(object);
+      return offset <= kLongestHeader && PyObject_IsInstance(object, type.get()) == 1;
+    });
+  });
+}
+
+// Nothing rules out a compiled extension's call here, so the oldest generation is left alone.
+Owner owner_of_fetch(const void* result) {
+  return in_interpreter([&] {
+    return newest_that(
+        [&](void* object) { return is_one_sided_call(object) && has_buffer_at(object, result); },
+        kGenerations - 1);
+  });
+}
+
+}  // namespace tidelock::mpi::port::python
