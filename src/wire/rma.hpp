@@ -22,14 +22,15 @@ inline constexpr std::int64_t kFragmentBytes = 64 * 1024;
 inline constexpr std::size_t kFragmentRuns = 240;
 
 // Small enough that no sum over a fragment's blocks can overflow.
-inline bool is_sane(const Run& run) {
-  constexpr std::int64_t kFar = std::int64_t{1} << 60;
+inline constexpr std::int64_t kFarthest = std::int64_t{1} << 60;
+inline bool is_sane_up_to(const Run& run, std::int64_t longest) {
   std::int64_t reach = 0;
-  return run.length > 0 && run.length <= kFragmentBytes && run.count > 0 &&
-         run.count <= kFragmentBytes && run.offset > -kFar && run.offset < kFar &&
-         !__builtin_mul_overflow(run.count - 1, run.stride, &reach) && reach > -kFar &&
-         reach < kFar;
+  return run.length > 0 && run.length <= longest && run.count > 0 && run.count <= kFragmentBytes &&
+         run.offset > -kFarthest && run.offset < kFarthest &&
+         !__builtin_mul_overflow(run.count - 1, run.stride, &reach) && reach > -kFarthest &&
+         reach < kFarthest;
 }
+inline bool is_sane(const Run& run) { return is_sane_up_to(run, kFragmentBytes); }
 
 enum class Mode : std::uint8_t {
   kExclusive,
@@ -116,13 +117,13 @@ struct Confirm {
   static constexpr Kind kKind = Kind::kConfirm;
   EpochId epoch = 0;
   Ticket ticket = 0;
+  ReportId repaired = 0;  // the reports up to this one go as the writes are saved
 };
 
-struct Repair {
-  static constexpr Kind kKind = Kind::kRepair;
+// A restore has made all bytes new, so no earlier epoch is to be reported.
+struct Restored {
+  static constexpr Kind kKind = Kind::kRestored;
   EpochId epoch = 0;
-  ReportId through = 0;
-  std::uint64_t is_restore = 0;  // all bytes are new, so no earlier epoch is to be reported
 };
 
 enum class Topic : std::uint64_t {

@@ -7,13 +7,19 @@ namespace {
 
 constexpr Effort kPerWrite = 30;
 
-// A dynamic window's owner has checked the run, and may have detached its bytes since.
+// A dynamic window's owner has checked the run, and may have detached its bytes since. The log
+// joins writes that touch, so one block may be longer than any operation.
 bool is_within(const Target& target, const Run& run) {
-  constexpr std::int64_t kFar = std::int64_t{1} << 46;  // so that no sum overflows
-  return run.length > 0 && run.length < kFar && run.count > 0 &&
-         run.count <= wire::kFragmentBytes && run.offset >= 0 && run.offset < kFar << 14 &&
-         run.stride > -kFar && run.stride < kFar &&
+  return wire::is_sane_up_to(run, run.count == 1 ? wire::kFarthest : wire::kFragmentBytes) &&
          (target.is_dynamic ? run.lowest() >= 0 : target.bounds.contain(run));
+}
+
+// A stray store has hit the gate, so nobody knows what was written, or by whom.
+void spoil_accounts(Target& target) {
+  for (const auto& report : target.ledger.reports()) report->is_spoiled = true;
+  for (LockQueue::List* epochs : {&target.lock.holders(), &target.lockless}) {
+    for (Epoch& epoch : *epochs) epoch.writer.is_spoiled = true;
+  }
 }
 
 bool holds(Memory& memory, std::span<const Run> runs, Bytes value) {
@@ -56,7 +62,7 @@ void Server::take_gate(Target& target, std::size_t dead) {
     target.granted.note(kOwnMachine, by);
     if (had_lock) target.locked.note(kOwnMachine, by);
   }
-  note_seated_writes(target);
+  date_gate_writes(target);
 
   std::size_t last = Gatekeeper::kNobody;
   Epoch* writer = nullptr;
@@ -66,19 +72,18 @@ void Server::take_gate(Target& target, std::size_t dead) {
       writer = seated_at(target, seat);
     }
     allowance_ -= kPerWrite;
-    if (!is_within(target, run)) return;
+    if (!is_within(target, run)) return spoil_accounts(target);
     const bool unsaved =
         writer != nullptr && round.value_or(writer->sight.round) == writer->sight.round;
     record_write(target, unsaved ? &writer->writer : nullptr, run);
   };
   gate.read_log(record);
 
-  const auto write = gate.interrupted_write();
-  const auto within = [&](const Run& run) { return is_within(target, run); };
-  if (write && std::ranges::all_of(write->written, within) &&
-      std::ranges::all_of(write->next, within)) {
+  if (const auto write = gate.interrupted_write()) {
     for (const Run& run : write->written) record(gate.occupant(), std::nullopt, run);
-    if (holds(*target.memory, write->next, write->value)) {
+    if (!std::ranges::all_of(write->next, [&](const Run& run) { return is_within(target, run); })) {
+      spoil_accounts(target);
+    } else if (holds(*target.memory, write->next, write->value)) {
       for (const Run& run : write->next) record(gate.occupant(), std::nullopt, run);
     }
   }
@@ -116,18 +121,22 @@ void Server::look_at_seats(Target& target) {
 }
 
 // Writes in the gate are dated when they are found.
-void Server::note_seated_writes(Target& target) {
+void Server::date_gate_writes(Target& target) {
+  Gatekeeper& gate = *target.gate;
   std::optional<Time> now;
-  for (const auto& [seat, epoch] : target.seated) {
+  const auto note = [&](std::size_t seat, Epoch* epoch) {
     for (const wire::Effect effect : {wire::Effect::kReplaces, wire::Effect::kCombines}) {
-      const Stretch bytes = target.gate->take_written(seat, effect);
+      const Stretch bytes = gate.take_written(seat, effect);
       if (bytes.empty()) continue;
       if (!now) now = host_.lease_time();
-      epoch->acted_by = *now;
+      if (epoch != nullptr) epoch->acted_by = *now;
       target.shared_writes.note(effect,
                                 {{bytes.begin, bytes.end - bytes.begin}, kOwnMachine, *now});
     }
-  }
+  };
+  for (const auto& [seat, epoch] : target.seated) note(seat, epoch);
+  if (!gate.has_newcomers() || !gate.had_lockless()) return;
+  for (std::size_t seat = 0; seat < gate.seats(); ++seat) note(seat, nullptr);
 }
 
 // Catches up with a seated epoch's flushes and its unlock. A release follows such an unlock.
@@ -189,9 +198,12 @@ void Server::open_shut_gates() {
     Target& target = shut_.front();
     if (target.seats_wanted) offer_seats(target);
     LockQueue& lock = target.lock;
-    const bool strangers = lock.holding() > target.seated.size() || !target.unsure.empty();
+    const bool strangers = lock.holding() > target.seated.size() || !target.unsure.empty() ||
+                           first_asked_for_overlap(target) != nullptr;
     const bool queue = lock.waiting() > 0;
     const bool is_simple = target.is_simple() && target.asked_again.empty();
+    const Stretch for_engine = is_simple ? Stretch() : only_for_engine(target);
+    target.may_have_written |= for_engine.begin != Stretch::everything().begin;
     target.gate->open({
         .barred =
             strangers || queue || !target.doomed.empty() || (!is_simple && awaits_digests(target)),
@@ -199,7 +211,7 @@ void Server::open_shut_gates() {
             strangers || (queue && (lock.waiters().front().far || lock.waiters().back().far)),
         .unsaved = target.ledger.unsaved(),
         .newest_report = target.ledger.newest(),
-        .only_for_engine = is_simple ? Stretch() : only_for_engine(target),
+        .only_for_engine = for_engine,
     });
   }
 }
