@@ -15,9 +15,13 @@ These were rejected on paper.
 | Give its classes a finalizer | It costs nothing for each call, but writes into Python's private structures, and misses subclasses |
 | Compute the object's address from the handle's | A compiled extension's handle lies in no object. The word before the handle serves only to skip the search |
 
-**What it costs.** With the collector disabled, the youngest generation holds every new object, and the search grows with it. A dropped receive that is never matched keeps its buffer for good.
-In a thread other than the main one, a buffer can stay exported until that thread's next request, or until the main thread runs.
+**What it costs.** An `Irecv`, a send to self and the wait took 3.1 µs in place of 2.6, in one run with mpi4py 4.1.2. A dropped receive that is never matched keeps its buffer for good.
 
-A fetch has no request, so it keeps the object in which mpi4py has the call's arguments. That is known by its class's name and its buffer's address.
+**Two faults of the first form.** `test_kept_buffers_hinder_no_script` has both.
+
+- With the collector disabled, the youngest generation holds every new object. With a million, those three calls took 10.7 ms. The library now moves a long list to the oldest generation, by `gc.freeze` and `gc.unfreeze`. That also thaws what the script had frozen.
+- Only the main thread runs pending calls, so another thread got `BufferError` when it resized a buffer after its unlock. Calls on requests and windows now drop ended references before they return.
+
+A fetch has no request, so it keeps the object in which mpi4py has the call's arguments. That is known by its class's name and its buffer's address. Only windows that mpi4py has made get that search.
 
 **What it leaves.** The send inside `comm.sendrecv` has no object, and still relies on [the shelters](bugs/python-dropped-buffers.md).

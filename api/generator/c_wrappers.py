@@ -116,6 +116,8 @@ def attempt(routine: Routine, large: bool, call: str) -> Iterator[str]:
     yield f"  {call}"
     if lends_buffers(routine):
         yield "  keep_buffers(request);"
+    elif any(each.kind in ("Request", "Win") for each in routine.parameters):
+        yield "  port::python::let_go_of_ended();"
     yield "  return MPI_SUCCESS;"
     if routine.marks.keys() & {"collective", "joint"}:
         yield "} catch (const std::bad_alloc&) {"

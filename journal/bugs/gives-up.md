@@ -31,3 +31,4 @@ The answer travels behind that rank's messages, so one with no frame before it p
 **A rank that exits with a failure.** After Python's `sys.exit` with a status other than 0, the job fails whatever the others do, so there is no correct run to protect. Such a rank gives another answer, which also ends tests, probes and waits beside other threads.
 A collective cannot be cancelled, so its tests now end for any finalizing rank. A C program's loop of tests for a send or receive stays open: one that polls for a minute and then cancels makes the same calls.
 The tests are `python/python_idle_thread-exit`, `messages/polls_deserter-barrier` and `test_nobody_polls_for_a_script_that_has_exited_with_a_failure`.
+`MPI_Buffer_detach` now drops its messages for a finalizing rank, as it does for a failed one (`messages/detach_deserter`).

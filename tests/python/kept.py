@@ -87,7 +87,7 @@ if world.rank == 1:
 world.Barrier()
 if world.rank == 0 and is_far:
     locked.Lock(1)
-    fetched = lend(lambda field: locked.Get([field, 1], 1))
+    fetched = lend(lambda field: locked.Get([field, (1, 5), MPI.DOUBLE], 1))
     tidelock.unlock_begin(locked, 1)
     assert is_alive(fetched)
 world.Barrier()

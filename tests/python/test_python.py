@@ -89,6 +89,12 @@ def test_nobody_polls_for_a_script_that_has_exited_with_a_failure(start):
 
 
 @pytest.mark.unsanitized
+@pytest.mark.parametrize("where", ["thread", "no_collector"])
+def test_kept_buffers_hinder_no_script(start, where):
+    assert start("unnoticed.py", where, ranks=2, machines=2).wait().stdout == "fine\n" * 2
+
+
+@pytest.mark.unsanitized
 def test_a_worker_that_has_done_its_part_may_exit_with_any_status(start):
     result = start("exits_early.py", flags=["-B"], ranks=3).wait(check=False)
     assert (result.stdout, result.returncode) == ("[1, 2]\n", 1)

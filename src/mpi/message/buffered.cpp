@@ -97,13 +97,32 @@ class Flush final : public Request {
 
   void refresh() override {
     reap(false);
-    const bool waiting = std::ranges::any_of(parcels, [this](const Parcel& parcel) {
-      return parcel.buffer == buffer_ && parcel.number <= last_ && !parcel.send.done();
-    });
-    if (!waiting) complete();
+    if (first_unsent() == nullptr) complete();
+  }
+
+  port::Awaited awaited() const override {
+    const Send* send = first_unsent();
+    return send != nullptr ? send->awaited() : port::Awaited{};
+  }
+
+  void do_without(Rank finalized_peer) override {
+    for (Parcel& parcel : parcels) {
+      if (awaits(parcel) && parcel.send.awaited().ranks.front() == finalized_peer)
+        parcel.send.do_without(finalized_peer);
+    }
   }
 
  private:
+  bool awaits(const Parcel& parcel) const {
+    return parcel.buffer == buffer_ && parcel.number <= last_ && !parcel.send.done();
+  }
+
+  const Send* first_unsent() const {
+    const auto found =
+        std::ranges::find_if(parcels, [this](const Parcel& each) { return awaits(each); });
+    return found != parcels.end() ? &found->send : nullptr;
+  }
+
   BufferPtr buffer_;
   std::uint64_t last_;
 };

@@ -26,6 +26,7 @@ TIDELOCK_FROM_PYTHON void* PyImport_GetModuleDict();
 TIDELOCK_FROM_PYTHON void* PyImport_ImportModule(const char* name);
 TIDELOCK_FROM_PYTHON void* PyList_GetItem(void* list, ssize_t index);
 TIDELOCK_FROM_PYTHON ssize_t PyList_Size(void* list);
+TIDELOCK_FROM_PYTHON size_t PyLong_AsSize_t(void* number);
 TIDELOCK_FROM_PYTHON void* PyLong_AsVoidPtr(void* number);
 TIDELOCK_FROM_PYTHON void* PyObject_CallMethod(void* object, const char* name, const char* format,
                                                ...);

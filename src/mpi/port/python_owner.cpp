@@ -21,8 +21,7 @@ namespace {
 constexpr std::uintptr_t kLongestHeader = 32;
 constexpr std::uintptr_t kSmallestPage = 4096;
 constexpr int kGenerations = 3;
-
-std::atomic<Reference*> ended = nullptr;
+constexpr ssize_t kMostYoung = 4096;  // more than a running collector leaves
 
 int drop_ended(void* /*unused*/) {
   for (Reference* next = ended.exchange(nullptr); next != nullptr;) {
@@ -47,21 +46,33 @@ Object result_of(void* call) {
 void* mpi4py = nullptr;
 void* collector = nullptr;
 
+// Huge if `to` comes first.
+std::uintptr_t distance(const void* from, const void* to) {
+  return reinterpret_cast<std::uintptr_t>(to) - reinterpret_cast<std::uintptr_t>(from);
+}
+
 // Spares the requests of compiled extensions a search through every object.
 [[gnu::no_sanitize_address]] bool may_follow_header(const void* handle, const void* type) {
   return reinterpret_cast<std::uintptr_t>(handle) % kSmallestPage == 0 ||
          static_cast<const void* const*>(handle)[-1] == type;
 }
 
+// Keeps searches short in a script that has turned the collector off. It frees nothing.
+void make_all_old() {
+  for (const char* step : {"freeze", "unfreeze"})
+    result_of(PyObject_CallMethod(collector, step, nullptr));
+}
+
 // Only the collector's list proves that an address is an object's. The newest come last in it.
 template <class Test>
-Owner newest_that(Test passes, int generations = kGenerations) {
-  for (int generation = 0; generation < generations; ++generation) {
+Owner newest_that(Test passes) {
+  for (int generation = 0; generation < kGenerations; ++generation) {
     const Object objects =
         result_of(PyObject_CallMethod(collector, "get_objects", "i", generation));
     for (ssize_t left = objects ? PyList_Size(objects.get()) : 0; left > 0; --left) {
       void* object = PyList_GetItem(objects.get(), left - 1);
       if (!passes(object)) continue;
+      if (generation == 0 && left > kMostYoung) make_all_old();
       Py_IncRef(object);
       return Owner(new Reference{object});
     }
@@ -84,7 +95,9 @@ bool is_one_sided_call(void* object) {
 bool has_buffer_at(void* object, const void* address, int levels = 2) {
   if (levels == 0) {
     const Object start = result_of(PyObject_GetAttrString(object, "address"));
-    return start && PyLong_AsVoidPtr(start.get()) == address;
+    const Object bytes = result_of(PyObject_GetAttrString(object, "nbytes"));
+    return start && bytes &&
+           distance(PyLong_AsVoidPtr(start.get()), address) < PyLong_AsSize_t(bytes.get());
   }
   const Object parts = result_of(PyObject_CallMethod(collector, "get_referents", "(O)", object));
   for (ssize_t i = 0; parts && i < PyList_Size(parts.get()); ++i) {
@@ -117,6 +130,10 @@ void LetGo::operator()(Reference* reference) const {
   if (others == nullptr && is_running()) Py_AddPendingCall(drop_ended, nullptr);
 }
 
+void let_go_now() {
+  in_interpreter([] { return Owner(); });
+}
+
 Owner owner_of(const void* handle, Class kind) {
   return in_interpreter([&]() -> Owner {
     constexpr std::array kNames{"Request", "Prequest", "Win"};
@@ -125,19 +142,16 @@ Owner owner_of(const void* handle, Class kind) {
     // A window may be of the script's own subclass.
     if (!type || (kind != Class::kWindow && !may_follow_header(handle, type.get()))) return nullptr;
     return newest_that([&](void* object) {
-      const auto offset =
-          reinterpret_cast<std::uintptr_t>(handle) - reinterpret_cast<std::uintptr_t>(object);
-      return offset <= kLongestHeader && PyObject_IsInstance(object, type.get()) == 1;
+      return distance(object, handle) <= kLongestHeader &&
+             PyObject_IsInstance(object, type.get()) == 1;
     });
   });
 }
 
-// Nothing rules out a compiled extension's call here, so the oldest generation is left alone.
 Owner owner_of_fetch(const void* result) {
   return in_interpreter([&] {
     return newest_that(
-        [&](void* object) { return is_one_sided_call(object) && has_buffer_at(object, result); },
-        kGenerations - 1);
+        [&](void* object) { return is_one_sided_call(object) && has_buffer_at(object, result); });
   });
 }
 

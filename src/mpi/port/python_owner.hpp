@@ -3,6 +3,7 @@
 // its own.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 
@@ -14,6 +15,15 @@ struct LetGo {
   void operator()(Reference* reference) const;
 };
 using Owner = std::unique_ptr<Reference, LetGo>;
+
+inline std::atomic<Reference*> ended = nullptr;  // a list
+void let_go_now();
+// Ends a call that completes operations, after which a script may resize or close their buffers.
+inline void let_go_of_ended() {
+  if (ended.load(std::memory_order_relaxed) != nullptr) [[unlikely]] {
+    let_go_now();
+  }
+}
 
 enum class Class : std::uint8_t { kRequest, kPersistentRequest, kWindow };
 

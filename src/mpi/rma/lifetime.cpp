@@ -115,9 +115,7 @@ Window& create(int flavor, MPI_Aint size, MPI_Aint unit, MPI_Info info, MPI_Comm
   listen();
   auto window = std::make_shared<Window>();
   window->flavor = flavor;
-  if (flavor == MPI_WIN_FLAVOR_CREATE || flavor == MPI_WIN_FLAVOR_DYNAMIC) {
-    window->owner = port::python::owner_of(handle, port::python::Class::kWindow);
-  }
+  window->owner = port::python::owner_of(handle, port::python::Class::kWindow);
   std::size_t alignment = 1;
   std::optional<Error> error;
   attempt(error, [&] {

@@ -91,8 +91,11 @@ std::optional<std::int64_t> offset_within(std::int64_t size, std::int64_t unit,
 [[gnu::always_inline]] inline void perform(Transfer&& transfer, int rank, MPI_Aint displacement,
                                            MPI_Win win, MPI_Request* request) {
   port::python::Owner owner;
-  if (wire::reads(transfer.action)) owner = port::python::owner_of_fetch(transfer.result.address);
   Window& window = windows.get(win);
+  if (wire::reads(transfer.action) && window.owner && rank != MPI_PROC_NULL && transfer.bytes > 0 &&
+      transfer.result.address != MPI_BOTTOM) {
+    owner = port::python::owner_of_fetch(transfer.result.address);
+  }
   RequestPtr watcher;
   if (request != nullptr) {
     if (rank != MPI_PROC_NULL && window.phase != Phase::kLocks && window.phase != Phase::kLockAll) {

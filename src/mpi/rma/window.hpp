@@ -78,7 +78,7 @@ struct Window {
   MPI_Win handle = MPI_WIN_NULL;
   int flavor = 0;
   int model = MPI_WIN_UNIFIED;
-  port::python::Owner owner;  // of the program's memory
+  port::python::Owner owner;  // null unless mpi4py has made the window
   void* base = nullptr;
   MPI_Aint size = 0;
   int unit = 1;
