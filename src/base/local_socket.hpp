@@ -12,6 +12,9 @@
 
 namespace tidelock {
 
+// Names the socket that a program calls if it comes to MPI_Init after its rank has ended.
+inline constexpr const char* kLateProgramsVariable = "TIDELOCK_LATE_PROGRAMS";
+
 inline Fd listen_locally(int flags = 0) {
   Fd listener(checked(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0), "socket"));
   const sockaddr unnamed{.sa_family = AF_UNIX};  // the kernel picks a name

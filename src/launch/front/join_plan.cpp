@@ -58,7 +58,6 @@ Plan fetch_join_plan(const CommandLine& request) {
   if (request.self.empty() || request.key_file.empty()) {
     throw UserError("--join needs --self with this host's name, and --key-file with the job's key");
   }
-  require_private(request.key_file);
   const std::uint16_t port = request.port != 0 ? request.port : kDefaultPort;
   const Address member = address_of_machine(request.join, port, AF_INET);
   Plan plan = ask_for_plan(request.join, member, read_key_file(request.key_file));

@@ -12,8 +12,7 @@ namespace {
 
 constexpr int kLongestValue = 1024;
 constexpr const char* kNodeKey = "tidelock";
-
-std::string key_of(int rank) { return formatted("tidelock-{}", rank); }
+constexpr int kAnyTask = -1;
 
 }  // namespace
 
@@ -38,16 +37,17 @@ Pmi::Pmi() : library_(dlopen("libpmi2.so.0", RTLD_NOW)) {
   call("PMI2_Init", &spawned, &size_, &rank_, &program);
 }
 
-void Pmi::publish(const std::string& text) {
-  call("PMI2_KVS_Put", key_of(rank_).c_str(), text.c_str());
-  call("PMI2_KVS_Fence");
+void Pmi::put(const std::string& name, const std::string& text) {
+  call("PMI2_KVS_Put", name.c_str(), text.c_str());
 }
 
-std::string Pmi::published_by(int rank) const {
+void Pmi::fence() { call("PMI2_KVS_Fence"); }
+
+std::string Pmi::get(const std::string& name) const {
   const char* const own_job = nullptr;
   std::array<char, kLongestValue + 1> text{};
   int length = 0;
-  call("PMI2_KVS_Get", own_job, rank, key_of(rank).c_str(), text.data(), kLongestValue, &length);
+  call("PMI2_KVS_Get", own_job, kAnyTask, name.c_str(), text.data(), kLongestValue, &length);
   return text.data();
 }
 

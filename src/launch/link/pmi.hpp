@@ -13,10 +13,11 @@ class Pmi {
 
   int rank() const { return rank_; }
   int size() const { return size_; }
-  // Once. Returns when every task has done so.
-  void publish(const std::string& text);
-  std::string published_by(int rank) const;
-  // One task of each node may tell the others there, before it publishes.
+  void put(const std::string& name, const std::string& text);
+  // Returns when every task has called it. What they put before can then be had.
+  void fence();
+  std::string get(const std::string& name) const;
+  // One task of each node may tell the others there, before a fence.
   void tell_node(const std::string& text);
   std::string told_to_node() const;
   void finish();

@@ -24,7 +24,9 @@ void assign(Variables& variables, const std::string& setting) {
 
 // These describe the host, or the session on it, so another host keeps its own.
 bool belongs_to_host(const std::string& setting) {
-  constexpr std::array kPrefixes{"HOSTNAME=", "HOST=", "SSH_", "XDG_", "DBUS_", "SLURMD_"};
+  constexpr std::array kPrefixes{
+      "HOSTNAME=",        "HOST=",        "SSH_",     "DBUS_",    "SLURMD_",
+      "XDG_RUNTIME_DIR=", "XDG_SESSION_", "XDG_SEAT", "XDG_VTNR="};
   return std::ranges::any_of(kPrefixes,
                              [&](const char* start) { return setting.starts_with(start); });
 }
@@ -32,6 +34,7 @@ bool belongs_to_host(const std::string& setting) {
 Variables variables_for(const Plan& plan, const Program& program, bool local) {
   Variables variables;
   for (const std::string& setting : own_environment()) assign(variables, setting);
+  if (plan.remote.by_srun && !local) variables.erase("SLURM_NTASKS_PER_NODE");  // the agent's own
   for (const std::string& setting : plan.environment) {
     // srun has brought the rest, and Slurm has fitted it to this node.
     const bool missing =
@@ -41,9 +44,10 @@ Variables variables_for(const Plan& plan, const Program& program, bool local) {
   if (plan.remote.by_srun && !local) variables.erase(slurm::kTerminalVariable);
   // mpiexec may itself be a task, and a program that a rank runs must not take itself for one.
   for (const char* name : {"PMI_FD", "PMI_SIZE"}) variables.erase(name);
-  if (variables.contains("SLURM_STEP_ID")) {
+  if (variables.contains("SLURM_JOB_ID")) {
+    const auto step = variables.find("SLURM_STEP_ID");
     variables[mpi::port::kStepVariable] =
-        variables["SLURM_JOB_ID"] + "." + variables["SLURM_STEP_ID"];
+        variables["SLURM_JOB_ID"] + "." + (step != variables.end() ? step->second : "");
   }
   for (const std::string& setting : program.environment) assign(variables, setting);
   // mpi4py would reduce objects on a hidden communicator, which no revocation reaches.

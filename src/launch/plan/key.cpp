@@ -4,10 +4,26 @@
 #include <sys/stat.h>
 
 #include "base/format.hpp"
+#include "launch/link/json.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/user_error.hpp"
 
 namespace tidelock::launch {
+namespace {
+
+using SealedKey = std::array<unsigned char, sizeof(Key) + crypto_box_SEALBYTES>;
+
+void require_private(const std::string& path) {
+  struct stat about {};
+  if (stat(path.c_str(), &about) != 0 || !S_ISREG(about.st_mode)) return;
+  if ((about.st_mode & (S_IRWXG | S_IRWXO)) == 0) return;
+  throw UserError(
+      formatted("other users have access to the key file {0}, and could control the job with it; "
+                "make a new one with: rm {0}; (umask 077; head -c 32 /dev/urandom > {0})",
+                path));
+}
+
+}  // namespace
 
 Key random_key() {
   Key key;
@@ -16,6 +32,7 @@ Key random_key() {
 }
 
 Key read_key_file(const std::string& path) {
+  require_private(path);
   std::string secret = read_file(path, "key file");
   secret.erase(secret.find_last_not_of(" \t\r\n") + 1);
   if (secret.empty()) {
@@ -29,14 +46,22 @@ Key read_key_file(const std::string& path) {
   return key;
 }
 
-void require_private(const std::string& path) {
-  struct stat about {};
-  if (stat(path.c_str(), &about) != 0 || !S_ISREG(about.st_mode)) return;
-  if ((about.st_mode & (S_IRWXG | S_IRWXO)) == 0) return;
-  throw UserError(
-      formatted("other users have access to the key file {0}, and could control the job with it; "
-                "make a new one with: rm {0}; (umask 077; head -c 32 /dev/urandom > {0})",
-                path));
+KeyBox::KeyBox() { crypto_box_keypair(public_.data(), secret_.data()); }
+
+std::string KeyBox::seal(const Key& key, const Key& public_key) {
+  SealedKey sealed{};
+  if (crypto_box_seal(sealed.data(), key.data(), key.size(), public_key.data()) != 0)
+    throw UserError("cannot seal the job's key for a node", 1);
+  return to_text(sealed);
+}
+
+Key KeyBox::open(const std::string& sealed) const {
+  const SealedKey bytes = Json::parse(sealed);
+  Key key{};
+  if (crypto_box_seal_open(key.data(), bytes.data(), bytes.size(), public_.data(),
+                           secret_.data()) != 0)
+    throw UserError("the job's key arrived damaged", 1);
+  return key;
 }
 
 }  // namespace tidelock::launch

@@ -137,16 +137,20 @@ Host locate(const CommandLine& request, MachineId id, slurm::NodeFinder& nodes, 
   return host;
 }
 
+bool is_far(const Host& host) { return !host.local && !host.address.ip.is_loopback(); }
+
 // Two names of one host must not pass for two machines, which are trusted to fail apart. With
 // --self, the hosts may resolve names differently, and two such machines cannot share their port.
 void merge_aliases(Plan& plan) {
   if (plan.stand_ins || plan.self) return;
   std::map<std::pair<std::string, std::uint16_t>, MachineId> seen;
   std::vector<MachineId> merged;
+  const bool has_other_hosts = std::ranges::any_of(plan.hosts, is_far);
   for (Host& host : std::exchange(plan.hosts, {})) {
+    const Ip ip =
+        has_other_hosts && is_own_address(host.address.ip) ? Ip::loopback() : host.address.ip;
     // Slurm may run several nodes at one address.
-    const std::string where =
-        host.slurm.node.empty() ? to_string(host.address.ip) : host.slurm.node;
+    const std::string where = host.slurm.node.empty() ? to_string(ip) : host.slurm.node;
     const auto [place, is_new] = seen.try_emplace({where, host.address.port}, plan.hosts.size());
     if (is_new) {
       plan.hosts.push_back(std::move(host));
@@ -176,8 +180,7 @@ void make_addresses_meaningful(Plan& plan) {
       plan.hosts.size() == 1 && (plan.self || is_own_address(ip)) && !ip.is_loopback()) {
     plan.hosts[0].address.ip = Ip::loopback();
   }
-  const auto far = std::ranges::find_if(
-      plan.hosts, [](const Host& host) { return !host.local && !host.address.ip.is_loopback(); });
+  const auto far = std::ranges::find_if(plan.hosts, is_far);
   plan.remote.launcher.ip = Ip::loopback();
   if (far == plan.hosts.end() || plan.self) return;
   // A login node may lack the interface. A host of the job that does says so itself.
@@ -278,7 +281,6 @@ Plan make_plan(CommandLine request) {
       place_ranks(without_spares(request.hosts, request.spare_machines), request.order, ranks);
   request.hosts = DistinctHosts(request.hosts).hosts;
   if (!request.self.empty()) plan.self = find_self(request);
-  if (!request.key_file.empty()) require_private(request.key_file);
   plan.key = request.key_file.empty() ? random_key() : read_key_file(request.key_file);
 
   const MachineId used =

@@ -9,14 +9,10 @@
 #include "launch/system/process.hpp"
 #include "launch/system/reachability.hpp"
 #include "launch/watch/words.hpp"
+#include "mpi/port/srun_task.hpp"
 
 namespace tidelock::launch::slurm {
 namespace {
-
-std::string variable(const std::string& name) {
-  const char* value = std::getenv(name.c_str());
-  return value != nullptr ? value : "";
-}
 
 // A heterogeneous allocation has a set of variables for each component.
 std::string name_in(int component, const std::string& name) {
@@ -45,6 +41,23 @@ std::size_t count_in(const std::string& value) {
     count += std::strtoul(kind.c_str() + (kind.rfind(':') + 1), nullptr, 10);
   }
   return count;
+}
+
+// Of a heterogeneous allocation, or 0. A job inherits the variables of the one that submitted it,
+// so they count only if they include this job.
+int count_components() {
+  const auto count = static_cast<int>(count_in(variable("SLURM_HET_SIZE")));
+  const std::string own = variable("SLURM_JOB_ID");
+  for (int component = 0; component < count; ++component) {
+    if (own.empty() || own == variable(name_in(component, "SLURM_JOB_ID"))) return count;
+  }
+  return 0;
+}
+
+bool describes_components(const std::string& setting) {
+  const std::string name = setting.substr(0, setting.find('='));
+  return name.starts_with("SLURM_") &&
+         (name.find("_HET_") != name.npos || name.find("_PACK_") != name.npos);
 }
 
 // A site may hide its nodes or jobs. What is asked here is then not known.
@@ -190,15 +203,15 @@ Strings silent_at(const std::map<std::string, std::uint16_t>& ports,
 }  // namespace
 
 bool in_allocation() {
-  return !variable("SLURM_JOB_NODELIST_HET_GROUP_0").empty() ||
+  return count_components() > 0 ||
          (!variable("SLURM_JOB_ID").empty() && !variable("SLURM_JOB_NODELIST").empty());
 }
 
 std::vector<HostEntry> allocated_hosts() {
-  if (variable("SLURM_JOB_NODELIST_HET_GROUP_0").empty()) return hosts_of(SlurmShare::kWhole);
+  const int components = count_components();
+  if (components == 0) return hosts_of(SlurmShare::kWhole);
   std::vector<HostEntry> hosts;
-  for (int component = 0; !variable(name_in(component, "SLURM_JOB_NODELIST")).empty();
-       ++component) {
+  for (int component = 0; component < components; ++component) {
     for (const HostEntry& host : hosts_of(component)) {
       if (std::ranges::count(hosts, host.name, &HostEntry::name) > 0) {
         throw UserError(formatted(
@@ -256,22 +269,26 @@ void drop_silent(std::vector<HostEntry>& nodes) {
 }
 
 bool is_among_ranks() {
-  return !variable(kJobVariable).empty() && count_in(variable("SLURM_NTASKS")) > 1;
+  return !variable(kJobVariable).empty() && !mpi::port::was_submitted_by_rank() &&
+         count_in(variable("SLURM_NTASKS")) > 1;
 }
 
 void refuse_copies() {
   // Of the tasks of `srun --pty bash`, only the first has a terminal, and the rest end at once.
-  const bool shell = !variable(kTerminalVariable).empty() && variable("SLURM_PROCID") == "0";
-  if (shell || count_in(variable("SLURM_STEP_NUM_TASKS")) <= 1) return;
+  // A batch script counts as a first task too, and has the step's size from a task that submitted
+  // it.
+  const bool is_alone = variable("SLURM_PROCID") == "0" && (!variable(kTerminalVariable).empty() ||
+                                                            mpi::port::was_submitted_by_rank());
+  if (is_alone || count_in(variable("SLURM_STEP_NUM_TASKS")) <= 1) return;
   throw UserError(
       "srun started several copies of mpiexec, and each would run the whole job; "
       "run mpiexec without srun, or give it --hostfile, --self and --key-file");
 }
 
 bool describes_tasks(const std::string& setting) {
-  constexpr std::array kSigns{"SLURM_GPUS", "_GRES",  "_PER_TASK", "TASKS",
-                              "NPROCS",     "_BIND",  "_DIST",     "_EXACT",
-                              "_HINT",      "_PLANE", "_LABELIO",  "CPUS_PER_GPU"};
+  constexpr std::array kSigns{"SLURM_GPUS", "_GRES",        "_PER_TASK", "TASKS", "NPROCS",
+                              "_BIND",      "_DIST",        "_EXACT",    "_HINT", "_PLANE",
+                              "_LABELIO",   "CPUS_PER_GPU", "_EXCLUSIVE"};
   const std::string name = setting.substr(0, setting.find('='));
   if (name.ends_with("_ON_NODE")) return false;
   return (name.starts_with("SLURM_") || name.starts_with("SRUN_")) &&
@@ -283,11 +300,12 @@ bool describes_tasks(const std::string& setting) {
 // machines share a step. Whatever the site's defaults, a rank that ends must not end the step.
 Strings srun_command(const Plan& plan, MachineId machine, const Strings& command) {
   Strings words{"env"};
+  const auto& [node, component, gpus] = plan.hosts[machine].slurm;
   for (const std::string& setting : plan.environment) {
-    if (describes_tasks(setting))
+    if (describes_tasks(setting) ||
+        (component == SlurmShare::kWhole && describes_components(setting)))
       words.push_back("--unset=" + setting.substr(0, setting.find('=')));
   }
-  const auto& [node, component, gpus] = plan.hosts[machine].slurm;
   // Releases before 24.11 would refuse the option that this variable stands for.
   words.emplace_back("SLURM_OOM_KILL_STEP=0");
   // srun lets a step outlive a broken connection only if this is set, as it is for a user's shell.

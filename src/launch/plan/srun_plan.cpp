@@ -8,14 +8,17 @@
 #include "launch/link/json.hpp"
 #include "launch/link/pmi.hpp"
 #include "launch/plan/ip_version.hpp"
+#include "launch/plan/key.hpp"
 #include "launch/plan/make_plan.hpp"
 #include "launch/system/deadline.hpp"
 #include "launch/system/process_state.hpp"
+#include "mpi/port/srun_task.hpp"
 
 namespace tidelock::launch {
 namespace {
 
-constexpr const char* kOptionsVariable = "TIDELOCK_SRUN_OPTIONS";
+using mpi::port::kSrunOptionsVariable;
+
 // No rank can be respawned with this.
 constexpr const char* kUnknownCommand = "(the differing commands of srun's tasks)";
 // srun has settled what the other options of mpiexec are for.
@@ -23,20 +26,15 @@ constexpr std::array kOptions{"--checkpoint-dir", "--events",        "--expel-af
                               "--hold-limit",     "--iface",         "--key-file",
                               "--port",           "--start-timeout", "--timeout"};
 
-std::string variable(const char* name) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : "";
-}
-
 CommandLine read_options() {
   // Here the limit also covers all that a program does before MPI_Init.
   Strings words{"--start-timeout=600", "--machines=1"};
   bool awaits_value = false;
-  for (const std::string& word : split(variable(kOptionsVariable), " \t\n")) {
+  for (const std::string& word : split(variable(kSrunOptionsVariable), " \t\n")) {
     words.push_back(word);
     if (std::exchange(awaits_value, false)) continue;
     if (std::ranges::count(kOptions, word.substr(0, word.find('='))) == 0) {
-      throw UserError(formatted("{} cannot have '{}'; it takes {}", kOptionsVariable, word,
+      throw UserError(formatted("{} cannot have '{}'; it takes {}", kSrunOptionsVariable, word,
                                 fmt::join(kOptions, ", ")));
     }
     awaits_value = word.find('=') == std::string::npos;
@@ -66,13 +64,10 @@ std::string own_address(const std::string& interface, int family) {
 
 Json describe_node(const CommandLine& request, SrunPlan& own) {
   own.listener = listen_locally();
+  own.reserved_port = reserve_engine_port(request.port);
   Json node{{"v4", own_address(request.plan.interface, AF_INET)},
             {"v6", own_address(request.plan.interface, AF_INET6)},
-            {"port", request.port}};
-  if (request.port == 0) {
-    own.reserved_port = reserve_engine_port();
-    node["port"] = local_address(own.reserved_port.get()).port;
-  }
+            {"port", local_address(own.reserved_port.get()).port}};
   // As in "root.rack2.node7" and "switch.switch.node".
   const Strings path = split(variable("SLURM_TOPOLOGY_ADDR"), ".");
   const std::size_t levels = split(variable("SLURM_TOPOLOGY_ADDR_PATTERN"), ".").size();
@@ -89,13 +84,28 @@ void locate_nodes(Plan& plan, const std::vector<Json>& nodes, int family) {
   }
 }
 
+std::string name_of(std::string_view topic, int rank) {
+  return formatted("tidelock-{}-{}", topic, rank);
+}
+
+Json entry_of(const Pmi& pmi, int rank) { return Json::parse(pmi.get(name_of("task", rank))); }
+
+// Slurm may log all that passes through PMI, so each node gets the key in a form that only it
+// opens.
+void hand_out_key(Pmi& pmi, const Key& key) {
+  for (int rank = 0; rank < pmi.size(); ++rank) {
+    const Json task = entry_of(pmi, rank);
+    if (task.contains("box")) pmi.put(name_of("key", rank), KeyBox::seal(key, task.at("box")));
+  }
+}
+
 void read_tasks(const Pmi& pmi, const Json& own, Plan& plan) {
   plan.hosts.clear();
   plan.machine_of.clear();
   std::map<std::string, MachineId> ids;
   std::vector<Json> nodes;
   for (int rank = 0; rank < pmi.size(); ++rank) {
-    const Json task = Json::parse(pmi.published_by(rank));
+    const Json task = entry_of(pmi, rank);
     const auto [id, is_new] = ids.try_emplace(task.at("name"), nodes.size());
     if (task.contains("failed"))
       throw UserError(formatted("task {} on {} could not start", rank, id->first), 1);
@@ -105,7 +115,6 @@ void read_tasks(const Pmi& pmi, const Json& own, Plan& plan) {
     }
     ++plan.hosts[id->second].slots;
     plan.machine_of.push_back(id->second);
-    if (rank == 0) plan.key = task.at("key");
     if (task.at("command") != own.at("command")) plan.programs[0].command = {kUnknownCommand};
   }
   locate_nodes(plan, nodes, AF_INET);
@@ -148,11 +157,16 @@ SrunPlan agree_on_plan(pid_t task) {
   Pmi pmi;
   result.rank = static_cast<Rank>(pmi.rank());
   if (is_first && !failure) pmi.tell_node(local_name_of(result.listener));
-  if (pmi.rank() == 0) own["key"] = plan.key;
-  pmi.publish(to_text(own));
+  const KeyBox box;
+  if (is_first) own["box"] = box.public_key();
+  pmi.put(name_of("task", pmi.rank()), to_text(own));
+  pmi.fence();
+  if (pmi.rank() == 0) hand_out_key(pmi, plan.key);
+  pmi.fence();
   if (failure) std::rethrow_exception(failure);
   if (is_first) {
     read_tasks(pmi, own, plan);
+    plan.key = box.open(pmi.get(name_of("key", pmi.rank())));
     result.plan = std::move(plan);
   } else {
     result.meeting_point = pmi.told_to_node();

@@ -212,8 +212,8 @@ EnginePort bind_engine_port(Address address, std::uint16_t search_from) {
   }
 }
 
-Fd reserve_engine_port() {
-  const Address free = local_address(bind_engine_port({}, 0).listener.get());
+Fd reserve_engine_port(std::uint16_t port) {
+  const Address free = local_address(bind_engine_port({.port = port}, 0).listener.get());
   return bind_reusably(free);
 }
 

@@ -44,7 +44,7 @@ struct EnginePort {
 };
 // With port 0, takes the first free one from `search_from`, or any if that is 0 too.
 EnginePort bind_engine_port(Address address, std::uint16_t search_from);
-// Keeps a free TCP port from other uses, while bind_engine_port() may still take it.
-Fd reserve_engine_port();
+// Keeps that TCP port, or any for 0, from other uses, while bind_engine_port() may still take it.
+Fd reserve_engine_port(std::uint16_t port);
 
 }  // namespace tidelock::launch

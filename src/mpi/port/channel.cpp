@@ -14,6 +14,7 @@
 #include "mpi/port/local_rings.hpp"
 #include "mpi/port/new_ranks.hpp"
 #include "mpi/port/singleton.hpp"
+#include "mpi/port/srun_task.hpp"
 
 namespace tidelock::mpi::port {
 namespace {
@@ -31,11 +32,16 @@ bool is_as_given(int fd, int number) {
 }
 
 std::vector<Fd> ask_for_descriptors() {
-  const char* name = std::getenv(kDescriptorServerVariable);
-  const Fd server = connect_locally(name != nullptr ? name : "");
+  const Fd server = connect_locally(variable(kDescriptorServerVariable));
   char filler = 0;
   std::array<iovec, 1> parts{{{&filler, 1}}};
   return receive_descriptors(server.get(), parts, 2);
+}
+
+// Nobody may be left to see this program's status, so its host's agent is told.
+[[noreturn]] void miss_the_job(const std::string& why) {
+  connect_locally(variable(kLateProgramsVariable));
+  throw std::runtime_error(why);
 }
 
 // A wrapper may have closed them, or opened files of its own under their numbers.
@@ -45,7 +51,7 @@ void take_descriptors() {
   if (!is_as_given(channel.arena, channel.arena) || !is_as_given(channel.bell, channel.bell)) {
     std::vector<Fd> again = ask_for_descriptors();
     if (again.size() != 2 || !is_as_given(again[0].get(), channel.arena)) {
-      throw std::runtime_error(
+      miss_the_job(
           "a program between mpiexec and this one closed the descriptors of the job, and they "
           "cannot be had again by another user, in another network namespace or after the job");
     }
@@ -86,7 +92,8 @@ void note_once(bool& noted, wire::Milestone milestone) {
 }  // namespace
 
 void attach() {
-  channel.launched = std::getenv(wire::kRankVariable) != nullptr || start_without_mpiexec();
+  const bool is_rank = std::getenv(wire::kRankVariable) != nullptr && !was_submitted_by_rank();
+  channel.launched = is_rank || start_without_mpiexec();
   channel.rank = number_in(wire::kRankVariable);
   take_descriptors();
   unsetenv(wire::kRankVariable);
@@ -98,11 +105,10 @@ void attach() {
   find_own_world();
   channel.slot = slot_of(channel.rank);
   auto* mailbox = map_for_good<wire::Mailbox>(mailbox_start(channel.rank), sizeof(wire::Mailbox));
+  if (mailbox->is_open.load() == 0)
+    miss_the_job(formatted("rank {} has already ended", channel.rank));
   if (mailbox->outbox.published.load() != 0) {
     throw std::runtime_error(formatted("rank {} has already run an MPI program", channel.rank));
-  }
-  if (mailbox->is_open.load() == 0) {
-    throw std::runtime_error(formatted("rank {} has already ended", channel.rank));
   }
   mailbox->life_sign.show();
   channel.mailbox = mailbox;

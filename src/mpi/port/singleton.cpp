@@ -40,6 +40,15 @@ void refuse_other_launchers() {
   }
 }
 
+// Going on would silently do without them, and so without the checkpoint folder.
+void refuse_unusable_options() {
+  if (variable(kSrunOptionsVariable).empty() || variable("SLURM_STEP_ID").empty() ||
+      was_started_by_rank())
+    return;
+  throw std::runtime_error(
+      formatted("{} is set, which needs srun --mpi=pmi2 even for one task", kSrunOptionsVariable));
+}
+
 // Leaves room below it for a socket's ends, and for the descriptors as they first arrive.
 int first_number_to_use() {
   int highest = 0;
@@ -106,6 +115,7 @@ bool start_without_mpiexec() {
       return true;
     }
     refuse_other_launchers();
+    refuse_unusable_options();
   }
   take_offer(run_mpiexec({std::string(kOwnEngineOption), std::to_string(getpid()),
                           std::to_string(first_number_to_use())}));

@@ -30,11 +30,6 @@ struct Task {
 
 Task* task = nullptr;  // outlives every destructor
 
-std::string variable(const char* name) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : "";
-}
-
 std::string step_name() { return variable("SLURM_JOB_ID") + "." + variable("SLURM_STEP_ID"); }
 
 // False in a forked child, and if the program has closed the socket.
@@ -68,7 +63,8 @@ void stay_without_program(int status, void* /*unused*/) {
 
 bool is_offered_pmi() {
   return !variable("PMI_FD").empty() && !variable("PMI_JOBID").empty() &&
-         !variable("SLURM_STEP_ID").empty() && variable("PMI_SIZE") != "1";
+         !variable("SLURM_STEP_ID").empty() &&
+         (variable("PMI_SIZE") != "1" || !variable(kSrunOptionsVariable).empty());
 }
 
 bool was_started_by_rank() { return variable(kStepVariable) == step_name(); }

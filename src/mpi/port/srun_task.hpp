@@ -8,13 +8,24 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/environment.hpp"
+
 namespace tidelock::mpi::port {
 
-// Whether srun offers its PMI-2 service to this process, for a step of several tasks.
+inline constexpr const char* kSrunOptionsVariable = "TIDELOCK_SRUN_OPTIONS";
+
+// Whether srun offers its PMI-2 service to this process, for a step that has several tasks or has
+// options.
 bool is_offered_pmi();
 // A rank has its Slurm step in this, as JOB.STEP. What it starts is no task of that step.
 inline constexpr const char* kStepVariable = "TIDELOCK_SLURM_STEP";
 bool was_started_by_rank();
+// sbatch passes a rank's variables on to the Slurm job that it submits, where they mean nothing.
+inline bool was_submitted_by_rank() {
+  const std::string job = variable("SLURM_JOB_ID");
+  const std::string step = variable(kStepVariable);
+  return !job.empty() && !step.empty() && !step.starts_with(job + ".");
+}
 
 // Waits for the other tasks, and leaves this process with the environment that mpiexec would have
 // given it. Throws std::runtime_error.
