@@ -123,11 +123,12 @@ void ExitJudge::note_rank_end(const RankEnd& end) {
   progress_.lost_status = end.wait_status;
 }
 
-// A program that handles losses is excused this one, which no survivor can notice any more. But a
-// signal that the rank brought on itself is as good as an exit code.
+// This is a loss like any other, which a handler alone does not excuse. A signal that the rank
+// brought on itself is as good as an exit code, which nothing excuses.
 void ExitJudge::note_late_end(const RankEnd& end) {
   if (!WIFSIGNALED(end.wait_status)) return;
-  if (!progress_.tolerant) return note_rank_end(end);
+  note_rank_end(end);
+  if (!progress_.tolerant) return;
   constexpr std::array kOwnFaults{SIGSEGV, SIGBUS, SIGABRT, SIGFPE, SIGILL,
                                   SIGTRAP, SIGSYS, SIGXFSZ, SIGPIPE};
   if (std::ranges::count(kOwnFaults, WTERMSIG(end.wait_status)) > 0) {
@@ -263,6 +264,14 @@ Verdict ExitJudge::verdict(const MachineSet& final, const MachineSet& crashed) c
                       ? ", and no survivor noticed: the results may be incomplete"
                       : ", and no rank survived to finalize";
   return *lost;
+}
+
+// Ranks that never call MPI_Init count as finalized once they have ended.
+MachineSet ExitJudge::holders_of_output(const MachineSet& final) const {
+  MachineSet holders = progress_.leftovers;
+  add_all(holders,
+          final & (progress_.initialized ? progress_.ended : progress_.finalized & has_ranks_));
+  return holders;
 }
 
 Verdict ExitJudge::exit_verdict() const {

@@ -18,7 +18,9 @@ class ExitJudge {
   const WorldProgress& progress() const { return progress_; }
   const MachineSet& has_ranks() const { return has_ranks_; }
   // Whether a machine can be lost after MPI_Finalize, when results are often written.
-  bool needs_every_end() const { return progress_.initialized && !progress_.tolerant; }
+  bool needs_every_end() const {
+    return progress_.initialized && !(progress_.tolerant && progress_.noticed);
+  }
   const LocalProgress& local() const { return local_; }
 
   void grow(std::size_t machines);
@@ -58,6 +60,8 @@ class ExitJudge {
   // The verdict once every machine has ended or is final.
   Verdict verdict(const MachineSet& final, const MachineSet& crashed) const;
   bool makes_losses_good(const MachineSet& final) const;
+  // See Verdict::leftovers.
+  MachineSet holders_of_output(const MachineSet& final) const;
   Verdict exit_verdict() const;
   Verdict cut_off_verdict(const MachineSet& missing) const;
   Verdict expelled_verdict() const;

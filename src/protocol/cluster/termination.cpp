@@ -277,7 +277,7 @@ void Termination::end_job(const Verdict& verdict, bool aborted, Time now) {
                   .reason = verdict.reason.substr(0, VerdictNotice::kLongestReason),
                   .settled = !aborted,
                   .resigned = roster_.has_resigned(),
-                  .leftovers = judge_.progress().leftovers},
+                  .leftovers = judge_.holders_of_output(roster_.final())},
                  now);
 }
 
