@@ -103,6 +103,7 @@ class Loop final : public Engine, Machine::Host {
     return machine_.welcome(machine);
   }
   void disown(MachineId machine) override { machine_.crash_confirmed(machine); }
+  void note_replaced(MachineId machine) override { machine_.note_replaced(machine); }
   const Key& run_name() const override { return run_name_; }
   protocol::Snapshot snapshot() override { return machine_.snapshot(); }
   protocol::MachineHealth health(MachineId id) const override { return machine_.health(id); }
@@ -221,7 +222,10 @@ Loop::Loop(Setup setup, Supervisor& supervisor)
       pacing_(pacing_for(directory_, setup.host_processes)),
       placements_(place_workers(setup.rank_processors, pacing_.crowded)),
       arena_(directory_, setup.self, pacing_),
-      datagrams_(std::move(setup.datagrams), directory_, setup.self, setup.session),
+      datagrams_(std::move(setup.datagrams), directory_, setup.self, setup.session,
+                 [this] {
+                   return machine_.ask_membership(std::mem_fn(&protocol::Membership::may_be_over));
+                 }),
       early_sockets_(arena_.page().early, setup.session.key(), datagrams_.bound_ip(),
                      directory_.machine(self_).address.ip),
       transport_(

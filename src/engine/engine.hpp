@@ -65,7 +65,8 @@ class Engine {
   virtual void admit(std::uint64_t token, const MachineEntry& entry) = 0;
   virtual protocol::Welcome welcome(MachineId machine) = 0;
   virtual void disown(MachineId machine) = 0;
-  virtual const Key& run_name() const = 0;  // see Session
+  virtual void note_replaced(MachineId machine) = 0;  // see Membership::announce_replaced()
+  virtual const Key& run_name() const = 0;            // see Session
 
   virtual protocol::Snapshot snapshot() = 0;
   virtual protocol::MachineHealth health(MachineId machine) const = 0;

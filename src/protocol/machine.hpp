@@ -111,9 +111,10 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void stop_attempt(WorldId id, AttemptCause cause, const std::string& why);
   void doom_attempt(WorldId id);
   void step_ended(WorldId id, const Verdict& verdict);
-  // See Membership for these four.
+  // See Membership for these five.
   void admit(std::uint64_t token, const MachineEntry& entry);
   Welcome welcome(MachineId machine);
+  void note_replaced(MachineId machine);
   void take_welcome(const Welcome& welcome);
   void ask_to_join();
   // A new connection carries the link.

@@ -52,6 +52,10 @@ void Machine::machine_established(MachineId machine) {
   });
 }
 
+void Machine::note_replaced(MachineId machine) {
+  tell_membership(&Membership::announce_replaced, machine);
+}
+
 void Machine::admission_refused(std::uint64_t token, const std::string& why) {
   post([=, this] { host_.admission_refused(token, why); });
 }

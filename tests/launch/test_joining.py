@@ -123,7 +123,7 @@ def test_a_side_without_a_majority_admits_nobody(mpi, tool, go):
 def test_a_host_joins_again_by_ssh_while_its_old_self_is_frozen(mpi, tool, network, tmp_path, go):
     with SshSite(mpi, network(5), tmp_path) as site:
         site.start()
-        options = [*site.options, "--expel-after", 8, "--host", "host1,host2,host3"]
+        options = [*site.options, "--expel-after", 600, "--host", "host1,host2,host3"]
         command = [mpi.mpiexec, *options, mpi.program(HEALER), go]
         job = mpi.spawn(*site.on(0), *command, env={"TIDE": "high"})
         ranks = ready(job, 3)
@@ -135,7 +135,6 @@ def test_a_host_joins_again_by_ssh_while_its_old_self_is_frozen(mpi, tool, netwo
 
         stop_machine(ranks[0])
         assert tool("add", "host1:2", **here).stdout == "added host1 as machine 3, with 2 slots\n"
-        assert "expelled" not in job.output
         job.wait_for("TIDE is high")
         os.killpg(ranks[0]["group"], signal.SIGCONT)
         assert states(tool, **here)[::3] == [("host1", "expelled"), ("host1", "live")]

@@ -58,7 +58,7 @@ class RollCallTest : public testing::Test {
 
   std::future<Session> start(MachineId machine, Time limit = 60s, Key key = kJobKey) {
     return std::async(std::launch::async, roll_call, fd(machine), job_, machine, key, limit,
-                      Launch{});
+                      Launch{"model"});
   }
 
   std::vector<Session> form() {
@@ -71,7 +71,8 @@ class RollCallTest : public testing::Test {
   }
 
   DatagramSocket engine(MachineId machine, const Session& session) {
-    return {Fd(dup(fd(machine))), directories_.emplace_back(job_), machine, session};
+    return {Fd(dup(fd(machine))), directories_.emplace_back(job_), machine, session,
+            [this] { return is_over_; }};
   }
 
   // Plays a running engine until the call is over.
@@ -97,6 +98,7 @@ class RollCallTest : public testing::Test {
   }
 
   Job job_;
+  bool is_over_ = false;
   std::deque<Directory> directories_;
   std::vector<Fd> sockets_;
 };
@@ -182,6 +184,24 @@ TEST_F(RollCallTest, ARestartedMachineWhoseParentHasDiedIsTurnedAway) {
   auto call = start(1, 20s);
   serve(survivor, call);
   EXPECT_MENTIONS(error_of(std::move(call)), "already running");
+}
+
+TEST_F(RollCallTest, TheSameJobAgainWaitsForAnEngineThatIsEnding) {
+  make_job(2);
+  DatagramSocket last = engine(0, form()[0]);
+  is_over_ = true;
+  auto call = start(1, 500ms);
+  serve(last, call);
+  EXPECT_MENTIONS(error_of(std::move(call)), "no answer from host0");
+}
+
+TEST_F(RollCallTest, AnotherJobWaitsForARunningEngine) {
+  make_job(2);
+  DatagramSocket last = engine(0, form()[0]);
+  auto call =
+      std::async(std::launch::async, roll_call, fd(1), job_, 1, kJobKey, 500ms, Launch{"next"});
+  serve(last, call);
+  EXPECT_MENTIONS(error_of(std::move(call)), "no answer from host0");
 }
 
 TEST_F(RollCallTest, ADatagramIsAcceptedOnceAndOnlyAsItWasSent) {

@@ -17,11 +17,12 @@ constexpr int kCallsPerSend = 4;  // one may fail with the ICMP error of an earl
 }  // namespace
 
 DatagramSocket::DatagramSocket(Fd socket, const Directory& directory, MachineId self,
-                               const Session& session)
+                               const Session& session, std::function<bool()> job_may_be_over)
     : socket_(std::move(socket)),
       directory_(directory),
       self_(self),
       session_(session),
+      job_may_be_over_(std::move(job_may_be_over)),
       envelopes_(session.key(), "datagram", self),
       incoming_(kLargestDatagram) {
   const int on = 1;  // or else a send that the queue refuses seems to succeed
@@ -78,7 +79,7 @@ void DatagramSocket::answer_roll_call(Bytes datagram) const {
   const auto call = parse_roll_call_message(datagram);
   if (!call || call->from >= directory_.machines() || !is_proved(*call, session_.job_key)) return;
   // To the machine's own address, so that a replayed call cannot aim the answer elsewhere.
-  if (const auto answer = answer_latecomer(*call, self_, session_)) {
+  if (const auto answer = answer_latecomer(*call, self_, session_, job_may_be_over_())) {
     prove_and_send(fd(), *answer, directory_.machine(call->from).address, session_.job_key);
   }
 }

@@ -16,7 +16,8 @@ namespace tidelock::engine {
 
 class DatagramSocket {
  public:
-  DatagramSocket(Fd socket, const Directory& directory, MachineId self, const Session& session);
+  DatagramSocket(Fd socket, const Directory& directory, MachineId self, const Session& session,
+                 std::function<bool()> job_may_be_over);
 
   int fd() const { return socket_.get(); }
   Ip bound_ip() const { return local_address(fd()).ip; }
@@ -42,6 +43,7 @@ class DatagramSocket {
   const Directory& directory_;
   MachineId self_;
   Session session_;
+  std::function<bool()> job_may_be_over_;
   Envelopes envelopes_;
   std::vector<std::byte> incoming_;
   std::mutex sending_;

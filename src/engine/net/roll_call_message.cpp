@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/tree.hpp"
+#include "engine/net/job_digest.hpp"
 
 namespace tidelock::engine {
 namespace {
@@ -39,12 +40,15 @@ void prove_and_send(int socket, RollCallMessage message, const Address& to, cons
 }
 
 std::optional<RollCallMessage> answer_latecomer(const RollCallMessage& call, MachineId self,
-                                                const Session& session) {
+                                                const Session& session, bool may_be_over) {
   using Kind = RollCallMessage::Kind;
   if (call.kind != Kind::kCall || call.to != self) return std::nullopt;
   RollCallMessage answer{.from = self, .to = call.from, .nonce = session.nonce, .echo = call.nonce};
   const auto relative = session.relatives.find(call.from);
   if (relative == session.relatives.end() || relative->second != call.nonce) {
+    // The caller may belong to the next job on these hosts, which must wait for this one's port.
+    if (may_be_over || differing_aspect(session.job_digest, call.job_digest) != nullptr)
+      return std::nullopt;
     answer.kind = Kind::kFailure;
     set_text(answer.text, "the job is already running, and a machine can join it only with --join");
     return answer;

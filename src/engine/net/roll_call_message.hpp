@@ -40,7 +40,7 @@ void prove_and_send(int socket, RollCallMessage message, const Address& to, cons
 
 // What a machine that has left the roll call says to one that is still in it, if anything.
 std::optional<RollCallMessage> answer_latecomer(const RollCallMessage& call, MachineId self,
-                                                const Session& session);
+                                                const Session& session, bool may_be_over);
 
 template <std::size_t N>
 void set_text(std::array<char, N>& field, std::string_view text) {

@@ -17,6 +17,7 @@ struct Session {
   // For answering machines that are still in the roll call once this one has left it.
   Nonce nonce{};
   std::map<MachineId, Nonce> relatives;  // the parent and children with which the job formed
+  Key job_digest{};
 
   // Of this run alone.
   Key key() const { return keyed_hash(job_key, std::as_bytes(std::span(run))); }

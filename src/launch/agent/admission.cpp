@@ -1,8 +1,11 @@
 #include "launch/agent/admission.hpp"
 
+#include <thread>
+
 #include "base/clock.hpp"
 #include "base/format.hpp"
 #include "launch/link/survey.hpp"
+#include "launch/plan/host_identity.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -10,21 +13,65 @@ namespace {
 constexpr Time kAnswerWithin = 2s;
 // A member needs less to find that it has no majority.
 constexpr Time kAdmitWithin = 8s;
+constexpr Time kAskEvery = 100ms;
 
-// Two machines are trusted to fail apart. One that does not answer is on its way out.
-void refuse_second_machine(const Plan& plan, const Json& job, engine::Poller& poller) {
-  const Host& own = plan.hosts.back();
-  std::vector<Callee> namesakes;
+[[noreturn]] void refuse_second_machine() { throw UserError("it is in the job already", 1); }
+
+// Those machines of the job that are this host, and in that state.
+std::vector<Callee> selves_in(const Plan& plan, const Json& job, std::string_view state) {
+  std::vector<Callee> found;
   for (MachineId id = 0; id < job.at("machines").size(); ++id) {
     const Json& other = job["machines"][id];
     const Address address = other.at("address");
-    if (other.at("name") == own.name && other.at("state") == "live" && address != own.address)
-      namesakes.push_back({address, plan.job_id(), id});
+    if (other.at("state").get<std::string>() == state &&
+        is_this_host(plan, plan.hosts.back(), other.at("name"), address.ip))
+      found.push_back({address, plan.job_id(), id});
   }
-  Survey survey(poller, plan.key, namesakes);
-  survey.ask("machine");
-  survey.wait(kAnswerWithin / 2);
-  if (survey.answered() > 0) throw UserError("it is in the job already", 1);
+  return found;
+}
+
+// A machine that is joining holds its port before it can answer.
+void refuse_if_one_runs(const Plan& plan, const Json& job, engine::Poller& poller) {
+  for (const std::string_view state : {"live", "joining"}) {
+    std::vector<Callee> selves = selves_in(plan, job, state);
+    std::erase_if(selves,
+                  [&](const Callee& one) { return one.address == plan.hosts.back().address; });
+    Survey survey(poller, plan.key, selves);
+    survey.ask("machine");
+    survey.wait(kAnswerWithin / 2);
+    for (const Survey::Respondent& one : survey.respondents()) {
+      if (!one.answers.empty() || (state == "joining" && one.channel && one.channel->is_on_hold()))
+        refuse_second_machine();
+    }
+  }
+}
+
+// Returns the member's account of the job, once that no longer takes this host for a live machine.
+// One that is merely slow to answer must not be replaced. Null if the member stops answering.
+Json await_own_absence(const Plan& plan, const Survey::Respondent& member, engine::Poller& poller,
+                       Time deadline) {
+  for (Json job = member.answers[0];;) {
+    refuse_if_one_runs(plan, job, poller);
+    if (selves_in(plan, job, "live").empty()) return job;
+    if (read_clock() > deadline) refuse_second_machine();
+    std::this_thread::sleep_for(kAskEvery);
+    Survey survey(poller, plan.key, {member.callee});
+    survey.ask("job");
+    survey.wait(kAnswerWithin);
+    if (survey.answered() == 0) return nullptr;
+    job = survey.respondents().front().answers[0];
+  }
+}
+
+// Admissions are ordered. So of two that overlap, the later finds the other in its welcome.
+void refuse_if_overtaken(const Plan& plan, const Json& job, const Json& answer) {
+  std::vector<Host> earlier = answer.at("added");
+  earlier.pop_back();
+  for (const Host& other : earlier) {
+    if (other.added_as >= job.at("machines").size() && other.address != plan.hosts.back().address &&
+        is_this_host(plan, plan.hosts.back(), other.name, other.address.ip))
+      refuse_second_machine();
+  }
 }
 
 void take_welcome(Plan& plan, MachineParts& parts, const Json& answer) {
@@ -56,15 +103,21 @@ void seek_admission(Plan& plan, MachineParts& parts, engine::Poller& poller) {
   const Time deadline = read_clock() + kAdmitWithin;
   for (const Survey::Respondent& member : awake.respondents()) {
     if (member.answers.empty() || read_clock() > deadline) continue;
-    const Json& job = member.answers[0];
-    refuse_second_machine(plan, job, poller);
+    const Json job = await_own_absence(plan, member, poller, deadline);
+    if (job.is_null()) continue;
+    Json old_selves = Json::array();
+    for (const Callee& one : selves_in(plan, job, "unreachable"))
+      old_selves.push_back(one.machine.value());
     Survey survey(poller, plan.key, {member.callee});
-    survey.ask("admit", {{"host", plan.hosts.back()}});
+    survey.ask("admit", {{"host", plan.hosts.back()}, {"old_selves", old_selves}});
     survey.wait(kAdmitWithin);
     const Survey::Respondent& sponsor = survey.respondents().front();
     const std::string why =
         sponsor.answers.empty() ? sponsor.trouble() : sponsor.answers[0].value("error", "");
-    if (why.empty()) return take_welcome(plan, parts, sponsor.answers[0]);
+    if (why.empty()) {
+      refuse_if_overtaken(plan, job, sponsor.answers[0]);
+      return take_welcome(plan, parts, sponsor.answers[0]);
+    }
     const std::string name = job.at("machines").at(job.at("self").get<MachineId>()).at("name");
     trouble = formatted("{} did not admit it: {}", name, why);
   }

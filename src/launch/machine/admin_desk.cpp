@@ -81,7 +81,7 @@ void AdminDesk::admit(Fd connection) {
           same_job ? "its address leads to " + plan_.hosts[self_].name : "another job has its port";
       return visitor.channel->send("misdirected", {{"why", why}, {"same_job", same_job}});
     }
-    if (type == "admit") return ask_to_admit(visitor, request.at("host"));
+    if (type == "admit") return ask_to_admit(visitor, request);
     request["greeted_at"] = visitor.arrived.count();
     visitor.channel->send(type, answer(type, request));
   };
@@ -90,6 +90,7 @@ void AdminDesk::admit(Fd connection) {
 }
 
 void AdminDesk::tick(Time now) {
+  clock_.advance();
   // Only the agent can resume a machine. It is told after the tool has had its answer.
   for (const Json& order : std::exchange(orders_, {})) {
     agent_.send(order.at("type").get<std::string>(), order);
@@ -110,8 +111,7 @@ Json AdminDesk::answer(const std::string& type, const Json& request) {
   if (type == "fault") return fault(request);
   if (type == "drain") return drain(request);
   if (type == "add") return add(request);
-  if (type == "plan")
-    return {{"plan", plan_}, {"self", self_}, {"seconds", to_seconds(read_clock() - started_)}};
+  if (type == "plan") return {{"plan", plan_}, {"self", self_}, {"seconds", seconds_run()}};
   if (type == "follow") {
     orders_.push_back(request);  // from the launcher of another share
     return Json::object();

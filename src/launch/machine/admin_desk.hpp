@@ -5,6 +5,7 @@
 #include <set>
 
 #include "launch/link/channel.hpp"
+#include "launch/link/pulse.hpp"
 #include "launch/machine/rank_processes.hpp"
 
 namespace tidelock::launch {
@@ -29,11 +30,14 @@ class AdminDesk {
   struct Visitor {
     Time arrived{};
     std::optional<Channel> channel;
-    std::uint64_t admission = 0;  // the token of one that it awaits
+    std::uint64_t admission = 0;        // the token of one that it awaits
+    std::vector<MachineId> old_selves;  // the machines that its host was before
   };
 
   Json answer(const std::string& type, const Json& request);
-  void ask_to_admit(Visitor& visitor, const Host& host);
+  void ask_to_admit(Visitor& visitor, const Json& request);
+  // What counts against the job's time limit.
+  double seconds_run() const { return plan_.age_s + to_seconds(clock_.running()); }
   Json add(const Json& request);
   Json describe_job() const;
   Json describe_machine() const;
@@ -50,6 +54,7 @@ class AdminDesk {
   Channel& agent_;
   MemberName member_name_;
   Time started_;
+  RunningClock clock_{read_clock, kBeatInterval};
   std::list<Visitor> visitors_;
   std::map<Rank, Time> resume_at_;
   std::set<std::uint64_t> admissions_;  // that this machine has asked for, and not seen granted

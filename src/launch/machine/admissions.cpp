@@ -2,7 +2,6 @@
 // job admit a new host's agent.
 #include <sodium.h>
 
-#include "base/clock.hpp"
 #include "base/format.hpp"
 #include "launch/machine/admin_desk.hpp"
 
@@ -15,7 +14,9 @@ Json AdminDesk::add(const Json& request) {
   return {{"pending", true}};
 }
 
-void AdminDesk::ask_to_admit(Visitor& visitor, const Host& host) {
+void AdminDesk::ask_to_admit(Visitor& visitor, const Json& request) {
+  const Host host = request.at("host");
+  request.at("old_selves").get_to(visitor.old_selves);
   randombytes_buf(&visitor.admission, sizeof visitor.admission);
   if (host.slots > kMostSlots) {
     return admission_refused(visitor.admission,
@@ -37,13 +38,14 @@ void AdminDesk::machine_added(MachineId machine, std::uint64_t token) {
   const auto visitor = std::ranges::find(visitors_, token, &Visitor::admission);
   if (visitor == visitors_.end() || !visitor->channel.value().is_open())
     return engine_.disown(machine);
+  for (const MachineId old : visitor->old_selves) engine_.note_replaced(old);
   const protocol::Welcome welcome = engine_.welcome(machine);
   Strings parts;
   for (const auto& part : welcome.parts)
     parts.emplace_back(reinterpret_cast<const char*>(part.data()), part.size());
   const std::span added = std::span(plan_.hosts).subspan(plan_.first_hosts());
   visitor->channel.value().send("admit", {{"added", std::vector(added.begin(), added.end())},
-                                          {"seconds", to_seconds(read_clock() - started_)},
+                                          {"seconds", seconds_run()},
                                           {"run", engine_.run_name()},
                                           {"from", welcome.from},
                                           {"parts", parts}});

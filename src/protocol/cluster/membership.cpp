@@ -400,6 +400,15 @@ void Membership::admit(std::uint64_t token, const MachineEntry& entry, Time now)
   parts_->settle(now);
 }
 
+void Membership::announce_replaced(MachineId machine, Time now) {
+  parts_->gossip.learn({cluster::NewsItem::Kind::kResigned, machine}, now);
+  parts_->settle(now);
+}
+
+bool Membership::may_be_over() const {
+  return !is_running() || parts_->first.judge.progress().ended[parts_->self];
+}
+
 Welcome Membership::welcome(MachineId machine) { return parts_->gossip.welcome(machine); }
 
 void Membership::catch_up(const Welcome& welcome, Time now) {

@@ -64,7 +64,9 @@ struct Verdict {
   bool all_ended = false;       // every machine that is not final has seen its ranks to their end
   bool overtook_abort = false;  // an order to abort came when the job was already complete
   bool follows_death = false;   // a survivor's fatal error, so the death decides the status
-  std::vector<MachineId> leftovers;  // the machines whose ranks left processes running
+  // The machines whose output the verdict does not vouch for, although their ranks have ended:
+  // those left processes running, or the machine was lost afterwards.
+  std::vector<MachineId> leftovers;
 };
 
 // All that one machine knows of a running attempt.
@@ -171,6 +173,8 @@ class Membership {
   // A later world may yet do something that the job would wait for.
   bool has_later_work() const;
   bool is_running() const;  // the job has not begun to end here
+  // Another machine may have left the job already, because that is over.
+  bool may_be_over() const;
   // This machine has been expelled, or has resigned.
   bool is_out() const;
   std::optional<AttemptState> attempt_state(WorldId world) const;
@@ -197,6 +201,8 @@ class Membership {
   // Full packets went to a witness and back in time, on so many new connections in a row.
   void trial_passed(std::uint64_t trials, Time now);
 
+  // The host of a silent machine has been admitted again, so a majority expels that at once.
+  void announce_replaced(MachineId machine, Time now);
   void announce_draining(MachineId machine, bool draining, Time now);
   void announce_slowness(const Slowness& slowness, Time now);  // of this machine
 
