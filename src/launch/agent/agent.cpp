@@ -9,6 +9,7 @@
 #include "base/format.hpp"
 #include "launch/agent/admission.hpp"
 #include "launch/agent/engine_process.hpp"
+#include "launch/agent/late_programs.hpp"
 #include "launch/agent/leftovers.hpp"
 #include "launch/agent/other_shares.hpp"
 #include "launch/agent/rank_streams.hpp"
@@ -17,6 +18,7 @@
 #include "launch/link/job_end_probe.hpp"
 #include "launch/link/pbs.hpp"
 #include "launch/machine/event_recorder.hpp"
+#include "launch/plan/host_identity.hpp"
 #include "launch/plan/ip_version.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/process.hpp"
@@ -87,12 +89,14 @@ class Agent {
                         formatted("{} with {} here", counted(plan_.first_hosts(), "machine"),
                                   counted(ranks, "rank")));
     if (!plan_.inherits_surroundings(self_) && !plan_.remote.by_srun) take_on(plan_.inheritance);
+    if (!joining_) refuse_second_name(plan_, self_);
     Address address = plan_.hosts[self_].address;
     if (!plan_.interface.empty() && !plan_.on_loopback()) {
       address.ip = interface_address(plan_.interface, family_of(plan_));
     }
     parts_.self = self_;
     parts_.ranks = specify_first_ranks(plan_, parts_.binding.emplace(plan_, self_), self_);
+    late_programs_.emplace(parts_.ranks, poller_);
     // The machine that a host was before may still hold its port.
     const std::uint16_t usual_port = plan_.stand_ins ? 0 : kDefaultPort;
     const std::uint16_t search_from = joining_ ? std::exchange(address.port, 0) : usual_port;
@@ -106,13 +110,14 @@ class Agent {
                      RankStreams::Sink{output, [this] { return uplink_.has_room(); },
                                        [this](std::uint64_t piece) {
                                          uplink_.send("input_wanted", {{"piece", piece}});
-                                       }});
+                                       },
+                                       [this] { uplink_.send("input_closed"); }});
     parts_.pipes = streams_->listen_for_later_ranks();
     dup2(open_null().get(), STDIN_FILENO);
     if (self_ == 0) begin_folder_claim(plan_);
     if (joining_) prepare_to_join(address);
     uplink_.reserve_spool(ranks);
-    uplink_.send("ready", {{"can_spool", uplink_.can_spool()},
+    report_start("ready", {{"can_spool", uplink_.can_spool()},
                            {"address", address},
                            {"remark", attach_to_pbs(plan_, self_)}});
   }
@@ -124,8 +129,13 @@ class Agent {
     join_folder_claim(plan_);
   }
 
+  void report_start(const std::string& type, const Json& message) {
+    start_report_ = Json::array({type, message});
+    uplink_.send(type, message);
+  }
+
   void give_up(const std::string& reason, int status) {
-    uplink_.send("failed", {{"reason", reason}, {"status", status}, {"machine", self_}});
+    report_start("failed", {{"reason", reason}, {"status", status}, {"machine", self_}});
     while (!called_off_ && uplink_.may_answer()) turn();
   }
 
@@ -150,17 +160,22 @@ class Agent {
       if (others_.leader_has_resumed() && !launcher_suspended_) engine_->suspend(false);
       resume_with_others();
       tell_of_following();
+      tell_of_output();
       watch_stopped_engine();
       stand_in_for_launcher();
       watch_joining();
     }
     Json outcome = engine_->outcome();
-    if (outcome.contains("status") && !plan_.is_ensemble()) await_leftovers(outcome);
+    if (outcome.contains("status") && !plan_.is_ensemble()) {
+      await_leftovers(outcome);
+      note_late_programs(outcome);
+    }
     kill_descendants();
     if (self_ == 0 && !outcome.value("started", true)) abandon_folder_claim(plan_);
     streams_->drain();
     registration_.reset();
     while (uplink_.has_backlog()) turn();
+    tell_of_output();
     outcome_ = std::move(outcome);
     repeat_state();
     while (!released_ && uplink_.may_answer()) turn();
@@ -223,6 +238,16 @@ class Agent {
     uplink_.publish("events", {{"records", Json::array({record})}});
   }
 
+  // A rank that failed has been judged already, and its program may well have come late.
+  void note_late_programs(Json& outcome) {
+    if (!late_programs_->any() || !outcome.at("failed_ranks").empty()) return;
+    outcome["flaw"] = {
+        {"status", 1},
+        {"reason", formatted("on {}, a program called MPI_Init after its rank had ended; the "
+                             "rank's script must wait for it",
+                             plan_.hosts[self_].name)}};
+  }
+
   // Its connections then close, so the job need not wait to expel it.
   void watch_joining() {
     if (!joining_ || job_time_ - from_seconds(plan_.age_s) < kJoinWithin) return;
@@ -231,7 +256,19 @@ class Agent {
         kJoinWithin / 1s, plan_.hosts[self_].address.port));
   }
 
+  // The launcher has had all that was published before this message.
+  void tell_of_output() {
+    const bool may_grow =
+        engine_->has_ranks() || (engine_->has_children() && plan_.limits.linger_s > 0);
+    const bool is_whole = !may_grow && !streams_->holds_output() && !uplink_.has_backlog();
+    if (std::exchange(told_output_whole_, is_whole) != is_whole)
+      uplink_.send("output_whole", {{"whole", is_whole}});
+  }
+
   void repeat_state() {
+    if (!told_to_start_)
+      return uplink_.send(start_report_.at(0).get<std::string>(), start_report_.at(1));
+    uplink_.send("output_whole", {{"whole", told_output_whole_}});
     if (plan_.hosts[self_].is_added() && !joining_) uplink_.send("joined", {{"machine", self_}});
     if (!flaw_.is_null()) uplink_.send("flaw", flaw_);
     if (!outcome_.is_null()) return uplink_.send("done", {{"outcome", outcome_}});
@@ -250,9 +287,13 @@ class Agent {
       engine_->abort_job({{"status", kTimeLimitStatus}, {"reason", time_limit_reason(limit)}});
     }
     // A pipe cannot give an error, and an end of file would pass for the input's own.
-    if (uplink_.launcher_gone() && streams_->input_is_used_up()) {
+    if (!uplink_.launcher_gone() || !streams_->input_is_used_up()) return;
+    if (streams_->has_had_input()) {
       engine_->abort_job(
           {{"status", 1}, {"reason", "mpiexec was lost, and with it the rest of rank 0's input"}});
+    } else {
+      uplink_.say_here("mpiexec was lost before rank 0 had any input");
+      streams_->end_input();
     }
   }
 
@@ -315,6 +356,8 @@ class Agent {
       told_to_start_ = true;
     } else if (type == "release") {
       released_ = true;
+    } else if (type == "input_whole") {
+      streams_->confirm_end_of_input();
     } else if (type == "signal_ranks") {
       pass_on_signal(message.at("signal"), message.at("serial"));
     } else if (!engine_) {
@@ -367,10 +410,7 @@ class Agent {
     launcher_trouble_ = why;
     if (!engine_) return;
     suspend_with_launcher(false);
-    if (streams_->takes_input() && (plan_.interactive || !streams_->has_had_input())) {
-      if (!plan_.interactive) uplink_.say_here("mpiexec was lost before rank 0 had any input");
-      streams_->end_input();
-    }
+    if (plan_.interactive) streams_->end_input();
     // With one machine there is no other for the job to outlive.
     if (plan_.hosts.size() == 1 && plan_.hosts[self_].local) {
       engine_->abort_job({{"status", 1}, {"reason", "mpiexec was killed"}});
@@ -405,10 +445,12 @@ class Agent {
   std::optional<Survey> awake_;
   MachineParts parts_;
   std::optional<RankStreams> streams_;
+  std::optional<LatePrograms> late_programs_;
   std::optional<EngineProcess> engine_;
   std::optional<Registration> registration_;
   std::string launcher_trouble_ = "it does not answer";
   std::map<int, std::uint64_t> signal_serials_;
+  Json start_report_;
   Json flaw_;
   Json outcome_;
   Time job_time_{};  // less suspensions
@@ -423,6 +465,7 @@ class Agent {
   bool released_ = false;
   bool told_stopped_ = false;
   bool told_loss_ = false;
+  bool told_output_whole_ = false;
 };
 
 }  // namespace

@@ -61,6 +61,8 @@ void EngineProcess::on_message(const std::string& type, const Json& message) {
   } else if (type == "process") {
     minder_->rank_runs_in(message.at("rank"), message.at("pid"));
     if (message.at("pid") == 0) --ranks_left_;
+  } else if (type == "children") {
+    has_children_ = message.at("any");
   } else if (type == "more_ranks") {
     ranks_left_ += message.at("count").get<std::int64_t>();
   } else if (type == "terminated") {

@@ -42,6 +42,9 @@ class EngineProcess {
   bool suspended() const { return suspended_; }
   bool stopped() const { return stopped_ && !suspended_; }
   bool ended() const { return ended_; }
+  // By the engine's last word. Its children include all that its ranks have left running.
+  bool has_ranks() const { return ranks_left_ > 0; }
+  bool has_children() const { return has_children_; }
   // Once ended: the engine's own account, or "lost" and why if it gave none. In that case
   // "ordered" is the verdict that it was told to give, if any.
   const Json& outcome() const { return outcome_; }
@@ -75,6 +78,7 @@ class EngineProcess {
   bool suspended_ = false;
   bool stopped_before_ = false;  // its suspension
   bool ended_ = false;
+  bool has_children_ = false;
   bool passed_on_ = false;  // the SIGTERM of a warning or an eviction
   std::optional<Time> ranks_signalled_at_;
   std::optional<Time> warned_at_;

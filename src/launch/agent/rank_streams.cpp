@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/clock.hpp"
@@ -23,16 +25,24 @@ RankStreams::RankStreams(const Plan& plan, std::vector<RankSpec>& ranks, engine:
   for (RankSpec& spec : ranks) {
     open_output(spec, plan.output, plan.hosts[plan.machine_of[spec.rank]].name,
                 std::bind_front(&RankStreams::add_source, this));
-    if (spec.rank != 0 || !plan.reads_stdin) continue;
-    if (plan.inherits_stdin()) {
-      spec.input = Fd(checked(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
-    } else {
-      Pipe pipe = make_pipe();
-      spec.input = std::move(pipe.read);
-      input_ = std::move(pipe.write);
-      set_nonblocking(input_.get());
-    }
+    if (spec.rank == 0 && plan.reads_stdin) spec.input = open_input();
   }
+}
+
+// The end of a file needs no proof. That of a socket has it, if the launcher passes it on.
+Fd RankStreams::open_input() {
+  struct stat about {};
+  fstat(STDIN_FILENO, &about);
+  Pipe pipe = make_pipe();
+  set_nonblocking(pipe.write.get());
+  if (!plan_.inherits_stdin() || S_ISSOCK(about.st_mode)) {
+    input_ = std::move(pipe.write);
+    return std::move(pipe.read);
+  }
+  Fd inherited(checked(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
+  if (!S_ISFIFO(about.st_mode)) return inherited;
+  tap_.emplace(std::move(inherited), std::move(pipe.write), poller_, sink_.input_closed);
+  return std::move(pipe.read);
 }
 
 void RankStreams::add_source(RankPipe given) {
@@ -95,7 +105,15 @@ void RankStreams::tick(Time now) {
   }
 }
 
+bool RankStreams::holds_output() {
+  take_later_pipes();
+  return std::ranges::any_of(sources_, [](const Source& source) {
+    return !source.unfinished_line.empty() || unread_bytes(source.pipe) > 0;
+  });
+}
+
 void RankStreams::drain() {
+  tap_.reset();
   take_later_pipes();
   for (Source& source : sources_) {
     while (source.pipe && read_some(source)) {
@@ -109,9 +127,14 @@ void RankStreams::ask_for_input() const {
 }
 
 bool RankStreams::input_is_used_up() const {
+  if (tap_) return tap_->is_used_up();
   if (!input_ || !unwritten_input_.empty()) return false;
   pollfd closed{.fd = input_.get()};
-  return poll(&closed, 1, 0) == 0 && !holds_unread_bytes(input_);
+  return poll(&closed, 1, 0) == 0 && unread_bytes(input_) == 0;
+}
+
+void RankStreams::confirm_end_of_input() {
+  if (tap_) tap_->confirm_end();
 }
 
 void RankStreams::end_input() {

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "engine/poller.hpp"
+#include "launch/agent/pipe_tap.hpp"
 #include "launch/machine/rank_output.hpp"
 
 namespace tidelock::launch {
@@ -14,6 +15,7 @@ class RankStreams {
     std::function<void(Rank rank, int stream, std::string text)> output;
     std::function<bool()> has_room;
     std::function<void(std::uint64_t piece)> input_wanted;
+    std::function<void()> input_closed;  // see PipeTap
   };
 
   // Gives each of `ranks` its descriptors. Throws UserError.
@@ -27,12 +29,13 @@ class RankStreams {
   // Empty text ends the input.
   void give_input(std::uint64_t piece, std::string text);
   void end_input();
-  bool takes_input() const { return static_cast<bool>(input_); }
-  bool has_had_input() const { return pieces_ > 0; }
+  void confirm_end_of_input();
+  bool has_had_input() const { return tap_ ? tap_->has_had_input() : pieces_ > 0; }
   // Rank 0 has read all that it has been given, and there was to be more.
   bool input_is_used_up() const;
 
   void tick(Time now);
+  bool holds_output();
   // Passes on all that is left, once the ranks have ended.
   void drain();
 
@@ -45,6 +48,7 @@ class RankStreams {
     Time last_read{};
   };
 
+  Fd open_input();
   void add_source(RankPipe given);
   void take_later_pipes();
   void watch(Source& source);
@@ -58,7 +62,8 @@ class RankStreams {
   std::list<Source> sources_;
   std::vector<Source*> parked_;  // unread until the sink has room, which holds up their ranks
   Fd later_pipes_;
-  Fd input_;
+  std::optional<PipeTap> tap_;
+  Fd input_;  // for what the launcher passes on
   std::string unwritten_input_;
   std::uint64_t pieces_ = 0;
 };

@@ -53,7 +53,7 @@ void Uplink::connect(Fd socket) {
       Channel::Handlers{
           [this](const auto& type, const auto& message) { on_message(type, message); },
           [this](const std::string& why, int error) { on_break(why, error); }},
-      is_local() ? std::nullopt : std::optional(Cipher(plan_.key, Cipher::Side::kCaller)));
+      is_local() ? std::nullopt : std::optional(Cipher(plan_.remote.key, Cipher::Side::kCaller)));
   channel_->send("hello", {{"machine", self_}});
 }
 
@@ -70,6 +70,9 @@ void Uplink::redial() {
 void Uplink::on_break(const std::string& why, int error) {
   const Time now = clock_.running();
   const bool hung_up = !std::exchange(broken_, true) && error == 0;
+  // A launcher that is crowded by strangers drops callers before they have shown the key.
+  const bool was_dropped = !was_heard_ && (error == 0 || error == ECONNRESET || error == EPIPE);
+  if (was_dropped && !is_local() && now < from_seconds(plan_.limits.start_timeout_s)) return;
   if (std::exchange(probe_, std::nullopt)) probe_lost_ = true;
   if (now - dialled_at_ > 2 * kSilentAfter) last_connected_ = now;  // a dial fails sooner
   if (error != ECONNREFUSED && error != EKEYREJECTED && error != EPROTO) {
@@ -141,6 +144,7 @@ bool Uplink::can_deliver() {
 
 void Uplink::on_message(const std::string& type, const Json& message) {
   last_connected_ = last_heard_ = clock_.running();
+  was_heard_ = true;
   job_started_ = job_started_ || type == "start";
   if (std::exchange(broken_, false)) {
     gone_ = false;
@@ -187,7 +191,7 @@ bool Uplink::nothing_gets_through() const {
 void Uplink::tick() {
   const Time now = clock_.running();
   spooling_ = spooling_ || nothing_gets_through();
-  if (job_started_ && !is_local() && !channel_->is_open() &&
+  if ((job_started_ || !gone_) && !is_local() && !channel_->is_open() &&
       now - dialled_at_ >= (gone_ ? kSilentAfter : kBeatInterval))
     redial();
   if (now >= next_beat_ && channel_->unsent_bytes() == 0) {

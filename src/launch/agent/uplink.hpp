@@ -99,6 +99,7 @@ class Uplink {
   Time dialled_at_{};
   Time last_connected_{};
   std::optional<Time> refused_since_;
+  bool was_heard_ = false;  // the launcher has answered a call
   bool job_started_ = false;
   bool silence_expected_ = false;
   bool broken_ = false;  // until the launcher has answered a new connection

@@ -9,6 +9,7 @@
 
 #include "base/clock.hpp"
 #include "launch/agent/agent.hpp"
+#include "launch/plan/key.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/network.hpp"
 #include "launch/system/process.hpp"
@@ -52,6 +53,7 @@ RemoteStarter& Agents::starter() {
   if (starter_) return *starter_;
   listener_ = listen_on(plan_.remote.launcher);
   plan_.remote.launcher = local_address(listener_.get());
+  plan_.remote.key = random_key();
   poller_.watch(listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_caller(); });
   return starter_.emplace(plan_, poller_, [this](MachineId machine, const std::string& reason) {
     handlers_.command_failed(entries_.at(machine), reason);
@@ -94,7 +96,7 @@ void Agents::accept_caller() {
   };
   caller.channel =
       std::make_unique<Channel>(poller_, std::move(socket), Channel::Handlers{heard, lost},
-                                Cipher(plan_.key, Cipher::Side::kAnswerer));
+                                Cipher(plan_.remote.key, Cipher::Side::kAnswerer));
 }
 
 void Agents::on_caller_message(Caller& caller, const std::string& type, const Json& message) {

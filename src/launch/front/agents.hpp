@@ -25,7 +25,8 @@ class Agents {
     bool hung_up = false;
     bool spool_told = false;
     bool loss_told = false;
-    bool can_spool = true;  // it has reserved room for its last output
+    bool can_spool = true;         // it has reserved room for its last output
+    bool output_is_whole = false;  // all has arrived, and nothing runs there that could add to it
     bool ready = false;
     bool joining = false;  // it was added to the running job, and is no member yet
     bool stopped = false;

@@ -1,5 +1,6 @@
 #include "launch/front/job_result.hpp"
 
+#include "base/format.hpp"
 #include "launch/watch/words.hpp"
 #include "protocol/attempt_host.hpp"
 
@@ -20,6 +21,38 @@ void JobResult::add(const std::string& host, const Json& outcome) {
 
 void JobResult::note_flaw(const Json& flaw) {
   if (!flaw_) flaw_ = Json{{"status", flaw.at("status")}, {"reason", flaw.at("reason")}};
+}
+
+void JobResult::doubt_output(const std::string& why) {
+  note_flaw({{"status", 1}, {"reason", "output may be lost: " + why}});
+}
+
+Strings JobResult::account_for_output(const std::vector<LastWord>& hosts, bool leftovers_matter) {
+  const Json account = own_account();
+  std::set<MachineId> lost;
+  for (const Json& entry : account.value("lost_machines", Json::array()))
+    lost.insert(entry.at(0).get<MachineId>());
+  const auto leftovers = account.value("leftovers", std::set<MachineId>{});
+  Strings unheard;
+  Strings with_leftovers;
+  Strings lost_with_output;
+  for (const LastWord& host : hosts) {
+    const bool may_hold_output = leftovers.contains(host.machine) && !host.output_is_whole;
+    if (lost.contains(host.machine)) {
+      if (may_hold_output && !is_ensemble_) lost_with_output.push_back(host.name);
+    } else if (!host.has_ended) {
+      unheard.push_back(host.name);
+      if (may_hold_output && leftovers_matter) with_leftovers.push_back(host.name);
+      if (!host.can_spool)
+        doubt_output(host.name + " had no room for it in the working directory or /tmp");
+    }
+  }
+  if (!with_leftovers.empty())
+    doubt_output("nothing is known of what ranks left running on " + list_names(with_leftovers));
+  if (!lost_with_output.empty())
+    doubt_output("not all had arrived from the ranks that had ended on " +
+                 list_names(lost_with_output));
+  return unheard;
 }
 
 void JobResult::outlived(const std::string& host) { outlived_.insert(host); }

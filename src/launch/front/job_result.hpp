@@ -9,6 +9,15 @@ namespace tidelock::launch {
 
 class JobResult {
  public:
+  // What the launcher has heard from one machine's agent, when it stops listening.
+  struct LastWord {
+    MachineId machine = 0;
+    std::string name;
+    bool has_ended = false;
+    bool output_is_whole = false;
+    bool can_spool = false;
+  };
+
   // `machines` is how many of the job's machines this launcher started.
   JobResult(std::size_t machines, bool is_ensemble)
       : machines_(machines), is_ensemble_(is_ensemble) {}
@@ -18,6 +27,9 @@ class JobResult {
   void add(const std::string& host, const Json& outcome);
   // One machine knows enough to fail the job, whatever the others conclude.
   void note_flaw(const Json& flaw);
+  // Fails the job unless the output of ranks that ended is known to be safe. Returns the machines
+  // that were not lost, and whose end is unheard.
+  Strings account_for_output(const std::vector<LastWord>& hosts, bool leftovers_matter);
   // Others have gone on without that machine, so its giving up on them says nothing of the job.
   void outlived(const std::string& host);
   bool is_outlived(const std::string& host) const { return outlived_.contains(host); }
@@ -38,6 +50,7 @@ class JobResult {
  private:
   const Json* verdict() const;
   Json own_account() const;
+  void doubt_output(const std::string& why);
 
   std::size_t machines_;
   bool is_ensemble_;

@@ -52,7 +52,7 @@ class Launcher {
 
   int run() {
     while (!is_over()) turn();
-    account_for_unheard();
+    account_for_output();
     const Json result = result_.get();
     transcript_.show_outcome(result);
     while (interrupted_by_ == 0 && count([](auto& one) { return one.awaits_release; }) > 0 &&
@@ -142,34 +142,19 @@ class Launcher {
     return job_end_.job_has_ended(clock_.running());
   }
 
-  void account_for_unheard() {
+  void account_for_output() {
     if (!started_) return;
-    std::set<MachineId> lost;
-    for (const Json& entry : result_.get().value("lost_machines", Json::array())) {
-      lost.insert(entry.at(0).get<MachineId>());
+    std::vector<JobResult::LastWord> hosts;
+    for (const auto& [place, agent] : agents_.entries()) {
+      if (agent.joining) continue;
+      hosts.push_back({.machine = id_of(agent),
+                       .name = name(agent),
+                       .has_ended = agent.ended || plan_.hosts[place].local,
+                       .output_is_whole = agent.output_is_whole,
+                       .can_spool = agent.can_spool});
     }
-    const auto leftovers = result_.get().value("leftovers", std::set<MachineId>{});
-    Strings unheard;
-    Strings with_leftovers;
-    for (const auto& [id, agent] : agents_.entries()) {
-      if (agent.ended || agent.joining || lost.contains(id_of(agent)) || plan_.hosts[id].local)
-        continue;
-      unheard.push_back(name(agent));
-      if (leftovers.contains(id_of(agent))) with_leftovers.push_back(name(agent));
-      if (agent.can_spool) continue;
-      result_.note_flaw({{"status", 1},
-                         {"reason", formatted("output may be lost: {} had no room for it in the "
-                                              "working directory or /tmp",
-                                              name(agent))}});
-    }
+    const Strings unheard = result_.account_for_output(hosts, plan_.limits.linger_s > 0);
     if (unheard.empty()) return;
-    // They outlive their engine, so only their own host could say what became of them.
-    if (!with_leftovers.empty() && plan_.limits.linger_s > 0) {
-      result_.note_flaw({{"status", 1},
-                         {"reason", formatted("output may be lost: nothing is known of what ranks "
-                                              "left running on {}",
-                                              list_names(with_leftovers))}});
-    }
     transcript_.console().say(formatted("no last word from {}; any further output is there, in {}",
                                         list_names(unheard), plan_.spool_name("HOST")));
   }
@@ -227,6 +212,10 @@ class Launcher {
       following_ = message.at("following");
     } else if (type == "input_wanted") {
       stdin_.want(message.at("piece"));
+    } else if (type == "input_closed") {
+      Agents::send(agent, "input_whole");
+    } else if (type == "output_whole") {
+      agent.output_is_whole = message.at("whole");
     }
   }
 
@@ -439,10 +428,7 @@ class Launcher {
   }
 
   const std::string& name(const Entry& agent) const { return plan_.hosts[agent.machine].name; }
-  MachineId id_of(const Entry& agent) const {
-    const Host& host = plan_.hosts[agent.machine];
-    return host.is_added() ? host.added_as : agent.machine;
-  }
+  MachineId id_of(const Entry& agent) const { return plan_.id_at(agent.machine); }
   // A host that joins again keeps its name.
   std::string key_of(const Entry& agent) const { return std::to_string(id_of(agent)); }
 

@@ -59,15 +59,16 @@ void SlurmDrains::read_answer() {
   for (const std::string& line : split(std::exchange(answer_, {}), "\n")) {
     if (const Strings words = split(line, " "); words.size() == 2) states[words[0]] = words[1];
   }
-  for (MachineId machine = 0; machine < plan_.hosts.size(); ++machine) {
-    const std::string& state = states[plan_.hosts[machine].slurm.node];
-    if (!state.empty()) follow(machine, state.starts_with("drain") || state.starts_with("fail"));
+  for (MachineId place = 0; place < plan_.hosts.size(); ++place) {
+    const std::string& state = states[plan_.hosts[place].slurm.node];
+    if (!state.empty()) follow(place, state.starts_with("drain") || state.starts_with("fail"));
   }
 }
 
-void SlurmDrains::follow(MachineId machine, bool draining) {
-  if (drained_.contains(machine) == draining) return;
-  const std::vector callee{Callee{plan_.hosts[machine].address, plan_.job_id(), machine}};
+void SlurmDrains::follow(MachineId place, bool draining) {
+  const MachineId machine = plan_.id_at(place);
+  if (machine == kMostMachines || drained_.contains(machine) == draining) return;
+  const std::vector callee{Callee{plan_.hosts[place].address, plan_.job_id(), machine}};
   Survey& order = orders_.try_emplace(machine, poller_, plan_.key, callee).first->second;
   order.ask("drain", {{"machine", machine}, {"draining", draining}});
 }

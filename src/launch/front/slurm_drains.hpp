@@ -20,7 +20,7 @@ class SlurmDrains {
  private:
   void ask_slurm();
   void read_answer();
-  void follow(MachineId machine, bool draining);
+  void follow(MachineId place, bool draining);
 
   const Plan& plan_;
   engine::Poller& poller_;

@@ -57,11 +57,13 @@ class MachineSupervisor final : public engine::Supervisor {
             {[this](Rank rank, pid_t pid) {
                if (attempts_ && pid == 0) attempts_->process_is_ending();
                agent_.send("process", {{"rank", rank}, {"pid", pid}});
+               tell_of_children();
              },
              [this](Rank rank, Halt halt, Time lasted) { events_.rank_halted(rank, halt, lasted); },
              [this](Rank rank, const std::string& why) { cannot_start(rank, why); },
              [this](pid_t pid, int wait_status) {
                if (attempts_) attempts_->child_ended(pid, wait_status);
+               tell_of_children();
              }}),
         later_(std::make_shared<LaterRanks>(
             LaterRanks{plan, parts.binding.value(), std::move(parts.pipes)})),
@@ -244,6 +246,11 @@ class MachineSupervisor final : public engine::Supervisor {
     if (type == "signal") ranks_.signal_all(message.at("signal"));
   }
 
+  void tell_of_children() {
+    if (const bool any = has_children(); std::exchange(has_children_, any) != any)
+      agent_.send("children", {{"any", any}});
+  }
+
   void send_events() {
     Json records = events_.take();
     if (ensemble_ != nullptr) ensemble_->exchange_events(records);
@@ -254,6 +261,7 @@ class MachineSupervisor final : public engine::Supervisor {
   Plan& plan_;
   MachineId self_;
   int lifeline_;
+  bool has_children_ = false;
   engine::Poller poller_;  // for the channels, which outlive the engine
   engine::Engine* engine_ = nullptr;
   Channel agent_;

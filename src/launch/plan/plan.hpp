@@ -75,6 +75,7 @@ struct RemoteStart {
   std::size_t fanout = 64;  // logins under way at once
   std::string mpiexec;      // its path, which is the same on every host
   Address launcher;
+  Key key{};  // for calls to this launcher alone, since a later one may get its port and key file
 };
 
 // What a child would get from the launcher, and a login on another host does not.
@@ -121,7 +122,8 @@ struct Plan {
   bool stand_ins = false;
   bool reads_stdin = true;
   bool interactive = false;  // the launcher's input is a terminal
-  // For a host that joins the running job: whom to ask, and for how long the job has run.
+  // For a host that joins the running job: whom to ask, and for how long the job has run, less
+  // its suspensions.
   std::vector<Address> members;
   double age_s = 0;
 
@@ -136,6 +138,10 @@ struct Plan {
   std::vector<Rank> ranks_on(MachineId machine) const;
   std::size_t program_of(Rank rank) const;
   std::size_t first_hosts() const;  // with which the job started
+  // By which the job knows the host at that place in `hosts`.
+  MachineId id_at(MachineId place) const {
+    return hosts[place].is_added() ? hosts[place].added_as : place;
+  }
   bool on_loopback() const;
   bool share_host(MachineId one, MachineId other) const;
   // Rank 0 reads the launcher's own descriptor where it can. A terminal would stop its machine.

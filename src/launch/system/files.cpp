@@ -28,9 +28,9 @@ Pipe make_pipe() {
   return {Fd(ends[0]), Fd(ends[1])};
 }
 
-bool holds_unread_bytes(const Fd& pipe) {
+std::size_t unread_bytes(const Fd& pipe) {
   int unread = 0;
-  return ioctl(pipe.get(), FIONREAD, &unread) == 0 && unread > 0;
+  return ioctl(pipe.get(), FIONREAD, &unread) == 0 ? unread : 0;
 }
 
 void set_nonblocking(int fd) {

@@ -17,7 +17,7 @@ struct Pipe {
 };
 
 Pipe make_pipe();
-bool holds_unread_bytes(const Fd& pipe);
+std::size_t unread_bytes(const Fd& pipe);
 void set_nonblocking(int fd);
 std::string read_to_end(int fd);
 // Throws UserError, with a message that calls the file `what`.
