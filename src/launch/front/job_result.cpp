@@ -40,6 +40,8 @@ Strings JobResult::account_for_output(const std::vector<LastWord>& hosts, bool l
     const bool may_hold_output = leftovers.contains(host.machine) && !host.output_is_whole;
     if (lost.contains(host.machine)) {
       if (may_hold_output && !is_ensemble_) lost_with_output.push_back(host.name);
+    } else if (!host.has_ended && host.hung_up) {  // too late for the engines to call it a crash
+      if (!host.output_is_whole && !is_ensemble_) lost_with_output.push_back(host.name);
     } else if (!host.has_ended) {
       unheard.push_back(host.name);
       if (may_hold_output && leftovers_matter) with_leftovers.push_back(host.name);

@@ -14,6 +14,7 @@ class JobResult {
     MachineId machine = 0;
     std::string name;
     bool has_ended = false;
+    bool hung_up = false;  // as it does when it dies
     bool output_is_whole = false;
     bool can_spool = false;
   };

@@ -150,6 +150,7 @@ class Launcher {
       hosts.push_back({.machine = id_of(agent),
                        .name = name(agent),
                        .has_ended = agent.ended || plan_.hosts[place].local,
+                       .hung_up = agent.hung_up,
                        .output_is_whole = agent.output_is_whole,
                        .can_spool = agent.can_spool});
     }
