@@ -91,7 +91,7 @@ void Agents::accept_caller() {
   };
   const auto lost = [this, &caller](const std::string&, int error) {
     if (caller.agent == nullptr) return;
-    caller.agent->hung_up = error == 0;
+    caller.agent->hung_up = error == 0 || error == EPIPE;  // the latter for a write after its close
     handlers_.lost(*caller.agent);
   };
   caller.channel =
