@@ -7,6 +7,7 @@
 #include "mpi/message/agreement.hpp"
 #include "mpi/message/finalize_probe.hpp"
 #include "mpi/message/freed_receives.hpp"
+#include "mpi/message/hidden_comms.hpp"
 #include "mpi/message/receiver.hpp"
 #include "mpi/message/sender.hpp"
 #include "mpi/port/revoked.hpp"
@@ -16,6 +17,7 @@ namespace {
 
 using TaskList = boost::intrusive::list<Task, boost::intrusive::constant_time_size<false>>;
 
+auto& cut_off_ranks = *new std::vector<Rank>;
 TaskList tasks;
 TaskList calling_tasks;  // those that may run the program's code
 auto& pieces = *new std::unordered_map<Rank, std::vector<std::byte>>;  // of each sender's frame
@@ -73,6 +75,8 @@ class Dispatcher final : public port::Listener {
         const auto frame = take_frame<StreamFrame>(payload);
         return receiver.on_early(source, frame, payload);
       }
+      case FrameKind::kPush:
+        return receiver.on_push(source, take_frame<StreamFrame>(payload));
       case FrameKind::kCancel:
         return receiver.on_cancel(source, take_frame<StreamFrame>(payload));
       case FrameKind::kCancelled:
@@ -101,7 +105,8 @@ class Dispatcher final : public port::Listener {
       case FrameKind::kInquiry:
         return inquiries::on_inquiry(source);
       case FrameKind::kFinalizing:
-        return inquiries::on_answer(source);
+      case FrameKind::kFailing:
+        return inquiries::on_answer(source, kind);
       case FrameKind::kHaveYouSentAll:
         return freed_receives::on_question(source);
       case FrameKind::kSentAll:
@@ -117,12 +122,13 @@ class Dispatcher final : public port::Listener {
 
   void on_news() override {
     ++news_count;
-    detail::cut_off_ranks.clear();
+    cut_off_ranks.clear();
     if (port::lost_majority()) {
       port::for_each_in_family([](Rank rank) {
-        if (port::cut_off(rank) && !port::failed(rank)) detail::cut_off_ranks.push_back(rank);
+        if (port::cut_off(rank) && !port::failed(rank)) cut_off_ranks.push_back(rank);
       });
     }
+    hidden_comms::on_news();
     sender.on_news();
     receiver.on_news();
     agreements::on_news();
@@ -146,6 +152,7 @@ Dispatcher dispatcher;
 void start() {
   on_comm_end = [](const Comm& comm) {
     receiver.close(comm.context, !comm.failed().empty());
+    hidden_comms::remove(comm.context);
     agreements::retire(comm.context);
     if (on_context_end != nullptr) on_context_end(comm.context);
     port::note_context_ended(comm.context);
@@ -159,7 +166,7 @@ void finish() {
 }
 
 std::optional<Rank> first_cut_off(const Group& group) {
-  for (const Rank rank : detail::cut_off_ranks) {
+  for (const Rank rank : cut_off_ranks) {
     if (group.contains(rank)) return rank;
   }
   return std::nullopt;
