@@ -24,11 +24,19 @@ def setting(name: str) -> str:
     return rf"(?im)^([^#!\n]*\b{name}\s*=\s*)([^,\s]+)"
 
 
+def value_of(namelist: str, name: str) -> str:
+    """Empty if it is not set. Of several settings the last counts, as it does for the model."""
+    values: list[str] = [found[2] for found in re.finditer(setting(name), namelist)]
+    return values[-1].lower() if values else ""
+
+
 def number(namelist: str, name: str) -> float:
-    found = re.search(setting(name), namelist)
-    if not found:
-        sys.exit(f"the file data must set {name}")
-    return float(found[2].lower().replace("d", "e"))
+    value = value_of(namelist, name) or sys.exit(f"the file data must set {name}")
+    return float(value.replace("d", "e"))
+
+
+def is_on(namelist: str, name: str) -> bool:
+    return value_of(namelist, name).lstrip(".").startswith("t")
 
 
 def steps_of(namelist: str) -> range:
@@ -62,9 +70,20 @@ def pickup_flaw(suffix: str) -> str:
     return f"tiles of {missing[0]}.{suffix} are missing" if missing else ""
 
 
-def fetch_newest_pickup(previous: Path, steps: range) -> int:
-    """Copies before it verifies, since a frozen machine may still write there."""
+def finished_steps(previous: Path, namelist: str) -> set[int]:
+    """A file that all ranks write has its full size before each has. So a later one must follow,
+    unless that attempt had only fetched it."""
     written = {int(file.name.split(".")[1]) for file in previous.glob("pickup.[0-9]*.meta")}
+    if not is_on(namelist, "globalFiles") or is_on(namelist, "useSingleCpuIO"):
+        return written
+    data = previous / "data"
+    began = value_of(data.read_text("latin-1"), "nIter0") if data.exists() else ""
+    return {step for step in written if step < max(written) or str(step) == began}
+
+
+def fetch_newest_pickup(previous: Path, namelist: str) -> int:
+    """Copies before it verifies, since a frozen machine may still write there."""
+    steps, written = steps_of(namelist), finished_steps(previous, namelist)
     for step in sorted((step for step in written if step in steps[1:]), reverse=True):
         suffix = f"{step:010}"
         copies = [shutil.copy(file, ".") for file in previous.glob(f"pickup*.{suffix}.*")]
@@ -90,7 +109,7 @@ def prepare(folders: list[str]) -> None:
         Path(name).symlink_to(file)
     start, previous = steps.start, os.environ.get("TIDELOCK_PREVIOUS")
     if previous and not Path(previous, BLOWN_UP).exists():
-        start = fetch_newest_pickup(Path(previous), steps)
+        start = fetch_newest_pickup(Path(previous), namelist)
     for name, value in ("nIter0", start), ("nTimeSteps", steps.stop - start):
         namelist = re.sub(setting(name), rf"\g<1>{value}", namelist)
     Path("data").write_text(namelist, "latin-1")

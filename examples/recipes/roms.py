@@ -24,8 +24,9 @@ def line_of(keyword: str) -> re.Pattern[str]:
 
 
 def value_of(script: str, keyword: str) -> float:
-    if line := line_of(keyword).search(script):
-        return float(re.sub("[dD]", "e", line[2]))
+    """Of several settings the last counts, as it does for the model."""
+    if lines := line_of(keyword).findall(script):
+        return float(re.sub("[dD]", "e", lines[-1][1]))
     sys.exit(f"the input script must set {keyword}")
 
 
