@@ -233,6 +233,7 @@ def start_on_small_disk(ensemble, options, script):
     ensemble.state.mkdir()
     mount = 'mount -t tmpfs -o size=1m none state && exec "$@"'
     prefix = ["unshare", "-rm", "sh", "-c", mount, "sh"]
+    script = f"until [ -s ../../.tidelock/log-* ]; do sleep 0.01; done; {script}"
     return ensemble.start(f"{options} -n 1 --slots 1", prefix=prefix, command=["sh", "-c", script])
 
 
