@@ -29,7 +29,9 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
-  for (int i = 0; i < kFields * kCells; ++i) fields[i / kCells][i % kCells] = 1 + i / kCells;
+  for (int i = 0; i < kFields; ++i) {
+    for (int cell = 0; cell < kCells; ++cell) fields[i][cell] = 1 + i;
+  }
 
   MPI_Datatype part;
   MPI_File file;
@@ -55,7 +57,8 @@ int main(int argc, char** argv) {
 
   static double got[kFields][kCells];
   MPI_File_read_at_all(file, before, got, kFields * kCells, MPI_DOUBLE, MPI_STATUS_IGNORE);
-  const int ok = failed == kFields && others_failed == 0 && memcmp(got, fields, sizeof got) == 0;
+  const int ok =
+      failed == kFields && others_failed == 0 && memcmp((char*)got, (char*)fields, sizeof got) == 0;
   printf(
       "RESULT name=retried_iwrites ok=%d failed=%d others_failed=%d pointer_before=%lld after=%lld "
       "fields=%g,%g\n",
