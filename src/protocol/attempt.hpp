@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,7 @@ enum class AttemptCause : std::uint8_t {
   kMachine,
   kDrained,
   kStopped,
+  kUnrunnable,  // a machine could not start the program, which no member can help
 };
 
 struct AttemptStart {
@@ -48,6 +50,9 @@ struct AttemptResult {
   bool prepared = false;                     // its prepare command succeeded, or there is none
   int status = 0;                            // of the program, or of the command that failed
   std::string reason;                        // for people; may be empty
+  // Where it failed. The agreed result has this only if that may be why, and the other machines
+  // have room for it.
+  std::optional<MachineId> suspect;
 
   friend auto operator<=>(const AttemptResult&, const AttemptResult&) = default;
 };

@@ -7,6 +7,7 @@ namespace tidelock::protocol {
 
 // With which a machine leaves an ensemble whose members remain to be run.
 inline constexpr int kUnfinishedStatus = 75;
+inline constexpr int kUnrunnableStatus = 126;
 
 enum class AttemptStep : std::uint8_t {
   kPrepare,  // on its first machine: make its folder, and run the prepare command

@@ -61,10 +61,10 @@ void Machine::note_killed_rank(LocalWorld& world, Rank rank, int signal) {
                                     number_of(directory_.world_rank_of(rank)),
                                     directory_.machine(self_).name, signal, strsignal(signal));
   // Without a status, so that the world's verdict counts if it has a reason of its own.
-  const AttemptProgress flaw{{.cause = AttemptCause::kProgram, .reason = why},
+  const AttemptProgress flaw{{.cause = AttemptCause::kProgram, .reason = why, .suspect = self_},
                              AttemptProgress::kFlawed};
   const AttemptProgress doom{
-      {.cause = AttemptCause::kKilled, .status = 128 + SIGKILL, .reason = why},
+      {.cause = AttemptCause::kKilled, .status = 128 + SIGKILL, .reason = why, .suspect = self_},
       AttemptProgress::kDoomed};
   note_in_attempt(world, signal == SIGKILL ? doom : flaw);
 }
@@ -77,7 +77,7 @@ void Machine::stop_attempt(WorldId id, AttemptCause cause, const std::string& wh
   if (!state || state->progress.has(AttemptProgress::kWarned)) return;
   const bool has_run = state->verdict && std::ranges::all_of(world.ranks, &LocalRank::ended);
   const bool is_moot = state->is_aborted || (has_run && cause != AttemptCause::kStalled);
-  if (is_moot && cause != AttemptCause::kStopped && world.attempt.step != AttemptStep::kCheck)
+  if (is_moot && cause < AttemptCause::kStopped && world.attempt.step != AttemptStep::kCheck)
     return;
   note_in_attempt(
       world, {{.cause = cause, .status = 128 + SIGTERM, .reason = why}, AttemptProgress::kWarned});
@@ -93,10 +93,12 @@ void Machine::step_ended(WorldId id, const Verdict& verdict) {
   const AttemptStep step = std::exchange(world.attempt.step, std::nullopt).value();
   if (verdict.status != 0) {
     // After a machine's ranks, those of another may still be saving.
-    note_in_attempt(
-        world,
-        {{.cause = cause_of(step, verdict), .status = verdict.status, .reason = verdict.reason},
-         step == AttemptStep::kCollect ? AttemptProgress::kFlawed : AttemptProgress::kDoomed});
+    note_in_attempt(world, {{.cause = cause_of(step, verdict),
+                             .status = verdict.status,
+                             .reason = verdict.reason,
+                             .suspect = self_},
+                            step == AttemptStep::kCollect ? AttemptProgress::kFlawed
+                                                          : AttemptProgress::kDoomed});
   } else if (step == AttemptStep::kPrepare) {
     note_in_attempt(world, {{.prepared = true}});
   } else if (step == AttemptStep::kCheck) {
@@ -131,6 +133,9 @@ void Machine::interrupt_attempt(LocalWorld& world, const AttemptState& state) {
     for (LocalRank& rank : world.ranks) rank.dismissed |= !rank.ended;
     attempts_->warn_attempt(world.progress.world, state.progress.result.cause);
   }
+  const bool may_fail_calls = std::ranges::any_of(world.ranks, &LocalRank::paused);
+  if (may_fail_calls && state.progress.result.cause < AttemptCause::kStalled)
+    note_in_attempt(world, {{.cause = AttemptCause::kStalled, .reason = "a rank was paused"}});
   if (!state.is_aborted) return;
   if (!attempt.aborted_at) attempt.aborted_at = running();
   const bool is_due = running() - *attempt.aborted_at >= 2 * timing::kVerdictSpread;
@@ -184,8 +189,10 @@ void Machine::judge_attempt(LocalWorld& world, const AttemptState& state) {
   const AttemptProgress& progress = state.progress;
   if (verdict.status != 0 || state.is_aborted || progress.has(AttemptProgress::kDoomed) ||
       progress.has(AttemptProgress::kFlawed)) {
-    world.progress.attempt.merge(
-        {{.cause = AttemptCause::kProgram, .status = verdict.status, .reason = verdict.reason}});
+    world.progress.attempt.merge({{.cause = AttemptCause::kProgram,
+                                   .status = verdict.status,
+                                   .reason = verdict.reason,
+                                   .suspect = progress.result.suspect}});
   } else if (attempts_->has_check()) {
     run_step(world, AttemptStep::kCheck);
   } else if (!progress.has(AttemptProgress::kWarned)) {

@@ -60,12 +60,13 @@ def test_an_abort_a_crash_or_a_hang_touches_no_other_attempt(ensemble):
         command=[ensemble.mpi.program("members/faulty")],
     )
     eventually(lambda: (ensemble.state / "kill/1").exists())
-    eventually(lambda: expected.items() <= causes(ensemble).items())
+    eventually(lambda: all(causes(ensemble)[name][:1] == its for name, its in expected.items()))
     assert "member good, attempt 1: 3 ranks (0-2) on " in ensemble.tool("status")
     eventually(lambda: json.loads(ensemble.tool("status", "--json"))["ranks"] == 3)
     ensemble.hold.unlink()
     ensemble.end(run, 1)
     assert ensemble.done() == {"good": 1} and read(ensemble, "good/1/stdout") == "3\n"
+    assert causes(ensemble) == {"good": [None]} | {name: 2 * its for name, its in expected.items()}
 
 
 def test_the_check_sees_whole_lines_from_every_machine_and_filter(ensemble):

@@ -9,7 +9,6 @@ import time
 import pytest
 
 from harness.faults import deliver
-from harness.known_issues import KNOWN_ISSUE, require
 from harness.process import eventually, state
 from members.machines import engine_of
 
@@ -105,11 +104,17 @@ def start_share(ensemble, net, host, options, hosts=None, wrapper=()):
     return ensemble.start(f"{options} -n 1 --expel-after 5", *share, prefix=prefix)
 
 
-def test_a_host_that_hears_the_end_before_the_last_results_has_the_runs_status(ensemble, network):
-    net = network(3)
+@pytest.mark.parametrize("silent", [0, 1])
+def test_a_host_that_hears_the_end_before_the_last_results_has_the_runs_status(
+    ensemble, network, silent
+):
+    net = network(3 + 2 * silent)
     ensemble.hold.touch()
     shares = [start_share(ensemble, net, host, "--members 2") for host in net.hosts]
     ensemble.await_running("0/1", "1/1")
+    if silent:
+        shares.pop().signal_all(signal.SIGSTOP)
+        shares[0].wait_for("silent|unreachable")
     net.isolate(2)
     ensemble.hold.unlink()
     eventually(lambda: len(ensemble.done()) == 2)
@@ -204,29 +209,6 @@ def test_a_run_that_cannot_record_results_ends_with_75_and_can_go_on(ensemble):
     log.unlink()
     ensemble.run("--members 1 -n 1")
     assert ensemble.done() == ensemble.attempts()
-
-
-@pytest.mark.unsanitized
-@KNOWN_ISSUE
-def test_a_folder_that_hangs_on_the_first_host_holds_up_no_other_s_member(ensemble, network):
-    net = network(2)
-    gate = ensemble.home / "stuck"
-    library = ensemble.mpi.program("preload/libstuck_sync.so")
-    stuck = ["env", f"LD_PRELOAD={library}", f"STUCK_WHILE={gate}"]
-    ensemble.hold.touch()
-    first = start_share(ensemble, net, 0, "--members 2", wrapper=stuck)
-    second = start_share(ensemble, net, 1, "--members 2")
-    ensemble.await_running("0/1", "1/1")
-    gate.touch()
-    ensemble.hold.unlink()
-    eventually(lambda: gate.stat().st_size > 0)
-    time.sleep(6)  # longer than --expel-after
-    done_meanwhile = ensemble.done()
-    gate.unlink()
-    first.wait()
-    second.wait()
-    assert ensemble.done().keys() == {"0", "1"}
-    require("1" in done_meanwhile, done_meanwhile)
 
 
 def start_on_small_disk(ensemble, options, script):

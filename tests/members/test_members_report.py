@@ -40,10 +40,14 @@ def test_members_and_losses_are_reported_during_a_run_and_after_it(mpi, ensemble
 
     found = report()
     assert [member["name"] for member in found["members"]] == NAMES
-    assert stories(found) == [("done", ["machine", None]), ("failed", ["check"]), ("done", [None])]
-    hit, failed = (member["attempts"][0] for member in found["members"][:2])
+    assert stories(found) == [
+        ("done", ["machine", None]),
+        ("failed", ["check"] * 2),
+        ("done", [None]),
+    ]
+    (hit, _), failed = (member["attempts"] for member in found["members"][:2])
     assert [loss["host"] for loss in found["losses"]] == hit["hosts"][:1]
-    seconds = sum(attempt["end"] - attempt["start"] for attempt in (hit, failed))
+    seconds = sum(attempt["end"] - attempt["start"] for attempt in (hit, *failed))
     assert found["core_hours_lost"] == pytest.approx(2 * seconds / 3600) and seconds > 0
     assert [each["status"] for each in found["jobs"]] == [1]
     assert "2 done, 1 failed; failed: blows up" in Tool(mpi)("report", ensemble.state).stdout

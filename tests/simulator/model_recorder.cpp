@@ -14,7 +14,9 @@ constexpr Budgets kBudgets{.restarts = 3, .retries = 1};
 // From its attempts alone.
 MemberState state_by_the_rules(const Member& member) {
   std::map<Ending, std::uint32_t> count;
-  for (const Attempt& attempt : member.attempts) ++count[attempt.ending];
+  for (const Attempt& attempt : member.attempts) count[attempt.ending] += attempt.excused ? 0 : 1;
+  require(std::ranges::count(member.attempts, true, &Attempt::excused) <= 1,
+          "a member is excused twice");
   using enum Ending;
   if (count[kDone] > 0) return MemberState::kDone;
   if (count[kRunning] > 0) return MemberState::kRunning;
@@ -22,6 +24,15 @@ MemberState state_by_the_rules(const Member& member) {
       count[kMachine] + count[kKilled] + count[kStalled] + count[kSlow] > kBudgets.restarts ||
       count[kPrepare] + count[kProgram] + count[kCheck] > kBudgets.retries;
   return is_over ? MemberState::kFailed : MemberState::kWaiting;
+}
+
+bool may_wait_for_other_machines(const Member& member) {
+  using enum Ending;
+  const auto is_suspect = [](const Attempt& each) {
+    return std::set{kKilled, kStalled, kPrepare, kProgram, kCheck}.contains(each.ending);
+  };
+  return std::ranges::any_of(member.attempts, &Attempt::excused) ||
+         std::ranges::count_if(member.attempts, is_suspect) > 1;
 }
 
 }  // namespace
@@ -80,7 +91,9 @@ void ModelRecorder::write() {
 void ModelRecorder::check_starts(const History& known, const std::vector<MachineOffer>& offers,
                                  const std::vector<protocol::AttemptStart>& starts) const {
   std::size_t free = 0;
+  std::size_t slots = 0;
   for (const MachineOffer& offer : offers) {
+    slots += offer.state == MachineOffer::State::kGone ? 0 : offer.slots;
     if (offer.state == MachineOffer::State::kAway || offer.state == MachineOffer::State::kGone)
       continue;
     for (const SlotRun& run : offer.free) free += run.count;
@@ -89,7 +102,9 @@ void ModelRecorder::check_starts(const History& known, const std::vector<Machine
   std::vector<protocol::AttemptId> due;
   for (std::uint32_t index = 0; index < known.members.size() && due.size() < room; ++index) {
     const Member& member = known.members[index];
-    if (state_by_the_rules(member) == MemberState::kWaiting)
+    const bool starts_now = due.size() < starts.size() && starts[due.size()].id.member == index;
+    const bool is_passed_over = !starts_now && free < slots && may_wait_for_other_machines(member);
+    if (state_by_the_rules(member) == MemberState::kWaiting && !is_passed_over)
       due.push_back({index, static_cast<std::uint32_t>(member.attempts.size() + 1)});
   }
   require(std::ranges::equal(starts, due, {}, &protocol::AttemptStart::id),

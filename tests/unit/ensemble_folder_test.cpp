@@ -37,7 +37,8 @@ History any_history(Random& random) {
                             few(), few()};
     for (std::uint32_t number = 1, last = few(); number <= last; ++number) {
       member.attempts.push_back({number, few(), Strings(few(), "host"), few(), few(),
-                                 static_cast<Ending>(random() % 11), "a \"reason\"\n"});
+                                 static_cast<Ending>(random() % 11), "a \"reason\"\n",
+                                 number == 2});
     }
     history.members.push_back(member);
   }
@@ -100,7 +101,7 @@ TEST(EnsembleText, NonsenseWithARightChecksumCrashesNoReader) {
 }
 
 TEST(EnsembleText, ALaterVersionIsNotDamage) {
-  EXPECT_EQ(error_of([] { decode_history(line_with_checksum(R"({"version":2})") + "?", "file"); }),
+  EXPECT_EQ(error_of([] { decode_history(line_with_checksum(R"({"version":3})") + "?", "file"); }),
             FileError::kLaterVersion);
 }
 

@@ -1,5 +1,6 @@
 #include "launch/ensemble/ensemble.hpp"
 
+#include <csignal>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -17,6 +18,7 @@ constexpr Time kProgressEvery = 250ms;
 constexpr Time kTryEvery = 500ms;
 constexpr Time kLogRunEvery = 60s;
 constexpr Time kTimeForLastRecords = 2s;
+constexpr int kLooksPerPatience = 5;
 
 bool is_due(Time& at, Time now, Time interval) {
   if (now < at) return false;
@@ -72,6 +74,15 @@ void Ensemble::begin() {
   scheduler_.emplace(folder_->read_start(), plan_.ensemble.leave_slow,
                      static_cast<ensemble::Scheduler::Host&>(*this));
   recorder_ = new Recorder(*folder_);
+}
+
+void Ensemble::ended(protocol::AttemptId id, const protocol::AttemptResult& result) {
+  scheduler_->ended(id, result);
+  const ensemble::Member& member = scheduler_->history().members[id.member];
+  const ensemble::Attempt& attempt = member.attempts.back();
+  if (attempt.ending == ensemble::Ending::kDone && !scheduler_->is_leading() &&
+      attempt.hosts.at(0) == machine_name(self_))
+    done_lately_.push_back({member.name, attempt});
 }
 
 AttemptSetup Ensemble::setup(protocol::AttemptId id) {
@@ -138,12 +149,32 @@ void Ensemble::log_run(std::optional<int> status) {
   recorder_->log(encode_run(run));
 }
 
+// A machine whose folder hangs can neither end its attempts nor lead. It goes as by a crash, once
+// it has said why, since its threads may never return.
+void Ensemble::watch_folder() {
+  if (is_leaving_) raise(SIGKILL);
+  clock_.advance();
+  const Time now = clock_.running();
+  const bool is_idle = recorder_->is_idle();
+  const Time interval = from_seconds(plan_.limits.expel_after_s) / kLooksPerPatience;
+  if (!is_idle && scheduler_->tally().running == 0) look_at_ = now + interval;  // as in tick()
+  if (is_idle && is_due(look_at_, now, interval))
+    recorder_->look_after(std::exchange(done_earlier_, std::exchange(done_lately_, {})));
+  is_leaving_ = watch_.hangs_only_here(now, !is_idle && recorder_->trouble().empty(),
+                                       files_->syncs_done(), scheduler_->tally().done);
+  if (is_leaving_)
+    add_event("ensemble_folder",
+              formatted("{} leaves the run, since {} hangs there and works elsewhere",
+                        machine_name(self_), files_->path_of("")));
+}
+
 auto Ensemble::tick(Time now) -> std::optional<Ending> {
   const std::string trouble = recorder_->trouble();
   if (recorder_->is_taken_over()) {
     if (std::exchange(has_given_up_, true)) return std::nullopt;
     return Ending{kUnfinishedStatus, recorder_->trouble()};
   }
+  watch_folder();
   if (!scheduler_->is_leading()) return std::nullopt;
   if (!std::exchange(has_trouble_, !trouble.empty()) && !trouble.empty())
     add_event("ensemble_folder", trouble + "; no member starts until results can be recorded");
@@ -170,10 +201,13 @@ void Ensemble::exchange_events(Json& records) {
 void Ensemble::finish(Json& outcome, bool was_concluded) {
   const bool counts = outcome.at("majority") && !recorder_->is_taken_over();
   const int agreed = outcome.at("status");
-  // The leader's last word can come before the results that it rests on.
-  const bool is_behind =
-      was_concluded && agreed != kUnfinishedStatus && scheduler_->tally().left() > 0;
-  const bool holds = is_behind || agreed == scheduler_->tally().status();
+  // While a machine is silent, the leader's last word travels as an abort, but with no reason.
+  const bool is_leaders =
+      was_concluded || (outcome.value("reason", "").empty() && !outcome.at("retired"));
+  // It can come before the results that it rests on.
+  const bool is_behind = is_leaders && agreed <= 1 && scheduler_->tally().left() > 0;
+  const bool holds =
+      is_behind || agreed == protocol::kUnrunnableStatus || agreed == scheduler_->tally().status();
   const int status = counts && holds ? agreed : kUnfinishedStatus;
   outcome["ensemble_status"] = status;
   if (!counts) return;

@@ -2,6 +2,9 @@
 // tells the user what becomes of the members.
 #pragma once
 
+#include "base/clock.hpp"
+#include "base/running_clock.hpp"
+#include "launch/ensemble/folder_watch.hpp"
 #include "launch/ensemble/recorder.hpp"
 #include "launch/folder/folder_claim.hpp"
 #include "launch/link/json.hpp"
@@ -21,9 +24,7 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   void begin();
 
   void started(const protocol::AttemptStart& start) override { scheduler_->started(start); }
-  void ended(protocol::AttemptId id, const protocol::AttemptResult& result) override {
-    scheduler_->ended(id, result);
-  }
+  void ended(protocol::AttemptId id, const protocol::AttemptResult& result) override;
   void set_leading(bool leading) override { scheduler_->set_leading(leading); }
   std::vector<protocol::AttemptStart> next(
       const std::vector<protocol::MachineOffer>& offers) override {
@@ -55,6 +56,7 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
 
   void begin_run(std::uint32_t number);
   void tell_of_failures();
+  void watch_folder();
   void log_run(std::optional<int> status);
   Json& add_event(std::string_view event, const std::string& text);
 
@@ -65,6 +67,13 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   Recorder* recorder_ = nullptr;
   FolderClaim claim_;
   std::optional<ensemble::Scheduler> scheduler_;
+  RunningClock clock_{read_clock, 1s};
+  FolderWatch watch_{from_seconds(plan_.limits.expel_after_s)};
+  // Attempts that succeeded here. The leader has until the look after next to record them.
+  std::vector<MemberAttempt> done_lately_;
+  std::vector<MemberAttempt> done_earlier_;
+  Time look_at_{};
+  bool is_leaving_ = false;
   Json events_ = Json::array();
   std::string progress_told_;
   bool has_trouble_ = false;

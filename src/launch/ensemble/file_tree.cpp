@@ -86,9 +86,12 @@ void RealFileTree::remove(const std::string& name) {
 
 void RealFileTree::sync(const std::string& name) try {
   std::error_code unknown;
-  if (fs::is_directory(path_of(name), unknown)) return engine::Folder(path_of(name)).sync_names();
-  const Fd file = open(name, O_RDONLY | O_NONBLOCK);
-  if (fsync(file.get()) != 0) insist(name, errno);
+  if (fs::is_directory(path_of(name), unknown)) {
+    engine::Folder(path_of(name)).sync_names();
+  } else if (const Fd file = open(name, O_RDONLY | O_NONBLOCK); fsync(file.get()) != 0) {
+    insist(name, errno);
+  }
+  ++syncs_done_;
 } catch (const FileError& error) {
   excuse(name, error);
 }

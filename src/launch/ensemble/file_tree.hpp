@@ -1,6 +1,7 @@
 // The files under an ensemble's folder, by relative name. Tests put a model in their place.
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "base/fd.hpp"
@@ -54,6 +55,8 @@ class RealFileTree final : public FileTree {
   void sync_all(const std::string& folder) override;
   std::string path_of(const std::string& name) const override;
 
+  std::uint64_t syncs_done() const { return syncs_done_; }
+
  private:
   void insist(const std::string& name, int error) const;
   Fd open(const std::string& name, int flags) const;
@@ -61,6 +64,7 @@ class RealFileTree final : public FileTree {
   void excuse(const std::string& name, const protocol::disk::FileError& error) const;
 
   const std::string root_;
+  std::atomic<std::uint64_t> syncs_done_ = 0;
 };
 
 }  // namespace tidelock::launch

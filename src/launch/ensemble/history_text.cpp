@@ -14,7 +14,7 @@ namespace {
 using ensemble::History;
 using protocol::disk::FileError;
 
-constexpr int kVersion = 1;
+constexpr int kVersion = 2;
 constexpr std::size_t kPrefix = 17;  // a checksum and a space
 
 std::string prefix_for(std::string_view text) {
@@ -96,7 +96,8 @@ class Reader {
          .start = record.at("start"),
          .end = record.at("end"),
          .ending = ensemble::ending_named(record.at("ending").get<std::string>()).value(),
-         .reason = record.at("reason")},
+         .reason = record.at("reason"),
+         .excused = record.value("excused", false)},
         budgets);
   }
 
@@ -115,7 +116,8 @@ std::string encode_attempt(const std::string& member, const ensemble::Attempt& a
                   {"start", attempt.start},
                   {"end", attempt.end},
                   {"ending", name_of(attempt.ending)},
-                  {"reason", attempt.reason}});
+                  {"reason", attempt.reason},
+                  {"excused", attempt.excused}});
 }
 
 std::string encode_run(const ensemble::Run& run) {

@@ -41,6 +41,10 @@ void Recorder::confirm() {
   add_work([](Work& work) { work.confirm = true; });
 }
 
+void Recorder::look_after(std::vector<MemberAttempt> done) {
+  add_work([&](Work& work) { work.to_look_after = std::move(done); });
+}
+
 bool Recorder::is_idle(Time patience) {
   std::unique_lock lock(mutex_);
   return changed_.wait_for(lock, patience, [this] { return !waiting_ && !is_busy_; });
@@ -71,6 +75,7 @@ void Recorder::write(const std::vector<MemberAttempt>& attempts) {
 
 void Recorder::carry_out(Work& work) {
   if (work.confirm) folder_.confirm();
+  if (work.to_look_after) write(folder_.unlinked(*work.to_look_after));
   if (work.history) write(folder_.lacking(*work.history));
   work.history.reset();
   write(work.attempts);

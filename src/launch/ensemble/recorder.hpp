@@ -21,6 +21,8 @@ class Recorder {
   void log(const std::string& lines);
   // Finds out whether the run still has the folder, and shows a second command that it lives.
   void confirm();
+  // Syncs the folder, which shows whether it answers. Then records those that lack their link.
+  void look_after(std::vector<MemberAttempt> done);
 
   // Whether all is written, after waiting up to `patience` for that.
   bool is_idle(Time patience = {});
@@ -35,6 +37,7 @@ class Recorder {
     std::vector<MemberAttempt> attempts;
     std::string lines;
     bool confirm = false;
+    std::optional<std::vector<MemberAttempt>> to_look_after;
   };
 
   template <class Change>

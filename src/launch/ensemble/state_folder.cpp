@@ -282,6 +282,12 @@ bool StateFolder::lacks_link(const std::string& member, const ensemble::Attempt&
   return false;
 }
 
+std::vector<MemberAttempt> StateFolder::unlinked(std::vector<MemberAttempt> attempts) {
+  files_.sync("");
+  std::erase_if(attempts, [&](const auto& each) { return !lacks_link(each.member, each.attempt); });
+  return attempts;
+}
+
 // Each step is taken for all before the next, so that one commit of a journal can serve them all.
 void StateFolder::make_links(std::vector<MemberAttempt> attempts) {
   std::erase_if(attempts, [&](const auto& each) { return !lacks_link(each.member, each.attempt); });

@@ -57,6 +57,8 @@ class StateFolder {
   void confirm();
   // What the logs and links do not yet say of this run's attempts.
   std::vector<MemberAttempt> lacking(const ensemble::History& known);
+  // Those that have yet to get their link. It syncs the folder even if there are none.
+  std::vector<MemberAttempt> unlinked(std::vector<MemberAttempt> attempts);
   // One that succeeded must have been synced. It is logged, and then gets the link.
   void record(const std::vector<MemberAttempt>& attempts);
   void log(const std::string& lines);

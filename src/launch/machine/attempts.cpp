@@ -116,7 +116,11 @@ std::function<RankSpec()> Attempts::specify_rank(Rank rank) const {
 }
 
 void Attempts::rank_not_started(Rank rank, const std::string& why) {
-  engine_->abort_world(engine_->directory().world_of(rank), {126, why});
+  const WorldId world = engine_->directory().world_of(rank);
+  // All members have the same program, unlike their input.
+  if (why.starts_with("cannot run ") && attempts_.contains(world))
+    blame_machine(world, AttemptCause::kUnrunnable, why, false);
+  engine_->abort_world(world, {protocol::kUnrunnableStatus, why});
 }
 
 void Attempts::in_thread(WorldId world, std::function<void(const AttemptSpec&)> task,
@@ -126,7 +130,7 @@ void Attempts::in_thread(WorldId world, std::function<void(const AttemptSpec&)> 
                           const Verdict& verdict, bool is_folders_fault) {
     const auto found = attempts_.find(world);
     if (found == attempts_.end() || found->second.step != step) return;  // it was given up
-    if (is_folders_fault) blame_folder(world, verdict.reason, has_waited);
+    if (is_folders_fault) blame_machine(world, AttemptCause::kStopped, verdict.reason, has_waited);
     verdict.status == 0 ? then() : conclude_step(world, verdict);
   };
   attempt.spec->thread->post(
@@ -144,14 +148,16 @@ void Attempts::in_thread(WorldId world, std::function<void(const AttemptSpec&)> 
 }
 
 // No budget limits these, so a machine whose trouble lasts must not draw one member after another.
-void Attempts::blame_folder(WorldId world, const std::string& why, bool has_waited) {
+void Attempts::blame_machine(WorldId world, AttemptCause cause, const std::string& why,
+                             bool has_waited) {
   advance_clock();
-  if (!folder_failed_at_) folder_failed_at_ = clock_.running();
-  const bool lasts = has_waited || attempts_.at(world).began >= *folder_failed_at_;
+  if (!blamed_at_) blamed_at_ = clock_.running();
+  const bool lasts = has_waited || attempts_.at(world).began >= *blamed_at_;
   if (lasts) engine_->close_slots();
-  engine_->stop_attempt(world, AttemptCause::kStopped,
-                        formatted("{} {}: {}", machine_->plan.hosts[self_].name,
-                                  lasts ? "takes no more members" : "could not write", why));
+  const std::string& host = machine_->plan.hosts[self_].name;
+  engine_->stop_attempt(
+      world, cause,
+      formatted("{}: {}", lasts ? host + " takes no more members" : "on " + host, why));
 }
 
 void Attempts::run_step(WorldId world, AttemptStep step) {
@@ -171,7 +177,7 @@ void Attempts::run_step(WorldId world, AttemptStep step) {
     in_thread(
         world, [killed = attempt.is_killed](const AttemptSpec& spec) { collect(spec, *killed); },
         [=, this] {
-          if (!*attempts_.at(world).is_killed && !runs_check_of(world)) folder_failed_at_.reset();
+          if (!*attempts_.at(world).is_killed && !runs_check_of(world)) blamed_at_.reset();
           conclude_step(world,
                         verdict_on(attempts_.at(world).strays, machine_->plan.hosts[self_].name));
         });
@@ -286,7 +292,7 @@ void Attempts::command_ended(WorldId world, int wait_status) {
     if (!is_check) spec.folder->setup().note_prepared();
   };
   in_thread(world, conclude, [=, this] {
-    if (is_check) folder_failed_at_.reset();
+    if (is_check) blamed_at_.reset();
     is_check || wait_status != 0 ? conclude_step(world, verdict) : end_step(world, verdict);
   });
 }

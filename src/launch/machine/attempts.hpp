@@ -61,7 +61,8 @@ class Attempts final : public protocol::AttemptHost {
   // `has_waited` says that the task fails only once the folder has had time to recover.
   void in_thread(WorldId world, std::function<void(const AttemptSpec&)> task,
                  std::function<void()> then, bool has_waited = false);
-  void blame_folder(WorldId world, const std::string& why, bool has_waited);
+  void blame_machine(WorldId world, protocol::AttemptCause cause, const std::string& why,
+                     bool has_waited);
   bool runs_check_of(WorldId world) const;
   void process_ended(Attempt& attempt);
   void conclude_step(WorldId world, const protocol::Verdict& verdict);
@@ -88,8 +89,8 @@ class Attempts final : public protocol::AttemptHost {
   std::optional<RankStarter> starter_;  // of commands, each under its attempt's first rank
   Time woke_at_{};
   Time next_watch_{};
-  std::optional<Time> folder_failed_at_;  // unless it has served a whole attempt since
-  bool had_sigterm_ = false;              // this process itself, and so perhaps all of the host's
+  std::optional<Time> blamed_at_;  // unless it has served a whole attempt since
+  bool had_sigterm_ = false;       // this process itself, and so perhaps all of the host's
   bool expects_close_ = false;
   bool is_closed_ = false;
 };

@@ -15,6 +15,18 @@ void LaterWorlds::follow_attempt(World& world, Time now) {
                           .reason = formatted("{} {}", directory_.machine(lost).name, how)},
                          AttemptProgress::kDoomed});
   }
+  // Where the job does not wait out a silence, calls fail for it. The model may yet cope, and pass.
+  const auto silent =
+      (judge.has_ranks() - roster_.live() - roster_.final() - judge.progress().finalized)
+          .find_first();
+  if (world.is_here && silent != MachineSet::npos && !world.abort &&
+      (directory_.start().hold_limit != 0s || has_window_handler())) {
+    const AttemptProgress before = world.attempt;
+    world.attempt.merge(
+        {{.cause = AttemptCause::kMachine,
+          .reason = formatted("{} was silent for a while", directory_.machine(silent).name)}});
+    world.must_report |= world.attempt != before;
+  }
   if (world.is_here && !world.abort && world.attempt.has(AttemptProgress::kDoomed))
     note_abort(world, {.status = 1}, now);
   const std::tuple state(world.attempt, world.abort.has_value(),
@@ -32,6 +44,33 @@ std::optional<AttemptState> LaterWorlds::attempt_state(WorldId id) const {
   return state;
 }
 
+MachineId LaterWorlds::place_of_failure(WorldId id, const World& world) const {
+  const WorldProgress& progress = world.watch.judge.progress();
+  const AttemptCause cause = world.attempt.result.cause;
+  if (cause != AttemptCause::kPrepare && cause != AttemptCause::kCheck) {
+    if (progress.exit_code != 0) return progress.exit_machine;
+    if (world.abort) return world.abort->origin;
+  }
+  return directory_.machine_of(directory_.world(id).first);
+}
+
+AttemptResult LaterWorlds::result_of(WorldId id, const World& world) const {
+  AttemptResult result = world.attempt.outcome();
+  const MachineId suspect =
+      std::exchange(result.suspect, std::nullopt).value_or(place_of_failure(id, world));
+  if (result.cause == AttemptCause::kNone || result.cause > AttemptCause::kStalled) return result;
+  std::uint64_t slots = 0;
+  for (MachineId other = 0; other < directory_.machines(); ++other) {
+    if (other != suspect && !takes_no_attempts(other)) slots += directory_.machine(other).slots;
+  }
+  if (slots >= directory_.world(id).end - directory_.world(id).first) result.suspect = suspect;
+  return result;
+}
+
+bool LaterWorlds::takes_no_attempts(MachineId id) const {
+  return is_parted(roster_.state(id)) || closed_.contains(id) || gossip_.health().of(id).draining;
+}
+
 bool LaterWorlds::leads() const {
   const MachineSet able = roster_.live() - roster_.resigned();
   auto first = able.find_first();
@@ -45,8 +84,7 @@ std::vector<MachineOffer> LaterWorlds::offers() const {
   for (Room& room : rooms()) {
     const auto id = static_cast<MachineId>(all.size());
     const bool is_away = roster_.state(id) != MachineState::kLive || !directory_.has_joined(id);
-    const bool is_gone =
-        is_parted(roster_.state(id)) || closed_.contains(id) || gossip_.health().of(id).draining;
+    const bool is_gone = takes_no_attempts(id);
     const MachineOffer::State state = is_gone        ? kGone
                                       : is_away      ? kAway
                                       : room.is_slow ? kSlow

@@ -342,7 +342,7 @@ void LaterWorlds::follow(WorldId id, World& world, Time now) {
       world.abort || !is_ordered || judge.progress().initialized ? verdict_on(world) : Verdict{};
   WorldEnd end{.world = id, .status = verdict.status, .is_loss = judge.progress().exit_code == 0};
   if (host_.is_ensemble()) {
-    end.attempt = world.attempt.outcome();
+    end.attempt = result_of(id, world);
   } else {
     end.reason = verdict.reason.substr(0, VerdictNotice::kLongestReason);
   }

@@ -31,6 +31,8 @@ Budget budget_for(Ending ending) {
   }
 }
 
+Date earliest(Date a, Date b) { return a == 0 || b == 0 ? a + b : std::min(a, b); }
+
 }  // namespace
 
 std::string_view name_of(Ending ending) { return kEndings.at(static_cast<std::size_t>(ending)); }
@@ -53,23 +55,31 @@ MemberState Member::state() const {
   return runs ? MemberState::kRunning : MemberState::kWaiting;
 }
 
+bool Member::is_at_limit(Ending ending, const Budgets& budgets) const {
+  const Budget budget = budget_for(ending);
+  const auto used = std::ranges::count_if(attempts, [&](const Attempt& each) {
+    return each.number > forgiven && !each.excused && budget_for(each.ending) == budget;
+  });
+  return budget != nullptr && std::cmp_greater_equal(used, budgets.*budget);
+}
+
+// A machine that wakes from a freeze dates what it missed by when it hears of it.
 bool Member::note(const Attempt& attempt, const Budgets& budgets) {
+  const bool is_one_too_many =
+      attempt.number > forgiven && !attempt.excused && is_at_limit(attempt.ending, budgets);
   const auto known = std::ranges::lower_bound(attempts, attempt.number, {}, &Attempt::number);
   if (known == attempts.end() || known->number != attempt.number) {
     attempts.insert(known, attempt);
-  } else if (known->ending == Ending::kRunning && attempt.ending != Ending::kRunning) {
-    known->end = std::max(attempt.end, known->start);
+  } else {
+    known->start = earliest(known->start, attempt.start);
+    if (attempt.ending == Ending::kRunning) return false;
+    known->end = std::max(earliest(known->end, attempt.end), known->start);
+    if (known->ending != Ending::kRunning) return false;
     known->ending = attempt.ending;
     known->reason = attempt.reason;
-  } else {
-    return false;
+    known->excused = attempt.excused;
   }
-  if (const Budget budget = budget_for(attempt.ending)) {
-    const auto used = std::ranges::count_if(attempts, [&](const Attempt& each) {
-      return each.number > forgiven && budget_for(each.ending) == budget;
-    });
-    failed = failed || std::cmp_greater(used, budgets.*budget);
-  }
+  failed = failed || is_one_too_many;
   return true;
 }
 

@@ -37,7 +37,8 @@ struct Attempt {
   Date start = 0;
   Date end = 0;
   Ending ending = Ending::kRunning;
-  std::string reason;  // for people
+  std::string reason;    // for people
+  bool excused = false;  // it uses no budget, since the member had yet to be tried elsewhere
 
   bool operator==(const Attempt&) const = default;
 };
@@ -63,6 +64,8 @@ struct Member {
 
   MemberState state() const;
   std::uint32_t last_number() const { return attempts.empty() ? 0 : attempts.back().number; }
+  // Whether one more such ending would make it fail.
+  bool is_at_limit(Ending ending, const Budgets& budgets) const;
   // Returns whether it was news. Accounts may come twice, and in any order.
   bool note(const Attempt& attempt, const Budgets& budgets);
 

@@ -70,4 +70,25 @@ std::vector<SlotRun> take_slots(std::vector<MachineOffer>& offers, std::uint32_t
   return taken;
 }
 
+std::vector<SlotRun> take_slots_avoiding(const std::vector<std::set<MachineId>>& unwanted,
+                                         std::vector<MachineOffer>& offers, std::uint32_t count,
+                                         bool may_use_slow) {
+  const auto avoided = std::ranges::find_if(unwanted, [&](const std::set<MachineId>& machines) {
+    std::uint64_t slots = 0;
+    for (MachineId id = 0; id < offers.size(); ++id) {
+      const MachineOffer::State state = offers[id].state;
+      const bool is_usable =
+          state == MachineOffer::State::kSlow ? may_use_slow : state != MachineOffer::State::kGone;
+      if (is_usable && !machines.contains(id)) slots += offers[id].slots;
+    }
+    return slots >= count;
+  });
+  if (avoided == unwanted.end()) return take_slots(offers, count, may_use_slow);
+  std::vector<std::vector<SlotRun>> hidden(offers.size());
+  for (const MachineId id : *avoided) hidden[id].swap(offers[id].free);
+  std::vector<SlotRun> taken = take_slots(offers, count, may_use_slow);
+  for (const MachineId id : *avoided) hidden[id].swap(offers[id].free);
+  return taken;
+}
+
 }  // namespace tidelock::protocol::ensemble

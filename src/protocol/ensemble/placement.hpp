@@ -1,6 +1,8 @@
 // Which slots an attempt gets.
 #pragma once
 
+#include <set>
+
 #include "protocol/attempt.hpp"
 
 namespace tidelock::protocol::ensemble {
@@ -9,5 +11,9 @@ namespace tidelock::protocol::ensemble {
 // machines give only what the others lack. Returns none if there are too few.
 std::vector<SlotRun> take_slots(std::vector<MachineOffer>& offers, std::uint32_t count,
                                 bool may_use_slow);
+// The same, but off the first of the `unwanted` sets that leaves enough slots, free or not.
+std::vector<SlotRun> take_slots_avoiding(const std::vector<std::set<MachineId>>& unwanted,
+                                         std::vector<MachineOffer>& offers, std::uint32_t count,
+                                         bool may_use_slow);
 
 }  // namespace tidelock::protocol::ensemble

@@ -8,8 +8,11 @@
 namespace tidelock::protocol::ensemble {
 namespace {
 
+// While so many wait for other machines, a bad one draws no further members.
+constexpr std::size_t kMostPassedOver = 16;
+
 Ending ending_for(AttemptCause cause) {
-  constexpr std::array<std::pair<AttemptCause, Ending>, 10> kPairs{
+  constexpr std::array<std::pair<AttemptCause, Ending>, 11> kPairs{
       {{AttemptCause::kNone, Ending::kDone},
        {AttemptCause::kCheck, Ending::kCheck},
        {AttemptCause::kProgram, Ending::kProgram},
@@ -19,7 +22,8 @@ Ending ending_for(AttemptCause cause) {
        {AttemptCause::kSlow, Ending::kSlow},
        {AttemptCause::kMachine, Ending::kMachine},
        {AttemptCause::kDrained, Ending::kDrained},
-       {AttemptCause::kStopped, Ending::kStopped}}};
+       {AttemptCause::kStopped, Ending::kStopped},
+       {AttemptCause::kUnrunnable, Ending::kStopped}}};
   return std::ranges::find(kPairs, cause, &std::pair<AttemptCause, Ending>::first)->second;
 }
 
@@ -60,16 +64,26 @@ void Scheduler::started(const AttemptStart& start) {
     if (machines.insert(run.machine).second)
       attempt.hosts.push_back(host_.machine_name(run.machine));
   }
+  suspicion_.started(start.id.member, std::move(machines));
   note(start.id.member, attempt);
 }
 
 void Scheduler::ended(AttemptId id, const AttemptResult& result) {
   Member& member = history_.members.at(id.member);
   if (result.prepared) member.prepared = id.number;
+  const bool is_excused =
+      member.is_at_limit(ending_for(result.cause), history_.runs.back().budgets) &&
+      suspicion_.may_be_machines_fault(id.member, result) &&
+      std::ranges::none_of(member.attempts, [&](const Attempt& each) {
+        return each.excused && each.number > member.forgiven;
+      });
+  suspicion_.ended(id.member, result, is_excused);
+  unrunnable_ = result.cause == AttemptCause::kUnrunnable ? result.reason : "";
   note(id.member, {.number = id.number,
                    .end = host_.date(),
                    .ending = ending_for(result.cause),
-                   .reason = result.reason});
+                   .reason = result.reason,
+                   .excused = is_excused});
   time_used_ += member.attempts.back().end - member.attempts.back().start;
 }
 
@@ -81,9 +95,13 @@ std::vector<AttemptStart> Scheduler::next(const std::vector<MachineOffer>& offer
   if (waiting_.empty() || !host_.folder_trouble().empty()) return {};
   std::vector<MachineOffer> left = offers;
   std::vector<AttemptStart> starts;
+  std::size_t passed_over = 0;
   for (const std::uint32_t index : waiting_) {
-    std::vector<SlotRun> slots = take_slots(left, history_.model.ranks, !leave_slow_);
-    if (slots.empty()) break;
+    const auto unwanted = suspicion_.to_avoid(index);
+    std::vector<SlotRun> slots =
+        take_slots_avoiding(unwanted, left, history_.model.ranks, !leave_slow_);
+    if (slots.empty() && (unwanted.empty() || ++passed_over == kMostPassedOver)) break;
+    if (slots.empty()) continue;
     starts.push_back({{index, history_.members[index].last_number() + 1}, std::move(slots)});
   }
   return starts;
@@ -99,6 +117,8 @@ auto Scheduler::ending(const std::vector<MachineOffer>& offers) -> std::optional
     if (offer.state != MachineOffer::State::kGone) slots += offer.slots;
   }
   if (slots >= history_.model.ranks) return std::nullopt;
+  if (!unrunnable_.empty() && tally_.done == done_before_)
+    return Ending{kUnrunnableStatus, unrunnable_};
   if (slots == 0) return Ending{kUnfinishedStatus, "no machine is left to run members"};
   return Ending{kUnfinishedStatus, formatted("a member needs {} slots, and the run has {} left",
                                              history_.model.ranks, slots)};

@@ -8,6 +8,7 @@
 
 #include "protocol/attempt.hpp"
 #include "protocol/ensemble/history.hpp"
+#include "protocol/ensemble/suspicion.hpp"
 
 namespace tidelock::protocol::ensemble {
 
@@ -56,6 +57,8 @@ class Scheduler final : public AttemptScheduler {
   bool is_leading_ = false;
   std::set<std::uint32_t> waiting_;
   std::set<std::uint32_t> running_;
+  Suspicion suspicion_;
+  std::string unrunnable_;  // why, if the last attempt could not start the program
   Tally tally_;
   Date time_used_ = 0;  // by the attempts that have ended in this run
   std::uint32_t done_before_ = 0;

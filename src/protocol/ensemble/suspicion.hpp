@@ -1,0 +1,38 @@
+// Keeps a bad machine from failing members. Nothing tells its faults from a model's own, except
+// that the member gets further elsewhere. So a member moves, and no machine is ever closed.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/attempt.hpp"
+
+namespace tidelock::protocol::ensemble {
+
+class Suspicion {
+ public:
+  using Machines = std::set<MachineId>;
+
+  void started(std::uint32_t member, Machines machines) {
+    members_[member].last_on = std::move(machines);
+  }
+  // Whether the member has not failed so on any other machine. To be asked before ended().
+  bool may_be_machines_fault(std::uint32_t member, const AttemptResult& result) const;
+  void ended(std::uint32_t member, const AttemptResult& result, bool is_excused);
+
+  // What its next attempt must keep off: the first of these that leaves enough slots, if any does.
+  std::vector<Machines> to_avoid(std::uint32_t member) const;
+
+ private:
+  struct Trail {
+    Machines last_on;
+    Machines failed_on;
+    std::vector<std::pair<AttemptCause, MachineId>> suspects;
+    bool must_move = false;
+  };
+
+  std::map<std::uint32_t, Trail> members_;
+  Machines troubled_;  // an attempt has failed there, and none has succeeded since
+};
+
+}  // namespace tidelock::protocol::ensemble
