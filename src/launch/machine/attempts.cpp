@@ -105,6 +105,7 @@ void Attempts::end_attempt(WorldId world) {
         kill_marked(spec.marks(false));
       },
       [] {});
+  if (!attempts_.at(world).dismiss_at) blamed_at_.reset();
   attempts_.erase(world);
   handlers_.counted(-1);
 }
@@ -177,16 +178,10 @@ void Attempts::run_step(WorldId world, AttemptStep step) {
     in_thread(
         world, [killed = attempt.is_killed](const AttemptSpec& spec) { collect(spec, *killed); },
         [=, this] {
-          if (!*attempts_.at(world).is_killed && !runs_check_of(world)) blamed_at_.reset();
           conclude_step(world,
                         verdict_on(attempts_.at(world).strays, machine_->plan.hosts[self_].name));
         });
   }
-}
-
-bool Attempts::runs_check_of(WorldId world) const {
-  const Directory& directory = engine_->directory();
-  return has_check() && directory.is_on(directory.world(world).first, self_);
 }
 
 // A scheduler may signal children before their parents. So an end is taken for a process's own only
@@ -292,7 +287,6 @@ void Attempts::command_ended(WorldId world, int wait_status) {
     if (!is_check) spec.folder->setup().note_prepared();
   };
   in_thread(world, conclude, [=, this] {
-    if (is_check) blamed_at_.reset();
     is_check || wait_status != 0 ? conclude_step(world, verdict) : end_step(world, verdict);
   });
 }

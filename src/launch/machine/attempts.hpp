@@ -63,7 +63,6 @@ class Attempts final : public protocol::AttemptHost {
                  std::function<void()> then, bool has_waited = false);
   void blame_machine(WorldId world, protocol::AttemptCause cause, const std::string& why,
                      bool has_waited);
-  bool runs_check_of(WorldId world) const;
   void process_ended(Attempt& attempt);
   void conclude_step(WorldId world, const protocol::Verdict& verdict);
   void end_step(WorldId world, const protocol::Verdict& verdict);
@@ -89,7 +88,7 @@ class Attempts final : public protocol::AttemptHost {
   std::optional<RankStarter> starter_;  // of commands, each under its attempt's first rank
   Time woke_at_{};
   Time next_watch_{};
-  std::optional<Time> blamed_at_;  // unless it has served a whole attempt since
+  std::optional<Time> blamed_at_;  // unless an attempt has since run its course here
   bool had_sigterm_ = false;       // this process itself, and so perhaps all of the host's
   bool expects_close_ = false;
   bool is_closed_ = false;
