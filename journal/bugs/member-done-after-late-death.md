@@ -6,7 +6,7 @@ Found by a tester (a model).
 
 **Cause.** The rule for a job's status excuses late signals if the program has set an error handler.
 
-**Fix.** In an attempt, any rank's death by a signal keeps it from passing. So do `MPI_Abort` with a code of 0, and a model's death under a script that exits with 0. Before Linux 6.15, the kernel tells of that last one only while the script has not reaped the model.
+**Fix.** In an attempt, any rank's death by a signal keeps it from passing. So does a model's death under a script that exits with 0. Before Linux 6.15, the kernel tells of that only while the script has not reaped the model.
 
 **Cost.** A model that outlives one of its ranks must now be retried.
 

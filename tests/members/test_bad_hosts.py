@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness.known_issues import KNOWN_ISSUE, require
 from harness.process import eventually
 from members.conftest import Ensemble
 from members.test_attempts import causes, shell
@@ -72,7 +73,7 @@ def start_on_stuck_hosts(ensemble: Ensemble, net, members: int, hosts: list[int]
         start_share(ensemble, net, host, options, wrapper=stuck if host in hosts else [])
         for host in net.hosts
     ]
-    ensemble.await_running("0/1", "1/1")
+    ensemble.await_running(*["0/1", "1/1"][:members])
     gate.touch()
     return shares, gate
 
@@ -114,3 +115,15 @@ def test_a_folder_that_hangs_on_the_first_host_holds_up_no_other_s_member(
     for share in shares:
         ensemble.end(share, 0)
     assert ensemble.done().keys() == {"0", "1"}
+
+
+@pytest.mark.unsanitized
+@KNOWN_ISSUE
+def test_the_last_member_leaves_a_host_whose_folder_hangs(ensemble: Ensemble, network) -> None:
+    shares, gate = start_on_stuck_hosts(ensemble, network(2), 1, [0])
+    ensemble.hold.unlink()
+    time.sleep(12)  # over twice --expel-after
+    done_meanwhile = ensemble.done()
+    gate.unlink()
+    ensemble.end(shares[1], 0)
+    require(done_meanwhile == {"0": 2}, done_meanwhile)

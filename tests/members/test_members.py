@@ -135,3 +135,10 @@ def test_a_damaged_history_is_named_and_left_alone(ensemble):
     shutil.rmtree(history.parent)
     ensemble.run("--members 2 -n 1")
     assert ensemble.attempts() == {"0": 1, "1": 1}
+
+
+def test_a_folder_of_version_2_is_continued(ensemble):
+    """Its members are done without a link, and stopped after an attempt that was excused."""
+    shutil.copytree(SAMPLE.with_name("sample-2"), ensemble.state)
+    ensemble.run("--members 2 -n 1", command=script('eval "$STEP"'))
+    assert ensemble.done() == ensemble.attempts() == {"0": 1, "1": 3}

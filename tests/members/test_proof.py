@@ -131,3 +131,22 @@ def test_a_scripts_children_pause_and_die_with_their_machine(ensemble: Ensemble)
     os.kill(engine, signal.SIGKILL)
     eventually(lambda: state(child) == "Z")
     run.kill()
+
+
+@pytest.mark.parametrize("copied, attempt", [("running", 2), ("finished", 1)])
+def test_a_record_without_its_link_counts_only_for_a_finished_folder(
+    ensemble: Ensemble, copied: str, attempt: int
+) -> None:
+    ensemble.hold.touch()
+    run = ensemble.start(ONE)
+    ensemble.await_running("0/1")
+    backup = shutil.copytree(ensemble.state / "0", ensemble.home / "backup")
+    ensemble.hold.unlink()
+    ensemble.end(run, 0)
+    (ensemble.state / "0/done").unlink()
+    if copied == "running":
+        shutil.rmtree(ensemble.state / "0")
+        backup.rename(ensemble.state / "0")
+    ensemble.run(ONE)
+    assert ensemble.done() == {"0": attempt}
+    assert read(ensemble, "0/done/stdout").endswith("finished\n")

@@ -162,7 +162,7 @@ History decode_history(std::string_view text, const std::string& path) try {
   const Strings lines = split(text, "\r\n");
   const Json head = record_in(lines.at(0));
   if (head.at("version").get<int>() > kVersion) throw FileError(path, FileError::kLaterVersion);
-  History history{.model = {.ranks = head.at("ranks")}};
+  History history{.model = {.ranks = head.at("ranks")}, .marks_finished = head.at("version") != 1};
   for (const Json& word : head.at("command")) history.model.command.push_back(from_exact(word));
   Reader reader(history);
   for (const std::string& line : std::span(lines).subspan(1)) {

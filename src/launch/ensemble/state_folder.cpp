@@ -23,6 +23,10 @@ std::string run_file(const std::string& name) { return formatted("{}/{}", kRunFi
 
 std::string writer_folder(std::uint32_t run) { return run_file(name_of(Tenure{run, 0})); }
 
+std::string finished_mark(const std::string& member, std::uint32_t number) {
+  return formatted("{}/.finished-{}", member, number);
+}
+
 // Zero unless the text is the prefix and a number, as this program would write it.
 std::uint32_t number_after(std::string_view prefix, std::string_view text) {
   constexpr std::size_t kMostDigits = 9;
@@ -186,11 +190,19 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
     if (!present.contains(member.name)) continue;
     if (member.state() != ensemble::MemberState::kDone) {
       find_unrecorded(member, last);
-    } else if (member.attempts.back().run == last) {
-      done.push_back({member.name, member.attempts.back()});
+      continue;
+    }
+    ensemble::Attempt& attempt = member.attempts.back();
+    if (attempt.run != last || !history.marks_finished || !lacks_link(member.name, attempt))
+      continue;
+    if (files_.read(finished_mark(member.name, attempt.number))) {
+      done.push_back({member.name, attempt});
+    } else {
+      attempt.ending = Ending::kStopped;
+      attempt.reason = "its folder is a copy from before its end";
     }
   }
-  make_links(std::move(done));
+  make_links(done);
   publish(run_file("history"), [&](const std::string& draft) {
     files_.append(draft, encode_history(history));
     files_.sync(draft);
@@ -289,8 +301,7 @@ std::vector<MemberAttempt> StateFolder::unlinked(std::vector<MemberAttempt> atte
 }
 
 // Each step is taken for all before the next, so that one commit of a journal can serve them all.
-void StateFolder::make_links(std::vector<MemberAttempt> attempts) {
-  std::erase_if(attempts, [&](const auto& each) { return !lacks_link(each.member, each.attempt); });
+void StateFolder::make_links(const std::vector<MemberAttempt>& attempts) {
   for (const auto& [member, attempt] : attempts) {
     const std::string target = std::to_string(attempt.number);
     publish(member + "/done", [&](const std::string& draft) { files_.make_link(draft, target); });
@@ -298,12 +309,21 @@ void StateFolder::make_links(std::vector<MemberAttempt> attempts) {
   for (const auto& [member, attempt] : attempts) files_.sync(member);
 }
 
-// Whoever sees a link may move the member away with it, so the log must know by then.
+// Whoever sees a link may move the member away with it, so the log must know by then. A copy of the
+// folder may have a later log than members, which the mark gives away.
 void StateFolder::record(const std::vector<MemberAttempt>& attempts) {
   std::string lines;
   for (const auto& [member, attempt] : attempts) lines += encode_attempt(member, attempt);
+  std::vector<MemberAttempt> done;
+  for (const auto& [member, attempt] : attempts) {
+    if (!lacks_link(member, attempt)) continue;
+    publish(finished_mark(member, attempt.number),
+            [&](const std::string& draft) { files_.append(draft, ""); });
+    done.push_back({member, attempt});
+  }
+  for (const auto& [member, attempt] : done) files_.sync(member);
   log(lines);
-  make_links(attempts);
+  make_links(done);
 }
 
 void StateFolder::log(const std::string& lines) {

@@ -67,7 +67,7 @@ class StateFolder {
   void name_own_files(const ensemble::Run& run);
   void shut_out_earlier_runs();
   bool lacks_link(const std::string& member, const ensemble::Attempt& attempt);
-  void make_links(std::vector<MemberAttempt> attempts);
+  void make_links(const std::vector<MemberAttempt>& attempts);
   // Throws an error about `name`, or says that the run has lost the folder.
   [[noreturn]] void explain(const std::string& name, int error);
   void find_unrecorded(ensemble::Member& member, std::uint32_t last_run);

@@ -110,6 +110,7 @@ struct History {
   std::vector<Run> runs;
   std::vector<Member> members;      // the listed ones first, in their order
   std::vector<std::string> events;  // about machines, as lines of `--events`
+  bool marks_finished = true;       // a folder of version 1 has no such marks
 
   Tally tally() const;
   // The last run is dead, so its attempts count as stopped.

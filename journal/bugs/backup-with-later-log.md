@@ -1,0 +1,15 @@
+# A backup could call a member done of which it held only the start
+
+Found by a tester (a model).
+
+**How it showed.** A copy that took a member's folder while it ran, and the log after its end, had a done record beside cut results.
+
+**Cause.** A record alone makes a member done, so that its folder can be moved away.
+
+**Fix.** An attempt gets the file `.finished-N` before its record. A folder with neither that nor the link is such a copy, and its member starts again. A copy that lacks the attempt's folder altogether cannot be told from one whose member was moved away.
+
+**Tried.** The first fix for [archived members](archived-member-runs-again.md) made every missing link, and so would have linked the cut results.
+
+**Cost.** One more file and sync for each member.
+
+**Tests.** `test_a_record_without_its_link_counts_only_for_a_finished_folder`.
