@@ -13,6 +13,7 @@
 #include "protocol/cluster/membership.hpp"
 #include "protocol/data/checkpoint_stores.hpp"
 #include "protocol/health/monitor.hpp"
+#include "protocol/link/path_load.hpp"
 #include "protocol/revocations.hpp"
 #include "protocol/standing.hpp"
 #include "protocol/timing.hpp"
@@ -111,14 +112,16 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   void stop_attempt(WorldId id, AttemptCause cause, const std::string& why);
   void doom_attempt(WorldId id);
   void step_ended(WorldId id, const Verdict& verdict);
-  // See Membership for these four.
+  // See Membership for these five.
   void admit(std::uint64_t token, const MachineEntry& entry);
   Welcome welcome(MachineId machine);
+  void note_replaced(MachineId machine);
   void take_welcome(const Welcome& welcome);
   void ask_to_join();
   // A new connection carries the link.
   void connected(LinkId link);
   void crash_confirmed(MachineId peer);
+  PathLoad& path_load() { return path_load_; }
   // The machines to begin a run of trials with: see Stalls.
   std::vector<MachineId> witnesses();
   // That many have passed in a row. Returns whether the run should go on.
@@ -348,6 +351,7 @@ class Machine : Membership::Host, DataPath::Control, CheckpointStores::Control, 
   Lead lead_;
   EngineClock clock_;
   LeaseClock lease_clock_;
+  PathLoad path_load_;
   health::Monitor monitor_{[this] { return host_.read_clock(); },
                            std::bind_front(&Host::send_datagram, &host_)};
 

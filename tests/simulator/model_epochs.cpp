@@ -81,6 +81,7 @@ void ModelRank::open_epoch() {
   outbox.post(
       {static_cast<std::uint32_t>(sizeof number + tail.size()), wire::Kind::kMessage, rank, target},
       wire::bytes_of(number), tail);
+  send_bulk(target);
   if (random.chance(0.02)) revoke(kWindow + 1 + random.below(20));
   if (epoch().lock().far == 0 && !access_->gate && random.chance(0.7)) {
     post(target, wire::Query{.window = kWindow, .topic = wire::Topic::kGate});
@@ -89,8 +90,19 @@ void ModelRank::open_epoch() {
   access_->gate ? lock_in_gate() : begin_work();
 }
 
+void ModelRank::send_bulk(Rank target) {
+  const auto& link = simulation_.plan.bottleneck;
+  if (!link || !link->senders.contains(rank)) return;
+  const std::vector<std::byte> ballast(wire::kMaxBodyBytes - sizeof(std::uint64_t));
+  for (int i = 0; i < link->messages; ++i) {
+    outbox.post({wire::kMaxBodyBytes, wire::Kind::kMessage, rank, target},
+                wire::bytes_of(++messages_sent_[target]), ballast);
+  }
+}
+
 void ModelRank::begin_work() {
   if (!epoch().granted()) announce();
+  if (intent_.has_stopped_waiting()) stop_waiting(epoch().stop_waiting());
   next(simulation_.random.chance(0.25) ? &ModelRank::ask_reports : &ModelRank::work);
 }
 
@@ -146,6 +158,7 @@ void ModelRank::complete_by_engine(Purpose purpose) {
   announce();
   post_to_target(epoch().sync(purpose));
   call_ = epoch().call(purpose);
+  if (std::exchange(repairing_, false)) call_.repaired = epoch().counted();
   await([this] { return epoch().has_reached(call_.ticket); }, &ModelRank::conclude);
 }
 
@@ -159,6 +172,7 @@ void ModelRank::conclude() {
 
 void ModelRank::confirm() {
   post(record_->target, epoch().confirmation(call_));
+  simulation_.locks.repairing(*record_, call_.repaired);
   record_->confirmed = record_->operations.size();
   confirm_position_ = outbox.posted();
   next(&ModelRank::check_revocations);
@@ -184,12 +198,7 @@ void ModelRank::succeed() {
     simulation_.statistics.count("epochs completed");
     return next(&ModelRank::end_epoch, 0s);
   }
-  const auto repair = epoch().repair();
-  if (!std::exchange(repairing_, false) || !repair || epoch().failed()) {
-    return next(&ModelRank::work);
-  }
-  post(record_->target, *repair);
-  simulation_.locks.repairing(*record_, repair->through);
+  if (call_.repaired == 0 || epoch().failed()) return next(&ModelRank::work);
   complete_by_engine(Purpose::kFlush);
 }
 
@@ -220,7 +229,7 @@ void ModelRank::ask_reports() {
 
 void ModelRank::reports_counted() {
   if (epoch().failed()) return fail();
-  repairing_ = epoch().repair() && record_->exclusive && simulation_.random.chance(0.3);
+  repairing_ = epoch().counted() != 0 && record_->exclusive && simulation_.random.chance(0.3);
   repairing_ ? complete(Purpose::kFlush) : next(&ModelRank::work);
 }
 

@@ -125,6 +125,18 @@ def test_a_machine_that_cannot_carry_epochs_is_expelled_and_no_other(mpi, sickne
     assert figure(output, "sick machine expelled after, s", "mean") < 15
 
 
+@pytest.mark.parametrize("machines", [5, 16])
+def test_a_link_that_the_job_fills_is_no_fault(mpi, machines):
+    output = simulate(mpi, "full-link", "--machines", machines, "--seeds", 20)
+    assert figure(output, "bulk messages") > 0 and "suspicions" not in output
+
+
+def test_a_power_loss_behind_a_full_link_is_noticed_within_5_s_and_its_queue(mpi):
+    output = simulate(mpi, "full-link-loss", "--machines", 5, "--seeds", 20)
+    assert figure(output, "silence seen after, s", "most") < 5 + 3
+    assert "live machines expelled" not in output
+
+
 def test_an_expulsion_does_not_wait_for_a_lowest_machine_that_slept(mpi):
     assert figure(simulate(mpi, "--patient", "--seed", 612007054), "failures") == 0
 
@@ -162,7 +174,7 @@ def test_the_last_few_of_a_silent_job_find_each_other_in_time(mpi, victims):
 
 @KNOWN_ISSUE
 def test_the_last_few_find_each_other_where_new_paths_take_seconds_to_open(mpi):
-    output = simulate(mpi, "freeze", "--machines", 257, "--victims", 250, "--seeds", 3)
+    output = simulate(mpi, "freeze", "--machines", 257, "--victims", 250, "--seeds", 6)
     assert figure(output, "suspicions") > 0
     require("bystanders" not in output, output)
 
@@ -319,10 +331,7 @@ def test_heavy_loss_holds_nobody_up_for_long(mpi, scenario, percent, seeds, comp
 
 @pytest.mark.unsanitized
 @KNOWN_ISSUE
-@pytest.mark.parametrize(
-    "form, seed, complaint",
-    [("--fatal-errors", 2886123679, "storm of datagrams"), ("worlds", 2886129084, "named as slow")],
-)
+@pytest.mark.parametrize("form, seed, complaint", [("--fatal-errors", 2886123679, "storm of")])
 def test_seeds_of_known_issues(mpi, form, seed, complaint):
     run = mpi.spawn(mpi.program("simulator/simulator"), form, "--seed", seed)
     output = run.wait(timeout=900, check=False).stdout

@@ -47,9 +47,9 @@ void Win_reclaim_ranges(MPI_Win win, int target, int index, MPI_Count max, MPI_A
   mpi::check_count(max);
   if (report.is_spoiled) {
     throw Error(MPI_ERR_RMA_CONFLICT,
-                "rank {} has stored into the ranges of report {} before it was repaired, so none "
-                "of them is safe to roll back",
-                target, index);
+                "a plain store has changed the ranges of report {} at rank {}, or their log, so "
+                "none of them is safe to roll back",
+                index, target);
   }
   report.ranges.visit(max, [&](std::int64_t i, const wire::Range& range) {
     offsets[i] = range.offset;
@@ -64,11 +64,14 @@ void Win_repaired(MPI_Win win, int target) {
     throw Error(MPI_ERR_RMA_SYNC, "this rank has no exclusive lock on rank {}", target);
   }
   await_grants(access.id());
-  access.complete(wire::Purpose::kFlush);  // the repairs are saved before their report goes
-  const auto repair = access.epoch.repair();
-  if (!repair) return;
-  mpi::port::post(access.peer, *repair);
-  access.complete(wire::Purpose::kFlush);
+  const wire::EpochId epoch = access.id();
+  Access::Completion flush(access, wire::Purpose::kFlush);
+  flush.repair();
+  flush.finish();
+  // Once this returns, no count finds those reports. A loss of the lock now is the next call's
+  // news.
+  if (Access::of(epoch) != nullptr && access.epoch.counted() != 0)
+    access.reach(wire::Purpose::kProgress);
 }
 
 void Win_target_error(MPI_Win win, int target, int* error_class) {
