@@ -6,7 +6,7 @@ Found by a tester (a model).
 
 **Cause.** Only a folder that could not be made counted as the machine's trouble, and that closed its slots for good.
 
-**Fix.** After an attempt's processes have ended, its machine tries a small write. If that or the output failed, the attempt is `stopped`, whatever the model's status. The next attempt waits for room for `--expel-after`. A machine closes only if that attempt fails too.
+**Fix.** After an attempt's processes have ended, its machine tries a small write. If that or the output failed, the attempt is `stopped`, whatever the model's status. The next attempt waits for room for `--expel-after`. A machine closes only if that attempt fails too. Results that cannot be logged get as long, where the run used to end at once.
 
 **Cost.** A model that frees its space as it fails is still charged.
 

@@ -198,13 +198,18 @@ def test_a_host_that_cannot_write_the_folder_fails_no_member(ensemble, network):
     assert ensemble.done() == {"0": 1, "1": 2, "2": 1, "3": 1}
 
 
-def test_a_run_that_cannot_record_results_ends_with_75_and_can_go_on(ensemble):
+def start_with_full_log(ensemble):
     ensemble.hold.touch()
     job = ensemble.start("--members 1 -n 1")
     [log] = eventually(lambda: list(ensemble.state.glob(".tidelock/log-*")))
     (ensemble.home / "full").symlink_to("/dev/full")
     (ensemble.home / "full").replace(log)
     ensemble.hold.unlink()
+    return job, log
+
+
+def test_a_run_that_cannot_record_results_ends_with_75_and_can_go_on(ensemble):
+    job, log = start_with_full_log(ensemble)
     assert "No space left" in ensemble.end(job, 75).stderr
     log.unlink()
     ensemble.run("--members 1 -n 1")
@@ -235,3 +240,12 @@ def test_a_run_outlasts_a_disk_that_is_full_for_a_while(ensemble):
     job.wait_for("member 0 must start again")
     os.unlink(f"/proc/{job.pid}/root{ensemble.state}/.other")
     assert "2 of 2 members done" in ensemble.end(job, 0).stderr
+
+
+def test_a_run_outlasts_a_log_that_cannot_be_written_for_a_while(ensemble):
+    job, log = start_with_full_log(ensemble)
+    job.wait_for("No space left")
+    time.sleep(2)
+    log.unlink()
+    ensemble.end(job, 0)
+    assert ensemble.done() == {"0": 1}

@@ -74,7 +74,12 @@ void AttemptChecker::check_cause(const AttemptStory& story, AttemptCause cause) 
             "a member is done that was cut short, or not checked");
   }
   require(cause != AttemptCause::kStalled || story.times_out, "an attempt passes for stalled");
-  require(cause != AttemptCause::kMachine ||
+  const Time hold_limit = simulation_.plan.job.hold_limit;
+  const bool silence_costs_locks =
+      hold_limit != 0s && hold_limit < simulation_.plan.job.expel_after;
+  require(cause != AttemptCause::kMachine || (silence_costs_locks && on_any([this](MachineId id) {
+                                                return once_silent.contains(id);
+                                              })) ||
               on_any([this](MachineId id) { return final_at_.contains(id); }),
           "an attempt passes for having lost a machine");
   if (cause == AttemptCause::kMachine && simulation_.plan.faults.size() == 1 &&

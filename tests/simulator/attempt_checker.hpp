@@ -37,6 +37,7 @@ class AttemptChecker {
   void ended(const Node& node, protocol::AttemptId id, const protocol::AttemptResult& result);
   void machine_is_final(MachineId machine);
 
+  std::set<MachineId> once_silent;
   bool may_be_ending = false;
   protocol::ensemble::History folder;  // see ModelRecorder
 

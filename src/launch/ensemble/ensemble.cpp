@@ -85,6 +85,15 @@ void Ensemble::ended(protocol::AttemptId id, const protocol::AttemptResult& resu
     done_lately_.push_back({member.name, attempt});
 }
 
+// Results get as long to find room as an attempt's folder does.
+auto Ensemble::ending(const std::vector<protocol::MachineOffer>& offers) -> std::optional<Ending> {
+  const std::optional<Ending> found = scheduler_->ending(offers);
+  const bool may_pass =
+      !recorder_->trouble().empty() &&
+      clock_.running() - untroubled_at_ < from_seconds(plan_.limits.expel_after_s);
+  return may_pass ? std::nullopt : found;
+}
+
 AttemptSetup Ensemble::setup(protocol::AttemptId id) {
   const ensemble::Member& member = scheduler_->history().members[id.member];
   Strings settings{"TIDELOCK_MEMBER=" + member.name, formatted("TIDELOCK_ATTEMPT={}", id.number),
@@ -175,6 +184,7 @@ auto Ensemble::tick(Time now) -> std::optional<Ending> {
     return Ending{kUnfinishedStatus, recorder_->trouble()};
   }
   watch_folder();
+  if (trouble.empty()) untroubled_at_ = clock_.running();
   if (!scheduler_->is_leading()) return std::nullopt;
   if (!std::exchange(has_trouble_, !trouble.empty()) && !trouble.empty())
     add_event("ensemble_folder", trouble + "; no member starts until results can be recorded");

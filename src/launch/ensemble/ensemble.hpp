@@ -30,9 +30,7 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
       const std::vector<protocol::MachineOffer>& offers) override {
     return scheduler_->next(offers);
   }
-  std::optional<Ending> ending(const std::vector<protocol::MachineOffer>& offers) override {
-    return scheduler_->ending(offers);
-  }
+  std::optional<Ending> ending(const std::vector<protocol::MachineOffer>& offers) override;
   AttemptSetup setup(protocol::AttemptId id) override;
   std::string member_name(std::uint32_t member) const {
     return scheduler_->history().members.at(member).name;
@@ -74,6 +72,7 @@ class Ensemble final : public EnsembleShare, ensemble::Scheduler::Host {
   std::vector<MemberAttempt> done_lately_;
   std::vector<MemberAttempt> done_earlier_;
   Time look_at_{};
+  Time untroubled_at_{};
   bool is_leaving_ = false;
   Json events_ = Json::array();
   std::string progress_told_;

@@ -19,8 +19,9 @@ void LaterWorlds::follow_attempt(World& world, Time now) {
   const auto silent =
       (judge.has_ranks() - roster_.live() - roster_.final() - judge.progress().finalized)
           .find_first();
+  const Time hold_limit = directory_.start().hold_limit;
   if (world.is_here && silent != MachineSet::npos && !world.abort &&
-      (directory_.start().hold_limit != 0s || has_window_handler())) {
+      ((hold_limit != 0s && hold_limit < roster_.expel_after()) || has_window_handler())) {
     const AttemptProgress before = world.attempt;
     world.attempt.merge(
         {{.cause = AttemptCause::kMachine,
