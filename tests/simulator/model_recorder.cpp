@@ -100,11 +100,14 @@ void ModelRecorder::check_starts(const History& known, const std::vector<Machine
   }
   const std::size_t room = has_trouble_ ? 0 : free / known.model.ranks;
   std::vector<protocol::AttemptId> due;
+  int passed_over = 0;
   for (std::uint32_t index = 0; index < known.members.size() && due.size() < room; ++index) {
     const Member& member = known.members[index];
     const bool starts_now = due.size() < starts.size() && starts[due.size()].id.member == index;
     const bool is_passed_over = !starts_now && free < slots && may_wait_for_other_machines(member);
-    if (state_by_the_rules(member) == MemberState::kWaiting && !is_passed_over)
+    if (state_by_the_rules(member) != MemberState::kWaiting) continue;
+    if (is_passed_over && ++passed_over == 16) break;
+    if (!is_passed_over)
       due.push_back({index, static_cast<std::uint32_t>(member.attempts.size() + 1)});
   }
   require(std::ranges::equal(starts, due, {}, &protocol::AttemptStart::id),
