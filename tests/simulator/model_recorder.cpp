@@ -104,7 +104,8 @@ void ModelRecorder::check_starts(const History& known, const std::vector<Machine
   for (std::uint32_t index = 0; index < known.members.size() && due.size() < room; ++index) {
     const Member& member = known.members[index];
     const bool starts_now = due.size() < starts.size() && starts[due.size()].id.member == index;
-    const bool is_passed_over = !starts_now && free < slots && may_wait_for_other_machines(member);
+    const bool is_passed_over =
+        !starts_now && (free < slots || !due.empty()) && may_wait_for_other_machines(member);
     if (state_by_the_rules(member) != MemberState::kWaiting) continue;
     if (is_passed_over && ++passed_over == 16) break;
     if (!is_passed_over)
