@@ -6,10 +6,10 @@ Found by a tester (a model).
 
 **Cause.** A record alone makes a member done, so that its folder can be moved away.
 
-**Fix.** An attempt gets the file `.finished-N` before its record. A folder with neither that nor the link is such a copy, and its member starts again. A copy that lacks the attempt's folder altogether cannot be told from one whose member was moved away.
+**Fix.** An attempt gets the file `.finished-N` before its record. A folder with neither that nor the link is such a copy, and its member starts again. A second mark, beside the member's folder, tells a member that was moved away from one that the copy never saw.
 
 **Tried.** The first fix for [archived members](archived-member-runs-again.md) made every missing link, and so would have linked the cut results.
 
-**Cost.** One more file and sync for each member.
+**Cost.** Two more files and syncs for each member.
 
-**Tests.** `test_a_record_without_its_link_counts_only_for_a_finished_folder`.
+**Tests.** `ensemble/living_backup`, `test_a_record_without_its_link_counts_only_for_a_finished_folder`.

@@ -75,6 +75,15 @@ void Machine::stop_attempt(WorldId id, AttemptCause cause, const std::string& wh
   LocalWorld& world = worlds_.at(id);
   const std::optional<AttemptState> state = state_of_attempt(world);
   if (!state || state->progress.has(AttemptProgress::kWarned)) return;
+  if (cause == AttemptCause::kSlow) {
+    std::uint64_t slots = 0;
+    for (MachineId other = 0; other < peers_.size(); ++other) {
+      if (!is_parted(peers_[other].state) && !health(other).draining && !health(other).slowness)
+        slots += directory_.machine(other).slots;
+    }
+    if (slots < directory_.world(id).end - directory_.world(id).first)
+      return;  // it has nowhere to go
+  }
   const bool has_run = state->verdict && std::ranges::all_of(world.ranks, &LocalRank::ended);
   const bool is_moot = state->is_aborted || (has_run && cause != AttemptCause::kStalled);
   if (is_moot && cause < AttemptCause::kStopped && world.attempt.step != AttemptStep::kCheck)

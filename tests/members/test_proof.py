@@ -133,7 +133,7 @@ def test_a_scripts_children_pause_and_die_with_their_machine(ensemble: Ensemble)
     run.kill()
 
 
-@pytest.mark.parametrize("copied, attempt", [("running", 2), ("finished", 1)])
+@pytest.mark.parametrize("copied, attempt", [("never", 2), ("running", 2), ("finished", 1)])
 def test_a_record_without_its_link_counts_only_for_a_finished_folder(
     ensemble: Ensemble, copied: str, attempt: int
 ) -> None:
@@ -144,8 +144,11 @@ def test_a_record_without_its_link_counts_only_for_a_finished_folder(
     ensemble.hold.unlink()
     ensemble.end(run, 0)
     (ensemble.state / "0/done").unlink()
-    if copied == "running":
+    if copied != "finished":
         shutil.rmtree(ensemble.state / "0")
+        [mark] = ensemble.state.glob(".finished-*")
+        mark.unlink()
+    if copied == "running":
         backup.rename(ensemble.state / "0")
     ensemble.run(ONE)
     assert ensemble.done() == {"0": attempt}

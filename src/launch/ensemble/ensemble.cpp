@@ -209,6 +209,10 @@ void Ensemble::exchange_events(Json& records) {
 }
 
 void Ensemble::finish(Json& outcome, bool was_concluded) {
+  if (plan_.self && outcome.at("retired")) {  // the run goes on without this command
+    outcome["ensemble_status"] = 0;
+    return;
+  }
   const bool counts = outcome.at("majority") && !recorder_->is_taken_over();
   const int agreed = outcome.at("status");
   // While a machine is silent, the leader's last word travels as an abort, but with no reason.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/format.hpp"
+#include "protocol/disk/checksum.hpp"
 #include "protocol/disk/names.hpp"
 
 namespace tidelock::launch {
@@ -17,6 +18,7 @@ using protocol::disk::Tenure;
 using protocol::disk::tenure_named;
 
 constexpr std::string_view kPrepared = ".prepared-";
+constexpr std::string_view kFinished = ".finished-";
 constexpr std::string_view kLog = "log-";
 
 std::string run_file(const std::string& name) { return formatted("{}/{}", kRunFiles, name); }
@@ -24,7 +26,13 @@ std::string run_file(const std::string& name) { return formatted("{}/{}", kRunFi
 std::string writer_folder(std::uint32_t run) { return run_file(name_of(Tenure{run, 0})); }
 
 std::string finished_mark(const std::string& member, std::uint32_t number) {
-  return formatted("{}/.finished-{}", member, number);
+  return formatted("{}/{}{}", member, kFinished, number);
+}
+
+// It stays behind when the member is moved away. A member's name may leave no room for a prefix.
+std::string outer_mark(const std::string& member) {
+  return formatted("{}{:016x}", kFinished,
+                   protocol::disk::checksum(std::as_bytes(std::span(member))));
 }
 
 // Zero unless the text is the prefix and a number, as this program would write it.
@@ -187,20 +195,23 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
   const std::set<std::string> present(listing.begin(), listing.end());
   std::vector<MemberAttempt> done;
   for (ensemble::Member& member : history.members) {
-    if (!present.contains(member.name)) continue;
     if (member.state() != ensemble::MemberState::kDone) {
-      find_unrecorded(member, last);
+      if (present.contains(member.name)) find_unrecorded(member, last);
       continue;
     }
     ensemble::Attempt& attempt = member.attempts.back();
-    if (attempt.run != last || !history.marks_finished || !lacks_link(member.name, attempt))
-      continue;
-    if (files_.read(finished_mark(member.name, attempt.number))) {
-      done.push_back({member.name, attempt});
-    } else {
+    if (attempt.run != last || !history.marks_finished) continue;
+    const Strings names = files_.list(member.name);
+    const bool has_finished = names.empty()
+                                  ? present.contains(outer_mark(member.name))
+                                  : std::ranges::count(names, "done") > 0 ||
+                                        files_.read(finished_mark(member.name, attempt.number));
+    if (!has_finished) {
       attempt.ending = Ending::kStopped;
-      attempt.reason = "its folder is a copy from before its end";
+      attempt.reason = "this folder is a copy from before its end";
+      find_unrecorded(member, last);
     }
+    if (lacks_link(member.name, attempt)) done.push_back({member.name, attempt});
   }
   make_links(done);
   publish(run_file("history"), [&](const std::string& draft) {
@@ -210,6 +221,9 @@ void StateFolder::begin_run(const ensemble::Model& model, const ensemble::Run& r
   files_.sync(kRunFiles);
   for (const std::string& name : files_.list(kRunFiles)) {
     if (run_of_log(name) != 0 && run_of_log(name) < run_) files_.remove(run_file(name));
+  }
+  for (const std::string& name : listing) {
+    if (name.starts_with(kFinished)) files_.remove(name);
   }
 }
 
@@ -317,11 +331,12 @@ void StateFolder::record(const std::vector<MemberAttempt>& attempts) {
   std::vector<MemberAttempt> done;
   for (const auto& [member, attempt] : attempts) {
     if (!lacks_link(member, attempt)) continue;
-    publish(finished_mark(member, attempt.number),
-            [&](const std::string& draft) { files_.append(draft, ""); });
+    for (const std::string& mark : {finished_mark(member, attempt.number), outer_mark(member)})
+      publish(mark, [&](const std::string& draft) { files_.append(draft, ""); });
     done.push_back({member, attempt});
   }
   for (const auto& [member, attempt] : done) files_.sync(member);
+  if (!done.empty()) files_.sync("");
   log(lines);
   make_links(done);
 }

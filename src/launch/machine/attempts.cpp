@@ -94,6 +94,8 @@ void Attempts::begin_attempt(WorldId world) {
   }
   spec.thread = AttemptThread::start(spec.folder, spec.rank_marks.size() < entry.end - entry.first);
   attempts_[world] = {std::make_shared<AttemptSpec>(std::move(spec)), clock_.running()};
+  // One that is put on a slow machine had no other place.
+  attempts_[world].leaves_slow = options_.leave_slow && !engine_->health(self_).slowness;
   handlers_.counted(1);
 }
 
@@ -356,7 +358,7 @@ void Attempts::watch(WorldId world, const Attempt& attempt) {
     engine_->stop_attempt(world, AttemptCause::kStopped, host + " had SIGTERM");
   } else if (health.draining) {
     engine_->stop_attempt(world, AttemptCause::kDrained, host + " is draining");
-  } else if (health.slowness && options_.leave_slow) {
+  } else if (health.slowness && attempt.leaves_slow) {
     engine_->stop_attempt(world, AttemptCause::kSlow, host + " is slow");
   } else if (limit > 0 && clock_.running() - attempt.began >= from_seconds(limit)) {
     engine_->stop_attempt(world, AttemptCause::kStalled,

@@ -47,6 +47,7 @@ class Attempts final : public protocol::AttemptHost {
     // Each rank and command leads a process group, which must not outlive the engine.
     std::map<pid_t, std::array<Fd, 2>> tethers;
     AttemptStrays strays;
+    bool leaves_slow = false;
   };
 
   protocol::AttemptScheduler& scheduler() override { return *share_; }

@@ -95,11 +95,17 @@ std::vector<AttemptStart> Scheduler::next(const std::vector<MachineOffer>& offer
   if (waiting_.empty() || !host_.folder_trouble().empty()) return {};
   std::vector<MachineOffer> left = offers;
   std::vector<AttemptStart> starts;
+  std::uint64_t good_slots = 0;
+  for (const MachineOffer& offer : offers) {
+    using enum MachineOffer::State;
+    if (offer.state == kOpen || offer.state == kAway) good_slots += offer.slots;
+  }
+  const bool may_use_slow = !leave_slow_ || good_slots < history_.model.ranks;
   std::size_t passed_over = 0;
   for (const std::uint32_t index : waiting_) {
     const auto unwanted = suspicion_.to_avoid(index);
     std::vector<SlotRun> slots =
-        take_slots_avoiding(unwanted, left, history_.model.ranks, !leave_slow_);
+        take_slots_avoiding(unwanted, left, history_.model.ranks, may_use_slow);
     if (slots.empty() && (unwanted.empty() || ++passed_over == kMostPassedOver)) break;
     if (slots.empty()) continue;
     starts.push_back({{index, history_.members[index].last_number() + 1}, std::move(slots)});
