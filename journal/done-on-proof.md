@@ -16,12 +16,12 @@
 
 The mark can be read from a zombie, so the engine learns whose process it is about to reap.
 
-Each rank also leads a process group, because `kill 0` reached the engine. `attempts-as-worlds.md` held that a stand-in must be one group. That was wrong: the agent can signal the groups of the engine's descendants, and a pipe has the kernel kill each group with the engine.
+Each rank also gets a process group, because `kill 0` reached the engine. It must not lead that group, or `setsid` forks and exits. `attempts-as-worlds.md` held that a stand-in must be one group. That was wrong: the agent can signal the groups of the engine's descendants, and a pipe has the kernel kill each group with the agent.
 
 ## Who killed a stray
 
 Scripts often end with `kill $monitor`, and the monitor then dies as the engine's child. Linux does not tell a parent who sent a signal. To fail every such attempt would break those scripts, and to fail none would pass a `gzip` that ran out of memory.
-So a signal counts as the script's own until 250 ms after the script's end, unless only the kernel sends it. A kill from outside within that time passes for the script's.
+So a signal counts as the script's own until 5 s after the script's end, or 250 ms for `SIGKILL`, unless only the kernel sends it. A kill from outside within that time passes for the script's.
 
 ## A signal that reaches children first
 

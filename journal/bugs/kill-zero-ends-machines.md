@@ -6,8 +6,8 @@ Found by a tester (a model).
 
 **Cause.** A machine's engine and attempts shared one process group.
 
-**Fix.** Each rank and command leads its own.
+**Fix.** Each rank and command has its own.
 
-**Cost.** Two more descriptors for each. Stopping the engine's group no longer freezes a whole stand-in; `tidelock fault pause` does.
+**Cost.** Stopping the engine's group no longer freezes a whole stand-in; `tidelock fault pause` does.
 
 **Tests.** `ensemble/kill_zero`, `test_a_script_may_end_its_own_monitor`, `test_a_scripts_children_pause_and_die_with_their_machine`.

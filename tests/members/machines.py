@@ -1,4 +1,4 @@
-"""An ensemble's stand-in machines, in which each rank leads a process group of its own."""
+"""An ensemble's stand-in machines, in which each rank has a process group of its own."""
 
 import contextlib
 import os

@@ -123,12 +123,12 @@ def test_output_spoils_no_file_that_was_linked_from_the_last_attempt(
 def test_a_scripts_children_pause_and_die_with_their_machine(ensemble: Ensemble) -> None:
     run = ensemble.start(ONE, command=shell("echo $$ > rank; sleep 600 & echo $! > pid; wait"))
     child = await_pid(ensemble)
-    agent = engine_of(engine := engine_of(await_pid(ensemble, "0/1/rank")))
+    agent = engine_of(engine_of(await_pid(ensemble, "0/1/rank")))
     ensemble.tool("fault", "pause", "--machine", "0", "--for", "2")
     eventually(lambda: state(child) == "T")
     eventually(lambda: state(child) != "T")
-    send_signal([run.pid, agent], signal.SIGSTOP)  # so only the kernel can clear up
-    os.kill(engine, signal.SIGKILL)
+    send_signal([run.pid], signal.SIGSTOP)  # so only the kernel can clear up
+    os.kill(agent, signal.SIGKILL)
     eventually(lambda: state(child) == "Z")
     run.kill()
 
@@ -153,3 +153,26 @@ def test_a_record_without_its_link_counts_only_for_a_finished_folder(
     ensemble.run(ONE)
     assert ensemble.done() == {"0": attempt}
     assert read(ensemble, "0/done/stdout").endswith("finished\n")
+
+
+@pytest.mark.parametrize("option", ["--prepare", "--check"])
+@pytest.mark.parametrize("text", ["true && A=b './my scripts/step'; true", "(./step) | cat"])
+def test_a_later_program_that_only_the_starting_folder_has_is_named(
+    ensemble: Ensemble, option: str, text: str
+) -> None:
+    (ensemble.home / "my scripts").mkdir()
+    for name in ("step", "my scripts/step"):
+        (ensemble.home / name).touch(0o755)
+    said = ensemble.run(ONE, option, text, status=1).stderr
+    assert "/step is not in the attempt's folder; give its absolute path" in said
+
+
+@pytest.mark.parametrize(
+    "prepare",
+    ["ln -s $SCRATCH/stdout .", "own=$PWD; cd /; rmdir $own; ln -s $SCRATCH $own"],
+    ids=["stdout", "folder"],
+)
+def test_a_prepare_command_may_link_to_scratch_space(ensemble: Ensemble, prepare: str) -> None:
+    (scratch := ensemble.home / "scratch").mkdir()
+    ensemble.run(ONE, "--prepare", prepare, env={"SCRATCH": str(scratch)})
+    assert ensemble.done() == {"0": 1} and (scratch / "stdout").read_text().endswith("finished\n")

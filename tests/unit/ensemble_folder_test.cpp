@@ -218,7 +218,7 @@ class Story {
     EXPECT_FALSE(has_newer_run_ || links_.contains(member.name)) << own << " was started";
     folder.mark_prepared(member.name, attempt.number);
     files_.append(own + "/result", "whole");
-    folder.sync_attempt(member.name, attempt.number);
+    files_.sync_all(own);  // see cases/ensemble/synced_before_done.sh
     attempt.ending = random_() % 2 == 0 ? Ending::kDone : Ending::kKilled;
     const auto record = [&] { folder.record({{member.name, attempt}}); };
     if (error_of(record) != 0) record();

@@ -22,6 +22,7 @@ class Folder final : public protocol::disk::Files {
   std::string path_of(const std::string& name) const override;
   std::int64_t seconds_since_1970() const override;
 
+  int descriptor() const { return folder_.get(); }
   Fd open_descriptor(const std::string& name, int flags) const;
 
  private:

@@ -1,6 +1,7 @@
 #include "launch/ensemble/ensemble.hpp"
 
 #include <csignal>
+#include <filesystem>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -119,7 +120,10 @@ AttemptSetup Ensemble::setup(protocol::AttemptId id) {
       .make_folder = [=] { keep_trying(patience, [&] { folder->make_attempt(name, id.number); }); },
       .note_prepared = [=] { folder->mark_prepared(name, id.number); },
       .try_writing = [=] { folder->try_writing(); },
-      .sync_files = [=] { folder->sync_attempt(name, id.number); }};
+      .sync_files =
+          [files = files_](const std::string& path) {
+            files->sync_all(std::filesystem::relative(path, files->path_of("")));
+          }};
 }
 
 ensemble::Date Ensemble::date() const {

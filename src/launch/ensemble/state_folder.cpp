@@ -267,11 +267,6 @@ std::uint32_t StateFolder::last_prepared(const std::string& member, std::uint32_
   return last;
 }
 
-// Its own name was synced with its mark.
-void StateFolder::sync_attempt(const std::string& member, std::uint32_t number) {
-  files_.sync_all(attempt_folder(member, number));
-}
-
 void StateFolder::try_writing() {
   const std::string name = formatted("{}/{}-{}", drafts_, self_, ++drafts_made_);
   publish(name, [&](const std::string& draft) { files_.append(draft, "room"); });

@@ -48,8 +48,6 @@ class StateFolder {
   void mark_prepared(const std::string& member, std::uint32_t number);
   // The last attempt before that one which was so marked, or 0.
   std::uint32_t last_prepared(const std::string& member, std::uint32_t before);
-  // Makes what this host wrote there survive a power cut. After a failure, nothing can.
-  void sync_attempt(const std::string& member, std::uint32_t number);
   // Fails if the run has lost the folder, or that has no room.
   void try_writing();
 

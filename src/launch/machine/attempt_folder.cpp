@@ -1,15 +1,16 @@
 #include "launch/machine/attempt_folder.hpp"
 
-#include <fcntl.h>
+#include <filesystem>
 
-#include "base/file_identity.hpp"
+#include "base/format.hpp"
 
 namespace tidelock::launch {
 
+namespace fs = std::filesystem;
+using protocol::disk::FileError;
+
 AttemptFolder::Opened::Opened(const AttemptSetup& setup)
-    : folder(setup.folder),
-      itself(folder.open_descriptor(".", O_PATH)),
-      environment(setup.environment()) {
+    : folder(setup.folder), environment(setup.environment()) {
   setup.try_writing();  // so what was opened is this run's
 }
 
@@ -19,15 +20,35 @@ AttemptFolder::Opened& AttemptFolder::opened() {
   return *opened_;
 }
 
-std::string AttemptFolder::own_path() {
-  return formatted("/proc/self/fd/{}", opened().itself.get());
+void AttemptFolder::close() {
+  const std::lock_guard lock(mutex_);
+  opened_.reset();
 }
 
-void AttemptFolder::sync() {
-  setup_.sync_files();
-  const Fd at_path = engine::Folder(setup_.folder).open_descriptor(".", O_PATH);
-  if (file_identity(at_path.get()) != file_identity(opened().itself.get()))
-    throw protocol::disk::FileError(setup_.folder, ESTALE);  // a copy has taken its place
+std::string AttemptFolder::own_path() {
+  return formatted("/proc/self/fd/{}", opened().folder.descriptor());
+}
+
+void AttemptFolder::unlink_from_earlier(const std::string& name) {
+  const fs::path own = setup_.folder;
+  std::error_code error;
+  for (fs::directory_iterator each(own.parent_path(), error), end; each != end;
+       each.increment(error)) {
+    if (each->path() != own && fs::equivalent(each->path() / name, own / name, error))
+      opened().folder.remove(name);
+  }
+}
+
+void AttemptFolder::sync(bool may_be_gone) {
+  std::error_code error;
+  const fs::path now = fs::canonical(own_path(), error);
+  const std::error_code lost = error;
+  if (!lost) setup_.sync_files(now);
+  if (is_directory(fs::symlink_status(setup_.folder, error)) &&
+      !fs::equivalent(setup_.folder, own_path(), error))
+    throw FileError(setup_.folder, ESTALE);  // a copy has taken its place
+  if (lost && !(may_be_gone && lost.value() == ENOENT))
+    throw FileError(setup_.folder, lost.value());
 }
 
 }  // namespace tidelock::launch

@@ -19,19 +19,22 @@ class AttemptFolder {
   Fd open(const std::string& name, int flags) {
     return opened().folder.open_descriptor(name, flags);
   }
-  void remove(const std::string& name) { opened().folder.remove(name); }
+  // It is opened anew at its next use. No other thread may be using it.
+  void close();
+  // Removes the name if it leads to the file of that name in another of the member's attempts.
+  void unlink_from_earlier(const std::string& name);
   // A path that leads there in this process, and in a child until its exec.
   std::string own_path();
   const Strings& environment() { return opened().environment; }
-  // Forces all its files to disk. Linux tells of a failure once, so that is final.
-  void sync();
+  // Forces all its files to disk, wherever it has been moved. Linux tells of a failure once, so
+  // that is final.
+  void sync(bool may_be_gone = false);
 
  private:
   struct Opened {
     explicit Opened(const AttemptSetup& setup);
 
     engine::Folder folder;
-    Fd itself;
     Strings environment;
   };
 

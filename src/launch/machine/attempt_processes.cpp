@@ -1,6 +1,7 @@
 #include "launch/machine/attempt_processes.hpp"
 
 #include <fcntl.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
@@ -9,6 +10,7 @@
 
 #include "base/clock.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/process.hpp"
 #include "launch/system/process_state.hpp"
 #include "launch/system/text.hpp"
 
@@ -36,9 +38,19 @@ ProcessMark mark_for(WorldId world, std::uint64_t place, std::uint64_t places) {
   return top - number_of(world) % std::max<rlim_t>(top / places, 1) * places - place;
 }
 
-bool set_apart(ProcessMark mark) {
+// A leader could not call setsid(), so a short-lived child founds the group.
+bool set_apart(ProcessMark mark, const char* lifeline) {
+  const pid_t founder = vfork();           // NOLINT(*vfork,*-unsafe-functions)
+  if (founder == 0) _exit(setpgid(0, 0));  // NOLINT(*Vfork)
+  if (founder < 0 || setpgid(0, founder) != 0) return false;
+  waitpid(founder, nullptr, 0);
+  Fd own_end(
+      open(lifeline, O_RDONLY | O_NONBLOCK));  // NOLINT(*-cloexec-open): the program inherits it
+  if (!own_end) return false;
+  kill_own_group_on_hangup(own_end);
+  own_end.release();
   const rlimit limit{mark, mark};
-  return setpgid(0, 0) == 0 && setrlimit(RLIMIT_LOCKS, &limit) == 0;
+  return setrlimit(RLIMIT_LOCKS, &limit) == 0;
 }
 
 std::optional<ProcessMark> mark_of(pid_t pid) {

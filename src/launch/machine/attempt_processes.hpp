@@ -23,7 +23,8 @@ using ProcessMarks = std::set<ProcessMark>;
 // For one of a machine's `places`, of which no two attempts hold the same at once.
 ProcessMark mark_for(WorldId world, std::uint64_t place, std::uint64_t places);
 // For a child before its exec. It also gets a process group, since a script may signal its own.
-bool set_apart(ProcessMark mark);
+// That group dies when the pipe at the path `lifeline` has no writer.
+bool set_apart(ProcessMark mark, const char* lifeline);
 std::optional<ProcessMark> mark_of(pid_t pid);
 
 // None only if no descendant with such a mark is left. These two throw std::system_error.

@@ -6,6 +6,8 @@
 #include <filesystem>
 
 #include "base/format.hpp"
+#include "base/local_socket.hpp"
+#include "launch/machine/command_paths.hpp"
 
 namespace tidelock::launch {
 namespace {
@@ -24,17 +26,6 @@ std::shared_ptr<Executable> find_for_attempt(const AttemptSpec& attempt, Strings
   return found;
 }
 
-// Like the model, a command may begin with a path from where the ensemble was started. A file of
-// the attempt's own comes first.
-bool begins_in_origin(const std::string& text, const fs::path& origin, const fs::path& own) {
-  const bool is_quoted = text.starts_with('\'') || text.starts_with('"');
-  const std::string path = is_quoted ? text.substr(1, text.find(text[0], 1) - 1)
-                                     : text.substr(0, text.find_first_of(" \t\n;&|<>"));
-  std::error_code absent;
-  return fs::path(path).is_relative() && fs::path(path).has_parent_path() &&
-         !fs::exists(own / path, absent) && fs::is_regular_file(origin / path, absent);
-}
-
 }  // namespace
 
 RankSpec AttemptSpec::specify_rank(Rank rank, WorldRank in_world, SlotId slot) const {
@@ -43,6 +34,8 @@ RankSpec AttemptSpec::specify_rank(Rank rank, WorldRank in_world, SlotId slot) c
                                        find_for_attempt(*this, plan.programs[0].command));
   spec.rank = rank;
   spec.mark = rank_marks.at(rank);
+  spec.lifeline = lifeline;
+  spec.settings.push_back(formatted("{}={}", kLateProgramsVariable, local_name_of(late_programs)));
   spec.settings.push_back("PWD=" + folder->setup().folder);
   if (number_of(in_world) == 0 && !plan.ensemble.stdin_file.empty()) {
     const std::string path = fs::path(folder->own_path()) / plan.ensemble.stdin_file;
@@ -58,14 +51,14 @@ RankSpec AttemptSpec::specify_rank(Rank rank, WorldRank in_world, SlotId slot) c
 // All of its output goes to `stderr`, so that `stdout` is the program's alone.
 RankSpec AttemptSpec::specify_command(const std::string& text, AttemptThread::Writer writer) const {
   const std::string& origin = machine->plan.programs[0].directory;
-  const std::string start =
-      begins_in_origin(text, origin, folder->own_path()) ? quote_for_shell(origin + "/") : "";
-  const auto shell = find_for_attempt(*this, {"/bin/sh", "-c", start + text});
+  const auto shell = find_for_attempt(
+      *this, {"/bin/sh", "-c", with_first_word_found(text, origin, folder->own_path())});
   RankSpec spec{.executable = shell,
                 .settings = {"PWD=" + folder->setup().folder,
                              formatted("PATH={}:{}", shell->variables["PATH"], origin)},
                 .output = thread->open_pipe(STDERR_FILENO, writer),
-                .mark = command_mark};
+                .mark = command_mark,
+                .lifeline = lifeline};
   spec.errors = Fd(checked(fcntl(spec.output.get(), F_DUPFD_CLOEXEC, 0), "dup"));
   return spec;
 }

@@ -92,15 +92,15 @@ void AttemptThread::note_error(const File& file, int error) {
   if (error != 0 && !trouble_) trouble_.emplace(folder_->setup().folder + "/" + file.name, error);
 }
 
-void AttemptThread::open(File& file) try {
-  file.fd = folder_->open(file.name, O_WRONLY | O_CREAT | O_APPEND);
+void AttemptThread::open(File& file, int flags) try {
+  file.fd = folder_->open(file.name, O_WRONLY | O_CREAT | O_APPEND | flags);
 } catch (const protocol::disk::FileError& error) {
   note_error(file, error.code());
 }
 
 void AttemptThread::empty_stdout() {
-  folder_->remove(file_of(STDOUT_FILENO).name);
-  open(file_of(STDOUT_FILENO));
+  folder_->unlink_from_earlier(file_of(STDOUT_FILENO).name);
+  open(file_of(STDOUT_FILENO), O_TRUNC);
   open(file_of(STDERR_FILENO));
 }
 

@@ -55,7 +55,7 @@ class AttemptThread {
   void watch(Source source);
   ssize_t read_some(Source& source);
   void pass_on(Source& source, std::size_t length);
-  void open(File& file);
+  void open(File& file, int flags = 0);
   void write(File& file);
   void note_error(const File& file, int error);
 

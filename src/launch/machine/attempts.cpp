@@ -5,7 +5,9 @@
 #include <csignal>
 
 #include "base/format.hpp"
+#include "base/local_socket.hpp"
 #include "launch/link/pulse.hpp"
+#include "launch/machine/command_paths.hpp"
 #include "protocol/disk/files.hpp"
 
 namespace tidelock::launch {
@@ -28,6 +30,27 @@ void write_output(const AttemptSpec& spec) {
   spec.folder->setup().try_writing();
 }
 
+// A member can bring some errors on itself, and would then close one machine after another.
+bool lies_with_folder(const std::exception& error, const AttemptSpec& spec) try {
+  constexpr std::array kOwn{EFBIG, ENAMETOOLONG, ELOOP, EISDIR, ENOTDIR, ENOENT, EACCES, EPERM};
+  const auto* of_file = dynamic_cast<const protocol::disk::FileError*>(&error);
+  if (of_file == nullptr) return false;
+  if (std::ranges::count(kOwn, of_file->code()) == 0) return true;
+  spec.folder->setup().try_writing();
+  return false;
+} catch (const protocol::disk::FileError&) {
+  return true;
+}
+
+void require_programs(const AttemptSpec& spec, const std::string& command) {
+  const std::string& origin = spec.machine->plan.programs[0].directory;
+  if (const auto missed = missed_program(command, origin, spec.folder->own_path()))
+    throw std::runtime_error(
+        formatted("{} is not in the attempt's folder; give its absolute path, since only a "
+                  "command's first word is looked for in {}",
+                  *missed, origin));
+}
+
 // Filters and the like get as long as they do after a job.
 void collect(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
   const Plan& plan = spec.machine->plan;
@@ -42,6 +65,11 @@ void collect(const AttemptSpec& spec, const std::atomic<bool>& is_killed) {
   const auto killed = any_left ? kill_marked(spec.marks(!is_killed)) : std::nullopt;
   write_output(spec);
   if (!is_killed) spec.folder->sync();
+  while (const Fd caller{accept4(spec.late_programs.get(), nullptr, nullptr, SOCK_CLOEXEC)}) {
+    if (!is_killed && own_process_behind(caller.get()))
+      throw std::runtime_error(
+          "a program called MPI_Init after its rank had ended; the rank's script must wait for it");
+  }
   if (!any_left || is_killed || plan.limits.linger_s == 0) return;
   throw std::runtime_error(formatted(
       "output may be lost: a rank left {} running on {}, which had to be killed; see --linger",
@@ -68,6 +96,7 @@ Attempts::Attempts(std::shared_ptr<const LaterRanks> machine, MachineId self, Ra
 
 void Attempts::start(engine::Engine& engine, int lifeline) {
   engine_ = &engine;
+  lifeline_ = lifeline;
   errands_->watch(engine.poller(), [this] { errands_->run(); });
   termination_.emplace(engine.poller(), std::initializer_list<int>{SIGTERM}, [this](int) {
     had_sigterm_ = true;
@@ -92,6 +121,8 @@ void Attempts::begin_attempt(WorldId world) {
     spec.rank_marks[rank] = mark_for(world, slot, 2 * slots);
     spec.command_mark = mark_for(world, slots + slot, 2 * slots);
   }
+  spec.lifeline = formatted("/proc/self/fd/{}", lifeline_);
+  spec.late_programs = listen_locally(SOCK_NONBLOCK);
   spec.thread = AttemptThread::start(spec.folder, spec.rank_marks.size() < entry.end - entry.first);
   attempts_[world] = {std::make_shared<AttemptSpec>(std::move(spec)), clock_.running()};
   // One that is put on a slow machine had no other place.
@@ -144,7 +175,7 @@ void Attempts::in_thread(WorldId world, std::function<void(const AttemptSpec&)> 
           task(*spec);
         } catch (const std::exception& error) {
           verdict = {1, error.what()};
-          is_folders_fault = dynamic_cast<const protocol::disk::FileError*>(&error) != nullptr;
+          is_folders_fault = lies_with_folder(error, *spec);
         }
         errands->post([=] { finish(verdict, is_folders_fault); });
       });
@@ -237,21 +268,15 @@ void Attempts::read_reports() {
       end_step(world, {126, "its command could not be started: " + why});
     } else {
       found->second.command = report.child;
-      found->second.tethers[report.child] = tether(-report.child);
     }
   }
 }
 
 void Attempts::rank_moved(Rank rank, pid_t pid) {
   const auto found = attempts_.find(engine_->directory().world_of(rank));
-  if (found == attempts_.end()) return;
-  Attempt& attempt = found->second;
-  if (pid == 0) {
-    process_ended(attempt);
-    attempt.strays.rank_ended(rank, clock_.running());
-  } else if (getpgid(pid) == pid || getpgid(pid) < 0) {  // its group may outlive it
-    attempt.tethers[pid] = tether(-pid);
-  }
+  if (pid != 0 || found == attempts_.end()) return;
+  process_ended(found->second);
+  found->second.strays.rank_ended(rank, clock_.running());
 }
 
 void Attempts::child_ended(pid_t pid, int wait_status, std::optional<ProcessMark> mark) {
@@ -279,13 +304,16 @@ void Attempts::command_ended(WorldId world, int wait_status) {
                 describe_wait_status(wait_status))};
   const auto number = protocol::AttemptId::of(engine_->directory().world(world)).number;
   const auto conclude = [=](const AttemptSpec& spec) {
+    if (!is_check) spec.folder->close();  // it may have put a link to scratch space there
     if (!is_check) spec.thread->empty_stdout();
     if (is_check) kill_marked({spec.command_mark});
     write_output(spec);
+    const EnsemblePlan& wishes = spec.machine->plan.ensemble;
+    require_programs(spec, is_check ? wishes.check : wishes.prepare);
     if (wait_status != 0) return;
     // Later attempts will take their restart files from this one, and no longer from an earlier
     // one.
-    if (is_check || number > 1) spec.folder->sync();
+    if (is_check || number > 1) spec.folder->sync(is_check);
     if (!is_check) spec.folder->setup().note_prepared();
   };
   in_thread(world, conclude, [=, this] {

@@ -44,8 +44,6 @@ class Attempts final : public protocol::AttemptHost {
     std::optional<Time> give_up_step_at;       // once it is killed, in case the file system hangs
     Time judge_at{};                           // a SIGTERM until then may explain its last end
     std::optional<protocol::Verdict> verdict;  // of its step, which waits for that
-    // Each rank and command leads a process group, which must not outlive the engine.
-    std::map<pid_t, std::array<Fd, 2>> tethers;
     AttemptStrays strays;
     bool leaves_slow = false;
   };
@@ -85,6 +83,7 @@ class Attempts final : public protocol::AttemptHost {
   const std::shared_ptr<Errands> errands_ = std::make_shared<Errands>();
   std::map<WorldId, Attempt> attempts_;
   std::optional<Signals> termination_;
+  int lifeline_ = -1;
   Fd reports_;
   std::optional<RankStarter> starter_;  // of commands, each under its attempt's first rank
   Time woke_at_{};

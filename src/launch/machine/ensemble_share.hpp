@@ -15,7 +15,7 @@ struct AttemptSetup {
   std::function<void()> make_folder;     // this and the next on the attempt's first machine
   std::function<void()> note_prepared;   // before any rank starts
   std::function<void()> try_writing;     // fails if the run has lost its folder, or that is full
-  std::function<void()> sync_files;
+  std::function<void(const std::string& folder)> sync_files;
 };
 
 class EnsembleShare : public protocol::AttemptScheduler {

@@ -26,7 +26,8 @@ struct RankSpec {
   Fd input;               // empty for /dev/null
   Fd output;
   Fd errors;
-  std::optional<ProcessMark> mark;  // in an attempt, where it also leads a process group
+  std::optional<ProcessMark> mark;  // in an attempt, these two are for set_apart()
+  std::string lifeline;
 };
 
 // These throw UserError if a program cannot be run on this host, and leave the descriptors empty.

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "base/clock.hpp"
+#include "mpi/port/channel.hpp"
 #include "mpi/port/port.hpp"
 #include "mpi/port/srun_task.hpp"
 
@@ -14,7 +15,8 @@ namespace {
 
 // Where Yama restricts such copies, allows them to the descendants of this machine's engine.
 std::uint64_t open_to_neighbours() {
-  if (port::ranks_so_far() > 1 && !port::is_srun_task()) prctl(PR_SET_PTRACER, getpgrp());
+  if (port::ranks_so_far() > 1 && !port::is_srun_task() && port::channel.shares_pids)
+    prctl(PR_SET_PTRACER, port::channel.page->engine_pid);
   return getpid();
 }
 

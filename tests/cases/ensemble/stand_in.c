@@ -3,6 +3,7 @@
 //               succeed, as on Linux.
 //   vanish      a subfolder "scratch..." of an attempt is removed just before it is opened, as by a
 //               rank on another host.
+//   held        the first fsync of a file "result" waits until $STRUCK is removed.
 //   no_dir_sync fsync of a folder gives EINVAL.
 //   old_absence a name "saves" that stat() once missed stays missing for 30 s, as on NFS
 //   (acdirmin),
@@ -39,6 +40,9 @@ int fsync(int fd) {
   if (is("write_back") && !strcmp(last_part(path), "result") && is_first()) {
     if (truncate(path, 0) || truncate(path, about.st_size)) abort();
     return errno = EIO, -1;
+  }
+  if (is("held") && !strcmp(last_part(path), "result") && is_first()) {
+    while (access(getenv("STRUCK"), F_OK) == 0) usleep(10000);
   }
   FILE* log = getenv("FLUSHED") ? fopen(getenv("FLUSHED"), "ae") : NULL;
   if (log) fprintf(log, "%s\n", path), fclose(log);

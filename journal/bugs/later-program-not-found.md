@@ -1,0 +1,13 @@
+# A check whose script was not found passed
+
+Found by a tester (a model).
+
+**How it showed.** `! ./blew_up.sh` marked a blown-up member as done. A blank before `./prepare.sh` gave 127.
+
+**Cause.** This came with [the rule of proof](../done-on-proof.md), and was in no release. Only a command's first word was looked for in the starting folder, and the shell goes on after a missing program.
+
+**Fix.** Blanks are skipped. After a command has run, it fails if a later word in a program's place is executable in the starting folder, and nowhere in the attempt's. No text is changed for that.
+
+**Cost.** A rough reading of the shell's text is back, though only to refuse. It stops at a here-document.
+
+**Tests.** `ensemble/negated_check`, `ensemble/prepare_blank`, `test_a_later_program_that_only_the_starting_folder_has_is_named`.

@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# A script starts gzip in the background and works on. SIGKILL ends gzip, as when memory runs out. The member must
+# not be done with a cut archive. With "control" the kill comes after the script has ended.
+# shellcheck source=/dev/null
+. "$(dirname "$0")/../lib/common.sh"
+. "$HERE/small_model.inc"
+cat > wrapper <<END
+#!/bin/bash
+$WORK/model || exit
+{ seq 300000; [ \$TIDELOCK_ATTEMPT != 1 ] || sleep 3; } | gzip > history.gz &
+echo \$! > $WORK/packer
+[ -n "${control:-}" ] || sleep 2
+END
+chmod +x wrapper
+ensemble --members 1 --slots 1 -- ./wrapper &
+for _ in $(seq 200); do [[ -s packer ]] || sleep 0.05; done
+sleep 1
+kill -9 "$(cat packer)"
+wait
+expect whole "$(gzip -t runs/0/done/history.gz && echo whole)"
